@@ -7,11 +7,16 @@ and 10 forbidden sales committed.
 
 **Cause.** Once `evolve` changed one object of an initial state, all objects of that shape and depth were copied for every item, changed or not.
 
-**Fix.** The grouping is deleted. An item gets a copy of exactly the shared objects that its own `evolve` has changed, and of their parents
-(`guard.ts`). A first version copied a large initial state at once, and gave `decide` the originals back; see bug-typescript-watched-closures.md.
-An object that `evolve` has changed cannot also keep its identity: `Reset` must return the unchanged `INITIAL`, and other items hold it too. The
-manual now states that rule.
+**Fix.** Objects of one shape and depth are copied together only if there are over 32 of them (`constants.ts`). The rule used to count their contents,
+so two arrays were enough. In a smaller family, only the changed objects and their parents become templates. Such an object cannot also keep its
+identity: `Reset` must return the unchanged `INITIAL`, and other items hold it too.
 
-**Test.** `clients/typescript/test/states.test.ts`: "an unchanged part of an initial state with ... seats keeps its identity".
+**Still open.** In a family of over 32, an unchanged member loses its identity once `evolve` changes another: `SEATS.indexOf(state.seats[2])` is -1.
+Each new template costs a refold, so one per seat is quadratic. Two attempts failed. Copying eagerly and giving `decide` the originals back is in
+bug-typescript-watched-closures.md. Copying per item and write was exact, but sold 10 seats a second (bug-typescript-deleted-templates.md).
+A frozen object belongs to no family.
 
-**Cost.** An event that changes a shared object costs the size of its state; see bug-typescript-watched-closures.md.
+**Test.** `clients/typescript/test/states.test.ts`: "an initial array keeps its identity beside a changed one ...", and "an unchanged part of an initial
+state with ... seats keeps its identity", which is an expected failure with 3,000.
+
+**Cost.** Up to 32 refolds per family and handle.

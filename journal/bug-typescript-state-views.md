@@ -7,23 +7,16 @@
 **Cause.** `decide` got a proxy. It violated the invariants of a frozen target, and built-in functions refuse any proxy, without a trap that could
 notice it.
 
-**Fix.** The views are deleted, since no proxy can be exact. `decide` gets the real objects, and its changes are found by comparison and undone. An
-application that declares `trustsDecide` skips the comparison. The comparison covers contents, symbols, prototypes and freezing, but not the
-attributes of an existing property, or a non-enumerable property added to an array.
+**Fix.** Reading a frozen property that holds an object now asks for a copy, which the client sees even if `decide` catches the exception.
+A refusal by a built-in function cannot be seen. So a decision on views that has not tried to write runs again on the state's twin, which is a real object.
+If the outcomes differ, and a second run on views rules out time and randomness, the task runs again, and the handle uses copies from then on (`guard.ts`).
+An application that declares `trustsDecide` gets the real state, once.
 
-**Test.** `clients/typescript/test/states.test.ts`: "decide gets real objects of a large state, and none of its changes stays". "decisions without
-events do not copy a large initial state" in `resident.test.ts` used to filter proxies out; it now requires `initialState` itself in every call.
+**Failed attempt.** Deleting the views, and comparing all objects of a state after each decision, was exact. But it took 0.9 ms per decision for a `Set` of 80,000
+numbers, and 197 ms for 80,000 objects, so programs that the release served stalled (bug-typescript-deleted-templates.md).
 
-**Cost.** A decision costs the size of its states. CPU time of the rules per decision in µs, without a gateway, one run each at a load average of
-about 60 on 32 cores:
+**Test.** `clients/typescript/test/templates.test.ts`: "a decide that ... of a large state and catches exceptions gets its contents". `states.test.ts`:
+"decide gets real objects of a large state, and none of its changes stays".
 
-| State | Before | Now | With `trustsDecide` |
-|---|--:|--:|--:|
-| A number | 7 | 12 | 9 |
-| An object with three fields | 10 | 22 | 10 |
-| A `Set` of 80,000 numbers | 26 | 900 | 17 |
-| A `Map` of 80,000 strings | 17 | 2,900 | 18 |
-| An array of 80,000 objects | 6 | 197,000 | 23 |
-
-The benchmark with 80,000 seats and `trustsPeers` alone was overloaded at 200 commands/s, and ended with `outcome_unknown`; that was before the `Map`
-went from 4,900 to 2,900 µs. With `trustsDecide` it kept up with 5,000/s. The full rate was not measured.
+**Cost.** `decide` runs twice on a large state. Rules that hide the refusal of a proxy, or memoize by a state that `evolve` changes in place, pay for a copy of
+the state in each decision.

@@ -7,12 +7,12 @@ A plain fold on the application's objects does the same.
 
 **Cause.** An object is protected from the first scan that finds it in a state. The write can precede that scan.
 
-**Fix.** Partial. Where the layout comes from no longer matters: a cache, a late variable, a package or the `this` of an arrow function. It is copied if a scan
-lies between its entry and the write. That holds for every event of a state of up to 128 values, for a single event of any state, and for a large state until
-its scans have visited 65,536 values. Once a state has had the layout, a write in the call or batch that takes it is refused. So is a later write to a layout that a
-batch has brought in, since that batch may have changed it.
+**Fix.** Partial. A state that is not resident is scanned after each event, and up to 1,024 module-level objects that it takes are protected. A later
+write through a state is undone, and items get copies. If a field of the state cannot get a copy before the write, the command is refused.
 
-**Still open,** for the first write to a layout that no state has had:
+**Still open.** A layout beyond the 1,024 objects or 8,192 values, and one that only resident states have taken, is not protected. An earlier fix protected both, by
+a comparison per event and scans of large states. It made valid programs quadratic and was undone; see bug-typescript-deleted-templates.md. Raising the bound alone
+would undo the entries that rules add to a large table by name. No version noticed the first write to a layout that no state has had:
 
 1. In the call that takes it. Let `getLayout` create and cache the layout. After `(state.seats = getLayout())[0] = true`, all objects are as after
    `state.seats = getLayout()` in a pure program whose layout has seat 0 blocked. Every repetition gives the same too. The second program must work, so the
@@ -25,7 +25,7 @@ batch has brought in, since that batch may have changed it.
 
 A program avoids both by copying or deeply freezing the layout.
 
-**Test.** `clients/typescript/test/known_bugs.test.ts`: "evolve does not change a layout of other items in ...", two expected failures. The closed cases are in
-`programs.ts`, and in `states.test.ts`: "evolve cannot change an object that a state has had unnoticed ...", "evolve is refused once it changes a layout ...".
+**Test.** Expected failures: "evolve does not change a layout of other items in ..." in `clients/typescript/test/known_bugs.test.ts`; "evolve changes its own copy
+of a module-level layout ...", except with 3 seats and 0 events, and "a layout that enters, changes and leaves a large state ..." in `states.test.ts`.
 
-**Cost.** After a refusal, the handle fails every command, since the layout may be damaged.
+**Cost.** See bug-typescript-deleted-templates.md.

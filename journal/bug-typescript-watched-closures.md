@@ -1,11 +1,13 @@
 # Watching what TypeScript rules can name broke valid programs
 
+This fix was undone for registered deciders, apart from the end of the search; see bug-typescript-deleted-templates.md.
+
 **Found by:** an independent tester (a model), reviewing the second fix of TypeScript states. Only the titles of its finds were kept; a developer
 (a model) reproduced them from the code.
 
 **Symptom.** On a cluster of three nodes, against the release 76334a0:
 
-| Program | 76334a0 | Second fix | Now |
+| Program | 76334a0 | Second fix | Third fix |
 |---|---|---|---|
 | `evolve` fills a table once, behind a flag | Right | The table is erased, and prices are `NaN` | Right |
 | The application fills a table that then enters a state | Right | The table is erased, and the command fails | Right |

@@ -1,7 +1,7 @@
 # States of TypeScript deciders
 
-The templates, the read-only proxies and the copies of commands below gave wrong answers. The files `bug-typescript-constant-identity.md`,
-`bug-typescript-shared-object-changes.md`, `bug-typescript-state-views.md` and `bug-typescript-late-command-identity.md` describe what replaced them, and `trustsDecide`.
+The templates, the read-only proxies and the copies of commands below gave wrong answers. `bug-typescript-deleted-templates.md` lists the corrections, and
+three attempts to replace them. For commands, see `bug-typescript-late-command-identity.md`.
 
 ## The problem
 

@@ -35,6 +35,8 @@ export class CommandCodec {
   readonly #retained = new Map<string | undefined, { root: object; snapshots: Snapshots }>();
   /** Has the time at which each command with an unknown outcome is released, in that order. */
   readonly #releaseTimes = new Map<string, number>();
+  /** Has each object as it was in its last command, or null once it has had other contents in another one. */
+  readonly #lastSnapshots = new WeakMap<object, Snapshot | null>();
   /** Searched at the first use, when the program has initialized what its rules read. */
   #captures?: { nodes: WeakSet<object>; isComplete: boolean };
 
@@ -49,6 +51,10 @@ export class CommandCodec {
     if (fidelity === "invalid") throw new TagstoreError("invalid_argument", "the command is not a JSON value");
     if (!isNode(command) && fidelity === "exact") return { command };
     const snapshots = takeSnapshots(command, (node) => new Snapshot(node, getJSONKind(node)));
+    for (const [node, snapshot] of snapshots) {
+      const last = this.#lastSnapshots.get(node);
+      this.#lastSnapshots.set(node, last === null || last?.hasChanged() ? null : snapshot);
+    }
     const attachment =
       this.trustsPeers && ![...snapshots.keys()].some((node) => this.#isNamed(node, command))
         ? PORTABLE_PREFIX + crypto.randomUUID() + (fidelity === "exact" ? "" : encodeState(command))
@@ -105,7 +111,13 @@ export class CommandCodec {
     const copied = new Set([...snapshots.keys()].filter((node) => changed.has(node) || !this.#isNamed(node, root)));
     const getResult = runWithCopies(copied);
     const isTouched = copies.some((copy) => copy.hasChanged() || copy.hasLostExtensibility());
-    return (isTouched || copied.size === changed.size ? getResult : runWithCopies(changed))();
+    // An object that the caller refills is no constant, and a memo by identity would have its earlier contents.
+    const refilled = findAncestors(
+      [...copied].filter((node) => this.#lastSnapshots.get(node) === null),
+      snapshots,
+    );
+    const kept = new Set([...copied].filter((node) => changed.has(node) || refilled.has(node)));
+    return (isTouched || copied.size === kept.size ? getResult : runWithCopies(kept))();
   }
 
   /** Reports whether the rules could distinguish `node`, which is in the command `root`, from its copy. */

@@ -1,11 +1,11 @@
 import { checkQuantity, decodeEvent, type WireEvent } from "./codec.js";
+import type { Constants } from "./constants.js";
 import { formatCause } from "./error.js";
-import { Evolver, MAX_SMALL_SIZE } from "./evolve.js";
-import type { StateGuard } from "./guard.js";
+import type { StateSource } from "./guard.js";
 import { copyJSON, parseJSON } from "./json.js";
-import { StatePair } from "./pair.js";
+import { copyPair, type StatePair, type VisitShared } from "./pair.js";
 import type { ResidentStates } from "./resident.js";
-import { decodeState, encodeState, hasSymbol } from "./state.js";
+import { decodeState, encodeState, hasSymbol, Traversal } from "./state.js";
 import type { Event } from "./types.js";
 import { checkDefinition, refusePromise } from "./validation.js";
 
@@ -41,7 +41,10 @@ export function checkFold(subject: string, fold: Fold): void {
 /** A longer state becomes resident. Encoding it for every decision would cost more than the decision. */
 const MAX_ENCODED_LENGTH = 128;
 /** A larger resident state is not passed to other workers, which fold it from the log. */
-const MAX_EXPORTED_SIZE = 8192;
+const MAX_ENCODED_VALUE_COUNT = 8192;
+
+/** `decide` gets a view of a larger initial state. */
+const MAX_COPIED_VALUE_COUNT = 64;
 
 /** The state of one item in a task. `state` is an encoding, the name of a resident state, or absent for the initial one. */
 export interface Slot {
@@ -52,39 +55,55 @@ export interface Slot {
 
 /** Runs one fold of a registered decider. No slot that it receives has a lost state. */
 export class FoldRunner {
-  /** Is never folded into. */
-  readonly #initialPair: StatePair;
-  readonly #evolver: Evolver<WireEvent>;
+  readonly #hasLargeInitialState: boolean;
+  /** Backs the views of the initial state. It was copied when the constants had `templateCount`. */
+  #initial?: { pair: StatePair; templateCount: number };
 
   constructor(
     private readonly name: string,
     private readonly fold: Fold,
-    private readonly guard: StateGuard,
+    private readonly constants: Constants,
     private readonly residents: ResidentStates,
-    trustsDecide: boolean,
   ) {
-    const { initialState } = fold;
-    this.#initialPair = new StatePair(initialState, initialState);
-    this.#evolver = new Evolver(`evolve of fold "${name}"`, initialState, this.#applyEvent, guard, trustsDecide);
+    const traversal = new Traversal(MAX_COPIED_VALUE_COUNT);
+    encodeState(fold.initialState, undefined, traversal);
+    this.#hasLargeInitialState = traversal.remainingCount < 0;
   }
 
-  /** Returns the state of `slot`. Its caller must undo any change to it. */
-  readPair(slot: Slot): StatePair {
-    if (slot.state === undefined) return this.#initialPair;
-    return this.residents.findState(slot.state)?.pair ?? this.#createPair(slot);
+  getSource(slot: Slot): StateSource {
+    const isLargeInitial = slot.state === undefined && this.#hasLargeInitialState;
+    const pair = isLargeInitial ? this.#getInitialPair() : this.residents.findState(slot.state)?.pair;
+    return { pair, copyState: (visitShared) => this.#readState(slot, visitShared) };
+  }
+
+  /** Returns a private copy of the state of `slot`. */
+  #readState({ state }: Slot, visitShared?: VisitShared): unknown {
+    if (state === undefined) return this.constants.copyTemplates(this.fold.initialState, undefined, visitShared);
+    const pair = this.residents.findState(state)?.pair;
+    return pair ? copyPair(pair, visitShared)[0] : decodeState(state, this.constants, visitShared);
+  }
+
+  #getInitialPair(): StatePair {
+    const { templateCount } = this.constants;
+    if (this.#initial?.templateCount !== templateCount) {
+      const copyState = () => this.constants.copyTemplates(this.fold.initialState);
+      this.#initial = { pair: [copyState(), copyState()], templateCount };
+    }
+    return this.#initial.pair;
   }
 
   /** Returns the name of a copy of the resident state of `slot`. */
   copyState(slot: Slot): string {
     const { itemKey, pair } = this.residents.findState(slot.state)!;
-    return this.residents.addState(itemKey, this.guard.copyPair(pair));
+    return this.residents.addState(itemKey, copyPair(pair));
   }
 
   /** Returns the encoding of the resident state of `slot`, or null if no other worker can use it. */
   exportState(slot: Slot): string | null {
     const resident = this.residents.findState(slot.state);
     if (!resident) return null;
-    const text = resident.isUnexportable ? null : this.#encodePair(resident.pair, MAX_EXPORTED_SIZE);
+    const { pair, isUnexportable } = resident;
+    const text = isUnexportable ? null : this.#encodePair(pair[0], () => pair[1]).text;
     resident.isUnexportable = text === null;
     return text;
   }
@@ -96,44 +115,60 @@ export class FoldRunner {
     );
   }
 
-  /** Returns the state of `slot` after the first `stepCount` of `steps`. A resident state changes, also if this throws. */
-  foldSteps(slot: Slot, steps: WireEvent[][]): { state: string; stepCount: number } {
-    const { residents } = this;
-    const resident = residents.findState(slot.state);
-    const pair = resident?.pair ?? this.#createPair(slot);
-    const stepCount = this.#evolver.foldSteps(pair, steps);
-    if (resident) {
-      residents.recordChange(slot.state!);
-      return { state: slot.state!, stepCount };
-    }
-    const text = this.#encodePair(pair, MAX_SMALL_SIZE);
-    const isShort = text !== null && text.length <= MAX_ENCODED_LENGTH;
-    return { state: isShort ? text : residents.addState(getItemKey(slot), pair), stepCount };
+  /** Returns the state of `slot` after `events`. A resident state changes, also if this throws. */
+  foldEvents(slot: Slot, events: readonly WireEvent[]): string {
+    // A small state is encoded after each event, which finds a module-level object before the next event can change it.
+    let [name, index] = [slot.state, 0];
+    while (index < events.length && !this.residents.findState(name))
+      name = this.#foldEvent({ ...slot, state: name }, events[index++]!);
+    if (index === events.length) return name!;
+    const resident = this.residents.findState(name)!;
+    const [[state, twin], remaining] = [resident.pair, events.slice(index)];
+    resident.pair = [remaining.reduce(this.#applyEvent, state), remaining.reduce(this.#applyEvent, twin)];
+    this.residents.recordChange(name!);
+    return name!;
   }
 
-  #createPair({ state }: Slot): StatePair {
-    if (state === undefined) return new StatePair(this.#initialPair.state, this.#initialPair.state);
-    return new StatePair(decodeState(state, this.guard), decodeState(state, this.guard));
+  /** Returns the state of `slot`, which is not resident, after `event`. */
+  #foldEvent(slot: Slot, event: WireEvent): string {
+    const computeState = () => this.#applyEvent(this.#readState(slot), event);
+    const state = computeState();
+    if (typeof state === "number" || typeof state === "boolean") return encodeState(state);
+    this.constants.checkSmallConstants();
+    const { text, pair } = this.#encodePair(state, computeState);
+    if (text !== null && text.length <= MAX_ENCODED_LENGTH) return text;
+    return this.residents.addState(getItemKey(slot), pair);
   }
 
-  /** Returns null if the state is too large or too deep, or has an identity that an encoding cannot keep. */
-  #encodePair(pair: StatePair, maxSize: number): string | null {
-    const { guard } = this;
-    guard.scanPair(pair);
-    if (pair.size > maxSize || pair.shared.some(({ node }) => guard.findIndex(node) === undefined)) return null;
+  /** `text` is null if the state is too large or too deep, or has an identity that an encoding cannot keep. */
+  #encodePair(state: unknown, computeTwin: () => unknown): { text: string | null; pair: StatePair } {
+    const { constants } = this;
+    const traversal = new Traversal(MAX_ENCODED_VALUE_COUNT);
+    let text: string;
     try {
-      const text = encodeState(pair.state, guard);
-      return hasSymbol(text) ? null : text;
+      text = encodeState(state, constants, traversal);
     } catch (error) {
-      if (error instanceof RangeError) return null;
+      if (error instanceof RangeError) return { text: null, pair: [state, computeTwin()] };
       throw error;
     }
+    const nodes = [...traversal.nodeIndexes.keys()];
+    const twin = nodes.length > 0 ? computeTwin() : state;
+    if (traversal.remainingCount < 0) return { text: null, pair: [state, twin] };
+    const twinTraversal = nodes.length > 1 ? new Traversal() : undefined;
+    if (twinTraversal) encodeState(twin, constants, twinTraversal);
+    const shared = nodes.filter((node) => node === twin || twinTraversal?.nodeIndexes.has(node));
+    if (shared.length > 0 && encodeState(state, constants) !== text)
+      throw new TypeError(`evolve of fold "${this.name}" changes an object outside its state; expected a copy of it`);
+    for (const node of shared) constants.watchNode(node);
+    return { text: shared.length > 0 || hasSymbol(text) ? null : text, pair: [state, twin] };
   }
 
   readonly #applyEvent = (state: unknown, event: WireEvent): unknown => {
     try {
-      return refusePromise("evolve", this.fold.evolve(state, normalizeEvent(event)));
+      const next = refusePromise("evolve", this.fold.evolve(state, normalizeEvent(event)));
+      return next === state && !this.constants.hasChangedTemplate ? state : this.constants.detachState(next);
     } catch (cause) {
+      this.constants.hasEvolveTypeError ||= cause instanceof TypeError;
       const subject = `an event of type "${event.type}" with the tags ${JSON.stringify(event.tags ?? [])}`;
       throw new Error(`evolve of fold "${this.name}" failed with ${formatCause(cause)}, on ${subject}`, { cause });
     }

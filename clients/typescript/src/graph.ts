@@ -190,25 +190,6 @@ function findUncopyablePart(node: object, kind: Kind, buffers: Set<ArrayBufferLi
   return key && `a ${node.constructor.name} with the property "${key}"`;
 }
 
-/** Returns the objects that `node` refers to. It is faster than a snapshot, but calls getters. */
-export function listChildren(node: object): object[] {
-  const children: object[] = [];
-  const addValue = (value: unknown) => isNode(value) && children.push(value);
-  if (node instanceof Map) node.forEach((value, key) => (addValue(key), addValue(value)));
-  else if (!ArrayBuffer.isView(node)) (node instanceof Set ? node : Object.values(node)).forEach(addValue);
-  return children;
-}
-
-/** Returns the objects that `root` reaches, including itself. */
-export function collectNodes(
-  root: unknown,
-  getChildren: (node: object) => readonly object[] = listChildren,
-): Set<object> {
-  const nodes = new Set<object>(isNode(root) ? [root] : []);
-  for (const node of nodes) for (const child of getChildren(node)) nodes.add(child);
-  return nodes;
-}
-
 /** Returns the kind of an array or plain object as JSON sees it: with the values of its getters. */
 export function getJSONKind(node: object): Kind {
   const kind = getKind(node);

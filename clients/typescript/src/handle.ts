@@ -31,9 +31,8 @@ export interface RegisterOptions {
   /** The estimated memory of large states beyond which idle ones are dropped. Default 256 MiB. */
   maxStateBytes?: number;
   /**
-   * Declares that `decide` changes no state, and that `evolve` changes no module-level object that it puts into a large one.
-   * A decision then does not cost the size of a state without unfrozen module-level objects. It is off by default, since
-   * a change would then give wrong answers. Turn it on for a large, hot state; see journal/bug-typescript-state-views.md.
+   * Declares that `decide` changes no state. It then gets a large state itself, once, and no shared object is compared.
+   * Default false, since a change would give wrong answers; see journal/bug-typescript-state-views.md.
    */
   trustsDecide?: boolean;
   /**

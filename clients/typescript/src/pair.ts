@@ -1,64 +1,49 @@
-// A state may refer to objects that exist outside it: the parts of `initialState`, and module-level values that
-// `evolve` puts in. A copy of `const CANCELED = {}` would fail `state.status === CANCELED`, and nothing in a value
-// says where it comes from. So each event is folded into two states. An object that both contain is the application's.
+// A resident state is kept twice, and each event is folded into both copies. An object that both contain is the
+// application's own, so copies and views must keep its identity.
 
-import { collectNodes } from "./graph.js";
-import { copyNodes, findAncestors, listNodes, type Snapshot, type Snapshots } from "./snapshot.js";
+import { checkCopyable, getKind, isNode, type Kind } from "./graph.js";
 
-/** Two results of the same fold. `decide` never sees the twin. */
-export class StatePair {
-  /** The objects of `state` at the last scan. */
-  snapshots: Snapshots = new Map();
-  /** Those of them that the twin has too. */
-  shared: Snapshot[] = [];
-  /** The number of objects and values in `snapshots`. */
-  size = 0;
-  /** False if the state has changed since the last scan. */
-  isScanned = false;
-  /** The part of the scan budget that the state has used; see evolve.ts. */
-  scannedSize = 0;
+/** Two results of the same fold. */
+export type StatePair = [state: any, twin: any];
 
-  constructor(
-    public state: unknown,
-    public twin: unknown,
-  ) {}
+/** Receives an object of the application that a copy or a view contains as it is. */
+export type VisitShared = (node: object) => void;
 
-  /** Brings the fields above up to date. `snapshots` are those of `state`. */
-  recordScan(snapshots: Snapshots): void {
-    let hasNewNode = false;
-    this.size = 0;
-    for (const { node, contents } of snapshots.values()) {
-      hasNewNode ||= !this.snapshots.has(node);
-      this.size += 1 + contents.length;
-    }
-    const candidates = hasNewNode ? collectNodes(this.twin) : listNodes(this.shared);
-    this.shared = [];
-    for (const node of candidates) if (snapshots.has(node)) this.shared.push(snapshots.get(node)!);
-    this.snapshots = snapshots;
-    this.isScanned = true;
-  }
+/** Returns an independent copy of a pair, which shares the objects that the pair shares. */
+export function copyPair(pair: StatePair, visitShared?: VisitShared): StatePair {
+  const copies = new Map<object, { kind: Kind; twin: unknown; copy: object; twinCopy: object }>();
+  const buffers = new Set<ArrayBufferLike>();
+  const replaceNodes = (contents: unknown[], twinContents: unknown[]) => {
+    twinContents.length = contents.length;
+    contents.forEach((value, index) => {
+      const twin = twinContents[index];
+      twinContents[index] = value;
+      if (!isNode(value)) return;
+      if (value === twin) return visitShared?.(value);
+      let entry = copies.get(value);
+      if (!entry) {
+        const kind = getKind(value);
+        checkCopyable(value, kind, buffers);
+        const { length } = value as unknown[];
+        copies.set(value, (entry = { kind, twin, copy: kind.createEmpty(length), twinCopy: kind.createEmpty(length) }));
+      }
+      contents[index] = entry.copy;
+      twinContents[index] = entry.twinCopy;
+    });
+  };
+  const [root, twinRoot] = [[pair[0]], [pair[1]]];
+  replaceNodes(root, twinRoot);
+  copies.forEach(({ kind, twin, copy, twinCopy }, node) => {
+    const contents = kind.readContents(node);
+    const twinContents = contents.some(isNode) && haveSameClass(node, twin) ? kind.readContents(twin) : [];
+    replaceNodes(contents, twinContents);
+    kind.writeContents(copy, contents);
+    kind.writeContents(twinCopy, twinContents);
+  });
+  return [root[0], twinRoot[0]];
+}
 
-  /** Undoes the changes since the last scan to the objects that are not shared. Reports whether there were any. */
-  undoPrivateChanges(): boolean {
-    const shared = new Set(this.shared);
-    const changed: Snapshot[] = [];
-    for (const snapshot of this.snapshots.values())
-      if (!shared.has(snapshot) && (snapshot.hasChanged() || snapshot.hasLostExtensibility())) changed.push(snapshot);
-    if (changed.some((snapshot) => snapshot.hasLostExtensibility() || !snapshot.restoreNode())) {
-      this.state = this.copyState();
-      this.isScanned = false;
-    }
-    return changed.length > 0;
-  }
-
-  /**
-   * Returns a copy of the state as it was at the last scan. It has the shared objects themselves,
-   * except `detached` and those that reach one of them.
-   */
-  copyState(detached: object[] = [], copyValue = copyNodes): unknown {
-    const copied = new Set(this.snapshots.keys());
-    const ancestors = findAncestors(detached, this.snapshots);
-    for (const { node } of this.shared) if (!ancestors.has(node)) copied.delete(node);
-    return copyValue(this.state, copied, this.snapshots);
-  }
+/** It is false only in the pair of a fold that is not deterministic. */
+export function haveSameClass(node: object, twin: unknown): boolean {
+  return isNode(twin) && Object.getPrototypeOf(node) === Object.getPrototypeOf(twin);
 }

@@ -13,9 +13,9 @@ const MAX_ITEM_STATE_COUNT = 4;
 const MIN_IDLE_MS = 1000;
 /** The states of a step are kept this long after the last progress of a lost one. Its command may have ended. */
 const MAX_REBUILD_PAUSE_MS = 10_000;
-/** Each includes the state, its twin and its snapshots. */
-const NODE_BYTES = 400;
-const VALUE_BYTES = 40;
+/** Each includes the state and its twin. */
+const NODE_BYTES = 200;
+const VALUE_BYTES = 32;
 
 export class ResidentState {
   /** An estimate, as of the last measureState. */
@@ -26,21 +26,21 @@ export class ResidentState {
 
   constructor(
     readonly itemKey: string,
-    readonly pair: StatePair,
+    public pair: StatePair,
   ) {}
 
   /** Returns the growth of byteCount. */
   measureState(): number {
     const previous = this.byteCount;
     this.byteCount = 0;
-    const nodes = new Set<object>([[this.pair.state]]);
+    const nodes = new Set<object>([[this.pair[0]]]);
     const countValue = (value: unknown) => {
       this.byteCount += VALUE_BYTES + (typeof value === "string" ? 2 * value.length : 0);
       if (isNode(value)) nodes.add(value);
     };
     for (const node of nodes) {
       this.byteCount += NODE_BYTES;
-      if (ArrayBuffer.isView(node)) this.byteCount += 2 * node.byteLength + 8 * (node as Uint8Array).length;
+      if (ArrayBuffer.isView(node)) this.byteCount += 2 * node.byteLength;
       else if (node instanceof Map) node.forEach((value, key) => (countValue(key), countValue(value)));
       else if (node instanceof Set || Array.isArray(node)) node.forEach(countValue);
       else for (const key in node) (countValue(key), countValue(Object.getOwnPropertyDescriptor(node, key)?.value));

@@ -1,10 +1,11 @@
 import type { SearchCaptures } from "./captures.js";
 import { encodeEvent, encodeJSON, type WireEvent } from "./codec.js";
 import type { CommandCodec, WireCommand } from "./commands.js";
+import { ConstantChange, Constants } from "./constants.js";
 import { checkDecision, type Decision } from "./decide.js";
 import { formatCause, TagstoreError } from "./error.js";
 import { FoldRunner, getItemKey, type Fold, type FoldItem, type Slot } from "./fold.js";
-import { StateGuard } from "./guard.js";
+import { DecisionGuard } from "./guard.js";
 import { classifyJSON, copyJSON, parseJSON } from "./json.js";
 import { RESIDENT_PREFIX, type ResidentStates } from "./resident.js";
 import { copyEvent, copyLimit } from "./request.js";
@@ -65,7 +66,8 @@ interface EncodedDecision {
 export class Rules {
   readonly #foldNames = new Map<Fold, string>();
   readonly #runners = new Map<string, FoldRunner>();
-  readonly #guard: StateGuard;
+  readonly #constants: Constants;
+  readonly #guard: DecisionGuard;
 
   constructor(
     readonly decider: CommandDecider<Event, unknown, readonly FoldItem[], unknown>,
@@ -74,10 +76,11 @@ export class Rules {
     readonly searchCaptures: SearchCaptures,
     private readonly trustsDecide: boolean,
   ) {
-    this.#guard = new StateGuard(Object.values(decider.folds).map((fold) => fold.initialState));
+    this.#constants = new Constants(Object.values(decider.folds).map((fold) => fold.initialState));
+    this.#guard = new DecisionGuard(this.#constants);
     for (const [name, fold] of Object.entries(decider.folds)) {
       this.#foldNames.set(fold, name);
-      this.#runners.set(name, new FoldRunner(name, fold, this.#guard, residents, trustsDecide));
+      this.#runners.set(name, new FoldRunner(name, fold, this.#constants, residents));
     }
   }
 
@@ -94,26 +97,46 @@ export class Rules {
   }
 
   /** Returns the reply to the first steps of `task`, one line for each. */
-  runTask({ slots: taskSlots, steps }: Task): string {
-    for (const { state } of taskSlots) this.residents.markUsed(state);
+  runTask({ slots, steps }: Task): string {
+    for (const { state } of slots) this.residents.markUsed(state);
     this.residents.evictStates();
-    this.#guard.acceptChanges();
+    this.#constants.acceptChanges();
+    for (;;) {
+      const reply = this.#runSteps(
+        steps,
+        slots.map((slot) => ({ ...slot })),
+      );
+      const isInvalid = this.#guard.finishTask();
+      const changes = this.#constants.undoChanges();
+      if (reply !== undefined && !isInvalid && changes === "none") return reply;
+      // Any of them may have seen the change, or contain what is now a template.
+      this.residents.dropAllStates();
+      this.#constants.hasChangedTemplate ||= changes === "impure";
+    }
+  }
+
+  /** Returns nothing if the task must run again. Once a template has been changed, it finds the step that does so. */
+  #runSteps(steps: Step[], taskSlots: Slot[]): string | undefined {
     const deadline = performance.now() + MAX_TASK_DURATION_MS;
     let reply = "";
-    for (let index = 0; index < steps.length;) {
-      const step = steps[index]!;
+    for (const step of steps) {
       const slots = "slots" in step ? step.slots.map((index) => taskSlots[index]!) : [];
-      let [line, stepCount] = ["", 1];
+      const previousSlots = this.#constants.hasChangedTemplate ? slots.map((slot) => ({ ...slot })) : undefined;
+      let line: string;
       try {
-        if (this.#trackLostStates(step, slots)) line = this.#encodeFailure(slots);
-        else if ("events" in step) [line, stepCount] = this.#foldSteps(slots[0]!, listEventSteps(steps, index));
-        else line = this.#runStep(step, slots);
+        line = this.#trackLostStates(step, slots) ? this.#encodeFailure(slots) : this.#runStep(step, slots);
       } catch (error) {
+        if (error instanceof ConstantChange && !previousSlots) return undefined;
         line = this.#encodeFailure(slots, formatCause(error));
       }
-      reply += `${line}\n`.repeat(stepCount);
-      index += stepCount;
-      if (reply.length >= FULL_REPLY_LENGTH || performance.now() >= deadline) break;
+      const changes = previousSlots ? this.#constants.undoChanges() : "none";
+      if (changes === "repeatable") return undefined;
+      if (changes === "impure") {
+        this.residents.dropAllStates();
+        return `${reply}${this.#encodeFailure(previousSlots!, "a function changes an object outside its state; expected a copy of it")}\n`;
+      }
+      reply += `${line}\n`;
+      if (reply.length >= FULL_REPLY_LENGTH || performance.now() >= deadline + this.#guard.overheadMs) break;
     }
     return reply;
   }
@@ -137,7 +160,6 @@ export class Rules {
   readonly #isLost = ({ state }: Slot) => state?.[0] === RESIDENT_PREFIX && !this.residents.findState(state);
 
   #runStep(step: Step, slots: Slot[]): string {
-    this.#guard.checkIntegrity();
     if ("query" in step) return encodeJSON({ items: this.selectItems({ command: step.query }) });
     if ("command" in step) {
       if (!this.commands.canDecode(step))
@@ -151,19 +173,8 @@ export class Rules {
     const [slot] = slots as [Slot];
     const runner = this.#runners.get(slot.fold)!;
     if ("exports" in step) return JSON.stringify({ states: [runner.exportState(slot)] });
-    return JSON.stringify({ states: [(slot.state = runner.copyState(slot))] });
-  }
-
-  /** Returns the line of each of the first `steps`, and their number. No other step can use the states in between. */
-  #foldSteps(slot: Slot, steps: WireEvent[][]): [line: string, stepCount: number] {
-    this.#guard.checkIntegrity();
-    try {
-      const { state, stepCount } = this.#runners.get(slot.fold)!.foldSteps(slot, steps);
-      return [JSON.stringify({ states: [(slot.state = state)] }), stepCount];
-    } catch (error) {
-      this.residents.dropState(slot.state);
-      throw error;
-    }
+    if ("copies" in step) return JSON.stringify({ states: [(slot.state = runner.copyState(slot))] });
+    return this.#foldEvents({ events: step.events, fields: "" }, slots);
   }
 
   /** Returns the line of a step. If it throws, each slot has its previous state or a lost one. */
@@ -174,9 +185,7 @@ export class Rules {
         const runner = this.#runners.get(slot.fold)!;
         const matching = runner.selectEvents(slot, events);
         // A query may name an item twice.
-        states.push(
-          matching.length > 0 ? (states[slots.indexOf(slot)] ?? runner.foldSteps(slot, [matching]).state) : null,
-        );
+        states.push(matching.length > 0 ? (states[slots.indexOf(slot)] ?? runner.foldEvents(slot, matching)) : null);
       }
     } catch (error) {
       for (const [index, { state }] of slots.entries())
@@ -189,9 +198,10 @@ export class Rules {
 
   #runCommand(step: RunStep, slots: Slot[]): EncodedDecision {
     return this.commands.useCommand(step, (getCommand) => {
-      const pairs = slots.map((slot) => this.#runners.get(slot.fold)!.readPair(slot));
+      const sources = slots.map((slot) => this.#runners.get(slot.fold)!.getSource(slot));
       const callDecide = (states: unknown[]) => this.#callDecide(getCommand(), states);
-      return this.trustsDecide ? callDecide(pairs.map(({ state }) => state)) : this.#guard.runDecide(pairs, callDecide);
+      if (!this.trustsDecide) return this.#guard.runDecide(sources, callDecide);
+      return callDecide(sources.map(({ pair, copyState }) => (pair ? pair[0] : copyState())));
     });
   }
 
@@ -205,18 +215,9 @@ export class Rules {
       throw new RangeError(`the decision has ${encoded.length} characters; the maximum is ${MAX_LINE_LENGTH}`);
     const fields = encoded.slice(1, -1) + ",";
     if (classifyJSON(wireEvents) !== "exact") return { fields, events: parseJSON(encoded).events };
-    // The events may contain parts of the states, which are restored and then folded.
+    // The events may contain parts or views of the states into which they are folded.
     return { fields, events: copyJSON(wireEvents) as WireEvent[] };
   }
-}
-
-/** Returns the events of the consecutive steps from `start` that fold into one slot. */
-function listEventSteps(steps: Step[], start: number): WireEvent[][] {
-  const eventSteps: WireEvent[][] = [];
-  const [slotIndex] = (steps[start] as { slots: number[] }).slots;
-  for (let index = start, step; (step = steps[index++]) && "events" in step && step.slots[0] === slotIndex;)
-    eventSteps.push(step.events);
-  return eventSteps;
 }
 
 function hasSameItems(items: WireItem[], others: WireItem[]): boolean {

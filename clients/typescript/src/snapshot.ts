@@ -1,6 +1,6 @@
 // Records the objects of a value, to find and undo changes to them, and to copy some of them.
 
-import { checkCopyable, getKind, haveSameElements, isNode, OPAQUE, type Kind } from "./graph.js";
+import { getKind, haveSameElements, isNode, OPAQUE, type Kind } from "./graph.js";
 
 /** The contents of one object at one moment. */
 export class Snapshot {
@@ -83,18 +83,6 @@ export function takeSnapshots(
   if (isNode(root)) visitNode(root);
   for (const { children } of snapshots.values()) children.forEach(visitNode);
   return snapshots;
-}
-
-/** Returns the snapshots of a state, and reuses the current ones of `findPrevious`. Throws for what a state must not have. */
-export function takeStateSnapshots(state: unknown, findPrevious?: (node: object) => Snapshot | undefined): Snapshots {
-  const buffers = new Set<ArrayBufferLike>();
-  return takeSnapshots(state, (node) => {
-    const known = findPrevious?.(node);
-    if (known && !known.hasChanged() && !known.hasLostExtensibility() && !ArrayBuffer.isView(node)) return known;
-    const kind = getKind(node);
-    checkCopyable(node, kind, buffers);
-    return new Snapshot(node, kind);
-  });
 }
 
 export function listChanged(snapshots: Iterable<Snapshot>): Snapshot[] {

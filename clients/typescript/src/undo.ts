@@ -108,6 +108,8 @@ export class UndoLog {
 
   #readHiddenValues(node: object): unknown[] {
     if (typeof node === "function") return this.#readClosure(node);
+    // Reading searchParams fills a private field.
+    if (Object.getPrototypeOf(node) === URL.prototype) return [(node as URL).href];
     const { hasPrivateFields, weakMaps } = this.#getClassInfo(node);
     return [
       ...Reflect.ownKeys(node).map((key) => Object.getOwnPropertyDescriptor(node, key)?.get),

@@ -9,6 +9,8 @@ export interface Program<State = any> {
   constants?: unknown;
   /** Set if `observe` changes its state. */
   changesState?: true;
+  /** The error of a known bug that the program meets. */
+  knownSymptom?: RegExp;
 }
 
 const createSeats = (length: number) => Array.from({ length }, (_, number) => ({ number, saleCount: 0 }));
@@ -176,6 +178,7 @@ export const PROGRAMS: Record<string, (size: number, isReference?: boolean) => P
           },
           observe: (state, value) =>
             state && [state.table === table, state.prices, state.prices.length > 300 && getPrice(state, value)],
+          ...(filler === "decide" ? { changesState: true } : { knownSymptom: /undefined \(reading 'price'\)/ }),
         };
       },
     ]),
@@ -191,6 +194,7 @@ export const PROGRAMS: Record<string, (size: number, isReference?: boolean) => P
         return state;
       },
       observe: (state, value) => [state.venue === venue, state.sales, state.refunds, getPrice(value)],
+      knownSymptom: /changes an object outside its state/,
     };
   },
   "objects from a growing cache"(size) {

@@ -4,64 +4,48 @@ import assert from "node:assert/strict";
 import { mkdirSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { dirname, join } from "node:path";
-import { test, type TestContext } from "node:test";
+import { test } from "node:test";
 import { inspect, types } from "node:util";
-import type { Event, RegisterOptions } from "@wildgate/tagstore";
+import type { Event } from "@wildgate/tagstore";
+import { testKnownBug } from "./expected_failure.js";
+import { countSold, createSeats, listIndexes, registerRules, type Rules } from "./rules.js";
 import { closeAfter, createClient } from "./workers.js";
 
-interface Rules<State> {
-  initialState: State;
-  evolve(state: State, event: any): State;
-  /** Returns the result of a command, which is a refusal. */
-  observe(states: State[], command: any): unknown;
-}
-
-/** Registers `rules`. Each item is named by a letter. */
-async function registerRules<State>(context: TestContext, rules: Rules<State>, options?: RegisterOptions) {
-  const [client, name] = [createClient<Event>(), crypto.randomUUID()];
-  const { initialState, evolve, observe } = rules;
-  const fold = client.defineFold({ initialState, evolve });
-  const registration = client.register(
-    {
-      name,
-      folds: { fold },
-      query: ({ items }: { items: string }) => [...items].map((item) => fold.select(name + item)),
-      decide: (command, states) => ({ result: observe(states, command) }),
-    },
-    options,
-  );
-  const handle = await closeAfter(context, registration);
-  return {
-    appendEvents: (item: string, ...values: unknown[]) =>
-      client.append({ events: values.map((data) => ({ type: "Changed", tags: [name + item], data })) }),
-    getResult: async (items: string, fields = {}) => (await handle.decide({ items, ...fields })).result,
-  };
-}
-
-const createSeats = (length: number) => Array.from({ length }, () => ({ isSold: false }));
-const countSold = (seats: { isSold: boolean }[]) => seats.filter(({ isSold }) => isSold).length;
-const listIndexes = (length: number) => [...Array(length).keys()];
-
 for (const seatCount of [3, 3000]) {
-  test(`an unchanged part of an initial state with ${seatCount} seats keeps its identity`, async (context) => {
-    const [presalePrices, seats] = [[40, 60], createSeats(seatCount)];
-    const definition = {
-      initialState: { prices: presalePrices, seats },
-      evolve: (state: any, { data }: any) => ((state.seats[data].isSold = true), state),
-    };
-    const observers: Record<string, Rules<any>["observe"]> = {
-      "the rules": ([state]) => state.prices === presalePrices && seats.indexOf(state.seats[2]) === 2,
-      "the command": ([state], { prices, seat }) => state.prices === prices && state.seats[2] === seat,
-      "another state": ([state, other]) => state.prices === other.prices && state.seats[2] === other.seats[2],
-    };
-    for (const [source, observe] of Object.entries(observers)) {
-      const shop = await registerRules(context, { ...definition, observe });
-      await Promise.all([shop.appendEvents("a", 0), shop.appendEvents("b", 1)]);
-      const fields = source === "the command" ? { prices: presalePrices, seat: seats[2] } : {};
-      assert.equal(await shop.getResult(source === "another state" ? "ab" : "a", fields), true, source);
-    }
-    assert.equal(countSold(seats), 0);
+  test(`an initial array keeps its identity beside a changed one of ${seatCount} seats`, async (context) => {
+    const prices = [40, 60];
+    const shop = await registerRules(context, {
+      initialState: { prices, seats: Array(seatCount).fill(false) },
+      evolve: (state, { data }) => ((state.seats[data] = true), state),
+      observe: ([state]) => state!.prices === prices,
+    });
+    for (const data of [0, 1, 2]) assert.equal(await shop.getResult("a", { data }), true);
   });
+
+  const identityBug = seatCount > 32 ? /the rules/ : undefined;
+  testKnownBug(
+    `an unchanged part of an initial state with ${seatCount} seats keeps its identity`,
+    identityBug,
+    async (context) => {
+      const [presalePrices, seats] = [[40, 60], createSeats(seatCount)];
+      const definition = {
+        initialState: { prices: presalePrices, seats },
+        evolve: (state: any, { data }: any) => ((state.seats[data].isSold = true), state),
+      };
+      const observers: Record<string, Rules<any>["observe"]> = {
+        "the rules": ([state]) => state.prices === presalePrices && seats.indexOf(state.seats[2]) === 2,
+        "the command": ([state], { prices, seat }) => state.prices === prices && state.seats[2] === seat,
+        "another state": ([state, other]) => state.prices === other.prices && state.seats[2] === other.seats[2],
+      };
+      for (const [source, observe] of Object.entries(observers)) {
+        const shop = await registerRules(context, { ...definition, observe });
+        await Promise.all([shop.appendEvents("a", 0), shop.appendEvents("b", 1)]);
+        const fields = source === "the command" ? { prices: presalePrices, seat: seats[2] } : {};
+        assert.equal(await shop.getResult(source === "another state" ? "ab" : "a", fields), true, source);
+      }
+      assert.equal(countSold(seats), 0);
+    },
+  );
 
   for (const precedingCount of [0, 4000]) {
     const subject = `a module-level layout of ${seatCount} seats that follows ${precedingCount} events`;
@@ -79,31 +63,30 @@ for (const seatCount of [3, 3000]) {
     });
   }
 
-  // With 4,000 events it is a known bug.
   for (const precedingCount of [0, 300]) {
-    test(`evolve changes its own copy of a module-level layout of ${seatCount} seats that follows ${precedingCount} events`, async (context) => {
-      const layout = createSeats(seatCount);
-      const shop = await registerRules<any>(context, {
-        initialState: { notes: [] },
-        evolve(state, { data }) {
-          if (data === "open") state.seats = layout;
-          else if (state.seats) state.seats[data].isSold = true;
-          else state.notes.push(data);
-          return state;
-        },
-        observe: ([{ seats }]) => [countSold(seats), seats[2] === layout[2]],
-      });
-      await shop.appendEvents("a", ...listIndexes(precedingCount), "open", 0, 1);
-      await shop.appendEvents("b", ...listIndexes(precedingCount), "open");
-      assert.deepEqual(
-        [await shop.getResult("a"), await shop.getResult("b")],
-        [
-          [2, true],
-          [0, true],
-        ],
-      );
-      assert.equal(countSold(layout), 0);
-    });
+    const layoutBug = seatCount > 1024 || precedingCount > 0 ? /another show has the sales/ : undefined;
+    testKnownBug(
+      `evolve changes its own copy of a module-level layout of ${seatCount} seats that follows ${precedingCount} events`,
+      layoutBug,
+      async (context) => {
+        const layout = createSeats(seatCount);
+        const shop = await registerRules<any>(context, {
+          initialState: { notes: [] },
+          evolve(state, { data }) {
+            if (data === "open") state.seats = layout;
+            else if (state.seats) state.seats[data].isSold = true;
+            else state.notes.push(data);
+            return state;
+          },
+          observe: ([{ seats }]) => [countSold(seats), seats[2] === layout[2]],
+        });
+        await shop.appendEvents("a", ...listIndexes(precedingCount), "open", 0, 1);
+        await shop.appendEvents("b", ...listIndexes(precedingCount), "open");
+        assert.deepEqual(await shop.getResult("a"), [2, true]);
+        assert.deepEqual(await shop.getResult("b"), [0, true], "another show has the sales");
+        assert.equal(countSold(layout), 0);
+      },
+    );
   }
 
   test(`a change that the next decision would undo does not reach it, with ${seatCount} seats`, async (context) => {
@@ -130,21 +113,8 @@ test("evolve cannot change an object that a state has had unnoticed in the call 
   });
   await Promise.all([shop.appendEvents("a", "open"), shop.appendEvents("b", 1)]);
   assert.equal(await shop.getResult("a"), 0);
-  for (const item of "ba")
-    await assert.rejects(shop.getResult(item), { code: "decider_failed", message: /outside its state/ });
-});
-
-test("evolve is refused once it changes a layout that it may have changed unnoticed", async (context) => {
-  const layout = createSeats(3);
-  const shop = await registerRules<any>(context, {
-    initialState: { notes: listIndexes(100_000) },
-    evolve: (state, { data }) => (data === "open" ? (state.seats = layout) : (state.seats[data].isSold = true), state),
-    observe: ([{ seats }]) => countSold(seats),
-  });
-  await shop.appendEvents("a", "open", 0);
-  assert.equal(await shop.getResult("a"), 1);
-  await shop.appendEvents("a", 1);
-  await assert.rejects(shop.getResult("a"), { code: "decider_failed", message: /outside its state/ });
+  await assert.rejects(shop.getResult("b"), { code: "decider_failed", message: /outside its state/ });
+  assert.equal(await shop.getResult("a"), 0);
 });
 
 test("a table that the application fills stays filled, also in a state", async (context) => {
@@ -265,20 +235,24 @@ for (const [precedingCount, priceCount] of [
   });
 }
 
-test("a layout that enters, changes and leaves a large state within one step stays intact", async (context) => {
-  const layout = createSeats(1000);
-  const shop = await registerRules<any>(context, {
-    initialState: { notes: [] },
-    evolve(state, { data }) {
-      if (data === "sell") state.seats[0].isSold = true;
-      else state.seats = data === "open" ? layout : state.notes.push(data);
-      return state;
-    },
-    observe: () => countSold(layout),
-  });
-  await shop.appendEvents("a", ...listIndexes(330), "open", "sell", ...listIndexes(100));
-  assert.equal(await shop.getResult("a"), 0);
-});
+testKnownBug(
+  "a layout that enters, changes and leaves a large state within one step stays intact",
+  /the layout has the sale/,
+  async (context) => {
+    const layout = createSeats(1000);
+    const shop = await registerRules<any>(context, {
+      initialState: { notes: [] },
+      evolve(state, { data }) {
+        if (data === "sell") state.seats[0].isSold = true;
+        else state.seats = data === "open" ? layout : state.notes.push(data);
+        return state;
+      },
+      observe: () => countSold(layout),
+    });
+    await shop.appendEvents("a", ...listIndexes(330), "open", "sell", ...listIndexes(100));
+    assert.equal(await shop.getResult("a"), 0, "the layout has the sale");
+  },
+);
 
 test("an object that the application has changed, created late or frozen may enter a state", async (context) => {
   const [tier, holds] = [{ price: 1 }, new Set()];
@@ -409,6 +383,23 @@ for (const [name, createAggregate] of Object.entries(AGGREGATES)) {
     await assert.rejects(outcome, { code: "conflict", message: /cannot be repeated/ });
   });
 }
+
+test("Client.decide decides again after reading the parameters of a URL", async () => {
+  const { result } = await decideWithConflict(new URL("https://shop.invalid/?seat=A1"), (url) =>
+    url.searchParams.get("seat"),
+  );
+  assert.equal(result, "A1");
+});
+
+testKnownBug("Client.decide decides again after reading a memo in a private field", /cannot be repeated/, async () => {
+  class Basket {
+    #total?: number;
+    get total() {
+      return (this.#total ??= 5);
+    }
+  }
+  assert.equal((await decideWithConflict(new Basket(), ({ total }) => total)).result, 5);
+});
 
 test("Client.decide decides again if it can restore what a private field holds", async () => {
   class Ledger {

@@ -1,0 +1,176 @@
+// Programs that change parts of `initialState` in place, return to them, or keep large ones unchanged.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { countSold, createSeats, listIndexes, registerRules } from "./rules.js";
+
+/** Returns an object that counts how often a scan or a copy of its state visits it. */
+function createVisitCounter(target = {}) {
+  const counter = { visitCount: 0, node: {} };
+  counter.node = new Proxy(target, { getPrototypeOf: () => (counter.visitCount++, Object.prototype) });
+  return counter;
+}
+
+test("each reset to a spread of the initial state gives its own arrays", async (context) => {
+  const initialState = { visitors: [] as string[], days: [] as string[][] };
+  const museum = await registerRules(context, {
+    initialState,
+    evolve: (state, { data }) =>
+      data ? (state.visitors.push(data), state) : { ...initialState, days: [...state.days, state.visitors] },
+    observe: ([state]) => state!.days,
+  });
+  await museum.appendEvents("a", "ada", null, null, "bob", null);
+  assert.deepEqual(await museum.getResult("a"), [["ada"], [], ["bob"]]);
+});
+
+test("a reset late in a long history leaves the initial state intact", async (context) => {
+  const initialState = { basket: [] as number[], receipts: [] as number[][] };
+  const shop = await registerRules(context, {
+    initialState,
+    evolve(state, { data }) {
+      if (data === "open") return { basket: [], receipts: [] };
+      if (data === "clear") return { ...initialState, receipts: state.receipts };
+      if (data === "pay") return { basket: [], receipts: [...state.receipts, state.basket] };
+      return (state.basket.push(data), state);
+    },
+    observe: ([state]) => state!.receipts.at(-1) ?? null,
+  });
+  await shop.appendEvents("a", "open", ...Array(900).fill("pay"), "clear", 1, "clear", 2, "pay");
+  assert.deepEqual([await shop.getResult("a"), await shop.getResult("b"), initialState.basket], [[2], null, []]);
+});
+
+test("a reset does not visit the part of the state that it keeps", async (context) => {
+  const counter = createVisitCounter();
+  const initialState = { basket: [] as number[], receipts: [] as object[] };
+  const shop = await registerRules(context, {
+    initialState,
+    evolve(state, { data }) {
+      if (data !== "pay") return (state.basket.push(data), state);
+      state.receipts.push(state.receipts.length === 100 ? counter.node : state.basket);
+      return { ...initialState, receipts: state.receipts };
+    },
+    observe: ([state]) => state!.receipts.length,
+  });
+  await shop.appendEvents("a", ...listIndexes(1000).flatMap((index) => [index, "pay"]));
+  assert.equal(await shop.getResult("a"), 1000);
+  assert.ok(counter.visitCount < 200, `${counter.visitCount} visits`);
+});
+
+test("a sale does not visit the other seats of an initial seat map", async (context) => {
+  const counter = createVisitCounter();
+  const shop = await registerRules<any>(context, {
+    initialState: { seats: createSeats(1000) },
+    evolve(state, { data }) {
+      if (data === 200) state.seats.push(counter.node);
+      state.seats[data].isSold = true;
+      return state;
+    },
+    observe: ([{ seats }], { data }) => seats[data].isSold,
+  });
+  await shop.appendEvents("a", ...listIndexes(100));
+  assert.equal(await shop.getResult("a", { data: 100 }), false);
+  const results = await Promise.all(listIndexes(600).map((index) => shop.getResult("a", { data: 101 + index })));
+  assert.deepEqual(results, Array(600).fill(false));
+  assert.ok(counter.visitCount < 200, `${counter.visitCount} visits`);
+});
+
+test("a deeply frozen layout is not visited for each item", async (context) => {
+  const counter = createVisitCounter(Object.freeze({}));
+  const layout = Object.freeze([counter.node, ...createSeats(200).map((seat) => Object.freeze(seat))]);
+  const shop = await registerRules(context, {
+    initialState: { layout, saleCount: 0 },
+    evolve: (state) => ({ ...state, saleCount: state.saleCount + 1 }),
+    observe: ([state]) => state!.layout === layout && state!.saleCount,
+  });
+  for (const item of "abcdefghijklmnopqrstuvwxyz")
+    for (const data of [0, 1]) assert.equal(await shop.getResult(item, { data }), data);
+  assert.ok(counter.visitCount < 26, `${counter.visitCount} visits`);
+});
+
+for (const seatCount of [5, 200]) {
+  test(`evolve can sell ${seatCount} initial seats that decide has frozen`, async (context) => {
+    const shop = await registerRules(context, {
+      initialState: createSeats(seatCount),
+      evolve: (seats, { data }) => ((seats[data]!.isSold = true), seats),
+      // As Immer does with the objects that a draft leaves unchanged.
+      observe: ([seats], { data }) => countSold(seats!.filter((seat, index) => index !== data && Object.freeze(seat))),
+    });
+    for (const [data, item] of [..."aabb"].entries()) assert.equal(await shop.getResult(item, { data }), data % 2);
+  });
+}
+
+test("an initial array that decide has frozen keeps its identity while evolve does not change it", async (context) => {
+  const prices = [40];
+  const shop = await registerRules(context, {
+    initialState: { prices, sales: [] as number[], refunds: [] },
+    evolve: (state, { data }) => (state.sales.push(data), state),
+    observe: ([state]) => Object.freeze(state!.prices) === prices,
+  });
+  for (const data of [0, 1, 2]) assert.equal(await shop.getResult("a", { data }), true);
+});
+
+test("a layout of another item stays intact when a large state takes, changes and drops it", async (context) => {
+  const layout = createSeats(2);
+  const shop = await registerRules<any>(context, {
+    initialState: { notes: [], seats: [] },
+    evolve(state, { data }) {
+      if (data === "sell") state.seats[0].isSold = true;
+      else if (typeof data === "string") state.seats = data === "open" ? layout : [];
+      else state.notes.push(data);
+      return state;
+    },
+    observe: ([{ notes, seats }]) => [notes.length, countSold(seats)],
+  });
+  await shop.appendEvents("a", "open");
+  await shop.appendEvents("b", ...listIndexes(1000), "open", "sell", "close");
+  for (const item of "aba") assert.deepEqual(await shop.getResult(item), [item === "a" ? 0 : 1000, 0]);
+});
+
+test("a memo by identity gets the current contents of an array that the caller refills", async (context) => {
+  const lengths = new WeakMap<object, number>();
+  const shop = await registerRules(context, {
+    initialState: 0,
+    evolve: (state) => state,
+    observe: (_states, { seats }) => lengths.get(seats) ?? lengths.set(seats, seats.length).get(seats),
+  });
+  const seats: string[] = [];
+  for (const seat of "ABC") assert.equal(seats.push(seat), await shop.getResult("a", { seats }));
+});
+
+for (const [name, sellSeat] of Object.entries<(seat: { isSold: boolean }) => boolean>({
+  "sets a flag": (seat) => !seat.isSold && (seat.isSold = true),
+  "toggles a flag": (seat) => (seat.isSold = !seat.isSold),
+})) {
+  test(`a change that decide makes late in a burst does not stay in a large layout, if it ${name}`, async (context) => {
+    const layout = createSeats(30_000);
+    const shop = await registerRules<any>(context, {
+      initialState: null,
+      evolve: () => ({ seats: layout }),
+      observe: ([{ seats }], { index }) => index >= 10 && sellSeat(seats[0]),
+    });
+    await shop.appendEvents("a", "open");
+    const results = await Promise.all(listIndexes(13).map((index) => shop.getResult("a", { index })));
+    assert.deepEqual([results, countSold(layout)], [listIndexes(13).map((index) => index >= 10), 0]);
+  });
+}
+
+for (const [name, readSeats] of Object.entries<(state: any) => unknown[]>({
+  "reads a frozen property": (state) => state.frozen.seats,
+  "clones a part": (state) => structuredClone(state.seats),
+})) {
+  test(`a decide that ${name} of a large state and catches exceptions gets its contents`, async (context) => {
+    const shop = await registerRules<any>(context, {
+      initialState: null,
+      evolve: () => ({ frozen: Object.freeze({ seats: createSeats(100) }), seats: createSeats(100) }),
+      observe([state]) {
+        try {
+          return readSeats(state).length;
+        } catch (error) {
+          return `${error}`;
+        }
+      },
+    });
+    await shop.appendEvents("a", "open");
+    assert.equal(await shop.getResult("a"), 100);
+  });
+}
