@@ -16,9 +16,9 @@ on 32 cores with a load average of 130 to 360, so their times are rough.
 | A commit batch beyond the peer frame of 128 MiB | Calculated | A batch ends at 768 KiB, [including dependencies](bug-chain-dependencies-memory.md). One more request adds under 20 MB: 4,096 events of 64 tags, 2,048 guards and 65,536 dependencies. Lock operations have bounded messages of their own |
 | The sequencer's snapshot has no reserved space | `TestSnapshotWithoutSpaceDelaysNoEntry` | A failed snapshot is repeated, and the log continues in its own reserve. A voter that must install a snapshot on a full disk acknowledges nothing until space returns |
 
-## Open: whole-log reads delay other clients of their gateway
+## Not fixed: whole-log reads delay other clients of their gateway
 
 Beside eight such reads, a light client's median rose from 10 ms to 28–49 ms on nodes of two threads. Its p99 was 104 to 185 ms, against 37 to 161 without them. No call failed. The ranges already wait
 behind small lookups, but a third of the node's time went to copying their events from the log's tail in partition tasks, outside package `bulk`. Running every such range as a scan gave a median
 of 19 to 29 ms against 28 to 32, an equal p99, and 35% fewer pages, in three concurrent pairs of runs. It was not kept. The rest is the competition for two cores, for which Go has no priorities.
-There is no expected failure, because only a timed test could show it.
+No call stalls or fails, so the README lists this as a limit. There is no expected failure, because only a timed test could show it.

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 // These tests run the default of applications, in which no process trusts its peers.
@@ -62,4 +64,17 @@ func TestIsolatedSaleRecoversWhileTheLoadContinues(t *testing.T) {
 			})
 		})
 	}
+}
+
+// With TrustsPeers, the same processors pass this in TestSaleRecoversWhileTheLoadContinues. See journal/bug-decide-foreign-settings.md.
+func TestIsolatedSaleRecoversFromAnOutageAtTheLoadOfTrustingPeers(t *testing.T) {
+	runScenario(t, repeatRoles(allRoles, 3), func(cluster scenario) {
+		s := &sale{scenario: cluster, isIsolated: true, hasSlowProcessors: true}
+		s.startSale()
+		s.advanceTime(time.Second)
+		s.stopAllNodes(3 * time.Second)
+		_, err := s.measureRecovery()
+		knownbug.Expect(t, "no recovery", err)
+		s.clients.isRunning = false
+	})
 }

@@ -28,8 +28,9 @@ type sale struct {
 	scenario
 	// hasBaskets gives one purchase in four a second show, and hasPromos one in ten a promo code.
 	hasBaskets, hasPromos bool
-	// isIsolated makes every process fold all events of the hot show and take its lock in turn, on processors four times as fast.
-	isIsolated bool
+	// isIsolated makes every process fold all events of the hot show and take its lock in turn, on processors four times as fast
+	// unless hasSlowProcessors is set.
+	isIsolated, hasSlowProcessors bool
 	// burst has the calls that arrived together, none of which may be refused.
 	burst []*decisionCall
 }
@@ -37,7 +38,7 @@ type sale struct {
 func (s *sale) startSale() {
 	s.clients.isRunning = true
 	runCost := saleRunCost
-	if s.isIsolated {
+	if s.isIsolated && !s.hasSlowProcessors {
 		runCost /= 4
 	}
 	s.startProcesses(applicationSettings{
