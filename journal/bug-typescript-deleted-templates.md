@@ -30,8 +30,9 @@ item wrote to it, so each reset and each first sale of a seat cost the size of t
   dropped all states and halved the task, so a large state was folded again without end.
 - An initial object that `decide` has frozen becomes a template if `evolve` has changed others of its family, and throws a `TypeError`.
 - An object whose contents differ from those in an earlier command is no constant, so the rules get only its copy.
+- The estimate of a state's memory skips the holes of an array. With IDs up to 1e8 as indexes, 36 decisions took over 50 s; now 0.5 s of CPU time, and 17.5 s in the release.
 
-**Test.** `clients/typescript/test/templates.test.ts` has one test for each row, except the seats that `evolve` creates.
+**Test.** `clients/typescript/test/templates.test.ts` has one test for each row, except the seats that `evolve` creates, and one for the holes.
 
 **Cost.** Three bugs of the release that the third fix had closed are open again, each with expected failures in `states.test.ts` or `programs.ts`:
 

@@ -42,7 +42,9 @@ export class ResidentState {
       this.byteCount += NODE_BYTES;
       if (ArrayBuffer.isView(node)) this.byteCount += 2 * node.byteLength;
       else if (node instanceof Map) node.forEach((value, key) => (countValue(key), countValue(value)));
-      else if (node instanceof Set || Array.isArray(node)) node.forEach(countValue);
+      else if (node instanceof Set) node.forEach(countValue);
+      // The forEach of an array visits its holes too.
+      else if (Array.isArray(node)) Object.values(node).forEach(countValue);
       else for (const key in node) (countValue(key), countValue(Object.getOwnPropertyDescriptor(node, key)?.value));
     }
     return this.byteCount - previous;

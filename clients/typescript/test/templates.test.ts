@@ -174,3 +174,15 @@ for (const [name, readSeats] of Object.entries<(state: any) => unknown[]>({
     assert.equal(await shop.getResult("a"), 100);
   });
 }
+
+test("measuring a state does not visit the holes of a sparse array", async (context) => {
+  let holeCount = 0;
+  const countHoles = { has: (target: object, key: PropertyKey) => key in target || (holeCount++, false) };
+  const shop = await registerRules<any>(context, {
+    initialState: undefined,
+    evolve: (orders = new Proxy([], countHoles), { data }) => ((orders[data] = "paid".repeat(50)), orders),
+    observe: ([orders]) => orders.length,
+  });
+  await shop.appendEvents("a", 100_000);
+  assert.deepEqual([await shop.getResult("a"), holeCount], [100_001, 0]);
+});
