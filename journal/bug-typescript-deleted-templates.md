@@ -32,6 +32,11 @@ item wrote to it, so each reset and each first sale of a seat cost the size of t
 - An object whose contents differ from those in an earlier command is no constant, so the rules get only its copy.
 - The estimate of a state's memory skips the holes of an array. With IDs up to 1e8 as indexes, 36 decisions took over 50 s; now 0.5 s of CPU time, and 17.5 s in the release.
 
+A second independent tester (a model) found two regressions of this version. An array that used to be copied with a large sibling stayed shared, so a push and a
+pop within one task showed twice, and in other items. The siblings of templates are now compared after each fold, at the cost of their size. An object without
+such a sibling still has that gap, as in the release, if the state is resident or the constants are large. And one write by `decide` made every later decision
+compare a whole catalog; that now ends when there is a new template. The last two tests of the file below show them.
+
 **Test.** `clients/typescript/test/templates.test.ts` has one test for each row, except the seats that `evolve` creates, and one for the holes.
 
 **Cost.** Three bugs of the release that the third fix had closed are open again, each with expected failures in `states.test.ts` or `programs.ts`:

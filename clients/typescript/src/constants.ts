@@ -39,6 +39,8 @@ export class Constants {
   readonly #initialNodes: object[] = [];
   #watched: Constant[] = [];
   readonly #discovered: Constant[] = [];
+  /** The watched constants that are no templates, in families that have one. */
+  #siblings: Constant[] = [];
   #watchedSize = 0;
   #templateCount = 0;
   #discoveredCount = 0;
@@ -76,8 +78,14 @@ export class Constants {
 
   /** Throws ConstantChange if a constant has changed, unless they are too large to compare after each event. */
   checkSmallConstants(): void {
+    this.checkSiblings();
     if (this.#watchedSize <= MAX_SMALL_SIZE && this.#watched.some(({ snapshot }) => snapshot.hasChanged()))
       throw new ConstantChange();
+  }
+
+  /** Throws ConstantChange if a sibling of a template has changed. A later event of the task could reverse that. */
+  checkSiblings(): void {
+    if (this.#siblings.some(({ snapshot }) => snapshot.hasChanged())) throw new ConstantChange();
   }
 
   /** Returns the index of `node` if it is a shared part of an initial state. */
@@ -139,6 +147,7 @@ export class Constants {
     this.#watched = this.#watched.filter(
       ({ isTemplate, family, index }) => !isTemplate || !family.isLarge || index === undefined,
     );
+    this.#siblings = this.#watched.filter(({ isTemplate, family }) => !isTemplate && family.hasTemplate);
     return this.#templateCount > previousCount ? "repeatable" : "impure";
   }
 

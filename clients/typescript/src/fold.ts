@@ -125,6 +125,7 @@ export class FoldRunner {
     const resident = this.residents.findState(name)!;
     const [[state, twin], remaining] = [resident.pair, events.slice(index)];
     resident.pair = [remaining.reduce(this.#applyEvent, state), remaining.reduce(this.#applyEvent, twin)];
+    this.constants.checkSiblings();
     this.residents.recordChange(name!);
     return name!;
   }

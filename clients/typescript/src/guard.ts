@@ -44,10 +44,14 @@ export class DecisionGuard {
   /** Cleared once `decide` has had another outcome on views than on real objects. */
   #usesViews = true;
   #hasDamagedTwin = false;
+  #templateCount = 0;
 
   constructor(private readonly constants: Constants) {}
 
   runDecide<Result extends { fields: string }>(sources: StateSource[], decide: Decide<Result>): Result {
+    // What `decide` has changed may have become a template, of which it gets a view or a copy.
+    if (this.#usesViews && this.#templateCount !== this.constants.templateCount) this.#comparesAll = false;
+    this.#templateCount = this.constants.templateCount;
     const isDeferred = this.#isDeferring;
     const shared: Snapshots = isDeferred ? this.#deferred : new Map();
     const visitShared = (node: object) => this.#measureOverhead(() => this.#addSnapshots(node, shared));

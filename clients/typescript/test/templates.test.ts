@@ -186,3 +186,37 @@ test("measuring a state does not visit the holes of a sparse array", async (cont
   await shop.appendEvents("a", 100_000);
   assert.deepEqual([await shop.getResult("a"), holeCount], [100_001, 0]);
 });
+
+test("a change to an initial array that the same burst reverses shows once, and in no other item", async (context) => {
+  const shop = await registerRules(context, {
+    initialState: { seats: Array(100).fill(false), queue: [] as string[] },
+    evolve(state, { data }) {
+      if (data === "join") state.queue.push("ada");
+      else if (data === "leave") state.queue.pop();
+      else state.seats[data] = true;
+      return state;
+    },
+    observe: ([state]) => state!.queue.length,
+  });
+  for (const item of "abab") await shop.getResult(item, { data: 0 });
+  const results = await Promise.all(
+    [{ data: 1 }, { data: "join" }, { data: 2 }, { data: "leave" }].map((fields) => shop.getResult("a", fields)),
+  );
+  assert.ok(
+    results.every((length) => length === 0 || length === 1),
+    `${results}`,
+  );
+});
+
+test("a decide that applies its own event does not visit a large catalog for each command", async (context) => {
+  const counter = createVisitCounter();
+  const shop = await registerRules(context, {
+    initialState: { catalog: { products: [counter.node, ...createSeats(6000)] }, lines: [] as number[] },
+    evolve: (state, { data }) => (state.lines.push(data), state),
+    observe: ([state], { data }) => state!.lines.push(data),
+  });
+  for (const data of [0, 1]) await shop.getResult("a", { data });
+  counter.visitCount = 0;
+  await Promise.all(listIndexes(300).map((data) => shop.getResult("a", { data })));
+  assert.ok(counter.visitCount < 600, `${counter.visitCount} visits`);
+});
