@@ -9,6 +9,7 @@
 **Fix.** It follows the rule of a restore: if the file reaches the head, and no client has appended since the last restore or import, the history forks there.
 
 Its review found that a store's own export then forked it, if an import had written its last event. An export now names its source, as a backup does.
+A further review showed the same for an empty export and the output of `read`, which name none. Those again change nothing, as in the fourth release, and so cannot correct a mistaken `--complete`.
 
 **Test.** `TestImportWithPositionsCorrectsACompleteRestore`, `TestImportOfTheStoresOwnExportChangesNothing`.
 

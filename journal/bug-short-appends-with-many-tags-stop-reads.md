@@ -7,7 +7,10 @@ in 6 runs with 2,000 to 8,000 clients, one count was `unavailable`, and in anoth
 
 **Cause.** A record below 1 KiB neither counted towards the backlog nor passed through the parse cache, so about 60 partitions each hashed all its tags.
 
-**Fix.** A record with 32 tags is large at any length, and its partitions share one parse. It counts as at least 1 KiB in the backlog and in the cache, whose entries have a fixed overhead.
+**Fix.** A record with 32 tags is large at any length, and counts as at least 1 KiB in the backlog.
+
+The first version also let its partitions share one parse. Its reviewer (a model) showed that a node which copies such records then delays ordinary appends for 8 to 11 s instead of 3, and that
+restores took 55% longer. That part is removed; the figures below were measured with it.
 
 **Tests.** `TestBacklogOfSmallRecordsIsBoundedIfTheyHaveManyTags`. No call failed in 4 runs with the fix, which alternated with 4 of those above:
 

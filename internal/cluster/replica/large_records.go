@@ -44,7 +44,7 @@ func (s *recordStore) updateLargeBacklog() {
 		byteCount := 0
 		for slot := 0; slot < len(p.pending) && byteCount <= maxLargeBacklogBytes; slot++ {
 			if commit := &p.pending[slot]; commit.location.isLarge || commit.location.length >= index.MinSharedRecordBytes {
-				if byteCount += index.GetCachedBytes(commit.location.length); byteCount > maxLeadBytes {
+				if byteCount += max(int(commit.location.length), index.MinSharedRecordBytes); byteCount > maxLeadBytes {
 					b.horizon = min(b.horizon, commit.Position)
 				}
 			}

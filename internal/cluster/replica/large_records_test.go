@@ -143,7 +143,6 @@ func TestBacklogOfSmallRecordsIsBoundedIfTheyHaveManyTags(t *testing.T) {
 		}
 		c.runFor(time.Second)
 		require.Equal(t, expected, c.prepareAttempt(newSmallAttempt(), c.a).Status, "%d tags", tagCount)
-		require.Equal(t, expected == protocol.PrepareOverloaded, c.a.replica.records.parseCache.GetRecordBytes() > 0, "the partitions share the parse")
 
 		resume()
 		c.runFor(time.Second)

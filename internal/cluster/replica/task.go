@@ -168,9 +168,6 @@ func (s *recordSource) indexRecord(target *index.Index, record index.RecordLocat
 	if err != nil {
 		return err
 	}
-	if encoded.IsLarge() {
-		return target.ApplyShared(s.parseCache, record, func() (protocol.Record, error) { return encoded, nil })
-	}
 	return target.ApplyRecord(record.Position, record.Timestamp, record.Address, encoded)
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -113,16 +114,13 @@ func TestImportWithPositionsCorrectsACompleteRestore(t *testing.T) {
 	source, path := startRestartableNode(t), t.TempDir()
 	appendShowEvents(t, source.Store, 10)
 	writeTestBackup(t, source.Store, path)
-	exports, options := []string{exportText(t, source.Store, 0), exportText(t, source.Store, 10)}, ImportOptions{KeepsPositions: true}
-	for _, exported := range exports {
-		target := startRestartableNode(t)
-		restoreTestBackup(t, target.Store, path, RestoreOptions{IsComplete: true})
-		for _, store := range []*Store{target.Store, source.Store} {
-			_, err := importText(t, store, exported, options)
-			require.NoError(t, err)
-		}
-		target.requireLastBarePosition(10)
+	target, exported := startRestartableNode(t), exportText(t, source.Store, 0)
+	restoreTestBackup(t, target.Store, path, RestoreOptions{IsComplete: true})
+	for _, store := range []*Store{target.Store, source.Store} {
+		_, err := importText(t, store, exported, ImportOptions{KeepsPositions: true})
+		require.NoError(t, err)
 	}
+	target.requireLastBarePosition(10)
 	source.requireNoFork()
 }
 
@@ -130,6 +128,7 @@ func TestImportOfTheStoresOwnExportChangesNothing(t *testing.T) {
 	source := startRestartableNode(t)
 	requireImport(t, source.Store, `{"type":"Sold"}`, ImportOptions{}, Summary{EventCount: 1, Position: 1})
 	requireImport(t, source.Store, exportText(t, source.Store, 0), ImportOptions{KeepsPositions: true}, Summary{SkippedCount: 1, Position: 1})
+	requireImport(t, source.Store, exportText(t, source.Store, 1), ImportOptions{KeepsPositions: true}, Summary{Position: 1})
 	source.requireNoFork()
 }
 
@@ -138,6 +137,15 @@ func TestOutputOfReadSharesNoPosition(t *testing.T) {
 {"position":2,"timestamp":"2026-01-01T00:00:00Z","type":"Sold"}`
 	imported := startRestartableNode(t)
 	requireImport(t, imported.Store, lines, ImportOptions{KeepsPositions: true}, Summary{EventCount: 2, Position: 2})
+	imported.requireLastBarePosition(0)
+}
+
+func TestOutputOfReadAfterAnExportSharesNoPosition(t *testing.T) {
+	source, imported := startStore(t), startRestartableNode(t)
+	appendShowEvents(t, source, 1)
+	lines := exportText(t, source, 0) + fmt.Sprintf(`{"position":2,"timestamp":%q,"type":"Sold","nextPosition":3}
+{"position":3,"timestamp":%[1]q,"type":"Sold"}`, time.Now().Add(time.Minute).Format(time.RFC3339))
+	requireImport(t, imported.Store, lines, ImportOptions{KeepsPositions: true}, Summary{EventCount: 3, Position: 3})
 	imported.requireLastBarePosition(0)
 }
 

@@ -74,10 +74,12 @@ func (f *importFile) isCopyThrough(position uint64) bool {
 }
 
 // needsFork reports whether an import of file changes the shared position although it writes nothing.
-// A store whose last event was appended by a client is the file's source, not a copy.
+// A store whose last event was appended by a client is the file's source, not a copy. So may be any other
+// store with events, unless the file names another source.
 func (w *exclusiveWrite) needsFork(file *importFile) bool {
 	head := w.state.Head
-	return file.clusterID != w.state.ClusterId && file.isCopyThrough(head) && w.state.ChangePosition == head && (head == 0 || !w.isInProgress()) && w.changesFork(file.sharedPosition)
+	mayBeSource := file.clusterID == w.state.ClusterId || file.clusterID == "" && head > 0
+	return !mayBeSource && file.isCopyThrough(head) && w.state.ChangePosition == head && (head == 0 || !w.isInProgress()) && w.changesFork(file.sharedPosition)
 }
 
 func explainUnchangedStore(err error) error { return fmt.Errorf("%w; nothing was imported", err) }

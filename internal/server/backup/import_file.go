@@ -30,8 +30,8 @@ type importFile struct {
 	sharedPosition *uint64
 	// clusterID is that of the last line's source, if it states one.
 	clusterID string
-	// isFromStore is set if any line comes from a store, and statesFork if from an export that has every sharedPosition.
-	isFromStore, statesFork bool
+	// hasUnknownFork is set if the last line from a store is not from an export that has every sharedPosition.
+	hasUnknownFork bool
 	// isRepetition marks, by index, each append that equals an earlier one with its key.
 	isRepetition []bool
 	// firstUnkeyed is the first append without a key, or zero.
@@ -73,7 +73,7 @@ func validateFile(ctx context.Context, input io.ReadSeeker, options ImportOption
 	if expected := options.ExpectedEventCount; err == nil && expected != 0 && f.eventCount != expected {
 		err = fmt.Errorf("the file has %d events; expected %d (--expected-events)", f.eventCount, expected)
 	}
-	if options.KeepsPositions && f.isFromStore && !f.statesFork {
+	if options.KeepsPositions && f.hasUnknownFork {
 		f.sharedPosition = new(unknownSharedPosition)
 	}
 	eventsDigest.Sum(f.eventsDigest[:0])
@@ -102,7 +102,9 @@ func (f *importFile) addAppend(parsed parsedAppend) {
 	f.eventCount += uint64(len(parsed.Events))
 	f.firstPosition, f.sharedPosition = cmp.Or(f.firstPosition, parsed.linePosition), selectEarlierFork(f.sharedPosition, parsed.export.SharedPosition)
 	f.clusterID = parsed.export.ClusterID
-	f.isFromStore, f.statesFork = f.isFromStore || parsed.isFromStore, f.statesFork || parsed.export.Version >= exportVersion
+	if parsed.isFromStore {
+		f.hasUnknownFork = parsed.export.Version < exportVersion
+	}
 	if parsed.IdempotencyKey != "" {
 		return
 	}

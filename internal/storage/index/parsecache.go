@@ -7,15 +7,12 @@ import (
 )
 
 const (
-	// MinSharedRecordBytes is the record length from which ApplyShared is cheaper than ApplyRecord, whatever the tag count.
+	// MinSharedRecordBytes is the record length from which ApplyShared is cheaper than ApplyRecord.
 	MinSharedRecordBytes = 1 << 10
 	// maxCachedRecordBytes bounds the total length of the records in a
 	// ParseCache, besides the latest one.
 	maxCachedRecordBytes = 8 << 20
 )
-
-// GetCachedBytes returns what a record of recordLength counts in a ParseCache. The minimum covers the fixed size of an entry.
-func GetCachedBytes(recordLength uint32) int { return max(int(recordLength), MinSharedRecordBytes) }
 
 // ParseCache lets the partitions of one node read and parse a record once. An
 // append of many events has tags in most partitions, so each of its events would
@@ -23,7 +20,7 @@ func GetCachedBytes(recordLength uint32) int { return max(int(recordLength), Min
 type ParseCache struct {
 	mutex   sync.Mutex
 	entries map[RecordLocation]*sharedRecord
-	// queue holds the keys of entries, oldest first, and recordBytes the sum of their GetCachedBytes.
+	// queue holds the keys of entries, oldest first, and recordBytes their total length.
 	queue       []RecordLocation
 	recordBytes int
 }
@@ -64,7 +61,7 @@ func (c *ParseCache) getEntry(location RecordLocation) *sharedRecord {
 	}
 	entry := &sharedRecord{parser: recordParser{isShared: true}}
 	c.entries[location], c.queue = entry, append(c.queue, location)
-	c.recordBytes += GetCachedBytes(location.Length)
+	c.recordBytes += int(location.Length)
 	return entry
 }
 
@@ -77,7 +74,7 @@ func (c *ParseCache) RemoveThrough(position uint64) {
 	}
 }
 
-// GetRecordBytes returns the sum of GetCachedBytes over the cached records.
+// GetRecordBytes returns the total length of the cached records.
 func (c *ParseCache) GetRecordBytes() int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -85,7 +82,7 @@ func (c *ParseCache) GetRecordBytes() int {
 }
 
 func (c *ParseCache) removeOldest() {
-	c.recordBytes -= GetCachedBytes(c.queue[0].Length)
+	c.recordBytes -= int(c.queue[0].Length)
 	delete(c.entries, c.queue[0])
 	c.queue = c.queue[1:]
 }
