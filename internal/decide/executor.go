@@ -72,7 +72,7 @@ type Config struct {
 	CacheItemCount int
 	// MaxRunCount bounds a batch, so that requests flow while the executor works off a backlog. The default is 256.
 	MaxRunCount int
-	// FoldsWholePages omits the slices of maxFoldEventCount, for a host that pays a round trip per batch and yields by itself.
+	// FoldsWholePages omits the slices of maxFoldEventCount, for a host that pays a round trip per batch. Its other items wait for such a page.
 	FoldsWholePages bool
 	// These switches measure what a mechanism gains; see journal/decision-engine.md.
 	DisableChains, DisableLocks, DisableHandoffs bool

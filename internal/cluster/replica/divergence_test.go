@@ -114,3 +114,14 @@ func TestRestartedNodeNamesTheLeaderOfItsAppliedPosition(t *testing.T) {
 		require.Equal(t, expected, c.a.replica.feed.reachedSpan)
 	}
 }
+
+func TestNodeForgetsTheLeadersWhoseCommitsItHasApplied(t *testing.T) {
+	c := startCluster(t, Config{})
+	for nonce := range uint64(10) {
+		c.span = protocol.LeaderSpan{Start: c.head, Nonce: nonce + 1}
+		c.commitRecords(2, c.a, c.b, c.c)
+		c.runFor(settleDuration)
+	}
+	require.Equal(t, c.span, c.a.replica.feed.reachedSpan)
+	require.Empty(t, c.a.replica.feed.earlierSpans)
+}
