@@ -34,7 +34,7 @@ item wrote to it, so each reset and each first sale of a seat cost the size of t
 
 A second independent tester (a model) found two regressions of this version. An array that used to be copied with a large sibling stayed shared, so a push and a
 pop within one task showed twice, and in other items. The siblings of templates are now compared after each fold, at the cost of their size. An object without
-such a sibling still has that gap, as in the release, if the state is resident or the constants are large. And one write by `decide` made every later decision
+such a sibling still has that gap (bug-typescript-reversed-change.md). And one write by `decide` made every later decision
 compare a whole catalog; that now ends when there is a new template. The last two tests of the file below show them.
 
 **Test.** `clients/typescript/test/templates.test.ts` has one test for each row, except the seats that `evolve` creates, and one for the holes.
@@ -46,5 +46,8 @@ compare a whole catalog; that now ends when there is a new template. The last tw
 | An unchanged member of a family of over 32 loses its identity | bug-typescript-constant-identity.md |
 | `evolve` changes a large layout, or one in a resident state, unnoticed | bug-typescript-unseen-layout-change.md |
 | `evolve` fills a small table within a state by name, which is undone | Only a repetition on a copy tells that from a write through the state. It needs the state before the event, and so a comparison per event. The third fix did that. |
+
+The second tester found more regressions, which are open: bug-typescript-reversed-change.md, bug-typescript-frozen-constant.md, bug-typescript-comparison-cost.md,
+and the last case of bug-typescript-unseen-layout-change.md.
 
 Cold folds of 100,000 events into a small object took 1.7 s of CPU time, and 1.2 s in the release.

@@ -10,7 +10,7 @@
 **Fix.** Views and copies report each shared object that they give to `decide`, and all that it reaches is compared after the call (`guard.ts`).
 A call that has changed one through its state is undone, and repeated on a copy. A change by name stays. Deeply frozen objects are visited once.
 After 16,384 values, a task compares the objects of its remaining decisions once, at its end. If that finds a change, it is undone, the task runs again, and
-every decision is compared from then on. That last comparison also undoes a change by name, and misses a change that a later decision of the task reverses.
+every decision is compared from then on. What that misses is in bug-typescript-deferred-comparison.md.
 
 Earlier versions also watched all objects that `evolve` can name. One searched into handles, and with them its own earlier results, until a test used 5 GB.
 Their other regressions are in bug-typescript-state-regressions.md and bug-typescript-watched-closures.md, which deleted that search.

@@ -32,8 +32,16 @@ export async function registerRules<State>(context: TestContext, rules: Rules<St
   return {
     appendEvents: (item: string, ...values: unknown[]) =>
       client.append({ events: values.map((data) => ({ type: "Changed", tags: [name + item], data })) }),
-    getResult: async (items: string, fields = {}) => (await handle.decide({ items, ...fields })).result,
+    getResult: async (items: string, fields = {}, callOptions?: { signal: AbortSignal }) =>
+      (await handle.decide({ items, ...fields }, callOptions)).result,
   };
+}
+
+/** Returns an object that counts how often a scan or a copy of its state visits it. */
+export function createVisitCounter(target = {}) {
+  const counter = { visitCount: 0, node: {} };
+  counter.node = new Proxy(target, { getPrototypeOf: () => (counter.visitCount++, Object.getPrototypeOf(target)) });
+  return counter;
 }
 
 export const createSeats = (length: number) => Array.from({ length }, () => ({ isSold: false }));

@@ -2,14 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { countSold, createSeats, listIndexes, registerRules } from "./rules.js";
-
-/** Returns an object that counts how often a scan or a copy of its state visits it. */
-function createVisitCounter(target = {}) {
-  const counter = { visitCount: 0, node: {} };
-  counter.node = new Proxy(target, { getPrototypeOf: () => (counter.visitCount++, Object.prototype) });
-  return counter;
-}
+import { countSold, createSeats, createVisitCounter, listIndexes, registerRules } from "./rules.js";
 
 test("each reset to a spread of the initial state gives its own arrays", async (context) => {
   const initialState = { visitors: [] as string[], days: [] as string[][] };

@@ -1,0 +1,234 @@
+// Known bugs of the comparison that finds changes to the objects that states share.
+
+import assert from "node:assert/strict";
+import type { TestContext } from "node:test";
+import type { Event } from "@wildgate/tagstore";
+import { testKnownBug } from "./expected_failure.js";
+import { createVisitCounter, listIndexes, registerRules, type Rules } from "./rules.js";
+import { closeAfter, createClient } from "./workers.js";
+
+/** Exceeds both the size that is compared after each event, and the count of values after which a task defers. */
+const SEAT_COUNT = 20_000;
+/** The gateway chooses where a task ends, which can hide a bug in one round. Each round has a new handle. */
+const ROUND_COUNT = 10;
+const LAST_INDEX = 19;
+/** A task that ends compares a constant far less often. */
+const MAX_COMPARISON_COUNT = 500;
+
+const createLayout = () => Array<boolean>(SEAT_COUNT).fill(false);
+
+function testRounds(name: string, symptom: RegExp, checkRound: (context: TestContext) => Promise<void>): void {
+  testKnownBug(name, symptom, async (context) => {
+    for (let round = 0; round < ROUND_COUNT; round++) await checkRound(context);
+  });
+}
+
+/** Returns the results of concurrent commands on one item, whose state has the fields of `shared` and a large layout. */
+async function sendBurst(context: TestContext, shared: object, observe: Rules<any>["observe"]): Promise<unknown[]> {
+  const shop = await registerRules<any>(context, {
+    initialState: { layout: createLayout() },
+    evolve: ({ layout }) => ({ layout, ...shared }),
+    // Only the shared objects that a decision reads are compared.
+    observe: (states, command) => states[0].layout[0] || observe(states, command),
+  });
+  await shop.appendEvents("a", "open");
+  await shop.getResult("a", { index: 0 });
+  return Promise.all(listIndexes(LAST_INDEX + 1).map((index) => shop.getResult("a", { index })));
+}
+
+testRounds(
+  "a change to an initial object that the same task reverses shows in no other item",
+  /show b has served the queue of show a/,
+  async (context) => {
+    const name = crypto.randomUUID();
+    const [client, tagA, tagB] = [createClient<Event>(), name + "a", name + "b"];
+    const shows = client.defineFold({
+      initialState: { hall: { layout: createLayout() }, queue: [] as string[], servedCount: 0 },
+      evolve(state, { type }) {
+        if (type === "Joined") state.queue.push("ada");
+        return { ...state, servedCount: type === "Served" ? state.queue.splice(0).length : 0 };
+      },
+    });
+    const events = [
+      { type: "Joined", tags: [tagA] },
+      { type: "Served", tags: [tagB] },
+    ];
+    const registration = client.register({
+      name,
+      folds: { shows },
+      query: (_isWrite: boolean) => [shows.select(tagA), shows.select(tagB)],
+      decide: (isWrite, states) => ({ events: isWrite ? events : [], result: states[1]!.servedCount }),
+    });
+    const handle = await closeAfter(context, registration);
+    await handle.decide(true);
+    assert.equal((await handle.decide(false)).result, 0, "show b has served the queue of show a");
+  },
+);
+
+testRounds(
+  "a change by decide that a later decision of a burst reverses shows in no other decision",
+  /a decision has seen the hold of another/,
+  async (context) => {
+    const results = await sendBurst(context, { holds: [] }, ([{ holds }], { index }) => {
+      if (index === LAST_INDEX - 2) holds[0] = "ada";
+      if (index === LAST_INDEX) holds.length = 0;
+      return holds.length;
+    });
+    assert.equal(results[LAST_INDEX - 1], 0, "a decision has seen the hold of another");
+  },
+);
+
+const OUTSIDE_CHANGE = /a function changes an object outside its state/;
+
+testRounds("decide can fill a table in its state by name late in a burst", OUTSIDE_CHANGE, async (context) => {
+  const prices: number[] = [];
+  await sendBurst(context, { prices }, ([state], { index }) =>
+    index === LAST_INDEX && state.prices.length === 0 ? (prices[0] ??= 5) : null,
+  );
+  assert.deepEqual(prices, [5]);
+});
+
+testKnownBug(
+  "decide can fill a table by name before it reads it through its state",
+  OUTSIDE_CHANGE,
+  async (context) => {
+    const prices: number[] = [];
+    const shop = await registerRules<any>(context, {
+      initialState: null,
+      evolve: () => ({ prices }),
+      observe: ([state]) => state && (prices[0] ??= 5) && state.prices[0],
+    });
+    await shop.appendEvents("a", "open");
+    assert.deepEqual([await shop.getResult("a"), prices], [5, [5]]);
+  },
+);
+
+testKnownBug(
+  "a layout that the second event of a small state takes stays intact",
+  /another show has the sale/,
+  async (context) => {
+    const [status, layout] = [Object.freeze({ name: "open" }), [false]];
+    const shop = await registerRules<any>(context, {
+      initialState: null,
+      evolve(state, { data }) {
+        if (data === "create") return { status };
+        if (data === "assign") return { ...state, seats: layout };
+        return ((state.seats[0] = true), state);
+      },
+      observe: ([state]) => state.seats[0],
+    });
+    for (const item of "ab") {
+      await shop.appendEvents(item, "create", "assign");
+      await shop.getResult(item);
+    }
+    await shop.getResult("a", { data: "sell" });
+    assert.equal(await shop.getResult("b"), false, "another show has the sale");
+  },
+);
+
+testKnownBug(
+  "a task ends after an initial object is changed and then frozen",
+  /the task repeats without end/,
+  async (context) => {
+    const controller = new AbortController();
+    let comparisonCount = 0;
+    // The loop is synchronous, so only an exception from the comparison of a constant can end it.
+    const loopBreaker = new Proxy(
+      {},
+      {
+        getPrototypeOf(target) {
+          if (++comparisonCount > MAX_COMPARISON_COUNT) controller.abort(new Error("the task repeats without end"));
+          controller.signal.throwIfAborted();
+          return Object.getPrototypeOf(target);
+        },
+      },
+    );
+    const shop = await registerRules(context, {
+      initialState: { loopBreaker, hall: { layout: createLayout() }, queue: [] as string[] },
+      evolve(state, { data }) {
+        if (data === "join") state.queue.push("ada");
+        else Object.freeze(state.queue);
+        return { ...state };
+      },
+      observe: ([state]) => state!.queue,
+    });
+    await shop.appendEvents("a", "join", "close");
+    const { signal } = controller;
+    assert.deepEqual(await shop.getResult("a", {}, { signal }).finally(() => signal.throwIfAborted()), ["ada"]);
+  },
+);
+
+testKnownBug(
+  "a task does not visit a large initial object of which states have copies",
+  /visits of the initial seats/,
+  async (context) => {
+    const seats = createVisitCounter(Object.fromEntries(listIndexes(1000).map((index) => [`seat${index}`, false])));
+    const shop = await registerRules<any>(context, {
+      initialState: { seats: seats.node },
+      evolve: (state, { data }) => ((state.seats[`seat${data}`] = true), state),
+      observe: ([state], { data }) => state.seats[`seat${data}`],
+    });
+    for (const data of [0, 1, 2]) await shop.getResult("a", { data });
+    seats.visitCount = 0;
+    for (const index of listIndexes(20)) assert.equal(await shop.getResult("a", { data: 3 + index }), false);
+    assert.ok(seats.visitCount < 20, `${seats.visitCount} visits of the initial seats`);
+  },
+);
+
+testKnownBug(
+  "a fold that leaves an initial array as it began applies each event once",
+  /the line is paid twice/,
+  async (context) => {
+    const shop = await registerRules(context, {
+      initialState: { layout: createLayout(), basket: [] as number[], paidCount: 0 },
+      evolve(state, { data }) {
+        if (data === "pay") state.paidCount += state.basket.splice(0).length;
+        else state.basket.push(data);
+        return state;
+      },
+      observe: ([state]) => state!.paidCount,
+    });
+    await shop.appendEvents("a", 1, "pay");
+    const paidCount = await shop.getResult("a");
+    assert.equal(paidCount, 1, paidCount === 2 ? "the line is paid twice" : undefined);
+  },
+);
+
+/** Freezes a Map as Immer does. Its `set` throws an Error that is no TypeError. */
+function freezeMap(map: Map<unknown, unknown>): void {
+  const set = () => {
+    throw new Error("the map is frozen");
+  };
+  if (!Object.isFrozen(map)) Object.freeze(Object.defineProperty(map, "set", { value: set }));
+}
+
+for (const [description, symptom, holds, addHold, freezeHolds] of [
+  ["Map", /the map is frozen/, new Map(), (holds: any) => holds.set("ada", true), freezeMap],
+  ["object", /object is not extensible/, {}, (holds: any) => (holds.ada = true), Object.freeze],
+] as const) {
+  testKnownBug(`evolve can change an initial ${description} after decide has frozen it`, symptom, async (context) => {
+    const shop = await registerRules(context, {
+      initialState: { seats: new Map(listIndexes(100).map((index) => [index, false])), holds },
+      evolve: (state, { data }) => (data === "hold" ? addHold(state.holds) : state.seats.set(data, true), state),
+      observe: ([state]) => (freezeHolds(state!.holds as any), state!.seats.get(0)),
+    });
+    assert.equal(await shop.getResult("a", { data: 0 }), false);
+    assert.equal(await shop.getResult("a", { data: "hold" }), true);
+  });
+}
+
+testKnownBug(
+  "a fold does not visit an unchanged initial array for each event",
+  /visits of the prices/,
+  async (context) => {
+    const prices = createVisitCounter(Array(1000).fill(5));
+    const shop = await registerRules(context, {
+      initialState: { prices: prices.node, basket: [] as number[] },
+      evolve: (state, { data }) => ((state.basket[0] = data), state),
+      observe: ([state]) => state!.basket,
+    });
+    await shop.appendEvents("a", ...listIndexes(1000));
+    assert.deepEqual(await shop.getResult("a"), [999]);
+    assert.ok(prices.visitCount < 500, `${prices.visitCount} visits of the prices`);
+  },
+);

@@ -1,0 +1,19 @@
+# Large initial objects are compared for each task or event
+
+**Found by:** an independent tester (a model), reviewing the restored templates of TypeScript states.
+
+**Symptom.** The answers are right, but slow. The tester measured:
+
+| Program | 76334a0 | Now |
+|---|---|---|
+| 200 sequential sales, in place, in an initial object of 20,000 keys; CPU time | 1.2 s | 6.8 s |
+| A fold of 20,000 events that change a basket beside an unfrozen array of 20,000 prices; wall time | 0.2 s | 8.0 s |
+
+**Cause.** A template stays watched unless its family has over 32 members; the release counted the contents. And `checkSmallConstants` compares the siblings of templates
+after each event of a small state, whatever their size.
+
+**Fix.** Open; none has been tried, for lack of time. Each comparison prevents a wrong answer: the first notices a template that changes again, and the second a reversed
+change (bug-typescript-reversed-change.md). Freezing the prices avoids the second cost.
+
+**Test.** Expected failures in `clients/typescript/test/shared_objects.test.ts`: "a task does not visit a large initial object of which states have copies" and
+"a fold does not visit an unchanged initial array for each event". They count visits, not time.
