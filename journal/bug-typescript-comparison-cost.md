@@ -8,12 +8,13 @@
 |---|---|---|
 | 200 sequential sales, in place, in an initial object of 20,000 keys; CPU time | 1.2 s | 6.8 s |
 | A fold of 20,000 events that change a basket beside an unfrozen array of 20,000 prices; wall time | 0.2 s | 8.0 s |
+| 1,000 commands whose `decide` pushes to an initial array that `evolve` replaces, beside a catalog of 5,000 objects | 0.4 s | Over 25 s |
 
 **Cause.** A template stays watched unless its family has over 32 members; the release counted the contents. And `checkSmallConstants` compares the siblings of templates
-after each event of a small state, whatever their size.
+after each event of a small state, whatever their size. After a write by `decide`, the guard compares each decision until there is a new template, and the third program never has one.
 
-**Fix.** Open; none has been tried, for lack of time. Each comparison prevents a wrong answer: the first notices a template that changes again, and the second a reversed
-change (bug-typescript-reversed-change.md). Freezing the prices avoids the second cost.
+**Fix.** Open, for lack of time. Each comparison prevents a wrong answer: the first notices a template that changes again, and the others a reversed
+change (bug-typescript-reversed-change.md, bug-typescript-deferred-comparison.md). Deeply freezing the prices or the catalog avoids their cost.
 
-**Test.** Expected failures in `clients/typescript/test/shared_objects.test.ts`: "a task does not visit a large initial object of which states have copies" and
-"a fold does not visit an unchanged initial array for each event". They count visits, not time.
+**Test.** Expected failures in `clients/typescript/test/shared_objects.test.ts`: "a task does not visit a large initial object of which states have copies",
+"a fold does not visit an unchanged initial array for each event" and "a decide that changes an initial array that evolve replaces ...". They count visits, not time.

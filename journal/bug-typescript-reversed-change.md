@@ -13,7 +13,7 @@ resident, that comparison comes only at the end of the task, when the contents a
 its twin, so the shared basket gets the line twice. The release folded the whole batch into the state first.
 
 **Fix.** Open. An object with a template of the same shape and depth is compared after each fold (bug-typescript-deleted-templates.md), which covers neither case.
-Comparing all constants after each event costs their size per event. Two cheaper fixes have not been tried, for lack of time: folding whole batches when the constants
+Comparing all constants after each event costs their size per event. The tester has a patch that is not merged, for lack of time: folding whole batches when the constants
 are large, for the first case, and comparing only the small objects after each event.
 
 **Test.** Expected failures in `clients/typescript/test/shared_objects.test.ts`: "a fold that leaves an initial array as it began applies each event once" and

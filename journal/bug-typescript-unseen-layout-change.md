@@ -25,7 +25,7 @@ would undo the entries that rules add to a large table by name. No version notic
 
 Another tester (a model) found a regression against 76334a0, which is open too. A state becomes resident with the first event that gives it a module-level object or
 over 128 characters. The other events of that step are folded without a scan, so a layout of three seats that the second one takes is not protected. The release
-scanned after the whole first step. Scanning there again has not been tried, for lack of time.
+scanned after the whole first step. The tester's patch, which scans there again, is not merged, for lack of time.
 
 A program avoids all of them by copying or deeply freezing the layout.
 

@@ -232,3 +232,20 @@ testKnownBug(
     assert.ok(prices.visitCount < 500, `${prices.visitCount} visits of the prices`);
   },
 );
+
+testKnownBug(
+  "a decide that changes an initial array that evolve replaces does not visit a catalog for each command",
+  /visits of the catalog/,
+  async (context) => {
+    const catalog = createVisitCounter({ layout: createLayout() });
+    const shop = await registerRules(context, {
+      initialState: { catalog: catalog.node, lines: [] as number[] },
+      evolve: (state, { data }) => ({ ...state, lines: [...state.lines, data] }),
+      observe: ([state]) => state!.catalog && state!.lines.push(0),
+    });
+    assert.equal(await shop.getResult("a"), 1);
+    catalog.visitCount = 0;
+    assert.deepEqual(await Promise.all(listIndexes(100).map(() => shop.getResult("a"))), Array(100).fill(1));
+    assert.ok(catalog.visitCount < 200, `${catalog.visitCount} visits of the catalog`);
+  },
+);
