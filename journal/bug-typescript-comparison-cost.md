@@ -13,8 +13,8 @@
 **Cause.** A template stays watched unless its family has over 32 members; the release counted the contents. And `checkSmallConstants` compares the siblings of templates
 after each event of a small state, whatever their size. After a write by `decide`, the guard compares each decision until there is a new template, and the third program never has one.
 
-**Fix.** Open, for lack of time. Each comparison prevents a wrong answer: the first notices a template that changes again, and the others a reversed
+**Fix.** The tester's patch folds whole batches beside large constants, which ends the second. The first and third are open, for lack of time. Each comparison prevents a wrong answer: the first notices a template that changes again, and the others a reversed
 change (bug-typescript-reversed-change.md, bug-typescript-deferred-comparison.md). Deeply freezing the prices or the catalog avoids their cost.
 
-**Test.** Expected failures in `clients/typescript/test/shared_objects.test.ts`: "a task does not visit a large initial object of which states have copies",
-"a fold does not visit an unchanged initial array for each event" and "a decide that changes an initial array that evolve replaces ...". They count visits, not time.
+**Test.** Expected failures in `clients/typescript/test/shared_objects.test.ts`: "a task does not visit a large initial object of which states have copies"
+and "a decide that changes an initial array that evolve replaces ...". "a fold does not visit an unchanged initial array for each event" passes. They count visits, not time.

@@ -47,7 +47,7 @@ compare a whole catalog; that now ends when there is a new template. The last tw
 | `evolve` changes a large layout, or one in a resident state, unnoticed | bug-typescript-unseen-layout-change.md |
 | `evolve` fills a small table within a state by name, which is undone | Only a repetition on a copy tells that from a write through the state. It needs the state before the event, and so a comparison per event. The third fix did that. |
 
-The second tester found more regressions, which are open: bug-typescript-reversed-change.md, bug-typescript-frozen-constant.md, bug-typescript-comparison-cost.md,
+The second tester found more regressions, of which some are open: bug-typescript-reversed-change.md, bug-typescript-frozen-constant.md, bug-typescript-comparison-cost.md,
 and the last case of bug-typescript-unseen-layout-change.md.
 
 Cold folds of 100,000 events into a small object took 1.7 s of CPU time, and 1.2 s in the release.

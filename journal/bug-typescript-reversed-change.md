@@ -12,9 +12,10 @@
 resident, that comparison comes only at the end of the task, when the contents are as before. `fold.ts` applies each event of a small state to the state and then to
 its twin, so the shared basket gets the line twice. The release folded the whole batch into the state first.
 
-**Fix.** Open. An object with a template of the same shape and depth is compared after each fold (bug-typescript-deleted-templates.md), which covers neither case.
-Comparing all constants after each event costs their size per event. The tester has a patch that is not merged, for lack of time: folding whole batches when the constants
-are large, for the first case, and comparing only the small objects after each event.
+**Fix.** The tester's patch. With large constants a whole batch is folded first, as in the release, which ends the first case. The first 256 values of small objects are compared after each fold,
+which ends the second case for them. **It stays open for other objects**: comparing all constants after each event costs their size per event.
 
-**Test.** Expected failures in `clients/typescript/test/shared_objects.test.ts`: "a fold that leaves an initial array as it began applies each event once" and
-"a change to an initial object that the same task reverses shows in no other item". Both get the right answer with a layout of 3 seats instead of 20,000.
+**Test.** In `clients/typescript/test/shared_objects.test.ts`: "a fold that leaves an initial array as it began applies each event once" and
+"a change to a small initial object that the same task reverses shows in no other item". The same for a large object is the expected failure.
+
+**Cost.** Up to 256 more values are compared per fold. With large constants, a layout that one first batch takes and changes goes unnoticed, as in the release.

@@ -23,14 +23,14 @@ would undo the entries that rules add to a large table by name. No version notic
    leaves a scan per event, which is quadratic and stops valid programs: 600,000 events into a `Set`. Watching all that `evolve` can name was tried twice;
    see bug-typescript-watched-closures.md.
 
-Another tester (a model) found a regression against 76334a0, which is open too. A state becomes resident with the first event that gives it a module-level object or
-over 128 characters. The other events of that step are folded without a scan, so a layout of three seats that the second one takes is not protected. The release
-scanned after the whole first step. The tester's patch, which scans there again, is not merged, for lack of time.
+Another tester (a model) found a regression against 76334a0. A state becomes resident with the first event that gives it a module-level object or
+over 128 characters. The other events of that step are folded without a scan, so a layout of three seats that the second one takes was not protected. The release
+scanned after the whole first step. The tester's patch scans there again.
 
 A program avoids all of them by copying or deeply freezing the layout.
 
 **Test.** Expected failures: "evolve does not change a layout of other items in ..." in `clients/typescript/test/known_bugs.test.ts`; "evolve changes its own copy
-of a module-level layout ...", except with 3 seats and 0 events, and "a layout that enters, changes and leaves a large state ..." in `states.test.ts`;
-"a layout that the second event of a small state takes stays intact" in `shared_objects.test.ts`.
+of a module-level layout ...", except with 3 seats and 0 events, and "a layout that enters, changes and leaves a large state ..." in `states.test.ts`.
+"a layout that the second event of a small state takes stays intact", in `shared_objects.test.ts`, passes.
 
 **Cost.** See bug-typescript-deleted-templates.md.

@@ -33,13 +33,13 @@ interface Constant {
 export class Constants {
   /** Set once a template has been changed again. `evolve` may have assigned it, as in `state.seats = LAYOUT`. */
   hasChangedTemplate = false;
-  /** Set if `evolve` has thrown a TypeError since undoChanges, as a write to a frozen object does. */
+  /** Set if `evolve` has thrown since undoChanges, as a write to a frozen object does. */
   hasEvolveTypeError = false;
   readonly #constants = new Map<unknown, Constant>();
   readonly #initialNodes: object[] = [];
   #watched: Constant[] = [];
   readonly #discovered: Constant[] = [];
-  /** The watched constants that are no templates, in families that have one. */
+  /** The watched constants that are no templates: those in families that have one, and the first small ones. */
   #siblings: Constant[] = [];
   #watchedSize = 0;
   #templateCount = 0;
@@ -47,6 +47,12 @@ export class Constants {
 
   constructor(initialStates: readonly unknown[]) {
     for (const state of initialStates) this.#addNodes(state, true);
+    this.#selectSiblings();
+  }
+
+  /** Reports whether checkSmallConstants compares all watched objects. */
+  get isSmall(): boolean {
+    return this.#watchedSize <= MAX_SMALL_SIZE;
   }
 
   get templateCount(): number {
@@ -130,12 +136,14 @@ export class Constants {
     // `evolve` changes members of this family in place, so it needs a copy of one that `decide` has frozen, as Immer does.
     const { hasEvolveTypeError } = this;
     this.hasEvolveTypeError = false;
-    const isFrozen = ({ snapshot, family, isTemplate }: Constant) =>
-      hasEvolveTypeError && family.hasTemplate && !isTemplate && snapshot.hasLostExtensibility();
+    const isFrozen = ({ snapshot, isTemplate }: Constant) =>
+      hasEvolveTypeError && !isTemplate && snapshot.hasLostExtensibility();
     const templates = new Set(this.#watched.filter((constant) => constant.snapshot.hasChanged() || isFrozen(constant)));
     if (templates.size === 0) return "none";
     const previousCount = this.#templateCount;
-    for (const { snapshot } of templates) snapshot.restoreNode();
+    // A frozen object cannot be restored. States get copies of its snapshot.
+    const unrestored = new Set([...templates].filter(({ snapshot }) => !snapshot.restoreNode()));
+    this.#watched = this.#watched.filter((constant) => !unrestored.has(constant));
     for (const template of templates) {
       if (!template.isTemplate) this.#templateCount++;
       template.isTemplate = true;
@@ -147,8 +155,19 @@ export class Constants {
     this.#watched = this.#watched.filter(
       ({ isTemplate, family, index }) => !isTemplate || !family.isLarge || index === undefined,
     );
-    this.#siblings = this.#watched.filter(({ isTemplate, family }) => !isTemplate && family.hasTemplate);
+    this.#selectSiblings();
     return this.#templateCount > previousCount ? "repeatable" : "impure";
+  }
+
+  #selectSiblings(): void {
+    let remainingSize = MAX_SMALL_SIZE;
+    this.#siblings = this.#watched.filter(({ isTemplate, family, parents, snapshot: { contents } }) => {
+      if (isTemplate || family.hasTemplate) return !isTemplate;
+      if (family.isLarge || contents.length >= remainingSize) return false;
+      if (parents.some(({ snapshot }) => snapshot.contents.length > MAX_SMALL_SIZE)) return false;
+      remainingSize -= 1 + contents.length;
+      return true;
+    });
   }
 
   #isTemplate(value: unknown): boolean {

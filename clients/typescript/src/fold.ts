@@ -118,21 +118,25 @@ export class FoldRunner {
   /** Returns the state of `slot` after `events`. A resident state changes, also if this throws. */
   foldEvents(slot: Slot, events: readonly WireEvent[]): string {
     // A small state is encoded after each event, which finds a module-level object before the next event can change it.
+    // That folds each event twice into a shared constant, so it requires a comparison of the constants after each event.
+    const batchSize = this.constants.isSmall ? 1 : events.length;
     let [name, index] = [slot.state, 0];
     while (index < events.length && !this.residents.findState(name))
-      name = this.#foldEvent({ ...slot, state: name }, events[index++]!);
-    if (index === events.length) return name!;
+      name = this.#foldBatch({ ...slot, state: name }, events.slice(index, (index += batchSize)));
+    if (index >= events.length) return name!;
     const resident = this.residents.findState(name)!;
     const [[state, twin], remaining] = [resident.pair, events.slice(index)];
     resident.pair = [remaining.reduce(this.#applyEvent, state), remaining.reduce(this.#applyEvent, twin)];
     this.constants.checkSiblings();
+    // Discovers the module-level objects that the remaining events have put into a new resident state.
+    if (name !== slot.state) this.#encodePair(resident.pair[0], () => resident.pair[1]);
     this.residents.recordChange(name!);
     return name!;
   }
 
-  /** Returns the state of `slot`, which is not resident, after `event`. */
-  #foldEvent(slot: Slot, event: WireEvent): string {
-    const computeState = () => this.#applyEvent(this.#readState(slot), event);
+  /** Returns the state of `slot`, which is not resident, after `events`. */
+  #foldBatch(slot: Slot, events: readonly WireEvent[]): string {
+    const computeState = () => events.reduce(this.#applyEvent, this.#readState(slot));
     const state = computeState();
     if (typeof state === "number" || typeof state === "boolean") return encodeState(state);
     this.constants.checkSmallConstants();
@@ -169,7 +173,7 @@ export class FoldRunner {
       const next = refusePromise("evolve", this.fold.evolve(state, normalizeEvent(event)));
       return next === state && !this.constants.hasChangedTemplate ? state : this.constants.detachState(next);
     } catch (cause) {
-      this.constants.hasEvolveTypeError ||= cause instanceof TypeError;
+      this.constants.hasEvolveTypeError = true;
       const subject = `an event of type "${event.type}" with the tags ${JSON.stringify(event.tags ?? [])}`;
       throw new Error(`evolve of fold "${this.name}" failed with ${formatCause(cause)}, on ${subject}`, { cause });
     }

@@ -1,7 +1,7 @@
-// Known bugs of the comparison that finds changes to the objects that states share.
+// The comparison that finds changes to the objects that states share.
 
 import assert from "node:assert/strict";
-import type { TestContext } from "node:test";
+import { test, type TestContext } from "node:test";
 import type { Event } from "@wildgate/tagstore";
 import { testKnownBug } from "./expected_failure.js";
 import { createVisitCounter, listIndexes, registerRules, type Rules } from "./rules.js";
@@ -17,7 +17,11 @@ const MAX_COMPARISON_COUNT = 500;
 
 const createLayout = () => Array<boolean>(SEAT_COUNT).fill(false);
 
-function testRounds(name: string, symptom: RegExp, checkRound: (context: TestContext) => Promise<void>): void {
+function testRounds(
+  name: string,
+  symptom: RegExp | undefined,
+  checkRound: (context: TestContext) => Promise<void>,
+): void {
   testKnownBug(name, symptom, async (context) => {
     for (let round = 0; round < ROUND_COUNT; round++) await checkRound(context);
   });
@@ -36,34 +40,39 @@ async function sendBurst(context: TestContext, shared: object, observe: Rules<an
   return Promise.all(listIndexes(LAST_INDEX + 1).map((index) => shop.getResult("a", { index })));
 }
 
-testRounds(
-  "a change to an initial object that the same task reverses shows in no other item",
-  /show b has served the queue of show a/,
-  async (context) => {
-    const name = crypto.randomUUID();
-    const [client, tagA, tagB] = [createClient<Event>(), name + "a", name + "b"];
-    const shows = client.defineFold({
-      initialState: { hall: { layout: createLayout() }, queue: [] as string[], servedCount: 0 },
-      evolve(state, { type }) {
-        if (type === "Joined") state.queue.push("ada");
-        return { ...state, servedCount: type === "Served" ? state.queue.splice(0).length : 0 };
-      },
-    });
-    const events = [
-      { type: "Joined", tags: [tagA] },
-      { type: "Served", tags: [tagB] },
-    ];
-    const registration = client.register({
-      name,
-      folds: { shows },
-      query: (_isWrite: boolean) => [shows.select(tagA), shows.select(tagB)],
-      decide: (isWrite, states) => ({ events: isWrite ? events : [], result: states[1]!.servedCount }),
-    });
-    const handle = await closeAfter(context, registration);
-    await handle.decide(true);
-    assert.equal((await handle.decide(false)).result, 0, "show b has served the queue of show a");
-  },
-);
+for (const [size, queueLength, symptom] of [
+  ["small", 0, undefined],
+  ["large", SEAT_COUNT, /show b has served the queue of show a/],
+] as const) {
+  testRounds(
+    `a change to a ${size} initial object that the same task reverses shows in no other item`,
+    symptom,
+    async (context) => {
+      const name = crypto.randomUUID();
+      const [client, tagA, tagB] = [createClient<Event>(), name + "a", name + "b"];
+      const shows = client.defineFold({
+        initialState: { hall: { layout: createLayout() }, queue: Array<string>(queueLength).fill(""), servedCount: 0 },
+        evolve(state, { type }) {
+          if (type === "Joined") state.queue.push("ada");
+          return { ...state, servedCount: type === "Served" ? state.queue.splice(queueLength).length : 0 };
+        },
+      });
+      const events = [
+        { type: "Joined", tags: [tagA] },
+        { type: "Served", tags: [tagB] },
+      ];
+      const registration = client.register({
+        name,
+        folds: { shows },
+        query: (_isWrite: boolean) => [shows.select(tagA), shows.select(tagB)],
+        decide: (isWrite, states) => ({ events: isWrite ? events : [], result: states[1]!.servedCount }),
+      });
+      const handle = await closeAfter(context, registration);
+      await handle.decide(true);
+      assert.equal((await handle.decide(false)).result, 0, "show b has served the queue of show a");
+    },
+  );
+}
 
 testRounds(
   "a change by decide that a later decision of a burst reverses shows in no other decision",
@@ -103,60 +112,52 @@ testKnownBug(
   },
 );
 
-testKnownBug(
-  "a layout that the second event of a small state takes stays intact",
-  /another show has the sale/,
-  async (context) => {
-    const [status, layout] = [Object.freeze({ name: "open" }), [false]];
-    const shop = await registerRules<any>(context, {
-      initialState: null,
-      evolve(state, { data }) {
-        if (data === "create") return { status };
-        if (data === "assign") return { ...state, seats: layout };
-        return ((state.seats[0] = true), state);
-      },
-      observe: ([state]) => state.seats[0],
-    });
-    for (const item of "ab") {
-      await shop.appendEvents(item, "create", "assign");
-      await shop.getResult(item);
-    }
-    await shop.getResult("a", { data: "sell" });
-    assert.equal(await shop.getResult("b"), false, "another show has the sale");
-  },
-);
+test("a layout that the second event of a small state takes stays intact", async (context) => {
+  const [status, layout] = [Object.freeze({ name: "open" }), [false]];
+  const shop = await registerRules<any>(context, {
+    initialState: null,
+    evolve(state, { data }) {
+      if (data === "create") return { status };
+      if (data === "assign") return { ...state, seats: layout };
+      return ((state.seats[0] = true), state);
+    },
+    observe: ([state]) => state.seats[0],
+  });
+  for (const item of "ab") {
+    await shop.appendEvents(item, "create", "assign");
+    await shop.getResult(item);
+  }
+  await shop.getResult("a", { data: "sell" });
+  assert.equal(await shop.getResult("b"), false, "another show has the sale");
+});
 
-testKnownBug(
-  "a task ends after an initial object is changed and then frozen",
-  /the task repeats without end/,
-  async (context) => {
-    const controller = new AbortController();
-    let comparisonCount = 0;
-    // The loop is synchronous, so only an exception from the comparison of a constant can end it.
-    const loopBreaker = new Proxy(
-      {},
-      {
-        getPrototypeOf(target) {
-          if (++comparisonCount > MAX_COMPARISON_COUNT) controller.abort(new Error("the task repeats without end"));
-          controller.signal.throwIfAborted();
-          return Object.getPrototypeOf(target);
-        },
+test("a task ends after an initial object is changed and then frozen", async (context) => {
+  const controller = new AbortController();
+  let comparisonCount = 0;
+  // The loop is synchronous, so only an exception from the comparison of a constant can end it.
+  const loopBreaker = new Proxy(
+    {},
+    {
+      getPrototypeOf(target) {
+        if (++comparisonCount > MAX_COMPARISON_COUNT) controller.abort(new Error("the task repeats without end"));
+        controller.signal.throwIfAborted();
+        return Object.getPrototypeOf(target);
       },
-    );
-    const shop = await registerRules(context, {
-      initialState: { loopBreaker, hall: { layout: createLayout() }, queue: [] as string[] },
-      evolve(state, { data }) {
-        if (data === "join") state.queue.push("ada");
-        else Object.freeze(state.queue);
-        return { ...state };
-      },
-      observe: ([state]) => state!.queue,
-    });
-    await shop.appendEvents("a", "join", "close");
-    const { signal } = controller;
-    assert.deepEqual(await shop.getResult("a", {}, { signal }).finally(() => signal.throwIfAborted()), ["ada"]);
-  },
-);
+    },
+  );
+  const shop = await registerRules(context, {
+    initialState: { loopBreaker, hall: { layout: createLayout() }, queue: [] as string[] },
+    evolve(state, { data }) {
+      if (data === "join") state.queue.push("ada");
+      else Object.freeze(state.queue);
+      return { ...state };
+    },
+    observe: ([state]) => state!.queue,
+  });
+  await shop.appendEvents("a", "join", "close");
+  const { signal } = controller;
+  assert.deepEqual(await shop.getResult("a", {}, { signal }).finally(() => signal.throwIfAborted()), ["ada"]);
+});
 
 testKnownBug(
   "a task does not visit a large initial object of which states have copies",
@@ -175,24 +176,20 @@ testKnownBug(
   },
 );
 
-testKnownBug(
-  "a fold that leaves an initial array as it began applies each event once",
-  /the line is paid twice/,
-  async (context) => {
-    const shop = await registerRules(context, {
-      initialState: { layout: createLayout(), basket: [] as number[], paidCount: 0 },
-      evolve(state, { data }) {
-        if (data === "pay") state.paidCount += state.basket.splice(0).length;
-        else state.basket.push(data);
-        return state;
-      },
-      observe: ([state]) => state!.paidCount,
-    });
-    await shop.appendEvents("a", 1, "pay");
-    const paidCount = await shop.getResult("a");
-    assert.equal(paidCount, 1, paidCount === 2 ? "the line is paid twice" : undefined);
-  },
-);
+test("a fold that leaves an initial array as it began applies each event once", async (context) => {
+  const shop = await registerRules(context, {
+    initialState: { layout: createLayout(), basket: [] as number[], paidCount: 0 },
+    evolve(state, { data }) {
+      if (data === "pay") state.paidCount += state.basket.splice(0).length;
+      else state.basket.push(data);
+      return state;
+    },
+    observe: ([state]) => state!.paidCount,
+  });
+  await shop.appendEvents("a", 1, "pay");
+  const paidCount = await shop.getResult("a");
+  assert.equal(paidCount, 1, paidCount === 2 ? "the line is paid twice" : undefined);
+});
 
 /** Freezes a Map as Immer does. Its `set` throws an Error that is no TypeError. */
 function freezeMap(map: Map<unknown, unknown>): void {
@@ -202,11 +199,11 @@ function freezeMap(map: Map<unknown, unknown>): void {
   if (!Object.isFrozen(map)) Object.freeze(Object.defineProperty(map, "set", { value: set }));
 }
 
-for (const [description, symptom, holds, addHold, freezeHolds] of [
-  ["Map", /the map is frozen/, new Map(), (holds: any) => holds.set("ada", true), freezeMap],
-  ["object", /object is not extensible/, {}, (holds: any) => (holds.ada = true), Object.freeze],
+for (const [description, holds, addHold, freezeHolds] of [
+  ["Map", new Map(), (holds: any) => holds.set("ada", true), freezeMap],
+  ["object", {}, (holds: any) => (holds.ada = true), Object.freeze],
 ] as const) {
-  testKnownBug(`evolve can change an initial ${description} after decide has frozen it`, symptom, async (context) => {
+  test(`evolve can change an initial ${description} after decide has frozen it`, async (context) => {
     const shop = await registerRules(context, {
       initialState: { seats: new Map(listIndexes(100).map((index) => [index, false])), holds },
       evolve: (state, { data }) => (data === "hold" ? addHold(state.holds) : state.seats.set(data, true), state),
@@ -217,21 +214,17 @@ for (const [description, symptom, holds, addHold, freezeHolds] of [
   });
 }
 
-testKnownBug(
-  "a fold does not visit an unchanged initial array for each event",
-  /visits of the prices/,
-  async (context) => {
-    const prices = createVisitCounter(Array(1000).fill(5));
-    const shop = await registerRules(context, {
-      initialState: { prices: prices.node, basket: [] as number[] },
-      evolve: (state, { data }) => ((state.basket[0] = data), state),
-      observe: ([state]) => state!.basket,
-    });
-    await shop.appendEvents("a", ...listIndexes(1000));
-    assert.deepEqual(await shop.getResult("a"), [999]);
-    assert.ok(prices.visitCount < 500, `${prices.visitCount} visits of the prices`);
-  },
-);
+test("a fold does not visit an unchanged initial array for each event", async (context) => {
+  const prices = createVisitCounter(Array(1000).fill(5));
+  const shop = await registerRules(context, {
+    initialState: { prices: prices.node, basket: [] as number[] },
+    evolve: (state, { data }) => ((state.basket[0] = data), state),
+    observe: ([state]) => state!.basket,
+  });
+  await shop.appendEvents("a", ...listIndexes(1000));
+  assert.deepEqual(await shop.getResult("a"), [999]);
+  assert.ok(prices.visitCount < 500, `${prices.visitCount} visits of the prices`);
+});
 
 testKnownBug(
   "a decide that changes an initial array that evolve replaces does not visit a catalog for each command",
