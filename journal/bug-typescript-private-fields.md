@@ -18,9 +18,7 @@ Also open: the undo erases what `decide` or, during an `await`, the application 
 decider tells the two apart by a second call on a copy. Here `decide` may be asynchronous or random, and instances cannot be copied. Throwing the conflict
 for every change would end the documented undo. It is an expected failure in `known_bugs.test.ts`; keep such a table out of the state.
 
-A getter that caches its value in a private field also gets the `conflict`, although the release repeated that decision rightly (found by an independent tester, a model).
-`this.#total ??= 5` and `this.#count = 1` leave the same trace, and a private field can be neither restored nor copied to tell them apart. Undoing the fix would
-bring back wrong numbers, which is worse than this error. It is an expected failure in `states.test.ts`. A `URL` is compared by its `href`.
+This fix also refused a getter that caches its value in a private field; see bug-typescript-private-memo.md. A `URL` is compared by its `href`.
 
 **Test.** `clients/typescript/test/states.test.ts`: "Client.decide does not decide again after a change to ...", "Client.decide decides again if it
 can restore what a private field holds".

@@ -345,8 +345,11 @@ const AGGREGATES: Record<string, () => { increment(): number }> = {
     })(),
   "a weak map": () =>
     new (class {
+      constructor() {
+        soldCounts.set(this, 0);
+      }
       increment() {
-        return soldCounts.set(this, (soldCounts.get(this) ?? 0) + 1).get(this)!;
+        return soldCounts.set(this, soldCounts.get(this)! + 1).get(this)!;
       }
     })(),
   "a closure": (count = 0) => ({ increment: () => ++count }),
@@ -391,14 +394,75 @@ test("Client.decide decides again after reading the parameters of a URL", async 
   assert.equal(result, "A1");
 });
 
-testKnownBug("Client.decide decides again after reading a memo in a private field", /cannot be repeated/, async () => {
+const basketTotals = new WeakMap<object, number>();
+
+/** Each returns an object whose `getTotal` keeps the result of its first call. */
+const MEMOS: Record<string, () => { getTotal(total: number): number }> = {
+  "a private field": () =>
+    new (class {
+      #total?: number;
+      getTotal(total: number) {
+        return (this.#total ??= total);
+      }
+    })(),
+  "a private field that was null": () =>
+    new (class {
+      #cache: { total: number } | null = null;
+      getTotal(total: number) {
+        if (this.#cache === null) this.#cache = { total };
+        return this.#cache.total;
+      }
+    })(),
+  "a weak map": () =>
+    new (class {
+      getTotal(total: number) {
+        if (!basketTotals.has(this)) basketTotals.set(this, total);
+        return basketTotals.get(this)!;
+      }
+    })(),
+};
+
+for (const [name, createMemo] of Object.entries(MEMOS)) {
+  test(`Client.decide decides again after reading a memo in ${name}`, async () => {
+    let executionCount = 0;
+    assert.equal((await decideWithConflict(createMemo(), (memo) => memo.getTotal(++executionCount))).result, 2);
+  });
+}
+
+test("Client.decide keeps a memo whose flag it cannot reset", async () => {
+  const basket = new (class {
+    #total?: number;
+    #hasTotal = false;
+    getTotal() {
+      if (!this.#hasTotal) [this.#total, this.#hasTotal] = [5, true];
+      return this.#total;
+    }
+  })();
+  const outcome = decideWithConflict(basket, (state) => state.getTotal());
+  await assert.rejects(outcome, { code: "conflict", message: /cannot be repeated/ });
+  assert.equal(basket.getTotal(), 5);
+});
+
+test("Client.decide does not decide again after filling a private field whose name a subclass repeats", async () => {
   class Basket {
     #total?: number;
-    get total() {
+    getTotal() {
       return (this.#total ??= 5);
     }
   }
-  assert.equal((await decideWithConflict(new Basket(), ({ total }) => total)).result, 5);
+  class GiftBasket extends Basket {
+    #total = 1;
+    override getTotal() {
+      return super.getTotal() + this.#total;
+    }
+  }
+  const outcome = decideWithConflict(new GiftBasket(), (basket) => basket.getTotal());
+  await assert.rejects(outcome, { code: "conflict", message: /cannot be repeated/ });
+});
+
+testKnownBug("Client.decide decides again after reading a memo in a closure", /cannot be repeated/, async () => {
+  let total: number | undefined;
+  assert.equal((await decideWithConflict({ getTotal: () => (total ??= 5) }, ({ getTotal }) => getTotal())).result, 5);
 });
 
 test("Client.decide decides again if it can restore what a private field holds", async () => {
