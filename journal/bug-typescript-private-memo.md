@@ -11,6 +11,9 @@ is wrong too: the second execution gets the total of the first, unless `evolve` 
 that were `undefined` or `null`, and resets such entries of a class's weak maps too. It then reads them again, and throws the conflict if one differs.
 V8 refuses a name that two classes of the instance declare. As with a public field, a memo of an instance that other calls share is reset too, and computed again.
 
+The developers found that a new public property of an instance prevented the repetition too. The compared list of getters had one element per property;
+it now has only the getters.
+
 Other private fields are not restored, although they could be: an ID generator that several states share would silently repeat its numbers.
 
 **Still open.** A memo in a variable of a closure, or behind a private flag, gets the `conflict`. The inspector writes variables only in a paused call frame,

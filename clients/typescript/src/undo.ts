@@ -147,7 +147,7 @@ export class UndoLog {
     // Reading searchParams fills a private field.
     if (Object.getPrototypeOf(node) === URL.prototype) return [(node as URL).href];
     return [
-      ...Reflect.ownKeys(node).map((key) => Object.getOwnPropertyDescriptor(node, key)?.get),
+      ...Reflect.ownKeys(node).flatMap((key) => Object.getOwnPropertyDescriptor(node, key)?.get ?? []),
       ...(node instanceof Map ? [...Map.prototype.entries.call(node)].flat() : []),
       ...(node instanceof Set ? Set.prototype.values.call(node) : []),
       ...(node instanceof Date ? [Date.prototype.getTime.call(node)] : []),

@@ -405,6 +405,13 @@ const MEMOS: Record<string, () => { getTotal(total: number): number }> = {
         return (this.#total ??= total);
       }
     })(),
+  "a new property of an instance": () =>
+    new (class {
+      declare total?: number;
+      getTotal(total: number) {
+        return (this.total ??= total);
+      }
+    })(),
   "a private field that was null": () =>
     new (class {
       #cache: { total: number } | null = null;
