@@ -14,7 +14,8 @@
 1. `Constants.undoChanges` ignores that `restoreNode` has failed. The object stays watched and changed, and `runTask` repeats the task until no constant has changed.
 2. A frozen constant becomes a template only if `evolve` throws a `TypeError` and its family has a template. Immer's collections throw a plain `Error`.
 
-**Fix.** The tester's patch. An object that cannot be restored is no longer watched, and states get copies of its snapshot. A frozen constant becomes a template whenever `evolve` has thrown.
+**Fix.** The tester's patch. An object that cannot be restored is no longer watched, and states get copies of its snapshot. A frozen constant became a template whenever `evolve` had thrown,
+which gave wrong answers; see bug-typescript-exception-ends-identity.md.
 
 **Test.** In `clients/typescript/test/shared_objects.test.ts`: "a task ends after an initial object is changed and then frozen", which would end the loop by
 an exception from a proxy, and "evolve can change an initial ... after decide has frozen it". Both were expected failures before it.

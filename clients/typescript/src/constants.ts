@@ -4,6 +4,7 @@
 // Only their use tells the two apart. So each such object is shared until a task changes it. The change
 // is then undone, the object becomes a template of which each state gets a copy, and the task runs again.
 
+import { findFrozenTargets } from "./frozen.js";
 import { checkCopyable, getKind, haveSameElements, isNode } from "./graph.js";
 import type { VisitShared } from "./pair.js";
 import { Snapshot, takeSnapshots } from "./snapshot.js";
@@ -33,8 +34,8 @@ interface Constant {
 export class Constants {
   /** Set once a template has been changed again. `evolve` may have assigned it, as in `state.seats = LAYOUT`. */
   hasChangedTemplate = false;
-  /** Set if `evolve` has thrown since undoChanges, as a write to a frozen object does. */
-  hasEvolveTypeError = false;
+  /** The frozen constants that `evolve` has tried to write since undoChanges. */
+  readonly #frozenTargets = new Set<object>();
   readonly #constants = new Map<unknown, Constant>();
   readonly #initialNodes: object[] = [];
   #watched: Constant[] = [];
@@ -128,17 +129,31 @@ export class Constants {
     return state;
   }
 
+  /** Must follow an exception of `evolve` on `state`. Finds the frozen constants of which it needs copies. */
+  recordFrozenTargets(state: unknown, evolve: (state: unknown) => unknown): void {
+    const frozen = this.#watched.filter(({ snapshot, isTemplate }) => !isTemplate && snapshot.hasLostExtensibility());
+    // The write may depend on the identity of another constant, so the first repetition copies only the siblings of templates.
+    for (const isCopied of [({ family }: Constant) => family.hasTemplate, () => true]) {
+      if (!frozen.some(isCopied)) continue;
+      const snapshots = takeSnapshots(state, (node) => {
+        const constant = this.#constants.get(node);
+        if (!constant) return new Snapshot(node);
+        return isCopied(constant) ? constant.snapshot : undefined;
+      });
+      const targets = [...findFrozenTargets(state, snapshots, evolve)].filter((node) => this.isShared(node));
+      for (const node of targets) this.#frozenTargets.add(node);
+      if (targets.length > 0) return;
+    }
+  }
+
   /**
    * Restores the changed constants. "repeatable" means that states get copies of some of them from now on.
    * Otherwise a function has reached a template without a state, and would change it again.
    */
   undoChanges(): "none" | "repeatable" | "impure" {
-    // `evolve` changes members of this family in place, so it needs a copy of one that `decide` has frozen, as Immer does.
-    const { hasEvolveTypeError } = this;
-    this.hasEvolveTypeError = false;
-    const isFrozen = ({ snapshot, isTemplate }: Constant) =>
-      hasEvolveTypeError && !isTemplate && snapshot.hasLostExtensibility();
-    const templates = new Set(this.#watched.filter((constant) => constant.snapshot.hasChanged() || isFrozen(constant)));
+    const templates = new Set(this.#watched.filter(({ snapshot }) => snapshot.hasChanged()));
+    for (const node of this.#frozenTargets) templates.add(this.#constants.get(node)!);
+    this.#frozenTargets.clear();
     if (templates.size === 0) return "none";
     const previousCount = this.#templateCount;
     // A frozen object cannot be restored. States get copies of its snapshot.

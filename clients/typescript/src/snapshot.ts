@@ -108,16 +108,18 @@ export function findAncestors(nodes: Iterable<object>, snapshots: Snapshots): Se
 
 /**
  * Returns `root` with a copy in place of each of `nodes`, as `snapshots` have recorded them. `nodes` must include
- * their ancestors. `replacements` receives the copies.
+ * their ancestors. `replacements` receives the copies. `wrapCopy` may substitute each while it is empty.
  */
 export function copyNodes(
   root: unknown,
   nodes: Iterable<object>,
   snapshots: Snapshots,
   replacements = new Map<unknown, object>(),
+  wrapCopy = (copy: object, _snapshot: Snapshot) => copy,
 ): unknown {
   const copied = Array.from(nodes, (node) => snapshots.get(node)!);
-  for (const { node, kind, contents } of copied) replacements.set(node, kind.createEmpty(contents.length));
+  for (const snapshot of copied)
+    replacements.set(snapshot.node, wrapCopy(snapshot.kind.createEmpty(snapshot.contents.length), snapshot));
   const replaceValue = (value: unknown) => (isNode(value) && replacements.get(value)) || value;
   for (const { node, kind, contents, children } of copied)
     kind.writeContents(replacements.get(node)!, children.length > 0 ? contents.map(replaceValue) : contents);

@@ -214,6 +214,60 @@ for (const [description, holds, addHold, freezeHolds] of [
   });
 }
 
+test("an exception of evolve does not end the identity of an initial object that it has frozen", async (context) => {
+  const presale = { name: "presale" };
+  const shop = await registerRules(context, {
+    initialState: { phase: presale },
+    evolve(state, { data }) {
+      if (state.phase === presale && data < 0) throw new TypeError("the quantity is negative");
+      return { phase: Object.freeze(state.phase) };
+    },
+    observe: ([state]) => state!.phase === presale,
+  });
+  await shop.getResult("a", { data: 1 });
+  await assert.rejects(shop.getResult("b", { data: -1 }), { code: "decider_failed", message: /is negative/ });
+  for (const item of "abc") assert.equal(await shop.getResult(item), true);
+});
+
+for (const [description, holds, clearHolds, freezeHolds] of [
+  ["Map", new Map(), (holds: any) => holds.clear(), freezeMap],
+  ["array", [], (holds: any) => holds.splice(0), Object.freeze],
+] as const) {
+  test(`evolve can clear an empty initial ${description} after decide has frozen it`, async (context) => {
+    const phase = { name: "presale" };
+    const shop = await registerRules<any>(context, {
+      initialState: { phase, holds },
+      evolve: (state) => (clearHolds(state.holds), state),
+      observe: ([state]) => (freezeHolds(state.holds), Object.freeze(state.phase) === phase),
+    });
+    for (const item of "aab") assert.equal(await shop.getResult(item, { data: "clear" }), true);
+  });
+}
+
+for (const [description, seats, symptom] of [
+  ["with", Array(100).fill(false), undefined],
+  ["without", {}, /object is not extensible/],
+] as const) {
+  testKnownBug(
+    `evolve can change a frozen array ${description} a changed sibling after it compares a constant`,
+    symptom,
+    async (context) => {
+      const open = { name: "open" };
+      const shop = await registerRules<any>(context, {
+        initialState: { phase: open, seats, queue: [] },
+        evolve(state, { data }) {
+          if (data === "sell") state.seats[0] = true;
+          else if (state.phase === open) state.queue.push(data);
+          return state;
+        },
+        observe: ([state]) => Object.freeze(state.phase) === open && Object.freeze(state.queue).length,
+      });
+      for (const data of ["sell", "sell", "ada"]) assert.equal(await shop.getResult("a", { data }), 0);
+      assert.equal(await shop.getResult("a"), 1);
+    },
+  );
+}
+
 test("a fold does not visit an unchanged initial array for each event", async (context) => {
   const prices = createVisitCounter(Array(1000).fill(5));
   const shop = await registerRules(context, {

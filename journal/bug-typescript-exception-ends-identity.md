@@ -1,0 +1,20 @@
+# One exception of evolve ended the identity of all frozen constants
+
+**Found by:** an independent tester (a model), reviewing the fix of bug-typescript-frozen-constant.md.
+
+**Symptom.** `evolve` used Immer, and threw for one invalid event. From then on `state.phase === PRESALE` was false in every item, and 10 of 10 forbidden
+sales committed. 76334a0 is right.
+
+**Cause.** After any exception, each constant that had been frozen since `register` became a template, in case the exception was a refused write.
+
+**Fix.** The failed call is repeated on writable copies, and only the frozen constants whose copies it writes become templates (`frozen.ts`). That is the tester's idea.
+Its patch compared the copies, which misses a write that changes nothing, such as `splice(0)` of an empty array: 80 of its 576 programs still got `decider_failed`.
+So the copies report each write. A first repetition copies only the siblings of templates, because a write may follow a comparison with another constant.
+
+**Still open.** A write to another frozen constant after such a comparison gives `decider_failed`, as in 76334a0: on copies of both, `evolve` takes the other branch.
+One repetition per frozen constant would find it, at a quadratic cost for each exception.
+
+**Test.** `clients/typescript/test/shared_objects.test.ts`: "an exception of evolve does not end the identity ...", "evolve can clear an empty initial ..." and
+"evolve can change a frozen ... after it compares a constant", which is an expected failure without a changed sibling.
+
+**Cost.** If a constant has been frozen, an exception of `evolve` costs up to two more calls and copies of the state.
