@@ -46,7 +46,11 @@ export class Constants {
   #templateCount = 0;
   #discoveredCount = 0;
 
-  constructor(initialStates: readonly unknown[]) {
+  /** `isEvolveSelfContained` reports whether each `evolve` gets the application's objects only through its state. */
+  constructor(
+    initialStates: readonly unknown[],
+    private readonly isEvolveSelfContained: () => boolean,
+  ) {
     for (const state of initialStates) this.#addNodes(state, true);
     this.#selectSiblings();
   }
@@ -167,11 +171,16 @@ export class Constants {
       family.hasTemplate = true;
       if (family.isLarge) for (const member of family.members.splice(0)) templates.add(member);
     }
-    this.#watched = this.#watched.filter(
-      ({ isTemplate, family, index }) => !isTemplate || !family.isLarge || index === undefined,
-    );
+    this.#watched = this.#watched.filter((constant) => this.#needsComparison(constant));
     this.#selectSiblings();
     return this.#templateCount > previousCount ? "repeatable" : "impure";
+  }
+
+  #needsComparison({ isTemplate, family, index, snapshot }: Constant): boolean {
+    if (!isTemplate || index === undefined) return true;
+    if (family.isLarge) return false;
+    // No state has a template unless `evolve` takes it by name. Comparing a small one costs less than finding that out.
+    return snapshot.contents.length <= MAX_SMALL_SIZE || !this.isEvolveSelfContained();
   }
 
   #selectSiblings(): void {

@@ -159,22 +159,48 @@ test("a task ends after an initial object is changed and then frozen", async (co
   assert.deepEqual(await shop.getResult("a", {}, { signal }).finally(() => signal.throwIfAborted()), ["ada"]);
 });
 
-testKnownBug(
-  "a task does not visit a large initial object of which states have copies",
-  /visits of the initial seats/,
-  async (context) => {
-    const seats = createVisitCounter(Object.fromEntries(listIndexes(1000).map((index) => [`seat${index}`, false])));
-    const shop = await registerRules<any>(context, {
-      initialState: { seats: seats.node },
-      evolve: (state, { data }) => ((state.seats[`seat${data}`] = true), state),
-      observe: ([state], { data }) => state.seats[`seat${data}`],
-    });
-    for (const data of [0, 1, 2]) await shop.getResult("a", { data });
-    seats.visitCount = 0;
-    for (const index of listIndexes(20)) assert.equal(await shop.getResult("a", { data: 3 + index }), false);
-    assert.ok(seats.visitCount < 20, `${seats.visitCount} visits of the initial seats`);
-  },
-);
+const formatSeat = (index: number) => `seat${index}`;
+
+for (const [description, evolve, symptom] of [
+  ["only its parameters", (state: any, { data }: any) => ((state.seats[`seat${data}`] = true), state), undefined],
+  [
+    "a helper",
+    (state: any, { data }: any) => ((state.seats[formatSeat(data)] = true), state),
+    /visits of the initial seats/,
+  ],
+] as const) {
+  testKnownBug(
+    `a task does not visit a large initial object of which states have copies, if evolve names ${description}`,
+    symptom,
+    async (context) => {
+      const seats = createVisitCounter(Object.fromEntries(listIndexes(1000).map((index) => [`seat${index}`, false])));
+      const shop = await registerRules<any>(context, {
+        initialState: { seats: seats.node },
+        evolve,
+        observe: ([state], { data }) => state.seats[`seat${data}`],
+      });
+      for (const data of [0, 1, 2]) await shop.getResult("a", { data });
+      seats.visitCount = 0;
+      for (const index of listIndexes(20)) assert.equal(await shop.getResult("a", { data: 3 + index }), false);
+      assert.ok(seats.visitCount < 20, `${seats.visitCount} visits of the initial seats`);
+    },
+  );
+}
+
+test("a large initial array stays intact if evolve takes it from a variable that is set late", async (context) => {
+  const layout = createLayout();
+  let defaultSeats: boolean[] | undefined;
+  const shop = await registerRules(context, {
+    initialState: { seats: layout },
+    evolve: (state, { data }) => (data === "reset" ? (state.seats = defaultSeats!) : (state.seats[data] = true), state),
+    observe: ([state]) => state!.seats.indexOf(true),
+  });
+  await shop.getResult("a", { data: 0 });
+  defaultSeats = layout;
+  for (const item of "ab") await shop.getResult(item, { data: "reset" });
+  await shop.getResult("a", { data: 1 });
+  assert.deepEqual([await shop.getResult("a"), await shop.getResult("b"), layout.indexOf(true)], [1, -1, -1]);
+});
 
 test("a fold that leaves an initial array as it began applies each event once", async (context) => {
   const shop = await registerRules(context, {
