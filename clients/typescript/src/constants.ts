@@ -60,6 +60,11 @@ export class Constants {
     return this.#watchedSize <= MAX_SMALL_SIZE;
   }
 
+  /** The number of objects and values that have been watched. */
+  get watchedSize(): number {
+    return this.#watchedSize;
+  }
+
   get templateCount(): number {
     return this.#templateCount;
   }
@@ -72,6 +77,26 @@ export class Constants {
   /** Reports whether `node` is a constant that states have as it is. */
   isShared(node: object): boolean {
     return this.#constants.get(node)?.isTemplate === false;
+  }
+
+  /** Reports whether `node` is a shared part of an initial state, and neither large nor in a large family. */
+  isSmallInitialPart(node: object): boolean {
+    if (this.findIndex(node) === undefined) return false;
+    const { family, snapshot } = this.#constants.get(node)!;
+    return !family.isLarge && snapshot.contents.length <= MAX_SMALL_SIZE;
+  }
+
+  /** Returns `nodes` and the constants that reach them. */
+  findAncestors(nodes: Iterable<object>): Set<object> {
+    const ancestors = new Set(nodes);
+    for (const node of ancestors)
+      for (const { snapshot } of this.#constants.get(node)?.parents ?? []) ancestors.add(snapshot.node);
+    return ancestors;
+  }
+
+  /** Returns the snapshots of the shared constants that have changed. */
+  listSharedChanges(): Snapshot[] {
+    return this.#watched.flatMap(({ snapshot, isTemplate }) => (!isTemplate && snapshot.hasChanged() ? snapshot : []));
   }
 
   /** Must precede each task, since the application may change the objects that `evolve` has put into states. */

@@ -306,19 +306,38 @@ test("a fold does not visit an unchanged initial array for each event", async (c
   assert.ok(prices.visitCount < 500, `${prices.visitCount} visits of the prices`);
 });
 
-testKnownBug(
-  "a decide that changes an initial array that evolve replaces does not visit a catalog for each command",
-  /visits of the catalog/,
-  async (context) => {
-    const catalog = createVisitCounter({ layout: createLayout() });
-    const shop = await registerRules(context, {
-      initialState: { catalog: catalog.node, lines: [] as number[] },
-      evolve: (state, { data }) => ({ ...state, lines: [...state.lines, data] }),
-      observe: ([state]) => state!.catalog && state!.lines.push(0),
+test("a decide that changes an initial array that evolve replaces does not visit a catalog for each command", async (context) => {
+  const catalog = createVisitCounter({ layout: createLayout() });
+  const shop = await registerRules(context, {
+    initialState: { catalog: catalog.node, lines: [] as number[] },
+    evolve: (state, { data }) => ({ ...state, lines: [...state.lines, data] }),
+    observe: ([state]) => state!.catalog && state!.lines.push(0),
+  });
+  assert.equal(await shop.getResult("a"), 1);
+  catalog.visitCount = 0;
+  assert.deepEqual(await Promise.all(listIndexes(100).map(() => shop.getResult("a"))), Array(100).fill(1));
+  assert.ok(catalog.visitCount < 200, `${catalog.visitCount} visits of the catalog`);
+});
+
+/** Each changes a state after `decide` has added to its lines, and returns true if it finds no earlier change. */
+const FURTHER_CHANGES: Record<string, (state: any) => boolean> = {
+  "adds to another array": (state) => state.refunds.push(0) === 1,
+  "toggles a flag of the catalog": ({ catalog }) => (catalog.isListed = !catalog.isListed),
+  "sets a flag of the catalog": ({ catalog }) => (catalog.isListed = true),
+};
+
+for (const [description, changeState] of Object.entries(FURTHER_CHANGES)) {
+  test(`no change stays if a decide that changes an initial array also ${description} late in a burst`, async (context) => {
+    const createState = () => ({ lines: [], refunds: [], catalog: { isListed: false, layout: createLayout() } });
+    const initialState = createState();
+    const shop = await registerRules<any>(context, {
+      initialState,
+      evolve: (state) => state,
+      observe: ([state], { index }) =>
+        index === undefined ? state === initialState : state.lines.push(0) === 1 && (index < 10 || changeState(state)),
     });
-    assert.equal(await shop.getResult("a"), 1);
-    catalog.visitCount = 0;
-    assert.deepEqual(await Promise.all(listIndexes(100).map(() => shop.getResult("a"))), Array(100).fill(1));
-    assert.ok(catalog.visitCount < 200, `${catalog.visitCount} visits of the catalog`);
-  },
-);
+    const results = await Promise.all(listIndexes(20).map((index) => shop.getResult("a", { index })));
+    assert.deepEqual([results, await shop.getResult("a")], [Array(20).fill(true), true]);
+    assert.deepEqual(initialState, createState());
+  });
+}
