@@ -16,6 +16,9 @@ Each new template costs a refold, so one per seat is quadratic. Two attempts fai
 bug-typescript-watched-closures.md. Copying per item and write was exact, but sold 10 seats a second (bug-typescript-deleted-templates.md).
 A frozen object belongs to no family.
 
+A third attempt removed the bound. Of 1,000 concurrent sales on 20,000 initial seats, 296 were answered in 15 s; with the bound, all in 0.4 s (one run each on three nodes,
+at a load average of about 150 on 32 cores). A refusal is no way out: `===` on a copy leaves no trace, so it would hit every such seat map, including those that compare IDs.
+
 **Test.** `clients/typescript/test/states.test.ts`: "an initial array keeps its identity beside a changed one ...", and "an unchanged part of an initial
 state with ... seats keeps its identity", which is an expected failure with 3,000.
 

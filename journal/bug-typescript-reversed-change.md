@@ -15,6 +15,9 @@ its twin, so the shared basket gets the line twice. The release folded the whole
 **Fix.** The tester's patch. With large constants a whole batch is folded first, as in the release, which ends the first case. The first 256 values of small objects are compared after each fold,
 which ends the second case for them. **It stays open for other objects**: comparing all constants after each event costs their size per event.
 
+An attempt without the bound was undone: 1,000 concurrent commands beside an unchanged catalog of 20,000 objects took 10.8 s, and 0.2 s with it (one run each on three nodes,
+at a load average of about 150 on 32 cores). A refusal needs the same comparison, since at the end of the task all objects are as in a program that changes none.
+
 **Test.** In `clients/typescript/test/shared_objects.test.ts`: "a fold that leaves an initial array as it began applies each event once" and
 "a change to a small initial object that the same task reverses shows in no other item". The same for a large object is the expected failure.
 
