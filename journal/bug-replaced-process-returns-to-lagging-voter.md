@@ -25,16 +25,7 @@ That reviewer had two more leads, which unit tests confirmed. After a kill befor
 process now syncs the file, and chooses the slot by a read from the device (`raftlog.TestDurablePeersSurviveTwoInterruptedWritesAndAPowerLoss`). And a process stayed "unregistered" in the file, so a successor that had
 registered did not supersede it. Its registration is now recorded, and stored with one more write (`transport.TestRegisteredSuccessorSupersedesAStoredProcess`, `sequencer.TestRankOfAPeerIsStoredOnceItHasRegistered`).
 
-**Open.** A voter cannot refuse a process that it has never met, and whose registration it lacks. With three voters that takes a lost disk, since each start needs the reports of both others.
-`TestUnknownProcessIsExcludedByItsReplacement` is the expected failure.
-
-A fix is left to try. The reviewer proposed it, and it was checked against the code but not built: the replacement collects its predecessors' nonces from its reporters, and has every reporter store
-them before it joins; an emptied voter fetches them during recovery. The reporters of both processes intersect, so one has met the predecessor. It must solve these problems:
-
-- A voter keeps 16 nonces per peer, and the union of the reporters' lists can be longer. If each request adds the evicted ones again, the list never equals the stored one, and the voter never reports.
-  A cut union may lack the process that hangs. Four whole lists for each of 32 peers exceed a slot of the file.
-- Two overlapping unregistered processes can supersede each other at different voters. Passing the lists on would exclude the survivor everywhere.
-- The simulation has no transport and does not tell processes apart, so its seeds would not test the change. It needs five real voters behind proxies.
+A transport cannot refuse a process that it has never met, and whose registration it lacks. [Epochs](bug-replaced-process-unknown-to-voter.md) exclude that one.
 
 **Test.** `TestReplacedProcessStaysExcludedWithoutItsReplacement`, `TestHandshakeAloneExcludesNoProcessForLong`, `TestSupersededProcessStaysExcludedAfterARestart`,
 `TestStoredProcessIsSupersededAfterARestart` and `TestLateMapReadmitsNoSupersededProcess`, in `internal/runtime/transport`, and `sequencer.TestReportFollowsTheWriteOfTheSupersededProcesses`.

@@ -9,6 +9,8 @@ type RaftMessage struct {
 	Payload   []byte
 	// PendingRecoveries are the forced recoveries that the sender knows of, and that its map lacks.
 	PendingRecoveries Recoveries
+	// Epochs are those that the sender knows, including its own.
+	Epochs Epochs
 }
 
 // Roster is the membership of the Raft group in the map with Version.
@@ -40,6 +42,10 @@ type RecoveryRequest struct {
 	// Raft. The receiver fences every other node. If Reporters is empty, the
 	// request is only a query.
 	Reporters []NodeID
+	// Epochs is as in RaftMessage.
+	Epochs Epochs
+	// IsReplaced is set if the sender has left Raft for a higher epoch of its node.
+	IsReplaced bool
 }
 
 // RecoveryReply answers a RecoveryRequest. On a node without a sequencer, the membership agent answers with Nonce and Roster.
@@ -63,8 +69,9 @@ type RecoveryReply struct {
 	HasLeader bool
 	// InitialMap is set if the requester has no roster, and the cluster has not formed yet.
 	InitialMap *ClusterMap
-	// PendingRecoveries is as in RaftMessage.
+	// PendingRecoveries and Epochs are as in RaftMessage.
 	PendingRecoveries Recoveries
+	Epochs            Epochs
 }
 
 // SnapshotRequest asks the leader for the data of its snapshot at Index, from Offset.
@@ -86,6 +93,7 @@ func (m *RaftMessage) Code(c *Codec) {
 	c.Fixed64(&m.ClusterID)
 	CodeBytes(c, &m.Payload)
 	m.PendingRecoveries.Code(c)
+	m.Epochs.Code(c)
 }
 
 // Code implements Codable.
@@ -101,6 +109,8 @@ func (m *RecoveryRequest) Code(c *Codec) {
 	c.Fixed64(&m.Nonce)
 	m.Roster.Code(c)
 	CodeSlice(c, &m.Reporters, (*NodeID).Code)
+	m.Epochs.Code(c)
+	c.Bool(&m.IsReplaced)
 }
 
 // Code implements Codable.
@@ -115,6 +125,7 @@ func (m *RecoveryReply) Code(c *Codec) {
 	c.Uvarint(&m.CommitIndex)
 	CodeOptional(c, &m.InitialMap, (*ClusterMap).Code)
 	m.PendingRecoveries.Code(c)
+	m.Epochs.Code(c)
 }
 
 // Code implements Codable.

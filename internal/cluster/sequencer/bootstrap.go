@@ -89,6 +89,6 @@ func (s *Sequencer) yieldToCluster(voter protocol.NodeID, reply *protocol.Recove
 	s.env.Logger().Warn("abandoned a cluster that cannot form, because another initialization has claimed a voter", "voter", voter)
 	// The other cluster may vanish with one disk, and this one must then be able to form after all.
 	s.abandonedClusterID, s.abandonedUntil = s.roster.ClusterID, s.env.Now()+recoveryRoundTimeouts*s.config.ElectionTimeout
-	*s.state, s.roster, s.fences = state{getTime: s.env.Now}, protocol.Roster{}, newPeerFences(s.env, &s.roster)
-	s.memberID, s.member, s.leader, s.recovery, s.isFirstStart = 0, nil, nil, nil, false
+	*s.state, s.roster, s.fences = state{getTime: s.env.Now}, protocol.Roster{}, newPeerFences(s.env, &s.roster, &s.epochs)
+	s.memberID, s.member, s.leader, s.recovery, s.isFirstStart, s.isReplaced = 0, nil, nil, nil, false, false
 }

@@ -59,7 +59,7 @@ func TestVoterStaysStoppedOnceALeaderReplacesAnAppliedEntry(t *testing.T) {
 			Index: &applied.Index, Commit: &applied.Index, LogTerm: &laterTerm,
 		})
 		require.NoError(t, err)
-		voter.Step(leader.env.Address(), &protocol.RaftMessage{ClusterID: voter.roster.ClusterID, Payload: payload})
+		voter.Step(leader.env.Address(), &protocol.RaftMessage{ClusterID: voter.roster.ClusterID, Payload: payload, Epochs: leader.epochs})
 		requireStaysStopped(t, voter)
 	}
 }

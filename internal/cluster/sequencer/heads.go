@@ -57,6 +57,16 @@ func (h *headRequests) startRound(m *member) {
 	m.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, round.nonce))
 }
 
+// restartRounds discards the confirmations that the rounds in flight have received.
+func (h *headRequests) restartRounds() {
+	for _, round := range h.rounds {
+		for _, request := range round.requests {
+			h.addRequest(request.from, request.id)
+		}
+	}
+	h.rounds = nil
+}
+
 // answerConfirmed must follow processReady, which applies every committed
 // entry and therefore reaches the index of each confirmed read.
 func (h *headRequests) answerConfirmed(m *member) {

@@ -48,8 +48,11 @@ type member struct {
 	roster *protocol.Roster
 	fences *peerFences
 	relay  *requestrelay.Relay
-	// pendingRecoveries belongs to the Sequencer.
+	// pendingRecoveries and epochs belong to the Sequencer.
 	pendingRecoveries *protocol.Recoveries
+	epochs            *protocol.Epochs
+	// isReplaced drops the messages that still await a sync, since they would name the epoch of the replacement.
+	isReplaced bool
 
 	id       uint64
 	node     *raft.RawNode
@@ -87,7 +90,7 @@ type contact struct {
 
 func newMember(s *Sequencer) (*member, error) {
 	m := &member{env: s.env, config: &s.config, log: s.log, state: s.state, roster: &s.roster, fences: s.fences, relay: s.relay, id: s.memberID, contacts: map[uint64]contact{}}
-	m.pendingRecoveries, m.nextProbeTimes, m.timersAdvancedAt = &s.pendingRecoveries, map[uint64]time.Duration{}, s.env.Now()
+	m.pendingRecoveries, m.epochs, m.nextProbeTimes, m.timersAdvancedAt = &s.pendingRecoveries, &s.epochs, map[uint64]time.Duration{}, s.env.Now()
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        m.id,
 		HeartbeatTick:             1,
@@ -280,7 +283,7 @@ func (m *member) sendMessage(message *raftpb.Message) {
 		return
 	}
 	node := m.findNode(message.GetTo())
-	if node == "" || !m.fences.admitMessage(node, message) {
+	if m.isReplaced || node == "" || !m.fences.admitMessage(node, message) {
 		return
 	}
 	switch message.GetType() {
@@ -302,5 +305,5 @@ func (m *member) sendMessage(message *raftpb.Message) {
 		m.env.Fail(fmt.Errorf("encode Raft message %s: %w", message.GetType(), err))
 		return
 	}
-	m.env.Send(getSequencerAddress(node), &protocol.RaftMessage{ClusterID: m.roster.ClusterID, Payload: payload, PendingRecoveries: *m.pendingRecoveries})
+	m.env.Send(getSequencerAddress(node), &protocol.RaftMessage{ClusterID: m.roster.ClusterID, Payload: payload, PendingRecoveries: *m.pendingRecoveries, Epochs: *m.epochs})
 }

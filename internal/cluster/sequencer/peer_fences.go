@@ -33,6 +33,7 @@ const rosterQueryInterval = time.Second
 type peerFences struct {
 	env    machine.Environment
 	roster *protocol.Roster
+	epochs *protocol.Epochs
 	// fences lacks the nodes that are fenced and have not been queried yet.
 	fences map[protocol.NodeID]*peerFence
 	// roundNonces holds the latest recovery round of each member, so that a
@@ -48,8 +49,8 @@ type peerFence struct {
 	firstReplyTime time.Duration
 }
 
-func newPeerFences(env machine.Environment, roster *protocol.Roster) *peerFences {
-	return &peerFences{env: env, roster: roster, fences: map[protocol.NodeID]*peerFence{}, roundNonces: map[protocol.NodeID]uint64{}}
+func newPeerFences(env machine.Environment, roster *protocol.Roster, epochs *protocol.Epochs) *peerFences {
+	return &peerFences{env: env, roster: roster, epochs: epochs, fences: map[protocol.NodeID]*peerFence{}, roundNonces: map[protocol.NodeID]uint64{}}
 }
 
 // generateNonce returns a random non-zero number.
@@ -112,7 +113,7 @@ func (p *peerFences) admitMessage(node protocol.NodeID, message *raftpb.Message)
 }
 
 func (p *peerFences) sendQuery(node protocol.NodeID) {
-	p.env.Send(getSequencerAddress(node), &protocol.RecoveryRequest{Nonce: p.getFence(node).nonce, Roster: *p.roster})
+	p.env.Send(getSequencerAddress(node), &protocol.RecoveryRequest{Nonce: p.getFence(node).nonce, Roster: *p.roster, Epochs: *p.epochs})
 }
 
 func (p *peerFences) queryRosterIfDue() {

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
@@ -28,6 +29,12 @@ func (c *testCluster) recoverWithoutElection(node *testNode, disk *vfs.MemFS) {
 	}
 	c.startNode(node, disk)
 	c.waitUntil("the voter joins Raft", func() bool { return node.member != nil })
+}
+
+func hasRaftType(message protocol.Message, messageTypes ...raftpb.MessageType) bool {
+	envelope, isRaftMessage := message.(*protocol.RaftMessage)
+	decoded := &raftpb.Message{}
+	return isRaftMessage && proto.Unmarshal(envelope.Payload, decoded) == nil && slices.Contains(messageTypes, decoded.GetType())
 }
 
 // startCampaign makes the node a candidate without a pre-vote.
@@ -104,8 +111,10 @@ func TestFencedLeaderIsReplacedWhenItNeedsTheRestartedVoter(t *testing.T) {
 	lease := c.grantLease()
 	leader, followers := c.waitForLeader()
 	followers[0].cutPower()
-	// This follower answers heartbeats, so the leader passes its quorum check.
-	followers[1].diskStalled = true
+	// This follower sends nothing that needs a sync of its log. It answers heartbeats, so the leader passes its quorum check.
+	c.isDeliverable = func(from, _ *testNode, message protocol.Message) bool {
+		return from != followers[1] || !hasRaftType(message, raftpb.MsgAppResp, raftpb.MsgVoteResp, raftpb.MsgVote)
+	}
 	leader.Step(clientAddress, buildBatch(lease, 1, 0))
 	c.runFor(10 * roundDuration)
 	c.startNode(followers[0], followers[0].fs)

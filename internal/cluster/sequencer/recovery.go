@@ -29,6 +29,7 @@ const (
 //     voter that has not (see peerFences). One of them has logged the next change
 //     of the voters, if that has committed, so the same applies to every newer
 //     or pending roster that they report. For a roster of one, see only_voter.go.
+//     A second round of reports excludes the node's earlier processes: see epochs.go.
 //  2. It joins in the highest reported term, with that term's vote spent, so it
 //     neither votes twice nor follows a deposed leader.
 //  3. Until its log reaches the highest reported entry, the floor, it supports
@@ -49,6 +50,8 @@ type recovery struct {
 	leaderLast *raftlog.EntryID
 	// forced skips step 1 on the operator's command, or with Config.IsLogCurrent.
 	forced bool
+	// hasEpoch is set while the node's highest known epoch is this member's claim.
+	hasEpoch bool
 	// syncing is set once the log is complete in memory.
 	syncing bool
 }
@@ -81,6 +84,14 @@ type voterReport struct {
 func (r *recovery) hasReported(node protocol.NodeID) bool {
 	report, found := r.reports[node]
 	return found && report.nonce == r.round.nonce
+}
+
+// expireReport makes the round await node again. The process that has reported may have lost what it stored, or been replaced.
+func (r *recovery) expireReport(node protocol.NodeID) {
+	if report, found := r.reports[node]; found {
+		report.nonce = 0
+		r.reports[node] = report
+	}
 }
 
 // selectReported returns those of nodes that have reported in the current round.
@@ -177,7 +188,9 @@ func (s *Sequencer) advanceRecovery() {
 	}
 	if (s.member == nil || s.isInRoster()) && r.round.nextRequest.renewIfDue(s.env.Now(), recoveryRequestInterval) {
 		for _, node := range mergeVoterSets(s.listVoterSets()) {
-			s.env.Send(getSequencerAddress(node), &protocol.RecoveryRequest{Nonce: r.round.nonce, Roster: s.roster, Reporters: r.round.reporters})
+			s.env.Send(getSequencerAddress(node), &protocol.RecoveryRequest{
+				Nonce: r.round.nonce, Roster: s.roster, Reporters: r.round.reporters, Epochs: s.epochs, IsReplaced: s.isReplaced,
+			})
 		}
 		s.sendSurveyRequests()
 	}
@@ -199,7 +212,7 @@ func (s *Sequencer) hasCaughtUp() bool {
 	return s.member.isRaftLeader() || leaderLast != nil && last.Compare(*leaderLast) >= 0
 }
 
-// advanceRound joins Raft once a round is complete. The first round awaits all
+// advanceRound claims an epoch once a round is complete, and joins Raft after the next one. The first round awaits all
 // voters. If only a quorum answers, the next round awaits that quorum.
 func (s *Sequencer) advanceRound() {
 	r, voterSets := s.recovery, s.listVoterSets()
@@ -214,6 +227,17 @@ func (s *Sequencer) advanceRound() {
 	hasQuorum = hasQuorum && s.isSurveyComplete()
 	switch {
 	case r.forced || hasQuorum && len(r.selectReported(r.round.reporters)) == len(r.round.reporters):
+		switch {
+		case r.hasEpoch:
+		case r.forced:
+			s.claimEpoch(forcedEpochIncrement)
+		default:
+			s.claimEpoch(1)
+			if r.hasEpoch = true; len(r.round.reporters) > 0 {
+				startRound(r.round.reporters)
+				return
+			}
+		}
 		s.joinRaft()
 	case hasQuorum && s.env.Now()-r.round.startTime >= recoveryRoundTimeouts*s.config.ElectionTimeout:
 		s.env.Probe("sequencer_silent_voter_fenced")
@@ -236,7 +260,7 @@ func (s *Sequencer) joinRaft() {
 		s.env.Fail(err)
 		return
 	}
-	s.member = member
+	s.member, s.isReplaced = member, false
 	s.recovery.round.nextRequest, s.fences.nextQuery = 0, 0
 }
 
@@ -258,6 +282,11 @@ func (s *Sequencer) handleRecoveryRequest(from protocol.Address, request *protoc
 		s.env.Send(from, &protocol.RecoveryReply{Nonce: request.Nonce, Roster: s.roster})
 		return
 	}
+	s.mergeEpochs(from.Node, request.Epochs)
+	// A replaced process lacks what its replacement has acknowledged. It reports only to another one, or they could block each other permanently.
+	if s.isReplaced && !request.IsReplaced {
+		return
+	}
 	// A query that is no part of a round also starts the write, and needs no delay.
 	if !s.storePeer(from.Node) && len(request.Reporters) > 0 {
 		return
@@ -266,7 +295,7 @@ func (s *Sequencer) handleRecoveryRequest(from protocol.Address, request *protoc
 	last := s.log.GetLastEntryID()
 	reply := &protocol.RecoveryReply{
 		Nonce: request.Nonce, Roster: s.roster, PendingRoster: s.findPendingRoster(), Intact: s.isLogIntact(), PendingRecoveries: s.pendingRecoveries,
-		Term: max(s.log.GetHardState().Term, last.Term), LastTerm: last.Term, LastIndex: last.Index,
+		Term: max(s.log.GetHardState().Term, last.Term), LastTerm: last.Term, LastIndex: last.Index, Epochs: s.epochs,
 	}
 	if clusterMap := s.state.clusterMap; request.Roster.Version == 0 && clusterMap != nil && !hasFormed(&s.roster) {
 		reply.InitialMap = clusterMap
@@ -297,7 +326,7 @@ func (s *Sequencer) handleRecoveryReply(from protocol.Address, reply *protocol.R
 		s.yieldToCluster(from.Node, reply)
 		return
 	}
-	if !s.recordRecoveries(reply.PendingRecoveries) {
+	if !s.recordRecoveries(reply.PendingRecoveries) || !s.mergeEpochs(from.Node, reply.Epochs) {
 		return
 	}
 	// A leader that cannot commit without this member never lifts its fence in this term.
@@ -330,6 +359,7 @@ func (s *Sequencer) recordReport(node protocol.NodeID, reply *protocol.RecoveryR
 	report.hasLeader, report.receiveTime = reply.HasLeader, s.env.Now()
 	r.reports[node], r.highestTerm = report, max(r.highestTerm, reply.Term)
 	r.pendingRosters[node] = reply.PendingRoster
+	r.hasEpoch = r.hasEpoch && !s.isEpochContested(reply.Epochs)
 }
 
 // handleRaftMessage passes to Raft the messages that recovery permits.
@@ -337,6 +367,9 @@ func (s *Sequencer) handleRaftMessage(from protocol.Address, envelope *protocol.
 	message := &raftpb.Message{}
 	if !s.adoptRoster(protocol.Roster{ClusterID: envelope.ClusterID}) || proto.Unmarshal(envelope.Payload, message) != nil ||
 		!s.recordRecoveries(envelope.PendingRecoveries) || !s.admitLeaderMessage(from.Node, message) {
+		return
+	}
+	if !s.mergeEpochs(from.Node, envelope.Epochs) {
 		return
 	}
 	if message.GetTo() > s.memberID {

@@ -39,7 +39,10 @@ type Sequencer struct {
 	roster      protocol.Roster
 	stored      storedRoster
 	storedPeers storedPeers
-	// startNonce identifies this process start to an initialization.
+	epochs      protocol.Epochs
+	// isReplaced is set from abandonEpoch until the member joins Raft again.
+	isReplaced bool
+	// startNonce identifies this process start to an initialization, and in its epochs.
 	startNonce uint64
 	// hasStoredInitialMap is set if this process has created the log, which then cannot be an old copy.
 	hasStoredInitialMap bool
@@ -88,7 +91,7 @@ func New(env machine.Environment, config Config) (*Sequencer, error) {
 	config = config.applyDefaults()
 	routes := newGatewayRoutes(env, &config)
 	s := &Sequencer{startNonce: generateNonce(env), env: routes, routes: routes, relay: requestrelay.New(env), config: config, log: log, state: &state{getTime: env.Now}}
-	s.baseElectionTimeout, s.fences = s.config.ElectionTimeout, newPeerFences(env, &s.roster)
+	s.baseElectionTimeout, s.fences = s.config.ElectionTimeout, newPeerFences(env, &s.roster, &s.epochs)
 	if err := s.state.loadLog(log); err != nil {
 		return nil, fmt.Errorf("load sequencer state from %s: %w", config.Directory, err)
 	}
@@ -117,6 +120,7 @@ func New(env machine.Environment, config Config) (*Sequencer, error) {
 	}
 	if s.recovery != nil {
 		s.recovery.forced = config.IsLogCurrent && s.isLogIntact()
+		s.recovery.hasEpoch = s.recovery.forced && s.getOwnEpoch().Number != 0
 	}
 	return s, nil
 }
@@ -181,6 +185,7 @@ func (s *Sequencer) Flush() {
 	}
 	s.storeRosterIfDue()
 	s.advanceRecovery()
+	s.storeEpochsIfChanged()
 	if s.member != nil {
 		if err := s.advanceMember(); err != nil {
 			s.env.Fail(fmt.Errorf("sequencer stopped after log index %d: %w", s.state.applied.Index, err))
@@ -254,9 +259,7 @@ func (s *Sequencer) updateLeadership() {
 		s.historyTerm = 0
 	}
 	if previous := s.leader; previous != nil && (!mayLead || previous.term != status.GetTerm() || previous.proposalDropped) {
-		s.leader = nil
-		s.routes.setFollowers(nil)
-		previous.redirectClients(s.getLeaderHint())
+		s.discardLeader()
 	}
 	if s.leader == nil && mayLead && isApplied {
 		s.leader = newLeader(s.member, s.routes)
@@ -268,6 +271,14 @@ func (s *Sequencer) updateLeadership() {
 		for _, request := range deferred {
 			s.routeToLeader(request.from, request.message)
 		}
+	}
+}
+
+func (s *Sequencer) discardLeader() {
+	if previous := s.leader; previous != nil {
+		s.leader = nil
+		s.routes.setFollowers(nil)
+		previous.redirectClients(s.getLeaderHint())
 	}
 }
 

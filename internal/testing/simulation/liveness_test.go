@@ -63,7 +63,7 @@ func (s scenario) abandonGrowthAtTwoVoters() *node {
 
 // crashLeaderAtCommitOfVoterChange stops the leader after it has sent the commit
 // index of the next voter change, and before it has stored that index.
-func (s scenario) crashLeaderAtCommitOfVoterChange() (lastMessage *raftpb.Message) {
+func (s scenario) crashLeaderAtCommitOfVoterChange() (lastMessage *protocol.RaftMessage) {
 	leader, changeIndex := s.findLeader(), uint64(0)
 	interceptMessages(s, func(_ protocol.NodeID, wrapper *protocol.RaftMessage) bool {
 		message := decodeRaftMessage(wrapper)
@@ -73,7 +73,7 @@ func (s scenario) crashLeaderAtCommitOfVoterChange() (lastMessage *raftpb.Messag
 			}
 		}
 		if changeIndex != 0 && message.GetCommit() >= changeIndex {
-			lastMessage = message
+			lastMessage = wrapper
 			s.killProcess(leader)
 		}
 		return false
@@ -87,15 +87,16 @@ func (s scenario) crashLeaderAtCommitOfVoterChange() (lastMessage *raftpb.Messag
 
 // restartAsDormant restarts removed after it has stored the commit index of
 // lastMessage. Any write stores it, and a message with a higher term causes one.
-func (s scenario) restartAsDormant(removed *node, lastMessage *raftpb.Message) {
+func (s scenario) restartAsDormant(removed *node, lastMessage *protocol.RaftMessage) {
+	decoded := decodeRaftMessage(lastMessage)
 	payload, err := proto.Marshal(&raftpb.Message{
-		Type: raftpb.MsgVote.Enum(), From: lastMessage.From, To: lastMessage.To, Term: new(lastMessage.GetTerm() + 1),
+		Type: raftpb.MsgVote.Enum(), From: decoded.From, To: decoded.To, Term: new(decoded.GetTerm() + 1),
 	})
 	s.NoError(err)
 	s.deliverMessage(envelope{
 		from:    protocol.Address{Node: s.nodes[0].info.ID, Actor: protocol.ActorSequencer},
 		to:      protocol.Address{Node: removed.info.ID, Actor: protocol.ActorSequencer},
-		message: &protocol.RaftMessage{ClusterID: s.observer.latestMap.ClusterID, Payload: payload},
+		message: &protocol.RaftMessage{ClusterID: s.observer.latestMap.ClusterID, Payload: payload, Epochs: lastMessage.Epochs},
 	})
 	s.advanceTime(time.Second)
 	s.killProcess(removed)

@@ -42,6 +42,8 @@ func TestPartitionWithoutQuorumStopsNoOtherAndGrowsNoState(t *testing.T) {
 		live := protocol.PartitionID(slices.IndexFunc(s.observer.latestMap.Partitions, func(partition protocol.Partition) bool {
 			return !slices.Contains(partition.Replicas, stopped[0].info.ID)
 		}))
+		// The file sequencer/peers is created with its final size.
+		const peersFileBytes = 32 << 10
 		// Each bound is a small part of what the 1,000 rounds would accumulate.
 		for range 1000 {
 			s.submitAppend(s.getGateway().lanes[0], s.buildAppendTo(0))
@@ -49,7 +51,7 @@ func TestPartitionWithoutQuorumStopsNoOtherAndGrowsNoState(t *testing.T) {
 			s.advanceTime(30 * time.Millisecond)
 			leader := s.findLeader()
 			s.Less(leader.process.sequencer.Status().FeedCommitCount, 100)
-			s.Less(leader.disk.MeasureBytes(sequencerDirectory), 16<<10)
+			s.Less(leader.disk.MeasureBytes(sequencerDirectory)-peersFileBytes, 16<<10)
 			s.Less(s.listReplicas(0)[2].process.replica.Status().InDoubtCount, 150)
 			s.Less(s.getGateway().lanes[0].unansweredCount, 150)
 		}

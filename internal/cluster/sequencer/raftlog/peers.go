@@ -31,24 +31,27 @@ type peersFile struct {
 type peersSlot struct {
 	sequence uint64
 	peers    protocol.PeerProcessList
+	epochs   protocol.Epochs
 }
 
 func (s *peersSlot) Code(c *protocol.Codec) {
 	c.Uvarint(&s.sequence)
 	s.peers.Code(c)
+	s.epochs.Code(c)
 }
 
-// LoadPeers returns the latest intact argument of StorePeers, which may not be durable yet, or nil. It creates a missing file.
-func (l *Log) LoadPeers() (protocol.PeerProcessList, error) {
+// LoadPeers returns the latest intact arguments of StorePeers, which may not be durable yet, or nil. It creates a missing file.
+func (l *Log) LoadPeers() (protocol.PeerProcessList, protocol.Epochs, error) {
 	data, err := l.directory.readFile(peersFileName)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if l.peers.exists = len(data) == peersSlotCount*peersSlotBytes; !l.peers.exists {
 		_ = l.createPeersFile() // StorePeers repeats it, and reports the error.
-		return nil, nil
+		return nil, nil, nil
 	}
-	return findLatestSlot(data).peers, nil
+	slot := findLatestSlot(data)
+	return slot.peers, slot.epochs, nil
 }
 
 func findLatestSlot(data []byte) (latest peersSlot) {
@@ -82,8 +85,8 @@ func (l *Log) createPeersFile() error {
 	return file.Close()
 }
 
-// StorePeers blocks until peers are durable. It must follow LoadPeers. One call at a time may run in the background.
-func (l *Log) StorePeers(peers protocol.PeerProcessList) error {
+// StorePeers blocks until peers and epochs are durable. It must follow LoadPeers. One call at a time may run in the background.
+func (l *Log) StorePeers(peers protocol.PeerProcessList, epochs protocol.Epochs) error {
 	if !l.peers.exists {
 		if err := l.createPeersFile(); err != nil {
 			return err
@@ -98,14 +101,14 @@ func (l *Log) StorePeers(peers protocol.PeerProcessList) error {
 		err = l.syncPeersFile(file, path)
 	}
 	if err == nil {
-		err = l.writeNextSlot(file, peers)
+		err = l.writeNextSlot(file, peers, epochs)
 	}
 	return errors.Join(err, file.Close())
 }
 
-func (l *Log) writeNextSlot(file vfs.File, peers protocol.PeerProcessList) error {
+func (l *Log) writeNextSlot(file vfs.File, peers protocol.PeerProcessList, epochs protocol.Epochs) error {
 	sequence := l.peers.sequence + 1
-	frame := encodeFrame(nil, &peersSlot{sequence, peers})
+	frame := encodeFrame(nil, &peersSlot{sequence, peers, epochs})
 	if len(frame) > peersSlotBytes-slotLengthBytes {
 		return fmt.Errorf("%d peers take %d bytes, and a slot has %d", len(peers), len(frame), peersSlotBytes)
 	}

@@ -19,7 +19,7 @@ func TestPeersAreOverwrittenInPlaceAndSurviveATornWrite(t *testing.T) {
 	path := filepath.Join(d.path, peersFileName)
 	openPeers := func() (*Log, protocol.PeerProcessList) {
 		l := &Log{directory: d}
-		peers, err := l.LoadPeers()
+		peers, _, err := l.LoadPeers()
 		require.NoError(t, err)
 		return l, peers
 	}
@@ -35,7 +35,7 @@ func TestPeersAreOverwrittenInPlaceAndSurviveATornWrite(t *testing.T) {
 	created, err := file.Stat()
 	require.NoError(t, err)
 	for nonce := uint64(1); nonce <= 3; nonce++ {
-		require.NoError(t, l.StorePeers(buildPeers(nonce)))
+		require.NoError(t, l.StorePeers(buildPeers(nonce), nil))
 		l, peers = openPeers()
 		require.Equal(t, buildPeers(nonce), peers)
 		current, err := os.Stat(path)
@@ -70,9 +70,9 @@ func TestDurablePeersSurviveTwoInterruptedWritesAndAPowerLoss(t *testing.T) {
 		require.NoError(t, directory{mount, testDirectory}.createDirectory())
 		restartAndStore := func(fs vfs.FS, nonce uint64) error {
 			l := &Log{directory: directory{fs, testDirectory}}
-			_, err := l.LoadPeers()
+			_, _, err := l.LoadPeers()
 			require.NoError(t, err)
-			return l.StorePeers(protocol.PeerProcessList{{Node: "node", LatestNonce: nonce, SupersededNonces: slices.Repeat([]uint64{nonce}, 1000)}})
+			return l.StorePeers(protocol.PeerProcessList{{Node: "node", LatestNonce: nonce, SupersededNonces: slices.Repeat([]uint64{nonce}, 1000)}}, nil)
 		}
 		require.NoError(t, restartAndStore(mount, 1))
 		require.Error(t, restartAndStore(unsyncedFS{mount}, 2))
@@ -81,7 +81,7 @@ func TestDurablePeersSurviveTwoInterruptedWritesAndAPowerLoss(t *testing.T) {
 		}
 		require.Error(t, restartAndStore(unsyncedFS{mount}, 3))
 		device.LosePower()
-		peers, err := (&Log{directory: directory{mount, testDirectory}}).LoadPeers()
+		peers, _, err := (&Log{directory: directory{mount, testDirectory}}).LoadPeers()
 		require.NoError(t, err)
 		require.Len(t, peers, 1, "seed %d", seed)
 	}

@@ -1,0 +1,84 @@
+package sequencer
+
+import (
+	"slices"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// A process that hangs may be replaced under its node's name, and then resume. The transport refuses
+// it only at the nodes that have met it or know its registration. Epochs exclude it from every majority:
+//
+//   - A member's first complete recovery round tells it the epoch of each predecessor that has joined Raft. It
+//     claims the next one, and joins after a second round, whose reporters have stored that claim.
+//   - Each message between sequencers has all epochs that its sender knows. The receiver merges them, and
+//     then ignores the Raft messages and the reports of lower epochs.
+//   - Every majority includes a reporter, so a leader or candidate learns of the claim before it completes
+//     one. It repeats its pending reads, and peerFences covers the votes and acknowledgments that it has counted.
+//   - A member that learns of a higher epoch of its own node leaves Raft and recovers again. So
+//     the claim of a process that ended before it joined excludes no successor permanently.
+
+// forcedEpochIncrement skips the epochs that only the voters absent from a forced recovery know.
+const forcedEpochIncrement = 1 << 32
+
+func (s *Sequencer) getOwnEpoch() protocol.Epoch { return s.epochs.FindEpoch(s.env.Address().Node) }
+
+func (s *Sequencer) claimEpoch(increment uint64) {
+	s.setEpoch(protocol.Epoch{Node: s.env.Address().Node, Number: s.getOwnEpoch().Number + increment, Nonce: s.startNonce})
+}
+
+// isEpochNeeded reports whether node is this one or a member. Raft's quorum is that of the applied map, which may be behind the roster.
+func (s *Sequencer) isEpochNeeded(node protocol.NodeID) bool {
+	return node == s.env.Address().Node || findMemberID(s.roster.Voters, node) != 0 ||
+		s.state.clusterMap != nil && findMemberID(s.state.clusterMap.Voters, node) != 0
+}
+
+func (s *Sequencer) setEpoch(epoch protocol.Epoch) {
+	s.epochs = append(slices.DeleteFunc(slices.Clone(s.epochs), func(known protocol.Epoch) bool {
+		return known.Node == epoch.Node || !s.isEpochNeeded(known.Node)
+	}), epoch)
+}
+
+// mergeEpochs takes the epochs of a message from sender. It returns false if this node knows a higher epoch of sender.
+func (s *Sequencer) mergeEpochs(sender protocol.NodeID, epochs protocol.Epochs) (isSenderCurrent bool) {
+	for _, epoch := range epochs {
+		if epoch.Number <= s.epochs.FindEpoch(epoch.Node).Number || !s.isEpochNeeded(epoch.Node) {
+			continue
+		}
+		s.setEpoch(epoch)
+		switch {
+		case epoch.Node == s.env.Address().Node:
+			s.abandonEpoch(sender)
+		case s.leader != nil:
+			s.leader.heads.restartRounds()
+		case s.member == nil && s.recovery != nil:
+			s.recovery.expireReport(epoch.Node)
+		}
+	}
+	return epochs.FindEpoch(sender).Number >= s.epochs.FindEpoch(sender).Number
+}
+
+// abandonEpoch follows a message in which sender names a higher epoch of this node.
+func (s *Sequencer) abandonEpoch(sender protocol.NodeID) {
+	switch {
+	case s.hasOnlyVote():
+		// The only voter has no reporters. It must remain a member to detect that it has led on an old disk.
+		s.claimEpoch(1)
+	case s.member != nil:
+		s.env.Probe("sequencer_process_replaced")
+		s.env.Logger().Warn("another process has started as this node, so its sequencer recovers again; if both are running, stop the earlier one", "peer", sender)
+		s.member.isReplaced = true
+		s.member, s.recovery = nil, newRecovery()
+		s.isReplaced = true
+		s.discardLeader()
+	case s.recovery != nil:
+		s.recovery.hasEpoch = false
+	}
+}
+
+// isEpochContested reports whether a reporter with epochs has stored this member's number for another process.
+func (s *Sequencer) isEpochContested(epochs protocol.Epochs) bool {
+	own := s.getOwnEpoch()
+	reported := epochs.FindEpoch(own.Node)
+	return reported.Number == own.Number && reported.Nonce != own.Nonce
+}

@@ -1,0 +1,124 @@
+package sequencer
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// receiveHigherEpoch delivers the claim of another process of the node.
+func (n *testNode) receiveHigherEpoch() {
+	claim := protocol.Epoch{Node: n.id, Number: n.getOwnEpoch().Number + 1, Nonce: 1}
+	n.Step(getSequencerAddress("peer"), &protocol.RecoveryRequest{Roster: n.roster, Epochs: protocol.Epochs{claim}})
+}
+
+func TestClaimsOfEndedProcessesBlockNoVoter(t *testing.T) {
+	for _, voterCount := range []int{1, 3, 5} {
+		for claimCount := 1; claimCount <= voterCount; claimCount++ {
+			t.Run(fmt.Sprintf("%d of %d", claimCount, voterCount), func(t *testing.T) {
+				c := startCluster(t, voterCount, Config{})
+				c.commitEvents(2)
+				for _, node := range c.nodes[:claimCount] {
+					node.receiveHigherEpoch()
+					require.Equal(t, voterCount == 1, node.member != nil)
+				}
+				c.waitUntilConverged()
+				c.commitEvents(1)
+				c.requireConvergedHead(3)
+			})
+		}
+	}
+}
+
+func TestVoterJoinsOnlyAfterItsReportersHaveStoredItsEpoch(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	voter, reporter := c.nodes[0], c.nodes[1]
+	reporter.diskStalled = true
+	c.startNode(voter, voter.copyDisk())
+	c.runFor(2 * time.Second)
+	require.Nil(t, voter.member)
+	reporter.diskStalled = false
+	c.waitUntil("the voter joins Raft", func() bool { return voter.member != nil })
+	c.startNode(reporter, reporter.copyDisk())
+	require.Equal(t, protocol.Epoch{Node: voter.id, Number: 2, Nonce: voter.startNonce}, reporter.epochs.FindEpoch(voter.id))
+}
+
+func TestOverlappingProcessesNeverJoinWithOneEpoch(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	first := c.nodes[0]
+	second := c.replaceProcess(first, first.copyDisk())
+	c.startNode(first, first.copyDisk())
+	first.suspended = false
+	for range 1000 {
+		c.runRound()
+		require.False(t, first.member != nil && second.member != nil && first.getOwnEpoch().Number == second.getOwnEpoch().Number)
+	}
+	c.removeProcess(first)
+	c.requireConvergedHead(0)
+}
+
+func TestReplacedProcessDropsAcknowledgmentsThatAwaitASync(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	_, followers := c.waitForLeader()
+	replaced := followers[0]
+	replaced.diskStalled = true
+	c.commitEvents(1)
+	c.runFor(10 * roundDuration)
+	replaced.receiveHigherEpoch()
+	replaced.diskStalled = false
+	c.isDeliverable = func(from, _ *testNode, message protocol.Message) bool {
+		require.False(t, from == replaced && hasRaftType(message, raftpb.MsgAppResp))
+		return from != replaced
+	}
+	c.runFor(10 * roundDuration)
+}
+
+func TestEpochOfALostHistoryDoesNotReplaceAForcedVoter(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	c.registerClient()
+	forced, lost, oldDisk := c.nodes[0], c.nodes[2], c.nodes[0].copyDisk()
+	for range 3 {
+		c.startNode(forced, forced.copyDisk())
+		c.waitUntilConverged()
+	}
+	lost.suspended = true
+	c.startNode(forced, oldDisk)
+	c.startNode(c.nodes[1], vfs.NewCrashableMem())
+	c.runFor(time.Second)
+	require.True(t, forced.ForceRecovery())
+	c.runFor(time.Second)
+	forced.Step(lost.env.Address(), &protocol.RecoveryRequest{Roster: lost.roster, Epochs: lost.epochs})
+	require.NotNil(t, forced.member)
+}
+
+func TestReportOfAReplacedProcessExpires(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	c.registerClient()
+	voter, original, other := c.nodes[0], c.nodes[1], c.nodes[2]
+	c.startNode(voter, voter.copyDisk())
+	c.waitUntil("the voter claims an epoch", func() bool { return voter.recovery.hasEpoch })
+	reporter, reports := original, map[*testNode]protocol.Message{}
+	c.isDeliverable = func(from, to *testNode, message protocol.Message) bool {
+		if _, isReport := message.(*protocol.RecoveryReply); !isReport || to != voter {
+			return true
+		}
+		reports[from] = message
+		return from == reporter
+	}
+	c.waitUntil("the original process reports", func() bool { return voter.recovery.hasReported(original.id) })
+	replacement := c.replaceProcess(original, vfs.NewCrashableMem())
+	c.waitUntil("the replacement joins Raft", func() bool { return replacement.member != nil })
+
+	reporter = other
+	voter.Step(original.env.Address(), reports[original])
+	c.runFor(2 * time.Second)
+	require.Nil(t, voter.member)
+	c.isDeliverable = nil
+	c.requireConvergedHead(0)
+}
