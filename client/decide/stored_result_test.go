@@ -229,3 +229,15 @@ func TestOwnCommitWithoutResultHasNoRefusalCode(t *testing.T) {
 	require.ErrorIs(t, err, decide.ErrResultUnavailable)
 	require.Equal(t, dcb.CodeOutcomeUnknown, dcb.GetCode(err), err)
 }
+
+func TestKeyOfAPlainAppendReturnsItsStoredResult(t *testing.T) {
+	c := tagstoretest.Start(t).Client
+	_, err := c.Append(t.Context(), dcb.AppendRequest{Events: newEvents("sale", nil), IdempotencyKey: "plain", Receipt: dcb.Receipt{Result: []byte("30")}})
+	require.NoError(t, err)
+	handle := registerRule(t, c, newWeightedCount(1), func(data string, _ int) ([]dcb.Event, int) { return newEvents(data, nil), 35 })
+	for data, expectedCode := range map[string]dcb.Code{"sale": "", "refund": dcb.CodeIdempotencyKeyReused} {
+		outcome, err := handle.DecideWithKey(t.Context(), "plain", data)
+		require.Equal(t, expectedCode, dcb.GetCode(err))
+		require.Equal(t, 30, outcome.Result)
+	}
+}

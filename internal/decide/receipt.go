@@ -72,9 +72,14 @@ func (e *Executor) answerFromReceipt(d *decision, original *dcb.KeyStatus) {
 	}
 }
 
+// hasStoredResult also holds for a plain append with a result, which has no command hash.
+func hasStoredResult(receipt dcb.Receipt) bool {
+	return receipt.CommandHash&HasResultBit != 0 || len(receipt.Result) > 0
+}
+
 func newStoredAnswer(verdict Verdict, original *dcb.KeyStatus) Answer {
 	answer := newCommitAnswer(verdict, original.FirstPosition, original.LastPosition)
-	if original.Receipt.CommandHash&HasResultBit != 0 {
+	if hasStoredResult(original.Receipt) {
 		answer.EncodedResult = append([]byte{}, original.Receipt.Result...)
 	}
 	return answer
@@ -117,9 +122,11 @@ func (e *Executor) answerReplay(d *decision, hasSameEvents bool) {
 	switch {
 	case !hasSameEvents && !d.command.hasReceipt(original):
 		e.finishDecision(d, newStoredAnswer(KeyReused, original))
-	case hasSameEvents && confirmsResult:
+	case hasSameEvents && confirmsResult && !hasStoredResult(original.Receipt):
 		answer := newCommitAnswer(Committed, original.FirstPosition, original.LastPosition)
-		answer.Result = run.result
+		if answer.Result = run.result; hasStoredResult(run.receipt) {
+			answer.Verdict, answer.EncodedResult = Repeated, run.receipt.Result
+		}
 		e.finishDecision(d, answer)
 	default:
 		e.finishDecision(d, newStoredAnswer(Repeated, original))
