@@ -60,6 +60,8 @@ type memoryScanner struct {
 	visited map[visitedReference]struct{}
 	// isShallow records the references of the value itself, and follows none.
 	isShallow bool
+	// skipsSynchronized omits the memory that other goroutines may lock or write.
+	skipsSynchronized bool
 }
 
 type visitedReference struct {
@@ -119,7 +121,7 @@ func (s *memoryScanner) addReferences(value reflect.Value) {
 
 // followSynchronized takes a reference to memory that other goroutines may be writing.
 func (s *memoryScanner) followSynchronized(value reflect.Value) {
-	if value.Kind() != reflect.Pointer {
+	if value.Kind() != reflect.Pointer || s.skipsSynchronized {
 		s.scan.hasHiddenMemory = true
 		return
 	}
@@ -127,9 +129,9 @@ func (s *memoryScanner) followSynchronized(value reflect.Value) {
 	if _, isVisited := s.visited[visitedReference{value.Type(), value.Pointer(), value.Type().Elem().Size()}]; isVisited || isPackageLevel(value) {
 		return
 	}
-	unlock, isLocked := tryLockMutexes(value.Elem())
+	unlock, isLocked, hasOtherSyncField := tryLockMutexes(value.Elem())
 	defer unlock()
-	if isLocked {
+	if isLocked && !hasOtherSyncField {
 		s.followReference(value)
 	} else {
 		s.scan.hasHiddenMemory = true

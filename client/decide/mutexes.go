@@ -22,9 +22,9 @@ func isSynchronized(t reflect.Type) bool {
 	return false
 }
 
-// tryLockMutexes locks the mutexes of the addressable struct value, so that it can be read. It reports false if one
-// is held, or if value has another field of package sync or atomic, whose writers no lock excludes. The caller must call unlock in any case.
-func tryLockMutexes(value reflect.Value) (unlock func(), isLocked bool) {
+// tryLockMutexes locks the mutexes of the addressable struct value, so that it can be read. isLocked is false if one
+// is held. No lock excludes the writers of another field of package sync or atomic. The caller must call unlock in any case.
+func tryLockMutexes(value reflect.Value) (unlock func(), isLocked, hasOtherSyncField bool) {
 	var locked []sync.Locker
 	var lockFields func(owner reflect.Value) bool
 	lockFields = func(owner reflect.Value) bool {
@@ -35,10 +35,14 @@ func tryLockMutexes(value reflect.Value) (unlock func(), isLocked bool) {
 					sync.Locker
 					TryLock() bool
 				})
-				if !isMutex || !mutex.TryLock() {
+				switch {
+				case !isMutex:
+					hasOtherSyncField = true
+				case mutex.TryLock():
+					locked = append(locked, mutex)
+				default:
 					return false
 				}
-				locked = append(locked, mutex)
 			} else if isSynchronized(field.Type()) && !lockFields(field) {
 				return false
 			}
@@ -50,5 +54,5 @@ func tryLockMutexes(value reflect.Value) (unlock func(), isLocked bool) {
 		for _, mutex := range locked {
 			mutex.Unlock()
 		}
-	}, isLocked
+	}, isLocked, hasOtherSyncField
 }

@@ -19,6 +19,8 @@ var (
 type stateGuard struct {
 	trustsDecide bool
 	scanner      memoryScanner
+	// canaryScanner reads the same memory in each scan, whatever other goroutines do.
+	canaryScanner memoryScanner
 	// inputScans describes the states of the current run before Decider.Decide.
 	inputScans []memoryScan
 	canaries   map[*core.Fold]*canary
@@ -27,7 +29,7 @@ type stateGuard struct {
 }
 
 func newStateGuard(trustsDecide bool) stateGuard {
-	return stateGuard{trustsDecide: trustsDecide, canaries: map[*core.Fold]*canary{}}
+	return stateGuard{trustsDecide: trustsDecide, canaryScanner: memoryScanner{skipsSynchronized: true}, canaries: map[*core.Fold]*canary{}}
 }
 
 // canary is a state that is never passed to its fold. It changes only if the fold
@@ -91,7 +93,7 @@ func (g *stateGuard) watchFold(fold *core.Fold, state any, event *dcb.Event) err
 		}
 		c = &canary{functions: getFunctions(fold)}
 		c.state, _ = c.functions.applyEvent(state, event) // The caller gets the same error.
-		scan := g.scanner.scanValue(c.state)
+		scan := g.canaryScanner.scanValue(c.state)
 		if len(scan.ranges) == 0 {
 			return nil
 		}
@@ -107,7 +109,7 @@ func (g *stateGuard) watchFold(fold *core.Fold, state any, event *dcb.Event) err
 func (g *stateGuard) checkCanaries() (err error) {
 	for _, c := range g.usedCanaries {
 		c.isUsed = false
-		if g.scanner.scanValue(c.state).checksum != c.checksum {
+		if g.canaryScanner.scanValue(c.state).checksum != c.checksum {
 			c.err = dcb.Errorf(dcb.CodeInvalidArgument,
 				"the fold %s modifies memory that the states of different items share; it must allocate each state's own maps and slices", c.functions.name)
 			err = c.err

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,7 +24,7 @@ func hashCommand[Command any](deciderName string, command *Command) uint64 {
 
 // hashTarget hashes *value, unexported fields included. It ignores
 // the order of fields and those with zero values, which lets a deploy add one, and the monotonic reading of a time.Time.
-// A value with a cycle, function or channel gets a random hash, which equals no other.
+// A value with a cycle, function, channel or held mutex gets a random hash, which equals no other.
 func hashTarget[T any](value *T) uint64 { return hashWith(&valueHasher{}, value) }
 
 func hashWith[T any](h *valueHasher, value *T) uint64 {
@@ -68,13 +69,15 @@ type valueHasher struct {
 	failsAtSharedMemory bool
 	// hasZonedTime is set by a time outside UTC.
 	hasZonedTime bool
+	// isLocking is set while the hasher holds hashingMutex.
+	isLocking bool
 }
 
 // hashValue requires an addressable value.
 func (h *valueHasher) hashValue(value reflect.Value, depth int) (hash uint64) {
 	h.hasFailed = h.hasFailed || depth > maxValueDepth
 	switch kind := value.Kind(); {
-	case h.hasFailed || value.IsZero():
+	case h.hasFailed || h.isLocking && slices.Contains(mutexTypes, value.Type()) || value.IsZero():
 	case kind == reflect.String:
 		return xxhash.Sum64String(value.String())
 	case kind == reflect.Bool:
@@ -113,7 +116,10 @@ func (h *valueHasher) hashTime(instant *time.Time) uint64 {
 func (h *valueHasher) hashComposite(value reflect.Value, depth int) (hash uint64) {
 	switch value.Kind() {
 	case reflect.Pointer:
-		h.hasFailed = h.failsAtSharedMemory && (value.Type() == locationType || isSynchronized(value.Type().Elem()))
+		isShared := isSynchronized(value.Type().Elem())
+		if h.hasFailed = h.failsAtSharedMemory && (value.Type() == locationType || isShared); isShared && !h.hasFailed {
+			return combineHashes(1, h.hashSynchronized(value.Elem(), depth))
+		}
 		return combineHashes(1, h.hashValue(value.Elem(), depth))
 	case reflect.Interface:
 		return combineHashes(xxhash.Sum64String(value.Elem().Type().String()), h.hashValue(copyValue(value.Elem()), depth))
@@ -139,6 +145,23 @@ func (h *valueHasher) hashComposite(value reflect.Value, depth int) (hash uint64
 		h.hasFailed = true
 	}
 	return hash
+}
+
+// hashingMutex keeps hashers from finding a mutex held by each other.
+var hashingMutex sync.Mutex
+
+// hashSynchronized reads a struct under its mutexes, which count as free. It does not wait for one, which its own caller may hold.
+func (h *valueHasher) hashSynchronized(value reflect.Value, depth int) uint64 {
+	if !h.isLocking {
+		hashingMutex.Lock()
+		defer hashingMutex.Unlock()
+		h.isLocking = true
+		defer func() { h.isLocking = false }()
+	}
+	unlock, isLocked, _ := tryLockMutexes(value)
+	defer unlock()
+	h.hasFailed = !isLocked
+	return h.hashValue(value, depth)
 }
 
 // isProtobufCache reports whether package proto fills field of owner on its own, so that it is no part of a message's content.

@@ -1,0 +1,15 @@
+# The command hash read a map without its mutex
+
+**Found by** an independent tester (a model), clients.
+
+**How it showed.** A command with a key pointed to a thread-safe object with a map of counters. The process ended with "concurrent map iteration and map write".
+
+**Cause.** The hash follows every pointer, and took no lock.
+
+**Fix.** It takes the mutexes of a pointer's target, and hashes them as free, so the released hash of such a command is unchanged. It does not wait, since the caller may hold one.
+A held mutex gives a random hash, as a function does. A random hash for every such command would be simpler, but its retries after a deploy with other events would get `idempotency_key_reused`.
+
+**Tests.** `TestCommandHashDoesNotReadBehindAHeldMutex` and `TestConcurrentCommandsWithAFreeMutexKeepTheReleasedHash` in `client/decide`.
+
+**Cost.** A process hashes such objects one at a time. A command that was hashed while its mutex was held is compared only by its events.
+A mutex outside the object, or behind a pointer, is not recognized.
