@@ -32,14 +32,16 @@ interface Constant {
 
 /** The objects that the states of one decider share with the application. */
 export class Constants {
-  /** Set once a template has been changed again. `evolve` may have assigned it, as in `state.seats = LAYOUT`. */
+  /** Set once a template has been changed again, or irreversibly. `evolve` may have assigned it, as in `state.seats = LAYOUT`. */
   hasChangedTemplate = false;
   /** The frozen constants that `evolve` has tried to write since undoChanges. */
   readonly #frozenTargets = new Set<object>();
+  /** The constants that were changed and then frozen. */
+  readonly #unrestoredNodes = new Set<object>();
   readonly #constants = new Map<unknown, Constant>();
   readonly #initialNodes: object[] = [];
   #watched: Constant[] = [];
-  readonly #discovered: Constant[] = [];
+  #discovered: Constant[] = [];
   /** The watched constants that are no templates: those in families that have one, and the first small ones. */
   #siblings: Constant[] = [];
   #watchedSize = 0;
@@ -71,6 +73,8 @@ export class Constants {
 
   /** Watches an object that `evolve` has put into a state. */
   watchNode(node: object): void {
+    if (this.#unrestoredNodes.has(node))
+      throw new TypeError("a state contains a module-level object that was changed and frozen; expected a copy of it");
     if (this.#discoveredCount < MAX_DISCOVERED_COUNT) this.#addNodes(node, false);
   }
 
@@ -188,6 +192,10 @@ export class Constants {
     // A frozen object cannot be restored. States get copies of its snapshot.
     const unrestored = new Set([...templates].filter(({ snapshot }) => !snapshot.restoreNode()));
     this.#watched = this.#watched.filter((constant) => !unrestored.has(constant));
+    // `evolve` takes a discovered one by name, and no further change would reveal that.
+    this.hasChangedTemplate ||= this.#discovered.some((constant) => unrestored.has(constant));
+    this.#discovered = this.#discovered.filter((constant) => !unrestored.has(constant));
+    for (const { snapshot } of unrestored) this.#unrestoredNodes.add(snapshot.node);
     for (const template of templates) {
       if (!template.isTemplate) this.#templateCount++;
       template.isTemplate = true;

@@ -159,6 +159,33 @@ test("a task ends after an initial object is changed and then frozen", async (co
   assert.deepEqual(await shop.getResult("a", {}, { signal }).finally(() => signal.throwIfAborted()), ["ada"]);
 });
 
+for (const [description, addQueue, isRefused] of [
+  ["new", (_state: any, queue: string[]) => ({ queue }), false],
+  ["existing", (state: any, queue: string[]) => Object.assign(state, { queue }), false],
+  ["nested", (_state: any, queue: string[]) => ({ hall: { queue } }), true],
+] as const) {
+  test(`a module-level array that evolve has changed and frozen shows in no other ${description} state`, async (context) => {
+    const emptyQueue: string[] = [];
+    const getQueue = (state: any) => (state.hall ?? state).queue;
+    const shop = await registerRules<any>(context, {
+      initialState: {},
+      evolve(state, { data }) {
+        if (data === "open") return addQueue(state, emptyQueue);
+        if (data === "close") Object.freeze(getQueue(state));
+        else getQueue(state)[0] ??= data;
+        return state;
+      },
+      observe: ([state]) => [...getQueue(state)],
+    });
+    await Promise.all([shop.appendEvents("a", "open", "ada", "close"), shop.appendEvents("b", "open")]);
+    for (const [item, expected] of Object.entries({ a: ["ada"], b: [] })) {
+      if (isRefused)
+        await assert.rejects(shop.getResult(item), { code: "decider_failed", message: /changed and frozen/ });
+      else assert.deepEqual(await shop.getResult(item), expected);
+    }
+  });
+}
+
 const formatSeat = (index: number) => `seat${index}`;
 
 for (const [description, evolve, symptom] of [
