@@ -6,6 +6,7 @@ import { runDecision, type DecideOptions, type Decider, type Outcome } from "./d
 import { TagstoreError } from "./error.js";
 import { checkFold, type Fold, type FoldDefinition, type FoldItem } from "./fold.js";
 import { DeciderHandle, type RegisterOptions } from "./handle.js";
+import { captureOutcome } from "./isolation.js";
 import { resolveOptions } from "./options.js";
 import { copyCountRequest, copyGroup, copyQuery, copyReadRequest } from "./request.js";
 import { ResidentStates } from "./resident.js";
@@ -21,6 +22,7 @@ import type {
   CountResult,
   Event,
   KeyStatus,
+  Query,
   ReadRequest,
   ReadResult,
   SubscribeRequest,
@@ -100,11 +102,20 @@ export class Client<E extends Event = Event> {
   }
 
   /** Yields stored and then live events, resuming without gap or repetition until `signal` aborts. */
-  async *subscribe(request: SubscribeRequest = {}, options: CallOptions = {}): AsyncGenerator<Update<E>, void> {
-    checkFields("the request", request, { query: true, group: true, after: true });
-    const { query = { items: [] }, group, after = 0 } = request;
-    const selection = { query: copyQuery(query), group: group && copyGroup(group) };
-    const signal = getSignal(options);
+  subscribe(request: SubscribeRequest = {}, options: CallOptions = {}): AsyncGenerator<Update<E>, void> {
+    // The arguments are copied at the call, and the first iteration throws if they are invalid.
+    const getArguments = captureOutcome(() => {
+      checkFields("the request", request, { query: true, group: true, after: true });
+      const { query = { items: [] }, group, after } = request;
+      return { query: copyQuery(query), group: group && copyGroup(group), after, signal: getSignal(options) };
+    });
+    return this.#iterateUpdates(getArguments);
+  }
+
+  async *#iterateUpdates(
+    getArguments: () => SubscribeRequest & CallOptions & { query: Query },
+  ): AsyncGenerator<Update<E>, void> {
+    const { after = 0, signal, ...selection } = getArguments();
     try {
       // A fixed position, unlike the server's fromNow, survives the loss of the first connection.
       const start = after === "now" ? `${await this.head({ signal })}@${this.clusterId}` : after;

@@ -89,6 +89,7 @@ export async function runDecision<E extends Event, State, Result>(
   const { signal, maxExecutionCount = DEFAULT_MAX_EXECUTION_COUNT } = options;
   // The condition must be the query that was read, also if the caller reuses its object.
   const query = copyQuery(decider.query);
+  const { evolve, decide } = decider;
   const checkInitialState = watchInitialState(decider.initialState);
   let state = decider.initialState;
   const connectInspector = await loadInspector();
@@ -97,13 +98,13 @@ export async function runDecision<E extends Event, State, Result>(
     for (let hasMore = true; hasMore;) {
       const page = await client.read({ query, after, limit: PAGE_SIZE }, { signal });
       checkInitialState();
-      for (const event of page.events) state = refusePromise("evolve", decider.evolve(state, event));
+      for (const event of page.events) state = refusePromise("evolve", evolve.call(decider, state, event));
       checkInitialState();
       after = page.position;
       hasMore = page.events.length === PAGE_SIZE;
     }
     const undoLog = new UndoLog(state, connectInspector);
-    const { events, limits, result } = checkDecision(await decider.decide(state));
+    const { events, limits, result } = checkDecision(await decide.call(decider, state));
     checkInitialState();
     const outcome = { result, decidedAt: after, executionCount };
     if (!events?.length) return outcome;

@@ -101,6 +101,34 @@ test("the condition of Client.decide is the query that it has read", async () =>
   assert.equal(result, "taken");
 });
 
+test("subscribe uses its request as it was at the call", async () => {
+  const client = createClient<Event>();
+  await client.append({ events: ["Selected", "Other"].map((type) => ({ type, tags: [`subscription:${type}`] })) });
+  const request = { query: selectTag("subscription:Selected") };
+  const updates = client.subscribe(request);
+  request.query.items[0]!.tags[0] = "subscription:Other";
+  const types: string[] = [];
+  for await (const { events, caughtUp } of updates) {
+    types.push(...events.map(({ type }) => type));
+    if (caughtUp) break;
+  }
+  assert.deepEqual(types, ["Selected"]);
+  await assert.rejects(client.subscribe({ from: 0 } as {}).next(), { code: "invalid_argument" });
+});
+
+test("Client.decide uses the functions that its decider had at the call", async () => {
+  const client = createClient<Event>();
+  await client.append({ events: [{ type: "Sold", tags: ["reused-decider"] }] });
+  const createRules = (seat: string) => ({
+    evolve: () => seat,
+    decide: (state: string) => ({ result: [state, seat] }),
+  });
+  const decider = { query: selectTag("reused-decider"), initialState: "", ...createRules("A1") };
+  const outcome = client.decide(decider);
+  Object.assign(decider, createRules("A2"));
+  assert.deepEqual((await outcome).result, ["A1", "A1"]);
+});
+
 test("every 64-bit ID is read with its value and its text", async () => {
   const client = createClient<Event>();
   const ids = Array.from({ length: 1000 }, (_, index) => 9_000_000_000_000_000_000n + BigInt(index * 50));
