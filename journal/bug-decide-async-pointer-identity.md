@@ -3,7 +3,7 @@
 **Found by** the developers ([exact-values.md](exact-values.md)).
 
 **How it shows.** A command has a `*int` to a value on the heap, and the rule compares it with its own pointer to that value. `Decide` finds them equal, and `DecideAsync` does not.
-The same holds for a command that is itself a pointer, and for pointers to strings, times and big numbers.
+The same holds for a command that is itself a pointer, also in an interface, and for pointers to strings, times and big numbers, also of named types.
 
 **Cause.** `DecideAsync` copies those targets, because the released manual lets the caller reuse them as soon as the call returns.
 

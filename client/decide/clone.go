@@ -61,10 +61,24 @@ func copyNoPointers(reflect.Type) bool { return false }
 
 func copyAllPointers(reflect.Type) bool { return true }
 
-// copyArgumentPointers selects a T that is itself a pointer, and optional numbers and strings such as dcb.Event.Quantity.
-func copyArgumentPointers[T any](t reflect.Type) bool {
+// isOptionalValue selects the pointers to booleans, numbers, strings and times, such as dcb.Event.Quantity.
+func isOptionalValue(t reflect.Type) bool {
 	target := t.Elem()
-	return t == reflect.TypeFor[T]() || target.Name() != "" && (target.PkgPath() == "" || target.PkgPath() == "math/big" || target == timeType)
+	if kind := target.Kind(); kind != reflect.Struct {
+		return kind == reflect.String || kind >= reflect.Bool && kind <= reflect.Complex128
+	}
+	return target.PkgPath() == "math/big" || target.ConvertibleTo(timeType)
+}
+
+// newArgumentCloner is newCloner for optional values, and for a T that is a pointer or an interface with one.
+func newArgumentCloner[T any]() func(T) T {
+	if kind := reflect.TypeFor[T]().Kind(); kind != reflect.Pointer && kind != reflect.Interface {
+		return newCloner[T](isOptionalValue)
+	}
+	return func(value T) T {
+		rootType := reflect.TypeOf(value)
+		return cloneWithPolicy(value, func(t reflect.Type) bool { return t == rootType || isOptionalValue(t) })
+	}
 }
 
 // newCloner returns a function that copies a T with its slices and maps. It shares what has
@@ -73,13 +87,15 @@ func newCloner[T any](policy pointerPolicy) func(T) T {
 	if !needsCloning(reflect.TypeFor[T]()) {
 		return func(value T) T { return value }
 	}
-	return func(value T) T {
-		clone, c := value, cloner{policy: policy, copies: map[reference]reflect.Value{}}
-		if c.detachValue(reflect.ValueOf(&clone).Elem()); c.sharesCopiedMemory() {
-			return value
-		}
-		return clone
+	return func(value T) T { return cloneWithPolicy(value, policy) }
+}
+
+func cloneWithPolicy[T any](value T, policy pointerPolicy) T {
+	clone, c := value, cloner{policy: policy, copies: map[reference]reflect.Value{}}
+	if c.detachValue(reflect.ValueOf(&clone).Elem()); c.sharesCopiedMemory() {
+		return value
 	}
+	return clone
 }
 
 // isPackageLevel reports whether the linker allocated the target of pointer.
@@ -112,7 +128,7 @@ func listClonedFields(t reflect.Type) (indexes []int) {
 		return castValue[[]int](cached)
 	}
 	for i := range t.NumField() {
-		if field := t.Field(i); !isHandle(field) && needsCloning(field.Type) {
+		if field := t.Field(i); (!isHandle(field) || field.PkgPath != "unique" && isOptionalValue(field.Type)) && needsCloning(field.Type) {
 			indexes = append(indexes, i)
 		}
 	}
@@ -174,7 +190,10 @@ func (c *cloner) detachValue(value reflect.Value) {
 	case !needsCloning(value.Type()):
 	case kind == reflect.Struct:
 		for _, i := range listClonedFields(value.Type()) {
-			c.detachValue(accessField(value, i))
+			// Only the methods of its type restore a handle, so it does not set sharesPackageLevel.
+			if field := accessField(value, i); field.Kind() != reflect.Pointer || !isPackageLevel(field) || !isHandle(value.Type().Field(i)) {
+				c.detachValue(field)
+			}
 		}
 	case kind == reflect.Array:
 		c.detachElements(value)

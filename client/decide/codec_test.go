@@ -101,7 +101,7 @@ func TestClonesKeepPointerIdentity(t *testing.T) {
 		Count *int
 		Nodes []treeNode
 	}
-	clone := newCloner[command](copyArgumentPointers[command])
+	clone := newArgumentCloner[command]()
 	original := command{&treeNode{}, &packageLevelCount, make([]treeNode, 2)}
 	cloned := clone(original)
 	require.Same(t, original.Node, cloned.Node)

@@ -40,15 +40,18 @@ func (r *rules) runChecks(checks []router.Check) error {
 		for j, item := range check.Command.Items {
 			r.states = append(r.states, State{item.Fold, values[j]})
 		}
-		run = core.Run{Command: check.Command.Value}
-		if r.decide(&run, r.states); run.Err == nil {
+		check.IsSkipped = !useCommand(check.Command.Value, func(command any) {
+			run = core.Run{}
+			if r.decide(command, &run, r.states); run.Err != nil {
+				return
+			}
 			events, tags = append(events[:0], run.Events...), tags[:0]
 			for j := range events {
 				tags, events[j].Tags = appendSortedTags(tags, events[j].Tags)
 			}
 			run.Events = events
 			check.OutcomeHash = witness.HashOutcome(&run, r.hashResult(run.Result))
-		}
+		})
 	}
 	return nil
 }

@@ -83,6 +83,6 @@ type Options struct {
 	Logger *slog.Logger
 	// OnConflict, if set, observes each conflict of an append of this process:
 	// its condition, with the items in Query order, and the position of the
-	// conflicting event. It must not block.
+	// conflicting event. It must not block. A command with pointers is not observed after its call has ended.
 	OnConflict func(command any, condition *dcb.AppendCondition, position uint64)
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"reflect"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -41,6 +42,7 @@ type Handle[Command, Result any] struct {
 	unregister                      func()
 	keyPrefix                       string
 	keyCount                        atomic.Uint64
+	borrowsCommands                 bool
 }
 
 // Register starts decider on c. With Options.TrustsPeers, the process may also
@@ -57,8 +59,8 @@ func Register[Command, Result any](c *client.Client, decider Decider[Command, Re
 			options.CacheItemCount, options.OwnerCount)
 	}
 	if observeConflict := options.OnConflict; observeConflict != nil {
-		options.OnConflict = func(command any, condition *dcb.AppendCondition, position uint64) {
-			observeConflict(*command.(*Command), condition, position)
+		options.OnConflict = func(value any, condition *dcb.AppendCondition, position uint64) {
+			useCommand(value, func(command any) { observeConflict(*command.(*Command), condition, position) })
 		}
 	}
 	encoderMutex := new(sync.Mutex)
@@ -71,7 +73,8 @@ func Register[Command, Result any](c *client.Client, decider Decider[Command, Re
 	}
 	return &Handle[Command, Result]{
 		driver: startDriver(c, r, options), rules: r, unregister: unregister, keyPrefix: rand.Text()[:keyPrefixLength],
-		cloneCommand: newCloner[Command](copyNoPointers), cloneAsyncCommand: newCloner[Command](copyArgumentPointers[Command]),
+		cloneCommand: newCloner[Command](copyNoPointers), cloneAsyncCommand: newArgumentCloner[Command](),
+		borrowsCommands: mayShareMemory(reflect.TypeFor[Command](), map[reflect.Type]bool{}),
 	}, nil
 }
 
@@ -97,7 +100,7 @@ func startDriver(c *client.Client, r *rules, options Options) *driver.Driver {
 		},
 		Router: router.Config{
 			OwnerCount: options.OwnerCount, DisableForwarding: options.DisableForwarding,
-			EncodeCommand: r.commandCodec.Encode, EncodeResult: r.replyCodec.Encode, HasReplyFormat: true,
+			EncodeCommand: r.encodeCommand, EncodeResult: r.replyCodec.Encode, HasReplyFormat: true,
 			RunChecks: r.runChecks, OnDecline: r.counters.commands.recordUse,
 		},
 		Decoder:       router.Decoder{DecodeCommand: r.decodeCommand, DecodeResult: r.replyCodec.Decode},
@@ -110,6 +113,7 @@ func startDriver(c *client.Client, r *rules, options Options) *driver.Driver {
 // Decide runs command until it commits or is refused. An error of the decider
 // is returned unchanged and, like a refusal, follows from committed events. A
 // command whose ctx ends first may still commit. The slices and maps of command are copied.
+// The targets of its pointers are shared until Decide returns, so after the end of ctx it waits for a rule that is reading them.
 func (h *Handle[Command, Result]) Decide(ctx context.Context, command Command) (Outcome[Result], error) {
 	return h.DecideWithKey(ctx, "", command)
 }
@@ -122,6 +126,7 @@ func (h *Handle[Command, Result]) DecideWithKey(ctx context.Context, key string,
 	c := &call[Command, Result]{Context: ctx, value: h.cloneCommand(command), answered: await.NewSignal()}
 	h.startCall(c, key)
 	if err := c.answered.Wait(ctx); err != nil {
+		c.borrowed.release()
 		return Outcome[Result]{}, err
 	}
 	return convertAnswer[Result](&c.command.Answer)
@@ -132,6 +137,8 @@ func (h *Handle[Command, Result]) DecideWithKey(ctx context.Context, key string,
 // without a key, or the handle is closed or overloaded, and soon after the end of ctx.
 // A command that is a pointer, and its optional numbers, strings and times, are passed
 // by value, so the caller may reuse them. Rules that compare their addresses need Decide.
+// Other pointers stay shared until done runs, as do package-level variables, errors, contexts,
+// and all of a command that has such a pointer to one of its own parts.
 func (h *Handle[Command, Result]) DecideAsync(ctx context.Context, key string, command Command, done func(Outcome[Result], error)) {
 	h.startCall(&call[Command, Result]{Context: ctx, value: h.cloneAsyncCommand(command), done: done}, key)
 }
@@ -146,6 +153,9 @@ func (h *Handle[Command, Result]) startCall(c *call[Command, Result], key string
 		c.command.Key = h.driver.GenerateKey(string(strconv.AppendUint(append(buffer[:0], h.keyPrefix...), h.keyCount.Add(1), 36)))
 	}
 	c.command.Items, c.command.QueryError = h.rules.query(c.command.Value)
+	if h.borrowsCommands {
+		c.borrowed.command, c.command.Value, c.command.Items = &c.value, &c.borrowed, cloneItems(c.command.Items)
+	}
 	err := c.command.QueryError
 	if err == nil || key != "" {
 		err = h.driver.Submit(&c.command)
@@ -162,8 +172,9 @@ func (h *Handle[Command, Result]) startCall(c *call[Command, Result], key string
 type call[Command, Result any] struct {
 	context.Context
 	command core.Command
-	// value is the target of command.Value.
+	// value is the target of command.Value, directly or through borrowed.
 	value    Command
+	borrowed borrowedCommand
 	answered await.Signal
 	done     func(Outcome[Result], error)
 }
@@ -172,6 +183,7 @@ type call[Command, Result any] struct {
 type answerReceiver interface{ receiveAnswer(answer *core.Answer) }
 
 func (c *call[Command, Result]) receiveAnswer(answer *core.Answer) {
+	c.borrowed.release()
 	if c.answered != nil {
 		c.answered.Send()
 	} else {

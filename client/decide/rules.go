@@ -29,7 +29,7 @@ type rules struct {
 	name, version string
 	codeHash      uint64
 	query         func(command any) ([]core.Item, error)
-	decide        func(run *core.Run, states []State)
+	decide        func(command any, run *core.Run, states []State)
 	// commandCodec and resultCodec count their failures to encode.
 	commandCodec, resultCodec Codec[any]
 	// replyCodec carries the result of a forwarded command, which resultCodec stores.
@@ -65,9 +65,9 @@ func eraseDecider[Command, Result any](decider Decider[Command, Result], options
 			defer recoverPanic(&err)
 			return unwrapItems(decider.Query(*command.(*Command)))
 		},
-		decide: func(run *core.Run, states []State) {
+		decide: func(value any, run *core.Run, states []State) {
 			defer recoverPanic(&run.Err)
-			command := *run.Command.(*Command)
+			command := *value.(*Command)
 			events, result, err := decider.Decide(command, states)
 			run.Events, run.Result, run.Err = events, cloneResult(result), err
 			if decider.Limits != nil && len(events) > 0 && err == nil {
@@ -159,9 +159,11 @@ func (r *rules) ApplyEvent(fold *core.Fold, state any, event *dcb.Event) (any, e
 
 // Decide implements core.Rules.
 func (r *rules) Decide(run *core.Run) {
-	if run.IsSkipped = r.isBatchFull; run.IsSkipped {
-		return
-	}
+	// The executor fails a command whose call has ended before it runs again.
+	run.IsSkipped = r.isBatchFull || !useCommand(run.Command, func(command any) { r.decideWithGuard(command, run) })
+}
+
+func (r *rules) decideWithGuard(command any, run *core.Run) {
 	r.states = slices.Grow(r.states[:0], len(run.Inputs))
 	for _, input := range run.Inputs {
 		r.states = append(r.states, State{input.Fold, input.State})
@@ -175,7 +177,7 @@ func (r *rules) Decide(run *core.Run) {
 	if hasWitness {
 		r.witnesses.RecordStates(run)
 	}
-	r.decide(run, r.states)
+	r.decide(command, run, r.states)
 	if run.Events = cloneEvents(run.Events); hasWitness {
 		run.Witness.OutcomeHash = witness.HashOutcome(run, r.hashResult(run.Result))
 	}
@@ -207,6 +209,13 @@ func (r *rules) DecodeState(fold *core.Fold, data []byte) (any, error) {
 		r.counters.states.recordUse(err)
 	}
 	return state, err
+}
+
+func (r *rules) encodeCommand(value any) (data []byte, err error) {
+	if !useCommand(value, func(command any) { data, err = r.commandCodec.Encode(command) }) {
+		return nil, errCommandReleased
+	}
+	return data, err
 }
 
 func (r *rules) decodeCommand(data []byte) (value any, items []core.Item, err error) {

@@ -85,7 +85,7 @@ type Rules interface {
 	ApplyEvent(fold *Fold, state any, event *dcb.Event) (any, error)
 	// Decide sets the results of run, except Input.State, which holds the state of each item.
 	// It sets that to NoState if it has modified the state, or has handed it to the application.
-	// It may set Run.IsSkipped instead, and must then do so for the remaining runs of the batch.
+	// It may set Run.IsSkipped instead, and must then do so for the remaining runs of the batch, unless the call of run has ended.
 	Decide(run *Run)
 }
 
