@@ -21,3 +21,21 @@ restores took 55% longer. That part is removed; the figures below were measured 
 
 **Cost.** Such appends can now be refused as overloaded, and travel in other prepare batches than small ones. The gateway and the replicas read the tag counts of every record,
 and a location in memory has 32 bytes instead of 24. The effect on other loads was not measured.
+
+## The weight of 1 KiB was too low
+
+**Found by** another independent tester (a model): with 2,000 writers of 180 tags, 1 to 4 of about 10 counts in 20 s were still `unavailable`.
+
+**Cause.** The bound admitted 8,192 such records. It assumes one parse per record, but each of about 60 partitions hashes all tags of a short one.
+
+**Fix.** A short record with T tags counts as T × min(T, 64) bytes, which estimates those hashes. That is still 1 KiB at 32 tags.
+
+**Tests.** The same test has a case with 1,025 records of 128 tags. The tester's load, on one node with `GOMAXPROCS=4`, at a load average of 67 to 172 on 32 cores:
+
+| Weight | Runs | Failed counts | Answered counts | Slowest count | Appends |
+|---|--:|---|---|---|---|
+| 1 KiB | 4 | 3, 3, 4, 0 | 7 to 9 | 3.1 to 3.3 s | 41,653 to 52,694 |
+| 16 KiB; not kept, since it would also refuse cheap records of 32 tags early | 2 | 0 | 33 and 36 | 1.3 s | 39,678 and 44,001 |
+| T × min(T, 64) | 3 | 0 | 29 to 42 | 1.0 to 1.4 s | 38,984 to 57,068 |
+
+**Cost.** A burst of such appends is refused as overloaded sooner: from 729 unindexed records of 180 tags.

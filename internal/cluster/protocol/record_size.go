@@ -16,14 +16,14 @@ func (r Record) IsLarge() bool {
 	if len(r) >= minTaggedRecordBytes {
 		minTagCount = minLargeRecordTags
 	}
-	return len(r) >= minLargeRecordBytes || r.GetKind() != KeyEntry && r.hasTags(minTagCount)
+	return len(r) >= minLargeRecordBytes || r.GetKind() != KeyEntry && r.CountTags(minTagCount) >= minTagCount
 }
 
-// hasTags reports whether the events of r have at least minCount tags in all. It verifies no checksum.
-func (r Record) hasTags(minCount int) bool {
+// CountTags sums the tags of the events of r, until it has reached limit. It verifies no checksum.
+func (r Record) CountTags(limit int) int {
 	reader, err := r.Open()
 	tagCount := 0
-	for remainingCount := reader.EventCount; err == nil && remainingCount > 0 && tagCount < minCount; remainingCount-- {
+	for remainingCount := reader.EventCount; err == nil && remainingCount > 0 && tagCount < limit; remainingCount-- {
 		var event EncodedEvent
 		if event, _, err = reader.ReadEvent(); len(event) > checksumBytes {
 			fields := fieldReader{data: event[checksumBytes:]}
@@ -31,5 +31,5 @@ func (r Record) hasTags(minCount int) bool {
 			tagCount += fields.readLength()
 		}
 	}
-	return tagCount >= minCount
+	return tagCount
 }

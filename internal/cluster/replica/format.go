@@ -38,6 +38,8 @@ type location struct {
 	scope protocol.RecordScope
 	// isLarge is protocol.Record.IsLarge. It is not stored, so it is set only by newLocation.
 	isLarge bool
+	// shortRecordWeight is the result of weighShortRecord for a large record, and likewise not stored.
+	shortRecordWeight uint16
 }
 
 func getLocation(record index.RecordLocation) location {
@@ -45,10 +47,14 @@ func getLocation(record index.RecordLocation) location {
 }
 
 func newLocation(entryAddress uint64, record protocol.Record, hasher protocol.Hasher) location {
-	return location{
+	stored := location{
 		address: entryAddress + recordlog.HeaderBytes + attemptBytes, length: uint32(len(record)),
 		scope: record.GetScope(hasher), isLarge: record.IsLarge(),
 	}
+	if stored.isLarge {
+		stored.shortRecordWeight = weighShortRecord(record)
+	}
+	return stored
 }
 
 func (l location) isMissing() bool { return l.address == 0 }

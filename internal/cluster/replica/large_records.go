@@ -17,7 +17,19 @@ const (
 	maxLeadBytes = 4 << 20
 	// maxLargeBacklogBytes takes about a second to index at worst.
 	maxLargeBacklogBytes = 8 << 20
+	// typicalPartitionCount bounds the estimate of the partitions that index one record.
+	typicalPartitionCount = 64
 )
+
+// weighShortRecord returns the bytes that a large record counts in the backlog if it
+// is too short for the parse cache, or else 0. Each of its partitions hashes all of its tags.
+func weighShortRecord(record protocol.Record) uint16 {
+	if len(record) >= index.MinSharedRecordBytes {
+		return 0
+	}
+	tagCount := record.CountTags(len(record))
+	return uint16(tagCount * min(tagCount, typicalPartitionCount))
+}
 
 // largeBacklog describes the pending commits while a large record may be among them. It then
 // counts every record that passes through the parse cache, since each displaces the large ones.
@@ -44,7 +56,7 @@ func (s *recordStore) updateLargeBacklog() {
 		byteCount := 0
 		for slot := 0; slot < len(p.pending) && byteCount <= maxLargeBacklogBytes; slot++ {
 			if commit := &p.pending[slot]; commit.location.isLarge || commit.location.length >= index.MinSharedRecordBytes {
-				if byteCount += max(int(commit.location.length), index.MinSharedRecordBytes); byteCount > maxLeadBytes {
+				if byteCount += max(int(commit.location.length), int(commit.location.shortRecordWeight)); byteCount > maxLeadBytes {
 					b.horizon = min(b.horizon, commit.Position)
 				}
 			}

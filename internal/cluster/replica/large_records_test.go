@@ -110,7 +110,17 @@ func TestLargeScansRunWithinTheirShareOfMemory(t *testing.T) {
 }
 
 func TestBacklogOfSmallRecordsIsBoundedIfTheyHaveManyTags(t *testing.T) {
-	for tagCount, expected := range map[int]protocol.PrepareStatus{2: protocol.PrepareStored, dcb.MaxEventTags: protocol.PrepareOverloaded} {
+	const maxRecordCount = maxLargeBacklogBytes / index.MinSharedRecordBytes
+	for _, test := range []struct {
+		eventTagCount, recordCount int
+		expected                   protocol.PrepareStatus
+	}{
+		{2, maxRecordCount + 1, protocol.PrepareStored},
+		{16, maxRecordCount, protocol.PrepareStored},
+		{16, maxRecordCount + 1, protocol.PrepareOverloaded},
+		{dcb.MaxEventTags, maxRecordCount/8 + 1, protocol.PrepareOverloaded},
+		{dcb.MaxEventTags, maxRecordCount + 1, protocol.PrepareOverloaded},
+	} {
 		c := startCluster(t, Config{MinBackgroundWork: 1, ScrubInterval: time.Hour})
 		c.crashNodes(c.b, c.c)
 		c.config.SegmentBytes, c.config.MemoryBytes, c.config.Index.MemtableBytes = 8<<20, 64<<20, 64<<20
@@ -118,7 +128,7 @@ func TestBacklogOfSmallRecordsIsBoundedIfTheyHaveManyTags(t *testing.T) {
 		c.restartNodes(c.a)
 		c.commitRecords(3, c.a)
 		event := dcb.Event{Type: "Tested", Tags: []string{getTag(0), getTag(1)}}
-		for len(event.Tags) < tagCount {
+		for len(event.Tags) < test.eventTagCount {
 			event.Tags = append(event.Tags, fmt.Sprint(len(event.Tags)))
 		}
 		newSmallAttempt := func() *testAttempt {
@@ -128,7 +138,7 @@ func TestBacklogOfSmallRecordsIsBoundedIfTheyHaveManyTags(t *testing.T) {
 		}
 		var attempts []*testAttempt
 		batch := &protocol.PrepareBatch{}
-		for range maxLargeBacklogBytes/index.MinSharedRecordBytes + 1 {
+		for range test.recordCount {
 			attempt := newSmallAttempt()
 			attempts, batch.Lease = append(attempts, attempt), attempt.commit.Attempt.Lease
 			batch.Records = append(batch.Records, protocol.PreparedRecord{Sequence: attempt.commit.Attempt.Sequence, Record: attempt.record})
@@ -142,7 +152,7 @@ func TestBacklogOfSmallRecordsIsBoundedIfTheyHaveManyTags(t *testing.T) {
 			c.commitAttempt(attempt)
 		}
 		c.runFor(time.Second)
-		require.Equal(t, expected, c.prepareAttempt(newSmallAttempt(), c.a).Status, "%d tags", tagCount)
+		require.Equal(t, test.expected, c.prepareAttempt(newSmallAttempt(), c.a).Status, "%+v", test)
 
 		resume()
 		c.runFor(time.Second)
