@@ -13,9 +13,9 @@ The commands in flight had then lost two owners. The earlier guess, a refold aft
 the fold, and then its backlog at half of the processor.
 
 **The first version also sliced the pages of workers.** An independent tester (a model) measured 62 s instead of 5.4 for the first command on 1.2 million events in a `Set`, since each slice is a round trip and a scan.
-Workers get whole pages again (`TestPageOfAWorkerIsFoldedInOneBatch`).
+With whole pages again, the next reviewer measured 5.5 s for a command on another item, behind 40,000 events of 0.3 ms each, against 0.4 s with slices.
 
-**So the bug stays open for workers**, as in the fourth release. The next reviewer measured 5.5 s for a command on another item, behind 40,000 events of 0.3 ms each, against 0.4 s with slices.
-Slices that are sized by their time are untried. `TestLongFoldOfAWorkerLetsOtherItemsRunFirst` is the expected failure.
+**A worker's slices are now sized by their time** (`internal/decide/fold_slice.go`). A page starts with 256 events, and its slices grow until one takes 100 ms more than two of the smallest.
+A fixed target would never let them grow for a worker whose round trip exceeds it. `TestLongFoldOfAWorkerLetsOtherItemsRunFirst` and `TestFastFoldOfAWorkerTakesFewBatches` cover both cases.
 
 **Cost.** In Go, 300,000 events took 1.1 s instead of 1.3, in one run each.

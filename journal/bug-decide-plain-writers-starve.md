@@ -25,3 +25,7 @@ and each hold serves the oldest. A writer has no identity across its attempts, s
 
 **Cost.** Beside `Decide`, a conflict reply can take 1 s instead of 20 ms, and its writer then has more events to read within its 100 ms. Plain writers take up to about half of the lock's time.
 Writers whose turn is over 1 s away, or beyond 64 per lane, get their conflict without a turn.
+
+**A turn can still be lost.** The last winner's next attempt sometimes commits in the hold of a writer with the same lease, which then waits for a second pass.
+With 10 seeds in place of two, one of 20 runs exceeded the test's 1 s, and six missed the sale's goodput. Delaying that grant until the winner had queued again lengthened every pass:
+7 of 28 runs exceeded 1 s, so it was not kept.

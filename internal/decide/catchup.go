@@ -1,18 +1,57 @@
 package decide
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
-// minCatchUpEventCount is the number of foreign events between two requests for a lock
-// from which reading them after the grant would take longer than the decisions do.
-const minCatchUpEventCount = 256
+const (
+	// minCatchUpEventCount is the number of foreign events between two requests for a lock
+	// from which reading them after the grant would take longer than the decisions do.
+	minCatchUpEventCount = 256
+	// From minSlowFoldEventCount events, the same holds if folding them has taken minCatchUpFoldDuration.
+	minSlowFoldEventCount  = 4
+	minCatchUpFoldDuration = 10 * time.Millisecond
+	// Other writers can fold the events of a batch only after its end. So a batch that they wait for
+	// has the runs of sharedBatchDuration, and at least minSharedRunCount.
+	sharedBatchDuration = 10 * time.Millisecond
+	minSharedRunCount   = 4
+)
 
-// startCatchUp reports whether the entries of l, which is being requested, are read while it waits.
-func (e *Executor) startCatchUp(l *lock) bool {
-	eventCount := 0
-	for _, item := range l.entries {
-		eventCount, item.readEventCount = eventCount+item.readEventCount, 0
+// limitRunCount sizes the next batch, given the duration of the evaluated one.
+func (e *Executor) limitRunCount(batchDuration time.Duration) {
+	runCount := len(e.runner.batch.Runs)
+	if runCount == 0 || e.config.HasRemoteHost || e.config.StateCodec != nil {
+		return
 	}
-	if eventCount >= minCatchUpEventCount && !slices.Contains(e.catchingUp, l) {
+	e.runDuration = min(batchDuration/time.Duration(runCount), e.runDuration*5/4+time.Microsecond)
+	if e.scheduler.maxRunCount = e.config.MaxRunCount; e.now < e.foreignWriters.seenUntil && e.runDuration > 0 {
+		e.scheduler.maxRunCount = min(max(int(sharedBatchDuration/e.runDuration), minSharedRunCount), e.config.MaxRunCount)
+	}
+}
+
+// recordFoldDurations divides the duration of the evaluated batch equally among its events and runs.
+func (r *runner) recordFoldDurations(batchDuration time.Duration) {
+	stepCount := len(r.batch.Runs)
+	for i := range r.batch.Slots {
+		stepCount += len(r.batch.Slots[i].Events)
+	}
+	for i := range r.batch.Slots {
+		if eventCount := len(r.batch.Slots[i].Events); eventCount > 0 {
+			r.slots[i].entry.foldDuration += batchDuration * time.Duration(eventCount) / time.Duration(stepCount)
+		}
+	}
+}
+
+// startCatchUp may have the entries of l, which is being requested, read while it waits. It reports whether they will miss too many events for a grant to repeat.
+func (e *Executor) startCatchUp(l *lock) bool {
+	eventCount, foldDuration := 0, time.Duration(0)
+	for _, item := range l.entries {
+		eventCount, foldDuration = eventCount+item.readEventCount, foldDuration+item.foldDuration
+		item.readEventCount, item.foldDuration = 0, 0
+	}
+	isNeeded := eventCount >= minCatchUpEventCount || eventCount >= minSlowFoldEventCount && foldDuration >= minCatchUpFoldDuration
+	if isNeeded && !slices.Contains(e.catchingUp, l) {
 		e.catchingUp = append(e.catchingUp, l)
 	}
 	return eventCount >= minCatchUpEventCount

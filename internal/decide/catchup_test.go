@@ -3,8 +3,11 @@ package decide
 import (
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/dcb"
 )
 
 func TestEntryIsReadWhileItsLockIsRequestedOnlyAfterManyForeignEvents(t *testing.T) {
@@ -29,5 +32,23 @@ func TestEntryIsReadWhileItsLockIsRequestedOnlyAfterManyForeignEvents(t *testing
 			e.Complete(read)
 			require.Len(t, takeReads(), 1)
 		}
+	}
+}
+
+func TestEntryWithASlowFoldIsReadWhileItsLockIsRequested(t *testing.T) {
+	for foldDuration, expectedReadCount := range map[time.Duration]int{minCatchUpFoldDuration / 2: 0, minCatchUpFoldDuration: 1} {
+		h := newLockWaiter(t)
+		missed := newShowPage(10 + minSlowFoldEventCount)
+		acquisition := takeRequest[*Acquisition](h)
+		acquisition.Grant = dcb.LockGrant{ChangedAt: missed.Position, Position: missed.Position, Missed: &missed, MustYield: true}
+		h.Complete(acquisition)
+		require.Nil(t, h.Flush(h.time).Batch)
+		h.Flush(h.time).Batch.Evaluate(h)
+		h.time += foldDuration
+		h.flushAll()
+		h.commitAppend(takeRequest[*Append](h), missed.Position+1)
+		h.submitSale(unlimited, "show")
+		takeRequest[*Acquisition](h)
+		require.Len(t, takeRequests[*Read](h), expectedReadCount)
 	}
 }

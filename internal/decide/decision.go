@@ -79,6 +79,8 @@ type input struct {
 	entry *entry
 	// lock is nil unless the attempt locks the item.
 	lock *lock
+	// watch is nil unless the item is narrow, and the decision has waited for the lock of its route.
+	watch *watch
 	// isNarrow is set for an item that lies inside the route.
 	isNarrow bool
 }
@@ -174,17 +176,24 @@ func (e *Executor) detachInputs(d *decision, before uint64) {
 	e.scheduler.leaveRoute(d)
 	for i, in := range d.inputs {
 		d.inputs[i] = input{entry: newPrivateEntry(in.entry.Item, in.entry.findCheckpoint(before), before)}
-		e.items.cache.unpinEntry(in.entry)
+		e.releaseInput(d, in)
 	}
 	d.route = d.inputs[d.command.RouteIndex].entry
 }
 
 func (d *decision) isDetached() bool { return d.route.before != 0 }
 
+func (e *Executor) releaseInput(d *decision, in input) {
+	if in.watch != nil {
+		d.route.closeWatch(in.watch)
+	}
+	e.items.cache.unpinEntry(in.entry)
+}
+
 // releaseDecision frees the entries and the key of a finished decision that has no append in flight.
 func (e *Executor) releaseDecision(d *decision) {
 	for _, in := range d.inputs {
-		e.items.cache.unpinEntry(in.entry)
+		e.releaseInput(d, in)
 	}
 	if next := e.keys.releaseKey(d); next != nil {
 		next.queuedAt = e.now
@@ -192,9 +201,13 @@ func (e *Executor) releaseDecision(d *decision) {
 	}
 }
 
-// preloadInputs starts the first reads of an unlocked route and its narrow items, while d waits for other locks.
+// preloadInputs starts the reads of the narrow items of d, and the first read of an unlocked route, while d waits for locks.
 func (e *Executor) preloadInputs(d *decision) {
-	if d.inputs[d.command.RouteIndex].lock != nil || !d.command.IsOwned {
+	if d.inputs[d.command.RouteIndex].lock != nil {
+		e.items.watchNarrowInputs(d)
+		return
+	}
+	if !d.command.IsOwned {
 		return
 	}
 	for i := range d.inputs {
@@ -265,6 +278,15 @@ func (e *Executor) loadInput(d *decision, in *input) bool {
 	}
 	if in.isNarrow && e.items.deriveFromRoute(d.route, item) {
 		return true
+	}
+	if in.isWatched(d.route) {
+		if !e.loadInput(d, &d.inputs[d.command.RouteIndex]) {
+			// d waits for its route, and asks again.
+			return true
+		}
+		if e.items.applyWatch(d.route, in); item.isReading || !item.isStale() {
+			return !item.isReading
+		}
 	}
 	isSoleWriter := (d.command.IsOwned || !e.hasPeers) && e.now >= item.contendedUntil && !in.isNarrow
 	if !item.isStale() && !d.mayLackForeignEvents(in) && (in.lock != nil || isSoleWriter || item.loadedAt > d.arrivedAt) {

@@ -63,6 +63,8 @@ type entry struct {
 	// tracking is nil unless the entry is a route whose events the tag filter records.
 	tracking  *tracking
 	narrowKey narrowKey
+	// watchSet is nil unless decisions with this route watch tags.
+	watchSet *watchSet
 	// before is 0, except in the private entry of a replay or a refold, which reads only the events that precede it.
 	before uint64
 
@@ -84,8 +86,9 @@ type entry struct {
 	incompleteReadCount int32
 	// oversizedEventCount is 0, or about the event count at which the entry's note was last too large.
 	oversizedEventCount uint64
-	// readEventCount counts the foreign events that were read since the last request for the lock.
+	// readEventCount counts the foreign events that were read since the last request for the lock. foldDuration estimates the time of all folds since then.
 	readEventCount int
+	foldDuration   time.Duration
 	// isNarrow and isReadOnly describe the last decision with the item, and the last accepted one.
 	isNarrow, isReadOnly bool
 }

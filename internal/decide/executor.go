@@ -72,8 +72,8 @@ type Config struct {
 	CacheItemCount int
 	// MaxRunCount bounds a batch, so that requests flow while the executor works off a backlog. The default is 256.
 	MaxRunCount int
-	// FoldsWholePages omits the slices of maxFoldEventCount, for a host that pays a round trip per batch. Its other items wait for such a page.
-	FoldsWholePages bool
+	// HasRemoteHost is set if each batch costs a round trip. Batches are then as large as the wait of other items allows.
+	HasRemoteHost bool
 	// These switches measure what a mechanism gains; see journal/decision-engine.md.
 	DisableChains, DisableLocks, DisableHandoffs bool
 	// OnConflict, if set, observes each conflict, with the condition's items in query order.
@@ -112,6 +112,8 @@ type Executor struct {
 	foreignWriters foreignWriters
 	// catchingUp has the requested locks whose entries are read meanwhile.
 	catchingUp []*lock
+	// runDuration estimates the time of one run. It follows a shorter sample at once, and longer ones slowly.
+	runDuration time.Duration
 	// After a cut, other chains may be passing on undecided states that depend on it. Taking
 	// those would cut this chain again, and its own notes would continue the cascade.
 	awaitsVerdictsUntil time.Duration
@@ -168,11 +170,14 @@ func (e *Executor) Complete(request Request) { request.applyReply(e) }
 // now is monotonic time since any origin, and is not negative.
 func (e *Executor) Flush(now time.Duration) *Output {
 	assert(now >= e.now, "the time of a Flush precedes that of the last one")
+	elapsed := now - e.now
 	if e.appendCount > 0 {
-		e.scheduler.window.addBusyTime(now - e.now)
+		e.scheduler.window.addBusyTime(elapsed)
 	}
 	e.now = now
 	e.completeMembers()
+	e.runner.recordFoldDurations(elapsed)
+	e.limitRunCount(elapsed)
 	e.completeBatch()
 	if now >= e.maintenanceAt {
 		e.maintenanceAt = now + maintenanceInterval
@@ -182,7 +187,7 @@ func (e *Executor) Flush(now time.Duration) *Output {
 			e.chains[i].locker.expireLocks()
 		}
 	}
-	e.items.continueFolds()
+	e.items.continueFolds(elapsed)
 	e.items.continueReadAheads()
 	e.startFolds()
 	e.advanceDecisions()

@@ -380,7 +380,7 @@ func TestBacklogOfOneRouteTakesNoLocksAndDelaysNoOtherRoute(t *testing.T) {
 	require.Equal(t, deferred.Items[1].Tags[0], takeRequest[*Acquisition](h).Request.Name.Tag)
 }
 
-func TestNarrowItemIsReadAgainAfterAnotherWriterHeldItsRoute(t *testing.T) {
+func TestNarrowItemIsAdvancedAfterAnotherWriterHeldItsRoute(t *testing.T) {
 	h := newHarness(t)
 	h.loadShow()
 	h.submitSale(unlimited, "show", "first+show")
@@ -402,7 +402,7 @@ func TestNarrowItemIsReadAgainAfterAnotherWriterHeldItsRoute(t *testing.T) {
 	h.commitAppend(member, 13)
 	foreign := newEvent(14, "first", "show")
 	h.grantLock(dcb.LockGrant{ChangedAt: 14, Position: 14, Missed: &dcb.ReadPage{Events: []dcb.SequencedEvent{foreign}, Head: 14, Position: 14}})
-	require.Empty(t, takeRequests[*Append](h), "an append on the narrow state at position 13 would conflict")
-	h.answerRead(14, foreign)
-	require.Equal(t, []uint64{14, 14}, getCondition(takeRequest[*Append](h)).ItemAfter)
+	member = takeRequest[*Append](h)
+	require.Equal(t, []uint64{14, 14}, getCondition(member).ItemAfter, "an append on the narrow state at position 13 would conflict")
+	require.Equal(t, 6, getNarrowCount(member), "the events at positions 10 to 14, and that of the member")
 }

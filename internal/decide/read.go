@@ -10,10 +10,6 @@ import (
 // maxEntriesPerRead bounds the items that share a read. Each returned event is matched against all of them.
 const maxEntriesPerRead = 32
 
-// maxFoldEventCount bounds the events of a page that one batch folds into an entry. A process that is
-// busy with a whole page serves no other item, loses its locks, and counts as blocked, so that its successor reads the page too.
-const maxFoldEventCount = 256
-
 // Read asks for one page of events.
 type Read struct {
 	Request dcb.ReadRequest
@@ -58,6 +54,9 @@ type pendingFold struct {
 	hasMore                    bool
 	// rest is nil unless the page continues after position.
 	rest *dcb.ReadPage
+	// slice is the part of the page that has events, and sizer has chosen its size.
+	slice []dcb.SequencedEvent
+	sizer sliceSizer
 }
 
 // requestRead reads item at a fresh head, or else at seenPosition. While the entry
@@ -135,10 +134,22 @@ func (s *itemStore) failRead(item *entry, err error, concernsItem bool) {
 
 // applyPage takes a page that starts at or before the position of item.
 func (s *itemStore) applyPage(item *entry, page *dcb.ReadPage, stamp uint64) {
-	fold := pendingFold{entry: item, baseID: item.committed.id, state: item.committed.state, position: page.Position, stamp: stamp, hasMore: page.HasMore}
+	s.applySlice(item, page, stamp, sliceSizer{eventCount: maxFoldEventCount})
+}
+
+func (item *entry) lacksEvent(event *dcb.SequencedEvent) bool {
+	return event.Position > item.position && item.Matches(&event.Event)
+}
+
+func (s *itemStore) applySlice(item *entry, page *dcb.ReadPage, stamp uint64, sizer sliceSizer) {
+	fold := pendingFold{
+		entry: item, baseID: item.committed.id, state: item.committed.state, position: page.Position, stamp: stamp, hasMore: page.HasMore,
+		slice: page.Events, sizer: sizer,
+	}
 	for i := range page.Events {
-		if event := &page.Events[i]; event.Position > item.position && item.Matches(&event.Event) {
-			if len(fold.events) == maxFoldEventCount && !s.config.FoldsWholePages {
+		if event := &page.Events[i]; item.lacksEvent(event) {
+			if len(fold.events) == sizer.eventCount {
+				fold.slice = page.Events[:i]
 				fold.position, fold.rest = fold.changedAt, &dcb.ReadPage{Events: page.Events[i:], Position: page.Position, HasMore: page.HasMore}
 				break
 			}
@@ -154,11 +165,14 @@ func (s *itemStore) applyPage(item *entry, page *dcb.ReadPage, stamp uint64) {
 }
 
 // continueFolds applies the next slice of each page.
-func (s *itemStore) continueFolds() {
+func (s *itemStore) continueFolds(batchDuration time.Duration) {
 	folds := s.reader.slicedFolds
 	s.reader.slicedFolds = nil
 	for _, fold := range folds {
-		s.applyPage(fold.entry, fold.rest, fold.stamp)
+		if s.config.HasRemoteHost {
+			fold.sizer.recordSlice(batchDuration)
+		}
+		s.applySlice(fold.entry, fold.rest, fold.stamp, fold.sizer)
 	}
 }
 
@@ -198,6 +212,7 @@ func (s *itemStore) completeFold(fold *pendingFold, state any) {
 			}
 			item.readEventCount += len(fold.events)
 		}
+		item.watchPage(fold.slice)
 		item.replaceVersion(next, fold.changedAt)
 	}
 	if item.position = max(item.position, fold.position); fold.rest != nil {

@@ -1,13 +1,13 @@
 package decide
 
 import (
-	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 func TestEmptySnapshotMakesTheNextDecisionRead(t *testing.T) {
@@ -22,27 +22,38 @@ func TestPageIsFoldedInSlicesBeforeAnyRun(t *testing.T) {
 	requireFoldedSlices(t, newHarness(t), maxFoldEventCount, maxFoldEventCount, 1)
 }
 
-func TestPageOfAWorkerIsFoldedInOneBatch(t *testing.T) {
-	h := newHarness(t)
-	h.config.FoldsWholePages = true
-	requireFoldedSlices(t, h, 2*maxFoldEventCount+1)
-}
-
-// See journal/bug-decide-long-fold-blocks-owner.md.
-func TestLongFoldOfAWorkerLetsOtherItemsRunFirst(t *testing.T) {
+// foldPageInWorker returns the duration of each batch that folds a page of 40,000 events.
+func foldPageInWorker(t *testing.T, batchCost, eventCost time.Duration) (durations []time.Duration) {
 	const eventCount = 40_000
 	h := newHarness(t)
-	h.config.FoldsWholePages = true
-	h.submitSale(unlimited, "show")
+	h.config.HasRemoteHost = true
+	command := h.submitSale(2*eventCount, "show")
 	read := takeRequest[*Read](h)
 	read.Page = newShowPage(eventCount)
 	h.Complete(read)
-	// A command that arrives now runs in the next batch at the earliest.
-	var checkError error
-	if foldedCount := len(h.Flush(h.time).Batch.Slots[0].Events); foldedCount == eventCount {
-		checkError = fmt.Errorf("other items wait for all %d events", foldedCount)
+	for {
+		batch := h.Flush(h.time).Batch
+		if batch.Evaluate(h); len(batch.Runs) > 0 {
+			break
+		}
+		duration := batchCost + time.Duration(len(batch.Slots[0].Events))*eventCost
+		h.time, durations = h.time+duration, append(durations, duration)
 	}
-	knownbug.Expect(t, "other items wait", checkError)
+	h.flushAll()
+	h.commitAppend(takeRequest[*Append](h), eventCount+1)
+	require.Equal(t, eventCount, command.Answer.Result)
+	return durations
+}
+
+func TestLongFoldOfAWorkerLetsOtherItemsRunFirst(t *testing.T) {
+	// A command that arrives during a batch runs in the next one at the earliest.
+	require.Less(t, slices.Max(foldPageInWorker(t, time.Millisecond, 300*time.Microsecond)), 300*time.Millisecond)
+}
+
+func TestFastFoldOfAWorkerTakesFewBatches(t *testing.T) {
+	for batchCost, maxBatchCount := range map[time.Duration]int{0: 4, 13 * time.Millisecond: 5, time.Second: 9} {
+		require.LessOrEqual(t, len(foldPageInWorker(t, batchCost, time.Microsecond)), maxBatchCount)
+	}
 }
 
 func newShowPage(eventCount uint64) dcb.ReadPage {

@@ -72,6 +72,11 @@ func (f *tagFilter) locateTag(hash uint64) (word *uint64, mask uint64) {
 	return &words[hash/shardCount&uint64(len(words)-1)], 1<<(hash>>58) | 1<<(hash>>52&63) | 1<<(hash>>46&63) | 1<<(hash>>40&63)
 }
 
+func (f *tagFilter) mayContainTag(hash tagHash) bool {
+	word, mask := f.locateTag(hash.low)
+	return *word&mask == mask
+}
+
 // addEvent must be called for every event, committed or tentative, that is folded into item.
 func (f *tagFilter) addEvent(item *entry, event *dcb.Event, stamp uint64) {
 	if !f.isTracking(item) {
@@ -161,7 +166,7 @@ func (f *tagFilter) findVersion(route, item *entry) (known version, isKnown bool
 	if key == nil {
 		return version{}, false
 	}
-	if word, mask := f.locateTag(key.low); *word&mask != mask {
+	if !f.mayContainTag(key.tagHash) {
 		return version{state: item.Fold.Initial}, true
 	}
 	if key.hasWriteFailed && len(item.tentative) == 0 && item.committed.eventCount == key.knownEventCount && !f.versions.isWrittenAfter(key.tagHash, key.knownAt) {

@@ -37,6 +37,7 @@ func (s *itemStore) applyCommit(m *Append) {
 		}
 		item.dropWritesThrough(f.next.id)
 		if f.next.eventCount != item.committed.eventCount {
+			item.watchCommit(m, f.next)
 			item.replaceVersion(f.next, m.Result.LastPosition)
 		}
 		item.position, item.loadedAt = m.Result.LastPosition, max(item.loadedAt, m.stamp)

@@ -101,7 +101,7 @@ func (s *session) startDriver(head uint64, workerAddress string) {
 	s.driver = driver.Start(driver.Config{
 		Client: s.client, Name: identity.Decider, Version: identity.Version, CodeHash: codeHash, Position: head, WorkerAddress: workerAddress,
 		TrustsPeers: identity.TrustsPeers,
-		Executor:    decide.Config{CodeHash: codeHash, StateCodec: s, CacheItemCount: s.cacheItemCount, MaxRunCount: maxRunCount, FoldsWholePages: true},
+		Executor:    decide.Config{CodeHash: codeHash, StateCodec: s, CacheItemCount: s.cacheItemCount, MaxRunCount: maxRunCount, HasRemoteHost: true},
 		Router:      router.Config{EncodeCommand: encodeCommand, EncodeResult: encodeResult, RunChecks: s.runChecks, TrialInterval: trialInterval},
 		Decoder:     router.Decoder{DecodeCommand: s.decodeForwardedCommand, DecodeResult: decodeResult},
 		Evaluate:    s.evaluateBatch, DeliverAnswer: s.deliverAnswer, FindException: findException,

@@ -66,15 +66,26 @@ func TestIsolatedSaleRecoversWhileTheLoadContinues(t *testing.T) {
 	}
 }
 
-// With TrustsPeers, the same processors pass this in TestSaleRecoversWhileTheLoadContinues. See journal/bug-decide-foreign-settings.md.
+// measureRecoveryOnSlowProcessors runs the outage that trusting processes pass in TestSaleRecoversWhileTheLoadContinues.
+func measureRecoveryOnSlowProcessors(cluster scenario, isMutable func(state any) bool) error {
+	s := &sale{scenario: cluster, isIsolated: true, hasSlowProcessors: true}
+	s.startSale()
+	fold := &s.applications.deciders[0].folds[salesFold]
+	fold.IsMutable, fold.HasExactEquality = isMutable, isMutable == nil
+	s.advanceTime(time.Second)
+	s.stopAllNodes(3 * time.Second)
+	_, err := s.measureRecovery()
+	s.clients.isRunning = false
+	return err
+}
+
 func TestIsolatedSaleRecoversFromAnOutageAtTheLoadOfTrustingPeers(t *testing.T) {
-	runScenario(t, repeatRoles(allRoles, 3), func(cluster scenario) {
-		s := &sale{scenario: cluster, isIsolated: true, hasSlowProcessors: true}
-		s.startSale()
-		s.advanceTime(time.Second)
-		s.stopAllNodes(3 * time.Second)
-		_, err := s.measureRecovery()
-		knownbug.Expect(t, "no recovery", err)
-		s.clients.isRunning = false
+	runScenario(t, repeatRoles(allRoles, 3), func(s scenario) { s.NoError(measureRecoveryOnSlowProcessors(s, nil)) })
+}
+
+// Each process folds every event into two copies of such a state. See journal/bug-decide-turns-wait-for-reads.md.
+func TestIsolatedSaleWithMutableStatesRecoversAtTheLoadOfTrustingPeers(t *testing.T) {
+	runScenario(t, repeatRoles(allRoles, 3), func(s scenario) {
+		knownbug.Expect(t, "no recovery", measureRecoveryOnSlowProcessors(s, isMutableState))
 	})
 }

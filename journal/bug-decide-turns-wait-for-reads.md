@@ -1,0 +1,30 @@
+# By default, all writers of an item waited while one read and folded (partly fixed)
+
+**Found by** the developers, after [the default had changed](bug-decide-foreign-settings.md).
+
+**How it showed.** In the simulator, four processes without `TrustsPeers` did not recover from an outage of 3 s: after 12 s, under half of the buyers had an answer within 250 ms.
+On real processes, an on-sale of 80,000/s does not return to its rate.
+
+**Causes**, from a trace of each turn of the hot show's lock:
+
+1. A process read the show while it waited only from 256 events per pass of the queue. With fewer events and a slow fold, it folded those of all other processes during its own turn.
+2. A turn was one batch, whose appends left at its end. So the next holder could fold none of them before its grant.
+3. Every customer who had bought through another process needed a read after the grant. In a trace of 16 real processes, 40 of 40 turns had such reads, 2 to 26 each.
+
+**Fix.**
+
+| Step | Result |
+|---|---|
+| Also read during the wait once folding has taken a measurable time (`catchup.go`) | 20 of 24 seeds recover, to about 90% of the buyers |
+| Also limit a batch that others wait for by its time | 24 of 24 seeds |
+| Load narrow items during the wait, and advance them by the route's events (`watch.go`) | 1 of 30 turns had a read of a customer |
+
+**Tests.** `TestIsolatedSaleRecoversFromAnOutageAtTheLoadOfTrustingPeers` was an expected failure. Its seed chose between value states and mutable ones, which now have a test each.
+`TestEntryWithASlowFoldIsReadWhileItsLockIsRequested` and `watch_test.go` are in `internal/decide`.
+
+**Cost.** A process with a slow fold keeps a read in flight while it waits. A slow decider has smaller batches.
+
+## Still open
+
+**Mutable states** do not recover at this load (`TestIsolatedSaleWithMutableStatesRecoversAtTheLoadOfTrustingPeers`). Each process folds every event into two copies,
+and the simulated decider often loses one and folds the log again. Deferring the second copy during a turn did not help in 3 of 3 seeds.
