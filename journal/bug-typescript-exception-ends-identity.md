@@ -11,10 +11,14 @@ sales committed. 76334a0 is right.
 Its patch compared the copies, which misses a write that changes nothing, such as `splice(0)` of an empty array: 80 of its 576 programs still got `decider_failed`.
 So the copies report each write. A first repetition copies only the siblings of templates, because a write may follow a comparison with another constant.
 
+The tester then found that this lost an exception behind `if (state.buyers === NOT_OPEN)`: the copy failed the comparison and was written, and 5 of 5 forbidden
+sales committed. So a call on frozen copies comes first, and must throw the same exception, apart from the key. Matching known messages was rejected, since the rules may use the same words.
+
 **Still open.** A write to another frozen constant after such a comparison gives `decider_failed`, as in 76334a0: on copies of both, `evolve` takes the other branch.
 One repetition per frozen constant would find it, at a quadratic cost for each exception.
 
-**Test.** `clients/typescript/test/shared_objects.test.ts`: "an exception of evolve does not end the identity ...", "evolve can clear an empty initial ..." and
+**Test.** `clients/typescript/test/shared_objects.test.ts`: "an exception of evolve does not end the identity ...", "evolve can clear an empty initial ...",
+"evolve can refuse an event by the identity ...", "evolve can write a frozen object under a key ..." and
 "evolve can change a frozen ... after it compares a constant", which is an expected failure without a changed sibling.
 
-**Cost.** If a constant has been frozen, an exception of `evolve` costs up to two more calls and copies of the state.
+**Cost.** If a constant has been frozen, an exception of `evolve` costs up to four more calls and copies of the state.

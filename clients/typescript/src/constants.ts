@@ -162,8 +162,8 @@ export class Constants {
     return state;
   }
 
-  /** Must follow an exception of `evolve` on `state`. Finds the frozen constants of which it needs copies. */
-  recordFrozenTargets(state: unknown, evolve: (state: unknown) => unknown): void {
+  /** Must follow the exception `cause` of `evolve` on `state`. Finds the frozen constants of which it needs copies. */
+  recordFrozenTargets(state: unknown, evolve: (state: unknown) => unknown, cause: unknown): void {
     const frozen = this.#watched.filter(({ snapshot, isTemplate }) => !isTemplate && snapshot.hasLostExtensibility());
     // The write may depend on the identity of another constant, so the first repetition copies only the siblings of templates.
     for (const isCopied of [({ family }: Constant) => family.hasTemplate, () => true]) {
@@ -173,7 +173,7 @@ export class Constants {
         if (!constant) return new Snapshot(node);
         return isCopied(constant) ? constant.snapshot : undefined;
       });
-      const targets = [...findFrozenTargets(state, snapshots, evolve)].filter((node) => this.isShared(node));
+      const targets = [...findFrozenTargets(state, snapshots, evolve, cause)].filter((node) => this.isShared(node));
       for (const node of targets) this.#frozenTargets.add(node);
       if (targets.length > 0) return;
     }

@@ -173,7 +173,7 @@ export class FoldRunner {
       const next = refusePromise("evolve", this.fold.evolve(state, normalizeEvent(event)));
       return next === state && !this.constants.hasChangedTemplate ? state : this.constants.detachState(next);
     } catch (cause) {
-      this.constants.recordFrozenTargets(state, (copy) => this.fold.evolve(copy, normalizeEvent(event)));
+      this.constants.recordFrozenTargets(state, (copy) => this.fold.evolve(copy, normalizeEvent(event)), cause);
       const subject = `an event of type "${event.type}" with the tags ${JSON.stringify(event.tags ?? [])}`;
       throw new Error(`evolve of fold "${this.name}" failed with ${formatCause(cause)}, on ${subject}`, { cause });
     }

@@ -1,18 +1,30 @@
 // Immer freezes the constants that a state shares with the application. A later write by `evolve` then throws, and leaves
 // no change that a comparison could find. A repetition on writable copies tells that from any other exception.
 
+import { formatCause } from "./error.js";
 import { captureOutcome } from "./isolation.js";
 import { copyNodes, type Snapshot, type Snapshots } from "./snapshot.js";
 
 const MUTATOR_NAMES = ["set", "add", "delete", "clear"];
 
-/** Calls `evolve` on `state` with a copy of each object in `snapshots`. Returns those that it writes and that were frozen after their snapshots. */
+/**
+ * Calls `evolve` on `state` with a copy of each object in `snapshots`. Returns those that it writes and that were frozen
+ * after their snapshots, or none if its exception `cause` was no refused write.
+ */
 export function findFrozenTargets(
   state: unknown,
   snapshots: Snapshots,
   evolve: (state: unknown) => unknown,
+  cause: unknown,
 ): Set<object> {
   const targets = new Set<object>();
+  // A copy fails `===`, so `evolve` may take another branch. After a refused write, frozen copies give the same exception.
+  try {
+    evolve(createFrozenCopy(state, snapshots));
+    return targets;
+  } catch (error) {
+    if (formatWithoutKey(error) !== formatWithoutKey(cause)) return targets;
+  }
   let isCopied = false;
   const wrapCopy = (copy: object, snapshot: Snapshot) =>
     snapshot.hasLostExtensibility() ? interceptWrites(copy, () => isCopied && targets.add(snapshot.node)) : copy;
@@ -23,6 +35,27 @@ export function findFrozenTargets(
     evolve(copy);
   });
   return targets;
+}
+
+/** Returns a copy of `state` that refuses the writes which its objects have refused since their `snapshots`. */
+function createFrozenCopy(state: unknown, snapshots: Snapshots): unknown {
+  const copies = new Map<unknown, object>();
+  const root = copyNodes(state, snapshots.keys(), snapshots, copies);
+  for (const [node, snapshot] of snapshots) {
+    if (!snapshot.hasLostExtensibility()) continue;
+    const copy = copies.get(node)!;
+    if (node instanceof Map || node instanceof Set)
+      Object.defineProperties(copy, Object.getOwnPropertyDescriptors<object>(node));
+    if (Object.isFrozen(node)) Object.freeze(copy);
+    else if (Object.isSealed(node)) Object.seal(copy);
+    else Object.preventExtensions(copy);
+  }
+  return root;
+}
+
+/** The failed call may have changed its state before the refused write, so a repetition can write another key. */
+function formatWithoutKey(error: unknown): string {
+  return formatCause(error).split(" property ")[0]!;
 }
 
 /** Returns a substitute for `node`. It also reports a write that changes nothing, since a frozen object refuses that too. */

@@ -282,6 +282,33 @@ test("an exception of evolve does not end the identity of an initial object that
   for (const item of "abc") assert.equal(await shop.getResult(item), true);
 });
 
+test("evolve can refuse an event by the identity of a frozen array whose copy it would change", async (context) => {
+  const notOpen: string[] = [];
+  const shop = await registerRules(context, {
+    initialState: { buyers: notOpen },
+    evolve(state, { data }) {
+      if (state.buyers === notOpen) throw new TypeError("sales are frozen");
+      return (state.buyers.push(data), state);
+    },
+    observe: ([state]) => Object.freeze(state!.buyers).length,
+  });
+  for (const item of "aab")
+    await assert.rejects(shop.getResult(item, { data: "ada" }), {
+      code: "decider_failed",
+      message: /sales are frozen/,
+    });
+});
+
+test("evolve can write a frozen object under a key that differs in each call", async (context) => {
+  const shop = await registerRules<any>(context, {
+    initialState: { lastId: 0, buyers: {} },
+    evolve: (state, { data }) => ((state.buyers[++state.lastId] = data), state),
+    observe: ([state]) => ({ ...Object.freeze(state.buyers) }),
+  });
+  await shop.getResult("a", { data: "ada" });
+  assert.deepEqual([await shop.getResult("a"), await shop.getResult("b")], [{ 1: "ada" }, {}]);
+});
+
 for (const [description, holds, clearHolds, freezeHolds] of [
   ["Map", new Map(), (holds: any) => holds.clear(), freezeMap],
   ["array", [], (holds: any) => holds.splice(0), Object.freeze],
