@@ -45,6 +45,6 @@ With processors four times as fast they pass, also after faults. A group of its 
 
 On a machine of its own, at 200,000/s, the default made 131,000 to 140,000/s, and a quarter to a third of the hot show; [performance.md](../docs/performance.md#comparison-with-the-previous-release) has the runs.
 
-`TestIsolatedSaleRecoversFromAnOutageAtTheLoadOfTrustingPeers` is the expected failure for that loss.
+That loss is [partly fixed](bug-decide-turns-wait-for-reads.md).
 
 The earlier published figures are those of `TrustsPeers`. The registration of a worker has a new field, and witnesses have a shorter encoding.

@@ -17,5 +17,6 @@ With whole pages again, the next reviewer measured 5.5 s for a command on anothe
 
 **A worker's slices are now sized by their time** (`internal/decide/fold_slice.go`). A page starts with 256 events, and its slices grow until one takes 100 ms more than two of the smallest.
 A fixed target would never let them grow for a worker whose round trip exceeds it. `TestLongFoldOfAWorkerLetsOtherItemsRunFirst` and `TestFastFoldOfAWorkerTakesFewBatches` cover both cases.
+With a real worker, in one run each, the longest wait of another item fell from 5.3 s to 1.2 s. The first command on 400,000 events in a `Set` took 1.2 s, and 1.3 s before.
 
 **Cost.** In Go, 300,000 events took 1.1 s instead of 1.3, in one run each.

@@ -30,6 +30,7 @@ A crashed owner reports nothing, so all commands that were in flight together lo
 |---|---|
 | Send them to a third process, singly or in halves, or run them at their origin | The command that is the cause then ends a third process, or more. The manual promises that it stops after two |
 | Send them singly after the first loss | Every ordinary crash then costs one round trip for each of up to 32,000 commands |
+| A blocked owner names its running command | It does nothing for a crash, which is the test's case. A gateway knows only the batch of a blocked worker. A blocked fold has no running command, so the commands that need it would go on to block every process |
 
 ## Not reproduced
 
