@@ -193,7 +193,7 @@ func (c *Client) Gateways() []string {
 
 // Connection returns a shared connection to address that carries the client's
 // credentials. The caller must not close it. The client closes it when that
-// gateway stops responding or refuses the client's token or cluster ID, so call
+// gateway stops responding, stays unready or refuses the client's token or cluster ID, so call
 // Connection again after an error.
 func (c *Client) Connection(address string) (*grpc.ClientConn, error) {
 	shared, err := c.connections.getConnection(address)

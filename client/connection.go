@@ -150,6 +150,15 @@ func (p *connectionPool) getConnection(address string) (*connection, error) {
 	if existing := p.byAddress[address]; existing != nil {
 		return existing, nil
 	}
+	created, err := p.createConnection(address)
+	if err == nil {
+		p.byAddress[address] = created
+	}
+	return created, err
+}
+
+// createConnection returns a connection that is not in the pool.
+func (p *connectionPool) createConnection(address string) (*connection, error) {
 	created := &connection{address: address, socketOptions: p.socketOptions}
 	options := append([]grpc.DialOption{grpc.WithContextDialer(created.dialSocket), grpc.WithStreamInterceptor(created.interceptStream)}, p.options...)
 	name, _ := splitAddress(address)
@@ -157,8 +166,18 @@ func (p *connectionPool) getConnection(address string) (*connection, error) {
 	if created.ClientConn, err = grpc.NewClient("passthrough:///"+name, options...); err != nil {
 		return nil, err
 	}
-	p.byAddress[address] = created
 	return created, nil
+}
+
+// replaceConnection reports false if the pool no longer has previous. The caller closes the one that is not in the pool.
+func (p *connectionPool) replaceConnection(previous, replacement *connection) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.byAddress[previous.address] != previous {
+		return false
+	}
+	p.byAddress[previous.address] = replacement
+	return true
 }
 
 // discardConnection closes a connection whose peer stopped responding, which

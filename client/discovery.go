@@ -28,6 +28,8 @@ const (
 	// before it tries up to maxAlternatives others.
 	maxUnhealthyTicks = 3
 	maxAlternatives   = 3
+	// redialTicks is the interval of new connections to an endpoint whose gateway is not ready.
+	redialTicks = 20
 )
 
 // applyGatewayInfo pins the cluster ID, so that a discovered address, such as
@@ -99,7 +101,7 @@ func (c *Client) superviseSessions(current *session) {
 		case <-current.ctx.Done():
 		}
 		if current.ctx.Err() == nil {
-			current = c.improveGateway(current.ctx, current)
+			current = c.redialEndpoint(c.improveGateway(current.ctx, current))
 			continue
 		}
 		c.mutex.Lock()
@@ -154,6 +156,37 @@ func (c *Client) improveGateway(ctx context.Context, current *session) *session 
 		c.failureTimes[address] = time.Now()
 	}
 	c.assignedGateway = current.connection.address
+	return current
+}
+
+// redialEndpoint replaces a session whose gateway stays unready, if a new connection to the
+// same endpoint, which may be a load balancer, reaches a ready one. It returns the current session.
+func (c *Client) redialEndpoint(current *session) *session {
+	c.mutex.Lock()
+	isDue := current.unreadyTicks >= redialTicks
+	if isDue {
+		current.unreadyTicks = 0
+	}
+	c.mutex.Unlock()
+	if name, _ := splitAddress(current.connection.address); !isDue || !slices.Contains(c.config.Endpoints, name) {
+		return current
+	}
+	created, err := c.connections.createConnection(current.connection.address)
+	if err != nil {
+		return current
+	}
+	ctx, cancel := context.WithTimeout(current.ctx, switchTimeout)
+	defer cancel()
+	replacement, err := c.openSessionOn(ctx, created)
+	if err == nil && replacement.info.GetReady() && c.connections.replaceConnection(current.connection, created) {
+		context.AfterFunc(current.ctx, func() { c.connections.discardConnection(current.connection) })
+		c.installSession(replacement)
+		return replacement
+	}
+	if err == nil {
+		replacement.cancel(errReplaced)
+	}
+	c.connections.discardConnection(created)
 	return current
 }
 

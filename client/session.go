@@ -59,6 +59,8 @@ type session struct {
 	unhealthyTicks int
 	// stalledTicks counts consecutive ticks at which the gateway was not ready and had sent no result.
 	stalledTicks int
+	// unreadyTicks counts consecutive ticks since the last redial at which the gateway was not ready.
+	unreadyTicks int
 }
 
 // openSession opens a stream and waits, as long as ctx lasts, for its first response.
@@ -67,10 +69,15 @@ func (c *Client) openSession(ctx context.Context, address string) (*session, err
 	if err != nil {
 		return nil, err
 	}
+	return c.openSessionOn(ctx, shared)
+}
+
+func (c *Client) openSessionOn(ctx context.Context, shared *connection) (*session, error) {
+	address := shared.address
 	s := &session{connection: shared, sendSignal: make(chan struct{}, 1), pending: pendingTable{}}
 	s.ctx, s.cancel = context.WithCancelCause(c.ctx)
 	stop := context.AfterFunc(ctx, func() { s.cancel(ctx.Err()) })
-	err = c.performHandshake(s)
+	err := c.performHandshake(s)
 	if !stop() {
 		err = ctx.Err()
 	}
@@ -351,8 +358,9 @@ func (c *Client) checkSession(s *session, now time.Time, completed *completions)
 	if s.info.GetReady() && !s.isFailing {
 		s.unhealthyTicks = 0
 	}
+	s.unreadyTicks++
 	if s.stalledTicks++; s.info.GetReady() {
-		s.stalledTicks = 0
+		s.stalledTicks, s.unreadyTicks = 0, 0
 	}
 	isUnresponsive := s.silentTicks >= maxSilentTicks
 	for unanswered := range s.pending.iterateCalls {
