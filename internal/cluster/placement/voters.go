@@ -33,15 +33,16 @@ type voterCandidate struct {
 	domain     failureDomain
 	health     int
 	membership int
+	isDown     bool
 }
 
 // ChooseVoters returns the desired voters, sorted: 5 given 5 machines, 3 given
 // 3 nodes, otherwise 1. A current member is dropped only for a healthy node
 // that replaces a dead or retiring one or improves the spread over failure
-// domains, or when draining leaves fewer than 5 machines.
+// domains, or when draining leaves fewer than 5 machines. One that is down is then dropped first.
 func ChooseVoters(m *protocol.ClusterMap) []protocol.NodeID {
 	candidates := listVoterCandidates(m)
-	var voters []protocol.NodeID
+	var chosen []voterCandidate
 	var domains []failureDomain
 	voterCount := chooseVoterCount(candidates)
 	if voterCount == smallVoterCount {
@@ -51,8 +52,19 @@ func ChooseVoters(m *protocol.ClusterMap) []protocol.NodeID {
 		best := slices.MinFunc(candidates, func(a, b voterCandidate) int {
 			return cmp.Or(a.health-b.health, a.domain.measureOverlap(domains)-b.domain.measureOverlap(domains), a.membership-b.membership)
 		})
-		voters, domains = append(voters, best.id), append(domains, best.domain)
+		chosen, domains = append(chosen, best), append(domains, best.domain)
 		candidates = slices.DeleteFunc(candidates, func(candidate voterCandidate) bool { return candidate.id == best.id })
+	}
+	// With a voter down among three, the restart of another would stop the cluster. That outweighs the spread.
+	dropped := slices.DeleteFunc(candidates, func(candidate voterCandidate) bool {
+		return candidate.isDown || candidate.health != healthGood || candidate.membership != membershipVoter
+	})
+	var voters []protocol.NodeID
+	for _, candidate := range chosen {
+		if candidate.isDown && len(dropped) > 0 {
+			candidate, dropped = dropped[0], dropped[1:]
+		}
+		voters = append(voters, candidate.id)
 	}
 	slices.Sort(voters)
 	return voters
@@ -62,7 +74,7 @@ func listVoterCandidates(m *protocol.ClusterMap) []voterCandidate {
 	var candidates []voterCandidate
 	for index := range m.Nodes {
 		node := &m.Nodes[index]
-		candidate := voterCandidate{id: node.ID, domain: getFailureDomain(node), health: healthGood, membership: getMembership(m, node.ID)}
+		candidate := voterCandidate{id: node.ID, domain: getFailureDomain(node), health: healthGood, membership: getMembership(m, node.ID), isDown: node.Down}
 		switch {
 		case candidate.membership == membershipNone && !isEligible(node, protocol.RoleSequencer):
 			continue

@@ -17,3 +17,17 @@ func TestDeadLearnerDoesNotBlockDrainOfVoter(t *testing.T) {
 	m.Nodes[4].Draining, m.Nodes[5].Down, m.Nodes[5].Dead = true, true, true
 	require.Equal(t, []protocol.NodeID{"a", "b", "c"}, ChooseVoters(m))
 }
+
+func TestShrinkingGroupDropsTheVoterThatIsDown(t *testing.T) {
+	for _, zoneOfDownVoter := range []string{"shared", "own"} {
+		m := &protocol.ClusterMap{}
+		for _, id := range []protocol.NodeID{"a", "b", "c", "d", "e"} {
+			m.Nodes = append(m.Nodes, protocol.Node{NodeInfo: protocol.NodeInfo{ID: id, Zone: "shared", Machine: string(id), Roles: protocol.RoleSequencer}})
+			m.Voters = append(m.Voters, protocol.Voter{Node: id})
+		}
+		m.Nodes[0].Zone, m.Nodes[0].Down = zoneOfDownVoter, true
+		require.Len(t, ChooseVoters(m), 5)
+		m.Nodes[4].Draining = true
+		require.Equal(t, []protocol.NodeID{"b", "c", "d"}, ChooseVoters(m))
+	}
+}
