@@ -23,6 +23,8 @@ type Config struct {
 	Info protocol.NodeInfo
 	// Seeds are nodes to ask for the cluster. Any node will do.
 	Seeds []protocol.NodeID
+	// KnownPeers were members when the node last had a map. Each is a seed until a map lacks it.
+	KnownPeers []protocol.NodeID
 	// IdentifySeed calls done, as a step of the agent, with the nodes at a majority of the addresses
 	// of seed, or with none if too few answer. If it is nil, every seed is the ID of a node.
 	IdentifySeed func(seed protocol.NodeID, done func([]protocol.NodeID))
@@ -87,6 +89,8 @@ type Agent struct {
 
 // New returns the agent of a process that has just started.
 func New(env machine.Environment, config Config) *Agent {
+	config.KnownPeers = slices.DeleteFunc(slices.Clone(config.KnownPeers), func(id protocol.NodeID) bool { return slices.Contains(config.Seeds, id) })
+	config.Seeds = slices.Concat(config.Seeds, config.KnownPeers)
 	allSeeds := slices.Compact(slices.Sorted(slices.Values(config.Seeds)))
 	config.Seeds = slices.DeleteFunc(slices.Clone(config.Seeds), func(id protocol.NodeID) bool { return id == config.Info.ID })
 	return &Agent{
@@ -225,6 +229,13 @@ func (a *Agent) expireInitialMap() {
 	}
 }
 
+// forgetRemovedPeers ends the invitations to the addresses of former members, which another cluster may reuse.
+func (a *Agent) forgetRemovedPeers() {
+	a.config.Seeds = slices.DeleteFunc(a.config.Seeds, func(id protocol.NodeID) bool {
+		return slices.Contains(a.config.KnownPeers, id) && a.clusterMap.FindNode(id) == nil
+	})
+}
+
 func (a *Agent) setCluster(clusterID uint64) {
 	a.clusterID, a.upstream.urgent = clusterID, true
 	clear(a.discovery.peers)
@@ -274,6 +285,7 @@ func (a *Agent) handleMapUpdate(from protocol.Address, update *protocol.MapUpdat
 			a.upstream.urgent, a.discovery.dueAt = true, distantPast
 		}
 		a.clusterMap, a.tree, changed = next, placement.NewRelayTree(next), true
+		a.forgetRemovedPeers()
 	}
 	if a.clusterMap == nil {
 		a.setHints([]protocol.Address{from})

@@ -165,6 +165,27 @@ func TestDrainedNodeIsRemovedUntilItRestarts(t *testing.T) {
 	require.Equal(t, dcb.CodeOutcomeUnknown, dcb.GetCode(drainNode(added.info.ID)))
 }
 
+func TestDrainedAddressIsInvitedOnlyIfItIsAConfiguredSeed(t *testing.T) {
+	for _, isSeed := range []bool{false, true} {
+		c := newRunningCluster(t, 3)
+		leader, drained := c.nodes[1], c.addNode()
+		leader.seeds, leader.knownPeers = nil, []protocol.NodeID{c.nodes[0].info.ID, drained.info.ID}
+		if isSeed {
+			leader.seeds = []protocol.NodeID{drained.info.ID}
+		}
+		c.startNode(leader)
+		c.waitUntilConverged()
+		require.NoError(t, c.awaitResult(func(done func(error)) { leader.agent.Drain(drained.info.ID, done) }))
+		c.runFor(10 * time.Second)
+		require.Nil(t, c.clusterMap.FindNode(drained.info.ID))
+
+		drained.seeds = nil
+		c.startNode(drained)
+		c.runFor(10 * time.Second)
+		require.Equal(t, isSeed, drained.agent.clusterID != 0)
+	}
+}
+
 // newClusterWithSeeds starts one node for each list of seed indexes.
 func newClusterWithSeeds(t *testing.T, seedIndexes ...[]int) *testCluster {
 	c := newTestCluster(t, len(seedIndexes))

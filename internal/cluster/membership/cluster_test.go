@@ -38,9 +38,9 @@ type testCluster struct {
 }
 
 type testNode struct {
-	info  protocol.NodeInfo
-	seeds []protocol.NodeID
-	env   *machinetest.Environment
+	info              protocol.NodeInfo
+	seeds, knownPeers []protocol.NodeID
+	env               *machinetest.Environment
 	// agent is nil while the node is stopped.
 	agent *Agent
 	view  *protocol.View
@@ -87,7 +87,7 @@ func (c *testCluster) addNode() *testNode {
 func (c *testCluster) startNode(node *testNode) {
 	node.env, node.view = machinetest.NewEnvironment(getAgentAddress(node.info.ID), c.random.Uint64()), nil
 	node.env.Time = c.now
-	node.agent = New(node.env, Config{Info: node.info, Seeds: node.seeds, OnView: func(view *protocol.View) {
+	node.agent = New(node.env, Config{Info: node.info, Seeds: node.seeds, KnownPeers: node.knownPeers, OnView: func(view *protocol.View) {
 		require.Equal(c.t, view.Incarnation, view.Map.FindNode(node.info.ID).Incarnation)
 		if node.view != nil {
 			require.Equal(c.t, node.view.Incarnation, view.Incarnation)

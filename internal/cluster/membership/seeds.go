@@ -42,7 +42,7 @@ func (a *Agent) pollSeedIfDue() {
 	if now >= polls.nextSeedAt {
 		polls.seedIndex, polls.nextSeedAt = (polls.seedIndex+1)%len(a.config.Seeds), now+minSeedDuration
 	}
-	a.sendDiscover(a.config.Seeds[polls.seedIndex], false)
+	a.sendDiscover(a.config.Seeds[polls.seedIndex%len(a.config.Seeds)], false)
 }
 
 // addJitter returns a random duration between half of interval and interval.

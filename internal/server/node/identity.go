@@ -95,12 +95,6 @@ func (n *Node) listConfiguredSeeds() (seeds []protocol.NodeID) {
 	for _, seed := range n.config.Seeds {
 		seeds = append(seeds, protocol.NodeID(seed))
 	}
-	return seeds
-}
-
-// listSeeds returns the configured and the remembered peers.
-func (n *Node) listSeeds() []protocol.NodeID {
-	seeds := slices.Concat(n.identity.KnownPeers, n.listConfiguredSeeds())
 	slices.Sort(seeds)
 	return slices.Compact(seeds)
 }

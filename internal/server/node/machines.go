@@ -86,8 +86,8 @@ func (n *Node) startMachines() error {
 		n.publishView(view)
 	}
 	agent := membership.New(loop, membership.Config{
-		Info: n.info, ClusterID: n.identity.ClusterID, Seeds: n.listSeeds(), OnView: onView, BenchmarkTime: balance.MeasureBestTime(),
-		IdentifySeed: n.newSeedIdentifier(loop), Nonce: nonce, KnownVoters: n.identity.KnownVoters,
+		Info: n.info, ClusterID: n.identity.ClusterID, Seeds: n.listConfiguredSeeds(), OnView: onView, BenchmarkTime: balance.MeasureBestTime(),
+		IdentifySeed: n.newSeedIdentifier(loop), Nonce: nonce, KnownPeers: n.identity.KnownPeers, KnownVoters: n.identity.KnownVoters,
 		Initializers: n.identity.Initializers, StoreInitializers: n.storeInitializers,
 		ChosenVoters: n.identity.ChosenVoters, StoreChosenVoters: n.storeChosenVoters,
 	})
