@@ -24,8 +24,8 @@ type Config struct {
 	// IsLogCurrent is the Sequencer.IsLogCurrent of a predecessor that this process has just closed. The
 	// directory then cannot be an old copy, so the member does not wait for the other voters' reports.
 	IsLogCurrent bool
-	// Seeds are the configured seeds, and the voters that the data directory names outside Directory. KnownPeers are the other nodes that it names.
-	Seeds, KnownPeers []protocol.NodeID
+	// Seeds are the configured seeds and KnownVoters, the voters that the data directory names outside Directory. KnownPeers are the other nodes that it names.
+	Seeds, KnownVoters, KnownPeers []protocol.NodeID
 	// IdentifySeed is that of membership.Config, except that done runs as a step of the sequencer.
 	IdentifySeed func(seed protocol.NodeID, done func([]protocol.NodeID))
 	// GetPeerProcesses is that of the transport, or nil if that does not tell processes apart.

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"errors"
 	"slices"
 	"syscall"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 // replaceVoter drains voter in favor of a new node on the same machine.
@@ -59,18 +61,22 @@ func TestRemovedVoterDoesNotVouchForAnEmptiedOne(t *testing.T) {
 	c.requireConvergedHead(5)
 }
 
-func TestFormerVotersRememberTheirRemoval(t *testing.T) {
+// restartFormerVoters replaces two of three voters, of which one loses its disk, and calls prepare for each with the current map.
+// After a power loss, they start beside an old copy of the third. It returns an error if those three elect a leader.
+func restartFormerVoters(t *testing.T, prepare func(former *testNode, clusterMap *protocol.ClusterMap)) error {
 	c := startCluster(t, 3, Config{})
 	first, formerVoters := c.waitForLeader()
 	oldDisk := first.copyDisk()
 	var successors []*testNode
+	var configs []Config
 	for index, former := range formerVoters {
 		former.cutPower()
 		successors = append(successors, c.replaceVoter(former))
 		c.waitForRemoval(former)
 		c.startNode(former, []*vfs.MemFS{former.fs, vfs.NewCrashableMem()}[index])
-		former.Step(clientAddress, &protocol.View{Map: first.state.clusterMap})
-		require.Empty(t, former.Status().Problems)
+		prepare(former, first.state.clusterMap)
+		configs = append(configs, former.config)
+		former.cutPower()
 	}
 	c.commitEvents(5)
 
@@ -78,14 +84,58 @@ func TestFormerVotersRememberTheirRemoval(t *testing.T) {
 		node.cutPower()
 	}
 	c.startNode(first, oldDisk)
-	for _, former := range formerVoters {
+	for index, former := range formerVoters {
+		c.config = configs[index]
 		c.startNode(former, former.fs)
 	}
-	c.requireNoLeaderFor(5 * time.Second)
+	for end := c.now + 5*time.Second; c.now < end; c.runRound() {
+		if slices.ContainsFunc(c.listRunningNodes(), func(node *testNode) bool { return node.leader != nil }) {
+			return errors.New("the old roster has elected a leader")
+		}
+	}
 	for _, successor := range successors {
 		c.startNode(successor, successor.fs)
 	}
 	c.requireConvergedHead(5)
+	return nil
+}
+
+func TestFormerVotersRememberTheirRemoval(t *testing.T) {
+	require.NoError(t, restartFormerVoters(t, func(former *testNode, clusterMap *protocol.ClusterMap) {
+		former.Step(clientAddress, &protocol.View{Map: clusterMap})
+		require.Empty(t, former.Status().Problems)
+	}))
+}
+
+// The roster file is damaged, or format 4 has written the identity, which then names only peers.
+func TestFormerVotersWithoutARosterFileAskTheNodesOfTheirIdentity(t *testing.T) {
+	for _, hasKnownVoters := range []bool{false, true} {
+		require.NoError(t, restartFormerVoters(t, func(former *testNode, clusterMap *protocol.ClusterMap) {
+			if voters := former.listOtherVotersOf(new(clusterMap.GetRoster())); hasKnownVoters {
+				former.config.KnownVoters = voters
+			} else {
+				former.config.KnownPeers = voters
+			}
+		}))
+	}
+}
+
+func TestFormerVotersThatNeverLearnedOfTheirRemovalElectNoLeader(t *testing.T) {
+	knownbug.Expect(t, "the old roster has elected a leader", restartFormerVoters(t, func(*testNode, *protocol.ClusterMap) {}))
+}
+
+func TestAbsentNodeOfTheIdentityIsAwaitedOnlyWithoutALeader(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	c.registerClient()
+	c.config.KnownPeers = []protocol.NodeID{"node3"}
+	c.startNode(c.nodes[0], c.nodes[0].copyDisk())
+	c.waitUntilConverged()
+
+	c.restartAfterPowerLoss()
+	c.requireNoLeaderFor(2 * time.Second)
+	require.Contains(t, c.nodes[0].Status().Problems[0].Description, "[node3]")
+	c.addNode()
+	c.requireConvergedHead(0)
 }
 
 func TestRosterOfALaterHistoryReplacesAStoredOneWithAHigherVersion(t *testing.T) {

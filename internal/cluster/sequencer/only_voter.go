@@ -114,7 +114,7 @@ func (s *Sequencer) mayBeAlias(name protocol.NodeID) bool {
 // The requests omit the voters, so that no node adopts a roster that may be old.
 func (s *Sequencer) sendSurveyRequests() {
 	request := &protocol.RecoveryRequest{Nonce: s.recovery.round.nonce, Roster: protocol.Roster{ClusterID: s.roster.ClusterID}}
-	for _, node := range slices.DeleteFunc(s.listUnsurveyedNodes(), s.mayBeAlias) {
+	for _, node := range slices.Concat(slices.DeleteFunc(s.listUnsurveyedNodes(), s.mayBeAlias), s.listAwaitedUnloggedNodes()) {
 		s.env.Send(getSequencerAddress(node), request)
 		s.env.Send(protocol.Address{Node: node, Actor: protocol.ActorMembership}, request)
 	}

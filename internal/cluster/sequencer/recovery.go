@@ -224,7 +224,7 @@ func (s *Sequencer) advanceRound() {
 		startRound(voters)
 	}
 	_, hasQuorum := s.listAwaitedVoters()
-	hasQuorum = hasQuorum && s.isSurveyComplete()
+	hasQuorum = hasQuorum && s.isSurveyComplete() && len(s.listAwaitedUnloggedNodes()) == 0
 	switch {
 	case r.forced || hasQuorum && len(r.selectReported(r.round.reporters)) == len(r.round.reporters):
 		switch {
@@ -319,7 +319,7 @@ func (s *Sequencer) handleRecoveryReply(from protocol.Address, reply *protocol.R
 		s.recordSurveyAnswer(from.Node, &reply.Roster)
 		return
 	}
-	if from.Actor != protocol.ActorSequencer {
+	if s.isRoundReply(reply) && s.recordUnloggedNodeAnswer(from.Node, &reply.Roster) || from.Actor != protocol.ActorSequencer {
 		return
 	}
 	if !s.adoptRoster(reply.Roster) {

@@ -50,6 +50,8 @@ type Sequencer struct {
 	isFirstStart bool
 	// deferredRoster, unless its version is 0, is set by deferRoster.
 	deferredRoster protocol.Roster
+	// unloggedNodes is the result of findUnloggedNodes. A value is set once that node has answered.
+	unloggedNodes map[protocol.NodeID]bool
 	// isStopped is set by stopOnlyVoter.
 	isStopped bool
 	// abandonedClusterID is set by yieldToCluster, and refused until abandonedUntil.
@@ -118,6 +120,7 @@ func New(env machine.Environment, config Config) (*Sequencer, error) {
 		return nil, fmt.Errorf("%s belongs to cluster %016x, but this node to cluster %016x: put its own directory back, or remove this one",
 			config.Directory, s.roster.ClusterID, config.ClusterID)
 	}
+	s.unloggedNodes = s.findUnloggedNodes()
 	if s.recovery != nil {
 		s.recovery.forced = config.IsLogCurrent && s.isLogIntact()
 		s.recovery.hasEpoch = s.recovery.forced && s.getOwnEpoch().Number != 0
@@ -172,7 +175,8 @@ func (s *Sequencer) Step(from protocol.Address, message protocol.Message) {
 	case *protocol.ClusterQuery:
 		s.sendBootstrapReply(from)
 	case *protocol.View:
-		s.viewLeader = message.Leader
+		// A view follows a registration, so its map is newer than anything on the disk.
+		s.viewLeader, s.unloggedNodes = message.Leader, nil
 		s.adoptMap(message.Map)
 		s.storeRosterIfDue()
 	}

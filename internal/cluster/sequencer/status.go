@@ -171,6 +171,9 @@ func (s *Sequencer) listProblems() []dcb.Problem {
 				"That can lose data: the confirmed commits that only those voters held"
 		}
 		addProblem(fmt.Sprintf("its sequencer may not vote until it has compared its log with an intact one from the voters %v", blocking), action)
+	case len(s.listAwaitedUnloggedNodes()) > 0:
+		addProblem(fmt.Sprintf("its sequencer log may predate a change of the voters, so it may not vote until %v have answered or the others have a leader", s.listAwaitedUnloggedNodes()),
+			"start or reconnect those nodes; an empty node at the address of a lost one counts")
 	case phase != PhaseDormant && s.recovery != nil:
 		addProblem(fmt.Sprintf("its sequencer is catching up from log index %d", s.log.GetLastEntryID().Index), "keep the other voters running")
 	case phase == PhaseFollowing && s.member.leaderID == 0:

@@ -144,6 +144,7 @@ func (n *Node) startSequencer(loop *eventloop.Loop) error {
 		IsLogCurrent:   n.config.isSequencerLogCurrent,
 		GetBusyTime:    loop.BusyTime,
 		Seeds:          append(n.listConfiguredSeeds(), n.identity.KnownVoters...),
+		KnownVoters:    n.identity.KnownVoters,
 		KnownPeers:     n.identity.KnownPeers,
 		IdentifySeed:   n.newSeedIdentifier(loop),
 
