@@ -7,6 +7,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/machine"
 	"github.com/wildgate/tagstore/internal/runtime/machine/machinetest"
 )
 
@@ -100,6 +101,22 @@ func TestBatchIsResentUnchangedToNewLeader(t *testing.T) {
 	require.Len(t, resent, 1)
 	require.Equal(t, protocol.NodeID("c"), resent[0].To.Node)
 	require.Equal(t, original.CommitBatch, resent[0].Message)
+}
+
+// A batch waits for the end of its epoch, and a pause of the process can outlast the timeout of its oldest append.
+func TestBatchIsSentAfterOneOfItsAppendsHasTimedOut(t *testing.T) {
+	h := newHarness(t)
+	g := h.gateway
+	expired, waiting := h.submitAppend(newRequest("", "x")), h.submitAppend(newRequest("", "y"))
+	for serial := g.appends.start; serial < g.appends.getEnd(); serial++ {
+		g.submitCommit(g.appends.getElement(serial))
+	}
+	g.appends.getElement(g.appends.start).startedAt -= verdictTimeout
+	g.checkLateAppend(g.appends.start)
+	require.Equal(t, dcb.CodeOutcomeUnknown, dcb.GetCode(expired.err))
+	h.advanceTime(4 * machine.TickInterval)
+	h.decideBatch(h.takeCommitBatch(), protocol.Verdict{Code: protocol.VerdictFenced}, protocol.Verdict{Position: initialHead + 1})
+	require.EqualValues(t, initialHead+1, waiting.result.FirstPosition)
 }
 
 func TestKeyTakesPrecedenceOverConflictFoundByPartition(t *testing.T) {

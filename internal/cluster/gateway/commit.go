@@ -54,11 +54,11 @@ func (g *Gateway) submitCommit(a *appendOperation) {
 // neverCommitted names sequence 0, which no attempt has.
 var neverCommitted = []uint64{0}
 
-// fillCommitRequest appends the dependencies of a to dependsOn, which must be empty.
+// fillCommitRequest appends the dependencies of a to dependsOn, which must be empty. a may have finished, and then has no call.
 func (g *Gateway) fillCommitRequest(request *protocol.CommitRequest, a *appendOperation, dependsOn []uint64) {
 	*request = a.commit
 	request.Sequence = g.session.getSequence(a.serial)
-	request.HasGeneratedKey = a.hasGeneratedKey && a.getChainLink() != nil
+	request.HasGeneratedKey = a.hasGeneratedKey && a.commit.Writer.Chain != 0
 	if a.skipsWrite {
 		request.Partitions = nil
 	}
