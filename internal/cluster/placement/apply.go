@@ -102,6 +102,21 @@ func CheckDrain(m *protocol.ClusterMap, id protocol.NodeID) error {
 	return checkDrainedMap(m, node, min(eligibleCount, ReplicaCount), node.Down)
 }
 
+// DropRefusedDrains returns changes without each drain that CheckDrain refuses after the earlier ones. m must include all proposed changes.
+func DropRefusedDrains(m *protocol.ClusterMap, changes []protocol.NodeChange) (accepted []protocol.NodeChange) {
+	for _, change := range changes {
+		if change.Kind == protocol.NodeDraining {
+			if CheckDrain(m, change.Node) != nil {
+				continue
+			}
+			m = cloneMap(m, m.Version)
+			m.FindNode(change.Node).Draining = true
+		}
+		accepted = append(accepted, change)
+	}
+	return accepted
+}
+
 func checkDrainedMap(m *protocol.ClusterMap, node *protocol.Node, minReplicaCount int, countsDownNodes bool) error {
 	replicaCount := minReplicaCount
 	for index := range m.Partitions {

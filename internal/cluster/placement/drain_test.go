@@ -21,6 +21,15 @@ func TestDrainOfARunningNodeNeedsEnoughRunningOnes(t *testing.T) {
 	require.True(t, Apply(m, logged, 2, 0).Nodes[2].Draining)
 }
 
+func TestConcurrentDrainsLeaveEnoughRunningNodes(t *testing.T) {
+	m := newTestMap(t, 5, 5, 5, 1)
+	m.Nodes[0].Down = true
+	changes := []protocol.NodeChange{{Kind: protocol.NodeDraining, Node: getNodeID(1)}, {Kind: protocol.NodeDraining, Node: getNodeID(2)}}
+	require.Equal(t, changes[:1], DropRefusedDrains(m, changes))
+	m.Nodes[0].Down = false
+	require.Equal(t, changes, DropRefusedDrains(m, changes))
+}
+
 func TestDrainingNodeVotesInPlaceOfADeadOne(t *testing.T) {
 	m := newTestMap(t, 4, 4, 4, 1)
 	m.Nodes[1].Down, m.Nodes[1].Dead, m.Nodes[2].Draining = true, true, true

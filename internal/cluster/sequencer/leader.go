@@ -179,6 +179,7 @@ func (l *leader) submitPendingWork() {
 }
 
 func (l *leader) proposeMapChange(change protocol.MapChange) {
+	change.Nodes = placement.DropRefusedDrains(l.clusterMap, change.Nodes)
 	changed := placement.Apply(l.clusterMap, change, l.nextIndex, l.window.Head())
 	if changed != l.clusterMap && !l.isOverloaded() {
 		l.clusterMap, l.open.mapChange = changed, &change
