@@ -136,14 +136,20 @@ func (c *Controller) recordRelayedHeartbeat(id protocol.NodeID) {
 
 // MarkUnreachableNodes returns m as if the heartbeats of the nodes that cannot reach the
 // leader were not relayed. Raft's messages are not, so such a node cannot be a voter.
+// Nor can one with a full disk become one: as a learner it would block every other candidate.
 func (c *Controller) MarkUnreachableNodes(m *protocol.ClusterMap) *protocol.ClusterMap {
-	if len(c.relayedSince) == 0 {
+	if len(c.relayedSince)+len(c.planner.diskFullUntil) == 0 {
 		return m
 	}
 	marked := cloneMap(m, m.Version)
 	for id, since := range c.relayedSince {
 		if node := marked.FindNode(id); node != nil {
 			node.Down, node.Dead = true, node.Dead || c.env.Now()-since >= c.config.DeadTimeout
+		}
+	}
+	for id := range c.planner.diskFullUntil {
+		if node := marked.FindNode(id); node != nil && getMembership(m, id) != membershipVoter {
+			node.Down, node.Dead = true, true
 		}
 	}
 	return marked

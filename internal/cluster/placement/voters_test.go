@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,5 +30,17 @@ func TestShrinkingGroupDropsTheVoterThatIsDown(t *testing.T) {
 		require.Len(t, ChooseVoters(m), 5)
 		m.Nodes[4].Draining = true
 		require.Equal(t, []protocol.NodeID{"b", "c", "d"}, ChooseVoters(m))
+	}
+}
+
+func TestNodeWithAFullDiskKeepsItsVoteButGainsNone(t *testing.T) {
+	f := newFixture(t, newTestMap(t, 7, 7, 7, 1))
+	f.clusterMap.FindNode(f.clusterMap.Voters[0].Node).Draining = true
+	for _, id := range ChooseVoters(f.clusterMap) {
+		f.fullNode = id
+		f.reportProgress(*f.clusterMap.FindNode(id), 0)
+		desired := ChooseVoters(f.controller.MarkUnreachableNodes(f.clusterMap))
+		require.Len(t, desired, largeVoterCount)
+		require.Equal(t, getMembership(f.clusterMap, id) == membershipVoter, slices.Contains(desired, id))
 	}
 }
