@@ -122,3 +122,18 @@ A third run, beside other tests, failed twice. A model that wrote none of these 
 |---|---|---|
 | `NoChains` | 150 commits instead of 600, under the race detector only. With 600 it took 4.7 s to over 30 s, depending on the host | No fault test. Permitted, but weaker; a longer timeout would be better |
 | `TestBarePositionsBeyondARestoreAreRefused` | The first append of its set-up may be reported as a duplicate. The client probably resent it, which was not traced | Accepted once the assertion on the second append was restored |
+
+## A second audit
+
+A reviewer (a model) read every test line that was removed or changed after `76334a0`.
+
+| Weaker | Answer |
+|---|---|
+| `NoChains` had its 600 commits again, but 3 min under the race detector | 2 min, which is the rate of 150 commits in 30 s |
+| `tagstore verify` kept its workload by `TrustsPeers`, so no fault test on real nodes ran `Decide` by default | `TestGuaranteesHoldForDecidersWithDefaultOptions` |
+| `TestDisconnectDuringACheckIsNoDifferenceInRules` had gone with the fold samples | Written again without them |
+| The tests of the fold samples, and the bound on `termStarts` | Those mechanisms were removed ([samples](bug-fold-samples.md)) |
+| `resident.test.ts` allows 2 objects instead of 1 | Not restored |
+
+Under the race detector, `endtoend` still loses its leaders on a host with a load average of 150 to 200: two of three such runs failed, in different tests. The third had a process for each test.
+Round trips between nodes on loopback then took 200 to 650 ms.

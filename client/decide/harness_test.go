@@ -129,7 +129,7 @@ func newScenario(t *testing.T, cluster *localcluster.Cluster, processCount int, 
 	timeout := testTimeout
 	if race.IsEnabled && options.DisableChains {
 		// Each commit then takes its own round trips through instrumented nodes.
-		timeout = 3 * time.Minute
+		timeout = 2 * time.Minute
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	t.Cleanup(cancel)

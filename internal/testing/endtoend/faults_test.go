@@ -44,18 +44,26 @@ func TestGuaranteesHoldUnderLoad(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			directory := t.TempDir()
-			report, err := verify.Run(t.Context(), verify.Config{
-				Cluster:  localcluster.Config{Binary: clustertest.BuildBinary(t), Directory: directory, PartitionCount: 16},
-				Schedule: schedule, Seed: 1, WorkerCount: 16, Rate: 300, Progress: t.Output(),
-			})
-			if err != nil {
-				printNodeLogs(t, directory)
-				t.Fatal(err)
-			}
-			requireCoverage(t, report)
+			runFaults(t, verify.Config{Schedule: schedule})
 		})
 	}
+}
+
+// The test is not parallel, so that its cluster takes no processor time from those of TestGuaranteesHoldUnderLoad.
+func TestGuaranteesHoldForDecidersWithDefaultOptions(t *testing.T) {
+	runFaults(t, verify.Config{Schedule: buildLeaderFaults("kill", "pause", "isolate", "kill-all"), IsolatesDeciders: true})
+}
+
+func runFaults(t *testing.T, config verify.Config) {
+	directory := t.TempDir()
+	config.Cluster = localcluster.Config{Binary: clustertest.BuildBinary(t), Directory: directory, PartitionCount: 16}
+	config.Seed, config.WorkerCount, config.Rate, config.Progress = 1, 16, 300, t.Output()
+	report, err := verify.Run(t.Context(), config)
+	if err != nil {
+		printNodeLogs(t, directory)
+		t.Fatal(err)
+	}
+	requireCoverage(t, report)
 }
 
 func printNodeLogs(t *testing.T, directory string) {

@@ -71,7 +71,7 @@ func (l *load) connectClients(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		decider, err := registerDecider(store)
+		decider, err := registerDecider(store, decide.Options{TrustsPeers: !l.config.IsolatesDeciders})
 		if err != nil {
 			return errors.Join(err, store.Close())
 		}
@@ -89,7 +89,7 @@ func (l *load) connectClients(ctx context.Context) error {
 	return err
 }
 
-func registerDecider(store *client.Client) (*decide.Handle[string, string], error) {
+func registerDecider(store *client.Client, options decide.Options) (*decide.Handle[string, string], error) {
 	rule, fold := workload.TransferRule{}, decide.NewFold(history.State.ApplyEvent)
 	return decide.Register(store, decide.Decider[string, string]{
 		Name: "verify-transfer", Version: "1",
@@ -103,7 +103,7 @@ func registerDecider(store *client.Client) (*decide.Handle[string, string], erro
 			events, result := rule.Decide(command, []history.State{fold.Get(states[0]), fold.Get(states[1])})
 			return events, result, nil
 		},
-	}, decide.Options{TrustsPeers: true})
+	}, options)
 }
 
 func (l *load) addGateway(ctx context.Context, endpoint string) error {

@@ -43,6 +43,8 @@ type Config struct {
 	WorkerCount int
 	// Rate bounds the operations per second of all workers together.
 	Rate int
+	// IsolatesDeciders registers the deciders without TrustsPeers, so that they pass locks instead of commands.
+	IsolatesDeciders bool
 	// RecoveryTimeout is the time without a required progress that counts as a stall.
 	RecoveryTimeout time.Duration
 	// HistoryPath, if set, receives the history as gzip-compressed JSON Lines.
