@@ -48,6 +48,9 @@ type copier struct {
 	// with each stored range, and returns to 0 after a failure.
 	extraWindow int
 	density     densityEstimate
+	// largestRecordBytes is the length of the largest recent record. It halves with each stored range.
+	// A reply has whole records, so it can exceed Config.MaxTransferBytes by that much.
+	largestRecordBytes int
 	// rangeCount rotates the peers.
 	rangeCount int
 }
@@ -206,7 +209,9 @@ func (k *copier) requestSharedRange() (isRequested bool) {
 			activeCount++
 		}
 	}
-	if activeCount > k.extraWindow || !k.budget.canCopy(k.now) {
+	outstandingBytes := (activeCount + 1) * max(k.config.MaxTransferBytes, k.largestRecordBytes)
+	isWindowFull := activeCount > k.extraWindow || activeCount > 0 && outstandingBytes > maxCopyWindow*k.config.MaxTransferBytes
+	if isWindowFull || !k.budget.canCopy(k.now) {
 		return false
 	}
 	candidates := slices.DeleteFunc(slices.Clone(k.hosted), func(p *partition) bool { return p.isIsolated() || !k.needsCopyRange(p) })
@@ -232,7 +237,7 @@ func (k *copier) requestSharedRange() (isRequested bool) {
 	}
 	next.requests = k.assignPeers(next.members)
 	k.budget.recordCopy(next.through-next.after, k.now)
-	k.sendRange(next, (activeCount+1)*k.config.MaxTransferBytes)
+	k.sendRange(next, outstandingBytes)
 	return true
 }
 

@@ -98,7 +98,9 @@ func (k *copier) storeRange(c *copyRange) {
 	k.cacheRetained(c)
 	records := c.mergeRecords()
 	commits, byteCount := make([]locatedCommit, 0, len(records)), 0
+	k.largestRecordBytes /= 2
 	for _, record := range records {
+		k.largestRecordBytes = max(k.largestRecordBytes, len(record.Record))
 		if position := record.Commit.Position; position <= c.through {
 			if byteCount += getTransferBytes(len(record.Record)); position > listed {
 				commits = append(commits, locatedCommit{record.Commit, k.records.storeRecord(c.chooseMember(record.Record, k.view.Map.Hasher), record)})

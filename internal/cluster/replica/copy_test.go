@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
 	"github.com/wildgate/tagstore/internal/runtime/machine/machinetest"
@@ -158,4 +160,32 @@ func TestServedCopiesYieldToWaitingLookups(t *testing.T) {
 	require.Equal(t, 1, countReplies())
 	c.runFor(lookupTimeout)
 	require.Len(t, machinetest.TakeMessages[*protocol.TransferReply](c.a.env), 3)
+}
+
+// commitWindowSizedRecords commits records that each fill the copy window, without c.
+func (c *testCluster) commitWindowSizedRecords(count int) {
+	for range count {
+		attempt := c.newAttempt(0, 1)
+		event := dcb.Event{Type: "Tested", Tags: []string{getTag(0), getTag(1)}, Data: make([]byte, maxCopyWindow*c.config.MaxTransferBytes/2)}
+		attempt.data = event.Data
+		attempt.record = protocol.EncodeRecord(findName(fmt.Sprint("large", c.sequence), testHasher.HashKey, 0), []dcb.Event{event, event})
+		c.commitAttempt(attempt, c.a, c.b)
+	}
+	c.requireCaughtUp(c.a, c.b)
+}
+
+func TestCopyWindowShrinksAfterALargeRecord(t *testing.T) {
+	c := startClusterWithLaggingNode(t)
+	c.commitWindowSizedRecords(4 * maxCopyWindow)
+	c.trimFeed(c.head)
+	c.startNodes(c.c)
+	// The ranges from before the first large record end below this position.
+	settledPosition, maxRangeCount := c.commits[len(c.commits)-maxCopyWindow].commit.Position, 0
+	for tick := 0; tick < 1000 && c.c.replica.partitions[0].listed < c.head; tick++ {
+		if c.runFor(machine.TickInterval); c.c.replica.partitions[0].listed >= settledPosition {
+			maxRangeCount = max(maxRangeCount, len(c.c.replica.copy.ranges))
+		}
+	}
+	require.Equal(t, 1, maxRangeCount)
+	c.requireCaughtUp(c.c)
 }
