@@ -1,12 +1,14 @@
 package raftlog
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -35,4 +37,38 @@ func TestReplacementUsesThePreallocatedFile(t *testing.T) {
 		require.NoError(t, syscall.Stat(temporary.Name(), &status))
 		require.GreaterOrEqual(t, status.Blocks*512, reservedBytes[logFileName])
 	}
+}
+
+// Space that the node frees on a full disk goes to another program, or to the file system's reserve for root.
+func TestReplacementsOnAFullDiskKeepTheirSpace(t *testing.T) {
+	isFull := false
+	d := directory{errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFull && operation.Kind == errorfs.OpFilePreallocate {
+			return syscall.ENOSPC
+		}
+		return nil
+	})), t.TempDir()}
+	replaceLog := func(content string) []byte {
+		file, err := d.replaceFile(logFileName, []byte(content))
+		require.NoError(t, err)
+		require.NoError(t, file.Close())
+		names, err := d.fs.List(d.path)
+		require.NoError(t, err)
+		require.ElementsMatch(t, []string{logFileName, logFileName + temporarySuffix}, names)
+		for _, name := range names {
+			var status syscall.Stat_t
+			require.NoError(t, syscall.Stat(filepath.Join(d.path, name), &status))
+			require.GreaterOrEqual(t, status.Blocks*512, reservedBytes[logFileName], "%s after writing %q", name, content)
+		}
+		stored, err := d.readFile(logFileName)
+		require.NoError(t, err)
+		return stored
+	}
+	replaceLog("the longest content of all")
+	isFull = true
+	for _, content := range []string{"long content", "shorter", "last", "longer again"} {
+		require.Equal(t, content, string(bytes.TrimRight(replaceLog(content), "\x00")))
+	}
+	isFull = false
+	require.Equal(t, "new", string(replaceLog("new")))
 }
