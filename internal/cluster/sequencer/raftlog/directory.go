@@ -49,7 +49,7 @@ func (d directory) replaceFile(name string, content []byte) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Zeros may follow the frames of the log, and the end file has a fixed size.
+	// Zeros may follow the frames of the log and of the snapshot. The end file has a fixed size.
 	content = append(content, make([]byte, max(0, staleBytes-len(content)))...)
 	if err = writeAndSync(file, content, 0); err == nil {
 		err = d.commitTemporaryFile(parent, name)

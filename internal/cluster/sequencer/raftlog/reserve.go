@@ -20,8 +20,9 @@ import (
 const reserveSuffix = ".next"
 
 // reservedBytes is keyed by file name. The log's share exceeds the default size
-// at which it is compacted. A snapshot can wait for space.
-var reservedBytes = map[string]int64{logFileName: 40 << 20, endFileName: 4 << 10}
+// at which it is compacted. Refused appends extend the log on a full disk too, so
+// snapshots must continue. They then consist mainly of the key fences.
+var reservedBytes = map[string]int64{logFileName: 40 << 20, snapshotFileName: 8 << 20, endFileName: 4 << 10}
 
 // openTemporaryFile returns the file that will replace the file called name in parent. The caller must overwrite its first staleBytes.
 func (d directory) openTemporaryFile(parent vfs.File, name string) (file vfs.File, staleBytes int, err error) {

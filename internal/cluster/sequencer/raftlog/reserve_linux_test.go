@@ -33,21 +33,47 @@ func TestReplacementUsesThePreallocatedFile(t *testing.T) {
 		t.Cleanup(func() { require.NoError(t, temporary.Close()) })
 		reserve, err = temporary.Stat()
 		require.NoError(t, err)
-		var status syscall.Stat_t
-		require.NoError(t, syscall.Stat(temporary.Name(), &status))
-		require.GreaterOrEqual(t, status.Blocks*512, reservedBytes[logFileName])
+		require.GreaterOrEqual(t, measureAllocatedBytes(t, temporary.Name()), reservedBytes[logFileName])
 	}
 }
 
-// Space that the node frees on a full disk goes to another program, or to the file system's reserve for root.
-func TestReplacementsOnAFullDiskKeepTheirSpace(t *testing.T) {
-	isFull := false
-	d := directory{errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if isFull && operation.Kind == errorfs.OpFilePreallocate {
+// newFillableFS allocates nothing while *isFull. Space that the node frees on a
+// full disk goes to another program, or to the file system's reserve for root.
+func newFillableFS(isFull *bool) vfs.FS {
+	return errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if *isFull && operation.Kind == errorfs.OpFilePreallocate {
 			return syscall.ENOSPC
 		}
 		return nil
-	})), t.TempDir()}
+	}))
+}
+
+func measureAllocatedBytes(t *testing.T, path string) int64 {
+	var status syscall.Stat_t
+	require.NoError(t, syscall.Stat(path, &status))
+	return status.Blocks * 512
+}
+
+func TestSnapshotsOnAFullDiskUseReservedSpace(t *testing.T) {
+	isFull := false
+	d := directory{newFillableFS(&isFull), t.TempDir()}
+	require.NoError(t, d.writeFrame(logFileName, &record{}))
+	for index, size := range []int{100, 2 << 20, 1 << 20, 10, 3 << 20} {
+		if isFull = index > 0; isFull {
+			require.Greater(t, measureAllocatedBytes(t, filepath.Join(d.path, snapshotFileName+temporarySuffix)), int64(size))
+		}
+		snapshot := Snapshot{Index: uint64(index + 1), Term: 1, Data: bytes.Repeat([]byte{1, 0}, size/2)}
+		require.NoError(t, d.writeSnapshot(&snapshot))
+		require.False(t, d.findDamage([]string{snapshotFileName}, 0))
+		reopened, err := Open(nil, d.fs, d.path)
+		require.NoError(t, err)
+		require.Equal(t, snapshot, reopened.GetSnapshot())
+	}
+}
+
+func TestReplacementsOnAFullDiskKeepTheirSpace(t *testing.T) {
+	isFull := false
+	d := directory{newFillableFS(&isFull), t.TempDir()}
 	replaceLog := func(content string) []byte {
 		file, err := d.replaceFile(logFileName, []byte(content))
 		require.NoError(t, err)
@@ -56,9 +82,7 @@ func TestReplacementsOnAFullDiskKeepTheirSpace(t *testing.T) {
 		require.NoError(t, err)
 		require.ElementsMatch(t, []string{logFileName, logFileName + temporarySuffix}, names)
 		for _, name := range names {
-			var status syscall.Stat_t
-			require.NoError(t, syscall.Stat(filepath.Join(d.path, name), &status))
-			require.GreaterOrEqual(t, status.Blocks*512, reservedBytes[logFileName], "%s after writing %q", name, content)
+			require.GreaterOrEqual(t, measureAllocatedBytes(t, filepath.Join(d.path, name)), reservedBytes[logFileName], "%s after writing %q", name, content)
 		}
 		stored, err := d.readFile(logFileName)
 		require.NoError(t, err)
