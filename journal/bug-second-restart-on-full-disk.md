@@ -10,7 +10,10 @@ write its log, and every read failed until space was freed. No data was lost.
 **Fix.** The next temporary file is allocated before the rename. If that finds no space, the two files exchange their names instead, so nothing is freed. The next replacement overwrites
 the whole old log, with zeros after its content, unless a new file fits by then. It first syncs the directory, since an earlier process may have ended before it synced the exchange.
 
+The first version renamed the next file to `log.tmp`. With that extra operation, `TestNoPlainWriterStarvesBesideASale` failed on 14 of 24 seeds instead of 8.
+The temporary file now alternates between two names.
+
 **Test.** `raftlog.TestReplacementsOnAFullDiskKeepTheirSpace`. The tester's case passes with three restarts of all nodes, and with three rolling restarts.
 
-**Cost.** A replacement holds 40 MiB more for a moment, and takes one more rename. On a full disk it writes as many bytes as the old log had. The exchange needs Linux's `RENAME_EXCHANGE`;
+**Cost.** A replacement holds 40 MiB more for a moment. On a full disk it writes as many bytes as the old log had. The exchange needs Linux's `RENAME_EXCHANGE`;
 without it, the old file is freed as before.

@@ -45,14 +45,15 @@ func (d directory) replaceFile(name string, content []byte) (vfs.File, error) {
 		return nil, err
 	}
 	defer parent.Close()
-	file, staleBytes, err := d.openTemporaryFile(parent, name)
+	r := newReplacement(d, parent, name)
+	file, staleBytes, err := r.openTemporaryFile()
 	if err != nil {
 		return nil, err
 	}
 	// Zeros may follow the frames of the log and of the snapshot. The end file has a fixed size.
 	content = append(content, make([]byte, max(0, staleBytes-len(content)))...)
 	if err = writeAndSync(file, content, 0); err == nil {
-		err = d.commitTemporaryFile(parent, name)
+		err = r.commitTemporaryFile()
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())

@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"errors"
+	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -17,71 +18,84 @@ import (
 // The space of a replaced file would be lost in the same way. So the next temporary file is
 // allocated first. If that fails, the replaced file takes its role, and is later overwritten.
 
-const reserveSuffix = ".next"
+const alternateSuffix = ".2" + temporarySuffix
 
 // reservedBytes is keyed by file name. The log's share exceeds the default size
 // at which it is compacted. Refused appends extend the log on a full disk too, so
 // snapshots must continue. They then consist mainly of the key fences.
 var reservedBytes = map[string]int64{logFileName: 40 << 20, snapshotFileName: 8 << 20, endFileName: 4 << 10}
 
-// openTemporaryFile returns the file that will replace the file called name in parent. The caller must overwrite its first staleBytes.
-func (d directory) openTemporaryFile(parent vfs.File, name string) (file vfs.File, staleBytes int, err error) {
-	path := d.fs.PathJoin(d.path, name+temporarySuffix)
-	info, statError := d.fs.Stat(path)
-	switch {
-	case statError == nil && info.Size() == 0, d.allocateReserve(name) && d.installReserve(name) == nil:
-		file, err = d.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-	case statError == nil && reservedBytes[name] > 0:
-		// An earlier process may have ended before it synced the exchange, and a power loss would then give this file its former name.
-		if err = parent.Sync(); err == nil {
-			file, err = d.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-		}
-		staleBytes = int(info.Size())
-	default:
-		file, err = d.fs.Create(path, vfs.WriteCategoryUnspecified)
+// replacement is one replacement of the file called name in parent. Its temporary file and the next one alternate between two names.
+type replacement struct {
+	directory
+	parent                        vfs.File
+	name, temporaryName, nextName string
+}
+
+func newReplacement(d directory, parent vfs.File, name string) *replacement {
+	return &replacement{d, parent, name, name + temporarySuffix, name + alternateSuffix}
+}
+
+func (r *replacement) getPath(name string) string { return r.fs.PathJoin(r.path, name) }
+
+// openTemporaryFile returns the file for the new content. The caller must overwrite its first staleBytes.
+func (r *replacement) openTemporaryFile() (file vfs.File, staleBytes int, err error) {
+	if reservedBytes[r.name] == 0 {
+		file, err = r.fs.Create(r.getPath(r.temporaryName), vfs.WriteCategoryUnspecified)
+		return file, 0, err
 	}
-	if size := reservedBytes[name]; err == nil && size > 0 {
-		_ = file.Preallocate(0, size) // Without the reserve, writes allocate their own space.
+	info, err := r.fs.Stat(r.getPath(r.temporaryName))
+	if errors.Is(err, fs.ErrNotExist) {
+		if info, err = r.fs.Stat(r.getPath(r.nextName)); err == nil {
+			r.temporaryName, r.nextName = r.nextName, r.temporaryName
+		}
+	}
+	path := r.getPath(r.temporaryName)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		err = nil
+	case err != nil || info.Size() == 0:
+	case r.allocateNextFile():
+		err = r.fs.Rename(r.getPath(r.nextName), path)
+	default:
+		// An earlier process may have ended before it synced the exchange, and a power loss would then give this file its former name.
+		staleBytes, err = int(info.Size()), r.parent.Sync()
+	}
+	if err == nil {
+		file, err = r.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	}
+	if err == nil {
+		_ = file.Preallocate(0, reservedBytes[r.name]) // Without the reserve, writes allocate their own space.
 	}
 	return file, staleBytes, err
 }
 
-// allocateReserve reports whether it has created the next temporary file of name, with its space if the file system can preallocate.
-func (d directory) allocateReserve(name string) bool {
-	if reservedBytes[name] == 0 {
-		return false
-	}
-	// This file is never written, and keeps its space if a crash has left it.
-	path := d.fs.PathJoin(d.path, name+reserveSuffix)
-	file, err := d.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+// allocateNextFile reports whether it has created the empty file called nextName, with its space if the file system can preallocate.
+func (r *replacement) allocateNextFile() bool {
+	file, err := r.fs.Create(r.getPath(r.nextName), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return false
 	}
-	if durablefs.IsOutOfSpace(errors.Join(file.Preallocate(0, reservedBytes[name]), file.Close())) {
-		_ = d.fs.Remove(path) // The next call reuses a remaining file.
+	if durablefs.IsOutOfSpace(errors.Join(file.Preallocate(0, reservedBytes[r.name]), file.Close())) {
+		_ = r.fs.Remove(r.getPath(r.nextName)) // The next replacement removes or uses a remaining file.
 		return false
 	}
 	return true
 }
 
-// installReserve makes the result of allocateReserve the temporary file of name.
-func (d directory) installReserve(name string) error {
-	path := d.fs.PathJoin(d.path, name)
-	return d.fs.Rename(path+reserveSuffix, path+temporarySuffix)
-}
-
-// commitTemporaryFile durably renames the temporary file of name in parent, and leaves another one.
-func (d directory) commitTemporaryFile(parent vfs.File, name string) (err error) {
-	path, hasReserve := d.fs.PathJoin(d.path, name), d.allocateReserve(name)
+// commitTemporaryFile durably renames the temporary file, and leaves the next one.
+func (r *replacement) commitTemporaryFile() (err error) {
+	lacksSpace := reservedBytes[r.name] > 0 && !r.allocateNextFile()
 	// The exchange fails if name does not exist yet, or if the file system lacks the operation.
-	if hasReserve || reservedBytes[name] == 0 || durablefs.ExchangeFiles(parent, name+temporarySuffix, name) != nil {
-		err = d.fs.Rename(path+temporarySuffix, path)
+	isExchanged := lacksSpace && durablefs.ExchangeFiles(r.parent, r.temporaryName, r.name) == nil
+	if !isExchanged {
+		err = r.fs.Rename(r.getPath(r.temporaryName), r.getPath(r.name))
 	}
 	if err == nil {
-		err = parent.Sync()
+		err = r.parent.Sync()
 	}
-	if err == nil && hasReserve {
-		_ = d.installReserve(name) // openTemporaryFile repeats it.
+	if err == nil && lacksSpace && !isExchanged {
+		r.allocateNextFile()
 	}
 	return err
 }

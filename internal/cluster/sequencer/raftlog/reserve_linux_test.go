@@ -28,7 +28,7 @@ func TestReplacementUsesThePreallocatedFile(t *testing.T) {
 		require.True(t, reserve == nil || os.SameFile(reserve, current))
 
 		// An open descriptor keeps another file from getting the same inode number.
-		temporary, err := os.Open(path + temporarySuffix)
+		temporary, err := os.Open(findTemporaryFile(t, d, logFileName))
 		require.NoError(t, err)
 		t.Cleanup(func() { require.NoError(t, temporary.Close()) })
 		reserve, err = temporary.Stat()
@@ -48,6 +48,13 @@ func newFillableFS(isFull *bool) vfs.FS {
 	}))
 }
 
+func findTemporaryFile(t *testing.T, d directory, name string) string {
+	paths, err := filepath.Glob(filepath.Join(d.path, name+"*"+temporarySuffix))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+	return paths[0]
+}
+
 func measureAllocatedBytes(t *testing.T, path string) int64 {
 	var status syscall.Stat_t
 	require.NoError(t, syscall.Stat(path, &status))
@@ -60,7 +67,7 @@ func TestSnapshotsOnAFullDiskUseReservedSpace(t *testing.T) {
 	require.NoError(t, d.writeFrame(logFileName, &record{}))
 	for index, size := range []int{100, 2 << 20, 1 << 20, 10, 3 << 20} {
 		if isFull = index > 0; isFull {
-			require.Greater(t, measureAllocatedBytes(t, filepath.Join(d.path, snapshotFileName+temporarySuffix)), int64(size))
+			require.Greater(t, measureAllocatedBytes(t, findTemporaryFile(t, d, snapshotFileName)), int64(size))
 		}
 		snapshot := Snapshot{Index: uint64(index + 1), Term: 1, Data: bytes.Repeat([]byte{1, 0}, size/2)}
 		require.NoError(t, d.writeSnapshot(&snapshot))
@@ -80,7 +87,7 @@ func TestReplacementsOnAFullDiskKeepTheirSpace(t *testing.T) {
 		require.NoError(t, file.Close())
 		names, err := d.fs.List(d.path)
 		require.NoError(t, err)
-		require.ElementsMatch(t, []string{logFileName, logFileName + temporarySuffix}, names)
+		require.Len(t, names, 2)
 		for _, name := range names {
 			require.GreaterOrEqual(t, measureAllocatedBytes(t, filepath.Join(d.path, name)), reservedBytes[logFileName], "%s after writing %q", name, content)
 		}
