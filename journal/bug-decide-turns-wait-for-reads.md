@@ -29,10 +29,12 @@ On real processes, an on-sale of 80,000/s does not return to its rate.
 **Mutable states** do not recover at this load (`TestIsolatedSaleWithMutableStatesRecoversAtTheLoadOfTrustingPeers`). Each process folds every event into two copies,
 and the simulated decider often loses one and folds the log again. Deferring the second copy during a turn did not help in 3 of 3 seeds.
 
-**The on-sale of 80,000/s** was only run on a machine with other work, at load averages of 40 to 270, where it collapsed before its outage.
+**The on-sale of 80,000/s** still collapses before its outage. On a nearly idle machine it kept its rate for 3 s, with a pass of 1 s. Then conflicts on promo codes
+cut most turns, while the sets of locks grew from 10 to 1,000 and a pass to 6 s. A set keeps its promo codes for a whole pass, and an append ignores locks after 1 s, which is the probable cause.
+
+The other runs had load averages of 35 to 270.
 A turn still needs a read, a commit and a grant in sequence, and each waits behind all other traffic. With 16 processes a pass then took 7 to 13 s.
 A busy node also runs a large read twice, first with a small page: 243 ms on average, against 107 ms for a small read. With `memory` at 1 GiB, a third of the hot show's large reads got no full page, and returned about 39 events.
-Sets grew to over 1,000 locks, and kept other shows waiting for that pass.
 
 Smaller sales recover: 6,000/s from 16 processes on four shared cores, with an outage of 3 s, in one run each.
 
@@ -42,5 +44,5 @@ Smaller sales recover: 6,000/s from 16 processes on four shared cores, with an o
 | After | 0.9 s, 10.0 s | 1.14 |
 | Not kept: request the other locks only after that of the route, and join a set after two missed turns | 1.9 s, 10.7 s | 1.19 |
 
-With that last design, the sale of 80,000/s returned to 72% of its rate and to 51% on the hot show, and its sets grew as before.
+With that last design, the sale of 80,000/s returned to 72% of its rate and to 51% on the hot show, at a load average of up to 270. It was not run on an idle machine.
 Notes that carry a turn's events would remove the read. They are untried, as is a read that asks for a full page at once.
