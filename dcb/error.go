@@ -44,6 +44,7 @@ type Error struct {
 	FenceAge time.Duration
 	// IsFenceAssumed is set for CodeFenced if the sequencer remembers no refusal of another call
 	// with the key since the token. FenceAge is then that of the refusals that it has forgotten.
+	// It is also set for the refusal of an earlier leader, which may be much older than FenceAge.
 	IsFenceAssumed bool `json:",omitzero"`
 	// HasEqualCallID is set for CodeFenced if FenceAge disregards a later refusal, because it had the CallID of the request.
 	// That may have been another call, so the call must not continue. It is never set for a request with a CallScope.

@@ -88,10 +88,29 @@ func TestCallContinuesOnlyAfterARefusalThatIsCertainlyItsOwn(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			call := startDelayedCall(t)
 			call.sendRequest(1, test.refused, true)
-			call.startNode(call.nodes[0], call.nodes[0].copyDisk())
 			require.Equal(t, test.expected, call.runCall(test.delayed, call.getAge))
+			call.startNode(call.nodes[0], call.nodes[0].copyDisk())
+			call.fence = resend.Fence{Token: dcb.NewFenceToken(0)}
+			if test.expected == dcb.CodeFenced {
+				test.expected = dcb.CodeUnavailable
+			}
+			require.Equal(t, test.expected, call.runCall(test.delayed, call.getAge), "after a restart")
 		})
 	}
+}
+
+func TestLaterCallIsNotFencedAfterARestart(t *testing.T) {
+	call := startDelayedCall(t)
+	call.sendRequest(1, callID{1, 1}, true)
+	call.runFor(10 * time.Second)
+	call.lease, call.batchNumber = call.grantLease(), 0
+	call.startTime = call.now
+	call.runFor(time.Second)
+	call.startNode(call.nodes[0], call.nodes[0].copyDisk())
+	require.Equal(t, dcb.CodeUnavailable, call.runCall(callID{1, 2}, call.getAge))
+	call.runFor(time.Second)
+	call.fence, call.startTime = resend.Fence{Token: dcb.NewFenceToken(0)}, call.now
+	require.Empty(t, call.runCall(callID{1, 3}, call.getAge), "its repetition must continue")
 }
 
 func TestCallWithAStoppedClockDoesNotContinue(t *testing.T) {

@@ -19,7 +19,7 @@ import (
 // the 64-bit key hashes.
 //
 // A fence also stops the delayed sends of its own call. So it names that call, and the age in a verdict is that of the
-// latest fence of any other call. The verdict also states whether that fence is only the floor, and whether one follows it whose
+// latest fence of any other call. The verdict also states whether that fence is only the floor or of an earlier leader, and whether one follows it whose
 // equal ID may be a coincidence. With a scope that the cluster has issued, IDs are unique.
 
 // minFenceCount fences are remembered. The older ones are dropped when there are twice as many.
@@ -69,6 +69,8 @@ type fenceGroup struct {
 	fences []fence
 	// knownAt is a local time by which the last key had been fenced. It is not replicated.
 	knownAt time.Duration
+	// isTimeExact is set if this leader has made the fences. Otherwise they may precede knownAt by any duration.
+	isTimeExact bool
 }
 
 // keyFences is the part of the replicated state that holds the fences.
@@ -175,7 +177,7 @@ func (f *fenceIndex) indexFence(added fence, group *fenceGroup) {
 // addFence takes the token of the open command.
 func (f *fenceIndex) addFence(added fence, token dcb.FenceToken, now time.Duration) {
 	if f.open == nil {
-		f.open = &fenceGroup{token: token}
+		f.open = &fenceGroup{token: token, isTimeExact: true}
 	}
 	f.open.fences, f.open.knownAt = append(f.open.fences, added), now
 	f.indexFence(added, f.open)
@@ -229,7 +231,7 @@ func (l *leader) refuseAsFenced(request *protocol.CommitRequest) protocol.Verdic
 	verdict := protocol.Verdict{Code: protocol.VerdictKeyFenced, Position: l.open.head, LogIndex: l.nextIndex - 1, FenceAge: ownFenceAge}
 	verdict.IsFenceAssumed, verdict.HasEqualCallID = true, request.CallScope == 0 && l.fences.latest[request.Key.Low].belongsTo(getCallID(request))
 	if other := l.fences.findOtherFence(request.Key.Low, getCallID(request)); request.FenceToken.Precedes(other.token) {
-		verdict.FenceAge, verdict.IsFenceAssumed = -other.knownAt, other == &l.fences.floor
+		verdict.FenceAge, verdict.IsFenceAssumed = -other.knownAt, !other.isTimeExact
 	}
 	return verdict
 }

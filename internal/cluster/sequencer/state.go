@@ -116,7 +116,7 @@ func (s *state) applyCommand(c *command) error {
 	s.timestamp = max(s.timestamp, c.timestamp)
 	s.recordTermStart(c.leaderNonce)
 	if len(c.fences) > 0 {
-		s.keyFences.addGroup(&fenceGroup{dcb.FenceToken{Position: s.head, LogIndex: s.applied.Index}, c.fences, s.getTime()})
+		s.keyFences.addGroup(&fenceGroup{token: dcb.FenceToken{Position: s.head, LogIndex: s.applied.Index}, fences: c.fences, knownAt: s.getTime()})
 	}
 	for index := range c.batches {
 		if err := s.applyBatch(&c.batches[index]); err != nil {

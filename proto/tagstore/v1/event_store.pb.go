@@ -1680,7 +1680,7 @@ type Error struct {
 	FenceToken *FenceToken `protobuf:"bytes,10,opt,name=fence_token,json=fenceToken,proto3" json:"fence_token,omitempty"`
 	// With "fenced": a call that is younger than this began after the fence, and may continue with fence_token.
 	FenceAgeMicros int64 `protobuf:"varint,15,opt,name=fence_age_micros,json=fenceAgeMicros,proto3" json:"fence_age_micros,omitempty"`
-	// With "fenced": the sequencer remembers no refusal of another call with the key since the token.
+	// With "fenced": the sequencer remembers no refusal of another call with the key since the token, or not its time.
 	IsFenceAssumed bool `protobuf:"varint,17,opt,name=is_fence_assumed,json=isFenceAssumed,proto3" json:"is_fence_assumed,omitempty"`
 	// With "fenced": fence_age_micros disregards a later refusal, because it had the call_id of the request.
 	// Without a call_scope that may have been another call, so the call must not continue.
