@@ -13,3 +13,7 @@ A held mutex gives a random hash, as a function does. A random hash for every su
 
 **Cost.** A process hashes such objects one at a time. A command that was hashed while its mutex was held is compared only by its events.
 A mutex outside the object, or behind a pointer, is not recognized.
+
+**The first version collided with the scans of states**, as an independent tester (a model) found in its review. If a command and a state pointed to one object, each reader found the mutex held by the other.
+About a third of 2,000 repeated commands then got `idempotency_key_reused` after a deploy, and states were folded again. With the tester's fix, scans take the same process-wide mutex as hashes,
+so a hash can wait for a scan (`TestScansAndHashesOfOneObjectDoNotInterfere`).

@@ -72,12 +72,15 @@ func isOptionalValue(t reflect.Type) bool {
 
 // newArgumentCloner is newCloner for optional values, and for a T that is a pointer or an interface with one.
 func newArgumentCloner[T any]() func(T) T {
-	if kind := reflect.TypeFor[T]().Kind(); kind != reflect.Pointer && kind != reflect.Interface {
+	kind := reflect.TypeFor[T]().Kind()
+	if kind != reflect.Pointer && kind != reflect.Interface {
 		return newCloner[T](isOptionalValue)
 	}
 	return func(value T) T {
 		rootType := reflect.TypeOf(value)
-		return cloneWithPolicy(value, func(t reflect.Type) bool { return t == rootType || isOptionalValue(t) })
+		return cloneWithPolicy(value, func(t reflect.Type) bool {
+			return t == rootType && (kind == reflect.Pointer || !isSynchronized(t.Elem())) || isOptionalValue(t)
+		})
 	}
 }
 
@@ -221,6 +224,17 @@ func (c *cloner) cloneValue(value reflect.Value) reflect.Value {
 	return clone
 }
 
+// resetMutexes takes an addressable copy, whose mutexes no goroutine will unlock.
+func resetMutexes(value reflect.Value) {
+	if slices.Contains(mutexTypes, value.Type()) {
+		value.SetZero()
+	} else if isSynchronized(value.Type()) {
+		for i := range value.NumField() {
+			resetMutexes(accessField(value, i))
+		}
+	}
+}
+
 // cloneReference takes a pointer, slice or map that is not nil.
 func (c *cloner) cloneReference(value reflect.Value) reflect.Value {
 	key := reference{valueType: value.Type(), address: value.UnsafePointer()}
@@ -235,6 +249,7 @@ func (c *cloner) cloneReference(value reflect.Value) reflect.Value {
 	switch value.Kind() {
 	case reflect.Pointer:
 		c.copies[key] = copyValue(value.Elem()).Addr()
+		resetMutexes(c.copies[key].Elem())
 		c.detachValue(c.copies[key].Elem())
 	case reflect.Slice:
 		c.copies[key] = reflect.MakeSlice(key.valueType, key.length, key.length)

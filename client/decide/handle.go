@@ -138,7 +138,8 @@ func (h *Handle[Command, Result]) DecideWithKey(ctx context.Context, key string,
 // A command that is a pointer, and its optional numbers, strings and times, are passed
 // by value, so the caller may reuse them. Rules that compare their addresses need Decide.
 // Other pointers stay shared until done runs, as do package-level variables, errors, contexts,
-// and all of a command that has such a pointer to one of its own parts.
+// and all of a command that has such a pointer to one of its own parts. So does
+// a pointer in an interface whose target has a field of package sync or atomic.
 func (h *Handle[Command, Result]) DecideAsync(ctx context.Context, key string, command Command, done func(Outcome[Result], error)) {
 	h.startCall(&call[Command, Result]{Context: ctx, value: h.cloneAsyncCommand(command), done: done}, key)
 }

@@ -62,6 +62,8 @@ type memoryScanner struct {
 	isShallow bool
 	// skipsSynchronized omits the memory that other goroutines may lock or write.
 	skipsSynchronized bool
+	// isLocking is set while the scanner holds hashingMutex.
+	isLocking bool
 }
 
 type visitedReference struct {
@@ -128,6 +130,12 @@ func (s *memoryScanner) followSynchronized(value reflect.Value) {
 	// A package-level object belongs to no state.
 	if _, isVisited := s.visited[visitedReference{value.Type(), value.Pointer(), value.Type().Elem().Size()}]; isVisited || isPackageLevel(value) {
 		return
+	}
+	if !s.isLocking {
+		hashingMutex.Lock()
+		defer hashingMutex.Unlock()
+		s.isLocking = true
+		defer func() { s.isLocking = false }()
 	}
 	unlock, isLocked, hasOtherSyncField := tryLockMutexes(value.Elem())
 	defer unlock()

@@ -147,7 +147,7 @@ func (h *valueHasher) hashComposite(value reflect.Value, depth int) (hash uint64
 	return hash
 }
 
-// hashingMutex keeps hashers from finding a mutex held by each other.
+// hashingMutex keeps hashers and scanners from finding a mutex held by each other.
 var hashingMutex sync.Mutex
 
 // hashSynchronized reads a struct under its mutexes, which count as free. It does not wait for one, which its own caller may hold.
