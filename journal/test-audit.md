@@ -132,7 +132,7 @@ A reviewer (a model) read every test line that was removed or changed after `763
 | `NoChains` had its 600 commits again, but 3 min under the race detector | 2 min, which is the rate of 150 commits in 30 s |
 | `tagstore verify` kept its workload by `TrustsPeers`, so no fault test on real nodes ran `Decide` by default | `TestGuaranteesHoldForDecidersWithDefaultOptions` |
 | `TestDisconnectDuringACheckIsNoDifferenceInRules` had gone with the fold samples | Written again without them |
-| The tests of the fold samples, and the bound on `termStarts` | Those mechanisms were removed ([samples](bug-fold-samples.md)) |
+| The tests of the fold samples, and the bound on `termStarts` | The [samples](bug-fold-samples.md) and the bound were removed, as causes of bugs |
 | `resident.test.ts` allows 2 objects instead of 1 | Not restored |
 
 Under the race detector, `endtoend` still loses its leaders on a host with a load average of 150 to 200: two of three such runs failed, in different tests. The third had a process for each test.
