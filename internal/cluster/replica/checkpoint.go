@@ -34,8 +34,9 @@ type checkpointer struct {
 
 	appliedDueAt, checkpointDueAt     time.Duration
 	isLoggingApplied, isCheckpointing bool
-	// replayFrom is that of the durable checkpoint.
-	replayFrom uint64
+	// replayFrom and needsSegmentCheck are those of the durable checkpoint.
+	replayFrom        uint64
+	needsSegmentCheck bool
 	// payloadHash is that of the file. It is 0 if there is none, or if a failed write may have replaced it.
 	payloadHash uint64
 	// isDamaged is set from a failed scrub of the checkpoint until it is written again.
@@ -109,7 +110,8 @@ func (k *checkpointer) startCheckpoint() {
 			replayFrom = min(replayFrom, p.unflushed[0].address)
 		}
 	}
-	if replayFrom <= k.replayFrom && !k.isDamaged {
+	needsSegmentCheck := k.getSegmentInventory().needsCheck
+	if replayFrom <= k.replayFrom && needsSegmentCheck == k.needsSegmentCheck && !k.isDamaged {
 		return
 	}
 	k.isCheckpointing = true
@@ -119,7 +121,7 @@ func (k *checkpointer) startCheckpoint() {
 		k.env.RunInBackground(func() { err = recordlog.WriteCheckpoint(k.config.FS, path, payload) }, func() {
 			k.isCheckpointing, k.isOutOfSpace = false, errors.Is(err, recordlog.ErrDiskFull)
 			if err == nil {
-				k.replayFrom, k.payloadHash, k.isDamaged = replayFrom, xxhash.Sum64(payload), false
+				k.replayFrom, k.needsSegmentCheck, k.payloadHash, k.isDamaged = replayFrom, needsSegmentCheck, xxhash.Sum64(payload), false
 				k.batches = slices.Delete(k.batches, 0, countBatchesBelow(k.batches, replayFrom))
 			} else {
 				k.payloadHash = 0
@@ -134,8 +136,13 @@ func (k *checkpointer) needsRepair() bool {
 	return k.isDamaged || k.replayFrom < k.scrub.suspectLogEnd
 }
 
+func (k *checkpointer) getSegmentInventory() segmentInventory {
+	return segmentInventory{count: uint64(k.log.CountSegments(k.log.GetEnd())), needsCheck: slices.ContainsFunc(k.hosted, (*partition).needsSegmentCheck)}
+}
+
 func (k *checkpointer) buildCheckpoint(replayFrom uint64) *checkpoint {
 	built := &checkpoint{replayFrom: replayFrom, logEnd: k.log.GetEnd(), reached: k.feed.reached, reachedSpan: k.feed.reachedSpan, earlierSpans: k.feed.earlierSpans}
+	built.segments = k.getSegmentInventory()
 	pinRecord := func(attempt protocol.AttemptID, stored location) {
 		if !stored.isMissing() && stored.address < replayFrom {
 			built.pinned = append(built.pinned, pinnedRecord{attempt: attempt, location: stored})

@@ -148,6 +148,21 @@ type checkpoint struct {
 	reached      protocol.HistoryPoint
 	reachedSpan  protocol.LeaderSpan
 	earlierSpans protocol.LeaderSpans
+	segments     segmentInventory
+}
+
+// segmentInventory is zero before data format 5.
+type segmentInventory struct {
+	// count is the number of segments below checkpoint.logEnd.
+	count uint64
+	// needsCheck is set if an index may refer to a lost segment, which count may omit.
+	needsCheck bool
+}
+
+// Code implements protocol.Codable.
+func (s *segmentInventory) Code(c *protocol.Codec) {
+	c.Uvarint(&s.count)
+	c.Bool(&s.needsCheck)
 }
 
 type pinnedRecord struct {
@@ -174,4 +189,5 @@ func (k *checkpoint) Code(c *protocol.Codec) {
 	}
 	codeReached(&k.reachedSpan, c)
 	codeReached(&k.earlierSpans, c)
+	codeReached(&k.segments, c)
 }

@@ -55,6 +55,7 @@ func (r *Replica) runMaintenance() {
 	r.compactor.startCompaction()
 	r.scrub.startScrubStep()
 	r.replayScrub.startReplayScrub()
+	r.segments.advanceSegmentChecks()
 	if r.isDue(&state.progressDueAt, progressInterval) {
 		r.reportProgress()
 	}

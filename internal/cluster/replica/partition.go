@@ -95,6 +95,8 @@ type partition struct {
 	searchedPosition uint64
 	// scrubbed is the position up to which the current scrub pass has come.
 	scrubbed uint64
+	// segmentCheck is nil unless the index may refer to a lost segment.
+	segmentCheck *segmentCheck
 	// Each of these tracks one kind of read.
 	applyFailure, repairFailure, indexScrubFailure, recordScrubFailure deviceFailure
 }

@@ -61,7 +61,7 @@ func (r *Replica) openStore() error {
 	if err != nil {
 		return err
 	}
-	r.writes.startAddress, r.checkpoints.replayFrom = r.log.GetEnd(), stored.replayFrom
+	r.writes.startAddress, r.checkpoints.replayFrom, r.checkpoints.needsSegmentCheck = r.log.GetEnd(), stored.replayFrom, stored.segments.needsCheck
 	r.records.summaries = index.NewSummaryCache(r.view.Map.Hasher, min(int(r.config.MemoryBytes/summaryMemoryDivisor), maxSummaryBytes)/index.SummaryBytes)
 	if err := r.replayLog(stored); err != nil {
 		return err
@@ -69,6 +69,7 @@ func (r *Replica) openStore() error {
 	if r.resumePartitions(); !r.feed.resumeHistory() {
 		return nil
 	}
+	r.segments.compareWithCheckpoint(stored)
 	return r.destroyUnhostedIndexes()
 }
 

@@ -54,7 +54,7 @@ func (s *scrubber) startInspection(partitions []*partition, position uint64, now
 
 // canStartRebuilds is false while further partitions may turn out to need a rebuild.
 func (s *scrubber) canStartRebuilds(partitions []*partition, now time.Duration) bool {
-	isUndecided := func(p *partition) bool { return p.hasDamage() && !p.canRebuild }
+	isUndecided := func(p *partition) bool { return p.mayLackRecords() && !p.canRebuild }
 	return now >= s.rebuildDueAt || s.urgentStepCount == 0 && !s.isRunning && !slices.ContainsFunc(partitions, isUndecided)
 }
 

@@ -70,7 +70,7 @@ func (r *Replica) GetHealth() Health {
 	}
 	for _, p := range r.hosted {
 		if p.isReplica {
-			health.Partitions[p.id] = PartitionHealth{Durable: p.durable, IsAcknowledging: r.isCurrent(p), IsDamaged: p.hasDamage()}
+			health.Partitions[p.id] = PartitionHealth{Durable: p.durable, IsAcknowledging: r.isCurrent(p), IsDamaged: p.mayLackRecords()}
 			health.AppliedPosition = min(health.AppliedPosition, p.applied)
 		}
 	}
@@ -97,9 +97,11 @@ func (r *Replica) Status() Status {
 
 func (p *partition) hasDamage() bool { return p.damage != nil || len(p.repairs) > 0 }
 
+func (p *partition) mayLackRecords() bool { return p.hasDamage() || p.needsSegmentCheck() }
+
 // isRepairing reports whether the disk lacks something that the node has acknowledged.
 func (r *Replica) isRepairing() bool {
-	return r.checkpoints.needsRepair() || slices.ContainsFunc(r.hosted, (*partition).hasDamage)
+	return r.checkpoints.needsRepair() || slices.ContainsFunc(r.hosted, (*partition).mayLackRecords)
 }
 
 // isCatchingUp includes an outgoing replica, which may have held one of only two
@@ -123,6 +125,8 @@ func (r *Replica) listProblems() []dcb.Problem {
 	}
 	addProblem("have damaged data", "keep their other replicas running until the repair ends, and check the disk",
 		(*partition).hasDamage)
+	addProblem("are verifying that the log has all their segments", "keep their other replicas running until the check ends",
+		func(p *partition) bool { return p.needsSegmentCheck() && !p.hasDamage() })
 	addProblem("need records that no reachable replica has", "start or reconnect their other replicas", (*partition).isStuck)
 	addProblem("are catching up", "wait, and keep their other replicas running",
 		func(p *partition) bool { return p.damage == nil && r.isCatchingUp(p) })

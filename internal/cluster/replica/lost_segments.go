@@ -1,0 +1,166 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
+	"github.com/wildgate/tagstore/internal/storage/recordlog"
+)
+
+// A pass of the scrub can take hours, but the listing of the log's directory shows a lost
+// segment at once. Only the indexes know which records it held, so each partition then
+// compares all its addresses with the remaining files. The node is not ready meanwhile.
+
+// segmentCheckRecordCount is the number of addresses that one step compares.
+const segmentCheckRecordCount = 16 << 10
+
+// segmentCheck holds the positions (after, through] of a partition whose records may lie in a lost segment.
+type segmentCheck struct {
+	after, through uint64
+	failure        deviceFailure
+}
+
+// segmentChecker finds lost segments, and queues the repair of their records.
+type segmentChecker struct {
+	*nodeState
+	scrub      *scrubber
+	diskErrors *diskErrorReporter
+
+	stepDueAt  time.Duration
+	isChecking bool
+	// missingBases is the result of the latest listing.
+	missingBases []uint64
+}
+
+func (p *partition) needsSegmentCheck() bool { return p.segmentCheck != nil }
+
+// compareWithCheckpoint runs once after the replay.
+func (s *segmentChecker) compareWithCheckpoint(stored *checkpoint) {
+	count := uint64(s.log.CountSegments(stored.logEnd))
+	switch {
+	case count < stored.segments.count:
+		s.env.Logger().Error("record log lacks segments", "count", count, "expected_count", stored.segments.count)
+		s.restartChecks()
+	case stored.segments.needsCheck:
+		s.restartChecks()
+	default:
+		s.checkRecentFlushes(stored)
+	}
+}
+
+// checkRecentFlushes covers the segments that are newer than stored, whose flushed records the replay has skipped.
+func (s *segmentChecker) checkRecentFlushes(stored *checkpoint) {
+	checkpointed := make(map[protocol.PartitionID]uint64, len(stored.applied))
+	for _, applied := range stored.applied {
+		checkpointed[applied.partition] = applied.through
+	}
+	for _, p := range s.hosted {
+		after, through := checkpointed[p.id], p.index.GetFlushedPosition()
+		// A rebuild after the checkpoint has given the earlier records new addresses too.
+		if record, _, err := p.index.FindRecord(after); err != nil || record.Address >= stored.logEnd {
+			after = 0
+		}
+		if after < through {
+			p.segmentCheck = &segmentCheck{after: after, through: through}
+		}
+	}
+}
+
+func (s *segmentChecker) restartChecks() {
+	for _, p := range s.hosted {
+		if p.lastPosition > 0 {
+			p.segmentCheck = &segmentCheck{through: p.lastPosition}
+		}
+	}
+}
+
+func (s *segmentChecker) advanceSegmentChecks() {
+	index := slices.IndexFunc(s.hosted, (*partition).canCheckSegments)
+	if index >= 0 && !s.isChecking && s.now >= s.stepDueAt {
+		p := s.hosted[index]
+		s.isChecking = true
+		p.runWhenIdle(func() { s.startCheckStep(p) })
+	}
+}
+
+// handleListing takes a result of ListMissingSegments.
+func (s *segmentChecker) handleListing(missingBases []uint64, err error) {
+	if err != nil {
+		s.diskErrors.reportDiskError(durablefs.NewReadFailure(err))
+		return
+	}
+	if len(missingBases) > 0 && !slices.Equal(missingBases, s.missingBases) {
+		s.env.Logger().Error("segments of the record log were removed", "count", len(missingBases), "first_address", missingBases[0])
+		s.restartChecks()
+	}
+	s.missingBases = missingBases
+}
+
+// canCheckSegments is false during a repair, which may end in a rebuild that makes the check unnecessary.
+func (p *partition) canCheckSegments() bool {
+	return p.needsSegmentCheck() && !p.hasDamage() && p.durable >= p.segmentCheck.through
+}
+
+func (s *segmentChecker) startCheckStep(p *partition) {
+	if s.isChecking = false; s.findPartition(p.id) != p || !p.canCheckSegments() {
+		return
+	}
+	check := p.segmentCheck
+	listed, isListed := s.scrub.listApplied(p, check.after, check.through, segmentCheckRecordCount)
+	if !isListed {
+		return
+	}
+	if len(listed) == 0 {
+		p.segmentCheck = nil
+		return
+	}
+	var unreadable []uint64
+	var checkedPosition uint64
+	var readFailure error
+	log := s.log.NewDiskReader()
+	s.isChecking = true
+	s.env.RunInBackground(func() {
+		defer log.Close()
+		unreadable, checkedPosition, readFailure = findLostRecords(log, listed)
+	}, func() {
+		if s.isChecking = false; s.findPartition(p.id) != p || p.segmentCheck != check {
+			return
+		}
+		if errors.Is(check.failure.escalateError(readFailure, s.now), durablefs.ErrReadFailed) {
+			s.diskErrors.reportDiskError(readFailure)
+			s.stepDueAt = s.now + unreadableRetryDelay
+			return
+		}
+		// The step is repeated after these repairs.
+		for _, position := range unreadable {
+			s.scrub.queueRepair(p, position)
+		}
+		if len(unreadable) == 0 {
+			check.after = checkedPosition
+		}
+	})
+}
+
+// findLostRecords returns the positions of the commits, up to checkedPosition, whose records neither a segment nor a patch holds.
+func findLostRecords(log *recordlog.Reader, commits []locatedCommit) (unreadable []uint64, checkedPosition uint64, readFailure error) {
+	for _, commit := range commits {
+		checkedPosition = commit.Position
+		if log.IsWithinSegment(commit.location.address, int(commit.location.length)) {
+			continue
+		}
+		_, err := log.ReadEntry(commit.location.getEntry())
+		if err != nil {
+			unreadable = append(unreadable, commit.Position)
+		}
+		if errors.Is(err, durablefs.ErrReadFailed) {
+			return unreadable, checkedPosition, err
+		}
+		if len(unreadable) == maxRepairs {
+			break
+		}
+	}
+	return unreadable, checkedPosition, nil
+}
