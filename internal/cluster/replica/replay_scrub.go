@@ -37,7 +37,6 @@ type replayScrubber struct {
 	*nodeState
 	checkpoints *checkpointer
 	scrub       *scrubber
-	segments    *segmentChecker
 	diskErrors  *diskErrorReporter
 
 	batchesDueAt, checkpointDueAt time.Duration
@@ -106,19 +105,13 @@ func (s *replayScrubber) scrubBatches() {
 	})
 }
 
-// scrubCheckpoint keeps the checkpointer from replacing the file meanwhile. It also lists the segments, which the checkpoint counts.
+// scrubCheckpoint keeps the checkpointer from replacing the file meanwhile.
 func (s *replayScrubber) scrubCheckpoint() {
 	k := s.checkpoints
 	k.isCheckpointing = true
-	var err, listingError error
-	var missingBases []uint64
+	var err error
 	path, expectedHash := s.getPath(checkpointFileName), k.payloadHash
-	log, durableEnd := s.log.NewSnapshot(), s.log.GetDurableEnd()
-	s.env.RunInBackground(func() {
-		err = verifyCheckpoint(s.config.FS, path, expectedHash)
-		missingBases, listingError = log.ListMissingSegments(durableEnd)
-	}, func() {
-		s.segments.handleListing(missingBases, listingError)
+	s.env.RunInBackground(func() { err = verifyCheckpoint(s.config.FS, path, expectedHash) }, func() {
 		// The pause starts now, so that slow reads leave time for the checkpointer.
 		k.isCheckpointing, s.checkpointDueAt = false, s.env.Now()+max(s.config.ScrubInterval, checkpointInterval)
 		switch err := s.checkpointFailure.escalateError(err, s.now); {
