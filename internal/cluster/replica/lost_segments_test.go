@@ -14,8 +14,8 @@ import (
 // startClusterWithOldSegment returns the path of a segment of a that neither a replay nor the scrub reads.
 func startClusterWithOldSegment(t *testing.T) (c *testCluster, path string) {
 	c = startCluster(t, Config{ScrubInterval: time.Hour})
-	// The first steps of the scrub after a start end within these records.
-	for range 3 * scrubRecordCount / 64 {
+	// The first step of the scrub after a start ends with these records.
+	for range scrubRecordCount / 64 {
 		for range 64 {
 			c.commitAttempt(c.newAttempt(0, 1), c.b, c.c)
 		}
