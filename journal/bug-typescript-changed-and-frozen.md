@@ -13,3 +13,5 @@ fails the command. Resident states are not scanned; see bug-typescript-unseen-la
 **Test.** `clients/typescript/test/shared_objects.test.ts`: "a module-level array that evolve has changed and frozen shows in no other ... state".
 
 **Cost.** Such a handle compares its constants after each step from then on. Not measured.
+An independent tester (a model) found that the refusal also hits a program whose items all make the same change, such as `Object.freeze(state.hall.prices.sort())`.
+It was right before this fix, and gets `outcome_unknown` in 76334a0.

@@ -51,3 +51,4 @@ The second tester found more regressions, of which some are open: bug-typescript
 and the last case of bug-typescript-unseen-layout-change.md.
 
 Cold folds of 100,000 events into a small object took 1.7 s of CPU time, and 1.2 s in the release.
+A reviewer (a model) measured the wall time in three runs each: 1.0 s against 0.4, and 1.7 to 1.9 s against 0.3 with 25 small objects in `initialState`.

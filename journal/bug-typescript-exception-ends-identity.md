@@ -14,11 +14,14 @@ So the copies report each write. A first repetition copies only the siblings of 
 The tester then found that this lost an exception behind `if (state.buyers === NOT_OPEN)`: the copy failed the comparison and was written, and 5 of 5 forbidden
 sales committed. So a call on frozen copies comes first, and must throw the same exception, apart from the key. Matching known messages was rejected, since the rules may use the same words.
 
+Another independent tester (a model) found that the repetitions began with the state that the failed call had partly changed. After `if (state.seats[seat]) return state`
+they skipped the write, and a valid command got `decider_failed`; 76334a0 answers it on 5,000 seats. They now begin with the state before the event, which is folded again (`fold.ts`).
+
 **Still open.** A write to another frozen constant after such a comparison gives `decider_failed`, as in 76334a0: on copies of both, `evolve` takes the other branch.
 One repetition per frozen constant would find it, at a quadratic cost for each exception.
 
 **Test.** `clients/typescript/test/shared_objects.test.ts`: "an exception of evolve does not end the identity ...", "evolve can clear an empty initial ...",
-"evolve can refuse an event by the identity ...", "evolve can write a frozen object under a key ..." and
+"evolve can refuse an event by the identity ...", "evolve can write a frozen object under a key ...", "evolve can write a frozen array after it has marked ..." and
 "evolve can change a frozen ... after it compares a constant", which is an expected failure without a changed sibling.
 
-**Cost.** If a constant has been frozen, an exception of `evolve` costs up to four more calls and copies of the state.
+**Cost.** If a constant has been frozen, an exception of `evolve` costs a comparison of the constants, a fold of the preceding events of its batch, and up to four more calls and copies of the state.

@@ -12,10 +12,10 @@ have changed the only `initialState`.
 
 Still open: a change that cannot be read, through the `this` of an arrow function, in a weak collection, in the closure of a package's function, or without `node:inspector`. Throwing for the mere
 presence of such a value failed 7 of 8 valid contending calls, and was undone. The first form is an expected failure in `known_bugs.test.ts`.
-The tester showed that a conditional breakpoint of the inspector can report that `this`. It is not used, because no use keeps all programs of 76334a0 working.
-Let the state be `{ increment: () => ++this.count }`. If `this` is the call's own aggregate, the change must be undone or refused. If it is an ID generator that all calls
-share, 76334a0 is right, an undo repeats IDs, and a refusal fails each contending call. Both programs have the same source, reachable objects and changes.
-Only references from outside the state differ.
+The tester showed that a conditional breakpoint of the inspector can report that `this`. Using it here has not been tried.
+In `{ increment: () => ++this.count }`, `this` may be the call's own aggregate, or an ID generator that all calls share and with which 76334a0 is right.
+A refusal would fail the generator's contending calls, as it does for a closure or a bound function. An undo repeats IDs only if another caller has taken one meanwhile,
+which a comparison detects if `decide` is synchronous (bug-typescript-undo-repeats-ids.md).
 
 Also open: the undo erases what `decide` or, during an `await`, the application has added by name to a module-level table within the state. A registered
 decider tells the two apart by a second call on a copy. Here `decide` may be asynchronous or random, and instances cannot be copied. Throwing the conflict

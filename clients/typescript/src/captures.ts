@@ -10,9 +10,6 @@ const OWN_RECEIVER = /^(?!(async\s*)?(\(|[\w$]+\s*=>))/;
 /** Matches a function of the runtime, but neither a bound one nor one of WebAssembly, whose name is its index. */
 const BUILTIN_SOURCE = /^function [^(\d].*\{ \[native code] }$/;
 
-/** With these a function reaches objects that none of its variables holds. */
-const INDIRECT_NAMES = ["this", "super", "globalThis", "global", "process", "eval", "Function", "import"];
-
 /** Has the internals of clients, which rules cannot use. They hold the results of earlier searches. */
 export const unsearchedObjects = new WeakSet<object>();
 
@@ -21,8 +18,6 @@ export interface Captures {
   nodes: Set<object>;
   /** False if they may reach more: without node:inspector, or through the `this` of an arrow function, which it omits. */
   isComplete: boolean;
-  /** True if the functions name only their own variables and the built-in objects of the language. */
-  isSelfContained: boolean;
   /** The code of the functions among `nodes`, apart from that of the runtime. */
   scriptIds: Set<string>;
 }
@@ -33,12 +28,11 @@ export type SearchCaptures = (roots: unknown[]) => Captures;
 class CaptureSearch implements Captures {
   readonly nodes = new Set<object>();
   isComplete: boolean;
-  isSelfContained: boolean;
   readonly scriptIds = new Set<string>();
   readonly #isHiddenByPrototype = new Map<object | null, boolean>([[null, false]]);
 
   constructor(private readonly inspector?: Inspector) {
-    this.isComplete = this.isSelfContained = inspector !== undefined;
+    this.isComplete = inspector !== undefined;
     for (const { prototype } of [Function, WeakMap, WeakSet, WeakRef]) this.#isHiddenByPrototype.set(prototype, true);
   }
 
@@ -53,10 +47,7 @@ class CaptureSearch implements Captures {
 
   #listReferences(node: object): unknown[] {
     // The traps of a proxy can return new objects without end. Its target and handler reach all that it has.
-    if (this.inspector?.isProxy(node)) {
-      this.isSelfContained = false;
-      return this.inspector.inspectNode(node).internalValues;
-    }
+    if (this.inspector?.isProxy(node)) return this.inspector.inspectNode(node).internalValues;
     const source = typeof node === "function" ? Function.prototype.toString.call(node) : "";
     if (node === globalThis || unsearchedObjects.has(node) || ArrayBuffer.isView(node) || BUILTIN_SOURCE.test(source))
       return [];
@@ -68,11 +59,8 @@ class CaptureSearch implements Captures {
     const isLibrary = url?.includes("node_modules");
     const names = listIdentifiers(source);
     if (names.has("this") && !OWN_RECEIVER.test(source) && !isLibrary) this.isComplete = false;
-    if (hidden?.boundValues[0] || INDIRECT_NAMES.some((name) => names.has(name))) this.isSelfContained = false;
     const readVariable = (name: string) => {
       const scope = hidden?.scopes.find(({ object }) => name in object);
-      // The built-in objects are not enumerable.
-      if (scope && Object.prototype.propertyIsEnumerable.call(scope.object, name)) this.isSelfContained = false;
       return scope ? readProperty(scope.object, name) : [];
     };
     return [
@@ -106,8 +94,8 @@ export async function loadCaptureSearch(): Promise<SearchCaptures> {
     try {
       const search = new CaptureSearch(inspector);
       search.visitRoots(roots);
-      const { nodes, isComplete, isSelfContained, scriptIds } = search;
-      return { nodes, isComplete, isSelfContained, scriptIds };
+      const { nodes, isComplete, scriptIds } = search;
+      return { nodes, isComplete, scriptIds };
     } finally {
       inspector?.disconnect();
     }

@@ -48,11 +48,7 @@ export class Constants {
   #templateCount = 0;
   #discoveredCount = 0;
 
-  /** `isEvolveSelfContained` reports whether each `evolve` gets the application's objects only through its state. */
-  constructor(
-    initialStates: readonly unknown[],
-    private readonly isEvolveSelfContained: () => boolean,
-  ) {
+  constructor(initialStates: readonly unknown[]) {
     for (const state of initialStates) this.#addNodes(state, true);
     this.#selectSiblings();
   }
@@ -60,11 +56,6 @@ export class Constants {
   /** Reports whether checkSmallConstants compares all watched objects. */
   get isSmall(): boolean {
     return this.#watchedSize <= MAX_SMALL_SIZE;
-  }
-
-  /** The number of objects and values that have been watched. */
-  get watchedSize(): number {
-    return this.#watchedSize;
   }
 
   get templateCount(): number {
@@ -81,26 +72,6 @@ export class Constants {
   /** Reports whether `node` is a constant that states have as it is. */
   isShared(node: object): boolean {
     return this.#constants.get(node)?.isTemplate === false;
-  }
-
-  /** Reports whether `node` is a shared part of an initial state, and neither large nor in a large family. */
-  isSmallInitialPart(node: object): boolean {
-    if (this.findIndex(node) === undefined) return false;
-    const { family, snapshot } = this.#constants.get(node)!;
-    return !family.isLarge && snapshot.contents.length <= MAX_SMALL_SIZE;
-  }
-
-  /** Returns `nodes` and the constants that reach them. */
-  findAncestors(nodes: Iterable<object>): Set<object> {
-    const ancestors = new Set(nodes);
-    for (const node of ancestors)
-      for (const { snapshot } of this.#constants.get(node)?.parents ?? []) ancestors.add(snapshot.node);
-    return ancestors;
-  }
-
-  /** Returns the snapshots of the shared constants that have changed. */
-  listSharedChanges(): Snapshot[] {
-    return this.#watched.flatMap(({ snapshot, isTemplate }) => (!isTemplate && snapshot.hasChanged() ? snapshot : []));
   }
 
   /** Must precede each task, since the application may change the objects that `evolve` has put into states. */
@@ -162,9 +133,12 @@ export class Constants {
     return state;
   }
 
-  /** Must follow the exception `cause` of `evolve` on `state`. Finds the frozen constants of which it needs copies. */
-  recordFrozenTargets(state: unknown, evolve: (state: unknown) => unknown, cause: unknown): void {
+  /** Must follow the exception `cause` of `evolve` on `getState()`. Finds the frozen constants of which it needs copies. */
+  recordFrozenTargets(getState: () => unknown, evolve: (state: unknown) => unknown, cause: unknown): void {
     const frozen = this.#watched.filter(({ snapshot, isTemplate }) => !isTemplate && snapshot.hasLostExtensibility());
+    // A changed constant invalidates the fold anyway, and a further call could reverse the change.
+    if (frozen.length === 0 || this.#watched.some(({ snapshot }) => snapshot.hasChanged())) return;
+    const state = getState();
     // The write may depend on the identity of another constant, so the first repetition copies only the siblings of templates.
     for (const isCopied of [({ family }: Constant) => family.hasTemplate, () => true]) {
       if (!frozen.some(isCopied)) continue;
@@ -204,16 +178,11 @@ export class Constants {
       family.hasTemplate = true;
       if (family.isLarge) for (const member of family.members.splice(0)) templates.add(member);
     }
-    this.#watched = this.#watched.filter((constant) => this.#needsComparison(constant));
+    this.#watched = this.#watched.filter(
+      ({ isTemplate, family, index }) => !isTemplate || !family.isLarge || index === undefined,
+    );
     this.#selectSiblings();
     return this.#templateCount > previousCount ? "repeatable" : "impure";
-  }
-
-  #needsComparison({ isTemplate, family, index, snapshot }: Constant): boolean {
-    if (!isTemplate || index === undefined) return true;
-    if (family.isLarge) return false;
-    // No state has a template unless `evolve` takes it by name. Comparing a small one costs less than finding that out.
-    return snapshot.contents.length <= MAX_SMALL_SIZE || !this.isEvolveSelfContained();
   }
 
   #selectSiblings(): void {

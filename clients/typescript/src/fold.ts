@@ -126,7 +126,7 @@ export class FoldRunner {
     if (index >= events.length) return name!;
     const resident = this.residents.findState(name)!;
     const [[state, twin], remaining] = [resident.pair, events.slice(index)];
-    resident.pair = [remaining.reduce(this.#applyEvent, state), remaining.reduce(this.#applyEvent, twin)];
+    resident.pair = [this.#applyEvents(state, remaining, () => twin), remaining.reduce(this.#applyEvent, twin)];
     this.constants.checkSiblings();
     // Discovers the module-level objects that the remaining events have put into a new resident state.
     if (name !== slot.state) this.#encodePair(resident.pair[0], () => resident.pair[1]);
@@ -136,7 +136,7 @@ export class FoldRunner {
 
   /** Returns the state of `slot`, which is not resident, after `events`. */
   #foldBatch(slot: Slot, events: readonly WireEvent[]): string {
-    const computeState = () => events.reduce(this.#applyEvent, this.#readState(slot));
+    const computeState = () => this.#applyEvents(this.#readState(slot), events, () => this.#readState(slot));
     const state = computeState();
     if (typeof state === "number" || typeof state === "boolean") return encodeState(state);
     this.constants.checkSmallConstants();
@@ -168,12 +168,27 @@ export class FoldRunner {
     return { text: shared.length > 0 || hasSymbol(text) ? null : text, pair: [state, twin] };
   }
 
+  /** `getTwin` returns a copy of `state` as it was before `events`, since a failed call may have changed `state`. */
+  #applyEvents(state: unknown, events: readonly WireEvent[], getTwin: () => unknown): unknown {
+    let index = 0;
+    try {
+      for (; index < events.length; index++) state = this.#applyEvent(state, events[index]!);
+      return state;
+    } catch (error) {
+      this.constants.recordFrozenTargets(
+        () => events.slice(0, index).reduce(this.#applyEvent, getTwin()),
+        (copy) => this.fold.evolve(copy, normalizeEvent(events[index]!)),
+        (error as Error).cause,
+      );
+      throw error;
+    }
+  }
+
   readonly #applyEvent = (state: unknown, event: WireEvent): unknown => {
     try {
       const next = refusePromise("evolve", this.fold.evolve(state, normalizeEvent(event)));
       return next === state && !this.constants.hasChangedTemplate ? state : this.constants.detachState(next);
     } catch (cause) {
-      this.constants.recordFrozenTargets(state, (copy) => this.fold.evolve(copy, normalizeEvent(event)), cause);
       const subject = `an event of type "${event.type}" with the tags ${JSON.stringify(event.tags ?? [])}`;
       throw new Error(`evolve of fold "${this.name}" failed with ${formatCause(cause)}, on ${subject}`, { cause });
     }

@@ -53,7 +53,7 @@ function createFrozenCopy(state: unknown, snapshots: Snapshots): unknown {
   return root;
 }
 
-/** The failed call may have changed its state before the refused write, so a repetition can write another key. */
+/** A repetition can write another key, such as a generated ID. */
 function formatWithoutKey(error: unknown): string {
   return formatCause(error).split(" property ")[0]!;
 }

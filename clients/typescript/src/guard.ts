@@ -39,13 +39,11 @@ export class DecisionGuard {
   /** Has the shared objects that finishTask compares. */
   #deferred: Snapshots = new Map();
   #comparedCount = 0;
-  /** Set once a decision may have changed a shared object through its state, other than #writtenParts. */
+  /** Set once a decision may have changed a shared object through its state. */
   #comparesAll = false;
-  /** The small parts of large initial states that `decide` has changed. Their comparison is never deferred. */
-  readonly #writtenParts = new Set<object>();
   /** Cleared once `decide` has had another outcome on views than on real objects. */
   #usesViews = true;
-  #isTaskInvalid = false;
+  #hasDamagedTwin = false;
   #templateCount = 0;
 
   constructor(private readonly constants: Constants) {}
@@ -53,7 +51,6 @@ export class DecisionGuard {
   runDecide<Result extends { fields: string }>(sources: StateSource[], decide: Decide<Result>): Result {
     // What `decide` has changed may have become a template, of which it gets a view or a copy.
     if (this.#usesViews && this.#templateCount !== this.constants.templateCount) this.#comparesAll = false;
-    for (const node of this.#writtenParts) if (!this.constants.isShared(node)) this.#writtenParts.delete(node);
     this.#templateCount = this.constants.templateCount;
     const isDeferred = this.#isDeferring;
     const shared: Snapshots = isDeferred ? this.#deferred : new Map();
@@ -66,19 +63,13 @@ export class DecisionGuard {
       const getResult = captureOutcome(() => decide(readStates((pair) => views.getView(...pair))));
       return views.needsCopy || isProxyRefusal(getResult) ? undefined : getResult;
     };
-    const written = Array.from(this.#writtenParts, (node) => this.#getCurrentSnapshot(node));
-    const compared: Snapshots = isDeferred ? new Map() : shared;
-    const listChanges = () => {
-      if (this.#isDeferring) for (const snapshot of written) compared.set(snapshot.node, snapshot);
-      return this.#measureOverhead(() => listChanged(compared.values()));
-    };
+    const listChanges = () => (isDeferred ? [] : this.#measureOverhead(() => listChanged(shared.values())));
 
     let getResult = this.#usesViews && sources.some(({ pair }) => pair) ? runOnViews() : undefined;
     const isViewResult = getResult !== undefined;
     let changed = listChanges();
     if (!getResult && changed.length === 0) [getResult, changed] = [runOnCopies(), listChanges()];
-    if (!getResult || changed.length > 0)
-      return this.#measureOverhead(() => this.#undoChanges(changed, compared, sources, decide, getResult), !isDeferred);
+    if (!getResult || changed.length > 0) return this.#undoChanges(changed, shared, sources, decide, getResult);
     if (!isViewResult) return getResult();
 
     // `decide` may have caught the exception of a built-in function that refuses a proxy, which no trap sees. It has not
@@ -86,22 +77,17 @@ export class DecisionGuard {
     const outcome = formatOutcome(getResult);
     const getTwinResult = captureOutcome(() => decide(readStates((pair) => pair[1])));
     if (formatOutcome(getTwinResult) !== outcome && formatOutcome(runOnViews() ?? getTwinResult) === outcome)
-      [this.#usesViews, this.#isTaskInvalid, this.#comparesAll] = [false, true, true];
+      [this.#usesViews, this.#hasDamagedTwin, this.#comparesAll] = [false, true, true];
     return getResult();
   }
 
   /** Undoes the changes that no decision has compared. Reports whether the task's results and states are invalid. */
   finishTask(): boolean {
-    const changed = listChanged(this.#deferred.values()).concat(
-      // If `decide` has changed another constant too, that must not become a template.
-      (this.#isDeferring || this.#isTaskInvalid) && this.#writtenParts.size > 0
-        ? this.constants.listSharedChanges()
-        : [],
-    );
+    const changed = listChanged(this.#deferred.values());
     for (const snapshot of changed) snapshot.restoreNode();
-    const isInvalid = changed.length > 0 || this.#isTaskInvalid;
+    const isInvalid = changed.length > 0 || this.#hasDamagedTwin;
     this.#comparesAll ||= changed.length > 0;
-    [this.#deferred, this.#comparedCount, this.#isTaskInvalid] = [new Map(), 0, false];
+    [this.#deferred, this.#comparedCount, this.#hasDamagedTwin] = [new Map(), 0, false];
     this.overheadMs = 0;
     return isInvalid;
   }
@@ -110,10 +96,10 @@ export class DecisionGuard {
     return !this.#comparesAll && this.#comparedCount > MAX_COMPARED_COUNT;
   }
 
-  #measureOverhead<Value>(compute: () => Value, isOverhead = true): Value {
+  #measureOverhead<Value>(compute: () => Value): Value {
     const start = performance.now();
     const value = compute();
-    if (isOverhead && !this.#comparesAll) this.overheadMs += performance.now() - start;
+    if (!this.#comparesAll) this.overheadMs += performance.now() - start;
     return value;
   }
 
@@ -145,26 +131,20 @@ export class DecisionGuard {
 
   /** Returns the result of `decide` on states that have copies of the shared objects that it changes through them.
    * `getResult` is absent if the call that made the changes has stopped for lack of a copy. */
-  #undoChanges<Result extends { fields: string }>(
+  #undoChanges<Result>(
     changed: Snapshot[],
     shared: Snapshots,
     sources: StateSource[],
     decide: Decide<Result>,
     getResult?: () => Result,
   ): Result {
-    const [isPartial, getFirstResult] = [this.#isDeferring, getResult];
     const detached = new Set<object>();
     const visitShared = (node: object) => this.#addSnapshots(node, shared);
     const runDetached = (nodes: Iterable<object>, copyValue = copyNodes) =>
       decide(
         sources.map((source) => {
           const state = source.copyState(visitShared);
-          const ancestors = this.constants.findAncestors(nodes);
-          const snapshots = takeSnapshots(state, (node) => {
-            const isUnrelated =
-              this.#isDeferring && this.constants.findIndex(node) !== undefined && !ancestors.has(node);
-            return isUnrelated ? undefined : (shared.get(node) ?? new Snapshot(node));
-          });
+          const snapshots = takeSnapshots(state, (node) => shared.get(node) ?? new Snapshot(node));
           return copyValue(state, findAncestors(nodes, snapshots), snapshots);
         }),
       );
@@ -174,21 +154,11 @@ export class DecisionGuard {
       const undone = nodes.filter((node) => repetition.undone.has(node) && !detached.has(node));
       for (const snapshot of changed) if (!repetition.undone.has(snapshot.node)) this.constants.acceptChange(snapshot);
       if (undone.length === 0 && getResult) break;
-      for (const node of undone) {
-        detached.add(node);
-        if (this.constants.watchedSize > MAX_COMPARED_COUNT && this.constants.isSmallInitialPart(node))
-          this.#writtenParts.add(node);
-        else this.#comparesAll = true;
-      }
+      this.#comparesAll ||= undone.length > 0;
+      for (const node of undone) detached.add(node);
       for (const node of nodes) shared.set(node, this.#getCurrentSnapshot(node));
       getResult = undone.length === nodes.length ? repetition.getResult : captureOutcome(() => runDetached(detached));
     }
-    // The repetition may have seen a change by the first call to an object that was not compared.
-    if (
-      isPartial &&
-      (this.#comparesAll || !getFirstResult || formatOutcome(getFirstResult) !== formatOutcome(getResult!))
-    )
-      this.#isTaskInvalid = this.#comparesAll = true;
     return getResult!();
   }
 }

@@ -30,8 +30,6 @@ interface RemoteProperty {
 
 export interface HiddenValues {
   privateValues: unknown[];
-  /** The name of each of `privateValues`, with its `#`. */
-  privateNames: string[];
   /** The objects in internal slots, apart from `scopes`. */
   internalValues: unknown[];
   /** The target, `this` and arguments of a bound function. */
@@ -93,7 +91,6 @@ export class Inspector {
     const getSlot = (name: string) => internalValues[slots.findIndex((slot) => slot.name === name)];
     return {
       privateValues,
-      privateNames: fields.map(({ name }) => name),
       internalValues,
       boundValues: [
         getSlot("[[TargetFunction]]"),
@@ -103,15 +100,6 @@ export class Inspector {
       scopes: Array.from((this.#bridge.pop() ?? []) as HiddenValues["scopes"]),
       scriptId: location?.scriptId,
     };
-  }
-
-  /** Has no effect if the runtime refuses the assignment, as it does if two classes of `node` declare `name`. */
-  resetPrivateField(node: object, name: string, value: null | undefined): void {
-    Reflect.set(globalThis, BRIDGE_NAME, node);
-    // Only replMode accepts a private name outside its class. It assigns synchronously, but may answer later.
-    const request = { expression: `${BRIDGE_NAME}.${name} = ${value}`, replMode: true, silent: true };
-    this.session.post("Runtime.evaluate", request, () => {});
-    Reflect.deleteProperty(globalThis, BRIDGE_NAME);
   }
 
   /** The hash of a WebAssembly script is that of an empty text, so this returns its bytes. */

@@ -76,12 +76,7 @@ export class Rules {
     readonly searchCaptures: SearchCaptures,
     private readonly trustsDecide: boolean,
   ) {
-    const folds = Object.values(decider.folds);
-    let isSelfContained: boolean | undefined;
-    this.#constants = new Constants(
-      folds.map((fold) => fold.initialState),
-      () => (isSelfContained ??= searchCaptures(folds.map((fold) => fold.evolve)).isSelfContained),
-    );
+    this.#constants = new Constants(Object.values(decider.folds).map((fold) => fold.initialState));
     this.#guard = new DecisionGuard(this.#constants);
     for (const [name, fold] of Object.entries(decider.folds)) {
       this.#foldNames.set(fold, name);

@@ -1,6 +1,5 @@
 // Client.decide folds into the caller's own objects, which may be instances of classes. After a conflict it must undo
-// what `decide` has changed. Of the values that reflection cannot write, it resets only the private fields that were unset,
-// such as memos. A change to any other is detected, and prevents the repetition.
+// what `decide` has changed. It cannot write a private field or a variable of a closure, so it finds out whether it would have to.
 
 import { unsearchedObjects } from "./captures.js";
 import { haveSameElements, isNode, OPAQUE } from "./graph.js";
@@ -17,13 +16,6 @@ interface ClassInfo {
   weakMaps: WeakMap<any, unknown>[];
 }
 
-/** A private field, or the entry of an instance in a weak map of its class. */
-interface PrivateField {
-  value: unknown;
-  /** Tries to restore `value`, which must be null or undefined. */
-  resetValue(): void;
-}
-
 const classesByPrototype = new WeakMap<object, ClassInfo>();
 
 /** Tells for a function whether it is code of the runtime or of a package. */
@@ -33,13 +25,12 @@ const libraryFunctions = new WeakMap<Function, boolean>();
 export class UndoLog {
   readonly #snapshots: Snapshots = new Map();
   readonly #hiddenValues = new Map<object, unknown[]>();
-  readonly #privateFields = new Map<object, PrivateField[]>();
-  /** The private fields that `decide` has changed, by instance. */
-  readonly #changedFields = new Map<object, PrivateField[]>();
   /** What closures of the state hold. It may belong to others, so it is compared but not restored. */
   readonly #captured: Snapshots = new Map();
   readonly #pendingCaptures: unknown[] = [];
   #changed: Snapshot[] = [];
+  /** The objects of #changed as `decide` has left them. */
+  #finalSnapshots: Snapshot[] = [];
   /** The reason why the changes cannot be undone. */
   #obstacle?: string;
   #inspector?: Inspector;
@@ -59,16 +50,12 @@ export class UndoLog {
   /** Must follow `decide` directly. A later change to an object that the state shares is that of another caller. */
   recordChanges(): void {
     this.#changed = listChanged(this.#snapshots.values());
+    this.#finalSnapshots = this.#changed.map(({ node }) => new Snapshot(node));
     if (listChanged(this.#captured.values()).length > 0) this.#obstacle = "decide has changed an object of a closure";
     try {
       for (const [node, values] of this.#hiddenValues)
-        if (!haveSameElements(this.#readHiddenValues(node), values)) this.#recordObstacle(node);
-      for (const node of this.#privateFields.keys()) {
-        const fields = this.#listChangedFields(node);
-        if (fields.length > 0) this.#changedFields.set(node, fields);
-        // Restoring a counter of an instance that other calls share would repeat its numbers.
-        if (fields.some(({ value }) => value !== undefined && value !== null)) this.#recordObstacle(node);
-      }
+        if (!haveSameElements(this.#readHiddenValues(node), values))
+          this.#obstacle ??= `decide has changed a private field, an entry or a variable of a ${node.constructor?.name}`;
     } finally {
       this.#disconnectInspector();
     }
@@ -76,27 +63,11 @@ export class UndoLog {
 
   /** Returns the reason why the state is not as before, if it is not. */
   undoChanges(): string | undefined {
+    // A restore would erase the other caller's change too, so a shared generator would repeat its IDs.
+    if (listChanged(this.#finalSnapshots).length > 0) return "decide and another caller have changed the same object";
     for (const snapshot of this.#changed)
       if (!snapshot.restoreNode()) this.#obstacle ??= "decide has changed and frozen an object";
-    try {
-      for (const [node, fields] of this.#changedFields) {
-        if (this.#obstacle) break;
-        for (const field of fields) field.resetValue();
-        if (this.#listChangedFields(node).length > 0) this.#recordObstacle(node);
-      }
-    } finally {
-      this.#disconnectInspector();
-    }
     return this.#obstacle;
-  }
-
-  #recordObstacle(node: object): void {
-    this.#obstacle ??= `decide has changed a private field, an entry or a variable of a ${node.constructor?.name}`;
-  }
-
-  #listChangedFields(node: object): PrivateField[] {
-    const current = this.#readPrivateFields(node);
-    return this.#privateFields.get(node)!.filter(({ value }, index) => !Object.is(value, current[index]?.value));
   }
 
   #recordValues(pending: unknown[], snapshots: Snapshots): void {
@@ -120,9 +91,7 @@ export class UndoLog {
         const values = this.#readHiddenValues(node);
         this.#hiddenValues.set(node, values);
         const target = typeof node === "function" ? this.#pendingCaptures : pending;
-        const fields = this.#readPrivateFields(node);
-        if (fields.length > 0) this.#privateFields.set(node, fields);
-        for (const value of [...values, ...fields.map(({ value }) => value)]) if (isNode(value)) target.push(value);
+        for (const value of values) if (isNode(value)) target.push(value);
       }
     }
   }
@@ -146,31 +115,17 @@ export class UndoLog {
     if (typeof node === "function") return this.#readClosure(node);
     // Reading searchParams fills a private field.
     if (Object.getPrototypeOf(node) === URL.prototype) return [(node as URL).href];
+    const { hasPrivateFields, weakMaps } = this.#getClassInfo(node);
     return [
       ...Reflect.ownKeys(node).flatMap((key) => Object.getOwnPropertyDescriptor(node, key)?.get ?? []),
+      ...(hasPrivateFields ? this.#getInspector()!.inspectNode(node).privateValues : []),
+      ...weakMaps.map((weakMap) => weakMap.get(node)),
       ...(node instanceof Map ? [...Map.prototype.entries.call(node)].flat() : []),
       ...(node instanceof Set ? Set.prototype.values.call(node) : []),
       ...(node instanceof Date ? [Date.prototype.getTime.call(node)] : []),
       ...(node instanceof DataView ? [node.buffer] : []),
       ...(node instanceof ArrayBuffer ? new Uint8Array(node) : []),
     ];
-  }
-
-  #readPrivateFields(node: object): PrivateField[] {
-    if (typeof node === "function" || Object.getPrototypeOf(node) === URL.prototype) return [];
-    const { hasPrivateFields, weakMaps } = this.#getClassInfo(node);
-    const fields = weakMaps.map((weakMap): PrivateField => {
-      const [value, hasEntry] = [weakMap.get(node), weakMap.has(node)];
-      return { value, resetValue: () => (hasEntry ? weakMap.set(node, value) : weakMap.delete(node)) };
-    });
-    if (!hasPrivateFields) return fields;
-    const { privateNames, privateValues } = this.#getInspector()!.inspectNode(node);
-    for (const [index, name] of privateNames.entries()) {
-      const value = privateValues[index];
-      const resetValue = () => this.#getInspector()?.resetPrivateField(node, name, value === null ? null : undefined);
-      fields.push({ value, resetValue });
-    }
-    return fields;
   }
 
   /** Returns what `closure` is bound to, and the variables of enclosing functions and blocks that it names. */

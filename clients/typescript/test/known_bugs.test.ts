@@ -90,6 +90,24 @@ test("Client.decide keeps a table in its state that decide fills by name, or thr
     assert.deepEqual(prices, [5], "the table is erased");
   }));
 
+test("Client.decide keeps another caller's change during an await of decide, or throws the conflict", () =>
+  expectKnownBug(/the counter is rewound/, async () => {
+    const [client, tags, counter] = [createClient<Event>(), ["counter"], { lastId: 0 }];
+    const events = [{ type: "Issued", tags }];
+    let otherCall: Promise<number> | undefined;
+    const outcome = client.decide({
+      query: { items: [{ tags }] },
+      initialState: { counter },
+      evolve: (state) => state,
+      async decide() {
+        await (otherCall ??= client.append({ events }).then(() => ++counter.lastId));
+        return { events, result: null };
+      },
+    });
+    await outcome.catch((error) => assert.equal(error.code, "conflict"));
+    assert.equal(counter.lastId, 1, "the counter is rewound");
+  }));
+
 /** Each has the size of a state, and the events that give it a layout from a cache and sell a seat. */
 const UNSEEN_CHANGES = {
   "the call that first takes it": [0, ["Sold"]],

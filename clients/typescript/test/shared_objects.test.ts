@@ -186,33 +186,34 @@ for (const [description, addQueue, isRefused] of [
   });
 }
 
-const formatSeat = (index: number) => `seat${index}`;
+testKnownBug(
+  "a task does not visit a large initial object of which states have copies",
+  /visits of the initial seats/,
+  async (context) => {
+    const seats = createVisitCounter(Object.fromEntries(listIndexes(1000).map((index) => [`seat${index}`, false])));
+    const shop = await registerRules<any>(context, {
+      initialState: { seats: seats.node },
+      evolve: (state, { data }) => ((state.seats[`seat${data}`] = true), state),
+      observe: ([state], { data }) => state.seats[`seat${data}`],
+    });
+    for (const data of [0, 1, 2]) await shop.getResult("a", { data });
+    seats.visitCount = 0;
+    for (const index of listIndexes(20)) assert.equal(await shop.getResult("a", { data: 3 + index }), false);
+    assert.ok(seats.visitCount < 20, `${seats.visitCount} visits of the initial seats`);
+  },
+);
 
-for (const [description, evolve, symptom] of [
-  ["only its parameters", (state: any, { data }: any) => ((state.seats[`seat${data}`] = true), state), undefined],
-  [
-    "a helper",
-    (state: any, { data }: any) => ((state.seats[formatSeat(data)] = true), state),
-    /visits of the initial seats/,
-  ],
-] as const) {
-  testKnownBug(
-    `a task does not visit a large initial object of which states have copies, if evolve names ${description}`,
-    symptom,
-    async (context) => {
-      const seats = createVisitCounter(Object.fromEntries(listIndexes(1000).map((index) => [`seat${index}`, false])));
-      const shop = await registerRules<any>(context, {
-        initialState: { seats: seats.node },
-        evolve,
-        observe: ([state], { data }) => state.seats[`seat${data}`],
-      });
-      for (const data of [0, 1, 2]) await shop.getResult("a", { data });
-      seats.visitCount = 0;
-      for (const index of listIndexes(20)) assert.equal(await shop.getResult("a", { data: 3 + index }), false);
-      assert.ok(seats.visitCount < 20, `${seats.visitCount} visits of the initial seats`);
-    },
-  );
-}
+test("a change by decide to a large initial array of which states have copies does not stay", async (context) => {
+  const layout = createLayout();
+  const shop = await registerRules(context, {
+    initialState: { seats: layout },
+    evolve: (state, { data }) => ((state.seats[data] = true), state),
+    observe: ([state], { isPreview }) => isPreview && ((state!.seats = layout)[1] = true),
+  });
+  await shop.getResult("a", { data: 0 });
+  await shop.getResult("a", { isPreview: true }).catch((error) => assert.equal(error.code, "decider_failed"));
+  assert.equal(layout.indexOf(true), -1);
+});
 
 test("a large initial array stays intact if evolve takes it from a variable that is set late", async (context) => {
   const layout = createLayout();
@@ -299,6 +300,23 @@ test("evolve can refuse an event by the identity of a frozen array whose copy it
     });
 });
 
+for (const seatCount of [2, SEAT_COUNT]) {
+  test(`evolve can write a frozen array after it has marked one of ${seatCount} seats as sold`, async (context) => {
+    const shop = await registerRules<any>(context, {
+      initialState: { seats: Array(seatCount).fill(false), buyers: [] },
+      evolve(state, { data: { seat, buyer } }) {
+        if (state.seats[seat]) return state;
+        state.seats[seat] = true;
+        if (buyer) state.buyers.push(buyer);
+        return state;
+      },
+      observe: ([state]) => [...Object.freeze(state.buyers)],
+    });
+    for (const data of [{ seat: 0 }, { seat: 1, buyer: "ada" }]) await shop.getResult("a", { data });
+    assert.deepEqual([await shop.getResult("a"), await shop.getResult("b")], [["ada"], []]);
+  });
+}
+
 test("evolve can write a frozen object under a key that differs in each call", async (context) => {
   const shop = await registerRules<any>(context, {
     initialState: { lastId: 0, buyers: {} },
@@ -360,18 +378,42 @@ test("a fold does not visit an unchanged initial array for each event", async (c
   assert.ok(prices.visitCount < 500, `${prices.visitCount} visits of the prices`);
 });
 
-test("a decide that changes an initial array that evolve replaces does not visit a catalog for each command", async (context) => {
-  const catalog = createVisitCounter({ layout: createLayout() });
-  const shop = await registerRules(context, {
-    initialState: { catalog: catalog.node, lines: [] as number[] },
-    evolve: (state, { data }) => ({ ...state, lines: [...state.lines, data] }),
-    observe: ([state]) => state!.catalog && state!.lines.push(0),
-  });
-  assert.equal(await shop.getResult("a"), 1);
-  catalog.visitCount = 0;
-  assert.deepEqual(await Promise.all(listIndexes(100).map(() => shop.getResult("a"))), Array(100).fill(1));
-  assert.ok(catalog.visitCount < 200, `${catalog.visitCount} visits of the catalog`);
-});
+testKnownBug(
+  "a decide that changes an initial array that evolve replaces does not visit a catalog for each command",
+  /visits of the catalog/,
+  async (context) => {
+    const catalog = createVisitCounter({ layout: createLayout() });
+    const shop = await registerRules(context, {
+      initialState: { catalog: catalog.node, lines: [] as number[] },
+      evolve: (state, { data }) => ({ ...state, lines: [...state.lines, data] }),
+      observe: ([state]) => state!.catalog && state!.lines.push(0),
+    });
+    assert.equal(await shop.getResult("a"), 1);
+    catalog.visitCount = 0;
+    assert.deepEqual(await Promise.all(listIndexes(100).map(() => shop.getResult("a"))), Array(100).fill(1));
+    assert.ok(catalog.visitCount < 200, `${catalog.visitCount} visits of the catalog`);
+  },
+);
+
+testRounds(
+  "after decide has changed an initial array, a reversed change to another shows in no decision",
+  undefined,
+  async (context) => {
+    const shop = await registerRules<any>(context, {
+      initialState: { lines: [], holds: [], layout: createLayout() },
+      evolve: (state) => state,
+      observe([{ lines, holds }], { index }) {
+        if (index === undefined) lines.push(0);
+        if (index === LAST_INDEX - 2) holds[0] = "ada";
+        if (index === LAST_INDEX) holds.length = 0;
+        return holds.length;
+      },
+    });
+    await shop.getResult("a");
+    const results = await Promise.all(listIndexes(LAST_INDEX + 1).map((index) => shop.getResult("a", { index })));
+    assert.equal(results[LAST_INDEX - 1], 0, "a decision has seen the hold of another");
+  },
+);
 
 /** Each changes a state after `decide` has added to its lines, and returns true if it finds no earlier change. */
 const FURTHER_CHANGES: Record<string, (state: any) => boolean> = {

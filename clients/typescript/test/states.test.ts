@@ -345,11 +345,8 @@ const AGGREGATES: Record<string, () => { increment(): number }> = {
     })(),
   "a weak map": () =>
     new (class {
-      constructor() {
-        soldCounts.set(this, 0);
-      }
       increment() {
-        return soldCounts.set(this, soldCounts.get(this)! + 1).get(this)!;
+        return soldCounts.set(this, (soldCounts.get(this) ?? 0) + 1).get(this)!;
       }
     })(),
   "a closure": (count = 0) => ({ increment: () => ++count }),
@@ -430,11 +427,44 @@ const MEMOS: Record<string, () => { getTotal(total: number): number }> = {
 };
 
 for (const [name, createMemo] of Object.entries(MEMOS)) {
-  test(`Client.decide decides again after reading a memo in ${name}`, async () => {
+  const symptom = name === "a new property of an instance" ? undefined : /cannot be repeated/;
+  testKnownBug(`Client.decide decides again after reading a memo in ${name}`, symptom, async () => {
     let executionCount = 0;
     assert.equal((await decideWithConflict(createMemo(), (memo) => memo.getTotal(++executionCount))).result, 2);
   });
 }
+
+test("a conflict does not restart a generator whose private counter was unset", async () => {
+  const generator = new (class {
+    #lastId?: number;
+    generateId() {
+      return (this.#lastId = (this.#lastId ?? 0) + 1);
+    }
+  })();
+  const ids: number[] = [];
+  await decideWithConflict({ generator }, (state) => {
+    // Another caller takes an ID during the append.
+    setImmediate(() => ids.push(generator.generateId()));
+    return state.generator.generateId();
+  }).catch((error) => assert.equal(error.code, "conflict"));
+  ids.push(generator.generateId(), generator.generateId());
+  assert.deepEqual(ids, [...new Set(ids)]);
+});
+
+test("a conflict does not undo another caller's change to an object in a private field", async () => {
+  const generator = new (class {
+    #counter = { lastId: 0 };
+    generateId() {
+      return ++this.#counter.lastId;
+    }
+  })();
+  const outcome = decideWithConflict({ generator }, (state) => {
+    setImmediate(() => generator.generateId());
+    return state.generator.generateId();
+  });
+  await assert.rejects(outcome, { code: "conflict", message: /another caller/ });
+  assert.equal(generator.generateId(), 3);
+});
 
 test("Client.decide keeps a memo whose flag it cannot reset", async () => {
   const basket = new (class {

@@ -966,7 +966,7 @@ type AppendResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FirstPosition uint64                 `protobuf:"varint,1,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
 	LastPosition  uint64                 `protobuf:"varint,2,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
-	// Set when an earlier call with the same idempotency key committed.
+	// Set when an earlier attempt with the same idempotency key committed, which may belong to this call.
 	Duplicate     bool `protobuf:"varint,3,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
