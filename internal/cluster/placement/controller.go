@@ -136,7 +136,8 @@ func (c *Controller) recordRelayedHeartbeat(id protocol.NodeID) {
 
 // MarkUnreachableNodes returns m as if the heartbeats of the nodes that cannot reach the
 // leader were not relayed. Raft's messages are not, so such a node cannot be a voter.
-// Nor can one with a full disk become one: as a learner it would block every other candidate.
+// A node that reports a full disk becomes one only if there is no other candidate, which it could block as a learner.
+// That report starts at the replica's MinFreeBytes, so the Raft log may still fit.
 func (c *Controller) MarkUnreachableNodes(m *protocol.ClusterMap) *protocol.ClusterMap {
 	if len(c.relayedSince)+len(c.planner.diskFullUntil) == 0 {
 		return m
@@ -146,6 +147,11 @@ func (c *Controller) MarkUnreachableNodes(m *protocol.ClusterMap) *protocol.Clus
 		if node := marked.FindNode(id); node != nil {
 			node.Down, node.Dead = true, node.Dead || c.env.Now()-since >= c.config.DeadTimeout
 		}
+	}
+	if !slices.ContainsFunc(marked.Nodes, func(node protocol.Node) bool {
+		return isEligible(&node, protocol.RoleSequencer) && c.planner.diskFullUntil[node.ID] == 0 && getMembership(m, node.ID) != membershipVoter
+	}) {
+		return marked
 	}
 	for id := range c.planner.diskFullUntil {
 		if node := marked.FindNode(id); node != nil && getMembership(m, id) != membershipVoter {

@@ -33,6 +33,19 @@ func TestShrinkingGroupDropsTheVoterThatIsDown(t *testing.T) {
 	}
 }
 
+func TestOnlyCandidateReplacesADeadVoterDespiteAFullDisk(t *testing.T) {
+	f := newFixture(t, newTestMap(t, 4, 4, 4, 1))
+	dead := f.clusterMap.FindNode(f.clusterMap.Voters[0].Node)
+	dead.Down, dead.Dead = true, true
+	expected := ChooseVoters(f.clusterMap)
+	require.NotContains(t, expected, dead.ID)
+	for _, id := range expected {
+		f.fullNode = id
+		f.reportProgress(*f.clusterMap.FindNode(id), 0)
+		require.Equal(t, expected, ChooseVoters(f.controller.MarkUnreachableNodes(f.clusterMap)))
+	}
+}
+
 func TestNodeWithAFullDiskKeepsItsVoteButGainsNone(t *testing.T) {
 	f := newFixture(t, newTestMap(t, 7, 7, 7, 1))
 	f.clusterMap.FindNode(f.clusterMap.Voters[0].Node).Draining = true
