@@ -26,6 +26,8 @@ type Config struct {
 	IsLogCurrent bool
 	// Seeds are the configured seeds and KnownVoters, the voters that the data directory names outside Directory. KnownPeers are the other nodes that it names.
 	Seeds, KnownVoters, KnownPeers []protocol.NodeID
+	// KnownVersion has the RecoveryCount and Version of the map that named those nodes, or zeros if they are unknown.
+	KnownVersion protocol.Roster
 	// IdentifySeed is that of membership.Config, except that done runs as a step of the sequencer.
 	IdentifySeed func(seed protocol.NodeID, done func([]protocol.NodeID))
 	// GetPeerProcesses is that of the transport, or nil if that does not tell processes apart.

@@ -112,7 +112,7 @@ func TestFormerVotersWithoutARosterFileAskTheNodesOfTheirIdentity(t *testing.T) 
 	for _, hasKnownVoters := range []bool{false, true} {
 		require.NoError(t, restartFormerVoters(t, func(former *testNode, clusterMap *protocol.ClusterMap) {
 			if voters := former.listOtherVotersOf(new(clusterMap.GetRoster())); hasKnownVoters {
-				former.config.KnownVoters = voters
+				former.config.KnownVoters, former.config.KnownVersion = voters, protocol.Roster{Version: clusterMap.Version}
 			} else {
 				former.config.KnownPeers = voters
 			}
@@ -136,6 +136,26 @@ func TestAbsentNodeOfTheIdentityIsAwaitedOnlyWithoutALeader(t *testing.T) {
 	require.Contains(t, c.nodes[0].Status().Problems[0].Description, "[node3]")
 	c.addNode()
 	c.requireConvergedHead(0)
+}
+
+func TestIdentityThatPredatesADrainDelaysNoRestart(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	leader, followers := c.waitForLeader()
+	drained, version := followers[0], leader.roster.Version
+	drained.cutPower()
+	c.replaceVoter(drained)
+	c.waitForRemoval(drained)
+	c.commitEvents(5)
+
+	voters := c.listRunningNodes()
+	for _, voter := range voters {
+		voter.cutPower()
+	}
+	c.config.KnownVoters, c.config.KnownVersion = []protocol.NodeID{leader.id, drained.id, followers[1].id}, protocol.Roster{Version: version}
+	for _, voter := range voters {
+		c.startNode(voter, voter.fs)
+	}
+	c.requireConvergedHead(5)
 }
 
 func TestRosterOfALaterHistoryReplacesAStoredOneWithAHigherVersion(t *testing.T) {

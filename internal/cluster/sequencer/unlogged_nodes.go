@@ -32,6 +32,10 @@ func (s *Sequencer) listAwaitedUnloggedNodes() []protocol.NodeID {
 	if s.member != nil || !s.isInRoster() || s.isOnlyVoterOfRoster() {
 		return nil
 	}
+	// After a failed write, as on a full disk, the identity is older than the log and may name drained nodes.
+	if known := &s.config.KnownVersion; known.Version != 0 && !known.IsNewerThan(&s.roster) {
+		return nil
+	}
 	for _, report := range s.recovery.reports {
 		if report.hasLeader {
 			return nil

@@ -35,6 +35,9 @@ type identity struct {
 	KnownPeers []protocol.NodeID `json:"knownPeers"`
 	// KnownVoters tell a sequencer with an older directory whom to ask.
 	KnownVoters []protocol.NodeID `json:"knownVoters,omitempty"`
+	// RecoveryCount and MapVersion identify the map from which both lists were taken.
+	RecoveryCount uint64 `json:"recoveryCount,omitempty"`
+	MapVersion    uint64 `json:"mapVersion,omitempty"`
 	// Initializers have queried the node for an init. They are dropped once it has registered.
 	Initializers []protocol.NodeID `json:"initializers,omitempty"`
 	// ChosenVoters has the voters of each init that ran on the node, for as long.
@@ -109,6 +112,7 @@ func (n *Node) updateIdentity() {
 		slices.Equal(updated.KnownVoters, n.identity.KnownVoters) {
 		return
 	}
+	updated.RecoveryCount, updated.MapVersion = clusterMap.GetRoster().RecoveryCount, clusterMap.Version
 	updated.Initializers, updated.ChosenVoters = nil, nil
 	n.storeIdentity(updated, func(err error) {
 		if err != nil {

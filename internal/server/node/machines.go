@@ -146,6 +146,7 @@ func (n *Node) startSequencer(loop *eventloop.Loop) error {
 		Seeds:          append(n.listConfiguredSeeds(), n.identity.KnownVoters...),
 		KnownVoters:    n.identity.KnownVoters,
 		KnownPeers:     n.identity.KnownPeers,
+		KnownVersion:   protocol.Roster{RecoveryCount: n.identity.RecoveryCount, Version: n.identity.MapVersion},
 		IdentifySeed:   n.newSeedIdentifier(loop),
 
 		GetPeerProcesses: n.transport.GetPeerProcesses,
