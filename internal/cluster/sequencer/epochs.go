@@ -24,7 +24,13 @@ const forcedEpochIncrement = 1 << 32
 func (s *Sequencer) getOwnEpoch() protocol.Epoch { return s.epochs.FindEpoch(s.env.Address().Node) }
 
 func (s *Sequencer) claimEpoch(increment uint64) {
-	s.setEpoch(protocol.Epoch{Node: s.env.Address().Node, Number: s.getOwnEpoch().Number + increment, Nonce: s.startNonce})
+	number := s.getOwnEpoch().Number
+	if s.memberID >= firstJoinedMemberID {
+		// The voters drop the epoch of a removed member, but an absent former voter keeps it. The member
+		// ID follows the log index, which grows with each registered start, so it exceeds that epoch.
+		number = max(number, s.roster.RecoveryCount*forcedEpochIncrement+s.memberID)
+	}
+	s.setEpoch(protocol.Epoch{Node: s.env.Address().Node, Number: number + increment, Nonce: s.startNonce})
 }
 
 // isEpochNeeded reports whether node is this one or a member. Raft's quorum is that of the applied map, which may be behind the roster.

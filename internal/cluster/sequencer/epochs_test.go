@@ -122,3 +122,40 @@ func TestReportOfAReplacedProcessExpires(t *testing.T) {
 	c.isDeliverable = nil
 	c.requireConvergedHead(0)
 }
+
+func TestEpochOfAnEarlierMembershipDoesNotReplaceAVoter(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	_, followers := c.waitForLeader()
+	readded := followers[0]
+	c.startNode(readded, readded.copyDisk())
+	c.waitUntilConverged()
+	formerVoterRequest := &protocol.RecoveryRequest{Roster: readded.roster, Epochs: readded.epochs}
+	registerNode := func(node *testNode, nonce uint64, roles protocol.Roles) {
+		leader, _ := c.waitForLeader()
+		info := buildNodeInfo(node.id)
+		info.Roles = roles
+		leader.Step(protocol.Address{Node: node.id}, &protocol.Register{Info: info, Nonce: nonce, MapVersion: leader.roster.Version})
+		c.runFor(100 * time.Millisecond)
+	}
+	successor := c.addNode()
+	registerNode(successor, 1, protocol.RoleSequencer)
+	registerNode(readded, 2, protocol.RoleStorage)
+	c.waitForRemoval(readded)
+	readded.cutPower()
+	c.commitEvents(2)
+	c.runFor(100 * time.Millisecond)
+	// The next claim drops the epoch of the removed member.
+	c.startNode(followers[1], followers[1].copyDisk())
+	c.waitUntilConverged()
+	for _, node := range c.listRunningNodes() {
+		require.Zero(t, node.epochs.FindEpoch(readded.id))
+	}
+
+	c.startNode(readded, vfs.NewCrashableMem())
+	registerNode(readded, 3, protocol.RoleStorage|protocol.RoleSequencer)
+	registerNode(successor, 4, protocol.RoleStorage)
+	c.waitForRemoval(successor)
+	require.NotNil(t, readded.member)
+	readded.Step(getSequencerAddress("former"), formerVoterRequest)
+	require.NotNil(t, readded.member, "the voter has left Raft")
+}
