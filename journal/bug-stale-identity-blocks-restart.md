@@ -10,4 +10,4 @@
 
 **Test.** `sequencer.TestIdentityThatPredatesADrainDelaysNoRestart`.
 
-**Cost.** Two fields in the identity of data format 5. An identity of format 4 has no version, so its nodes are still awaited.
+**Cost.** Two fields in the identity of data format 5. An identity of format 4 has no version, so its nodes are still awaited at the upgrade: `TestUnversionedIdentityThatPredatesADrainDelaysNoRestart` is the expected failure.

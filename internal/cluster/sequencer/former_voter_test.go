@@ -138,7 +138,8 @@ func TestAbsentNodeOfTheIdentityIsAwaitedOnlyWithoutALeader(t *testing.T) {
 	c.requireConvergedHead(0)
 }
 
-func TestIdentityThatPredatesADrainDelaysNoRestart(t *testing.T) {
+// restartWithStaleIdentities drains a voter, and restarts the others after setIdentity has received the earlier voters and map version.
+func restartWithStaleIdentities(t *testing.T, setIdentity func(config *Config, voters []protocol.NodeID, version uint64)) *testCluster {
 	c := startCluster(t, 3, Config{})
 	leader, followers := c.waitForLeader()
 	drained, version := followers[0], leader.roster.Version
@@ -151,11 +152,30 @@ func TestIdentityThatPredatesADrainDelaysNoRestart(t *testing.T) {
 	for _, voter := range voters {
 		voter.cutPower()
 	}
-	c.config.KnownVoters, c.config.KnownVersion = []protocol.NodeID{leader.id, drained.id, followers[1].id}, protocol.Roster{Version: version}
+	setIdentity(&c.config, []protocol.NodeID{leader.id, drained.id, followers[1].id}, version)
 	for _, voter := range voters {
 		c.startNode(voter, voter.fs)
 	}
-	c.requireConvergedHead(5)
+	return c
+}
+
+func TestIdentityThatPredatesADrainDelaysNoRestart(t *testing.T) {
+	restartWithStaleIdentities(t, func(config *Config, voters []protocol.NodeID, version uint64) {
+		config.KnownVoters, config.KnownVersion = voters, protocol.Roster{Version: version}
+	}).requireConvergedHead(5)
+}
+
+// An identity of data format 4 has no version. This one names a peer whose drain has removed it from the map.
+func TestUnversionedIdentityThatPredatesADrainDelaysNoRestart(t *testing.T) {
+	c := restartWithStaleIdentities(t, func(config *Config, voters []protocol.NodeID, _ uint64) {
+		config.KnownPeers = slices.Concat(voters, []protocol.NodeID{"removed"})
+	})
+	c.runFor(5 * time.Second)
+	var checkError error
+	if !slices.ContainsFunc(c.listRunningNodes(), func(node *testNode) bool { return node.leader != nil }) {
+		checkError = errors.New("the voters elect no leader")
+	}
+	knownbug.Expect(t, "the voters elect no leader", checkError)
 }
 
 func TestRosterOfALaterHistoryReplacesAStoredOneWithAHigherVersion(t *testing.T) {
