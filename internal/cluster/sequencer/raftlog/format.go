@@ -17,7 +17,7 @@ import (
 //
 // The snapshot file is one frame with a Snapshot. The log file has one frame
 // with a record per fsync, so a crash can tear only its last frame. Zeros may
-// follow it. The end file, if present, is one frame with an EntryID.
+// follow in both. The end file, if present, is one frame with an EntryID.
 const (
 	frameMagic     = "TSRL"
 	formatVersion  = 1
@@ -118,6 +118,12 @@ func containsFrame(data []byte) bool {
 		}
 		data = data[offset+1:]
 	}
+}
+
+// isPaddedFrame reports whether data is one intact frame, and any number of zeros.
+func isPaddedFrame(data []byte) bool {
+	size := measureFrame(data)
+	return size > 0 && len(bytes.TrimLeft(data[size:], "\x00")) == 0
 }
 
 // isSingleFrame reports whether data is exactly one intact frame.

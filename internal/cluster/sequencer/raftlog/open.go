@@ -38,12 +38,12 @@ func (l *Log) loadSnapshot() error {
 	if data == nil || err != nil {
 		return err
 	}
-	if !isSingleFrame(data) {
+	if !isPaddedFrame(data) {
 		l.damaged = true
 		return nil
 	}
 	var snapshot Snapshot
-	if err := decodeFrame(data, &snapshot); err != nil || snapshot.Index == 0 {
+	if err := decodeFrame(data[:measureFrame(data)], &snapshot); err != nil || snapshot.Index == 0 {
 		return err
 	}
 	return l.resetToSnapshot(snapshot)

@@ -54,7 +54,7 @@ func (l *Log) startScrubIfDue() {
 // findDamage verifies each of singleFrameNames, and the first logBytes of the log file.
 func (d directory) findDamage(singleFrameNames []string, logBytes int) bool {
 	for _, name := range singleFrameNames {
-		if d.isDamagedOnDevice(name, math.MaxInt, isSingleFrame) {
+		if d.isDamagedOnDevice(name, math.MaxInt, isPaddedFrame) {
 			return true
 		}
 	}

@@ -75,7 +75,7 @@ var clusterMutations = []mutation{
 	{"restarted voter adopts the highest term", "cluster/sequencer/recovery.go", "s.recovery.highestTerm, ", ""},
 	forceCondition("silent voter is fenced", "cluster/sequencer/peer_fences.go", "fence.firstReply != nil && message.GetTerm() > fence.firstReply.Term"),
 	{"fsync of the Raft log", "cluster/sequencer/raftlog/directory.go", "return file.SyncData()", "return nil"},
-	{"fsync of the Raft directory", "cluster/sequencer/raftlog/directory.go", "err = parent.Sync()", ""},
+	{"fsync of the Raft directory", "cluster/sequencer/raftlog/reserve.go", "err = r.parent.Sync()", ""},
 
 	disableCondition("lock: handoff needs the same leader", "cluster/sequencer/decide.go", "request.Generation != 0 && request.Generation != l.generation"),
 	forceCondition("lock: handoff of an earlier leader has committed", "cluster/sequencer/locks.go", "end.head >= position"),
