@@ -117,7 +117,8 @@ func (e *Executor) completeRun(d *decision, run *Run) {
 	}
 }
 
-// restartSkippedRun fails d instead if the events of one of its slots cannot be folded.
+// restartSkippedRun moves d to the next batch. It keeps its locks, which a new attempt would have to queue for again.
+// It fails d instead if the events of one of its slots cannot be folded.
 func (e *Executor) restartSkippedRun(d *decision, run *Run) {
 	for _, in := range run.Inputs {
 		if err := e.runner.batch.Slots[in.SlotIndex].Err; err != nil {
@@ -125,7 +126,13 @@ func (e *Executor) restartSkippedRun(d *decision, run *Run) {
 			return
 		}
 	}
-	e.restartDecision(d)
+	if d.command.Call.Err() != nil {
+		// The host would skip it again, while other writers wait for its locks.
+		e.restartDecision(d)
+		return
+	}
+	d.state = stateLoading
+	e.scheduler.resumeDecision(d)
 }
 
 // isRunCurrent reports whether run saw the latest version of each entry, and may depend on it.
