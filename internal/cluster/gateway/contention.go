@@ -40,6 +40,10 @@ type contendedItem struct {
 	nextClaimAt time.Duration
 	// hasSeveralWriters is set once the item has had two retryClaims. A conflict can then not be attributed to the writer of an earlier one.
 	hasSeveralWriters bool
+	// hasUnusedGrant is set from a grant for which no reply was waiting until the next commit, or conflict of an append that has waited.
+	hasUnusedGrant bool
+	// waiting has the admitted appends that wait for a lock, oldest first. It may include some whose wait has ended.
+	waiting []*appendOperation
 }
 
 // getContentionKey identifies a guard's item and kind.
@@ -106,8 +110,9 @@ func (a *appendOperation) findOwnMatch() int {
 func (g *Gateway) leaveContendedItem(a *appendOperation, firstPosition uint64) {
 	if item := a.admittedBy; item != nil {
 		item.appendCount--
+		item.dropEndedWaits()
 		if firstPosition != 0 && a.findOwnMatch() >= 0 {
-			item.lastMatch = max(item.lastMatch, firstPosition+uint64(a.findOwnMatch()))
+			item.lastMatch, item.hasUnusedGrant = max(item.lastMatch, firstPosition+uint64(a.findOwnMatch())), false
 		}
 		if item.candidate == a && firstPosition == 0 && item.lastMatch <= a.commit.Guards[a.admittedGuard].Checked {
 			// It failed for a reason that the deferred ones may share. One at a time, they would time out.

@@ -147,7 +147,7 @@ func (g *Gateway) handleLockNotices(message *protocol.LockNotices) {
 			g.handleHandoffNotice(notice)
 		case protocol.NoticeRetryGranted:
 			if c := g.locks.retryClaims[notice.ID]; c != nil {
-				g.finishRetryClaim(c, notice.IsContended)
+				g.handleRetryGrant(c, notice.IsContended)
 			}
 		case protocol.NoticeResubmit:
 			g.handleResubmitNotice(notice.ID)

@@ -330,3 +330,34 @@ func TestConflictRepliesWaitForTheirOwnGrantsOrHalfOfTheirTimeouts(t *testing.T)
 	h.advanceTime(lockWaitTimeout)
 	require.Equal(t, dcb.CodeConflict, dcb.GetCode(second.err))
 }
+
+func TestRetryGrantServesAWriterWhoseAppendWaitsForTheSameLock(t *testing.T) {
+	for name, overtakesVerdict := range map[string]bool{"after the verdict": false, "before the verdict": true} {
+		t.Run(name, func(t *testing.T) {
+			h := newContendedHarness(t)
+			h.deliverNotices(firstGeneration)
+			submitAppendAfter := func(position uint64) *outcome[dcb.AppendResult] {
+				result := &outcome[dcb.AppendResult]{}
+				h.backend.SubmitAppends([]backend.AppendCall{{Request: newConditionalRequest("hot", position), Done: result.recordResult, Caller: backend.Caller{MayRead: true}}})
+				h.gateway.Flush()
+				h.gateway.Flush()
+				return result
+			}
+			require.True(t, submitAppendAfter(900).done)
+			grant := protocol.LockNotice{Kind: protocol.NoticeRetryGranted, ID: h.takeLockOperation(protocol.LockAcquireForRetry).ID, IsContended: true}
+			retry := submitAppendAfter(initialHead)
+			h.acknowledgePrepares("a", "b")
+			batch := h.takeCommitBatch()
+			if overtakesVerdict {
+				h.deliverNotices(firstGeneration, grant)
+			}
+			h.decideBatch(batch, protocol.Verdict{Code: protocol.VerdictWait, LogIndex: firstGeneration})
+			if !overtakesVerdict {
+				h.deliverNotices(firstGeneration, grant)
+			}
+			h.decideBatch(h.takeCommitBatch(), protocol.Verdict{Code: protocol.VerdictGuardFailed, Position: initialHead + 1})
+			require.Equal(t, dcb.CodeConflict, dcb.GetCode(retry.err))
+			require.Zero(t, dcb.ConvertError(retry.err).RetryAfter)
+		})
+	}
+}

@@ -23,11 +23,16 @@ const (
 // handleWaitVerdict keeps the prepared record of a until the leader asks for it again.
 func (g *Gateway) handleWaitVerdict(a *appendOperation, generation uint64) {
 	a.commit.WaitCount++
-	if item := a.admittedBy; item != nil && item.candidate == a {
-		// The lock may pass to a plain writer first, whose append must not wait for a.
-		g.startDeferredAppends(item)
+	if item := a.admittedBy; item != nil {
+		if item.candidate == a {
+			// The lock may pass to a plain writer first, whose append must not wait for a.
+			g.startDeferredAppends(item)
+		}
+		item.dropEndedWaits()
+		item.waiting = append(item.waiting, a)
+		a.mayResubmit = a.mayResubmit || item.hasUnusedGrant && a.commit.WaitCount == 1
 	}
-	// The notice does not wait for the log, so it can overtake the verdict.
+	// A notice or a grant does not wait for the log, so it can overtake the verdict.
 	a.isWaiting, a.mayResubmit = !a.mayResubmit && generation == g.locks.generation, false
 	g.resubmitAppend(a)
 }
@@ -78,6 +83,10 @@ type delayedReply struct {
 // claimForRetry queues the writer of a, which conflicted on the guard at guardIndex, for the item's lock. While other
 // writers use that, the reply waits for the grant. Nothing else identifies a writer across attempts, so this is what orders them.
 func (g *Gateway) claimForRetry(a *appendOperation, guardIndex int, item *contendedItem, conflict *dcb.Error) {
+	if item.hasUnusedGrant && a.commit.WaitCount > 0 {
+		item.hasUnusedGrant, conflict.RetryAfter = false, 0
+		return
+	}
 	l := &g.locks
 	index := slices.IndexFunc(item.retryClaims, func(c *retryClaim) bool { return c.conflict == nil })
 	if index < 0 {
@@ -98,6 +107,27 @@ func (g *Gateway) claimForRetry(a *appendOperation, guardIndex int, item *conten
 		}
 		c.conflict, c.done, l.delayedReplies = conflict, a.call.Done, append(l.delayedReplies, delayedReply{c, conflict, g.now + maxReplyDelay})
 		a.call.Done, conflict.RetryAfter = func(dcb.AppendResult, error) {}, 0
+	}
+}
+
+// handleRetryGrant finishes c. If its writer already has its reply, that writer's next append may be waiting for the
+// same lock, behind the hold of c. The oldest such append is resubmitted, and its conflict is answered at once.
+func (g *Gateway) handleRetryGrant(c *retryClaim, hasWaited bool) {
+	item := c.item
+	item.dropEndedWaits()
+	if item.hasUnusedGrant = hasWaited && c.conflict == nil; item.hasUnusedGrant && len(item.waiting) > 0 {
+		g.endWait(item.waiting[0])
+	}
+	g.finishRetryClaim(c, hasWaited)
+}
+
+// dropEndedWaits advances item.waiting to the first append that still waits.
+func (item *contendedItem) dropEndedWaits() {
+	for len(item.waiting) > 0 {
+		if a := item.waiting[0]; a.admittedBy == item && a.isWaiting && !a.finished {
+			return
+		}
+		item.waiting[0], item.waiting = nil, item.waiting[1:]
 	}
 }
 
