@@ -26,6 +26,37 @@ and each hold serves the oldest. A writer has no identity across its attempts, s
 **Cost.** Beside `Decide`, a conflict reply can take 1 s instead of 20 ms, and its writer then has more events to read within its 100 ms. Plain writers take up to about half of the lock's time.
 Writers whose turn is over 1 s away, or beyond 64 per lane, get their conflict without a turn.
 
-**A turn can still be lost.** The last winner's next attempt sometimes commits in the hold of a writer with the same lease, which then waits for a second pass.
+## A grant for a writer whose append waited for the same lock
+
+**Found by** a developer (a model), from a trace of the failing seeds. With four processes the test failed 10 of 24 seeds at `54f9841`, 8 of 24 before `35d4dfc`, and 4 of 12 after it.
+
+**Cause.** A writer's first conflicts, and those of a writer alone at its lane, are answered before the grant. Its next append could then wait for the lock, behind its own claim.
+Nobody used that hold for 100 ms. The other writers then lost their order in a shared hold, or were denied the lock for 900 ms.
+
+**Fix.** At a grant for which no reply waits, the gateway resubmits the item's oldest waiting append, and answers its conflict at once. It costs one of that append's four waits.
+
+**Test.** `gateway.TestRetryGrantServesAWriterWhoseAppendWaitsForTheSameLock`.
+
+| Step | Failing seeds, one process | Four processes |
+|---|---|---|
+| [Skipped runs keep their locks](bug-decide-skipped-runs-lose-locks.md) | 3 of 24 | 8 of 24, with waits of up to 2.1 s |
+| Also this fix | 2 of 48 | 4 of 48. Five of all six missed the sale's goodput |
+| Also [a moved chain keeps its lock](bug-replaced-stream-keeps-lock.md) | 2 of 48 | 3 of 48. All five waited 1.05 to 1.33 s, and none missed the goodput |
+
+## A turn can still be lost (open)
+
+A hold admits any plain writer of one lease. A writer with a short timeout gets its conflict early, and its retry can commit in another writer's hold.
+A writer whose client has changed gateways retries through another lease, and its hold expires. Either victim waits for a second pass of the queue.
+`TestNoPlainWriterStarvesBesideASale` therefore fails 5 of 96 runs, so a change of the simulator's random stream can still fail one of its default seeds.
+`TestNoPlainWriterLosesItsTurn` is expected to fail: it adds two writers with a timeout of 50 ms, and runs until another one has waited over 1 s.
+An exact fix needs an identity of a writer across its attempts. These attempts were not kept:
+
+| Attempt | Failing runs before | After |
+|---|---|---|
+| The loser against a commit of its own lane takes the lane's oldest claim | 3 of 96 | 76 of 96 |
+| Alternate with the chains only while a further hold fits into the 100 ms | 10 of 48 | 14 of 48 |
+| A hold also admits the lease to which the last holder has moved | 5 of 96 | 4 of 96 |
+
+**An earlier attempt.** The last winner's next attempt sometimes commits in the hold of a writer with the same lease, which then waits for a second pass.
 With 10 seeds in place of two, one of 20 runs exceeded the test's 1 s, and six missed the sale's goodput. Delaying that grant until the winner had queued again lengthened every pass:
 7 of 28 runs exceeded 1 s, so it was not kept.

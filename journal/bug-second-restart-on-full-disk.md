@@ -11,7 +11,7 @@ write its log, and every read failed until space was freed. No data was lost.
 the whole old log, with zeros after its content, unless a new file fits by then. It first syncs the directory, since an earlier process may have ended before it synced the exchange.
 
 The first version renamed the next file to `log.tmp`. With that extra operation, `TestNoPlainWriterStarvesBesideASale` failed on 14 of 24 seeds instead of 8.
-The temporary file now alternates between two names.
+The temporary file now alternates between two names. That test failed for [causes of its own](bug-decide-plain-writers-starve.md).
 
 **Test.** `raftlog.TestReplacementsOnAFullDiskKeepTheirSpace`. The tester's case passes with three restarts of all nodes, and with three rolling restarts.
 

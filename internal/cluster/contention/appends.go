@@ -73,7 +73,7 @@ func (t *Table) MustWait(lease protocol.LeaseID, request *protocol.CommitRequest
 func (l *lock) blocksEvent(chain chainID, request *protocol.CommitRequest, eventType protocol.Fingerprint) bool {
 	c := l.holder
 	switch {
-	case c != nil && (c.kind == ClaimAppends || c.kind == ClaimChain && c.owner == chain):
+	case c != nil && (c.kind == ClaimAppends || c.kind == ClaimChain && c.owner.writer == chain.writer):
 		return false
 	case slices.ContainsFunc(l.draining, func(h *handoff) bool { return h.chain == chain }):
 		return false

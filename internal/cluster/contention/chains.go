@@ -74,12 +74,24 @@ func (t *Table) acquireForChain(lease protocol.LeaseID, operation *protocol.Lock
 	if l.findChainClaim(lease, operation.ID) >= 0 {
 		return
 	}
-	c := t.enqueueClaim(l, ClaimChain, chainID{lease, operation.Writer}, operation.IsInSet)
-	c.chain = chainRequest{after: operation.Position, noteFormat: operation.NoteFormat, acceptsHandoff: operation.AcceptsHandoff, awaitsVerdict: operation.AwaitsVerdict}
+	chain := chainID{lease, operation.Writer}
+	request := chainRequest{after: operation.Position, noteFormat: operation.NoteFormat, acceptsHandoff: operation.AcceptsHandoff, awaitsVerdict: operation.AwaitsVerdict}
 	if !slices.Equal(t.recentTypes, operation.Item.Types) {
 		t.recentTypes = slices.Clone(operation.Item.Types)
 	}
-	c.types = t.recentTypes
+	if held := l.holder; held != nil && held.kind == ClaimChain && held.owner.writer == chain.writer && held.owner.lease != lease {
+		// The chain has moved, and has sent its release to a gateway that did not know the claim.
+		if !operation.IsInSet {
+			// The request continues the hold, with its deadline, so the next release also drains the appends in flight.
+			held.owner, held.chain, held.types, held.isInSet = chain, request, t.recentTypes, false
+			held.members[0] = member{lease: lease, id: operation.ID, queuedAt: t.host.Now()}
+			t.startChainHold(l, held)
+			return
+		}
+		t.endHold(l) // A set overtakes nobody.
+	}
+	c := t.enqueueClaim(l, ClaimChain, chain, operation.IsInSet)
+	c.chain, c.types = request, t.recentTypes
 	t.addMember(c, lease, operation.ID)
 	t.advanceLock(l)
 }

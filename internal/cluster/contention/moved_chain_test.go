@@ -1,0 +1,37 @@
+package contention
+
+import (
+	"testing"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+func withFirstChain(o *protocol.LockOperation) { o.Writer.Chain = 1 }
+
+func TestMovedChainContinuesItsHoldUntilTheSameDeadline(t *testing.T) {
+	h := newHarness(t)
+	h.holdLock(1, "show")
+	h.acquireLock(2, "show")
+	h.advanceTime(dcb.LockYieldTimeout / 2)
+	h.acquireLock(3, "show", withFirstChain)
+	h.expectNotices("1: yield", "3: granted, unchanged in (50, 100], contended")
+	h.advanceTime(dcb.LockYieldTimeout / 2)
+	h.expectNotices("2: granted, unchanged in (50, 100]")
+}
+
+func TestSetOfAMovedChainEndsItsHold(t *testing.T) {
+	h := newHarness(t)
+	h.holdLock(1, "show")
+	h.acquireLock(2, "show")
+	h.acquireLock(3, "show", withFirstChain, withSet)
+	h.expectNotices("1: yield", "2: granted, unchanged in (50, 100]", "2: yield")
+}
+
+func TestMemberOfAMovedChainDoesNotWaitForItsOwnLock(t *testing.T) {
+	h := newHarness(t)
+	h.holdLock(1, "show")
+	moved := newMember(1, "show")
+	moved.lease = 3
+	h.True(h.submitAttempt(moved))
+}
