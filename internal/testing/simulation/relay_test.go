@@ -72,29 +72,37 @@ func (t sequencerTraffic) findBusiest(actor protocol.Actor) (busiest protocol.No
 	return busiest, messageCount
 }
 
-func TestRelaysBoundTheLeadersPeers(t *testing.T) {
-	const roundCount = 10
-	runBootstrapScenario(t, listSeparateRoles(3, 3, *gatewayCountFlag), func(s scenario) {
-		s.extraTimerCount = uint64(*gatewayCountFlag/200) * maxTimerCount
-		s.waitUntilConverged()
-		active := slices.Clone(s.nodes[len(s.nodes)-*activeGatewayCountFlag:])
-		few := s.recordSequencerTraffic(func() { s.callGateways(active[:placement.MaxPreferredGatewayCount]) })
-		s.Len(few.voterPeers, placement.MaxPreferredGatewayCount)
-		s.Zero(s.counters["sequencer_gateway_redirected"])
+const maxLeaderPeerCount = sequencer.DefaultMaxDirectGateways + placement.MaxRequestRelayCount
 
-		s.callGateways(active)
-		var duration time.Duration
-		many := s.recordSequencerTraffic(func() {
-			for range roundCount {
-				duration += s.callGateways(active)
-			}
-		})
-		t.Logf("%d appends and counts in %v; the leader had %d peers", roundCount*len(active), duration, len(many.voterPeers))
+// runRelayedRounds returns the active gateways, and the traffic of their calls after the first.
+func (s scenario) runRelayedRounds(t *testing.T) (active []*node, many sequencerTraffic) {
+	const roundCount = 10
+	s.extraTimerCount = uint64(*gatewayCountFlag/200) * maxTimerCount
+	s.waitUntilConverged()
+	active = slices.Clone(s.nodes[len(s.nodes)-*activeGatewayCountFlag:])
+	few := s.recordSequencerTraffic(func() { s.callGateways(active[:placement.MaxPreferredGatewayCount]) })
+	s.Len(few.voterPeers, placement.MaxPreferredGatewayCount)
+	s.Zero(s.counters["sequencer_gateway_redirected"])
+
+	s.callGateways(active)
+	var duration time.Duration
+	many = s.recordSequencerTraffic(func() {
+		for range roundCount {
+			duration += s.callGateways(active)
+		}
+	})
+	t.Logf("%d appends and counts in %v; the leader had %d peers", roundCount*len(active), duration, len(many.voterPeers))
+	return active, many
+}
+
+func TestRelaysBoundTheLeadersPeers(t *testing.T) {
+	runBootstrapScenario(t, listSeparateRoles(3, 3, *gatewayCountFlag), func(s scenario) {
+		active, many := s.runRelayedRounds(t)
 		for role, actor := range map[string]protocol.Actor{"voter": protocol.ActorSequencer, "relay": protocol.ActorMembership, "gateway": protocol.ActorGateway} {
 			_, messageCount := many.findBusiest(actor)
 			t.Logf("busiest %s: %d messages", role, messageCount)
 		}
-		s.LessOrEqual(len(many.voterPeers), sequencer.DefaultMaxDirectGateways+placement.MaxRequestRelayCount)
+		s.LessOrEqual(len(many.voterPeers), maxLeaderPeerCount)
 
 		relay, _ := many.findBusiest(protocol.ActorMembership)
 		s.killProcess(s.findNode(relay))

@@ -25,6 +25,20 @@ type scenario struct {
 	*require.Assertions
 }
 
+func newScenario(t *testing.T, seed uint64, nodeRoles []protocol.Roles) scenario {
+	s := scenario{newCluster(seed, openTrace(t)), require.New(t)}
+	s.settings = settings{
+		nodeRoles: nodeRoles, partitionCount: 4, laneCount: 1,
+		// Only gateways that store nothing forward.
+		gateway:        gateway.Config{MinForwardedBytes: 1, FrameInterval: 100 * time.Microsecond, MaxEpochWait: time.Millisecond},
+		sequencer:      sequencer.Config{WindowCapacity: 64, SnapshotInterval: 100},
+		replica:        replica.Config{MemoryBytes: 1 << 20, SegmentBytes: 64 << 10},
+		networkLatency: time.Millisecond, syncLatency: 2 * time.Millisecond, flushDelay: 50 * time.Microsecond,
+		operationInterval: 50 * time.Millisecond, minFaultDuration: 20 * time.Millisecond,
+	}
+	return s
+}
+
 // runScenario runs script on a ready cluster, followed by the same audit as a random simulation.
 func runScenario(t *testing.T, nodeRoles []protocol.Roles, script func(s scenario)) {
 	runBootstrapScenario(t, nodeRoles, func(s scenario) {
@@ -38,16 +52,7 @@ func runBootstrapScenario(t *testing.T, nodeRoles []protocol.Roles, script func(
 	t.Parallel()
 	for seed := range *scenarioSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			s := scenario{newCluster(seed, openTrace(t)), require.New(t)}
-			s.settings = settings{
-				nodeRoles: nodeRoles, partitionCount: 4, laneCount: 1,
-				// Only gateways that store nothing forward.
-				gateway:        gateway.Config{MinForwardedBytes: 1, FrameInterval: 100 * time.Microsecond, MaxEpochWait: time.Millisecond},
-				sequencer:      sequencer.Config{WindowCapacity: 64, SnapshotInterval: 100},
-				replica:        replica.Config{MemoryBytes: 1 << 20, SegmentBytes: 64 << 10},
-				networkLatency: time.Millisecond, syncLatency: 2 * time.Millisecond, flushDelay: 50 * time.Microsecond,
-				operationInterval: 50 * time.Millisecond, minFaultDuration: 20 * time.Millisecond,
-			}
+			s := newScenario(t, seed, nodeRoles)
 			s.NoError(s.runScript(func() { script(s) }).Err)
 		})
 	}
