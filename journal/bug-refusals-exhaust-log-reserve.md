@@ -12,4 +12,4 @@ The tester also proposed that the leader stop logging refusals. That was not bui
 
 **Test.** `raftlog.TestSnapshotsOnAFullDiskUseReservedSpace`. In the tester's case, reads and a restart worked after 10.4 million conflicts in 220 s. The sampled logs stayed below 9 MiB, and the snapshot below 3.2 MiB.
 
-**Cost.** 16 MiB more per voter, from its next snapshot on. A snapshot of over 8 MiB, as with a long untrimmed feed, still waits for space.
+**Cost.** 16 MiB more per voter, and one snapshot at its first start after the upgrade. A snapshot of over 8 MiB, as with a long untrimmed feed, still waits for space.

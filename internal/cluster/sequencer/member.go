@@ -110,7 +110,7 @@ func newMember(s *Sequencer) (*member, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start Raft member %d: %w", m.id, err)
 	}
-	m.node = node
+	m.node, m.snapshotRequested = node, lacksReserve(s.log.GetSnapshot())
 	m.drawCompactionPercent()
 	if len(s.roster.Voters) > 1 {
 		m.scheduleCampaign(0)

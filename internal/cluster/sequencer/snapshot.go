@@ -25,7 +25,7 @@ type snapshotTransfers struct {
 	// does not interrupt a transfer.
 	uploads  []snapshotUpload
 	download *snapshotDownload
-	// snapshotRequested is set when the latest snapshot predates a voter change.
+	// snapshotRequested is set when the latest snapshot predates a voter change, or has no reserved space.
 	snapshotRequested bool
 }
 
@@ -67,6 +67,12 @@ func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
 // drawCompactionPercent keeps the voters from replacing their log files at the
 // same time. Each acknowledges nothing meanwhile, which stalls commits only if a majority does.
 func (m *member) drawCompactionPercent() { m.compactionPercent = 51 + m.env.Random().IntN(50) }
+
+// lacksReserve reports whether snapshot is from a release that reserved no space for snapshots. The next one reserves it.
+func lacksReserve(snapshot raftlog.Snapshot) bool {
+	const firstReservingVersion = 4
+	return len(snapshot.Data) > 0 && snapshot.Data[0] < firstReservingVersion
+}
 
 func (m *member) compactIfDue() {
 	previous := m.log.GetSnapshot()

@@ -64,8 +64,14 @@ func (r *replacement) openTemporaryFile() (file vfs.File, staleBytes int, err er
 	if err == nil {
 		file, err = r.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	}
-	if err == nil {
-		_ = file.Preallocate(0, reservedBytes[r.name]) // Without the reserve, writes allocate their own space.
+	// Without the reserve, writes allocate their own space.
+	lacksSpace := err == nil && durablefs.IsOutOfSpace(file.Preallocate(0, reservedBytes[r.name]))
+	if lacksSpace && durablefs.MeasureAllocatedBytes(r.fs, r.getPath(r.nextName)) > durablefs.MeasureAllocatedBytes(r.fs, path) {
+		// A crash in allocateNextFile has left this file, and the other name holds the reserve.
+		if err := errors.Join(file.Close(), r.fs.Remove(path)); err != nil {
+			return nil, 0, err
+		}
+		return r.openTemporaryFile()
 	}
 	return file, staleBytes, err
 }

@@ -103,3 +103,27 @@ func TestReplacementsOnAFullDiskKeepTheirSpace(t *testing.T) {
 	isFull = false
 	require.Equal(t, "new", string(replaceLog("new")))
 }
+
+func TestInterruptedAllocationDoesNotHideTheReserve(t *testing.T) {
+	for replacementCount := 1; replacementCount <= 2; replacementCount++ {
+		isFull := false
+		d := directory{newFillableFS(&isFull), t.TempDir()}
+		for range replacementCount {
+			require.NoError(t, d.writeFrame(logFileName, &record{}))
+		}
+		isFull = true
+		// The reserve is empty in the first iteration, and a replaced log in the second.
+		for range 2 {
+			// A crash in allocateNextFile leaves a file without space under the unused name.
+			for _, suffix := range []string{temporarySuffix, alternateSuffix} {
+				file, err := d.fs.OpenReadWrite(filepath.Join(d.path, logFileName+suffix), vfs.WriteCategoryUnspecified)
+				require.NoError(t, err)
+				require.NoError(t, file.Close())
+			}
+			require.NoError(t, d.writeFrame(logFileName, &record{}))
+			for _, path := range []string{filepath.Join(d.path, logFileName), findTemporaryFile(t, d, logFileName)} {
+				require.GreaterOrEqual(t, measureAllocatedBytes(t, path), reservedBytes[logFileName], path)
+			}
+		}
+	}
+}
