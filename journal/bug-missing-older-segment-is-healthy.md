@@ -13,7 +13,3 @@ The node is not ready, and the partition is not current, until its check ends.
 **Tests.** `TestNodeWithoutAnOldSegmentIsNotReadyUntilItIsRepaired` and the others in `replica/lost_segments_test.go`. The first case now returns all 500 events.
 
 **Cost.** About two bytes in the checkpoint of data format 5. A restart may report a problem during its check, whose duration is not measured. A checkpoint of an earlier format has no count, so the upgrade's start leaves older segments to the scrub. A truncated segment is left to it too.
-
-**Still open.** A segment that is deleted under a running node waits for the scrub, a read or the next start: `TestRunningNodeFindsADeletedSegmentBeforeTheScrub`.
-A listing of the log with each scrub of the checkpoint fixed that, and was undone by the commit "Leave a segment deleted under a running node to the scrub". The listing shifts the simulation's random sequence,
-and both seeds of `TestNoPlainWriterStarvesBesideASale` with four processes then fail. That scenario has no disk fault. It failed 6 of 24 seeds before this fix, and 9 of 24 with a first version of the listing.

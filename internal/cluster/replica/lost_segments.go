@@ -10,8 +10,8 @@ import (
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
 )
 
-// A pass of the scrub can take hours, but the count in the checkpoint shows a lost
-// segment at the start. Only the indexes know which records it held, so each partition then
+// A pass of the scrub can take hours, but the listing of the log's directory shows a lost
+// segment at once. Only the indexes know which records it held, so each partition then
 // compares all its addresses with the remaining files. The node is not ready meanwhile.
 
 // segmentCheckRecordCount is the number of addresses that one step compares.
@@ -31,6 +31,8 @@ type segmentChecker struct {
 
 	stepDueAt  time.Duration
 	isChecking bool
+	// missingBases is the result of the latest listing.
+	missingBases []uint64
 }
 
 func (p *partition) needsSegmentCheck() bool { return p.segmentCheck != nil }
@@ -82,6 +84,19 @@ func (s *segmentChecker) advanceSegmentChecks() {
 		s.isChecking = true
 		p.runWhenIdle(func() { s.startCheckStep(p) })
 	}
+}
+
+// handleListing takes a result of ListMissingSegments.
+func (s *segmentChecker) handleListing(missingBases []uint64, err error) {
+	if err != nil {
+		s.diskErrors.reportDiskError(durablefs.NewReadFailure(err))
+		return
+	}
+	if len(missingBases) > 0 && !slices.Equal(missingBases, s.missingBases) {
+		s.env.Logger().Error("segments of the record log were removed", "count", len(missingBases), "first_address", missingBases[0])
+		s.restartChecks()
+	}
+	s.missingBases = missingBases
 }
 
 // canCheckSegments is false during a repair, which may end in a rebuild that makes the check unnecessary.

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/runtime/machine"
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 // startClusterWithOldSegment returns the path of a segment of a that neither a replay nor the scrub reads.
@@ -51,6 +50,7 @@ func (c *testCluster) requireNotReadyUntilPeersStart() {
 
 func TestNodeWithoutAnOldSegmentIsNotReadyUntilItIsRepaired(t *testing.T) {
 	for name, continueNode := range map[string]func(*testCluster){
+		"running": func(c *testCluster) { c.skipTime(c.config.ScrubInterval) },
 		"restart": func(c *testCluster) { c.restartNodes(c.a) },
 		"restart without a checkpoint": func(c *testCluster) {
 			c.removeFile(c.a, testStorePath+checkpointFileName)
@@ -106,19 +106,4 @@ func TestRestartChecksAllAddressesOfAPartitionRebuiltAfterTheCheckpoint(t *testi
 	c.startNodes(c.a)
 	require.Equal(t, &segmentCheck{through: c.head}, c.a.replica.partitions[0].segmentCheck)
 	c.requireSelfSufficient(c.a)
-}
-
-func TestRunningNodeFindsADeletedSegmentBeforeTheScrub(t *testing.T) {
-	c, path := startClusterWithOldSegment(t)
-	c.crashNodes(c.b, c.c)
-	c.removeFile(c.a, path)
-	c.skipTime(c.config.ScrubInterval)
-	var checkError error
-	if c.a.replica.Status().Ready {
-		checkError = errors.New("the node is ready without a segment")
-	}
-	knownbug.Expect(t, "the node is ready without a segment", checkError)
-
-	c.restartNodes(c.a)
-	c.requireNotReadyUntilPeersStart()
 }

@@ -37,6 +37,7 @@ type replayScrubber struct {
 	*nodeState
 	checkpoints *checkpointer
 	scrub       *scrubber
+	segments    *segmentChecker
 	diskErrors  *diskErrorReporter
 
 	batchesDueAt, checkpointDueAt time.Duration
@@ -105,13 +106,19 @@ func (s *replayScrubber) scrubBatches() {
 	})
 }
 
-// scrubCheckpoint keeps the checkpointer from replacing the file meanwhile.
+// scrubCheckpoint keeps the checkpointer from replacing the file meanwhile. It also lists the segments, which the checkpoint counts.
 func (s *replayScrubber) scrubCheckpoint() {
 	k := s.checkpoints
 	k.isCheckpointing = true
-	var err error
+	var err, listingError error
+	var missingBases []uint64
 	path, expectedHash := s.getPath(checkpointFileName), k.payloadHash
-	s.env.RunInBackground(func() { err = verifyCheckpoint(s.config.FS, path, expectedHash) }, func() {
+	log, durableEnd := s.log.NewSnapshot(), s.log.GetDurableEnd()
+	s.env.RunInBackground(func() {
+		err = verifyCheckpoint(s.config.FS, path, expectedHash)
+		missingBases, listingError = log.ListMissingSegments(durableEnd)
+	}, func() {
+		s.segments.handleListing(missingBases, listingError)
 		// The pause starts now, so that slow reads leave time for the checkpointer.
 		k.isCheckpointing, s.checkpointDueAt = false, s.env.Now()+max(s.config.ScrubInterval, checkpointInterval)
 		switch err := s.checkpointFailure.escalateError(err, s.now); {

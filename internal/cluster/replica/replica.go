@@ -69,7 +69,7 @@ func New(env machine.Environment, config Config) (*Replica, error) {
 	r.scans = scanQueue{nodeState: node, replies: &r.replies, scrub: &r.scrub}
 	r.checkpoints = checkpointer{nodeState: node, feed: &r.feed, writes: &r.writes, diskErrors: &r.diskErrors, records: &r.records, scrub: &r.scrub}
 	r.segments = segmentChecker{nodeState: node, scrub: &r.scrub, diskErrors: &r.diskErrors}
-	r.replayScrub = replayScrubber{nodeState: node, checkpoints: &r.checkpoints, scrub: &r.scrub, diskErrors: &r.diskErrors}
+	r.replayScrub = replayScrubber{nodeState: node, segments: &r.segments, checkpoints: &r.checkpoints, scrub: &r.scrub, diskErrors: &r.diskErrors}
 	r.compactor = compactor{nodeState: node, checkpoints: &r.checkpoints, records: &r.records}
 	r.search = logSearcher{nodeState: node, compactor: &r.compactor, diskErrors: &r.diskErrors}
 	r.tasks = taskScheduler{nodeState: node, checkpoints: &r.checkpoints, diskErrors: &r.diskErrors, copyServer: &r.copyServer, records: &r.records, replies: &r.replies, scrub: &r.scrub}
