@@ -20,3 +20,6 @@ A fixed target would never let them grow for a worker whose round trip exceeds i
 With a real worker, in one run each, the longest wait of another item fell from 5.3 s to 1.2 s. The first command on 400,000 events in a `Set` took 1.2 s, and 1.3 s before.
 
 **Cost.** In Go, 300,000 events took 1.1 s instead of 1.3, in one run each.
+
+**Open: six seeds were too few.** The deploy scenario fails 7 of 24 seeds, and failed 5 at `54f9841`. In two, the sale has not recovered in time. In five, a command is still unanswered when its
+closing process ends its drain of 2 s, and gets `outcome_unknown`. No fix was tried. `TestDeployAfterAHistoryFailsNoCommandInEverySeed` is the expected failure.

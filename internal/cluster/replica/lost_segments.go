@@ -10,7 +10,7 @@ import (
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
 )
 
-// A pass of the scrub can take hours, but the listing of the log's directory shows a lost
+// A pass of the scrub can take hours, but a lookup of each file shows a lost
 // segment at once. Only the indexes know which records it held, so each partition then
 // compares all its addresses with the remaining files. The node is not ready meanwhile.
 

@@ -3,7 +3,6 @@ package recordlog
 import (
 	"errors"
 	"os"
-	"slices"
 )
 
 // CountSegments returns the number of segments that start below the address end.
@@ -19,33 +18,29 @@ func (l *Log) CountSegments(end uint64) int {
 // durableEnd is a result of GetDurableEnd. It is safe on any goroutine.
 func (r *Reader) ListMissingSegments(durableEnd uint64) ([]uint64, error) {
 	set := r.segments
-	names, err := set.fs.List(set.directory)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return nil, err
-	}
-	isListed := make(map[uint64]bool, len(names))
-	for _, name := range names {
-		if base, suffix, err := parseFileName(name); err == nil && isSegmentSuffix(suffix) {
-			isListed[base] = true
-		}
-	}
-	var missing []uint64
+	var bases []uint64
+	var suffixes []string
 	set.mutex.Lock()
 	for _, expected := range set.list {
-		if expected.base < durableEnd && !isListed[expected.base] {
-			missing = append(missing, expected.base)
+		if expected.base < durableEnd {
+			bases, suffixes = append(bases, expected.base), append(suffixes, expected.suffix)
 		}
 	}
 	set.mutex.Unlock()
-	// A listing that overlaps a compaction may contain neither the original nor the compacted file.
-	return slices.DeleteFunc(missing, func(base uint64) bool {
-		_, err := set.fs.Stat(set.getPath(base, compactSuffix))
-		return err == nil
-	}), nil
-}
-
-func isSegmentSuffix(suffix string) bool {
-	return suffix == framedSuffix || suffix == plainSuffix || suffix == compactSuffix
+	var missing []uint64
+	for index, base := range bases {
+		_, err := set.fs.Stat(set.getPath(base, suffixes[index]))
+		if errors.Is(err, os.ErrNotExist) {
+			// A compaction creates its file before it removes the original.
+			_, err = set.fs.Stat(set.getPath(base, compactSuffix))
+		}
+		if errors.Is(err, os.ErrNotExist) {
+			missing = append(missing, base)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return missing, nil
 }
 
 // IsWithinSegment reports whether a segment's file can be opened and extends over length bytes at address. It does not read them.

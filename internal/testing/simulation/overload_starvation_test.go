@@ -85,28 +85,34 @@ func TestNoCommandIsOvertakenBehindUnpredictableCutsInABurst(t *testing.T) {
 
 // The history fits into one page, which takes the new owner of the hot show over 5 s to fold.
 func TestSaleWithBasketsAndAHistoryRecoversFromADeploy(t *testing.T) {
-	const historyAppendCount, historyEventCount = 5, 2000
 	runScenario(t, repeatRoles(allRoles, 3), func(cluster scenario) {
-		s := &sale{scenario: cluster, hasBaskets: true}
-		s.startSale()
-		for _, a := range s.applications.running {
-			// They stand for processes that have followed the sale from its start.
-			a.eventCost = 0
-		}
-		for range historyAppendCount {
-			request := &dcb.AppendRequest{Events: slices.Repeat([]dcb.Event{buildEvent(soldType, "show:hot")}, historyEventCount)}
-			for index := range request.Events {
-				request.Events[index].Data = []byte(s.clients.generator.GenerateKey())
-			}
-			s.useLane(func(lane *gatewayLane) { s.submitAppend(lane, request) })
-		}
-		s.advanceTime(2 * time.Second)
-		s.GreaterOrEqual(s.measureGoodput(), 90, "goodput in percent before the deploy")
-		s.replaceProcesses(s.newDecider("sales", "2"))
+		s := deployAfterHistory(cluster)
 		s.requireRecovery(t)
 		for _, call := range s.applications.calls {
 			s.True(call.answer == nil || dcb.GetCode(call.answer.Err) != dcb.CodeOutcomeUnknown, "%v", call)
 		}
 		s.clients.isRunning = false
 	})
+}
+
+// deployAfterHistory starts a sale with baskets, gives the hot show a long history, and replaces the processes.
+func deployAfterHistory(cluster scenario) *sale {
+	const historyAppendCount, historyEventCount = 5, 2000
+	s := &sale{scenario: cluster, hasBaskets: true}
+	s.startSale()
+	for _, a := range s.applications.running {
+		// They stand for processes that have followed the sale from its start.
+		a.eventCost = 0
+	}
+	for range historyAppendCount {
+		request := &dcb.AppendRequest{Events: slices.Repeat([]dcb.Event{buildEvent(soldType, "show:hot")}, historyEventCount)}
+		for index := range request.Events {
+			request.Events[index].Data = []byte(s.clients.generator.GenerateKey())
+		}
+		s.useLane(func(lane *gatewayLane) { s.submitAppend(lane, request) })
+	}
+	s.advanceTime(2 * time.Second)
+	s.GreaterOrEqual(s.measureGoodput(), 90, "goodput in percent before the deploy")
+	s.replaceProcesses(s.newDecider("sales", "2"))
+	return s
 }

@@ -5,10 +5,14 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"testing"
+	"time"
 
+	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/decide/driver"
 	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
@@ -48,6 +52,22 @@ func TestSaleAboveItsCapacityBoundsItsLatencyInEverySeed(t *testing.T) {
 			}
 			if latency := call.endedAt - call.startedAt; latency > limit {
 				return fmt.Errorf("a wait of %v exceeds the latency limit %v", latency, limit)
+			}
+		}
+		return nil
+	}))
+}
+
+// See journal/bug-decide-long-fold-blocks-owner.md.
+func TestDeployAfterAHistoryFailsNoCommandInEverySeed(t *testing.T) {
+	knownbug.Expect(t, driver.ErrClosed.Error(), findFailingSeed(t, repeatRoles(allRoles, 3), func(cluster scenario) error {
+		cluster.waitUntilConverged()
+		s := deployAfterHistory(cluster)
+		s.advanceTime(3 * time.Second)
+		s.clients.isRunning = false
+		for _, call := range s.applications.calls {
+			if call.answer != nil && errors.Is(call.answer.Err, driver.ErrClosed) && dcb.GetCode(call.answer.Err) == dcb.CodeOutcomeUnknown {
+				return call.answer.Err
 			}
 		}
 		return nil
