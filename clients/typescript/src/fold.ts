@@ -126,7 +126,7 @@ export class FoldRunner {
     if (index >= events.length) return name!;
     const resident = this.residents.findState(name)!;
     const [[state, twin], remaining] = [resident.pair, events.slice(index)];
-    resident.pair = [this.#applyEvents(state, remaining, () => twin), remaining.reduce(this.#applyEvent, twin)];
+    resident.pair = [this.#applyEvents(state, remaining, () => twin), remaining.reduce(this.#repeatEvent, twin)];
     this.constants.checkSiblings();
     // Discovers the module-level objects that the remaining events have put into a new resident state.
     if (name !== slot.state) this.#encodePair(resident.pair[0], () => resident.pair[1]);
@@ -175,13 +175,25 @@ export class FoldRunner {
       for (; index < events.length; index++) state = this.#applyEvent(state, events[index]!);
       return state;
     } catch (error) {
-      this.constants.recordFrozenTargets(
-        () => events.slice(0, index).reduce(this.#applyEvent, getTwin()),
-        (copy) => this.fold.evolve(copy, normalizeEvent(events[index]!)),
-        (error as Error).cause,
-      );
+      const getState = () => events.slice(0, index).reduce(this.#repeatEvent, getTwin());
+      this.#recordFrozenTargets(getState, events[index]!, error);
       throw error;
     }
+  }
+
+  /** Applies an event that has succeeded on the twin of `state`. It can fail on a constant that a later event has frozen since. */
+  readonly #repeatEvent = (state: unknown, event: WireEvent): unknown => {
+    try {
+      return this.#applyEvent(state, event);
+    } catch (error) {
+      this.#recordFrozenTargets(() => state, event, error);
+      throw error;
+    }
+  };
+
+  #recordFrozenTargets(getState: () => unknown, event: WireEvent, error: unknown): void {
+    const evolve = (copy: unknown) => this.fold.evolve(copy, normalizeEvent(event));
+    this.constants.recordFrozenTargets(getState, evolve, (error as Error).cause);
   }
 
   readonly #applyEvent = (state: unknown, event: WireEvent): unknown => {

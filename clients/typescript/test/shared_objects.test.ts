@@ -317,6 +317,20 @@ for (const seatCount of [2, SEAT_COUNT]) {
   });
 }
 
+test("evolve can clear an empty array that a later event freezes", async (context) => {
+  const shop = await registerRules<any>(context, {
+    initialState: { seats: Array(100).fill(false), holds: [], title: "x".repeat(200) },
+    evolve(state, { data }) {
+      if (data === "release") state.holds.length = 0;
+      if (data === "close") Object.freeze(state.holds);
+      return { ...state, lastData: data };
+    },
+    observe: ([state]) => state.lastData,
+  });
+  await shop.appendEvents("a", "open", "release", "close");
+  assert.equal(await shop.getResult("a"), "close");
+});
+
 test("evolve can write a frozen object under a key that differs in each call", async (context) => {
   const shop = await registerRules<any>(context, {
     initialState: { lastId: 0, buyers: {} },
