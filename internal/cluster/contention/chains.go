@@ -81,6 +81,10 @@ func (t *Table) acquireForChain(lease protocol.LeaseID, operation *protocol.Lock
 	}
 	if held := l.holder; held != nil && held.kind == ClaimChain && held.owner.writer == chain.writer && held.owner.lease != lease {
 		// The chain has moved, and has sent its release to a gateway that did not know the claim.
+		if held.chain.isGranted && held.deadline == 0 {
+			// The request may instead be a late one of the previous gateway, and the chain still relies on held.
+			t.notifyHolder(l, protocol.LockNotice{Kind: protocol.NoticeYield})
+		}
 		if !operation.IsInSet {
 			// The request continues the hold, with its deadline, so the next release also drains the appends in flight.
 			held.owner, held.chain, held.types, held.isInSet = chain, request, t.recentTypes, false

@@ -35,3 +35,12 @@ func TestMemberOfAMovedChainDoesNotWaitForItsOwnLock(t *testing.T) {
 	moved.lease = 3
 	h.True(h.submitAttempt(moved))
 }
+
+func TestHolderIsNotifiedIfALateRequestReplacesItsClaim(t *testing.T) {
+	for _, options := range [][]requestOption{{withFirstChain}, {withFirstChain, withSet}} {
+		h := newHarness(t)
+		h.holdLock(1, "show")
+		h.acquireLock(3, "show", options...)
+		h.expectNotices("1: yield", "3: granted, unchanged in (50, 100]")
+	}
+}
