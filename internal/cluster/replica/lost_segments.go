@@ -96,6 +96,15 @@ func (s *segmentChecker) handleListing(missingBases []uint64, err error) {
 		s.env.Logger().Error("segments of the record log were removed", "count", len(missingBases), "first_address", missingBases[0])
 		s.restartChecks()
 	}
+	isRestored := func(base uint64) bool {
+		_, isMissing := slices.BinarySearch(missingBases, base)
+		return !isMissing
+	}
+	if slices.ContainsFunc(s.missingBases, isRestored) {
+		for _, p := range s.hosted {
+			p.needsRepairScrub = true
+		}
+	}
 	s.missingBases = missingBases
 }
 

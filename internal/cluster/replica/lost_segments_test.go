@@ -107,3 +107,28 @@ func TestRestartChecksAllAddressesOfAPartitionRebuiltAfterTheCheckpoint(t *testi
 	require.Equal(t, &segmentCheck{through: c.head}, c.a.replica.partitions[0].segmentCheck)
 	c.requireSelfSufficient(c.a)
 }
+
+func TestNodeWithoutPeersIsReadyBeforeTheScrubReachesARestoredSegment(t *testing.T) {
+	c := startCluster(t, Config{ScrubInterval: time.Hour})
+	// A pass of the scrub needs 8 steps in each partition to reach the segment.
+	for range 8 * scrubRecordCount / 64 {
+		for range 64 {
+			c.commitAttempt(c.newAttempt(0, 1), c.b, c.c)
+		}
+		c.fenceAttempts()
+		c.runFor(time.Second)
+	}
+	path := c.addFlushedSegment()
+	content := c.readStore(c.a)[path]
+	c.crashNodes(c.b, c.c)
+	c.removeFile(c.a, path)
+	c.skipTime(c.config.ScrubInterval)
+	c.runFor(2 * stuckFailureCount * maxTransferTimeout)
+	require.False(t, c.a.replica.Status().Ready)
+
+	c.replaceFile(c.a, path, content)
+	for range 2 * testPartitionCount {
+		c.skipTime(c.config.ScrubInterval)
+	}
+	require.True(t, c.a.replica.Status().Ready, "problems: %v", c.a.replica.Status().Problems)
+}

@@ -83,6 +83,9 @@ func (s *scrubber) scrubPartition(p *partition) {
 		return
 	}
 	s.scrubIndex(p)
+	if p.needsRepairScrub && len(p.repairs) > 0 && p.transfer.failureCount >= stuckFailureCount {
+		p.scrubbed, p.needsRepairScrub = p.getFirstRepairPosition()-1, false
+	}
 	listed, isListed := s.listApplied(p, p.scrubbed, p.durable, scrubRecordCount+1)
 	commits := limitCommits(listed, scrubRecordCount, scrubRecordBytes)
 	if len(commits) < len(listed) {
