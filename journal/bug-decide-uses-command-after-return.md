@@ -16,4 +16,5 @@ By reading, the other Go calls encode or copy their requests before they return,
 **Tests.** `TestCommandMayBeReusedAfterACancellationDuringItsRun` and `TestAnsweredCommandIsNeitherReadNorRetained`. The tester's program sold the seat once in 3 of 3 runs, one of them with 3 ms.
 
 **Cost.** For a command with pointers, interfaces, functions or channels, a call whose context has ended waits for a running `Decider.Decide` of that command, so a rule that blocks also blocks its caller.
-Such a command also costs a copy of its tags, and a lock per use; not measured.
+Returning at once and discarding the run would leave the rule reading memory that its caller writes, which ends the process if that is a map.
+`TestCanceledCallReturnsWhileItsRuleBlocks` is the expected failure. Such a command also costs a copy of its tags, and a lock per use; not measured.

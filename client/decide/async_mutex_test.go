@@ -23,3 +23,16 @@ func TestAsyncCommandHasNoCopyOfAHeldMutex(t *testing.T) {
 	t.Run("interface", func(t *testing.T) { require.Same(t, original, newArgumentCloner[any]()(original)) })
 	t.Run("pointer", func(t *testing.T) { require.Equal(t, &order{price: 30}, newArgumentCloner[*order]()(original)) })
 }
+
+func TestAsyncCommandHasNoCopyOfAHeldMutexInAList(t *testing.T) {
+	type order struct {
+		array [1]sync.Mutex
+		slice []sync.Mutex
+	}
+	original := &order{slice: make([]sync.Mutex, 1)}
+	original.array[0].Lock()
+	defer original.array[0].Unlock()
+	original.slice[0].Lock()
+	defer original.slice[0].Unlock()
+	require.Equal(t, &order{slice: make([]sync.Mutex, 1)}, newArgumentCloner[*order]()(original))
+}

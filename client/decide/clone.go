@@ -226,11 +226,9 @@ func (c *cloner) cloneValue(value reflect.Value) reflect.Value {
 
 // resetMutexes takes an addressable copy, whose mutexes no goroutine will unlock.
 func resetMutexes(value reflect.Value) {
-	if slices.Contains(mutexTypes, value.Type()) {
-		value.SetZero()
-	} else if isSynchronized(value.Type()) {
-		for i := range value.NumField() {
-			resetMutexes(accessField(value, i))
+	for _, field := range listSyncFields(value) {
+		if slices.Contains(mutexTypes, field.Type()) {
+			field.SetZero()
 		}
 	}
 }
@@ -254,6 +252,11 @@ func (c *cloner) cloneReference(value reflect.Value) reflect.Value {
 	case reflect.Slice:
 		c.copies[key] = reflect.MakeSlice(key.valueType, key.length, key.length)
 		reflect.Copy(c.copies[key], value)
+		if containsSyncType(key.valueType.Elem()) {
+			for i := range key.length {
+				resetMutexes(c.copies[key].Index(i))
+			}
+		}
 		c.detachElements(c.copies[key])
 	default:
 		c.copies[key] = reflect.MakeMapWithSize(key.valueType, value.Len())

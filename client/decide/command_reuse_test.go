@@ -2,15 +2,18 @@ package decide_test
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/client/decide"
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
 	"github.com/wildgate/tagstore/tagstoretest"
 )
 
@@ -65,4 +68,59 @@ func TestCommandMayBeReusedAfterACancellationDuringItsRun(t *testing.T) {
 	require.NoError(t, err)
 	handle.Close()
 	require.Equal(t, []string{"seat:0", "seat:1"}, listSoldSeats(t, c))
+}
+
+// The first run removes the sold seat from its slice in place, and then conflicts.
+func TestEachRunGetsTheOriginalCommand(t *testing.T) {
+	c := tagstoretest.Start(t).Client
+	sellSeat := func(seatTag string) {
+		_, err := c.Append(t.Context(), dcb.AppendRequest{Events: []dcb.Event{{Type: "Sold", Tags: []string{seatTag}}}})
+		assert.NoError(t, err)
+	}
+	sellSeat("seat:0")
+	causeConflict := sync.OnceFunc(func() { sellSeat("seat:2") })
+	isSold := decide.NewFold(func(bool, *dcb.Event) bool { return true })
+	handle, err := decide.Register(c, decide.Decider[seatPurchase, bool]{
+		Name: "seats",
+		Query: func(p seatPurchase) (items []decide.Item) {
+			for _, seatTag := range p.SeatTags {
+				items = append(items, isSold.Select(seatTag))
+			}
+			return items
+		},
+		Decide: func(p seatPurchase, states []decide.State) ([]dcb.Event, bool, error) {
+			freeTags := p.SeatTags[:0]
+			for i, seatTag := range p.SeatTags {
+				if !isSold.Get(states[i]) {
+					freeTags = append(freeTags, seatTag)
+				}
+			}
+			causeConflict()
+			return []dcb.Event{{Type: "Sold", Tags: freeTags}}, true, nil
+		},
+	}, decide.Options{})
+	require.NoError(t, err)
+	defer handle.Close()
+	outcome, err := handle.Decide(t.Context(), seatPurchase{[]string{"seat:0", "seat:1", "seat:2"}})
+	require.NoError(t, err)
+	require.Greater(t, outcome.ExecutionCount, 1)
+	require.Equal(t, []string{"seat:0", "seat:2", "seat:1"}, listSoldSeats(t, c))
+}
+
+func TestCanceledCallReturnsWhileItsRuleBlocks(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	returned, checkErrors := make(chan struct{}), make(chan error, 1)
+	_, handle := startSeatSale(t, sync.OnceFunc(func() {
+		cancel()
+		select {
+		case <-returned:
+			checkErrors <- nil
+		case <-time.After(2 * time.Second):
+			checkErrors <- errors.New("the canceled call waits for its rule")
+		}
+	}))
+	_, _ = handle.Decide(ctx, &seatPurchase{[]string{"seat:1"}}) // Either the cancellation or the answer is first.
+	close(returned)
+	knownbug.Expect(t, "the canceled call waits for its rule", <-checkErrors)
 }

@@ -113,7 +113,7 @@ func (s *memoryScanner) addReferences(value reflect.Value) {
 		s.scan.hasHiddenMemory = s.scan.hasHiddenMemory || !isInExecutable(int64(*(*uintptr)(value.Addr().UnsafePointer()))-int64(value.Pointer()))
 	case kind == reflect.Chan || kind == reflect.UnsafePointer:
 		s.scan.hasHiddenMemory = true
-	case kind == reflect.Pointer && slices.Contains(mutexTypes, value.Type().Elem()):
+	case isMutexPointer(value.Type()):
 	case isSynchronized(value.Type().Elem()):
 		s.followSynchronized(value)
 	default:
@@ -137,7 +137,7 @@ func (s *memoryScanner) followSynchronized(value reflect.Value) {
 		s.isLocking = true
 		defer func() { s.isLocking = false }()
 	}
-	unlock, isLocked, hasOtherSyncField := tryLockMutexes(value.Elem())
+	unlock, isLocked, hasOtherSyncField := tryLockMutexes(listSyncFields(value.Elem()))
 	defer unlock()
 	if isLocked && !hasOtherSyncField {
 		s.followReference(value)

@@ -49,6 +49,7 @@ type rules struct {
 
 func eraseDecider[Command, Result any](decider Decider[Command, Result], options Options) *rules {
 	cloneResult, hashedResult := newCloner[Result](copyNoPointers), new(Result)
+	cloneCommand := newCloner[Command](copyNoPointers)
 	r := &rules{
 		name: decider.Name, version: decider.Version, codeHash: hashDecider(&decider),
 		commandCodec:       newCommandCodec(decider.CommandCodec),
@@ -67,7 +68,8 @@ func eraseDecider[Command, Result any](decider Decider[Command, Result], options
 		},
 		decide: func(value any, run *core.Run, states []State) {
 			defer recoverPanic(&run.Err)
-			command := *value.(*Command)
+			// A run that sorts or filters a slice in place must not change the command of the next one.
+			command := cloneCommand(*value.(*Command))
 			events, result, err := decider.Decide(command, states)
 			run.Events, run.Result, run.Err = events, cloneResult(result), err
 			if decider.Limits != nil && len(events) > 0 && err == nil {

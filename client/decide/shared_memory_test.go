@@ -61,3 +61,51 @@ func TestConcurrentCommandsWithAFreeMutexKeepTheReleasedHash(t *testing.T) {
 	}
 	callers.Wait()
 }
+
+func TestCommandHashTakesMutexesInListsAndBehindPointers(t *testing.T) {
+	type shard struct {
+		mutex    sync.Mutex
+		counters map[string]int
+	}
+	type node struct {
+		mutex    *sync.Mutex
+		counters map[string]int
+		child    *node
+	}
+	counters := map[string]int{"calls": 1}
+	array := &struct{ shards [2]shard }{[2]shard{1: {counters: counters}}}
+	slice := &struct{ shards []shard }{[]shard{1: {counters: counters}}}
+	stripes := &struct {
+		mutexes  [2]sync.Mutex
+		counters map[string]int
+	}{counters: counters}
+	sharedMutex := new(sync.Mutex)
+	for name, test := range map[string]struct {
+		command      any
+		mutex        *sync.Mutex
+		releasedHash uint64
+	}{
+		"array of structs": {array, &array.shards[1].mutex, 0xd81a728fb7a9515f},
+		"slice of structs": {slice, &slice.shards[1].mutex, 0x455cf422f36124b1},
+		"array of mutexes": {stripes, &stripes.mutexes[1], 0x7cc38435563a85a7},
+		"shared pointer":   {&node{sharedMutex, counters, &node{sharedMutex, counters, nil}}, sharedMutex, 0xebaa055896e0b41f},
+	} {
+		t.Run(name, func(t *testing.T) {
+			require.Equal(t, test.releasedHash, hashCommand("purchase", &test.command))
+			require.True(t, test.mutex.TryLock())
+			defer test.mutex.Unlock()
+			var hasher valueHasher
+			hashWith(&hasher, &test.command)
+			require.True(t, hasher.hasFailed)
+		})
+	}
+}
+
+func TestScanDoesNotReadBehindAHeldMutexInAnArray(t *testing.T) {
+	shards := &[2]tenant{1: {counters: map[string]int{"calls": 1}}}
+	shards[1].mutex.Lock()
+	defer shards[1].mutex.Unlock()
+	scan := new(memoryScanner).scanValue(shards)
+	require.True(t, scan.hasHiddenMemory)
+	require.Empty(t, scan.ranges)
+}

@@ -41,8 +41,9 @@ func combineHashes(first, second uint64) uint64 {
 
 // contentField is a field of a struct that holds a part of its content.
 type contentField struct {
-	index    int
-	nameHash uint64
+	index          int
+	nameHash       uint64
+	isMutexPointer bool
 }
 
 // contentFields caches listContentFields by type.
@@ -54,7 +55,7 @@ func listContentFields(t reflect.Type) (fields []contentField) {
 	}
 	for field := range t.Fields() {
 		if !isProtobufCache(t, field) {
-			fields = append(fields, contentField{field.Index[0], xxhash.Sum64String(field.Name)})
+			fields = append(fields, contentField{field.Index[0], xxhash.Sum64String(field.Name), isMutexPointer(field.Type)})
 		}
 	}
 	contentFields.Store(t, fields)
@@ -71,13 +72,15 @@ type valueHasher struct {
 	hasZonedTime bool
 	// isLocking is set while the hasher holds hashingMutex.
 	isLocking bool
+	// heldMutexes has the addresses of the mutexes that the hasher holds.
+	heldMutexes []uintptr
 }
 
 // hashValue requires an addressable value.
 func (h *valueHasher) hashValue(value reflect.Value, depth int) (hash uint64) {
 	h.hasFailed = h.hasFailed || depth > maxValueDepth
 	switch kind := value.Kind(); {
-	case h.hasFailed || h.isLocking && slices.Contains(mutexTypes, value.Type()) || value.IsZero():
+	case h.hasFailed || h.isLocking && isZeroExceptMutexes(value) || !h.isLocking && value.IsZero():
 	case kind == reflect.String:
 		return xxhash.Sum64String(value.String())
 	case kind == reflect.Bool:
@@ -124,7 +127,13 @@ func (h *valueHasher) hashComposite(value reflect.Value, depth int) (hash uint64
 	case reflect.Interface:
 		return combineHashes(xxhash.Sum64String(value.Elem().Type().String()), h.hashValue(copyValue(value.Elem()), depth))
 	case reflect.Struct:
-		for _, field := range listContentFields(value.Type()) {
+		fields := listContentFields(value.Type())
+		for _, field := range fields {
+			if field.isMutexPointer && !value.Field(field.index).IsNil() {
+				defer h.lockMutexes(accessField(value, field.index).Elem())()
+			}
+		}
+		for _, field := range fields {
 			if fieldHash := h.hashValue(accessField(value, field.index), depth); fieldHash != 0 {
 				hash += combineHashes(field.nameHash, fieldHash)
 			}
@@ -138,8 +147,12 @@ func (h *valueHasher) hashComposite(value reflect.Value, depth int) (hash uint64
 		if value.Type().Elem().Kind() == reflect.Uint8 && value.Len() > 0 {
 			return xxhash.Sum64(value.Bytes())
 		}
+		hashElement := h.hashValue
+		if value.Kind() == reflect.Slice && isSynchronized(value.Type().Elem()) {
+			hashElement = h.hashSynchronized
+		}
 		for i := range value.Len() {
-			hash = combineHashes(hash, h.hashValue(value.Index(i), depth))
+			hash = combineHashes(hash, hashElement(value.Index(i), depth))
 		}
 	default:
 		h.hasFailed = true
@@ -150,18 +163,30 @@ func (h *valueHasher) hashComposite(value reflect.Value, depth int) (hash uint64
 // hashingMutex keeps hashers and scanners from finding a mutex held by each other.
 var hashingMutex sync.Mutex
 
-// hashSynchronized reads a struct under its mutexes, which count as free. It does not wait for one, which its own caller may hold.
+// hashSynchronized reads value under its mutexes, which count as free.
 func (h *valueHasher) hashSynchronized(value reflect.Value, depth int) uint64 {
-	if !h.isLocking {
-		hashingMutex.Lock()
-		defer hashingMutex.Unlock()
-		h.isLocking = true
-		defer func() { h.isLocking = false }()
-	}
-	unlock, isLocked, _ := tryLockMutexes(value)
-	defer unlock()
-	h.hasFailed = !isLocked
+	defer h.lockMutexes(value)()
 	return h.hashValue(value, depth)
+}
+
+// lockMutexes sets hasFailed instead of waiting for a mutex of value, which the hasher's own caller may hold.
+func (h *valueHasher) lockMutexes(value reflect.Value) (unlock func()) {
+	wasLocking, heldCount := h.isLocking, len(h.heldMutexes)
+	if h.isLocking = true; !wasLocking {
+		hashingMutex.Lock()
+	}
+	fields := slices.DeleteFunc(listSyncFields(value), func(field reflect.Value) bool { return slices.Contains(h.heldMutexes, field.UnsafeAddr()) })
+	for _, field := range fields {
+		h.heldMutexes = append(h.heldMutexes, field.UnsafeAddr())
+	}
+	unlockFields, isLocked, _ := tryLockMutexes(fields)
+	h.hasFailed = h.hasFailed || !isLocked
+	return func() {
+		unlockFields()
+		if h.isLocking, h.heldMutexes = wasLocking, h.heldMutexes[:heldCount]; !wasLocking {
+			hashingMutex.Unlock()
+		}
+	}
 }
 
 // isProtobufCache reports whether package proto fills field of owner on its own, so that it is no part of a message's content.
