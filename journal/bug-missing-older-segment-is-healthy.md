@@ -12,7 +12,7 @@ The node is not ready, and the partition is not current, until its check ends.
 
 **Tests.** `TestNodeWithoutAnOldSegmentIsNotReadyUntilItIsRepaired` and the others in `replica/lost_segments_test.go`. The first case now returns all 500 events.
 
-**Cost.** About two bytes in the checkpoint of data format 5. A restart may report a problem during its check, whose duration is not measured. A checkpoint of an earlier format has no count, so the upgrade's start leaves older segments to the scrub. A truncated segment is left to it too.
+**Cost.** About two bytes in the checkpoint of data format 5. A restart may report a problem during its check, whose duration is not measured. The count missed truncated segments and the upgrade, so [sizes have replaced it](bug-truncated-older-segment-is-healthy.md).
 
 **The first version listed the directory** on a running node. The simulated disk shuffles a listing, which changed the random sequence of every seed, and three scenarios without disk faults then met bugs that are still open:
 [plain writers](bug-decide-plain-writers-starve.md), [overload](bug-decide-overload-exceeds-latency-bound.md) and [a deploy](bug-decide-long-fold-blocks-owner.md).

@@ -11,3 +11,6 @@
 **Test.** `replica.TestNodeWithoutPeersIsReadyBeforeTheScrubReachesARestoredSegment`.
 
 **Cost.** The records that the scrub jumps over wait for its next pass.
+
+**A later review** (by a model) restored two distant segments. The scrub jumped only to the first, so the node stayed unready. It now visits each remaining repair in turn:
+`TestNodeWithoutPeersIsReadyAfterTwoDistantSegmentsAreRestored`.

@@ -110,13 +110,15 @@ func (k *checkpointer) startCheckpoint() {
 			replayFrom = min(replayFrom, p.unflushed[0].address)
 		}
 	}
-	needsSegmentCheck := k.getSegmentInventory().needsCheck
+	needsSegmentCheck := slices.ContainsFunc(k.hosted, (*partition).needsSegmentCheck)
 	if replayFrom <= k.replayFrom && needsSegmentCheck == k.needsSegmentCheck && !k.isDamaged {
 		return
 	}
 	k.isCheckpointing = true
-	payload, path := protocol.Encode(nil, k.buildCheckpoint(replayFrom)), k.getPath(checkpointFileName)
+	built, path := k.buildCheckpoint(replayFrom), k.getPath(checkpointFileName)
 	k.writes.runWhenDurable(func() {
+		built.segments = segmentInventory{sizes: k.log.ListSegmentSizes(), needsCheck: needsSegmentCheck}
+		payload := protocol.Encode(nil, built)
 		var err error
 		k.env.RunInBackground(func() { err = recordlog.WriteCheckpoint(k.config.FS, path, payload) }, func() {
 			k.isCheckpointing, k.isOutOfSpace = false, errors.Is(err, recordlog.ErrDiskFull)
@@ -136,13 +138,8 @@ func (k *checkpointer) needsRepair() bool {
 	return k.isDamaged || k.replayFrom < k.scrub.suspectLogEnd
 }
 
-func (k *checkpointer) getSegmentInventory() segmentInventory {
-	return segmentInventory{count: uint64(k.log.CountSegments(k.log.GetEnd())), needsCheck: slices.ContainsFunc(k.hosted, (*partition).needsSegmentCheck)}
-}
-
 func (k *checkpointer) buildCheckpoint(replayFrom uint64) *checkpoint {
 	built := &checkpoint{replayFrom: replayFrom, logEnd: k.log.GetEnd(), reached: k.feed.reached, reachedSpan: k.feed.reachedSpan, earlierSpans: k.feed.earlierSpans}
-	built.segments = k.getSegmentInventory()
 	pinRecord := func(attempt protocol.AttemptID, stored location) {
 		if !stored.isMissing() && stored.address < replayFrom {
 			built.pinned = append(built.pinned, pinnedRecord{attempt: attempt, location: stored})

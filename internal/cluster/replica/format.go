@@ -153,15 +153,21 @@ type checkpoint struct {
 
 // segmentInventory is zero before data format 5.
 type segmentInventory struct {
-	// count is the number of segments below checkpoint.logEnd.
-	count uint64
-	// needsCheck is set if an index may refer to a lost segment, which count may omit.
+	// sizes includes all segments below checkpoint.logEnd.
+	sizes []recordlog.SegmentSize
+	// needsCheck is set if an index may refer to lost bytes, which sizes may omit.
 	needsCheck bool
 }
 
 // Code implements protocol.Codable.
 func (s *segmentInventory) Code(c *protocol.Codec) {
-	c.Uvarint(&s.count)
+	var previousBase uint64
+	protocol.CodeSlice(c, &s.sizes, func(size *recordlog.SegmentSize, c *protocol.Codec) {
+		fileBytes := uint64(size.FileBytes)
+		protocol.CodeDelta(c, &size.Base, &previousBase)
+		c.Uvarint(&fileBytes)
+		size.FileBytes = int64(fileBytes)
+	})
 	c.Bool(&s.needsCheck)
 }
 

@@ -10,7 +10,7 @@ import (
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
 )
 
-// A pass of the scrub can take hours, but a lookup of each file shows a lost
+// A pass of the scrub can take hours, but a lookup of each file shows a missing or truncated
 // segment at once. Only the indexes know which records it held, so each partition then
 // compares all its addresses with the remaining files. The node is not ready meanwhile.
 
@@ -31,18 +31,17 @@ type segmentChecker struct {
 
 	stepDueAt  time.Duration
 	isChecking bool
-	// missingBases is the result of the latest listing.
-	missingBases []uint64
+	// incomplete is the result of the latest listing.
+	incomplete []recordlog.SegmentSize
 }
 
 func (p *partition) needsSegmentCheck() bool { return p.segmentCheck != nil }
 
 // compareWithCheckpoint runs once after the replay.
 func (s *segmentChecker) compareWithCheckpoint(stored *checkpoint) {
-	count := uint64(s.log.CountSegments(stored.logEnd))
-	switch {
-	case count < stored.segments.count:
-		s.env.Logger().Error("record log lacks segments", "count", count, "expected_count", stored.segments.count)
+	switch base, isLost := s.log.FindLostSegment(stored.segments.sizes); {
+	case isLost:
+		s.env.Logger().Error("a segment of the record log is missing or truncated", "address", base)
 		s.restartChecks()
 	case stored.segments.needsCheck:
 		s.restartChecks()
@@ -52,6 +51,7 @@ func (s *segmentChecker) compareWithCheckpoint(stored *checkpoint) {
 }
 
 // checkRecentFlushes covers the segments that are newer than stored, whose flushed records the replay has skipped.
+// It covers all segments if stored lists none, as before data format 5.
 func (s *segmentChecker) checkRecentFlushes(stored *checkpoint) {
 	checkpointed := make(map[protocol.PartitionID]uint64, len(stored.applied))
 	for _, applied := range stored.applied {
@@ -60,7 +60,7 @@ func (s *segmentChecker) checkRecentFlushes(stored *checkpoint) {
 	for _, p := range s.hosted {
 		after, through := checkpointed[p.id], p.index.GetFlushedPosition()
 		// A rebuild after the checkpoint has given the earlier records new addresses too.
-		if record, _, err := p.index.FindRecord(after); err != nil || record.Address >= stored.logEnd {
+		if record, _, err := p.index.FindRecord(after); err != nil || record.Address >= stored.logEnd || len(stored.segments.sizes) == 0 {
 			after = 0
 		}
 		if after < through {
@@ -86,26 +86,26 @@ func (s *segmentChecker) advanceSegmentChecks() {
 	}
 }
 
-// handleListing takes a result of ListMissingSegments.
-func (s *segmentChecker) handleListing(missingBases []uint64, err error) {
+// handleListing takes a result of ListIncompleteSegments.
+func (s *segmentChecker) handleListing(incomplete []recordlog.SegmentSize, err error) {
 	if err != nil {
 		s.diskErrors.reportDiskError(durablefs.NewReadFailure(err))
+	}
+	s.log.RequestRestore(incomplete)
+	if slices.Equal(incomplete, s.incomplete) {
 		return
 	}
-	if len(missingBases) > 0 && !slices.Equal(missingBases, s.missingBases) {
-		s.env.Logger().Error("segments of the record log were removed", "count", len(missingBases), "first_address", missingBases[0])
+	if len(incomplete) > 0 {
+		s.env.Logger().Error("segments of the record log were removed or truncated", "count", len(incomplete), "first_address", incomplete[0].Base)
 		s.restartChecks()
 	}
-	isRestored := func(base uint64) bool {
-		_, isMissing := slices.BinarySearch(missingBases, base)
-		return !isMissing
-	}
-	if slices.ContainsFunc(s.missingBases, isRestored) {
+	if len(s.incomplete) > 0 {
+		// One of those files may be back.
 		for _, p := range s.hosted {
-			p.needsRepairScrub = true
+			p.repairScrubFrom = 1
 		}
 	}
-	s.missingBases = missingBases
+	s.incomplete = incomplete
 }
 
 // canCheckSegments is false during a repair, which may end in a rebuild that makes the check unnecessary.

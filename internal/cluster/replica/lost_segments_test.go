@@ -14,14 +14,19 @@ import (
 func startClusterWithOldSegment(t *testing.T) (c *testCluster, path string) {
 	c = startCluster(t, Config{ScrubInterval: time.Hour})
 	// The first step of the scrub after a start ends with these records.
-	for range scrubRecordCount / 64 {
+	c.commitScrubSteps(1)
+	return c, c.addFlushedSegment()
+}
+
+// commitScrubSteps commits the records that stepCount steps of the scrub verify in each partition.
+func (c *testCluster) commitScrubSteps(stepCount int) {
+	for range stepCount * scrubRecordCount / 64 {
 		for range 64 {
 			c.commitAttempt(c.newAttempt(0, 1), c.b, c.c)
 		}
 		c.fenceAttempts()
 		c.runFor(time.Second)
 	}
-	return c, c.addFlushedSegment()
 }
 
 // addFlushedSegment returns the path of a new segment of a, whose one record is in the flushed indexes.
@@ -111,13 +116,7 @@ func TestRestartChecksAllAddressesOfAPartitionRebuiltAfterTheCheckpoint(t *testi
 func TestNodeWithoutPeersIsReadyBeforeTheScrubReachesARestoredSegment(t *testing.T) {
 	c := startCluster(t, Config{ScrubInterval: time.Hour})
 	// A pass of the scrub needs 8 steps in each partition to reach the segment.
-	for range 8 * scrubRecordCount / 64 {
-		for range 64 {
-			c.commitAttempt(c.newAttempt(0, 1), c.b, c.c)
-		}
-		c.fenceAttempts()
-		c.runFor(time.Second)
-	}
+	c.commitScrubSteps(8)
 	path := c.addFlushedSegment()
 	content := c.readStore(c.a)[path]
 	c.crashNodes(c.b, c.c)

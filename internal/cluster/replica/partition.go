@@ -87,8 +87,8 @@ type partition struct {
 	copy     partitionCopy
 	// repairs lists applied records whose bytes in the log are damaged, by position.
 	repairs []index.RecordLocation
-	// needsRepairScrub is set when the file of a missing segment exists again, so that repairs may be obsolete.
-	needsRepairScrub bool
+	// repairScrubFrom, unless 0, is the position from which repairs may be obsolete, because a segment's file is back.
+	repairScrubFrom uint64
 	// damage is set when the index has to be rebuilt, and excludes tasks. canRebuild
 	// follows once a peer has confirmed that it holds everything that the index does.
 	damage     error

@@ -70,6 +70,7 @@ func (r *Replica) openStore() error {
 		return nil
 	}
 	r.segments.compareWithCheckpoint(stored)
+	r.replayScrub.checkpointDueAt = r.now
 	return r.destroyUnhostedIndexes()
 }
 

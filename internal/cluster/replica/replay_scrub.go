@@ -40,8 +40,8 @@ type replayScrubber struct {
 	segments    *segmentChecker
 	diskErrors  *diskErrorReporter
 
-	batchesDueAt, checkpointDueAt time.Duration
-	isReadingBatches              bool
+	batchesDueAt, checkpointDueAt      time.Duration
+	isReadingBatches, isScrubbingFiles bool
 	// cursor is the address at which the next step starts.
 	cursor                          uint64
 	batchFailure, checkpointFailure deviceFailure
@@ -51,8 +51,10 @@ func (s *replayScrubber) startReplayScrub() {
 	if !s.isReadingBatches && s.isDue(&s.batchesDueAt, s.config.ScrubInterval) {
 		s.scrubBatches()
 	}
-	if k := s.checkpoints; !k.isCheckpointing && k.payloadHash != 0 && s.now >= s.checkpointDueAt {
-		s.scrubCheckpoint()
+	// On a full disk the checkpoint may stay unwritten, which must not stop the lookup of the segments.
+	hasCheckpoint := !s.checkpoints.isCheckpointing && s.checkpoints.payloadHash != 0
+	if !s.isScrubbingFiles && s.now >= s.checkpointDueAt && (hasCheckpoint || s.now >= s.checkpointDueAt+checkpointInterval) {
+		s.scrubFiles(hasCheckpoint)
 	}
 }
 
@@ -106,21 +108,27 @@ func (s *replayScrubber) scrubBatches() {
 	})
 }
 
-// scrubCheckpoint keeps the checkpointer from replacing the file meanwhile. It also lists the segments, which the checkpoint counts.
-func (s *replayScrubber) scrubCheckpoint() {
+// scrubFiles looks up the segments. With hasCheckpoint it also verifies the checkpoint, and keeps the checkpointer from replacing it meanwhile.
+func (s *replayScrubber) scrubFiles(hasCheckpoint bool) {
 	k := s.checkpoints
-	k.isCheckpointing = true
+	s.isScrubbingFiles, k.isCheckpointing = true, k.isCheckpointing || hasCheckpoint
 	var err, listingError error
-	var missingBases []uint64
+	var incomplete []recordlog.SegmentSize
 	path, expectedHash := s.getPath(checkpointFileName), k.payloadHash
 	log, durableEnd := s.log.NewSnapshot(), s.log.GetDurableEnd()
 	s.env.RunInBackground(func() {
-		err = verifyCheckpoint(s.config.FS, path, expectedHash)
-		missingBases, listingError = log.ListMissingSegments(durableEnd)
+		if hasCheckpoint {
+			err = verifyCheckpoint(s.config.FS, path, expectedHash)
+		}
+		incomplete, listingError = log.ListIncompleteSegments(durableEnd)
 	}, func() {
-		s.segments.handleListing(missingBases, listingError)
+		s.segments.handleListing(incomplete, listingError)
 		// The pause starts now, so that slow reads leave time for the checkpointer.
-		k.isCheckpointing, s.checkpointDueAt = false, s.env.Now()+max(s.config.ScrubInterval, checkpointInterval)
+		s.isScrubbingFiles, s.checkpointDueAt = false, s.env.Now()+max(s.config.ScrubInterval, checkpointInterval)
+		if !hasCheckpoint {
+			return
+		}
+		k.isCheckpointing = false
 		switch err := s.checkpointFailure.escalateError(err, s.now); {
 		case errors.Is(err, durablefs.ErrReadFailed):
 			s.diskErrors.reportDiskError(err)

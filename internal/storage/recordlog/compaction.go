@@ -111,8 +111,12 @@ func (c *Compaction) rewriteSegment() error {
 	if err != nil {
 		return err
 	}
+	// The compacted file would hide the truncation of its source.
+	if fileBytes, isComplete, err := c.segments.measureFile(c.target.base); !isComplete {
+		return cmp.Or(err, fmt.Errorf("%w: the file of the segment at address %d has only %d bytes", ErrDamaged, c.target.base, max(fileBytes, 0)))
+	}
 	c.isRewritten = true
-	return writeCompactedFile(c.segments.fs, c.segments.getPath(c.target.base, compactSuffix), omissions, content)
+	return c.segments.writeCompactedFile(c.target, omissions, content)
 }
 
 // removeGarbage overwrites data. The spans of garbage may overlap.
@@ -141,6 +145,7 @@ func (l *Log) FinishCompaction(compaction *Compaction) error {
 	if compaction.err != nil || !compaction.isRewritten {
 		return compaction.err
 	}
+	l.segments.setFileBytes(compaction.target.base, compaction.target.compactedBytes)
 	compaction.replaced = l.segments.detachReader(compaction.target, compactSuffix)
 	return nil
 }

@@ -1,54 +1,125 @@
 package recordlog
 
 import (
+	"cmp"
 	"errors"
 	"os"
 )
 
-// CountSegments returns the number of segments that start below the address end.
-// The log never removes a segment, so a lower count after a restart means that a file was lost.
-func (l *Log) CountSegments(end uint64) int {
-	if end == 0 {
-		return 0
-	}
-	return l.segments.findIndex(end-1) + 1
+// missingFileBytes is the SegmentSize.FileBytes of a file that does not exist.
+const missingFileBytes = -1
+
+// SegmentSize is the size of the file of the segment Base.
+type SegmentSize struct {
+	Base      uint64
+	FileBytes int64
 }
 
-// ListMissingSegments returns the bases of the segments whose files have disappeared since Open.
-// durableEnd is a result of GetDurableEnd. It is safe on any goroutine.
-func (r *Reader) ListMissingSegments(durableEnd uint64) ([]uint64, error) {
-	set := r.segments
-	var bases []uint64
-	var suffixes []string
-	set.mutex.Lock()
-	for _, expected := range set.list {
-		if expected.base < durableEnd {
-			bases, suffixes = append(bases, expected.base), append(suffixes, expected.suffix)
+// ListSegmentSizes returns the least size of each durable segment's file, in address order.
+func (l *Log) ListSegmentSizes() []SegmentSize { return l.segments.listSizes(l.durable) }
+
+func (s *segmentSet) listSizes(durableEnd uint64) (sizes []SegmentSize) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, listed := range s.list {
+		if listed.base < durableEnd {
+			sizes = append(sizes, SegmentSize{listed.base, listed.fileBytes})
 		}
 	}
-	set.mutex.Unlock()
-	var missing []uint64
-	for index, base := range bases {
-		_, err := set.fs.Stat(set.getPath(base, suffixes[index]))
-		if errors.Is(err, os.ErrNotExist) {
-			// A compaction creates its file before it removes the original.
-			_, err = set.fs.Stat(set.getPath(base, compactSuffix))
-		}
-		if errors.Is(err, os.ErrNotExist) {
-			missing = append(missing, base)
-		} else if err != nil {
-			return nil, err
-		}
-	}
-	return missing, nil
+	return sizes
 }
 
-// IsWithinSegment reports whether a segment's file can be opened and extends over length bytes at address. It does not read them.
+// FindLostSegment returns the first of expected, a result of ListSegmentSizes before a restart, whose
+// file is missing or may be truncated. The log never removes a segment. It must precede the first Append.
+func (l *Log) FindLostSegment(expected []SegmentSize) (base uint64, found bool) {
+	for _, size := range expected {
+		if !l.segments.hasSegment(size) {
+			return size.Base, true
+		}
+	}
+	return 0, false
+}
+
+func (s *segmentSet) hasSegment(expected SegmentSize) bool {
+	index := s.findIndex(expected.Base)
+	if index < 0 || s.list[index].base != expected.Base {
+		return false
+	}
+	listed := s.list[index]
+	if !listed.isCompacted() || listed.fileBytes == expected.FileBytes {
+		return listed.fileBytes >= expected.FileBytes
+	}
+	// A compaction may have replaced the file since. Its table then states the size.
+	opened, err := s.openFile(listed.base, listed.suffix)
+	if err != nil {
+		return false
+	}
+	defer opened.releaseFile()
+	return opened.isCompressed && opened.hasContent(opened.contentBytes)
+}
+
+// ListIncompleteSegments returns the present sizes of the files that have disappeared or become shorter since Open,
+// and the first error of a lookup. durableEnd is a result of GetDurableEnd. It is safe on any goroutine.
+func (r *Reader) ListIncompleteSegments(durableEnd uint64) (incomplete []SegmentSize, firstError error) {
+	for _, listed := range r.segments.listSizes(durableEnd) {
+		fileBytes, isComplete, err := r.segments.measureFile(listed.Base)
+		if firstError = cmp.Or(firstError, err); err == nil && !isComplete {
+			incomplete = append(incomplete, SegmentSize{listed.Base, fileBytes})
+		}
+	}
+	return incomplete, firstError
+}
+
+// measureFile looks up the file of the segment base, which a write or a compaction may change meanwhile.
+func (s *segmentSet) measureFile(base uint64) (fileBytes int64, isComplete bool, err error) {
+	s.mutex.Lock()
+	target := s.list[s.findIndex(base)]
+	suffix, expectedBytes := target.suffix, target.fileBytes
+	s.mutex.Unlock()
+	info, err := s.fs.Stat(s.getPath(base, suffix))
+	s.mutex.Lock()
+	isReplaced, compactedBytes := target.suffix != suffix, target.compactedBytes
+	s.mutex.Unlock()
+	switch {
+	case isReplaced:
+		return s.measureFile(base)
+	case errors.Is(err, os.ErrNotExist):
+		return missingFileBytes, false, nil
+	case err != nil:
+		return 0, false, err
+	}
+	isSwept := suffix == compactSuffix && compactedBytes > 0 && info.Size() == compactedBytes
+	return info.Size(), info.Size() >= expectedBytes || isSwept, nil
+}
+
+// setFileBytes is safe on any goroutine.
+func (s *segmentSet) setFileBytes(base uint64, fileBytes int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.list[s.findIndex(base)].fileBytes = fileBytes
+}
+
+// IsWithinSegment reports whether a segment's file can be opened and extends over length bytes at address.
+// It does not read them. r must be a result of NewDiskReader.
 func (r *Reader) IsWithinSegment(address uint64, length int) bool {
 	reader, err := r.acquireSegment(address)
 	if err != nil {
 		return false
 	}
 	defer reader.releaseFile()
-	return address-reader.base+uint64(length) <= uint64(reader.getSegmentBytes())
+	offset, err := reader.translateOffset(address-reader.base, length)
+	return err == nil && reader.hasContent(offset+int64(length))
+}
+
+// hasContent reports whether the file extended over its content up to the offset end when it was opened.
+func (f *segmentFile) hasContent(end int64) bool {
+	if end > f.contentBytes {
+		return false
+	}
+	blocks, isCompressed := f.content.(*compressedContent)
+	if !isCompressed {
+		return true
+	}
+	offsets, blockCount := *blocks.offsets.Load(), alignToBlock(int(end))/blockBytes
+	return blockCount < len(offsets) && int64(offsets[blockCount]) <= f.storedBytes
 }

@@ -69,6 +69,8 @@ type Log struct {
 	compactionCursor  int
 	replayGaps        []Gap
 	restoredFileCount int
+	// isRestoreRequested makes the next Write start even without entries.
+	isRestoreRequested bool
 }
 
 // Open opens the log. Appends go to a new segment, at or above minimumEnd, so

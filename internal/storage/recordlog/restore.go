@@ -13,6 +13,12 @@ import (
 // or replaced, but a restart would find none of them. The writer therefore checks
 // the segment's name after each sync, and copies its open file there if necessary.
 
+// RequestRestore takes a result of ListIncompleteSegments. If that includes the active
+// segment, StartWrite returns a job even without new entries, which restores a deleted or replaced file.
+func (l *Log) RequestRestore(incomplete []SegmentSize) {
+	l.isRestoreRequested = len(incomplete) > 0 && incomplete[len(incomplete)-1].Base == l.activeSegment
+}
+
 // ensureFileLinked follows a sync of the written segment.
 func (w *segmentWriter) ensureFileLinked() error {
 	fs, path := w.segments.fs, w.segments.getPath(w.base, framedSuffix)

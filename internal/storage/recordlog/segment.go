@@ -35,6 +35,9 @@ type segment struct {
 	// end is known only if this process wrote or replayed the segment.
 	end    uint64
 	suffix string
+	// fileBytes is the durable size of the file, which a footer may exceed. compactedBytes
+	// is the size of the latest compaction's file, and is set before that file gets its name.
+	fileBytes, compactedBytes int64
 	// garbage lists the ranges that a compaction would omit, in any order.
 	garbage      []span
 	garbageBytes int
@@ -53,7 +56,7 @@ type segmentSet struct {
 	directory string
 	codec     entryCodec
 	list      []*segment
-	// mutex guards opened, written, and each segment's reader and generation. The owner
+	// mutex guards opened, written, and each segment's reader, generation and sizes. The owner
 	// also holds it to modify list or a segment's suffix.
 	mutex sync.Mutex
 	// opened lists the segments that have a reader, oldest first.
@@ -88,7 +91,11 @@ func openSegmentSet(fs vfs.FS, directory string, codec entryCodec) (set *segment
 		case strings.HasSuffix(suffix, temporarySuffix) || isOriginal && isReplaced:
 			err = errors.Join(err, fs.Remove(fs.PathJoin(directory, name)))
 		case isOriginal || suffix == compactSuffix:
-			set.list = append(set.list, &segment{base: base, suffix: suffix})
+			info, statError := fs.Stat(fs.PathJoin(directory, name))
+			if statError != nil {
+				return nil, 0, statError
+			}
+			set.list = append(set.list, &segment{base: base, suffix: suffix, fileBytes: info.Size()})
 		case suffix == patchSuffix:
 			// If its segment is missing, it must not overlay a new one.
 			end = base + 1

@@ -39,6 +39,8 @@ type segmentFile struct {
 	content io.ReaderAt
 	// frameOffsets is nil unless suffix is framedSuffix.
 	frameOffsets *blockOffsets
+	// storedBytes is the size of the file, without a table, when it was opened.
+	storedBytes int64
 	// contentBytes is the size of content when the file was opened.
 	contentBytes   int64
 	omissions      []omission
@@ -72,7 +74,7 @@ func (s *segmentSet) openFileIn(fs vfs.FS, base uint64, suffix string, frameOffs
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	opened := &segmentFile{file: file, suffix: suffix, content: file, contentBytes: info.Size(), patches: patches}
+	opened := &segmentFile{file: file, suffix: suffix, content: file, storedBytes: info.Size(), contentBytes: info.Size(), patches: patches}
 	opened.referenceCount.Store(1)
 	switch suffix {
 	case compactSuffix:
@@ -108,7 +110,8 @@ func (f *segmentFile) readTable() error {
 		return err
 	}
 	tableBytes := int64(HeaderBytes + len(table.Payload))
-	f.contentBytes -= tableBytes
+	f.storedBytes -= tableBytes
+	f.contentBytes = f.storedBytes
 	f.content = io.NewSectionReader(f.file, tableBytes, f.contentBytes)
 	if table.Kind == uncompressedVersion {
 		f.omissions = make([]omission, len(table.Payload)/binary.Size(omission{}))
@@ -137,7 +140,7 @@ func decodeFields(encoded []byte, fields ...any) error {
 }
 
 // writeCompactedFile overwrites content.
-func writeCompactedFile(fs vfs.FS, path string, omissions []omission, content []byte) (err error) {
+func (s *segmentSet) writeCompactedFile(target *segment, omissions []omission, content []byte) (err error) {
 	header := tableHeader{OmissionCount: uint32(len(omissions)), ContentBytes: uint32(len(content))}
 	stored, ends := compressInPlace(content)
 	var table []byte
@@ -146,7 +149,11 @@ func writeCompactedFile(fs vfs.FS, path string, omissions []omission, content []
 			return err
 		}
 	}
-	return replaceFile(fs, path, encodeLeadingEntry(compressedVersion, table), stored)
+	table = encodeLeadingEntry(compressedVersion, table)
+	s.mutex.Lock()
+	target.compactedBytes = int64(len(table) + len(stored))
+	s.mutex.Unlock()
+	return replaceFile(s.fs, s.getPath(target.base, compactSuffix), table, stored)
 }
 
 // translateOffset returns where the content holds length bytes at offset from the segment's base.

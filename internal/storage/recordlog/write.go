@@ -19,24 +19,28 @@ var ErrDiskFull = errors.New("no disk space for the record log")
 type Write struct {
 	writer *segmentWriter
 	chunks []chunk
+	end    uint64
 	err    error
 }
 
 // StartWrite returns the next group write, or nil if one is outstanding or
 // everything is durable. The caller runs it and then calls FinishWrite.
 func (l *Log) StartWrite() *Write {
-	if l.writing || l.durable == l.end {
+	if l.writing || l.durable == l.end && !l.isRestoreRequested {
 		return nil
 	}
 	l.padToBlock()
-	l.writing = true
+	l.writing, l.isRestoreRequested = true, false
+	if l.durable == l.end {
+		return &Write{writer: l.writer, end: l.end}
+	}
 	first := len(l.chunks) - 1
 	for l.chunks[first].address > l.durable {
 		first--
 	}
 	chunks := append([]chunk(nil), l.chunks[first:]...)
 	chunks[0].data, chunks[0].address = chunks[0].data[l.durable-chunks[0].address:], l.durable
-	return &Write{writer: l.writer, chunks: chunks}
+	return &Write{writer: l.writer, chunks: chunks, end: l.end}
 }
 
 // Run writes and syncs.
@@ -58,7 +62,7 @@ func (l *Log) FinishWrite(write *Write) error {
 	if write.err != nil {
 		return write.err
 	}
-	l.durable = write.chunks[len(write.chunks)-1].getEnd()
+	l.durable = write.end
 	l.evictChunks()
 	return nil
 }
@@ -149,6 +153,8 @@ func (w *segmentWriter) syncFile() error {
 	if err := w.file.SyncData(); err != nil {
 		return fmt.Errorf("%w: %s: %w", durablefs.ErrSyncFailed, w.segments.getPath(w.base, framedSuffix), err)
 	}
+	offsets := *w.offsets.Load()
+	w.segments.setFileBytes(w.base, int64(offsets[len(offsets)-1]))
 	return w.ensureFileLinked()
 }
 
