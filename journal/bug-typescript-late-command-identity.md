@@ -9,11 +9,14 @@
 **Fix.** A handle keeps all objects of its own commands. The rules first run on copies of those that the search did not find, and then on the caller's own,
 unless they have changed or frozen a copy. Such rules still get copies of late objects.
 
-Still open with `trustsPeers`: the one search decides whether a peer may run the command on a copy. The origin now decides again on the real objects,
-so a difference can be detected, but after the commit. A search per command would be exact; it took 6 to 16 ms for two functions and about 200 ms with
-80,000 objects. Never forwarding an object is exact too, and is the default.
+With `trustsPeers`, the one search also decided whether a peer may run the command on a copy. Now no command with a nested object is forwarded.
+A search per command took 6 to 16 ms for two functions and about 200 ms with 80,000 objects.
 
-**Test.** `clients/typescript/test/states.test.ts`: "a command keeps the identity of an object that the rules reach only later". The open case is an
-expected failure in `known_bugs.test.ts`.
+**Still open** for the command object itself, if it has only primitive fields and the rules reach it only after the first command. Only a search tells it from a new literal,
+and keeping it would keep every command that is an object, which leaves `trustsPeers` without its purpose.
+
+**Test.** `clients/typescript/test/states.test.ts`: "a command keeps the identity of an object that the rules reach only later". `commands.test.ts`: "with trustsPeers, a command keeps ...",
+of which "its own identity" is an expected failure. Half the commands of `differential.test.ts` now have only primitive fields, so that it still has forwarded ones.
 
 **Cost.** Each object command has an attachment of 37 bytes or more, and `query` and `decide` run twice for it in its own process. The second run was not measured.
+With `trustsPeers`, commands with a nested object or array share a hot item through its lock, as they do by default. That was not measured either.

@@ -10,21 +10,22 @@
 or an object of a closure or bound function has changed, the call throws the `conflict` with that reason. Folding again is no way out, since `evolve` may
 have changed the only `initialState`.
 
-Still open: a change that cannot be read, through the `this` of an arrow function, in a weak collection, in the closure of a package's function, or without `node:inspector`. Throwing for the mere
-presence of such a value failed 7 of 8 valid contending calls, and was undone. The first form is an expected failure in `known_bugs.test.ts`.
-The tester showed that a conditional breakpoint of the inspector can report that `this`. Using it here has not been tried.
-In `{ increment: () => ++this.count }`, `this` may be the call's own aggregate, or an ID generator that all calls share and with which 76334a0 is right.
-A refusal would fail the generator's contending calls, as it does for a closure or a bound function. An undo repeats IDs only if another caller has taken one meanwhile,
-which a comparison detects if `decide` is synchronous (bug-typescript-undo-repeats-ids.md).
+A second fix throws the conflict wherever the undo cannot be shown to be exact:
 
-Also open: the undo erases what `decide` or, during an `await`, the application has added by name to a module-level table within the state. A registered
-decider tells the two apart by a second call on a copy. Here `decide` may be asynchronous or random, and instances cannot be copied. Throwing the conflict
-for every change would end the documented undo. It is an expected failure in `known_bugs.test.ts`; keep such a table out of the state.
+| Case | Before | Now |
+|---|---|---|
+| A weak collection, or the closure of a package's function | A change stayed | They are compared |
+| An arrow function with `this`, which the inspector omits | A change stayed | The conflict is thrown, unless the source of an instance's class defines it as that instance's field |
+| A closure over a proxy or a package's instance | A change stayed | The conflict is thrown. Comparing a logger took 16 s (bug-typescript-watched-closures.md) |
+| `decide` fills a table of its state by name | The entries were erased | After a conflict with changes, `captures.ts` searches what `decide` can name. If that may include a changed object, the conflict is thrown |
+
+Nothing is restored if the conflict is thrown for such a reason. A conditional breakpoint could report the `this` of an arrow function, but would need the debugger during every decision; it was not tried.
+So a field's function that was copied from another instance of the same class counts as bound to the instance that has it.
 
 This fix also refused a getter that caches its value in a private field; see bug-typescript-private-memo.md. A `URL` is compared by its `href`.
 
 **Test.** `clients/typescript/test/states.test.ts`: "Client.decide does not decide again after a change to ...", "Client.decide decides again if it
-can restore what a private field holds".
+can restore what a private field holds", "Client.decide keeps a table in its state that decide fills by name".
 
-**Cost.** Such a change gets `conflict` in place of a second execution. The reviewing tester measured about 600 µs of CPU time per decision for one instance with a
+**Cost.** Such a change gets `conflict` in place of a second execution. So does a state with such an arrow function or closure, even if `decide` changes nothing. The reviewing tester measured about 600 µs of CPU time per decision for one instance with a
 private field, and 130 before; and 2.7 s for 3 contending calls on 2,000 instances, and 0.06 s before.

@@ -10,9 +10,9 @@ The check for a shared `initialState` does not read private fields.
 
 **Fix.** `undo.ts` records the changed objects again after `decide`. If one differs at the conflict, it restores nothing, and the call throws the `conflict`.
 
-**Still open.** Another caller's change during an `await` within `decide` counts as that of `decide`; see bug-typescript-private-fields.md.
-`known_bugs.test.ts` has the expected failure.
+Another caller's change during an `await` within `decide` used to count as that of `decide`. Now only the changes of its synchronous part are undone, and a later one
+throws the `conflict`, also if `decide` has made it.
 
-**Test.** `clients/typescript/test/states.test.ts`: "a conflict does not undo another caller's change to an object in a private field".
+**Test.** `clients/typescript/test/states.test.ts`: "a conflict does not undo another caller's change to an object in a private field" and "Client.decide keeps another caller's change during an await of decide".
 
 **Cost.** One more snapshot of each object that `decide` changes. Calls that fill one shared cache concurrently can get the `conflict` too.

@@ -58,7 +58,7 @@ class CaptureSearch implements Captures {
     if (hidden?.scriptId) this.scriptIds.add(hidden.scriptId);
     const isLibrary = url?.includes("node_modules");
     const names = listIdentifiers(source);
-    if (names.has("this") && !OWN_RECEIVER.test(source) && !isLibrary) this.isComplete = false;
+    if (!isLibrary && usesLexicalThis(source)) this.isComplete = false;
     const readVariable = (name: string) => {
       const scope = hidden?.scopes.find(({ object }) => name in object);
       return scope ? readProperty(scope.object, name) : [];
@@ -79,6 +79,11 @@ class CaptureSearch implements Captures {
     this.#isHiddenByPrototype.set(prototype, isHidden);
     return isHidden;
   }
+}
+
+/** Reports whether `source` is that of an arrow function that names `this`, which the inspector omits from its scopes. */
+export function usesLexicalThis(source: string): boolean {
+  return !OWN_RECEIVER.test(source) && listIdentifiers(source).has("this");
 }
 
 /** Returns a getter without calling it. */

@@ -1,6 +1,7 @@
 // A command reaches the rules through the gateway, as JSON. A rule may compare one of its objects with its own, as in
 // `command.tier === VIP`, so the handle keeps the caller's objects, and the command has an attachment that refers to them.
-// Another process can only get a copy. The attachment allows that if the rules reach none of those objects.
+// Another process can only get a copy. The rules may come to reach any nested object, so the attachment allows that only
+// for a command without one.
 
 import type { Captures } from "./captures.js";
 import { TagstoreError } from "./error.js";
@@ -56,7 +57,7 @@ export class CommandCodec {
       this.#lastSnapshots.set(node, last === null || last?.hasChanged() ? null : snapshot);
     }
     const attachment =
-      this.trustsPeers && ![...snapshots.keys()].some((node) => this.#isNamed(node, command))
+      this.trustsPeers && [...snapshots.keys()].every((node) => node === command && !this.#isNamed(node, command))
         ? PORTABLE_PREFIX + crypto.randomUUID() + (fidelity === "exact" ? "" : encodeState(command))
         : LOCAL_PREFIX + crypto.randomUUID();
     this.#retained.set(attachment, { root: command as object, snapshots });

@@ -1,8 +1,9 @@
 import { isAbortReason } from "./abort.js";
 import { waitForRetry } from "./backoff.js";
+import { loadCaptureSearch } from "./captures.js";
 import type { Client } from "./client.js";
 import { hasCode, TagstoreError } from "./error.js";
-import { loadInspector } from "./inspector.js";
+import { listIdentifiers, loadInspector } from "./inspector.js";
 import { copyQuery } from "./request.js";
 import { takeSnapshots } from "./snapshot.js";
 import { UndoLog } from "./undo.js";
@@ -38,7 +39,7 @@ export interface Decider<E extends Event, State, Result> {
   evolve(state: State, event: SequencedEvent<E>): State;
   /**
    * Is called again after each conflict, so it must not have side effects. Its changes to `state` are undone.
-   * If that is impossible, as for a private field, the conflict is thrown.
+   * If that is impossible, as for a private field or a change after an `await`, the conflict is thrown.
    */
   decide(state: State): Decision<E, Result> | Promise<Decision<E, Result>>;
 }
@@ -93,6 +94,7 @@ export async function runDecision<E extends Event, State, Result>(
   const checkInitialState = watchInitialState(decider.initialState);
   let state = decider.initialState;
   const connectInspector = await loadInspector();
+  const searchCaptures = await loadCaptureSearch();
   let after = 0;
   for (let executionCount = 1; ; executionCount++) {
     for (let hasMore = true; hasMore;) {
@@ -104,11 +106,14 @@ export async function runDecision<E extends Event, State, Result>(
       hasMore = page.events.length === PAGE_SIZE;
     }
     const undoLog = new UndoLog(state, connectInspector);
-    const { events, limits, result } = checkDecision(await decide.call(decider, state));
+    const decision = decide.call(decider, state);
+    undoLog.recordChanges();
+    const awaited = await decision;
+    const { events, limits, result } = checkDecision(awaited);
     checkInitialState();
     const outcome = { result, decidedAt: after, executionCount };
     if (!events?.length) return outcome;
-    undoLog.recordChanges();
+    undoLog.findObstacles(awaited !== decision);
     try {
       const commit = await client.append(
         { events, limits, condition: { failIfEventsMatch: query, after } },
@@ -118,7 +123,9 @@ export async function runDecision<E extends Event, State, Result>(
     } catch (error) {
       if (isAbortReason(error, signal) || !(hasCode(error, "conflict") && executionCount < maxExecutionCount))
         throw error;
-      const obstacle = undoLog.undoChanges();
+      const obstacle = undoLog.undoChanges(() =>
+        searchCaptures(listIdentifiers(`${decide}`).has("this") ? [decide, decider] : [decide]),
+      );
       if (obstacle) {
         const message = `the decision cannot be repeated, because ${obstacle}; call decide again with a new initialState`;
         throw new TagstoreError("conflict", message, { cause: error, position: error.position });

@@ -1,5 +1,8 @@
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
+import type { Event } from "@wildgate/tagstore";
+import { waitUntil } from "./cluster.js";
+import { testKnownBug } from "./expected_failure.js";
 import { closeAfter, createClient } from "./workers.js";
 
 type Command = { tier: object; note?: string };
@@ -54,5 +57,59 @@ for (const [name, createRule] of Object.entries(RULE_FACTORIES)) {
     assert.deepEqual((await second).result, [false, "second"]);
     for (const value of [new Date(), new Map(), new Set(), NaN, 1n, new Catalog({}), [undefined]])
       await assert.rejects(handle.decide({ tier: { value } }), { code: "invalid_argument" });
+  });
+}
+
+/** Sends commands that have, or are, an object that the rules reach only after forwarding has begun. */
+async function sendLateTier(context: TestContext, name: string, isNested: boolean): Promise<void> {
+  const tiers = new Set<object>();
+  let forwardedCount = 0;
+  const startWorker = (index: number) => {
+    const client = createClient<Event>(index);
+    const count = client.defineFold({ initialState: 0, evolve: (count) => count + 1 });
+    const registration = client.register(
+      {
+        name,
+        folds: { count },
+        query: ({ show }: { show: string; originIndex: number; isLate: boolean; tier?: object }) => [
+          count.select(show),
+        ],
+        decide(command) {
+          const { show, originIndex, tier, isLate } = command;
+          if (originIndex !== index) forwardedCount++;
+          const type = !isLate || tiers.has(tier ?? command) ? "Recognized" : "Unrecognized";
+          return { events: [{ type, tags: [show, name] }], result: type };
+        },
+      },
+      { trustsPeers: true },
+    );
+    return closeAfter(context, registration);
+  };
+  const handles = await Promise.all([0, 1].map(startWorker));
+  const sendCommands = (show: string, isLate: boolean) =>
+    handles.map((handle, originIndex) => {
+      const command = { show, originIndex, isLate, tier: isLate && isNested ? {} : undefined };
+      if (isLate) tiers.add(command.tier ?? command);
+      return handle.decide(command);
+    });
+  const sendBurst = (isLate: boolean) =>
+    Promise.allSettled(Array.from({ length: 50 }, () => sendCommands(crypto.randomUUID(), isLate)).flat());
+  // The first commands of a process are compared on initial states before they run in another.
+  await waitUntil("commands are forwarded", async () => (await sendBurst(false), forwardedCount > 400));
+  await sendBurst(true);
+}
+
+for (const [subject, isNested, symptom] of [
+  ["the identity of an object that the rules reach", true, undefined],
+  ["its own identity if the rules reach it", false, /a peer has decided on a copy/],
+] as const) {
+  testKnownBug(`with trustsPeers, a command keeps ${subject} only later`, symptom, async (context) => {
+    // One comparison on initial states, or a change of owners, can hide the bug in a round.
+    for (let round = 0; round < 5; round++) {
+      const name = crypto.randomUUID();
+      await sendLateTier(context, name, isNested);
+      const { totals } = await createClient().count({ items: [{ types: ["Unrecognized"], tags: [name] }] });
+      assert.equal(totals[0]!.count, 0, "a peer has decided on a copy");
+    }
   });
 }

@@ -89,11 +89,12 @@ const PARTS: Record<string, Part> = {
 };
 
 interface Command {
-  tags: string[];
+  /** Separated by commas, since only a command without a nested object is forwarded. */
+  tags: string;
   value: number;
   kind: "write" | "refuse" | "mutate" | "unfoldable" | "limited";
   originIndex: number;
-  details: any;
+  details?: any;
 }
 
 /** Three consecutive seeds have all parts. */
@@ -113,8 +114,8 @@ function generateRules(seed: number, draw: (count: number) => number) {
       inspect(
         [
           details,
-          details[0] === details[1],
-          SEATS.indexOf(details[0]),
+          details?.[0] === details?.[1],
+          SEATS.indexOf(details?.[0]),
           states.map((state) => mapParts((part, name) => part.observe(state[name], value))),
         ],
         {
@@ -131,11 +132,15 @@ function generateCommand(draw: (count: number) => number, tags: string[], origin
   const localDetails = [[SEATS[draw(8)], { number: 0 }], [{ [POSTPONED]: 1 }], Object.assign([1], { named: 2 })];
   const kinds = ["refuse", "refuse", "mutate", "mutate", "unfoldable", "limited"] as const;
   return {
-    tags: [tags[0]!, ...(draw(3) ? [] : [tags[1 + draw(tags.length - 1)]!])],
+    tags: [tags[0]!, ...(draw(3) ? [] : [tags[1 + draw(tags.length - 1)]!])].join(),
     value: draw(1000),
     kind: kinds[draw(40)] ?? "write",
     originIndex,
-    details: draw(10) ? details[draw(details.length)] : localDetails[draw(localDetails.length)],
+    details: draw(2)
+      ? [undefined, -0][draw(2)]
+      : draw(10)
+        ? details[draw(details.length)]
+        : localDetails[draw(localDetails.length)],
   };
 }
 
@@ -156,9 +161,10 @@ for (const [seed, options] of MODES.flatMap((options) => SEEDS.map((seed) => [se
         {
           name: `generated-${mode}-${seed}`,
           folds: { fold },
-          query: (command: Command) => command.tags.map((tag) => fold.select(tag)),
+          query: (command: Command) => command.tags.split(",").map((tag) => fold.select(tag)),
           decide(command, states) {
-            const { kind, tags, value } = command;
+            const { kind, value } = command;
+            const tags = command.tags.split(",");
             if (command.originIndex !== index) ownerIndex = index;
             const result = rules.computeResult(command, states);
             if (kind === "mutate" && !options.trustsDecide)
@@ -223,7 +229,7 @@ for (const [seed, options] of MODES.flatMap((options) => SEEDS.map((seed) => [se
       }
       const expected = rules.computeResult(
         command,
-        command.tags.map((tag) => states.get(tag)),
+        command.tags.split(",").map((tag) => states.get(tag)),
       );
       assert.equal(result, expected, `the result at position ${decidedAt}`);
       assert.equal(commit && events[foldedCount]!.data, command.kind === "refuse" ? undefined : command.value);

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { mkdirSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { dirname, join } from "node:path";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { inspect, types } from "node:util";
 import type { Event } from "@wildgate/tagstore";
 import { testKnownBug } from "./expected_failure.js";
@@ -352,6 +352,20 @@ const AGGREGATES: Record<string, () => { increment(): number }> = {
   "a closure": (count = 0) => ({ increment: () => ++count }),
   "an object of a closure": (numbers: number[] = []) => ({ increment: () => numbers.push(0) }),
   "the receiver of a bound method": () => ({ increment: Array.prototype.push.bind([], 0) }),
+  "the this of an arrow function": () =>
+    new (class {
+      count = 0;
+      createFacade() {
+        return { increment: () => ++this.count };
+      }
+    })().createFacade(),
+  "a weak set": () =>
+    new (class {
+      issued = new WeakSet();
+      increment() {
+        return this.issued.has(this) ? 2 : (this.issued.add(this), 1);
+      }
+    })(),
   "a subclass of Set": () =>
     new (class extends Set {
       increment() {
@@ -360,19 +374,26 @@ const AGGREGATES: Record<string, () => { increment(): number }> = {
     })(),
 };
 
-/** Runs Client.decide on an aggregate, with one conflict. */
+/** Runs Client.decide on an aggregate, with one conflict. `decide` is asynchronous if `observe` is. */
 function decideWithConflict<State>(initialState: State, observe: (state: State) => unknown) {
-  const [client, tags] = [createClient<Event>(), [crypto.randomUUID()]];
+  const tags = [crypto.randomUUID()];
   const events = [{ type: "Issued", tags }];
-  let hasConflict = false;
-  return client.decide({
+  let hasDecided = false;
+  let conflictingAppend: Promise<unknown> | undefined;
+  const client = createClient<Event>(0, {
+    async fetch(url, init) {
+      if (hasDecided) await (conflictingAppend ??= createClient<Event>().append({ events }));
+      return fetch(url, init);
+    },
+  });
+  return client.decide<State, unknown>({
     query: { items: [{ tags }] },
     initialState,
     evolve: (state) => state,
-    async decide(state) {
-      if (!hasConflict) await client.append({ events });
-      hasConflict = true;
-      return { events, result: observe(state) };
+    decide(state) {
+      hasDecided = true;
+      const result = observe(state);
+      return result instanceof Promise ? result.then((result) => ({ events, result })) : { events, result };
     },
   });
 }
@@ -522,16 +543,61 @@ test("Client.decide decides again if it can restore what a private field holds",
   assert.deepEqual([result, executionCount], [1, 2]);
 });
 
-test("Client.decide decides again after its state's closure has used a package", async (context) => {
+test("Client.decide undoes a change by an arrow function that is a field of the state", async () => {
+  class Ledger {
+    count = 0;
+    increment = () => ++this.count;
+  }
+  const { result, executionCount } = await decideWithConflict(new Ledger(), (ledger) => ledger.increment());
+  assert.deepEqual([result, executionCount], [1, 2]);
+});
+
+test("Client.decide keeps a table in its state that decide fills by name", async () => {
+  const prices: number[] = [];
+  let isLoaded = false;
+  const outcome = decideWithConflict({ prices }, () => (isLoaded ||= prices.push(5) > 0));
+  await assert.rejects(outcome, { code: "conflict", message: /through a variable/ });
+  assert.deepEqual(prices, [5]);
+});
+
+test("Client.decide keeps another caller's change during an await of decide", async () => {
+  const counter = { lastId: 0 };
+  const outcome = decideWithConflict(
+    { counter },
+    () => new Promise((resolve) => setImmediate(() => resolve(++counter.lastId))),
+  );
+  await assert.rejects(outcome, { code: "conflict", message: /after an await/ });
+  assert.equal(counter.lastId, 1);
+});
+
+test("Client.decide undoes a change before the first await of decide", async () => {
+  const { result, executionCount } = await decideWithConflict({ count: 0 }, async (state) => await ++state.count);
+  assert.deepEqual([result, executionCount], [1, 2]);
+});
+
+function importPackage(context: TestContext, source: string): Promise<any> {
   const directory = mkdtempSync(join(tmpdir(), "tagstore-test-"));
   context.after(() => rmSync(directory, { recursive: true }));
-  const path = join(directory, "node_modules", "logger.mjs");
+  const path = join(directory, "node_modules", "index.mjs");
   mkdirSync(dirname(path));
-  writeFileSync(path, "export class Logger { lines = []; writeLine(line) { return this.lines.push(line); } }");
-  const logger = new (await import(path)).Logger();
-  const state = { logDecision: () => logger.writeLine("decided") };
-  const { executionCount } = await decideWithConflict(state, ({ logDecision }) => logDecision());
-  assert.deepEqual([executionCount, logger.lines.length], [2, 2]);
+  writeFileSync(path, source);
+  return import(path);
+}
+
+test("Client.decide does not decide again after a change to an object or a closure of a package", async (context) => {
+  const source = "export class Counter { count = 0; }; export const createCounter = (count = 0) => () => ++count;";
+  const { Counter, createCounter } = await importPackage(context, source);
+  const counter = new Counter();
+  for (const increment of [() => ++counter.count, createCounter()]) {
+    const outcome = decideWithConflict({ increment }, (state) => state.increment());
+    await assert.rejects(outcome, { code: "conflict", message: /cannot be repeated/ });
+  }
+});
+
+test("Client.decide decides again after calling a pure function of a package", async (context) => {
+  const { createScale } = await importPackage(context, "export const createScale = (factor) => (x) => factor * x;");
+  const { result, executionCount } = await decideWithConflict({ scale: createScale(2) }, ({ scale }) => scale(3));
+  assert.deepEqual([result, executionCount], [6, 2]);
 });
 
 test("what evolve can name does not include the states of a handle that it reaches", async (context) => {
