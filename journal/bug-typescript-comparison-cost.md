@@ -10,8 +10,8 @@
 | A fold of 20,000 events that change a basket beside an unfrozen array of 20,000 prices; wall time | 0.2 s | 8.0 s |
 | 1,000 commands whose `decide` pushes to an initial array that `evolve` replaces, beside a catalog of 5,000 objects | 0.4 s | Over 25 s |
 
-**Cause.** A template stays watched unless its family has over 32 members; the release counted the contents. And `checkSmallConstants` compares the siblings of templates
-after each event of a small state, whatever their size. After a write by `decide`, the guard compares each decision until there is a new template, and the third program never has one.
+**Cause.** A template stays watched unless its family has over 32 members; the release counted the contents. And the siblings of templates were compared
+after each event of a small state, whatever their size. The guard compares the catalog for each decision.
 
 **Fix.** The tester's patch folds whole batches beside large constants, which ends the second. The first and third are open. Each comparison prevents a wrong answer: the first notices a template that changes again, and the others a reversed
 change (bug-typescript-reversed-change.md, bug-typescript-deferred-comparison.md). Deeply freezing the prices or the catalog avoids their cost.

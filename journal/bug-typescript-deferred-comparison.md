@@ -12,9 +12,10 @@
 tell a change by name from one through a state, which takes a repetition of the one call on a copy. In the third case, a view reports the table to the guard
 only when `decide` reads it, so the guard's snapshot already has the entry, and again only the end of the task finds the change.
 
-**Fix.** Open. Without the bound, each decision costs the size of the shared objects that it reads, which stalls valid programs on a large catalog
-(bug-typescript-deleted-templates.md). In another attempt, none of 1,000 concurrent commands that read a catalog of 20,000 objects was answered in 15 s; with the bound, all were
-in 0.2 s (one run each on three nodes, at a load average of about 150 on 32 cores). Refusing beyond the bound would fail that same valid program. No fix of the third case has been tried, for lack of time.
+**Fix.** The bound and the deferral are deleted, so each decision is compared. For the objects that the constants watch, the guard uses their snapshots, which precede the call.
+That ends the third case, and saves a traversal. In a first version with that traversal, none of 1,000 concurrent commands on a catalog of 20,000 objects was answered in 40 s.
 
-**Test.** Expected failures in `clients/typescript/test/shared_objects.test.ts`: "a change by decide that a later decision of a burst reverses ...", "decide can fill a table in
-its state by name late in a burst" and "decide can fill a table by name before it reads it through its state". The first two get the right answer with 3 seats instead of 20,000.
+**Test.** `clients/typescript/test/shared_objects.test.ts`: "a change by decide that a later decision of a burst reverses ...", "decide can fill a table in
+its state by name late in a burst" and "decide can fill a table by name before it reads it through its state".
+
+**Cost.** See bug-typescript-reversed-change.md. "a decide that applies its own event does not visit a frozen catalog ..." in `templates.test.ts` used to hold for an unfrozen one.

@@ -45,7 +45,7 @@ compare a whole catalog; that now ends when there is a new template. The last tw
 |---|---|
 | An unchanged member of a family of over 32 loses its identity | bug-typescript-constant-identity.md |
 | `evolve` changes a large layout, or one in a resident state, unnoticed | bug-typescript-unseen-layout-change.md |
-| `evolve` fills a small table within a state by name, which is undone | Only a repetition on a copy tells that from a write through the state. It needs the state before the event, and so a comparison per event. The third fix did that. |
+| `evolve` fills a small table within a state by name, which is undone | Fixed since: bug-typescript-erased-tables.md |
 
 The second tester found more regressions, of which some are open: bug-typescript-reversed-change.md, bug-typescript-frozen-constant.md, bug-typescript-comparison-cost.md,
 and the last case of bug-typescript-unseen-layout-change.md.

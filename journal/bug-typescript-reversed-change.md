@@ -12,13 +12,20 @@
 resident, that comparison comes only at the end of the task, when the contents are as before. `fold.ts` applies each event of a small state to the state and then to
 its twin, so the shared basket gets the line twice. The release folded the whole batch into the state first.
 
-**Fix.** The tester's patch. With large constants a whole batch is folded first, as in the release, which ends the first case. The first 256 values of small objects are compared after each fold,
-which ends the second case for them. **It stays open for other objects**: comparing all constants after each event costs their size per event.
+**Fix.** With large constants a whole batch is folded into the state first, as in the release. All shared constants are then compared, before the twin or another item
+is folded (`Constants.checkChanges`). An earlier fix compared only their first 256 values there. A change that the events of one item reverse within that batch has the effect that it has in a plain fold.
 
-An attempt without the bound was undone: 1,000 concurrent commands beside an unchanged catalog of 20,000 objects took 10.8 s, and 0.2 s with it (one run each on three nodes,
-at a load average of about 150 on 32 cores). A refusal needs the same comparison, since at the end of the task all objects are as in a program that changes none.
+Templates are still compared once per task, since states have copies of them unless `evolve` takes one by name (bug-typescript-unseen-layout-change.md). Comparing them
+per fold took 1,000 sales in an initial `Map` of 80,000 seats from 0.3 to 3.4 s, and such a map cannot be frozen.
 
 **Test.** In `clients/typescript/test/shared_objects.test.ts`: "a fold that leaves an initial array as it began applies each event once" and
-"a change to a small initial object that the same task reverses shows in no other item". The same for a large object is the expected failure.
+"a change to a ... initial object that the same task reverses shows in no other item". `generated.test.ts` compares generated rules with a plain fold: 35 of its 40 seeds fail
+without this fix and those of bug-typescript-deferred-comparison.md and bug-typescript-erased-tables.md.
 
-**Cost.** Up to 256 more values are compared per fold. With large constants, a layout that one first batch takes and changes goes unnoticed, as in the release.
+**Cost.** Of the three fixes together. Wall time of 1,000 concurrent commands on three nodes, one run each at a load average of 50 to 100 on 32 cores:
+
+| Catalog in `initialState` | Before | After |
+|---|--:|--:|
+| 2,000 objects | 0.1 s | 1.2 s |
+| 20,000 objects | 0.2 s | 15.7 s |
+| 20,000 deeply frozen objects | 0.2 s | 0.2 s |

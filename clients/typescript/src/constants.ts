@@ -5,9 +5,11 @@
 // is then undone, the object becomes a template of which each state gets a copy, and the task runs again.
 
 import { findFrozenTargets } from "./frozen.js";
-import { checkCopyable, getKind, haveSameElements, isNode } from "./graph.js";
+import { checkCopyable, getKind, isNode } from "./graph.js";
+import { captureOutcome } from "./isolation.js";
 import type { VisitShared } from "./pair.js";
-import { Snapshot, takeSnapshots } from "./snapshot.js";
+import { findUnrepeatedChanges, type RepeatCall } from "./repetition.js";
+import { copyNodes, Snapshot, takeSnapshots } from "./snapshot.js";
 
 /** More objects of one shape and depth, such as seats, become templates together. Each new template costs a refold. */
 const MAX_SMALL_FAMILY_COUNT = 32;
@@ -28,32 +30,38 @@ interface Constant {
   readonly family: { members: Constant[]; isLarge: boolean; hasTemplate: boolean };
   /** Set once it, or an object that it reaches, has been changed. */
   isTemplate: boolean;
+  /** Set once checkChanges has found it frozen or sealed. */
+  isFrozen?: true;
+  /** Set if it reaches an object that listChanges omits. */
+  reachesUnwatched?: true;
 }
+
+/** Has the objects that rules have changed once by name. Several handles may share them. */
+const keptChanges = new WeakMap<object, { snapshot: Snapshot; isAmbiguous: boolean }>();
 
 /** The objects that the states of one decider share with the application. */
 export class Constants {
   /** Set once a template has been changed again, or irreversibly. `evolve` may have assigned it, as in `state.seats = LAYOUT`. */
   hasChangedTemplate = false;
-  /** The frozen constants that `evolve` has tried to write since undoChanges. */
-  readonly #frozenTargets = new Set<object>();
+  /** The constants that the rules have written, or tried to write, since undoChanges. */
+  readonly #writtenNodes = new Set<object>();
   /** The constants that were changed and then frozen. */
   readonly #unrestoredNodes = new Set<object>();
   readonly #constants = new Map<unknown, Constant>();
   readonly #initialNodes: object[] = [];
   #watched: Constant[] = [];
   #discovered: Constant[] = [];
-  /** The watched constants that are no templates: those in families that have one, and the first small ones. */
-  #siblings: Constant[] = [];
+  /** Set once the rules have made changes that can be neither kept nor undone. */
+  #hasAmbiguousChanges = false;
   #watchedSize = 0;
   #templateCount = 0;
   #discoveredCount = 0;
 
   constructor(initialStates: readonly unknown[]) {
     for (const state of initialStates) this.#addNodes(state, true);
-    this.#selectSiblings();
   }
 
-  /** Reports whether checkSmallConstants compares all watched objects. */
+  /** Reports whether the watched objects can be compared after each event. */
   get isSmall(): boolean {
     return this.#watchedSize <= MAX_SMALL_SIZE;
   }
@@ -74,29 +82,96 @@ export class Constants {
     return this.#constants.get(node)?.isTemplate === false;
   }
 
+  /** Reports whether listChanges compares all that `node` reaches. */
+  isDeeplyWatched(node: object): boolean {
+    return this.isShared(node) && !this.#constants.get(node)!.reachesUnwatched;
+  }
+
+  /** Returns the contents that a shared constant had before the current call. */
+  findSnapshot(node: object): Snapshot | undefined {
+    return this.isShared(node) ? this.#constants.get(node)!.snapshot : undefined;
+  }
+
+  /** Returns the changed constants. States have copies of the templates, so undoChanges compares those until one changes. */
+  listChanges(): Constant[] {
+    return this.#watched.filter(
+      ({ snapshot, isTemplate }) => (!isTemplate || this.hasChangedTemplate) && snapshot.hasChanged(),
+    );
+  }
+
   /** Must precede each task, since the application may change the objects that `evolve` has put into states. */
   acceptChanges(): void {
-    for (const constant of this.#discovered)
-      if (constant.snapshot.hasChanged()) constant.snapshot = new Snapshot(constant.snapshot.node);
+    for (const { snapshot } of this.#discovered) if (snapshot.hasChanged()) this.#acceptChange(snapshot);
+    // Another handle, or Client.decide, may have changed an initial state. No call of this task would repeat that.
+    for (const { snapshot } of this.listChanges()) {
+      const kept = keptChanges.get(snapshot.node);
+      this.#hasAmbiguousChanges ||= kept?.isAmbiguous === true;
+      if (kept && !kept.snapshot.hasChanged()) this.#acceptChange(snapshot);
+      else this.#writtenNodes.add(snapshot.node);
+    }
   }
 
-  /** Keeps a change that `decide` has made by name to a discovered object, unless that had changed before `previous`. */
-  acceptChange(previous: Snapshot): void {
-    const constant = this.#constants.get(previous.node);
-    if (constant && constant.index === undefined && haveSameElements(constant.snapshot.contents, previous.contents))
-      constant.snapshot = new Snapshot(previous.node);
+  /**
+   * Must follow each fold of one state and each decision, before another state can see or reverse their changes.
+   * Keeps a change that `repeatCall` does not repeat, and those to the discovered objects among `tables`.
+   * Throws ConstantChange for any other.
+   */
+  checkChanges(repeatCall: RepeatCall, tables?: Set<object>): void {
+    this.checkIntegrity();
+    const changed = new Set<Snapshot>();
+    for (const { snapshot, index, isTemplate } of this.listChanges()) {
+      if (index === undefined && !isTemplate && tables?.has(snapshot.node)) this.#acceptChange(snapshot);
+      else changed.add(snapshot);
+    }
+    const unrepeated = changed.size > 0 ? findUnrepeatedChanges([...changed], repeatCall) : [];
+    // Another object that the call has frozen can end its repetition early.
+    if (this.markFrozenConstants().every((snapshot) => unrepeated.includes(snapshot))) {
+      this.#hasAmbiguousChanges ||= unrepeated.length > 1;
+      for (const snapshot of unrepeated) {
+        changed.delete(snapshot);
+        this.#acceptChange(snapshot);
+        keptChanges.set(snapshot.node, { snapshot: new Snapshot(snapshot.node), isAmbiguous: unrepeated.length > 1 });
+      }
+    }
+    for (const { node } of changed) this.#writtenNodes.add(node);
+    this.checkIntegrity();
   }
 
-  /** Throws ConstantChange if a constant has changed, unless they are too large to compare after each event. */
-  checkSmallConstants(): void {
-    this.checkSiblings();
-    if (this.#watchedSize <= MAX_SMALL_SIZE && this.#watched.some(({ snapshot }) => snapshot.hasChanged()))
-      throw new ConstantChange();
+  /** Returns the constants that were frozen since its last call. */
+  markFrozenConstants(): Snapshot[] {
+    const frozen = this.#watched.filter(({ snapshot, isFrozen }) => !isFrozen && snapshot.hasLostExtensibility());
+    for (const constant of frozen) constant.isFrozen = true;
+    return frozen.map(({ snapshot }) => snapshot);
   }
 
-  /** Throws ConstantChange if a sibling of a template has changed. A later event of the task could reverse that. */
-  checkSiblings(): void {
-    if (this.#siblings.some(({ snapshot }) => snapshot.hasChanged())) throw new ConstantChange();
+  /** Throws if the constants may contain the changes of one item. */
+  checkIntegrity(): void {
+    if (this.#hasAmbiguousChanges)
+      throw new TypeError(
+        "the rules have changed several module-level objects of states, and a second call did not; initialize those objects before register, and restart the process",
+      );
+    if (this.#writtenNodes.size > 0) throw new ConstantChange();
+  }
+
+  #acceptChange({ node, children }: Snapshot): void {
+    const [constant, previousChildren] = [this.#constants.get(node)!, new Set(children)];
+    constant.snapshot = new Snapshot(node);
+    for (const child of constant.snapshot.children) {
+      if (previousChildren.has(child)) continue;
+      // An entry that cannot be copied stays unwatched.
+      if (this.#discoveredCount < MAX_DISCOVERED_COUNT) captureOutcome(() => this.#addNodes(child, false));
+      this.#addParent(child, constant);
+    }
+  }
+
+  #addParent(child: object, parent: Constant): void {
+    this.#constants.get(child)?.parents.push(parent);
+    if (parent.reachesUnwatched || this.isDeeplyWatched(child)) return;
+    const ancestors = new Set([parent]);
+    for (const ancestor of ancestors) {
+      ancestor.reachesUnwatched = true;
+      for (const next of ancestor.parents) ancestors.add(next);
+    }
   }
 
   /** Returns the index of `node` if it is a shared part of an initial state. */
@@ -121,6 +196,12 @@ export class Constants {
       kind.writeContents(copies.get(value), copied);
     }
     return copies.get(value);
+  }
+
+  /** Returns a copy of `state` that has the same constants. */
+  copyOwnNodes(state: unknown): unknown {
+    const snapshots = takeSnapshots(state, (node) => (this.#constants.has(node) ? undefined : new Snapshot(node)));
+    return copyNodes(state, snapshots.keys(), snapshots);
   }
 
   /** Is copyTemplates for a new state, which may be `INITIAL` or `{ ...INITIAL }`. */
@@ -148,7 +229,7 @@ export class Constants {
         return isCopied(constant) ? constant.snapshot : undefined;
       });
       const targets = [...findFrozenTargets(state, snapshots, evolve, cause)].filter((node) => this.isShared(node));
-      for (const node of targets) this.#frozenTargets.add(node);
+      for (const node of targets) this.#writtenNodes.add(node);
       if (targets.length > 0) return;
     }
   }
@@ -159,8 +240,8 @@ export class Constants {
    */
   undoChanges(): "none" | "repeatable" | "impure" {
     const templates = new Set(this.#watched.filter(({ snapshot }) => snapshot.hasChanged()));
-    for (const node of this.#frozenTargets) templates.add(this.#constants.get(node)!);
-    this.#frozenTargets.clear();
+    for (const node of this.#writtenNodes) templates.add(this.#constants.get(node)!);
+    this.#writtenNodes.clear();
     if (templates.size === 0) return "none";
     const previousCount = this.#templateCount;
     // A frozen object cannot be restored. States get copies of its snapshot.
@@ -181,19 +262,7 @@ export class Constants {
     this.#watched = this.#watched.filter(
       ({ isTemplate, family, index }) => !isTemplate || !family.isLarge || index === undefined,
     );
-    this.#selectSiblings();
     return this.#templateCount > previousCount ? "repeatable" : "impure";
-  }
-
-  #selectSiblings(): void {
-    let remainingSize = MAX_SMALL_SIZE;
-    this.#siblings = this.#watched.filter(({ isTemplate, family, parents, snapshot: { contents } }) => {
-      if (isTemplate || family.hasTemplate) return !isTemplate;
-      if (family.isLarge || contents.length >= remainingSize) return false;
-      if (parents.some(({ snapshot }) => snapshot.contents.length > MAX_SMALL_SIZE)) return false;
-      remainingSize -= 1 + contents.length;
-      return true;
-    });
   }
 
   #isTemplate(value: unknown): boolean {
@@ -222,8 +291,7 @@ export class Constants {
       this.#watchedSize += 1 + snapshot.contents.length;
       family.isLarge = family.members.push(constant) > MAX_SMALL_FAMILY_COUNT;
     }
-    for (const [node, { contents }] of snapshots)
-      for (const child of contents)
-        if (isNode(child)) this.#constants.get(child)!.parents.push(this.#constants.get(node)!);
+    for (const [node, { children }] of snapshots)
+      for (const child of children) this.#addParent(child, this.#constants.get(node)!);
   }
 }

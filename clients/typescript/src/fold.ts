@@ -126,8 +126,8 @@ export class FoldRunner {
     if (index >= events.length) return name!;
     const resident = this.residents.findState(name)!;
     const [[state, twin], remaining] = [resident.pair, events.slice(index)];
-    resident.pair = [this.#applyEvents(state, remaining, () => twin), remaining.reduce(this.#repeatEvent, twin)];
-    this.constants.checkSiblings();
+    const copyTwin = () => this.constants.copyOwnNodes(twin);
+    resident.pair = [this.#applyEvents(state, remaining, copyTwin), remaining.reduce(this.#repeatEvent, twin)];
     // Discovers the module-level objects that the remaining events have put into a new resident state.
     if (name !== slot.state) this.#encodePair(resident.pair[0], () => resident.pair[1]);
     this.residents.recordChange(name!);
@@ -136,11 +136,10 @@ export class FoldRunner {
 
   /** Returns the state of `slot`, which is not resident, after `events`. */
   #foldBatch(slot: Slot, events: readonly WireEvent[]): string {
-    const computeState = () => this.#applyEvents(this.#readState(slot), events, () => this.#readState(slot));
-    const state = computeState();
+    const computeTwin = () => events.reduce(this.#repeatEvent, this.#readState(slot));
+    const state = this.#applyEvents(this.#readState(slot), events, () => this.#readState(slot));
     if (typeof state === "number" || typeof state === "boolean") return encodeState(state);
-    this.constants.checkSmallConstants();
-    const { text, pair } = this.#encodePair(state, computeState);
+    const { text, pair } = this.#encodePair(state, computeTwin);
     if (text !== null && text.length <= MAX_ENCODED_LENGTH) return text;
     return this.residents.addState(getItemKey(slot), pair);
   }
@@ -168,7 +167,10 @@ export class FoldRunner {
     return { text: shared.length > 0 || hasSymbol(text) ? null : text, pair: [state, twin] };
   }
 
-  /** `getTwin` returns a copy of `state` as it was before `events`, since a failed call may have changed `state`. */
+  /**
+   * Applies `events`, and compares the constants. `getTwin` returns a new copy of `state` as it was before `events`,
+   * since a failed call may have changed `state`.
+   */
   #applyEvents(state: unknown, events: readonly WireEvent[], getTwin: () => unknown): unknown {
     let index = 0;
     try {
@@ -178,6 +180,11 @@ export class FoldRunner {
       const getState = () => events.slice(0, index).reduce(this.#repeatEvent, getTwin());
       this.#recordFrozenTargets(getState, events[index]!, error);
       throw error;
+    } finally {
+      // A ConstantChange replaces an exception, which may be an effect of that change.
+      this.constants.checkChanges((mapState) =>
+        events.slice(0, index + 1).reduce((twin, event) => this.#applyEvent(mapState(twin), event), getTwin()),
+      );
     }
   }
 

@@ -136,7 +136,7 @@ export class Rules {
         return `${reply}${this.#encodeFailure(previousSlots!, "a function changes an object outside its state; expected a copy of it")}\n`;
       }
       reply += `${line}\n`;
-      if (reply.length >= FULL_REPLY_LENGTH || performance.now() >= deadline + this.#guard.overheadMs) break;
+      if (reply.length >= FULL_REPLY_LENGTH || performance.now() >= deadline) break;
     }
     return reply;
   }
@@ -161,6 +161,7 @@ export class Rules {
 
   #runStep(step: Step, slots: Slot[]): string {
     if ("query" in step) return encodeJSON({ items: this.selectItems({ command: step.query }) });
+    this.#constants.checkIntegrity();
     if ("command" in step) {
       if (!this.commands.canDecode(step))
         return JSON.stringify({ error: "the command refers to objects of another handle", isMismatch: true });

@@ -16,7 +16,7 @@ export interface Program<State = any> {
 const createSeats = (length: number) => Array.from({ length }, (_, number) => ({ number, saleCount: 0 }));
 const countSales = (seats: { saleCount: number }[] = []) => seats.reduce((sum, seat) => sum + seat.saleCount, 0);
 
-function freezeDeeply<Value>(value: Value): Value {
+export function freezeDeeply<Value>(value: Value): Value {
   if (typeof value === "object" && value !== null && !Object.isFrozen(value))
     Object.values(Object.freeze(value)).forEach(freezeDeeply);
   return value;
@@ -178,7 +178,7 @@ export const PROGRAMS: Record<string, (size: number, isReference?: boolean) => P
           },
           observe: (state, value) =>
             state && [state.table === table, state.prices, state.prices.length > 300 && getPrice(state, value)],
-          ...(filler === "decide" ? { changesState: true } : { knownSymptom: /undefined \(reading 'price'\)/ }),
+          ...(filler === "decide" && { changesState: true }),
         };
       },
     ]),

@@ -7,7 +7,7 @@ import { testKnownBug } from "./expected_failure.js";
 import { createVisitCounter, listIndexes, registerRules, type Rules } from "./rules.js";
 import { closeAfter, createClient } from "./workers.js";
 
-/** Exceeds both the size that is compared after each event, and the count of values after which a task defers. */
+/** Exceeds the size that is compared after each event. */
 const SEAT_COUNT = 20_000;
 /** The gateway chooses where a task ends, which can hide a bug in one round. Each round has a new handle. */
 const ROUND_COUNT = 10;
@@ -17,12 +17,8 @@ const MAX_COMPARISON_COUNT = 500;
 
 const createLayout = () => Array<boolean>(SEAT_COUNT).fill(false);
 
-function testRounds(
-  name: string,
-  symptom: RegExp | undefined,
-  checkRound: (context: TestContext) => Promise<void>,
-): void {
-  testKnownBug(name, symptom, async (context) => {
+function testRounds(name: string, checkRound: (context: TestContext) => Promise<void>): void {
+  test(name, async (context) => {
     for (let round = 0; round < ROUND_COUNT; round++) await checkRound(context);
   });
 }
@@ -40,13 +36,12 @@ async function sendBurst(context: TestContext, shared: object, observe: Rules<an
   return Promise.all(listIndexes(LAST_INDEX + 1).map((index) => shop.getResult("a", { index })));
 }
 
-for (const [size, queueLength, symptom] of [
-  ["small", 0, undefined],
-  ["large", SEAT_COUNT, /show b has served the queue of show a/],
+for (const [size, queueLength] of [
+  ["small", 0],
+  ["large", SEAT_COUNT],
 ] as const) {
   testRounds(
     `a change to a ${size} initial object that the same task reverses shows in no other item`,
-    symptom,
     async (context) => {
       const name = crypto.randomUUID();
       const [client, tagA, tagB] = [createClient<Event>(), name + "a", name + "b"];
@@ -76,7 +71,6 @@ for (const [size, queueLength, symptom] of [
 
 testRounds(
   "a change by decide that a later decision of a burst reverses shows in no other decision",
-  /a decision has seen the hold of another/,
   async (context) => {
     const results = await sendBurst(context, { holds: [] }, ([{ holds }], { index }) => {
       if (index === LAST_INDEX - 2) holds[0] = "ada";
@@ -87,9 +81,7 @@ testRounds(
   },
 );
 
-const OUTSIDE_CHANGE = /a function changes an object outside its state/;
-
-testRounds("decide can fill a table in its state by name late in a burst", OUTSIDE_CHANGE, async (context) => {
+testRounds("decide can fill a table in its state by name late in a burst", async (context) => {
   const prices: number[] = [];
   await sendBurst(context, { prices }, ([state], { index }) =>
     index === LAST_INDEX && state.prices.length === 0 ? (prices[0] ??= 5) : null,
@@ -97,20 +89,16 @@ testRounds("decide can fill a table in its state by name late in a burst", OUTSI
   assert.deepEqual(prices, [5]);
 });
 
-testKnownBug(
-  "decide can fill a table by name before it reads it through its state",
-  OUTSIDE_CHANGE,
-  async (context) => {
-    const prices: number[] = [];
-    const shop = await registerRules<any>(context, {
-      initialState: null,
-      evolve: () => ({ prices }),
-      observe: ([state]) => state && (prices[0] ??= 5) && state.prices[0],
-    });
-    await shop.appendEvents("a", "open");
-    assert.deepEqual([await shop.getResult("a"), prices], [5, [5]]);
-  },
-);
+test("decide can fill a table by name before it reads it through its state", async (context) => {
+  const prices: number[] = [];
+  const shop = await registerRules<any>(context, {
+    initialState: null,
+    evolve: () => ({ prices }),
+    observe: ([state]) => state && (prices[0] ??= 5) && state.prices[0],
+  });
+  await shop.appendEvents("a", "open");
+  assert.deepEqual([await shop.getResult("a"), prices], [5, [5]]);
+});
 
 test("a layout that the second event of a small state takes stays intact", async (context) => {
   const [status, layout] = [Object.freeze({ name: "open" }), [false]];
@@ -411,7 +399,6 @@ testKnownBug(
 
 testRounds(
   "after decide has changed an initial array, a reversed change to another shows in no decision",
-  undefined,
   async (context) => {
     const shop = await registerRules<any>(context, {
       initialState: { lines: [], holds: [], layout: createLayout() },

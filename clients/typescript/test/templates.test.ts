@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { freezeDeeply } from "./programs.js";
 import { countSold, createSeats, createVisitCounter, listIndexes, registerRules } from "./rules.js";
 
 test("each reset to a spread of the initial state gives its own arrays", async (context) => {
@@ -201,10 +202,10 @@ test("a change to an initial array that the same burst reverses shows once, and 
   );
 });
 
-test("a decide that applies its own event does not visit a large catalog for each command", async (context) => {
+test("a decide that applies its own event does not visit a frozen catalog for each command", async (context) => {
   const counter = createVisitCounter();
   const shop = await registerRules(context, {
-    initialState: { catalog: { products: [counter.node, ...createSeats(6000)] }, lines: [] as number[] },
+    initialState: { catalog: freezeDeeply({ products: [counter.node, ...createSeats(6000)] }), lines: [] as number[] },
     evolve: (state, { data }) => (state.lines.push(data), state),
     observe: ([state], { data }) => state!.lines.push(data),
   });

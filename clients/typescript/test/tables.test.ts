@@ -1,0 +1,94 @@
+// Module-level tables of a state that the rules fill by name.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { registerRules } from "./rules.js";
+
+/** Returns a function that calls `load` at its first call only. */
+function createLoader(load: () => unknown): () => void {
+  let isLoaded = false;
+  return () => {
+    if (!isLoaded) load();
+    isLoaded = true;
+  };
+}
+
+for (const filler of ["evolve", "decide"])
+  for (const isFrozen of [false, true])
+    test(`an initial table stays filled if ${filler} fills ${isFrozen ? "and freezes " : ""}it once`, async (context) => {
+      const prices: { amount: number }[] = [];
+      const loadPrices = createLoader(() => prices.push({ amount: 5 }) && isFrozen && Object.freeze(prices));
+      const shop = await registerRules(context, {
+        initialState: { prices, sales: [] as number[] },
+        evolve: (state) => (loadPrices(), state.sales.push(state.prices[0]!.amount), state),
+        observe: ([state]) => (loadPrices(), [state!.prices === prices, state!.prices.length, [...state!.sales]]),
+      });
+      if (filler === "decide") assert.deepEqual(await shop.getResult("a"), [true, 1, []]);
+      await shop.appendEvents("a", "sell");
+      assert.deepEqual(await shop.getResult("a"), [true, 1, [5]]);
+      assert.deepEqual(await shop.getResult("b"), [true, 1, []]);
+    });
+
+test("commands fail, and no entry is removed, if one call fills two tables once", async (context) => {
+  const [prices, fees] = [[] as number[], [] as number[]];
+  const loadTables = createLoader(() => prices.push(5) + fees.push(1));
+  const shop = await registerRules(context, {
+    initialState: { prices, fees },
+    evolve: (state) => (loadTables(), state),
+    observe: ([state]) => state!.prices.length,
+  });
+  await shop.appendEvents("a", "open");
+  for (const item of "aab")
+    await assert.rejects(shop.getResult(item), { code: "decider_failed", message: /before register/ });
+  assert.deepEqual([prices, fees], [[5], [1]]);
+});
+
+test("a write through a state is undone although a memo by identity prevents its repetition", async (context) => {
+  const written = new WeakSet<object>();
+  const shop = await registerRules(context, {
+    initialState: { buyers: [] as string[] },
+    evolve(state, { data }) {
+      if (!written.has(state.buyers)) state.buyers.push(data);
+      return (written.add(state.buyers), state);
+    },
+    observe: ([state]) => [...state!.buyers],
+  });
+  await shop.appendEvents("a", "ada");
+  assert.deepEqual([await shop.getResult("a"), await shop.getResult("b")], [["ada"], []]);
+});
+
+for (const isInitial of [true, false])
+  test(`no change stays if decide reverses and freezes ${isInitial ? "an initial" : "a later"} table of its state`, async (context) => {
+    const prices = [1, 2];
+    const shop = await registerRules<any>(context, {
+      initialState: isInitial ? { prices } : null,
+      evolve: (state) => state ?? { prices },
+      observe: ([state], { isReversed }) => [...(isReversed ? Object.freeze(state.prices.reverse()) : state.prices)],
+    });
+    await shop.appendEvents("a", "open");
+    assert.deepEqual(await shop.getResult("a", { isReversed: true }), [2, 1]);
+    assert.deepEqual(await shop.getResult("a"), [1, 2]);
+  });
+
+test("a handle keeps an initial table that another has filled, and undoes a fold into initialState", async (context) => {
+  const initialState = { prices: [] as number[], sales: [] as number[] };
+  const loadPrices = createLoader(() => initialState.prices.push(5));
+  const evolve = (state: typeof initialState) => (state.sales.push(1), state);
+  const observe = ([state]: any[]) => (loadPrices(), [state.prices.length, state.sales.length]);
+  const shops = await Promise.all([0, 1].map(() => registerRules(context, { initialState, evolve, observe })));
+  for (const shop of shops) assert.deepEqual(await shop.getResult("a"), [1, 0]);
+  evolve(initialState);
+  for (const shop of shops) assert.deepEqual(await shop.getResult("a"), [1, 0]);
+});
+
+test("a change by decide to an entry that it has added by name does not stay", async (context) => {
+  const prices: { amount: number }[] = [];
+  const loadPrices = createLoader(() => prices.push(...Array.from({ length: 2000 }, () => ({ amount: 5 }))));
+  const shop = await registerRules(context, {
+    initialState: { prices },
+    evolve: (state) => state,
+    observe: ([state], { index }) => (loadPrices(), index !== undefined && state!.prices[index]!.amount++),
+  });
+  await shop.getResult("a");
+  for (const index of [0, 0, 1999, 1999]) assert.equal(await shop.getResult("a", { index }), 5);
+});
