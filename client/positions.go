@@ -32,6 +32,11 @@ func (c *Client) applyHistory(info *tagstorev1.GatewayInfo) {
 }
 
 func (c *Client) hasBarePositions(ctx context.Context, request any) bool {
+	// The positions of a decider's limits are the application's.
+	if r, isAppend := request.(*dcb.AppendRequest); isAppend && c.config.ClusterID == "" && resend.TrustsPositions(ctx) {
+		hasPosition := slices.ContainsFunc(r.Limits, func(limit dcb.Limit) bool { return limit.After > 0 })
+		return hasPosition && !c.received.ContainsAll(&dcb.AppendRequest{Limits: r.Limits})
+	}
 	return !c.trustsPositions(ctx) && !c.received.ContainsAll(request)
 }
 

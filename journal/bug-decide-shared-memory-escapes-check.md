@@ -11,4 +11,7 @@ Another show then sold 40 of its 10 seats, and no command failed with the docume
 returns the same state as a pure fold whose shared map always had that entry. Only the first must fail.
 A spare state per event type would find the reported case, but is a further sample, and costs a copy of a state and its scan after each batch. It was not built.
 
+**One fix was built and undone.** It copied the state after every event, so that a later event never changes what an earlier one took. The layout of the test then stayed unchanged.
+But the first decision on a map of seats, which the manual recommends, took 5.6 s instead of 28 ms for 8,000 events. For 80,000 it had no answer after 60 s, instead of one after 0.3 s (one run each, on a busy host).
+
 **Test.** `TestFoldThatModifiesSharedMemoryOfALaterEventFails` in `client/decide`, as an expected failure.

@@ -24,7 +24,7 @@ func newCopyCommand(command *cobra.Command, verb string, run func(ctx context.Co
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return connection.runWithClient(command.Context(), func(ctx context.Context, connected *client.Client) error {
 			return reportCopy(command, verb, func(onProgress func(doneCount, totalCount uint64)) (backup.Summary, error) {
-				return run(ctx, &backup.Store{Client: connected, OnProgress: onProgress}, arguments[0])
+				return run(ctx, &backup.Store{Client: connected, Endpoints: connection.listEndpoints(), OnProgress: onProgress}, arguments[0])
 			})
 		})
 	}
@@ -117,7 +117,7 @@ func newCancelRestoreCommand() *cobra.Command {
 			return errors.New("clients would read and decide on an incomplete history; repeat the restore or import instead, or confirm with --accept-data-loss")
 		}
 		return connection.runWithClient(command.Context(), func(ctx context.Context, connected *client.Client) error {
-			head, err := (&backup.Store{Client: connected}).CancelRestore(ctx)
+			head, err := (&backup.Store{Client: connected, Endpoints: connection.listEndpoints()}).CancelRestore(ctx)
 			if err == nil {
 				command.PrintErrf("The cluster serves clients again, from position %d.\n", head)
 			}

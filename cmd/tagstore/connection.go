@@ -60,12 +60,16 @@ func (f *connectionFlags) applyEnvironment() error {
 	return nil
 }
 
+func (f *connectionFlags) listEndpoints() []string {
+	return strings.Fields(cmp.Or(strings.Join(f.endpoints, " "), defaultEndpoint))
+}
+
 func (f *connectionFlags) buildConfig() (client.Config, error) {
 	if err := f.applyEnvironment(); err != nil {
 		return client.Config{}, err
 	}
 	config := client.Config{
-		Endpoints: strings.Fields(cmp.Or(strings.Join(f.endpoints, " "), defaultEndpoint)),
+		Endpoints: f.listEndpoints(),
 		ClusterID: strings.TrimSpace(f.clusterID),
 		Token:     strings.TrimSpace(f.token),
 	}

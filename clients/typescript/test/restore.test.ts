@@ -46,6 +46,19 @@ test("a restored cluster refuses a kept position, and accepts those that it has 
   assert.equal(lastPosition, 7);
   await sellAfter(client, lastPosition);
   await sellAfter(new Client({ ...options, clusterId: client.clusterId }), 8);
+
+  const sellWithinQuota = async (store: Client) => {
+    const sales = store.defineFold({ initialState: 0, evolve: (soldCount: number) => soldCount + 1 });
+    const handle = await store.register({
+      name: "quota",
+      folds: { sales },
+      query: (_after: number) => [sales.select("show")],
+      decide: (after) => ({ events, limits: [{ item: query.items[0]!, after, maxCount: 100 }], result: null }),
+    });
+    return handle.decide(kept).finally(() => handle.close());
+  };
+  await assert.rejects(sellWithinQuota(new Client(options)), { message: expected.message });
+  assert.ok((await sellWithinQuota(new Client({ ...options, clusterId: client.clusterId }))).commit);
 });
 
 test("a client follows the shared position as it rises at the end of a restore", async () => {

@@ -51,6 +51,8 @@ type remoteOwner struct {
 	// unansweredCount commands of unansweredBytes await a reply. queue has those that exceed the window.
 	unansweredCount, unansweredBytes int
 	queue                            []*decide.Command
+	// sweepIndex is where dropCommands continues in queue.
+	sweepIndex int
 }
 
 func (o *remoteOwner) isWindowFull() bool {

@@ -17,6 +17,8 @@ const maxProbeCount = 20
 
 type waitQueue struct {
 	commands []*decide.Command
+	// sweepIndex is where dropCommands continues.
+	sweepIndex int
 	// probeCount counts the successful probes since all owners had links.
 	probeCount int
 	isProbing  bool
@@ -62,13 +64,21 @@ func (f *forwarder) dropCommand(command *decide.Command, err error) bool {
 // dropCommands answers the commands that wait for another member, if getError returns an error for them. It checks maxCount of each queue.
 func (f *forwarder) dropCommands(maxCount int, getError func(*decide.Command) error) {
 	drop := func(command *decide.Command) bool { return f.dropCommand(command, getError(command)) }
-	dropOldest := func(queue []*decide.Command) []*decide.Command {
-		count := min(maxCount, len(queue))
-		return slices.Delete(queue, len(slices.DeleteFunc(queue[:count], drop)), count)
+	sweepQueue := func(queue []*decide.Command, sweepIndex *int) []*decide.Command {
+		start := *sweepIndex
+		if start >= len(queue) || maxCount >= len(queue) {
+			start = 0
+		}
+		end := start + min(maxCount, len(queue)-start)
+		keptEnd := start + len(slices.DeleteFunc(queue[start:end], drop))
+		if *sweepIndex = keptEnd; end == len(queue) {
+			*sweepIndex = 0
+		}
+		return slices.Delete(queue, keptEnd, end)
 	}
-	f.waiting.commands = dropOldest(f.waiting.commands)
+	f.waiting.commands = sweepQueue(f.waiting.commands, &f.waiting.sweepIndex)
 	for _, owner := range f.owners {
-		owner.queue = dropOldest(owner.queue)
+		owner.queue = sweepQueue(owner.queue, &owner.sweepIndex)
 	}
 	f.forwards.sweepCommands(maxCount, drop)
 }

@@ -31,11 +31,12 @@ func iterateUsages(request any, sharedPosition uint64) iter.Seq[usage] {
 		}
 		switch r := request.(type) {
 		case *dcb.AppendRequest:
-			if c := r.Condition; c != nil {
-				visitQuery(c.FailIfEventsMatch.Items, c.After, c.ItemAfter)
-			}
+			// An error names the first position. In a decider's append, only those of limits are the application's.
 			for _, limit := range r.Limits {
 				visit("the after of a limit", limit.After, limit.Item)
+			}
+			if c := r.Condition; c != nil {
+				visitQuery(c.FailIfEventsMatch.Items, c.After, c.ItemAfter)
 			}
 		case *dcb.ReadRequest:
 			visitQuery(r.Query.Items, r.After, r.ItemAfter)

@@ -25,6 +25,12 @@ type namesHistoryKey struct{}
 
 func namesHistory(ctx context.Context) bool { return ctx.Value(namesHistoryKey{}) != nil }
 
+// GetNamedClusterID returns the node's cluster ID if the request of ctx names the history of its positions, and otherwise "".
+func GetNamedClusterID(ctx context.Context) string {
+	named, _ := ctx.Value(namesHistoryKey{}).(string)
+	return cursor.RemoveSignature(named)
+}
+
 // getReportedClusterID returns the node's cluster ID as the request of ctx has written it. That may
 // be with the signature of a cursor, and the clients of the fourth release compare the whole text.
 func (s *Server) getReportedClusterID(ctx context.Context) string {

@@ -54,11 +54,12 @@ func (s *Store) beginBackup(ctx context.Context, path string) (*directory, error
 	if err != nil {
 		return nil, err
 	}
+	isSource := d.ClusterID == source.ClusterId
 	d.Position, d.ClusterID, d.SharedPosition = source.Head, source.ClusterId, selectEarlierFork(d.SharedPosition, source.SharedPosition)
 	if d.Position < d.getEnd() {
 		return nil, fmt.Errorf("the store ends at position %d, before the backup's %d; use an empty directory", d.Position, d.getEnd())
 	}
-	if err := s.compareHistory(ctx, d, d.getEnd(), "use an empty directory"); err != nil {
+	if err := s.compareHistory(ctx, d, d.getEnd(), isSource, "use an empty directory"); err != nil {
 		return nil, err
 	}
 	return d, errors.Join(d.writeManifest(), durablefs.SyncParentDirectory(vfs.Default, filepath.Clean(path)))
@@ -89,18 +90,29 @@ func (s *Store) copySegments(ctx context.Context, d *directory) error {
 	return err
 }
 
-// compareHistory fails with advice unless the store and the backup hold the
-// same append at position. Equal keys, events and microsecond timestamps identify
-// a history, which unlike a cluster ID also recognizes a restored cluster.
-func (s *Store) compareHistory(ctx context.Context, d *directory, position uint64, advice string) error {
+// compareHistory fails with advice unless the store and the backup hold the same appends through position.
+// It compares only the last if hasSameSource states that both come from one cluster. Otherwise one may be an edited copy of the other.
+func (s *Store) compareHistory(ctx context.Context, d *directory, position uint64, hasSameSource bool, advice string) error {
 	if position == 0 {
 		return nil
 	}
-	return d.readAppends(position-1, position, func(expected *storedAppend) error {
-		page, err := s.readPage(ctx, expected.Position-1, expected.Position)
-		if err == nil && (len(page.Appends) != 1 || !proto.Equal(page.Appends[0], expected)) {
-			return fmt.Errorf("the store and the backup in %s differ at position %d; %s", d.path, position, advice)
+	var after uint64
+	if hasSameSource {
+		after = position - 1
+	}
+	var stored []*storedAppend
+	return d.readAppends(after, position, func(expected *storedAppend) error {
+		if len(stored) == 0 {
+			page, err := s.readPage(ctx, expected.Position-1, min(position, expected.Position+maxRangePositions))
+			if err != nil {
+				return err
+			}
+			stored = page.Appends
 		}
-		return err
+		if len(stored) == 0 || !proto.Equal(stored[0], expected) {
+			return fmt.Errorf("the store and the backup in %s differ at position %d; %s", d.path, expected.Position, advice)
+		}
+		stored = stored[1:]
+		return nil
 	})
 }

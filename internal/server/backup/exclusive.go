@@ -5,14 +5,20 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
-// backupSourceID is the source ID of every backup. A restore compares the
-// histories themselves, so a backup that has been extended can resume it.
-const backupSourceID = 1
+// getSourceID is equal for all backups of one cluster, so that an extended one continues a restore.
+func (d *directory) getSourceID() uint64 {
+	if d.ClusterID == "" {
+		return 1 // An earlier release may have begun the restore.
+	}
+	return xxhash.Sum64String(d.ClusterID)<<2 | 1
+}
 
 // unknownSharedPosition stands for that of a source which does not state it, as no backup or export of the fourth release does.
 const unknownSharedPosition uint64 = 0

@@ -82,7 +82,7 @@ func validateFile(ctx context.Context, input io.ReadSeeker, options ImportOption
 }
 
 func (f *importFile) deriveSourceID(digest []byte) uint64 {
-	// The second bit distinguishes the ID from 0 and from backupSourceID.
+	// The second bit distinguishes the ID from 0 and from that of a backup.
 	sourceID := binary.BigEndian.Uint64(digest)<<2 | 2
 	if f.options.KeepsPositions {
 		sourceID |= 1

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wildgate/tagstore/client"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
 // An unfinished restore stands for the outage. It lasts far longer than the client's own retries.
@@ -65,4 +66,29 @@ func TestKeyCheckOutlastsTheRetryTimeoutOfItsClient(t *testing.T) {
 	time.Sleep(10 * clientRetryTimeout)
 	target.startNode()
 	require.NoError(t, <-finished)
+}
+
+// An import produces nothing while it skips the lines that the store has.
+func TestWriteOutlastsASlowProducer(t *testing.T) {
+	t.Parallel()
+	summary, err := startStore(t).writeAppends(t.Context(), 0, 1, func(emit func(*storedAppend) error) error {
+		time.Sleep(retryTimeout + time.Second)
+		return emit(&storedAppend{IdempotencyKey: "key", Events: []*tagstorev1.Event{{Type: "Sold"}}})
+	})
+	require.NoError(t, err)
+	require.EqualValues(t, 1, summary.EventCount)
+}
+
+// The client's only gateway is unreachable, as an advertised address is behind a forwarded port.
+func TestCommandsFallBackToTheEndpoints(t *testing.T) {
+	target := startRestartableNode(t)
+	appendShowEvents(t, target.Store, 1)
+	advertisedAddress := target.running.Info().GRPCAddress
+	store := connectStore(t, client.Config{Endpoints: []string{advertisedAddress}, DisableDiscovery: true})
+	require.NoError(t, target.running.Stop())
+	target.startNode()
+	store.Endpoints = []string{target.running.Info().GRPCAddress}
+	summary, err := store.WriteBackup(t.Context(), t.TempDir())
+	require.NoError(t, err)
+	require.EqualValues(t, 1, summary.EventCount)
 }

@@ -39,7 +39,7 @@ func (s *Store) RestoreBackup(ctx context.Context, path string, options RestoreO
 	write.isRestore = true
 	head := write.state.Head
 	if !write.needsRestore(d, through, options) {
-		return Summary{SkippedCount: head, Position: head}, s.compareHistory(ctx, d, head, restoreAdvice)
+		return Summary{SkippedCount: head, Position: head}, s.compareHistory(ctx, d, head, write.hasSameSource(d), restoreAdvice)
 	}
 	if err := s.beginRestore(ctx, write, d, through); err != nil {
 		return Summary{}, err
@@ -61,6 +61,11 @@ func (s *Store) RestoreBackup(ctx context.Context, path string, options RestoreO
 		return summary, explainInterruption(err)
 	}
 	return summary, write.endCopy(ctx, d.SharedPosition, options.IsComplete)
+}
+
+// hasSameSource reports whether the store is the source of d, or is being restored from that source.
+func (w *exclusiveWrite) hasSameSource(d *directory) bool {
+	return d.ClusterID != "" && (d.ClusterID == w.state.ClusterId || d.getSourceID() == w.state.SourceId)
 }
 
 // needsRestore is false if a restore would neither add an event nor change which positions are ambiguous.
@@ -88,10 +93,10 @@ func (s *Store) beginRestore(ctx context.Context, write *exclusiveWrite, d *dire
 	if head > through {
 		return fmt.Errorf("the store has %d events, more than the %d to restore; %s", head, through, restoreAdvice)
 	}
-	if err := s.compareHistory(ctx, d, head, restoreAdvice); err != nil {
+	if err := s.compareHistory(ctx, d, head, write.hasSameSource(d), restoreAdvice); err != nil {
 		return err
 	}
-	if err := write.beginWrite(ctx, backupSourceID, d.SharedPosition); err != nil {
+	if err := write.beginWrite(ctx, d.getSourceID(), d.SharedPosition); err != nil {
 		return err
 	}
 	err := fmt.Errorf("another client appended at position %d; %s", head+1, restoreAdvice)

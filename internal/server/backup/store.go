@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -33,10 +34,12 @@ type storedAppend = tagstorev1.StoredAppend
 // Store runs operations on one cluster, one at a time.
 type Store struct {
 	Client *client.Client
+	// Endpoints are those of Client. They may be reachable although the addresses that the gateways advertise are not.
+	Endpoints []string
 	// OnProgress, if set, receives the event counts of the running operation.
 	// totalCount is 0 while an import validates its input.
 	OnProgress func(doneCount, totalCount uint64)
-	// gatewayIndex selects among the client's gateways. A failure advances it.
+	// gatewayIndex is the argument of selectAddress. A failure advances it.
 	gatewayIndex atomic.Uint64
 	// checkpointBytes is 0 except in tests.
 	checkpointBytes int64
@@ -63,11 +66,25 @@ func (s *Store) reportProgress(doneCount, totalCount uint64) {
 // attempt is one use of one gateway. It calls markProgress to restart both timeouts.
 type attempt func(ctx context.Context, service tagstorev1.BackupClient, markProgress func()) error
 
+// selectAddress alternates between the client's gateways and Endpoints. isDiscovered is set if there are Endpoints, and address is not one.
+func (s *Store) selectAddress(index uint64) (address string, isDiscovered bool) {
+	addresses := s.Client.Gateways()
+	if len(s.Endpoints) == 0 {
+		return addresses[index%uint64(len(addresses))], false
+	}
+	if index%2 == 1 {
+		addresses = s.Endpoints
+	}
+	address = addresses[index/2%uint64(len(addresses))]
+	return address, !slices.Contains(s.Endpoints, address)
+}
+
 // retryOnGateways repeats run until it succeeds or fails permanently.
 func (s *Store) retryOnGateways(ctx context.Context, run attempt) error {
 	for progressTime := time.Now(); ; {
-		index, gateways := s.gatewayIndex.Load(), s.Client.Gateways()
-		connection, err := s.Client.Connection(gateways[index%uint64(len(gateways))])
+		index := s.gatewayIndex.Load()
+		address, isDiscovered := s.selectAddress(index)
+		connection, err := s.Client.Connection(address)
 		if err != nil {
 			return err
 		}
@@ -79,12 +96,15 @@ func (s *Store) retryOnGateways(ctx context.Context, run attempt) error {
 		}))
 		timer.Stop()
 		cancel()
-		switch code := dcb.GetCode(err); {
+		code := dcb.GetCode(err)
+		// Behind a forwarded port, an advertised address may lead to another cluster. The next attempt asks an endpoint.
+		mayBeOtherCluster := isDiscovered && (code == dcb.CodeClusterChanged || code == dcb.CodeUnauthenticated)
+		switch {
 		case err != nil && ctx.Err() != nil:
 			return context.Cause(ctx)
 		case status.Code(err) == codes.Unimplemented:
 			return fmt.Errorf("the cluster runs an earlier release; use that release's command: %w", err)
-		case !code.IsTransient() && code != dcb.CodeDependencyFailed:
+		case !code.IsTransient() && code != dcb.CodeDependencyFailed && !mayBeOtherCluster:
 			return err
 		case time.Since(progressTime) > retryTimeout:
 			return fmt.Errorf("no progress for %v: %w", retryTimeout, err)

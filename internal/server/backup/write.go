@@ -48,7 +48,16 @@ func (s *Store) writeAppends(ctx context.Context, restoreVersion, totalCount uin
 	queue := make(chan batch, maxQueuedBatches)
 	writer := &batchWriter{restoreVersion: restoreVersion, queue: queue, onProgress: func(doneCount uint64) { s.reportProgress(doneCount, totalCount) }}
 	group.Go(func() error { return buildBatches(ctx, produce, queue) })
-	group.Go(func() error { return s.retryOnGateways(ctx, writer.runStream) })
+	group.Go(func() error {
+		// No timeout runs during the wait for produce.
+		for next := range queue {
+			writer.unacknowledged = []batch{next}
+			if err := s.retryOnGateways(ctx, writer.runStream); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 	err := group.Wait()
 	return writer.summary, err
 }
@@ -101,20 +110,17 @@ func (w *batchWriter) runStream(ctx context.Context, service tagstorev1.BackupCl
 }
 
 // dequeueBatch moves the next batch to unacknowledged. It returns false at the
-// limits and at the end of the queue.
+// limits and if the queue is empty.
 func (w *batchWriter) dequeueBatch() bool {
 	byteCount := 0
 	for _, sent := range w.unacknowledged {
 		byteCount += sent.byteCount
 	}
-	if len(w.unacknowledged) >= maxUnacknowledgedBatches || byteCount >= maxUnacknowledgedBytes {
+	if len(w.unacknowledged) >= maxUnacknowledgedBatches || byteCount >= maxUnacknowledgedBytes || len(w.queue) == 0 {
 		return false
 	}
-	next, isOpen := <-w.queue
-	if isOpen {
-		w.unacknowledged = append(w.unacknowledged, next)
-	}
-	return isOpen
+	w.unacknowledged = append(w.unacknowledged, <-w.queue)
+	return true
 }
 
 // acknowledgeAppends reports whether response completes the oldest batch.
