@@ -30,7 +30,7 @@ func (s *scheduler) getRouteCapacity(route *entry) int32 {
 	if route.starvingCount > 0 {
 		return 0
 	}
-	return int32(s.window.getSize())
+	return int32(s.window.getFullSize())
 }
 
 // routeBacklog has the decisions that wait for admission to one route. Those that have had it before come first.

@@ -38,8 +38,12 @@ func (w *foreignWriters) invalidateInput(d *decision, in *input) {
 // mayWriteRoute reports whether others probably write the route of d: they have done so
 // before, or it is idle and may be their second item, as in a transfer between two accounts.
 func (w *foreignWriters) mayWriteRoute(d *decision, now time.Duration) bool {
-	hasFoldOfRoute := func(in input) bool { return in.entry != d.route && !in.isNarrow && in.entry.Fold == d.route.Fold }
-	return now < w.routesUntil && (d.route.sharedUntil != 0 || len(d.route.tentative) == 0 && slices.ContainsFunc(d.inputs, hasFoldOfRoute))
+	return now < w.routesUntil && (d.route.sharedUntil != 0 || len(d.route.tentative) == 0 && d.repeatsFoldOfRoute())
+}
+
+// repeatsFoldOfRoute reports whether an item outside the route of d has the route's fold.
+func (d *decision) repeatsFoldOfRoute() bool {
+	return slices.ContainsFunc(d.inputs, func(in input) bool { return in.entry != d.route && !in.isNarrow && in.entry.Fold == d.route.Fold })
 }
 
 // suspect is an item that this executor may write blindly, in decisions that do not select it.

@@ -252,6 +252,7 @@ func (a *Acquisition) shouldRepeat(now time.Duration) bool {
 func (a *Acquisition) applyReply(e *Executor) {
 	l := a.lock
 	assert(l.state == lockRequested && l.acquisition == a, "an acquisition was completed twice")
+	e.recordLockWait(a)
 	if a.shouldRepeat(e.now) {
 		e.recordProbe("decide.lock_request_repeated")
 		a.Request.ContinuesSet, a.Err, a.sentAt, a.repetitionCount = false, nil, e.now, a.repetitionCount+1

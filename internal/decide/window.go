@@ -29,11 +29,21 @@ type window struct {
 	total        windowCounts
 	periodNumber int64
 	busyTime     time.Duration
+	// congestion is nil until the first one.
+	congestion *congestion
 }
 
 type windowCounts struct{ arrivalCount, successCount int }
 
 func (w *window) getSize() int {
+	if w.congestion.isActive() {
+		return min(w.getFullSize(), w.congestion.getWindowSize(w.total))
+	}
+	return w.getFullSize()
+}
+
+// getFullSize ignores a congestion.
+func (w *window) getFullSize() int {
 	baseSize := min(max(w.total.arrivalCount/4, minWindowSize), maxBaseWindowSize)
 	return min(baseSize+w.total.successCount, maxWindowSize)
 }

@@ -211,7 +211,17 @@ func (a *application) applyRouting(output *router.Output) {
 
 func (a *application) sendRequests(requests []decide.Request) {
 	for _, request := range requests {
-		a.sendRequest(request)
+		all := &a.applications
+		if all.requestCost == 0 {
+			a.sendRequest(request)
+			continue
+		}
+		cost := all.requestCost
+		if _, isAppend := request.(*decide.Append); !isAppend {
+			cost /= 4
+		}
+		all.storeBusyUntil = max(all.storeBusyUntil, a.now) + cost
+		a.scheduleStep(all.storeBusyUntil-a.now, func() { a.sendRequest(request) })
 	}
 }
 

@@ -19,6 +19,8 @@ type applications struct {
 	commandIDs    map[*command]int
 	limitRefusals []limitRefusal
 	areClosed     bool
+	// storeBusyUntil is the end of the last request with a requestCost.
+	storeBusyUntil time.Duration
 	// fencingCallIDs has, by key, the call IDs of all checks and fencing lookups that were sent.
 	fencingCallIDs map[string][]uint32
 }
@@ -52,6 +54,8 @@ type applicationSettings struct {
 
 	// runCost and eventCost are the processor time of one run and of one folded event.
 	runCost, eventCost time.Duration
+	// requestCost, unless 0, is the time for which each append of a decider occupies the store. Other requests take a quarter of that, in the same queue.
+	requestCost time.Duration
 
 	// The remaining fields are means.
 	burstInterval, faultInterval, evaluationDelay time.Duration
