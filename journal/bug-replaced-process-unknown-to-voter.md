@@ -43,8 +43,7 @@ So is one that hung before it joined Raft, and it counts as such a copy in the f
 | The sequencer's three random schedules, one with two running processes of a node | 600 seeds each passed |
 
 Four existing tests changed. Two build a Raft message, which now needs the sender's epochs. `TestPartitionWithoutQuorumStopsNoOtherAndGrowsNoState` subtracts the fixed 32 KiB of `sequencer/peers`.
-`TestFencedLeaderIsReplacedWhenItNeedsTheRestartedVoter` took a report from a stalled disk, which real nodes already refused: with `GetPeerProcesses` set, it fails before this change too.
-It now drops that follower's votes and acknowledgments, and still fails without the guard that it tests.
+`TestFencedLeaderIsReplacedWhenItNeedsTheRestartedVoter` lost its stalled disk, which hid [a stall](bug-stalled-reporter-blocks-restart.md). That is fixed, and the test is restored.
 
 **Cost.** A start needs one more round: a write on each reporter, and a request interval of 50 ms. The time from a start to readiness on three nodes did not show it: medians of 391 ms before
 and 384 to 396 ms after, in three alternating runs of nine restarts on a busy host. Each Raft message grows by a name and 10 bytes per member. Throughput was not measured.

@@ -46,6 +46,8 @@ type RecoveryRequest struct {
 	Epochs Epochs
 	// IsReplaced is set if the sender has left Raft for a higher epoch of its node.
 	IsReplaced bool
+	// AcceptsUnstoredEpoch permits a reply before the receiver has stored the sender's epoch and process.
+	AcceptsUnstoredEpoch bool
 }
 
 // RecoveryReply answers a RecoveryRequest. On a node without a sequencer, the membership agent answers with Nonce and Roster.
@@ -67,6 +69,8 @@ type RecoveryReply struct {
 	CommitIndex uint64
 	// HasLeader is set if the sender leads or follows a leader.
 	HasLeader bool
+	// IsEpochUnstored is set if the sender has not stored the requester's epoch and process yet.
+	IsEpochUnstored bool
 	// InitialMap is set if the requester has no roster, and the cluster has not formed yet.
 	InitialMap *ClusterMap
 	// PendingRecoveries and Epochs are as in RaftMessage.
@@ -111,6 +115,7 @@ func (m *RecoveryRequest) Code(c *Codec) {
 	CodeSlice(c, &m.Reporters, (*NodeID).Code)
 	m.Epochs.Code(c)
 	c.Bool(&m.IsReplaced)
+	c.Bool(&m.AcceptsUnstoredEpoch)
 }
 
 // Code implements Codable.
@@ -123,6 +128,7 @@ func (m *RecoveryReply) Code(c *Codec) {
 	c.Uvarint(&m.LastIndex)
 	c.Bool(&m.Intact, &m.IsCandidate, &m.IsLeader, &m.HasLeader)
 	c.Uvarint(&m.CommitIndex)
+	c.Bool(&m.IsEpochUnstored)
 	CodeOptional(c, &m.InitialMap, (*ClusterMap).Code)
 	m.PendingRecoveries.Code(c)
 	m.Epochs.Code(c)

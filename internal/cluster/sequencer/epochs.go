@@ -17,6 +17,10 @@ import (
 //     one. It repeats its pending reads, and peerFences covers the votes and acknowledgments that it has counted.
 //   - A member that learns of a higher epoch of its own node leaves Raft and recovers again. So
 //     the claim of a process that ended before it joined excludes no successor permanently.
+//
+// A reporter with a stalled disk cannot store the claim. Once the claim is durable (see isEpochDurable), a third
+// round accepts reporters that hold it only in memory: one that restarts learns it again in its own recovery.
+// That tolerates no further lost disk, so the member is ready only after a full quorum of reporters has stored it.
 
 // forcedEpochIncrement skips the epochs that only the voters absent from a forced recovery know.
 const forcedEpochIncrement = 1 << 32
@@ -87,4 +91,30 @@ func (s *Sequencer) isEpochContested(epochs protocol.Epochs) bool {
 	own := s.getOwnEpoch()
 	reported := epochs.FindEpoch(own.Node)
 	return reported.Number == own.Number && reported.Nonce != own.Nonce
+}
+
+// listMissingEpochWriters returns the voters that have not stored this member's claim, in each voter set
+// in which fewer than countRequired of the other voters have.
+func (s *Sequencer) listMissingEpochWriters(countRequired func(otherCount int) int) []protocol.NodeID {
+	var missingSets [][]protocol.NodeID
+	for _, others := range s.listVoterSets() {
+		missing := slices.DeleteFunc(slices.Clone(others), func(node protocol.NodeID) bool { return s.recovery.hasStoredEpoch[node] })
+		if len(others)-len(missing) < countRequired(len(others)) {
+			missingSets = append(missingSets, missing)
+		}
+	}
+	return mergeVoterSets(missingSets)
+}
+
+// isEpochDurable reports whether the voters that have stored this member's claim intersect the reporters of every later recovery.
+func (s *Sequencer) isEpochDurable() bool {
+	return s.recovery.hasEpoch && len(s.listMissingEpochWriters(func(otherCount int) int { return otherCount - countRequiredReports(otherCount) + 1 })) == 0
+}
+
+// listAwaitedEpochWriters returns the voters whose write a member awaits after it has joined Raft in a third round.
+func (s *Sequencer) listAwaitedEpochWriters() []protocol.NodeID {
+	if r := s.recovery; s.member == nil || r == nil || r.forced || !r.round.acceptsUnstoredEpoch {
+		return nil
+	}
+	return s.listMissingEpochWriters(countRequiredReports)
 }

@@ -36,15 +36,62 @@ func TestClaimsOfEndedProcessesBlockNoVoter(t *testing.T) {
 	}
 }
 
-func TestVoterJoinsOnlyAfterItsReportersHaveStoredItsEpoch(t *testing.T) {
+func TestVoterJoinsOnlyAfterItsEpochIsDurable(t *testing.T) {
+	for _, voterCount := range []int{3, 5} {
+		c := startCluster(t, voterCount, Config{})
+		voter, stalled := c.nodes[0], c.nodes[voterCount/2:]
+		for _, reporter := range stalled {
+			reporter.diskStalled = true
+			reporter.config.GetPeerProcesses = func(node protocol.NodeID) protocol.PeerProcesses {
+				return protocol.PeerProcesses{Node: node, LatestNonce: 2}
+			}
+		}
+		c.startNode(voter, voter.copyDisk())
+		c.runFor(5 * time.Second)
+		require.Nil(t, voter.member)
+		stalled[0].diskStalled = false
+		c.waitUntil("the voter joins Raft", func() bool { return voter.member != nil })
+	}
+}
+
+func TestReporterThatLosesAnUnstoredEpochDoesNotFollowTheReplacedProcess(t *testing.T) {
+	c := startCluster(t, 3, Config{LeaseTimeout: time.Hour})
+	c.registerClient()
+	leader, followers := c.waitForLeader()
+	original, stalled := followers[0], followers[1]
+	stalled.diskStalled = true
+	replacement := c.replaceProcess(original, original.copyDisk())
+	c.waitUntil("the replacement joins Raft", func() bool { return replacement.member != nil })
+	c.runFor(2 * time.Second)
+	c.commitEvents(2)
+
+	original.suspended = false
+	c.startNode(stalled, stalled.copyDisk())
+	c.startNode(leader, leader.copyDisk())
+	stalled.diskStalled = false
+	require.Equal(t, original.getOwnEpoch(), stalled.epochs.FindEpoch(original.id))
+	for _, peer := range []*testNode{original, leader, original, leader} {
+		c.partitionNetwork([]*testNode{stalled, peer})
+		c.runFor(3 * time.Second)
+		require.Nil(t, stalled.member)
+	}
+	c.removeProcess(original)
+	c.isDeliverable = nil
+	c.requireConvergedHead(2)
+}
+
+func TestVoterIsReadyOnlyAfterItsReportersHaveStoredItsEpoch(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	voter, reporter := c.nodes[0], c.nodes[1]
 	reporter.diskStalled = true
 	c.startNode(voter, voter.copyDisk())
 	c.runFor(2 * time.Second)
-	require.Nil(t, voter.member)
+	require.NotNil(t, voter.member)
+	c.runFor(5 * time.Second)
+	require.False(t, voter.Status().Ready)
+	require.Contains(t, voter.Status().Problems[0].Description, "[node1] have not stored")
 	reporter.diskStalled = false
-	c.waitUntil("the voter joins Raft", func() bool { return voter.member != nil })
+	c.waitUntil("the voter is ready", func() bool { return voter.Status().Ready })
 	c.startNode(reporter, reporter.copyDisk())
 	require.Equal(t, protocol.Epoch{Node: voter.id, Number: 2, Nonce: voter.startNonce}, reporter.epochs.FindEpoch(voter.id))
 }

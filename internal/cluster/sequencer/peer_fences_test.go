@@ -111,6 +111,19 @@ func TestFencedLeaderIsReplacedWhenItNeedsTheRestartedVoter(t *testing.T) {
 	lease := c.grantLease()
 	leader, followers := c.waitForLeader()
 	followers[0].cutPower()
+	// This follower answers heartbeats, so the leader passes its quorum check.
+	followers[1].diskStalled = true
+	leader.Step(clientAddress, buildBatch(lease, 1, 0))
+	c.runFor(10 * roundDuration)
+	c.startNode(followers[0], followers[0].fs)
+	c.waitUntil("the batch commits", func() bool { return leader.state.head == 1 })
+}
+
+func TestFencedLeaderIsReplacedWhileAFollowerAcknowledgesNothing(t *testing.T) {
+	c := startCluster(t, 3, Config{LeaseTimeout: time.Hour})
+	lease := c.grantLease()
+	leader, followers := c.waitForLeader()
+	followers[0].cutPower()
 	// This follower sends nothing that needs a sync of its log. It answers heartbeats, so the leader passes its quorum check.
 	c.isDeliverable = func(from, _ *testNode, message protocol.Message) bool {
 		return from != followers[1] || !hasRaftType(message, raftpb.MsgAppResp, raftpb.MsgVoteResp, raftpb.MsgVote)

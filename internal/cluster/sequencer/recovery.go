@@ -52,12 +52,17 @@ type recovery struct {
 	forced bool
 	// hasEpoch is set while the node's highest known epoch is this member's claim.
 	hasEpoch bool
+	// hasStoredEpoch is set for each reporter that has stored that claim.
+	hasStoredEpoch map[protocol.NodeID]bool
 	// syncing is set once the log is complete in memory.
 	syncing bool
 }
 
 func newRecovery() *recovery {
-	return &recovery{reports: map[protocol.NodeID]voterReport{}, pendingRosters: map[protocol.NodeID]protocol.Roster{}, survey: newRosterSurvey()}
+	return &recovery{
+		reports: map[protocol.NodeID]voterReport{}, pendingRosters: map[protocol.NodeID]protocol.Roster{},
+		hasStoredEpoch: map[protocol.NodeID]bool{}, survey: newRosterSurvey(),
+	}
 }
 
 // recoveryRound is one attempt to collect a report from each of reporters.
@@ -68,6 +73,8 @@ type recoveryRound struct {
 	reporters   []protocol.NodeID
 	startTime   time.Duration
 	nextRequest deadline
+	// acceptsUnstoredEpoch is set only if isEpochDurable held at startTime.
+	acceptsUnstoredEpoch bool
 }
 
 // voterReport merges one voter's replies in one round. Each is a sufficient bound,
@@ -153,6 +160,9 @@ func mergeVoterSets(sets [][]protocol.NodeID) (union []protocol.NodeID) {
 	return union
 }
 
+// countRequiredReports returns how many of otherCount other voters intersect every majority.
+func countRequiredReports(otherCount int) int { return min(otherCount, otherCount/2+1) }
+
 // listAwaitedVoters returns the voters without a usable report, in the sets that need more
 // reports, and whether all sets have enough. Two members that both lost their logs cannot
 // vouch for each other, unless no voter has ever stored an entry, or this is the first start of the
@@ -167,7 +177,7 @@ func (s *Sequencer) listAwaitedVoters() (awaited []protocol.NodeID, hasQuorum bo
 		missing := slices.DeleteFunc(slices.Clone(others), func(node protocol.NodeID) bool {
 			return s.recovery.hasReported(node) && (s.recovery.reports[node].intact || s.isLogIntact() || isNewCluster)
 		})
-		requiredCount := min(len(others), len(others)/2+1)
+		requiredCount := countRequiredReports(len(others))
 		if isNewCluster {
 			requiredCount = len(others)
 		}
@@ -190,11 +200,13 @@ func (s *Sequencer) advanceRecovery() {
 		for _, node := range mergeVoterSets(s.listVoterSets()) {
 			s.env.Send(getSequencerAddress(node), &protocol.RecoveryRequest{
 				Nonce: r.round.nonce, Roster: s.roster, Reporters: r.round.reporters, Epochs: s.epochs, IsReplaced: s.isReplaced,
+				// The round before the claim needs no write, since the next one awaits it.
+				AcceptsUnstoredEpoch: r.round.acceptsUnstoredEpoch || s.member == nil && !r.hasEpoch && s.hasRoundTimedOut(),
 			})
 		}
 		s.sendSurveyRequests()
 	}
-	if s.hasCaughtUp() {
+	if s.hasCaughtUp() && len(s.listAwaitedEpochWriters()) == 0 {
 		r.syncing = true
 		s.log.AfterSync(func() {
 			if s.recovery == r {
@@ -220,7 +232,7 @@ func (s *Sequencer) advanceRound() {
 	startRound := func(reporters []protocol.NodeID) {
 		r.round = recoveryRound{nonce: generateNonce(s.env), voterSets: voterSets, reporters: reporters, startTime: s.env.Now()}
 	}
-	if r.round.nonce == 0 || !slices.EqualFunc(voterSets, r.round.voterSets, slices.Equal) {
+	if r.round.nonce == 0 || !slices.EqualFunc(voterSets, r.round.voterSets, slices.Equal) || r.round.acceptsUnstoredEpoch && !s.isEpochDurable() {
 		startRound(voters)
 	}
 	_, hasQuorum := s.listAwaitedVoters()
@@ -233,16 +245,24 @@ func (s *Sequencer) advanceRound() {
 			s.claimEpoch(forcedEpochIncrement)
 		default:
 			s.claimEpoch(1)
+			clear(r.hasStoredEpoch)
 			if r.hasEpoch = true; len(r.round.reporters) > 0 {
 				startRound(r.round.reporters)
 				return
 			}
 		}
 		s.joinRaft()
-	case hasQuorum && s.env.Now()-r.round.startTime >= recoveryRoundTimeouts*s.config.ElectionTimeout:
+	case hasQuorum && s.hasRoundTimedOut():
 		s.env.Probe("sequencer_silent_voter_fenced")
 		startRound(r.selectReported(voters))
+	case s.hasRoundTimedOut() && !r.round.acceptsUnstoredEpoch && s.isEpochDurable():
+		startRound(r.round.reporters)
+		r.round.acceptsUnstoredEpoch = true
 	}
+}
+
+func (s *Sequencer) hasRoundTimedOut() bool {
+	return s.env.Now()-s.recovery.round.startTime >= recoveryRoundTimeouts*s.config.ElectionTimeout
 }
 
 func (s *Sequencer) joinRaft() {
@@ -288,14 +308,15 @@ func (s *Sequencer) handleRecoveryRequest(from protocol.Address, request *protoc
 		return
 	}
 	// A query that is no part of a round also starts the write, and needs no delay.
-	if !s.storePeer(from.Node) && len(request.Reporters) > 0 {
+	isStored := s.storePeer(from.Node)
+	if !isStored && len(request.Reporters) > 0 && !request.AcceptsUnstoredEpoch {
 		return
 	}
 	s.fences.applyRequest(from.Node, request)
 	last := s.log.GetLastEntryID()
 	reply := &protocol.RecoveryReply{
 		Nonce: request.Nonce, Roster: s.roster, PendingRoster: s.findPendingRoster(), Intact: s.isLogIntact(), PendingRecoveries: s.pendingRecoveries,
-		Term: max(s.log.GetHardState().Term, last.Term), LastTerm: last.Term, LastIndex: last.Index, Epochs: s.epochs,
+		Term: max(s.log.GetHardState().Term, last.Term), LastTerm: last.Term, LastIndex: last.Index, Epochs: s.epochs, IsEpochUnstored: !isStored,
 	}
 	if clusterMap := s.state.clusterMap; request.Roster.Version == 0 && clusterMap != nil && !hasFormed(&s.roster) {
 		reply.InitialMap = clusterMap
@@ -359,6 +380,7 @@ func (s *Sequencer) recordReport(node protocol.NodeID, reply *protocol.RecoveryR
 	report.hasLeader, report.receiveTime = reply.HasLeader, s.env.Now()
 	r.reports[node], r.highestTerm = report, max(r.highestTerm, reply.Term)
 	r.pendingRosters[node] = reply.PendingRoster
+	r.hasStoredEpoch[node] = r.hasStoredEpoch[node] || !reply.IsEpochUnstored
 	r.hasEpoch = r.hasEpoch && !s.isEpochContested(reply.Epochs)
 }
 

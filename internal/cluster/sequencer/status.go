@@ -174,6 +174,8 @@ func (s *Sequencer) listProblems() []dcb.Problem {
 	case len(s.listAwaitedUnloggedNodes()) > 0:
 		addProblem(fmt.Sprintf("its sequencer log may predate a change of the voters, so it may not vote until %v have answered or the others have a leader", s.listAwaitedUnloggedNodes()),
 			"start or reconnect those nodes; an empty node at the address of a lost one counts")
+	case phase != PhaseDormant && len(s.listAwaitedEpochWriters()) > 0:
+		addProblem(fmt.Sprintf("its sequencer votes, but the voters %v have not stored its restart", s.listAwaitedEpochWriters()), "check the disks of those voters, or start or reconnect them")
 	case phase != PhaseDormant && s.recovery != nil:
 		addProblem(fmt.Sprintf("its sequencer is catching up from log index %d", s.log.GetLastEntryID().Index), "keep the other voters running")
 	case phase == PhaseFollowing && s.member.leaderID == 0:

@@ -10,6 +10,7 @@ import (
 
 // A report lets a new process of a voter act, so the reporter must never again count an earlier one, which
 // may only hang. The transport and the epochs exclude those. A restart must not forget either, so both are stored before the report.
+// For the exception, see epochs.go.
 
 // maxStoredPeerCount bounds the file. It exceeds the voters of several rosters.
 const maxStoredPeerCount = 32
@@ -77,7 +78,7 @@ func (s *Sequencer) writePeers(peers protocol.PeerProcessList) {
 		case err == nil:
 			stored.peers, stored.epochs, stored.isDurable = peers, epochs, true
 		case durablefs.IsOutOfSpace(err) || durablefs.IsOutOfResources(err):
-			s.env.Logger().Warn("cannot store the processes of the voters, so this one reports to no restarted voter", "error", err)
+			s.env.Logger().Warn("cannot store the processes of the voters, so a restarted voter may not become ready", "error", err)
 			stored.retryTime = deadline(s.env.Now() + rosterRetryInterval)
 		default:
 			s.env.Fail(fmt.Errorf("store the processes of the voters in %s: %w", s.config.Directory, err))
