@@ -9,6 +9,8 @@ A restore accepted such a store as a prefix of the backup too.
 
 **Fix.** That remains only if both sides name the same cluster ID. Otherwise every append is compared. An unfinished restore records a hash of its backup's cluster ID, so the catch-up runs of a move stay short.
 
-**Test.** `TestEditedCopyIsAnotherHistory`.
+The sequencer lets one backup's ID continue another's, since a backup changes its cluster ID when a restored cluster extends it.
+
+**Test.** `TestEditedCopyIsAnotherHistory`, `TestRestoreContinuesFromABackupThatAnotherClusterExtended`.
 
 **Cost.** One read of the store and the backup at the first backup after a restore, a recovery or the upgrade, and whenever a restore continues from a backup of an earlier release. Not measured.

@@ -1,6 +1,6 @@
 # A second run of Decide got the command as the first had left it
 
-**Found by** an independent tester (a model), clients, as a lead; confirmed by the developers.
+**Found by** an independent tester (a model), clients, as a lead; confirmed by the developers, and on real processes by a second such tester.
 
 **How it showed.** A rule filtered its command's seats in place, with `free := seats[:0]`. After a conflict, the next run had the shifted seats beside the states of the original ones, and sold a sold seat.
 

@@ -63,9 +63,14 @@ func (r *Restore) AdmitsAppend(version uint64) bool {
 	return version == 0
 }
 
+// isContinuedBy is true for the same source, and for any two backups, whose lowest two bits are 1. A restore compares their contents itself.
+func (r *Restore) isContinuedBy(sourceID uint64) bool {
+	return sourceID == r.SourceID || sourceID&3 == 1 && r.SourceID&3 == 1
+}
+
 // AdmitsChange reports whether change takes effect at head. Another source may take over only while nothing is written.
 func (r *Restore) AdmitsChange(change *RestoreChange, head uint64) bool {
-	return change.ExpectedVersion == r.Version && (!r.IsInProgress() || change.SourceID == 0 || change.SourceID == r.SourceID || head == r.Position)
+	return change.ExpectedVersion == r.Version && (!r.IsInProgress() || change.SourceID == 0 || r.isContinuedBy(change.SourceID) || head == r.Position)
 }
 
 // RestoreChange asks the leader to start, take over or end a restore. The sender learns the outcome from a HeadReply.
@@ -99,7 +104,7 @@ func (m *ClusterMap) ApplyRestoreChange(change *RestoreChange, index, head uint6
 	}
 	next := *m
 	next.Version, next.Restore.Version, next.Restore.SourceID = index, index, change.SourceID
-	if !m.Restore.IsInProgress() || change.SourceID != m.Restore.SourceID {
+	if !m.Restore.IsInProgress() || !m.Restore.isContinuedBy(change.SourceID) {
 		next.Restore.Position = head
 	}
 	switch {

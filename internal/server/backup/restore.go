@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/wildgate/tagstore/dcb"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
 const restoreAdvice = "restore into an empty cluster"
@@ -44,6 +45,9 @@ func (s *Store) RestoreBackup(ctx context.Context, path string, options RestoreO
 	if err := s.beginRestore(ctx, write, d, through); err != nil {
 		return Summary{}, err
 	}
+	if err := write.enforceThrough(ctx, options.Through); err != nil {
+		return Summary{}, explainInterruption(err)
+	}
 	summary, err := s.writeAppends(ctx, write.state.Version, through-head, func(emit func(*storedAppend) error) error {
 		return d.readAppends(head, through, func(stored *storedAppend) error {
 			if stored.GetLastPosition() > through {
@@ -57,10 +61,31 @@ func (s *Store) RestoreBackup(ctx context.Context, path string, options RestoreO
 	if dcb.GetCode(err) == dcb.CodeConflict {
 		err = fmt.Errorf("position %d holds an event of another backup; %s", summary.Position+1, restoreAdvice)
 	}
+	if err == nil {
+		err = write.enforceThrough(ctx, options.Through)
+	}
 	if err != nil || options.StaysOffline {
 		return summary, explainInterruption(err)
 	}
 	return summary, write.endCopy(ctx, d.SharedPosition, options.IsComplete)
+}
+
+// enforceThrough fences the other runs of the restore, and fails if one has passed through. It does nothing if through is 0.
+func (w *exclusiveWrite) enforceThrough(ctx context.Context, through uint64) error {
+	if through == 0 {
+		return nil
+	}
+	if err := w.changeState(ctx, &tagstorev1.ChangeRestoreStateRequest{SourceId: w.state.SourceId}); err != nil {
+		return err
+	}
+	return checkHead(w.state.Head, through)
+}
+
+func checkHead(head, through uint64) error {
+	if head > through {
+		return fmt.Errorf("the store has %d events, more than the %d to restore; %s", head, through, restoreAdvice)
+	}
+	return nil
 }
 
 // hasSameSource reports whether the store is the source of d, or is being restored from that source.
@@ -90,8 +115,8 @@ func (w *exclusiveWrite) needsRestore(d *directory, through uint64, options Rest
 // It verifies the checksums afterwards, since that takes long and clients must not use the store meanwhile.
 func (s *Store) beginRestore(ctx context.Context, write *exclusiveWrite, d *directory, through uint64) error {
 	head, isResumed := write.state.Head, write.isInProgress()
-	if head > through {
-		return fmt.Errorf("the store has %d events, more than the %d to restore; %s", head, through, restoreAdvice)
+	if err := checkHead(head, through); err != nil {
+		return err
 	}
 	if err := s.compareHistory(ctx, d, head, write.hasSameSource(d), restoreAdvice); err != nil {
 		return err

@@ -23,14 +23,16 @@ import (
 
 const workerSecret, otherSecret = "secret-of-the-worker", "secret-of-another-token"
 
-// secureCluster has two nodes with TLS and tokens.
+// secureCluster has nodes with TLS and tokens.
 type secureCluster struct {
 	t      *testing.T
 	nodes  []*Node
 	client *http.Client
 }
 
-func startSecureCluster(t *testing.T) *secureCluster {
+func startSecureCluster(t *testing.T) *secureCluster { return startSecureNodes(t, 2) }
+
+func startSecureNodes(t *testing.T, nodeCount int) *secureCluster {
 	directory := t.TempDir()
 	authority, err := certificates.OpenAuthority(directory)
 	require.NoError(t, err)
@@ -41,7 +43,7 @@ func startSecureCluster(t *testing.T) *secureCluster {
 	require.True(t, roots.AppendCertsFromPEM(bundle))
 	c := &secureCluster{t: t, client: &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, ForceAttemptHTTP2: true}}}
 	var seeds []string
-	for range 2 {
+	for range nodeCount {
 		config := newTestConfig(t)
 		config.Seeds, config.TLSAuthorityFile = seeds, filepath.Join(directory, "ca.crt")
 		config.TLSCertificateFile, config.TLSKeyFile = filepath.Join(directory, "127.0.0.1.crt"), filepath.Join(directory, "127.0.0.1.key")
@@ -51,7 +53,7 @@ func startSecureCluster(t *testing.T) *secureCluster {
 		c.nodes, seeds = append(c.nodes, node), []string{string(node.Info().ID)}
 	}
 	t.Cleanup(c.client.CloseIdleConnections)
-	require.NoError(t, c.nodes[0].Initialize(t.Context(), admin.InitRequest{NodeCount: 2, PartitionCount: 2}))
+	require.NoError(t, c.nodes[0].Initialize(t.Context(), admin.InitRequest{NodeCount: nodeCount, PartitionCount: 2}))
 	for _, node := range c.nodes {
 		require.Eventually(t, node.IsReady, testTimeout, testPollInterval)
 	}
@@ -78,7 +80,11 @@ func (c *secureCluster) sendPost(nodeIndex int, secret, path, body string) strin
 // serveCounter is a worker that answers only the first step of each task, through the other node. Its
 // commands name faults of the reply. It closes ended after the last message of its session.
 func (c *secureCluster) serveCounter() (workerID string, ended chan struct{}) {
-	response := c.openPost(0, workerSecret, "/v1/workers", `{"decider":"count","folds":{"counter":{"types":["Counted"]}}}`)
+	return c.serveCounterAt(0)
+}
+
+func (c *secureCluster) serveCounterAt(nodeIndex int) (workerID string, ended chan struct{}) {
+	response := c.openPost(nodeIndex, workerSecret, "/v1/workers", `{"decider":"count","folds":{"counter":{"types":["Counted"]}}}`)
 	messages, ended := json.NewDecoder(response), make(chan struct{})
 	var first struct{ WorkerID string }
 	require.NoError(c.t, messages.Decode(&first))
@@ -107,6 +113,7 @@ func (c *secureCluster) serveCounter() (workerID string, ended chan struct{}) {
 				reply = map[string]string{
 					"":             fmt.Sprintf(`{"states":["%d"]}`, count+len(step.Events)),
 					"valid":        fmt.Sprintf(`{%s,"result":%d,"states":["%[2]d"]}`, events, count+1),
+					"nullMetadata": `{"events":[{"type":"Counted","tags":["a"],"metadata":{"promo":null}}],"states":["1"]}`,
 					"missingState": `{` + events + `,"states":[null]}`,
 					"surplusState": `{"states":["7"]}`,
 					"noStates":     `{` + events + `}`,
@@ -148,4 +155,25 @@ func TestWorkerProtocolWithTLSAndInvalidReplies(t *testing.T) {
 	require.Contains(t, submitCommand("twoLines"), "outcome_unknown")
 	<-ended
 	require.Contains(t, c.sendPost(0, workerSecret, "/v1/count", `{"items":[{"tags":["a"]}]}`), fmt.Sprintf(`"count":%d,`, 1+len(faults)))
+}
+
+// The worker has folded null, and the log would have an empty string.
+func TestDecisionWithANullMetadataValueFails(t *testing.T) {
+	c := startSecureCluster(t)
+	c.serveCounter()
+	require.Regexp(t, `decider_failed.*promo.* is null`, c.sendPost(0, workerSecret, "/v1/deciders/count", `{"command":"nullMetadata"}`))
+}
+
+func TestCommandFindsAnotherWorkerAfterOneHasClosed(t *testing.T) {
+	c := startSecureNodes(t, 3)
+	closedID, _ := c.serveCounterAt(0)
+	require.Contains(t, c.sendPost(2, workerSecret, "/v1/deciders/count", `{"command":"valid"}`), `"result":1`)
+	c.serveCounterAt(1)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodDelete, "https://"+c.nodes[0].Info().HTTPAddress+"/v1/workers/"+closedID, nil)
+	require.NoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+workerSecret)
+	response, err := c.client.Do(request)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Contains(t, c.sendPost(2, workerSecret, "/v1/deciders/count", `{"command":"valid"}`), `"result":2`)
 }

@@ -94,7 +94,7 @@ func (s *session) submitCall(c *call, decoded *jsonapi.Command, line []byte, tok
 	run.Key, run.Hash = decoded.IdempotencyKey, decoded.Hash(s.registration.Decider)|decide.HasResultBit
 	run.KeyMayBeUsed, run.MayHaveCommitted = !decoded.IsNewKey || decoded.IsResend || !s.driver.IsGeneratedKey(run.Key), decoded.IsResend
 	if err = s.driver.Submit(&c.command); errors.Is(err, driver.ErrClosed) {
-		return dcb.Errorf(dcb.CodeUnavailable, "the worker has closed")
+		return errWorkerClosed
 	}
 	return err
 }
@@ -155,11 +155,7 @@ func (s *session) handleCommands(writer http.ResponseWriter, request *http.Reque
 }
 
 // handleCommand runs the command of a client that does not know the decider's query.
-func (s *session) handleCommand(writer http.ResponseWriter, request *http.Request) error {
-	body, err := api.ReadBody(writer, request)
-	if err != nil {
-		return err
-	}
+func (s *session) handleCommand(writer http.ResponseWriter, request *http.Request, body []byte) error {
 	decoded, err := jsonapi.DecodeClientCommand(body)
 	if err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/tls"
+	"errors"
 	"net/http"
 	"strings"
 	"sync"
@@ -161,18 +162,25 @@ func (h *Host) findWorker(request *http.Request) (newest *session) {
 }
 
 func (h *Host) handleCommand(writer http.ResponseWriter, request *http.Request) error {
-	if s := h.findWorker(request); s != nil {
-		ctx, cancel := context.WithTimeout(request.Context(), commandTimeout)
-		defer cancel()
-		return s.handleCommand(writer, request.WithContext(ctx))
+	body, err := api.ReadBody(writer, request)
+	if err != nil {
+		return err
 	}
-	return h.peers.forwardToDecider(writer, request)
+	ctx, cancel := context.WithTimeout(request.Context(), commandTimeout)
+	defer cancel()
+	for s := h.findWorker(request); s != nil; s = h.findWorker(request) {
+		// Another code means that the command may have committed.
+		if err := s.handleCommand(writer, request.WithContext(ctx), body); !errors.Is(err, errWorkerClosed) || dcb.GetCode(err) != dcb.CodeUnavailable {
+			return err
+		}
+	}
+	return h.peers.forwardToDecider(writer, request, body)
 }
 
 func (h *Host) handleDecider(writer http.ResponseWriter, request *http.Request) error {
 	s := h.findWorker(request)
 	if s == nil {
-		return h.peers.forwardToDecider(writer, request)
+		return h.peers.forwardToDecider(writer, request, nil)
 	}
 	api.WriteJSON(writer, s.registration)
 	return nil

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -21,11 +22,15 @@ import (
 const (
 	// forwardedHeader marks a request from another node, which is never forwarded again.
 	forwardedHeader = "Tagstore-Forwarded"
+	// noWorkerHeader marks the answer to a forwarded request for a decider that has no worker at that node.
+	noWorkerHeader = "Tagstore-No-Worker"
 	// searchTimeout bounds the search for a decider, and searchResultLifetime the use of its result.
 	searchTimeout          = time.Second
 	searchResultLifetime   = time.Second
 	maxIdleConnectionCount = 64
 )
+
+var errWorkerClosed = dcb.Errorf(dcb.CodeUnavailable, "the worker has closed")
 
 // peers forwards requests to the gateways of other workers, with the caller's token.
 type peers struct {
@@ -70,12 +75,17 @@ func (p *peers) forwardRequest(writer http.ResponseWriter, request *http.Request
 			proxied.SetURL(&url.URL{Scheme: p.scheme, Host: address})
 			proxied.Out.Header = copyCredentials(request)
 		},
-		ModifyResponse: func(*http.Response) error {
+		ModifyResponse: func(response *http.Response) error {
+			if response.Header.Get(noWorkerHeader) != "" {
+				return errWorkerClosed
+			}
 			clear(writer.Header()) // The response has the same headers.
 			return nil
 		},
 		ErrorHandler: func(_ http.ResponseWriter, _ *http.Request, err error) {
-			failure = dcb.Errorf(dcb.CodeOutcomeUnknown, "the worker's gateway %s did not answer: %v", address, err)
+			if failure = err; !errors.Is(err, errWorkerClosed) {
+				failure = dcb.Errorf(dcb.CodeOutcomeUnknown, "the worker's gateway %s did not answer: %v", address, err)
+			}
 		},
 	}
 	proxy.ServeHTTP(writer, request.WithContext(ctx))
@@ -93,21 +103,39 @@ func (p *peers) waitUntilDown(ctx context.Context, address string) error {
 	return errors.New("the cluster has marked it as down")
 }
 
-// forwardToDecider forwards request to a gateway that has a worker of its decider.
-func (p *peers) forwardToDecider(writer http.ResponseWriter, request *http.Request) error {
+// forwardToDecider forwards request with body to a gateway that has a worker of its decider.
+func (p *peers) forwardToDecider(writer http.ResponseWriter, request *http.Request, body []byte) error {
 	key := deciderKey{api.GetCallerName(request.Context()), request.PathValue("name")}
-	if !isForwarded(request) {
-		if address, exists := p.addresses.Load(key); exists {
-			return p.forwardRequest(writer, request, address.(string))
+	for !isForwarded(request) {
+		address := p.findGateway(request, key)
+		if address == "" {
+			break
 		}
-		if address := p.searchGateways(request); address != "" {
-			if _, exists := p.addresses.LoadOrStore(key, address); !exists {
-				time.AfterFunc(searchResultLifetime, func() { p.addresses.Delete(key) })
-			}
-			return p.forwardRequest(writer, request, address)
+		forwarded := request.Clone(request.Context())
+		forwarded.Body = io.NopCloser(bytes.NewReader(body))
+		if err := p.forwardRequest(writer, forwarded, address); !errors.Is(err, errWorkerClosed) {
+			return err
 		}
+		p.addresses.CompareAndDelete(key, address)
+	}
+	if isForwarded(request) {
+		writer.Header().Set(noWorkerHeader, "true")
 	}
 	return dcb.Errorf(dcb.CodeUnavailable, "no worker has registered decider %.200q with this token", key.decider)
+}
+
+// findGateway is searchGateways with a cache.
+func (p *peers) findGateway(request *http.Request, key deciderKey) string {
+	if address, exists := p.addresses.Load(key); exists {
+		return address.(string)
+	}
+	address := p.searchGateways(request)
+	if address != "" {
+		if _, exists := p.addresses.LoadOrStore(key, address); !exists {
+			time.AfterFunc(searchResultLifetime, func() { p.addresses.Delete(key) })
+		}
+	}
+	return address
 }
 
 // searchGateways returns the first gateway that reports a worker for request, or "".

@@ -120,7 +120,7 @@ func (s *session) stop() {
 func (s *session) handleClose(writer http.ResponseWriter, _ *http.Request) error {
 	s.isClosing.Store(true)
 	s.driver.Close()
-	s.end(dcb.Errorf(dcb.CodeUnavailable, "the worker has closed"))
+	s.end(errWorkerClosed)
 	api.WriteJSON(writer, struct{}{})
 	return nil
 }

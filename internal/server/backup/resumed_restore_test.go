@@ -1,0 +1,45 @@
+package backup
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/dcb"
+)
+
+// The restored cluster has another ID, and extends the backup of its source.
+func TestRestoreContinuesFromABackupThatAnotherClusterExtended(t *testing.T) {
+	source, successor, target, path := startStore(t), startStore(t), startRestartableNode(t), t.TempDir()
+	appendShowEvents(t, source, 3)
+	writeTestBackup(t, source, path)
+	restoreTestBackup(t, target.Store, path, RestoreOptions{StaysOffline: true})
+	restoreTestBackup(t, successor, path, RestoreOptions{IsComplete: true})
+	appendShowEvents(t, successor, 2)
+	writeTestBackup(t, successor, path)
+	restoreTestBackup(t, target.Store, path, RestoreOptions{IsComplete: true})
+	require.Equal(t, readEvents(t, successor.Client), readEvents(t, target.Client))
+	target.requireNoFork()
+}
+
+func TestRestoreThroughAPositionFencesAnEarlierRun(t *testing.T) {
+	source, target, path := startStore(t), startStore(t), t.TempDir()
+	for range 3 {
+		appendShowEvents(t, source, 1)
+	}
+	writeTestBackup(t, source, path)
+	restoreTestBackup(t, target, path, RestoreOptions{Through: 1, StaysOffline: true})
+	earlier, err := target.GetRestoreState(t.Context())
+	require.NoError(t, err)
+	d, err := openBackup(path, 0)
+	require.NoError(t, err)
+	var earlierError error
+	runAtProgress(target, 1, func() {
+		_, earlierError = (&Store{Client: target.Client}).writeAppends(t.Context(), earlier.Version, 1, func(emit func(*storedAppend) error) error {
+			return d.readAppends(2, 3, emit)
+		})
+	})
+	restoreTestBackup(t, target, path, RestoreOptions{Through: 2})
+	require.Len(t, readEvents(t, target.Client), 2)
+	require.Equal(t, dcb.CodeFenced, dcb.GetCode(earlierError))
+}
