@@ -1,4 +1,4 @@
-# Copies of large records exceed a small node's memory (partly open)
+# Copies of large records exceed a small node's memory
 
 **Found by** an independent tester (a model), membership.
 
@@ -17,6 +17,6 @@
 
 **Cost.** Records above `MaxTransferBytes` are copied with fewer ranges in flight, down to one. The moves above took as long as before; a slow network was not measured.
 
-**Still open.** The sources, which had reached 116 to 120 MiB during the appends, still exceed the limit. A requester has sent a whole window before it learns of the first large record,
-and a source answers all of it, whatever its size. That this explains their peak was not verified. An exact bound needs a reply that defers a large record until its range is the first; that was not built.
-`TestRepliesToOneCopyWindowAreBoundedWithLargeRecords` is an expected failure.
+**The sources** still exceeded the limit. A requester had sent a whole window before it learned of the first large record, and a source answered all of it.
+A source now [defers such a record](bug-large-records-congest-a-slow-link.md) until its range is the first. `TestRepliesToOneCopyWindowAreBoundedWithLargeRecords` shows it.
+In three alternating pairs of runs, the highest peak of the six nodes was 140, 135 and 149 MiB before, and 113, 119 and 130 after.

@@ -9,6 +9,10 @@ type FetchRequest struct {
 	ID        uint64
 	Partition PartitionID
 	Commits   []Commit
+	// MaxRecordBytes, unless 0, is the length above which a record defers the reply.
+	MaxRecordBytes uint32
+	// ConfirmationCount is the number of deferred fetches that the sender has repeated to this peer. The reply returns it.
+	ConfirmationCount uint64
 }
 
 // CopyRequest asks for the applied records of Partitions whose first position is in (After, Through].
@@ -21,6 +25,8 @@ type CopyRequest struct {
 	Omitted PartitionSet
 	// IsOverdue is set if the copy is too slow to reach the head. The peer then does not delay it for its lookups.
 	IsOverdue bool
+	// MaxRecordBytes is as in FetchRequest.
+	MaxRecordBytes uint32
 }
 
 // TransferReply answers a FetchRequest or a CopyRequest, up to a size bound.
@@ -29,11 +35,15 @@ type TransferReply struct {
 	// Records is sorted by position, and holds each record once. In a copy, a split
 	// record and its key entry may share a position. The key entry is the shorter one.
 	Records []CommittedRecord
+	// DeferredBytes, unless 0, is the length of a record above the request's MaxRecordBytes. The reply then has no records.
+	DeferredBytes uint32
 
 	// Partition is that of a FetchRequest. Durable is the sender's durable applied
 	// position in it, or 0 if the sender knows its replica to be damaged.
 	Partition PartitionID
 	Durable   uint64
+	// ConfirmationCount is that of the FetchRequest.
+	ConfirmationCount uint64
 
 	// Copy is nil in the reply to a FetchRequest.
 	Copy *CopyResult
@@ -63,6 +73,8 @@ func (m *FetchRequest) Code(c *Codec) {
 	c.Fixed64(&m.ID)
 	m.Partition.Code(c)
 	CodeSlice(c, &m.Commits, (*Commit).Code)
+	CodeUint(c, &m.MaxRecordBytes)
+	c.Uvarint(&m.ConfirmationCount)
 }
 
 // Code implements Codable.
@@ -73,14 +85,17 @@ func (m *CopyRequest) Code(c *Codec) {
 	c.Position(&m.Through)
 	m.Omitted.Code(c)
 	c.Bool(&m.IsOverdue)
+	CodeUint(c, &m.MaxRecordBytes)
 }
 
 // Code implements Codable.
 func (m *TransferReply) Code(c *Codec) {
 	c.Fixed64(&m.ID)
 	CodeSlice(c, &m.Records, (*CommittedRecord).Code)
+	CodeUint(c, &m.DeferredBytes)
 	m.Partition.Code(c)
 	c.Position(&m.Durable)
+	c.Uvarint(&m.ConfirmationCount)
 	CodeOptional(c, &m.Copy, (*CopyResult).Code)
 }
 

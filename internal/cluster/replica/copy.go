@@ -83,6 +83,10 @@ type copyRange struct {
 	isAbandoned bool
 	// isActive is set if no hole precedes the range and it is not abandoned.
 	isActive bool
+	// isConfirmed is set once the deferred requests have been sent again.
+	isConfirmed bool
+	// supersededCount counts the later confirmations of the same positions.
+	supersededCount int
 }
 
 type copyRequest struct {
@@ -91,9 +95,13 @@ type copyRequest struct {
 	partitions []*partition
 	// reply is nil until it has arrived.
 	reply *protocol.TransferReply
+	// deferredBytes is set from a deferral until its confirmation.
+	deferredBytes uint32
 }
 
 func (c *copyRequest) isUnanswered() bool { return c.reply == nil }
+
+func (c *copyRequest) isOutstanding() bool { return c.isUnanswered() && c.deferredBytes == 0 }
 
 func (c *copyRange) isAnswered() bool {
 	return !slices.ContainsFunc(c.requests, (*copyRequest).isUnanswered)
@@ -139,6 +147,7 @@ func (k *copier) advanceCopy() {
 		k.updateCopyCursors()
 		k.requestFlush()
 	}
+	k.confirmDeferredRange()
 	for k.requestIsolatedRange() || k.requestSharedRange() {
 		k.updateCopyCursors()
 	}
@@ -166,7 +175,7 @@ func (k *copier) updateCopyCursors() {
 		}
 		if c.isActive = reachedCount > 0 && (!c.isAbandoned || c.isAnswered()); !c.isActive {
 			inactiveCount++
-			return inactiveCount > maxCopyWindow
+			return inactiveCount > maxCopyWindow && !c.isConfirmed
 		}
 		for _, p := range c.members {
 			p.copy.cursor = max(p.copy.cursor, c.through)
@@ -291,20 +300,23 @@ func (k *copier) listCopyPeers(p *partition) []protocol.NodeID {
 	return peers
 }
 
-// sendRange sends the requests of c, whose replies queue behind outstandingBytes.
+// sendRange sends the unanswered requests of c, whose replies queue behind outstandingBytes.
 func (k *copier) sendRange(c *copyRange, outstandingBytes int) {
 	k.env.Probe("replica.copy_requested")
 	var omitted protocol.PartitionSet
 	for _, request := range c.requests {
 		request.id = k.newRequestID()
 		message := &protocol.CopyRequest{ID: request.id, After: c.after, Through: c.through, Omitted: slices.Clone(omitted)}
+		if message.MaxRecordBytes = k.getMaxRecordBytes(c.isIsolated); c.isConfirmed {
+			message.MaxRecordBytes = unlimitedRecordBytes
+		}
 		for _, p := range request.partitions {
 			message.Partitions = append(message.Partitions, p.id)
 			message.IsOverdue = message.IsOverdue || p.isCopyOverdue(k.feed.head)
 			omitted.Add(p.id)
 			c.deadline = max(c.deadline, k.now+p.transfer.getTimeout(outstandingBytes))
 		}
-		if request.peer != "" {
+		if request.peer != "" && request.isUnanswered() {
 			k.env.Send(protocol.Address{Node: request.peer, Actor: protocol.ActorReplica}, message)
 		}
 	}

@@ -19,6 +19,10 @@ func (k *copier) handleCopyReply(reply *protocol.TransferReply) {
 			continue
 		}
 		request, result := c.requests[index], reply.Copy
+		if request.deferredBytes = reply.DeferredBytes; request.deferredBytes > 0 {
+			c.through = min(c.through, result.Covered)
+			return
+		}
 		if len(result.Refused) == 0 && result.Covered > c.after && len(result.Positions) == len(request.partitions) {
 			if request.reply, c.through = reply, min(c.through, result.Covered); result.IsLogSlow {
 				k.budget.recordSlowPeer(k.now)
@@ -36,13 +40,13 @@ func (k *copier) handleCopyReply(reply *protocol.TransferReply) {
 
 func (k *copier) expireCopyRanges() {
 	for _, c := range k.ranges {
-		if c.isAbandoned || k.now < c.deadline || c.isAnswered() {
+		if c.isAbandoned || k.now < c.deadline || c.isAnswered() || c.needsConfirmation() {
 			continue
 		}
 		k.env.Probe("replica.transfer_timeout")
 		c.isAbandoned = true
 		for _, request := range c.requests {
-			if !request.isUnanswered() {
+			if !request.isOutstanding() {
 				continue
 			}
 			k.failCopyRequest(c, request.peer, request.partitions)
@@ -84,8 +88,11 @@ func (k *copier) failCopyRequest(failed *copyRange, peer protocol.NodeID, partit
 	}
 }
 
-func (k *copier) canStoreRange(c *copyRange) bool {
-	return c.isAnswered() && !slices.ContainsFunc(c.members, func(p *partition) bool {
+func (k *copier) canStoreRange(c *copyRange) bool { return c.isAnswered() && k.canMembersAccept(c) }
+
+// canMembersAccept reports whether all members of c have reached its start, and have no backlog.
+func (k *copier) canMembersAccept(c *copyRange) bool {
+	return !slices.ContainsFunc(c.members, func(p *partition) bool {
 		return p.listed < c.after || len(p.pending) > k.config.MaxPendingCommits/2 ||
 			len(p.pending) > 0 && k.log.GetEnd()-p.pending[0].location.address > maxUnappliedCopyBytes
 	})

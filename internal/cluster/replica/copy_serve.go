@@ -53,6 +53,7 @@ type servedCopy struct {
 	unfinishedCount int
 	result          protocol.CopyResult
 	records         []protocol.CommittedRecord
+	deferredBytes   uint32
 	// unreadable, unless zero, is the record that ended the reply.
 	// It is damaged unless readFailure is set.
 	unreadable  index.RecordLocation
@@ -251,7 +252,11 @@ func (s *servedCopy) readRecords(log *recordlog.Reader, hasher protocol.Hasher, 
 	if count := countFittingRecords(merged, maxBytes); count < len(merged) {
 		merged, s.result.Covered = merged[:count], merged[count].Position-1
 	}
-	s.records, s.readFailure = readCommittedRecords(log, newLocatedCommits(merged))
+	commits := newLocatedCommits(merged)
+	if s.deferredBytes = getDeferredBytes(commits, s.request.MaxRecordBytes); s.deferredBytes > 0 {
+		return
+	}
+	s.records, s.readFailure = readCommittedRecords(log, commits)
 	if damaged := slices.IndexFunc(s.records, isUnreadable); damaged >= 0 {
 		s.unreadable = merged[damaged]
 		s.records, s.result.Covered = s.records[:damaged], s.unreadable.Position-1
@@ -293,5 +298,5 @@ func (s *copyServer) sendServedCopy(served *servedCopy) {
 	if result.IsLogSlow = s.budget.isLogSlow(s.now); len(result.Refused) > 0 {
 		result = protocol.CopyResult{Refused: result.Refused}
 	}
-	s.env.Send(served.peer, &protocol.TransferReply{ID: served.request.ID, Records: served.records, Copy: &result})
+	s.env.Send(served.peer, &protocol.TransferReply{ID: served.request.ID, Records: served.records, DeferredBytes: served.deferredBytes, Copy: &result})
 }

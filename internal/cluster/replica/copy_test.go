@@ -189,3 +189,19 @@ func TestCopyWindowShrinksAfterALargeRecord(t *testing.T) {
 	require.Equal(t, 1, maxRangeCount)
 	c.requireCaughtUp(c.c)
 }
+
+func TestRepliesToOneCopyWindowAreBoundedWithLargeRecords(t *testing.T) {
+	c := startClusterWithLaggingNode(t)
+	c.commitWindowSizedRecords(maxCopyWindow)
+	for _, attempt := range c.commits[missedRecordCount:] {
+		c.a.replica.Step(gatewayAddress, &protocol.CopyRequest{
+			Partitions: []protocol.PartitionID{0, 1}, After: attempt.commit.Position - 1, Through: c.head, MaxRecordBytes: c.b.replica.getMaxRecordBytes(false),
+		})
+	}
+	c.runFor(time.Second)
+	byteCount := 0
+	for _, sent := range machinetest.TakeMessages[*protocol.TransferReply](c.a.env) {
+		byteCount += countRecordBytes(sent.Message)
+	}
+	require.LessOrEqual(t, byteCount, maxCopyWindow*copySizeFactor*c.config.MaxTransferBytes)
+}

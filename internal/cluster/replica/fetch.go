@@ -41,6 +41,8 @@ type fetcher struct {
 
 	// unresponsivePeer is the latest peer whose fetch timed out, until it replies.
 	unresponsivePeer protocol.NodeID
+	// confirmationCounts counts, by peer, the deferred fetches that were confirmed.
+	confirmationCounts map[protocol.NodeID]uint64
 }
 
 // fetchClass keeps a move or a rebuild from delaying the fetches that lookups wait for.
@@ -60,6 +62,8 @@ type transferState struct {
 	// expectedBytes estimates the reply to request, and peer is its latest recipient.
 	expectedBytes int
 	peer          protocol.NodeID
+	// confirmationCount is that of the latest send.
+	confirmationCount uint64
 	// dueAt is the time of the resend, or the earliest time of the next request.
 	dueAt time.Duration
 	// peerCursor selects the peer. It advances on each failure.
@@ -143,10 +147,16 @@ func (f *fetcher) sendFetch(p *partition, outstandingBytes int) int {
 		if transfer.failureCount == 0 && peers[transfer.peerCursor%len(peers)] == f.unresponsivePeer {
 			transfer.peerCursor++
 		}
-		transfer.peer = peers[transfer.peerCursor%len(peers)]
-		f.env.Send(protocol.Address{Node: transfer.peer, Actor: protocol.ActorReplica}, transfer.request)
+		f.sendFetchRequest(p, peers[transfer.peerCursor%len(peers)], f.getMaxRecordBytes(p.isIsolated()))
 	}
 	return transfer.expectedBytes
+}
+
+func (f *fetcher) sendFetchRequest(p *partition, peer protocol.NodeID, maxRecordBytes uint32) {
+	p.transfer.peer, p.transfer.confirmationCount = peer, f.confirmationCounts[peer]
+	message := *p.transfer.request
+	message.MaxRecordBytes, message.ConfirmationCount = maxRecordBytes, p.transfer.confirmationCount
+	f.env.Send(protocol.Address{Node: peer, Actor: protocol.ActorReplica}, &message)
 }
 
 // markRequested tells other partitions until when they may rely on request.

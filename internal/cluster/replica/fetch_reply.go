@@ -12,16 +12,23 @@ func (r *Replica) handleTransferReply(peer protocol.NodeID, reply *protocol.Tran
 	if reply.Copy != nil {
 		r.copy.handleCopyReply(reply)
 	} else {
-		r.fetches.handleFetchReply(reply)
+		r.fetches.handleFetchReply(peer, reply)
 	}
 }
 
-func (f *fetcher) handleFetchReply(reply *protocol.TransferReply) {
+func (f *fetcher) handleFetchReply(peer protocol.NodeID, reply *protocol.TransferReply) {
 	p := f.findPartition(reply.Partition)
 	if p == nil || p.transfer.request == nil || p.transfer.id != reply.ID {
 		return
 	}
+	if reply.DeferredBytes > 0 {
+		f.confirmDeferredFetch(p, peer, reply)
+		return
+	}
 	transfer := &p.transfer
+	if transfer.isObsoleteReply(reply) {
+		return
+	}
 	f.records.transferred.prefetchSlots(reply.Records)
 	var progressed bool
 	if p.damage != nil {

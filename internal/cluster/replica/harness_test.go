@@ -62,6 +62,8 @@ type testCluster struct {
 	frameLimit uint64
 	// transferredRecordCount counts the records whose bytes went from one replica to another.
 	transferredRecordCount int
+	// interceptReply, unless nil, receives each TransferReply instead of its recipient.
+	interceptReply func(sender *testNode, reply *protocol.TransferReply)
 }
 
 type testNode struct {
@@ -173,6 +175,8 @@ func (c *testCluster) runNode(node *testNode) {
 			}
 		} else if envelope.To.Actor != protocol.ActorReplica {
 			node.env.Sent = append(node.env.Sent, envelope)
+		} else if reply, isReply := envelope.Message.(*protocol.TransferReply); isReply && c.interceptReply != nil {
+			c.interceptReply(node, reply)
 		} else if peer := c.nodes[envelope.To.Node[0]-'a']; peer.replica != nil {
 			decoded, err := protocol.DecodeMessage(protocol.AppendMessage(nil, envelope.Message))
 			require.NoError(c.t, err)

@@ -10,7 +10,6 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/runtime/machine/machinetest"
 	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
@@ -64,25 +63,4 @@ func TestIndexOfOneAppendWithManyTagsStaysWithinItsMemtables(t *testing.T) {
 		checkError = fmt.Errorf("the memtables exceed their share: %d bytes, expected at most %d", byteCount, maxBytes)
 	}
 	knownbug.Expect(t, "the memtables exceed their share", checkError)
-}
-
-// See journal/bug-copies-of-large-records-exceed-memory.md.
-func TestRepliesToOneCopyWindowAreBoundedWithLargeRecords(t *testing.T) {
-	c := startClusterWithLaggingNode(t)
-	c.commitWindowSizedRecords(maxCopyWindow)
-	for _, attempt := range c.commits[missedRecordCount:] {
-		c.a.replica.Step(gatewayAddress, &protocol.CopyRequest{Partitions: []protocol.PartitionID{0, 1}, After: attempt.commit.Position - 1, Through: c.head})
-	}
-	c.runFor(time.Second)
-	byteCount := 0
-	for _, sent := range machinetest.TakeMessages[*protocol.TransferReply](c.a.env) {
-		for _, record := range sent.Message.Records {
-			byteCount += len(record.Record)
-		}
-	}
-	var checkError error
-	if maxBytes := maxCopyWindow * copySizeFactor * c.config.MaxTransferBytes; byteCount > maxBytes {
-		checkError = fmt.Errorf("the replies exceed the window: %d bytes, expected at most %d", byteCount, maxBytes)
-	}
-	knownbug.Expect(t, "the replies exceed the window", checkError)
 }

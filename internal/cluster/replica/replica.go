@@ -61,11 +61,11 @@ func New(env machine.Environment, config Config) (*Replica, error) {
 	r.writes.group.interval = groupProcessorTime / time.Duration(config.CoreCount)
 	r.records = recordStore{nodeState: node}
 	r.scrub = scrubber{nodeState: node, diskErrors: &r.diskErrors}
-	r.fetches = fetcher{nodeState: node, writes: &r.writes, records: &r.records, scrub: &r.scrub, diskErrors: &r.diskErrors}
+	r.fetches = fetcher{nodeState: node, writes: &r.writes, records: &r.records, scrub: &r.scrub, diskErrors: &r.diskErrors, confirmationCounts: map[protocol.NodeID]uint64{}}
 	r.feed = feedFollower{nodeState: node, records: &r.records, fetches: &r.fetches, writes: &r.writes}
 	r.copy = copier{nodeState: node, budget: &r.budget, records: &r.records, feed: &r.feed, writes: &r.writes}
 	r.copyServer = copyServer{nodeState: node, scrub: &r.scrub, diskErrors: &r.diskErrors, budget: &r.budget}
-	r.fetchServer = fetchServer{nodeState: node, records: &r.records, scrub: &r.scrub, diskErrors: &r.diskErrors}
+	r.fetchServer = fetchServer{nodeState: node, records: &r.records, scrub: &r.scrub, diskErrors: &r.diskErrors, confirmedReads: map[protocol.Address]*confirmedRead{}}
 	r.scans = scanQueue{nodeState: node, replies: &r.replies, scrub: &r.scrub}
 	r.checkpoints = checkpointer{nodeState: node, feed: &r.feed, writes: &r.writes, diskErrors: &r.diskErrors, records: &r.records, scrub: &r.scrub}
 	r.segments = segmentChecker{nodeState: node, scrub: &r.scrub, diskErrors: &r.diskErrors}

@@ -30,6 +30,8 @@ type fetchServer struct {
 
 	// servingCount is the number of replies being read from disk.
 	servingCount int
+	// confirmedReads holds the latest confirmed fetch of each peer, while it is being read.
+	confirmedReads map[protocol.Address]*confirmedRead
 }
 
 // newLocatedCommits returns the commits of records, without their attempts.
@@ -42,7 +44,7 @@ func newLocatedCommits(records []index.RecordLocation) []locatedCommit {
 }
 
 func (s *fetchServer) serveFetch(peer protocol.Address, request *protocol.FetchRequest) {
-	p, reply := s.findPartition(request.Partition), &protocol.TransferReply{ID: request.ID, Partition: request.Partition}
+	p, reply := s.findPartition(request.Partition), &protocol.TransferReply{ID: request.ID, Partition: request.Partition, ConfirmationCount: request.ConfirmationCount}
 	switch {
 	case p == nil || p.isUnconfirmed:
 		s.env.Send(peer, reply)
@@ -59,9 +61,19 @@ func (s *fetchServer) serveFetch(peer protocol.Address, request *protocol.FetchR
 			commits = append(commits, locatedCommit{commit, found})
 		}
 	}
-	s.readRecords(p, limitCommits(commits, maxFetchRecords, s.config.MaxTransferBytes), func(records []protocol.CommittedRecord) {
+	commits = limitCommits(commits, maxFetchRecords, s.config.MaxTransferBytes)
+	if reply.DeferredBytes = getDeferredBytes(commits, request.MaxRecordBytes); reply.DeferredBytes > 0 {
+		s.sendDeferral(peer, reply)
+		return
+	}
+	read := new(confirmedRead)
+	if request.MaxRecordBytes == unlimitedRecordBytes {
+		s.confirmedReads[peer] = read
+	}
+	s.readRecords(p, commits, func(records []protocol.CommittedRecord) {
 		reply.Records = slices.DeleteFunc(records, isUnreadable)
 		s.env.Send(peer, reply)
+		s.finishConfirmedRead(peer, read)
 	})
 }
 
