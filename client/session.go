@@ -277,14 +277,11 @@ func (c *Client) handleResponse(s *session, response *tagstorev1.PipelineRespons
 		if result.AcquireLock != nil && s != c.current {
 			result.AcquireLock.MustYield = true
 		}
-		if token := result.Error.GetFenceToken(); token != nil {
-			c.refusalToken.Store(new(token.ToDCB().Max(c.getFenceToken())))
-		}
 		if result.Error == nil {
 			position = max(position, result.Append.GetLastPosition(), result.Read.GetHead())
-			c.finishCall(answered, result, nil, completed)
-		} else if c.handleFailure(answered, result.Error.ToDCB(), completed) {
-			c.scheduleResend(answered)
+		}
+		if result.Error == nil || !c.resendLongAppend(s, answered, result.Error) {
+			c.handleResult(answered, result, completed)
 		}
 	}
 	c.seenPosition.Store(position)
@@ -293,6 +290,17 @@ func (c *Client) handleResponse(s *session, response *tagstorev1.PipelineRespons
 		c.notifySender()
 	}
 	c.handleYieldNotices(response.YieldNotices, completed)
+}
+
+func (c *Client) handleResult(answered *call, result *tagstorev1.PipelineResult, completed *completions) {
+	if token := result.Error.GetFenceToken(); token != nil {
+		c.refusalToken.Store(new(token.ToDCB().Max(c.getFenceToken())))
+	}
+	if result.Error == nil {
+		c.finishCall(answered, result, nil, completed)
+	} else if c.handleFailure(answered, result.Error.ToDCB(), completed) {
+		c.scheduleResend(answered)
+	}
 }
 
 // removeSession returns the pending calls of an ended session to the front of the queue.

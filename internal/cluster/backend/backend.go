@@ -31,6 +31,8 @@ type Call[Request, Result any] struct {
 	Caller     Caller
 	// IsLight is set if the caller's connection has so few unfinished appends that it causes no overload.
 	IsLight bool
+	// IsPipelined is set if the caller closes its stream after 20 s without a result. Long checks then fail an append.
+	IsPipelined bool
 }
 
 // ErrCallEnded is the answer to a call whose Context or Timeout has ended.

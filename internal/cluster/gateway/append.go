@@ -195,7 +195,9 @@ func (g *Gateway) checkLateAppend(serial uint64) {
 			a.failOperation(g, newSequencerUnavailableError())
 		}
 	case g.stopIfEnded(a):
-	case age >= replicaTimeout && g.isCheckAdvancing(a) && a.renewalCount < maxRenewalCount:
+	case age >= replicaTimeout && g.isCheckAdvancing(a) && a.call.IsPipelined && a.renewalCount >= maxRenewalCount:
+		a.failOperation(g, &dcb.Error{Code: dcb.CodeUnavailable, Message: resend.LongChecksMessage})
+	case age >= replicaTimeout && g.isCheckAdvancing(a):
 		g.renewAttempt(a)
 	case age >= replicaTimeout:
 		a.failOperation(g, g.explainTimeout(a))

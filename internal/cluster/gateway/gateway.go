@@ -22,7 +22,7 @@ const (
 	// a quorum. It also bounds how long an abandoned record stays unfenced.
 	replicaTimeout = 3 * time.Second
 	// An append whose checks are still being answered gets another replicaTimeout,
-	// up to maxRenewalCount times. A client gives up on a gateway after 20 s.
+	// on a Pipeline stream up to maxRenewalCount times. Its client gives up on a gateway after 20 s.
 	maxRenewalCount = 4
 	// verdictTimeout bounds an append whose commit request is outstanding.
 	verdictTimeout = 4 * time.Second

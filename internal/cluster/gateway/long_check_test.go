@@ -4,22 +4,38 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
+	"github.com/wildgate/tagstore/internal/runtime/resend"
 )
 
-func TestAppendIsNotRefusedWhileItsChecksAdvance(t *testing.T) {
-	h := newHarness(t)
-	request := newRequest("", "x")
+// advanceLongCheck submits an append whose check gets only partial results for duration.
+func (h *harness) advanceLongCheck(duration time.Duration, isPipelined bool) *outcome[dcb.AppendResult] {
+	request, result := newRequest("", "x"), &outcome[dcb.AppendResult]{}
 	request.Limits = []dcb.Limit{{Item: dcb.QueryItem{Tags: []string{"x"}}}}
-	result := h.submitAppend(request)
-	for range 30 {
+	h.backend.SubmitAppends([]backend.AppendCall{{Request: request, Done: result.recordResult, IsPipelined: isPipelined}})
+	h.gateway.Flush()
+	for range duration / time.Second {
 		h.acknowledgePrepares("a", "b", "c")
 		h.answerLookups(func(lookup protocol.Lookup) protocol.LookupResult {
 			return protocol.LookupResult{Status: protocol.LookupPartial, Covered: lookup.After + 1}
 		})
 		h.advanceTime(time.Second)
 	}
-	knownbug.Expect(t, "did not finish within", result.err)
+	return result
+}
+
+func TestAppendIsNotRefusedWhileItsChecksAdvance(t *testing.T) {
+	h := newHarness(t)
+	result := h.advanceLongCheck(30*time.Second, false)
+	require.NoError(t, result.err)
+	h.advanceTime(2 * replicaTimeout)
+	require.Equal(t, dcb.CodeUnavailable, dcb.GetCode(result.err))
+}
+
+func TestPipelinedAppendWithLongChecksIsAnsweredBeforeItsClientGivesUp(t *testing.T) {
+	require.ErrorContains(t, newHarness(t).advanceLongCheck(19*time.Second, true).err, resend.LongChecksMessage)
 }

@@ -40,6 +40,14 @@ func (c *Call) RecordFailure(failure *dcb.Error) (mayResend bool) {
 	return failure.Code.IsTransient() && !c.IsChained
 }
 
+// LongChecksMessage is the message with which a Pipeline stream refuses an append whose checks still advance.
+const LongChecksMessage = "the checks of the append take longer than a Pipeline call may last; send it as a single append"
+
+// NeedsUnaryCall reports whether a call that failed with message may succeed outside a Pipeline stream.
+func (c *Call) NeedsUnaryCall(message string) bool {
+	return c.IsAppend && !c.IsChained && message == LongChecksMessage
+}
+
 // WasOverloaded reports whether the latest failure has dcb.CodeOverloaded.
 func (c *Call) WasOverloaded() bool {
 	return c.lastError != nil && c.lastError.Code == dcb.CodeOverloaded
