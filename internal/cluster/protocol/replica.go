@@ -146,4 +146,8 @@ type StoredEvent struct {
 }
 
 // LookupReply carries results of lookups from one gateway lane.
-type LookupReply struct{ Results []LookupResult }
+type LookupReply struct {
+	Results []LookupResult
+	// IsLongRead is set if Results has events, and only those of long lookups. It selects the sender's connection.
+	IsLongRead bool
+}

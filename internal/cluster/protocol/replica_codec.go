@@ -75,4 +75,5 @@ func (e *StoredEvent) Code(c *Codec) {
 // Code implements Codable.
 func (m *LookupReply) Code(c *Codec) {
 	CodeSlice(c, &m.Results, (*LookupResult).Code)
+	c.Bool(&m.IsLongRead)
 }

@@ -34,6 +34,7 @@ type replyBuilder struct {
 	acknowledgment *protocol.PrepareReply
 	results        []protocol.LookupResult
 	eventBytes     int
+	hasShortResult bool
 }
 
 // replyQueue owns the replies that are being built.
@@ -84,6 +85,7 @@ func (q *replyQueue) addResults(results ...finishedLookup) {
 		}
 		reply.results = append(reply.results, finished.result)
 		reply.unansweredCount--
+		reply.hasShortResult = reply.hasShortResult || finished.longWork == 0
 		if reply.eventBytes += finished.eventBytes; reply.eventBytes >= maxReplyBytes {
 			q.sendReply(reply)
 		}
@@ -110,7 +112,7 @@ func (q *replyQueue) sendReply(reply *replyBuilder) {
 		q.env.Send(reply.gateway, reply.acknowledgment)
 	}
 	if len(reply.results) > 0 {
-		q.env.Send(reply.gateway, &protocol.LookupReply{Results: reply.results})
+		q.env.Send(reply.gateway, &protocol.LookupReply{Results: reply.results, IsLongRead: reply.eventBytes > 0 && !reply.hasShortResult})
 	}
-	reply.acknowledgment, reply.results, reply.eventBytes = nil, nil, 0
+	reply.acknowledgment, reply.results, reply.eventBytes, reply.hasShortResult = nil, nil, 0, false
 }

@@ -61,3 +61,15 @@ func TestLateReplyTakesFewFrames(t *testing.T) {
 	}
 	require.Equal(t, []int{5, 5, 10, 20, 40, 20}, resultCounts)
 }
+
+func TestOnlyTheRepliesOfLongReadsAreMarked(t *testing.T) {
+	c := startSingleNode(t, Config{})
+	for _, recordCount := range []int{1, protocol.ShortLookupWork} {
+		c.commitRecords(recordCount, c.a)
+		c.a.sendRead(0, c.head)
+		c.runFor(lookupTimeout / 2)
+		replies := machinetest.TakeMessages[*protocol.LookupReply](c.a.env)
+		require.Len(t, replies, 1)
+		require.Equal(t, recordCount > 1, replies[0].Message.IsLongRead)
+	}
+}

@@ -35,7 +35,8 @@ func classifyMessage(message protocol.Message) (class trafficClass, size int) {
 	case *protocol.TransferReply, *protocol.SnapshotChunk:
 		return classBulk, size
 	case *protocol.PrepareBatch, *protocol.LookupReply, *protocol.ForwardRequest, *protocol.ForwardReply:
-		if size >= payloadThresholdBytes {
+		// A long read has many replies in transit, however small each is.
+		if reply, isReply := message.(*protocol.LookupReply); size >= payloadThresholdBytes || isReply && reply.IsLongRead {
 			return classPayload, size
 		}
 	}
