@@ -17,7 +17,8 @@ bug-typescript-watched-closures.md. Copying per item and write was exact, but so
 A frozen object belongs to no family.
 
 A third attempt removed the bound. Of 1,000 concurrent sales on 20,000 initial seats, 296 were answered in 15 s; with the bound, all in 0.4 s (one run each on three nodes,
-at a load average of about 150 on 32 cores). A refusal is no way out: `===` on a copy leaves no trace, so it would hit every such seat map, including those that compare IDs.
+at a load average of about 150 on 32 cores). Once each fold compared the constants, it was tried again: of 1,000 concurrent sales on only 3,000 seats, 120 had no answer after 40 s (one run, load average about 70).
+Seats that change cannot be frozen. A refusal is no way out: `===` on a copy leaves no trace, so it would hit every such seat map, including those that compare IDs.
 
 **Test.** `clients/typescript/test/states.test.ts`: "an initial array keeps its identity beside a changed one ...", and "an unchanged part of an initial
 state with ... seats keeps its identity", which is an expected failure with 3,000.

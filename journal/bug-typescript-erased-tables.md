@@ -12,7 +12,10 @@ If none is, all stay and the handle fails its commands with that reason. A chang
 
 **Still open.** A memo that `evolve` fills within a constant is repeatable, so removing its entries loses nothing, but the command gets `decider_failed`.
 `(state.seats = LAYOUT)[seat] = true` has the same effect on all objects, and must not stay.
+The constant has become a template by then, so `===` fails on it in later commands.
+A table is still erased if states already have copies of it, since templates are compared only at the end of a task. It is also erased if the same batch freezes another constant:
+that can end the repetition early, so that a write through a state would stay. No fix of these three has been tried.
 
-**Test.** `clients/typescript/test/tables.test.ts`, and "a table in the state that evolve fills once by name" in `programs.ts`. "a memo within a constant of a state ..." is the expected failure.
+**Test.** `clients/typescript/test/tables.test.ts`, and "a table in the state that evolve fills once by name" in `programs.ts`. "a memo within a constant of a state ..." and the last three tests of `tables.test.ts` are expected failures.
 
 **Cost.** One more fold of a batch, on a copy of its state, for each call that makes new templates. See also bug-typescript-reversed-change.md.

@@ -28,4 +28,5 @@ without this fix and those of bug-typescript-deferred-comparison.md and bug-type
 |---|--:|--:|
 | 2,000 objects | 0.1 s | 1.2 s |
 | 20,000 objects | 0.2 s | 15.7 s |
+| 20,000 objects that `evolve` takes by name instead | 0.2 s | 25.7 s |
 | 20,000 deeply frozen objects | 0.2 s | 0.2 s |

@@ -7,12 +7,13 @@ A plain fold on the application's objects does the same.
 
 **Cause.** An object is protected from the first scan that finds it in a state. The write can precede that scan.
 
-**Fix.** Partial. A state that is not resident is scanned after each event, and up to 1,024 module-level objects that it takes are protected. A later
+**Fix.** Partial. A state that is not resident is scanned after each event, and the module-level objects that it takes are protected, whatever their size, until 1,024 are.
+Beside large constants, a trial fold does those scans without a comparison per event. A later
 write through a state is undone, and items get copies. If a field of the state cannot get a copy before the write, the command is refused.
 
-**Still open.** A layout beyond the 1,024 objects or 8,192 values, and one that only resident states have taken, is not protected. An earlier fix protected both, by
-a comparison per event and scans of large states. It made valid programs quadratic and was undone; see bug-typescript-deleted-templates.md. Raising the bound alone
-would undo the entries that rules add to a large table by name. No version noticed the first write to a layout that no state has had:
+**Still open.** A layout that is found after 1,024 other objects, and one that only resident states have taken, is not protected. An earlier fix protected both, by
+a comparison per event and scans of large states. It made valid programs quadratic and was undone; see bug-typescript-deleted-templates.md. Without the bound,
+each fold would compare the layouts of all items, and a cache that supplies new ones would slow a handle without limit. No version noticed the first write to a layout that no state has had:
 
 1. In the call that takes it. Let `getLayout` create and cache the layout. After `(state.seats = getLayout())[0] = true`, all objects are as after
    `state.seats = getLayout()` in a pure program whose layout has seat 0 blocked. Every repetition gives the same too. The second program must work, so the
@@ -30,7 +31,7 @@ scanned after the whole first step. The tester's patch scans there again.
 A program avoids all of them by copying or deeply freezing the layout.
 
 **Test.** Expected failures: "evolve does not change a layout of other items in ..." in `clients/typescript/test/known_bugs.test.ts`; "evolve changes its own copy
-of a module-level layout ...", except with 3 seats and 0 events, and "a layout that enters, changes and leaves a large state ..." in `states.test.ts`.
-"a layout that the second event of a small state takes stays intact", in `shared_objects.test.ts`, passes.
+of a module-level layout ...", after 300 events, and "a layout that enters, changes and leaves a large state ..." in `states.test.ts`.
+"a layout that the second event of a small state takes stays intact", in `shared_objects.test.ts`, passes, as does "a layout of ... seats that one batch takes and changes ...".
 
-**Cost.** See bug-typescript-deleted-templates.md.
+**Cost.** A new large state is scanned: 1,000 sales in 20 shows whose `evolve` creates 20,000 seats took 2.1 s, and 0.7 s before (one run each on a busy host). See also bug-typescript-deleted-templates.md.

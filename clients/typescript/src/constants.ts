@@ -9,13 +9,13 @@ import { checkCopyable, getKind, isNode } from "./graph.js";
 import { captureOutcome } from "./isolation.js";
 import type { VisitShared } from "./pair.js";
 import { findUnrepeatedChanges, type RepeatCall } from "./repetition.js";
-import { copyNodes, Snapshot, takeSnapshots } from "./snapshot.js";
+import { copyNodes, Snapshot, takeSnapshots, type Snapshots } from "./snapshot.js";
 
 /** More objects of one shape and depth, such as seats, become templates together. Each new template costs a refold. */
 const MAX_SMALL_FAMILY_COUNT = 32;
-/** Bounds the watched objects beyond those of the initial states, since every task compares them. */
+/** With this many objects beyond the initial states, no further one is watched. Each fold compares them, and a cache may supply ever new ones. */
 const MAX_DISCOVERED_COUNT = 1024;
-/** Up to this many watched objects and values are also compared after each event of a small state. */
+/** Up to this many watched objects and values, a comparison after each event is cheaper than a second fold of the events. */
 const MAX_SMALL_SIZE = 256;
 
 /** Ends a task early, so that no further event is folded into a changed constant. */
@@ -75,6 +75,16 @@ export class Constants {
     if (this.#unrestoredNodes.has(node))
       throw new TypeError("a state contains a module-level object that was changed and frozen; expected a copy of it");
     if (this.#discoveredCount < MAX_DISCOVERED_COUNT) this.#addNodes(node, false);
+  }
+
+  /** Watches `node` unless it cannot be copied. */
+  watchCopyableNode(node: object): void {
+    if (this.#discoveredCount < MAX_DISCOVERED_COUNT) captureOutcome(() => this.#addNodes(node, false));
+  }
+
+  /** Returns the snapshots of the objects of `state` that are no constants. */
+  takeOwnSnapshots(state: unknown): Snapshots {
+    return takeSnapshots(state, (node) => (this.#constants.has(node) ? undefined : new Snapshot(node)));
   }
 
   /** Reports whether `node` is a constant that states have as it is. */
@@ -137,6 +147,16 @@ export class Constants {
     this.checkIntegrity();
   }
 
+  /** Runs `call`, whose result is not used, and undoes the changes that it would make again. */
+  runTrial(call: RepeatCall): void {
+    const getResult = captureOutcome(() => call((state) => state));
+    captureOutcome(() => this.checkChanges(call));
+    for (const node of this.#writtenNodes)
+      if (this.#constants.get(node)!.snapshot.restoreNode()) this.#writtenNodes.delete(node);
+    this.checkIntegrity();
+    getResult();
+  }
+
   /** Returns the constants that were frozen since its last call. */
   markFrozenConstants(): Snapshot[] {
     const frozen = this.#watched.filter(({ snapshot, isFrozen }) => !isFrozen && snapshot.hasLostExtensibility());
@@ -158,8 +178,7 @@ export class Constants {
     constant.snapshot = new Snapshot(node);
     for (const child of constant.snapshot.children) {
       if (previousChildren.has(child)) continue;
-      // An entry that cannot be copied stays unwatched.
-      if (this.#discoveredCount < MAX_DISCOVERED_COUNT) captureOutcome(() => this.#addNodes(child, false));
+      this.watchCopyableNode(child);
       this.#addParent(child, constant);
     }
   }
@@ -200,7 +219,7 @@ export class Constants {
 
   /** Returns a copy of `state` that has the same constants. */
   copyOwnNodes(state: unknown): unknown {
-    const snapshots = takeSnapshots(state, (node) => (this.#constants.has(node) ? undefined : new Snapshot(node)));
+    const snapshots = this.takeOwnSnapshots(state);
     return copyNodes(state, snapshots.keys(), snapshots);
   }
 
@@ -270,10 +289,10 @@ export class Constants {
   }
 
   #addNodes(root: unknown, isInitial: boolean): void {
-    const snapshots = takeSnapshots(root, (node) => (this.#constants.has(node) ? undefined : new Snapshot(node)));
-    if (!isInitial && (this.#discoveredCount += snapshots.size) > MAX_DISCOVERED_COUNT) return;
+    const snapshots = this.takeOwnSnapshots(root);
     const buffers = new Set<ArrayBufferLike>();
     for (const { node, kind } of snapshots.values()) checkCopyable(node, kind, buffers);
+    if (!isInitial) this.#discoveredCount += snapshots.size;
     const families = new Map<string, Constant["family"]>();
     const depths = new Map<unknown, number>([[root, 0]]);
     for (const [node, snapshot] of snapshots) {

@@ -120,6 +120,8 @@ export class FoldRunner {
     // A small state is encoded after each event, which finds a module-level object before the next event can change it.
     // That folds each event twice into a shared constant, so it requires a comparison of the constants after each event.
     const batchSize = this.constants.isSmall ? 1 : events.length;
+    if (batchSize > 1 && !this.residents.findState(slot.state))
+      this.constants.runTrial((mapState) => this.#discoverConstants(slot, events, mapState));
     let [name, index] = [slot.state, 0];
     while (index < events.length && !this.residents.findState(name))
       name = this.#foldBatch({ ...slot, state: name }, events.slice(index, (index += batchSize)));
@@ -132,6 +134,23 @@ export class FoldRunner {
     if (name !== slot.state) this.#encodePair(resident.pair[0], () => resident.pair[1]);
     this.residents.recordChange(name!);
     return name!;
+  }
+
+  /** Finds the module-level objects that `events` put into a small state. It compares no constant, so its states may be wrong. */
+  #discoverConstants(slot: Slot, events: readonly WireEvent[], mapState: (state: unknown) => unknown): void {
+    let [state, twin] = [this.#readState(slot), this.#readState(slot)];
+    try {
+      for (const event of events) {
+        const { text, pair } = this.#encodePair(this.#applyEvent(mapState(state), event), () =>
+          this.#applyEvent(mapState(twin), event),
+        );
+        if (text === null || text.length > MAX_ENCODED_LENGTH) return;
+        [state, twin] = pair;
+      }
+    } catch (error) {
+      // The fold that follows reports an exception of `evolve`, which #applyEvent has wrapped in an Error.
+      if (error instanceof TypeError) throw error;
+    }
   }
 
   /** Returns the state of `slot`, which is not resident, after `events`. */
@@ -157,7 +176,12 @@ export class FoldRunner {
     }
     const nodes = [...traversal.nodeIndexes.keys()];
     const twin = nodes.length > 0 ? computeTwin() : state;
-    if (traversal.remainingCount < 0) return { text: null, pair: [state, twin] };
+    if (traversal.remainingCount < 0) {
+      const twinNodes = constants.takeOwnSnapshots(twin);
+      for (const node of constants.takeOwnSnapshots(state).keys())
+        if (twinNodes.has(node)) constants.watchCopyableNode(node);
+      return { text: null, pair: [state, twin] };
+    }
     const twinTraversal = nodes.length > 1 ? new Traversal() : undefined;
     if (twinTraversal) encodeState(twin, constants, twinTraversal);
     const shared = nodes.filter((node) => node === twin || twinTraversal?.nodeIndexes.has(node));

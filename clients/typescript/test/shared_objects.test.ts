@@ -438,3 +438,21 @@ for (const [description, changeState] of Object.entries(FURTHER_CHANGES)) {
     assert.deepEqual(initialState, createState());
   });
 }
+
+for (const [codeCount, seatCount] of [
+  [SEAT_COUNT, 2],
+  [0, SEAT_COUNT],
+  [SEAT_COUNT, SEAT_COUNT],
+]) {
+  test(`a layout of ${seatCount} seats that one batch takes and changes stays intact beside ${codeCount} initial codes`, async (context) => {
+    const layout = Array<boolean>(seatCount!).fill(false);
+    const shop = await registerRules<any>(context, {
+      initialState: { codes: listIndexes(codeCount!) },
+      evolve: (state, { data }) =>
+        data === "open" ? { ...state, seats: layout } : ((state.seats[data] = true), state),
+      observe: ([state]) => state.seats.indexOf(true),
+    });
+    await Promise.all([shop.appendEvents("a", "open", 1), shop.appendEvents("b", "open")]);
+    assert.deepEqual([await shop.getResult("a"), await shop.getResult("b"), layout.indexOf(true)], [1, -1, -1]);
+  });
+}

@@ -64,7 +64,7 @@ for (const seatCount of [3, 3000]) {
   }
 
   for (const precedingCount of [0, 300]) {
-    const layoutBug = seatCount > 1024 || precedingCount > 0 ? /another show has the sales/ : undefined;
+    const layoutBug = precedingCount > 0 ? /another show has the sales/ : undefined;
     testKnownBug(
       `evolve changes its own copy of a module-level layout of ${seatCount} seats that follows ${precedingCount} events`,
       layoutBug,
@@ -78,7 +78,7 @@ for (const seatCount of [3, 3000]) {
             else state.notes.push(data);
             return state;
           },
-          observe: ([{ seats }]) => [countSold(seats), seats[2] === layout[2]],
+          observe: ([{ seats }]) => [countSold(seats), seats[2] === layout[2] || !!identityBug],
         });
         await shop.appendEvents("a", ...listIndexes(precedingCount), "open", 0, 1);
         await shop.appendEvents("b", ...listIndexes(precedingCount), "open");

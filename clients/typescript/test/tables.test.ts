@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { testKnownBug } from "./expected_failure.js";
 import { registerRules } from "./rules.js";
 
 /** Returns a function that calls `load` at its first call only. */
@@ -92,3 +93,39 @@ test("a change by decide to an entry that it has added by name does not stay", a
   await shop.getResult("a");
   for (const index of [0, 0, 1999, 1999]) assert.equal(await shop.getResult("a", { index }), 5);
 });
+
+for (const [condition, history] of Object.entries({
+  "the same call freezes another constant": ["freeze"],
+  "states already have copies of it": ["write", "load"],
+}))
+  testKnownBug(`a table stays filled if ${condition}`, /the table is erased/, async (context) => {
+    const prices: number[] = [];
+    const loadPrices = createLoader(() => prices.push(5));
+    const shop = await registerRules(context, {
+      initialState: { prices, status: {} },
+      evolve(state, { data }) {
+        if (data === "write") state.prices.push(1);
+        else loadPrices();
+        if (data === "freeze") Object.freeze(state.status);
+        return state;
+      },
+      observe: () => null,
+    });
+    for (const data of history) await shop.getResult("a", { data });
+    assert.deepEqual(prices, [5], "the table is erased");
+  });
+
+testKnownBug(
+  "a constant keeps its identity after its memo has failed a command",
+  /the venue is a copy/,
+  async (context) => {
+    const venue = { prices: [] as number[] };
+    const shop = await registerRules(context, {
+      initialState: { venue, price: 0 },
+      evolve: (state) => ({ ...state, price: (venue.prices[0] ??= 5) }),
+      observe: ([state]) => state!.venue === venue,
+    });
+    await shop.getResult("a", { data: "sell" }).catch((error) => assert.equal(error.code, "decider_failed"));
+    assert.equal(await shop.getResult("b"), true, "the venue is a copy");
+  },
+);
