@@ -14,7 +14,7 @@
 | Design | Result |
 |---|---|
 | The origin confirms before the commit, on the owner's states | Not exact, so not built. The old check did the same after the commit. In the second case above it agrees with the owner, since the fold differs and the rule does not. An earlier check sees the same state |
-| The origin confirms on states that it has folded itself | Exact. But the origin then reads and folds every event of the item, and decides, which is all the work of the next row. The owner would add only an order, which the lock queue already gives, and a paused origin would stop its chain. Not built |
+| The origin confirms on states that it has folded itself | Exact. But the origin then reads and folds every event of the item, and decides, which is all the work of the next row. The owner would add only an order, which the lock queue already gives, and a paused origin would stop its chain. A [later prototype](bug-decide-congestion.md#the-origin-confirms-before-the-commit) showed that it does save the turns |
 | **Each process decides its own commands, on states that it has folded itself** | Exact, and chosen as the default. The caller's rules are the only ones that ever run for a command. Chains still pipeline each process's appends, and a process reads an item while it waits for its lock |
 | Notes that carry the events in flight in place of a state | Would be exact, and save about one round trip per turn of the lock. Not tried |
 

@@ -26,6 +26,8 @@ On real processes, an on-sale of 80,000/s does not return to its rate.
 
 ## Still open
 
+This is the state before [the fix of congestion](bug-decide-congestion.md), which has the later figures.
+
 **Mutable states** do not recover at this load (`TestIsolatedSaleWithMutableStatesRecoversAtTheLoadOfTrustingPeers`). Each process folds every event into two copies,
 and the simulated decider often loses one and folds the log again. Deferring the second copy during a turn did not help in 3 of 3 seeds.
 
