@@ -191,6 +191,7 @@ func (l *leader) proposeRestoreChange(change *protocol.RestoreChange) {
 	changed := l.clusterMap.ApplyRestoreChange(change, l.nextIndex, l.window.Head())
 	if changed != l.clusterMap && !l.isOverloaded() {
 		l.clusterMap, l.open.restoreChange = changed, change
+		l.open.timestamp = l.state.getForkTimestamp()
 		l.proposeCommand()
 	}
 }
@@ -217,7 +218,7 @@ func (l *leader) proposeIfNotEmpty() {
 
 // proposeCommand proposes the open command and opens the next one.
 func (l *leader) proposeCommand() {
-	l.open.timestamp, l.proposedAt = l.env.WallTime().UnixMicro(), l.env.Now()
+	l.open.timestamp, l.proposedAt = max(l.open.timestamp, l.env.WallTime().UnixMicro()), l.env.Now()
 	l.open.fences, l.open.generation = l.fences.closeGroup(), l.generation
 	if len(l.open.batches) > 0 {
 		for _, request := range l.heads.takeWaiting() {

@@ -33,6 +33,8 @@ type exportChecker struct {
 	position uint64
 	// hasExpectedCount states that the caller compares the number of lines with ImportOptions.ExpectedEventCount.
 	hasExpectedCount bool
+	// covered has the positions of the exports so far, by their cluster ID.
+	covered map[string]exportRange
 }
 
 // hasExportFields reports whether line has the fields that every release has exported.
@@ -56,6 +58,26 @@ func (c *exportChecker) addLine(line *eventLine) error {
 		return fmt.Errorf("the export is incomplete: position is %d; expected %d; %s", line.Position, c.position+1, partialExportAdvice)
 	}
 	c.current, c.position = line.Export, line.Position
+	return c.addExport(line.Export)
+}
+
+// addExport accepts any export without a cluster ID, since that may have another source than the earlier ones.
+func (c *exportChecker) addExport(exported exportRange) error {
+	if exported.ClusterID == "" {
+		return nil
+	}
+	covered, exists := c.covered[exported.ClusterID]
+	if !exists {
+		covered = exported
+	} else if exported.After < covered.After || exported.After > covered.Through {
+		return fmt.Errorf("the export after position %d does not continue the earlier exports of its cluster, which have positions %d to %d; %s",
+			exported.After, covered.After+1, covered.Through, partialExportAdvice)
+	}
+	if c.covered == nil {
+		c.covered = map[string]exportRange{}
+	}
+	covered.Through = max(covered.Through, exported.Through)
+	c.covered[exported.ClusterID] = covered
 	return nil
 }
 

@@ -1,0 +1,47 @@
+package backup
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
+)
+
+// writeBackupAheadOfTheClock returns a store whose last timestamp is ahead, as after a leader with a wrong clock.
+func writeBackupAheadOfTheClock(t *testing.T) (source *Store, path string) {
+	source, path = startStore(t), t.TempDir()
+	line := fmt.Sprintf(`{"position":1,"timestamp":%q,"type":"Sold"}`, time.Now().Add(maxClockSkew).Format(time.RFC3339))
+	requireImport(t, source, line, ImportOptions{KeepsPositions: true}, Summary{EventCount: 1, Position: 1})
+	appendShowEvents(t, source, 1)
+	writeTestBackup(t, source, path)
+	return source, path
+}
+
+func startRestoredStore(t *testing.T, path string) *Store {
+	restored := startStore(t)
+	restoreTestBackup(t, restored, path, RestoreOptions{})
+	return restored
+}
+
+func checkNextTimestampsDiffer(t *testing.T, first, second *Store) error {
+	appendShowEvents(t, first, 1)
+	appendShowEvents(t, second, 1)
+	if event := readEvents(t, first.Client)[2]; event.Timestamp.Equal(readEvents(t, second.Client)[2].Timestamp) {
+		return fmt.Errorf("both histories have position %d with timestamp %v", event.Position, event.Timestamp)
+	}
+	return nil
+}
+
+func TestRestoredClusterRepeatsNoTimestampThatIsAheadOfItsClock(t *testing.T) {
+	source, path := writeBackupAheadOfTheClock(t)
+	require.NoError(t, checkNextTimestampsDiffer(t, source, startRestoredStore(t, path)))
+}
+
+// See journal/bug-timestamp-repeats-after-restore.md.
+func TestTwoRestoresOfOneBackupAheadOfTheClockRepeatNoTimestamp(t *testing.T) {
+	_, path := writeBackupAheadOfTheClock(t)
+	knownbug.Expect(t, "both histories have position 3", checkNextTimestampsDiffer(t, startRestoredStore(t, path), startRestoredStore(t, path)))
+}
