@@ -62,6 +62,8 @@ type decision struct {
 	keyHash      uint64
 	keySuccessor *decision
 
+	// refold is the last private entry that the decision has waited for. That wait ends before a page's last slice is folded.
+	refold *entry
 	// requiredTags are those of the decision's lookups (screening.go).
 	requiredTags []string
 	// original is set while the decision is replayed on the log before the append that holds its key.
@@ -178,7 +180,7 @@ func (e *Executor) detachInputs(d *decision, before uint64) {
 		d.inputs[i] = input{entry: newPrivateEntry(in.entry.Item, in.entry.findCheckpoint(before), before)}
 		e.releaseInput(d, in)
 	}
-	d.route = d.inputs[d.command.RouteIndex].entry
+	d.route, d.refold = d.inputs[d.command.RouteIndex].entry, nil
 }
 
 func (d *decision) isDetached() bool { return d.route.before != 0 }
@@ -219,6 +221,11 @@ func (e *Executor) preloadInputs(d *decision) {
 
 // loadInputs runs d, which has its locks, or makes it wait for the first entry that is not ready.
 func (e *Executor) loadInputs(d *decision) {
+	if refold := d.refold; refold != nil && refold.openCopies().updateErr != nil {
+		d.refold = nil
+		e.rejectDecision(d, refold.copies.updateErr)
+		return
+	}
 	// A run that is discarded for a missing lookup would invalidate the later runs of its batch.
 	if e.screening.screenTags(d, nil, e.now); d.needsLookup {
 		e.restartDecision(d)
@@ -256,6 +263,9 @@ func (e *Executor) waitForEntry(d *decision, item *entry) bool {
 	item.waiters = append(item.waiters, d)
 	// A refold reads a whole history, and an append in flight may itself wait for a lock.
 	isRefold, awaitsAppend := item.before != 0, len(item.tentative) > 0 && !item.isReading
+	if isRefold {
+		d.refold = item
+	}
 	if len(d.locks) == 0 || !isRefold && !awaitsAppend {
 		return false
 	}

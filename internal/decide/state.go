@@ -34,6 +34,8 @@ type stateCopies struct {
 	workingID uint64
 	// handoffState is the state of the entry's handoff, if that is mutable.
 	handoffState any
+	// updateErr is the error of the last copy update that failed.
+	updateErr error
 	// isQueued is set while the entry is in runner.unfolded.
 	isQueued bool
 }
@@ -187,6 +189,7 @@ func (s *itemStore) returnCopies(source *slotSource, slot *Slot) {
 		item.copies.committed, item.copies.handoffState = nil, NoState
 	}
 	if source.isCopyUpdate && slot.Err != nil {
+		item.copies.updateErr = slot.Err
 		s.failWaiters(item, slot.Err)
 	}
 }
