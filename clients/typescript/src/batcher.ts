@@ -5,7 +5,7 @@ import { parseLines } from "./lines.js";
 /** The server's limit. */
 const MAX_CALL_COUNT = 1024;
 /** A batch ends at this length. With a last line of at most MAX_LINE_LENGTH, its UTF-8 fits a proxy's usual limit of 1 MiB. */
-const FULL_BATCH_LENGTH = 256 << 10;
+export const FULL_BATCH_LENGTH = 256 << 10;
 const MAX_LINE_LENGTH = 64 << 10;
 /** Sends are 2 ms apart per unanswered batch, up to this interval. A request costs far more CPU than a call in it. */
 const MAX_INTERVAL_MS = 10;

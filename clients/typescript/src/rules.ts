@@ -1,3 +1,4 @@
+import { FULL_BATCH_LENGTH } from "./batcher.js";
 import type { SearchCaptures } from "./captures.js";
 import { encodeEvent, encodeJSON, type WireEvent } from "./codec.js";
 import type { CommandCodec, WireCommand } from "./commands.js";
@@ -12,8 +13,7 @@ import { copyEvent, copyLimit } from "./request.js";
 import type { Event } from "./types.js";
 import { refusePromise } from "./validation.js";
 
-/** A reply ends at this length or after this time, and the gateway sends the remaining steps again. */
-const FULL_REPLY_LENGTH = 2 << 20;
+/** A reply ends at FULL_BATCH_LENGTH or after this time, and the gateway sends the remaining steps again. */
 const MAX_TASK_DURATION_MS = 50;
 /** Keeps the UTF-8 of a reply within the gateway's limit of 24 MiB. */
 const MAX_LINE_LENGTH = 6 << 20;
@@ -136,7 +136,7 @@ export class Rules {
         return `${reply}${this.#encodeFailure(previousSlots!, "a function changes an object outside its state; expected a copy of it")}\n`;
       }
       reply += `${line}\n`;
-      if (reply.length >= FULL_REPLY_LENGTH || performance.now() >= deadline) break;
+      if (reply.length >= FULL_BATCH_LENGTH || performance.now() >= deadline) break;
     }
     return reply;
   }
