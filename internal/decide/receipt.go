@@ -58,7 +58,7 @@ func (e *Executor) buildReceipt(d *decision, run *Run) dcb.Receipt {
 // answerFromReceipt answers or replays d, whose key has committed original.
 func (e *Executor) answerFromReceipt(d *decision, original *dcb.KeyStatus) {
 	switch c, hash := d.command, original.Receipt.CommandHash; {
-	case hash&HasResultBit != 0 && c.hasReceipt(original) || hash&HasResultBit == 0 && c.QueryError != nil:
+	case hash&HasResultBit != 0 && c.hasReceipt(original) || !hasStoredResult(original.Receipt) && c.QueryError != nil:
 		answer := newStoredAnswer(Repeated, original)
 		if run := d.lastRun; run != nil && run.receipt.CommandHash == hash && bytes.Equal(run.receipt.Result, answer.EncodedResult) {
 			answer.Result = run.result

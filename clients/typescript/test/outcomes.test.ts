@@ -130,3 +130,16 @@ function createDeferred() {
   const promise = new Promise<void>((resolvePromise) => (resolve = resolvePromise));
   return { promise, resolve };
 }
+
+for (const result of ["opened", undefined]) {
+  test(`a command whose query fails reports the key of a plain append with result ${result} as reused`, async (context) => {
+    const [client, idempotencyKey] = [createClient<Event>(), crypto.randomUUID()];
+    const fold = client.defineFold({ initialState: 0, evolve: (count: number) => count + 1 });
+    const query = () => assert.fail("the command is invalid");
+    const decider = { name: idempotencyKey, folds: { fold }, query, decide: () => ({ events, result: 0 }) };
+    const handle = await closeAfter(context, client.register(decider));
+    const { firstPosition } = await client.append({ events, idempotencyKey, result });
+    const expected = { code: "idempotency_key_reused", position: firstPosition };
+    await assert.rejects(handle.decide({}, { idempotencyKey }), expected);
+  });
+}
