@@ -12,7 +12,16 @@ const (
 	quorumScreeningDuration = time.Second
 	// maxScreenedRetryCount bounds the commands that wait for a quorum.
 	maxScreenedRetryCount = 4096
+	// maxRemoteScreenedRetryCount replaces it with Config.HasRemoteHost. A TypeScript worker sends only 2,048 commands at a time.
+	maxRemoteScreenedRetryCount = 1024
 )
+
+func (e *Executor) getScreenedRetryLimit() int {
+	if e.config.HasRemoteHost {
+		return maxRemoteScreenedRetryCount
+	}
+	return maxScreenedRetryCount
+}
 
 // screening keeps commands that would fail, and cut all members behind them, out of the chains. Once a
 // member has failed for a used key or a missing quorum, commands first pass a Lookup, which costs a round trip.

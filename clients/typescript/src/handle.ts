@@ -1,5 +1,6 @@
 import { isAbortReason } from "./abort.js";
 import { waitForRetry } from "./backoff.js";
+import { CallLimiter } from "./call_limiter.js";
 import { unsearchedObjects } from "./captures.js";
 import { computeCodeId, findVariantIndex } from "./code_id.js";
 import { encodeJSON } from "./codec.js";
@@ -8,7 +9,6 @@ import type { Outcome } from "./decide.js";
 import { formatCause, hasCode, isTransient, TagstoreError } from "./error.js";
 import { RESIDENT_PREFIX } from "./resident.js";
 import type { Rules } from "./rules.js";
-import { Semaphore } from "./semaphore.js";
 import { Session } from "./session.js";
 import { encodeState } from "./state.js";
 import type { Transport } from "./transport.js";
@@ -54,14 +54,14 @@ export class DeciderHandle<Command, Result> {
   #session!: Session;
   readonly #closing = new AbortController();
   #closed?: Promise<void>;
-  readonly #calls: Semaphore;
+  readonly #calls: CallLimiter;
 
   private constructor(
     private readonly transport: Transport,
     private readonly rules: Rules,
     private readonly registration: string,
   ) {
-    this.#calls = new Semaphore(MAX_RUNNING_COMMAND_COUNT, transport.options);
+    this.#calls = new CallLimiter(MAX_RUNNING_COMMAND_COUNT, transport.options);
     unsearchedObjects.add(this);
   }
 
@@ -141,11 +141,12 @@ export class DeciderHandle<Command, Result> {
     };
     const { transport } = this;
     const start = transport.fenceTokens.startCall();
-    const permit = this.#calls.acquire(signal);
-    if (permit) await permit;
     try {
-      const sendRepeatedly = (fence: string) => transport.repeatSend({ signal, onFailure }, () => sendCommand(fence));
-      return (await transport.fenceTokens.runCall({ isNewKey, signal }, sendRepeatedly, start)) as Outcome<Result>;
+      return await this.#calls.runCall(signal, 1, (waitForResend) => {
+        const sendRepeatedly = (fence: string) =>
+          transport.repeatSend({ signal, onFailure }, () => sendCommand(fence), waitForResend);
+        return transport.fenceTokens.runCall({ isNewKey, signal }, sendRepeatedly, start) as Promise<Outcome<Result>>;
+      });
     } catch (cause) {
       const isAborted = isAbortReason(cause, signal);
       if (!items && !isAborted && hasCode(cause, "invalid_argument")) throw queryError;
@@ -154,8 +155,6 @@ export class DeciderHandle<Command, Result> {
       if (!isResend || (isFinal && !isAborted)) throw cause;
       const message = `the command with idempotencyKey "${idempotencyKey}" may commit; its last send failed with ${formatCause(cause)}`;
       throw new TagstoreError("outcome_unknown", message, { cause, idempotencyKey });
-    } finally {
-      this.#calls.release();
     }
   }
 

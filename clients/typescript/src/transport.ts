@@ -1,13 +1,13 @@
 import { addAbortListener, removeAbortListener } from "./abort.js";
 import { waitForRetry } from "./backoff.js";
 import { Batcher } from "./batcher.js";
+import { CallLimiter, type ResendWaiter } from "./call_limiter.js";
 import { formatCause, isTransient, parseError, TagstoreError } from "./error.js";
 import { FenceTokens } from "./fence.js";
 import { sendRequest, type HttpResponse } from "./http.js";
 import { parseJSON } from "./json.js";
 import type { ResolvedOptions } from "./options.js";
 import { ReceivedPositions, type Bounds } from "./positions.js";
-import { Semaphore } from "./semaphore.js";
 import type { CallOptions } from "./types.js";
 
 const CLUSTER_ID_HEADER = "Tagstore-Cluster-Id";
@@ -51,13 +51,13 @@ export class Transport {
   received?: ReceivedPositions;
   /** Both have one element per endpoint. The second is for calls with known positions. */
   readonly #batchers: [Batcher[], Batcher[]];
-  readonly #appends: Semaphore;
-  readonly #reads: Semaphore;
+  readonly #appends: CallLimiter;
+  readonly #reads: CallLimiter;
 
   constructor(readonly options: ResolvedOptions) {
     this.clusterId = options.clusterId;
-    this.#appends = new Semaphore(MAX_PERMIT_COUNT, options);
-    this.#reads = new Semaphore(MAX_PERMIT_COUNT, options);
+    this.#appends = new CallLimiter(MAX_PERMIT_COUNT, options);
+    this.#reads = new CallLimiter(MAX_PERMIT_COUNT, options);
     const createBatchers = (hasKnownPositions: boolean) =>
       options.endpoints.map((_, index) => this.createBatcher(index, () => "/v1/batch", hasKnownPositions));
     this.#batchers = [createBatchers(false), createBatchers(true)];
@@ -86,22 +86,18 @@ export class Transport {
   }
 
   /** Resends `call` until a result, an error that is not transient, an abort, or the retry timeout. */
-  async executeCall<Result>(call: Call): Promise<Result> {
+  executeCall<Result>(call: Call): Promise<Result> {
     const calls = call.isAppend ? this.#appends : this.#reads;
     const permitCount = Math.ceil((call.body?.length ?? 1) / PERMIT_LENGTH);
-    const permits = calls.acquire(call.signal, permitCount);
-    if (permits) await permits;
-    try {
-      return (await this.repeatSend(call, (index) => this.#sendCall(index, call))) as Result;
-    } finally {
-      calls.release(permitCount);
-    }
+    const send = (index: number) => this.#sendCall(index, call) as Promise<Result>;
+    return calls.runCall(call.signal, permitCount, (waitForResend) => this.repeatSend(call, send, waitForResend));
   }
 
   /** Is executeCall with a function that sends once to the endpoint at `index`. */
   async repeatSend<Result>(
     call: Pick<Call, "signal" | "onFailure">,
     send: (index: number) => Promise<Result>,
+    waitForResend?: ResendWaiter,
   ): Promise<Result> {
     const { attemptTimeoutMs, retryTimeoutMs } = this.options;
     let deadline = performance.now() + retryTimeoutMs;
@@ -119,6 +115,7 @@ export class Transport {
         // The caller may have blocked the thread before the first send, as the loop of a burst does.
         if (failureCount === 0) deadline = Math.max(deadline, performance.now() - attemptTimeoutMs + retryTimeoutMs);
         if (performance.now() + (error.retryAfterMs ?? 0) >= deadline) throw error;
+        await waitForResend?.(error);
         await waitForRetry(failureCount, error.retryAfterMs, call.signal);
       }
     }
