@@ -10,4 +10,5 @@
 
 **Test.** `clients/typescript/test/reply_size.test.ts`.
 
-**Cost.** A batch with large decisions takes up to eight times as many round trips.
+**Cost.** A batch with large decisions takes up to eight times as many round trips. The 4,000 commands all succeed in 3.6 s;
+before, they took 3.4 s without a body limit (one run each).
