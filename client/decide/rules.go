@@ -171,7 +171,8 @@ func (r *rules) decideWithGuard(command any, run *core.Run) {
 		r.states = append(r.states, State{input.Fold, input.State})
 	}
 	stepCount := r.guard.scanInputs(run)
-	r.isBatchFull = stepCount > 0 && time.Since(r.batchStartedAt) > maxScanningBatchDuration
+	elapsed := time.Since(r.batchStartedAt)
+	r.isBatchFull = elapsed > core.MaxBatchDuration || stepCount > 0 && elapsed > maxScanningBatchDuration
 	if stepCount > minSlowStepCount {
 		r.counters.scans.recordUse(errLargeState)
 	}

@@ -2,9 +2,13 @@ package decide
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wildgate/tagstore/dcb"
 )
+
+// MaxBatchDuration is the time after which a host skips the remaining runs, so that the first ones commit before their deadlines.
+const MaxBatchDuration = time.Second
 
 // Batch is the only way in which the executor reaches the application's code. The
 // host first folds the events of each slot, and then evaluates the runs in order.
@@ -53,6 +57,8 @@ type Run struct {
 	Err        error
 	// IsSkipped is set instead of all these if a slot of the run has Err or NoState, or if the host leaves the run to a later batch.
 	IsSkipped bool
+	// IsMismatch is set with Err if this process cannot run the command, although its origin may.
+	IsMismatch bool
 	// probe has the Events and Limits of a run that will probably exceed a limit. Evaluate then leaves Events empty.
 	probe *dcb.AppendRequest
 }

@@ -56,6 +56,10 @@ func (*harness) ApplyEvent(_ *Fold, state any, _ *dcb.Event) (any, error) {
 
 func (*harness) Decide(run *Run) {
 	command, count := run.Command.(sale), run.Inputs[0].State.(int)
+	if run.IsMismatch = command.capacity == mismatchedCapacity; run.IsMismatch {
+		run.Err = dcb.Errorf(dcb.CodeInvalidArgument, "the command is local to its origin")
+		return
+	}
 	if run.Result, run.EncodedResult = count, []byte{}; count < command.capacity {
 		run.Events = []dcb.Event{{Type: "Sold", Tags: command.tags}}
 	}

@@ -1,6 +1,10 @@
 package decide
 
-import "math"
+import (
+	"fmt"
+
+	"math"
+)
 
 // discardedID is the version ID of a slot whose state includes events that will not be appended.
 const discardedID = math.MaxUint64
@@ -110,6 +114,9 @@ func (e *Executor) completeRun(d *decision, run *Run) {
 		e.recordProbe("decide.run_outdated")
 		e.runner.discardRun(run)
 		e.restartDecision(d)
+	case d.original != nil && run.IsMismatch:
+		// The router returns a command with a wrapped error to its origin.
+		e.failDecision(d, fmt.Errorf("replaying the command: %w", run.Err))
 	case d.original != nil:
 		e.verifyReplay(d, run)
 	default:

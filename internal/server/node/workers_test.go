@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -109,6 +110,10 @@ func (c *secureCluster) serveCounterAt(nodeIndex int) (workerID string, ended ch
 			reply := `{"items":[{"fold":"counter","tags":["a"]}]}`
 			if step := task.Steps[0]; step.Query == "" {
 				count, _ := strconv.Atoi(task.Slots[0].State) // The initial state is empty.
+				if step.Command == "slow" {
+					time.Sleep(100 * time.Millisecond)
+					step.Command = "valid"
+				}
 				const events = `"events":[{"type":"Counted","tags":["a"]}]`
 				reply = map[string]string{
 					"":             fmt.Sprintf(`{"states":["%d"]}`, count+len(step.Events)),
@@ -176,4 +181,18 @@ func TestCommandFindsAnotherWorkerAfterOneHasClosed(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, response.Body.Close())
 	require.Contains(t, c.sendPost(2, workerSecret, "/v1/deciders/count", `{"command":"valid"}`), `"result":2`)
+}
+
+// The whole burst takes 100 s, which exceeds the timeout of its commands.
+func TestFirstCommandsOfASlowBurstCommit(t *testing.T) {
+	c := startSecureCluster(t)
+	workerID, _ := c.serveCounter()
+	var lines strings.Builder
+	for index := range 1000 {
+		fmt.Fprintf(&lines, `{"command":"slow","idempotencyKey":"%d","items":[{"fold":"counter","tags":["a"]}]}`+"\n", index)
+	}
+	go c.sendPost(0, workerSecret, "/v1/workers/"+workerID+"/commands?fenceToken=0.1", lines.String())
+	require.Eventually(t, func() bool {
+		return strings.Contains(c.sendPost(0, workerSecret, "/v1/read", `{}`), `"position":20,`)
+	}, 25*time.Second, testPollInterval)
 }

@@ -52,11 +52,12 @@ func (s *step) getSlotIndex(index int) int {
 // evaluateBatch does the work of decide.Batch.Evaluate through the worker. It
 // blocks the driver, as a Go decider does, so an unresponsive worker loses its items.
 func (s *session) evaluateBatch(batch *decide.Batch) error {
-	return s.runSteps(batch, s.listSteps(batch))
+	return s.runSteps(batch, s.listSteps(batch), decide.MaxBatchDuration)
 }
 
-func (s *session) runSteps(batch *decide.Batch, steps []step) error {
-	for maxCount := maxStepCount; ; {
+// runSteps skips the runs that remain after maxDuration.
+func (s *session) runSteps(batch *decide.Batch, steps []step, maxDuration time.Duration) error {
+	for maxCount, startedAt := maxStepCount, time.Now(); ; {
 		if steps = dropImpossibleSteps(batch, steps); len(steps) == 0 {
 			return nil
 		}
@@ -65,6 +66,15 @@ func (s *session) runSteps(batch *decide.Batch, steps []step) error {
 			return err
 		}
 		count := s.applyReplies(batch, steps, replies)
+		if last := steps[count-1]; last.run != nil && time.Since(startedAt) > maxDuration {
+			// Only runs and their exports follow a run.
+			for _, remaining := range steps[count:] {
+				if remaining.run != nil {
+					remaining.run.IsSkipped = true
+				}
+			}
+			return nil
+		}
 		// Steps that were sent in vain are at most twice those that advanced.
 		steps, maxCount = steps[count:], 2*count
 	}
@@ -323,7 +333,7 @@ func (s *session) applyReply(batch *decide.Batch, step *step, reply *jsonapi.Ste
 		run.IsSkipped = true
 	case reply.IsMismatch:
 		// The router returns a forwarded command with Err to its origin.
-		run.Err = newDeciderError(*reply.Error)
+		run.Err, run.IsMismatch = newDeciderError(*reply.Error), true
 	default:
 		// As a result, the error is also the answer at another gateway.
 		run.Result = result(string(errorMarker) + *reply.Error)

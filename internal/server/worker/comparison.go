@@ -2,6 +2,7 @@ package worker
 
 import (
 	"github.com/cespare/xxhash/v2"
+	"math"
 
 	"github.com/wildgate/tagstore/internal/decide"
 	"github.com/wildgate/tagstore/internal/decide/router"
@@ -49,7 +50,7 @@ func (s *session) runChecks(checks []router.Check) error {
 			batch.Slots = append(batch.Slots, decide.Slot{Item: item, State: states[j]})
 		}
 	}
-	err := s.runSteps(&batch, steps)
+	err := s.runSteps(&batch, steps, math.MaxInt64)
 	for i := range checks {
 		// An exception is a result, so a run without one is a mismatch, or has lost a state.
 		checks[i].OutcomeHash = hashOutcome(&batch.Runs[i])
