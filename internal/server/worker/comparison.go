@@ -1,8 +1,9 @@
 package worker
 
 import (
-	"github.com/cespare/xxhash/v2"
 	"math"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/wildgate/tagstore/internal/decide"
 	"github.com/wildgate/tagstore/internal/decide/router"
