@@ -160,13 +160,17 @@ func (k *checkpointer) buildCheckpoint(replayFrom uint64) *checkpoint {
 // readCheckpoint returns an empty checkpoint, which replays the whole log, if
 // the file is absent or damaged.
 func (k *checkpointer) readCheckpoint() (*checkpoint, error) {
-	payload, err := recordlog.ReadCheckpoint(k.config.FS, k.getPath(checkpointFileName))
+	var payload []byte
+	isUnreadable, err := k.confirmDeviceFailure(func() (err error) {
+		payload, err = recordlog.ReadCheckpoint(k.config.FS, k.getPath(checkpointFileName))
+		return err
+	})
 	stored := new(checkpoint)
 	switch {
 	case err == nil:
 		k.payloadHash = xxhash.Sum64(payload)
 		return stored, protocol.Decode(payload, stored)
-	case errors.Is(err, recordlog.ErrDamaged):
+	case isUnreadable || errors.Is(err, recordlog.ErrDamaged):
 		k.env.Probe("replica.checkpoint_damaged")
 		k.env.Logger().Warn("checkpoint is damaged, replaying the whole log", "error", err)
 		return stored, nil

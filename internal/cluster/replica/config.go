@@ -45,7 +45,7 @@ type Config struct {
 	ScrubInterval time.Duration
 	// CoreCount sizes the tasks and the budget for background work.
 	CoreCount int
-	// Sleep blocks background work. If it is nil, flushes and merges do not pause.
+	// Sleep blocks background work, or a start. If it is nil, flushes and merges do not pause, and a start ends at a device error.
 	Sleep func(time.Duration)
 	// Index sizes each partition's index. The replica sets the other fields.
 	Index index.Config

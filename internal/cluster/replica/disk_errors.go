@@ -18,6 +18,8 @@ const (
 	// deviceFailureTimeout separates an outage of the device from a bad sector, or from
 	// a checksum that failed within the file system. Linux reports all three as EIO.
 	deviceFailureTimeout = time.Minute
+	// startRetryInterval is the pause between two attempts of confirmDeviceFailure.
+	startRetryInterval = time.Second
 	// diskErrorLogInterval is the least time between two log lines of reportDiskError.
 	diskErrorLogInterval = 10 * time.Second
 	// diskErrorReportDuration keeps an error in the status until the next attempt.
@@ -52,6 +54,25 @@ func (f *deviceFailure) escalateError(err error, now time.Duration) error {
 	return err
 }
 
+func (f *deviceFailure) isPending() bool { return f.deadline != 0 }
+
+// confirmDeviceFailure blocks a start while it repeats read, until that ends without a device error or has failed
+// for deviceFailureTimeout. Without Config.Sleep it makes one attempt. It is safe on any goroutine.
+func (n *nodeState) confirmDeviceFailure(read func() error) (isPermanent bool, err error) {
+	for elapsed := time.Duration(0); ; elapsed += startRetryInterval {
+		if err = read(); err == nil || !durablefs.IsDeviceError(err) || n.config.Sleep == nil {
+			return false, err
+		}
+		if elapsed >= deviceFailureTimeout {
+			return true, err
+		}
+		if elapsed%diskErrorLogInterval == 0 {
+			n.env.Logger().Warn("a read that the start needs failed and will be repeated", "error", err, "remaining", deviceFailureTimeout-elapsed)
+		}
+		n.config.Sleep(startRetryInterval)
+	}
+}
+
 // reportDiskError notes a failed operation that will be repeated.
 func (d *diskErrorReporter) reportDiskError(err error) {
 	d.env.Probe("replica.disk_operation_repeated")
@@ -61,8 +82,8 @@ func (d *diskErrorReporter) reportDiskError(err error) {
 	}
 }
 
-func (d *diskErrorReporter) listDiskErrorProblems() []dcb.Problem {
-	if d.env.Now() >= d.reportedUntil {
+func (d *diskErrorReporter) listDiskErrorProblems(hasDeviceFailure bool) []dcb.Problem {
+	if d.env.Now() >= d.reportedUntil && !hasDeviceFailure {
 		return nil
 	}
 	return []dcb.Problem{{

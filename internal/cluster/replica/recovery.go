@@ -57,6 +57,7 @@ func (r *Replica) openStore() error {
 	r.log, err = recordlog.Open(recordlog.Config{
 		FS: r.config.FS, Directory: r.getPath("log"), Salt: GetLogSalt(r.view.Map.Hasher),
 		SegmentBytes: r.config.SegmentBytes, TailBytes: int(r.config.MemoryBytes / 2), CacheableBytes: r.config.CacheableLogBytes,
+		ConfirmDeviceFailure: r.confirmDeviceFailure,
 	}, r.getMinimumLogEnd(stored))
 	if err != nil {
 		return err
@@ -229,7 +230,8 @@ func (r *Replica) replayRange(p *partition, applied *appliedRange) error {
 			r.env.Probe("replica.replay_gap")
 			return nil
 		}
-		if err := source.indexRecord(p.index, record); errors.Is(err, durablefs.ErrReadFailed) {
+		isPermanent, err := r.confirmDeviceFailure(func() error { return source.indexRecord(p.index, record) })
+		if errors.Is(err, durablefs.ErrReadFailed) && !isPermanent {
 			return err
 		} else if err != nil {
 			r.env.Probe("replica.replay_record_damaged")

@@ -81,6 +81,7 @@ func countBatchesBelow(batches []loggedBatch, address uint64) int {
 func (s *replayScrubber) scrubBatches() {
 	batches := s.takeNextBatches()
 	if len(batches) == 0 {
+		s.batchFailure = deviceFailure{}
 		return
 	}
 	var failed loggedBatch

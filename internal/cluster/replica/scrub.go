@@ -30,6 +30,9 @@ type scrubber struct {
 	dueAt     time.Duration
 	isRunning bool
 	cursor    int
+	// retryCursor cycles through the partitions that repeat a step.
+	retryCursor int
+	isRetryStep bool
 	// logEnd is the end of the log when the latest of dueCount steps was due.
 	logEnd   uint64
 	dueCount int
@@ -71,11 +74,27 @@ func (s *scrubber) startScrubStep() {
 	if s.isRunning || len(s.hosted) == 0 || s.urgentStepCount == 0 && !s.isStepDue() {
 		return
 	}
-	s.urgentStepCount = max(s.urgentStepCount-1, 0)
-	s.cursor = (s.cursor + 1) % len(s.hosted)
-	p := s.hosted[s.cursor]
+	p := s.selectPartition()
 	s.isRunning = true
 	p.runWhenIdle(func() { s.scrubPartition(p) })
+}
+
+// selectPartition gives every second step to the partitions whose latest step met a device error, since those keep the node from being ready.
+func (s *scrubber) selectPartition() *partition {
+	if s.isRetryStep = !s.isRetryStep && s.urgentStepCount == 0; s.isRetryStep {
+		for range s.hosted {
+			if s.retryCursor = (s.retryCursor + 1) % len(s.hosted); s.hosted[s.retryCursor].hasScrubFailure() {
+				return s.hosted[s.retryCursor]
+			}
+		}
+	}
+	s.urgentStepCount = max(s.urgentStepCount-1, 0)
+	s.cursor = (s.cursor + 1) % len(s.hosted)
+	return s.hosted[s.cursor]
+}
+
+func (p *partition) hasScrubFailure() bool {
+	return p.indexScrubFailure.isPending() || p.recordScrubFailure.isPending()
 }
 
 func (s *scrubber) scrubPartition(p *partition) {

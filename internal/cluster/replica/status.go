@@ -55,7 +55,7 @@ type Status struct {
 func (r *Replica) GetHealth() Health {
 	health := Health{
 		Ready: r.view != nil && !r.failed && !r.maintenance.hasUnopenedPartitions &&
-			!slices.ContainsFunc(r.hosted, r.isCatchingUp) && !r.isRepairing(),
+			!slices.ContainsFunc(r.hosted, r.isCatchingUp) && !r.isRepairing() && !r.hasDeviceFailure(),
 		Partitions: make(map[protocol.PartitionID]PartitionHealth, len(r.hosted)), AppliedPosition: r.feed.cursor,
 		DiskFull: r.writes.isDiskFull(), Problems: r.listProblems(),
 	}
@@ -104,6 +104,12 @@ func (r *Replica) isRepairing() bool {
 	return r.checkpoints.needsRepair() || slices.ContainsFunc(r.hosted, (*partition).mayLackRecords)
 }
 
+// hasDeviceFailure reports a read whose latest attempt ended with a device error, which is not yet known to be damage.
+func (r *Replica) hasDeviceFailure() bool {
+	return r.replayScrub.batchFailure.isPending() || r.replayScrub.checkpointFailure.isPending() ||
+		slices.ContainsFunc(r.hosted, func(p *partition) bool { return p.hasScrubFailure() || p.applyFailure.isPending() })
+}
+
 // isCatchingUp includes an outgoing replica, which may have held one of only two
 // copies of a record. Until it has that record again, no other disk may be lost.
 func (r *Replica) isCatchingUp(p *partition) bool {
@@ -111,7 +117,7 @@ func (r *Replica) isCatchingUp(p *partition) bool {
 }
 
 func (r *Replica) listProblems() []dcb.Problem {
-	problems := r.diskErrors.listDiskErrorProblems()
+	problems := r.diskErrors.listDiskErrorProblems(r.hasDeviceFailure())
 	addProblem := func(description, action string, isAffected func(*partition) bool) {
 		var affected []protocol.PartitionID
 		for _, p := range r.hosted {

@@ -61,7 +61,7 @@ func (n *Node) openDataDirectory() error {
 		return fmt.Errorf("data-dir: %w", err)
 	}
 	n.identity = identity{FormatVersion: formatVersion, Node: n.info.ID}
-	exists, needsWrite, err := n.readIdentity()
+	exists, needsWrite, err := n.readIdentity(vfs.Default)
 	switch {
 	case err != nil:
 		return fmt.Errorf("data-dir: %w", err)

@@ -49,13 +49,17 @@ func extractIdentity(content []byte) []byte {
 
 // readIdentity sets n.identity from the first intact copy. Without one, the node
 // joins through its seeds; the sequencer's and the replica's files name their
-// cluster themselves. needsWrite reports a missing, damaged or outdated copy.
-func (n *Node) readIdentity() (exists, needsWrite bool, err error) {
+// cluster themselves. needsWrite reports a missing, damaged, unreadable or outdated copy.
+func (n *Node) readIdentity(fileSystem vfs.FS) (exists, needsWrite bool, err error) {
 	var intact []byte
+	var deviceError error
 	for _, name := range identityNames {
 		// The page cache would hide a damaged copy until a reboot.
-		content, err := durablefs.ReadFile(durablefs.DeviceFS{FS: vfs.Default}, n.getPath(name), math.MaxInt)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		content, err := durablefs.ReadFile(durablefs.DeviceFS{FS: fileSystem}, n.getPath(name), math.MaxInt)
+		if durablefs.IsDeviceError(err) {
+			deviceError = err
+			n.config.Logger.Error("the identity file is unreadable; check the disk", "error", err)
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return false, false, err
 		}
 		encoded := extractIdentity(content)
@@ -67,8 +71,9 @@ func (n *Node) readIdentity() (exists, needsWrite bool, err error) {
 		}
 		exists, needsWrite = exists || err == nil, needsWrite || encoded == nil || !bytes.Equal(encoded, intact)
 	}
-	if intact != nil {
-		err = json.Unmarshal(intact, &n.identity)
+	if intact == nil {
+		// An unreadable copy may be the last intact one.
+		return exists, needsWrite, deviceError
 	}
-	return exists, needsWrite, err
+	return exists, needsWrite, json.Unmarshal(intact, &n.identity)
 }

@@ -72,7 +72,8 @@ type compressedContent struct {
 	stored  io.ReaderAt
 	offsets *blockOffsets
 	// frames is nil unless each block is in a frame.
-	frames *frameCodec
+	frames    *frameCodec
+	unlocated *unlocatedFrames
 	// lastBlockDeficit is the amount by which the last block is shorter than blockBytes.
 	lastBlockDeficit int64
 }
@@ -90,6 +91,9 @@ func (c *compressedContent) getSize() int64 {
 
 // ReadAt implements io.ReaderAt with one read of the stored blocks.
 func (c *compressedContent) ReadAt(buffer []byte, offset int64) (count int, err error) {
+	if err := c.unlocated.checkLocated(c.stored, offset/blockBytes, (offset+int64(len(buffer))-1)/blockBytes); err != nil {
+		return 0, err
+	}
 	offsets := *c.offsets.Load()
 	size := int64(len(offsets)-1)*blockBytes - c.lastBlockDeficit
 	if len(buffer) == 0 || offset+int64(len(buffer)) > size {

@@ -48,7 +48,7 @@ func (s *segmentSet) openOnDevice(address uint64) (acquiredSegment, error) {
 			return acquiredSegment{}, err
 		}
 		// A footer is optional, so the known offsets can replace it, and spare a scan.
-		opened, err := s.openFileIn(durablefs.DeviceFS{FS: s.fs}, shared.base, shared.suffix, shared.frameOffsets)
+		opened, err := s.openFileIn(durablefs.DeviceFS{FS: s.fs}, shared.base, shared.suffix, shared.frameOffsets, shared.unlocated)
 		isCurrent := s.isCurrentReader(shared)
 		shared.releaseFile()
 		if isCurrent {

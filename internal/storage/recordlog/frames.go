@@ -3,6 +3,7 @@ package recordlog
 import (
 	"encoding/binary"
 	"io"
+	"math"
 	"slices"
 )
 
@@ -84,9 +85,10 @@ func (c frameCodec) decodeFrame(offset uint32, data []byte) (index int, block []
 }
 
 // readOffsets returns the offset of each frame of a file of size bytes, and the end of the last.
-func (c frameCodec) readOffsets(file io.ReaderAt, size int64) ([]uint32, error) {
+// The second result is nil unless unreadable blocks hide frames.
+func (c frameCodec) readOffsets(file io.ReaderAt, size int64) ([]uint32, *unlocatedFrames, error) {
 	if offsets := c.readFooter(file, size); len(offsets) > 0 {
-		return offsets, nil
+		return offsets, nil, nil
 	}
 	return c.scanFrames(file, size)
 }
@@ -112,7 +114,8 @@ func (c frameCodec) readFooter(file io.ReaderAt, size int64) []uint32 {
 }
 
 // scanFrames is readOffsets without a footer. A torn or damaged frame gets an empty range.
-func (c frameCodec) scanFrames(file io.ReaderAt, size int64) (offsets []uint32, err error) {
+func (c frameCodec) scanFrames(file io.ReaderAt, size int64) (offsets []uint32, unlocated *unlocatedFrames, err error) {
+	reader, unlocated := newImmediateSkippingReader(file), new(unlocatedFrames)
 	// data holds the file from offset on: at least one whole frame, or all that remains.
 	var data []byte
 	buffer := make([]byte, min(size, maxExtentBytes))
@@ -120,11 +123,15 @@ func (c frameCodec) scanFrames(file io.ReaderAt, size int64) (offsets []uint32, 
 	for offset := uint32(0); int64(offset) < size; {
 		if remainingBytes := size - int64(offset); int64(len(data)) < min(remainingBytes, frameHeaderBytes+blockBytes) {
 			data = buffer[:min(remainingBytes, int64(len(buffer)))]
-			if err := readFull(file, data, int64(offset)); err != nil {
-				return nil, err
+			if err := readFull(reader, data, int64(offset)); err != nil {
+				return nil, nil, err
 			}
 		}
 		if index, block := c.decodeFrame(offset, data); block != nil && index >= len(offsets) {
+			if index > len(offsets) && unlocated.addRange(reader, int64(len(offsets)), int64(index), int64(end), int64(offset)) {
+				// The range of the previous frame must not extend over the unreadable block.
+				offsets = append(offsets, end)
+			}
 			for len(offsets) <= index {
 				offsets = append(offsets, offset)
 			}
@@ -133,5 +140,12 @@ func (c frameCodec) scanFrames(file io.ReaderAt, size int64) (offsets []uint32, 
 		next := max(offset+1, end)
 		offset, data = next, data[next-offset:]
 	}
-	return append(offsets, end), nil
+	if unlocated.addRange(reader, int64(len(offsets)), math.MaxInt64, int64(end), size) {
+		// One more frame makes a sequential read of the content reach the failure.
+		offsets = append(offsets, end)
+	}
+	if len(unlocated.ranges) == 0 {
+		unlocated = nil
+	}
+	return append(offsets, end), unlocated, nil
 }

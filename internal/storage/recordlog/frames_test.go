@@ -25,7 +25,7 @@ func TestOneDamagedByteLosesAtMostOneFrame(t *testing.T) {
 		damagedOffset := int(rapid.SampledFrom(offsets).Draw(t, "frameOffset")) + rapid.IntRange(0, 30).Draw(t, "distance")
 		file[min(damagedOffset, len(file)-1)] ^= rapid.ByteMin(1).Draw(t, "mask")
 
-		found, err := codec.readOffsets(bytes.NewReader(file), int64(len(file)))
+		found, _, err := codec.readOffsets(bytes.NewReader(file), int64(len(file)))
 		require.NoError(t, err)
 		content := compressedContent{stored: bytes.NewReader(file), offsets: newBlockOffsets(found), frames: &codec}
 		lostCount, actual := 0, make([]byte, blockBytes)

@@ -38,6 +38,9 @@ type Config struct {
 	TailBytes int
 	// CacheableBytes is the length of the end of the log that is worth keeping in the page cache.
 	CacheableBytes int64
+	// ConfirmDeviceFailure calls read until it ends without a device error, or until that error counts as permanent,
+	// and returns the last result. Replay skips a permanently unreadable block. If it is nil, Replay fails instead.
+	ConfirmDeviceFailure func(read func() error) (isPermanent bool, err error)
 }
 
 // chunk is a part of the tail within one segment. Its bytes never change, so

@@ -29,6 +29,9 @@ func (s *segmentSet) acquireSegment(address uint64) (acquiredSegment, error) {
 		return acquiredSegment{}, fmt.Errorf("%w: no segment holds the address", ErrDamaged)
 	}
 	target := s.list[index]
+	if stale := target.reader; stale != nil && stale.unlocated != nil && stale.unlocated.isStale.Load() {
+		s.removeReader(target).releaseFile()
+	}
 	for target.reader == nil {
 		if err := s.openReader(target); err != nil {
 			return acquiredSegment{}, err
@@ -70,8 +73,14 @@ func (s *segmentSet) openReader(target *segment) error {
 func (s *segmentSet) detachReader(target *segment, suffix string) *segmentFile {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	target.suffix = suffix
+	return s.removeReader(target)
+}
+
+// removeReader is detachReader with the same suffix. It requires mutex.
+func (s *segmentSet) removeReader(target *segment) *segmentFile {
 	reader := target.reader
-	target.reader, target.suffix, target.generation = nil, suffix, target.generation+1
+	target.reader, target.generation = nil, target.generation+1
 	s.opened = slices.DeleteFunc(s.opened, func(opened *segment) bool { return opened == target })
 	return reader
 }

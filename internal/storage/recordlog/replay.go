@@ -1,7 +1,10 @@
 package recordlog
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 )
@@ -25,8 +28,40 @@ func (l *Log) Replay(from uint64, visit func(Entry)) error {
 	return nil
 }
 
-func (l *Log) replaySegment(target *segment, start uint64, visit func(Entry)) error {
+// openForReplay returns a file whose content from the address start on has damagedByte for each permanently unreadable block.
+func (l *Log) openForReplay(target *segment, start uint64) (*segmentFile, error) {
+	confirmFailure := l.config.ConfirmDeviceFailure
+	if confirmFailure == nil {
+		confirmFailure = func(read func() error) (bool, error) { return false, read() }
+	}
 	file, err := l.segments.openFile(target.base, target.suffix)
+	if err != nil {
+		return nil, err
+	}
+	content := &skippingReader{source: file.content, confirmFailure: confirmFailure, skipped: map[int64]bool{}}
+	if file.unlocated != nil {
+		// This precedes any use of contentBytes, which unlocated frames at the end make too small.
+		isPermanent, err := confirmFailure(func() error {
+			return file.unlocated.checkLocated(file.content.(*compressedContent).stored, int64(start-target.base)/blockBytes, math.MaxInt64)
+		})
+		if err != nil && !isPermanent {
+			if file.releaseFile(); errors.Is(err, errStaleScan) {
+				return l.openForReplay(target, start)
+			}
+			return nil, err
+		}
+		for _, unlocated := range file.unlocated.ranges {
+			for index := unlocated.first; index < min(unlocated.end, file.contentBytes/blockBytes); index++ {
+				content.skipped[index*blockBytes] = true
+			}
+		}
+	}
+	file.content = content
+	return file, nil
+}
+
+func (l *Log) replaySegment(target *segment, start uint64, visit func(Entry)) error {
+	file, err := l.openForReplay(target, start)
 	if err != nil {
 		return err
 	}
@@ -72,14 +107,16 @@ func (l *Log) FindEarlierSegment(from uint64) (base uint64, found bool) {
 }
 
 // ScanSegment calls visit for each intact entry of the segment base, which may be compacted.
-// visit may read with r. The errors are those of Read.
+// visit may read with r. The errors are those of Read. That of an unreadable block follows the entries behind it.
 func (r *Reader) ScanSegment(base uint64, visit func(Entry)) error {
 	acquired, err := r.acquireSegment(base)
 	if err != nil {
 		return classifyReadError(err)
 	}
 	defer acquired.releaseFile()
-	scanner := fileScanner{codec: r.codec, file: acquired.segmentFile, base: base, windowBytes: maxExtentBytes}
+	content := newImmediateSkippingReader(acquired.content)
+	file := &segmentFile{content: content, omissions: acquired.omissions, patches: acquired.patches}
+	scanner := fileScanner{codec: r.codec, file: file, base: base, windowBytes: maxExtentBytes}
 	size, start := uint32(acquired.getSegmentBytes()), uint32(0)
 	for _, omitted := range append(slices.Clip(acquired.omissions), omission{Start: size, End: size}) {
 		for entry := range scanner.scanRange(base+uint64(start), base+uint64(omitted.Start)) {
@@ -87,8 +124,8 @@ func (r *Reader) ScanSegment(base uint64, visit func(Entry)) error {
 		}
 		start = omitted.End
 	}
-	if scanner.err != nil {
-		return classifyReadError(scanner.err)
+	if err := cmp.Or(scanner.err, content.cause); err != nil {
+		return classifyReadError(err)
 	}
 	return nil
 }

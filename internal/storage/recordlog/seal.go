@@ -40,9 +40,14 @@ func makeDurable(fs vfs.FS, path string) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	if err = replaceWithCopy(fs, path, file); errors.Is(err, ErrDiskFull) {
+	source := &observedFile{File: file}
+	if err = replaceWithCopy(fs, path, source); errors.Is(err, ErrDiskFull) {
 		// This overwrites acknowledged blocks, so it is only the second choice.
-		err = copyAndSync(file, file)
+		err = copyAndSync(file, source)
+	}
+	if source.hasDeviceError {
+		// A copy would drop the unreadable block.
+		err = writeUnstoredBlocks(fs, path, file)
 	}
 	if errors.Is(err, ErrDiskFull) {
 		// A copy-on-write file system needs space even for that.
@@ -51,6 +56,50 @@ func makeDurable(fs vfs.FS, path string) (err error) {
 		}
 	}
 	return err
+}
+
+// observedFile tells the device error of a read from that of a write.
+type observedFile struct {
+	vfs.File
+	hasDeviceError bool
+}
+
+// ReadAt implements io.ReaderAt.
+func (f *observedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := f.File.ReadAt(buffer, offset)
+	f.hasDeviceError = count < len(buffer) && durablefs.IsDeviceError(err)
+	return count, err
+}
+
+// writeUnstoredBlocks writes in place each readable block of cached that the device is not known to hold.
+// A block whose read fails is not in the page cache, so any later read of it sees the device.
+func writeUnstoredBlocks(fs vfs.FS, path string, cached vfs.File) (err error) {
+	info, err := cached.Stat()
+	if err != nil {
+		return err
+	}
+	stored, err := fs.Open(path)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, stored.Close()) }()
+	isDirect, device := durablefs.EnableDirectIO(stored), durablefs.NewAlignedReader(stored)
+	cachedBlock, storedBlock := make([]byte, blockBytes), make([]byte, blockBytes)
+	for offset := int64(0); offset < info.Size(); offset += blockBytes {
+		length := min(blockBytes, info.Size()-offset)
+		if err := readFull(cached, cachedBlock[:length], offset); durablefs.IsDeviceError(err) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		if isDirect && readFull(device, storedBlock[:length], offset) == nil && bytes.Equal(cachedBlock[:length], storedBlock[:length]) {
+			continue
+		}
+		if _, err := cached.WriteAt(cachedBlock[:length], offset); err != nil {
+			return classifyWriteError(err)
+		}
+	}
+	return durablefs.SyncFile(cached)
 }
 
 // verifyEviction compares cached with the device, because eviction is only advice to the kernel.

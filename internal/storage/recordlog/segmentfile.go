@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
 )
 
 // A compacted file starts with an entry whose kind is its format version:
@@ -39,6 +41,8 @@ type segmentFile struct {
 	content io.ReaderAt
 	// frameOffsets is nil unless suffix is framedSuffix.
 	frameOffsets *blockOffsets
+	// unlocated is nil unless frameOffsets is incomplete. contentBytes is then only a lower bound.
+	unlocated *unlocatedFrames
 	// storedBytes is the size of the file, without a table, when it was opened.
 	storedBytes int64
 	// contentBytes is the size of content when the file was opened.
@@ -51,11 +55,11 @@ type segmentFile struct {
 
 // openFile requires that mutex is not held. The caller must call releaseFile.
 func (s *segmentSet) openFile(base uint64, suffix string, options ...vfs.OpenOption) (*segmentFile, error) {
-	return s.openFileIn(s.fs, base, suffix, nil, options...)
+	return s.openFileIn(s.fs, base, suffix, nil, nil, options...)
 }
 
 // openFileIn is openFile through fs. It finds the frames' offsets if frameOffsets is nil.
-func (s *segmentSet) openFileIn(fs vfs.FS, base uint64, suffix string, frameOffsets *blockOffsets, options ...vfs.OpenOption) (*segmentFile, error) {
+func (s *segmentSet) openFileIn(fs vfs.FS, base uint64, suffix string, frameOffsets *blockOffsets, unlocated *unlocatedFrames, options ...vfs.OpenOption) (*segmentFile, error) {
 	patches, err := s.readPatches(fs, base)
 	if err != nil {
 		return nil, err
@@ -67,7 +71,7 @@ func (s *segmentSet) openFileIn(fs vfs.FS, base uint64, suffix string, frameOffs
 	// This precedes Stat: a file that is no longer written has its final size.
 	s.mutex.Lock()
 	if s.written.offsets != nil && s.written.base == base {
-		frameOffsets = s.written.offsets
+		frameOffsets, unlocated = s.written.offsets, nil
 	}
 	s.mutex.Unlock()
 	info, err := file.Stat()
@@ -80,7 +84,10 @@ func (s *segmentSet) openFileIn(fs vfs.FS, base uint64, suffix string, frameOffs
 	case compactSuffix:
 		err = opened.readTable()
 	case framedSuffix:
-		err = opened.locateFrames(frameCodec{s.codec, base}, frameOffsets)
+		if _, isDirect := fs.(durablefs.DeviceFS); !isDirect {
+			opened.content = fallbackReader{cached: file, fs: fs, path: s.getPath(base, suffix)}
+		}
+		err = opened.locateFrames(frameCodec{s.codec, base}, frameOffsets, unlocated)
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
@@ -88,15 +95,15 @@ func (s *segmentSet) openFileIn(fs vfs.FS, base uint64, suffix string, frameOffs
 	return opened, nil
 }
 
-func (f *segmentFile) locateFrames(frames frameCodec, known *blockOffsets) error {
-	if f.frameOffsets = known; known == nil {
-		offsets, err := frames.readOffsets(f.file, f.contentBytes)
+func (f *segmentFile) locateFrames(frames frameCodec, known *blockOffsets, knownUnlocated *unlocatedFrames) error {
+	if f.frameOffsets, f.unlocated = known, knownUnlocated; known == nil {
+		offsets, unlocated, err := frames.readOffsets(f.content, f.contentBytes)
 		if err != nil {
 			return err
 		}
-		f.frameOffsets = newBlockOffsets(offsets)
+		f.frameOffsets, f.unlocated = newBlockOffsets(offsets), unlocated
 	}
-	f.setBlocks(&compressedContent{stored: f.file, offsets: f.frameOffsets, frames: &frames})
+	f.setBlocks(&compressedContent{stored: f.content, offsets: f.frameOffsets, frames: &frames, unlocated: f.unlocated})
 	return nil
 }
 
@@ -178,6 +185,9 @@ func (f *segmentFile) getSegmentBytes() int64 {
 
 // readSegment returns the segment's bytes by address, in buffer if they fit, with zeros for the omitted ones.
 func (f *segmentFile) readSegment(buffer []byte) ([]byte, error) {
+	if f.unlocated != nil {
+		return nil, f.unlocated.cause
+	}
 	size := f.getSegmentBytes()
 	if last := len(f.omissions) - 1; last >= 0 && size < int64(f.omissions[last].End) {
 		return nil, fmt.Errorf("%w: the segment has %d bytes, expected at least %d", ErrDamaged, size, f.omissions[last].End)
