@@ -3,8 +3,10 @@ package node
 import (
 	"bytes"
 	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,6 +14,7 @@ import (
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/storage/divergence"
+	"github.com/wildgate/tagstore/internal/testing/simulation/disk"
 )
 
 var testIdentity = identity{FormatVersion: formatVersion, Node: "a:1", ClusterID: 7, KnownPeers: []protocol.NodeID{"b:1"}}
@@ -67,4 +70,20 @@ func TestDivergentNodeDoesNotStart(t *testing.T) {
 	require.Error(t, divergence.Record(vfs.Default, directory, errors.New("history diverges at position 7")))
 	_, err := Start(config)
 	require.ErrorContains(t, err, "history diverges at position 7")
+}
+
+func TestUnreadableIdentityIsReplacedOnlyFromAnIntactCopy(t *testing.T) {
+	for index, name := range identityNames {
+		n := &Node{config: Config{DataDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}}
+		storeTestIdentity(t, n.config.DataDirectory)
+		fileSystem := &disk.UnreadableBlockFS{FS: vfs.Default, Path: n.getPath(name)}
+		exists, needsWrite, err := n.readIdentity(fileSystem)
+		require.NoError(t, err)
+		require.True(t, exists && needsWrite)
+		require.Equal(t, testIdentity, n.identity)
+
+		require.NoError(t, os.Remove(n.getPath(identityNames[1-index])))
+		_, _, err = n.readIdentity(fileSystem)
+		require.ErrorIs(t, err, syscall.EIO)
+	}
 }

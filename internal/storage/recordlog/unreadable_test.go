@@ -1,0 +1,153 @@
+package recordlog
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
+	"github.com/wildgate/tagstore/internal/testing/simulation/disk"
+)
+
+// unreadableCase is a segment without a footer, of which one block is unreadable.
+type unreadableCase struct {
+	fs     *disk.UnreadableBlockFS
+	config Config
+	// readable and unreadable divide entries as the process that wrote them finds them.
+	entries, readable, unreadable []Entry
+	// scannable is readable without the rest of the affected write, since a scan resumes at the next write.
+	scannable []Entry
+}
+
+// runForEachUnreadableBlock includes the first and the last block of the file.
+func runForEachUnreadableBlock(t *testing.T, check func(*testing.T, *unreadableCase)) {
+	const entriesPerWrite = 20
+	for offset := int64(0); ; offset += blockBytes {
+		c := &unreadableCase{fs: &disk.UnreadableBlockFS{FS: vfs.NewMem(), Offset: offset}}
+		c.config = Config{FS: c.fs, Directory: "/", SegmentBytes: 256 * blockBytes}
+		log := c.openLog(t)
+		for range 2 * entriesPerWrite {
+			if c.entries = append(c.entries, appendEntry(log, 5000), appendRandomEntry(log, 900)); len(c.entries)%entriesPerWrite == 0 {
+				require.NoError(t, writeLog(log))
+			}
+		}
+		if offset == log.ListSegmentSizes()[0].FileBytes {
+			return
+		}
+		c.fs.Path = log.segments.getPath(log.activeSegment, framedSuffix)
+		reader := log.NewDiskReader()
+		affectedWrite := -1
+		for index, entry := range c.entries {
+			if _, err := reader.ReadEntry(entry.Address, len(entry.Payload)); err != nil {
+				c.unreadable, affectedWrite = append(c.unreadable, entry), index/entriesPerWrite
+			} else if c.readable = append(c.readable, entry); index/entriesPerWrite != affectedWrite {
+				c.scannable = append(c.scannable, entry)
+			}
+		}
+		reader.Close()
+		require.NotEmpty(t, c.unreadable)
+		t.Run(fmt.Sprint("offset ", offset), func(t *testing.T) { check(t, c) })
+	}
+}
+
+func (c *unreadableCase) openLog(t *testing.T) *Log {
+	log, err := Open(c.config, 0)
+	require.NoError(t, err)
+	return log
+}
+
+func TestUnreadableBlockFailsOnlyItsEntriesUntilItIsReadableAgain(t *testing.T) {
+	runForEachUnreadableBlock(t, func(t *testing.T, c *unreadableCase) {
+		log := c.openLog(t)
+		requireReadable(t, log, c.readable)
+		device := log.NewDiskReader()
+		defer device.Close()
+		for _, reader := range []*Reader{&log.Reader, device} {
+			for _, entry := range c.unreadable {
+				_, err := reader.ReadEntry(entry.Address, len(entry.Payload))
+				require.ErrorIs(t, err, syscall.EIO)
+				require.NotErrorIs(t, err, ErrDamaged)
+			}
+		}
+		var scanned []Entry
+		require.ErrorIs(t, log.ScanSegment(c.entries[0].Address, func(entry Entry) { scanned = append(scanned, entry) }), syscall.EIO)
+		require.Equal(t, c.scannable, scanned)
+
+		c.fs.Path = ""
+		for _, read := range readPayloads(log, c.unreadable) {
+			require.NotErrorIs(t, read.Err, ErrDamaged)
+		}
+		requireReadable(t, log, c.entries)
+	})
+}
+
+func TestPatchedUnreadableBlockLosesNothingAtAStart(t *testing.T) {
+	runForEachUnreadableBlock(t, func(t *testing.T, c *unreadableCase) {
+		c.config.ConfirmDeviceFailure = func(read func() error) (bool, error) {
+			err := read()
+			return durablefs.IsDeviceError(err), err
+		}
+		log := c.openLog(t)
+		require.Equal(t, c.scannable, replayLog(t, log, 0))
+		require.NotEmpty(t, log.ListReplayGaps())
+		for _, entry := range c.unreadable {
+			requireRepaired(t, log, entry)
+		}
+		requireReadable(t, log, c.entries)
+		requireReadable(t, c.openLog(t), c.entries)
+	})
+}
+
+func TestReplaySkipsNoBlockWhoseFailureIsUnconfirmed(t *testing.T) {
+	runForEachUnreadableBlock(t, func(t *testing.T, c *unreadableCase) {
+		for _, from := range []uint64{0, c.unreadable[len(c.unreadable)-1].Address} {
+			require.ErrorIs(t, c.openLog(t).Replay(from, func(Entry) {}), syscall.EIO)
+		}
+		c.config.ConfirmDeviceFailure = func(read func() error) (bool, error) {
+			require.ErrorIs(t, read(), syscall.EIO)
+			c.fs.Path = ""
+			return false, read()
+		}
+		require.Equal(t, c.entries, replayLog(t, c.openLog(t), 0))
+	})
+}
+
+func TestCompactionRefusesASegmentWithUnlocatedFrames(t *testing.T) {
+	runForEachUnreadableBlock(t, func(t *testing.T, c *unreadableCase) {
+		source, err := c.openLog(t).segments.openFile(c.entries[0].Address, framedSuffix)
+		require.NoError(t, err)
+		defer source.releaseFile()
+		c.fs.Path = ""
+		if data, err := source.readSegment(nil); err == nil {
+			require.Equal(t, c.entries, slices.Collect(entryCodec{}.scanEntries(c.entries[0].Address, data)))
+		} else {
+			require.ErrorIs(t, err, syscall.EIO)
+		}
+	})
+}
+
+func TestStartWithAnUnreadableBlockMakesTheOtherBlocksDurable(t *testing.T) {
+	for seed := range uint64(20) {
+		device, mount := mountNewDisk(seed)
+		log := openLog(t, mount, "/", 0)
+		appendEntry(log, 100)
+		require.NoError(t, writeLog(log))
+		appendRandomEntry(log, 3000)
+		mount.FailsNextSync = true
+		require.ErrorIs(t, writeLog(log), durablefs.ErrSyncFailed)
+		path := log.segments.getPath(log.activeSegment, framedSuffix)
+		cached, err := durablefs.ReadFile(mount, path, math.MaxInt)
+		require.NoError(t, err)
+
+		openLog(t, &disk.UnreadableBlockFS{FS: mount, Path: path}, "/", 0)
+		device.LosePower()
+		stored, err := durablefs.ReadFile(mount, path, math.MaxInt)
+		require.NoError(t, err)
+		require.Equal(t, cached, stored)
+	}
+}
