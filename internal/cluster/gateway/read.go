@@ -192,7 +192,7 @@ func (r *readOperation) startRound(g *Gateway, scanCount int) {
 		// The first event fits into the page, although not into its scan's share.
 		first := scans[0]
 		r.partial = scans[1:]
-		first.request.MaxBytes, first.request.MaxEvents, first.request.StrictMaxBytes = uint32(freeBytes), maxEvents, r.records == nil
+		first.request.MaxBytes, first.request.MaxEvents, first.request.StrictMaxBytes = uint32(freeBytes), maxEvents, true
 		g.lookups.startLookup(first.scan)
 		return
 	}
@@ -205,7 +205,7 @@ func (r *readOperation) startRound(g *Gateway, scanCount int) {
 			}
 			oversizedBytes -= int(s.nextEventBytes)
 		}
-		s.request.MaxBytes, s.request.MaxEvents, s.request.StrictMaxBytes = max(share, s.nextEventBytes), maxEvents, r.records == nil
+		s.request.MaxBytes, s.request.MaxEvents, s.request.StrictMaxBytes = max(share, s.nextEventBytes), maxEvents, true
 		g.lookups.startLookup(s.scan)
 	}
 	r.advanceRead(g)

@@ -278,3 +278,30 @@ func TestBulkReadIsHedgedLate(t *testing.T) {
 	require.NotZero(t, h.answerLookups(findNothing))
 	require.True(t, read.done)
 }
+
+func TestPageOfRecordsFetchesFewLargeRecords(t *testing.T) {
+	const partitionCount = 64
+	h, fetchedCount := newHarness(t), 0
+	clusterMap := *h.clusterMap
+	clusterMap.Version, clusterMap.Hasher.PartitionCount, clusterMap.Partitions = 2, partitionCount, slices.Repeat(clusterMap.Partitions, partitionCount)
+	h.deliverMessage("a", &protocol.View{Map: &clusterMap, Leader: "a"})
+	record := protocol.EncodeRecord("", []dcb.Event{{Type: "T", Data: make([]byte, dcb.MaxEventDataBytes)}})
+	page := &outcome[backend.RecordPage]{}
+	call := backend.RecordReadCall{Request: backend.RecordRange{Through: partitionCount}, Done: page.recordResult}
+	NewArchive(h.gateway, func(step func()) { step() }).SubmitRecordReads([]backend.RecordReadCall{call})
+	h.gateway.Flush()
+	for h.answerHeads(initialHead); !page.done; {
+		require.NotZero(t, h.answerLookups(func(lookup protocol.Lookup) protocol.LookupResult {
+			position := uint64(lookup.Partition) + 1
+			if lookup.StrictMaxBytes && int(lookup.MaxBytes) < len(record) {
+				return protocol.LookupResult{Status: protocol.LookupPartial, Covered: position - 1, NextEventBytes: uint32(len(record))}
+			}
+			fetchedCount++
+			return protocol.LookupResult{Covered: lookup.Through, Events: []protocol.StoredEvent{{Position: position, Event: protocol.EncodedEvent(record)}}}
+		}))
+	}
+	require.NoError(t, page.err)
+	require.Len(t, page.result.Records, 2)
+	require.EqualValues(t, 2, page.result.Covered)
+	require.Equal(t, 2, fetchedCount)
+}

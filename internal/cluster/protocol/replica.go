@@ -80,7 +80,7 @@ type Lookup struct {
 	MaxEvents uint32
 	// MaxBytes stops a read after the event that reaches it.
 	MaxBytes uint32
-	// StrictMaxBytes stops LookupForward and LookupBackward before the event that
+	// StrictMaxBytes stops LookupForward, LookupBackward and LookupRecords before the event or record that
 	// would exceed MaxBytes instead, even if the lookup then makes no progress.
 	StrictMaxBytes bool
 	// Summarizes makes LookupRecords return the summary of the last record or key entry

@@ -40,3 +40,18 @@ func TestRecordLookupReturnsHomeRecordsAndVerifiesKeys(t *testing.T) {
 	}
 	require.Equal(t, expected, actual)
 }
+
+func TestStrictRecordLookupReadsNoRecordBeyondMaxBytes(t *testing.T) {
+	c := startCluster(t, Config{})
+	attempt := c.commitAttempt(c.newAttempt(0), c.a, c.b, c.c)
+	c.requireCaughtUp(c.a)
+	lookup := protocol.Lookup{Kind: protocol.LookupRecords, Through: c.head, MaxBytes: uint32(len(attempt.record)) - 1, StrictMaxBytes: true}
+	scan, err := c.a.replica.findPartition(0).index.PlanScan(&lookup, c.head)
+	require.NoError(t, err)
+	require.Zero(t, scan.GetReadBytes())
+	result, err := scan.Run(nil)
+	require.NoError(t, err)
+	require.Equal(t, protocol.LookupPartial, result.Status)
+	require.Equal(t, attempt.commit.Position-1, result.Covered)
+	require.EqualValues(t, len(attempt.record), result.NextEventBytes)
+}

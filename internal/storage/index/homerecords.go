@@ -24,6 +24,6 @@ func (x *Index) visitHomeRecords(scan *eventScan, positions positionRange, resul
 		for records[0][postingPosition] < position {
 			records = records[1:]
 		}
-		return records[0][postingPosition] != position || scan.advanceTo(position, result) && visit(&records[0])
+		return records[0][postingPosition] != position || scan.advanceTo(position, result) && scan.hasRoomFor(&records[0], result) && visit(&records[0])
 	})
 }
