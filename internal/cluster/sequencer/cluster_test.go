@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/cluster/placement"
@@ -50,6 +51,8 @@ type testNode struct {
 	diskStalled bool
 	// suspended stops the node and its clock, and drops the messages sent to it.
 	suspended bool
+	// injectFault, unless nil at the node's start, may fail a file operation.
+	injectFault errorfs.InjectorFunc
 }
 
 func buildNodeInfo(id protocol.NodeID) protocol.NodeInfo {
@@ -90,7 +93,9 @@ func (c *testCluster) startNode(node *testNode, fs *vfs.MemFS) {
 	node.fs, node.env = fs, machinetest.NewEnvironment(getSequencerAddress(node.id), c.random.Uint64())
 	node.env.Time = c.now
 	config := c.config
-	config.FS = fs
+	if config.FS = fs; node.injectFault != nil {
+		config.FS = errorfs.Wrap(fs, node.injectFault)
+	}
 	var err error
 	node.Sequencer, err = New(node.env, config)
 	require.NoError(c.t, err)

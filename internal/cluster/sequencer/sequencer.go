@@ -190,6 +190,7 @@ func (s *Sequencer) Flush() {
 	s.storeRosterIfDue()
 	s.advanceRecovery()
 	s.storeEpochsIfChanged()
+	s.repairPeersFile()
 	if s.member != nil {
 		if err := s.advanceMember(); err != nil {
 			s.env.Fail(fmt.Errorf("sequencer stopped after log index %d: %w", s.state.applied.Index, err))

@@ -65,6 +65,12 @@ func (s *Sequencer) storeEpochsIfChanged() {
 	}
 }
 
+func (s *Sequencer) repairPeersFile() {
+	if s.log.HasUnreadablePeers() {
+		s.writePeers(s.storedPeers.peers)
+	}
+}
+
 // writePeers starts a write of peers and the epochs, unless one is running or has just failed.
 func (s *Sequencer) writePeers(peers protocol.PeerProcessList) {
 	stored, epochs := &s.storedPeers, s.epochs

@@ -3,9 +3,13 @@ package sequencer
 import (
 	"math"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -58,4 +62,34 @@ func TestRankOfAPeerIsStoredOnceItHasRegistered(t *testing.T) {
 	for _, peer := range voter.GetStoredPeers() {
 		require.Equal(t, rank, peer.LatestRank)
 	}
+}
+
+func TestUnreadablePeersFileIsReplacedFromMemory(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	voter := c.nodes[0]
+	c.config.GetPeerProcesses = func(node protocol.NodeID) protocol.PeerProcesses {
+		return protocol.PeerProcesses{Node: node, LatestNonce: 11}
+	}
+	isUnreadable := false
+	voter.injectFault = func(operation errorfs.Op) error {
+		if !strings.Contains(operation.Path, "peers") {
+			return nil
+		}
+		if isUnreadable = isUnreadable && operation.Kind != errorfs.OpRename; isUnreadable && operation.Kind == errorfs.OpFileReadAt {
+			return syscall.EIO
+		}
+		return nil
+	}
+	c.startNode(voter, voter.copyDisk())
+	c.runFor(3 * rosterQueryInterval)
+	c.registerClient()
+	c.commitEvents(2)
+	expected := voter.GetStoredPeers()
+	require.Len(t, expected, 2)
+
+	isUnreadable = true
+	c.runFor(10 * time.Second)
+	require.False(t, isUnreadable, "the file was not replaced")
+	c.startNode(voter, voter.copyDisk())
+	require.Equal(t, expected, voter.GetStoredPeers())
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -26,6 +27,8 @@ const (
 type peersFile struct {
 	exists, isSynced bool
 	sequence         uint64
+	// isUnreadable is set by the scrub, and makes the next StorePeers replace the file.
+	isUnreadable atomic.Bool
 }
 
 type peersSlot struct {
@@ -67,17 +70,40 @@ func findLatestSlot(data []byte) (latest peersSlot) {
 
 // syncPeersFile finds the slot that the first write must not overwrite. An earlier
 // process may have ended before its sync, or after a failed one, so the page cache does not tell.
-func (l *Log) syncPeersFile(file vfs.File, path string) error {
+func (l *Log) syncPeersFile(file vfs.File) error {
 	if err := errors.Join(file.SyncData(), durablefs.SyncDirectory(l.directory.fs, l.directory.path)); err != nil {
 		return err
 	}
-	data, err := durablefs.ReadFile(durablefs.DeviceFS{FS: l.directory.fs}, path, peersSlotCount*peersSlotBytes)
+	data, err := l.directory.readPeersFromDevice()
 	l.peers.sequence, l.peers.isSynced = findLatestSlot(data).sequence, err == nil
 	return err
 }
 
+// HasUnreadablePeers reports whether the device cannot read the peers file, which would stop the next start. StorePeers repairs that.
+func (l *Log) HasUnreadablePeers() bool { return l.peers.isUnreadable.Load() }
+
+func (d directory) readPeersFromDevice() ([]byte, error) {
+	return durablefs.ReadFile(durablefs.DeviceFS{FS: d.fs}, d.fs.PathJoin(d.path, peersFileName), peersSlotCount*peersSlotBytes)
+}
+
+// replacePeersFile takes a slot with the latest sequence, so that after a failure the next write suits either file.
+func (l *Log) replacePeersFile(slot *peersSlot) error {
+	encoded, offset, err := encodeSlot(slot)
+	if err != nil {
+		return err
+	}
+	content := make([]byte, peersSlotCount*peersSlotBytes)
+	copy(content[offset:], encoded)
+	l.peers.sequence = slot.sequence
+	return l.writePeersFile(content)
+}
+
 func (l *Log) createPeersFile() error {
-	file, err := l.directory.replaceFile(peersFileName, make([]byte, peersSlotCount*peersSlotBytes))
+	return l.writePeersFile(make([]byte, peersSlotCount*peersSlotBytes))
+}
+
+func (l *Log) writePeersFile(content []byte) error {
+	file, err := l.directory.replaceFile(peersFileName, content)
 	if err != nil {
 		return err
 	}
@@ -87,6 +113,9 @@ func (l *Log) createPeersFile() error {
 
 // StorePeers blocks until peers and epochs are durable. It must follow LoadPeers. One call at a time may run in the background.
 func (l *Log) StorePeers(peers protocol.PeerProcessList, epochs protocol.Epochs) error {
+	if l.peers.isUnreadable.Swap(false) {
+		return l.replacePeersFile(&peersSlot{max(l.peers.sequence, 1), peers, epochs})
+	}
 	if !l.peers.exists {
 		if err := l.createPeersFile(); err != nil {
 			return err
@@ -98,7 +127,7 @@ func (l *Log) StorePeers(peers protocol.PeerProcessList, epochs protocol.Epochs)
 		return err
 	}
 	if !l.peers.isSynced {
-		err = l.syncPeersFile(file, path)
+		err = l.syncPeersFile(file)
 	}
 	if err == nil {
 		err = l.writeNextSlot(file, peers, epochs)
@@ -108,14 +137,21 @@ func (l *Log) StorePeers(peers protocol.PeerProcessList, epochs protocol.Epochs)
 
 func (l *Log) writeNextSlot(file vfs.File, peers protocol.PeerProcessList, epochs protocol.Epochs) error {
 	sequence := l.peers.sequence + 1
-	frame := encodeFrame(nil, &peersSlot{sequence, peers, epochs})
-	if len(frame) > peersSlotBytes-slotLengthBytes {
-		return fmt.Errorf("%d peers take %d bytes, and a slot has %d", len(peers), len(frame), peersSlotBytes)
+	content, offset, err := encodeSlot(&peersSlot{sequence, peers, epochs})
+	if err != nil {
+		return err
 	}
-	content := append(binary.LittleEndian.AppendUint32(nil, uint32(len(frame))), frame...)
-	err := writeAndSync(file, content, int(sequence%peersSlotCount)*peersSlotBytes)
-	if err == nil {
+	if err = writeAndSync(file, content, offset); err == nil {
 		l.peers.sequence = sequence
 	}
 	return err
+}
+
+// encodeSlot returns the bytes of slot, and their offset in the file.
+func encodeSlot(slot *peersSlot) (content []byte, offset int, err error) {
+	frame := encodeFrame(nil, slot)
+	if len(frame) > peersSlotBytes-slotLengthBytes {
+		return nil, 0, fmt.Errorf("%d peers take %d bytes, and a slot has %d", len(slot.peers), len(frame), peersSlotBytes)
+	}
+	return append(binary.LittleEndian.AppendUint32(nil, uint32(len(frame))), frame...), int(slot.sequence%peersSlotCount) * peersSlotBytes, nil
 }
