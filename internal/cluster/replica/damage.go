@@ -20,6 +20,9 @@ const maxRepairs = 256
 func (s *scrubber) recordDamage(p *partition, err error) {
 	if errors.Is(err, durablefs.ErrReadFailed) {
 		s.diskErrors.reportDiskError(err)
+		if failed, ok := errors.AsType[*index.LogReadError](err); ok && durablefs.IsDeviceError(err) {
+			p.runWhenIdle(func() { s.moveScrubToFailure(p, failed) })
+		}
 		return
 	}
 	if damage, ok := errors.AsType[*index.DamageError](err); ok && damage.InLog {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/internal/storage/durablefs"
+	"github.com/wildgate/tagstore/internal/storage/index"
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
 )
 
@@ -123,6 +124,17 @@ func (p *partition) moveScrubToRepair() {
 		p.scrubbed, p.repairScrubFrom = position-1, position+1
 	} else if !p.mayLackRecords() {
 		p.repairScrubFrom = 0
+	}
+}
+
+// moveScrubToFailure makes the scrub repeat the failed read of a lookup, unless it already repeats another.
+func (s *scrubber) moveScrubToFailure(p *partition, failed *index.LogReadError) {
+	if p.recordScrubFailure.isPending() {
+		return
+	}
+	// The scrub of the index reports any error.
+	if record, found, err := p.index.FindRecord(failed.Position); err == nil && found {
+		p.scrubbed, p.recordScrubFailure.deadline = record.Position-1, s.now+deviceFailureTimeout
 	}
 }
 

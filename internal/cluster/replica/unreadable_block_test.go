@@ -101,3 +101,17 @@ func TestOnlyCopySurvivesAStartThatCouldNotReadIt(t *testing.T) {
 	c.runFor(4 * settleDuration)
 	c.requireCaughtUp(c.a)
 }
+
+func TestDeviceErrorOfALookupMovesTheScrubToItsRecord(t *testing.T) {
+	c := startCluster(t, Config{ScrubInterval: time.Hour})
+	c.commitRecords(60, c.a, c.b, c.c)
+	c.skipTime(maxUnflushedAge)
+	p := c.a.replica.findPartition(0)
+	p.scrubbed = c.head
+	c.a.injectFault = failReadsOfSuffix(slices.Min(slices.Collect(maps.Keys(c.readFiles(c.a, "log")))), func() bool { return true })
+	require.Equal(t, protocol.LookupUnavailable, c.readPartition(c.a, 0))
+	c.runFor(settleDuration)
+	require.False(t, c.a.replica.GetHealth().Ready)
+	require.Less(t, p.scrubbed, c.head)
+	requireNoDamage(t, c.a)
+}

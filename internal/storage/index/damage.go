@@ -96,3 +96,13 @@ func computeChecksum(unit []byte, offset int) uint32 {
 func writeChecksum(unit []byte, offset int) {
 	binary.LittleEndian.PutUint32(unit[len(unit)-checksumBytes:], computeChecksum(unit, offset))
 }
+
+// LogReadError reports a failed read of the event at Position. It is not damage.
+type LogReadError struct {
+	Position uint64
+	Cause    error
+}
+
+func (e *LogReadError) Error() string { return e.Cause.Error() }
+
+func (e *LogReadError) Unwrap() error { return e.Cause }

@@ -133,7 +133,7 @@ func (s *eventScan) examineEvent(posting *row, read LogReader, result *protocol.
 	}
 	switch {
 	case errors.Is(err, durablefs.ErrReadFailed):
-		return err
+		return &LogReadError{Position: location.Position, Cause: err}
 	case err != nil:
 		return &DamageError{InLog: true, Position: location.Position, Address: location.Address, Length: location.Length, Cause: err}
 	case !isMatch:

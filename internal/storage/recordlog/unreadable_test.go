@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/storage/durablefs"
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
 	"github.com/wildgate/tagstore/internal/testing/simulation/disk"
 )
 
@@ -61,6 +62,11 @@ func (c *unreadableCase) openLog(t *testing.T) *Log {
 	return log
 }
 
+func confirmFirstFailure(read func() error) (isPermanent bool, err error) {
+	err = read()
+	return durablefs.IsDeviceError(err), err
+}
+
 func TestUnreadableBlockFailsOnlyItsEntriesUntilItIsReadableAgain(t *testing.T) {
 	runForEachUnreadableBlock(t, func(t *testing.T, c *unreadableCase) {
 		log := c.openLog(t)
@@ -88,10 +94,7 @@ func TestUnreadableBlockFailsOnlyItsEntriesUntilItIsReadableAgain(t *testing.T) 
 
 func TestPatchedUnreadableBlockLosesNothingAtAStart(t *testing.T) {
 	runForEachUnreadableBlock(t, func(t *testing.T, c *unreadableCase) {
-		c.config.ConfirmDeviceFailure = func(read func() error) (bool, error) {
-			err := read()
-			return durablefs.IsDeviceError(err), err
-		}
+		c.config.ConfirmDeviceFailure = confirmFirstFailure
 		log := c.openLog(t)
 		require.Equal(t, c.scannable, replayLog(t, log, 0))
 		require.NotEmpty(t, log.ListReplayGaps())
@@ -150,4 +153,17 @@ func TestStartWithAnUnreadableBlockMakesTheOtherBlocksDurable(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, cached, stored)
 	}
+}
+
+func TestUnreadablePatchFileDoesNotPreventAStart(t *testing.T) {
+	fs := &disk.UnreadableBlockFS{FS: vfs.NewMem()}
+	log := openLog(t, fs, "/", 0)
+	patched := appendEntry(log, 100)
+	require.NoError(t, writeLog(log))
+	requireRepaired(t, log, patched)
+	fs.Path = log.segments.getPath(log.activeSegment, patchSuffix)
+	config := log.config
+	config.ConfirmDeviceFailure = confirmFirstFailure
+	_, err := Open(config, 0)
+	knownbug.Expect(t, ".patch: "+syscall.EIO.Error(), err)
 }
