@@ -40,9 +40,10 @@ func (l *Log) openForReplay(target *segment, start uint64) (*segmentFile, error)
 	}
 	content := &skippingReader{source: file.content, confirmFailure: confirmFailure, skipped: map[int64]bool{}}
 	if file.unlocated != nil {
+		blocks := file.content.(*compressedContent)
 		// This precedes any use of contentBytes, which unlocated frames at the end make too small.
 		isPermanent, err := confirmFailure(func() error {
-			return file.unlocated.checkLocated(file.content.(*compressedContent).stored, int64(start-target.base)/blockBytes, math.MaxInt64)
+			return file.unlocated.checkLocated(blocks.stored, int64(start-target.base)/blockBytes, math.MaxInt64)
 		})
 		if err != nil && !isPermanent {
 			if file.releaseFile(); errors.Is(err, errStaleScan) {
@@ -51,7 +52,12 @@ func (l *Log) openForReplay(target *segment, start uint64) (*segmentFile, error)
 			return nil, err
 		}
 		for _, unlocated := range file.unlocated.ranges {
-			for index := unlocated.first; index < min(unlocated.end, file.contentBytes/blockBytes); index++ {
+			first := unlocated.first
+			// The previous frame may end in the same block.
+			if int64((*blocks.offsets.Load())[first]) > unlocated.blockOffsets[0] {
+				first--
+			}
+			for index := first; index < min(unlocated.end, file.contentBytes/blockBytes); index++ {
 				content.skipped[index*blockBytes] = true
 			}
 		}

@@ -94,10 +94,17 @@ func TestUnreadableBlockFailsOnlyItsEntriesUntilItIsReadableAgain(t *testing.T) 
 
 func TestPatchedUnreadableBlockLosesNothingAtAStart(t *testing.T) {
 	runForEachUnreadableBlock(t, func(t *testing.T, c *unreadableCase) {
-		c.config.ConfirmDeviceFailure = confirmFirstFailure
+		timeoutCount := 0
+		c.config.ConfirmDeviceFailure = func(read func() error) (isPermanent bool, err error) {
+			if isPermanent, err = confirmFirstFailure(read); isPermanent {
+				timeoutCount++
+			}
+			return isPermanent, err
+		}
 		log := c.openLog(t)
 		require.Equal(t, c.scannable, replayLog(t, log, 0))
 		require.NotEmpty(t, log.ListReplayGaps())
+		require.Equal(t, 1, timeoutCount)
 		for _, entry := range c.unreadable {
 			requireRepaired(t, log, entry)
 		}

@@ -111,7 +111,7 @@ var clusterMutations = []mutation{
 	disableCondition("failed fsync of a compaction stops the node", "cluster/replica/compaction.go", "errors.Is(err, durablefs.ErrSyncFailed)"),
 	disableCondition("replay stops at a gap", "cluster/replica/recovery.go", "applied.previous > p.index.GetLastPosition()"),
 	forceCondition("rebuild waits for a complete peer", "cluster/replica/fetch_reply.go", "reply.Durable >= p.index.GetLastPosition()"),
-	{"restart copies the last segment", "storage/recordlog/seal.go", "err = replaceWithCopy(fs, path, file);", "err = nil;"},
+	{"restart copies the last segment", "storage/recordlog/seal.go", "err = replaceWithCopy(fs, path, source);", "err = nil;"},
 	{"restart on a full disk evicts the last segment", "storage/recordlog/seal.go", "durablefs.SyncAndEvict(file)", "durablefs.SyncFile(file)"},
 	{"restart rewrites the Raft log", "cluster/sequencer/raftlog/log.go", "l.dirty || l.needsRewrite ||", "l.dirty ||"},
 	{"record scrub reads the device", "storage/recordlog/device.go", "durablefs.DeviceFS{FS: s.fs}", "durablefs.DeviceFS{FS: s.fs}.FS"},
