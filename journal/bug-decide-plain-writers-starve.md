@@ -43,11 +43,24 @@ Nobody used that hold for 100 ms. The other writers then lost their order in a s
 | Also this fix | 2 of 48 | 4 of 48. Five of all six missed the sale's goodput |
 | Also [a moved chain keeps its lock](bug-replaced-stream-keeps-lock.md) | 2 of 48 | 3 of 48. All five waited 1.05 to 1.33 s, and none missed the goodput |
 
+## Lost turns
+
+`TestNoPlainWriterStarvesBesideASale` still failed 5 of 96 runs. It now also runs those seeds. The unit tests are in `internal/cluster/contention/retries_test.go`.
+
+| Cause | Fix | Failing runs |
+|---|---|---|
+| A writer that had changed gateways could not use its hold. That expired, and all others lost their order in a shared hold | A hold admits every lease. So that a writer alone at its lane does not take it, the leader tells that lane when others wait, and its replies then wait for their grants | 7 of 96 |
+| A writer whose hold another had used waited for a second pass | A writer that loses to the commit of an exclusive hold gets the next one | 1 of 96 |
+| The last winner's next append used the hold before its member had read | Its lane marks that append, and the hold does not admit it | 0 of 144, with waits of up to 0.9997 s |
+
+Without a bound, two writers with short timeouts promoted each other for several holds in a row. So a promoted hold promotes nobody, and neither does a conflict whose reply cannot wait.
+
+**Cost.** Wire version 10 has a further lock operation, notice and request flag. Among several plain writers, one that is alone at its gateway also waits up to 1 s for its conflict.
+A new writer at any gateway can use another's hold.
+
 ## A turn can still be lost (open)
 
-A hold admits any plain writer of one lease. A writer with a short timeout gets its conflict early, and its retry can commit in another writer's hold.
-A writer whose client has changed gateways retries through another lease, and its hold expires. Either victim waits for a second pass of the queue.
-`TestNoPlainWriterStarvesBesideASale` therefore fails 5 of 96 runs, so a change of the simulator's random stream can still fail one of its default seeds.
+A writer with a short timeout gets its conflict early, and its retry can commit in another writer's hold. The victim gets the next hold only if it has read before that commit, and each such commit lengthens the pass.
 `TestNoPlainWriterLosesItsTurn` is expected to fail: it adds two writers with a timeout of 50 ms, and runs until another one has waited over 1 s.
 An exact fix needs an identity of a writer across its attempts. These attempts were not kept:
 

@@ -48,6 +48,7 @@ func (h *harness) Notify(lease protocol.LeaseID, n protocol.LockNotice) {
 		protocol.NoticeHandoffDecided: fmt.Sprintf("handoff decided at %d", n.NotePosition),
 		protocol.NoticeYield:          "yield",
 		protocol.NoticeRetryGranted:   "retry",
+		protocol.NoticeRetryQueued:    "queued",
 		protocol.NoticeResubmit:       "resubmit",
 	}[n.Kind]
 	if n.Note != nil {

@@ -38,6 +38,8 @@ type lock struct {
 	hasServedChain bool
 	// retryDuration sums the exclusive retry holds since their claim was last at the end of the queue.
 	retryDuration time.Duration
+	// A condition that starts in [raceStart, raceEnd) was current in the last exclusive retry hold, and has lost to its commit.
+	raceStart, raceEnd uint64
 	// retriesBlockedUntil follows a retry claim that timed out.
 	retriesBlockedUntil time.Duration
 	// A chain of demotedToken failed to release the lock, demotionDuration before demotedUntil.
@@ -72,6 +74,8 @@ type member struct {
 	lease    protocol.LeaseID
 	id       uint64
 	queuedAt time.Duration
+	// isPromoted is set by promoteRaceLoser.
+	isPromoted bool
 }
 
 // claim is one entry of a queue.

@@ -43,19 +43,23 @@ func (t *Table) acquireForRetry(lease protocol.LeaseID, operation *protocol.Lock
 		t.host.Notify(lease, notice)
 		return
 	}
-	if c := l.holder; c != nil && c.kind == ClaimRetry && (!c.isExclusive || c.admitsLease(lease) && c.deadline != 0 && !operation.AwaitsVerdict) {
+	if c := l.holder; c != nil && c.kind == ClaimRetry && (!c.isExclusive || c.members[0].lease == lease && c.deadline != 0 && !operation.AwaitsVerdict) {
 		notice.IsContended = c.hasWaited
 		t.host.Notify(lease, notice)
 		return
 	}
 	c := l.findQueuedClaim(ClaimRetry)
+	hasPredecessor := c != nil || l.holder != nil && l.holder.kind == ClaimRetry
+	if hasPredecessor && !operation.AwaitsVerdict {
+		t.host.Notify(lease, protocol.LockNotice{Kind: protocol.NoticeRetryQueued, ID: operation.ID})
+	}
 	if c == nil {
 		c = t.enqueueClaim(l, ClaimRetry, chainID{lease, operation.Writer}, false)
 		c.types = slices.Clone(operation.Item.Types)
 	} else if !slices.Equal(c.types, operation.Item.Types) {
 		c.types = nil
 	}
-	c.awaitsCommit = c.awaitsCommit || operation.AwaitsVerdict
+	c.awaitsCommit = c.awaitsCommit || operation.AwaitsVerdict || hasPredecessor
 	t.addMember(c, lease, operation.ID)
 	t.advanceLock(l)
 }
@@ -76,9 +80,23 @@ func (t *Table) splitRetryClaim(l *lock, c *claim) {
 	}
 }
 
-// admitsLease reports whether the retry claim c is for the writers of lease.
-func (c *claim) admitsLease(lease protocol.LeaseID) bool {
-	return !c.isExclusive || c.members[0].lease == lease
+// promoteRaceLoser applies a protocol.LockReportConflict. An exclusive hold admits any plain writer,
+// since its member has no identity and may have changed gateways. So the loser in that hold may be its member.
+func (t *Table) promoteRaceLoser(lease protocol.LeaseID, operation *protocol.LockOperation) {
+	l := t.chooseRetryLock(&operation.Item)
+	if l == nil || operation.Position < l.raceStart || operation.Position >= l.raceEnd {
+		return
+	}
+	c := l.findQueuedClaim(ClaimRetry)
+	if c == nil {
+		return
+	}
+	if index := slices.IndexFunc(c.members, func(m member) bool { return m.lease == lease && m.id == operation.ID }); index >= 0 {
+		loser := c.members[index]
+		loser.isPromoted = true
+		copy(c.members[1:], c.members[:index])
+		c.members[0], l.raceEnd = loser, 0
+	}
 }
 
 // recordRetryTimeout follows a hold of c without a commit. If only its one member has failed, all others share the next hold.
@@ -119,7 +137,7 @@ func (l *lock) admitsRetry(lease protocol.LeaseID, request *protocol.CommitReque
 			l.holder.admitted = attempt
 		}
 	}
-	return l.holder.admitted == attempt && l.holder.deadline != 0 && l.holder.admitsLease(lease)
+	return l.holder.admitted == attempt && l.holder.deadline != 0 && (!l.holder.isExclusive || !request.IsOutOfTurn)
 }
 
 // endRetryHolds updates the retry claims that request, which committed at position, has used.
@@ -150,6 +168,10 @@ func (t *Table) recordRetryCommit(l *lock, position uint64) {
 		c.firstCommit, c.deadline = position, min(c.deadline, now+(now-startedAt))
 	default:
 		if c.isExclusive && c.firstCommit == 0 {
+			if l.raceStart, l.raceEnd = c.grantPosition, position; c.members[0].isPromoted {
+				// Writers that keep racing would otherwise get every hold.
+				l.raceEnd = 0
+			}
 			l.promoteRetryClaim(now - (c.deadline - retryHoldTimeout))
 		}
 		t.endHold(l)

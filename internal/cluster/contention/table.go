@@ -142,6 +142,8 @@ func (t *Table) applyOperation(lease protocol.LeaseID, operation *protocol.LockO
 		t.acquireForChain(lease, operation)
 	case protocol.LockAcquireForRetry:
 		t.acquireForRetry(lease, operation)
+	case protocol.LockReportConflict:
+		t.promoteRaceLoser(lease, operation)
 	case protocol.LockRelease:
 		t.releaseForChain(lease, operation)
 	case protocol.LockReclaim:

@@ -38,10 +38,12 @@ type contendedItem struct {
 	retryClaims []*retryClaim
 	isLocked    bool
 	nextClaimAt time.Duration
-	// hasSeveralWriters is set once the item has had two retryClaims. A conflict can then not be attributed to the writer of an earlier one.
+	// hasSeveralWriters is set once the item has had two retryClaims, in any lanes. A writer that retried early could then take the hold of another.
 	hasSeveralWriters bool
 	// hasUnusedGrant is set from a grant for which no reply was waiting until the next commit, or conflict of an append that has waited.
 	hasUnusedGrant bool
+	// hasGrant is set from a grant among several writers until the next commit. awaitsWinner is then set until the next append or grant.
+	hasGrant, awaitsWinner bool
 	// waiting has the admitted appends that wait for a lock, oldest first. It may include some whose wait has ended.
 	waiting []*appendOperation
 }
@@ -71,8 +73,9 @@ func (g *Gateway) joinContendedItem(a *appendOperation) {
 			a.admittedBy, a.admittedGuard = item, index
 		}
 	}
-	if a.admittedBy != nil {
-		a.admittedBy.appendCount++
+	if item := a.admittedBy; item != nil {
+		item.appendCount++
+		a.commit.IsOutOfTurn, item.awaitsWinner = item.awaitsWinner, false
 	}
 }
 
@@ -113,6 +116,7 @@ func (g *Gateway) leaveContendedItem(a *appendOperation, firstPosition uint64) {
 		item.dropEndedWaits()
 		if firstPosition != 0 && a.findOwnMatch() >= 0 {
 			item.lastMatch, item.hasUnusedGrant = max(item.lastMatch, firstPosition+uint64(a.findOwnMatch())), false
+			item.hasGrant, item.awaitsWinner = false, item.hasGrant
 		}
 		if item.candidate == a && firstPosition == 0 && item.lastMatch <= a.commit.Guards[a.admittedGuard].Checked {
 			// It failed for a reason that the deferred ones may share. One at a time, they would time out.

@@ -149,6 +149,10 @@ func (g *Gateway) handleLockNotices(message *protocol.LockNotices) {
 			if c := g.locks.retryClaims[notice.ID]; c != nil {
 				g.handleRetryGrant(c, notice.IsContended)
 			}
+		case protocol.NoticeRetryQueued:
+			if c := g.locks.retryClaims[notice.ID]; c != nil {
+				c.item.isLocked, c.item.hasSeveralWriters = true, true
+			}
 		case protocol.NoticeResubmit:
 			g.handleResubmitNotice(notice.ID)
 		}

@@ -313,7 +313,9 @@ func TestConflictRepliesWaitForTheirOwnGrantsOrHalfOfTheirTimeouts(t *testing.T)
 		}})
 		h.gateway.Flush()
 		h.gateway.Flush()
-		return result, protocol.LockNotice{Kind: protocol.NoticeRetryGranted, ID: h.takeLockOperation(protocol.LockAcquireForRetry).ID, IsContended: true}
+		claim := h.takeLockOperations()[0]
+		require.Equal(t, protocol.LockAcquireForRetry, claim.Kind)
+		return result, protocol.LockNotice{Kind: protocol.NoticeRetryGranted, ID: claim.ID, IsContended: true}
 	}
 	_, grant := submitStaleAppend(0)
 	h.deliverNotices(firstGeneration, grant)

@@ -23,6 +23,7 @@ const (
 // handleWaitVerdict keeps the prepared record of a until the leader asks for it again.
 func (g *Gateway) handleWaitVerdict(a *appendOperation, generation uint64) {
 	a.commit.WaitCount++
+	a.commit.IsOutOfTurn = false
 	if item := a.admittedBy; item != nil {
 		if item.candidate == a {
 			// The lock may pass to a plain writer first, whose append must not wait for a.
@@ -105,6 +106,12 @@ func (g *Gateway) claimForRetry(a *appendOperation, guardIndex int, item *conten
 		if c.replyBy = g.now + 2*lockWaitTimeout; a.lifetime.deadline != 0 {
 			c.replyBy = (g.now + a.lifetime.deadline) / 2
 		}
+		if condition := a.call.Request.Condition; item.hasSeveralWriters && a.commit.WaitCount == 0 && !c.isUrgent(g.now) {
+			g.queueLockOperation(protocol.LockOperation{
+				Kind: protocol.LockReportConflict, ID: c.id, Item: a.commit.Guards[guardIndex].Item, Writer: a.commit.Writer,
+				Position: getItemAfter(condition.After, condition.ItemAfter, guardIndex),
+			})
+		}
 		c.conflict, c.done, l.delayedReplies = conflict, a.call.Done, append(l.delayedReplies, delayedReply{c, conflict, g.now + maxReplyDelay})
 		a.call.Done, conflict.RetryAfter = func(dcb.AppendResult, error) {}, 0
 	}
@@ -115,6 +122,7 @@ func (g *Gateway) claimForRetry(a *appendOperation, guardIndex int, item *conten
 func (g *Gateway) handleRetryGrant(c *retryClaim, hasWaited bool) {
 	item := c.item
 	item.dropEndedWaits()
+	item.hasGrant, item.awaitsWinner = hasWaited && item.hasSeveralWriters, false
 	if item.hasUnusedGrant = hasWaited && c.conflict == nil; item.hasUnusedGrant && len(item.waiting) > 0 {
 		g.endWait(item.waiting[0])
 	}

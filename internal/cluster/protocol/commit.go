@@ -77,6 +77,8 @@ type CommitRequest struct {
 	HasGeneratedKey bool
 	// EndsHold is set if a LockRelease names this attempt.
 	EndsHold bool
+	// IsOutOfTurn is set for a plain append whose writer has just used a hold of its lock. It cannot use the hold of another.
+	IsOutOfTurn bool
 	// WaitCount is the number of times that the append got VerdictWait.
 	WaitCount uint8
 	Writer    Writer

@@ -55,6 +55,9 @@ const (
 	// LockReclaim tells a new leader that claim ID, which has the fields of a LockAcquire, holds the lock Name.
 	// If Sequence is not 0, the claim has ended, and the lock drains until that attempt commits or is abandoned.
 	LockReclaim
+	// LockReportConflict states that the writer of retry claim ID has conflicted on Item after Position.
+	// If it has lost the last exclusive hold to another writer, it gets the next one.
+	LockReportConflict
 )
 
 // LockOperation has the fields that its kind defines.
@@ -108,6 +111,8 @@ const (
 	NoticeRetryGranted
 	// NoticeResubmit ends the wait of the attempt whose sequence is ID.
 	NoticeResubmit
+	// NoticeRetryQueued tells the LockAcquireForRetry with ID, which lacks AwaitsVerdict, that it waits behind other plain writers.
+	NoticeRetryQueued
 )
 
 // LockNotice has the fields that its kind defines.

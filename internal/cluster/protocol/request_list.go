@@ -39,6 +39,7 @@ const (
 	requestHasFollows
 	requestHasGeneratedKey
 	requestHasCallScope
+	requestIsOutOfTurn
 )
 
 // The flags of a guard.
@@ -147,7 +148,7 @@ func (w *RequestWriter) appendHeader(output []byte, r *CommitRequest) []byte {
 	flags := getFlag(requestDependsOnPrevious, dependsOnPrevious) | getFlag(requestHasDependencies, len(r.DependsOn) > 0 && !dependsOnPrevious) |
 		getFlag(requestHasKeyChecked, r.KeyChecked != w.keyChecked) | getFlag(requestHasFenceToken, r.FenceToken != w.fenceToken) |
 		getFlag(requestHasWriter, r.Writer != w.writer) | getFlag(requestHasSequence, r.Sequence != w.sequence+1) |
-		getFlag(requestFencesRefusal, r.FencesRefusal) | getFlag(requestEndsHold, r.EndsHold) | getFlag(requestIsFence, r.IsFence) |
+		getFlag(requestFencesRefusal, r.FencesRefusal) | getFlag(requestEndsHold, r.EndsHold) | getFlag(requestIsFence, r.IsFence) | getFlag(requestIsOutOfTurn, r.IsOutOfTurn) |
 		getFlag(requestHasLockState, r.WaitCount != 0 || r.Generation|r.HandoffPosition != 0) | getFlag(requestHasCallID, r.CallID != 0) |
 		getFlag(requestHasFollows, r.Follows != 0) | getFlag(requestHasGeneratedKey, r.HasGeneratedKey) | getFlag(requestHasCallScope, r.CallScope != w.callScope)
 	output = binary.AppendUvarint(output, flags)

@@ -201,7 +201,7 @@ func (r *RequestReader) readHeader(request *CommitRequest, offset int) int {
 	}
 	request.Sequence, request.KeyChecked, request.FenceToken, request.Writer = r.sequence, r.keyChecked, r.fenceToken, r.writer
 	request.FencesRefusal, request.EndsHold, request.IsFence = flags&requestFencesRefusal != 0, flags&requestEndsHold != 0, flags&requestIsFence != 0
-	request.CallScope, request.HasGeneratedKey = r.callScope, flags&requestHasGeneratedKey != 0
+	request.CallScope, request.HasGeneratedKey, request.IsOutOfTurn = r.callScope, flags&requestHasGeneratedKey != 0, flags&requestIsOutOfTurn != 0
 	return offset
 }
 
