@@ -21,5 +21,31 @@ With a real worker, in one run each, the longest wait of another item fell from 
 
 **Cost.** In Go, 300,000 events took 1.1 s instead of 1.3, in one run each.
 
-**Open: six seeds were too few.** The deploy scenario fails 7 of 24 seeds, and failed 5 at `54f9841`. In two, the sale has not recovered in time. In five, a command is still unanswered when its
-closing process ends its drain of 2 s, and gets `outcome_unknown`. No fix was tried. `TestDeployAfterAHistoryFailsNoCommandInEverySeed` is the expected failure.
+## Six seeds were too few
+
+The deploy scenario failed 7 of 24 seeds, and 5 at `54f9841`. In two, the sale had not recovered in time. In five, a command was still unanswered when its
+closing process ended its drain of 2 s, and got `outcome_unknown`. Traces showed these causes:
+
+| | Cause | Fix | Test |
+|---|---|---|---|
+| 1 | Each step of the folding owner's other decisions waited for a slice of 128 ms, so its locks were revoked | In Go a slice takes about 10 ms | `TestSlowFoldHasShortBatchesThatCountAsLoad` |
+| 2 | A basket kept the locks of all its shows during the fold, until they were revoked after 1.5 s. Only the number of pages marked a history as long | So does a page that takes over 500 ms | `TestSlowFoldHoldsNoLock` |
+| 3 | The fold did not count as load, so the coordinator gave all linked shows to the folding owner | It counts | as for 1 |
+| 4 | The folding owner counted as saturated, and was replaced near the end of its fold. Its successor started again | It reports no queue delay until the item is loaded | `router.TestOwnerCanHandOverOnlyWithASnapshot` |
+| 5 | The first runs used a page that was 5 s old, and conflicted. That cut cost a state without an exact copy a second fold | Another read follows a slow page | `TestRunAfterASlowFoldNeedsAnotherRead` |
+
+| Fixes | Failing seeds |
+|---|---|
+| 1, with [those for overload](bug-decide-overload-exceeds-latency-bound.md) | 3 of 24 |
+| 1 and 2 | 1 of 48 |
+| 1 to 3 | 11 of 48, since 3 exposes 4 |
+| 1 to 4 | 1 of 48 |
+| All | 0 of 96 |
+
+A first version of 4 required a snapshot. A mutable state has none while it is in a batch, so a slow owner was never replaced.
+2 and 5 do not apply to the second slow page in a row, or a process that folds more slowly than others write would never run (`TestSecondSlowFoldInARowKeepsItsLock`).
+`TestDeployAfterAHistoryFailsNoCommandInEverySeed` runs the seeds that failed.
+
+**Limits.** `Close` still ends after 2 s. A state without an exact copy is still folded again whenever it is lost.
+
+**Cost.** One read after a slow page. A slow fold gets a smaller share of a busy process.

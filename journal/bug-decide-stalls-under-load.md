@@ -6,13 +6,12 @@ None of these loses data or gives a wrong answer. Each has a test that is expect
 
 | Bug | How it shows | Cause | Test |
 |---|---|---|---|
-| A burst is slow behind cuts that nothing predicts | In the simulator, with 150 callers, a burst of 1,500 and one command in 12 over a limit on a new item, the burst takes 5 to 6 s. A basket in it is overtaken by later commands for its second show. New commands beyond the route's limit get `overloaded` | A route commits about 12 commands per cut and round trip, and a burst is accepted before any rate is known | `TestNoCommandIsOvertakenBehindUnpredictableCutsInABurst` |
 | With `TrustsPeers`, one command that blocks fails others | It blocked for 8 s, ran 4 times on 3 workers, and 30% of the other commands failed with `outcome_unknown`. By default it stays in its process, and 0.4% to 0.9% failed | The origin cannot tell which of its commands in flight blocked two owners, and fails them all | `TestTwoLostOwnersFailAtMostOneCommand` |
 | Status forgets a stalled process that reaches no gateway | It disappears after 3 s | A gateway cannot tell it from one that has crashed | `TestStalledMemberThatReachesNoGatewayStaysListed` |
 
 ## Priority by age
 
-One attempt was made at the first bug, before exceeded limits were predicted. While a route had a starving command, it admitted decisions strictly by age, and only as many as commit between two cuts:
+One attempt was made at bursts behind [exceeded limits](bug-decide-exceeded-limits-cut-chains.md), before those were predicted. While a route had a starving command, it admitted decisions strictly by age, and only as many as commit between two cuts:
 that number halved with each cut, and grew with each commit. Two seeds of 20 s each, with bursts of 4,000:
 
 | | Longest wait, default | With `TrustsPeers` | Repeated runs |

@@ -15,6 +15,8 @@ const MaxBatchDuration = time.Second
 type Batch struct {
 	Slots []Slot
 	Runs  []Run
+	// hasLongFold is set if a slot has a part of a long history.
+	hasLongFold bool
 	// totals is for Evaluate, which runs on the goroutine of the executor.
 	totals knownTotals
 }
@@ -61,6 +63,8 @@ type Run struct {
 	IsMismatch bool
 	// probe has the Events and Limits of a run that will probably exceed a limit. Evaluate then leaves Events empty.
 	probe *dcb.AppendRequest
+	// screensLimits makes the run a probe also if the total of a limit is unknown.
+	screensLimits bool
 }
 
 // MaxWitnessBytes bounds Witness.States.
@@ -112,6 +116,18 @@ func (b *Batch) Evaluate(rules Rules) {
 	for i := range b.Runs {
 		b.evaluateRun(&b.Runs[i], rules)
 	}
+}
+
+// IsOwnerLoad reports whether the time of b counts as the load of an owner. Short folds do not, since a sole writer needs none.
+func (b *Batch) IsOwnerLoad() bool { return len(b.Runs) > 0 || b.hasLongFold }
+
+// countSteps returns the number of runs and of events to fold.
+func (b *Batch) countSteps() int {
+	stepCount := len(b.Runs)
+	for i := range b.Slots {
+		stepCount += len(b.Slots[i].Events)
+	}
+	return stepCount
 }
 
 // Fail replaces whatever the host has done on b with err.

@@ -32,10 +32,7 @@ func (e *Executor) limitRunCount(batchDuration time.Duration) {
 
 // recordFoldDurations divides the duration of the evaluated batch equally among its events and runs.
 func (r *runner) recordFoldDurations(batchDuration time.Duration) {
-	stepCount := len(r.batch.Runs)
-	for i := range r.batch.Slots {
-		stepCount += len(r.batch.Slots[i].Events)
-	}
+	stepCount := r.batch.countSteps()
 	for i := range r.batch.Slots {
 		if eventCount := len(r.batch.Slots[i].Events); eventCount > 0 {
 			r.slots[i].entry.foldDuration += batchDuration * time.Duration(eventCount) / time.Duration(stepCount)

@@ -72,7 +72,7 @@ type decision struct {
 	lastRun *recordedRun
 
 	executionCount, failureCount, conflictCount, cutCount int
-	needsLookup, isAdmitted, isStarving                   bool
+	needsLookup, isAdmitted, isStarving, hasPassedProbe   bool
 	lockPolicy                                            lockPolicy
 }
 

@@ -80,9 +80,12 @@ type entry struct {
 	isReading bool
 	// isInsidePage is set between the slices of a page, when position may lie inside an append.
 	isInsidePage bool
+	// wasLastReadSlow is sliceSizer.isPageSlow of the last page that reached the head.
+	wasLastReadSlow bool
 	// isReadingAhead is set while the entry has a readAhead.
 	isReadingAhead bool
 	// incompleteReadCount counts the last reads that failed or had more pages. The next one then delays no other entry.
+	// A page that is slow to fold counts as more than maxLockedPageCount.
 	incompleteReadCount int32
 	// oversizedEventCount is 0, or about the event count at which the entry's note was last too large.
 	oversizedEventCount uint64
@@ -145,6 +148,9 @@ func (item *entry) replaceVersion(next version, position uint64) {
 	}
 	if hasState(next.state) && item.copies != nil {
 		item.copies.committed = nil
+	}
+	if !hasState(next.state) && hasState(item.committed.state) && item.committed.eventCount > 0 {
+		item.openCopies().lastImmutable = checkpoint{item.committed, item.position}
 	}
 	item.committed, item.changedAt, item.position = next, position, position
 }

@@ -154,7 +154,7 @@ func (e *Executor) SetPeerCount(count int) { e.hasPeers = count > 0 }
 // GetQueueDelay returns the age, at the last Flush, of the oldest command that has not started.
 func (e *Executor) GetQueueDelay() time.Duration { return e.scheduler.getQueueDelay(e.now) }
 
-// ExportSnapshot returns the committed state of item, if it is cached and can be exchanged.
+// ExportSnapshot returns the committed state of item, if it is cached and can be exchanged. Position is 0 while it must be read.
 func (e *Executor) ExportSnapshot(item Item) (Snapshot, bool) { return e.items.exportSnapshot(item) }
 
 // ImportSnapshot advances item to snapshot. It ignores one that is empty, older, or of another item or code.
@@ -178,6 +178,7 @@ func (e *Executor) Flush(now time.Duration) *Output {
 	e.completeMembers()
 	e.runner.recordFoldDurations(elapsed)
 	e.limitRunCount(elapsed)
+	stepCount := e.runner.batch.countSteps()
 	e.completeBatch()
 	if now >= e.maintenanceAt {
 		e.maintenanceAt = now + maintenanceInterval
@@ -187,7 +188,7 @@ func (e *Executor) Flush(now time.Duration) *Output {
 			e.chains[i].locker.expireLocks()
 		}
 	}
-	e.items.continueFolds(elapsed)
+	e.items.continueFolds(elapsed, stepCount)
 	e.items.continueReadAheads()
 	e.startFolds()
 	e.advanceDecisions()

@@ -38,11 +38,11 @@ func sumMatches(item dcb.QueryItem, events []dcb.Event) (total dcb.Total) {
 
 // buildProbeLimits returns nil unless the events of run will probably exceed one of its limits.
 func (totals knownTotals) buildProbeLimits(run *Run) []dcb.Limit {
-	for i := 0; i < len(run.Limits) && len(totals) > 0; i++ {
+	for i := 0; i < len(run.Limits) && (len(totals) > 0 || run.screensLimits); i++ {
 		limit := &run.Limits[i]
 		known, isKnown := totals[hashLimit(limit)]
 		own := sumMatches(limit.Item, run.Events)
-		if !isKnown || own.Count == 0 || isWithinLimit(limit, known.Count+own.Count, known.Quantity+own.Quantity) {
+		if own.Count == 0 || !isKnown && !run.screensLimits || isKnown && isWithinLimit(limit, known.Count+own.Count, known.Quantity+own.Quantity) {
 			continue
 		}
 		limits := append(slices.Clip(run.Limits), dcb.Limit{Item: limit.Item, After: limit.After, MaxCount: new(uint64)})
@@ -80,5 +80,6 @@ func (m *Append) isInconclusiveProbe() bool {
 func (e *Executor) restartAfterProbe(m *Append) {
 	e.recordProbe("decide.probe_inconclusive")
 	delete(e.runner.batch.totals, hashLimit(&m.request.Limits[len(m.request.Limits)-1]))
+	m.decision.hasPassedProbe = true
 	e.restartDecision(m.decision)
 }

@@ -182,6 +182,9 @@ func (e *Executor) handleFailure(m *Append, hadSuccessors bool) {
 	case dcb.CodeFenced:
 		e.handleFencedAppend(d, dcb.ConvertError(m.Err))
 	case dcb.CodeLimitExceeded:
+		if hadSuccessors && d.cutCount > 0 && !m.isProbe {
+			e.screening.limitsUntil = e.now + limitScreeningDuration
+		}
 		e.runner.batch.totals.recordRefusal(m, dcb.ConvertError(m.Err))
 		e.refuseDecision(d, Answer{Verdict: Refused, Err: m.Err})
 	case "", dcb.CodeIdempotencyKeyReused, dcb.CodeOutcomeUnknown:

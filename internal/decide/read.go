@@ -164,15 +164,29 @@ func (s *itemStore) applySlice(item *entry, page *dcb.ReadPage, stamp uint64, si
 	s.reader.folds = append(s.reader.folds, fold)
 }
 
-// continueFolds applies the next slice of each page.
-func (s *itemStore) continueFolds(batchDuration time.Duration) {
+// continueFolds applies the next slice of each page. The last batch had stepCount events and runs.
+func (s *itemStore) continueFolds(batchDuration time.Duration, stepCount int) {
 	folds := s.reader.slicedFolds
 	s.reader.slicedFolds = nil
 	for _, fold := range folds {
+		if stepCount > 0 && batchDuration/time.Duration(stepCount)*time.Duration(len(fold.rest.Events)) > dcb.LockYieldTimeout {
+			fold.sizer.isPageSlow = true
+			s.markFarBehind(fold.entry)
+		}
 		if s.config.HasRemoteHost {
 			fold.sizer.recordSlice(batchDuration)
+		} else {
+			fold.sizer.recordLocalSlice(batchDuration, stepCount)
 		}
 		s.applySlice(fold.entry, fold.rest, fold.stamp, fold.sizer)
+	}
+}
+
+// markFarBehind makes the waiters of item leave their locks, unless that has not let it catch up with the other writers.
+func (s *itemStore) markFarBehind(item *entry) {
+	if !item.isFarBehind() && !item.wasLastReadSlow {
+		item.incompleteReadCount = maxLockedPageCount + 1
+		s.wakeWaiters(item)
 	}
 }
 
@@ -227,4 +241,9 @@ func (s *itemStore) completeFold(fold *pendingFold, state any) {
 	}
 	item.incompleteReadCount = 0
 	item.loadedAt = max(item.loadedAt, fold.stamp)
+	if fold.sizer.isPageSlow && !item.wasLastReadSlow && item.before == 0 {
+		// A run on so old a page would probably conflict, which can cost a refold.
+		item.staleAt = s.clock
+	}
+	item.wasLastReadSlow = fold.sizer.isPageSlow
 }

@@ -32,7 +32,14 @@ func foldPageInWorker(t *testing.T, batchCost, eventCost time.Duration) (duratio
 	read.Page = newShowPage(eventCount)
 	h.Complete(read)
 	for {
-		batch := h.Flush(h.time).Batch
+		output := h.Flush(h.time)
+		batch := output.Batch
+		if batch == nil {
+			read = output.Requests[0].(*Read)
+			read.Page = dcb.ReadPage{Position: eventCount, Head: eventCount}
+			h.Complete(read)
+			continue
+		}
 		if batch.Evaluate(h); len(batch.Runs) > 0 {
 			break
 		}
@@ -81,4 +88,71 @@ func requireFoldedSlices(t *testing.T, h *harness, sliceSizes ...int) {
 	h.flushAll()
 	h.commitAppend(takeRequest[*Append](h), eventCount+1)
 	require.Equal(t, eventCount, command.Answer.Result)
+}
+
+// startSlowFold grants the lock of "show" with a page that takes 2 s to fold. evaluateBatch returns the next batch, or nil.
+func startSlowFold(t *testing.T) (h *harness, evaluateBatch func() *Batch) {
+	h = newLockWaiter(t)
+	page, acquisition := newShowPage(2000), takeRequest[*Acquisition](h)
+	acquisition.Grant = dcb.LockGrant{ChangedAt: page.Position, Position: page.Position, Missed: &page, MustYield: true}
+	h.Complete(acquisition)
+	h.Flush(h.time)
+	return h, func() *Batch {
+		output := h.Flush(h.time)
+		if h.requests = append(h.requests, output.Requests...); output.Batch != nil {
+			output.Batch.Evaluate(h)
+			h.time += time.Duration(len(output.Batch.Slots[0].Events)) * time.Millisecond
+		}
+		return output.Batch
+	}
+}
+
+func TestSlowFoldHoldsNoLock(t *testing.T) {
+	h, evaluateBatch := startSlowFold(t)
+	evaluateBatch()
+	evaluateBatch()
+	takeRequest[*Release](h)
+}
+
+func TestSecondSlowFoldInARowKeepsItsLock(t *testing.T) {
+	h, evaluateBatch := startSlowFold(t)
+	for evaluateBatch() != nil {
+		takeRequests[*Release](h)
+	}
+	read := takeRequest[*Read](h)
+	h.grantLock(dcb.LockGrant{ChangedAt: 4000, Position: 4000, MustYield: true})
+	read.Page = newShowPage(4000)
+	h.Complete(read)
+	for len(evaluateBatch().Runs) == 0 {
+		require.Empty(t, takeRequests[*Release](h))
+	}
+}
+
+func TestSlowFoldHasShortBatchesThatCountAsLoad(t *testing.T) {
+	_, evaluateBatch := startSlowFold(t)
+	require.False(t, evaluateBatch().IsOwnerLoad())
+	batch := evaluateBatch()
+	require.Len(t, batch.Slots[0].Events, minFoldEventCount)
+	require.True(t, batch.IsOwnerLoad())
+}
+
+func TestRunAfterASlowFoldNeedsAnotherRead(t *testing.T) {
+	h, evaluateBatch := startSlowFold(t)
+	for evaluateBatch() != nil {
+		require.Empty(t, takeRequests[*Append](h))
+	}
+	require.True(t, h.items.cache.findEntry(newItem("show")).isStale())
+}
+
+func TestRefoldStartsAtTheLastImmutableState(t *testing.T) {
+	h := newHarness(t)
+	h.loadShow()
+	item := h.items.cache.findEntry(newItem("show"))
+	item.replaceVersion(version{NoState, 2, h.takeStamp()}, 20)
+	h.items.loadState(item)
+	h.flushAll()
+	require.Equal(t, []uint64{10}, h.requests[0].(*Read).Request.ItemAfter)
+	h.answerRead(20, newEvent(20, "show"))
+	require.Nil(t, h.items.loadState(item))
+	require.Equal(t, 2, item.findCommittedState().state)
 }

@@ -18,6 +18,8 @@ type routeLoad struct {
 	// pendingCount is the number of decisions at the period's last answer.
 	answerCount, pendingCount int
 	maxLatency                time.Duration
+	// hasMissedTurn is set if a hold of a lock has ended with unserved decisions. A higher limit would then not raise the rate.
+	hasMissedTurn bool
 	// limit applies until limitedUntil.
 	limit        int
 	limitedUntil time.Duration
@@ -38,11 +40,13 @@ func (load *routeLoad) startPeriod(now time.Duration) {
 		load.setLimit(min(load.answerCount, load.limit/2), now)
 	case isLate(load.maxLatency) && load.pendingCount > load.answerCount:
 		load.setLimit(load.answerCount, now)
+	case load.maxLatency < 2*maxQueueDelay && load.hasMissedTurn:
+		load.limit = max(load.answerCount, minRouteLimit)
 	case load.maxLatency < 2*maxQueueDelay:
 		// Each turn of a lock has a fixed cost, so a limit that could not grow would keep the rate low.
 		load.limit = min(max(load.limit+load.limit/4, load.answerCount), MaxCommandCount)
 	}
-	load.startedAt, load.answerCount, load.maxLatency = now, 0, 0
+	load.startedAt, load.answerCount, load.maxLatency, load.hasMissedTurn = now, 0, 0, false
 }
 
 func (item *entry) getPendingCount() int {
@@ -72,7 +76,11 @@ func (d *decision) recordAnswer(now time.Duration) {
 
 // recordMissedTurn follows the end of a hold that has not served d. If d is late, that shows an overload before any period does.
 func (d *decision) recordMissedTurn(now time.Duration) {
-	if load := d.openRouteLoad(now); load != nil && now >= load.limitedUntil && isLate(now-d.queuedAt) {
+	load := d.openRouteLoad(now)
+	if load == nil {
+		return
+	}
+	if load.hasMissedTurn = true; now >= load.limitedUntil && isLate(now-d.queuedAt) {
 		load.setLimit(load.answerCount+len(d.route.tentative), now)
 	}
 }

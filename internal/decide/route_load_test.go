@@ -19,3 +19,14 @@ func TestSlowRouteWithLessThanAWindowOfCallersRefusesNone(t *testing.T) {
 		require.NoError(t, h.submitSale(unlimited, "show").Answer.Err)
 	}
 }
+
+func TestRouteLimitGrowsOnlyIfEachHoldServesAllDecisions(t *testing.T) {
+	for missesTurn, expectedLimit := range map[bool]int{false: 500, true: 400} {
+		load := &routeLoad{answerCount: 400, maxLatency: maxQueueDelay}
+		if load.setLimit(400, 0); missesTurn {
+			(&decision{route: &entry{load: load}}).recordMissedTurn(maxQueueDelay)
+		}
+		load.startPeriod(maxQueueDelay)
+		require.Equal(t, expectedLimit, load.limit)
+	}
+}

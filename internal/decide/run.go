@@ -16,6 +16,8 @@ type runner struct {
 	folds     []pendingFold
 	slots     []slotSource
 	decisions []*decision
+	// skipped has the decisions whose runs move to the next batch.
+	skipped []*decision
 	// inputs is the memory of each Run.Inputs.
 	inputs []Input
 }
@@ -58,6 +60,7 @@ func (e *Executor) startFolds() {
 	e.runner.folds, e.items.reader.folds = e.items.reader.folds, e.runner.folds
 	for _, fold := range e.runner.folds {
 		e.runner.addSlot(slotSource{entry: fold.entry, versionID: discardedID}, Slot{State: fold.state, Events: fold.events})
+		e.runner.batch.hasLongFold = e.runner.batch.hasLongFold || fold.entry.isFarBehind()
 	}
 }
 
@@ -76,7 +79,10 @@ func (e *Executor) addRun(d *decision) {
 	}
 	d.state = stateRunning
 	r.decisions = append(r.decisions, d)
-	r.batch.Runs = append(r.batch.Runs, Run{Command: d.command.Value, Witness: d.command.Witness, Inputs: r.inputs[start:len(r.inputs):len(r.inputs)]})
+	r.batch.Runs = append(r.batch.Runs, Run{
+		Command: d.command.Value, Witness: d.command.Witness, Inputs: r.inputs[start:len(r.inputs):len(r.inputs)],
+		screensLimits: e.now < e.screening.limitsUntil && !d.hasPassedProbe && !d.isDetached(),
+	})
 }
 
 func (e *Executor) completeBatch() {
@@ -85,6 +91,8 @@ func (e *Executor) completeBatch() {
 	for i, d := range r.decisions {
 		e.completeRun(d, &r.batch.Runs[i])
 	}
+	e.scheduler.resumeSkippedDecisions(r.skipped)
+	r.skipped = truncate(r.skipped)
 	for i := range r.folds {
 		if slot := &r.batch.Slots[i]; slot.Err == nil {
 			e.items.completeFold(&r.folds[i], slot.State)
@@ -124,7 +132,7 @@ func (e *Executor) completeRun(d *decision, run *Run) {
 	}
 }
 
-// restartSkippedRun moves d to the next batch. It keeps its locks, which a new attempt would have to queue for again.
+// restartSkippedRun moves d to the next batch. It keeps its order and its locks, which a new attempt would have to queue for again.
 // It fails d instead if the events of one of its slots cannot be folded.
 func (e *Executor) restartSkippedRun(d *decision, run *Run) {
 	for _, in := range run.Inputs {
@@ -139,7 +147,7 @@ func (e *Executor) restartSkippedRun(d *decision, run *Run) {
 		return
 	}
 	d.state = stateLoading
-	e.scheduler.resumeDecision(d)
+	e.runner.skipped = append(e.runner.skipped, d)
 }
 
 // isRunCurrent reports whether run saw the latest version of each entry, and may depend on it.

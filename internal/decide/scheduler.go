@@ -50,6 +50,15 @@ func (q *decisionQueue) pushBack(decisions ...*decision) {
 	q.elements = append(q.elements, decisions...)
 }
 
+func (q *decisionQueue) pushFront(d *decision) {
+	if q.start == 0 {
+		q.start = len(q.elements)/4 + 1
+		q.elements = slices.Insert(q.elements, 0, make([]*decision, q.start)...)
+	}
+	q.start--
+	q.elements[q.start] = d
+}
+
 func (q *decisionQueue) popFront() *decision {
 	d := q.elements[q.start]
 	if q.start++; 2*q.start >= len(q.elements) {
@@ -82,12 +91,20 @@ func (s *scheduler) addDecision(d *decision) {
 }
 
 // resumeDecision ends the wait of d.
-func (s *scheduler) resumeDecision(d *decision) {
-	if slices.ContainsFunc(d.locks[:d.usedLockCount], func(l *lock) bool { return !l.isKept }) {
-		s.urgent.pushBack(d)
-	} else {
-		s.resumed.pushBack(d)
+func (s *scheduler) resumeDecision(d *decision) { s.getResumeQueue(d).pushBack(d) }
+
+// resumeSkippedDecisions returns skipped to the front of their queues. At the back, they would miss each hold of a lock that cannot serve its whole backlog.
+func (s *scheduler) resumeSkippedDecisions(skipped []*decision) {
+	for _, d := range slices.Backward(skipped) {
+		s.getResumeQueue(d).pushFront(d)
 	}
+}
+
+func (s *scheduler) getResumeQueue(d *decision) *decisionQueue {
+	if slices.ContainsFunc(d.locks[:d.usedLockCount], func(l *lock) bool { return !l.isKept }) {
+		return &s.urgent
+	}
+	return &s.resumed
 }
 
 // setQueueTimes dates the decisions that have arrived since the last Flush.

@@ -8,6 +8,8 @@ import (
 )
 
 const (
+	// limitScreeningDuration follows an exceeded limit that has cut a chain again (limit_probe.go).
+	limitScreeningDuration  = 2 * time.Second
 	keyScreeningDuration    = 10 * time.Second
 	quorumScreeningDuration = time.Second
 	// maxScreenedRetryCount bounds the commands that wait for a quorum.
@@ -25,7 +27,7 @@ func (e *Executor) getScreenedRetryLimit() int {
 
 // screening keeps commands that would fail, and cut all members behind them, out of the chains. Once a
 // member has failed for a used key or a missing quorum, commands first pass a Lookup, which costs a round trip.
-type screening struct{ keysUntil, quorumsUntil time.Duration }
+type screening struct{ limitsUntil, keysUntil, quorumsUntil time.Duration }
 
 // requireTags adds tags to those whose partitions the lookups of d test.
 func (d *decision) requireTags(tags []string) {

@@ -28,3 +28,18 @@ func TestSkippedRunKeepsALockThatOthersWaitFor(t *testing.T) {
 	takeRequest[*Release](h)
 	require.Empty(t, takeRequests[*Acquisition](h))
 }
+
+func TestSkippedRunPrecedesNewerDecisions(t *testing.T) {
+	h := newLockWaiter(t)
+	h.config.MaxRunCount, h.scheduler.maxRunCount = 2, 2
+	for range 3 {
+		h.submitSale(unlimited, "show")
+	}
+	h.rules = &skippingRules{harness: h}
+	h.grantAfterEvents()
+	var keys []string
+	for _, m := range takeRequests[*Append](h) {
+		keys = append(keys, m.request.IdempotencyKey)
+	}
+	require.Equal(t, []string{"1", "2", "3", "4"}, keys)
+}

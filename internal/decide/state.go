@@ -36,6 +36,8 @@ type stateCopies struct {
 	handoffState any
 	// updateErr is the error of the last copy update that failed.
 	updateErr error
+	// lastImmutable is the latest committed version that had a state, unless that is the initial one. A refold starts there.
+	lastImmutable checkpoint
 	// isQueued is set while the entry is in runner.unfolded.
 	isQueued bool
 }
@@ -205,7 +207,11 @@ func (s *itemStore) loadState(item *entry) *entry {
 		return item
 	}
 	if base == nil {
-		base = &stateCopy{refold: newPrivateEntry(item.Item, checkpoint{version: version{state: item.Fold.Initial}}, item.position+1)}
+		start := item.copies.lastImmutable
+		if start.eventCount == 0 {
+			start.state = item.Fold.Initial
+		}
+		base = &stateCopy{refold: newPrivateEntry(item.Item, start, item.position+1)}
 		item.copies.committed = base
 		s.recordProbe(ProbeRefold)
 	}

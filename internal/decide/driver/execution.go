@@ -43,7 +43,7 @@ func (e *execution) handleInputs(inputs []any) (flushAt time.Duration, isPacing 
 		output := d.machine.flushExecutor(now)
 		e.passAnswers(output.Answered)
 		if flushAt = output.FlushAt; output.Batch != nil {
-			isBusy = isBusy || len(output.Batch.Runs) > 0
+			isBusy = isBusy || output.Batch.IsOwnerLoad()
 			d.evaluateBatch(output.Batch)
 		}
 	}

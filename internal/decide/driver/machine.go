@@ -36,7 +36,7 @@ type Machine struct {
 	// drainDeadline is core.Never until Drain or Stop.
 	drainDeadline time.Duration
 	isStopped     bool
-	// busySince is the time of the last Flush if that returned runs, and otherwise core.Never.
+	// busySince is the time of the last Flush if that returned runs or a long fold, and otherwise core.Never.
 	busySince time.Duration
 }
 
@@ -67,7 +67,7 @@ func (m *Machine) Flush(now time.Duration) (batch *core.Batch, flushAt time.Dura
 	if now < m.drainDeadline {
 		m.Router.RecordBusyTime(max(now-m.busySince, 0))
 		output := m.flushExecutor(now)
-		if m.busySince = core.Never; output.Batch != nil && len(output.Batch.Runs) > 0 {
+		if m.busySince = core.Never; output.Batch != nil && output.Batch.IsOwnerLoad() {
 			m.busySince = now
 		}
 		m.routeAnswers(now, output.Answered...)

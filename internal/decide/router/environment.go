@@ -52,9 +52,11 @@ func findOwnerID(table *tagstorev1.RoutingTable, slot uint64) uint64 {
 }
 
 // exportSnapshot returns nil if item has no state that another member can use.
-func (e *environment) exportSnapshot(item decide.Item) *tagstorev1.StateSnapshot {
-	if snapshot, exists := e.config.Executor.ExportSnapshot(item); exists {
-		return &tagstorev1.StateSnapshot{Key: item.Key, Position: snapshot.Position, Data: snapshot.Data}
+// exportSnapshot returns nil if the state of item is unavailable. isLoaded is false if its events are not all folded.
+func (e *environment) exportSnapshot(item decide.Item) (_ *tagstorev1.StateSnapshot, isLoaded bool) {
+	snapshot, exists := e.config.Executor.ExportSnapshot(item)
+	if !exists {
+		return nil, snapshot.Position != 0
 	}
-	return nil
+	return &tagstorev1.StateSnapshot{Key: item.Key, Position: snapshot.Position, Data: snapshot.Data}, true
 }

@@ -183,7 +183,7 @@ func (h *handover) takeFinalSnapshots(successorID uint64) (snapshots []*tagstore
 			return false
 		}
 		if item := h.lastItems[slot]; item.Fold != nil && byteCount < tagstorev1.MaxSnapshotBytes {
-			snapshot := h.exportSnapshot(item)
+			snapshot, _ := h.exportSnapshot(item)
 			if byteCount += len(snapshot.GetData()); snapshot != nil && len(snapshot.Data) <= tagstorev1.MaxSnapshotBytes {
 				snapshots = append(snapshots, snapshot)
 			}

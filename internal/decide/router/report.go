@@ -137,7 +137,12 @@ func (p *reporter) takeSnapshots() []*tagstorev1.StateSnapshot {
 		return nil
 	}
 	p.lastOwnedItem = decide.Item{}
-	snapshot := p.exportSnapshot(item)
+	snapshot, isLoaded := p.exportSnapshot(item)
+	if !isLoaded {
+		// The member may still be folding the history, which a successor would start again.
+		p.canHandOver = false
+		return nil
+	}
 	p.snapshotTimes[item.Key] = p.now + snapshotInterval + snapshotInterval*time.Duration(len(snapshot.GetData()))/snapshotIntervalBytes
 	if p.canHandOver = item.Fold.IsPortable && len(snapshot.GetData()) <= tagstorev1.MaxSnapshotBytes; snapshot == nil || !p.canHandOver {
 		return nil

@@ -12,7 +12,6 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/decide"
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 // newCuttingBasket is newCuttingPurchase, with a second show in one of four cases.
@@ -76,23 +75,24 @@ func TestNoCommandIsOvertakenBehindFrequentCutsInABurst(t *testing.T) {
 	})
 }
 
-// See journal/bug-decide-stalls-under-load.md.
 func TestNoCommandIsOvertakenBehindUnpredictableCutsInABurst(t *testing.T) {
 	runScenario(t, repeatRoles(allRoles, 3), func(s scenario) {
-		knownbug.Expect(t, "was overtaken by", checkOvertaking(s.runBurstBesideCallers(true)))
+		s.NoError(checkOvertaking(s.runBurstBesideCallers(true)))
 	})
 }
 
 // The history fits into one page, which takes the new owner of the hot show over 5 s to fold.
 func TestSaleWithBasketsAndAHistoryRecoversFromADeploy(t *testing.T) {
-	runScenario(t, repeatRoles(allRoles, 3), func(cluster scenario) {
-		s := deployAfterHistory(cluster)
-		s.requireRecovery(t)
-		for _, call := range s.applications.calls {
-			s.True(call.answer == nil || dcb.GetCode(call.answer.Err) != dcb.CodeOutcomeUnknown, "%v", call)
-		}
-		s.clients.isRunning = false
-	})
+	runScenario(t, repeatRoles(allRoles, 3), func(s scenario) { requireRecoveryFromDeploy(t, s) })
+}
+
+func requireRecoveryFromDeploy(t *testing.T, cluster scenario) {
+	s := deployAfterHistory(cluster)
+	s.requireRecovery(t)
+	for _, call := range s.applications.calls {
+		s.True(call.answer == nil || dcb.GetCode(call.answer.Err) != dcb.CodeOutcomeUnknown, "%v", call)
+	}
+	s.clients.isRunning = false
 }
 
 // deployAfterHistory starts a sale with baskets, gives the hot show a long history, and replaces the processes.

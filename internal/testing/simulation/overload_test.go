@@ -39,21 +39,23 @@ func (s scenario) runSaleAboveCapacity() time.Duration {
 }
 
 func TestIsolatedSaleAboveItsCapacityRefusesTheExcessAtOnce(t *testing.T) {
-	runScenario(t, repeatRoles(allRoles, 3), func(s scenario) {
-		end := s.runSaleAboveCapacity()
-		commitCount, longest := 0, time.Duration(0)
-		for _, call := range s.applications.calls {
-			s.NotNil(call.answer, "%v", call)
-			s.True(call.startedAt < end-finalOverloadDuration || call.endedAt-call.startedAt <= maxFinalOverloadLatency, "%v", call)
-			if call.answer.EventCount == 0 {
-				s.Equal(dcb.CodeOverloaded, dcb.GetCode(call.answer.Err), "%v", call)
-				s.LessOrEqual(call.endedAt-call.startedAt, maxOverloadRefusalLatency, "%v", call)
-			} else if longest = max(longest, call.endedAt-call.startedAt); call.endedAt < end {
-				commitCount++
-			}
+	runScenario(t, repeatRoles(allRoles, 3), func(s scenario) { requireBoundedOverload(t, s) })
+}
+
+func requireBoundedOverload(t *testing.T, s scenario) {
+	end := s.runSaleAboveCapacity()
+	commitCount, longest := 0, time.Duration(0)
+	for _, call := range s.applications.calls {
+		s.NotNil(call.answer, "%v", call)
+		s.True(call.startedAt < end-finalOverloadDuration || call.endedAt-call.startedAt <= maxFinalOverloadLatency, "%v", call)
+		if call.answer.EventCount == 0 {
+			s.Equal(dcb.CodeOverloaded, dcb.GetCode(call.answer.Err), "%v", call)
+			s.LessOrEqual(call.endedAt-call.startedAt, maxOverloadRefusalLatency, "%v", call)
+		} else if longest = max(longest, call.endedAt-call.startedAt); call.endedAt < end {
+			commitCount++
 		}
-		t.Log("commits:", commitCount, "longest wait:", longest)
-		s.LessOrEqual(longest, maxOverloadLatency)
-		s.GreaterOrEqual(commitCount, minCommitRate*int(overloadDuration/time.Second))
-	})
+	}
+	t.Log("commits:", commitCount, "longest wait:", longest)
+	s.LessOrEqual(longest, maxOverloadLatency)
+	s.GreaterOrEqual(commitCount, minCommitRate*int(overloadDuration/time.Second))
 }

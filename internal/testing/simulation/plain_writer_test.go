@@ -46,28 +46,32 @@ func (s *sale) runPlainLoop(a *application, startedAt time.Duration, recordLaten
 }
 
 func TestNoPlainWriterStarvesBesideASale(t *testing.T) {
-	const writerCount, duration, maxLatency = 8, 5 * time.Second, time.Second
-	for _, processCount := range []int{1, 4} {
+	for processCount, failedSeeds := range map[int][]uint64{1: {8, 19}, 4: {3, 33, 39}} {
+		script := func(t *testing.T, s scenario) { requireTurnsOfPlainWriters(t, s, processCount) }
 		t.Run(fmt.Sprint("In", processCount, "Processes"), func(t *testing.T) {
-			runScenario(t, repeatRoles(allRoles, 3), func(cluster scenario) {
-				s := &sale{scenario: cluster, isIsolated: true}
-				s.startSale()
-				s.advanceTime(time.Second)
-				var longest time.Duration
-				for index := range writerCount {
-					a := s.applications.running[index%processCount]
-					a.runStep(func() { s.runPlainLoop(a, s.now, func(latency time.Duration) { longest = max(longest, latency) }) })
-				}
-				for range duration / time.Second {
-					s.GreaterOrEqual(s.measureGoodput(), 90, "goodput of the sale in percent")
-				}
-				s.clients.isRunning = false
-				s.advanceTime(time.Second)
-				t.Log("longest wait:", longest)
-				s.LessOrEqual(longest, maxLatency)
-			})
+			runScenario(t, repeatRoles(allRoles, 3), func(s scenario) { script(t, s) })
 		})
+		t.Run(fmt.Sprint("RegressionSeedsOf", processCount, "Processes"), func(t *testing.T) { runScenarioSeeds(t, script, failedSeeds...) })
 	}
+}
+
+func requireTurnsOfPlainWriters(t *testing.T, cluster scenario, processCount int) {
+	const writerCount, duration, maxLatency = 8, 5 * time.Second, time.Second
+	s := &sale{scenario: cluster, isIsolated: true}
+	s.startSale()
+	s.advanceTime(time.Second)
+	var longest time.Duration
+	for index := range writerCount {
+		a := s.applications.running[index%processCount]
+		a.runStep(func() { s.runPlainLoop(a, s.now, func(latency time.Duration) { longest = max(longest, latency) }) })
+	}
+	for range duration / time.Second {
+		s.GreaterOrEqual(s.measureGoodput(), 90, "goodput of the sale in percent")
+	}
+	s.clients.isRunning = false
+	s.advanceTime(time.Second)
+	t.Log("longest wait:", longest)
+	s.LessOrEqual(longest, maxLatency)
 }
 
 // startSaleWithPlainWriters returns once the plain writers of the first process have all queued for the lock.

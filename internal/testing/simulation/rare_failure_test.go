@@ -5,14 +5,10 @@
 package simulation
 
 import (
-	"errors"
 	"fmt"
 	"testing"
-	"time"
 
-	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/decide/driver"
 	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
@@ -39,37 +35,24 @@ func TestRelaysBoundTheLeadersPeersInEverySeed(t *testing.T) {
 	}))
 }
 
-// See journal/bug-decide-overload-exceeds-latency-bound.md.
-func TestSaleAboveItsCapacityBoundsItsLatencyInEverySeed(t *testing.T) {
-	knownbug.Expect(t, "exceeds the latency limit", findFailingSeed(t, repeatRoles(allRoles, 3), func(s scenario) error {
-		s.waitUntilConverged()
-		end := s.runSaleAboveCapacity()
-		for _, call := range s.applications.calls {
-			s.NotNil(call.answer, "%v", call)
-			limit := maxOverloadLatency
-			if call.startedAt >= end-finalOverloadDuration {
-				limit = maxFinalOverloadLatency
-			}
-			if latency := call.endedAt - call.startedAt; latency > limit {
-				return fmt.Errorf("a wait of %v exceeds the latency limit %v", latency, limit)
-			}
-		}
-		return nil
-	}))
+// runScenarioSeeds is runScenario for seeds that have failed before.
+func runScenarioSeeds(t *testing.T, script func(*testing.T, scenario), seeds ...uint64) {
+	t.Parallel()
+	for _, seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s := newScenario(t, seed, repeatRoles(allRoles, 3))
+			s.NoError(s.runScript(func() {
+				s.waitUntilConverged()
+				script(t, s)
+			}).Err)
+		})
+	}
 }
 
-// See journal/bug-decide-long-fold-blocks-owner.md.
+func TestSaleAboveItsCapacityBoundsItsLatencyInEverySeed(t *testing.T) {
+	runScenarioSeeds(t, requireBoundedOverload, 12, 21, 29, 39, 46, 53, 67)
+}
+
 func TestDeployAfterAHistoryFailsNoCommandInEverySeed(t *testing.T) {
-	knownbug.Expect(t, driver.ErrClosed.Error(), findFailingSeed(t, repeatRoles(allRoles, 3), func(cluster scenario) error {
-		cluster.waitUntilConverged()
-		s := deployAfterHistory(cluster)
-		s.advanceTime(3 * time.Second)
-		s.clients.isRunning = false
-		for _, call := range s.applications.calls {
-			if call.answer != nil && errors.Is(call.answer.Err, driver.ErrClosed) && dcb.GetCode(call.answer.Err) == dcb.CodeOutcomeUnknown {
-				return call.answer.Err
-			}
-		}
-		return nil
-	}))
+	runScenarioSeeds(t, requireRecoveryFromDeploy, 2, 3, 4, 6, 13, 17, 21, 23, 45)
 }
