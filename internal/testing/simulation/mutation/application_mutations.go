@@ -56,7 +56,7 @@ var applicationMutations = []mutation{
 	{"resend: unknown outcome is remembered", "runtime/resend/resend.go", "c.isInDoubt = c.isInDoubt || ", "c.isInDoubt = "},
 	{"resend: unanswered append is in doubt", "runtime/resend/resend.go", "if c.IsAppend {", "if false {"},
 	{"resend: aborted send is in doubt", "runtime/resend/resend.go", "case c.isInFlight:", "case false:"},
-	{"resend: chain member is sent once", "runtime/resend/resend.go", " && !c.IsChained", ""},
+	{"resend: chain member is sent once", "runtime/resend/resend.go", "IsTransient() && !c.IsChained", "IsTransient()"},
 	{"resend: earlier call keeps its token", "runtime/resend/fence.go", "callAge < failure.FenceAge", "true"},
 
 	{"subscription: resumed stream starts at the cursor", "runtime/resend/subscription.go", "= update.Position, false, update.Position", "= s.Request.After, false, update.Position"},
