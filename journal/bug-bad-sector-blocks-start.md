@@ -13,7 +13,7 @@ A bad sector in `identity.json` or `sequencer/peers` did the same.
 |---|---|
 | The copy of the last segment | After a device error the file is kept, and only blocks that differ from the device are rewritten. A block whose read fails is not cached, so it cannot be unsynced |
 | The scan for frames | [Passes over the block](bug-bad-sector-hides-segment.md) |
-| The replay and the checkpoint | Repeat the read for 60 s, as a running node does, and then treat it like a failed checksum |
+| The replay, its patch files and the checkpoint | Repeat the read for 60 s, as a running node does, and then treat it like a failed checksum |
 | `identity.json` | The intact copy replaces an unreadable one. Without an intact one the start stops |
 | `sequencer/peers` | The sequencer's scrub reads it, and rewrites it from memory |
 
@@ -21,11 +21,9 @@ Rejected without a prototype: a copy of the segment with zeros for the block. It
 
 **Tests.** `TestPatchedUnreadableBlockLosesNothingAtAStart`, `TestReplaySkipsNoBlockWhoseFailureIsUnconfirmed`, `TestStartWithAnUnreadableBlockMakesTheOtherBlocksDurable`,
 `TestStartOutlastsADeviceErrorThatEndsBeforeTheTimeout`, `TestStartTreatsAPermanentDeviceErrorAsDamage`, `TestOnlyCopySurvivesAStartThatCouldNotReadIt`,
-`TestUnreadableIdentityIsReplacedOnlyFromAnIntactCopy`, `TestUnreadablePeersFileIsReplacedFromMemory`. The tester's three cases pass on ext4.
+`TestUnreadablePatchFileDoesNotPreventAStart`, `TestUnreadableIdentityIsReplacedOnlyFromAnIntactCopy`, `TestUnreadablePeersFileIsReplacedFromMemory`. The tester's three cases pass on ext4.
 The first version waited twice on a real node, once more for the frame that ends in the block.
 
 **Cost.** A start that needs an unrepaired block waits for 60 s. It waits again for each further block, and for each partition that needs an unreadable record from before the replay's start.
-After a restart, the status does not name a block that nothing needs.
-
-**Open.** An unreadable patch file of the last or of a replayed segment still stops each start (`TestUnreadablePatchFileDoesNotPreventAStart`, expected to fail). That takes a second fault in a segment that was already repaired.
-No fix was tried: ignoring the file would let the next repair overwrite it. A sequencer file that becomes unreadable while its node is down also stops the start, and counts as the loss of that disk.
+More than 1 MiB of unreadable blocks in the last segment still stops the start.
+After a restart, the status does not name a block that nothing needs. A sequencer file that becomes unreadable while its node is down also stops the start, and counts as the loss of that disk.

@@ -34,7 +34,7 @@ func (l *Log) openForReplay(target *segment, start uint64) (*segmentFile, error)
 	if confirmFailure == nil {
 		confirmFailure = func(read func() error) (bool, error) { return false, read() }
 	}
-	file, err := l.segments.openFile(target.base, target.suffix)
+	file, err := l.segments.openForStart(target, confirmFailure)
 	if err != nil {
 		return nil, err
 	}

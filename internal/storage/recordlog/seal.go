@@ -25,7 +25,7 @@ func (s *segmentSet) sealSegment(last *segment) (end uint64, err error) {
 	if err = makeDurable(s.fs, s.getPath(last.base, last.suffix)); err != nil {
 		return 0, err
 	}
-	opened, err := s.openFile(last.base, last.suffix)
+	opened, err := s.openForStart(last, confirmFirstFailure)
 	if err != nil {
 		return 0, err
 	}

@@ -64,6 +64,27 @@ func (s *segmentSet) openFileIn(fs vfs.FS, base uint64, suffix string, frameOffs
 	if err != nil {
 		return nil, err
 	}
+	opened, err := s.openUnpatchedFile(fs, base, suffix, frameOffsets, unlocated, options...)
+	if err == nil {
+		opened.patches = patches
+	}
+	return opened, err
+}
+
+// openForStart is openFile without the patches if confirmFailure finds them permanently unreadable.
+// A repair never uses its result, and so never overwrites them.
+func (s *segmentSet) openForStart(target *segment, confirmFailure func(read func() error) (bool, error)) (opened *segmentFile, err error) {
+	isPermanent, err := confirmFailure(func() (err error) {
+		opened, err = s.openFile(target.base, target.suffix)
+		return err
+	})
+	if isPermanent {
+		return s.openUnpatchedFile(s.fs, target.base, target.suffix, nil, nil)
+	}
+	return opened, err
+}
+
+func (s *segmentSet) openUnpatchedFile(fs vfs.FS, base uint64, suffix string, frameOffsets *blockOffsets, unlocated *unlocatedFrames, options ...vfs.OpenOption) (*segmentFile, error) {
 	file, err := fs.Open(s.getPath(base, suffix), options...)
 	if err != nil {
 		return nil, err
@@ -78,7 +99,7 @@ func (s *segmentSet) openFileIn(fs vfs.FS, base uint64, suffix string, frameOffs
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	opened := &segmentFile{file: file, suffix: suffix, content: file, storedBytes: info.Size(), contentBytes: info.Size(), patches: patches}
+	opened := &segmentFile{file: file, suffix: suffix, content: file, storedBytes: info.Size(), contentBytes: info.Size()}
 	opened.referenceCount.Store(1)
 	switch suffix {
 	case compactSuffix:

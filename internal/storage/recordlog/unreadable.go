@@ -105,12 +105,18 @@ type unlocatedRange struct {
 	blockOffsets []int64
 }
 
+// confirmFirstFailure is a Config.ConfirmDeviceFailure that does not wait.
+func confirmFirstFailure(read func() error) (isPermanent bool, err error) {
+	err = read()
+	return durablefs.IsDeviceError(err), err
+}
+
 // newImmediateSkippingReader skips a block at its first failure. Its user must not take that block for damage.
 func newImmediateSkippingReader(file io.ReaderAt) *skippingReader {
 	reader := &skippingReader{source: file, skipped: map[int64]bool{}}
 	reader.confirmFailure = func(read func() error) (bool, error) {
-		err := read()
-		return durablefs.IsDeviceError(err) && len(reader.skipped) < maxUnreadableBlocks, err
+		isPermanent, err := confirmFirstFailure(read)
+		return isPermanent && len(reader.skipped) < maxUnreadableBlocks, err
 	}
 	return reader
 }

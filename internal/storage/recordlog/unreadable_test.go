@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/storage/durablefs"
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 	"github.com/wildgate/tagstore/internal/testing/simulation/disk"
 )
 
@@ -60,11 +59,6 @@ func (c *unreadableCase) openLog(t *testing.T) *Log {
 	log, err := Open(c.config, 0)
 	require.NoError(t, err)
 	return log
-}
-
-func confirmFirstFailure(read func() error) (isPermanent bool, err error) {
-	err = read()
-	return durablefs.IsDeviceError(err), err
 }
 
 func TestUnreadableBlockFailsOnlyItsEntriesUntilItIsReadableAgain(t *testing.T) {
@@ -119,7 +113,9 @@ func TestReplaySkipsNoBlockWhoseFailureIsUnconfirmed(t *testing.T) {
 			require.ErrorIs(t, c.openLog(t).Replay(from, func(Entry) {}), syscall.EIO)
 		}
 		c.config.ConfirmDeviceFailure = func(read func() error) (bool, error) {
-			require.ErrorIs(t, read(), syscall.EIO)
+			if err := read(); !durablefs.IsDeviceError(err) {
+				return false, err
+			}
 			c.fs.Path = ""
 			return false, read()
 		}
@@ -169,8 +165,10 @@ func TestUnreadablePatchFileDoesNotPreventAStart(t *testing.T) {
 	require.NoError(t, writeLog(log))
 	requireRepaired(t, log, patched)
 	fs.Path = log.segments.getPath(log.activeSegment, patchSuffix)
-	config := log.config
-	config.ConfirmDeviceFailure = confirmFirstFailure
-	_, err := Open(config, 0)
-	knownbug.Expect(t, ".patch: "+syscall.EIO.Error(), err)
+	log = openLog(t, fs, "/", 0)
+	require.ErrorIs(t, log.Replay(0, func(Entry) {}), syscall.EIO)
+	log.config.ConfirmDeviceFailure = confirmFirstFailure
+	require.Equal(t, []Entry{patched}, replayLog(t, log, 0))
+	_, err := log.Repair(patched)
+	require.ErrorIs(t, err, syscall.EIO, "a repair must not overwrite the unreadable patches")
 }
