@@ -19,6 +19,8 @@ A limit for any route with 64 commands refused the fixed callers of `NoChains` o
 Failing commands that have waited too long would refuse the bursts that the manual allows.
 
 **Tests.** `TestIsolatedSaleAboveItsCapacityRefusesTheExcessAtOnce` in the simulator, at twice the capacity: commands wait at most 5 s at the onset, and 2 s later on.
+That test had eight processes until `9d1c83f` reduced them to three, as a reviewer (a model) found. With eight, the longest wait is at least 8.7 s in 6 of 6 seeds.
+`TestSaleAboveItsCapacityBoundsItsLatencyWithEightProcesses` restores that workload, as an expected failure.
 `TestExpiredLockRequestIsRepeatedWithoutARelease` in `internal/decide`, and `TestRepeatedLockRequestKeepsThePositionOfAnExpiredOne` in `internal/cluster/gateway`.
 `TestSetKeepsItsLocksWhileAQueueAdvances` in `internal/cluster/contention`, and `TestLongChainThatWaitsForItsLockReadsAndRefusesNewCommands` in `internal/decide`.
 

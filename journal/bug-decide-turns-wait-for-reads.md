@@ -31,6 +31,9 @@ This is the state before [the fix of congestion](bug-decide-congestion.md), whic
 **Mutable states** do not recover at this load (`TestIsolatedSaleWithMutableStatesRecoversAtTheLoadOfTrustingPeers`). Each process folds every event into two copies,
 and the simulated decider often loses one and folds the log again. Deferring the second copy during a turn did not help in 3 of 3 seeds.
 
+**Baskets** miss the limit at this load without a fault, also with value states, as a reviewer (a model) found. In 6 seeds, 44% to 71% of the buyers had an answer within 250 ms, instead of 90%
+(`TestIsolatedSaleWithBasketsKeepsTheGoodputOfTrustingPeers`).
+
 **The on-sale of 80,000/s** still collapses before its outage. On a nearly idle machine it kept its rate for 3 s, with a pass of 1 s. Then conflicts on promo codes
 cut most turns, while the sets of locks grew from 10 to 1,000 and a pass to 6 s. A set keeps its promo codes for a whole pass, and an append ignores locks after 1 s, which is the probable cause.
 

@@ -7,11 +7,11 @@ The manual recommends that pair as the key of an effect outside the store.
 
 **Cause.** Timestamps never decrease, so they stay constant until the clock has caught up. The restored cluster inherited that constant.
 
-**Fix.** A restore or recovery advances the timestamp by 1 µs.
+**Fix.** A recovery, or a restore that forks the history, advances the timestamp by 1 µs. A plain import must not, or its events get the timestamp of a later restore.
 
 **Still open.** Two restores of one backup within that hour both get the next microsecond. Both start from the same bytes, and neither knows what the other has chosen.
 A random step would only make the repetition rarer, and would move the timestamps further ahead.
 
-**Tests.** `TestRestoredClusterRepeatsNoTimestampThatIsAheadOfItsClock`, and `TestTwoRestoresOfOneBackupAheadOfTheClockRepeatNoTimestamp` as an expected failure. The recovery has no test.
+**Tests.** `TestRestoredClusterRepeatsNoTimestampOfALostImport`, `TestRestoredClusterRepeatsNoTimestampThatIsAheadOfItsClock`, and `TestTwoRestoresOfOneBackupAheadOfTheClockRepeatNoTimestamp` as an expected failure. The recovery has no test.
 
 **Cost.** None.

@@ -149,7 +149,7 @@ test("decisions without events do not copy a large initial state", async (contex
   const registration = client.register({
     name: "initial",
     folds: { seatMap },
-    query: (seat: number) => [seatMap.select(`initial:${seat}`)],
+    query: (seat: number) => [seatMap.select(`initial:${seat % 10}`)],
     decide(seat, [seats]) {
       if (!types.isProxy(seats)) seenSeats.add(seats);
       return { events: seat > 0 ? [] : [{ type: "Sold", tags: ["initial:0"], data: 0 }], result: seats[0] };
@@ -160,4 +160,8 @@ test("decisions without events do not copy a large initial state", async (contex
   // The other one is the twin that all items without events share.
   assert.ok(seenSeats.size <= 2 && seenSeats.has(seatMap.initialState));
   assert.equal((await handle.decide(0)).result, true);
+  // Command 10 reads the resident state of item 0, and has no events.
+  seenSeats.clear();
+  for (let index = 0; index < 10; index++) assert.equal((await handle.decide(10)).result, true);
+  assert.equal(seenSeats.size, 1, "expected only the twin of the resident state, and no copy");
 });

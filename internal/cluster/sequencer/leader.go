@@ -191,7 +191,9 @@ func (l *leader) proposeRestoreChange(change *protocol.RestoreChange) {
 	changed := l.clusterMap.ApplyRestoreChange(change, l.nextIndex, l.window.Head())
 	if changed != l.clusterMap && !l.isOverloaded() {
 		l.clusterMap, l.open.restoreChange = changed, change
-		l.open.timestamp = l.state.getForkTimestamp()
+		if change.InheritsPositions {
+			l.open.timestamp = l.state.getForkTimestamp()
+		}
 		l.proposeCommand()
 	}
 }

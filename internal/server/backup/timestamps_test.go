@@ -45,3 +45,9 @@ func TestTwoRestoresOfOneBackupAheadOfTheClockRepeatNoTimestamp(t *testing.T) {
 	_, path := writeBackupAheadOfTheClock(t)
 	knownbug.Expect(t, "both histories have position 3", checkNextTimestampsDiffer(t, startRestoredStore(t, path), startRestoredStore(t, path)))
 }
+
+func TestRestoredClusterRepeatsNoTimestampOfALostImport(t *testing.T) {
+	source, path := writeBackupAheadOfTheClock(t)
+	requireImport(t, source, `{"type":"Sold"}`, ImportOptions{}, Summary{EventCount: 1, Position: 3})
+	require.NoError(t, checkNextTimestampsDiffer(t, source, startRestoredStore(t, path)))
+}

@@ -119,6 +119,7 @@ func (c *secureCluster) serveCounterAt(nodeIndex int) (workerID string, ended ch
 					"":             fmt.Sprintf(`{"states":["%d"]}`, count+len(step.Events)),
 					"valid":        fmt.Sprintf(`{%s,"result":%d,"states":["%[2]d"]}`, events, count+1),
 					"nullMetadata": `{"events":[{"type":"Counted","tags":["a"],"metadata":{"promo":null}}],"states":["1"]}`,
+					"refusal":      `{"result":"refused","states":[null]}`,
 					"missingState": `{` + events + `,"states":[null]}`,
 					"surplusState": `{"states":["7"]}`,
 					"noStates":     `{` + events + `}`,
@@ -174,12 +175,7 @@ func TestCommandFindsAnotherWorkerAfterOneHasClosed(t *testing.T) {
 	closedID, _ := c.serveCounterAt(0)
 	require.Contains(t, c.sendPost(2, workerSecret, "/v1/deciders/count", `{"command":"valid"}`), `"result":1`)
 	c.serveCounterAt(1)
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodDelete, "https://"+c.nodes[0].Info().HTTPAddress+"/v1/workers/"+closedID, nil)
-	require.NoError(t, err)
-	request.Header.Set("Authorization", "Bearer "+workerSecret)
-	response, err := c.client.Do(request)
-	require.NoError(t, err)
-	require.NoError(t, response.Body.Close())
+	require.NoError(t, c.closeWorker(closedID))
 	require.Contains(t, c.sendPost(2, workerSecret, "/v1/deciders/count", `{"command":"valid"}`), `"result":2`)
 }
 
@@ -195,4 +191,49 @@ func TestFirstCommandsOfASlowBurstCommit(t *testing.T) {
 	require.Eventually(t, func() bool {
 		return strings.Contains(c.sendPost(0, workerSecret, "/v1/read", `{}`), `"position":20,`)
 	}, 25*time.Second, testPollInterval)
+}
+
+func (c *secureCluster) closeWorker(workerID string) error {
+	request, _ := http.NewRequestWithContext(c.t.Context(), http.MethodDelete, "https://"+c.nodes[0].Info().HTTPAddress+"/v1/workers/"+workerID, nil)
+	request.Header.Set("Authorization", "Bearer "+workerSecret)
+	response, err := c.client.Do(request)
+	if err != nil {
+		return err
+	}
+	return response.Body.Close()
+}
+
+func TestCommandOfAClosingWorkerDoesNotCommitAfterARefusalOfItsKey(t *testing.T) {
+	c := startSecureCluster(t)
+	response := c.openPost(0, workerSecret, "/v1/workers", `{"decider":"count","folds":{"counter":{"types":["Counted"]}}}`)
+	defer response.Close()
+	messages := json.NewDecoder(response)
+	var first struct{ WorkerID string }
+	require.NoError(t, messages.Decode(&first))
+	receiveTask := func() (replyPath string) {
+		var task struct{ TaskID int }
+		for task.TaskID == 0 {
+			require.NoError(t, messages.Decode(&task))
+		}
+		return fmt.Sprintf("/v1/workers/%s/tasks/%d", first.WorkerID, task.TaskID)
+	}
+	// The close waits for this command, whose decision gets no reply.
+	go c.sendPost(0, workerSecret, "/v1/deciders/count", `{"command":"valid"}`)
+	c.sendPost(0, workerSecret, receiveTask(), `{"items":[{"fold":"counter","tags":["b"]}]}`)
+	receiveTask()
+	answers, closeErrors := make(chan string, 1), make(chan error, 1)
+	go func() {
+		answers <- c.sendPost(0, workerSecret, "/v1/deciders/count", `{"command":"valid","idempotencyKey":"order"}`)
+	}()
+	queryReplyPath := receiveTask()
+	go func() { closeErrors <- c.closeWorker(first.WorkerID) }()
+	require.Eventually(t, func() bool {
+		return strings.Contains(c.sendPost(0, workerSecret, "/v1/deciders/count", `{}`), "no worker")
+	}, testTimeout, testPollInterval)
+
+	c.serveCounterAt(1)
+	require.Contains(t, c.sendPost(1, workerSecret, "/v1/deciders/count", `{"command":"refusal","idempotencyKey":"order"}`), `"result":"refused"`)
+	c.sendPost(0, workerSecret, queryReplyPath, `{"items":[{"fold":"counter","tags":["a"]}]}`)
+	require.Contains(t, <-answers, `"unavailable"`)
+	require.NoError(t, <-closeErrors)
 }

@@ -176,6 +176,10 @@ func (s *session) handleCommand(writer http.ResponseWriter, request *http.Reques
 	if err == nil {
 		err = s.submitCall(c, decoded, line, c.command.FenceToken)
 	}
+	if errors.Is(err, errWorkerClosed) && !decoded.IsNewKey {
+		// Another worker would begin a new call, which no refusal of the key since BeginCall stops.
+		return dcb.Errorf(dcb.CodeUnavailable, "the worker closed during the query of the command")
+	}
 	if err != nil {
 		return err
 	}

@@ -45,10 +45,19 @@ func TestIsolatedSaleRecoversWhileTheLoadContinues(t *testing.T) {
 			defer s.findHotOwner().pauseProcess()()
 			s.advanceTime(2 * time.Second)
 		},
+		"SlowProcess": func(s *sale) { s.findHotOwner().runCost *= 3 },
+		"GatewayPause": func(s *sale) {
+			defer s.findHotOwner().client.current.gateway.pauseProcess()()
+			s.advanceTime(2 * time.Second)
+		},
+		"Deploy": func(s *sale) { s.replaceProcesses(s.newDecider("sales", "2")) },
 		"Burst": func(s *sale) {
+			firstIndex := len(s.applications.calls)
 			for range time.Second / saleArrivalInterval * 2 {
 				s.submitPurchase(drawElement(s.random, s.applications.running...))
 			}
+			s.burst = s.applications.calls[firstIndex:]
+			s.NotEmpty(s.burst)
 		},
 		"Restart": func(s *sale) { s.replaceProcesses(s.applications.deciders[0]) },
 	} {
@@ -60,6 +69,9 @@ func TestIsolatedSaleRecoversWhileTheLoadContinues(t *testing.T) {
 				s.GreaterOrEqual(s.measureGoodput(), 90, "goodput in percent before the disturbance")
 				disturb(s)
 				s.requireRecovery(t)
+				for _, call := range s.burst {
+					s.True(call.answer != nil && call.answer.EventCount > 0, "%v", call)
+				}
 				s.clients.isRunning = false
 			})
 		})
@@ -87,5 +99,22 @@ func TestIsolatedSaleRecoversFromAnOutageAtTheLoadOfTrustingPeers(t *testing.T) 
 func TestIsolatedSaleWithMutableStatesRecoversAtTheLoadOfTrustingPeers(t *testing.T) {
 	runScenario(t, repeatRoles(allRoles, 3), func(s scenario) {
 		knownbug.Expect(t, "no recovery", measureRecoveryOnSlowProcessors(s, isMutableState))
+	})
+}
+
+// Trusting processes pass this load in DeployWithBaskets. See journal/bug-decide-turns-wait-for-reads.md.
+func TestIsolatedSaleWithBasketsKeepsTheGoodputOfTrustingPeers(t *testing.T) {
+	runScenario(t, repeatRoles(allRoles, 3), func(cluster scenario) {
+		s := &sale{scenario: cluster, isIsolated: true, hasSlowProcessors: true, hasBaskets: true}
+		s.startSale()
+		fold := &s.applications.deciders[0].folds[salesFold]
+		fold.IsMutable, fold.HasExactEquality = nil, true
+		s.advanceTime(time.Second)
+		var err error
+		if percent := s.measureGoodput(); percent < 90 {
+			err = fmt.Errorf("the goodput without a disturbance is %d%%; expected at least 90%%", percent)
+		}
+		s.clients.isRunning = false
+		knownbug.Expect(t, "the goodput without a disturbance", err)
 	})
 }

@@ -5,11 +5,13 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/decide"
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 const (
@@ -21,10 +23,10 @@ const (
 )
 
 // runSaleAboveCapacity returns the time of the last arrival, maxOverloadLatency later.
-func (s scenario) runSaleAboveCapacity() time.Duration {
+func (s scenario) runSaleAboveCapacity(processCount int) time.Duration {
 	s.clients.isRunning = true
 	s.startProcesses(applicationSettings{
-		processCount: 3, deciderCount: 1, ownerCount: 16, showCount: 1, executor: decide.Config{CacheItemCount: 1000, MaxRunCount: 16},
+		processCount: processCount, deciderCount: 1, ownerCount: 16, showCount: 1, executor: decide.Config{CacheItemCount: 1000, MaxRunCount: 16},
 		retryTimeout: 10 * time.Second, runCost: overloadRunCost, eventCost: overloadRunCost / 16, isUniform: true, isIsolated: true, shapePercents: make([]int, len(commandShapes)),
 	})
 	end := s.now + overloadDuration
@@ -42,8 +44,28 @@ func TestIsolatedSaleAboveItsCapacityRefusesTheExcessAtOnce(t *testing.T) {
 	runScenario(t, repeatRoles(allRoles, 3), func(s scenario) { requireBoundedOverload(t, s) })
 }
 
+// See journal/bug-decide-overload-by-default.md.
+func TestSaleAboveItsCapacityBoundsItsLatencyWithEightProcesses(t *testing.T) {
+	runScenario(t, repeatRoles(allRoles, 3), func(s scenario) {
+		s.runSaleAboveCapacity(8)
+		var longest time.Duration
+		for _, call := range s.applications.calls {
+			endedAt := s.now
+			if call.answer != nil {
+				endedAt = call.endedAt
+			}
+			longest = max(longest, endedAt-call.startedAt)
+		}
+		var err error
+		if longest > maxOverloadLatency {
+			err = fmt.Errorf("a wait of %v exceeds maxOverloadLatency %v", longest, maxOverloadLatency)
+		}
+		knownbug.Expect(t, "exceeds maxOverloadLatency", err)
+	})
+}
+
 func requireBoundedOverload(t *testing.T, s scenario) {
-	end := s.runSaleAboveCapacity()
+	end := s.runSaleAboveCapacity(3)
 	commitCount, longest := 0, time.Duration(0)
 	for _, call := range s.applications.calls {
 		s.NotNil(call.answer, "%v", call)
