@@ -36,9 +36,15 @@ one-node cluster that restarts. That one must serve, so no protocol can stop thi
 Refusing to grow until `join` is set was rejected: it stops the released procedure for adding a node, needs a restart of the only node, and helps no cluster that has grown.
 `TestOnlyVoterWithoutSeedsOrContactDoesNotLeadOnAnOldDisk` is the expected failure.
 
-Two narrower cases remain on paper. A seed that the old map has declared dead, or lists without the sequencer role, is not awaited once another member has answered, because an abandoned growth
-or a retired gateway would otherwise block every restart. And the log of a learner with a pending promotion sets no floor, because nobody could be elected with it; it can be the second
-holder of an entry only while the promotion from an even number of voters commits.
+Two narrower cases are open. A developer (a model) reproduced both in the sequencer's test cluster, not on real processes. Their expected failures are in
+`internal/cluster/sequencer/roster_limits_test.go`, each with a control that passes.
+
+- **A seed that is not awaited.** A seed that the old map has declared dead, or lists without the sequencer role, is not awaited once another member has answered, because an abandoned growth
+  or a retired gateway would otherwise block every restart. If that member missed the growth too, the old disk serves head 2 instead of 5, although `join` names every later voter.
+  The test is `TestOnlyVoterAwaitsEverySeedAfterAStaleConfirmation`. In its control, the member has the current map.
+- **A learner's log.** The log of a learner with a pending promotion sets no floor, because nobody could be elected with it. When two voters become three, the leader and the learner alone can commit an
+  entry that the learner stored before the promotion committed. After a power loss at that moment, with an empty or old disk on the leader, the cluster serves head 1 instead of 2, although all three nodes run.
+  The test is `TestCommitOnALearnerWithAPendingPromotionSurvivesALostDisk`. In its control, the learner has stored the promotion's commit.
 
 ## Tests
 

@@ -15,15 +15,26 @@ import (
 	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
-// replaceVoter drains voter in favor of a new node on the same machine.
-func (c *testCluster) replaceVoter(voter *testNode) (successor *testNode) {
+// addSuccessor registers a new node on the machine of voter. It gets no vote until voter is drained.
+func (c *testCluster) addSuccessor(voter *testNode) (successor *testNode) {
 	leader, _ := c.waitForLeader()
 	successor = c.addNode()
 	info := buildNodeInfo(successor.id)
 	info.Machine = string(voter.id)
 	leader.Step(protocol.Address{Node: successor.id}, &protocol.Register{Info: info, Nonce: 1, MapVersion: leader.roster.Version})
 	c.runFor(100 * time.Millisecond)
+	return successor
+}
+
+func (c *testCluster) drainVoter(voter *testNode) {
+	leader, _ := c.waitForLeader()
 	leader.Step(clientAddress, &protocol.Drain{Node: voter.id})
+}
+
+// replaceVoter drains voter in favor of a new node on the same machine.
+func (c *testCluster) replaceVoter(voter *testNode) (successor *testNode) {
+	successor = c.addSuccessor(voter)
+	c.drainVoter(voter)
 	return successor
 }
 
@@ -65,13 +76,19 @@ func TestRemovedVoterDoesNotVouchForAnEmptiedOne(t *testing.T) {
 // After a power loss, they start beside an old copy of the third. It returns an error if those three elect a leader.
 func restartFormerVoters(t *testing.T, prepare func(former *testNode, clusterMap *protocol.ClusterMap)) error {
 	c := startCluster(t, 3, Config{})
-	first, formerVoters := c.waitForLeader()
+	return c.restartReplacedVoters(c.replaceVoter, prepare)
+}
+
+// restartReplacedVoters is restartFormerVoters on a running cluster. replaceVoter starts a drain and returns the successor.
+func (c *testCluster) restartReplacedVoters(replaceVoter func(*testNode) *testNode, prepare func(former *testNode, clusterMap *protocol.ClusterMap)) error {
+	first, others := c.waitForLeader()
+	formerVoters := slices.DeleteFunc(others, func(node *testNode) bool { return !node.isInRoster() })
 	oldDisk := first.copyDisk()
 	var successors []*testNode
 	var configs []Config
 	for index, former := range formerVoters {
 		former.cutPower()
-		successors = append(successors, c.replaceVoter(former))
+		successors = append(successors, replaceVoter(former))
 		c.waitForRemoval(former)
 		c.startNode(former, []*vfs.MemFS{former.fs, vfs.NewCrashableMem()}[index])
 		prepare(former, first.state.clusterMap)
