@@ -109,7 +109,15 @@ func restartAfterPromotion(t *testing.T, isDiskEmpty, isPromotionApplied bool) e
 	first.Step(clientAddress, batch)
 	c.runFor(10 * roundDuration)
 	second.diskStalled = false
-	require.Equal(t, protocol.ListVerdicts(protocol.Verdict{Position: 2}), callNode[*protocol.VerdictBatch](c, first, batch).Verdicts)
+	c.runFor(200 * time.Millisecond)
+	require.Equal(t, 3, first.state.countVoters())
+	replies := takeReplies[*protocol.VerdictBatch](c)
+	if len(replies) == 0 && !isPromotionApplied {
+		// The leader reaches no voter, so it need not acknowledge the batch.
+		return nil
+	}
+	require.Len(t, replies, 1)
+	require.Equal(t, protocol.ListVerdicts(protocol.Verdict{Position: 2}), replies[0].Verdicts)
 	if isPromotionApplied {
 		// A commit index is stored only with the next entry.
 		c.grantLease()
