@@ -2,9 +2,12 @@ package client
 
 import (
 	"context"
+	"time"
 
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/wildgate/tagstore/dcb"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -13,20 +16,26 @@ import (
 
 // resendLongAppend reports whether failure is that refusal, and it has sent failed again as a unary call.
 func (c *Client) resendLongAppend(s *session, failed *call, failure *tagstorev1.Error) bool {
+	if time.Now().After(failed.deadline) {
+		return false
+	}
 	var batch tagstorev1.PipelineRequest
 	if failed.isFinished || c.config.DisableRetries || !failed.sends.NeedsUnaryCall(failure.GetMessage()) || batch.UnmarshalVT(failed.encoded) != nil {
 		return false
 	}
 	c.delayed[failed] = struct{}{}
-	go c.sendUnaryAppend(s.connection, failed, batch.Calls[0].Append)
+	go c.sendUnaryAppend(s.connection, failed, batch.Calls[0])
 	return true
 }
 
-func (c *Client) sendUnaryAppend(shared *connection, sent *call, request *tagstorev1.AppendRequest) {
+func (c *Client) sendUnaryAppend(shared *connection, sent *call, message *tagstorev1.PipelineCall) {
 	ctx, cancel := context.WithCancel(sent.ctx)
 	defer cancel()
 	defer context.AfterFunc(c.ctx, cancel)()
-	response, err := tagstorev1.NewEventStoreClient(shared).Append(ctx, request)
+	if message.PositionOrigin == tagstorev1.PositionOrigin_POSITION_ORIGIN_UNKNOWN {
+		ctx = metadata.AppendToOutgoingContext(ctx, dcb.BarePositionsHeader, "true")
+	}
+	response, err := tagstorev1.NewEventStoreClient(shared).Append(ctx, message.Append)
 	c.updateCalls(func(completed *completions) {
 		delete(c.delayed, sent)
 		result := &tagstorev1.PipelineResult{Append: response}

@@ -40,6 +40,32 @@ func TestAppendWithLongChecksIsResentAsAUnaryCall(t *testing.T) {
 	require.Equal(t, dcb.CodeConflict, dcb.GetCode(err))
 }
 
+// barePositionLane reports the BarePosition of each append.
+type barePositionLane struct {
+	backend.Backend
+	barePositions chan uint64
+}
+
+func (l barePositionLane) SubmitAppends(calls []backend.AppendCall) {
+	for _, call := range calls {
+		l.barePositions <- call.BarePosition
+	}
+	l.Backend.SubmitAppends(calls)
+}
+
+// A restore may end during the first send, and only BarePosition then refuses a position of the lost history.
+func TestUnaryAppendKeepsThePositionOrigin(t *testing.T) {
+	for clusterID, expected := range map[string]uint64{"": 5, "00000000000000a1": 0} {
+		lane := barePositionLane{new(apitest.Store).NewLane(), make(chan uint64, 1)}
+		server := apitest.StartServer(t, longCheckLane{lane}, api.Config{GetStatus: func() dcb.Status { return dcb.Status{ClusterID: "00000000000000a1"} }})
+		request := apitest.NewAppend(1)
+		request.Condition = &dcb.AppendCondition{After: 5}
+		_, err := apitest.Connect(t, client.Config{ClusterID: clusterID}, server.GRPCAddress).Append(t.Context(), *request)
+		require.NoError(t, err)
+		require.Equal(t, expected, <-lane.barePositions)
+	}
+}
+
 func TestInterruptedUnaryAppendHasAnUnknownOutcome(t *testing.T) {
 	for name, interrupt := range map[string]func(*apitest.Server, context.CancelFunc){
 		"cancellation": func(_ *apitest.Server, cancel context.CancelFunc) { cancel() },
@@ -60,4 +86,25 @@ func TestInterruptedUnaryAppendHasAnUnknownOutcome(t *testing.T) {
 			require.Equal(t, dcb.CodeOutcomeUnknown, dcb.GetCode(err))
 		})
 	}
+}
+
+// delayedLane submits appends after delay.
+type delayedLane struct {
+	backend.Backend
+	delay time.Duration
+}
+
+func (l delayedLane) SubmitAppends(calls []backend.AppendCall) {
+	for _, call := range calls {
+		time.AfterFunc(l.delay, func() { l.Backend.SubmitAppends([]backend.AppendCall{call}) })
+	}
+}
+
+func TestNoUnaryAppendIsSentAfterRetryTimeout(t *testing.T) {
+	const retryTimeout = 200 * time.Millisecond
+	var store apitest.Store
+	server := apitest.StartServer(t, delayedLane{longCheckLane{store.NewLane()}, retryTimeout}, api.Config{})
+	_, err := apitest.Connect(t, client.Config{RetryTimeout: retryTimeout}, server.GRPCAddress).Append(t.Context(), *apitest.NewAppend(1))
+	require.Error(t, err)
+	require.Empty(t, store.GetEvents())
 }

@@ -16,4 +16,4 @@ The second let the deferrals of fetches overtake a reply that was still being re
 
 **Tests.** `TestLargeRecordsCrossASlowLinkAtItsRate` and `TestLargeRecordsArriveAlthoughEachReplyIsLate`.
 
-**Cost.** Five fields in wire version 10. A record above the range size needs one more round trip, and a copy transfers such records one at a time. Each peer may still send the same record once.
+**Cost.** Five fields in wire version 10. A deferred record needs one more round trip, so [fewer are deferred now](bug-deferred-records-stall-a-copy.md). Each peer may still send the same record once.

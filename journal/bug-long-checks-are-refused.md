@@ -24,5 +24,5 @@ On an overloaded machine the case above committed through the Go client after 12
 
 **Tests.** `gateway.TestAppendIsNotRefusedWhileItsChecksAdvance` and `client/long_append_test.go`.
 
-**Cost.** The Go client repeats the first 15 s of checks. Such a call can outlast `RetryTimeout`, and only its context bounds it.
+**Cost.** The Go client repeats the first 15 s of checks. It does so [only within `RetryTimeout`](bug-long-append-is-resent-after-retry-timeout.md), and only its context then bounds the call.
 A chain member, and a client with `DisableRetries`, still get the refusal.

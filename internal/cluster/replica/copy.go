@@ -85,6 +85,8 @@ type copyRange struct {
 	isActive bool
 	// isConfirmed is set once the deferred requests have been sent again.
 	isConfirmed bool
+	// longRecordBytes is the sum of the lengths in its deferrals.
+	longRecordBytes int
 	// supersededCount counts the later confirmations of the same positions.
 	supersededCount int
 }

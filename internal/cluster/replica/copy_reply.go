@@ -21,6 +21,7 @@ func (k *copier) handleCopyReply(reply *protocol.TransferReply) {
 		request, result := c.requests[index], reply.Copy
 		if request.deferredBytes = reply.DeferredBytes; request.deferredBytes > 0 {
 			c.through = min(c.through, result.Covered)
+			c.longRecordBytes += int(reply.DeferredBytes)
 			return
 		}
 		if len(result.Refused) == 0 && result.Covered > c.after && len(result.Positions) == len(request.partitions) {

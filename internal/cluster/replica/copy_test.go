@@ -164,9 +164,13 @@ func TestServedCopiesYieldToWaitingLookups(t *testing.T) {
 
 // commitWindowSizedRecords commits records that each fill the copy window, without c.
 func (c *testCluster) commitWindowSizedRecords(count int) {
+	c.commitLargeRecords(count, maxCopyWindow*c.config.MaxTransferBytes)
+}
+
+func (c *testCluster) commitLargeRecords(count, dataBytes int) {
 	for range count {
 		attempt := c.newAttempt(0, 1)
-		event := dcb.Event{Type: "Tested", Tags: []string{getTag(0), getTag(1)}, Data: make([]byte, maxCopyWindow*c.config.MaxTransferBytes/2)}
+		event := dcb.Event{Type: "Tested", Tags: []string{getTag(0), getTag(1)}, Data: make([]byte, dataBytes/2)}
 		attempt.data = event.Data
 		attempt.record = protocol.EncodeRecord(findName(fmt.Sprint("large", c.sequence), testHasher.HashKey, 0), []dcb.Event{event, event})
 		c.commitAttempt(attempt, c.a, c.b)

@@ -22,7 +22,8 @@ func (n *nodeState) getMaxRecordBytes(isIsolated bool) uint32 {
 	if isIsolated {
 		return uint32(min(n.config.MaxTransferBytes, maxResentRecordBytes))
 	}
-	return uint32(n.config.MaxTransferBytes)
+	// A reply with shorter records may have this size too, and each confirmation costs a round trip.
+	return uint32(copySizeFactor * n.config.MaxTransferBytes)
 }
 
 // getDeferredBytes returns the TransferReply.DeferredBytes of a reply with commits.
@@ -40,23 +41,26 @@ func (c *copyRange) needsConfirmation() bool {
 	return !c.isAnswered() && !slices.ContainsFunc(c.requests, (*copyRequest).isOutstanding)
 }
 
-// confirmDeferredRange confirms a range that no other precedes, so a window has one long record in transit.
+// confirmDeferredRange confirms a range that no other precedes, or whose long records fit into the window with those before it.
 func (k *copier) confirmDeferredRange() {
-	index := slices.IndexFunc(k.ranges, func(c *copyRange) bool { return c.needsConfirmation() && k.canMembersAccept(c) })
+	outstandingBytes, windowBytes := 0, (k.extraWindow+1)*k.config.MaxTransferBytes
+	index := slices.IndexFunc(k.ranges, func(c *copyRange) bool {
+		outstandingBytes += c.longRecordBytes
+		return c.needsConfirmation() && (k.canMembersAccept(c) || c.isActive && outstandingBytes <= windowBytes)
+	})
 	if index < 0 {
 		return
 	}
 	c := k.ranges[index]
 	k.ranges = slices.Delete(k.ranges, index, index+1)
 	// Otherwise another range has supplied its start, which may be the long record.
-	if slices.ContainsFunc(c.members, func(p *partition) bool { return p.listed == c.after }) {
+	if slices.ContainsFunc(c.members, func(p *partition) bool { return p.listed <= c.after }) {
 		k.ranges = slices.DeleteFunc(k.ranges, c.supersedeRange)
 		c.isConfirmed, c.isAbandoned = true, false
-		byteCount := 0
 		for _, request := range c.requests {
-			byteCount, request.deferredBytes = byteCount+int(request.deferredBytes), 0
+			request.deferredBytes = 0
 		}
-		k.sendRange(c, byteCount)
+		k.sendRange(c, outstandingBytes)
 	}
 	k.updateCopyCursors()
 }

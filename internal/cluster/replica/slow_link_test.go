@@ -81,26 +81,50 @@ func TestLargeRecordsCrossASlowLinkAtItsRate(t *testing.T) {
 	}
 }
 
+// requireCatchUpWithDelays starts the node c.c. getDelay returns a multiple of machine.TickInterval.
+func (c *testCluster) requireCatchUpWithDelays(timeout time.Duration, getDelay func(*protocol.TransferReply) time.Duration) {
+	deliveries := map[time.Duration][]func(){}
+	c.interceptReply = func(sender *testNode, reply *protocol.TransferReply) {
+		arrivalTime := c.now + getDelay(reply)
+		deliveries[arrivalTime] = append(deliveries[arrivalTime], func() { c.c.replica.Step(sender.env.Address(), reply) })
+	}
+	c.startNodes(c.c)
+	for deadline := c.now + timeout; !c.c.replica.Status().Ready; c.runFor(machine.TickInterval) {
+		require.Less(c.t, c.now, deadline)
+		for _, deliver := range deliveries[c.now] {
+			deliver()
+		}
+	}
+	c.requireCaughtUp(c.c)
+}
+
 func TestLargeRecordsArriveAlthoughEachReplyIsLate(t *testing.T) {
 	const readDuration = 2 * maxTransferTimeout
 	for _, transfer := range []string{"copy", "fetch"} {
 		for _, latency := range []time.Duration{0, maxTransferTimeout / 2} {
 			t.Run(fmt.Sprint(transfer, " ", latency), func(t *testing.T) {
 				c := startClusterWithMissedLargeRecords(t, 2, transfer)
-				deliveries := map[time.Duration][]func(){}
-				c.interceptReply = func(sender *testNode, reply *protocol.TransferReply) {
-					arrivalTime := c.now + machine.TickInterval + latency + time.Duration(len(reply.Records))*readDuration
-					deliveries[arrivalTime] = append(deliveries[arrivalTime], func() { c.c.replica.Step(sender.env.Address(), reply) })
-				}
-				c.startNodes(c.c)
-				for deadline := c.now + time.Minute; !c.c.replica.Status().Ready; c.runFor(machine.TickInterval) {
-					require.Less(t, c.now, deadline)
-					for _, deliver := range deliveries[c.now] {
-						deliver()
-					}
-				}
-				c.requireCaughtUp(c.c)
+				c.requireCatchUpWithDelays(time.Minute, func(reply *protocol.TransferReply) time.Duration {
+					return machine.TickInterval + latency + time.Duration(len(reply.Records))*readDuration
+				})
 			})
 		}
+	}
+}
+
+func TestRoundTripsOfLargeRecordsOverlapInACopy(t *testing.T) {
+	const rangeBytes, recordCount, roundTripTime = 1000, 192, minTransferTimeout / 2
+	for dataBytes, timeout := range map[int]time.Duration{
+		rangeBytes: recordCount * roundTripTime / 2,
+		// A deferred record needs two round trips.
+		(copySizeFactor + 1) * rangeBytes: recordCount * roundTripTime * 4 / 3,
+	} {
+		t.Run(fmt.Sprint(dataBytes), func(t *testing.T) {
+			c := startCluster(t, Config{MaxTransferBytes: rangeBytes, ScrubInterval: time.Hour})
+			c.crashNodes(c.c)
+			c.commitLargeRecords(recordCount, dataBytes)
+			c.trimFeed(c.head)
+			c.requireCatchUpWithDelays(timeout, func(*protocol.TransferReply) time.Duration { return roundTripTime })
+		})
 	}
 }

@@ -148,8 +148,12 @@ func (s *Server) authorizeMethod(ctx context.Context, info *tap.Info) (context.C
 		}
 	}
 	ctx, err := s.authenticator.authorizeCaller(ctx, strings.Join(info.Header.Get("authorization"), ","), required)
-	if err == nil {
-		ctx, err = s.checkClusterIDs(ctx, info.Header.Get(dcb.ClusterIDHeader))
+	if err != nil {
+		return ctx, tagstorev1.ToGRPCError(err)
+	}
+	marked, err := s.checkClusterIDs(ctx, info.Header.Get(dcb.ClusterIDHeader))
+	if len(info.Header.Get(dcb.BarePositionsHeader)) == 0 {
+		ctx = marked
 	}
 	return ctx, tagstorev1.ToGRPCError(err)
 }

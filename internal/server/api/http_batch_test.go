@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"bufio"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -12,9 +13,11 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/runtime/resend"
 	"github.com/wildgate/tagstore/internal/server/api"
 	"github.com/wildgate/tagstore/internal/server/api/apitest"
 	"github.com/wildgate/tagstore/internal/server/jsonapi"
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 func sendBatch(t *testing.T, address, body string, headers ...string) []string {
@@ -87,4 +90,29 @@ func TestBatchStreamsAnswersAndBoundsUnansweredCalls(t *testing.T) {
 		require.Equal(t, `{"index":1023,"result":{"totals":[],"position":0}}`+"\n", line)
 	}
 	t.Fatal("the node accepted 100 full batches without answering one")
+}
+
+// longCheckLane answers each append as a gateway does if its checks take over 15 s.
+type longCheckLane struct{ backend.Backend }
+
+func (longCheckLane) SubmitAppends(calls []backend.AppendCall) {
+	for _, call := range calls {
+		if call.IsPipelined {
+			call.Done(dcb.AppendResult{}, &dcb.Error{Code: dcb.CodeUnavailable, Message: resend.LongChecksMessage})
+		} else {
+			call.Done(dcb.AppendResult{FirstPosition: 1, LastPosition: 1}, nil)
+		}
+	}
+}
+
+// See journal/bug-long-checks-are-refused.md.
+func TestBatchedAppendIsNotRefusedWhileItsChecksAdvance(t *testing.T) {
+	server := apitest.StartServer(t, longCheckLane{new(apitest.Store).NewLane()}, api.Config{})
+	status, response := sendRequest(t, server.URL+"/v1/append", minimalAppend)
+	require.Equal(t, http.StatusOK, status, response)
+	var checkError error
+	if answer := sendBatch(t, server.URL, `{"append":`+minimalAppend+"}")[0]; !strings.Contains(answer, strings.TrimSpace(response)) {
+		checkError = errors.New(answer)
+	}
+	knownbug.Expect(t, resend.LongChecksMessage, checkError)
 }
