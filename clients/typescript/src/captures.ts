@@ -83,7 +83,15 @@ class CaptureSearch implements Captures {
 
 /** Reports whether `source` is that of an arrow function that names `this`, which the inspector omits from its scopes. */
 export function usesLexicalThis(source: string): boolean {
-  return !OWN_RECEIVER.test(source) && listIdentifiers(source).has("this");
+  return !OWN_RECEIVER.test(source) && usesThis(source);
+}
+
+/** Reports whether the function `source` may have `this` outside its comments and strings. */
+export function usesThis(source: string): boolean {
+  if (!listIdentifiers(source).has("this")) return false;
+  // The replacement is a syntax error only in code. The text is parsed as an expression and as a method, and never runs.
+  const text = source.replace(/\bthis\b/g, "@@");
+  return ![`(${text})`, `({${text}})`].some((body) => ignoreException(() => new Function(body)));
 }
 
 /** Returns a getter without calling it. */

@@ -133,7 +133,11 @@ export class Constants {
       if (index === undefined && !isTemplate && tables?.has(snapshot.node)) this.#acceptChange(snapshot);
       else changed.add(snapshot);
     }
-    const unrepeated = changed.size > 0 ? findUnrepeatedChanges([...changed], repeatCall) : [];
+    // A change to a template that listChanges omits would stay during the repetition, and could prevent another change.
+    const canRepeat =
+      changed.size > 0 &&
+      !this.#watched.some(({ snapshot, isTemplate }) => isTemplate && !changed.has(snapshot) && snapshot.hasChanged());
+    const unrepeated = canRepeat ? findUnrepeatedChanges([...changed], repeatCall) : [];
     // Another object that the call has frozen can end its repetition early.
     if (this.markFrozenConstants().every((snapshot) => unrepeated.includes(snapshot))) {
       this.#hasAmbiguousChanges ||= unrepeated.length > 1;
@@ -278,9 +282,6 @@ export class Constants {
       family.hasTemplate = true;
       if (family.isLarge) for (const member of family.members.splice(0)) templates.add(member);
     }
-    this.#watched = this.#watched.filter(
-      ({ isTemplate, family, index }) => !isTemplate || !family.isLarge || index === undefined,
-    );
     return this.#templateCount > previousCount ? "repeatable" : "impure";
   }
 

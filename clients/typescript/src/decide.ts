@@ -1,9 +1,9 @@
 import { isAbortReason } from "./abort.js";
 import { waitForRetry } from "./backoff.js";
-import { loadCaptureSearch } from "./captures.js";
+import { loadCaptureSearch, usesThis } from "./captures.js";
 import type { Client } from "./client.js";
 import { hasCode, TagstoreError } from "./error.js";
-import { listIdentifiers, loadInspector } from "./inspector.js";
+import { loadInspector } from "./inspector.js";
 import { copyQuery } from "./request.js";
 import { takeSnapshots } from "./snapshot.js";
 import { UndoLog } from "./undo.js";
@@ -123,9 +123,7 @@ export async function runDecision<E extends Event, State, Result>(
     } catch (error) {
       if (isAbortReason(error, signal) || !(hasCode(error, "conflict") && executionCount < maxExecutionCount))
         throw error;
-      const obstacle = undoLog.undoChanges(() =>
-        searchCaptures(listIdentifiers(`${decide}`).has("this") ? [decide, decider] : [decide]),
-      );
+      const obstacle = undoLog.undoChanges(() => searchCaptures(usesThis(`${decide}`) ? [decide, decider] : [decide]));
       if (obstacle) {
         const message = `the decision cannot be repeated, because ${obstacle}; call decide again with a new initialState`;
         throw new TagstoreError("conflict", message, { cause: error, position: error.position });

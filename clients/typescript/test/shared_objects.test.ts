@@ -456,3 +456,25 @@ for (const [codeCount, seatCount] of [
     assert.deepEqual([await shop.getResult("a"), await shop.getResult("b"), layout.indexOf(true)], [1, -1, -1]);
   });
 }
+
+testKnownBug(
+  "evolve gets only states that its events produce, beside a large constant",
+  /evolve has received a state without a free locker/,
+  async (context) => {
+    let hasSeenFullState = false;
+    const shop = await registerRules(context, {
+      initialState: { lockers: [false, false, false], layout: createLayout(), lastIndex: 0 },
+      evolve(state) {
+        // A loop that searches for a free locker would not terminate on a full state.
+        const lastIndex = state.lockers.indexOf(false);
+        if (lastIndex < 0) hasSeenFullState = true;
+        else state.lockers[lastIndex] = true;
+        return { ...state, lastIndex };
+      },
+      observe: ([state]) => state!.lastIndex,
+    });
+    await shop.appendEvents("a", "rent", "rent", "rent");
+    assert.equal(await shop.getResult("a"), 2);
+    assert.ok(!hasSeenFullState, "evolve has received a state without a free locker");
+  },
+);

@@ -552,6 +552,11 @@ test("Client.decide undoes a change by an arrow function that is a field of the 
   assert.deepEqual([result, executionCount], [1, 2]);
 });
 
+test("Client.decide decides again if the word this occurs only in a string", async () => {
+  const { result, executionCount } = await decideWithConflict({ count: 0 }, (state) => `this is ${++state.count}`);
+  assert.deepEqual([result, executionCount], ["this is 1", 2]);
+});
+
 test("Client.decide keeps a table in its state that decide fills by name", async () => {
   const prices: number[] = [];
   let isLoaded = false;

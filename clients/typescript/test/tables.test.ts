@@ -44,6 +44,24 @@ test("commands fail, and no entry is removed, if one call fills two tables once"
   assert.deepEqual([prices, fees], [[5], [1]]);
 });
 
+test("a write through a state is undone although a changed template prevents its repetition", async (context) => {
+  const initialState = { items: [] as string[], gifts: [] as string[] };
+  const shop = await registerRules(context, {
+    initialState,
+    evolve(state, { data }) {
+      if (data === "reset") return Object.assign(state, initialState);
+      if (state.items.includes(data)) return state;
+      state.items.push(data);
+      if (data === "gift") state.gifts.push(data);
+      return state;
+    },
+    observe: ([state]) => [...state!.gifts],
+  });
+  // The long item makes the state resident.
+  await shop.appendEvents("a", "x".repeat(200), "reset", "gift");
+  assert.deepEqual([await shop.getResult("a"), await shop.getResult("b"), initialState.gifts], [["gift"], [], []]);
+});
+
 test("a write through a state is undone although a memo by identity prevents its repetition", async (context) => {
   const written = new WeakSet<object>();
   const shop = await registerRules(context, {

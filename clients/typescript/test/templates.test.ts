@@ -50,6 +50,19 @@ test("a reset does not visit the part of the state that it keeps", async (contex
   assert.ok(counter.visitCount < 200, `${counter.visitCount} visits`);
 });
 
+test("a reset in place gives each item its own copies of 40 seats", async (context) => {
+  const initialState = { seats: createSeats(40) };
+  const shop = await registerRules(context, {
+    initialState,
+    evolve: (state, { data }) =>
+      data === "reset" ? Object.assign(state, initialState) : ((state.seats[data]!.isSold = true), state),
+    observe: ([state]) => countSold(state!.seats),
+  });
+  for (const data of [0, "reset"]) for (const item of "ab") await shop.getResult(item, { data });
+  await shop.getResult("a", { data: 1 });
+  assert.deepEqual([await shop.getResult("a"), await shop.getResult("b"), countSold(initialState.seats)], [1, 0, 0]);
+});
+
 test("a sale does not visit the other seats of an initial seat map", async (context) => {
   const counter = createVisitCounter();
   const shop = await registerRules<any>(context, {
