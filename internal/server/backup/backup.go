@@ -110,7 +110,7 @@ func (s *Store) compareHistory(ctx context.Context, d *directory, position uint6
 			stored = page.Appends
 		}
 		if len(stored) == 0 || !proto.Equal(stored[0], expected) {
-			return fmt.Errorf("the store and the backup in %s differ at position %d; %s", d.path, expected.Position, advice)
+			return fmt.Errorf("the store and the backup in %s differ at position %d; %s", d.path, min(position, expected.GetLastPosition()), advice)
 		}
 		stored = stored[1:]
 		return nil

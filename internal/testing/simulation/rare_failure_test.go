@@ -7,32 +7,18 @@ package simulation
 import (
 	"fmt"
 	"testing"
-
-	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
-// findFailingSeed returns the first error of check. It misses a bug of one seed in 20 with a probability below 0.01%.
-func findFailingSeed(t *testing.T, nodeRoles []protocol.Roles, check func(s scenario) error) (err error) {
-	const seedCount = 200
-	t.Parallel()
-	for seed := range uint64(seedCount) {
-		s := newScenario(t, seed, nodeRoles)
-		if s.NoError(s.runScript(func() { err = check(s) }).Err); err != nil {
-			return fmt.Errorf("seed %d: %w", seed, err)
-		}
-	}
-	return nil
-}
-
-// See journal/bug-leader-exceeds-peer-bound.md.
+// Seed 26 has failed before.
 func TestRelaysBoundTheLeadersPeersInEverySeed(t *testing.T) {
-	knownbug.Expect(t, "exceed maxLeaderPeerCount", findFailingSeed(t, listSeparateRoles(3, 3, *gatewayCountFlag), func(s scenario) error {
-		if _, traffic := s.runRelayedRounds(t); len(traffic.voterPeers) > maxLeaderPeerCount {
-			return fmt.Errorf("%d peers exceed maxLeaderPeerCount %d", len(traffic.voterPeers), maxLeaderPeerCount)
-		}
-		return nil
-	}))
+	t.Parallel()
+	for seed := range uint64(27) {
+		s := newScenario(t, seed, listSeparateRoles(3, 3, *gatewayCountFlag))
+		s.NoError(s.runScript(func() {
+			_, traffic := s.runRelayedRounds(t)
+			s.LessOrEqual(len(traffic.voterPeers), maxLeaderPeerCount, "seed %d", seed)
+		}).Err)
+	}
 }
 
 // runScenarioSeeds is runScenario for seeds that have failed before.

@@ -1,9 +1,11 @@
 package raftlog
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -79,8 +81,23 @@ func (l *Log) syncPeersFile(file vfs.File) error {
 	return err
 }
 
-// HasUnreadablePeers reports whether the device cannot read the peers file, which would stop the next start. StorePeers repairs that.
+// HasUnreadablePeers reports whether the next start would fail to read the peers file, or one of its slots. StorePeers repairs that.
 func (l *Log) HasUnreadablePeers() bool { return l.peers.isUnreadable.Load() }
+
+// scrubPeers may mistake a concurrent write for damage, which costs one replacement.
+func (l *Log) scrubPeers() {
+	data, err := l.directory.readPeersFromDevice()
+	l.peers.isUnreadable.Store(durablefs.IsDeviceError(err) || err == nil && hasDamagedSlot(data))
+}
+
+func hasDamagedSlot(data []byte) bool {
+	for content := range slices.Chunk(data, peersSlotBytes) {
+		if findLatestSlot(content).sequence == 0 && len(bytes.TrimLeft(content, "\x00")) > 0 {
+			return true
+		}
+	}
+	return false
+}
 
 func (d directory) readPeersFromDevice() ([]byte, error) {
 	return durablefs.ReadFile(durablefs.DeviceFS{FS: d.fs}, d.fs.PathJoin(d.path, peersFileName), peersSlotCount*peersSlotBytes)
@@ -153,5 +170,8 @@ func encodeSlot(slot *peersSlot) (content []byte, offset int, err error) {
 	if len(frame) > peersSlotBytes-slotLengthBytes {
 		return nil, 0, fmt.Errorf("%d peers take %d bytes, and a slot has %d", len(slot.peers), len(frame), peersSlotBytes)
 	}
-	return append(binary.LittleEndian.AppendUint32(nil, uint32(len(frame))), frame...), int(slot.sequence%peersSlotCount) * peersSlotBytes, nil
+	content = make([]byte, peersSlotBytes)
+	binary.LittleEndian.PutUint32(content, uint32(len(frame)))
+	copy(content[slotLengthBytes:], frame)
+	return content, int(slot.sequence%peersSlotCount) * peersSlotBytes, nil
 }

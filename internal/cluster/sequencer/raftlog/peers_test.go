@@ -86,3 +86,33 @@ func TestDurablePeersSurviveTwoInterruptedWritesAndAPowerLoss(t *testing.T) {
 		require.Len(t, peers, 1, "seed %d", seed)
 	}
 }
+
+func TestEveryFlippedByteOfThePeersFileIsFoundAndRepaired(t *testing.T) {
+	l := &Log{directory: directory{vfs.Default, t.TempDir()}}
+	path := filepath.Join(l.directory.path, peersFileName)
+	_, _, err := l.LoadPeers()
+	require.NoError(t, err)
+	peers := protocol.PeerProcessList{{Node: "first", LatestNonce: 1}, {Node: "second", LatestNonce: 2}}
+	for _, stored := range []protocol.PeerProcessList{peers, peers, peers[:1]} {
+		require.NoError(t, l.StorePeers(stored, nil))
+		l.scrubPeers()
+		require.False(t, l.HasUnreadablePeers())
+	}
+	intact, err := os.ReadFile(path)
+	require.NoError(t, err)
+	for offset, value := range intact {
+		if value != 0 {
+			damaged := slices.Clone(intact)
+			damaged[offset] &= value - 1
+			require.NoError(t, os.WriteFile(path, damaged, 0o600))
+			l.scrubPeers()
+			require.True(t, l.HasUnreadablePeers(), "offset %d", offset)
+		}
+	}
+	require.NoError(t, l.StorePeers(peers[:1], nil))
+	l.scrubPeers()
+	require.False(t, l.HasUnreadablePeers())
+	loaded, _, err := (&Log{directory: l.directory}).LoadPeers()
+	require.NoError(t, err)
+	require.Equal(t, peers[:1], loaded)
+}

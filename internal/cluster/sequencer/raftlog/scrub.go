@@ -42,13 +42,12 @@ func (l *Log) startScrubIfDue() {
 	syncedBytes, isDamaged := scrub.syncedBytes, false
 	l.env.RunInBackground(func() {
 		isDamaged = l.directory.findDamage(singleFrameNames, syncedBytes)
-		_, err := l.directory.readPeersFromDevice()
-		l.peers.isUnreadable.Store(durablefs.IsDeviceError(err))
+		l.scrubPeers()
 	}, func() {
 		scrub.running = false
 		scrub.dueTime = l.env.Now() + scrubInterval + time.Second/scrubBytesPerSecond*time.Duration(syncedBytes+len(l.snapshot.Data))
 		if l.HasUnreadablePeers() {
-			l.env.Logger().Warn("the peers file is unreadable; rewriting it from memory", "directory", l.directory.path)
+			l.env.Logger().Warn("the peers file is unreadable or damaged; rewriting it from memory", "directory", l.directory.path)
 		}
 		if isDamaged && !scrub.fileReplaced {
 			l.env.Probe("sequencer_log_repaired")
