@@ -7,7 +7,8 @@
 **Cause.** The full node became the learner, could not store the snapshot, and was preferred for being the learner.
 
 **Fix.** The choice of voters treats a node that has reported a full disk as dead, unless it already votes.
+At first only the replica reported that, so a node without partitions still blocked the change. The learner's sequencer now reports it too, in its replies to the leader's queries.
 
-**Test.** `placement.TestNodeWithAFullDiskKeepsItsVoteButGainsNone`. The tester's case passes.
+**Test.** `placement.TestNodeWithAFullDiskKeepsItsVoteButGainsNone` and `sequencer.TestLearnerWithAFullDiskIsReplaced`. The tester's case passes.
 
-**Cost.** None measured. The report is that of the node's replica, so a full node without partitions can still block the change until it has space.
+**Cost.** One byte in each recovery reply, in wire version 10.

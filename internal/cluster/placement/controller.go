@@ -134,6 +134,9 @@ func (c *Controller) recordRelayedHeartbeat(id protocol.NodeID) {
 	}
 }
 
+// RecordFullDisk takes the report of the sequencer of node id. A node without partitions sends no other.
+func (c *Controller) RecordFullDisk(id protocol.NodeID) { c.planner.recordFullDisk(id, c.env.Now()) }
+
 // MarkUnreachableNodes returns m as if the heartbeats of the nodes that cannot reach the
 // leader were not relayed. Raft's messages are not, so such a node cannot be a voter.
 // A node that reports a full disk becomes one only if there is no other candidate, which it could block as a learner.

@@ -66,8 +66,12 @@ func (p *movePlanner) observeMap(m *protocol.ClusterMap) {
 
 func (p *movePlanner) observeProgress(m *protocol.ClusterMap, progress *protocol.NodeProgress, now time.Duration) {
 	if p.progress.recordReport(m, progress.Node, &progress.Report) && progress.Report.DiskFull {
-		p.diskFullUntil[progress.Node] = now + diskFullTimeout
+		p.recordFullDisk(progress.Node, now)
 	}
+}
+
+func (p *movePlanner) recordFullDisk(id protocol.NodeID, now time.Duration) {
+	p.diskFullUntil[id] = now + diskFullTimeout
 }
 
 func (p *movePlanner) expireFullDisks(now time.Duration) {

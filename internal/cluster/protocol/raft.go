@@ -71,6 +71,8 @@ type RecoveryReply struct {
 	HasLeader bool
 	// IsEpochUnstored is set if the sender has not stored the requester's epoch and process yet.
 	IsEpochUnstored bool
+	// IsDiskFull is set if the latest write of the sender's log found no space.
+	IsDiskFull bool
 	// InitialMap is set if the requester has no roster, and the cluster has not formed yet.
 	InitialMap *ClusterMap
 	// PendingRecoveries and Epochs are as in RaftMessage.
@@ -129,6 +131,7 @@ func (m *RecoveryReply) Code(c *Codec) {
 	c.Bool(&m.Intact, &m.IsCandidate, &m.IsLeader, &m.HasLeader)
 	c.Uvarint(&m.CommitIndex)
 	c.Bool(&m.IsEpochUnstored)
+	c.Bool(&m.IsDiskFull)
 	CodeOptional(c, &m.InitialMap, (*ClusterMap).Code)
 	m.PendingRecoveries.Code(c)
 	m.Epochs.Code(c)

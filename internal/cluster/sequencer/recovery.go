@@ -316,7 +316,8 @@ func (s *Sequencer) handleRecoveryRequest(from protocol.Address, request *protoc
 	last := s.log.GetLastEntryID()
 	reply := &protocol.RecoveryReply{
 		Nonce: request.Nonce, Roster: s.roster, PendingRoster: s.findPendingRoster(), Intact: s.isLogIntact(), PendingRecoveries: s.pendingRecoveries,
-		Term: max(s.log.GetHardState().Term, last.Term), LastTerm: last.Term, LastIndex: last.Index, Epochs: s.epochs, IsEpochUnstored: !isStored,
+		Term: max(s.log.GetHardState().Term, last.Term), LastTerm: last.Term, LastIndex: last.Index, Epochs: s.epochs,
+		IsEpochUnstored: !isStored, IsDiskFull: s.log.IsDiskFull(),
 	}
 	if clusterMap := s.state.clusterMap; request.Roster.Version == 0 && clusterMap != nil && !hasFormed(&s.roster) {
 		reply.InitialMap = clusterMap
@@ -349,6 +350,9 @@ func (s *Sequencer) handleRecoveryReply(from protocol.Address, reply *protocol.R
 	}
 	if !s.recordRecoveries(reply.PendingRecoveries) || !s.mergeEpochs(from.Node, reply.Epochs) {
 		return
+	}
+	if s.leader != nil && reply.IsDiskFull {
+		s.leader.controller.RecordFullDisk(from.Node)
 	}
 	// A leader that cannot commit without this member never lifts its fence in this term.
 	if s.fences.applyReply(from.Node, reply) > s.config.ElectionTimeout && reply.IsLeader && s.member != nil && s.member.findNode(s.member.leaderID) == from.Node {
