@@ -5,7 +5,7 @@ package protocol
 
 // UseRelay tells a gateway lane that the leader has no room for another direct peer.
 type UseRelay struct {
-	// Follower, if set, is the voter that relays for the lane.
+	// Follower, if set, is the voter that relays for the lane. The leader names itself for the direct path.
 	Follower NodeID
 }
 

@@ -44,6 +44,8 @@ type gatewayRoutes struct {
 	// followers is not empty while they relay. assigned holds the follower of each gateway node.
 	followers []protocol.NodeID
 	assigned  map[protocol.NodeID]protocol.NodeID
+	// assignedLanes have been told to use a follower, and their nodes have a direct slot.
+	assignedLanes []protocol.Address
 	// batchCount counts the decided batches since the last call of setFollowers.
 	batchCount int
 	// busyUntil outlasts the pause that a lost follower causes.
@@ -131,6 +133,12 @@ func (r *gatewayRoutes) findIdlestFollower() (protocol.NodeID, map[protocol.Node
 // assignFollower tells lane to use its follower, unless that is relay.
 func (r *gatewayRoutes) assignFollower(lane protocol.Address, relay protocol.NodeID) {
 	r.directSlots[lane.Node] = r.Now()
+	if r.isFull() {
+		if relay != "" && relay == r.assigned[lane.Node] {
+			r.recordAssignedLane(lane)
+		}
+		r.revokeAssignments()
+	}
 	if len(r.followers) == 0 {
 		return
 	}
@@ -140,7 +148,23 @@ func (r *gatewayRoutes) assignFollower(lane protocol.Address, relay protocol.Nod
 	if follower := r.assigned[lane.Node]; follower != relay {
 		r.Probe("sequencer_follower_assigned")
 		r.Environment.Send(lane, &protocol.UseRelay{Follower: follower})
+		r.recordAssignedLane(lane)
 	}
+}
+
+func (r *gatewayRoutes) recordAssignedLane(lane protocol.Address) {
+	if !slices.Contains(r.assignedLanes, lane) {
+		r.assignedLanes = append(r.assignedLanes, lane)
+	}
+}
+
+// revokeAssignments returns assignedLanes to the direct path. While no slot is
+// free, RelayReplies.IsFull would renew their routes through the followers indefinitely.
+func (r *gatewayRoutes) revokeAssignments() {
+	for _, lane := range r.assignedLanes {
+		r.Environment.Send(lane, &protocol.UseRelay{Follower: r.Address().Node})
+	}
+	r.followers, r.assignedLanes = nil, nil
 }
 
 func (r *gatewayRoutes) isFull() bool { return len(r.directSlots) >= r.maxDirectCount }
@@ -188,6 +212,10 @@ func (r *gatewayRoutes) flushReplies() {
 func (r *gatewayRoutes) expireRoutesIfDue() {
 	if now := r.Now(); r.nextExpiry.renewIfDue(now, routeTimeout/2) {
 		maps.DeleteFunc(r.directSlots, func(_ protocol.NodeID, requestTime time.Duration) bool { return now-requestTime > routeTimeout })
+		r.assignedLanes = slices.DeleteFunc(r.assignedLanes, func(lane protocol.Address) bool {
+			_, hasSlot := r.directSlots[lane.Node]
+			return !hasSlot
+		})
 		maps.DeleteFunc(r.relayed, func(_ protocol.Address, route relayedRoute) bool { return now-route.requestTime > routeTimeout })
 	}
 }
