@@ -16,6 +16,9 @@ but the [change that added epochs](bug-replaced-process-unknown-to-voter.md) had
 | Join Raft | A further round, begun after those writes, whose reporters hold the claim at least in memory | A reporter that restarts learns it again before it votes. Two processes cannot both join with one number, since one's last round follows the other's writes |
 | Become ready | Writes on 2 of 2, or 3 of 4, as before | The fault model permits the next lost disk only then. Status names the missing voters |
 
+An independent tester (a model) then restarted both other voters, one after the other. Raft committed, but neither served the feed before it was ready, so no replica caught up and all appends
+were refused. A voter that awaits only those writes now serves it (`TestVotersThatAwaitOnlyAnEpochWriteServeTheFeed`).
+
 **Test.** The original test is restored unchanged. Its variant is `TestFencedLeaderIsReplacedWhileAFollowerAcknowledgesNothing`.
 The test that a voter never joins beside one stalled reporter contradicted the original. `TestVoterJoinsOnlyAfterItsEpochIsDurable`, `TestVoterIsReadyOnlyAfterItsReportersHaveStoredItsEpoch` and
 `TestReporterThatLosesAnUnstoredEpochDoesNotFollowTheReplacedProcess` replace it. The tests of `replaced_process_test.go` are unchanged.

@@ -118,3 +118,8 @@ func (s *Sequencer) listAwaitedEpochWriters() []protocol.NodeID {
 	}
 	return s.listMissingEpochWriters(countRequiredReports)
 }
+
+// awaitsOnlyEpochWriters reports whether a recovering member has caught up. It must serve the feed, since every voter with a working disk may be in this state.
+func (s *Sequencer) awaitsOnlyEpochWriters() bool {
+	return len(s.listAwaitedEpochWriters()) > 0 && s.hasCaughtUp()
+}

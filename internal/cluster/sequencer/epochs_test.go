@@ -206,3 +206,22 @@ func TestEpochOfAnEarlierMembershipDoesNotReplaceAVoter(t *testing.T) {
 	readded.Step(getSequencerAddress("former"), formerVoterRequest)
 	require.NotNil(t, readded.member, "the voter has left Raft")
 }
+
+func TestVotersThatAwaitOnlyAnEpochWriteServeTheFeed(t *testing.T) {
+	c := startCluster(t, 3, Config{LeaseTimeout: time.Hour})
+	c.registerClient()
+	c.commitEvents(2)
+	leader, followers := c.waitForLeader()
+	followers[0].diskStalled = true
+	restarted := []*testNode{followers[1], leader}
+	for _, voter := range restarted {
+		c.startNode(voter, voter.copyDisk())
+		callNode[*protocol.NotLeader](c, voter, buildFeedRequest(0))
+		c.runFor(5 * time.Second)
+	}
+	c.commitEvents(1)
+	for _, voter := range restarted {
+		require.False(t, voter.Status().Ready)
+		require.EqualValues(t, 3, callNode[*protocol.FeedFrame](c, voter, buildFeedRequest(2)).To)
+	}
+}

@@ -13,11 +13,14 @@ import (
 func TestRelaysBoundTheLeadersPeersInEverySeed(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(27) {
-		s := newScenario(t, seed, listSeparateRoles(3, 3, *gatewayCountFlag))
-		s.NoError(s.runScript(func() {
-			_, traffic := s.runRelayedRounds(t)
-			s.LessOrEqual(len(traffic.voterPeers), maxLeaderPeerCount, "seed %d", seed)
-		}).Err)
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := newScenario(t, seed, listSeparateRoles(3, 3, *gatewayCountFlag))
+			s.NoError(s.runScript(func() {
+				_, traffic := s.runRelayedRounds(t)
+				s.LessOrEqual(len(traffic.voterPeers), maxLeaderPeerCount)
+			}).Err)
+		})
 	}
 }
 
