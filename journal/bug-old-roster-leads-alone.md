@@ -45,6 +45,7 @@ Two narrower cases are open. A developer (a model) reproduced both in the sequen
 - **A learner's log.** The log of a learner with a pending promotion sets no floor, because nobody could be elected with it. When two voters become three, the leader and the learner alone can commit an
   entry that the learner stored before the promotion committed. After a power loss at that moment, with an empty or old disk on the leader, the cluster serves head 1 instead of 2, although all three nodes run.
   The test is `TestCommitOnALearnerWithAPendingPromotionSurvivesALostDisk`. In its control, the learner has stored the promotion's commit.
+  **Fixed:** a learner stores no entry after its promotion until a message commits that, at the cost of one retransmission per promotion. That does not apply to a later leader's messages.
 
 ## Tests
 

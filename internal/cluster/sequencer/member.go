@@ -221,6 +221,9 @@ func (m *member) receiveMessage(from protocol.NodeID, message *raftpb.Message) {
 	if messageType == raftpb.MsgHeartbeatResp && !m.admitHeartbeatResponse(message.GetFrom()) {
 		return
 	}
+	if messageType == raftpb.MsgApp {
+		m.truncateAfterPromotion(message)
+	}
 	m.hasReceivedAnnouncement = m.hasReceivedAnnouncement || m.isAnnouncement(message)
 	m.stepRaft(message)
 }

@@ -133,7 +133,7 @@ func TestCommitOnALearnerWithAPendingPromotionSurvivesALostDisk(t *testing.T) {
 	for name, isDiskEmpty := range map[string]bool{"empty disk": true, "old disk": false} {
 		t.Run(name, func(t *testing.T) {
 			require.NoError(t, restartAfterPromotion(t, isDiskEmpty, true))
-			knownbug.Expect(t, "the leader serves head 1, expected 2", restartAfterPromotion(t, isDiskEmpty, false))
+			require.NoError(t, restartAfterPromotion(t, isDiskEmpty, false))
 		})
 	}
 }
