@@ -36,7 +36,7 @@ one-node cluster that restarts. That one must serve, so no protocol can stop thi
 Refusing to grow until `join` is set was rejected: it stops the released procedure for adding a node, needs a restart of the only node, and helps no cluster that has grown.
 `TestOnlyVoterWithoutSeedsOrContactDoesNotLeadOnAnOldDisk` is the expected failure.
 
-Two narrower cases are open. A developer (a model) reproduced both in the sequencer's test cluster, not on real processes. Their expected failures are in
+Of two narrower cases, the first is open. A developer (a model) reproduced both in the sequencer's test cluster, not on real processes. Their tests are in
 `internal/cluster/sequencer/roster_limits_test.go`, each with a control that passes.
 
 - **A seed that is not awaited.** A seed that the old map has declared dead, or lists without the sequencer role, is not awaited once another member has answered, because an abandoned growth

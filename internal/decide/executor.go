@@ -178,7 +178,7 @@ func (e *Executor) Flush(now time.Duration) *Output {
 	e.completeMembers()
 	e.runner.recordFoldDurations(elapsed)
 	e.limitRunCount(elapsed)
-	stepCount := e.runner.batch.countSteps()
+	stepCount, runCount := e.runner.batch.countSteps(), len(e.runner.batch.Runs)
 	e.completeBatch()
 	if now >= e.maintenanceAt {
 		e.maintenanceAt = now + maintenanceInterval
@@ -188,7 +188,7 @@ func (e *Executor) Flush(now time.Duration) *Output {
 			e.chains[i].locker.expireLocks()
 		}
 	}
-	e.items.continueFolds(elapsed, stepCount)
+	e.items.continueFolds(elapsed, stepCount, runCount)
 	e.items.continueReadAheads()
 	e.startFolds()
 	e.advanceDecisions()

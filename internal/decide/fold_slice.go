@@ -34,9 +34,9 @@ func (s *sliceSizer) recordSlice(batchDuration time.Duration) {
 }
 
 // recordLocalSlice shrinks the slices of a slow fold to sharedBatchDuration. Each step of another decision waits for one batch,
-// so longer ones would exceed the timeout of its locks.
-func (s *sliceSizer) recordLocalSlice(batchDuration time.Duration, stepCount int) {
+// so longer ones would exceed the timeout of its locks. A slice has at least one event per run, since the runs may be what is slow.
+func (s *sliceSizer) recordLocalSlice(batchDuration time.Duration, stepCount, runCount int) {
 	if stepCount > 0 && batchDuration > 0 {
-		s.eventCount = int(min(max(sharedBatchDuration*time.Duration(stepCount)/batchDuration, minFoldEventCount), maxFoldEventCount))
+		s.eventCount = int(min(max(sharedBatchDuration*time.Duration(stepCount)/batchDuration, minFoldEventCount, time.Duration(runCount)), maxFoldEventCount))
 	}
 }

@@ -165,7 +165,7 @@ func (s *itemStore) applySlice(item *entry, page *dcb.ReadPage, stamp uint64, si
 }
 
 // continueFolds applies the next slice of each page. The last batch had stepCount events and runs.
-func (s *itemStore) continueFolds(batchDuration time.Duration, stepCount int) {
+func (s *itemStore) continueFolds(batchDuration time.Duration, stepCount, runCount int) {
 	folds := s.reader.slicedFolds
 	s.reader.slicedFolds = nil
 	for _, fold := range folds {
@@ -176,7 +176,7 @@ func (s *itemStore) continueFolds(batchDuration time.Duration, stepCount int) {
 		if s.config.HasRemoteHost {
 			fold.sizer.recordSlice(batchDuration)
 		} else {
-			fold.sizer.recordLocalSlice(batchDuration, stepCount)
+			fold.sizer.recordLocalSlice(batchDuration, stepCount, runCount)
 		}
 		s.applySlice(fold.entry, fold.rest, fold.stamp, fold.sizer)
 	}

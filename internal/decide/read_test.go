@@ -156,3 +156,9 @@ func TestRefoldStartsAtTheLastImmutableState(t *testing.T) {
 	require.Nil(t, h.items.loadState(item))
 	require.Equal(t, 2, item.findCommittedState().state)
 }
+
+func TestSlowRunsDoNotShrinkTheSlicesOfAFold(t *testing.T) {
+	var sizer sliceSizer
+	sizer.recordLocalSlice(defaultMaxRunCount*time.Millisecond, defaultMaxRunCount+maxFoldEventCount, defaultMaxRunCount)
+	require.Equal(t, maxFoldEventCount, sizer.eventCount)
+}

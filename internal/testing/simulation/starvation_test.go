@@ -10,7 +10,7 @@ import (
 )
 
 // newCuttingPurchase exceeds a limit in one of 12 cases. Others need a read or a lock before each run.
-// With hasUniqueLimit, no earlier refusal predicts that, so it always cuts its chain.
+// With hasUniqueLimit, no earlier refusal predicts that, so it cuts its chain until unknown limits are probed.
 func (s scenario) newCuttingPurchase(hasUniqueLimit bool) *command {
 	show := drawElement(s.random, "show:hot", "show:hot", "show:hot", s.drawShowTag())
 	cmd, tags := &command{key: s.clients.generator.GenerateKey(), items: []commandItem{{salesFold, []string{show}}}}, []string{show}
@@ -29,7 +29,22 @@ func (s scenario) newCuttingPurchase(hasUniqueLimit bool) *command {
 
 func TestNoCommandStarvesBehindFrequentCuts(t *testing.T) { runCuttingCallers(t, true) }
 
+// A limit that matches no event of its command is never probed, so exceeding it always cuts the chain.
+func TestNoCommandStarvesBehindCutsWithoutProbes(t *testing.T) {
+	requireNoStarvation(t, func(s scenario) *command {
+		cmd := s.newCuttingPurchase(true)
+		if cmd.limits != nil {
+			cmd.limits[0] = dcb.Limit{Item: dcb.QueryItem{Types: []string{cmd.key}, Tags: cmd.limits[0].Item.Tags}, MinQuantity: new(int64(1))}
+		}
+		return cmd
+	})
+}
+
 func runCuttingCallers(t *testing.T, hasUniqueLimits bool) {
+	requireNoStarvation(t, func(s scenario) *command { return s.newCuttingPurchase(hasUniqueLimits) })
+}
+
+func requireNoStarvation(t *testing.T, buildCommand func(scenario) *command) {
 	const callerCount, duration, maxLatency = 100, 5 * time.Second, time.Second
 	runScenario(t, repeatRoles(allRoles, 3), func(s scenario) {
 		s.clients.isRunning = true
@@ -47,7 +62,7 @@ func runCuttingCallers(t *testing.T, hasUniqueLimits bool) {
 			}
 			for range idleCount {
 				a := drawElement(s.random, s.applications.running...)
-				a.runStep(func() { a.submitCommand(s.newCuttingPurchase(hasUniqueLimits), false) })
+				a.runStep(func() { a.submitCommand(buildCommand(s), false) })
 			}
 		}
 		s.clients.isRunning = false
