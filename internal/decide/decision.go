@@ -289,11 +289,12 @@ func (e *Executor) loadInput(d *decision, in *input) bool {
 	if in.isNarrow && e.items.deriveFromRoute(d.route, item) {
 		return true
 	}
+	if in.isWatched(d.route) && !e.loadInput(d, &d.inputs[d.command.RouteIndex]) {
+		// d waits for its route, and asks again.
+		return true
+	}
+	// Loading the route may have applied a note, or more events than the watch keeps.
 	if in.isWatched(d.route) {
-		if !e.loadInput(d, &d.inputs[d.command.RouteIndex]) {
-			// d waits for its route, and asks again.
-			return true
-		}
 		if e.items.applyWatch(d.route, in); item.isReading || !item.isStale() {
 			return !item.isReading
 		}

@@ -78,3 +78,21 @@ func TestWatchHasOwnCommitsUnlessTheirRepliesAreReordered(t *testing.T) {
 		require.Equal(t, 2, getNarrowCount(takeRequest[*Append](h)))
 	}
 }
+
+// The narrow item precedes the route, so loading it applies the route's grant.
+func TestNarrowItemBeforeItsRouteIsReadAfterANote(t *testing.T) {
+	h := newHarness(t)
+	command := h.newSale(unlimited, "first+show", "show")
+	command.RouteIndex = 1
+	h.Submit(command)
+	h.flushAll()
+	h.answerRead(10, newEvent(10, "first", "show"))
+	h.answerRead(10, newEvent(10, "first", "show"))
+	conflicting := takeRequest[*Append](h)
+	conflicting.Err = &dcb.Error{Code: dcb.CodeConflict, ItemIndex: len(getCondition(conflicting).ItemAfter) - 1}
+	h.completeRequest(conflicting)
+	h.grantLock(dcb.LockGrant{ChangedAt: 100, Position: 100, Note: dcb.LockNote{Data: h.encodeCount("show", 2), Position: 100}})
+	require.Empty(t, takeRequests[*Append](h))
+	h.answerRead(100, newEvent(100, "first", "show"))
+	require.Equal(t, 3, takeRequest[*Append](h).effects[0].next.state)
+}
