@@ -24,6 +24,6 @@ Rejected without a prototype: a copy of the segment with zeros for the block. It
 `TestUnreadablePatchFileDoesNotPreventAStart`, `TestUnreadableIdentityIsReplacedOnlyFromAnIntactCopy`, `TestUnreadablePeersFileIsReplacedFromMemory`. The tester's three cases pass on ext4.
 The first version waited twice on a real node, once more for the frame that ends in the block.
 
-**Cost.** A start that needs an unrepaired block waits for 60 s. It waits again for each further block, and for each partition that needs an unreadable record from before the replay's start.
+**Cost.** A start that needs an unrepaired block waits for 60 s. It waits again for each further block, and for each applied batch that needs an unreadable record from before the replay's start.
 More than 1 MiB of unreadable blocks in the last segment still stops the start.
 After a restart, the status does not name a block that nothing needs. A sequencer file that becomes unreadable while its node is down also stops the start, and counts as the loss of that disk.

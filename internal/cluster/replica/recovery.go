@@ -198,8 +198,30 @@ func (r *Replica) reportReplayGaps() {
 	}
 }
 
+// replayBatch repeats the failed reads of all partitions together, so that they share one deviceFailureTimeout.
 func (r *Replica) replayBatch(batch appliedBatch, address uint64) error {
-	readFailures := make([]error, len(batch))
+	hasNewFailure := false
+	isPermanent, err := r.confirmDeviceFailure(func() error {
+		hasAdvanced, err := r.replayRanges(batch, address)
+		if hasNewFailure = hasAdvanced && durablefs.IsDeviceError(err) && r.config.Sleep != nil; hasNewFailure {
+			return nil
+		}
+		return err
+	})
+	switch {
+	case hasNewFailure:
+		// A partition has reached another record, whose read gets the whole timeout.
+		return r.replayBatch(batch, address)
+	case isPermanent:
+		r.env.Probe("replica.replay_record_damaged")
+		return nil
+	}
+	return err
+}
+
+// replayRanges returns a device error only if no read failed in another way.
+func (r *Replica) replayRanges(batch appliedBatch, address uint64) (hasAdvanced bool, err error) {
+	readFailures, advanced := make([]error, len(batch)), make([]bool, len(batch))
 	r.env.RunInParallel(len(batch), func(index int) {
 		if p := r.findPartition(batch[index].partition); p != nil && p.damage == nil {
 			previousLast := p.index.GetLastPosition()
@@ -207,10 +229,16 @@ func (r *Replica) replayBatch(batch appliedBatch, address uint64) error {
 			readFailures[index] = r.replayRange(p, &batch[index])
 			if p.lastPosition = p.index.GetLastPosition(); p.lastPosition > previousLast {
 				p.addUnflushedBatch(address, r.now)
+				advanced[index] = true
 			}
 		}
 	})
-	return cmp.Or(readFailures...)
+	for _, failure := range readFailures {
+		if failure != nil && (err == nil || durablefs.IsDeviceError(err)) {
+			err = failure
+		}
+	}
+	return slices.Contains(advanced, true), err
 }
 
 // replayRange stops at damage. It returns an error only for a failed read, since
@@ -230,8 +258,7 @@ func (r *Replica) replayRange(p *partition, applied *appliedRange) error {
 			r.env.Probe("replica.replay_gap")
 			return nil
 		}
-		isPermanent, err := r.confirmDeviceFailure(func() error { return source.indexRecord(p.index, record) })
-		if errors.Is(err, durablefs.ErrReadFailed) && !isPermanent {
+		if err := source.indexRecord(p.index, record); errors.Is(err, durablefs.ErrReadFailed) {
 			return err
 		} else if err != nil {
 			r.env.Probe("replica.replay_record_damaged")

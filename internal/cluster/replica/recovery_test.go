@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -207,4 +208,21 @@ func TestRunningNodeStopsWhenTheSequencerLostItsCommits(t *testing.T) {
 	require.NoError(t, c.a.env.Failure, "a delayed reply to an earlier poll")
 	c.a.replica.Step(protocol.Address{}, &protocol.HeadReply{ID: c.head, Head: c.head - 1})
 	require.ErrorContains(t, c.a.env.Failure, "history diverges")
+}
+
+func TestStartWaitsOnceForTheUnreadableRecordsOfOneBatch(t *testing.T) {
+	c := startCluster(t, Config{})
+	attempt := c.newAttempt(0, 1)
+	c.prepareAttempt(attempt, c.a)
+	// The applied batch is in a later segment than its record.
+	c.restartNodes(c.a)
+	c.commitAttempt(attempt, c.b, c.c)
+	c.runFor(settleDuration)
+	c.crashNodes(c.a)
+	var sleptDuration atomic.Int64
+	c.config.Sleep = func(duration time.Duration) { sleptDuration.Add(int64(duration)) }
+	c.a.injectFault = failReadsOfSuffix(c.listPaths(c.a, "log")[0], func() bool { return true })
+	c.startNodes(c.a)
+	require.Positive(t, c.a.env.Probes["replica.replay_record_damaged"])
+	require.Equal(t, deviceFailureTimeout, time.Duration(sleptDuration.Load()))
 }

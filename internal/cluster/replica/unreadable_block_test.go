@@ -115,3 +115,21 @@ func TestDeviceErrorOfALookupMovesTheScrubToItsRecord(t *testing.T) {
 	require.Less(t, p.scrubbed, c.head)
 	requireNoDamage(t, c.a)
 }
+
+func TestUnreadablePatchFileOfTheActiveSegmentCausesOneRebuild(t *testing.T) {
+	c := startCluster(t, Config{})
+	// All copies fit into one segment.
+	c.config.SegmentBytes = 64 << 20
+	c.restartNodes(c.a)
+	c.commitRecords(5, c.a, c.b, c.c)
+	c.damageRecord(c.a, c.commits[3])
+	c.skipTime(maxUnflushedAge)
+	require.Positive(t, c.a.env.Probes["replica.record_repaired"])
+
+	c.a.injectFault = failReadsOfSuffix(".patch", func() bool { return true })
+	for range 4 {
+		c.skipTime(deviceFailureTimeout)
+	}
+	require.LessOrEqual(t, c.a.env.Probes["replica.partition_rebuilt"], testPartitionCount)
+	c.requireSelfSufficient(c.a)
+}

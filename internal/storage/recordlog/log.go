@@ -74,6 +74,8 @@ type Log struct {
 	restoredFileCount int
 	// isRestoreRequested makes the next Write start even without entries.
 	isRestoreRequested bool
+	// abandonedSegment is the base of the latest active segment in which a Repair failed. It receives no further appends.
+	abandonedSegment uint64
 }
 
 // Open opens the log. Appends go to a new segment, at or above minimumEnd, so
@@ -110,12 +112,13 @@ func (l *Log) Append(kind Kind, prefix, body []byte) uint64 {
 
 // reserveBytes returns a chunk that ends at l.end and has size bytes free.
 func (l *Log) reserveBytes(size int) *chunk {
-	if count := len(l.chunks); count > 0 && cap(l.chunks[count-1].data)-len(l.chunks[count-1].data) >= size {
+	isAbandoned := l.activeSegment == l.abandonedSegment
+	if count := len(l.chunks); count > 0 && !isAbandoned && cap(l.chunks[count-1].data)-len(l.chunks[count-1].data) >= size {
 		return &l.chunks[count-1]
 	}
 	l.padToBlock()
 	capacity := max(alignToBlock(size), l.getChunkBytes())
-	if l.end == l.activeSegment || int(l.end-l.activeSegment)+capacity > l.config.SegmentBytes {
+	if l.end == l.activeSegment || isAbandoned || int(l.end-l.activeSegment)+capacity > l.config.SegmentBytes {
 		l.activeSegment = l.end
 		l.segments.addSegment(l.end)
 	}

@@ -3,6 +3,8 @@ package recordlog
 import (
 	"fmt"
 	"slices"
+
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
 )
 
 // Repair synchronously restores durable entries, and returns how many of the first ones it has restored.
@@ -12,6 +14,10 @@ import (
 func (l *Log) Repair(entries ...Entry) (repairedCount int, err error) {
 	for repairedCount < len(entries) {
 		count, err := l.repairSegment(entries[repairedCount:])
+		if durablefs.IsDeviceError(err) && entries[repairedCount].Address >= l.activeSegment {
+			// An unreadable patch file fails each read of its segment, so the copies of a rebuild need another segment.
+			l.abandonedSegment = l.activeSegment
+		}
 		if err != nil {
 			return repairedCount, fmt.Errorf("repair address %d: %w", entries[repairedCount].Address, err)
 		}

@@ -99,15 +99,15 @@ func (s *segmentSet) openUnpatchedFile(fs vfs.FS, base uint64, suffix string, fr
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
+	if _, isDirect := fs.(durablefs.DeviceFS); !isDirect {
+		file = fallbackReader{File: file, fs: fs, path: s.getPath(base, suffix), minFileBytes: info.Size()}
+	}
 	opened := &segmentFile{file: file, suffix: suffix, content: file, storedBytes: info.Size(), contentBytes: info.Size()}
 	opened.referenceCount.Store(1)
 	switch suffix {
 	case compactSuffix:
 		err = opened.readTable()
 	case framedSuffix:
-		if _, isDirect := fs.(durablefs.DeviceFS); !isDirect {
-			opened.content = fallbackReader{cached: file, fs: fs, path: s.getPath(base, suffix)}
-		}
 		err = opened.locateFrames(frameCodec{s.codec, base}, frameOffsets, unlocated)
 	}
 	if err != nil {

@@ -24,20 +24,22 @@ var errStaleScan = errors.New("a block that was unreadable during the scan for f
 // fallbackReader repeats a read that ended with a device error with O_DIRECT. The
 // page cache fails a whole folio, which can be far larger than the bad sector.
 type fallbackReader struct {
-	cached io.ReaderAt
-	fs     vfs.FS
-	path   string
+	vfs.File
+	fs   vfs.FS
+	path string
+	// minFileBytes excludes the shorter file, with other offsets, that a sweep may have put at path.
+	minFileBytes int64
 }
 
 // ReadAt implements io.ReaderAt.
 func (r fallbackReader) ReadAt(buffer []byte, offset int64) (int, error) {
-	count, err := r.cached.ReadAt(buffer, offset)
+	count, err := r.File.ReadAt(buffer, offset)
 	if err == nil || !durablefs.IsDeviceError(err) {
 		return count, err
 	}
 	if device, openError := (durablefs.DeviceFS{FS: r.fs}).Open(r.path); openError == nil {
 		defer device.Close()
-		if readFull(device, buffer, offset) == nil {
+		if info, statError := device.Stat(); statError == nil && info.Size() >= r.minFileBytes && readFull(device, buffer, offset) == nil {
 			return len(buffer), nil
 		}
 	}

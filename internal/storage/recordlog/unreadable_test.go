@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/storage/durablefs"
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
 	"github.com/wildgate/tagstore/internal/testing/simulation/disk"
 )
 
@@ -171,4 +172,21 @@ func TestUnreadablePatchFileDoesNotPreventAStart(t *testing.T) {
 	require.Equal(t, []Entry{patched}, replayLog(t, log, 0))
 	_, err := log.Repair(patched)
 	require.ErrorIs(t, err, syscall.EIO, "a repair must not overwrite the unreadable patches")
+}
+
+// See journal/bug-bad-sector-blocks-start.md.
+func TestStartSkipsMoreThanOneMebibyteOfUnreadableBlocks(t *testing.T) {
+	const unreadableBytes = 1<<20 + 2*maxExtentBytes
+	var fs vfs.FS = vfs.NewMem()
+	log := openLog(t, fs, "/", 0)
+	patched := appendRandomEntry(log, unreadableBytes)
+	require.NoError(t, writeLog(log))
+	requireRepaired(t, log, patched)
+	for offset := int64(0); offset < unreadableBytes; offset += blockBytes {
+		fs = &disk.UnreadableBlockFS{FS: fs, Path: log.segments.getPath(log.activeSegment, framedSuffix), Offset: offset}
+	}
+	config := log.config
+	config.FS, config.ConfirmDeviceFailure = fs, confirmFirstFailure
+	_, err := Open(config, 0)
+	knownbug.Expect(t, ".frames: "+syscall.EIO.Error(), err)
 }
