@@ -8,6 +8,8 @@
 
 **Fix.** It replaces the file from memory if a slot is neither intact nor empty. A write now clears the rest of its slot, so no stale bytes remain.
 
-**Test.** `TestEveryFlippedByteOfThePeersFileIsFoundAndRepaired`.
+An independent tester (a model) then deleted, truncated and zeroed the file, which all counted as empty slots. The scrub now also requires its full length and the latest durable slot.
+
+**Test.** `TestEveryFlippedByteOfThePeersFileIsFoundAndRepaired` and `TestLostContentOfThePeersFileIsFoundAndRepaired`.
 
 **Cost.** Each restart of another voter writes 16 KiB instead of a few hundred bytes.

@@ -49,3 +49,6 @@ A first version of 4 required a snapshot. A mutable state has none while it is i
 **Limits.** `Close` still ends after 2 s. A state without an exact copy is still folded again whenever it is lost.
 
 **Cost.** One read after a slow page. A slow fold gets a smaller share of a busy process.
+
+**A slice could shrink to 16 events beside slow runs**, whose time counted as the fold's. An independent tester (a model) then waited over 20 s for an item with 3,000 events, and 5 s before that change.
+A slice now has at least one event per run of its batch.

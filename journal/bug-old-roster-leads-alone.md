@@ -46,6 +46,7 @@ Of two narrower cases, the first is open. A developer (a model) reproduced both 
   entry that the learner stored before the promotion committed. After a power loss at that moment, with an empty or old disk on the leader, the cluster serves head 1 instead of 2, although all three nodes run.
   The test is `TestCommitOnALearnerWithAPendingPromotionSurvivesALostDisk`. In its control, the learner has stored the promotion's commit.
   **Fixed:** a learner stores no entry after its promotion until a message commits that, at the cost of one retransmission per promotion. That does not apply to a later leader's messages.
+  The first version missed a promotion that had arrived since the last flush, so the loss remained if both messages arrived together. An independent tester (a model) found that, and the test now covers it.
 
 ## Tests
 

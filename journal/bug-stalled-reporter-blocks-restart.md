@@ -24,3 +24,4 @@ The test that a voter never joins beside one stalled reporter contradicted the o
 `TestReporterThatLosesAnUnstoredEpochDoesNotFollowTheReplacedProcess` replace it. The tests of `replaced_process_test.go` are unchanged.
 
 **Cost.** One byte in each recovery request and reply, in wire version 10. Beside a stalled disk, a voter joins after two timeouts of 900 ms. Other starts are unchanged.
+If both other voters restart beside the stalled disk, they serve clients, but no node is ready until it resumes. At 76334a0 both were.

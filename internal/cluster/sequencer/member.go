@@ -61,6 +61,8 @@ type member struct {
 	contacts map[uint64]contact
 	// confirmedReads are the results of ReadIndex that the leader has not consumed.
 	confirmedReads []raft.ReadState
+	// promotion is the latest received entry that promotes this member. It reaches log only with the next flush.
+	promotion raftlog.EntryID
 
 	// announcements, acknowledged and hasReceivedAnnouncement belong to announcements.go. processReady clears the last.
 	announcements           []*raftpb.Message

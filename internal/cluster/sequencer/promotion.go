@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/sequencer/raftlog"
 )
 
 // truncateAfterPromotion removes from a MsgApp the entries that follow this learner's uncommitted promotion in its term.
@@ -23,12 +24,12 @@ func (m *member) truncateAfterPromotion(message *raftpb.Message) {
 		uncommitted, _ = m.log.Entries(first, last+1, math.MaxUint64) // Only committed entries are compacted.
 	}
 	for _, entry := range slices.Concat(uncommitted, message.Entries) {
-		if entry.GetIndex() <= message.GetCommit() || !m.isOwnPromotion(entry) || entry.GetTerm() != message.GetTerm() {
-			continue
+		if id := (raftlog.EntryID{Term: entry.GetTerm(), Index: entry.GetIndex()}); m.isOwnPromotion(entry) && id.Compare(m.promotion) > 0 {
+			m.promotion = id
 		}
-		if index := slices.IndexFunc(message.Entries, func(later *raftpb.Entry) bool { return later.GetIndex() > entry.GetIndex() }); index >= 0 {
-			message.Entries = message.Entries[:index]
-		}
+	}
+	if m.promotion.Term == message.GetTerm() && m.promotion.Index > message.GetCommit() {
+		message.Entries = slices.DeleteFunc(message.Entries, func(entry *raftpb.Entry) bool { return entry.GetIndex() > m.promotion.Index })
 	}
 }
 

@@ -85,7 +85,8 @@ func TestOnlyVoterAwaitsEverySeedAfterAStaleConfirmation(t *testing.T) {
 
 // restartAfterPromotion commits position 2 on the leader and on the third voter, which stores it while its promotion is uncommitted.
 // All three then restart, the leader on an empty or old disk. isPromotionApplied is whether the third has stored the promotion's commit.
-func restartAfterPromotion(t *testing.T, isDiskEmpty, isPromotionApplied bool) error {
+// With isDeliveryBatched, it receives the promotion and position 2 without a flush between them.
+func restartAfterPromotion(t *testing.T, isDiskEmpty, isPromotionApplied, isDeliveryBatched bool) error {
 	c := startCluster(t, 1, Config{})
 	first, second, learner := c.nodes[0], c.addNode(), c.addNode()
 	learner.isolated = true
@@ -99,15 +100,26 @@ func restartAfterPromotion(t *testing.T, isDiskEmpty, isPromotionApplied bool) e
 
 	// The second voter's log ends with the promotion, whose fsync completes after the learner has stored the batch.
 	learner.isolated = false
+	var delayed []protocol.Message
+	delayMessage := func(from, to *testNode, message protocol.Message) (isDelayed bool) {
+		if isDelayed = isDeliveryBatched && from == first && to == learner && first.findPendingRoster().Version != 0; isDelayed {
+			delayed = append(delayed, message)
+		}
+		return isDelayed
+	}
+	c.isDeliverable = func(from, to *testNode, message protocol.Message) bool { return !delayMessage(from, to, message) }
 	c.waitUntil("the second voter has received the promotion", func() bool { return second.findPendingRoster().Version != 0 })
 	second.diskStalled = true
-	c.isDeliverable = func(_, to *testNode, _ protocol.Message) bool {
-		return to == first || to == learner && (isPromotionApplied || first.state.countVoters() == 2)
+	c.isDeliverable = func(from, to *testNode, message protocol.Message) bool {
+		return to == first || to == learner && !delayMessage(from, to, message) && (isPromotionApplied || first.state.countVoters() == 2)
 	}
 	batch := buildBatch(lease, 1, 1)
 	batch.MapVersion = first.state.clusterMap.Version
 	first.Step(clientAddress, batch)
 	c.runFor(10 * roundDuration)
+	for _, message := range delayed {
+		learner.Step(first.env.Address(), message)
+	}
 	second.diskStalled = false
 	c.runFor(200 * time.Millisecond)
 	require.Equal(t, 3, first.state.countVoters())
@@ -132,8 +144,9 @@ func restartAfterPromotion(t *testing.T, isDiskEmpty, isPromotionApplied bool) e
 func TestCommitOnALearnerWithAPendingPromotionSurvivesALostDisk(t *testing.T) {
 	for name, isDiskEmpty := range map[string]bool{"empty disk": true, "old disk": false} {
 		t.Run(name, func(t *testing.T) {
-			require.NoError(t, restartAfterPromotion(t, isDiskEmpty, true))
-			require.NoError(t, restartAfterPromotion(t, isDiskEmpty, false))
+			require.NoError(t, restartAfterPromotion(t, isDiskEmpty, true, false))
+			require.NoError(t, restartAfterPromotion(t, isDiskEmpty, false, false))
+			require.NoError(t, restartAfterPromotion(t, isDiskEmpty, false, true))
 		})
 	}
 }

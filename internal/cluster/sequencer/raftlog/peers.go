@@ -28,7 +28,7 @@ const (
 // peersFile is the state of that file. sequence is that of its latest durable slot, once isSynced is set.
 type peersFile struct {
 	exists, isSynced bool
-	sequence         uint64
+	sequence         atomic.Uint64
 	// isUnreadable is set by the scrub, and makes the next StorePeers replace the file.
 	isUnreadable atomic.Bool
 }
@@ -77,7 +77,8 @@ func (l *Log) syncPeersFile(file vfs.File) error {
 		return err
 	}
 	data, err := l.directory.readPeersFromDevice()
-	l.peers.sequence, l.peers.isSynced = findLatestSlot(data).sequence, err == nil
+	l.peers.sequence.Store(findLatestSlot(data).sequence)
+	l.peers.isSynced = err == nil
 	return err
 }
 
@@ -86,8 +87,10 @@ func (l *Log) HasUnreadablePeers() bool { return l.peers.isUnreadable.Load() }
 
 // scrubPeers may mistake a concurrent write for damage, which costs one replacement.
 func (l *Log) scrubPeers() {
+	sequence := l.peers.sequence.Load()
 	data, err := l.directory.readPeersFromDevice()
-	l.peers.isUnreadable.Store(durablefs.IsDeviceError(err) || err == nil && hasDamagedSlot(data))
+	isIncomplete := durablefs.IsMissingData(err) || err == nil && (len(data) < peersSlotCount*peersSlotBytes || findLatestSlot(data).sequence < sequence)
+	l.peers.isUnreadable.Store(sequence > 0 && isIncomplete || durablefs.IsDeviceError(err) || err == nil && hasDamagedSlot(data))
 }
 
 func hasDamagedSlot(data []byte) bool {
@@ -111,7 +114,7 @@ func (l *Log) replacePeersFile(slot *peersSlot) error {
 	}
 	content := make([]byte, peersSlotCount*peersSlotBytes)
 	copy(content[offset:], encoded)
-	l.peers.sequence = slot.sequence
+	l.peers.sequence.Store(slot.sequence)
 	return l.writePeersFile(content)
 }
 
@@ -131,7 +134,7 @@ func (l *Log) writePeersFile(content []byte) error {
 // StorePeers blocks until peers and epochs are durable. It must follow LoadPeers. One call at a time may run in the background.
 func (l *Log) StorePeers(peers protocol.PeerProcessList, epochs protocol.Epochs) error {
 	if l.peers.isUnreadable.Swap(false) {
-		return l.replacePeersFile(&peersSlot{max(l.peers.sequence, 1), peers, epochs})
+		return l.replacePeersFile(&peersSlot{max(l.peers.sequence.Load(), 1), peers, epochs})
 	}
 	if !l.peers.exists {
 		if err := l.createPeersFile(); err != nil {
@@ -153,13 +156,13 @@ func (l *Log) StorePeers(peers protocol.PeerProcessList, epochs protocol.Epochs)
 }
 
 func (l *Log) writeNextSlot(file vfs.File, peers protocol.PeerProcessList, epochs protocol.Epochs) error {
-	sequence := l.peers.sequence + 1
+	sequence := l.peers.sequence.Load() + 1
 	content, offset, err := encodeSlot(&peersSlot{sequence, peers, epochs})
 	if err != nil {
 		return err
 	}
 	if err = writeAndSync(file, content, offset); err == nil {
-		l.peers.sequence = sequence
+		l.peers.sequence.Store(sequence)
 	}
 	return err
 }

@@ -116,3 +116,32 @@ func TestEveryFlippedByteOfThePeersFileIsFoundAndRepaired(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, peers[:1], loaded)
 }
+
+func TestLostContentOfThePeersFileIsFoundAndRepaired(t *testing.T) {
+	for name, damageFile := range map[string]func(path string) error{
+		"deleted":  os.Remove,
+		"empty":    func(path string) error { return os.Truncate(path, 0) },
+		"one slot": func(path string) error { return os.Truncate(path, peersSlotBytes) },
+		"zeroed":   func(path string) error { return os.WriteFile(path, make([]byte, peersSlotCount*peersSlotBytes), 0o600) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := &Log{directory: directory{vfs.Default, t.TempDir()}}
+			_, _, err := l.LoadPeers()
+			require.NoError(t, err)
+			peers := protocol.PeerProcessList{{Node: "first", LatestNonce: 1}}
+			for range peersSlotCount {
+				require.NoError(t, l.StorePeers(peers, nil))
+			}
+			require.NoError(t, damageFile(filepath.Join(l.directory.path, peersFileName)))
+			l.scrubPeers()
+			require.True(t, l.HasUnreadablePeers())
+
+			require.NoError(t, l.StorePeers(peers, nil))
+			l.scrubPeers()
+			require.False(t, l.HasUnreadablePeers())
+			loaded, _, err := (&Log{directory: l.directory}).LoadPeers()
+			require.NoError(t, err)
+			require.Equal(t, peers, loaded)
+		})
+	}
+}
