@@ -14,3 +14,6 @@ Go's check for memory that states share had the same mistake: it folded any even
 **Tests.** `TestFoldOfTrustingProcessesSeesOnlyTheOrderOfTheLog` and `TestCheckOfSharedMemoryFoldsOnlyInTheOrderOfTheLog` in `client/decide`, and the counterpart of the first in `settings.test.ts`.
 
 **Cost.** With `TrustsPeers`, a fold that reads another setting is no longer noticed. Notes are smaller; speed was not measured.
+
+`TestFoldOfTrustingProcessesSeesOnlyTheOrderOfTheLog` failed now and then on a slow machine. Its rule sold on any state, so a run on an outdated empty one folded its own sale before it conflicted.
+The rule now keeps the order itself, and the test also requires that every command commits.

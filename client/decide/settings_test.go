@@ -111,17 +111,36 @@ func foldInOrder(eventCount int64, event *dcb.Event) int64 {
 	return eventCount + 1
 }
 
+// registerOrderedSale returns a decider whose events are in order on any state. A run on an outdated one is folded before it conflicts.
+func registerOrderedSale(t *testing.T, c *client.Client) *decide.Handle[sale, int64] {
+	fold := decide.NewFold(foldInOrder)
+	handle, err := decide.Register(c, decide.Decider[sale, int64]{
+		Name:  "sell",
+		Query: func(s sale) []decide.Item { return []decide.Item{fold.Select(s.Show)} },
+		Decide: func(s sale, states []decide.State) (events []dcb.Event, eventCount int64, _ error) {
+			if eventCount = fold.Get(states[0]); (s.EventType == "Opened") == (eventCount == 0) {
+				events = []dcb.Event{{Type: s.EventType, Tags: []string{s.Show}, Quantity: &s.Quantity}}
+			}
+			return events, eventCount, nil
+		},
+	}, trustingOptions)
+	require.NoError(t, err)
+	t.Cleanup(handle.Close)
+	return handle
+}
+
 func TestFoldOfTrustingProcessesSeesOnlyTheOrderOfTheLog(t *testing.T) {
 	t.Parallel()
 	store := tagstoretest.Start(t)
 	var handles []*decide.Handle[sale, int64]
 	for range 2 {
-		handles = append(handles, registerBoxOffice(t, store.Connect(t), decide.NewFold(foldInOrder), unlimited, trustingOptions))
+		handles = append(handles, registerOrderedSale(t, store.Connect(t)))
 	}
 	for show := 0; min(handles[0].Stages().Transit.Count, handles[1].Stages().Transit.Count) < 5; show++ {
 		for index, eventType := range []string{"Opened", "Sold", "Sold"} {
-			_, err := handles[index%2].Decide(t.Context(), sale{fmt.Sprint("show", show), eventType, 1})
+			outcome, err := handles[index%2].Decide(t.Context(), sale{fmt.Sprint("show", show), eventType, 1})
 			require.NoError(t, err)
+			require.True(t, outcome.Committed)
 		}
 	}
 	require.Zero(t, misorderedEventCount.Load())
