@@ -50,7 +50,8 @@ func TestIsolatedSaleRecoversWhileTheLoadContinues(t *testing.T) {
 			defer s.findHotOwner().client.current.gateway.pauseProcess()()
 			s.advanceTime(2 * time.Second)
 		},
-		"Deploy": func(s *sale) { s.replaceProcesses(s.newDecider("sales", "2")) },
+		"GatewayMoves": (*sale).moveAllProcesses,
+		"Deploy":       func(s *sale) { s.replaceProcesses(s.newDecider("sales", "2")) },
 		"Burst": func(s *sale) {
 			firstIndex := len(s.applications.calls)
 			for range time.Second / saleArrivalInterval * 2 {
@@ -69,6 +70,12 @@ func TestIsolatedSaleRecoversWhileTheLoadContinues(t *testing.T) {
 				s.GreaterOrEqual(s.measureGoodput(), 90, "goodput in percent before the disturbance")
 				disturb(s)
 				s.requireRecovery(t)
+				maxRunCount := maxRepeatedRunCount
+				if name == "Outage" {
+					// All processes decide their backlogs of 3 s on the same state, and only one commits without another run.
+					maxRunCount *= 3
+				}
+				s.LessOrEqual(s.countRepeatedRuns(), maxRunCount)
 				for _, call := range s.burst {
 					s.True(call.answer != nil && call.answer.EventCount > 0, "%v", call)
 				}

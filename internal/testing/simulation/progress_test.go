@@ -153,6 +153,13 @@ func (s *sale) moveToAnotherGateway(a *application) {
 	})
 }
 
+func (s *sale) moveAllProcesses() {
+	for _, a := range slices.Repeat(s.applications.running, 3) {
+		s.moveToAnotherGateway(a)
+		s.advanceTime(100 * time.Millisecond)
+	}
+}
+
 func TestSaleRecoversWhileTheLoadContinues(t *testing.T) {
 	for name, test := range map[string]struct {
 		disturb               func(s *sale)
@@ -173,10 +180,7 @@ func TestSaleRecoversWhileTheLoadContinues(t *testing.T) {
 		}},
 		"GatewayMoves": {hasPromos: true, disturb: func(s *sale) {
 			runCount := s.countRepeatedRuns()
-			for _, a := range slices.Repeat(s.applications.running, 3) {
-				s.moveToAnotherGateway(a)
-				s.advanceTime(100 * time.Millisecond)
-			}
+			s.moveAllProcesses()
 			s.Equal(runCount, s.countRepeatedRuns())
 		}},
 		"Burst": {forbidsCuts: true, disturb: func(s *sale) {
