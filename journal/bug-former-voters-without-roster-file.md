@@ -11,15 +11,31 @@ copy of the third, before their successors. They served head 12 instead of 42, a
 
 **Cause.** Nothing else made a voter ask the nodes outside its log's roster.
 
-**Fix** for 1 and 2. `identity.json` names voters, or in format 4 peers, that such a log lacks. Unless a reporter has a leader, the member asks them for their roster before it joins Raft
-(`sequencer/unlogged_nodes.go`). A damaged roster file is rewritten after the next start. The scrub still skips it.
+**Fix.** Before it joins Raft, a voter asks the nodes that may be its successors for their roster (`sequencer/unlogged_nodes.go`).
 
-**Open.** In case 3, no disk of the three nodes names a successor. In case 1, none names one as a voter if the old log already listed the successors as ordinary nodes.
-Their disks and messages then equal those of a cluster that never changed its voters, and restarts with one empty disk while its other nodes are down. That cluster must resume, so no exact fix exists.
-Awaiting the seeds would cover a `join` that names a successor, but would stop that restart whenever `join` names a node that is gone. It was not built.
+| It awaits | When | Case |
+|---|---|---|
+| The voters of a newer `identity.json` | Always | 2 |
+| The peers of a format-4 identity, which does not mark the voters, unless the log lists them as dead or without the sequencer role | Always | 1 |
+| The seeds, and the members with the sequencer role, dead or not | Its quorum needs an empty or damaged log | 1 to 3 |
 
-**Test.** `TestFormerVotersWithoutARosterFileAskTheNodesOfTheirIdentity` and `TestAbsentNodeOfTheIdentityIsAwaitedOnlyWithoutALeader`, in `internal/cluster/sequencer`. The tester's cases 1 and 2 pass.
-`TestFormerVotersThatNeverLearnedOfTheirRemovalElectNoLeader` is the expected failure of case 3, and `TestUpgradedFormerVotersAwaitSuccessorsThatTheirLogLists` that of case 1.
-In the latter, the old roster elects a leader although the peers and seeds of both former voters name a successor. With the voters of a format-5 identity it elects none. This was not run on real processes.
+Each report carries the reporter's three lists, since two voters that know no successor would otherwise elect a leader without the one that does.
+The wait ends if a majority reports a leader. One such report used to suffice, but a paused former voter sends it too.
+A damaged roster file is rewritten after the next start. The scrub still skips it.
 
-**Cost.** While there is no leader, a voter waits for a node that its identity names and its log lacks. Status names that node, and an empty one at its address counts.
+The first version awaited only the nodes that the identity named and the log lacked. That left case 3, and case 1 with successors that were already members.
+
+**Attempt.** Awaiting every member, whatever its roles, let one absent gateway stop a restart with an empty voter, and also the other voters after `recover-sequencer` on one.
+Six fault tests of the sequencer then timed out. A member without the sequencer role is therefore awaited only as a seed.
+
+**Open.** No node that answers names a successor in those lists. Compare a cluster that stopped when the old copy was taken, never changed its voters, and has lost the same disk.
+Its three voters have the same logs, identities and settings. They get the same messages too, since only the successors differ, and those are silent. That cluster must resume with all its
+voters present, so every protocol elects a leader in both. If the successors joined later, no node even has an address to wait for. If they were members without the sequencer role, waiting is the attempt above.
+At the upgrade, the same holds for successors that the log lists as dead, if the second former voter has an old copy instead of an empty disk: the other cluster has a lost node that nobody drained.
+
+**Test.** In `internal/cluster/sequencer`: `TestFormerVotersWithoutARosterFileAskTheNodesOfTheirIdentity`, `TestFormerVotersThatNeverLearnedOfTheirRemovalElectNoLeader`,
+`TestUpgradedFormerVotersAwaitSuccessorsThatTheirLogLists` and `TestLeaderOfAPausedFormerVoterEndsNoSurvey`. The other tests of `unlogged_nodes_test.go` cover who is not awaited, and the operator's steps.
+`TestFormerVotersThatKnowNoSuccessorElectNoLeader` is the expected failure. On real processes, the tester's case 3 sold the seat twice before the last change, and passes with it, as does case 1.
+
+**Cost.** An absent node that is no voter can keep the cluster from resuming: at the upgrade, and after a majority of the voters was down while one lost its log. Status names it.
+An empty node at its address ends the wait, as does `recover-sequencer`; both were run on real processes. A report grows by the IDs of the members, in wire version 10.

@@ -26,8 +26,7 @@ Recovery collects reports from enough voters to intersect every majority of the 
 
 The first version never awaited a seed without the sequencer role. A reviewer (a model) changed the roles after the copy, and the old disk led alone again.
 Such a seed is now awaited, and `identity.json` lists the voters, which count as seeds (`TestOnlyVoterAwaitsASeedThatHadNoSequencerRole`).
-That let one absent storage node block the only voter after a power loss, since no restarted agent had a map to confirm with. An agent now answers
-with the voters of its `identity.json` (`TestRestartedStorageNodeConfirmsOrRefutesTheOnlyVoter`). Earlier releases did not store those, so the first start after the upgrade needs all seeds.
+An agent without a map answers with the voters of its `identity.json`, which are then awaited too (`TestRestartedStorageNodeConfirmsOrRefutesTheOnlyVoter`).
 
 ## What remains
 
@@ -36,12 +35,14 @@ one-node cluster that restarts. That one must serve, so no protocol can stop thi
 Refusing to grow until `join` is set was rejected: it stops the released procedure for adding a node, needs a restart of the only node, and helps no cluster that has grown.
 `TestOnlyVoterWithoutSeedsOrContactDoesNotLeadOnAnOldDisk` is the expected failure.
 
-Of two narrower cases, the first is open. A developer (a model) reproduced both in the sequencer's test cluster, not on real processes. Their tests are in
+Two narrower cases are fixed. A developer (a model) reproduced both in the sequencer's test cluster, not on real processes. Their tests are in
 `internal/cluster/sequencer/roster_limits_test.go`, each with a control that passes.
 
-- **A seed that is not awaited.** A seed that the old map has declared dead, or lists without the sequencer role, is not awaited once another member has answered, because an abandoned growth
+- **A seed that is not awaited.** A seed that the old map has declared dead, or lists without the sequencer role, was not awaited once another member had answered, because an abandoned growth
   or a retired gateway would otherwise block every restart. If that member missed the growth too, the old disk serves head 2 instead of 5, although `join` names every later voter.
   The test is `TestOnlyVoterAwaitsEverySeedAfterAStaleConfirmation`. In its control, the member has the current map.
+  **Fixed:** every seed is awaited. Two tests required a leader beside such an absent seed, which the voter cannot tell from this case: `TestRestartedStorageNodeConfirmsOrRefutesTheOnlyVoter`
+  and the simulation's `TestOnlyVoterRecoversAfterLosingTheCommitOfARemoval`. Both now remove that seed from `join`, as status advises, and keep their assertions.
 - **A learner's log.** The log of a learner with a pending promotion sets no floor, because nobody could be elected with it. When two voters become three, the leader and the learner alone can commit an
   entry that the learner stored before the promotion committed. After a power loss at that moment, with an empty or old disk on the leader, the cluster serves head 1 instead of 2, although all three nodes run.
   The test is `TestCommitOnALearnerWithAPendingPromotionSurvivesALostDisk`. In its control, the learner has stored the promotion's commit.
@@ -57,6 +58,7 @@ Of two narrower cases, the first is open. A developer (a model) reproduced both 
 ## Cost
 
 - A cluster with one voter serves 600 ms later after a restart. The first start is unchanged.
-- That voter waits while a seed, or a member with the sequencer role, is absent. Status names it. That includes a seed that has been drained, as an
+- That voter waits while a seed, or a member with the sequencer role, is absent. Status names it, and its removal from `join` ends the wait for a seed.
+  That includes a storage node, a dead seed, and one that has been drained, as an
   independent tester (a model), operator, noted. It cannot be skipped: the address may have rejoined and become a voter after the copy.
 - `RecoveryReply` has a new field: peer wire version 10. Speed was not measured; no request path changed.

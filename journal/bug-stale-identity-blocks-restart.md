@@ -10,4 +10,9 @@
 
 **Test.** `sequencer.TestIdentityThatPredatesADrainDelaysNoRestart`.
 
-**Cost.** Two fields in the identity of data format 5. An identity of format 4 has no version, so its nodes are still awaited at the upgrade: `TestUnversionedIdentityThatPredatesADrainDelaysNoRestart` is the expected failure.
+**Cost.** Two fields in the identity of data format 5.
+
+**Open.** An identity of format 4 has no version, so all voters still await its nodes at the upgrade. `TestUnversionedIdentityThatPredatesADrainDelaysNoRestart` is the expected failure.
+
+**Attempt.** Awaiting those nodes only beside an empty log made that test pass. But an old roster then elected a leader in `TestUnversionedIdentityThatFollowsAnIntactLogIsAwaited`, so it was undone.
+In both tests, three voters have intact logs, and an identity names a silent node that no log lists. It was drained in one and is a successor in the other, and a snapshot keeps no trace of a drained node.

@@ -73,11 +73,23 @@ type RecoveryReply struct {
 	IsEpochUnstored bool
 	// IsDiskFull is set if the latest write of the sender's log found no space.
 	IsDiskFull bool
+	// KnownNodes is set if the request has Reporters.
+	KnownNodes KnownNodes
 	// InitialMap is set if the requester has no roster, and the cluster has not formed yet.
 	InitialMap *ClusterMap
 	// PendingRecoveries and Epochs are as in RaftMessage.
 	PendingRecoveries Recoveries
 	Epochs            Epochs
+}
+
+// KnownNodes names the nodes that may have replaced the voters of the sender's roster.
+type KnownNodes struct {
+	// Seeds need not be the IDs of nodes.
+	Seeds []NodeID
+	// Members are those of the sender's applied map and identity, unless that map lists them without the sequencer role.
+	Members []NodeID
+	// UnloggedVoters may be voters according to the sender's identity, but are not according to its log.
+	UnloggedVoters []NodeID
 }
 
 // SnapshotRequest asks the leader for the data of its snapshot at Index, from Offset.
@@ -132,6 +144,9 @@ func (m *RecoveryReply) Code(c *Codec) {
 	c.Uvarint(&m.CommitIndex)
 	c.Bool(&m.IsEpochUnstored)
 	c.Bool(&m.IsDiskFull)
+	CodeSlice(c, &m.KnownNodes.Seeds, (*NodeID).Code)
+	CodeSlice(c, &m.KnownNodes.Members, (*NodeID).Code)
+	CodeSlice(c, &m.KnownNodes.UnloggedVoters, (*NodeID).Code)
 	CodeOptional(c, &m.InitialMap, (*ClusterMap).Code)
 	m.PendingRecoveries.Code(c)
 	m.Epochs.Code(c)

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"syscall"
 	"testing"
@@ -36,6 +37,22 @@ func (c *testCluster) replaceVoter(voter *testNode) (successor *testNode) {
 	successor = c.addSuccessor(voter)
 	c.drainVoter(voter)
 	return successor
+}
+
+// registerSuccessors adds a successor of each follower to the log of every voter. It returns the equivalent of replaceVoter.
+func (c *testCluster) registerSuccessors() (replaceVoter func(*testNode) *testNode) {
+	_, followers := c.waitForLeader()
+	successors := map[*testNode]*testNode{}
+	for _, follower := range followers {
+		successors[follower] = c.addSuccessor(follower)
+	}
+	// The next entry stores the commit index of the registrations.
+	c.grantLease()
+	c.waitForVoters(c.nodes[:3])
+	return func(former *testNode) *testNode {
+		c.drainVoter(former)
+		return successors[former]
+	}
 }
 
 func (c *testCluster) waitForRemoval(voter *testNode) {
@@ -138,6 +155,28 @@ func TestFormerVotersWithoutARosterFileAskTheNodesOfTheirIdentity(t *testing.T) 
 }
 
 func TestFormerVotersThatNeverLearnedOfTheirRemovalElectNoLeader(t *testing.T) {
+	for ownerIndex, owner := range []string{"old copy", "drained voter", "empty voter"} {
+		for _, seed := range []protocol.NodeID{"node3", "alias"} {
+			t.Run(fmt.Sprintf("%s has seed %s", owner, seed), func(t *testing.T) {
+				c, seeds := startCluster(t, 3, Config{}), make([][]protocol.NodeID, 3)
+				seeds[ownerIndex] = []protocol.NodeID{seed}
+				c.config.Seeds = seeds[0]
+				c.config.IdentifySeed = func(_ protocol.NodeID, done func([]protocol.NodeID)) { done([]protocol.NodeID{"node3"}) }
+				require.NoError(t, c.restartReplacedVoters(c.replaceVoter, func(former *testNode, _ *protocol.ClusterMap) {
+					former.config.Seeds, seeds = seeds[1], seeds[1:]
+				}))
+			})
+		}
+	}
+	t.Run("the log lists the successors", func(t *testing.T) {
+		c := startCluster(t, 3, Config{})
+		require.NoError(t, c.restartReplacedVoters(c.registerSuccessors(), func(*testNode, *protocol.ClusterMap) {}))
+	})
+}
+
+// No disk and no seed of the three nodes names another node. Nothing distinguishes
+// this start from that of a cluster of three in which one has lost its disk.
+func TestFormerVotersThatKnowNoSuccessorElectNoLeader(t *testing.T) {
 	knownbug.Expect(t, "the old roster has elected a leader", restartFormerVoters(t, func(*testNode, *protocol.ClusterMap) {}))
 }
 
@@ -193,6 +232,18 @@ func TestUnversionedIdentityThatPredatesADrainDelaysNoRestart(t *testing.T) {
 		checkError = errors.New("the voters elect no leader")
 	}
 	knownbug.Expect(t, "the voters elect no leader", checkError)
+}
+
+// As in the previous test, three voters have intact logs, and one unversioned identity names absent nodes that those lack.
+func TestUnversionedIdentityThatFollowsAnIntactLogIsAwaited(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	_, followers := c.waitForLeader()
+	oldDisk := followers[1].copyDisk()
+	require.NoError(t, c.restartReplacedVoters(c.replaceVoter, func(former *testNode, clusterMap *protocol.ClusterMap) {
+		if former == followers[1] {
+			former.fs, former.config.KnownPeers = oldDisk, former.listOtherVotersOf(new(clusterMap.GetRoster()))
+		}
+	}))
 }
 
 func TestRosterOfALaterHistoryReplacesAStoredOneWithAHigherVersion(t *testing.T) {

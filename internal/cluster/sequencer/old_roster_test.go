@@ -231,19 +231,27 @@ func TestOnlyVoterAwaitsASeedThatHadNoSequencerRole(t *testing.T) {
 func TestRestartedStorageNodeConfirmsOrRefutesTheOnlyVoter(t *testing.T) {
 	for _, otherVoters := range [][]protocol.Voter{nil, {{Node: "absent"}}} {
 		c := startCluster(t, 1, Config{})
-		voter := c.nodes[0]
-		c.config.Seeds = []protocol.NodeID{"absent", "restarted"}
-		for _, id := range c.config.Seeds {
+		voter, members := c.nodes[0], []protocol.NodeID{"absent", "restarted"}
+		for _, id := range members {
 			voter.Step(protocol.Address{Node: id}, &protocol.Register{Info: protocol.NodeInfo{ID: id, Roles: protocol.RoleStorage}, Nonce: 1, MapVersion: 1})
 		}
 		c.runFor(time.Second)
 		c.commitEvents(1)
-		c.startNode(voter, voter.copyDisk())
-		c.requireNoLeaderFor(2 * time.Second)
-		voter.Step(protocol.Address{Node: "restarted", Actor: protocol.ActorMembership}, &protocol.RecoveryReply{
-			Nonce: voter.recovery.round.nonce, Roster: protocol.Roster{ClusterID: testClusterID, Voters: append(otherVoters, protocol.Voter{Node: voter.id})},
-		})
-		c.runFor(2 * time.Second)
+		restartWithSeeds := func(seeds []protocol.NodeID) {
+			c.config.Seeds = seeds
+			c.startNode(voter, voter.copyDisk())
+			c.requireNoLeaderFor(2 * time.Second)
+			voter.Step(protocol.Address{Node: "restarted", Actor: protocol.ActorMembership}, &protocol.RecoveryReply{
+				Nonce: voter.recovery.round.nonce, Roster: protocol.Roster{ClusterID: testClusterID, Voters: append(otherVoters, protocol.Voter{Node: voter.id})},
+			})
+			c.runFor(2 * time.Second)
+		}
+		restartWithSeeds(members)
+		require.Nil(t, voter.leader)
+		require.Contains(t, voter.Status().Problems[0].Description, "[absent]")
+		require.Contains(t, voter.Status().Problems[0].Action, "remove it from join")
+
+		restartWithSeeds(members[1:])
 		require.Equal(t, otherVoters == nil, voter.leader != nil)
 	}
 }

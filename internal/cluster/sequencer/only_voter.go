@@ -24,12 +24,10 @@ import (
 // the transport's longest redial delay plus the interval of heartbeats.
 const contactTimeouts = 2
 
-// rosterSurvey is the only voter's search for a newer roster.
+// rosterSurvey is the search for a newer roster outside the known one. For several voters, see unlogged_nodes.go.
 type rosterSurvey struct {
 	// hasAnswered has a key for each node that has answered, has sent a leader's message, or is a voter according to an answer.
 	hasAnswered map[protocol.NodeID]bool
-	// isConfirmed is set once a member of the cluster has answered. A seed that is an unlikely voter is then not awaited.
-	isConfirmed bool
 	// seedNodes holds the latest result of Config.IdentifySeed, and pendingSeeds the unfinished calls.
 	seedNodes    map[protocol.NodeID][]protocol.NodeID
 	pendingSeeds map[protocol.NodeID]bool
@@ -54,24 +52,31 @@ func (s *Sequencer) isBehindRoster() bool {
 	return s.roster.Version > s.log.GetLastEntryID().Index || s.isClusterFormed() && !s.isLogIntact()
 }
 
+// findMapNode returns id in the applied map, or nil.
+func (s *Sequencer) findMapNode(id protocol.NodeID) *protocol.Node {
+	if s.state.clusterMap == nil {
+		return nil
+	}
+	return s.state.clusterMap.FindNode(id)
+}
+
+func (s *Sequencer) lacksSequencerRole(id protocol.NodeID) bool {
+	node := s.findMapNode(id)
+	return node != nil && node.Roles&protocol.RoleSequencer == 0
+}
+
 // isUnlikelyVoter reports whether the map has declared id dead, or lists it without the sequencer role. Either may have changed since.
 func (s *Sequencer) isUnlikelyVoter(id protocol.NodeID) bool {
-	if s.state.clusterMap == nil {
-		return false
-	}
-	node := s.state.clusterMap.FindNode(id)
-	return node != nil && (node.Dead || node.Roles&protocol.RoleSequencer == 0)
+	node := s.findMapNode(id)
+	return node != nil && node.Dead || s.lacksSequencerRole(id)
 }
 
-// isUnsurveyed reports whether the answer of node is still needed.
+// isUnsurveyed reports whether the answer of node is still needed. The voters send reports instead.
 func (s *Sequencer) isUnsurveyed(node protocol.NodeID) bool {
-	if hasAnswered, isListed := s.recovery.survey.hasAnswered[node]; isListed {
-		return !hasAnswered
-	}
-	return node != s.env.Address().Node && (!s.recovery.survey.isConfirmed || !s.isUnlikelyVoter(node))
+	return node != s.env.Address().Node && !s.recovery.survey.hasAnswered[node] && !s.recovery.round.hasVoter(node)
 }
 
-// listKnownNodes returns the nodes that the disk names, except unlikely voters.
+// listKnownNodes returns the nodes that the disk names.
 func (s *Sequencer) listKnownNodes() []protocol.NodeID {
 	nodes := slices.Clone(s.config.KnownPeers)
 	if clusterMap := s.state.clusterMap; clusterMap != nil {
@@ -79,50 +84,62 @@ func (s *Sequencer) listKnownNodes() []protocol.NodeID {
 			nodes = append(nodes, clusterMap.Nodes[index].ID)
 		}
 	}
-	return slices.DeleteFunc(nodes, s.isUnlikelyVoter)
+	return nodes
 }
 
-// listUnsurveyedNodes returns the nodes and seeds whose answer the only voter awaits.
+// listSurveyTargets includes those that have answered.
+func (s *Sequencer) listSurveyTargets() (nodes, seeds []protocol.NodeID) {
+	if s.needsSurvey() {
+		return slices.DeleteFunc(s.listKnownNodes(), s.isUnlikelyVoter), s.config.Seeds
+	}
+	return s.listPossibleSuccessors()
+}
+
+// listUnsurveyedNodes returns the nodes and seeds whose answer the member awaits.
 func (s *Sequencer) listUnsurveyedNodes() []protocol.NodeID {
-	if !s.needsSurvey() {
+	nodes, seeds := s.listSurveyTargets()
+	if len(nodes)+len(seeds) == 0 && !s.needsSurvey() {
 		return nil
 	}
-	nodes := slices.AppendSeq(s.listKnownNodes(), maps.Keys(s.recovery.survey.hasAnswered))
-	for _, seed := range s.config.Seeds {
+	nodes = slices.AppendSeq(nodes, maps.Keys(s.recovery.survey.hasAnswered))
+	for _, seed := range seeds {
 		if identified := s.recovery.survey.seedNodes[seed]; len(identified) > 0 {
 			nodes = append(nodes, identified...)
 		} else {
 			nodes = append(nodes, seed)
 		}
 	}
+	nodes = slices.DeleteFunc(nodes, func(node protocol.NodeID) bool { return !s.isUnsurveyed(node) })
 	slices.Sort(nodes)
-	return slices.DeleteFunc(slices.Compact(nodes), func(node protocol.NodeID) bool { return !s.isUnsurveyed(node) })
+	return slices.Compact(nodes)
 }
 
 func (s *Sequencer) isSurveyComplete() bool {
-	return !s.needsSurvey() || !s.isBehindRoster() && len(s.listUnsurveyedNodes()) == 0 &&
-		s.env.Now()-s.recovery.round.startTime >= contactTimeouts*s.config.ElectionTimeout
+	return len(s.listUnsurveyedNodes()) == 0 &&
+		(!s.needsSurvey() || !s.isBehindRoster() && s.env.Now()-s.recovery.round.startTime >= contactTimeouts*s.config.ElectionTimeout)
 }
 
-// mayBeAlias reports whether name is a seed that is not known to be the ID of a node.
-func (s *Sequencer) mayBeAlias(name protocol.NodeID) bool {
-	return s.config.IdentifySeed != nil && slices.Contains(s.config.Seeds, name) &&
-		len(s.recovery.survey.seedNodes[name]) == 0 && !slices.Contains(s.listKnownNodes(), name)
+// mayBeAlias reports whether seed is not known to be the ID of a node.
+func (s *Sequencer) mayBeAlias(seed protocol.NodeID) bool {
+	return s.config.IdentifySeed != nil && len(s.recovery.survey.seedNodes[seed]) == 0 && !slices.Contains(s.listKnownNodes(), seed)
 }
 
 // sendSurveyRequests also asks the membership agents, which answer for nodes without the sequencer role.
 // The requests omit the voters, so that no node adopts a roster that may be old.
 func (s *Sequencer) sendSurveyRequests() {
 	request := &protocol.RecoveryRequest{Nonce: s.recovery.round.nonce, Roster: protocol.Roster{ClusterID: s.roster.ClusterID}}
-	for _, node := range slices.Concat(slices.DeleteFunc(s.listUnsurveyedNodes(), s.mayBeAlias), s.listAwaitedUnloggedNodes()) {
-		s.env.Send(getSequencerAddress(node), request)
-		s.env.Send(protocol.Address{Node: node, Actor: protocol.ActorMembership}, request)
+	_, seeds := s.listSurveyTargets()
+	for _, node := range s.listUnsurveyedNodes() {
+		if !slices.Contains(seeds, node) || !s.mayBeAlias(node) {
+			s.env.Send(getSequencerAddress(node), request)
+			s.env.Send(protocol.Address{Node: node, Actor: protocol.ActorMembership}, request)
+		}
 	}
-	if !s.needsSurvey() || s.config.IdentifySeed == nil {
+	if s.config.IdentifySeed == nil {
 		return
 	}
 	survey := s.recovery.survey
-	for _, seed := range s.config.Seeds {
+	for _, seed := range seeds {
 		nodes := survey.seedNodes[seed]
 		if !survey.pendingSeeds[seed] && s.isUnsurveyed(seed) && (len(nodes) == 0 || slices.ContainsFunc(nodes, s.isUnsurveyed)) {
 			survey.pendingSeeds[seed] = true
@@ -136,10 +153,9 @@ func (s *Sequencer) sendSurveyRequests() {
 func (s *Sequencer) recordSurveyAnswer(node protocol.NodeID, roster *protocol.Roster) {
 	survey := &s.recovery.survey
 	survey.hasAnswered[node] = true
-	if !s.adoptRoster(*roster) || len(roster.Voters) == 0 {
+	if !s.adoptRoster(*roster) {
 		return
 	}
-	survey.isConfirmed = true
 	for _, voter := range s.listOtherVotersOf(roster) {
 		if roster.Version == 0 && !survey.hasAnswered[voter] {
 			survey.hasAnswered[voter] = false

@@ -77,14 +77,19 @@ type recoveryRound struct {
 	acceptsUnstoredEpoch bool
 }
 
+func (r *recoveryRound) hasVoter(node protocol.NodeID) bool {
+	return slices.ContainsFunc(r.voterSets, func(voters []protocol.NodeID) bool { return slices.Contains(voters, node) })
+}
+
 // voterReport merges one voter's replies in one round. Each is a sufficient bound,
 // so last is the lowest: a voter may since have lost an unsynced tail that nobody holds.
 type voterReport struct {
 	nonce  uint64
 	last   raftlog.EntryID
 	intact bool
-	// hasLeader and receiveTime describe the latest reply.
+	// hasLeader, knownNodes and receiveTime describe the latest reply.
 	hasLeader   bool
+	knownNodes  protocol.KnownNodes
 	receiveTime time.Duration
 }
 
@@ -236,7 +241,7 @@ func (s *Sequencer) advanceRound() {
 		startRound(voters)
 	}
 	_, hasQuorum := s.listAwaitedVoters()
-	hasQuorum = hasQuorum && s.isSurveyComplete() && len(s.listAwaitedUnloggedNodes()) == 0
+	hasQuorum = hasQuorum && s.isSurveyComplete()
 	switch {
 	case r.forced || hasQuorum && len(r.selectReported(r.round.reporters)) == len(r.round.reporters):
 		switch {
@@ -322,6 +327,9 @@ func (s *Sequencer) handleRecoveryRequest(from protocol.Address, request *protoc
 	if clusterMap := s.state.clusterMap; request.Roster.Version == 0 && clusterMap != nil && !hasFormed(&s.roster) {
 		reply.InitialMap = clusterMap
 	}
+	if len(request.Reporters) > 0 {
+		reply.KnownNodes = s.buildKnownNodes()
+	}
 	if s.member != nil {
 		status := s.member.node.BasicStatus()
 		reply.Term, reply.CommitIndex, reply.HasLeader = status.GetTerm(), status.GetCommit(), status.Lead != raft.None
@@ -337,11 +345,11 @@ func (s *Sequencer) handleRecoveryReply(from protocol.Address, reply *protocol.R
 		}
 		return
 	}
-	if s.isRoundReply(reply) && s.needsSurvey() {
+	if s.isRoundReply(reply) && s.member == nil && !s.recovery.round.hasVoter(from.Node) {
 		s.recordSurveyAnswer(from.Node, &reply.Roster)
 		return
 	}
-	if s.isRoundReply(reply) && s.recordUnloggedNodeAnswer(from.Node, &reply.Roster) || from.Actor != protocol.ActorSequencer {
+	if from.Actor != protocol.ActorSequencer {
 		return
 	}
 	if !s.adoptRoster(reply.Roster) {
@@ -381,7 +389,7 @@ func (s *Sequencer) recordReport(node protocol.NodeID, reply *protocol.RecoveryR
 	if previous := r.reports[node]; r.hasReported(node) && previous.intact && previous.last.Compare(report.last) < 0 {
 		report = previous
 	}
-	report.hasLeader, report.receiveTime = reply.HasLeader, s.env.Now()
+	report.hasLeader, report.knownNodes, report.receiveTime = reply.HasLeader, reply.KnownNodes, s.env.Now()
 	r.reports[node], r.highestTerm = report, max(r.highestTerm, reply.Term)
 	r.pendingRosters[node] = reply.PendingRoster
 	r.hasStoredEpoch[node] = r.hasStoredEpoch[node] || !reply.IsEpochUnstored

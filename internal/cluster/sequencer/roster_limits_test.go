@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 // checkHead returns an error unless the leader answers with the expected head.
@@ -78,7 +77,7 @@ func TestOnlyVoterAwaitsEverySeedAfterAStaleConfirmation(t *testing.T) {
 	for name, areSeedsDead := range map[string]bool{"dead": true, "no sequencer role": false} {
 		t.Run(name, func(t *testing.T) {
 			require.NoError(t, restartWithUnlikelySeeds(t, areSeedsDead, true))
-			knownbug.Expect(t, "the leader serves head 2, expected 5", restartWithUnlikelySeeds(t, areSeedsDead, false))
+			require.NoError(t, restartWithUnlikelySeeds(t, areSeedsDead, false))
 		})
 	}
 }
@@ -153,27 +152,25 @@ func TestCommitOnALearnerWithAPendingPromotionSurvivesALostDisk(t *testing.T) {
 
 // Data format 4 has no roster file, and its identity does not distinguish voters from other peers.
 func TestUpgradedFormerVotersAwaitSuccessorsThatTheirLogLists(t *testing.T) {
-	restartWithLoggedSuccessors := func(hasKnownVoters bool) error {
-		c := startCluster(t, 3, Config{})
-		_, followers := c.waitForLeader()
-		successors := map[*testNode]*testNode{}
-		for _, follower := range followers {
-			successors[follower] = c.addSuccessor(follower)
+	for _, hasKnownVoters := range []bool{true, false} {
+		for _, isDiskEmpty := range []bool{true, false} {
+			t.Run(fmt.Sprintf("hasKnownVoters=%t,isDiskEmpty=%t", hasKnownVoters, isDiskEmpty), func(t *testing.T) {
+				c := startCluster(t, 3, Config{})
+				replaceVoter, oldDisks := c.registerSuccessors(), map[*testNode]*vfs.MemFS{}
+				for _, node := range c.nodes {
+					oldDisks[node] = node.copyDisk()
+				}
+				require.NoError(t, c.restartReplacedVoters(replaceVoter, func(former *testNode, clusterMap *protocol.ClusterMap) {
+					voters := former.listOtherVotersOf(new(clusterMap.GetRoster()))
+					former.config.KnownPeers, former.config.Seeds = voters, voters
+					if hasKnownVoters {
+						former.config.KnownVoters, former.config.KnownVersion = voters, protocol.Roster{Version: clusterMap.Version}
+					}
+					if !isDiskEmpty {
+						former.fs = oldDisks[former]
+					}
+				}))
+			})
 		}
-		// The next entry stores the commit index of the registrations.
-		c.grantLease()
-		c.waitForVoters(c.nodes[:3])
-		return c.restartReplacedVoters(func(former *testNode) *testNode {
-			c.drainVoter(former)
-			return successors[former]
-		}, func(former *testNode, clusterMap *protocol.ClusterMap) {
-			voters := former.listOtherVotersOf(new(clusterMap.GetRoster()))
-			former.config.KnownPeers, former.config.Seeds = voters, voters
-			if hasKnownVoters {
-				former.config.KnownVoters, former.config.KnownVersion = voters, protocol.Roster{Version: clusterMap.Version}
-			}
-		})
 	}
-	require.NoError(t, restartWithLoggedSuccessors(true))
-	knownbug.Expect(t, "the old roster has elected a leader", restartWithLoggedSuccessors(false))
 }

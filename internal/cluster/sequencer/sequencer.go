@@ -50,8 +50,8 @@ type Sequencer struct {
 	isFirstStart bool
 	// deferredRoster, unless its version is 0, is set by deferRoster.
 	deferredRoster protocol.Roster
-	// unloggedNodes is the result of findUnloggedNodes. A value is set once that node has answered.
-	unloggedNodes map[protocol.NodeID]bool
+	// unloggedNodes is the result of findUnloggedNodes.
+	unloggedNodes []protocol.NodeID
 	// isStopped is set by stopOnlyVoter.
 	isStopped bool
 	// abandonedClusterID is set by yieldToCluster, and refused until abandonedUntil.

@@ -161,7 +161,7 @@ func (s *Sequencer) listProblems() []dcb.Problem {
 	case s.needsSurvey() && s.isBehindRoster() && !s.log.IsDamaged():
 		addProblem(fmt.Sprintf("its sequencer is the only voter, and its log in %s is old or missing: it ends at index %d", s.config.Directory, s.log.GetLastEntryID().Index),
 			"put its current data directory back, or reconnect the other voters if there are any. Otherwise restore a backup")
-	case len(s.listUnsurveyedNodes()) > 0:
+	case s.needsSurvey() && len(s.listUnsurveyedNodes()) > 0:
 		addProblem(fmt.Sprintf("its sequencer is the only voter that its disk names, and may not lead until %v have confirmed that the cluster has no others", s.listUnsurveyedNodes()),
 			"start or reconnect those nodes; an empty node at the address of a lost one counts. If one has never been a voter, remove it from join and restart this node")
 	case len(blocking) > 0:
@@ -171,9 +171,9 @@ func (s *Sequencer) listProblems() []dcb.Problem {
 				"That can lose data: the confirmed commits that only those voters held"
 		}
 		addProblem(fmt.Sprintf("its sequencer may not vote until it has compared its log with an intact one from the voters %v", blocking), action)
-	case len(s.listAwaitedUnloggedNodes()) > 0:
-		addProblem(fmt.Sprintf("its sequencer log may predate a change of the voters, so it may not vote until %v have answered or the others have a leader", s.listAwaitedUnloggedNodes()),
-			"start or reconnect those nodes; an empty node at the address of a lost one counts")
+	case len(s.listUnsurveyedNodes()) > 0:
+		addProblem(fmt.Sprintf("its sequencer log may predate a change of the voters, so it may not vote until %v have answered or the others have a leader", s.listUnsurveyedNodes()),
+			"start or reconnect those nodes; an empty node at the address of a lost one counts. If one is not a member, remove it from join and restart each voter that names it")
 	case phase != PhaseDormant && len(s.listAwaitedEpochWriters()) > 0:
 		addProblem(fmt.Sprintf("its sequencer votes, but the voters %v have not stored its restart", s.listAwaitedEpochWriters()), "check the disks of those voters, or start or reconnect them")
 	case phase != PhaseDormant && s.recovery != nil:

@@ -1,57 +1,75 @@
 package sequencer
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
-// A former voter may lack the roster file: it is damaged, or the directory predates format 5. The node's
-// identity then still names nodes that its log lacks, and that may be the current voters. Unless a reporter has
-// a leader, the member asks those for their roster before it joins Raft. It reports to the others meanwhile.
+// A former voter may lack the roster file: it was drained while down, the file is damaged, or the directory predates
+// format 5. The reports of an old roster then reveal no later one. So a member without a leader first surveys
+// the nodes outside its roster that may be the current voters, according to its own node or a reporter:
+//
+//   - Always, those that an identity newer than the log names as voters.
+//   - If too few of the logs are intact, the seeds and the members with the sequencer role. An empty node may be a former voter,
+//     whose disk does not count in the fault model, so another log may be an old copy.
+//
+// It reports to the others meanwhile.
 
-// findUnloggedNodes returns the known voters that the loaded roster lacks. Without known voters, it returns the known peers that the loaded map lacks.
-func (s *Sequencer) findUnloggedNodes() map[protocol.NodeID]bool {
-	nodes := map[protocol.NodeID]bool{}
-	for _, node := range s.config.KnownVoters {
-		if findMemberID(s.roster.Voters, node) == 0 {
-			nodes[node] = false
-		}
+// findUnloggedNodes returns the known voters that the loaded roster lacks. An identity of format 4 lists the voters among
+// its peers. Those count too, except unlikely voters: a lost node that was never drained would block the upgrade.
+func (s *Sequencer) findUnloggedNodes() []protocol.NodeID {
+	nodes := slices.Clone(s.config.KnownVoters)
+	if len(nodes) == 0 {
+		nodes = slices.DeleteFunc(slices.Clone(s.config.KnownPeers), s.isUnlikelyVoter)
 	}
-	for _, node := range s.config.KnownPeers {
-		if len(s.config.KnownVoters) == 0 && (s.state.clusterMap == nil || s.state.clusterMap.FindNode(node) == nil) {
-			nodes[node] = false
-		}
-	}
-	return nodes
+	voters := append(s.listOtherVoters(), s.env.Address().Node)
+	return slices.DeleteFunc(nodes, func(node protocol.NodeID) bool { return slices.Contains(voters, node) })
 }
 
-// listAwaitedUnloggedNodes omits the nodes that the roster has gained since the start. The only voter has its own survey.
-func (s *Sequencer) listAwaitedUnloggedNodes() []protocol.NodeID {
-	if s.member != nil || !s.isInRoster() || s.isOnlyVoterOfRoster() {
-		return nil
-	}
+// buildKnownNodes returns what this node's disk and settings name.
+func (s *Sequencer) buildKnownNodes() protocol.KnownNodes {
+	known := protocol.KnownNodes{Seeds: s.config.Seeds, Members: slices.DeleteFunc(s.listKnownNodes(), s.lacksSequencerRole)}
 	// After a failed write, as on a full disk, the identity is older than the log and may name drained nodes.
-	if known := &s.config.KnownVersion; known.Version != 0 && !known.IsNewerThan(&s.roster) {
-		return nil
+	if version := &s.config.KnownVersion; version.Version == 0 || version.IsNewerThan(&s.roster) {
+		known.UnloggedVoters = s.unloggedNodes
 	}
-	for _, report := range s.recovery.reports {
-		if report.hasLeader {
-			return nil
-		}
-	}
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.unloggedNodes)), func(node protocol.NodeID) bool {
-		return s.unloggedNodes[node] || findMemberID(s.roster.Voters, node) != 0
-	})
+	return known
 }
 
-// recordUnloggedNodeAnswer takes the roster of node, and returns true, if that is an unlogged node outside the roster.
-func (s *Sequencer) recordUnloggedNodeAnswer(node protocol.NodeID, roster *protocol.Roster) bool {
-	if _, isUnlogged := s.unloggedNodes[node]; !isUnlogged || findMemberID(s.roster.Voters, node) != 0 {
-		return false
+// listPossibleSuccessors returns the nodes and seeds that a member of a roster with several voters surveys.
+func (s *Sequencer) listPossibleSuccessors() (nodes, seeds []protocol.NodeID) {
+	if s.member != nil || !s.isInRoster() || s.hasMajorityReportedLeader() {
+		return nil, nil
 	}
-	s.unloggedNodes[node] = true
-	s.adoptRoster(*roster)
-	return true
+	hasHadLeader := s.isClusterFormed() || s.recovery.getFloor().Compare(bootstrapEntry) > 0
+	lacksIntactQuorum := hasHadLeader && slices.ContainsFunc(s.listVoterSets(), s.lacksIntactQuorum)
+	addNodes := func(known protocol.KnownNodes) {
+		if nodes = append(nodes, known.UnloggedVoters...); lacksIntactQuorum {
+			nodes, seeds = append(nodes, known.Members...), append(seeds, known.Seeds...)
+		}
+	}
+	addNodes(s.buildKnownNodes())
+	for _, voter := range mergeVoterSets(s.listVoterSets()) {
+		addNodes(s.recovery.reports[voter].knownNodes)
+	}
+	return nodes, seeds
+}
+
+// hasMajorityReportedLeader does not rely on one report: a former voter that was paused still names its leader.
+func (s *Sequencer) hasMajorityReportedLeader() bool {
+	others := s.listOtherVoters()
+	requiredCount := countRequiredReports(len(others))
+	return len(slices.DeleteFunc(others, func(node protocol.NodeID) bool { return !s.recovery.reports[node].hasLeader })) >= requiredCount
+}
+
+// lacksIntactQuorum reports whether a quorum of this member and others would include a log that is not intact.
+func (s *Sequencer) lacksIntactQuorum(others []protocol.NodeID) bool {
+	logCounts := map[bool]int{s.isLogIntact(): 1}
+	for _, node := range others {
+		if report, found := s.recovery.reports[node]; found {
+			logCounts[report.intact]++
+		}
+	}
+	return logCounts[false] > 0 && logCounts[true] <= countRequiredReports(len(others))
 }

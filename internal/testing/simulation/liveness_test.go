@@ -37,12 +37,15 @@ func TestOnlyVoterRecoversAfterLosingTheCommitOfARemoval(t *testing.T) {
 		t.Run(fmt.Sprint("restartsRemovedVoter=", restartsRemovedVoter), func(t *testing.T) {
 			runScenario(t, listSeparateRoles(1, 1, 1), func(s scenario) {
 				remaining := s.nodes[0]
-				removed := s.abandonGrowthAtTwoVoters()
+				learner, removed := s.abandonGrowthAtTwoVoters()
 				lastMessage := s.crashLeaderAtCommitOfVoterChange()
 				if restartsRemovedVoter {
 					s.restartAsDormant(removed, lastMessage)
 				}
+				// The only voter awaits every seed, so the operator removes the lost learner from join.
+				learner.isRetired = true
 				s.startProcess(remaining)
+				learner.isRetired = false
 				s.waitForCondition("the remaining voter leads", func() bool { return s.findLeader() == remaining })
 			})
 		})
@@ -50,15 +53,15 @@ func TestOnlyVoterRecoversAfterLosingTheCommitOfARemoval(t *testing.T) {
 }
 
 // abandonGrowthAtTwoVoters adds two nodes to a single voter, and stops the one
-// that is still a learner. It returns the other, which the leader will remove.
-func (s scenario) abandonGrowthAtTwoVoters() *node {
-	learner, voter := s.addNode(protocol.RoleSequencer), s.addNode(protocol.RoleSequencer)
+// that is still a learner. The leader will remove the other.
+func (s scenario) abandonGrowthAtTwoVoters() (learner, voter *node) {
+	learner, voter = s.addNode(protocol.RoleSequencer), s.addNode(protocol.RoleSequencer)
 	interceptMessages(s, func(to protocol.NodeID, _ *protocol.RaftMessage) bool { return to == learner.info.ID })
 	s.waitForCondition("there are two voters", func() bool {
 		return slices.ContainsFunc(s.observer.latestMap.Voters, func(member protocol.Voter) bool { return member.Node == voter.info.ID && !member.Learner })
 	})
 	s.killProcess(learner)
-	return voter
+	return learner, voter
 }
 
 // crashLeaderAtCommitOfVoterChange stops the leader after it has sent the commit
