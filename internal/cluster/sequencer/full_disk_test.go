@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 // restartWithFillableDisk returns a function after which all writes of node fail with ENOSPC.
@@ -56,16 +55,8 @@ func TestVotersChangeWhileTheLeadersDiskIsFull(t *testing.T) {
 			c.isDeliverable = nil
 			c.runFor(20 * time.Second)
 			leader, _ = c.waitForLeader()
-			var err error
 			for _, index := range drainedIndexes {
-				if findMemberID(leader.state.clusterMap.Voters, voters[index].id) != 0 {
-					err = fmt.Errorf("%s is still a voter", voters[index].id)
-				}
-			}
-			if len(drainedIndexes) == 1 {
-				require.NoError(t, err)
-			} else {
-				knownbug.Expect(t, "is still a voter", err)
+				require.Zero(t, findMemberID(leader.state.clusterMap.Voters, voters[index].id), "%s is still a voter", voters[index].id)
 			}
 			c.commitEvents(1)
 		})

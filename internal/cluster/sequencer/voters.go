@@ -72,7 +72,8 @@ func (l *leader) maintainVoters() {
 	// followers answer, and its unsynced entries accumulate.
 	if l.isDiskStalled() && !l.isCaughtUp(l.member.id) {
 		l.env.Probe("sequencer_slow_leader_disk")
-		l.transferLeadership()
+		// If all followers are leaving, one of them must add their successors, which need a new snapshot.
+		_ = l.transferLeadership() || slices.ContainsFunc(l.listVoters(), l.startTransferIfCaughtUp)
 	} else if v.pendingIndex <= l.state.applied.Index && len(v.desired) > 0 {
 		_ = l.removeSurplusVoter() || l.resolveLearner() || l.addLearner()
 	}
@@ -173,12 +174,19 @@ func (l *leader) transferLeadership() bool { return l.transferLeadershipTo(l.vot
 func (l *leader) transferLeadershipTo(successors []protocol.NodeID) bool {
 	voters := l.listVoters()
 	for _, node := range successors {
-		if id := findMemberID(voters, node); id != 0 && id != l.member.id && slices.Contains(l.voters.desired, node) && l.isCaughtUp(id) {
-			l.env.Logger().Info("transferring sequencer leadership", "successor", node)
-			l.proposeIfNotEmpty()
-			l.member.node.TransferLeader(id)
+		if id := findMemberID(voters, node); id != 0 && slices.Contains(l.voters.desired, node) && l.startTransferIfCaughtUp(protocol.Voter{Node: node, MemberID: id}) {
 			return true
 		}
 	}
 	return false
+}
+
+func (l *leader) startTransferIfCaughtUp(successor protocol.Voter) (hasStarted bool) {
+	if successor.MemberID == l.member.id || !l.isCaughtUp(successor.MemberID) {
+		return false
+	}
+	l.env.Logger().Info("transferring sequencer leadership", "successor", successor.Node)
+	l.proposeIfNotEmpty()
+	l.member.node.TransferLeader(successor.MemberID)
+	return true
 }
