@@ -74,7 +74,7 @@ func (e *evidence) buildReport(id protocol.NodeID, timeout time.Duration) *proto
 		}
 	}
 	report.IsReady = e.barrier != nil && report.Incarnation != 0 && len(report.Problems) == 0
-	for _, warning := range slices.Concat(s.Replica.Warnings, s.Warnings) {
+	for _, warning := range slices.Concat(s.Sequencer.Warnings, s.Replica.Warnings, s.Warnings) {
 		report.Problems = append(report.Problems, protocol.NewHealthProblem(warning))
 	}
 	return report

@@ -20,7 +20,7 @@ import (
 //
 // A reporter with a stalled disk cannot store the claim. Once the claim is durable (see isEpochDurable), a third
 // round accepts reporters that hold it only in memory: one that restarts learns it again in its own recovery.
-// That tolerates no further lost disk, so the member is ready only after a full quorum of reporters has stored it.
+// That tolerates no further lost disk, so the member reports a problem until a full quorum of reporters has stored it.
 
 // forcedEpochIncrement skips the epochs that only the voters absent from a forced recovery know.
 const forcedEpochIncrement = 1 << 32
@@ -119,7 +119,8 @@ func (s *Sequencer) listAwaitedEpochWriters() []protocol.NodeID {
 	return s.listMissingEpochWriters(countRequiredReports)
 }
 
-// awaitsOnlyEpochWriters reports whether a recovering member has caught up. It must serve the feed, since every voter with a working disk may be in this state.
-func (s *Sequencer) awaitsOnlyEpochWriters() bool {
-	return len(s.listAwaitedEpochWriters()) > 0 && s.hasCaughtUp()
+// isRecoveringLog is false for a member that has caught up and awaits only epoch writers. That one
+// serves the feed and is ready, since every voter with a working disk may be in this state.
+func (s *Sequencer) isRecoveringLog() bool {
+	return s.recovery != nil && (len(s.listAwaitedEpochWriters()) == 0 || !s.hasCaughtUp())
 }

@@ -80,7 +80,7 @@ func TestReporterThatLosesAnUnstoredEpochDoesNotFollowTheReplacedProcess(t *test
 	c.requireConvergedHead(2)
 }
 
-func TestVoterIsReadyOnlyAfterItsReportersHaveStoredItsEpoch(t *testing.T) {
+func TestVoterReportsAProblemUntilItsReportersHaveStoredItsEpoch(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	voter, reporter := c.nodes[0], c.nodes[1]
 	reporter.diskStalled = true
@@ -88,10 +88,9 @@ func TestVoterIsReadyOnlyAfterItsReportersHaveStoredItsEpoch(t *testing.T) {
 	c.runFor(2 * time.Second)
 	require.NotNil(t, voter.member)
 	c.runFor(5 * time.Second)
-	require.False(t, voter.Status().Ready)
-	require.Contains(t, voter.Status().Problems[0].Description, "[node1] have not stored")
+	require.Contains(t, voter.Status().Warnings[0].Description, "[node1] have not stored")
 	reporter.diskStalled = false
-	c.waitUntil("the voter is ready", func() bool { return voter.Status().Ready })
+	c.waitUntil("the voter is ready and has no warning", func() bool { return voter.Status().Ready && len(voter.Status().Warnings) == 0 })
 	c.startNode(reporter, reporter.copyDisk())
 	require.Equal(t, protocol.Epoch{Node: voter.id, Number: 2, Nonce: voter.startNonce}, reporter.epochs.FindEpoch(voter.id))
 }
@@ -221,7 +220,9 @@ func TestVotersThatAwaitOnlyAnEpochWriteServeTheFeed(t *testing.T) {
 	}
 	c.commitEvents(1)
 	for _, voter := range restarted {
-		require.False(t, voter.Status().Ready)
+		require.True(t, voter.Status().Ready)
+		require.Empty(t, voter.Status().Problems)
+		require.Len(t, voter.Status().Warnings, 1)
 		require.EqualValues(t, 3, callNode[*protocol.FeedFrame](c, voter, buildFeedRequest(2)).To)
 	}
 }

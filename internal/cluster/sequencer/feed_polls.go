@@ -35,7 +35,7 @@ func (s *Sequencer) handleFeedRequest(from protocol.Address, request *protocol.F
 		s.furthestPoll = polledPosition{from.Node, request.After}
 	}
 	switch {
-	case !s.isInRoster() || s.recovery != nil && !s.awaitsOnlyEpochWriters():
+	case !s.isInRoster() || s.isRecoveringLog():
 		s.env.Send(from, &protocol.NotLeader{Leader: s.getLeaderHint()})
 	case request.After > s.state.head && s.leader != nil && s.hasOnlyVote():
 		s.stopBehindReplica(polledPosition{from.Node, request.After})

@@ -75,7 +75,7 @@ func (r *rosterRun) sendViews() {
 				continue
 			}
 			node.Step(clientAddress, &protocol.View{Map: leader.state.clusterMap})
-			if node == r.repairing && node.Status().Ready {
+			if node == r.repairing && node.Status().Ready && len(node.Status().Warnings) == 0 {
 				r.repairing = nil
 			}
 		}

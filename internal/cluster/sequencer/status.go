@@ -30,7 +30,7 @@ const (
 // Status describes a Sequencer.
 type Status struct {
 	Phase Phase
-	// Ready is false while a member recovers. A dormant node is ready once it has stored the roster.
+	// Ready is false while a member recovers its log. A dormant node is ready once it has stored the roster.
 	Ready        bool
 	IsLeader     bool
 	Term         uint64
@@ -43,16 +43,22 @@ type Status struct {
 	FeedCommitCount int
 	// Locks is zero unless the node leads.
 	Locks contention.Statistics
-	// Problems do not name the node.
-	Problems []dcb.Problem
+	// Problems and Warnings do not name the node. A warning leaves it ready.
+	Problems, Warnings []dcb.Problem
 }
 
 // Status returns the current status. It must be called as a step of the machine.
 func (s *Sequencer) Status() Status {
 	status := Status{
-		Phase: s.getPhase(), Ready: (s.recovery == nil || !s.isInRoster()) && !s.mustStoreRoster(), IsLeader: s.leader != nil,
+		Phase: s.getPhase(), Ready: (!s.isRecoveringLog() || !s.isInRoster()) && !s.mustStoreRoster(), IsLeader: s.leader != nil,
 		Term: s.log.GetHardState().Term, AppliedIndex: s.state.applied.Index, Head: s.state.head, LeaseCount: len(s.state.leases),
 		DurableIndex: s.durability.index, Problems: s.listProblems(),
+	}
+	if writers := s.listAwaitedEpochWriters(); s.isInRoster() && len(writers) > 0 {
+		status.Warnings = []dcb.Problem{{
+			Description: fmt.Sprintf("its sequencer votes, but the voters %v have not stored its restart", writers),
+			Action:      "check the disks of those voters, or start or reconnect them",
+		}}
 	}
 	if s.leader != nil {
 		status.Locks = s.leader.locks.GetStatistics()
@@ -71,7 +77,7 @@ func (s *Sequencer) getPhase() Phase {
 		return PhaseVerifying
 	case s.leader != nil:
 		return PhaseLeading
-	case s.recovery != nil && (s.member.leaderID != 0 || !s.isElectable(s.log.GetLastEntryID())):
+	case s.isRecoveringLog() && (s.member.leaderID != 0 || !s.isElectable(s.log.GetLastEntryID())):
 		return PhaseCatchingUp
 	default:
 		return PhaseFollowing
@@ -174,9 +180,7 @@ func (s *Sequencer) listProblems() []dcb.Problem {
 	case len(s.listUnsurveyedNodes()) > 0:
 		addProblem(fmt.Sprintf("its sequencer log may predate a change of the voters, so it may not vote until %v have answered or the others have a leader", s.listUnsurveyedNodes()),
 			"start or reconnect those nodes; an empty node at the address of a lost one counts. If one is not a member, remove it from join and restart each voter that names it")
-	case phase != PhaseDormant && len(s.listAwaitedEpochWriters()) > 0:
-		addProblem(fmt.Sprintf("its sequencer votes, but the voters %v have not stored its restart", s.listAwaitedEpochWriters()), "check the disks of those voters, or start or reconnect them")
-	case phase != PhaseDormant && s.recovery != nil:
+	case phase != PhaseDormant && s.isRecoveringLog():
 		addProblem(fmt.Sprintf("its sequencer is catching up from log index %d", s.log.GetLastEntryID().Index), "keep the other voters running")
 	case phase == PhaseFollowing && s.member.leaderID == 0:
 		addProblem("its sequencer has no leader", fmt.Sprintf("start or reconnect the voters %v", s.listOtherVoters()))

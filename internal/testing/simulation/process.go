@@ -185,7 +185,7 @@ func (p *process) checkReadiness() error {
 		return fmt.Errorf("%s has not joined: %+v", p.node.info.ID, status.Problems)
 	}
 	if p.sequencer != nil {
-		if status := p.sequencer.Status(); !status.Ready {
+		if status := p.sequencer.Status(); !status.Ready || len(status.Warnings) > 0 {
 			return fmt.Errorf("the sequencer of %s is not ready: %+v", p.node.info.ID, status)
 		}
 	}
