@@ -23,11 +23,17 @@ commits, or after 1,024 further terms. It then served the lost events.
 of its last position, the replica stores that with its progress, and a voter refuses a poll that names another. A restart returns to the highest applied position, which may precede that leader's commits.
 The first version then had no nonce to name, as a reviewer (a model) noted. A frame now lists every leader since the replica's point, and the replica stores those back to its lowest applied position.
 
-**Open.** Commits from before data format 5 have no nonce, on the replica or the voters, so only times can be compared, and an earlier clock hides the loss.
-`TestLostHistoryIsContradictedWithoutTheNonceOfItsLeader` is the expected failure. Times also decide if a restarted node is left only with partitions that it was still copying, below its stored leaders.
+A poll without a nonce was still checked only by time, because that meant either "before data format 5" or "unknown". The latter arose when a restarted node had only unfinished copies, below
+its stored leaders. It now names the first position of its earliest stored leader, and so also stops if just that position is lost. A poll without a nonce is then refused wherever the voters have one.
+
+**Open.** If a leader of an earlier release has already assigned the lost positions again, with an earlier clock, neither side has a nonce.
+`TestLostHistoryIsContradictedIfAnEarlierReleaseReusedItsPositions` is the expected failure. Once the feed is trimmed, the voters keep nothing of those commits. The disks, settings and messages
+of the voters and the node then equal those of an ordinary upgrade, in which the node's events are the committed ones, so no check between them can refuse it.
+Only the records of the other replicas differ. Comparing with those was not built: every replica would wait for a peer at every upgrade, and of two that disagree, neither has a nonce to prove it right.
 
 **Test.** `TestFeedRefusesLostHistoryWhateverItsTimestamps` and `TestLostHistoryIsContradictedWhateverFollowedIt` in the sequencer, with `TestFrameListsEverySpanSinceTheReachedPoint`;
-`TestRestartedNodeNamesTheLeaderOfItsLatestCommit` and `TestRestartedNodeNamesTheLeaderOfItsAppliedPosition` in the replica. The earlier clock was not staged on real processes.
+`TestRestartedNodeNamesTheLeaderOfItsLatestCommit` and `TestRestartedNodeNamesTheLeaderOfItsAppliedPosition` in the replica. For polls without a nonce, `TestLostHistoryIsContradictedWithoutTheNonceOfItsLeader`
+and `TestRestartBelowTheStoredSpansNamesTheEarliestOne`. The earlier clock was not staged on real processes.
 
 **Cost.** 32 bytes of memory per election with commits, about 10 bytes per poll, frame and applied batch, and 1 per log entry.
 A new storage node receives about 12 bytes per earlier election with commits, and repeats them in each applied batch until its copies have passed them. Data format 5 and wire version 10. Speed was not measured.

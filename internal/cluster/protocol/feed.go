@@ -14,7 +14,7 @@ type FeedRequest struct {
 	IncludeFences bool
 	// Reached is the latest point of the history that the replica has followed.
 	Reached HistoryPoint
-	// ReachedSpan contains Reached, or is the zero value.
+	// ReachedSpan contains Reached. It may be the zero value if Reached is 0 or predates data format 5.
 	ReachedSpan LeaderSpan
 }
 

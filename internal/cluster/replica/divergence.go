@@ -41,8 +41,11 @@ func (f *feedFollower) resumeHistory() bool {
 		last := len(f.earlierSpans) - 1
 		f.reachedSpan, f.earlierSpans = f.earlierSpans[last], f.earlierSpans[:last]
 	}
-	if f.reachedSpan.Start >= f.reached.Position {
+	if f.reached.Position == 0 {
 		f.reachedSpan = protocol.LeaderSpan{}
+	} else {
+		// Unfinished copies may end below the stored spans. A history that contains a later point contains them too.
+		f.reached.Position = max(f.reached.Position, f.reachedSpan.Start+1)
 	}
 	for _, p := range f.hosted {
 		p.isUnconfirmed = f.reached.Position > 0
@@ -74,12 +77,12 @@ func (f *feedFollower) followHistory(request *protocol.FeedRequest, frame *proto
 	return true
 }
 
-// appendSpan ignores a span that another frame has already listed. A span without a nonce at position 0 is the zero value.
+// appendSpan ignores a span that another frame has already listed. The zero value covers the positions without a nonce before span.
 func (f *feedFollower) appendSpan(span protocol.LeaderSpan) {
-	if f.reachedSpan == (protocol.LeaderSpan{}) {
-		f.reachedSpan = span
-	} else if span.Start > f.reachedSpan.Start {
+	if span.Start > f.reachedSpan.Start {
 		f.reachedSpan, f.earlierSpans = span, append(f.earlierSpans, f.reachedSpan)
+	} else if f.reachedSpan == (protocol.LeaderSpan{}) {
+		f.reachedSpan = span
 	}
 }
 

@@ -125,3 +125,38 @@ func TestNodeForgetsTheLeadersWhoseCommitsItHasApplied(t *testing.T) {
 	require.Equal(t, c.span, c.a.replica.feed.reachedSpan)
 	require.Empty(t, c.a.replica.feed.earlierSpans)
 }
+
+// The node's partitions have moved away, and it has begun to copy another one, through position 5.
+func TestRestartBelowTheStoredSpansNamesTheEarliestOne(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.commitRecords(10, c.a, c.b, c.c)
+	c.crashNodes(c.a)
+	c.startNodes(c.a)
+	feed, earliest := c.a.replica.feed, protocol.LeaderSpan{Start: 8, Nonce: 7}
+	feed.reached.Position, feed.reachedSpan, feed.earlierSpans = c.head, protocol.LeaderSpan{Start: 12, Nonce: 8}, protocol.LeaderSpans{earliest}
+	for _, p := range feed.hosted {
+		p.applied = 5
+	}
+	require.True(t, feed.resumeHistory())
+	require.Equal(t, earliest, feed.reachedSpan)
+	require.Equal(t, earliest.Start+1, feed.reached.Position)
+}
+
+// The first leader after the upgrade has committed a record that no node has.
+func TestRestartBelowTheFirstNonceNamesItsAppliedPosition(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.commitRecords(1, c.a, c.b, c.c)
+	c.runFor(settleDuration)
+	c.crashNodes(c.a, c.b, c.c, c.d)
+	c.head += 3
+	c.span = protocol.LeaderSpan{Start: c.head, Nonce: 7}
+	c.commitAttempt(c.newAttempt(0, 1))
+	c.startNodes(c.a)
+	c.runFor(settleDuration)
+	require.Equal(t, c.span, c.polledSpan)
+
+	c.crashNodes(c.a)
+	c.startNodes(c.a)
+	require.Equal(t, c.span.Start, c.a.replica.feed.reached.Position)
+	require.Zero(t, c.a.replica.feed.reachedSpan)
+}

@@ -19,7 +19,8 @@ import (
 // names the nonce of the leader that committed its latest position, and every voter knows that of
 // each position. The list grows by one element per leader with commits, and is never truncated.
 //
-// Earlier releases have no nonces. Timestamps never decrease, so whatever follows the start of a
+// Earlier releases have no nonces, and the upgrade stops all nodes. So a position has a nonce on all nodes or on none.
+// If it has none, only times can be compared. Timestamps never decrease, so whatever follows the start of a
 // term in the true history is at least as late. Lost commits follow it by position, but precede
 // it in time. A wrong clock can hide that contradiction, but cannot cause one.
 
@@ -83,7 +84,7 @@ func (s *state) listEarlierSpans(after, through uint64) (spans protocol.LeaderSp
 // contradicts reports whether the point that request has reached is certainly not a part of the committed history.
 func (s *state) contradicts(request *protocol.FeedRequest) bool {
 	point, span := request.Reached, request.ReachedSpan
-	if span.Nonce != 0 && span.Start < point.Position && point.Position <= s.head && s.findSpan(point.Position) != span {
+	if span.Start < point.Position && point.Position <= s.head && s.findSpan(point.Position).Nonce != span.Nonce {
 		return true
 	}
 	start := s.findTermStart(point.Position)

@@ -72,17 +72,33 @@ func TestFrameListsEverySpanSinceTheReachedPoint(t *testing.T) {
 	}
 	spans := protocol.LeaderSpans{{Start: 0, Nonce: 100}, {Start: 2, Nonce: 101}, {Start: 4, Nonce: 102}}
 	for reached, expected := range []protocol.LeaderSpans{spans, spans, spans[1:], spans[1:], spans[2:], spans[2:], nil, nil, nil, nil} {
-		frame := s.buildFrame(&protocol.FeedRequest{After: 7, Reached: protocol.HistoryPoint{Position: uint64(reached)}}, 100)
+		frame := s.buildFrame(&protocol.FeedRequest{After: 7, Reached: protocol.HistoryPoint{Position: uint64(reached)}, ReachedSpan: s.findSpan(uint64(reached))}, 100)
 		require.Equal(t, expected, frame.EarlierSpans, "reached position %d", reached)
 		require.Equal(t, protocol.LeaderSpan{Start: 6, Nonce: 103}, frame.Span)
 	}
 }
 
-// The replica has applied lost commits through position 5. They predate data format 5, so their leader has no nonce.
+// The replica has applied commits through position 5. They predate data format 5, so their leader has no nonce. Those from position 3 are lost.
 func TestLostHistoryIsContradictedWithoutTheNonceOfItsLeader(t *testing.T) {
-	s := &state{head: 2, timestamp: 900}
+	s := &state{head: 1, timestamp: 800}
+	s.recordTermStart(0)
+	s.head, s.timestamp = 2, 900
 	s.recordTermStart(100)
 	s.head = 6
+	for position := range uint64(6) {
+		for _, span := range []protocol.LeaderSpan{{}, {Start: 1}} {
+			request := &protocol.FeedRequest{Reached: protocol.HistoryPoint{Position: position, Timestamp: 1000}, ReachedSpan: span}
+			require.Equal(t, position > 2, s.contradicts(request), "position %d in span %v", position, span)
+		}
+	}
+}
+
+// A leader without a nonce has also assigned the lost positions again. A replica that followed it until time 1,000 sends the same request.
+func TestLostHistoryIsContradictedIfAnEarlierReleaseReusedItsPositions(t *testing.T) {
+	s := &state{head: 2, timestamp: 900}
+	s.recordTermStart(0)
+	s.head, s.timestamp = 6, 1100
+	s.recordTermStart(100)
 	var err error
 	if !s.contradicts(&protocol.FeedRequest{Reached: protocol.HistoryPoint{Position: 5, Timestamp: 1000}}) {
 		err = errors.New("the feed accepts a point of the lost history")

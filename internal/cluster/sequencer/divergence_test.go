@@ -41,6 +41,10 @@ func TestFeedRefusesLostHistoryAfterTheHeadHasPassedIt(t *testing.T) {
 	// The evidence survives further terms, and snapshots.
 	c.startNode(node, node.copyDisk())
 	c.commitEvents(1)
+	// Only times can be compared for the leaders of earlier releases.
+	for index := range node.state.termStarts {
+		node.state.termStarts[index].nonce = 0
+	}
 	require.True(t, pollFeed(lost).IsDivergent)
 	require.False(t, pollFeed(kept).IsDivergent)
 	require.False(t, pollFeed(getReached()).IsDivergent)
