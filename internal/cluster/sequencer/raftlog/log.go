@@ -50,6 +50,9 @@ type Log struct {
 	hardState HardState
 	snapshot  Snapshot
 	damaged   bool
+	// needsReset makes the next write empty the log file before it replaces the snapshot.
+	// Otherwise a crash could leave the old entries beside an unrelated snapshot, or none.
+	needsReset bool
 	// hasDiscardedTail is set if Open found more than zeros after the last intact frame.
 	hasDiscardedTail bool
 	isOnlyCopy       bool
@@ -159,7 +162,7 @@ func (l *Log) ResetIfIdle() bool {
 		return false
 	}
 	l.MemoryStorage, l.hardState, l.snapshot, l.appendedBytes = raft.NewMemoryStorage(), HardState{}, Snapshot{}, 0
-	l.dirty, l.needsSnapshot, l.needsRewrite = true, true, true
+	l.dirty, l.needsSnapshot, l.needsRewrite, l.needsReset = true, true, true, true
 	return true
 }
 
@@ -178,7 +181,7 @@ func (l *Log) Flush() {
 	if !l.dirty || l.writing || l.needsSnapshot && l.writingSnapshot || l.writeError != nil && l.env.Now() < l.retryTime {
 		return
 	}
-	next := write{record: record{l.hardState, l.unwritten}, isRewrite: l.needsRewrite, callbackCount: len(l.callbacks)}
+	next := write{record: record{l.hardState, l.unwritten}, isRewrite: l.needsRewrite, isReset: l.needsReset, callbackCount: len(l.callbacks)}
 	if l.needsSnapshot {
 		next.snapshot, l.writingSnapshot = new(l.snapshot), true
 	}
@@ -194,7 +197,7 @@ func (l *Log) Flush() {
 		l.writeStart = l.env.Now()
 	}
 	l.writing, l.dirty, l.needsRewrite, l.needsSnapshot, l.unwritten = true, false, false, false, nil
-	l.isRewriting = next.isRewrite
+	l.isRewriting, l.needsReset = next.isRewrite, false
 	var err error
 	l.env.RunInBackground(func() { err = l.performWrite(&next) }, func() { l.finishWrite(&next, err) })
 }
@@ -204,6 +207,7 @@ type write struct {
 	snapshot  *Snapshot
 	record    record
 	isRewrite bool
+	isReset   bool
 	// frameBytes is the encoded size of record, once it is written.
 	frameBytes int
 	// end, if set, is stored in the end file once record is durable.
@@ -213,6 +217,11 @@ type write struct {
 }
 
 func (l *Log) performWrite(w *write) error {
+	if w.isReset {
+		if err := l.writeRecord(&write{isRewrite: true}); err != nil {
+			return err
+		}
+	}
 	if w.snapshot != nil {
 		if err := l.directory.writeSnapshot(w.snapshot); err != nil {
 			return err
@@ -258,6 +267,7 @@ func (l *Log) finishWrite(w *write, err error) {
 	if err != nil {
 		// The file's tail is now unknown, so the retry replaces the file.
 		l.dirty, l.needsRewrite, l.needsSnapshot = true, true, l.needsSnapshot || w.snapshot != nil
+		l.needsReset = w.isReset
 		l.handleWriteError(err)
 		return
 	}
