@@ -18,6 +18,15 @@ Running the rule on the original as well, to compare the outcomes, would race wi
 | Block until the answer | No longer asynchronous, and a deadlock in a callback |
 | Refuse the command, unless an option selects copying or sharing | Exact. Every `DecideAsync` of a protobuf message or an optional field fails until the option is set, although such a program gains nothing: the manual already sends rules that compare addresses to `Decide` |
 
-None was built. The last is the one to take if a release may break those programs.
+**Two fixes were built and undone.** Each ran a program that follows the released manual: 50,000 calls of `DecideAsync` with an optional quantity, whose variable the caller reuses.
+At `76334a0` and without either fix, all its answers were right.
+
+| Fix | The rule that compares addresses | That program, three runs |
+|---|---|---|
+| Refuse a command with a copied pointer | `invalid_argument` instead of a wrong answer | All 50,000 commands failed |
+| Copy, and give each run the original pointer if its target still equals the copy | Right | 780, 976 and 1,043 wrong answers, because the caller wrote between the comparison and the rule's read |
+
+Comparing again after the run would miss a target that the caller has changed and changed back, and would still be a data race.
+The refusal is the fix to take if a release may break such programs.
 
 **Test.** `TestDecideAsyncKeepsTheAddressOfAnOptionalNumber` in `client/decide`, as an expected failure.

@@ -15,3 +15,19 @@ A spare state per event type would find the reported case, but is a further samp
 But the first decision on a map of seats, which the manual recommends, took 5.6 s instead of 28 ms for 8,000 events. For 80,000 it had no answer after 60 s, instead of one after 0.3 s (one run each, on a busy host).
 
 **Test.** `TestFoldThatModifiesSharedMemoryOfALaterEventFails` in `client/decide`, as an expected failure.
+
+## An object with a mutex
+
+The check omits such an object, because other goroutines may [hold its mutex](bug-decide-held-mutex-fails-fold.md) and write to it. Two fixes were built and undone.
+Both kept a checksum per object, and compared it only if both scans had read that object under its mutex. Both failed a fold that modifies such an object.
+But they also failed a pure fold whose state points to an object with a counter, which another goroutine increments under the mutex every millisecond.
+That program gets 1,000 right answers of 1,000, at `76334a0` and now.
+
+| The checksums are compared | Failed commands of 1,000, three runs |
+|---|---|
+| After each batch, with those of the first state | 999 in each |
+| Before and after each call of the fold | 720, 893 and 963 |
+
+Go does not tell which goroutine has written. Holding the mutex during the call would exclude the others, but deadlocks a fold that takes it to read.
+
+**Test.** `TestFoldThatModifiesASharedObjectWithAMutexFails` in `client/decide`, as an expected failure.
