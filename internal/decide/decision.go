@@ -61,6 +61,8 @@ type decision struct {
 	holdsKey     bool
 	keyHash      uint64
 	keySuccessor *decision
+	// keyWaitDeadline is maxQueueDelay after the first refusal in the queue of the held key, or 0.
+	keyWaitDeadline time.Duration
 
 	// refold is the last private entry that the decision has waited for. That wait ends before a page's last slice is folded.
 	refold *entry
@@ -363,6 +365,9 @@ func (e *Executor) finishDecision(d *decision, answer Answer) {
 		d.recordAnswer(e.now)
 	}
 	e.scheduler.leaveRoute(d)
+	if answer.Verdict == Refused || answer.Verdict == TokenOutdated {
+		e.shedKeyWaiters(d)
+	}
 	// The reply to an append in flight still needs the entries.
 	isAppending := d.state == stateAppending || d.state == stateConfirming
 	if d.state = stateFinished; !isAppending {

@@ -1,6 +1,7 @@
 package decide
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -14,6 +15,10 @@ import (
 // call, and otherwise from any moment at which the call was running. A command whose key an earlier
 // run may hold is refused only after a fence for that key, which follows the tokens of all
 // earlier calls and of this call's lost runs. So none of those can commit after the refusal.
+
+var errKeyOverloaded = &dcb.Error{
+	Code: dcb.CodeOverloaded, Message: "too many concurrent calls have the idempotency key, and the earlier ones were refused", RetryAfter: maxQueueDelay,
+}
 
 // Lookup asks for the state of an idempotency key.
 type Lookup struct {
@@ -134,7 +139,26 @@ func (q *keyQueues) releaseKey(d *decision) *decision {
 		return nil
 	}
 	next.holdsKey, next.needsLookup, d.keySuccessor = true, true, nil
+	next.keyWaitDeadline = d.keyWaitDeadline
 	return next
+}
+
+// shedKeyWaiters follows a refusal of d, which holds its key. After a commit the successors need only a lookup, but after a
+// refusal each needs its own turn of the locks. So those that have waited for maxQueueDelay behind refusals fail, except the first.
+func (e *Executor) shedKeyWaiters(d *decision) {
+	if d.keyWaitDeadline = cmp.Or(d.keyWaitDeadline, e.now+maxQueueDelay); e.now <= d.keyWaitDeadline {
+		return
+	}
+	hasSuccessor := false
+	for next := d.keySuccessor; next != nil && e.now-next.queuedAt > maxQueueDelay; next = next.keySuccessor {
+		switch {
+		case next.state == stateFinished:
+		case hasSuccessor:
+			e.failDecision(next, errKeyOverloaded)
+		default:
+			hasSuccessor = true
+		}
+	}
 }
 
 func (e *Executor) sendLookup(l *Lookup) {

@@ -56,6 +56,39 @@ func TestRepeatedKeyWaitsForTheAppendInFlight(t *testing.T) {
 	}
 }
 
+func TestCallsThatWaitBehindRefusalsOfTheirKeyAreShed(t *testing.T) {
+	h := newHarness(t)
+	h.loadShow()
+	submitRefusedSale := func() *Command {
+		command := h.newSale(0, "show")
+		command.Key, command.KeyMayBeUsed = "order", true
+		h.Submit(command)
+		h.flushAll()
+		return command
+	}
+	first, second, third, fourth, resent := submitRefusedSale(), submitRefusedSale(), submitRefusedSale(), submitRefusedSale(), submitRefusedSale()
+	resent.MayHaveCommitted = true
+	h.time += 2 * maxQueueDelay
+	h.commitAppend(takeRequest[*Append](h), 10)
+	require.Equal(t, []*Command{first}, h.answered, "the wait for the first call does not count")
+
+	h.completeRequest(takeRequest[*Lookup](h))
+	h.time += 2 * maxQueueDelay
+	recent := submitRefusedSale()
+	h.commitAppend(takeRequest[*Append](h), 10)
+	require.Equal(t, dcb.CodeOverloaded, dcb.GetCode(fourth.Answer.Err))
+	require.Equal(t, dcb.CodeOutcomeUnknown, dcb.GetCode(resent.Answer.Err))
+
+	for range 2 {
+		h.completeRequest(takeRequest[*Lookup](h))
+		h.commitAppend(takeRequest[*Append](h), 10)
+	}
+	for _, command := range []*Command{second, third, recent} {
+		require.Equal(t, Refused, command.Answer.Verdict)
+	}
+	require.Zero(t, h.keys.lastUsers.count)
+}
+
 func TestCommandIsFencedOnlyByAKnownRefusal(t *testing.T) {
 	for isAssumed, expected := range map[bool]dcb.Code{false: dcb.CodeFenced, true: dcb.CodeUnavailable} {
 		var command Command
