@@ -66,7 +66,7 @@ func TestNarrowVersionLastsUntilTheNextEventWithItsTag(t *testing.T) {
 		f.addEvent(route, &dcb.Event{Tags: []string{"show", customer}}, stamp)
 	}
 	storeState := func(customer string, state int, stamp uint64) {
-		f.storeVersion(route, &entry{Item: newItem("show+" + customer), committed: version{state, 1, stamp}})
+		f.storeVersion(route, &entry{Item: newItem("show+" + customer), committed: version{state, 1, stamp}}, stamp)
 		f.versions.storePending()
 	}
 	isKnown := func(item Item) bool {

@@ -36,3 +36,27 @@ func TestConcurrentBackfillsCoverEverySkippedPosition(t *testing.T) {
 	require.Len(t, readPositions, skippedCount)
 	require.Equal(t, maxGapCount, maxReadCount)
 }
+
+func TestLateCommitOfACutMemberStoresNoOutdatedNarrowVersion(t *testing.T) {
+	h := newHarness(t)
+	h.loadShow()
+	h.submitSale(unlimited, "show")
+	h.submitSale(unlimited, "show", "second+show")
+	members := takeRequests[*Append](h)
+	h.failAppend(members[0], dcb.CodeOutcomeUnknown)
+	cut := members[1]
+	// cut has the positions 12 and 13, and only its first event matches. Another writer has position 14.
+	cut.Result = dcb.AppendResult{FirstPosition: 12, LastPosition: 13}
+	ownEvent, foreignEvent := newEvent(12, "second", "show"), newEvent(14, "second", "show")
+	h.submitSale(0, "show")
+	h.answerRead(14, newEvent(11, "show"), ownEvent, foreignEvent)
+	h.commitAppend(takeRequest[*Append](h), 14)
+	h.submitSale(unlimited, "show", "second+show")
+	read := takeRequest[*Read](h)
+	read.Page = dcb.ReadPage{Events: []dcb.SequencedEvent{ownEvent}, Head: 14, Position: 12, HasMore: true}
+	h.completeRequest(read)
+	h.completeRequest(cut)
+	h.answerRead(14, foreignEvent)
+	m := takeRequest[*Append](h)
+	require.Equal(t, 3, getNarrowCount(m), "the condition starts after %v", getCondition(m).ItemAfter)
+}

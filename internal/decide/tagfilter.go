@@ -179,10 +179,11 @@ func (f *tagFilter) findVersion(route, item *entry) (known version, isKnown bool
 	return f.versions.findVersion(key.tagHash, item.Fold)
 }
 
-// storeVersion takes a narrow item whose committed version a member with route has just created.
-func (f *tagFilter) storeVersion(route, item *entry) {
+// storeVersion takes a narrow item at the commit of a member with route and memberStamp. The ID of its version is
+// later than memberStamp if a page has ended inside that append, and does not tell which events of route it covers.
+func (f *tagFilter) storeVersion(route, item *entry, memberStamp uint64) {
 	if key := f.getNarrowKey(route, item); key != nil && key.extraTagCount == 1 && item.Fold.HasExactEquality && hasState(item.committed.state) {
 		stored := storedVersion{item.Fold, item.committed.state, item.committed.eventCount}
-		f.versions.pending = append(f.versions.pending, pendingVersion{key.tagHash, stored, item.committed.id, route.committed.eventCount >= largeRouteEventCount})
+		f.versions.pending = append(f.versions.pending, pendingVersion{key.tagHash, stored, memberStamp, route.committed.eventCount >= largeRouteEventCount})
 	}
 }

@@ -49,7 +49,7 @@ func (s *itemStore) applyCommit(m *Append) {
 			s.cutWrites(item, 0)
 		}
 		if m.decision.inputs[i].isNarrow && f.isWrite() {
-			s.filter.storeVersion(m.decision.route, item)
+			s.filter.storeVersion(m.decision.route, item, m.stamp)
 		}
 		if len(item.tentative) == 0 || !item.isStale() {
 			s.wakeWaiters(item)
