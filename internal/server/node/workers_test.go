@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -107,7 +108,7 @@ func (c *secureCluster) serveCounterAt(nodeIndex int) (workerID string, ended ch
 			if len(task.Steps) == 0 {
 				continue
 			}
-			reply := `{"items":[{"fold":"counter","tags":["a"]}]}`
+			reply := cmp.Or(invalidQueryReplies[task.Steps[0].Query], `{"items":[{"fold":"counter","tags":["a"]}]}`)
 			if step := task.Steps[0]; step.Query == "" {
 				count, _ := strconv.Atoi(task.Slots[0].State) // The initial state is empty.
 				if step.Command == "slow" {
@@ -161,6 +162,25 @@ func TestWorkerProtocolWithTLSAndInvalidReplies(t *testing.T) {
 	require.Contains(t, submitCommand("twoLines"), "outcome_unknown")
 	<-ended
 	require.Contains(t, c.sendPost(0, workerSecret, "/v1/count", `{"items":[{"tags":["a"]}]}`), fmt.Sprintf(`"count":%d,`, 1+len(faults)))
+}
+
+// invalidQueryReplies has the replies of serveCounter to the queries of some commands.
+var invalidQueryReplies = map[string]string{
+	"absentItems": `{}`,
+	"emptyItems":  `{"items":[]}`,
+	"unknownFold": `{"items":[{"fold":"absent","tags":["a"]}]}`,
+	"emptyTag":    `{"items":[{"fold":"counter","tags":[""]}]}`,
+}
+
+func TestInvalidQueryReplyIsAFailureOfTheDecider(t *testing.T) {
+	c := startSecureCluster(t)
+	c.serveCounter()
+	for command := range invalidQueryReplies {
+		for _, keyField := range []string{"", `,"idempotencyKey":"order"`} {
+			answer := c.sendPost(0, workerSecret, "/v1/deciders/count", `{"command":"`+command+`"`+keyField+`}`)
+			assert.Contains(t, answer, `"decider_failed"`, command)
+		}
+	}
 }
 
 // The worker has folded null, and the log would have an empty string.

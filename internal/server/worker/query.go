@@ -24,6 +24,8 @@ func (s *session) resolveItems(ctx context.Context, command []byte) ([]jsonapi.F
 				return nil, newDeciderError(dcb.ConvertError(reply.Err).Message)
 			} else if reply.Error != nil {
 				return nil, newDeciderError(*reply.Error)
+			} else if _, err := s.convertItems(reply.Items); err != nil {
+				return nil, newDeciderError("the query returned invalid items: " + dcb.ConvertError(err).Message)
 			}
 			return reply.Items, nil
 		case <-ctx.Done():
