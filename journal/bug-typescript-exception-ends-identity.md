@@ -17,11 +17,13 @@ sales committed. So a call on frozen copies comes first, and must throw the same
 Another independent tester (a model) found that the repetitions began with the state that the failed call had partly changed. After `if (state.seats[seat]) return state`
 they skipped the write, and a valid command got `decider_failed`; 76334a0 answers it on 5,000 seats. They now begin with the state before the event, which is folded again (`fold.ts`).
 
-**Still open.** A write to another frozen constant after such a comparison gives `decider_failed`, as in 76334a0: on copies of both, `evolve` takes the other branch.
-One repetition per frozen constant would find it, at a quadratic cost for each exception.
+A write to another frozen constant after such a comparison gave `decider_failed`, as in 76334a0: on copies of both, `evolve` takes the other branch.
+So up to 32 frozen constants of the state are now also copied one at a time.
+
+**Still open.** That refusal remains for a later one, and for a member of a family of over 32. Without the bound, each exception would have a quadratic cost.
 
 **Test.** `clients/typescript/test/shared_objects.test.ts`: "an exception of evolve does not end the identity ...", "evolve can clear an empty initial ...",
 "evolve can refuse an event by the identity ...", "evolve can write a frozen object under a key ...", "evolve can write a frozen array after it has marked ..." and
-"evolve can change a frozen ... after it compares a constant", which is an expected failure without a changed sibling.
+"evolve can change a frozen ... after it compares a constant", which is an expected failure among 33 of its shape.
 
-**Cost.** If a constant has been frozen, an exception of `evolve` costs a comparison of the constants, a fold of the preceding events of its batch, and up to four more calls and copies of the state.
+**Cost.** If a constant has been frozen, an exception of `evolve` costs a comparison of the constants, a fold of the preceding events of its batch, and up to 68 more calls and copies of the state.

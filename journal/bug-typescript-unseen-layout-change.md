@@ -28,10 +28,20 @@ Another tester (a model) found a regression against 76334a0. A state becomes res
 over 128 characters. The other events of that step are folded without a scan, so a layout of three seats that the second one takes was not protected. The release
 scanned after the whole first step. The tester's patch scans there again.
 
+An audit (by a model) noted that a resident state can be small: one module-level object makes it resident. Such a state is now scanned after each event too, until it has
+over 64 values of its own (`discovery.ts`). A developer (a model) found that the trial beside large constants missed `state.seats = LAYOUT` while `state` was still the shared
+`initialState`. A trial now ends when a small constant of its state changes, so that it becomes a template first.
+
+29,999 generated programs with resets, layouts, tables and Immer were compared with a plain fold, without a cluster. Before these changes and those of bug-typescript-erased-tables.md
+and bug-typescript-frozen-reset.md, 1,454 gave a wrong answer and 3,137 were refused; after them, 73 and 514. Of the 25,408 that were right before, 1 is now wrong and 11 are refused.
+The sampled wrong answers take a layout into a large state, which the earlier code had sometimes found in another refold. The sampled new refusals do that too, or fill two tables in one batch.
+
 A program avoids all of them by copying or deeply freezing the layout.
 
 **Test.** Expected failures: "evolve does not change a layout of other items in ..." in `clients/typescript/test/known_bugs.test.ts`; "evolve changes its own copy
 of a module-level layout ...", after 300 events, and "a layout that enters, changes and leaves a large state ..." in `states.test.ts`.
-"a layout that the second event of a small state takes stays intact", in `shared_objects.test.ts`, passes, as does "a layout of ... seats that one batch takes and changes ...".
+"a layout that the second event of a small state takes stays intact", in `shared_objects.test.ts`, passes, as do "a layout of ... seats that one batch takes and changes ...",
+"a layout stays intact if ..." and "a layout that evolve assigns to an initial object ...". "a layout stays intact after states have taken 1024 other objects" is an expected failure.
 
 **Cost.** A new large state is scanned: 1,000 sales in 20 shows whose `evolve` creates 20,000 seats took 2.1 s, and 0.7 s before (one run each on a busy host). See also bug-typescript-deleted-templates.md.
+A cold fold of 100,000 events into a small state with a module-level object took 0.3 to 0.6 s instead of 0.1 to 0.2 s, and with 18 objects in that state 2.4 to 3.0 s instead of 0.2 to 0.3 s (three runs each).

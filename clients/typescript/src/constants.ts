@@ -8,8 +8,8 @@ import { findFrozenTargets } from "./frozen.js";
 import { checkCopyable, getKind, isNode } from "./graph.js";
 import { captureOutcome } from "./isolation.js";
 import type { VisitShared } from "./pair.js";
-import { findUnrepeatedChanges, type RepeatCall } from "./repetition.js";
-import { copyNodes, Snapshot, takeSnapshots, type Snapshots } from "./snapshot.js";
+import { classifyChanges, type ChangeOrigins, type RepeatCall } from "./repetition.js";
+import { copyNodes, findAncestors, listChanged, Snapshot, takeSnapshots, type Snapshots } from "./snapshot.js";
 
 /** More objects of one shape and depth, such as seats, become templates together. Each new template costs a refold. */
 const MAX_SMALL_FAMILY_COUNT = 32;
@@ -17,6 +17,10 @@ const MAX_SMALL_FAMILY_COUNT = 32;
 const MAX_DISCOVERED_COUNT = 1024;
 /** Up to this many watched objects and values, a comparison after each event is cheaper than a second fold of the events. */
 const MAX_SMALL_SIZE = 256;
+/** Each costs a copy of the state after any exception of `evolve`. */
+const MAX_FROZEN_CANDIDATE_COUNT = 32;
+
+export const IMPURE_FUNCTION_MESSAGE = "a function changes an object outside its state; expected a copy of it";
 
 /** Ends a task early, so that no further event is folded into a changed constant. */
 export class ConstantChange extends Error {}
@@ -34,6 +38,10 @@ interface Constant {
   isFrozen?: true;
   /** Set if it reaches an object that listChanges omits. */
   reachesUnwatched?: true;
+}
+
+function isNewlyFrozen({ snapshot, isFrozen }: Constant): boolean {
+  return !isFrozen && snapshot.hasLostExtensibility();
 }
 
 /** Has the objects that rules have changed once by name. Several handles may share them. */
@@ -70,21 +78,25 @@ export class Constants {
     return this.#templateCount;
   }
 
-  /** Watches an object that `evolve` has put into a state. */
-  watchNode(node: object): void {
+  /**
+   * Watches an object that `evolve` has put into a state, unless it cannot be copied.
+   * `earlier` has the contents that objects had at that time, if later events have been applied.
+   */
+  watchNode(node: object, earlier?: Snapshots): void {
     if (this.#unrestoredNodes.has(node))
       throw new TypeError("a state contains a module-level object that was changed and frozen; expected a copy of it");
-    if (this.#discoveredCount < MAX_DISCOVERED_COUNT) this.#addNodes(node, false);
+    this.#watchCopyableNode(node, earlier);
   }
 
-  /** Watches `node` unless it cannot be copied. */
-  watchCopyableNode(node: object): void {
-    if (this.#discoveredCount < MAX_DISCOVERED_COUNT) captureOutcome(() => this.#addNodes(node, false));
+  #watchCopyableNode(node: object, earlier?: Snapshots): void {
+    if (this.#discoveredCount < MAX_DISCOVERED_COUNT) captureOutcome(() => this.#addNodes(node, false, earlier));
   }
 
-  /** Returns the snapshots of the objects of `state` that are no constants. */
-  takeOwnSnapshots(state: unknown): Snapshots {
-    return takeSnapshots(state, (node) => (this.#constants.has(node) ? undefined : new Snapshot(node)));
+  /** Returns the snapshots of the objects of `state` that are no constants. It prefers those in `earlier`. */
+  takeOwnSnapshots(state: unknown, earlier?: Snapshots): Snapshots {
+    return takeSnapshots(state, (node) =>
+      this.#constants.has(node) ? undefined : (earlier?.get(node) ?? new Snapshot(node)),
+    );
   }
 
   /** Reports whether `node` is a constant that states have as it is. */
@@ -102,11 +114,12 @@ export class Constants {
     return this.isShared(node) ? this.#constants.get(node)!.snapshot : undefined;
   }
 
-  /** Returns the changed constants. States have copies of the templates, so undoChanges compares those until one changes. */
+  /** Returns the changed constants. States have copies of the templates, so undoChanges compares the large ones until one changes. */
   listChanges(): Constant[] {
-    return this.#watched.filter(
-      ({ snapshot, isTemplate }) => (!isTemplate || this.hasChangedTemplate) && snapshot.hasChanged(),
-    );
+    return this.#watched.filter(({ snapshot, isTemplate, family }) => {
+      const isLargeTemplate = isTemplate && (family.isLarge || snapshot.contents.length > MAX_SMALL_SIZE);
+      return (!isLargeTemplate || this.hasChangedTemplate) && snapshot.hasChanged();
+    });
   }
 
   /** Must precede each task, since the application may change the objects that `evolve` has put into states. */
@@ -116,7 +129,7 @@ export class Constants {
     for (const { snapshot } of this.listChanges()) {
       const kept = keptChanges.get(snapshot.node);
       this.#hasAmbiguousChanges ||= kept?.isAmbiguous === true;
-      if (kept && !kept.snapshot.hasChanged()) this.#acceptChange(snapshot);
+      if (kept && !kept.snapshot.hasChanged()) this.#keepTable(snapshot, kept.isAmbiguous);
       else this.#writtenNodes.add(snapshot.node);
     }
   }
@@ -124,7 +137,7 @@ export class Constants {
   /**
    * Must follow each fold of one state and each decision, before another state can see or reverse their changes.
    * Keeps a change that `repeatCall` does not repeat, and those to the discovered objects among `tables`.
-   * Throws ConstantChange for any other.
+   * Throws ConstantChange for a write through a state. Undoes any other change, and throws a TypeError.
    */
   checkChanges(repeatCall: RepeatCall, tables?: Set<object>): void {
     this.checkIntegrity();
@@ -133,46 +146,65 @@ export class Constants {
       if (index === undefined && !isTemplate && tables?.has(snapshot.node)) this.#acceptChange(snapshot);
       else changed.add(snapshot);
     }
-    // A change to a template that listChanges omits would stay during the repetition, and could prevent another change.
-    const canRepeat =
-      changed.size > 0 &&
-      !this.#watched.some(({ snapshot, isTemplate }) => isTemplate && !changed.has(snapshot) && snapshot.hasChanged());
-    const unrepeated = canRepeat ? findUnrepeatedChanges([...changed], repeatCall) : [];
-    // Another object that the call has frozen can end its repetition early.
-    if (this.markFrozenConstants().every((snapshot) => unrepeated.includes(snapshot))) {
-      this.#hasAmbiguousChanges ||= unrepeated.length > 1;
-      for (const snapshot of unrepeated) {
-        changed.delete(snapshot);
-        this.#acceptChange(snapshot);
-        keptChanges.set(snapshot.node, { snapshot: new Snapshot(snapshot.node), isAmbiguous: unrepeated.length > 1 });
-      }
+    const frozen = this.markFrozenConstants();
+    if (changed.size === 0) return;
+    const templates = listChanged(
+      this.#watched
+        .filter(({ snapshot, isTemplate }) => isTemplate && !changed.has(snapshot))
+        .map(({ snapshot }) => snapshot),
+    );
+    const origins = classifyChanges([...changed], frozen, repeatCall);
+    if (templates.length > 0) {
+      // Any call of the task may have changed those, and either of their contents can prevent another change.
+      const { unrepeated } = classifyChanges([...changed, ...templates], frozen, repeatCall);
+      origins.unrepeated = origins.unrepeated.filter((snapshot) => unrepeated.includes(snapshot));
+      origins.writtenThroughState = [...changed].filter((snapshot) => !origins.unrepeated.includes(snapshot));
+      origins.isAmbiguous = true;
     }
-    for (const { node } of changed) this.#writtenNodes.add(node);
+    this.#resolveChanges(changed, origins);
     this.checkIntegrity();
   }
 
-  /** Runs `call`, whose result is not used, and undoes the changes that it would make again. */
-  runTrial(call: RepeatCall): void {
-    const getResult = captureOutcome(() => call((state) => state));
-    captureOutcome(() => this.checkChanges(call));
-    for (const node of this.#writtenNodes)
-      if (this.#constants.get(node)!.snapshot.restoreNode()) this.#writtenNodes.delete(node);
+  #resolveChanges(changed: Set<Snapshot>, { writtenThroughState, unrepeated, isAmbiguous }: ChangeOrigins): void {
+    for (const snapshot of unrepeated) {
+      changed.delete(snapshot);
+      this.#keepTable(snapshot, isAmbiguous);
+      keptChanges.set(snapshot.node, { snapshot: new Snapshot(snapshot.node), isAmbiguous });
+    }
+    if (changed.size === 0) return;
+    const unrestored = [...changed].filter((snapshot) => !snapshot.restoreNode());
+    for (const { node } of [...writtenThroughState, ...unrestored]) this.#writtenNodes.add(node);
+    if (writtenThroughState.length > 0) return;
+    // A template would not prevent the change, and would end the identity of its object.
+    this.#hasAmbiguousChanges ||= unrestored.length > 0;
     this.checkIntegrity();
-    getResult();
+    throw new TypeError(IMPURE_FUNCTION_MESSAGE);
+  }
+
+  /** Accepts a change that the rules have made once by name. The copies that states have of a template would lack it. */
+  #keepTable(snapshot: Snapshot, isAmbiguous: boolean): void {
+    this.#hasAmbiguousChanges ||= isAmbiguous || this.#isTemplate(snapshot.node);
+    this.#acceptChange(snapshot);
   }
 
   /** Returns the constants that were frozen since its last call. */
   markFrozenConstants(): Snapshot[] {
-    const frozen = this.#watched.filter(({ snapshot, isFrozen }) => !isFrozen && snapshot.hasLostExtensibility());
+    const frozen = this.#watched.filter(isNewlyFrozen);
     for (const constant of frozen) constant.isFrozen = true;
     return frozen.map(({ snapshot }) => snapshot);
+  }
+
+  /** Reports whether markFrozenConstants would return `node`. */
+  isNewlyFrozen(node: object): boolean {
+    const constant = this.#constants.get(node);
+    return constant !== undefined && isNewlyFrozen(constant);
   }
 
   /** Throws if the constants may contain the changes of one item. */
   checkIntegrity(): void {
     if (this.#hasAmbiguousChanges)
       throw new TypeError(
-        "the rules have changed several module-level objects of states, and a second call did not; initialize those objects before register, and restart the process",
+        "the rules have changed module-level objects of states once, and that can be neither kept nor undone; initialize those objects before register, and restart the process",
       );
     if (this.#writtenNodes.size > 0) throw new ConstantChange();
   }
@@ -182,7 +214,7 @@ export class Constants {
     constant.snapshot = new Snapshot(node);
     for (const child of constant.snapshot.children) {
       if (previousChildren.has(child)) continue;
-      this.watchCopyableNode(child);
+      this.#watchCopyableNode(child);
       this.#addParent(child, constant);
     }
   }
@@ -233,8 +265,9 @@ export class Constants {
     if (!Object.values(state).some((value) => this.#isTemplate(value))) return state;
     const [kind, copies] = [getKind(state), new Map()];
     const contents = kind.readContents(state).map((value) => this.copyTemplates(value, copies));
-    kind.writeContents(state, contents);
-    return state;
+    const detached = Object.isExtensible(state) ? state : kind.createEmpty(contents.length);
+    kind.writeContents(detached, contents);
+    return detached;
   }
 
   /** Must follow the exception `cause` of `evolve` on `getState()`. Finds the frozen constants of which it needs copies. */
@@ -243,17 +276,28 @@ export class Constants {
     // A changed constant invalidates the fold anyway, and a further call could reverse the change.
     if (frozen.length === 0 || this.#watched.some(({ snapshot }) => snapshot.hasChanged())) return;
     const state = getState();
-    // The write may depend on the identity of another constant, so the first repetition copies only the siblings of templates.
-    for (const isCopied of [({ family }: Constant) => family.hasTemplate, () => true]) {
-      if (!frozen.some(isCopied)) continue;
-      const snapshots = takeSnapshots(state, (node) => {
+    for (const snapshots of this.#listCopySelections(state, frozen)) {
+      const targets = [...findFrozenTargets(state, snapshots, evolve, cause)].filter((node) => this.isShared(node));
+      for (const node of targets) this.#writtenNodes.add(node);
+      if (targets.length > 0) return;
+    }
+  }
+
+  /** Returns the objects to copy in each repetition. A write may depend on the identity of another of `frozen`. */
+  *#listCopySelections(state: unknown, frozen: Constant[]): Generator<Snapshots> {
+    const selectSnapshots = (isCopied: (constant: Constant) => boolean) =>
+      takeSnapshots(state, (node) => {
         const constant = this.#constants.get(node);
         if (!constant) return new Snapshot(node);
         return isCopied(constant) ? constant.snapshot : undefined;
       });
-      const targets = [...findFrozenTargets(state, snapshots, evolve, cause)].filter((node) => this.isShared(node));
-      for (const node of targets) this.#writtenNodes.add(node);
-      if (targets.length > 0) return;
+    if (frozen.some(({ family }) => family.hasTemplate)) yield selectSnapshots(({ family }) => family.hasTemplate);
+    const reached = selectSnapshots(() => true);
+    yield reached;
+    const candidates = frozen.filter(({ snapshot, family }) => !family.isLarge && reached.has(snapshot.node));
+    for (const candidate of candidates.slice(0, MAX_FROZEN_CANDIDATE_COUNT)) {
+      const copied = findAncestors([candidate.snapshot.node], reached);
+      yield selectSnapshots(({ snapshot }) => copied.has(snapshot.node));
     }
   }
 
@@ -289,8 +333,8 @@ export class Constants {
     return isNode(value) && this.#constants.get(value)?.isTemplate === true;
   }
 
-  #addNodes(root: unknown, isInitial: boolean): void {
-    const snapshots = this.takeOwnSnapshots(root);
+  #addNodes(root: unknown, isInitial: boolean, earlier?: Snapshots): void {
+    const snapshots = this.takeOwnSnapshots(root, earlier);
     const buffers = new Set<ArrayBufferLike>();
     for (const { node, kind } of snapshots.values()) checkCopyable(node, kind, buffers);
     if (!isInitial) this.#discoveredCount += snapshots.size;

@@ -1,10 +1,12 @@
 import { checkQuantity, decodeEvent, type WireEvent } from "./codec.js";
 import type { Constants } from "./constants.js";
+import { discoverInPair, discoverInTrials, isSmallState } from "./discovery.js";
 import { formatCause } from "./error.js";
 import type { StateSource } from "./guard.js";
 import { copyJSON, parseJSON } from "./json.js";
 import { copyPair, type StatePair, type VisitShared } from "./pair.js";
-import type { ResidentStates } from "./resident.js";
+import type { RepeatCall } from "./repetition.js";
+import type { ResidentState, ResidentStates } from "./resident.js";
 import { decodeState, encodeState, hasSymbol, Traversal } from "./state.js";
 import type { Event } from "./types.js";
 import { checkDefinition, refusePromise } from "./validation.js";
@@ -117,40 +119,38 @@ export class FoldRunner {
 
   /** Returns the state of `slot` after `events`. A resident state changes, also if this throws. */
   foldEvents(slot: Slot, events: readonly WireEvent[]): string {
-    // A small state is encoded after each event, which finds a module-level object before the next event can change it.
-    // That folds each event twice into a shared constant, so it requires a comparison of the constants after each event.
-    const batchSize = this.constants.isSmall ? 1 : events.length;
-    if (batchSize > 1 && !this.residents.findState(slot.state))
-      this.constants.runTrial((mapState) => this.#discoverConstants(slot, events, mapState));
-    let [name, index] = [slot.state, 0];
-    while (index < events.length && !this.residents.findState(name))
-      name = this.#foldBatch({ ...slot, state: name }, events.slice(index, (index += batchSize)));
-    if (index >= events.length) return name!;
-    const resident = this.residents.findState(name)!;
-    const [[state, twin], remaining] = [resident.pair, events.slice(index)];
-    const copyTwin = () => this.constants.copyOwnNodes(twin);
-    resident.pair = [this.#applyEvents(state, remaining, copyTwin), remaining.reduce(this.#repeatEvent, twin)];
-    // Discovers the module-level objects that the remaining events have put into a new resident state.
-    if (name !== slot.state) this.#encodePair(resident.pair[0], () => resident.pair[1]);
-    this.residents.recordChange(name!);
+    let name = slot.state;
+    for (let index = 0; index < events.length;) {
+      const [current, resident] = [{ ...slot, state: name }, this.residents.findState(name)];
+      // A small state is scanned after each event, which finds a module-level object before the next event can change it.
+      // Each batch costs a comparison of the constants, so beside large ones, trials do those scans.
+      const isSmall = !resident || (resident.isSmall ??= isSmallState(this.constants, resident.pair[0]));
+      const batch = events.slice(index, (index += isSmall && this.constants.isSmall ? 1 : events.length));
+      if (isSmall && batch.length > 1)
+        discoverInTrials(this.constants, batch.length, (eventCount) =>
+          this.#createFold(() => this.#readState(current), batch.slice(0, eventCount)),
+        );
+      if (resident) this.#foldResident(name!, resident, batch, name !== slot.state && index >= events.length);
+      else name = this.#foldBatch(current, batch);
+    }
     return name!;
   }
 
-  /** Finds the module-level objects that `events` put into a small state. It compares no constant, so its states may be wrong. */
-  #discoverConstants(slot: Slot, events: readonly WireEvent[], mapState: (state: unknown) => unknown): void {
-    let [state, twin] = [this.#readState(slot), this.#readState(slot)];
-    try {
-      for (const event of events) {
-        const { text, pair } = this.#encodePair(this.#applyEvent(mapState(state), event), () =>
-          this.#applyEvent(mapState(twin), event),
-        );
-        if (text === null || text.length > MAX_ENCODED_LENGTH) return;
-        [state, twin] = pair;
-      }
-    } catch (error) {
-      // The fold that follows reports an exception of `evolve`, which #applyEvent has wrapped in an Error.
-      if (error instanceof TypeError) throw error;
-    }
+  /** `endsFirstStep` is set for the last events of the step that has made the state resident. */
+  #foldResident(name: string, resident: ResidentState, events: readonly WireEvent[], endsFirstStep: boolean): void {
+    const [state, twin] = resident.pair;
+    const copyTwin = () => this.constants.copyOwnNodes(twin);
+    resident.pair = [this.#applyEvents(state, events, copyTwin), events.reduce(this.#repeatEvent, twin)];
+    // Checks a new state, and discovers its module-level objects, whatever its size.
+    if (endsFirstStep) this.#encodePair(resident.pair[0], () => resident.pair[1]);
+    resident.isSmall &&= discoverInPair(this.constants, resident.pair);
+    this.residents.recordChange(name);
+  }
+
+  /** Returns a call that folds `events` into `getState()`. */
+  #createFold(getState: () => unknown, events: readonly WireEvent[]): RepeatCall {
+    return (mapState) =>
+      events.reduce((state, event, index) => this.#applyEvent(mapState(state, index > 0), event), getState());
   }
 
   /** Returns the state of `slot`, which is not resident, after `events`. */
@@ -178,8 +178,7 @@ export class FoldRunner {
     const twin = nodes.length > 0 ? computeTwin() : state;
     if (traversal.remainingCount < 0) {
       const twinNodes = constants.takeOwnSnapshots(twin);
-      for (const node of constants.takeOwnSnapshots(state).keys())
-        if (twinNodes.has(node)) constants.watchCopyableNode(node);
+      for (const node of constants.takeOwnSnapshots(state).keys()) if (twinNodes.has(node)) constants.watchNode(node);
       return { text: null, pair: [state, twin] };
     }
     const twinTraversal = nodes.length > 1 ? new Traversal() : undefined;
@@ -206,9 +205,7 @@ export class FoldRunner {
       throw error;
     } finally {
       // A ConstantChange replaces an exception, which may be an effect of that change.
-      this.constants.checkChanges((mapState) =>
-        events.slice(0, index + 1).reduce((twin, event) => this.#applyEvent(mapState(twin), event), getTwin()),
-      );
+      this.constants.checkChanges((mapState) => this.#createFold(getTwin, events.slice(0, index + 1))(mapState));
     }
   }
 

@@ -59,7 +59,7 @@ function formatWithoutKey(error: unknown): string {
 }
 
 /** Returns a substitute for `node`. It also reports a write that changes nothing, since a frozen object refuses that too. */
-function interceptWrites(node: object, reportWrite: () => void): object {
+export function interceptWrites(node: object, reportWrite: () => void): object {
   if (node instanceof Date || ArrayBuffer.isView(node)) return node;
   if (!(node instanceof Map || node instanceof Set))
     return new Proxy(node, {

@@ -23,6 +23,8 @@ export class ResidentState {
   usedAt = 0;
   /** Set once it was too large to export, or had an identity. Another attempt would cost milliseconds. */
   isUnexportable = false;
+  /** False once it had too many values for a scan after each event. Absent until its first event. */
+  isSmall?: boolean;
 
   constructor(
     readonly itemKey: string,

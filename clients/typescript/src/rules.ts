@@ -2,7 +2,7 @@ import { FULL_BATCH_LENGTH } from "./batcher.js";
 import type { SearchCaptures } from "./captures.js";
 import { encodeEvent, encodeJSON, type WireEvent } from "./codec.js";
 import type { CommandCodec, WireCommand } from "./commands.js";
-import { ConstantChange, Constants } from "./constants.js";
+import { ConstantChange, Constants, IMPURE_FUNCTION_MESSAGE } from "./constants.js";
 import { checkDecision, type Decision } from "./decide.js";
 import { formatCause, TagstoreError } from "./error.js";
 import { FoldRunner, getItemKey, type Fold, type FoldItem, type Slot } from "./fold.js";
@@ -133,7 +133,7 @@ export class Rules {
       if (changes === "repeatable") return undefined;
       if (changes === "impure") {
         this.residents.dropAllStates();
-        return `${reply}${this.#encodeFailure(previousSlots!, "a function changes an object outside its state; expected a copy of it")}\n`;
+        return `${reply}${this.#encodeFailure(previousSlots!, IMPURE_FUNCTION_MESSAGE)}\n`;
       }
       reply += `${line}\n`;
       if (reply.length >= FULL_BATCH_LENGTH || performance.now() >= deadline) break;

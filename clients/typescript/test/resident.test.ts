@@ -156,9 +156,15 @@ test("decisions without events do not copy a large initial state", async (contex
     },
   });
   const handle = await closeAfter(context, registration);
-  for (let seat = 0; seat < 10; seat++) assert.equal((await handle.decide(seat)).result, false);
-  // The other one is the twin that all items without events share.
-  assert.ok(seenSeats.size <= 2 && seenSeats.has(seatMap.initialState));
+  const listSeenSeats = async () => {
+    seenSeats.clear();
+    for (let seat = 1; seat < 10; seat++) assert.equal((await handle.decide(seat)).result, false);
+    return [...seenSeats].map((seats) => (seats === seatMap.initialState ? "original" : "copy"));
+  };
+  assert.deepEqual(await listSeenSeats(), ["original"]);
+  assert.equal((await handle.decide(0)).result, false);
+  // That sale has made the array a template. All items without events share one copy of it.
+  assert.deepEqual(await listSeenSeats(), ["copy"]);
   assert.equal((await handle.decide(0)).result, true);
   // Command 10 reads the resident state of item 0, and has no events.
   seenSeats.clear();

@@ -147,16 +147,23 @@ test("a task ends after an initial object is changed and then frozen", async (co
   assert.deepEqual(await shop.getResult("a", {}, { signal }).finally(() => signal.throwIfAborted()), ["ada"]);
 });
 
-for (const [description, addQueue, isRefused] of [
-  ["new", (_state: any, queue: string[]) => ({ queue }), false],
-  ["existing", (state: any, queue: string[]) => Object.assign(state, { queue }), false],
-  ["nested", (_state: any, queue: string[]) => ({ hall: { queue } }), true],
+const assignQueue = (state: any, queue: string[]) => Object.assign(state, { queue });
+const addNestedQueue = (_state: any, queue: string[]) => ({ hall: { queue } });
+
+// Beside initial codes, the array is frozen before a comparison finds its change.
+for (const [description, addQueue, codeCount, outcomes] of [
+  ["new state", (_state: any, queue: string[]) => ({ queue }), 0, { a: ["ada"], b: [] }],
+  ["new state beside codes", (_state: any, queue: string[]) => ({ queue }), 300, { a: ["ada"], b: [] }],
+  ["existing state", assignQueue, 0, { a: ["ada"], b: [] }],
+  ["existing state beside codes", assignQueue, 300, { a: ["ada"], b: [] }],
+  ["nested state", addNestedQueue, 0, { a: /outside its state/, b: [] }],
+  ["nested state beside codes", addNestedQueue, 300, { a: /changed and frozen/, b: /changed and frozen/ }],
 ] as const) {
-  test(`a module-level array that evolve has changed and frozen shows in no other ${description} state`, async (context) => {
+  test(`a module-level array that evolve has changed and frozen shows in no other ${description}`, async (context) => {
     const emptyQueue: string[] = [];
     const getQueue = (state: any) => (state.hall ?? state).queue;
     const shop = await registerRules<any>(context, {
-      initialState: {},
+      initialState: { codes: listIndexes(codeCount) },
       evolve(state, { data }) {
         if (data === "open") return addQueue(state, emptyQueue);
         if (data === "close") Object.freeze(getQueue(state));
@@ -166,9 +173,9 @@ for (const [description, addQueue, isRefused] of [
       observe: ([state]) => [...getQueue(state)],
     });
     await Promise.all([shop.appendEvents("a", "open", "ada", "close"), shop.appendEvents("b", "open")]);
-    for (const [item, expected] of Object.entries({ a: ["ada"], b: [] })) {
-      if (isRefused)
-        await assert.rejects(shop.getResult(item), { code: "decider_failed", message: /changed and frozen/ });
+    for (const [item, expected] of Object.entries(outcomes)) {
+      if (expected instanceof RegExp)
+        await assert.rejects(shop.getResult(item), { code: "decider_failed", message: expected });
       else assert.deepEqual(await shop.getResult(item), expected);
     }
   });
@@ -344,17 +351,19 @@ for (const [description, holds, clearHolds, freezeHolds] of [
   });
 }
 
-for (const [description, seats, symptom] of [
-  ["with", Array(100).fill(false), undefined],
-  ["without", {}, /object is not extensible/],
+for (const [description, seats, queueCount, symptom] of [
+  ["with a changed sibling", Array(100).fill(false), 1, undefined],
+  ["without a changed sibling", {}, 1, undefined],
+  ["among 33 of its shape", {}, 33, /object is not extensible/],
 ] as const) {
   testKnownBug(
-    `evolve can change a frozen array ${description} a changed sibling after it compares a constant`,
+    `evolve can change a frozen array ${description} after it compares a constant`,
     symptom,
     async (context) => {
       const open = { name: "open" };
+      const otherQueues = Object.fromEntries(listIndexes(queueCount - 1).map((index) => [`queue${index}`, []]));
       const shop = await registerRules<any>(context, {
-        initialState: { phase: open, seats, queue: [] },
+        initialState: { phase: open, seats, queue: [], ...otherQueues },
         evolve(state, { data }) {
           if (data === "sell") state.seats[0] = true;
           else if (state.phase === open) state.queue.push(data);
@@ -457,14 +466,14 @@ for (const [codeCount, seatCount] of [
   });
 }
 
-testKnownBug(
-  "evolve gets only states that its events produce, beside a large constant",
-  /evolve has received a state without a free locker/,
-  async (context) => {
+for (const isInitial of [true, false])
+  test(`evolve gets only states that its events produce, beside a large constant, with ${isInitial ? "initial" : "later"} lockers`, async (context) => {
+    const lockers = [false, false, false];
     let hasSeenFullState = false;
-    const shop = await registerRules(context, {
-      initialState: { lockers: [false, false, false], layout: createLayout(), lastIndex: 0 },
-      evolve(state) {
+    const shop = await registerRules<any>(context, {
+      initialState: { lockers: isInitial ? lockers : undefined, layout: createLayout(), lastIndex: 0 },
+      evolve(state, { data }) {
+        if (data === "open") return { ...state, lockers: state.lockers ?? lockers };
         // A loop that searches for a free locker would not terminate on a full state.
         const lastIndex = state.lockers.indexOf(false);
         if (lastIndex < 0) hasSeenFullState = true;
@@ -473,8 +482,89 @@ testKnownBug(
       },
       observe: ([state]) => state!.lastIndex,
     });
-    await shop.appendEvents("a", "rent", "rent", "rent");
+    await shop.appendEvents("a", "open", "rent", "rent", "rent");
     assert.equal(await shop.getResult("a"), 2);
     assert.ok(!hasSeenFullState, "evolve has received a state without a free locker");
-  },
-);
+  });
+
+for (const codeCount of [0, SEAT_COUNT])
+  for (const isSameStep of [true, false])
+    test(`a layout stays intact if its state took ${codeCount} module-level codes in ${isSameStep ? "the same" : "an earlier"} step`, async (context) => {
+      const [codes, layout] = [listIndexes(codeCount), [false]];
+      const shop = await registerRules<any>(context, {
+        initialState: null,
+        evolve(state, { data }) {
+          if (data === "create") return { codes };
+          return data === "open" ? { ...state, seats: layout } : ((state.seats[0] = true), state);
+        },
+        observe: ([state]) => [state.codes === codes, state.seats?.[0] ?? null],
+      });
+      await shop.appendEvents("a", "create");
+      if (!isSameStep) await shop.getResult("a");
+      await Promise.all([shop.appendEvents("a", "open", "sell"), shop.appendEvents("b", "create", "open")]);
+      assert.deepEqual(await shop.getResult("a"), [true, true]);
+      assert.deepEqual(await shop.getResult("b"), [true, false], "another show has the sale");
+      assert.deepEqual(layout, [false]);
+    });
+
+test("a layout that evolve assigns to an initial object stays intact beside initial codes", async (context) => {
+  const layout = [false];
+  const shop = await registerRules<any>(context, {
+    initialState: { codes: listIndexes(300) },
+    evolve: (state, { data }) => (data === "open" ? (state.seats = layout) : (state.seats[0] = true), state),
+    observe: ([state]) => state.seats[0],
+  });
+  await Promise.all([shop.appendEvents("a", "open", "sell"), shop.appendEvents("b", "open")]);
+  assert.deepEqual([await shop.getResult("a"), await shop.getResult("b"), layout], [true, false, [false]]);
+});
+
+for (const history of [
+  ["clear", "freeze"],
+  ["list", "load"],
+])
+  test(`a layout stays intact if its batch begins with ${history.join(" and ")}, which a second fold cannot repeat`, async (context) => {
+    const [layout, prices] = [[false], [] as { amount: number }[]];
+    let isLoaded = false;
+    const shop = await registerRules<any>(context, {
+      initialState: { codes: listIndexes(300), holds: [] },
+      evolve({ ...state }, { data }) {
+        if (data === "clear") state.holds.length = 0;
+        if (data === "freeze") Object.freeze(state.holds);
+        if (data === "list") state.prices = prices;
+        if (data === "load" && (isLoaded ||= prices.push({ amount: 5 }) > 0)) state.amount = state.prices[0].amount;
+        if (data === "open") state.seats = layout;
+        if (data === "sell") state.seats[0] = true;
+        return state;
+      },
+      observe: ([state]) => state.seats[0],
+    });
+    await Promise.all([shop.appendEvents("a", ...history, "open", "sell"), shop.appendEvents("b", "open")]);
+    assert.deepEqual([await shop.getResult("a"), await shop.getResult("b"), layout], [true, false, [false]]);
+  });
+
+for (const [objectCount, symptom] of [
+  [1023, undefined],
+  [1024, /another show has the sale/],
+] as const)
+  testKnownBug(
+    `a layout stays intact after states have taken ${objectCount} other objects`,
+    symptom,
+    async (context) => {
+      const [tiers, layout] = [listIndexes(objectCount - 1).map(() => ({})), [false]];
+      const shop = await registerRules<any>(context, {
+        initialState: null,
+        evolve(state, { data }) {
+          if (data === "sell") return ((state.seats[0] = true), state);
+          return data === "open" ? { seats: layout } : { tiers };
+        },
+        observe: ([state]) => state.seats?.[0] ?? null,
+      });
+      await Promise.all([
+        shop.appendEvents("a", "open", "sell"),
+        shop.appendEvents("b", "open"),
+        shop.appendEvents("c", "list"),
+      ]);
+      assert.deepEqual([await shop.getResult("c"), await shop.getResult("a")], [null, true]);
+      assert.equal(await shop.getResult("b"), false, "another show has the sale");
+    },
+  );

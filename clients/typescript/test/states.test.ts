@@ -47,6 +47,24 @@ for (const seatCount of [3, 3000]) {
     },
   );
 
+  testKnownBug(
+    `an unchanged part of a module-level layout with ${seatCount} seats keeps its identity`,
+    identityBug && /the seat is a copy/,
+    async (context) => {
+      const layout = createSeats(seatCount);
+      const shop = await registerRules<any>(context, {
+        initialState: {},
+        evolve: (state, { data }) => (
+          data === "open" ? (state.seats = layout) : (state.seats[data].isSold = true),
+          state
+        ),
+        observe: ([{ seats }]) => seats[2] === layout[2],
+      });
+      await Promise.all([shop.appendEvents("a", "open", 0, 1), shop.appendEvents("b", "open")]);
+      for (const item of "ab") assert.equal(await shop.getResult(item), true, "the seat is a copy");
+    },
+  );
+
   for (const precedingCount of [0, 4000]) {
     const subject = `a module-level layout of ${seatCount} seats that follows ${precedingCount} events`;
 
@@ -78,12 +96,12 @@ for (const seatCount of [3, 3000]) {
             else state.notes.push(data);
             return state;
           },
-          observe: ([{ seats }]) => [countSold(seats), seats[2] === layout[2] || !!identityBug],
+          observe: ([{ seats }]) => countSold(seats),
         });
         await shop.appendEvents("a", ...listIndexes(precedingCount), "open", 0, 1);
         await shop.appendEvents("b", ...listIndexes(precedingCount), "open");
-        assert.deepEqual(await shop.getResult("a"), [2, true]);
-        assert.deepEqual(await shop.getResult("b"), [0, true], "another show has the sales");
+        assert.equal(await shop.getResult("a"), 2);
+        assert.equal(await shop.getResult("b"), 0, "another show has the sales");
         assert.equal(countSold(layout), 0);
       },
     );

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { testKnownBug } from "./expected_failure.js";
-import { registerRules } from "./rules.js";
+import { listIndexes, registerRules } from "./rules.js";
 
 /** Returns a function that calls `load` at its first call only. */
 function createLoader(load: () => unknown): () => void {
@@ -112,38 +112,106 @@ test("a change by decide to an entry that it has added by name does not stay", a
   for (const index of [0, 0, 1999, 1999]) assert.equal(await shop.getResult("a", { index }), 5);
 });
 
-for (const [condition, history] of Object.entries({
-  "the same call freezes another constant": ["freeze"],
-  "states already have copies of it": ["write", "load"],
-}))
-  testKnownBug(`a table stays filled if ${condition}`, /the table is erased/, async (context) => {
-    const prices: number[] = [];
-    const loadPrices = createLoader(() => prices.push(5));
+test("a table stays filled if the same call freezes another constant", async (context) => {
+  const prices: number[] = [];
+  const loadPrices = createLoader(() => prices.push(5));
+  const shop = await registerRules(context, {
+    initialState: { prices, status: {} },
+    evolve: (state) => (loadPrices(), Object.freeze(state.status), state.prices[0]!.toFixed(), state),
+    observe: ([state]) => state!.prices === prices && [...prices],
+  });
+  await shop.appendEvents("a", "open");
+  for (const item of "ab") assert.deepEqual(await shop.getResult(item), [5]);
+});
+
+for (const [frozenCount, isGuarded, isRefused] of [
+  [20, false, false],
+  [2, true, false],
+  [20, true, true],
+] as const)
+  test(`a write through a state shows in no other item if ${isGuarded ? "a guarded" : "a"} write to one of ${frozenCount} frozen lists precedes it`, async (context) => {
+    const lists = listIndexes(frozenCount).map(() => [] as string[]);
     const shop = await registerRules(context, {
-      initialState: { prices, status: {} },
+      initialState: { lists, buyers: [] as string[] },
       evolve(state, { data }) {
-        if (data === "write") state.prices.push(1);
-        else loadPrices();
-        if (data === "freeze") Object.freeze(state.status);
-        return state;
+        const isOriginal = state.lists[1] === lists[1];
+        if (isOriginal || !isGuarded) state.lists[0]!.length = 0;
+        if (isOriginal) state.buyers.push(data);
+        return (state.lists.forEach(Object.freeze), state);
       },
-      observe: () => null,
+      observe: ([state]) => [...state!.buyers],
     });
-    for (const data of history) await shop.getResult("a", { data });
-    assert.deepEqual(prices, [5], "the table is erased");
+    await shop.appendEvents("a", "ada");
+    for (const [item, expected] of Object.entries({ a: ["ada"], b: [] })) {
+      if (isRefused) await assert.rejects(shop.getResult(item), { code: "decider_failed", message: /before register/ });
+      else assert.deepEqual(await shop.getResult(item), expected);
+    }
   });
 
-testKnownBug(
-  "a constant keeps its identity after its memo has failed a command",
-  /the venue is a copy/,
-  async (context) => {
+for (const [priceCount, symptom] of [
+  [0, undefined],
+  [300, /the table is erased/],
+] as const)
+  testKnownBug(
+    `a table of ${priceCount} prices stays filled if states already have copies of it`,
+    symptom,
+    async (context) => {
+      const prices = Array<number>(priceCount).fill(0);
+      const loadPrices = createLoader(() => prices.push(5));
+      const shop = await registerRules(context, {
+        initialState: { prices },
+        evolve: (state, { data }) => (data === "write" ? state.prices.push(1) : loadPrices(), state),
+        observe: () => null,
+      });
+      await shop.getResult("a", { data: "write" });
+      const outcome = await shop.getResult("a", { data: "load" }).catch(String);
+      assert.deepEqual(prices.slice(priceCount), [5], "the table is erased");
+      assert.match(`${outcome}`, /decider_failed.*before register/);
+      await assert.rejects(shop.getResult("a"), { code: "decider_failed", message: /before register/ });
+    },
+  );
+
+for (const filler of ["evolve", "decide"])
+  test(`a constant keeps its identity after its memo has failed a command in ${filler}`, async (context) => {
     const venue = { prices: [] as number[] };
+    const getPrice = () => (venue.prices[0] ??= 5);
     const shop = await registerRules(context, {
-      initialState: { venue, price: 0 },
-      evolve: (state) => ({ ...state, price: (venue.prices[0] ??= 5) }),
-      observe: ([state]) => state!.venue === venue,
+      initialState: { venue, sales: [] as number[] },
+      evolve: (state) => (state.sales.push(getPrice()), state),
+      observe: ([state], { data }) => (data && filler === "decide" ? getPrice() : state!.venue === venue),
     });
-    await shop.getResult("a", { data: "sell" }).catch((error) => assert.equal(error.code, "decider_failed"));
-    assert.equal(await shop.getResult("b"), true, "the venue is a copy");
-  },
-);
+    await assert.rejects(shop.getResult("a", { data: "sell" }), {
+      code: "decider_failed",
+      message: /outside its state/,
+    });
+    for (const item of "ab") assert.equal(await shop.getResult(item), true, "the venue is a copy");
+  });
+
+test("commands fail if a call fills and freezes a table, and then throws", async (context) => {
+  const prices: number[] = [];
+  const loadPrices = createLoader(() => prices.push(5) && Object.freeze(prices));
+  const shop = await registerRules(context, {
+    initialState: { prices },
+    evolve: () => (loadPrices(), assert.fail("the event is invalid")),
+    observe: ([state]) => state!.prices.length,
+  });
+  for (const fields of [{ data: "sell" }, {}])
+    await assert.rejects(shop.getResult("a", fields), { code: "decider_failed", message: /before register/ });
+});
+
+test("commands fail, and no entry is removed, if one batch fills a table and changes a large template", async (context) => {
+  const initialState = { prices: [] as number[], seats: listIndexes(300) };
+  const loadPrices = createLoader(() => initialState.prices.push(5));
+  const shop = await registerRules(context, {
+    initialState,
+    evolve(state, { data }) {
+      if (data === "reset") return Object.assign(state, initialState);
+      return (data === "load" ? loadPrices() : state.seats.pop(), state);
+    },
+    observe: () => null,
+  });
+  await shop.getResult("a", { data: "sell" });
+  await shop.appendEvents("a", "reset", "sell", "load");
+  await assert.rejects(shop.getResult("a"), { code: "decider_failed", message: /before register/ });
+  assert.deepEqual(initialState.prices, [5]);
+});

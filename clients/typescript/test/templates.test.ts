@@ -17,6 +17,17 @@ test("each reset to a spread of the initial state gives its own arrays", async (
   assert.deepEqual(await museum.getResult("a"), [["ada"], [], ["bob"]]);
 });
 
+test("a reset may return a frozen spread of the initial state", async (context) => {
+  const initialState = { visitors: [] as string[] };
+  const museum = await registerRules(context, {
+    initialState,
+    evolve: (state, { data }) => (data ? (state.visitors.push(data), state) : Object.freeze({ ...initialState })),
+    observe: ([state]) => state!.visitors,
+  });
+  await museum.appendEvents("a", "ada", null, "bob");
+  assert.deepEqual([await museum.getResult("a"), await museum.getResult("b")], [["bob"], []]);
+});
+
 test("a reset late in a long history leaves the initial state intact", async (context) => {
   const initialState = { basket: [] as number[], receipts: [] as number[][] };
   const shop = await registerRules(context, {

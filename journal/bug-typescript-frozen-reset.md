@@ -1,0 +1,8 @@
+# TypeScript: a reset to a frozen spread of `initialState` failed
+
+- **Found by:** a developer (a model), with generated programs.
+- **Symptom:** `evolve` returned `Object.freeze({ ...INITIAL })`, or Immer froze such a state, after another event had changed an array of it in place. The item's commands got `decider_failed`.
+- **Cause:** the client wrote the copies of templates into the state that `evolve` had returned.
+- **Fix:** it writes them into a new object if that state is not extensible.
+- **Test:** "a reset may return a frozen spread of the initial state".
+- **Cost:** one object for each such reset.
