@@ -18,5 +18,4 @@ With the fix all 500 remain (one run each).
 
 **Cost.** About 8 bytes per segment in the checkpoint (calculated), and one `stat` per segment at a start. After the upgrade a node is not ready until it has listed the addresses of all its indexes.
 
-**Left to the scrub**, like any overwritten bytes: a deleted patch file, and an active segment that is truncated in place and extended by a write before the next lookup.
-No fix was built for either. `TestTruncationOfTheActiveSegmentIsFoundAfterTheNextWrite` is an expected failure.
+Two losses leave the size intact, and have [their own fix](bug-hidden-truncation-is-healthy.md): a deleted patch file, and a truncation that a write follows.

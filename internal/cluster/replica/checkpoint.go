@@ -34,9 +34,10 @@ type checkpointer struct {
 
 	appliedDueAt, checkpointDueAt     time.Duration
 	isLoggingApplied, isCheckpointing bool
-	// replayFrom and needsSegmentCheck are those of the durable checkpoint.
+	// replayFrom, needsSegmentCheck and patchWriteCount are those of the durable checkpoint.
 	replayFrom        uint64
 	needsSegmentCheck bool
+	patchWriteCount   int
 	// payloadHash is that of the file. It is 0 if there is none, or if a failed write may have replaced it.
 	payloadHash uint64
 	// isDamaged is set from a failed scrub of the checkpoint until it is written again.
@@ -111,20 +112,20 @@ func (k *checkpointer) startCheckpoint() {
 		}
 	}
 	needsSegmentCheck := slices.ContainsFunc(k.hosted, (*partition).needsSegmentCheck)
-	if replayFrom <= k.replayFrom && needsSegmentCheck == k.needsSegmentCheck && !k.isDamaged {
+	if replayFrom <= k.replayFrom && needsSegmentCheck == k.needsSegmentCheck && !k.isDamaged && k.listsAllPatches() {
 		return
 	}
 	k.isCheckpointing = true
 	built, path := k.buildCheckpoint(replayFrom), k.getPath(checkpointFileName)
 	k.writes.runWhenDurable(func() {
 		built.segments = segmentInventory{sizes: k.log.ListSegmentSizes(), needsCheck: needsSegmentCheck}
-		payload := protocol.Encode(nil, built)
+		payload, patchWriteCount := protocol.Encode(nil, built), k.log.GetPatchWriteCount()
 		var err error
 		k.env.RunInBackground(func() { err = recordlog.WriteCheckpoint(k.config.FS, path, payload) }, func() {
 			k.isCheckpointing, k.isOutOfSpace = false, errors.Is(err, recordlog.ErrDiskFull)
 			if err == nil {
 				k.replayFrom, k.needsSegmentCheck, k.payloadHash, k.isDamaged = replayFrom, needsSegmentCheck, xxhash.Sum64(payload), false
-				k.batches = slices.Delete(k.batches, 0, countBatchesBelow(k.batches, replayFrom))
+				k.batches, k.patchWriteCount = slices.Delete(k.batches, 0, countBatchesBelow(k.batches, replayFrom)), patchWriteCount
 			} else {
 				k.payloadHash = 0
 				k.diskErrors.handleWriteError(err)
@@ -133,9 +134,14 @@ func (k *checkpointer) startCheckpoint() {
 	})
 }
 
+// listsAllPatches reports whether a restart would detect the loss of any patch file.
+func (k *checkpointer) listsAllPatches() bool {
+	return k.log == nil || k.patchWriteCount == k.log.GetPatchWriteCount()
+}
+
 // needsRepair reports whether a restart could miss commits that this node has reported as durable.
 func (k *checkpointer) needsRepair() bool {
-	return k.isDamaged || k.replayFrom < k.scrub.suspectLogEnd
+	return k.isDamaged || k.replayFrom < k.scrub.suspectLogEnd || !k.listsAllPatches()
 }
 
 func (k *checkpointer) buildCheckpoint(replayFrom uint64) *checkpoint {

@@ -163,10 +163,10 @@ type segmentInventory struct {
 func (s *segmentInventory) Code(c *protocol.Codec) {
 	var previousBase uint64
 	protocol.CodeSlice(c, &s.sizes, func(size *recordlog.SegmentSize, c *protocol.Codec) {
-		fileBytes := uint64(size.FileBytes)
 		protocol.CodeDelta(c, &size.Base, &previousBase)
-		c.Uvarint(&fileBytes)
-		size.FileBytes = int64(fileBytes)
+		for _, field := range []*int64{&size.FileBytes, &size.PatchBytes, &size.NonzeroEnd, &size.LossCount} {
+			c.Varint(field)
+		}
 	})
 	c.Bool(&s.needsCheck)
 }

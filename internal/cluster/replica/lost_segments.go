@@ -26,6 +26,7 @@ type segmentCheck struct {
 // segmentChecker finds lost segments, and queues the repair of their records.
 type segmentChecker struct {
 	*nodeState
+	records    *recordStore
 	scrub      *scrubber
 	diskErrors *diskErrorReporter
 
@@ -33,6 +34,8 @@ type segmentChecker struct {
 	isChecking bool
 	// incomplete is the result of the latest listing.
 	incomplete []recordlog.SegmentSize
+	// uncheckedLogEnd, unless 0, bounds the addresses of records that the latest checks omit, because they were not applied yet.
+	uncheckedLogEnd uint64
 }
 
 func (p *partition) needsSegmentCheck() bool { return p.segmentCheck != nil }
@@ -93,11 +96,18 @@ func (s *segmentChecker) handleListing(incomplete []recordlog.SegmentSize, err e
 	}
 	s.log.RequestRestore(incomplete)
 	if slices.Equal(incomplete, s.incomplete) {
+		if !slices.ContainsFunc(s.hosted, (*partition).mayLackRecords) {
+			s.finishChecks()
+		}
 		return
 	}
 	if len(incomplete) > 0 {
 		s.env.Logger().Error("segments of the record log were removed or truncated", "count", len(incomplete), "first_address", incomplete[0].Base)
 		s.restartChecks()
+		s.records.transferred.minAddress = s.log.GetEnd()
+		if s.hasUnappliedRecords(s.log.GetEnd()) {
+			s.uncheckedLogEnd = s.log.GetEnd()
+		}
 	}
 	if len(s.incomplete) > 0 {
 		// One of those files may be back.
@@ -106,6 +116,31 @@ func (s *segmentChecker) handleListing(incomplete []recordlog.SegmentSize, err e
 		}
 	}
 	s.incomplete = incomplete
+}
+
+// finishChecks requires that no partition may lack an applied record. The others may have been
+// applied from memory meanwhile, so the checks are repeated once all of them are applied or dropped.
+func (s *segmentChecker) finishChecks() {
+	if s.uncheckedLogEnd == 0 {
+		s.log.ClearLosses(s.incomplete)
+	} else if !s.hasUnappliedRecords(s.uncheckedLogEnd) {
+		s.uncheckedLogEnd = 0
+		s.restartChecks()
+	}
+}
+
+func (s *segmentChecker) hasUnappliedRecords(logEnd uint64) bool {
+	for _, record := range s.records.prepared.listRecords() {
+		if record.address < logEnd {
+			return true
+		}
+	}
+	isBelow := func(commit locatedCommit) bool {
+		return !commit.location.isMissing() && commit.location.address < logEnd
+	}
+	return slices.ContainsFunc(s.hosted, func(p *partition) bool {
+		return slices.ContainsFunc(p.pending, isBelow) || slices.ContainsFunc(p.retained, isBelow)
+	})
 }
 
 // canCheckSegments is false during a repair, which may end in a rebuild that makes the check unnecessary.

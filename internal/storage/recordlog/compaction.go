@@ -115,6 +115,9 @@ func (c *Compaction) rewriteSegment() error {
 	if fileBytes, isComplete, err := c.segments.measureFile(c.target.base); !isComplete {
 		return cmp.Or(err, fmt.Errorf("%w: the file of the segment at address %d has only %d bytes", ErrDamaged, c.target.base, max(fileBytes, 0)))
 	}
+	if c.segments.isInSuspectSegment(c.target.base) {
+		return fmt.Errorf("%w: the segment at address %d has a loss that is not repaired yet", ErrDamaged, c.target.base)
+	}
 	c.isRewritten = true
 	return c.segments.writeCompactedFile(c.target, omissions, content)
 }
@@ -145,7 +148,7 @@ func (l *Log) FinishCompaction(compaction *Compaction) error {
 	if compaction.err != nil || !compaction.isRewritten {
 		return compaction.err
 	}
-	l.segments.setFileBytes(compaction.target.base, compaction.target.compactedBytes)
+	l.segments.updateSegment(compaction.target.base, func(target *segment) { target.fileBytes = target.compactedBytes })
 	compaction.replaced = l.segments.detachReader(compaction.target, compactSuffix)
 	return nil
 }

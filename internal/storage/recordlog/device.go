@@ -6,7 +6,7 @@ import "github.com/wildgate/tagstore/internal/storage/durablefs"
 // bypasses the tail, the page cache, and the tables and patches of the open files.
 // It is safe on any one goroutine, and must be closed.
 func (l *Log) NewDiskReader() *Reader {
-	return &Reader{codec: l.codec, segments: l.segments, device: &deviceReader{segments: l.segments}}
+	return &Reader{codec: l.codec, segments: l.segments, replayGaps: l.replayGaps, device: &deviceReader{segments: l.segments}}
 }
 
 // Close releases the file of a reader from NewDiskReader.

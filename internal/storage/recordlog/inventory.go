@@ -13,6 +13,12 @@ const missingFileBytes = -1
 type SegmentSize struct {
 	Base      uint64
 	FileBytes int64
+	// PatchBytes is the size of its patch file, or 0.
+	PatchBytes int64
+	// NonzeroEnd is the offset after the last non-zero byte of a file that writes may still extend, and otherwise 0.
+	NonzeroEnd int64
+	// LossCount is 0 unless the segment is suspect. It then rises with each loss.
+	LossCount int64
 }
 
 // ListSegmentSizes returns the least size of each durable segment's file, in address order.
@@ -23,29 +29,38 @@ func (s *segmentSet) listSizes(durableEnd uint64) (sizes []SegmentSize) {
 	defer s.mutex.Unlock()
 	for _, listed := range s.list {
 		if listed.base < durableEnd {
-			sizes = append(sizes, SegmentSize{listed.base, listed.fileBytes})
+			size := SegmentSize{Base: listed.base, FileBytes: listed.fileBytes, PatchBytes: listed.patchBytes, NonzeroEnd: listed.nonzeroEnd}
+			if listed.isSuspect() {
+				size.LossCount = listed.lossCount
+			}
+			sizes = append(sizes, size)
 		}
 	}
 	return sizes
 }
 
 // FindLostSegment returns the first of expected, a result of ListSegmentSizes before a restart, whose
-// file is missing or may be truncated. The log never removes a segment. It must precede the first Append.
+// file is missing, may be truncated, or is suspect. The log never removes a segment. It must precede the first Append.
 func (l *Log) FindLostSegment(expected []SegmentSize) (base uint64, found bool) {
 	for _, size := range expected {
-		if !l.segments.hasSegment(size) {
-			return size.Base, true
+		if !l.segments.checkSegment(size) && !found {
+			base, found = size.Base, true
 		}
 	}
-	return 0, false
+	return base, found
 }
 
-func (s *segmentSet) hasSegment(expected SegmentSize) bool {
+// checkSegment also records the losses that make a segment suspect.
+func (s *segmentSet) checkSegment(expected SegmentSize) (isComplete bool) {
 	index := s.findIndex(expected.Base)
 	if index < 0 || s.list[index].base != expected.Base {
 		return false
 	}
 	listed := s.list[index]
+	if s.hasEarlierLoss(listed, expected) {
+		s.recordLoss(listed.base)
+		return false
+	}
 	if !listed.isCompacted() || listed.fileBytes == expected.FileBytes {
 		return listed.fileBytes >= expected.FileBytes
 	}
@@ -59,12 +74,17 @@ func (s *segmentSet) hasSegment(expected SegmentSize) bool {
 }
 
 // ListIncompleteSegments returns the present sizes of the files that have disappeared or become shorter since Open,
-// and the first error of a lookup. durableEnd is a result of GetDurableEnd. It is safe on any goroutine.
+// the LossCount of each suspect segment, and the first error of a lookup. durableEnd is a result of GetDurableEnd. It is safe on any goroutine.
 func (r *Reader) ListIncompleteSegments(durableEnd uint64) (incomplete []SegmentSize, firstError error) {
+	for _, listed := range r.segments.listSizes(durableEnd) {
+		firstError = cmp.Or(firstError, r.segments.checkPatchFile(listed))
+	}
 	for _, listed := range r.segments.listSizes(durableEnd) {
 		fileBytes, isComplete, err := r.segments.measureFile(listed.Base)
 		if firstError = cmp.Or(firstError, err); err == nil && !isComplete {
-			incomplete = append(incomplete, SegmentSize{listed.Base, fileBytes})
+			incomplete = append(incomplete, SegmentSize{Base: listed.Base, FileBytes: fileBytes, LossCount: listed.LossCount})
+		} else if listed.LossCount > 0 {
+			incomplete = append(incomplete, SegmentSize{Base: listed.Base, LossCount: listed.LossCount})
 		}
 	}
 	return incomplete, firstError
@@ -92,16 +112,19 @@ func (s *segmentSet) measureFile(base uint64) (fileBytes int64, isComplete bool,
 	return info.Size(), info.Size() >= expectedBytes || isSwept, nil
 }
 
-// setFileBytes is safe on any goroutine.
-func (s *segmentSet) setFileBytes(base uint64, fileBytes int64) {
+// updateSegment calls update with the segment base, under mutex. It is safe on any goroutine.
+func (s *segmentSet) updateSegment(base uint64, update func(*segment)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.list[s.findIndex(base)].fileBytes = fileBytes
+	update(s.list[s.findIndex(base)])
 }
 
-// IsWithinSegment reports whether a segment's file can be opened and extends over length bytes at address.
+// IsWithinSegment reports whether a segment's file can be opened and extends over length bytes at address, which no known loss may include.
 // It does not read them. r must be a result of NewDiskReader.
 func (r *Reader) IsWithinSegment(address uint64, length int) bool {
+	if r.mayBeLost(address, length) {
+		return false
+	}
 	reader, err := r.acquireSegment(address)
 	if err != nil {
 		return false

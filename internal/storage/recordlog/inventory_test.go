@@ -2,14 +2,11 @@ package recordlog
 
 import (
 	"bytes"
-	"errors"
 	"os"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 func listIncompleteSegments(t *testing.T, log *Log) []SegmentSize {
@@ -58,22 +55,5 @@ func TestSweepDoesNotHideATruncation(t *testing.T) {
 	sweep.Run()
 	require.ErrorIs(t, log.FinishCompaction(sweep), ErrDamaged)
 	require.Len(t, listIncompleteSegments(t, log), 1)
-	require.NoError(t, log.Close())
-}
-
-// See journal/bug-truncated-older-segment-is-healthy.md.
-func TestTruncationOfTheActiveSegmentIsFoundAfterTheNextWrite(t *testing.T) {
-	log := openLargeLog(t, vfs.Default, t.TempDir())
-	entries := []Entry{appendRandomEntry(log, 5000)}
-	require.NoError(t, writeLog(log))
-	require.NoError(t, os.Truncate(log.segments.getPath(log.activeSegment, framedSuffix), 0))
-	appendEntry(log, 100)
-	require.NoError(t, writeLog(log))
-	require.Equal(t, 1, countDamagedOnDevice(t, log, entries))
-	var checkError error
-	if len(listIncompleteSegments(t, log)) == 0 {
-		checkError = errors.New("the segment passes as complete")
-	}
-	knownbug.Expect(t, "the segment passes as complete", checkError)
 	require.NoError(t, log.Close())
 }

@@ -70,7 +70,7 @@ type Log struct {
 	allocating  bool
 	// compactionCursor is the index of the next segment to consider for compaction.
 	compactionCursor  int
-	replayGaps        []Gap
+	patchWriteCount   int
 	restoredFileCount int
 	// isRestoreRequested makes the next Write start even without entries.
 	isRestoreRequested bool

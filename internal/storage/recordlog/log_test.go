@@ -99,6 +99,7 @@ func TestBatchCombinesReadsAndFailsOnlyTheMissingOne(t *testing.T) {
 	require.NoError(t, writeLog(log))
 	compactLog(t, log, log.GetEnd())
 	slices.Reverse(entries)
+	readCount = 0
 	for index, read := range readPayloads(log, entries) {
 		if entries[index].Address == missing.Address {
 			require.ErrorIs(t, read.Err, ErrDamaged)

@@ -70,6 +70,8 @@ func (f *segmentFile) applyPatches(data []byte, offset uint64) {
 // addPatches durably adds patches to target.
 func (s *segmentSet) addPatches(target *segment, reader *segmentFile, added []patch) error {
 	defer s.closeReader(target)
+	// The new file would hide that reader has found fewer patches than were written.
+	s.updateSegment(target.base, func(target *segment) { target.setPatchBytes(min(target.patchBytes, getPatchFileBytes(reader.patches))) })
 	patches := slices.DeleteFunc(slices.Clone(reader.patches), func(existing patch) bool {
 		return slices.ContainsFunc(added, func(replacement patch) bool { return replacement.offset == existing.offset })
 	})
@@ -83,5 +85,19 @@ func (s *segmentSet) addPatches(target *segment, reader *segmentFile, added []pa
 	if len(encoded) > maxPatchBytes {
 		return fmt.Errorf("%w: the segment at address %d has more than %d bytes of damaged entries", ErrDamaged, target.base, maxPatchBytes)
 	}
-	return WriteCheckpoint(s.fs, s.getPath(target.base, patchSuffix), encoded)
+	if err := WriteCheckpoint(s.fs, s.getPath(target.base, patchSuffix), encoded); err != nil {
+		return err
+	}
+	s.updateSegment(target.base, func(target *segment) { target.setPatchBytes(getPatchFileBytes(patches)) })
+	return nil
+}
+
+func getPatchFileBytes(patches []patch) (fileBytes int64) {
+	if len(patches) == 0 {
+		return 0
+	}
+	for _, repaired := range patches {
+		fileBytes += int64(patchOffsetBytes + len(repaired.entry))
+	}
+	return HeaderBytes + fileBytes
 }

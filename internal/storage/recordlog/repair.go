@@ -22,9 +22,13 @@ func (l *Log) Repair(entries ...Entry) (repairedCount int, err error) {
 			return repairedCount, fmt.Errorf("repair address %d: %w", entries[repairedCount].Address, err)
 		}
 		repairedCount += count
+		l.patchWriteCount++
 	}
 	return repairedCount, nil
 }
+
+// GetPatchWriteCount returns how often Repair has written a patch file, which outdates a result of ListSegmentSizes.
+func (l *Log) GetPatchWriteCount() int { return l.patchWriteCount }
 
 // repairSegment restores the leading entries that lie in the segment of the first, and returns their count.
 func (l *Log) repairSegment(entries []Entry) (int, error) {

@@ -38,6 +38,10 @@ type segment struct {
 	// fileBytes is the durable size of the file, which a footer may exceed. compactedBytes
 	// is the size of the latest compaction's file, and is set before that file gets its name.
 	fileBytes, compactedBytes int64
+	// patchBytes and nonzeroEnd are those of SegmentSize.
+	patchBytes, nonzeroEnd int64
+	// lossCount counts the losses since Open, and checkedLossCount those that ClearLosses has covered.
+	lossCount, checkedLossCount int64
 	// garbage lists the ranges that a compaction would omit, in any order.
 	garbage      []span
 	garbageBytes int
@@ -99,6 +103,10 @@ func openSegmentSet(fs vfs.FS, directory string, codec entryCodec) (set *segment
 		case suffix == patchSuffix:
 			// If its segment is missing, it must not overlay a new one.
 			end = base + 1
+			// Its name sorts after that of its segment. If its size is unknown, FindLostSegment takes it for lost.
+			if info, statError := fs.Stat(fs.PathJoin(directory, name)); statError == nil && isReplaced {
+				set.list[len(set.list)-1].patchBytes = info.Size()
+			}
 		}
 	}
 	if err != nil || len(set.list) == 0 {

@@ -1,6 +1,7 @@
 package recordlog
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -74,7 +75,9 @@ type segmentWriter struct {
 	writtenSegment
 	// allocatedEnd is the file offset up to which preallocation was requested.
 	allocatedEnd int64
-	buffer       []byte
+	// nonzeroEnd is the file offset after the last non-zero byte of the frames, or 0.
+	nonzeroEnd int64
+	buffer     []byte
 	// needsRestore outlasts a failed restore, which may have left a copy whose name is not durable.
 	needsRestore bool
 	// restoredBases lists the segments that ensureFileLinked has restored during this Write.
@@ -101,7 +104,19 @@ func (w *segmentWriter) writeChunk(part chunk) error {
 		// Preallocation is an optimization; the write reports any real failure.
 		_ = w.file.Preallocate(start, w.allocatedEnd-start)
 	}
-	_, err := w.file.WriteAt(w.buffer, start)
+	if err := w.writeBuffer(start); err != nil {
+		return err
+	}
+	w.nonzeroEnd = start + int64(len(bytes.TrimRight(w.buffer, "\x00")))
+	return nil
+}
+
+// writeBuffer detects a truncation that its write hides. A comparison of sizes before the write would miss one between the two calls.
+func (w *segmentWriter) writeBuffer(offset int64) error {
+	_, err := w.file.WriteAt(w.buffer, offset)
+	if wasTruncated(w.file, w.nonzeroEnd) {
+		w.segments.recordLoss(w.base)
+	}
 	return classifyWriteError(err)
 }
 
@@ -109,12 +124,13 @@ func (w *segmentWriter) finishSegment() error {
 	offsets := *w.offsets.Load()
 	w.buffer = frameCodec{w.segments.codec, w.base}.encodeFooter(w.buffer, offsets)
 	// Without space for the footer, readers scan the file.
-	if _, err := w.file.WriteAt(w.buffer, int64(offsets[len(offsets)-1])); err != nil && !errors.Is(classifyWriteError(err), ErrDiskFull) {
+	if err := w.writeBuffer(int64(offsets[len(offsets)-1])); err != nil && !errors.Is(err, ErrDiskFull) {
 		return err
 	}
 	if err := w.syncFile(); err != nil {
 		return err
 	}
+	w.segments.updateSegment(w.base, func(target *segment) { target.nonzeroEnd = 0 })
 	return w.closeFile()
 }
 
@@ -124,7 +140,7 @@ func (w *segmentWriter) startSegment(base uint64) error {
 			return err
 		}
 	}
-	w.writtenSegment, w.allocatedEnd = writtenSegment{base, newBlockOffsets([]uint32{0})}, 0
+	w.writtenSegment, w.allocatedEnd, w.nonzeroEnd = writtenSegment{base, newBlockOffsets([]uint32{0})}, 0, 0
 	w.segments.mutex.Lock()
 	w.segments.written = w.writtenSegment
 	w.segments.mutex.Unlock()
@@ -154,7 +170,9 @@ func (w *segmentWriter) syncFile() error {
 		return fmt.Errorf("%w: %s: %w", durablefs.ErrSyncFailed, w.segments.getPath(w.base, framedSuffix), err)
 	}
 	offsets := *w.offsets.Load()
-	w.segments.setFileBytes(w.base, int64(offsets[len(offsets)-1]))
+	w.segments.updateSegment(w.base, func(target *segment) {
+		target.fileBytes, target.nonzeroEnd = int64(offsets[len(offsets)-1]), w.nonzeroEnd
+	})
 	return w.ensureFileLinked()
 }
 
