@@ -79,6 +79,9 @@ func New(env machine.Environment, config Config) (*Replica, error) {
 // Step implements machine.Machine.
 func (r *Replica) Step(from protocol.Address, message protocol.Message) {
 	r.now = r.env.Now()
+	if r.isFromEarlierHistory(from.Node, message) {
+		return
+	}
 	switch message := message.(type) {
 	case *protocol.View:
 		r.handleView(message)
@@ -99,6 +102,16 @@ func (r *Replica) Step(from protocol.Address, message protocol.Message) {
 	case *protocol.TransferReply:
 		r.handleTransferReply(from.Node, message)
 	}
+}
+
+// isFromEarlierHistory reports whether the positions in message may be those of a history that a forced recovery has ended.
+// A sender whose registration this node has not received yet repeats its request, or is asked again.
+func (r *Replica) isFromEarlierHistory(sender protocol.NodeID, message protocol.Message) bool {
+	switch message.(type) {
+	case *protocol.View, *protocol.PrepareBatch, *protocol.NotLeader:
+		return false
+	}
+	return r.view != nil && r.view.Map.IsInEarlierHistory(sender)
 }
 
 // Flush implements machine.Machine.
