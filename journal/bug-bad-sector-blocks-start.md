@@ -25,5 +25,6 @@ Rejected without a prototype: a copy of the segment with zeros for the block. It
 The first version waited twice on a real node, once more for the frame that ends in the block.
 
 **Cost.** A start that needs an unrepaired block waits for 60 s. It waits again for each further block, and for each applied batch that needs an unreadable record from before the replay's start.
-More than 1 MiB of unreadable blocks in the last segment still stops the start.
+The scan first gave up after 1 MiB of unreadable blocks, which still stopped each start (`TestStartSkipsMoreThanOneMebibyteOfUnreadableBlocks`). It now has no such bound, so a start takes as long as the device needs to fail those reads.
+A later read of such a range tries one of its blocks, in rotation. Trying all would be quadratic.
 After a restart, the status does not name a block that nothing needs. A sequencer file that becomes unreadable while its node is down also stops the start, and counts as the loss of that disk.

@@ -91,7 +91,7 @@ func (c *compressedContent) getSize() int64 {
 
 // ReadAt implements io.ReaderAt with one read of the stored blocks.
 func (c *compressedContent) ReadAt(buffer []byte, offset int64) (count int, err error) {
-	if err := c.unlocated.checkLocated(c.stored, offset/blockBytes, (offset+int64(len(buffer))-1)/blockBytes); err != nil {
+	if err := c.unlocated.checkLocated(c.stored, offset/blockBytes, (offset+int64(len(buffer))-1)/blockBytes, (*unlocatedRange).selectNextBlock); err != nil {
 		return 0, err
 	}
 	offsets := *c.offsets.Load()

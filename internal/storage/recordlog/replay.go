@@ -43,7 +43,7 @@ func (l *Log) openForReplay(target *segment, start uint64) (*segmentFile, error)
 		blocks := file.content.(*compressedContent)
 		// This precedes any use of contentBytes, which unlocated frames at the end make too small.
 		isPermanent, err := confirmFailure(func() error {
-			return file.unlocated.checkLocated(blocks.stored, int64(start-target.base)/blockBytes, math.MaxInt64)
+			return file.unlocated.checkLocated(blocks.stored, int64(start-target.base)/blockBytes, math.MaxInt64, (*unlocatedRange).selectAllBlocks)
 		})
 		if err != nil && !isPermanent {
 			if file.releaseFile(); errors.Is(err, errStaleScan) {

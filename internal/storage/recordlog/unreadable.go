@@ -3,7 +3,6 @@ package recordlog
 import (
 	"errors"
 	"io"
-	"maps"
 	"slices"
 	"sync/atomic"
 
@@ -15,9 +14,6 @@ import (
 // A block that the device cannot read may become readable again, and may hold the last copy of a
 // record. It is therefore never overwritten or dropped. Scans pass over it, and each read that needs it
 // tries the device again and returns its error, which is neither damage nor the end of the file.
-
-// maxUnreadableBlocks bounds the failed reads of one scan, since each can take seconds.
-const maxUnreadableBlocks = 256
 
 var errStaleScan = errors.New("a block that was unreadable during the scan for frames is readable again")
 
@@ -95,7 +91,7 @@ func (r *skippingReader) ReadAt(buffer []byte, offset int64) (int, error) {
 
 // unlocatedFrames describes the frames whose headers a scan could not read.
 type unlocatedFrames struct {
-	ranges []unlocatedRange
+	ranges []*unlocatedRange
 	cause  error
 	// isStale makes the next read of the segment repeat the scan.
 	isStale atomic.Bool
@@ -105,6 +101,15 @@ type unlocatedFrames struct {
 type unlocatedRange struct {
 	first, end   int64
 	blockOffsets []int64
+	// readCount selects the next of blockOffsets to read again.
+	readCount atomic.Int64
+}
+
+func (r *unlocatedRange) selectAllBlocks() []int64 { return r.blockOffsets }
+
+// selectNextBlock returns one block, in rotation, since each failed read can take seconds.
+func (r *unlocatedRange) selectNextBlock() []int64 {
+	return r.blockOffsets[r.readCount.Add(1)%int64(len(r.blockOffsets)):][:1]
 }
 
 // confirmFirstFailure is a Config.ConfirmDeviceFailure that does not wait.
@@ -115,27 +120,25 @@ func confirmFirstFailure(read func() error) (isPermanent bool, err error) {
 
 // newImmediateSkippingReader skips a block at its first failure. Its user must not take that block for damage.
 func newImmediateSkippingReader(file io.ReaderAt) *skippingReader {
-	reader := &skippingReader{source: file, skipped: map[int64]bool{}}
-	reader.confirmFailure = func(read func() error) (bool, error) {
-		isPermanent, err := confirmFirstFailure(read)
-		return isPermanent && len(reader.skipped) < maxUnreadableBlocks, err
-	}
-	return reader
+	return &skippingReader{source: file, confirmFailure: confirmFirstFailure, skipped: map[int64]bool{}}
 }
 
 // addRange notes the frames [first, end), and returns true, if reader has skipped any byte of [startOffset, endOffset).
 func (u *unlocatedFrames) addRange(reader *skippingReader, first, end, startOffset, endOffset int64) bool {
-	blocks := slices.DeleteFunc(slices.Sorted(maps.Keys(reader.skipped)), func(block int64) bool {
-		return max(block, startOffset) >= min(block+blockBytes, endOffset)
-	})
+	var blocks []int64
+	for block := startOffset - startOffset%blockBytes; max(block, startOffset) < endOffset; block += blockBytes {
+		if reader.skipped[block] {
+			blocks = append(blocks, block)
+		}
+	}
 	if len(blocks) > 0 {
-		u.ranges, u.cause = append(u.ranges, unlocatedRange{first, end, blocks}), reader.cause
+		u.ranges, u.cause = append(u.ranges, &unlocatedRange{first: first, end: end, blockOffsets: blocks}), reader.cause
 	}
 	return len(blocks) > 0
 }
 
 // checkLocated returns the error of a failed read if any of the frames [first, last] of file is unlocated. u may be nil.
-func (u *unlocatedFrames) checkLocated(file io.ReaderAt, first, last int64) (err error) {
+func (u *unlocatedFrames) checkLocated(file io.ReaderAt, first, last int64, selectBlocks func(*unlocatedRange) []int64) (err error) {
 	if u == nil {
 		return nil
 	}
@@ -143,7 +146,7 @@ func (u *unlocatedFrames) checkLocated(file io.ReaderAt, first, last int64) (err
 		if last < unlocated.first || first >= unlocated.end {
 			continue
 		}
-		for _, offset := range unlocated.blockOffsets {
+		for _, offset := range selectBlocks(unlocated) {
 			if err = readFull(file, make([]byte, blockBytes), offset); err == nil || durablefs.IsMissingData(err) {
 				u.isStale.Store(true)
 				return errStaleScan

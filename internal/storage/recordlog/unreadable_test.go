@@ -8,10 +8,10 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/storage/durablefs"
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 	"github.com/wildgate/tagstore/internal/testing/simulation/disk"
 )
 
@@ -174,7 +174,6 @@ func TestUnreadablePatchFileDoesNotPreventAStart(t *testing.T) {
 	require.ErrorIs(t, err, syscall.EIO, "a repair must not overwrite the unreadable patches")
 }
 
-// See journal/bug-bad-sector-blocks-start.md.
 func TestStartSkipsMoreThanOneMebibyteOfUnreadableBlocks(t *testing.T) {
 	const unreadableBytes = 1<<20 + 2*maxExtentBytes
 	var fs vfs.FS = vfs.NewMem()
@@ -185,8 +184,18 @@ func TestStartSkipsMoreThanOneMebibyteOfUnreadableBlocks(t *testing.T) {
 	for offset := int64(0); offset < unreadableBytes; offset += blockBytes {
 		fs = &disk.UnreadableBlockFS{FS: fs, Path: log.segments.getPath(log.activeSegment, framedSuffix), Offset: offset}
 	}
-	config := log.config
-	config.FS, config.ConfirmDeviceFailure = fs, confirmFirstFailure
-	_, err := Open(config, 0)
-	knownbug.Expect(t, ".frames: "+syscall.EIO.Error(), err)
+	config, readCount := log.config, 0
+	config.ConfirmDeviceFailure = confirmFirstFailure
+	config.FS = errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt {
+			readCount++
+		}
+		return nil
+	}))
+	log, err := Open(config, 0)
+	require.NoError(t, err)
+	require.Equal(t, []Entry{patched}, replayLog(t, log, 0))
+	require.ErrorIs(t, log.ScanSegment(patched.Address, func(Entry) {}), syscall.EIO)
+	requireReadable(t, log, []Entry{patched})
+	require.Less(t, readCount, 30*unreadableBytes/blockBytes)
 }
