@@ -7,11 +7,21 @@ The manual recommends that pair as the key of an effect outside the store.
 
 **Cause.** Timestamps never decrease, so they stay constant until the clock has caught up. The restored cluster inherited that constant.
 
-**Fix.** A recovery, or a restore that forks the history, advances the timestamp by 1 µs. A plain import must not, or its events get the timestamp of a later restore.
+**First fix.** A recovery or a restore advanced the timestamp by 1 µs. Two restores of one backup within that hour then both got the same microsecond.
 
-**Still open.** Two restores of one backup within that hour both get the next microsecond. Both start from the same bytes, and neither knows what the other has chosen.
-A random step would only make the repetition rarer, and would move the timestamps further ahead.
+**Fix.** The step is now 2 µs for each millisecond by which the last timestamp is ahead, so it differs between restores at different times. The result is odd, and a leader rounds its clock to an even
+microsecond. Otherwise the later restore, which has the lower constant, would pass through the earlier one's when its clock catches up. A restore with `--complete` takes the step too.
 
-**Tests.** `TestRestoredClusterRepeatsNoTimestampOfALostImport`, `TestRestoredClusterRepeatsNoTimestampThatIsAheadOfItsClock`, and `TestTwoRestoresOfOneBackupAheadOfTheClockRepeatNoTimestamp` as an expected failure. The recovery has no test.
+| Rejected without a prototype | Reason |
+|---|---|
+| Wait for the clock, or refuse | A clock that was once years ahead would prevent every restore, and a flag that overrides it brings the bug back |
+| A random step | It only makes the repetition rarer |
+| A step for each microsecond | It triples the time for which timestamps are constant |
 
-**Cost.** None.
+**Still open.** Equal readings of the clocks: two restores of one backup that end in the same millisecond. Two backups whose last timestamps differ, and are both ahead, likewise collide for one particular interval between the restores, to the millisecond.
+No function of the clock excludes that, and a timestamp has no room for the 64 bits of the cluster ID.
+
+**Tests.** `TestTwoRestoresOfOneBackupAheadOfTheClockRepeatNoTimestamp` and the others in `backup/timestamps_test.go`, `TestSuccessiveForksShareNoTimestamp` and `TestForcedRecoveriesAheadOfTheClockShareNoTimestamp`.
+`TestForksInOneMillisecondShareNoTimestamp` is an expected failure.
+
+**Cost.** Timestamps have a resolution of 2 µs. Those that are ahead move further ahead by 0.2% per restore: 7 s for an hour, 18 hours for a year.

@@ -82,7 +82,7 @@ func (s *Sequencer) advanceHistory(term uint64) {
 
 // proposeHistory expires all leases, which ends the appends whose conditions belong to the previous history.
 func (s *Sequencer) proposeHistory() {
-	start := command{head: s.state.head, timestamp: max(s.env.WallTime().UnixMicro(), s.state.getForkTimestamp()), recoveries: s.pendingRecoveries}
+	start := command{head: s.state.head, timestamp: getForkTimestamp(s.state.timestamp, s.env.WallTime()), recoveries: s.pendingRecoveries}
 	for index := range s.state.leases {
 		start.expired = append(start.expired, s.state.leases[index].id)
 	}
@@ -91,9 +91,6 @@ func (s *Sequencer) proposeHistory() {
 		s.env.Logger().Warn("starting a new history after a forced recovery; positions beyond the head are assigned again", "head", s.state.head)
 	}
 }
-
-// getForkTimestamp returns the least timestamp of a new history. While the clocks are behind s.timestamp, the lost one has given that to all its commits.
-func (s *state) getForkTimestamp() int64 { return s.timestamp + 1 }
 
 func (s *state) getRecoveries() protocol.Recoveries {
 	if s.clusterMap == nil {

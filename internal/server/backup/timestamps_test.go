@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 // writeBackupAheadOfTheClock returns a store whose last timestamp is ahead, as after a leader with a wrong clock.
@@ -20,9 +18,9 @@ func writeBackupAheadOfTheClock(t *testing.T) (source *Store, path string) {
 	return source, path
 }
 
-func startRestoredStore(t *testing.T, path string) *Store {
+func startRestoredStore(t *testing.T, path string, options RestoreOptions) *Store {
 	restored := startStore(t)
-	restoreTestBackup(t, restored, path, RestoreOptions{})
+	restoreTestBackup(t, restored, path, options)
 	return restored
 }
 
@@ -37,17 +35,18 @@ func checkNextTimestampsDiffer(t *testing.T, first, second *Store) error {
 
 func TestRestoredClusterRepeatsNoTimestampThatIsAheadOfItsClock(t *testing.T) {
 	source, path := writeBackupAheadOfTheClock(t)
-	require.NoError(t, checkNextTimestampsDiffer(t, source, startRestoredStore(t, path)))
+	require.NoError(t, checkNextTimestampsDiffer(t, source, startRestoredStore(t, path, RestoreOptions{})))
 }
 
-// See journal/bug-timestamp-repeats-after-restore.md.
 func TestTwoRestoresOfOneBackupAheadOfTheClockRepeatNoTimestamp(t *testing.T) {
 	_, path := writeBackupAheadOfTheClock(t)
-	knownbug.Expect(t, "both histories have position 3", checkNextTimestampsDiffer(t, startRestoredStore(t, path), startRestoredStore(t, path)))
+	for _, options := range []RestoreOptions{{}, {IsComplete: true}} {
+		require.NoError(t, checkNextTimestampsDiffer(t, startRestoredStore(t, path, options), startRestoredStore(t, path, options)))
+	}
 }
 
 func TestRestoredClusterRepeatsNoTimestampOfALostImport(t *testing.T) {
 	source, path := writeBackupAheadOfTheClock(t)
 	requireImport(t, source, `{"type":"Sold"}`, ImportOptions{}, Summary{EventCount: 1, Position: 3})
-	require.NoError(t, checkNextTimestampsDiffer(t, source, startRestoredStore(t, path)))
+	require.NoError(t, checkNextTimestampsDiffer(t, source, startRestoredStore(t, path, RestoreOptions{})))
 }
