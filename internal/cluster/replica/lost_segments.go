@@ -189,22 +189,29 @@ func (s *segmentChecker) startCheckStep(p *partition) {
 }
 
 // findLostRecords returns the positions of the commits, up to checkedPosition, whose records neither a segment nor a patch holds.
+// It overwrites commits, which must not be empty.
 func findLostRecords(log *recordlog.Reader, commits []locatedCommit) (unreadable []uint64, checkedPosition uint64, readFailure error) {
-	for _, commit := range commits {
-		checkedPosition = commit.Position
-		if log.IsWithinSegment(commit.location.address, int(commit.location.length)) {
-			continue
+	checkedPosition = commits[len(commits)-1].Position
+	suspects := slices.DeleteFunc(commits, func(commit locatedCommit) bool {
+		return log.IsWithinSegment(commit.location.address, int(commit.location.length))
+	})
+	for len(suspects) > 0 {
+		batch := limitCommits(suspects, scrubRecordCount, scrubRecordBytes)
+		for index, read := range readEntries(log, batch) {
+			if read.Err == nil {
+				_, read.Err = log.VerifyEntry(read.Address, read.Buffer)
+			}
+			if read.Err != nil {
+				unreadable = append(unreadable, batch[index].Position)
+			}
+			if errors.Is(read.Err, durablefs.ErrReadFailed) {
+				readFailure = read.Err
+			}
+			if readFailure != nil || len(unreadable) == maxRepairs {
+				return unreadable, batch[index].Position, readFailure
+			}
 		}
-		_, err := log.ReadEntry(commit.location.getEntry())
-		if err != nil {
-			unreadable = append(unreadable, commit.Position)
-		}
-		if errors.Is(err, durablefs.ErrReadFailed) {
-			return unreadable, checkedPosition, err
-		}
-		if len(unreadable) == maxRepairs {
-			break
-		}
+		suspects = suspects[len(batch):]
 	}
 	return unreadable, checkedPosition, nil
 }
