@@ -57,3 +57,15 @@ func TestReplicaAnswersNoLookupOfAGatewayInAnEarlierHistory(t *testing.T) {
 	c.startHistory(c.a.id, gatewayAddress.Node)
 	c.requireCaughtUp(c.a)
 }
+
+func TestReplicaIgnoresTheFeedOfAVoterInAnEarlierHistory(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.commitRecords(3, c.a, c.b, c.c)
+	c.startHistory(c.a.id, gatewayAddress.Node)
+	feed, oldVoter := &c.a.replica.feed, protocol.Address{Node: c.d.id, Actor: protocol.ActorSequencer}
+	feed.pollMainFeed()
+	c.a.replica.Step(oldVoter, &protocol.FeedFrame{ID: feed.main.request.ID, IsDivergent: true})
+	c.a.replica.Step(oldVoter, &protocol.HeadReply{ID: c.head})
+	require.NoError(t, c.a.env.Failure)
+	c.requireCaughtUp(c.a)
+}

@@ -121,6 +121,11 @@ func (s *Store) beginRestore(ctx context.Context, write *exclusiveWrite, d *dire
 	if err := s.compareHistory(ctx, d, head, write.hasSameSource(d), restoreAdvice); err != nil {
 		return err
 	}
+	if isResumed && (d.ClusterID == "" || d.getSourceID() != write.state.SourceId) {
+		if err := s.fenceOtherSource(ctx, write, d, through); err != nil {
+			return err
+		}
+	}
 	if err := write.beginWrite(ctx, d.getSourceID(), d.SharedPosition); err != nil {
 		return err
 	}
@@ -132,4 +137,22 @@ func (s *Store) beginRestore(ctx context.Context, write *exclusiveWrite, d *dire
 		return explainInterruption(err)
 	}
 	return errors.Join(fmt.Errorf("%w; nothing was restored", err), write.endWrite(ctx, nil))
+}
+
+// fenceOtherSource stops a run that may have written another backup's appends since the comparison with d, and compares those too.
+func (s *Store) fenceOtherSource(ctx context.Context, write *exclusiveWrite, d *directory, through uint64) error {
+	// No run writes under this ID, and each that continues it compares every append. Its lowest bits are those of a backup.
+	const unverifiedSourceID = 1<<2 | 1
+	comparedHead := write.state.Head
+	if err := write.changeState(ctx, &tagstorev1.ChangeRestoreStateRequest{SourceId: unverifiedSourceID}); err != nil || write.state.Head == comparedHead {
+		return err
+	}
+	err := checkHead(write.state.Head, through)
+	if err == nil {
+		err = s.compareHistory(ctx, d, write.state.Head, false, restoreAdvice)
+	}
+	if err != nil {
+		return fmt.Errorf("%w; the restore that was running has been stopped, and resumes if you repeat its command", err)
+	}
+	return nil
 }
