@@ -109,14 +109,15 @@ func (r *Reader) readExtent(pending []diskRead) (count int, isRead bool) {
 	}
 	defer reader.releaseFile()
 	start, err := reader.translateOffset(pending[0].address-reader.base, len(pending[0].read.Buffer))
-	if err != nil || reader.patches != nil {
+	if err != nil {
 		return 1, false
 	}
-	end := start
+	end, patchOffset := start, reader.findNextPatch(pending[0].address-reader.base)
 	for ; count < len(pending) && pending[count].address < reader.end; count++ {
 		length := len(pending[count].read.Buffer)
 		offset, err := reader.translateOffset(pending[count].address-reader.base, length)
-		if err != nil || offset > end+r.getMaxGapBytes(reader.segmentFile) || offset+int64(length) > start+maxExtentBytes {
+		if err != nil || offset > end+r.getMaxGapBytes(reader.segmentFile) || offset+int64(length) > start+maxExtentBytes ||
+			pending[count].address-reader.base+uint64(length) > patchOffset {
 			break
 		}
 		pending[count].offset, end = offset, max(end, offset+int64(length))

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 
@@ -56,6 +57,17 @@ func (f *segmentFile) readPatched(buffer []byte, offset uint64) bool {
 		}
 	}
 	return false
+}
+
+// findNextPatch returns the lowest offset of a patch that ends after offset, or math.MaxUint64.
+func (f *segmentFile) findNextPatch(offset uint64) uint64 {
+	next := uint64(math.MaxUint64)
+	for _, repaired := range f.patches {
+		if repaired.offset+uint64(len(repaired.entry)) > offset {
+			next = min(next, repaired.offset)
+		}
+	}
+	return next
 }
 
 // applyPatches overlays data, which starts at offset from the segment's base.

@@ -53,3 +53,21 @@ func TestPatchesOfOneSegmentAreBoundedByBytes(t *testing.T) {
 	_, err = log.Repair(entries[1])
 	require.ErrorIs(t, err, ErrDamaged)
 }
+
+func TestBatchCombinesTheReadsBetweenPatches(t *testing.T) {
+	log := openLog(t, vfs.NewMem(), "/", 0)
+	var pending []diskRead
+	for index := range 5 {
+		entry := appendEntry(log, 100)
+		pending = append(pending, diskRead{address: entry.Address, read: &BatchedRead{Buffer: make([]byte, HeaderBytes+100)}})
+		require.NoError(t, writeLog(log))
+		if index == 2 {
+			requireRepaired(t, log, entry)
+		}
+	}
+	count, isRead := log.readExtent(pending)
+	require.True(t, isRead)
+	require.Equal(t, 2, count)
+	_, isRead = log.readExtent(pending[2:])
+	require.False(t, isRead)
+}
