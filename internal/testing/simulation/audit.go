@@ -25,7 +25,7 @@ const (
 	inDoubtTimeout = 5 * time.Second
 )
 
-// auditorAddress is the sender of the audit's requests to replicas.
+// auditorAddress is a sender outside the cluster.
 var auditorAddress = protocol.Address{Node: "auditor", Actor: protocol.ActorReplica}
 
 // auditCluster ends the faults, demands progress, and checks all recorded answers.
@@ -205,13 +205,16 @@ func (c *cluster) checkReplicaContent(n *node, partition protocol.PartitionID, e
 // requestCopy returns the reply of n, or an empty reply if there is none.
 func (c *cluster) requestCopy(n *node, request *protocol.CopyRequest) protocol.TransferReply {
 	answer := &outcome[protocol.TransferReply]{err: errUnanswered}
+	// After a forced recovery a replica answers only registered nodes. It never sends itself a request.
+	address := protocol.Address{Node: n.info.ID, Actor: protocol.ActorReplica}
 	c.network.intercept = func(sent envelope) bool {
-		if reply, isReply := sent.message.(*protocol.TransferReply); isReply && reply.ID == request.ID {
+		reply, isReply := sent.message.(*protocol.TransferReply)
+		if isReply && reply.ID == request.ID {
 			answer.result, answer.err = *reply, nil
 		}
-		return sent.to == auditorAddress
+		return isReply && sent.from == address && sent.to == address
 	}
-	c.deliverMessage(envelope{auditorAddress, protocol.Address{Node: n.info.ID, Actor: protocol.ActorReplica}, request})
+	c.deliverMessage(envelope{address, address, request})
 	reply, _ := waitForAnswer(c, answer)
 	return reply
 }
