@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -46,6 +47,7 @@ func (l *Log) StartWrite() *Write {
 
 // Run writes and syncs.
 func (w *Write) Run() {
+	defer w.writer.truncationChecks.Wait()
 	for _, part := range w.chunks {
 		if w.err = w.writer.writeChunk(part); w.err != nil {
 			return
@@ -76,8 +78,9 @@ type segmentWriter struct {
 	// allocatedEnd is the file offset up to which preallocation was requested.
 	allocatedEnd int64
 	// nonzeroEnd is the file offset after the last non-zero byte of the frames, or 0.
-	nonzeroEnd int64
-	buffer     []byte
+	nonzeroEnd       int64
+	truncationChecks sync.WaitGroup
+	buffer           []byte
 	// needsRestore outlasts a failed restore, which may have left a copy whose name is not durable.
 	needsRestore bool
 	// restoredBases lists the segments that ensureFileLinked has restored during this Write.
@@ -114,8 +117,17 @@ func (w *segmentWriter) writeChunk(part chunk) error {
 // writeBuffer detects a truncation that its write hides. A comparison of sizes before the write would miss one between the two calls.
 func (w *segmentWriter) writeBuffer(offset int64) error {
 	_, err := w.file.WriteAt(w.buffer, offset)
-	if wasTruncated(w.file, w.nonzeroEnd) {
-		w.segments.recordLoss(w.base)
+	file, base, nonzeroEnd := w.file, w.base, w.nonzeroEnd
+	checkTruncation := func() {
+		if wasTruncated(file, nonzeroEnd) {
+			w.segments.recordLoss(base)
+		}
+	}
+	// The read overlaps the sync, except for a simulated file, which needs a deterministic order.
+	if file.Fd() == vfs.InvalidFd {
+		checkTruncation()
+	} else {
+		w.truncationChecks.Go(checkTruncation)
 	}
 	return classifyWriteError(err)
 }
@@ -169,6 +181,8 @@ func (w *segmentWriter) syncFile() error {
 	if err := w.file.SyncData(); err != nil {
 		return fmt.Errorf("%w: %s: %w", durablefs.ErrSyncFailed, w.segments.getPath(w.base, framedSuffix), err)
 	}
+	// A checkpoint with the new nonzeroEnd must include the loss of the previous one.
+	w.truncationChecks.Wait()
 	offsets := *w.offsets.Load()
 	w.segments.updateSegment(w.base, func(target *segment) {
 		target.fileBytes, target.nonzeroEnd = int64(offsets[len(offsets)-1]), w.nonzeroEnd
