@@ -12,11 +12,16 @@ unless they have changed or frozen a copy. Such rules still get copies of late o
 With `trustsPeers`, the one search also decided whether a peer may run the command on a copy. Now no command with a nested object is forwarded.
 A search per command took 6 to 16 ms for two functions and about 200 ms with 80,000 objects.
 
-**Still open** for the command object itself, if it has only primitive fields and the rules reach it only after the first command. Only a search tells it from a new literal,
-and keeping it would keep every command that is an object, which leaves `trustsPeers` without its purpose.
+The command object itself was still forwarded if it had only primitive fields, also if the rules came to reach it later. Only a search tells it from a new literal,
+and one per command would limit a process to between 5 and 170 commands a second. So now no object is forwarded, unless `trustsCommandCopies` declares that no rule depends on its identity.
 
-**Test.** `clients/typescript/test/states.test.ts`: "a command keeps the identity of an object that the rules reach only later". `commands.test.ts`: "with trustsPeers, a command keeps ...",
-of which "its own identity" is an expected failure. Half the commands of `differential.test.ts` now have only primitive fields, so that it still has forwarded ones.
+**Test.** `clients/typescript/test/states.test.ts`: "a command keeps the identity of an object that the rules reach only later". `commands.test.ts`: "with trustsPeers, a command keeps ...".
+Half the commands of `differential.test.ts` now have only primitive fields, so that it still has forwarded ones.
 
 **Cost.** Each object command has an attachment of 37 bytes or more, and `query` and `decide` run twice for it in its own process. The second run was not measured.
-With `trustsPeers`, commands with a nested object or array share a hot item through its lock, as they do by default. That was not measured either.
+With `trustsPeers` alone, commands that are objects share a hot item through its lock, as they do by default. The benchmark with three processes, one run of 5 s each at a load average of 40 on 32 cores:
+
+| Offered commands/s | p99 with `trustsCommandCopies` | Without |
+|--:|--:|--:|
+| 2,000 | 27 ms | 108 ms |
+| 8,000 | 87 ms | 984 ms |

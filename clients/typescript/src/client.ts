@@ -145,7 +145,13 @@ export class Client<E extends Event = Event> {
     decider: CommandDecider<E, Command, Items, Result>,
     options: RegisterOptions = {},
   ): Promise<DeciderHandle<Command, Result>> {
-    checkFields("the options", options, { codeId: true, maxStateBytes: true, trustsDecide: true, trustsPeers: true });
+    checkFields("the options", options, {
+      codeId: true,
+      maxStateBytes: true,
+      trustsDecide: true,
+      trustsPeers: true,
+      trustsCommandCopies: true,
+    });
     checkDefinition("the decider", decider, { name: true, version: true, folds: true, query: true, decide: true });
     for (const [name, fold] of Object.entries(decider.folds)) checkFold(`fold "${name}"`, fold);
     const { maxStateBytes = 256 << 20 } = options;
@@ -153,7 +159,11 @@ export class Client<E extends Event = Event> {
       throw new TagstoreError("invalid_argument", `maxStateBytes is ${maxStateBytes}; expected 0 or more`);
     const searchCaptures = await loadCaptureSearch();
     const roots = [decider, ...Object.values(decider.folds).flatMap((fold) => [fold.initialState, fold.evolve])];
-    const commands = new CommandCodec(() => searchCaptures(roots), options.trustsPeers === true);
+    const commands = new CommandCodec(
+      () => searchCaptures(roots),
+      options.trustsPeers === true,
+      options.trustsCommandCopies === true,
+    );
     const residents = new ResidentStates(maxStateBytes);
     const rules = new Rules(decider, residents, commands, searchCaptures, options.trustsDecide === true);
     unsearchedObjects.add(rules);

@@ -1,7 +1,7 @@
 // A command reaches the rules through the gateway, as JSON. A rule may compare one of its objects with its own, as in
 // `command.tier === VIP`, so the handle keeps the caller's objects, and the command has an attachment that refers to them.
-// Another process can only get a copy. The rules may come to reach any nested object, so the attachment allows that only
-// for a command without one.
+// Another process can only get a copy. The rules may come to reach any of those objects, so the attachment allows that only
+// for a primitive, or with trustsCommandCopies for a command without a nested object.
 
 import type { Captures } from "./captures.js";
 import { TagstoreError } from "./error.js";
@@ -44,6 +44,7 @@ export class CommandCodec {
   constructor(
     private readonly searchCaptures: () => Captures,
     private readonly trustsPeers: boolean,
+    private readonly trustsCommandCopies: boolean,
   ) {}
 
   /** The caller must pass the result to releaseCommand at the end of its call. */
@@ -56,8 +57,9 @@ export class CommandCodec {
       const last = this.#lastSnapshots.get(node);
       this.#lastSnapshots.set(node, last === null || last?.hasChanged() ? null : snapshot);
     }
+    const canCopy = (node: object) => this.trustsCommandCopies && node === command && !this.#isNamed(node, command);
     const attachment =
-      this.trustsPeers && [...snapshots.keys()].every((node) => node === command && !this.#isNamed(node, command))
+      this.trustsPeers && [...snapshots.keys()].every(canCopy)
         ? PORTABLE_PREFIX + crypto.randomUUID() + (fidelity === "exact" ? "" : encodeState(command))
         : LOCAL_PREFIX + crypto.randomUUID();
     this.#retained.set(attachment, { root: command as object, snapshots });

@@ -41,6 +41,12 @@ export interface RegisterOptions {
    * declaration is false, a command can commit under another process's setting. Default false.
    */
   trustsPeers?: boolean;
+  /**
+   * Declares that no rule depends on the identity of the command object, as `command === RESET` does. With `trustsPeers`,
+   * an object with only primitive fields is then sent to the owner of a hot item, which is faster. Default false, since
+   * the owner decides on a copy; see journal/bug-typescript-late-command-identity.md.
+   */
+  trustsCommandCopies?: boolean;
 }
 
 /** The options of DeciderHandle.decide. */

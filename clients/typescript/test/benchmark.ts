@@ -72,6 +72,7 @@ async function runBuyers(endpoints: string[], show: string): Promise<Report> {
     flags.style === "decide"
       ? await registerShop(client, "purchase", Number(flags["seat-map"]), {
           trustsPeers: flags["trust-peers"],
+          trustsCommandCopies: flags["trust-peers"],
           trustsDecide: flags["trust-decide"],
         })
       : undefined;

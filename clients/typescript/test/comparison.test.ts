@@ -27,7 +27,7 @@ for (const padding of ["", "x".repeat(200)])
               return { events, result: state!.count };
             },
           },
-          { trustsPeers: true },
+          { trustsPeers: true, trustsCommandCopies: true },
         );
         return closeAfter(context, registration);
       };

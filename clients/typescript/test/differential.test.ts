@@ -144,7 +144,7 @@ function generateCommand(draw: (count: number) => number, tags: string[], origin
   };
 }
 
-const MODES: RegisterOptions[] = [{ trustsPeers: true }, {}, { trustsDecide: true }];
+const MODES: RegisterOptions[] = [{ trustsPeers: true, trustsCommandCopies: true }, {}, { trustsDecide: true }];
 const SEEDS = readSeeds("1,2,3");
 
 for (const [seed, options] of MODES.flatMap((options) => SEEDS.map((seed) => [seed, options] as const))) {

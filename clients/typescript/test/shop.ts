@@ -32,7 +32,7 @@ export function registerShop(
   client: Client<Purchased>,
   name = "purchase",
   seatCount = 0,
-  options: RegisterOptions = { trustsPeers: true },
+  options: RegisterOptions = { trustsPeers: true, trustsCommandCopies: true },
 ) {
   const tickets = client.defineFold({
     types: ["TicketsPurchased"],
