@@ -43,6 +43,8 @@ type Status struct {
 	FeedCommitCount int
 	// Locks is zero unless the node leads.
 	Locks contention.Statistics
+	// UnsurveyedNodes are the nodes and seeds outside the voters whose answer the member awaits.
+	UnsurveyedNodes []protocol.NodeID
 	// Problems and Warnings do not name the node. A warning leaves it ready.
 	Problems, Warnings []dcb.Problem
 }
@@ -52,7 +54,7 @@ func (s *Sequencer) Status() Status {
 	status := Status{
 		Phase: s.getPhase(), Ready: (!s.isRecoveringLog() || !s.isInRoster()) && !s.mustStoreRoster(), IsLeader: s.leader != nil,
 		Term: s.log.GetHardState().Term, AppliedIndex: s.state.applied.Index, Head: s.state.head, LeaseCount: len(s.state.leases),
-		DurableIndex: s.durability.index, Problems: s.listProblems(),
+		DurableIndex: s.durability.index, UnsurveyedNodes: s.listUnsurveyedNodes(), Problems: s.listProblems(),
 	}
 	if writers := s.listAwaitedEpochWriters(); s.isInRoster() && len(writers) > 0 {
 		status.Warnings = []dcb.Problem{{

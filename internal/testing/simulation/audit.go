@@ -64,7 +64,13 @@ func (c *cluster) auditCluster() {
 }
 
 func (c *cluster) waitUntilReady() {
-	c.waitUntil(recoveryTimeout, func() error { return c.checkProcesses((*process).checkReadiness) })
+	operatorTime := c.now + recoveryTimeout/2
+	c.waitUntil(recoveryTimeout, func() error {
+		if c.now >= operatorTime {
+			c.replaceAwaitedNodes()
+		}
+		return c.checkProcesses((*process).checkReadiness)
+	})
 }
 
 func (c *cluster) checkProcesses(check func(*process) error) error {

@@ -143,3 +143,24 @@ func (c *cluster) reviveAwaitedVoters(stopped *node) {
 		}
 	}
 }
+
+// replaceAwaitedNodes follows the advice of status. Voters that have no leader after a loss of data await
+// every possible successor, so the operator starts an empty node at the address of a retired one.
+func (c *cluster) replaceAwaitedNodes() {
+	if !slices.ContainsFunc(c.listMembers(), func(n *node) bool { return n.isRecovering || n.hasFlippedBits }) {
+		return
+	}
+	for _, p := range c.listProcesses() {
+		if p.sequencer == nil {
+			continue
+		}
+		for _, id := range p.sequencer.Status().UnsurveyedNodes {
+			if n := c.findNode(id); n != nil && n.isRetired {
+				c.counters["awaited node replaced"]++
+				n.isRetired, n.isDestroyed, n.isDrainRequested = false, false, false
+				c.replaceDisk(n, disk.New(c.random))
+				c.startProcess(n)
+			}
+		}
+	}
+}

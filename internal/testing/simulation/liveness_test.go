@@ -31,6 +31,22 @@ func TestReplicaCutOffFromTheLeaderSettlesInDoubtRecords(t *testing.T) {
 	})
 }
 
+func TestVotersBesideAnEmptyOneAwaitALostMemberUntilItIsReplaced(t *testing.T) {
+	runScenario(t, listSeparateRoles(4, 3, 1), func(s scenario) {
+		leader := s.findLeader()
+		for _, n := range s.nodes[:4] {
+			s.killProcess(n)
+			n.isRetired = !s.isVoter(n)
+		}
+		s.wipeDisk(leader)
+		for _, n := range s.nodes {
+			s.startProcess(n)
+		}
+		s.waitUntilReady()
+		s.Equal(1, s.counters["awaited node replaced"])
+	})
+}
+
 // The remaining voter restarts with a Raft quorum of two, and a roster without the other voter.
 func TestOnlyVoterRecoversAfterLosingTheCommitOfARemoval(t *testing.T) {
 	for _, restartsRemovedVoter := range []bool{false, true} {
