@@ -21,6 +21,8 @@ const (
 type headRequests struct {
 	waiting []headRequest
 	rounds  []headRound
+	// voterChangeIndex is that of the state in which the rounds started.
+	voterChangeIndex uint64
 }
 
 type headRequest struct {
@@ -49,6 +51,11 @@ func (h *headRequests) takeWaiting() []headRequest {
 
 func (h *headRequests) startRound(m *member) {
 	h.answerConfirmed(m)
+	// Raft confirms a pending round only at a heartbeat response, and the last voter receives none.
+	if h.voterChangeIndex != m.state.voterChangeIndex {
+		h.voterChangeIndex = m.state.voterChangeIndex
+		h.restartRounds()
+	}
 	if len(h.waiting) == 0 || len(h.rounds) >= maxHeadRounds {
 		return
 	}

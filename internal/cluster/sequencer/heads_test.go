@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
@@ -26,4 +28,30 @@ func TestEntryConfirmsHeadRequestOnlyByCommitting(t *testing.T) {
 			require.Equal(t, []*protocol.HeadReply{{ID: 5, Head: 1}}, replies)
 		}
 	}
+}
+
+// The learner dies, so the leader removes the second voter. That one answers no heartbeat once its removal is proposed.
+func TestHeadRoundsFinishAfterTheLastOtherVoterIsRemoved(t *testing.T) {
+	c := startCluster(t, 1, Config{})
+	first, second, learner := c.nodes[0], c.addNode(), c.addNode()
+	learner.isolated = true
+	c.registerNodes()
+	c.waitUntil("there are two voters and a learner", func() bool { return first.state.countVoters() == 2 && len(first.roster.Voters) == 3 })
+	change := protocol.NodeChange{Kind: protocol.NodeDead, Node: learner.id, Incarnation: first.findMapNode(learner.id).Incarnation}
+	first.leader.proposeMapChange(protocol.MapChange{Nodes: []protocol.NodeChange{change}})
+	c.waitUntil("the removal is proposed", func() bool { return findMemberID(first.leader.clusterMap.Voters, second.id) == 0 })
+
+	c.isDeliverable = func(_, _ *testNode, message protocol.Message) bool {
+		envelope, isRaft := message.(*protocol.RaftMessage)
+		decoded := new(raftpb.Message)
+		return !isRaft || proto.Unmarshal(envelope.Payload, decoded) != nil || decoded.GetType() != raftpb.MsgHeartbeatResp
+	}
+	for range maxHeadRounds {
+		first.Step(clientAddress, &protocol.HeadRequest{})
+		first.leader.heads.startRound(first.member)
+	}
+	c.waitUntil("one voter is left", first.hasOnlyVote)
+	c.runFor(10 * roundDuration)
+	require.Len(t, takeReplies[*protocol.HeadReply](c), maxHeadRounds)
+	require.Zero(t, c.readHead())
 }
