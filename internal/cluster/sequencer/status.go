@@ -62,6 +62,11 @@ func (s *Sequencer) Status() Status {
 			Action:      "check the disks of those voters, or start or reconnect them",
 		}}
 	}
+	if err := s.storedPeers.err; err != nil && s.isInRoster() {
+		status.Warnings = append(status.Warnings, dcb.Problem{
+			Description: "its sequencer cannot store the restarts of the voters: " + err.Error(), Action: "free disk space, or remove the cause of that error",
+		})
+	}
 	if s.leader != nil {
 		status.Locks = s.leader.locks.GetStatistics()
 	}

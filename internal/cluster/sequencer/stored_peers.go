@@ -23,7 +23,8 @@ type storedPeers struct {
 	isWriting bool
 	// isDurable is set by the first write. An earlier process may not have synced what was loaded.
 	isDurable bool
-	// retryTime follows a failed write.
+	// err is the result of the latest write. retryTime follows a failed one.
+	err       error
 	retryTime deadline
 }
 
@@ -66,7 +67,7 @@ func (s *Sequencer) storeEpochsIfChanged() {
 }
 
 func (s *Sequencer) repairPeersFile() {
-	if s.log.HasUnreadablePeers() {
+	if s.log.HasUnreadablePeers() || s.storedPeers.err != nil && s.isInRoster() {
 		s.writePeers(s.storedPeers.peers)
 	}
 }
@@ -80,7 +81,7 @@ func (s *Sequencer) writePeers(peers protocol.PeerProcessList) {
 	stored.isWriting = true
 	var err error
 	s.env.RunInBackground(func() { err = s.log.StorePeers(peers, epochs) }, func() {
-		switch stored.isWriting = false; {
+		switch stored.isWriting, stored.err = false, err; {
 		case err == nil:
 			stored.peers, stored.epochs, stored.isDurable = peers, epochs, true
 		case durablefs.IsOutOfSpace(err) || durablefs.IsOutOfResources(err):

@@ -93,3 +93,20 @@ func TestUnreadablePeersFileIsReplacedFromMemory(t *testing.T) {
 	c.startNode(voter, voter.copyDisk())
 	require.Equal(t, expected, voter.GetStoredPeers())
 }
+
+func TestStatusNamesAFailedWriteOfThePeersUntilItSucceeds(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	voter, writeError := c.nodes[0], error(syscall.ENOSPC)
+	voter.injectFault = func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWriteAt && strings.Contains(operation.Path, "peers") {
+			return writeError
+		}
+		return nil
+	}
+	c.restartAfterPowerLoss()
+	c.runFor(time.Second)
+	require.NotEmpty(t, voter.Status().Warnings)
+	require.Contains(t, voter.Status().Warnings[0].Description, syscall.ENOSPC.Error())
+	writeError = nil
+	c.waitUntil("the voter has no warning", func() bool { return len(voter.Status().Warnings) == 0 })
+}

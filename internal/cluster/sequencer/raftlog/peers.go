@@ -52,7 +52,10 @@ func (l *Log) LoadPeers() (protocol.PeerProcessList, protocol.Epochs, error) {
 		return nil, nil, err
 	}
 	if l.peers.exists = len(data) == peersSlotCount*peersSlotBytes; !l.peers.exists {
-		_ = l.createPeersFile() // StorePeers repeats it, and reports the error.
+		// Earlier releases reserved no space for this file.
+		if durablefs.IsOutOfSpace(l.createPeersFile()) {
+			l.directory.borrowLogReserve(func() { _ = l.createPeersFile() }) // StorePeers repeats it, and reports the error.
+		}
 		return nil, nil, nil
 	}
 	slot := findLatestSlot(data)

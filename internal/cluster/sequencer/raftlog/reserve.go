@@ -105,3 +105,19 @@ func (r *replacement) commitTemporaryFile() (err error) {
 	}
 	return err
 }
+
+// borrowLogReserve frees the space of the log's empty temporary file, calls write, and allocates the rest again.
+// It does nothing without such a file. No replacement of the log may be running.
+func (d directory) borrowLogReserve(write func()) {
+	for _, suffix := range []string{temporarySuffix, alternateSuffix} {
+		path := d.fs.PathJoin(d.path, logFileName+suffix)
+		if info, err := d.fs.Stat(path); err != nil || info.Size() > 0 || d.fs.Remove(path) != nil {
+			continue
+		}
+		write()
+		if file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified); err == nil {
+			_, _ = file.Preallocate(0, reservedBytes[logFileName]), file.Close() // The next replacement repeats the allocation.
+		}
+		return
+	}
+}

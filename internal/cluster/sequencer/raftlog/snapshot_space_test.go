@@ -29,3 +29,28 @@ func TestSnapshotWithoutSpaceDelaysNoEntry(t *testing.T) {
 	require.NoError(t, log.env.Failure)
 	require.Equal(t, []uint64{1, 1, 2}, openLog(t, fs.CrashClone(vfs.CrashCloneCfg{})).listTerms())
 }
+
+// The directory of an earlier release has no peers file, and the disk has no space except the log's reserve.
+func TestPeersFileIsCreatedInTheReserveOfTheLog(t *testing.T) {
+	fs, isFull := vfs.NewCrashableMem(), true
+	earlier := openLog(t, fs)
+	earlier.saveEntries(1, 1)
+	earlier.completeWrite()
+	reservePath := fs.PathJoin(earlier.directory.path, logFileName+alternateSuffix)
+	log := openLog(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Path == reservePath {
+			isFull = operation.Kind != errorfs.OpRemove
+		}
+		if isFull && operation.Kind == errorfs.OpFileWriteAt {
+			return syscall.ENOSPC
+		}
+		return nil
+	})))
+	_, _, err := log.LoadPeers()
+	require.NoError(t, err)
+	info, err := fs.Stat(fs.PathJoin(log.directory.path, peersFileName))
+	require.NoError(t, err)
+	require.EqualValues(t, peersSlotCount*peersSlotBytes, info.Size())
+	_, err = fs.Stat(reservePath)
+	require.NoError(t, err)
+}
