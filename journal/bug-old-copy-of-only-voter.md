@@ -25,6 +25,7 @@ The first version then had no nonce to name, as a reviewer (a model) noted. A fr
 
 A poll without a nonce was still checked only by time, because that meant either "before data format 5" or "unknown". The latter arose when a restarted node had only unfinished copies, below
 its stored leaders. It now names the first position of its earliest stored leader, and so also stops if just that position is lost. A poll without a nonce is then refused wherever the voters have one.
+Data formats 1 and 2 stored no point, so such a node was never checked. It now names its applied position (`TestEntryWithoutAPointHasReachedItsAppliedPosition`).
 
 **Open.** If a leader of an earlier release has already assigned the lost positions again, with an earlier clock, neither side has a nonce.
 `TestLostHistoryIsContradictedIfAnEarlierReleaseReusedItsPositions` is the expected failure. Once the feed is trimmed, the voters keep nothing of those commits. The disks, settings and messages

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -159,4 +160,11 @@ func TestRestartBelowTheFirstNonceNamesItsAppliedPosition(t *testing.T) {
 	c.startNodes(c.a)
 	require.Equal(t, c.span.Start, c.a.replica.feed.reached.Position)
 	require.Zero(t, c.a.replica.feed.reachedSpan)
+}
+
+// Data formats 1 and 2 stored only the batch.
+func TestEntryWithoutAPointHasReachedItsAppliedPosition(t *testing.T) {
+	var entry appliedEntry
+	require.NoError(t, protocol.Decode(protocol.Encode(nil, &appliedBatch{{through: 7}, {partition: 1, through: 5}}), &entry))
+	require.Equal(t, protocol.HistoryPoint{Position: 7, Timestamp: math.MaxInt64}, entry.reached)
 }

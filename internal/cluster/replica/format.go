@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"math"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/storage/index"
@@ -123,9 +124,20 @@ type appliedEntry struct {
 // Code implements protocol.Codable.
 func (e *appliedEntry) Code(c *protocol.Codec) {
 	e.batch.Code(c)
-	codeReached(&e.reached, c)
+	codeReachedPoint(&e.reached, e.batch, c)
 	codeReached(&e.reachedSpan, c)
 	codeReached(&e.earlierSpans, c)
+}
+
+// codeReachedPoint derives the point from applied before data format 3. Its time is then unknown, and contradicts nothing.
+func codeReachedPoint(reached *protocol.HistoryPoint, applied appliedBatch, c *protocol.Codec) {
+	if !c.IsExhausted() {
+		reached.Code(c)
+		return
+	}
+	for _, progress := range applied {
+		*reached = protocol.HistoryPoint{Position: max(reached.Position, progress.through), Timestamp: math.MaxInt64}
+	}
 }
 
 // codeReached codes a field of an applied entry or a checkpoint, which data format 3 or 5 added.
@@ -186,7 +198,7 @@ func (k *checkpoint) Code(c *protocol.Codec) {
 		c.Uvarint(&record.location.address)
 		protocol.CodeUint(c, &record.location.length)
 	})
-	codeReached(&k.reached, c)
+	codeReachedPoint(&k.reached, k.applied, c)
 	// Before data format 3, all records were whole.
 	if !c.IsExhausted() {
 		for index := range k.pinned {
