@@ -6,3 +6,7 @@
 - **Fix:** it writes them into a new object if that state is not extensible.
 - **Test:** "a reset may return a frozen spread of the initial state".
 - **Cost:** one object for each such reset.
+
+The same programs showed a second refusal. `Object.assign(state, INITIAL)` gave a state a template that another item had frozen, and each write to it threw.
+Only a successful write made the client copy the templates after such a reset. A refused one now does too, at the same cost: a comparison of the templates after each step.
+The test is "a reset in place gives a writable copy of an initial array that another item has frozen".

@@ -25,3 +25,5 @@ With `trustsPeers` alone, commands that are objects share a hot item through its
 |--:|--:|--:|
 | 2,000 | 27 ms | 108 ms |
 | 8,000 | 87 ms | 984 ms |
+
+At 20,000 offered, `trustsPeers` alone sold 5,900/s and refused 17,433 commands as `overloaded`. Without either option it was 8,700/s and none.

@@ -33,7 +33,7 @@ over 64 values of its own (`discovery.ts`). A developer (a model) found that the
 `initialState`. A trial now ends when a small constant of its state changes, so that it becomes a template first.
 
 29,999 generated programs with resets, layouts, tables and Immer were compared with a plain fold, without a cluster. Before these changes and those of bug-typescript-erased-tables.md
-and bug-typescript-frozen-reset.md, 1,454 gave a wrong answer and 3,137 were refused; after them, 73 and 514. Of the 25,408 that were right before, 1 is now wrong and 11 are refused.
+and bug-typescript-frozen-reset.md, 1,454 gave a wrong answer and 3,137 were refused; after them, 73 and 401. Of the 25,408 that were right before, 1 is now wrong and 11 are refused.
 The sampled wrong answers take a layout into a large state, which the earlier code had sometimes found in another refold. The sampled new refusals do that too, or fill two tables in one batch.
 
 A program avoids all of them by copying or deeply freezing the layout.

@@ -272,12 +272,16 @@ export class Constants {
 
   /** Must follow the exception `cause` of `evolve` on `getState()`. Finds the frozen constants of which it needs copies. */
   recordFrozenTargets(getState: () => unknown, evolve: (state: unknown) => unknown, cause: unknown): void {
-    const frozen = this.#watched.filter(({ snapshot, isTemplate }) => !isTemplate && snapshot.hasLostExtensibility());
+    // Until hasChangedTemplate is set, a reset in place gives a state the templates themselves.
+    const lacksCopies = (node: object) => this.isShared(node) || (this.#isTemplate(node) && !this.hasChangedTemplate);
+    const frozen = this.#watched.filter(
+      ({ snapshot }) => snapshot.hasLostExtensibility() && lacksCopies(snapshot.node),
+    );
     // A changed constant invalidates the fold anyway, and a further call could reverse the change.
     if (frozen.length === 0 || this.#watched.some(({ snapshot }) => snapshot.hasChanged())) return;
     const state = getState();
     for (const snapshots of this.#listCopySelections(state, frozen)) {
-      const targets = [...findFrozenTargets(state, snapshots, evolve, cause)].filter((node) => this.isShared(node));
+      const targets = [...findFrozenTargets(state, snapshots, evolve, cause)].filter(lacksCopies);
       for (const node of targets) this.#writtenNodes.add(node);
       if (targets.length > 0) return;
     }

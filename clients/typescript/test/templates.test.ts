@@ -28,6 +28,21 @@ test("a reset may return a frozen spread of the initial state", async (context) 
   assert.deepEqual([await museum.getResult("a"), await museum.getResult("b")], [["bob"], []]);
 });
 
+test("a reset in place gives a writable copy of an initial array that another item has frozen", async (context) => {
+  const initialState = { visitors: [] as string[] };
+  const museum = await registerRules(context, {
+    initialState,
+    evolve(state, { data }) {
+      if (data === "close") return (Object.freeze(state.visitors), state);
+      return data === "reset" ? Object.assign(state, initialState) : (state.visitors.push(data), state);
+    },
+    observe: ([state]) => state!.visitors,
+  });
+  await museum.getResult("a", { data: "close" });
+  await museum.appendEvents("b", "reset", "ada");
+  assert.deepEqual([await museum.getResult("b"), await museum.getResult("a")], [["ada"], []]);
+});
+
 test("a reset late in a long history leaves the initial state intact", async (context) => {
   const initialState = { basket: [] as number[], receipts: [] as number[][] };
   const shop = await registerRules(context, {
