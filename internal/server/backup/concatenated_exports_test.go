@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,4 +20,21 @@ func TestConcatenatedExportsMustNotSkipOrReorderEvents(t *testing.T) {
 	}
 	requireImport(t, target, exports[0]+exports[1]+exports[0]+exports[2], ImportOptions{}, Summary{EventCount: 3, SkippedCount: 1, Position: 3})
 	requireImport(t, startStore(t), exports[0]+exports[2], ImportOptions{AllowsPartial: true}, Summary{EventCount: 2, Position: 2})
+}
+
+func TestExportsMustContinueAcrossARestoreOrRecovery(t *testing.T) {
+	checkExports := func(exports ...exportRange) (err error) {
+		var checker exportChecker
+		for _, exported := range exports {
+			err = errors.Join(err, checker.addExport(exported))
+		}
+		return err
+	}
+	first, second := exportRange{Through: 3, ClusterID: "source"}, exportRange{After: 3, Through: 6, ClusterID: "source"}
+	third := exportRange{After: 6, Through: 9, ClusterID: "recovered", SharedPosition: new(uint64(6))}
+	require.NoError(t, checkExports(first, second, third))
+	require.ErrorContains(t, checkExports(first, third), "does not continue")
+	require.ErrorContains(t, checkExports(third, second), "does not continue")
+	require.NoError(t, checkExports(first, exportRange{After: 6, Through: 9, ClusterID: "unrelated"}))
+	require.NoError(t, checkExports(first, second, third, exportRange{Through: 2, ClusterID: "unrelated"}))
 }

@@ -34,7 +34,8 @@ type exportChecker struct {
 	// hasExpectedCount states that the caller compares the number of lines with ImportOptions.ExpectedEventCount.
 	hasExpectedCount bool
 	// covered has the positions of the exports so far, by their cluster ID.
-	covered map[string]exportRange
+	covered       map[string]exportRange
+	lastClusterID string
 }
 
 // hasExportFields reports whether line has the fields that every release has exported.
@@ -67,17 +68,22 @@ func (c *exportChecker) addExport(exported exportRange) error {
 		return nil
 	}
 	covered, exists := c.covered[exported.ClusterID]
+	earlier, mustContinue := covered, exists
 	if !exists {
 		covered = exported
-	} else if exported.After < covered.After || exported.After > covered.Through {
+		// A restore or recovery changes the cluster's ID, and keeps its positions.
+		earlier, mustContinue = c.covered[c.lastClusterID]
+		mustContinue = mustContinue && exported.After > 0 && (exported.SharedPosition != nil || earlier.SharedPosition != nil)
+	}
+	if mustContinue && (exported.After < earlier.After || exported.After > earlier.Through) {
 		return fmt.Errorf("the export after position %d does not continue the earlier exports of its cluster, which have positions %d to %d; %s",
-			exported.After, covered.After+1, covered.Through, partialExportAdvice)
+			exported.After, earlier.After+1, earlier.Through, partialExportAdvice)
 	}
 	if c.covered == nil {
 		c.covered = map[string]exportRange{}
 	}
 	covered.Through = max(covered.Through, exported.Through)
-	c.covered[exported.ClusterID] = covered
+	c.covered[exported.ClusterID], c.lastClusterID = covered, exported.ClusterID
 	return nil
 }
 
