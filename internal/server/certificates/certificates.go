@@ -117,10 +117,22 @@ func writeKeyPair(path string, template *x509.Certificate, signer *tls.Certifica
 	if err != nil {
 		return err
 	}
-	if err := CreateFile(path+keySuffix, key, keyMode); err != nil {
+	keyPath, certificatePath := path+keySuffix, path+certificateSuffix
+	if err := CreateFile(keyPath, key, keyMode); errors.Is(err, fs.ErrExist) && !hasContent(certificatePath) {
+		return fmt.Errorf("%s is missing or empty, but %s exists; restore the certificate, or remove both files and repeat the command", certificatePath, keyPath)
+	} else if err != nil {
 		return err
 	}
-	return CreateFile(path+certificateSuffix, certificate, certificateMode)
+	if err := CreateFile(certificatePath, certificate, certificateMode); err != nil {
+		// The new key matches no certificate.
+		return errors.Join(err, os.Remove(keyPath))
+	}
+	return nil
+}
+
+func hasContent(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.Size() > 0
 }
 
 // generateKeyPair returns PEM. It self-signs template if signer is nil.
@@ -151,12 +163,17 @@ func encodeCertificates(certificates ...*x509.Certificate) (encoded []byte) {
 	return encoded
 }
 
-// CreateFile writes a new file. It never overwrites one, which may hold a secret in use.
+// CreateFile writes a new file, and removes it if the write fails. It never overwrites one, which may hold a secret in use.
 func CreateFile(path string, content []byte, mode fs.FileMode) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
-	if err != nil {
+	if errors.Is(err, fs.ErrExist) && !hasContent(path) {
+		return fmt.Errorf("%s is empty; remove it and repeat the command", path)
+	} else if err != nil {
 		return err
 	}
 	_, err = file.Write(content)
-	return errors.Join(err, file.Sync(), file.Close())
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return nil
 }

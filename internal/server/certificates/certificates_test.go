@@ -1,0 +1,27 @@
+package certificates
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestIncompleteFilesDoNotCountAsIssued(t *testing.T) {
+	directory := t.TempDir()
+	authority, err := OpenAuthority(directory)
+	require.NoError(t, err)
+	hosts, path := []string{"node"}, filepath.Join(directory, "node")
+	requireFailure := func(err error, name string) {
+		require.ErrorContains(t, err, name)
+		require.NotErrorIs(t, err, fs.ErrExist)
+	}
+	require.NoError(t, authority.IssueNodeCertificate(hosts))
+	require.ErrorIs(t, authority.IssueNodeCertificate(hosts), fs.ErrExist)
+	require.NoError(t, os.Remove(path+certificateSuffix))
+	requireFailure(authority.IssueNodeCertificate(hosts), "node.crt")
+	require.NoError(t, os.Truncate(path+keySuffix, 0))
+	requireFailure(CreateFile(path+keySuffix, []byte("key"), keyMode), "node.key")
+}
