@@ -18,11 +18,12 @@ stream with all its other calls. Released clients have the same timeout, so a re
 Keeping the totals for a resend was not built. The resend may reach another lane or node, and a kept total that is wrong, as after a forced recovery that reuses positions,
 would let an append exceed its limit. That is worse than the refusal.
 
-**Fix.** Only a `Pipeline` stream and an HTTP batch keep the limit, and their refusal names it. A single append over HTTP or gRPC lasts for as long as its checks advance.
+**Fix.** Only a `Pipeline` stream keeps the limit, and its refusal names it. A single append over HTTP or gRPC lasts for as long as its checks advance.
+So does one in an HTTP batch, which first kept the limit without need: a batch streams each answer at once, so a timeout of its request affects only the unanswered calls.
 The Go client answers that refusal with a unary call, so its stream and its other calls are unaffected, and released clients still get a definite refusal.
 On an overloaded machine the case above committed through the Go client after 129 s, and one more event then got `limit_exceeded`. Before, both were `unavailable`.
 
-**Tests.** `gateway.TestAppendIsNotRefusedWhileItsChecksAdvance` and `client/long_append_test.go`.
+**Tests.** `gateway.TestAppendIsNotRefusedWhileItsChecksAdvance`, `api.TestBatchedAppendIsNotRefusedWhileItsChecksAdvance` and `client/long_append_test.go`.
 
 **Cost.** The Go client repeats the first 15 s of checks. It does so [only within `RetryTimeout`](bug-long-append-is-resent-after-retry-timeout.md), and only its context then bounds the call.
 A chain member, and a client with `DisableRetries`, still get the refusal.

@@ -2,7 +2,6 @@ package api_test
 
 import (
 	"bufio"
-	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -17,7 +16,6 @@ import (
 	"github.com/wildgate/tagstore/internal/server/api"
 	"github.com/wildgate/tagstore/internal/server/api/apitest"
 	"github.com/wildgate/tagstore/internal/server/jsonapi"
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 func sendBatch(t *testing.T, address, body string, headers ...string) []string {
@@ -110,9 +108,5 @@ func TestBatchedAppendIsNotRefusedWhileItsChecksAdvance(t *testing.T) {
 	server := apitest.StartServer(t, longCheckLane{new(apitest.Store).NewLane()}, api.Config{})
 	status, response := sendRequest(t, server.URL+"/v1/append", minimalAppend)
 	require.Equal(t, http.StatusOK, status, response)
-	var checkError error
-	if answer := sendBatch(t, server.URL, `{"append":`+minimalAppend+"}")[0]; !strings.Contains(answer, strings.TrimSpace(response)) {
-		checkError = errors.New(answer)
-	}
-	knownbug.Expect(t, resend.LongChecksMessage, checkError)
+	require.Contains(t, sendBatch(t, server.URL, `{"append":`+minimalAppend+"}")[0], strings.TrimSpace(response))
 }

@@ -219,7 +219,7 @@ func collectCall[Request interface{ Validate() error }, Result any](
 		return err
 	}
 	p := call.pipeline
-	collected := backend.Call[Request, Result]{Request: request, Done: done, Caller: p.lockClient.Caller, Context: p.ctx, ReceivedAt: p.receivedAt, BarePosition: call.barePosition, IsPipelined: true}
+	collected := backend.Call[Request, Result]{Request: request, Done: done, Caller: p.lockClient.Caller, Context: p.ctx, ReceivedAt: p.receivedAt, BarePosition: call.barePosition, IsPipelined: p.stream != nil}
 	if call.deadlineMilliseconds != 0 {
 		if collected.Timeout = convertClock(call.deadlineMilliseconds) - p.now.Sub(p.clockOrigin); collected.Timeout <= 0 {
 			return backend.ErrCallEnded
