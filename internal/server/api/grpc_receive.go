@@ -188,7 +188,8 @@ func (s *Server) meterService(service grpc.ServiceDesc, maxStreamedBytes int64) 
 }
 
 func (s *Server) meterUnaryMethod(handle grpc.MethodHandler) grpc.MethodHandler {
-	return func(server any, ctx context.Context, _ func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
+	return func(server any, ctx context.Context, _ func(any) error, interceptor grpc.UnaryServerInterceptor) (_ any, err error) {
+		defer countRefusal(ctx, &err)
 		account, err := openAccount(ctx, s.pools.calls, streamCost)
 		if err != nil {
 			return nil, tagstorev1.ToGRPCError(err)
@@ -207,7 +208,8 @@ func (s *Server) meterUnaryMethod(handle grpc.MethodHandler) grpc.MethodHandler 
 
 // meterServerStream moves the request to pool, because the client decides how long the response takes.
 func (s *Server) meterServerStream(handle grpc.StreamHandler, pool *credit.Pool) grpc.StreamHandler {
-	return func(server any, stream grpc.ServerStream) error {
+	return func(server any, stream grpc.ServerStream) (err error) {
+		defer countRefusal(stream.Context(), &err)
 		account, err := openAccount(stream.Context(), pool, responseStreamCost)
 		if err != nil {
 			return tagstorev1.ToGRPCError(err)

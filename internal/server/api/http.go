@@ -86,15 +86,21 @@ func (routingErrorWriter) Write(text []byte) (int, error) { return len(text), ni
 
 // Handle adds a route, in the syntax of http.ServeMux, that requires right.
 func (s *Server) Handle(pattern string, right Right, handler http.Handler) {
-	s.mux.Handle(pattern, FallibleHandler(func(writer http.ResponseWriter, request *http.Request) error {
-		ctx, err := s.authenticator.authorizeCaller(request.Context(), request.Header.Get("Authorization"), right)
+	s.mux.Handle(pattern, FallibleHandler(func(writer http.ResponseWriter, request *http.Request) (err error) {
+		ctx := s.metrics.trackRequest(request.Context(), pattern)
+		defer countRefusal(ctx, &err)
+		ctx, err = s.authenticator.authorizeCaller(ctx, request.Header.Get("Authorization"), right)
 		if err == nil && right != RightNone {
 			ctx, err = s.exchangeClusterID(ctx, writer, request)
 		}
-		if err == nil {
-			handler.ServeHTTP(writer, request.WithContext(ctx))
+		if err != nil {
+			return err
 		}
-		return err
+		if fallible, isFallible := handler.(FallibleHandler); isFallible {
+			return fallible(writer, request.WithContext(ctx))
+		}
+		handler.ServeHTTP(writer, request.WithContext(ctx))
+		return nil
 	}))
 }
 

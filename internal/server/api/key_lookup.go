@@ -18,7 +18,7 @@ func getKeyLookupRight(request *dcb.KeyRequest) Right {
 }
 
 func (s *Server) lookupKey(ctx context.Context, request *dcb.KeyRequest) (status dcb.KeyStatus, err error) {
-	defer s.metrics.keyLookups.observeSince(time.Now(), &err)
+	defer s.metrics.keyLookups.observeSince(ctx, time.Now(), &err)
 	if err := s.admitRequest(getCaller(ctx), getKeyLookupRight(request), request); err != nil {
 		return status, err
 	}

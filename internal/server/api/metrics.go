@@ -1,6 +1,8 @@
 package api
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -8,11 +10,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/wildgate/tagstore/dcb"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
 type metrics struct {
 	appends, reads, counts, keyLookups, locks *operationMetrics
 	subscriptions                             prometheus.Gauge
+	// byRoute has the counters by code of an HTTP pattern or a full gRPC method name.
+	byRoute map[string]*prometheus.CounterVec
 }
 
 // operationMetrics holds resolved series, so a success needs no label lookup.
@@ -35,11 +40,20 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		byCode := requests.MustCurryWith(prometheus.Labels{"operation": name})
 		return &operationMetrics{successes: byCode.WithLabelValues("ok"), byCode: byCode, duration: durations.WithLabelValues(name)}
 	}
-	return &metrics{
+	m := &metrics{
 		appends: newOperation("append"), reads: newOperation("read"), counts: newOperation("count"), keyLookups: newOperation("key"),
 		locks:         newOperation("lock"),
 		subscriptions: factory.NewGauge(prometheus.GaugeOpts{Name: "tagstore_subscriptions", Help: "Open subscriptions."}),
 	}
+	m.byRoute = map[string]*prometheus.CounterVec{
+		"POST /v1/append": m.appends.byCode, tagstorev1.EventStore_Append_FullMethodName: m.appends.byCode,
+		"POST /v1/read": m.reads.byCode, tagstorev1.EventStore_Read_FullMethodName: m.reads.byCode, tagstorev1.EventStore_ReadPage_FullMethodName: m.reads.byCode,
+		"POST /v1/count": m.counts.byCode, tagstorev1.EventStore_Count_FullMethodName: m.counts.byCode,
+		"GET /v1/head": m.counts.byCode, tagstorev1.EventStore_Head_FullMethodName: m.counts.byCode,
+		"POST /v1/key": m.keyLookups.byCode, tagstorev1.EventStore_LookupKey_FullMethodName: m.keyLookups.byCode,
+		"POST /v1/batch": requests.MustCurryWith(prometheus.Labels{"operation": "batch"}),
+	}
+	return m
 }
 
 func (m *operationMetrics) observeCall(duration time.Duration, err error) {
@@ -52,6 +66,37 @@ func (m *operationMetrics) observeCall(duration time.Duration, err error) {
 }
 
 // observeSince is deferred with the address of a named error result.
-func (m *operationMetrics) observeSince(start time.Time, err *error) {
+func (m *operationMetrics) observeSince(ctx context.Context, start time.Time, err *error) {
+	if request, isTracked := ctx.Value(trackedRequestKey{}).(*trackedRequest); isTracked {
+		request.isCounted = true
+	}
 	m.observeCall(time.Since(start), *err)
+}
+
+// trackedRequest is a request that can be refused before its operation starts. Only its handler uses it.
+type trackedRequest struct {
+	byCode    *prometheus.CounterVec
+	isCounted bool
+}
+
+type trackedRequestKey struct{}
+
+// trackRequest enables countRefusal for ctx, if route has an operation.
+func (m *metrics) trackRequest(ctx context.Context, route string) context.Context {
+	if byCode := m.byRoute[route]; byCode != nil {
+		return context.WithValue(ctx, trackedRequestKey{}, &trackedRequest{byCode: byCode})
+	}
+	return ctx
+}
+
+// countRefusal is deferred with the address of a handler's error. It counts one that has a code, unless the operation has done so.
+func countRefusal(ctx context.Context, err *error) {
+	if *err == nil {
+		return
+	}
+	if request, isTracked := ctx.Value(trackedRequestKey{}).(*trackedRequest); isTracked && !request.isCounted {
+		if refusal, hasCode := errors.AsType[*dcb.Error](tagstorev1.FromGRPCError(*err)); hasCode {
+			request.byCode.WithLabelValues(string(refusal.Code)).Inc()
+		}
+	}
 }

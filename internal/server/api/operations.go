@@ -80,7 +80,7 @@ func attachMissedEvents(conflict error, page dcb.ReadPage, readError error) erro
 
 // appendEvents calls openPageAccount if it reads missed events. The caller closes that account once it no longer holds them.
 func (s *Server) appendEvents(ctx context.Context, request *dcb.AppendRequest, openPageAccount func() *readbudget.Account) (result dcb.AppendResult, err error) {
-	defer s.metrics.appends.observeSince(time.Now(), &err)
+	defer s.metrics.appends.observeSince(ctx, time.Now(), &err)
 	caller := getCaller(ctx)
 	if ctx, err = s.admitUnaryPositions(ctx, RightAppend, request); err != nil {
 		return result, err
@@ -105,7 +105,7 @@ func (s *Server) appendEvents(ctx context.Context, request *dcb.AppendRequest, o
 // readEvents closes account when it returns, as subscribeToEvents does.
 func (s *Server) readEvents(ctx context.Context, account *readbudget.Account, request *dcb.ReadRequest, deliver func(dcb.ReadPage) error) (err error) {
 	defer account.Close()
-	defer s.metrics.reads.observeSince(time.Now(), &err)
+	defer s.metrics.reads.observeSince(ctx, time.Now(), &err)
 	if ctx, err = s.admitUnaryPositions(ctx, RightRead, request); err != nil {
 		return err
 	}
@@ -115,7 +115,7 @@ func (s *Server) readEvents(ctx context.Context, account *readbudget.Account, re
 // readFirstPage is readEvents for one page.
 func (s *Server) readFirstPage(ctx context.Context, account *readbudget.Account, request *dcb.ReadRequest, deliver func(dcb.ReadPage) error) (err error) {
 	defer account.Close()
-	defer s.metrics.reads.observeSince(time.Now(), &err)
+	defer s.metrics.reads.observeSince(ctx, time.Now(), &err)
 	if ctx, err = s.admitUnaryPositions(ctx, RightRead, request); err != nil {
 		return err
 	}
@@ -133,7 +133,7 @@ func (s *Server) newPageReader(ctx context.Context, account *readbudget.Account)
 }
 
 func (s *Server) countEvents(ctx context.Context, request *dcb.CountRequest) (result dcb.CountResult, err error) {
-	defer s.metrics.counts.observeSince(time.Now(), &err)
+	defer s.metrics.counts.observeSince(ctx, time.Now(), &err)
 	if ctx, err = s.admitUnaryPositions(ctx, RightRead, request); err != nil {
 		return result, err
 	}
