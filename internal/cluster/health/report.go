@@ -106,7 +106,7 @@ func (e *evidence) judgeBarrier(report *protocol.HealthReport, clusterMap *proto
 func (e *evidence) judgeReplica(report *protocol.HealthReport, clusterMap *protocol.ClusterMap, timeout time.Duration) {
 	state := &e.snapshot.Replica
 	isStalled := state.DurableLogEnd < e.logEnd
-	behindCount := 0
+	behindCount, lagAction := 0, "keep their other replicas running until it has caught up; if it does not advance, check that its `roles` include storage"
 	for index := range clusterMap.Partitions {
 		if !slices.Contains(clusterMap.Partitions[index].Replicas, report.Node) {
 			continue
@@ -120,6 +120,9 @@ func (e *evidence) judgeReplica(report *protocol.HealthReport, clusterMap *proto
 		if partition.Durable < report.Head || !partition.IsAcknowledging {
 			behindCount++
 			report.Lag = max(report.Lag, report.Head-min(partition.Durable, report.Head))
+			if len(clusterMap.Partitions[index].Replicas) == 1 {
+				lagAction = "it has the only replica: if it does not advance, restart it with its previous data directory and `roles`, or restore a backup into a new cluster"
+			}
 		} else if isWritable && !partition.IsDamaged && e.barrier != nil {
 			report.Current.Add(id)
 		}
@@ -128,8 +131,7 @@ func (e *evidence) judgeReplica(report *protocol.HealthReport, clusterMap *proto
 		addProblem(report, fmt.Sprintf("a write to its record log has not completed within %v", timeout), "check its disk")
 	}
 	if behindCount > 0 && (report.Lag > 0 || len(state.Problems) == 0) {
-		addProblem(report, fmt.Sprintf("%d of its partitions are up to %d events behind", behindCount, report.Lag),
-			"keep their other replicas running until it has caught up")
+		addProblem(report, fmt.Sprintf("%d of its partitions are up to %d events behind", behindCount, report.Lag), lagAction)
 	}
 }
 

@@ -43,7 +43,7 @@ func (a *Agent) Status() Status {
 		addProblem(fmt.Sprintf("it has found no cluster through its seeds %v", a.config.Seeds),
 			"for a new cluster, run `tagstore init` once; otherwise check that a seed is running and reachable")
 	case !status.Connected:
-		addProblem("it has no contact with a sequencer leader", "check that a majority of the voters is running and reachable")
+		addProblem("it has no contact with a sequencer leader", "check that a majority of the voters is running and reachable, with its data directories intact")
 	case !status.Registered && len(a.clusterMap.Nodes) >= placement.MaxNodeCount:
 		addProblem(fmt.Sprintf("the cluster has reached its limit of %d nodes", placement.MaxNodeCount), "drain a node")
 	case !status.Registered:
