@@ -16,6 +16,8 @@ The benchmark counts every error as unanswered: the 144,827 such commands were a
 
 **Tried and dropped.** Shorter turns after a long wait kept a pass under 3 s in the simulator, but each turn has a fixed cost: the rate fell by a quarter there, and by over half on real processes.
 A limit for any route with 64 commands refused the fixed callers of `NoChains` on a slow machine, which the manual does not allow. So the first 1,024 commands of each process are accepted, and may wait long.
+Dividing those 1,024 among the processes cut the longest wait of eight processes to 2.8 s in the simulator (one seed). But it refused 172 to 236 of 1,000 fixed callers
+if one process had 300 of them (four seeds), who otherwise get no error.
 Failing commands that have waited too long would refuse the bursts that the manual allows.
 
 **Tests.** `TestIsolatedSaleAboveItsCapacityRefusesTheExcessAtOnce` in the simulator, at twice the capacity: commands wait at most 5 s at the onset, and 2 s later on.
