@@ -22,3 +22,6 @@ The original case on separate machines was not repeated. A real link shares its 
 
 **Without a slow link**, before the fix, three nodes with `GOMAXPROCS=2` held a million events on an overloaded machine. No append failed. Their p99 was 12 to 15 ms alone, 47 to 59 ms beside eight
 HTTP readers, 99 and 121 ms beside 32, and 172 to 268 ms beside eight Go clients. In a profile of the last case the gateway's node used 0.66 of its two cores. The cause of that delay was not found.
+
+**Still open.** Nothing paces the bytes of reads, so they fill a link whose queue all connections share. In the simulation, with 100 MB/s into the gateway, eight reads of 2 MiB raise the longest append from 18 to 117 ms.
+`TestLongReadsDoNotDelayAppendsOnASharedLink` is an expected failure. A fix needs an estimate of the link's capacity, and none was built.
