@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -14,6 +15,9 @@ import (
 // maxRepairs bounds a partition's repair queue. Further damage is found again
 // by a later read or scrub.
 const maxRepairs = 256
+
+// errRepairFailed marks the damage of a partition whose index is intact.
+var errRepairFailed = errors.New("cannot store a patch")
 
 // recordDamage reacts to an error of p's index: a damaged record is fetched again,
 // and a damaged index is rebuilt. A failed read is not damage, and changes nothing.
@@ -105,7 +109,7 @@ func (f *fetcher) repairRecords(p *partition, records []protocol.CommittedRecord
 		p.repairFailure = deviceFailure{}
 	}
 	if errors.Is(err, recordlog.ErrDamaged) || errors.Is(err, durablefs.ErrReadFailed) {
-		f.scrub.recordDamage(p, p.repairFailure.escalateError(err, f.now))
+		f.scrub.recordDamage(p, fmt.Errorf("%w: %w", errRepairFailed, p.repairFailure.escalateError(err, f.now)))
 	} else if err != nil {
 		f.diskErrors.handleWriteError(err)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/storage/durablefs"
+	"github.com/wildgate/tagstore/internal/storage/index"
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
 )
 
@@ -102,20 +103,29 @@ func (s *segmentChecker) handleListing(incomplete []recordlog.SegmentSize, err e
 		return
 	}
 	if len(incomplete) > 0 {
-		s.env.Logger().Error("segments of the record log were removed or truncated", "count", len(incomplete), "first_address", incomplete[0].Base)
+		s.env.Logger().Error("segments of the record log were removed, truncated or put back", "count", len(incomplete), "first_address", incomplete[0].Base)
 		s.restartChecks()
+		for _, p := range s.hosted {
+			s.reconsiderDamage(p)
+		}
 		s.records.transferred.minAddress = s.log.GetEnd()
 		if s.hasUnappliedRecords(s.log.GetEnd()) {
 			s.uncheckedLogEnd = s.log.GetEnd()
 		}
 	}
-	if len(s.incomplete) > 0 {
-		// One of those files may be back.
-		for _, p := range s.hosted {
-			p.repairScrubFrom = 1
-		}
-	}
 	s.incomplete = incomplete
+}
+
+// reconsiderDamage follows restartChecks, because a file may be back. The check queues
+// each dropped repair again if its record is still unreadable, and that repair fails again.
+func (s *segmentChecker) reconsiderDamage(p *partition) {
+	if p.canRebuild {
+		return
+	}
+	p.repairs = slices.DeleteFunc(p.repairs, func(record index.RecordLocation) bool { return s.log.IsInSuspectSegment(record.Address) })
+	if p.searchedPosition = 0; errors.Is(p.damage, errRepairFailed) {
+		p.damage = nil
+	}
 }
 
 // finishChecks requires that no partition may lack an applied record. The others may have been
@@ -199,7 +209,7 @@ func findLostRecords(log *recordlog.Reader, commits []locatedCommit) (unreadable
 		batch := limitCommits(suspects, scrubRecordCount, scrubRecordBytes)
 		for index, read := range readEntries(log, batch) {
 			if read.Err == nil {
-				_, read.Err = log.VerifyEntry(read.Address, read.Buffer)
+				_, read.Err = verifyRecord(log, batch[index].location, read.Buffer)
 			}
 			if read.Err != nil {
 				unreadable = append(unreadable, batch[index].Position)

@@ -87,8 +87,6 @@ type partition struct {
 	copy     partitionCopy
 	// repairs lists applied records whose bytes in the log are damaged, by position.
 	repairs []index.RecordLocation
-	// repairScrubFrom, unless 0, is the position from which repairs may be obsolete, because a segment's file is back.
-	repairScrubFrom uint64
 	// damage is set when the index has to be rebuilt, and excludes tasks. canRebuild
 	// follows once a peer has confirmed that it holds everything that the index does.
 	damage     error

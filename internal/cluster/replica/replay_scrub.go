@@ -115,6 +115,8 @@ func (s *replayScrubber) scrubFiles(hasCheckpoint bool) {
 	s.isScrubbingFiles, k.isCheckpointing = true, k.isCheckpointing || hasCheckpoint
 	var err, listingError error
 	var incomplete []recordlog.SegmentSize
+	var fileNames []string
+	needsFiles := slices.ContainsFunc(s.hosted, func(p *partition) bool { return p.hasDamage() || p.isStuck() })
 	path, expectedHash := s.getPath(checkpointFileName), k.payloadHash
 	log, durableEnd := s.log.NewSnapshot(), s.log.GetDurableEnd()
 	s.env.RunInBackground(func() {
@@ -122,7 +124,11 @@ func (s *replayScrubber) scrubFiles(hasCheckpoint bool) {
 			err = verifyCheckpoint(s.config.FS, path, expectedHash)
 		}
 		incomplete, listingError = log.ListIncompleteSegments(durableEnd)
+		if needsFiles && listingError == nil {
+			fileNames, listingError = log.ListFileNames()
+		}
 	}, func() {
+		s.log.AdoptSegments(fileNames)
 		s.segments.handleListing(incomplete, listingError)
 		// The pause starts now, so that slow reads leave time for the checkpointer.
 		s.isScrubbingFiles, s.checkpointDueAt = false, s.env.Now()+max(s.config.ScrubInterval, checkpointInterval)

@@ -103,7 +103,6 @@ func (s *scrubber) scrubPartition(p *partition) {
 		return
 	}
 	s.scrubIndex(p)
-	p.moveScrubToRepair()
 	listed, isListed := s.listApplied(p, p.scrubbed, p.durable, scrubRecordCount+1)
 	commits := limitCommits(listed, scrubRecordCount, scrubRecordBytes)
 	if len(commits) < len(listed) {
@@ -113,17 +112,6 @@ func (s *scrubber) scrubPartition(p *partition) {
 	} else if isListed {
 		// An inspection has moved the cursor beyond the last record.
 		p.scrubbed = 0
-	}
-}
-
-// moveScrubToRepair continues the scrub at the next repair that no peer has supplied, and that may be obsolete.
-func (p *partition) moveScrubToRepair() {
-	slot, _ := p.searchRepairs(p.repairScrubFrom)
-	if p.repairScrubFrom != 0 && slot < len(p.repairs) && p.transfer.failureCount >= stuckFailureCount {
-		position := p.repairs[slot].Position
-		p.scrubbed, p.repairScrubFrom = position-1, position+1
-	} else if !p.mayLackRecords() {
-		p.repairScrubFrom = 0
 	}
 }
 

@@ -115,8 +115,8 @@ func (c *Compaction) rewriteSegment() error {
 	if fileBytes, isComplete, err := c.segments.measureFile(c.target.base); !isComplete {
 		return cmp.Or(err, fmt.Errorf("%w: the file of the segment at address %d has only %d bytes", ErrDamaged, c.target.base, max(fileBytes, 0)))
 	}
-	if c.segments.isInSuspectSegment(c.target.base) {
-		return fmt.Errorf("%w: the segment at address %d has a loss that is not repaired yet", ErrDamaged, c.target.base)
+	if c.target.isAdopted || c.segments.isInSuspectSegment(c.target.base) {
+		return fmt.Errorf("%w: the segment at address %d may be incomplete", ErrDamaged, c.target.base)
 	}
 	c.isRewritten = true
 	return c.segments.writeCompactedFile(c.target, omissions, content)

@@ -29,11 +29,7 @@ func (s *segmentSet) listSizes(durableEnd uint64) (sizes []SegmentSize) {
 	defer s.mutex.Unlock()
 	for _, listed := range s.list {
 		if listed.base < durableEnd {
-			size := SegmentSize{Base: listed.base, FileBytes: listed.fileBytes, PatchBytes: listed.patchBytes, NonzeroEnd: listed.nonzeroEnd}
-			if listed.isSuspect() {
-				size.LossCount = listed.lossCount
-			}
-			sizes = append(sizes, size)
+			sizes = append(sizes, SegmentSize{listed.base, listed.fileBytes, listed.patchBytes, listed.nonzeroEnd, listed.getUncheckedLossCount()})
 		}
 	}
 	return sizes
@@ -81,7 +77,10 @@ func (r *Reader) ListIncompleteSegments(durableEnd uint64) (incomplete []Segment
 	}
 	for _, listed := range r.segments.listSizes(durableEnd) {
 		fileBytes, isComplete, err := r.segments.measureFile(listed.Base)
-		if firstError = cmp.Or(firstError, err); err == nil && !isComplete {
+		if firstError = cmp.Or(firstError, err); err == nil {
+			listed.LossCount = r.segments.recordMeasurement(listed.Base, fileBytes, isComplete)
+		}
+		if err == nil && !isComplete {
 			incomplete = append(incomplete, SegmentSize{Base: listed.Base, FileBytes: fileBytes, LossCount: listed.LossCount})
 		} else if listed.LossCount > 0 {
 			incomplete = append(incomplete, SegmentSize{Base: listed.Base, LossCount: listed.LossCount})

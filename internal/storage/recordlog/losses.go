@@ -14,8 +14,13 @@ import (
 // the file with zeros, and the loss of patches. Either makes the segment suspect: it
 // counts as incomplete until the owner has read all the entries that it needs.
 
-// isSuspect requires segmentSet.mutex.
-func (s *segment) isSuspect() bool { return s.lossCount > s.checkedLossCount }
+// getUncheckedLossCount returns SegmentSize.LossCount. It requires segmentSet.mutex.
+func (s *segment) getUncheckedLossCount() int64 {
+	if s.lossCount == s.checkedLossCount {
+		return 0
+	}
+	return s.lossCount
+}
 
 // recordLoss is safe on any goroutine.
 func (s *segmentSet) recordLoss(base uint64) {
@@ -35,11 +40,14 @@ func (r *Reader) mayBeLost(address uint64, length int) bool {
 	return next < len(r.replayGaps) && r.replayGaps[next].Start < address+uint64(length) || r.segments.isInSuspectSegment(address)
 }
 
+// IsInSuspectSegment reports whether IsWithinSegment is false for all entries of the segment with address.
+func (l *Log) IsInSuspectSegment(address uint64) bool { return l.segments.isInSuspectSegment(address) }
+
 func (s *segmentSet) isInSuspectSegment(address uint64) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	index := s.findIndex(address)
-	return index >= 0 && s.list[index].isSuspect()
+	return index >= 0 && s.list[index].getUncheckedLossCount() > 0
 }
 
 // wasTruncated reports whether file is known to have lost the non-zero byte before the offset nonzeroEnd,

@@ -29,6 +29,10 @@ const (
 	temporarySuffix = "tmp"
 )
 
+func isSegmentSuffix(suffix string) bool {
+	return suffix == framedSuffix || suffix == plainSuffix || suffix == compactSuffix
+}
+
 // segment is one file of the log.
 type segment struct {
 	base uint64
@@ -42,6 +46,8 @@ type segment struct {
 	patchBytes, nonzeroEnd int64
 	// lossCount counts the losses since Open, and checkedLossCount those that ClearLosses has covered.
 	lossCount, checkedLossCount int64
+	// isAdopted is set if the file appeared after Open, and may still be growing. wasIncomplete is the result of the latest listing.
+	isAdopted, wasIncomplete bool
 	// garbage lists the ranges that a compaction would omit, in any order.
 	garbage      []span
 	garbageBytes int

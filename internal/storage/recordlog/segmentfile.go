@@ -245,7 +245,7 @@ func (f *segmentFile) readInExtents(buffer []byte, offset int64) error {
 // inspection, and needs no open log.
 func ReadSegmentFile(config Config, name string) ([]byte, error) {
 	base, suffix, err := parseFileName(name)
-	if err != nil || !slices.Contains([]string{framedSuffix, plainSuffix, compactSuffix}, suffix) {
+	if err != nil || !isSegmentSuffix(suffix) {
 		return nil, nil //nolint:nilerr // The name is that of another file.
 	}
 	return (&segmentSet{fs: config.FS, directory: config.Directory, codec: entryCodec{config.Salt}}).readSegment(base, suffix)

@@ -1,0 +1,54 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+func TestSegmentThatIsPutBackIsUsedWithoutARestart(t *testing.T) {
+	for _, state := range []string{"absent at the start", "pending rebuild"} {
+		t.Run(state, func(t *testing.T) {
+			c, path := startClusterWithOldSegment(t)
+			content, lost := c.readStore(c.a)[path], c.commits[len(c.commits)-2]
+			c.crashNodes(c.b, c.c)
+			c.removeFile(c.a, path)
+			if state == "absent at the start" {
+				c.restartNodes(c.a)
+			}
+			c.skipTime(c.config.ScrubInterval)
+			if p := c.a.replica.partitions[0]; state == "pending rebuild" {
+				// A peer with the same loss can supply the record from its open file, but permits no rebuild.
+				c.a.replica.fetches.repairRecords(p, []protocol.CommittedRecord{{Commit: lost.commit, Record: lost.record}})
+				require.Error(t, p.damage)
+			}
+			for _, copied := range [][]byte{content[:100], content} {
+				require.False(t, c.a.replica.Status().Ready)
+				c.replaceFile(c.a, path, copied)
+				c.skipTime(c.config.ScrubInterval)
+				c.skipTime(c.config.ScrubInterval)
+			}
+			c.requireCaughtUp(c.a)
+			c.commitRecords(3, c.a)
+			c.requireSelfSufficient(c.a)
+		})
+	}
+}
+
+func TestUnflushedSegmentThatIsPutBackIsUsedWithoutARestart(t *testing.T) {
+	c := startSingleNode(t, Config{})
+	c.commitRecords(3, c.a)
+	c.trimFeed(c.head)
+	c.crashNodes(c.a)
+	path := c.listPaths(c.a, "log")[0]
+	content := c.readStore(c.a)[path]
+	c.removeFile(c.a, path)
+	c.startNodes(c.a)
+	c.runFor(2 * stuckFailureCount * maxTransferTimeout)
+	require.False(t, c.a.replica.Status().Ready)
+	c.replaceFile(c.a, path, content)
+	c.runFor(2*maxTransferTimeout + 3*checkpointInterval)
+	c.requireSelfSufficient(c.a)
+}

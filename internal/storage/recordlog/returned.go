@@ -1,0 +1,45 @@
+package recordlog
+
+import "slices"
+
+// An operator may put the file of a lost segment back. The segment then becomes
+// suspect, so that the owner reads its entries again.
+
+// ListFileNames returns the argument of AdoptSegments. It is safe on any goroutine.
+func (r *Reader) ListFileNames() ([]string, error) { return r.segments.fs.List(r.segments.directory) }
+
+// AdoptSegments adds the segments among names whose files were absent at Open.
+func (l *Log) AdoptSegments(names []string) {
+	s := l.segments
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		base, suffix, err := parseFileName(name)
+		previous := s.findIndex(base)
+		if err != nil || !isSegmentSuffix(suffix) || base >= l.startAddress || previous >= 0 && s.list[previous].base == base {
+			continue
+		}
+		s.list = slices.Insert(s.list, previous+1, &segment{base: base, suffix: suffix, isAdopted: true})
+		if previous+1 < l.compactionCursor {
+			l.compactionCursor++
+		}
+	}
+}
+
+// recordMeasurement takes a result of measureFile, and returns the segment's SegmentSize.LossCount.
+func (s *segmentSet) recordMeasurement(base uint64, fileBytes int64, isComplete bool) (lossCount int64) {
+	var stale *segmentFile
+	s.updateSegment(base, func(target *segment) {
+		hasGrown := target.isAdopted && fileBytes > target.fileBytes
+		if hasGrown {
+			target.fileBytes = fileBytes
+		}
+		if hasGrown || target.wasIncomplete && isComplete {
+			target.lossCount++
+			stale = s.removeReader(target)
+		}
+		target.wasIncomplete, lossCount = !isComplete, target.getUncheckedLossCount()
+	})
+	stale.releaseFile()
+	return lossCount
+}
