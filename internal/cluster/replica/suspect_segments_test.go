@@ -45,10 +45,9 @@ func TestNodeIsNotReadyAfterAWriteHasHiddenATruncation(t *testing.T) {
 }
 
 func TestTruncatedRecordIsFoundIfItCommitsAfterTheCheck(t *testing.T) {
-	c, _ := startClusterWithOldSegment(t)
-	c.commitScrubSteps(4)
-	c.skipTime(maxUnflushedAge)
-	c.restartNodes(c.a)
+	c := startCluster(t, Config{ScrubInterval: time.Hour})
+	c.runFor(settleDuration)
+	c.a.replica.scrub.dueAt = 100 * time.Hour
 	attempt := c.newAttempt(0)
 	c.prepareAttempt(attempt, c.a)
 	c.zeroActiveSegment()
