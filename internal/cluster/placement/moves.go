@@ -128,15 +128,16 @@ func isBlockingRepair(m *protocol.ClusterMap, partition *protocol.Partition) boo
 // hold one of only two copies of a record committed before the swap. Dead
 // replicas are not awaited, because their repair cannot start before the release.
 // The exception is the successor, which holds the replacement copy: without a
-// majority it is awaited until the operator drains it.
+// majority it is awaited until the operator drains it. A node without the storage role counts as dead.
 func (p *movePlanner) canRelease(m *protocol.ClusterMap, id protocol.PartitionID) bool {
 	partition := &m.Partitions[id]
 	reachedCount, awaitedCount := 0, 0
 	for index, replica := range partition.Replicas {
-		switch node, isSuccessor := m.FindNode(replica), index == len(partition.Replicas)-1; {
-		case node.Dead && isSuccessor && !node.Draining:
+		node, isSuccessor := m.FindNode(replica), index == len(partition.Replicas)-1
+		switch isDead := node.Dead || node.Roles&protocol.RoleStorage == 0; {
+		case isDead && isSuccessor && !node.Draining:
 			awaitedCount++
-		case node.Dead:
+		case isDead:
 		case p.progress.hasReached(replica, id, partition.SwapPosition):
 			reachedCount++
 		case isSuccessor:
