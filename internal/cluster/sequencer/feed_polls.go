@@ -35,7 +35,7 @@ func (s *Sequencer) handleFeedRequest(from protocol.Address, request *protocol.F
 		s.furthestPoll = polledPosition{from.Node, request.After}
 	}
 	switch {
-	case !s.isInRoster() || s.isRecoveringLog():
+	case !s.isInRoster() || s.isRecoveringLog() || request.After >= s.state.head && s.isStalledFollower():
 		s.env.Send(from, &protocol.NotLeader{Leader: s.getLeaderHint()})
 	case request.After > s.state.head && s.leader != nil && s.hasOnlyVote():
 		s.stopBehindReplica(polledPosition{from.Node, request.After})
@@ -50,6 +50,12 @@ func (s *Sequencer) handleFeedRequest(from protocol.Address, request *protocol.F
 			s.leader.heads.addRequest(from, request.After)
 		}
 	}
+}
+
+// isStalledFollower reports whether the leader may have paused replication to this member, whose disk stores
+// no entries. It still receives heartbeats, so its idle frames would keep a replica from polling another voter.
+func (s *Sequencer) isStalledFollower() bool {
+	return s.member != nil && !s.member.isRaftLeader() && s.log.GetWriteDelay() > s.config.ElectionTimeout && s.getLeaderHint() != ""
 }
 
 func (s *Sequencer) answerFeedPolls() {
