@@ -36,6 +36,8 @@ type ControllerConfig struct {
 	// which a node is marked Down and Dead.
 	DownTimeout time.Duration
 	DeadTimeout time.Duration
+	// DownSince has the time from which this voter has known each node to be Down, so that DeadTimeout outlasts a term.
+	DownSince map[protocol.NodeID]time.Duration
 }
 
 // Controller runs inside the sequencer leader, for one term. It tracks
@@ -69,6 +71,8 @@ type Controller struct {
 type liveness struct {
 	since     time.Duration
 	confirmed bool
+	// priorDowntime is the time for which the node was Down before since.
+	priorDowntime time.Duration
 }
 
 // NewController returns the controller of a new leader whose applied map is m,
@@ -87,6 +91,9 @@ func NewController(env machine.Environment, config ControllerConfig, m *protocol
 		drains:         map[protocol.NodeID]bool{},
 		removalVersion: m.Version,
 		plannedAt:      env.Now(),
+	}
+	for id, since := range config.DownSince {
+		c.liveness[id] = liveness{since: env.Now(), priorDowntime: env.Now() - since}
 	}
 	for _, id := range c.tree.direct {
 		c.publisher.addSubscriber(id, m.Version)
@@ -244,7 +251,7 @@ func (c *Controller) planNodeChanges(now time.Duration) []protocol.NodeChange {
 		case isDrained(c.clusterMap, node):
 			change.Kind = protocol.NodeRemoved
 			delete(c.liveness, node.ID)
-		case !node.Dead && age >= max(c.config.DeadTimeout, downTimeout):
+		case !node.Dead && age >= downTimeout && state.priorDowntime+age >= c.config.DeadTimeout:
 			change.Kind = protocol.NodeDead
 		case !node.Down && age >= downTimeout:
 			change.Kind = protocol.NodeDown

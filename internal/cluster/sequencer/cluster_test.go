@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -66,7 +67,7 @@ func startCluster(t *testing.T, voterCount int, config Config) *testCluster {
 }
 
 func startPartitionedCluster(t testing.TB, voterCount int, hasher protocol.Hasher, config Config) *testCluster {
-	config.Directory, config.DownTimeout = testDirectory, time.Hour
+	config.Directory, config.DownTimeout = testDirectory, cmp.Or(config.DownTimeout, time.Hour)
 	c := &testCluster{t: t, config: config, random: rand.New(rand.NewPCG(1, 2))}
 	var infos []protocol.NodeInfo
 	for range voterCount {

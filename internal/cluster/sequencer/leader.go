@@ -105,7 +105,7 @@ func newLeader(m *member, routes *gatewayRoutes) *leader {
 		open:       command{head: s.head, leaderNonce: generateNonce(m.env)},
 		nextIndex:  s.applied.Index + 1,
 		controller: placement.NewController(m.env, placement.ControllerConfig{
-			Term: s.applied.Term, DownTimeout: config.DownTimeout, DeadTimeout: config.DeadTimeout,
+			Term: s.applied.Term, DownTimeout: config.DownTimeout, DeadTimeout: config.DeadTimeout, DownSince: s.downSince,
 		}, s.clusterMap),
 	}
 	l.window.ScanLimit = config.ScanLimit

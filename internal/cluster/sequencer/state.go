@@ -18,7 +18,7 @@ import (
 
 // state is the replicated state: a function of the log up to applied.
 type state struct {
-	// getTime is the local clock, which only dates keyFences.
+	// getTime is the local clock, which only dates keyFences and downSince.
 	getTime   func() time.Duration
 	keyFences keyFences
 	applied   raftlog.EntryID
@@ -29,6 +29,8 @@ type state struct {
 	timestamp int64
 	// clusterMap is nil until the first snapshot is installed.
 	clusterMap *protocol.ClusterMap
+	// downSince is local, and has the time from which each node has been Down in clusterMap.
+	downSince map[protocol.NodeID]time.Duration
 	// leases is sorted by id.
 	leases []lease
 	feeds  []partitionFeed
@@ -85,6 +87,7 @@ func (s *state) restoreSnapshot(snapshot raftlog.Snapshot) error {
 		return fmt.Errorf("decode snapshot at index %d: %w", snapshot.Index, err)
 	}
 	s.keyFences.setKnownAt(s.getTime())
+	s.recordDownNodes()
 	return nil
 }
 
@@ -132,6 +135,7 @@ func (s *state) applyCommand(c *command) error {
 	}
 	if c.mapChange != nil {
 		s.clusterMap = placement.Apply(s.clusterMap, *c.mapChange, s.applied.Index, s.head)
+		s.recordDownNodes()
 	}
 	for _, trim := range c.trims {
 		if int(trim.Partition) >= len(s.feeds) {

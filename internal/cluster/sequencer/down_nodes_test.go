@@ -1,0 +1,26 @@
+package sequencer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+func TestDeadTimeoutContinuesAcrossAChangeOfLeader(t *testing.T) {
+	// The test's nodes send no heartbeats.
+	c := startCluster(t, 3, Config{DownTimeout: time.Second, DeadTimeout: 10 * time.Second})
+	previous, followers := c.waitForLeader()
+	lost, returned := previous.id, followers[0].id
+	c.runFor(9 * time.Second)
+	previous.cutPower()
+	leader, _ := c.waitForLeader()
+	require.True(t, leader.state.clusterMap.FindNode(lost).Down)
+	require.False(t, leader.state.clusterMap.FindNode(lost).Dead)
+	leader.Step(protocol.Address{Node: returned}, &protocol.Heartbeat{MapVersion: leader.state.clusterMap.Version})
+	c.runFor(3 * time.Second)
+	require.True(t, leader.state.clusterMap.FindNode(lost).Dead)
+	require.False(t, leader.state.clusterMap.FindNode(returned).Dead)
+}
