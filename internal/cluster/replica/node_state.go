@@ -73,12 +73,14 @@ func (n *nodeState) getStartPosition() uint64 {
 func (n *nodeState) getPath(name string) string { return n.config.FS.PathJoin(n.directory, name) }
 
 // listPeers returns the other nodes that host p, with the learner last. Those that are
-// marked down are included only after repeated failures, since the mark is only a hint.
+// marked down are included only after repeated failures or if no other remains, since the mark is only a hint.
 func (n *nodeState) listPeers(p *partition) []protocol.NodeID {
 	hosts := listHosts(&n.view.Map.Partitions[p.id])
 	skipsDown := int(p.transfer.failureCount) < len(hosts)
-	return slices.DeleteFunc(hosts, func(id protocol.NodeID) bool {
-		node := n.view.Map.FindNode(id)
-		return id == n.env.Address().Node || node == nil || node.Down && skipsDown
-	})
+	peers := slices.DeleteFunc(hosts, func(id protocol.NodeID) bool { return id == n.env.Address().Node || n.view.Map.FindNode(id) == nil })
+	isDown := func(id protocol.NodeID) bool { return n.view.Map.FindNode(id).Down }
+	if skipsDown && slices.ContainsFunc(peers, func(id protocol.NodeID) bool { return !isDown(id) }) {
+		return slices.DeleteFunc(peers, isDown)
+	}
+	return peers
 }
