@@ -12,3 +12,14 @@ stopped the cluster, until a node returned at the lost address. No data was lost
 **Test.** `placement.TestShrinkingGroupDropsTheVoterThatIsDown`. The tester's case passes.
 
 **Cost.** If the dropped node returns and improves the spread, the vote moves back to it.
+
+## Two concurrent drains
+
+**Found by** a later independent tester (a model), cluster topologies. Of six nodes, one voter was killed and two others were drained at once. The lost node stayed a voter beside a running node without a vote,
+because only a dropped voter could replace it.
+
+**Fix.** While a running voter drains from a group that will have three, any running candidate replaces a voter that is down. The leader removes an unresponsive surplus voter first, so that this choice outlasts the drains.
+
+**Tests.** `placement.TestConcurrentDrainsReplaceTheDownVoterByANonVoter` and `sequencer.TestUnresponsiveSurplusVoterIsRemovedFirst`. The tester's case passes.
+
+**Cost.** A voter that merely restarts during another's drain can lose its vote to a further node.

@@ -56,9 +56,11 @@ func ChooseVoters(m *protocol.ClusterMap) []protocol.NodeID {
 		candidates = slices.DeleteFunc(candidates, func(candidate voterCandidate) bool { return candidate.id == best.id })
 	}
 	// With a voter down among three, the restart of another would stop the cluster. That outweighs the spread.
+	admitsNonVoters := voterCount == smallVoterCount && drainsRunningVoter(m, chosen)
 	dropped := slices.DeleteFunc(candidates, func(candidate voterCandidate) bool {
-		return candidate.isDown || candidate.health != healthGood || candidate.membership != membershipVoter
+		return candidate.isDown || candidate.health != healthGood || candidate.membership != membershipVoter && !admitsNonVoters
 	})
+	slices.SortStableFunc(dropped, func(a, b voterCandidate) int { return a.membership - b.membership })
 	var voters []protocol.NodeID
 	for _, candidate := range chosen {
 		if candidate.isDown && len(dropped) > 0 {
@@ -68,6 +70,15 @@ func ChooseVoters(m *protocol.ClusterMap) []protocol.NodeID {
 	}
 	slices.Sort(voters)
 	return voters
+}
+
+// drainsRunningVoter reports whether chosen omits a running voter that drains.
+func drainsRunningVoter(m *protocol.ClusterMap, chosen []voterCandidate) bool {
+	return slices.ContainsFunc(m.Voters, func(voter protocol.Voter) bool {
+		node := m.FindNode(voter.Node)
+		return !voter.Learner && node != nil && node.Draining && !node.Down &&
+			!slices.ContainsFunc(chosen, func(candidate voterCandidate) bool { return candidate.id == voter.Node })
+	})
 }
 
 func listVoterCandidates(m *protocol.ClusterMap) []voterCandidate {

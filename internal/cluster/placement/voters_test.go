@@ -57,3 +57,15 @@ func TestNodeWithAFullDiskKeepsItsVoteButGainsNone(t *testing.T) {
 		require.Equal(t, getMembership(f.clusterMap, id) == membershipVoter, slices.Contains(desired, id))
 	}
 }
+
+func TestConcurrentDrainsReplaceTheDownVoterByANonVoter(t *testing.T) {
+	m := &protocol.ClusterMap{}
+	for _, id := range []protocol.NodeID{"a", "b", "c", "d", "e", "f"} {
+		m.Nodes = append(m.Nodes, protocol.Node{NodeInfo: protocol.NodeInfo{ID: id, Machine: string(id), Roles: protocol.RoleSequencer}})
+		m.Voters = append(m.Voters, protocol.Voter{Node: id})
+	}
+	m.Voters, m.Nodes[0].Down, m.Nodes[3].Draining, m.Nodes[4].Draining = m.Voters[:5], true, true, true
+	require.Equal(t, []protocol.NodeID{"b", "c", "f"}, ChooseVoters(m))
+	m.Voters = m.Voters[:3]
+	require.Equal(t, []protocol.NodeID{"a", "b", "c"}, ChooseVoters(m), "a restart alone moves no vote")
+}

@@ -24,3 +24,14 @@ func TestDeadTimeoutContinuesAcrossAChangeOfLeader(t *testing.T) {
 	require.True(t, leader.state.clusterMap.FindNode(lost).Dead)
 	require.False(t, leader.state.clusterMap.FindNode(returned).Dead)
 }
+
+func TestUnresponsiveSurplusVoterIsRemovedFirst(t *testing.T) {
+	c := startCluster(t, 5, Config{})
+	leader, followers := c.waitForLeader()
+	lost := followers[3]
+	lost.cutPower()
+	c.runFor(time.Second)
+	leader.leader.voters.desired = []protocol.NodeID{leader.id, followers[0].id, followers[1].id}
+	require.True(t, leader.leader.removeSurplusVoter())
+	require.Zero(t, findMemberID(leader.leader.clusterMap.Voters, lost.id))
+}

@@ -119,6 +119,10 @@ func (l *leader) removeSurplusVoter() bool {
 	if len(voters) <= len(l.voters.desired) {
 		return false
 	}
+	// ChooseVoters may keep a voter that is down once the running ones have left.
+	if index := slices.IndexFunc(voters, func(voter protocol.Voter) bool { return !l.isDesired(voter) && !l.member.isResponsive(voter.MemberID) }); index > 0 {
+		voters[0], voters[index] = voters[index], voters[0]
+	}
 	for index, voter := range voters {
 		if l.isDesired(voter) || !l.hasCaughtUpMajority(slices.Concat(voters[:index], voters[index+1:])) {
 			continue
