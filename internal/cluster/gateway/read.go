@@ -99,7 +99,7 @@ func (r *readOperation) mergeTypeOnlyItem(item readItem) bool {
 func (r *readOperation) startOperation(g *Gateway) {
 	if head := r.call.Request.Head; head > r.call.BarePosition && r.checkPositions(g.head) == nil {
 		r.handleHead(g, g.head)
-	} else if queue := g.runningReads.rereads.findQueue(r); queue != nil {
+	} else if queue := g.runningReads.rereads.findQueue(r); queue != nil && !r.mayNeedLostPartition(&g.topology) {
 		queue.addRead(g, r)
 	} else {
 		g.requestHead(r)

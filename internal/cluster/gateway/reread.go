@@ -67,6 +67,19 @@ func (queues rereadQueues) findQueue(r *readOperation) *rereadQueue {
 	return nil
 }
 
+// mayNeedLostPartition reports whether all replicas of a partition of r are down. Its turn could then last until its timeout.
+func (r *readOperation) mayNeedLostPartition(t *topology) bool {
+	isLost := func(replicas []*peer) bool {
+		return !slices.ContainsFunc(replicas, func(p *peer) bool { return !p.down })
+	}
+	return slices.ContainsFunc(r.items, func(item readItem) bool {
+		if len(item.Tags) == 0 {
+			return slices.ContainsFunc(t.replicas, isLost)
+		}
+		return slices.ContainsFunc(item.Tags, func(tag protocol.Fingerprint) bool { return isLost(t.replicas[t.clusterMap.Hasher.GetPartition(tag)]) })
+	})
+}
+
 var errTooManyRereads = credit.NewRefusal("too many reads of the whole history of a contended item are waiting; read only the new events")
 
 func (q *rereadQueue) addRead(g *Gateway, r *readOperation) {

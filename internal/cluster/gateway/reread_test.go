@@ -62,3 +62,30 @@ func TestRereadsOfAContendedItemRunInTurnAtFreshHeads(t *testing.T) {
 	require.Len(t, reads[len(reads)-1].result.Events, historyLength)
 	require.Empty(t, h.gateway.runningReads.rereads)
 }
+
+func TestReadThatNeedsALostPartitionTakesNoTurn(t *testing.T) {
+	h := newHarness(t)
+	refused := newConditionalRequest("x", initialHead)
+	h.submitAppend(refused)
+	h.acknowledgePrepares("a", "b", "c")
+	h.decideBatch(h.takeCommitBatch(), protocol.Verdict{Code: protocol.VerdictGuardFailed, Position: initialHead + 1})
+	next := *h.clusterMap
+	next.Version, next.Hasher.PartitionCount = 2, 2
+	next.Partitions = []protocol.Partition{{Replicas: []protocol.NodeID{"lost"}}, {Replicas: []protocol.NodeID{"lost"}}}
+	getPartition := func(tag string) protocol.PartitionID { return next.Hasher.GetPartition(next.Hasher.HashTag(tag)) }
+	next.Partitions[getPartition("x")] = h.clusterMap.Partitions[0]
+	h.deliverMessage("a", &protocol.View{Map: &next, Leader: "a"})
+	lostTag := "y"
+	for getPartition(lostTag) == getPartition("x") {
+		lostTag += "y"
+	}
+	reread := dcb.ReadRequest{Query: refused.Condition.FailIfEventsMatch}
+	queue := &rereadQueue{item: sumNames(newReadOperation(next.Hasher, backend.ReadCall{Request: &reread}).items[0].Item), turnLength: 1}
+	h.gateway.runningReads.rereads = rereadQueues{queue}
+
+	blocked := h.submitRead(dcb.ReadRequest{Query: dcb.Query{Items: []dcb.QueryItem{reread.Query.Items[0], {Tags: []string{lostTag}}}}})
+	read := h.submitRead(reread)
+	require.False(t, blocked.done || read.done)
+	require.Empty(t, queue.waiting)
+	require.Len(t, queue.running.items, 1)
+}
