@@ -26,5 +26,25 @@ The same fix removes most cuts from `TestNoCommandStarvesBehindFrequentCuts`; `T
 
 **Cost.** In those 2 s, a command within its limits takes a further run and round trip.
 
-**Open.** A worker folds its events before the executor sees them, so it sends no probes. `TestWorkerCommandThatWillExceedALimitCutsNoChain` is expected to fail.
-A fix needs the known totals in the worker protocol, and was not tried. Commands in flight that exceed a limit only together also cut their chain, once per item.
+## Workers
+
+**Cause.** A worker folds its events before the executor sees them, so it sent no probes.
+
+**Fix.** The executor turns such a run into a probe afterwards, and repeats the later runs of its slots under the same locks. The next batch has 16 runs more than preceded the probe, and then doubles.
+A first version repeated whole batches without their locks, and was slower than no probes.
+
+Bursts of 1,000 commands per TypeScript handle, on a busy host; two runs before and three after:
+
+| Time until the last answer | Before | After |
+|---|---|---|
+| One handle, one command in 12 over its limit | 1.4 to 1.5 s | 0.5 to 0.6 s |
+| Three handles, the same | 5.4 to 7.2 s | 1.5 to 2.7 s |
+| One handle, all commands over their limit | 14 to 16 s | 1.5 to 2.3 s |
+| Three handles, the same | 25 to 29 s | 2.2 to 4.5 s |
+
+**Tests.** `TestWorkerCommandThatWillExceedALimitCutsNoChain` was an expected failure. `TestWorkerRepeatsTheRunsThatHaveSeenAProbe`.
+
+**Cost.** Each probe takes a round trip to the worker, and discards the working copy of a mutable state.
+
+**Open.** A worker's limits on ever new items are not probed: with those probes, three such bursts took 6.7 to 8.5 s instead of 5.3 to 6.6 s, though on a busier host.
+`TestUnknownLimitsOfAWorkerAreProbedAfterRepeatedCuts` is expected to fail. Commands in flight that exceed a limit only together also cut their chain, once per item.

@@ -13,6 +13,9 @@ import (
 // maxKnownTotalCount bounds knownTotals, which starts again when it is full.
 const maxKnownTotalCount = 4096
 
+// A worker's batch may have at least minRemoteRunCount runs, however frequent the probes are.
+const minRemoteRunCount = 16
+
 // knownTotals has the committed totals that refusals have reported, by hashLimit.
 type knownTotals map[uint64]dcb.Total
 
@@ -51,6 +54,24 @@ func (totals knownTotals) buildProbeLimits(run *Run) []dcb.Limit {
 		}
 	}
 	return nil
+}
+
+// convertToProbe replaces the events of a worker's run that will probably exceed a limit. The worker has folded them, so the later runs of its slots are repeated.
+func (r *runner) convertToProbe(run *Run) {
+	if limits := r.batch.totals.buildProbeLimits(run); limits != nil {
+		r.discardRun(run)
+		r.hasLateProbe = true
+		run.probe, run.Events = &dcb.AppendRequest{Events: run.Events, Limits: limits}, nil
+	}
+}
+
+// limitRemoteRunCount keeps the repeated runs linear in the backlog. leadingRunCount runs of the evaluated batch precede its first late probe.
+func (e *Executor) limitRemoteRunCount(leadingRunCount int) {
+	s := &e.scheduler
+	if e.runner.hasLateProbe {
+		s.maxRunCount = minRemoteRunCount
+	}
+	s.maxRunCount = min(s.maxRunCount+leadingRunCount, e.config.MaxRunCount)
 }
 
 // recordRefusal takes the failure of m for an exceeded limit.

@@ -44,28 +44,34 @@ func TestCommandThatWillExceedALimitCutsNoChain(t *testing.T) {
 	require.Equal(t, Committed, committed.Answer.Verdict)
 }
 
-func TestUnknownLimitsAreProbedAfterRepeatedCuts(t *testing.T) {
-	h := newHarness(t)
-	h.loadShow()
-	h.rules = limitedRules{h}
-	submitSale := func(limitedTag string) {
-		command := h.newSale(unlimited, "show")
-		command.Value = sale{[]string{limitedTag, "show"}, unlimited}
-		h.Submit(command)
-		h.flushAll()
-	}
+func (h *harness) submitLimitedSale(limitedTag string) {
+	command := h.newSale(unlimited, "show")
+	command.Value = sale{[]string{limitedTag, "show"}, unlimited}
+	h.Submit(command)
+}
+
+// cutTwiceByUnknownLimits returns the third member of a command whose predecessors have exceeded their limits.
+func (h *harness) cutTwiceByUnknownLimits() *Append {
 	for _, tag := range []string{"a", "b", "c"} {
-		submitSale(tag)
+		h.submitLimitedSale(tag)
+		h.flushAll()
 	}
 	for range 2 {
 		members := takeRequests[*Append](h)
-		require.False(t, members[0].isProbe)
+		require.False(h.t, members[0].isProbe)
 		h.failAppend(members[0], dcb.CodeLimitExceeded)
 		for _, m := range members[1:] {
 			h.failAppend(m, dcb.CodeDependencyFailed)
 		}
 	}
-	probe := takeRequest[*Append](h)
+	return takeRequest[*Append](h)
+}
+
+func TestUnknownLimitsAreProbedAfterRepeatedCuts(t *testing.T) {
+	h := newHarness(t)
+	h.loadShow()
+	h.rules = limitedRules{h}
+	probe := h.cutTwiceByUnknownLimits()
 	require.True(t, probe.isProbe)
 	probe.Err = &dcb.Error{Code: dcb.CodeLimitExceeded, LimitIndex: 1}
 	h.completeRequest(probe)
@@ -74,12 +80,13 @@ func TestUnknownLimitsAreProbedAfterRepeatedCuts(t *testing.T) {
 	h.commitAppend(m, 11)
 
 	h.time += limitScreeningDuration
-	submitSale("d")
+	h.submitLimitedSale("d")
+	h.flushAll()
 	require.False(t, takeRequest[*Append](h).isProbe)
 }
 
-// See journal/bug-decide-exceeded-limits-cut-chains.md.
-func TestWorkerCommandThatWillExceedALimitCutsNoChain(t *testing.T) {
+// newWorkerHarness returns an executor with a remote host, which has seen the limit of "show" exceeded.
+func newWorkerHarness(t *testing.T) *harness {
 	h := newHarness(t)
 	h.loadShow()
 	h.rules, h.config.HasRemoteHost = limitedRules{h}, true
@@ -87,16 +94,51 @@ func TestWorkerCommandThatWillExceedALimitCutsNoChain(t *testing.T) {
 	refused := takeRequest[*Append](h)
 	refused.Err = &dcb.Error{Code: dcb.CodeLimitExceeded, Total: dcb.Total{Count: 6, Quantity: 6}}
 	h.completeRequest(refused)
+	return h
+}
+
+// flushWithWorker is flushAll for a host that receives only the slots and runs.
+func (h *harness) flushWithWorker() (runCount int) {
+	for {
+		output := h.Flush(h.time)
+		if h.requests = append(h.requests, output.Requests...); output.Batch == nil {
+			return runCount
+		}
+		(&Batch{Slots: output.Batch.Slots, Runs: output.Batch.Runs}).Evaluate(h.rules)
+		runCount += len(output.Batch.Runs)
+	}
+}
+
+func TestWorkerCommandThatWillExceedALimitCutsNoChain(t *testing.T) {
+	h := newWorkerHarness(t)
 	for range 2 {
 		h.Submit(h.newSale(unlimited, "show"))
-		// A worker receives only the slots and runs.
-		batch := h.Flush(h.time).Batch
-		(&Batch{Slots: batch.Slots, Runs: batch.Runs}).Evaluate(h.rules)
-		h.flushAll()
+		h.flushWithWorker()
 	}
+	require.Empty(t, getCondition(takeRequests[*Append](h)[1]).Chain.DependsOn)
+}
+
+func TestWorkerRepeatsTheRunsThatHaveSeenAProbe(t *testing.T) {
+	const pairCount = 200
+	h := newWorkerHarness(t)
+	for range pairCount {
+		h.Submit(h.newSale(unlimited, "show"))
+		h.submitLimitedSale("other")
+	}
+	require.Less(t, h.flushWithWorker(), 2*pairCount*minRemoteRunCount)
+	members := takeRequests[*Append](h)
+	require.Len(t, members, 2*pairCount)
+	for index, m := range members {
+		require.Equal(t, index%2 == 0, m.isProbe)
+		require.Equal(t, 1+index/2, m.result, "the state counts no event of a probe")
+	}
+}
+
+// See journal/bug-decide-exceeded-limits-cut-chains.md.
+func TestUnknownLimitsOfAWorkerAreProbedAfterRepeatedCuts(t *testing.T) {
 	var checkError error
-	if len(getCondition(takeRequests[*Append](h)[1]).Chain.DependsOn) > 0 {
-		checkError = errors.New("a member depends on one that will exceed a limit")
+	if !newWorkerHarness(t).cutTwiceByUnknownLimits().isProbe {
+		checkError = errors.New("the member is no probe, and can cut the chain again")
 	}
-	knownbug.Expect(t, "a member depends on", checkError)
+	knownbug.Expect(t, "the member is no probe", checkError)
 }

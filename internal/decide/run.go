@@ -20,6 +20,8 @@ type runner struct {
 	skipped []*decision
 	// inputs is the memory of each Run.Inputs.
 	inputs []Input
+	// hasLateProbe is set once convertToProbe has discarded a run of the batch.
+	hasLateProbe bool
 }
 
 // slotSource says that a slot has the state of the version of entry with versionID. A run counts
@@ -45,6 +47,7 @@ func (r *runner) addSlot(source slotSource, slot Slot) {
 }
 
 func (r *runner) reset() {
+	r.hasLateProbe = false
 	r.batch = Batch{Slots: truncate(r.batch.Slots), Runs: truncate(r.batch.Runs), totals: r.batch.totals}
 	r.folds, r.slots, r.decisions, r.inputs = truncate(r.folds), truncate(r.slots), truncate(r.decisions), truncate(r.inputs)
 }
@@ -81,15 +84,21 @@ func (e *Executor) addRun(d *decision) {
 	r.decisions = append(r.decisions, d)
 	r.batch.Runs = append(r.batch.Runs, Run{
 		Command: d.command.Value, Witness: d.command.Witness, Inputs: r.inputs[start:len(r.inputs):len(r.inputs)],
-		screensLimits: e.now < e.screening.limitsUntil && !d.hasPassedProbe && !d.isDetached(),
+		screensLimits: e.now < e.screening.limitsUntil && !d.hasPassedProbe && !d.isDetached() && !e.config.HasRemoteHost,
 	})
 }
 
 func (e *Executor) completeBatch() {
 	e.items.filter.versions.storePending()
 	r := &e.runner
+	leadingRunCount := 0
 	for i, d := range r.decisions {
-		e.completeRun(d, &r.batch.Runs[i])
+		if e.completeRun(d, &r.batch.Runs[i]); !r.hasLateProbe {
+			leadingRunCount++
+		}
+	}
+	if e.config.HasRemoteHost {
+		e.limitRemoteRunCount(leadingRunCount)
 	}
 	e.scheduler.resumeSkippedDecisions(r.skipped)
 	r.skipped = truncate(r.skipped)
@@ -120,14 +129,20 @@ func (e *Executor) completeRun(d *decision, run *Run) {
 		e.restartSkippedRun(d, run)
 	case !e.isRunCurrent(d, run):
 		e.recordProbe("decide.run_outdated")
-		e.runner.discardRun(run)
-		e.restartDecision(d)
+		if e.runner.discardRun(run); e.runner.hasLateProbe {
+			e.restartSkippedRun(d, run)
+		} else {
+			e.restartDecision(d)
+		}
 	case d.original != nil && run.IsMismatch:
 		// The router returns a command with a wrapped error to its origin.
 		e.failDecision(d, fmt.Errorf("replaying the command: %w", run.Err))
 	case d.original != nil:
 		e.verifyReplay(d, run)
 	default:
+		if e.config.HasRemoteHost {
+			e.runner.convertToProbe(run)
+		}
 		e.startAppend(d, run)
 	}
 }
