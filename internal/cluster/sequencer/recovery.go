@@ -175,7 +175,7 @@ func countRequiredReports(otherCount int) int { return min(otherCount, otherCoun
 func (s *Sequencer) listAwaitedVoters() (awaited []protocol.NodeID, hasQuorum bool) {
 	isNewCluster := !s.isLogIntact() && s.recovery.getFloor().Compare(bootstrapEntry) <= 0 && !s.isClusterFormed()
 	hasQuorum = true
-	for _, others := range s.listVoterSets() {
+	for index, others := range s.listVoterSets() {
 		if s.isFirstStart && len(s.recovery.selectReported(others)) == len(others) {
 			continue
 		}
@@ -185,6 +185,10 @@ func (s *Sequencer) listAwaitedVoters() (awaited []protocol.NodeID, hasQuorum bo
 		requiredCount := countRequiredReports(len(others))
 		if isNewCluster {
 			requiredCount = len(others)
+		} else if index == 0 && slices.Contains(s.roster.Voters, protocol.Voter{Node: s.env.Address().Node, MemberID: s.memberID}) {
+			// The latest commits may be on a majority of the previous roster only, which had one voter more or fewer.
+			// A learner was part of no majority.
+			requiredCount = min(len(others), countRequiredReports(len(others)+1))
 		}
 		if len(others)-len(missing) < requiredCount {
 			awaited, hasQuorum = mergeVoterSets([][]protocol.NodeID{awaited, missing}), false

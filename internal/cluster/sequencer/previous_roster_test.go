@@ -1,0 +1,78 @@
+package sequencer
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// commitBesidePromotion commits the promotion of a fourth voter and then batch, with one acknowledgment of holder.
+func (c *testCluster) commitBesidePromotion(leader, holder, drained *testNode, batch *protocol.CommitBatch) {
+	c.replaceVoter(drained)
+	isPromotionLogged := func() bool { return len(leader.listOtherVotersOf(new(leader.findPendingRoster()))) == 3 }
+	c.isDeliverable = func(*testNode, *testNode, protocol.Message) bool { return !isPromotionLogged() }
+	c.waitUntil("the leader has logged the promotion", isPromotionLogged)
+	batchIndex := leader.log.GetLastEntryID().Index + 1
+	batch.MapVersion = leader.state.clusterMap.Version
+	leader.Step(clientAddress, batch)
+	c.isDeliverable = func(from, to *testNode, _ protocol.Message) bool {
+		return to == holder || from == holder && to == leader && holder.log.GetLastEntryID().Index != batchIndex-1
+	}
+}
+
+// commitBeforeRemoval commits batch and then the removal of drained, on three of five voters.
+func (c *testCluster) commitBeforeRemoval(leader, holder, drained *testNode, batch *protocol.CommitBatch) {
+	c.isDeliverable = func(_, to *testNode, message protocol.Message) bool {
+		return to == holder || to == drained || !hasRaftType(message, raftpb.MsgApp)
+	}
+	leader.Step(clientAddress, batch)
+	c.drainVoter(drained)
+}
+
+func TestCommitOnAMajorityOfThePreviousVotersSurvivesALostDisk(t *testing.T) {
+	for voterCount, commitBatch := range map[int]func(*testCluster, *testNode, *testNode, *testNode, *protocol.CommitBatch){
+		3: (*testCluster).commitBesidePromotion, 5: (*testCluster).commitBeforeRemoval,
+	} {
+		for _, isDiskEmpty := range []bool{true, false} {
+			t.Run(fmt.Sprintf("voterCount=%d,isDiskEmpty=%t", voterCount, isDiskEmpty), func(t *testing.T) {
+				c := startCluster(t, voterCount, Config{})
+				c.commitEvents(1)
+				batch := buildBatch(c.grantLease(), 1, 1)
+				leader, followers := c.waitForLeader()
+				holder, disk := followers[1], followers[1].copyDisk()
+				if isDiskEmpty {
+					disk = vfs.NewCrashableMem()
+				}
+				commitBatch(c, leader, holder, followers[0], batch)
+				c.waitUntil("there are four voters", func() bool { return leader.state.countVoters() == 4 })
+				c.runFor(10 * roundDuration)
+				replies := takeReplies[*protocol.VerdictBatch](c)
+				require.Len(t, replies, 1)
+				require.Equal(t, protocol.ListVerdicts(protocol.Verdict{Position: 2}), replies[0].Verdicts)
+
+				clusterMap := leader.state.clusterMap
+				c.isDeliverable = nil
+				leader.cutPower()
+				if findMemberID(clusterMap.Voters, followers[0].id) == 0 {
+					followers[0].cutPower()
+				}
+				c.startNode(holder, disk)
+				for _, node := range c.listRunningNodes() {
+					node.Step(clientAddress, &protocol.View{Map: clusterMap})
+				}
+				c.runFor(5 * time.Second)
+				if !slices.ContainsFunc(c.listRunningNodes(), func(node *testNode) bool { return node.leader != nil }) {
+					c.startNode(leader, leader.fs)
+				}
+				require.NoError(t, c.checkHead(2))
+			})
+		}
+	}
+}
