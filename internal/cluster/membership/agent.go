@@ -33,6 +33,8 @@ type Config struct {
 	ClusterID uint64
 	// KnownVoters are the voters of that cluster when the node last had a map.
 	KnownVoters []protocol.NodeID
+	// KnownVersion has the RecoveryCount and Version of that map, or zeros if they are unknown.
+	KnownVersion protocol.Roster
 	// Initializers are those of the latest successful StoreInitializers. That makes its argument durable, and
 	// then calls done as a step of the agent. If it is nil, a restart forgets them.
 	Initializers      []protocol.NodeID
@@ -124,7 +126,7 @@ func (a *Agent) Step(from protocol.Address, message protocol.Message) {
 		a.handleBootstrapReply(from.Node, reply)
 	}
 	if request, ok := message.(*protocol.RecoveryRequest); ok && a.config.Info.Roles&protocol.RoleSequencer == 0 {
-		a.sendRoster(from, request.Nonce)
+		a.sendRoster(from, request)
 	}
 	if a.awaitingSequencer || a.removed {
 		return
@@ -154,13 +156,12 @@ func (a *Agent) Step(from protocol.Address, message protocol.Message) {
 	}
 }
 
-// sendRoster answers the only voter, which asks its seeds whether the cluster has others.
-func (a *Agent) sendRoster(to protocol.Address, nonce uint64) {
-	reply := &protocol.RecoveryReply{Nonce: nonce}
+// sendRoster answers a voter that asks whether the cluster has other voters than its disk names.
+func (a *Agent) sendRoster(to protocol.Address, request *protocol.RecoveryRequest) {
+	reply := &protocol.RecoveryReply{Nonce: request.Nonce, Roster: protocol.Roster{ClusterID: a.config.ClusterID}}
 	if a.clusterMap != nil {
 		reply.Roster = a.clusterMap.GetRoster()
-	} else {
-		reply.Roster.ClusterID = a.config.ClusterID
+	} else if version := &a.config.KnownVersion; version.Version == 0 || version.IsNewerThan(&request.KnownVersion) {
 		for _, id := range a.config.KnownVoters {
 			reply.Roster.Voters = append(reply.Roster.Voters, protocol.Voter{Node: id})
 		}

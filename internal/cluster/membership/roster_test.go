@@ -29,3 +29,15 @@ func TestAgentWithoutAMapReportsTheVotersThatItsNodeRemembers(t *testing.T) {
 	agent.Step(getSequencerAddress("voter"), &protocol.RecoveryRequest{Nonce: 7})
 	require.Equal(t, &protocol.RecoveryReply{Nonce: 7, Roster: protocol.Roster{ClusterID: 5, Voters: []protocol.Voter{{Node: "voter"}}}}, env.Sent[0].Message)
 }
+
+func TestAgentOmitsTheVotersOfAnIdentityThatIsNoNewerThanTheRequest(t *testing.T) {
+	for requestVersion, expectedCount := range map[uint64]int{0: 1, 8: 1, 9: 0, 10: 0} {
+		env := machinetest.NewEnvironment(getAgentAddress("gateway"), 1)
+		agent := New(env, Config{
+			Info: protocol.NodeInfo{ID: "gateway", Roles: protocol.RoleGateway}, ClusterID: 5,
+			KnownVoters: []protocol.NodeID{"drained"}, KnownVersion: protocol.Roster{Version: 9},
+		})
+		agent.Step(getSequencerAddress("voter"), &protocol.RecoveryRequest{Nonce: 7, KnownVersion: protocol.Roster{Version: requestVersion}})
+		require.Len(t, machinetest.TakeMessages[*protocol.RecoveryReply](env)[0].Message.Roster.Voters, expectedCount)
+	}
+}

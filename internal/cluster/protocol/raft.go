@@ -48,6 +48,8 @@ type RecoveryRequest struct {
 	IsReplaced bool
 	// AcceptsUnstoredEpoch permits a reply before the receiver has stored the sender's epoch and process.
 	AcceptsUnstoredEpoch bool
+	// KnownVersion, unless zero, has the RecoveryCount and Version of the sender's roster. An agent omits the voters of an identity that is no newer.
+	KnownVersion Roster
 }
 
 // RecoveryReply answers a RecoveryRequest. On a node without a sequencer, the membership agent answers with Nonce and Roster.
@@ -90,6 +92,8 @@ type KnownNodes struct {
 	Members []NodeID
 	// UnloggedVoters may be voters according to the sender's identity, but are not according to its log.
 	UnloggedVoters []NodeID
+	// OtherMembers lack the sequencer role, but may know later voters.
+	OtherMembers []NodeID
 }
 
 // SnapshotRequest asks the leader for the data of its snapshot at Index, from Offset.
@@ -130,6 +134,7 @@ func (m *RecoveryRequest) Code(c *Codec) {
 	m.Epochs.Code(c)
 	c.Bool(&m.IsReplaced)
 	c.Bool(&m.AcceptsUnstoredEpoch)
+	m.KnownVersion.Code(c)
 }
 
 // Code implements Codable.
@@ -147,6 +152,7 @@ func (m *RecoveryReply) Code(c *Codec) {
 	CodeSlice(c, &m.KnownNodes.Seeds, (*NodeID).Code)
 	CodeSlice(c, &m.KnownNodes.Members, (*NodeID).Code)
 	CodeSlice(c, &m.KnownNodes.UnloggedVoters, (*NodeID).Code)
+	CodeSlice(c, &m.KnownNodes.OtherMembers, (*NodeID).Code)
 	CodeOptional(c, &m.InitialMap, (*ClusterMap).Code)
 	m.PendingRecoveries.Code(c)
 	m.Epochs.Code(c)

@@ -174,10 +174,13 @@ func TestFormerVotersThatNeverLearnedOfTheirRemovalElectNoLeader(t *testing.T) {
 	})
 }
 
-// No disk and no seed of the three nodes names another node. Nothing distinguishes
-// this start from that of a cluster of three in which one has lost its disk.
+// No disk and no seed of the three nodes names a successor, and the only other member that they may name is down.
+// Nothing distinguishes this start from that of three current voters of which one has lost its disk.
 func TestFormerVotersThatKnowNoSuccessorElectNoLeader(t *testing.T) {
-	knownbug.Expect(t, "the old roster has elected a leader", restartFormerVoters(t, func(*testNode, *protocol.ClusterMap) {}))
+	clusterWithGateway, _ := startClusterWithGateway(t)
+	for _, c := range []*testCluster{startCluster(t, 3, Config{}), clusterWithGateway} {
+		knownbug.Expect(t, "the old roster has elected a leader", c.restartReplacedVoters(c.replaceVoter, func(*testNode, *protocol.ClusterMap) {}))
+	}
 }
 
 func TestAbsentNodeOfTheIdentityIsAwaitedOnlyWithoutALeader(t *testing.T) {

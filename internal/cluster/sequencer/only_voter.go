@@ -28,13 +28,18 @@ const contactTimeouts = 2
 type rosterSurvey struct {
 	// hasAnswered has a key for each node that has answered, has sent a leader's message, or is a voter according to an answer.
 	hasAnswered map[protocol.NodeID]bool
+	// isUnreachable marks the nodes for which dialOtherMembers has failed.
+	isUnreachable map[protocol.NodeID]bool
 	// seedNodes holds the latest result of Config.IdentifySeed, and pendingSeeds the unfinished calls.
 	seedNodes    map[protocol.NodeID][]protocol.NodeID
 	pendingSeeds map[protocol.NodeID]bool
 }
 
 func newRosterSurvey() rosterSurvey {
-	return rosterSurvey{hasAnswered: map[protocol.NodeID]bool{}, seedNodes: map[protocol.NodeID][]protocol.NodeID{}, pendingSeeds: map[protocol.NodeID]bool{}}
+	return rosterSurvey{
+		hasAnswered: map[protocol.NodeID]bool{}, isUnreachable: map[protocol.NodeID]bool{},
+		seedNodes: map[protocol.NodeID][]protocol.NodeID{}, pendingSeeds: map[protocol.NodeID]bool{},
+	}
 }
 
 func (s *Sequencer) isOnlyVoterOfRoster() bool {
@@ -115,7 +120,7 @@ func (s *Sequencer) listUnsurveyedNodes() []protocol.NodeID {
 }
 
 func (s *Sequencer) isSurveyComplete() bool {
-	return len(s.listUnsurveyedNodes()) == 0 &&
+	return len(s.listUnsurveyedNodes()) == 0 && len(s.listUnsurveyedOtherMembers()) == 0 &&
 		(!s.needsSurvey() || !s.isBehindRoster() && s.env.Now()-s.recovery.round.startTime >= contactTimeouts*s.config.ElectionTimeout)
 }
 
@@ -128,8 +133,13 @@ func (s *Sequencer) mayBeAlias(seed protocol.NodeID) bool {
 // The requests omit the voters, so that no node adopts a roster that may be old.
 func (s *Sequencer) sendSurveyRequests() {
 	request := &protocol.RecoveryRequest{Nonce: s.recovery.round.nonce, Roster: protocol.Roster{ClusterID: s.roster.ClusterID}}
+	if !s.needsSurvey() {
+		request.KnownVersion = protocol.Roster{RecoveryCount: s.roster.RecoveryCount, Version: s.roster.Version}
+	}
 	_, seeds := s.listSurveyTargets()
-	for _, node := range s.listUnsurveyedNodes() {
+	otherMembers := s.listUnsurveyedOtherMembers()
+	s.dialOtherMembers(otherMembers)
+	for _, node := range slices.Concat(s.listUnsurveyedNodes(), otherMembers) {
 		if !slices.Contains(seeds, node) || !s.mayBeAlias(node) {
 			s.env.Send(getSequencerAddress(node), request)
 			s.env.Send(protocol.Address{Node: node, Actor: protocol.ActorMembership}, request)

@@ -187,6 +187,9 @@ func (s *Sequencer) listProblems() []dcb.Problem {
 	case len(s.listUnsurveyedNodes()) > 0:
 		addProblem(fmt.Sprintf("its sequencer log may predate a change of the voters, so it may not vote until %v have answered or the others have a leader", s.listUnsurveyedNodes()),
 			"start or reconnect those nodes; an empty node at the address of a lost one counts. If one is not a member, remove it from join and restart each voter that names it")
+	case len(s.listUnsurveyedOtherMembers()) > 0:
+		addProblem(fmt.Sprintf("its sequencer log may predate a change of the voters, so it may not vote until %v have answered or are unreachable", s.listUnsurveyedOtherMembers()),
+			"wait 10 s, then restart or stop those nodes")
 	case phase != PhaseDormant && s.isRecoveringLog():
 		addProblem(fmt.Sprintf("its sequencer is catching up from log index %d", s.log.GetLastEntryID().Index), "keep the other voters running")
 	case phase == PhaseFollowing && s.member.leaderID == 0:

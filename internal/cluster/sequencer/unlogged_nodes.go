@@ -12,7 +12,7 @@ import (
 //
 //   - Always, those that an identity newer than the log names as voters.
 //   - If too few of the logs are intact, the seeds and the members with the sequencer role. An empty node may be a former voter,
-//     whose disk does not count in the fault model, so another log may be an old copy.
+//     whose disk does not count in the fault model, so another log may be an old copy. For the remaining members, see other_members.go.
 //
 // It reports to the others meanwhile.
 
@@ -30,6 +30,7 @@ func (s *Sequencer) findUnloggedNodes() []protocol.NodeID {
 // buildKnownNodes returns what this node's disk and settings name.
 func (s *Sequencer) buildKnownNodes() protocol.KnownNodes {
 	known := protocol.KnownNodes{Seeds: s.config.Seeds, Members: slices.DeleteFunc(s.listKnownNodes(), s.lacksSequencerRole)}
+	known.OtherMembers = slices.DeleteFunc(s.listKnownNodes(), func(node protocol.NodeID) bool { return !s.lacksSequencerRole(node) })
 	// After a failed write, as on a full disk, the identity is older than the log and may name drained nodes.
 	if version := &s.config.KnownVersion; version.Version == 0 || version.IsNewerThan(&s.roster) {
 		known.UnloggedVoters = s.unloggedNodes
@@ -39,11 +40,10 @@ func (s *Sequencer) buildKnownNodes() protocol.KnownNodes {
 
 // listPossibleSuccessors returns the nodes and seeds that a member of a roster with several voters surveys.
 func (s *Sequencer) listPossibleSuccessors() (nodes, seeds []protocol.NodeID) {
-	if s.member != nil || !s.isInRoster() || s.hasMajorityReportedLeader() {
+	if !s.mayHaveSuccessors() {
 		return nil, nil
 	}
-	hasHadLeader := s.isClusterFormed() || s.recovery.getFloor().Compare(bootstrapEntry) > 0
-	lacksIntactQuorum := hasHadLeader && slices.ContainsFunc(s.listVoterSets(), s.lacksIntactQuorum)
+	lacksIntactQuorum := s.needsLostLog()
 	addNodes := func(known protocol.KnownNodes) {
 		if nodes = append(nodes, known.UnloggedVoters...); lacksIntactQuorum {
 			nodes, seeds = append(nodes, known.Members...), append(seeds, known.Seeds...)
@@ -54,6 +54,16 @@ func (s *Sequencer) listPossibleSuccessors() (nodes, seeds []protocol.NodeID) {
 		addNodes(s.recovery.reports[voter].knownNodes)
 	}
 	return nodes, seeds
+}
+
+func (s *Sequencer) mayHaveSuccessors() bool {
+	return s.member == nil && s.isInRoster() && !s.hasMajorityReportedLeader()
+}
+
+// needsLostLog reports whether the cluster has had a leader, and a quorum includes an empty or damaged log.
+func (s *Sequencer) needsLostLog() bool {
+	hasHadLeader := s.isClusterFormed() || s.recovery.getFloor().Compare(bootstrapEntry) > 0
+	return hasHadLeader && slices.ContainsFunc(s.listVoterSets(), s.lacksIntactQuorum)
 }
 
 // hasMajorityReportedLeader does not rely on one report: a former voter that was paused still names its leader.

@@ -24,7 +24,7 @@ func startClusterWithLostMember(t *testing.T, voterCount int) (c *testCluster, l
 func (c *testCluster) requireVotersAwait(node protocol.NodeID) {
 	c.t.Helper()
 	c.requireNoLeaderFor(3 * time.Second)
-	for _, voter := range c.nodes {
+	for _, voter := range c.listRunningNodes() {
 		require.Contains(c.t, voter.Status().Problems[0].Description, "["+node+"]")
 	}
 }

@@ -88,11 +88,16 @@ func (n *Node) startMachines() error {
 	agent := membership.New(loop, membership.Config{
 		Info: n.info, ClusterID: n.identity.ClusterID, Seeds: n.listConfiguredSeeds(), OnView: onView, BenchmarkTime: balance.MeasureBestTime(),
 		IdentifySeed: n.newSeedIdentifier(loop), Nonce: nonce, KnownPeers: n.identity.KnownPeers, KnownVoters: n.identity.KnownVoters,
+		KnownVersion: n.getKnownVersion(),
 		Initializers: n.identity.Initializers, StoreInitializers: n.storeInitializers,
 		ChosenVoters: n.identity.ChosenVoters, StoreChosenVoters: n.storeChosenVoters,
 	})
 	n.membership = startActor(n, loop, agent)
 	return nil
+}
+
+func (n *Node) getKnownVersion() protocol.Roster {
+	return protocol.Roster{RecoveryCount: n.identity.RecoveryCount, Version: n.identity.MapVersion}
 }
 
 // newSeedIdentifier returns the IdentifySeed function of the machine on loop.
@@ -146,7 +151,7 @@ func (n *Node) startSequencer(loop *eventloop.Loop) error {
 		Seeds:          append(n.listConfiguredSeeds(), n.identity.KnownVoters...),
 		KnownVoters:    n.identity.KnownVoters,
 		KnownPeers:     n.identity.KnownPeers,
-		KnownVersion:   protocol.Roster{RecoveryCount: n.identity.RecoveryCount, Version: n.identity.MapVersion},
+		KnownVersion:   n.getKnownVersion(),
 		IdentifySeed:   n.newSeedIdentifier(loop),
 
 		GetPeerProcesses: n.transport.GetPeerProcesses,

@@ -66,6 +66,15 @@ func (p *process) identifySeed(seed protocol.NodeID, done func([]protocol.NodeID
 	done([]protocol.NodeID{seed})
 }
 
+// identifyRunningSeed implements sequencer.Config.IdentifySeed. The dial of a node without a process fails.
+func (p *process) identifyRunningSeed(seed protocol.NodeID, done func([]protocol.NodeID)) {
+	if target := p.cluster.findNode(seed); target != nil && target.process == nil {
+		done(nil)
+		return
+	}
+	p.identifySeed(seed, done)
+}
+
 // changeAddresses restarts target and another node, or all nodes, on other addresses.
 func (c *cluster) changeAddresses(target *node) {
 	moved := drawElement(c.random, []*node{target, c.drawTarget()}, c.listMembers())

@@ -82,7 +82,7 @@ func (p *process) createMachines() (err error) {
 	if roles&protocol.RoleSequencer != 0 {
 		env, config := p.addEnvironment(protocol.ActorSequencer), settings.sequencer
 		config.FS, config.Directory = p.mount, sequencerDirectory
-		config.Seeds, config.IdentifySeed = p.cluster.listSeeds(), p.identifySeed
+		config.Seeds, config.IdentifySeed = p.cluster.listSeeds(), p.identifyRunningSeed
 		if p.sequencer, err = sequencer.New(damageAuditor{env}, config); err != nil {
 			return err
 		}
