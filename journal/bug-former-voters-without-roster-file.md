@@ -42,8 +42,6 @@ At the upgrade, the same holds for successors that the log lists as dead, if the
 `other_members_test.go` covers the members without the sequencer role.
 `TestFormerVotersThatKnowNoSuccessorElectNoLeader` is the expected failure. On real processes, the tester's case 3 sold the seat twice before the last change, and passes with it, as does case 1.
 
-**Cost.** An absent node that is no voter can keep the cluster from resuming: at the upgrade, and after a majority of the voters was down while one lost its log. Status names it.
-An empty node at its address ends the wait, as does `recover-sequencer`; both were run on real processes.
-2 of 800 simulation seeds reached that wait and timed out, so the simulation now starts that empty node.
+**Cost.** An absent node that is no voter [can block a restart](bug-absent-node-blocks-restart.md), which breaks four promises of availability.
 A member without the sequencer role whose machine drops packets delays such a restart by 8 s. One that accepts connections and never answers blocks it until it is stopped.
 A report grows by the IDs of the members, in wire version 10.

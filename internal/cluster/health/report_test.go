@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
@@ -17,4 +18,14 @@ func TestAdviceForALaggingNodeCoversCausesThatWaitingDoesNotEnd(t *testing.T) {
 		require.Len(t, report.Problems, 1)
 		require.Contains(t, report.Problems[0].Action, expected)
 	}
+}
+
+func TestWarningsOfEverySourceAreReportedAndLeaveTheNodeReady(t *testing.T) {
+	snapshot := &Snapshot{Warnings: []dcb.Problem{{Description: "node"}}}
+	snapshot.Sequencer.Warnings = []dcb.Problem{{Description: "sequencer"}}
+	snapshot.Replica.Warnings = []dcb.Problem{{Description: "replica"}}
+	snapshot.Membership.View = &protocol.View{Map: &protocol.ClusterMap{}, Incarnation: 1}
+	report := (&evidence{snapshot: snapshot, barrier: &protocol.Barrier{}}).buildReport("a", time.Second)
+	require.ElementsMatch(t, []protocol.HealthProblem{{Description: "node"}, {Description: "sequencer"}, {Description: "replica"}}, report.Problems)
+	require.True(t, report.IsReady)
 }

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 // startClusterWithLostMember commits 2 events. lost has the sequencer role and no vote, and is down.
@@ -128,4 +130,43 @@ func TestLeaderOfAPausedFormerVoterEndsNoSurvey(t *testing.T) {
 		c.startNode(successor, successor.fs)
 	}
 	c.requireConvergedHead(5)
+}
+
+// Each case returns a node that stays absent after the restart of all voters.
+func TestAbsentNodeWithoutAVoteDelaysNoRestart(t *testing.T) {
+	for name, prepareCluster := range map[string]func(*testing.T) (*testCluster, protocol.NodeID){
+		"drained seed and empty voter": func(t *testing.T) (*testCluster, protocol.NodeID) {
+			c := startCluster(t, 3, Config{})
+			c.commitEvents(2)
+			c.config.Seeds, c.nodes[0].fs = []protocol.NodeID{"drained"}, vfs.NewCrashableMem()
+			return c, "drained"
+		},
+		"lost member and empty voter": func(t *testing.T) (*testCluster, protocol.NodeID) {
+			c, lost := startClusterWithLostMember(t, 3)
+			c.nodes[0].fs = vfs.NewCrashableMem()
+			return c, lost.id
+		},
+		"seed of the only voter": func(t *testing.T) (*testCluster, protocol.NodeID) {
+			c := startCluster(t, 1, Config{})
+			c.commitEvents(2)
+			c.config.Seeds = []protocol.NodeID{"storage"}
+			return c, "storage"
+		},
+		"lost member at the upgrade": func(t *testing.T) (*testCluster, protocol.NodeID) {
+			c, lost := startClusterWithLostMember(t, 3)
+			c.config.KnownPeers = []protocol.NodeID{lost.id}
+			return c, lost.id
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, absent := prepareCluster(t)
+			c.restartAfterPowerLoss()
+			c.runFor(5 * time.Second)
+			var checkError error
+			if !slices.ContainsFunc(c.nodes, func(node *testNode) bool { return node.leader != nil }) {
+				checkError = fmt.Errorf("no leader: the voters await %v", c.nodes[0].Status().UnsurveyedNodes)
+			}
+			knownbug.Expect(t, fmt.Sprintf("the voters await [%s]", absent), checkError)
+		})
+	}
 }

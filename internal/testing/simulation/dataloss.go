@@ -147,7 +147,7 @@ func (c *cluster) reviveAwaitedVoters(stopped *node) {
 // replaceAwaitedNodes follows the advice of status. Voters that have no leader after a loss of data await
 // every possible successor, so the operator starts an empty node at the address of a retired one.
 func (c *cluster) replaceAwaitedNodes() {
-	if !slices.ContainsFunc(c.listMembers(), func(n *node) bool { return n.isRecovering || n.hasFlippedBits }) {
+	if c.findLeader() != nil || !slices.ContainsFunc(c.listMembers(), func(n *node) bool { return n.isRecovering || n.hasFlippedBits }) {
 		return
 	}
 	for _, p := range c.listProcesses() {
