@@ -30,7 +30,20 @@ Data formats 1 and 2 stored no point, so such a node was never checked. It now n
 **Open.** If a leader of an earlier release has already assigned the lost positions again, with an earlier clock, neither side has a nonce.
 `TestLostHistoryIsContradictedIfAnEarlierReleaseReusedItsPositions` is the expected failure. Once the feed is trimmed, the voters keep nothing of those commits. The disks, settings and messages
 of the voters and the node then equal those of an ordinary upgrade, in which the node's events are the committed ones, so no check between them can refuse it.
-Only the records of the other replicas differ. Comparing with those was not built: every replica would wait for a peer at every upgrade, and of two that disagree, neither has a nonce to prove it right.
+Only the records of the other replicas differ.
+
+**Attempt, undone.** A restarted replica without a nonce served no lookup, fetch or copy until a peer returned the same digest of the positions and timestamps of its records.
+That took about 75 lines and one message. It ran in the replica package's test cluster, not on real processes:
+
+| Case | Without it | With it |
+|---|---|---|
+| One replica applied a lost commit | It becomes ready | It does not |
+| Two replicas applied it | They become ready | The same: they confirm each other |
+| No loss, and all three return | They serve | They serve |
+| No loss. One is absent, and one lags behind the trimmed feed | The other two serve | The current one is not ready after 60 s |
+
+So it is not exact, and it stops a good node. In the last case the lagging replica cannot confirm records that only the unconfirmed one can supply.
+Comparing only their common prefix would end that wait, but would accept a lost commit beyond the prefix. Requiring both peers would detect the second case, but then any absent replica blocks the upgrade.
 
 **Test.** `TestFeedRefusesLostHistoryWhateverItsTimestamps` and `TestLostHistoryIsContradictedWhateverFollowedIt` in the sequencer, with `TestFrameListsEverySpanSinceTheReachedPoint`;
 `TestRestartedNodeNamesTheLeaderOfItsLatestCommit` and `TestRestartedNodeNamesTheLeaderOfItsAppliedPosition` in the replica. For polls without a nonce, `TestLostHistoryIsContradictedWithoutTheNonceOfItsLeader`
