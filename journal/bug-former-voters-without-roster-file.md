@@ -32,7 +32,9 @@ Six fault tests of the sequencer then timed out. Such a member was therefore awa
 a slow gateway, and one that starts between the voters. Instead, once nothing else is awaited, a voter awaits each such member until it answers or a dial to it fails (`sequencer/other_members.go`).
 The member omits the voters of an identity that is no newer than the voter's roster, since those may have been drained.
 
-**Open.** No node that answers names a successor: each member that knows one is absent from the old logs and the seeds, or lacks the sequencer role there and is down, cut off, or paused beyond the dial timeout of 8 s. Compare a cluster that stopped when the old copy was taken, never changed its voters, has lost the same disk, and cannot reach the same members.
+**Open.** No node that answers names a successor: each member that knows one is absent from the old logs and the seeds, or lacks the sequencer role there and is down, cut off, or paused beyond the handshake timeout of 3 s.
+On real processes, a gateway that was paused for 5 s still let the seat be sold twice.
+Compare a cluster that stopped when the old copy was taken, never changed its voters, has lost the same disk, and cannot reach the same members.
 Its three voters have the same logs, identities and settings. They get the same messages too, since every node that differs is silent. That cluster must resume with all its
 voters present, so every protocol elects a leader in both. If those nodes joined later, no voter even has an address to wait for. If they were members without the sequencer role, waiting is the attempt above.
 At the upgrade, the same holds for successors that the log lists as dead, if the second former voter has an old copy instead of an empty disk: the other cluster has a lost node that nobody drained.
