@@ -1,12 +1,13 @@
+import { waitForRetry } from "./backoff.js";
 import type { Batcher } from "./batcher.js";
-import { convertError, TagstoreError } from "./error.js";
+import { convertError, hasCode, isTransient, TagstoreError } from "./error.js";
 import { parseLines } from "./lines.js";
 import type { Rules, Task } from "./rules.js";
-import type { Transport } from "./transport.js";
+import type { Call, Transport } from "./transport.js";
 
 type Message = { workerId: string; fenceToken: string } | (Task & { taskId: number }) | { error: object };
 
-/** One registration of a worker at one gateway; see docs/workers.md. Any failure ends it. */
+/** One registration of a worker at one gateway; see docs/workers.md. It ends with its stream, or if a reply is refused. */
 export class Session {
   /** Settles with the first heartbeat, or with the failure before it. */
   readonly opened: Promise<void>;
@@ -48,6 +49,24 @@ export class Session {
     this.#connection.abort();
   }
 
+  /**
+   * Resends `reply` while the session lasts, which the gateway's task timeout bounds. Ending the
+   * session instead would count as a lost owner for every command that other workers have sent here.
+   */
+  async #sendReply(reply: Call): Promise<void> {
+    for (let failureCount = 0; !this.failure; failureCount++) {
+      try {
+        await this.transport.fetchJSON(this.endpointIndex, reply);
+        return;
+      } catch (error) {
+        // An earlier send has arrived. If the reply is invalid instead, the gateway ends the session.
+        if (failureCount > 0 && hasCode(error, "invalid_argument")) return;
+        if (!isTransient(error)) throw error;
+      }
+      await waitForRetry(failureCount, 0, this.#connection.signal);
+    }
+  }
+
   async #receiveMessages(body: string, onHeartbeat: () => void): Promise<void> {
     const { transport, endpointIndex } = this;
     const call = { path: "/v1/workers", body, signal: this.#connection.signal };
@@ -56,7 +75,7 @@ export class Session {
       for (const message of messages) {
         if ("taskId" in message) {
           const reply = { path: `${this.#path}/tasks/${message.taskId}`, body: this.rules.runTask(message) };
-          transport.fetchJSON(endpointIndex, reply).catch((error) => this.#abort(`replying to a task: ${error}`));
+          this.#sendReply(reply).catch((error) => this.#abort(`replying to a task: ${error}`));
         } else if ("workerId" in message) {
           this.#path = `/v1/workers/${message.workerId}`;
           transport.fenceTokens.recordToken(message.fenceToken);

@@ -233,6 +233,25 @@ test("lost requests and answers behind a load balancer cost only time", async (c
   assert.ok((await auditShow(createClient(), "show:balanced", 1e9, answers)) > 0);
 });
 
+for (const lostMessage of ["request", "response"]) {
+  test(`a worker keeps its session if the ${lostMessage} of a task reply is lost`, async (context) => {
+    const workerIds = new Set<string>();
+    let replyCount = 0;
+    const loseFirstReply: typeof fetch = async (url, init) => {
+      const workerId = /workers\/(.*)\/tasks\//.exec(String(url))?.[1];
+      if (workerId) workerIds.add(workerId);
+      if (!workerId || ++replyCount > 1) return fetch(url, init);
+      if (lostMessage === "response") await (await fetch(url, init)).text();
+      throw new Error(`the ${lostMessage} was lost`);
+    };
+    const shop = await closeAfter(context, registerShop(createClient(0, { fetch: loseFirstReply }), lostMessage));
+    for (let index = 0; index < 20; index++) {
+      assert.ok((await shop.decide(buildPurchase(`show:${lostMessage}${index}`, 10))).commit);
+    }
+    assert.equal(workerIds.size, 1);
+  });
+}
+
 /** Starts a process that prints its codeId. Its state's field is named in another module, unlike in its functions' text. */
 async function startCounterProcess(context: TestContext, decider: string, moduleName: string, field: string) {
   const getPath = (name: string) => fileURLToPath(new URL(name, import.meta.url));
