@@ -12,10 +12,3 @@ In the case above, the replicas had moved after 40 s.
 **Test.** `sequencer.TestDeadTimeoutContinuesAcrossAChangeOfLeader`.
 
 **Cost.** A pass over the nodes at each change of the map. The time is not stored, so a voter counts from its own restart or its last installed snapshot.
-
-## Drains of two lost replicas await the timeout (open)
-
-If a move replaces a partition's only running replica, its release awaits the two lost ones until they are dead, even if they are drained, and no repair starts before it.
-The partition then has no quorum until `dead-timeout` has passed. `placement.TestDrainOfTwoLostReplicasDoesNotAwaitTheDeadTimeout` is expected to fail.
-
-No fix was tried. Marking a draining node as dead as soon as it is down would also release a copy while that node merely restarts. Starting no move beside a down replica would miss the moves that start before the mark.

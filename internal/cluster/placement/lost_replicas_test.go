@@ -1,17 +1,15 @@
 package placement
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
-// See journal/bug-leader-change-restarts-dead-timeout.md.
+// See journal/bug-drained-lost-replicas-block-release.md.
 func TestDrainOfTwoLostReplicasDoesNotAwaitTheDeadTimeout(t *testing.T) {
 	f := newFixture(t, newTestMap(t, 1, 6, 6, 1))
 	f.controller = NewController(f.env, ControllerConfig{}, f.clusterMap)
@@ -24,11 +22,31 @@ func TestDrainOfTwoLostReplicasDoesNotAwaitTheDeadTimeout(t *testing.T) {
 		f.controller.Step(protocol.Address{}, &protocol.Drain{Node: getNodeID(index)})
 		f.runFor(DefaultDeadTimeout / 6)
 	}
-	var checkError error
-	if hasLostReplica() {
-		checkError = errors.New("a drained node is still a replica")
-	}
-	knownbug.Expect(t, "still a replica", checkError)
-	f.runFor(DefaultDeadTimeout)
 	require.False(t, hasLostReplica())
+}
+
+func TestReleaseSkipsOnlyDrainedDownReplicasBesideARunningSuccessor(t *testing.T) {
+	for name, c := range map[string]struct{ isDown, isDraining, isSuccessorDown, isSuccessorBehind, expected bool }{
+		"down and draining": {isDown: true, isDraining: true, expected: true},
+		"only down":         {isDown: true},
+		"only draining":     {isDraining: true},
+		"successor down":    {isDown: true, isDraining: true, isSuccessorDown: true},
+		"successor behind":  {isDown: true, isDraining: true, isSuccessorBehind: true},
+	} {
+		m := newTestMap(t, 1, 6, 6, 1)
+		partition := &m.Partitions[0]
+		for _, id := range partition.Replicas[:2] {
+			m.FindNode(id).Down, m.FindNode(id).Draining = c.isDown, c.isDraining
+		}
+		successor := m.FindNode(partition.Replicas[2])
+		successor.Down, partition.SwapPosition = c.isSuccessorDown, 10
+		planner := newMovePlanner(m)
+		progress := planner.progress[successor.ID]
+		progress.durable = map[protocol.PartitionID]uint64{0: partition.SwapPosition}
+		planner.progress[successor.ID] = progress
+		if c.isSuccessorBehind {
+			partition.SwapPosition++
+		}
+		require.Equal(t, c.expected, planner.canRelease(m, 0), name)
+	}
 }

@@ -129,9 +129,11 @@ func isBlockingRepair(m *protocol.ClusterMap, partition *protocol.Partition) boo
 // replicas are not awaited, because their repair cannot start before the release.
 // The exception is the successor, which holds the replacement copy: without a
 // majority it is awaited until the operator drains it. A node without the storage role counts as dead.
+// A drained replica that is down is not awaited either, if a running successor has all that the outgoing one had.
 func (p *movePlanner) canRelease(m *protocol.ClusterMap, id protocol.PartitionID) bool {
 	partition := &m.Partitions[id]
 	reachedCount, awaitedCount := 0, 0
+	isSuccessorUp := !m.FindNode(partition.Replicas[len(partition.Replicas)-1]).Down
 	for index, replica := range partition.Replicas {
 		node, isSuccessor := m.FindNode(replica), index == len(partition.Replicas)-1
 		switch isDead := node.Dead || node.Roles&protocol.RoleStorage == 0; {
@@ -142,6 +144,7 @@ func (p *movePlanner) canRelease(m *protocol.ClusterMap, id protocol.PartitionID
 			reachedCount++
 		case isSuccessor:
 			return false
+		case node.Down && node.Draining && isSuccessorUp:
 		default:
 			awaitedCount++
 		}
