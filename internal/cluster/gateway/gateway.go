@@ -51,6 +51,8 @@ type laneContext struct {
 	now       time.Duration
 	topology  topology
 	isolation isolationDetector
+	// storageProbe is used only while the node has workers.
+	storageProbe storageProbe
 }
 
 // Gateway is one gateway lane. It implements machine.Machine.
@@ -137,6 +139,9 @@ func (g *Gateway) Step(from protocol.Address, message protocol.Message) {
 	g.now = g.env.Now()
 	if from.Node != g.env.Address().Node {
 		g.isolation.RecordReply()
+	}
+	if from.Actor == protocol.ActorReplica {
+		g.storageProbe.roundCount = 0
 	}
 	switch message := message.(type) {
 	case *protocol.View:

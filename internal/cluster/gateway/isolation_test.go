@@ -1,9 +1,13 @@
 package gateway
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/machine/machinetest"
 )
 
 func TestLaneIsIsolatedOnlyWhileNoNodeAnswers(t *testing.T) {
@@ -18,4 +22,39 @@ func TestLaneIsIsolatedOnlyWhileNoNodeAnswers(t *testing.T) {
 	require.True(t, h.gateway.Status().IsIsolated)
 	h.acknowledgePrepares("c")
 	require.False(t, h.gateway.Status().IsIsolated)
+}
+
+// runStorageRounds returns the last result of ProbeStorage. The leader and the replica on respondingNode answer.
+func (h *harness) runStorageRounds(roundCount int, respondingNode protocol.NodeID) (isCutOff bool) {
+	for range roundCount {
+		h.advanceTime(storageRoundInterval)
+		h.deliverMessage("a", &protocol.HeadReply{})
+		machinetest.TakeMessages[*protocol.PrepareBatch](h.env)
+		// Several workers share one round.
+		h.gateway.ProbeStorage()
+		isCutOff = h.gateway.ProbeStorage()
+		for _, sent := range machinetest.TakeMessages[*protocol.PrepareBatch](h.env) {
+			if sent.To.Node == respondingNode {
+				h.gateway.Step(sent.To, &protocol.PrepareReply{ID: sent.Message.ID})
+			}
+		}
+	}
+	return isCutOff
+}
+
+func TestLaneIsCutOffOnlyWhileNoRunningStorageNodeAnswers(t *testing.T) {
+	h := newHarnessOn(t, "gateway")
+	require.False(t, h.runStorageRounds(3*storageRoundCount, "c"), "one storage node answers")
+	require.False(t, h.runStorageRounds(storageRoundCount-1, ""), "the silence is short")
+	require.True(t, h.runStorageRounds(2, ""))
+	require.False(t, h.runStorageRounds(2, "b"), "a link is restored")
+
+	next := *h.clusterMap
+	next.Version, next.Nodes = next.Version+1, slices.Clone(next.Nodes)
+	for index := range next.Nodes {
+		next.Nodes[index].Down = true
+	}
+	h.deliverMessage("a", &protocol.View{Map: &next, Leader: "a"})
+	require.False(t, h.runStorageRounds(3*storageRoundCount, ""), "all storage nodes are down")
+	require.False(t, newHarnessOn(t, "b").runStorageRounds(3*storageRoundCount, ""), "the node has a replica")
 }

@@ -3,6 +3,8 @@ package node
 import (
 	"strconv"
 
+	"github.com/wildgate/tagstore/internal/cluster/gateway"
+	"github.com/wildgate/tagstore/internal/cluster/health"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/server/worker"
 )
@@ -22,6 +24,11 @@ func (n *Node) newWorkerHost() *worker.Host {
 	}
 	return worker.NewHost(worker.Config{
 		GatewayID: formatID(n.info.ID), GRPCAddress: n.listeners.grpc.Addr().String(), GetGateways: getGateways, PeerTLS: n.newConsoleTLS(),
-		MemoryBytes: n.config.MemoryBytes,
+		MemoryBytes: n.config.MemoryBytes, ProbeStorage: n.probeStorage,
 	})
+}
+
+// probeStorage asks one lane, since a cut affects all of them.
+func (n *Node) probeStorage() (isCutOff bool) {
+	return len(n.lanes) > 0 && queryActor(&health.Snapshot{}, n.lanes[0], (*gateway.Gateway).ProbeStorage)
 }

@@ -33,6 +33,8 @@ const (
 	memoryBytesPerItem = 64 << 10
 )
 
+var errStorageUnreachable = dcb.Errorf(dcb.CodeUnavailable, "this node cannot reach any running storage node")
+
 // session is one registration of a worker. It lasts as long as the response to that request.
 type session struct {
 	id, tokenName  string
@@ -57,6 +59,9 @@ type session struct {
 }
 
 func (h *Host) startSession(request *http.Request, id string, registration *jsonapi.Registration) (*session, error) {
+	if h.config.ProbeStorage() {
+		return nil, errStorageUnreachable
+	}
 	ctx, cancel := context.WithTimeout(request.Context(), headTimeout)
 	defer cancel()
 	_, secret, _ := strings.Cut(request.Header.Get("Authorization"), " ")
@@ -80,7 +85,7 @@ func (h *Host) startSession(request *http.Request, id string, registration *json
 	s.lifetime, s.end = context.WithCancelCause(h.lifetime)
 	context.AfterFunc(request.Context(), func() { s.end(dcb.Errorf(dcb.CodeUnavailable, "the worker has disconnected")) })
 	s.startDriver(head, request.RemoteAddr)
-	go s.watchHead()
+	go s.watchHead(h.config.ProbeStorage)
 	go s.resolveQueries()
 	return s, nil
 }
@@ -125,7 +130,7 @@ func (s *session) handleClose(writer http.ResponseWriter, _ *http.Request) error
 	return nil
 }
 
-func (s *session) watchHead() {
+func (s *session) watchHead(probeStorage func() (isCutOff bool)) {
 	for ticks := time.Tick(headInterval); s.lifetime.Err() == nil; <-ticks {
 		ctx, cancel := context.WithTimeout(s.lifetime, headTimeout)
 		if head, err := s.client.Head(ctx); err == nil {
@@ -134,6 +139,9 @@ func (s *session) watchHead() {
 			s.end(dcb.Errorf(dcb.CodeUnavailable, "this node cannot reach the cluster: %v", err))
 		}
 		cancel()
+		if probeStorage() {
+			s.end(errStorageUnreachable)
+		}
 	}
 }
 
