@@ -267,7 +267,8 @@ export class Constants {
     const contents = kind.readContents(state).map((value) => this.copyTemplates(value, copies));
     const detached = Object.isExtensible(state) ? state : kind.createEmpty(contents.length);
     kind.writeContents(detached, contents);
-    return detached;
+    // Immer freezes the children of an unfrozen state, which would refuse a later write in place.
+    return Object.isFrozen(state) ? Object.freeze(detached) : detached;
   }
 
   /** Must follow the exception `cause` of `evolve` on `getState()`. Finds the frozen constants of which it needs copies. */

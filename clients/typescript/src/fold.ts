@@ -140,9 +140,11 @@ export class FoldRunner {
   #foldResident(name: string, resident: ResidentState, events: readonly WireEvent[], endsFirstStep: boolean): void {
     const [state, twin] = resident.pair;
     const copyTwin = () => this.constants.copyOwnNodes(twin);
-    resident.pair = [this.#applyEvents(state, events, copyTwin), events.reduce(this.#repeatEvent, twin)];
+    const next = this.#applyEvents(state, events, copyTwin);
+    const computeTwin = () => events.reduce(this.#repeatEvent, twin);
     // Checks a new state, and discovers its module-level objects, whatever its size.
-    if (endsFirstStep) this.#encodePair(resident.pair[0], () => resident.pair[1]);
+    // The encoding precedes the twin's fold, so that it reveals an object that gets the events twice.
+    resident.pair = endsFirstStep ? this.#encodePair(next, computeTwin).pair : [next, computeTwin()];
     resident.isSmall &&= discoverInPair(this.constants, resident.pair);
     this.residents.recordChange(name);
   }

@@ -568,3 +568,17 @@ for (const [objectCount, symptom] of [
       assert.equal(await shop.getResult("b"), false, "another show has the sale");
     },
   );
+
+test("a command fails if the first batch of a large state changes a layout once for each twin", async (context) => {
+  const layout = { soldCount: 0 };
+  const shop = await registerRules<any>(context, {
+    initialState: null,
+    evolve(state, { data }) {
+      if (data === "create") return { codes: listIndexes(100) };
+      return data === "open" ? { ...state, layout } : (state.layout.soldCount++, state);
+    },
+    observe: ([state]) => state.layout.soldCount,
+  });
+  await shop.appendEvents("a", "create", "open", "sell");
+  await assert.rejects(shop.getResult("a"), { code: "decider_failed", message: /outside its state/ });
+});

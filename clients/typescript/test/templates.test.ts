@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { testKnownBug } from "./expected_failure.js";
 import { freezeDeeply } from "./programs.js";
 import { countSold, createSeats, createVisitCounter, listIndexes, registerRules } from "./rules.js";
 
@@ -27,6 +28,47 @@ test("a reset may return a frozen spread of the initial state", async (context) 
   await museum.appendEvents("a", "ada", null, "bob");
   assert.deepEqual([await museum.getResult("a"), await museum.getResult("b")], [["bob"], []]);
 });
+
+for (const [description, note, symptom] of [
+  ["a resident", "x".repeat(200), undefined],
+  ["an encoded", "", /object is not extensible/],
+] as const)
+  testKnownBug(`${description} state stays frozen after a frozen reset`, symptom, async (context) => {
+    const initialState = { note, codes: listIndexes(300), visitors: [] as string[] };
+    const museum = await registerRules(context, {
+      initialState,
+      evolve(state, { data }) {
+        if (data === "reset") return Object.freeze({ ...initialState });
+        // Immer does not visit the children of a frozen object.
+        if (data === "produce") return Object.isFrozen(state) ? state : (Object.freeze(state.visitors), state);
+        return (state.visitors.push(data), state);
+      },
+      observe: ([state]) => [...state!.visitors],
+    });
+    for (const data of ["ada", "reset"]) await museum.getResult("a", { data });
+    await museum.appendEvents("a", "produce", "bob");
+    assert.deepEqual([await museum.getResult("a"), await museum.getResult("b")], [["bob"], []]);
+  });
+
+testKnownBug(
+  "an initial array that evolve has assigned in place is distinct from that of the next reset",
+  /the previous day has the visitor/,
+  async (context) => {
+    const initialState = { visitors: [] as string[], previousVisitors: [] as string[] };
+    const museum = await registerRules(context, {
+      initialState,
+      evolve(state, { data }) {
+        if (data === "reset") return { ...initialState, previousVisitors: state.visitors };
+        if (data === "clear") state.visitors = initialState.visitors;
+        else state.visitors.push(data);
+        return state;
+      },
+      observe: ([state]) => state!.previousVisitors,
+    });
+    await museum.appendEvents("a", "ada", "clear", "reset", "bob");
+    assert.deepEqual(await museum.getResult("a"), [], "the previous day has the visitor");
+  },
+);
 
 test("a reset in place gives a writable copy of an initial array that another item has frozen", async (context) => {
   const initialState = { visitors: [] as string[] };
