@@ -9,13 +9,16 @@ import (
 )
 
 func TestSegmentThatIsPutBackIsUsedWithoutARestart(t *testing.T) {
-	for _, state := range []string{"absent at the start", "pending rebuild"} {
+	for _, state := range []string{"absent at the start", "truncated at the start", "pending rebuild"} {
 		t.Run(state, func(t *testing.T) {
 			c, path := startClusterWithOldSegment(t)
 			content, lost := c.readStore(c.a)[path], c.commits[len(c.commits)-2]
 			c.crashNodes(c.b, c.c)
 			c.removeFile(c.a, path)
-			if state == "absent at the start" {
+			if state == "truncated at the start" {
+				c.replaceFile(c.a, path, content[:50])
+			}
+			if state != "pending rebuild" {
 				c.restartNodes(c.a)
 			}
 			c.skipTime(c.config.ScrubInterval)

@@ -53,10 +53,15 @@ func (s *segmentSet) checkSegment(expected SegmentSize) (isComplete bool) {
 		return false
 	}
 	listed := s.list[index]
+	listed.isAdopted = !s.hasExpectedSize(listed, expected)
 	if s.hasEarlierLoss(listed, expected) {
 		s.recordLoss(listed.base)
 		return false
 	}
+	return !listed.isAdopted
+}
+
+func (s *segmentSet) hasExpectedSize(listed *segment, expected SegmentSize) bool {
 	if !listed.isCompacted() || listed.fileBytes == expected.FileBytes {
 		return listed.fileBytes >= expected.FileBytes
 	}

@@ -46,7 +46,7 @@ type segment struct {
 	patchBytes, nonzeroEnd int64
 	// lossCount counts the losses since Open, and checkedLossCount those that ClearLosses has covered.
 	lossCount, checkedLossCount int64
-	// isAdopted is set if the file appeared after Open, and may still be growing. wasIncomplete is the result of the latest listing.
+	// isAdopted is set if the file was absent or truncated at Open, and may still be growing. wasIncomplete is the result of the latest listing.
 	isAdopted, wasIncomplete bool
 	// garbage lists the ranges that a compaction would omit, in any order.
 	garbage      []span
