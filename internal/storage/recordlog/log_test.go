@@ -108,7 +108,7 @@ func TestBatchCombinesReadsAndFailsOnlyTheMissingOne(t *testing.T) {
 			require.Equal(t, entries[index].Payload, read.Buffer)
 		}
 	}
-	require.Less(t, readCount, len(entries)/10)
+	require.Less(t, readCount, 24)
 }
 
 func TestEntriesSurviveReopeningOnRealDisk(t *testing.T) {
