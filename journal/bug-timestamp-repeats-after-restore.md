@@ -19,9 +19,14 @@ microsecond. Otherwise the later restore, which has the lower constant, would pa
 | A step for each microsecond | It triples the time for which timestamps are constant |
 
 **Still open.** Equal readings of the clocks: two restores of one backup that end in the same millisecond. Two backups whose last timestamps differ, and are both ahead, likewise collide for one particular interval between the restores, to the millisecond.
-No function of the clock excludes that, and a timestamp has no room for the 64 bits of the cluster ID.
+
+An independent tester (a model) showed that correct clocks suffice, if two histories commit one position within the same 2 µs. A source and its restored copy took appends in lockstep, and 26 and 32 of 8,000 positions
+had different events with one timestamp. With appends in turn, none of 4,684 had. Before the fix it was 17 of 8,000 (one run): the coarser resolution should double the rate.
+
+No function of the clock excludes these cases. Two clusters that do not communicate can differ only in their IDs, and a timestamp has no room for those 64 bits. A finer resolution or a hash of the ID only makes a collision rarer.
+An exact key needs the ID of the committing history on each event, which is a new feature.
 
 **Tests.** `TestTwoRestoresOfOneBackupAheadOfTheClockRepeatNoTimestamp` and the others in `backup/timestamps_test.go`, `TestSuccessiveForksShareNoTimestamp` and `TestForcedRecoveriesAheadOfTheClockShareNoTimestamp`.
-`TestForksInOneMillisecondShareNoTimestamp` is an expected failure.
+`TestForksInOneMillisecondShareNoTimestamp` and `TestSimultaneousCommitsOfTwoHistoriesShareNoTimestamp` are expected failures.
 
 **Cost.** Timestamps have a resolution of 2 µs. Those that are ahead move further ahead by 0.2% per restore: 7 s for an hour, 18 hours for a year.

@@ -2,7 +2,8 @@ package sequencer
 
 import "time"
 
-// A position and a timestamp identify an event in all histories. While the clock is behind the last
+// A position and a timestamp identify an event in all histories, unless two commit that position at equal
+// readings of their clocks: see journal/bug-timestamp-repeats-after-restore.md. While the clock is behind the last
 // timestamp, each history gives one constant to all its commits. That constant is odd, and readings of
 // the clock are even, so no history reaches the constant of another when its clock has caught up.
 

@@ -56,3 +56,27 @@ func TestForksInOneMillisecondShareNoTimestamp(t *testing.T) {
 	}
 	knownbug.Expect(t, "both histories get one timestamp", checkError)
 }
+
+// See journal/bug-timestamp-repeats-after-restore.md.
+func TestSimultaneousCommitsOfTwoHistoriesShareNoTimestamp(t *testing.T) {
+	source, fork := startCluster(t, 3, Config{}), loseCommits(t)
+	require.True(t, fork.nodes[0].ForceRecovery())
+	fork.waitForLeader()
+	fork.registerClient()
+	source.commitEvents(fork.readHead())
+	commitTime := max(source.now, fork.now) + time.Second
+	commitEvent := func(c *testCluster) (timestamp int64) {
+		c.runFor(commitTime - c.now)
+		leader, _ := c.waitForLeader()
+		previousTimestamp := leader.state.timestamp
+		c.commitEvents(1)
+		require.Greater(t, leader.state.timestamp, previousTimestamp)
+		return leader.state.timestamp
+	}
+	var checkError error
+	if commitEvent(source) == commitEvent(fork) {
+		checkError = errors.New("both commits get one timestamp")
+	}
+	require.Equal(t, source.readHead(), fork.readHead())
+	knownbug.Expect(t, "both commits get one timestamp", checkError)
+}
