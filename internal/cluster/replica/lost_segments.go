@@ -37,6 +37,10 @@ type segmentChecker struct {
 	incomplete []recordlog.SegmentSize
 	// uncheckedLogEnd, unless 0, bounds the addresses of records that the latest checks omit, because they were not applied yet.
 	uncheckedLogEnd uint64
+	// mayLackUnappliedRecords is set until those records have been read without an error, or the checks cover them.
+	mayLackUnappliedRecords bool
+	// verificationCount identifies the latest call of verifyUnappliedRecords.
+	verificationCount int
 }
 
 func (p *partition) needsSegmentCheck() bool { return p.segmentCheck != nil }
@@ -109,8 +113,9 @@ func (s *segmentChecker) handleListing(incomplete []recordlog.SegmentSize, err e
 			s.reconsiderDamage(p)
 		}
 		s.records.transferred.minAddress = s.log.GetEnd()
-		if s.hasUnappliedRecords(s.log.GetEnd()) {
+		if unapplied := s.listUnappliedRecords(s.log.GetEnd()); len(unapplied) > 0 {
 			s.uncheckedLogEnd = s.log.GetEnd()
+			s.verifyUnappliedRecords(unapplied)
 		}
 	}
 	s.incomplete = incomplete
@@ -133,23 +138,44 @@ func (s *segmentChecker) reconsiderDamage(p *partition) {
 func (s *segmentChecker) finishChecks() {
 	if s.uncheckedLogEnd == 0 {
 		s.log.ClearLosses(s.incomplete)
-	} else if !s.hasUnappliedRecords(s.uncheckedLogEnd) {
-		s.uncheckedLogEnd = 0
+	} else if len(s.listUnappliedRecords(s.uncheckedLogEnd)) == 0 {
+		s.uncheckedLogEnd, s.mayLackUnappliedRecords = 0, false
 		s.restartChecks()
 	}
 }
 
-func (s *segmentChecker) hasUnappliedRecords(logEnd uint64) bool {
-	for _, record := range s.records.prepared.listRecords() {
-		if record.address < logEnd {
-			return true
+// listUnappliedRecords returns the records below logEnd. Those that are only prepared have no Commit.
+func (s *segmentChecker) listUnappliedRecords(logEnd uint64) (unapplied []locatedCommit) {
+	addRecords := func(commits ...locatedCommit) {
+		for _, commit := range commits {
+			if !commit.location.isMissing() && commit.location.address < logEnd {
+				unapplied = append(unapplied, commit)
+			}
 		}
 	}
-	isBelow := func(commit locatedCommit) bool {
-		return !commit.location.isMissing() && commit.location.address < logEnd
+	for _, record := range s.records.prepared.listRecords() {
+		addRecords(locatedCommit{location: record.location})
 	}
-	return slices.ContainsFunc(s.hosted, func(p *partition) bool {
-		return slices.ContainsFunc(p.pending, isBelow) || slices.ContainsFunc(p.retained, isBelow)
+	for _, p := range s.hosted {
+		addRecords(p.pending...)
+		addRecords(p.retained...)
+	}
+	return unapplied
+}
+
+// verifyUnappliedRecords decides only the readiness, because a record cannot be repaired before it is applied.
+func (s *segmentChecker) verifyUnappliedRecords(unapplied []locatedCommit) {
+	s.mayLackUnappliedRecords = true
+	s.verificationCount++
+	var unreadable []uint64
+	log, verificationCount := s.log.NewDiskReader(), s.verificationCount
+	s.env.RunInBackground(func() {
+		defer log.Close()
+		unreadable, _, _ = findLostRecords(log, unapplied)
+	}, func() {
+		if verificationCount == s.verificationCount && len(unreadable) == 0 {
+			s.mayLackUnappliedRecords = false
+		}
 	})
 }
 

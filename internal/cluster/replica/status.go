@@ -101,7 +101,7 @@ func (p *partition) mayLackRecords() bool { return p.hasDamage() || p.needsSegme
 
 // isRepairing reports whether the disk lacks something that the node has acknowledged.
 func (r *Replica) isRepairing() bool {
-	return r.checkpoints.needsRepair() || slices.ContainsFunc(r.hosted, (*partition).mayLackRecords)
+	return r.checkpoints.needsRepair() || r.segments.mayLackUnappliedRecords || slices.ContainsFunc(r.hosted, (*partition).mayLackRecords)
 }
 
 // hasDeviceFailure reports a read whose latest attempt ended with a device error, which is not yet known to be damage.
@@ -132,7 +132,9 @@ func (r *Replica) listProblems() []dcb.Problem {
 	addProblem("have damaged data", "keep their other replicas running until the repair ends, and check the disk",
 		(*partition).hasDamage)
 	addProblem("are verifying that the log has all their segments", "keep their other replicas running until the check ends",
-		func(p *partition) bool { return p.needsSegmentCheck() && !p.hasDamage() })
+		func(p *partition) bool {
+			return (p.needsSegmentCheck() || r.segments.mayLackUnappliedRecords) && !p.hasDamage()
+		})
 	addProblem("need records that no reachable replica has", "start or reconnect their other replicas", (*partition).isStuck)
 	addProblem("are catching up", "wait, and keep their other replicas running",
 		func(p *partition) bool { return p.damage == nil && r.isCatchingUp(p) })

@@ -55,9 +55,13 @@ func TestTruncatedRecordIsFoundIfItCommitsAfterTheCheck(t *testing.T) {
 	for range 3 {
 		c.skipTime(c.config.ScrubInterval)
 	}
+	require.False(t, c.a.replica.Status().Ready, "the prepared record is lost")
 	c.commitAttempt(attempt, c.b, c.c)
 	c.fenceAttempts()
 	c.runFor(time.Second)
+	require.Zero(t, c.countCopies(c.a, attempt))
+	require.False(t, c.a.replica.Status().Ready, "the committed record is lost")
+	require.NotEmpty(t, c.a.replica.Status().Problems)
 	c.skipTime(c.config.ScrubInterval)
 	require.Equal(t, 1, c.countCopies(c.a, attempt))
 	require.True(t, c.a.replica.Status().Ready)
