@@ -16,7 +16,7 @@ An audit (by a model) then named three cases without an attempt.
 |---|---|---|
 | A memo within a constant failed its command, and `===` then failed on the constant | Each repeatable change made a template, although a copy does not stop a write by name | Only an object whose copy the repetition changes becomes a template. Any other repeatable change is undone, and fails its command at once |
 | A table was erased if its batch froze another constant | The frozen object can end the repetition early, so its result was ignored | Further repetitions get writable copies of the frozen objects: of all, of those that the call writes, and of each of up to 8. The table stays. If a frozen object may still have caused an exception, the handle fails its commands |
-| A table was erased if states had copies of it | Templates were compared only at the end of a task | A template of up to 256 values, outside a family of over 32, is compared after each call. The entries stay, and the handle fails its commands, since the copies lack them |
+| A table was erased if states had copies of it | Templates were compared only at the end of a task | A template of up to 256 keys and values, outside a family of over 32, is compared after each call. The entries stay, and the handle fails its commands, since the copies lack them |
 
 A call that fills and freezes a table, and then throws, gave states an empty copy. The handle now fails its commands.
 

@@ -8,12 +8,12 @@
    It takes no concurrency. 76334a0 is right.
 2. One item fills an initial queue, and the same task empties it. Other items see the entry. 76334a0 has this gap too.
 
-**Cause.** All states and their twins share an object of `initialState` until a comparison finds it changed. If the constants exceed 256 values, or the state is
+**Cause.** All states and their twins share an object of `initialState` until a comparison finds it changed. If the constants exceed 256 objects, keys and values, or the state is
 resident, that comparison comes only at the end of the task, when the contents are as before. `fold.ts` applies each event of a small state to the state and then to
 its twin, so the shared basket gets the line twice. The release folded the whole batch into the state first.
 
 **Fix.** With large constants a whole batch is folded into the state first, as in the release. All shared constants are then compared, before the twin or another item
-is folded (`Constants.checkChanges`). An earlier fix compared only their first 256 values there. A change that the events of one item reverse within that batch has the effect that it has in a plain fold.
+is folded (`Constants.checkChanges`). An earlier fix compared only their first 256 keys and values there. A change that the events of one item reverse within that batch has the effect that it has in a plain fold.
 
 Templates are still compared once per task, since states have copies of them unless `evolve` takes one by name (bug-typescript-unseen-layout-change.md). Comparing them
 per fold took 1,000 sales in an initial `Map` of 80,000 seats from 0.3 to 3.4 s, and such a map cannot be frozen.

@@ -29,7 +29,7 @@ over 128 characters. The other events of that step are folded without a scan, so
 scanned after the whole first step. The tester's patch scans there again.
 
 An audit (by a model) noted that a resident state can be small: one module-level object makes it resident. Such a state is now scanned after each event too, until it has
-over 64 values of its own (`discovery.ts`). A developer (a model) found that the trial beside large constants missed `state.seats = LAYOUT` while `state` was still the shared
+over 64 keys and values of its own (`discovery.ts`). A developer (a model) found that the trial beside large constants missed `state.seats = LAYOUT` while `state` was still the shared
 `initialState`. A trial now ends when a small constant of its state changes, so that it becomes a template first.
 
 29,999 generated programs with resets, layouts, tables and Immer were compared with a plain fold, without a cluster. Before these changes and those of bug-typescript-erased-tables.md

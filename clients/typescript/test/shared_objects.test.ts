@@ -582,3 +582,36 @@ test("a command fails if the first batch of a large state changes a layout once 
   await shop.appendEvents("a", "create", "open", "sell");
   await assert.rejects(shop.getResult("a"), { code: "decider_failed", message: /outside its state/ });
 });
+
+/** The items "a" and "b" are small and resident before they take `venue`. */
+async function openShows(context: TestContext, venue: object) {
+  const shop = await registerRules<any>(context, {
+    initialState: null,
+    evolve(state, { data }) {
+      if (data === "create") return { title: "x".repeat(200) };
+      if (data === "sell") state.venue.seats[0] = true;
+      return data === "open" ? { ...state, venue } : state;
+    },
+    observe: ([state], { data }) => (data ? null : state.venue.seats[0]),
+  });
+  for (const item of "ab") for (const data of ["create", "open"]) await shop.getResult(item, { data });
+  return shop;
+}
+
+test("a large layout stays intact if a small resident state takes it later", async (context) => {
+  const shop = await openShows(context, { seats: createLayout() });
+  await shop.getResult("a", { data: "sell" });
+  assert.deepEqual([await shop.getResult("a"), await shop.getResult("b")], [true, false]);
+});
+
+testKnownBug(
+  "an unchanged layout that a state takes later is not visited for each command",
+  /visits of the venue/,
+  async (context) => {
+    const venue = createVisitCounter({ seats: createLayout() });
+    const shop = await openShows(context, venue.node);
+    venue.visitCount = 0;
+    await Promise.all(listIndexes(100).map(() => shop.getResult("a", { data: "visit" })));
+    assert.ok(venue.visitCount < 100, `${venue.visitCount} visits of the venue`);
+  },
+);

@@ -1,7 +1,7 @@
 // Module-level tables of a state that the rules fill by name.
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { testKnownBug } from "./expected_failure.js";
 import { listIndexes, registerRules } from "./rules.js";
 
@@ -214,4 +214,32 @@ test("commands fail, and no entry is removed, if one batch fills a table and cha
   await shop.appendEvents("a", "reset", "sell", "load");
   await assert.rejects(shop.getResult("a"), { code: "decider_failed", message: /before register/ });
   assert.deepEqual(initialState.prices, [5]);
+});
+
+/** The items "a" and "b" are resident before they take `table`. Each further event adds `getAmount()` to their total. */
+async function openAccounts(context: TestContext, table: number[], getAmount: () => number) {
+  const shop = await registerRules<any>(context, {
+    initialState: { total: 0 },
+    evolve(state, { data }) {
+      if (data === "create") return { ...state, title: "x".repeat(200) };
+      return data === "open" ? { ...state, table } : { ...state, total: state.total + getAmount() };
+    },
+    observe: ([state], { field }) => state[field] ?? null,
+  });
+  for (const item of "ab") for (const data of ["create", "open"]) await shop.getResult(item, { data });
+  return shop;
+}
+
+testKnownBug("evolve can fill a memo that a state takes later", /outside its state/, async (context) => {
+  const prices: number[] = [];
+  const shop = await openAccounts(context, prices, () => (prices[0] ??= 5));
+  await shop.getResult("a", { data: "sell" });
+  assert.equal(await shop.getResult("a", { field: "total" }), 5);
+});
+
+test("a sale by name in a layout that a state takes later shows in no other item", async (context) => {
+  const soldSeats: number[] = [];
+  const shop = await openAccounts(context, soldSeats, () => (soldSeats[0] = 1));
+  await assert.rejects(shop.getResult("a", { data: "sell" }), { code: "decider_failed", message: /outside its state/ });
+  assert.deepEqual(await shop.getResult("b", { field: "table" }), []);
 });
