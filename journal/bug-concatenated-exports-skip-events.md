@@ -20,3 +20,22 @@
 
 **Cost.** An export does not name its cluster's predecessor. So merged exports of unrelated clusters can need `--allow-partial`, if one was restored or recovered and the later one does not start at position 1.
 A cluster that was restored with `--complete` may state no shared position, and then counts as unrelated.
+
+## An export from position 1 after later ones
+
+**Found by** an independent tester (a model) that reviewed that fix. B was restored from A at position 3. B's export of 4 to 6, followed by A's of 1 to 3, was imported in that order.
+
+**Cause.** Every export from position 1 with a new ID was exempt from the check.
+
+**Fix.** It is exempt only if the preceding related exports start at position 1 too. Test: `TestExportFromPositionOneMustNotFollowLaterPositionsAcrossARestore`.
+
+**Cost.** Merged exports of unrelated clusters also need `--allow-partial` if one states a shared position and the earlier one does not start at position 1.
+
+## Still open
+
+| Accepted file | Valid file with the same `export` fields | Expected-failure test |
+|---|---|---|
+| A's 1 to 6, then B's 7 to 9 | The later cluster was restored at 6, and has the shared position 3 from an earlier restore. A's own shared position can tell the two apart only if it has one. | `TestExportOfEventsThatARestoreDiscardedFillsNoGap` |
+| A's 1 to 3, then 7 to 9 of a cluster restored with `--complete` | Merged exports of unrelated clusters | `TestExportsMustContinueAcrossACompleteRestore` |
+
+An exact check needs the predecessor's ID and the restored head in the export. That was not attempted.

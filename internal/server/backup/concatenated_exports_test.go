@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 func TestConcatenatedExportsMustNotSkipOrReorderEvents(t *testing.T) {
@@ -22,14 +24,15 @@ func TestConcatenatedExportsMustNotSkipOrReorderEvents(t *testing.T) {
 	requireImport(t, startStore(t), exports[0]+exports[2], ImportOptions{AllowsPartial: true}, Summary{EventCount: 2, Position: 2})
 }
 
-func TestExportsMustContinueAcrossARestoreOrRecovery(t *testing.T) {
-	checkExports := func(exports ...exportRange) (err error) {
-		var checker exportChecker
-		for _, exported := range exports {
-			err = errors.Join(err, checker.addExport(exported))
-		}
-		return err
+func checkExports(exports ...exportRange) (err error) {
+	var checker exportChecker
+	for _, exported := range exports {
+		err = errors.Join(err, checker.addExport(exported))
 	}
+	return err
+}
+
+func TestExportsMustContinueAcrossARestoreOrRecovery(t *testing.T) {
 	first, second := exportRange{Through: 3, ClusterID: "source"}, exportRange{After: 3, Through: 6, ClusterID: "source"}
 	third := exportRange{After: 6, Through: 9, ClusterID: "recovered", SharedPosition: new(uint64(6))}
 	require.NoError(t, checkExports(first, second, third))
@@ -37,4 +40,30 @@ func TestExportsMustContinueAcrossARestoreOrRecovery(t *testing.T) {
 	require.ErrorContains(t, checkExports(third, second), "does not continue")
 	require.NoError(t, checkExports(first, exportRange{After: 6, Through: 9, ClusterID: "unrelated"}))
 	require.NoError(t, checkExports(first, second, third, exportRange{Through: 2, ClusterID: "unrelated"}))
+}
+
+func TestExportFromPositionOneMustNotFollowLaterPositionsAcrossARestore(t *testing.T) {
+	source := exportRange{Through: 3, ClusterID: "source"}
+	restored := exportRange{After: 3, Through: 6, ClusterID: "restored", SharedPosition: new(uint64(3))}
+	require.NoError(t, checkExports(source, restored, source))
+	require.ErrorContains(t, checkExports(restored, source), "does not continue")
+	require.NoError(t, checkExports(exportRange{After: 3, Through: 6, ClusterID: "unrelated"}, source))
+}
+
+func checkExportsAreRefused(exports ...exportRange) error {
+	if checkExports(exports...) == nil {
+		return errors.New("the exports were accepted")
+	}
+	return nil
+}
+
+func TestExportOfEventsThatARestoreDiscardedFillsNoGap(t *testing.T) {
+	restored := exportRange{After: 6, Through: 9, ClusterID: "restored", SharedPosition: new(uint64(3))}
+	knownbug.Expect(t, "were accepted", checkExportsAreRefused(exportRange{Through: 6, ClusterID: "source"}, restored))
+}
+
+func TestExportsMustContinueAcrossACompleteRestore(t *testing.T) {
+	// After restore --complete, SharedPosition is nil.
+	restored := exportRange{After: 6, Through: 9, ClusterID: "restored"}
+	knownbug.Expect(t, "were accepted", checkExportsAreRefused(exportRange{Through: 3, ClusterID: "source"}, restored))
 }

@@ -36,6 +36,8 @@ type exportChecker struct {
 	// covered has the positions of the exports so far, by their cluster ID.
 	covered       map[string]exportRange
 	lastClusterID string
+	// initialAfter is After of the latest export that was unrelated to the preceding ones.
+	initialAfter uint64
 }
 
 // hasExportFields reports whether line has the fields that every release has exported.
@@ -73,7 +75,11 @@ func (c *exportChecker) addExport(exported exportRange) error {
 		covered = exported
 		// A restore or recovery changes the cluster's ID, and keeps its positions.
 		earlier, mustContinue = c.covered[c.lastClusterID]
-		mustContinue = mustContinue && exported.After > 0 && (exported.SharedPosition != nil || earlier.SharedPosition != nil)
+		mustContinue = mustContinue && (exported.SharedPosition != nil || earlier.SharedPosition != nil)
+		if !mustContinue {
+			c.initialAfter = exported.After
+		}
+		mustContinue = mustContinue && (exported.After > 0 || c.initialAfter > 0)
 	}
 	if mustContinue && (exported.After < earlier.After || exported.After > earlier.Through) {
 		return fmt.Errorf("the export after position %d does not continue the earlier exports of its cluster, which have positions %d to %d; %s",
