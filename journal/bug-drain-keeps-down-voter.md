@@ -23,3 +23,13 @@ because only a dropped voter could replace it.
 **Tests.** `placement.TestConcurrentDrainsReplaceTheDownVoterByANonVoter` and `sequencer.TestUnresponsiveSurplusVoterIsRemovedFirst`. The tester's case passes.
 
 **Cost.** A voter that merely restarts during another's drain can lose its vote to a further node.
+
+## Still open: drains before the down mark
+
+**Found by** an independent tester (a model) that reviewed that fix. With the drains 0.5 s after the kill, the lost node stayed one of three voters, and another's restart stopped appends. No data was lost.
+
+**Cause.** The group shrinks before the node is marked down. The result equals that of a loss just after the drains, which moves no vote until `dead-timeout`.
+
+**No fix was attempted.** A wait while a remaining voter is unresponsive only shortens the interval. A wait until all have stored the drain would block it behind a full or stalled disk, whose node is not marked down.
+
+**Test.** `sequencer.TestDrainsBeforeTheDownMarkReplaceTheLostVoter` is expected to fail.

@@ -1,12 +1,14 @@
 package sequencer
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 func TestDeadTimeoutContinuesAcrossAChangeOfLeader(t *testing.T) {
@@ -34,4 +36,35 @@ func TestUnresponsiveSurplusVoterIsRemovedFirst(t *testing.T) {
 	leader.leader.voters.desired = []protocol.NodeID{leader.id, followers[0].id, followers[1].id}
 	require.True(t, leader.leader.removeSurplusVoter())
 	require.Zero(t, findMemberID(leader.leader.clusterMap.Voters, lost.id))
+}
+
+func TestDrainsBeforeTheDownMarkReplaceTheLostVoter(t *testing.T) {
+	c := startCluster(t, 5, Config{DownTimeout: 3 * time.Second})
+	leader, followers := c.waitForLeader()
+	runWithHeartbeats := func(duration time.Duration) {
+		const interval = 250 * time.Millisecond
+		for range duration / interval {
+			for _, node := range c.listRunningNodes() {
+				leader.Step(protocol.Address{Node: node.id}, &protocol.Heartbeat{MapVersion: leader.state.clusterMap.Version})
+			}
+			c.runFor(interval)
+		}
+	}
+	runWithHeartbeats(time.Second)
+	nonVoter, lost := c.addNode(), followers[0]
+	leader.Step(protocol.Address{Node: nonVoter.id}, &protocol.Register{Info: buildNodeInfo(nonVoter.id), Nonce: 1, MapVersion: leader.roster.Version})
+	runWithHeartbeats(time.Second)
+	lost.cutPower()
+	runWithHeartbeats(500 * time.Millisecond)
+	c.drainVoter(followers[1])
+	c.drainVoter(followers[2])
+	runWithHeartbeats(10 * time.Second)
+	require.True(t, leader.state.clusterMap.FindNode(lost.id).Down)
+	require.False(t, leader.state.clusterMap.FindNode(nonVoter.id).Down)
+	require.Equal(t, 3, leader.state.countVoters())
+	var err error
+	if findMemberID(leader.state.clusterMap.Voters, lost.id) != 0 {
+		err = errors.New("the lost node is still a voter")
+	}
+	knownbug.Expect(t, "still a voter", err)
 }
