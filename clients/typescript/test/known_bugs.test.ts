@@ -1,6 +1,9 @@
 import assert from "node:assert/strict";
+import type { TestContext } from "node:test";
 import type { Event } from "@wildgate/tagstore";
 import { testKnownBug } from "./expected_failure.js";
+import { freezeDeeply } from "./programs.js";
+import { listIndexes, registerRules } from "./rules.js";
 import { closeAfter, createClient } from "./workers.js";
 
 const SYMPTOM = /another show has the sale/;
@@ -42,4 +45,69 @@ for (const [moment, [noteCount, types, symptom]] of Object.entries(UNSEEN_CHANGE
     await checkSale("a");
     assert.equal(await checkSale("b"), false, "another show has the sale");
   });
+}
+
+/** Registers shows that take a module-level layout. `ownCount` values belong to each state, and `constantCount` are shared. */
+function registerShows(context: TestContext, { ownCount = 0, constantCount = 0 }) {
+  const layout = { soldCount: 0 };
+  return registerRules<any>(context, {
+    initialState: { holds: [], prices: listIndexes(constantCount) },
+    evolve(state, { data }) {
+      if (data === "create") return { codes: listIndexes(ownCount) };
+      if (data === "open") return { ...state, layout };
+      if (data === "freeze") return freezeDeeply(state);
+      if (data === "release") state.holds.pop();
+      if (data === "sell" || (data === "sellFirst" && state.layout.soldCount === 0)) state.layout.soldCount++;
+      return state;
+    },
+    observe: ([state]) => state.layout.soldCount,
+  });
+}
+
+for (const isLarge of [false, true]) {
+  const valueCount = isLarge ? 300 : 3;
+
+  testKnownBug(
+    `the first batch of a state of ${valueCount} values can take and change a layout`,
+    isLarge ? /decider_failed.*outside its state/ : undefined,
+    async (context) => {
+      const shows = await registerShows(context, { ownCount: valueCount });
+      await shows.appendEvents("a", "create", "open", "sell");
+      assert.equal(await shows.getResult("a"), 1);
+    },
+  );
+
+  testKnownBug(
+    `a state of ${valueCount} values can change a layout that another item has frozen`,
+    isLarge ? /decider_failed.*read only property 'soldCount'/ : undefined,
+    async (context) => {
+      const shows = await registerShows(context, { ownCount: valueCount });
+      await shows.appendEvents("a", "create", "open", "freeze");
+      assert.equal(await shows.getResult("a"), 0);
+      await shows.appendEvents("b", "create", "open", "sell");
+      assert.equal(await shows.getResult("b"), 1);
+    },
+  );
+
+  testKnownBug(
+    `a layout stays writable after a no-op write and a freeze, beside a constant of ${valueCount} values`,
+    isLarge ? /decider_failed.*read only property 'soldCount'/ : undefined,
+    async (context) => {
+      const shows = await registerShows(context, { constantCount: valueCount });
+      await shows.appendEvents("a", "release", "open", "freeze", "open", "sell");
+      assert.equal(await shows.getResult("a"), 1);
+    },
+  );
+
+  testKnownBug(
+    `a layout stays intact after a no-op write and a freeze, beside a constant of ${valueCount} values`,
+    isLarge ? SYMPTOM : undefined,
+    async (context) => {
+      const shows = await registerShows(context, { constantCount: valueCount });
+      await shows.appendEvents("a", "release", "open", "sellFirst", "freeze");
+      await shows.appendEvents("b", "open");
+      assert.equal(await shows.getResult("a"), 1);
+      assert.equal(await shows.getResult("b"), 0, "another show has the sale");
+    },
+  );
 }
