@@ -18,5 +18,8 @@ here two of three voters. A removal from five voters has the same gap, since the
 Two voters exist only between one and three. Neither is a minority, so the fault model allows no lost disk there.
 
 **Test.** `sequencer.TestCommitOnAMajorityOfThePreviousVotersSurvivesALostDisk`, for a promotion and a removal, with an empty and an old disk.
+Its removal cases first passed without the fix, because the leader removed a lagging voter instead of the drained one. An independent tester (a model) corrected them,
+and showed the removal on real processes with an old disk: an acknowledged append was lost in 3 of 4 runs without the fix, and in 0 of 4 with it.
 
 **Cost.** While there are four voters, a restarted one waits for all three others, as it waits for both others of three. With six, it waits for four.
+The replacement of a dead voter has four voters for about 100 ms. A restart of the new voter in that interval now stops the cluster until the dead one returns or an operator acts.

@@ -91,6 +91,10 @@ func (m *member) applyEntries(request *raftpb.Message) error {
 		}
 		if change != nil {
 			m.node.ApplyConfChange(change)
+			// A restart with the previous roster of four or six voters would need one more report, possibly of a removed voter.
+			if voterCount := m.state.countVoters(); voterCount == 5 || voterCount == 3 && change.GetType() == raftpb.ConfChangeRemoveNode {
+				m.log.StoreCommitIndex()
+			}
 		}
 	}
 	for _, response := range request.Responses {

@@ -29,11 +29,16 @@ func (c *testCluster) commitBesidePromotion(leader, holder, drained *testNode, b
 
 // commitBeforeRemoval commits batch and then the removal of drained, on three of five voters.
 func (c *testCluster) commitBeforeRemoval(leader, holder, drained *testNode, batch *protocol.CommitBatch) {
+	// The batch must follow the last maintenance run before the removal, or the leader removes a voter that lacks it.
+	c.drainVoter(drained)
+	c.waitUntil("the drain is applied", func() bool { return leader.state.clusterMap.FindNode(drained.id).Draining })
 	c.isDeliverable = func(_, to *testNode, message protocol.Message) bool {
 		return to == holder || to == drained || !hasRaftType(message, raftpb.MsgApp)
 	}
+	batch.MapVersion = leader.state.clusterMap.Version
 	leader.Step(clientAddress, batch)
-	c.drainVoter(drained)
+	c.waitUntil("a voter is removed", func() bool { return leader.state.countVoters() == 4 })
+	require.Zero(c.t, findMemberID(leader.state.clusterMap.Voters, drained.id))
 }
 
 func TestCommitOnAMajorityOfThePreviousVotersSurvivesALostDisk(t *testing.T) {
@@ -60,7 +65,8 @@ func TestCommitOnAMajorityOfThePreviousVotersSurvivesALostDisk(t *testing.T) {
 				clusterMap := leader.state.clusterMap
 				c.isDeliverable = nil
 				leader.cutPower()
-				if findMemberID(clusterMap.Voters, followers[0].id) == 0 {
+				// An empty voter awaits the survey answer of the removed one, which does not describe its log.
+				if !isDiskEmpty && findMemberID(clusterMap.Voters, followers[0].id) == 0 {
 					followers[0].cutPower()
 				}
 				c.startNode(holder, disk)
@@ -75,4 +81,46 @@ func TestCommitOnAMajorityOfThePreviousVotersSurvivesALostDisk(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestRestartAfterAReplacementDoesNotAwaitTheRemovedVoter(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	c.commitEvents(1)
+	leader, followers := c.waitForLeader()
+	removed := followers[0]
+	removed.cutPower()
+	c.replaceVoter(removed)
+	c.waitUntil("the voter is removed", func() bool { return findMemberID(leader.state.clusterMap.Voters, removed.id) == 0 })
+	removalIndex := leader.state.clusterMap.Version
+	c.runFor(10 * roundDuration)
+	for _, node := range c.listRunningNodes() {
+		require.Equal(t, removalIndex, node.log.GetLastEntryID().Index, "a later entry stores the commit index")
+		c.startNode(node, node.copyDisk())
+	}
+	c.requireConvergedHead(1)
+}
+
+func TestLogOfARemovedVoterDoesNotBlockElections(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	c.commitEvents(1)
+	leader, followers := c.waitForLeader()
+	removed, oldDisk := followers[0], leader.copyDisk()
+	c.replaceVoter(removed)
+	c.waitUntil("the leader has logged the removal", func() bool { return leader.state.countVoters() == 4 && leader.findPendingRoster().Version != 0 })
+	removalIndex := leader.findPendingRoster().Version
+	c.isDeliverable = func(_, to *testNode, message protocol.Message) bool {
+		return to == removed || to.log.GetLastEntryID().Index < removalIndex || !hasRaftType(message, raftpb.MsgApp, raftpb.MsgHeartbeat)
+	}
+	leader.Step(clientAddress, &protocol.LeaseRequest{Nonce: 1})
+	c.waitUntil("the leader has applied the removal", func() bool { return leader.state.countVoters() == 3 })
+	require.Greater(t, removed.log.GetLastEntryID().Index, followers[1].log.GetLastEntryID().Index)
+
+	clusterMap := leader.state.clusterMap
+	c.isDeliverable = nil
+	c.startNode(leader, oldDisk)
+	c.waitUntil("the removed voter has reported", func() bool { return leader.recovery.hasReported(removed.id) })
+	for _, node := range c.nodes {
+		node.Step(clientAddress, &protocol.View{Map: clusterMap})
+	}
+	c.requireConvergedHead(1)
 }

@@ -205,6 +205,7 @@ func (s *Sequencer) advanceRecovery() {
 	if s.member == nil {
 		s.advanceRound()
 	}
+	s.dropReportsOfRemovedVoters()
 	if (s.member == nil || s.isInRoster()) && r.round.nextRequest.renewIfDue(s.env.Now(), recoveryRequestInterval) {
 		for _, node := range mergeVoterSets(s.listVoterSets()) {
 			s.env.Send(getSequencerAddress(node), &protocol.RecoveryRequest{
@@ -222,6 +223,15 @@ func (s *Sequencer) advanceRecovery() {
 				s.recovery = nil
 			}
 		})
+	}
+}
+
+// dropReportsOfRemovedVoters waits until the other reports suffice. A removed voter
+// does not campaign, so its log could be a floor that no candidate reaches.
+func (s *Sequencer) dropReportsOfRemovedVoters() {
+	if _, hasQuorum := s.listAwaitedVoters(); hasQuorum {
+		voters := mergeVoterSets(s.listVoterSets())
+		maps.DeleteFunc(s.recovery.reports, func(node protocol.NodeID, _ voterReport) bool { return !slices.Contains(voters, node) })
 	}
 }
 

@@ -130,6 +130,9 @@ func (l *Log) SaveHardState(hardState HardState) {
 	l.hardState, l.damaged = hardState, false
 }
 
+// StoreCommitIndex makes the next Flush write the hard state, even if only Commit has changed.
+func (l *Log) StoreCommitIndex() { l.dirty = true }
+
 // SaveEntries replaces the log from the index of the first of entries.
 func (l *Log) SaveEntries(entries []*raftpb.Entry) error {
 	for _, entry := range entries {
