@@ -30,7 +30,7 @@ The same fix removes most cuts from `TestNoCommandStarvesBehindFrequentCuts`; `T
 
 **Cause.** A worker folds its events before the executor sees them, so it sent no probes.
 
-**Fix.** The executor turns such a run into a probe afterwards, and repeats the later runs of its slots under the same locks. The next batch has 16 runs more than preceded the probe, and then doubles.
+**Fix.** The executor turns such a run into a probe afterwards, and repeats the later runs of its slots under the same locks. Those items then get [fewer runs per batch](bug-decide-worker-probes-stall-other-items.md).
 A first version repeated whole batches without their locks, and was slower than no probes.
 
 Bursts of 1,000 commands per TypeScript handle, on a busy host; two runs before and three after:

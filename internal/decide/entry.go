@@ -70,6 +70,8 @@ type entry struct {
 
 	// slotNumber is the entry's index in the open batch plus 1, or 0.
 	slotNumber int32
+	// maxRunCount, unless it is 0, bounds the runs with the entry in one batch of a worker (limit_probe.go).
+	maxRunCount int32
 	// pinCount counts the decisions and locks that use the entry, and lockCount the locks.
 	pinCount, lockCount int32
 	// isKept is set while the entry is in cache.kept.

@@ -13,7 +13,7 @@ import (
 // maxKnownTotalCount bounds knownTotals, which starts again when it is full.
 const maxKnownTotalCount = 4096
 
-// A worker's batch may have at least minRemoteRunCount runs, however frequent the probes are.
+// A worker's batch may have at least minRemoteRunCount runs of each item, however frequent the probes are.
 const minRemoteRunCount = 16
 
 // knownTotals has the committed totals that refusals have reported, by hashLimit.
@@ -65,13 +65,21 @@ func (r *runner) convertToProbe(run *Run) {
 	}
 }
 
-// limitRemoteRunCount keeps the repeated runs linear in the backlog. leadingRunCount runs of the evaluated batch precede its first late probe.
-func (e *Executor) limitRemoteRunCount(leadingRunCount int) {
-	s := &e.scheduler
-	if e.runner.hasLateProbe {
-		s.maxRunCount = minRemoteRunCount
+// limitRemoteRunCount keeps the repeated runs of an evaluated slot linear in its backlog.
+// The limit applies to its entry only, so that other items keep their share of each batch.
+func (e *Executor) limitRemoteRunCount(source *slotSource) {
+	switch item := source.entry; {
+	case e.runner.hasLateProbe && source.runCount > 0 && source.versionID == discardedID:
+		item.maxRunCount = max(item.maxRunCount/2, minRemoteRunCount)
+	case item.maxRunCount > 0:
+		item.maxRunCount = min(item.maxRunCount+source.runCount, int32(e.config.MaxRunCount))
 	}
-	s.maxRunCount = min(s.maxRunCount+leadingRunCount, e.config.MaxRunCount)
+}
+
+// isSlotFull reports whether the batch has the maxRunCount runs of the entry of in.
+func (r *runner) isSlotFull(in input) bool {
+	item := in.entry
+	return item.maxRunCount > 0 && item.slotNumber > 0 && r.slots[item.slotNumber-1].runCount >= item.maxRunCount
 }
 
 // recordRefusal takes the failure of m for an exceeded limit.

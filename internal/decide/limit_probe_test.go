@@ -134,6 +134,24 @@ func TestWorkerRepeatsTheRunsThatHaveSeenAProbe(t *testing.T) {
 	}
 }
 
+func TestProbesOfAWorkerDoNotDelayOtherItems(t *testing.T) {
+	const commandCount = 4 * minRemoteRunCount
+	h := newWorkerHarness(t)
+	submitSales := func(tag string) {
+		for range commandCount {
+			h.Submit(h.newSale(unlimited, tag))
+		}
+	}
+	h.submitSale(unlimited, "other")
+	h.answerRead(10)
+
+	submitSales("show")
+	batch := h.Flush(h.time).Batch
+	(&Batch{Slots: batch.Slots, Runs: batch.Runs}).Evaluate(h.rules)
+	submitSales("other")
+	require.Len(t, h.Flush(h.time).Batch.Runs, minRemoteRunCount+commandCount)
+}
+
 // See journal/bug-decide-exceeded-limits-cut-chains.md.
 func TestUnknownLimitsOfAWorkerAreProbedAfterRepeatedCuts(t *testing.T) {
 	var checkError error

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"math"
+	"slices"
 )
 
 // discardedID is the version ID of a slot whose state includes events that will not be appended.
@@ -18,6 +19,8 @@ type runner struct {
 	decisions []*decision
 	// skipped has the decisions whose runs move to the next batch.
 	skipped []*decision
+	// deferred has the decisions that wait for the next batch, because a slot is full. They follow skipped.
+	deferred []*decision
 	// inputs is the memory of each Run.Inputs.
 	inputs []Input
 	// hasLateProbe is set once convertToProbe has discarded a run of the batch.
@@ -32,6 +35,8 @@ type slotSource struct {
 	// source is the copy that the host copies or, with isCopyUpdate, folds events into.
 	source       *stateCopy
 	isCopyUpdate bool
+	// runCount counts the inputs of runs that use the slot.
+	runCount int32
 }
 
 func (r *runner) getBatch() *Batch {
@@ -73,11 +78,16 @@ func (e *Executor) addRun(d *decision) {
 		return
 	}
 	r := &e.runner
+	if slices.ContainsFunc(d.inputs, r.isSlotFull) {
+		d.state, r.deferred = stateLoading, append(r.deferred, d)
+		return
+	}
 	start := len(r.inputs)
 	for _, in := range d.inputs {
 		if in.entry.slotNumber == 0 {
 			r.addRunSlot(in.entry)
 		}
+		r.slots[in.entry.slotNumber-1].runCount++
 		r.inputs = append(r.inputs, Input{SlotIndex: int(in.entry.slotNumber) - 1, Fold: in.entry.Fold})
 	}
 	d.state = stateRunning
@@ -91,17 +101,12 @@ func (e *Executor) addRun(d *decision) {
 func (e *Executor) completeBatch() {
 	e.items.filter.versions.storePending()
 	r := &e.runner
-	leadingRunCount := 0
 	for i, d := range r.decisions {
-		if e.completeRun(d, &r.batch.Runs[i]); !r.hasLateProbe {
-			leadingRunCount++
-		}
+		e.completeRun(d, &r.batch.Runs[i])
 	}
-	if e.config.HasRemoteHost {
-		e.limitRemoteRunCount(leadingRunCount)
-	}
+	r.skipped = append(r.skipped, r.deferred...)
 	e.scheduler.resumeSkippedDecisions(r.skipped)
-	r.skipped = truncate(r.skipped)
+	r.skipped, r.deferred = truncate(r.skipped), truncate(r.deferred)
 	for i := range r.folds {
 		if slot := &r.batch.Slots[i]; slot.Err == nil {
 			e.items.completeFold(&r.folds[i], slot.State)
@@ -112,6 +117,7 @@ func (e *Executor) completeBatch() {
 	}
 	for i := range r.slots {
 		r.slots[i].entry.slotNumber = 0
+		e.limitRemoteRunCount(&r.slots[i])
 		e.items.returnCopies(&r.slots[i], &r.batch.Slots[i])
 	}
 	r.reset()
