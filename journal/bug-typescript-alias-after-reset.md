@@ -3,8 +3,8 @@
 - **Found by:** an independent tester (a model), with generated programs. 76334a0 has it too.
 - **Symptom:** `evolve` assigns `state.cart = INITIAL.cart`, and later returns `{ ...INITIAL, old: state.cart }`. A push to `cart` then shows in `old` too.
 - **Cause:** the assignment gives the state the template itself. The reset then has it in two fields, and its copy keeps shared references.
-- **Fix:** not included; the attempts are below. A program avoids it by copying the array when it assigns it.
-- **Test:** "an initial array that evolve has assigned in place is distinct from that of the next reset" and "... assigned to a nested field ..." are expected failures.
+- **Fix:** partial: the last attempt below. It costs a scan of the fields after each event, from such a reset on. A program avoids it by copying the array when it assigns it.
+- **Test:** "an initial array that evolve has assigned in place is distinct from that of the next reset" passes. "... assigned to a nested field ..." is an expected failure.
 
 Each attempt corrected the tester's 6 minimized programs. None corrected an assignment to a nested field, such as `state.day.cart = INITIAL.cart`.
 The times are for 5,000 events that each add a key to the state, which take 0.2 s (three nodes, one run each on a busy host).
@@ -13,4 +13,4 @@ The times are for 5,000 events that each add a key to the state, which take 0.2 
 |---|---|
 | Copy the templates among the state's fields after every event | Dropped: 12.6 s |
 | Do so only once a reset has reached one template through two fields | Dropped: 12.6 s if `initialState` itself has one array in two fields |
-| Also require a template in a field of the state before that reset | At most 0.2 s in both programs. It had no independent test |
+| Also require a template in a field of the state before that reset | At most 0.2 s in both programs. Kept |

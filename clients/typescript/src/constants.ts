@@ -259,16 +259,36 @@ export class Constants {
     return copyNodes(state, snapshots.keys(), snapshots);
   }
 
-  /** Is copyTemplates for a new state, which may be `INITIAL` or `{ ...INITIAL }`. */
-  detachState(state: unknown): unknown {
+  /** Is copyTemplates for a new state, which may be `INITIAL` or `{ ...INITIAL }`. `evolve` has computed it from `previous`. */
+  detachState(state: unknown, previous: unknown): unknown {
     if (this.#templateCount === 0 || !isNode(state) || this.#constants.has(state)) return this.copyTemplates(state);
-    if (!Object.values(state).some((value) => this.#isTemplate(value))) return state;
+    if (!this.#hasTemplateField(state)) return state;
     const [kind, copies] = [getKind(state), new Map()];
-    const contents = kind.readContents(state).map((value) => this.copyTemplates(value, copies));
+    const values = kind.readContents(state);
+    if (!this.hasChangedTemplate && this.#hasTemplateField(previous)) this.#recordAliasedTemplate(values);
+    const contents = values.map((value) => this.copyTemplates(value, copies));
     const detached = Object.isExtensible(state) ? state : kind.createEmpty(contents.length);
     kind.writeContents(detached, contents);
     // Immer freezes the children of an unfrozen state, which would refuse a later write in place.
     return Object.isFrozen(state) ? Object.freeze(detached) : detached;
+  }
+
+  /**
+   * If two of `values` reach one template, an earlier event may have assigned it in place, and it needs two copies.
+   * Recording it as written sets hasChangedTemplate, so the task runs again with a copy after each such assignment.
+   */
+  #recordAliasedTemplate(values: unknown[]): void {
+    const visited = new Set<unknown>();
+    for (const value of values) {
+      const reached = new Set([value]);
+      for (const node of reached) {
+        if (!this.#isTemplate(node)) continue;
+        const { snapshot } = this.#constants.get(node)!;
+        if (visited.has(node)) return void this.#writtenNodes.add(snapshot.node);
+        visited.add(node);
+        for (const child of snapshot.children) reached.add(child);
+      }
+    }
   }
 
   /** Must follow the exception `cause` of `evolve` on `getState()`. Finds the frozen constants of which it needs copies. */
@@ -336,6 +356,10 @@ export class Constants {
 
   #isTemplate(value: unknown): boolean {
     return isNode(value) && this.#constants.get(value)?.isTemplate === true;
+  }
+
+  #hasTemplateField(state: unknown): boolean {
+    return isNode(state) && Object.values(state).some((value) => this.#isTemplate(value));
   }
 
   #addNodes(root: unknown, isInitial: boolean, earlier?: Snapshots): void {

@@ -50,25 +50,21 @@ for (const [description, note, symptom] of [
     assert.deepEqual([await museum.getResult("a"), await museum.getResult("b")], [["bob"], []]);
   });
 
-testKnownBug(
-  "an initial array that evolve has assigned in place is distinct from that of the next reset",
-  /the previous day has the visitor/,
-  async (context) => {
-    const initialState = { visitors: [] as string[], previousVisitors: [] as string[] };
-    const museum = await registerRules(context, {
-      initialState,
-      evolve(state, { data }) {
-        if (data === "reset") return { ...initialState, previousVisitors: state.visitors };
-        if (data === "clear") state.visitors = initialState.visitors;
-        else state.visitors.push(data);
-        return state;
-      },
-      observe: ([state]) => state!.previousVisitors,
-    });
-    await museum.appendEvents("a", "ada", "clear", "reset", "bob");
-    assert.deepEqual(await museum.getResult("a"), [], "the previous day has the visitor");
-  },
-);
+test("an initial array that evolve has assigned in place is distinct from that of the next reset", async (context) => {
+  const initialState = { visitors: [] as string[], previousVisitors: [] as string[] };
+  const museum = await registerRules(context, {
+    initialState,
+    evolve(state, { data }) {
+      if (data === "reset") return { ...initialState, previousVisitors: state.visitors };
+      if (data === "clear") state.visitors = initialState.visitors;
+      else state.visitors.push(data);
+      return state;
+    },
+    observe: ([state]) => state!.previousVisitors,
+  });
+  await museum.appendEvents("a", "ada", "clear", "reset", "bob");
+  assert.deepEqual(await museum.getResult("a"), [], "the previous day has the visitor");
+});
 
 testKnownBug(
   "an initial array that evolve has assigned to a nested field is distinct from that of the next reset",
