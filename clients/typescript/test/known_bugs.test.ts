@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import type { TestContext } from "node:test";
+import { test, type TestContext } from "node:test";
 import type { Event } from "@wildgate/tagstore";
 import { testKnownBug } from "./expected_failure.js";
 import { freezeDeeply } from "./programs.js";
@@ -89,25 +89,17 @@ for (const isLarge of [false, true]) {
     },
   );
 
-  testKnownBug(
-    `a layout stays writable after a no-op write and a freeze, beside a constant of ${valueCount} values`,
-    isLarge ? /decider_failed.*read only property 'soldCount'/ : undefined,
-    async (context) => {
-      const shows = await registerShows(context, { constantCount: valueCount });
-      await shows.appendEvents("a", "release", "open", "freeze", "open", "sell");
-      assert.equal(await shows.getResult("a"), 1);
-    },
-  );
+  test(`a layout stays writable after a no-op write and a freeze, beside a constant of ${valueCount} values`, async (context) => {
+    const shows = await registerShows(context, { constantCount: valueCount });
+    await shows.appendEvents("a", "release", "open", "freeze", "open", "sell");
+    assert.equal(await shows.getResult("a"), 1);
+  });
 
-  testKnownBug(
-    `a layout stays intact after a no-op write and a freeze, beside a constant of ${valueCount} values`,
-    isLarge ? SYMPTOM : undefined,
-    async (context) => {
-      const shows = await registerShows(context, { constantCount: valueCount });
-      await shows.appendEvents("a", "release", "open", "sellFirst", "freeze");
-      await shows.appendEvents("b", "open");
-      assert.equal(await shows.getResult("a"), 1);
-      assert.equal(await shows.getResult("b"), 0, "another show has the sale");
-    },
-  );
+  test(`a layout stays intact after a no-op write and a freeze, beside a constant of ${valueCount} values`, async (context) => {
+    const shows = await registerShows(context, { constantCount: valueCount });
+    await shows.appendEvents("a", "release", "open", "sellFirst", "freeze");
+    await shows.appendEvents("b", "open");
+    assert.equal(await shows.getResult("a"), 1);
+    assert.equal(await shows.getResult("b"), 0, "another show has the sale");
+  });
 }
