@@ -32,6 +32,23 @@ const (
 	redialTicks = 20
 )
 
+// gatewayFailures records the errors that suggest that a gateway cannot reach the cluster.
+// An operation that needs fewer nodes can still succeed, and does not reset the failure of another.
+type gatewayFailures struct {
+	hasLatestCallFailed bool
+	// hasAppendFailed is reset by a successful append.
+	hasAppendFailed bool
+	// hasRPCFailed is for a subscription or a status request, which do not use the Pipeline stream.
+	hasRPCFailed bool
+}
+
+func (f *gatewayFailures) recordResult(code dcb.Code, isAppend bool) {
+	f.hasLatestCallFailed = code == dcb.CodeUnavailable || code == dcb.CodeOutcomeUnknown
+	if isAppend && (f.hasLatestCallFailed || code == "") {
+		f.hasAppendFailed = f.hasLatestCallFailed
+	}
+}
+
 // applyGatewayInfo pins the cluster ID, so that a discovered address, such as
 // one on loopback behind a port forward, never leads to another cluster.
 func (c *Client) applyGatewayInfo(info *tagstorev1.GatewayInfo) {
@@ -45,7 +62,8 @@ func (c *Client) applyGatewayInfo(info *tagstorev1.GatewayInfo) {
 // applyAdvice records what the current gateway has said about other gateways.
 func (c *Client) applyAdvice(response *tagstorev1.PipelineResponse) {
 	c.fallbackGateway = cmp.Or(response.FallbackGateway, c.fallbackGateway)
-	if response.MoveTo != "" {
+	// A failed gateway ranks last, so advice for it would move the client to its fallback, after which the advice repeats.
+	if response.MoveTo != "" && c.failureTimes[response.MoveTo].IsZero() {
 		c.assignedGateway = response.MoveTo
 		select {
 		case c.moveSignal <- struct{}{}:
@@ -195,7 +213,7 @@ func (c *Client) selectAlternatives(current *session) []string {
 	defer c.mutex.Unlock()
 	address := current.connection.address
 	if current.unhealthyTicks >= maxUnhealthyTicks {
-		current.unhealthyTicks, current.isFailing = 0, false
+		current.unhealthyTicks, current.failures = 0, gatewayFailures{}
 		c.failureTimes[address] = time.Now()
 		ranked := c.rankAddresses() // The latest failure ranks last.
 		return ranked[:min(len(ranked)-1, maxAlternatives)]

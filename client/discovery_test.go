@@ -27,3 +27,11 @@ func TestAdvisedGatewaysRankFirst(t *testing.T) {
 	c.applyGatewayInfo(&tagstorev1.GatewayInfo{Gateways: []string{"a:1", "b:1", "d:1"}})
 	require.Equal(t, "d:1", c.rankAddresses()[0], "the assigned gateway is no longer advertised")
 }
+
+func TestAdviceForAFailedGatewayCausesNoMove(t *testing.T) {
+	gateways := []string{"a:1", "b:1", "c:1"}
+	c := &Client{gateways: gateways, assignedGateway: "a:1", rankingSeed: maphash.MakeSeed(), failureTimes: map[string]time.Time{"c:1": time.Now()}}
+	c.connections = newConnectionPool(c.config, c.ClusterID)
+	c.applyAdvice(&tagstorev1.PipelineResponse{MoveTo: "c:1", FallbackGateway: "b:1"})
+	require.Equal(t, gateways, c.rankAddresses())
+}

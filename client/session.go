@@ -53,8 +53,7 @@ type session struct {
 	// silentTicks counts the ticks since the connection had lastReadCount.
 	silentTicks   int
 	lastReadCount uint64
-	// isFailing is set while the latest result suggests that the gateway cannot reach the cluster.
-	isFailing bool
+	failures      gatewayFailures
 	// unhealthyTicks counts consecutive ticks at which the gateway was failing or not ready.
 	unhealthyTicks int
 	// stalledTicks counts consecutive ticks at which the gateway was not ready and had sent no result.
@@ -272,7 +271,7 @@ func (c *Client) handleResponse(s *session, response *tagstorev1.PipelineRespons
 		}
 		// A call fails in the same way at its deadline, and a lock request when it is canceled.
 		if _, isLockRequest := answered.done.(lockCallback); !isLockRequest && (code == "" || answered.ctx.Err() == nil) {
-			s.isFailing = code == dcb.CodeUnavailable || code == dcb.CodeOutcomeUnknown
+			s.failures.recordResult(code, answered.sends.IsAppend)
 		}
 		if result.AcquireLock != nil && s != c.current {
 			result.AcquireLock.MustYield = true
@@ -363,7 +362,7 @@ func (c *Client) checkSession(s *session, now time.Time, completed *completions)
 		s.silentTicks, s.lastReadCount = 0, readCount
 	}
 	s.unhealthyTicks++
-	if s.info.GetReady() && !s.isFailing {
+	if s.info.GetReady() && s.failures == (gatewayFailures{}) {
 		s.unhealthyTicks = 0
 	}
 	s.unreadyTicks++

@@ -144,6 +144,11 @@ func (c *Client) retryOnGateway(ctx context.Context, operation func(context.Cont
 			if code := dcb.GetCode(err); !code.IsTransient() && code != dcb.CodeClusterChanged {
 				return err
 			}
+			if dcb.GetCode(err) == dcb.CodeUnavailable && ctx.Err() == nil {
+				c.mutex.Lock()
+				current.failures.hasRPCFailed = true
+				c.mutex.Unlock()
+			}
 			lastError.Message = dcb.ConvertError(err).Message
 		}
 		select {
