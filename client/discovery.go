@@ -213,9 +213,14 @@ func (c *Client) selectAlternatives(current *session) []string {
 	defer c.mutex.Unlock()
 	address := current.connection.address
 	if current.unhealthyTicks >= maxUnhealthyTicks {
+		hasOnlyAppendFailed := current.info.GetReady() && current.failures == gatewayFailures{hasAppendFailed: true}
 		current.unhealthyTicks, current.failures = 0, gatewayFailures{}
 		c.failureTimes[address] = time.Now()
 		ranked := c.rankAddresses() // The latest failure ranks last.
+		// Appends to a lost partition fail at every gateway, and each move interrupts the subscriptions that work.
+		if hasOnlyAppendFailed && !c.failureTimes[ranked[0]].IsZero() {
+			return nil
+		}
 		return ranked[:min(len(ranked)-1, maxAlternatives)]
 	}
 	if best := c.rankAddresses()[0]; best != address && c.failureTimes[best].IsZero() {

@@ -35,3 +35,19 @@ func TestAdviceForAFailedGatewayCausesNoMove(t *testing.T) {
 	c.applyAdvice(&tagstorev1.PipelineResponse{MoveTo: "c:1", FallbackGateway: "b:1"})
 	require.Equal(t, gateways, c.rankAddresses())
 }
+
+func TestFailedAppendAloneCausesNoMoveToAFailedGateway(t *testing.T) {
+	c := &Client{gateways: []string{"a:1", "b:1"}, rankingSeed: maphash.MakeSeed(), failureTimes: map[string]time.Time{}}
+	c.connections = newConnectionPool(c.config, c.ClusterID)
+	selectAlternatives := func(isReady, hasLatestCallFailed bool) []string {
+		return c.selectAlternatives(&session{
+			connection: &connection{address: "a:1"}, info: &tagstorev1.GatewayInfo{Ready: isReady}, unhealthyTicks: maxUnhealthyTicks,
+			failures: gatewayFailures{hasAppendFailed: true, hasLatestCallFailed: hasLatestCallFailed},
+		})
+	}
+	require.Equal(t, []string{"b:1"}, selectAlternatives(true, false))
+	c.failureTimes["b:1"] = time.Now()
+	require.Empty(t, selectAlternatives(true, false))
+	require.Equal(t, []string{"b:1"}, selectAlternatives(false, false), "the gateway is not ready")
+	require.Equal(t, []string{"b:1"}, selectAlternatives(true, true), "the latest call has failed")
+}

@@ -10,4 +10,5 @@
 
 **Test.** `client.TestClientLeavesGatewayThatFailsOnlyAppends`. In the tester's case the client left after 3.5 s.
 
-**Cost.** A client whose appends fail at every gateway now keeps changing gateways even if its reads succeed, as one without reads already did.
+**Cost.** A client whose appends fail at every gateway now changes gateways even if its reads succeed, and each move interrupts its subscriptions for 100 ms.
+A tester measured 20 interruptions in 8 s beside a lost partition. Such a client therefore skips the gateways that have failed in the last 10 s: `TestFailedAppendAloneCausesNoMoveToAFailedGateway`.
