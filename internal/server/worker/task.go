@@ -79,6 +79,9 @@ func (s *session) handleReply(writer http.ResponseWriter, request *http.Request)
 	var lines [][]byte
 	if err == nil {
 		lines, err = jsonapi.SplitLines(body, maxStepCount)
+	} else if failure := dcb.ConvertError(err); !failure.TooLarge {
+		// The worker's commands fail with the session's error, which must be transient after a broken connection.
+		err = dcb.Errorf(dcb.CodeUnavailable, "the reply to task %s is incomplete: %s", request.PathValue("task"), failure.Message)
 	}
 	if err != nil {
 		s.end(err)
