@@ -55,3 +55,29 @@ func TestUnflushedSegmentThatIsPutBackIsUsedWithoutARestart(t *testing.T) {
 	c.runFor(2*maxTransferTimeout + 3*checkpointInterval)
 	c.requireSelfSufficient(c.a)
 }
+
+// No checkpoint states the size that the file had before its truncation.
+func TestSegmentTruncatedBeyondTheCheckpointIsUsedOnceItIsPutBack(t *testing.T) {
+	for _, startCount := range []int{1, 2} {
+		c := startSingleNode(t, Config{})
+		c.commitRecords(3, c.a)
+		c.runFor(2 * checkpointInterval)
+		path, checkpointPath := c.listPaths(c.a, "log")[0], testStorePath+checkpointFileName
+		earlierFiles := c.readStore(c.a)
+		c.commitRecords(3, c.a)
+		c.trimFeed(c.head)
+		c.crashNodes(c.a)
+		content := c.readStore(c.a)[path]
+		c.replaceFile(c.a, path, earlierFiles[path])
+		c.replaceFile(c.a, checkpointPath, earlierFiles[checkpointPath])
+		for range startCount {
+			c.restartNodes(c.a)
+			c.runFor(2 * stuckFailureCount * maxTransferTimeout)
+			require.False(t, c.a.replica.Status().Ready)
+		}
+		c.replaceFile(c.a, path, content)
+		c.runFor(2*maxTransferTimeout + 3*checkpointInterval)
+		c.requireCaughtUp(c.a)
+		c.requireSelfSufficient(c.a)
+	}
+}

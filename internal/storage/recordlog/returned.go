@@ -30,7 +30,9 @@ func (l *Log) AdoptSegments(names []string) {
 func (s *segmentSet) recordMeasurement(base uint64, fileBytes int64, isComplete bool) (lossCount int64) {
 	var stale *segmentFile
 	s.updateSegment(base, func(target *segment) {
-		hasGrown := target.isAdopted && fileBytes > target.fileBytes
+		// No checkpoint reveals the truncation of later writes. After a compaction, fileBytes may be that of the replaced file.
+		mayBeTruncated := target.isAdopted || target.predatesOpen && target.compactedBytes == 0
+		hasGrown := mayBeTruncated && fileBytes > target.fileBytes
 		if hasGrown {
 			target.fileBytes = fileBytes
 		}

@@ -48,6 +48,8 @@ type segment struct {
 	lossCount, checkedLossCount int64
 	// isAdopted is set if the file was absent or truncated at Open, and may still be growing. wasIncomplete is the result of the latest listing.
 	isAdopted, wasIncomplete bool
+	// predatesOpen is set if Open found the file, so that no append extends it.
+	predatesOpen bool
 	// garbage lists the ranges that a compaction would omit, in any order.
 	garbage      []span
 	garbageBytes int
@@ -105,7 +107,7 @@ func openSegmentSet(fs vfs.FS, directory string, codec entryCodec) (set *segment
 			if statError != nil {
 				return nil, 0, statError
 			}
-			set.list = append(set.list, &segment{base: base, suffix: suffix, fileBytes: info.Size()})
+			set.list = append(set.list, &segment{base: base, suffix: suffix, fileBytes: info.Size(), predatesOpen: true})
 		case suffix == patchSuffix:
 			// If its segment is missing, it must not overlay a new one.
 			end = base + 1
