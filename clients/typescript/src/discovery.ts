@@ -6,7 +6,7 @@ import { OPAQUE } from "./graph.js";
 import { captureOutcome } from "./isolation.js";
 import type { StatePair } from "./pair.js";
 import type { RepeatCall } from "./repetition.js";
-import { copyNodes, findAncestors, listChanged, Snapshot, takeSnapshots, type Snapshots } from "./snapshot.js";
+import { listChanged, Snapshot, takeSnapshots, type Snapshots } from "./snapshot.js";
 
 /** A scan of a larger state for each event would make its fold quadratic. Shared constants do not count. */
 const MAX_SCANNED_VALUE_COUNT = 64;
@@ -48,9 +48,6 @@ export function discoverInTrials(
     let twins: unknown[] = [];
     for (let twinCount = -1; twinCount < twins.length && twins.length < scannedCount;)
       [twinCount, twins] = [twins.length, discoverInTwin(constants, createFold(foldedCount), firstSnapshots)];
-    // It also throws if it writes to a constant that a later event has frozen, even if that write changes nothing.
-    if (twins.length < scannedCount)
-      twins = discoverInTwin(constants, substituteFrozenConstants(constants, createFold(foldedCount)), firstSnapshots);
     // Marks the frozen constants, so that they do not end the next trial.
     if (foldedCount < eventCount) constants.checkChanges(createFold(foldedCount));
     if (foldedCount === eventCount || scannedCount <= previousCount || !isSmallState(constants, twins.at(-1))) return;
@@ -75,17 +72,6 @@ function discoverInTwin(constants: Constants, repeatFold: RepeatCall, firstSnaps
   for (const snapshot of current) snapshot.restoreNode();
   if (changed.length > 0) constants.checkChanges(repeatFold);
   return twins;
-}
-
-/** Returns `fold` on a first state that has writable copies of the constants that the rules have frozen. */
-function substituteFrozenConstants(constants: Constants, fold: RepeatCall): RepeatCall {
-  const copyState = (state: unknown) => {
-    const snapshots = takeSnapshots(state, (node) => constants.findSnapshot(node) ?? new Snapshot(node));
-    const frozen = [...snapshots.keys()].filter((node) => snapshots.get(node)!.hasLostExtensibility());
-    return copyNodes(state, findAncestors(frozen, snapshots), snapshots);
-  };
-  return (mapState) =>
-    fold((state, isIntermediate) => mapState(isIntermediate ? state : copyState(state), isIntermediate));
 }
 
 /** Calls `visitState` after each event of `fold`, until it reports false. The fold after the trials reports any exception. */

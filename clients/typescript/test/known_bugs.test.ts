@@ -89,17 +89,45 @@ for (const isLarge of [false, true]) {
     },
   );
 
-  test(`a layout stays writable after a no-op write and a freeze, beside a constant of ${valueCount} values`, async (context) => {
-    const shows = await registerShows(context, { constantCount: valueCount });
-    await shows.appendEvents("a", "release", "open", "freeze", "open", "sell");
-    assert.equal(await shows.getResult("a"), 1);
-  });
+  testKnownBug(
+    `a layout stays writable after a no-op write and a freeze, beside a constant of ${valueCount} values`,
+    isLarge ? /decider_failed.*read only property 'soldCount'/ : undefined,
+    async (context) => {
+      const shows = await registerShows(context, { constantCount: valueCount });
+      await shows.appendEvents("a", "release", "open", "freeze", "open", "sell");
+      assert.equal(await shows.getResult("a"), 1);
+    },
+  );
 
-  test(`a layout stays intact after a no-op write and a freeze, beside a constant of ${valueCount} values`, async (context) => {
-    const shows = await registerShows(context, { constantCount: valueCount });
-    await shows.appendEvents("a", "release", "open", "sellFirst", "freeze");
-    await shows.appendEvents("b", "open");
-    assert.equal(await shows.getResult("a"), 1);
-    assert.equal(await shows.getResult("b"), 0, "another show has the sale");
-  });
+  testKnownBug(
+    `a layout stays intact after a no-op write and a freeze, beside a constant of ${valueCount} values`,
+    isLarge ? SYMPTOM : undefined,
+    async (context) => {
+      const shows = await registerShows(context, { constantCount: valueCount });
+      await shows.appendEvents("a", "release", "open", "sellFirst", "freeze");
+      await shows.appendEvents("b", "open");
+      assert.equal(await shows.getResult("a"), 1);
+      assert.equal(await shows.getResult("b"), 0, "another show has the sale");
+    },
+  );
 }
+
+test("no fold changes a layout that evolve takes only if a frozen constant fails ===", async (context) => {
+  const [openStatus, closedLayout] = [{}, { soldCount: 0 }];
+  const shows = await registerRules<any>(context, {
+    initialState: { status: openStatus, holds: [], prices: listIndexes(300) },
+    evolve(state, { data }) {
+      if (data === "close") return { ...state, status: null };
+      if (data === "open") return { ...state, layout: state.status === openStatus ? { soldCount: 0 } : closedLayout };
+      if (data === "freeze") return freezeDeeply(state);
+      if (data === "release") state.holds.pop();
+      if (data === "sell") state.layout.soldCount++;
+      return state;
+    },
+    observe: ([state]) => state.layout.soldCount,
+  });
+  await shows.appendEvents("a", "release", "open", "sell", "freeze");
+  await shows.appendEvents("b", "close", "open");
+  assert.equal(await shows.getResult("a"), 1);
+  assert.equal(await shows.getResult("b"), 0, "another show has the sale");
+});
