@@ -13,4 +13,5 @@ The times are for 5,000 events that each add a key to the state, which take 0.2 
 |---|---|
 | Copy the templates among the state's fields after every event | Dropped: 12.6 s |
 | Do so only once a reset has reached one template through two fields | Dropped: 12.6 s if `initialState` itself has one array in two fields |
-| Also require a template in a field of the state before that reset | At most 0.2 s in both programs. Kept |
+| Also require a template in a field of the state before that reset | At most 0.2 s in both programs. An independent tester (a model) measured 17 to 22 s instead of 1.4 s for 5,000 commands, after `Object.assign(state, INITIAL)` and a spread, if `initialState` has a shared reference |
+| Also require a template in a field in which `initialState` has another value | Kept. "a reset in place to an initial state with a shared reference adds no scan per event" shows it |

@@ -260,12 +260,14 @@ export class Constants {
   }
 
   /** Is copyTemplates for a new state, which may be `INITIAL` or `{ ...INITIAL }`. `evolve` has computed it from `previous`. */
-  detachState(state: unknown, previous: unknown): unknown {
+  detachState(state: unknown, previous: unknown, initialState: unknown): unknown {
     if (this.#templateCount === 0 || !isNode(state) || this.#constants.has(state)) return this.copyTemplates(state);
     if (!this.#hasTemplateField(state)) return state;
     const [kind, copies] = [getKind(state), new Map()];
     const values = kind.readContents(state);
-    if (!this.hasChangedTemplate && this.#hasTemplateField(previous)) this.#recordAliasedTemplate(values);
+    // Fields that are equal to those of `initialState` keep the references that they share there.
+    if (!this.hasChangedTemplate && this.#hasTemplateField(previous) && this.#hasMovedTemplate(state, initialState))
+      this.#recordAliasedTemplate(values);
     const contents = values.map((value) => this.copyTemplates(value, copies));
     const detached = Object.isExtensible(state) ? state : kind.createEmpty(contents.length);
     kind.writeContents(detached, contents);
@@ -360,6 +362,11 @@ export class Constants {
 
   #hasTemplateField(state: unknown): boolean {
     return isNode(state) && Object.values(state).some((value) => this.#isTemplate(value));
+  }
+
+  /** Reports whether `state` has a template in a field in which `initialState` has another value. */
+  #hasMovedTemplate(state: object, initialState: unknown): boolean {
+    return Object.entries(state).some(([key, value]) => this.#isTemplate(value) && value !== Object(initialState)[key]);
   }
 
   #addNodes(root: unknown, isInitial: boolean, earlier?: Snapshots): void {

@@ -229,7 +229,8 @@ export class FoldRunner {
   readonly #applyEvent = (state: unknown, event: WireEvent): unknown => {
     try {
       const next = refusePromise("evolve", this.fold.evolve(state, normalizeEvent(event)));
-      return next === state && !this.constants.hasChangedTemplate ? state : this.constants.detachState(next, state);
+      if (next === state && !this.constants.hasChangedTemplate) return state;
+      return this.constants.detachState(next, state, this.fold.initialState);
     } catch (cause) {
       const subject = `an event of type "${event.type}" with the tags ${JSON.stringify(event.tags ?? [])}`;
       throw new Error(`evolve of fold "${this.name}" failed with ${formatCause(cause)}, on ${subject}`, { cause });

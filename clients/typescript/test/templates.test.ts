@@ -135,6 +135,25 @@ test("a reset does not visit the part of the state that it keeps", async (contex
   assert.ok(counter.visitCount < 200, `${counter.visitCount} visits`);
 });
 
+test("a reset in place to an initial state with a shared reference adds no scan per event", async (context) => {
+  const round = { bids: [] };
+  const initialState = { rounds: [round], round };
+  let scanCount = 0;
+  const ownKeys = (target: object) => (scanCount++, Reflect.ownKeys(target));
+  const auction = await registerRules<any>(context, {
+    initialState,
+    evolve(state, { data }) {
+      if (data === "reset") return Object.assign(state, initialState);
+      if (data === "open") return new Proxy({ ...state }, { ownKeys });
+      return (state.round.bids.push(data), state);
+    },
+    observe: ([state]) => state.rounds[0].bids.length,
+  });
+  await auction.appendEvents("a", ...listIndexes(80), "reset", "open", ...listIndexes(1000));
+  assert.equal(await auction.getResult("a"), 1000);
+  assert.ok(scanCount < 200, `${scanCount} scans`);
+});
+
 test("a reset in place gives each item its own copies of 40 seats", async (context) => {
   const initialState = { seats: createSeats(40) };
   const shop = await registerRules(context, {
