@@ -8,6 +8,6 @@ The leader returned with an old disk. With all nodes running and connected, no l
 **Cause.** The removed voter reported before it knew of its removal, so its last entry became the floor. It then learned the roster and stopped campaigning.
 The others still counted four voters and needed the recovering one's vote, but were below its floor.
 
-**Fix.** Once the voters of the newest and the pending rosters have sent enough reports, a member drops the reports of other nodes.
+**Fix.** Once the voters of the newest and the pending rosters have sent enough reports [after the removal](bug-reports-that-precede-a-removal-omit-a-commit.md), a member drops the reports of other nodes.
 
 **Test.** `sequencer.TestLogOfARemovedVoterDoesNotBlockElections`.

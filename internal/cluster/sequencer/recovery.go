@@ -226,12 +226,25 @@ func (s *Sequencer) advanceRecovery() {
 	}
 }
 
-// dropReportsOfRemovedVoters waits until the other reports suffice. A removed voter
-// does not campaign, so its log could be a floor that no candidate reaches.
+// dropReportsOfRemovedVoters waits until enough other voters have reported after the removal.
+// A removed voter does not campaign, so its log could be a floor that no candidate reaches.
 func (s *Sequencer) dropReportsOfRemovedVoters() {
+	r, voterSets := s.recovery, s.listVoterSets()
+	voters := mergeVoterSets(voterSets)
+	removedVoters := slices.DeleteFunc(slices.Collect(maps.Keys(r.reports)), func(node protocol.NodeID) bool {
+		return slices.Contains(voters, node) || r.reports[node].last == raftlog.EntryID{}
+	})
+	if len(removedVoters) == 0 {
+		return
+	}
+	if !slices.EqualFunc(voterSets, r.round.voterSets, slices.Equal) {
+		// Earlier reports omit what the removed voter has since committed as the leader, with an acknowledgment that this member lost.
+		r.round.nonce, r.round.voterSets, r.round.nextRequest = generateNonce(s.env), voterSets, 0
+	}
 	if _, hasQuorum := s.listAwaitedVoters(); hasQuorum {
-		voters := mergeVoterSets(s.listVoterSets())
-		maps.DeleteFunc(s.recovery.reports, func(node protocol.NodeID, _ voterReport) bool { return !slices.Contains(voters, node) })
+		for _, node := range removedVoters {
+			delete(r.reports, node)
+		}
 	}
 }
 
