@@ -37,5 +37,6 @@ A cluster that was restored with `--complete` may state no shared position, and 
 |---|---|---|
 | A's 1 to 6, then B's 7 to 9 | The later cluster was restored at 6, and has the shared position 3 from an earlier restore. A's own shared position can tell the two apart only if it has one. | `TestExportOfEventsThatARestoreDiscardedFillsNoGap` |
 | A's 1 to 3, then 7 to 9 of a cluster restored with `--complete` | Merged exports of unrelated clusters | `TestExportsMustContinueAcrossACompleteRestore` |
+| 4 to 6 of such a cluster, then A's 1 to 3 | The same | `TestExportsMustBeInOrderAcrossACompleteRestore` |
 
 An exact check needs the predecessor's ID and the restored head in the export. That was not attempted.

@@ -67,3 +67,8 @@ func TestExportsMustContinueAcrossACompleteRestore(t *testing.T) {
 	restored := exportRange{After: 6, Through: 9, ClusterID: "restored"}
 	knownbug.Expect(t, "were accepted", checkExportsAreRefused(exportRange{Through: 3, ClusterID: "source"}, restored))
 }
+
+func TestExportsMustBeInOrderAcrossACompleteRestore(t *testing.T) {
+	restored := exportRange{After: 3, Through: 6, ClusterID: "restored"}
+	knownbug.Expect(t, "were accepted", checkExportsAreRefused(restored, exportRange{Through: 3, ClusterID: "source"}))
+}
