@@ -16,3 +16,4 @@ From the code: it advises the failing gateway, which has no clients. A client th
 **Cost.** A subscription that fails at every gateway, as for a lost partition, moves its client after each failure, as failing calls do. A move ends that client's chains.
 
 **What remains.** The gateway stays ready, so the balancer can send a subscriber back after 10 s. That delayed events by up to 6.8 s.
+`gateway.TestLaneThatReachesNoStorageNodeIsIsolated` is the expected failure.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/runtime/machine/machinetest"
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 func TestLaneIsIsolatedOnlyWhileNoNodeAnswers(t *testing.T) {
@@ -57,4 +59,24 @@ func TestLaneIsCutOffOnlyWhileNoRunningStorageNodeAnswers(t *testing.T) {
 	h.deliverMessage("a", &protocol.View{Map: &next, Leader: "a"})
 	require.False(t, h.runStorageRounds(3*storageRoundCount, ""), "all storage nodes are down")
 	require.False(t, newHarnessOn(t, "b").runStorageRounds(3*storageRoundCount, ""), "the node has a replica")
+}
+
+// A lane that is not isolated stays ready, so clients are sent to it. See journal/bug-subscriber-stays-on-failing-gateway.md.
+func TestLaneThatReachesNoStorageNodeIsIsolated(t *testing.T) {
+	h := newHarnessOn(t, "gateway")
+	require.True(t, h.runStorageRounds(3*storageRoundCount, ""))
+	var err error
+	if !h.gateway.Status().IsIsolated {
+		err = errors.New("the lane is not isolated")
+	}
+	knownbug.Expect(t, "the lane is not isolated", err)
+}
+
+// One of three replicas is no quorum, so the lane can commit no command of its workers.
+func TestLaneThatReachesOneOfThreeStorageNodesIsCutOff(t *testing.T) {
+	var err error
+	if !newHarnessOn(t, "gateway").runStorageRounds(3*storageRoundCount, "c") {
+		err = errors.New("the lane is not cut off")
+	}
+	knownbug.Expect(t, "the lane is not cut off", err)
 }
