@@ -68,8 +68,6 @@ type decision struct {
 	refold *entry
 	// requiredTags are those of the decision's lookups (screening.go).
 	requiredTags []string
-	// writtenTags are locked beside the items, once the decision has had maxItemLockConflictCount conflicts.
-	writtenTags []string
 	// original is set while the decision is replayed on the log before the append that holds its key.
 	original *dcb.KeyStatus
 	// lastRun is that replay, or else a run whose append may be the one that holds the key (receipt.go).
@@ -184,7 +182,7 @@ func (e *Executor) detachInputs(d *decision, before uint64) {
 		d.inputs[i] = input{entry: newPrivateEntry(in.entry.Item, in.entry.findCheckpoint(before), before)}
 		e.releaseInput(d, in)
 	}
-	d.route, d.refold, d.writtenTags = d.inputs[d.command.RouteIndex].entry, nil, nil
+	d.route, d.refold = d.inputs[d.command.RouteIndex].entry, nil
 }
 
 func (d *decision) isDetached() bool { return d.route.before != 0 }

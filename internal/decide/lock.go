@@ -107,9 +107,6 @@ func (e *Executor) chooseLocks(d *decision) {
 			}
 		}
 	}
-	for _, tag := range d.writtenTags {
-		d.locks = append(d.locks, d.chain.locker.openLock(dcb.LockName{Tag: tag}))
-	}
 	d.chain.locker.enterLocks(d)
 }
 
@@ -182,22 +179,8 @@ func (e *Executor) leaveLocks(d *decision) {
 // After maxSparingConflictCount conflicts outside its route, a decision locks the route too, which pauses that chain.
 const maxSparingConflictCount = 3
 
-// An append that waits for the lock of an unselected tag loses its own locks, so their next holder can make it conflict every time.
-// After maxItemLockConflictCount conflicts, a decision therefore also locks the tags of its events, which delays all their writers.
-const maxItemLockConflictCount = 6
-
-func (d *decision) addWrittenTags(events []dcb.Event) {
-	for i := range events {
-		for _, tag := range events[i].Tags {
-			if len(d.writtenTags) < dcb.MaxQueryItems && !slices.Contains(d.writtenTags, tag) {
-				d.writtenTags = append(d.writtenTags, tag)
-			}
-		}
-	}
-}
-
 // restartAfterConflict protects the next attempt of d more than the last.
-func (e *Executor) restartAfterConflict(d *decision, conflicting *input, events []dcb.Event) {
+func (e *Executor) restartAfterConflict(d *decision, conflicting *input) {
 	e.foreignWriters.recordConflict(d, conflicting.entry, e.clock, e.now)
 	d.conflictCount++
 	sparesRoute := d.lockPolicy != lockAll && d.conflictCount <= maxSparingConflictCount && conflicting.entry != d.route && !conflicting.isNarrow
@@ -215,9 +198,7 @@ func (e *Executor) restartAfterConflict(d *decision, conflicting *input, events 
 	if d.lockPolicy == lockAll && !e.config.DisableLocks {
 		// The conflicting appends may be those of the first chain, which its locks do not stop.
 		e.recordProbe("decide.second_chain")
-		if d.chain = &e.chains[1]; d.conflictCount >= maxItemLockConflictCount {
-			d.addWrittenTags(events)
-		}
+		d.chain = &e.chains[1]
 		for _, in := range d.inputs {
 			in.entry.contendedUntil = in.entry.sharedUntil
 		}
@@ -231,9 +212,6 @@ func (e *Executor) restartAfterConflict(d *decision, conflicting *input, events 
 func (e *Executor) sendAcquisition(l *lock, continuesSet bool) {
 	request := dcb.LockRequest{ChainID: l.chain.id, Name: l.name, NoteFormat: e.config.CodeHash, ReturnMissedEvents: !e.startCatchUp(l), ContinuesSet: continuesSet}
 	request.AcceptsHandoff = !l.needsCommittedNote && !e.config.DisableHandoffs && !e.config.DisableChains
-	if len(l.entries) == 0 {
-		request.NoteFormat, request.ReturnMissedEvents, request.AcceptsHandoff = 0, false, false
-	}
 	hasAllTypes := l.name.Tag == ""
 	for i, item := range l.entries {
 		if request.Types = append(request.Types, item.Fold.Types...); i == 0 || item.position < request.After {

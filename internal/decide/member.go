@@ -177,7 +177,7 @@ func (e *Executor) handleFailure(m *Append, hadSuccessors bool) {
 			// Either a member has overtaken the check, or the members in flight will conflict too.
 			e.restartDecision(d)
 		} else {
-			e.restartAfterConflict(d, in, m.request.Events)
+			e.restartAfterConflict(d, in)
 		}
 	case dcb.CodeFenced:
 		e.handleFencedAppend(d, dcb.ConvertError(m.Err))
