@@ -7,9 +7,15 @@ Another show then sold 40 of its 10 seats, and no command failed with the docume
 
 **Cause.** The check watches one spare state per fold: the first that has a reference. It does not see memory that a later event, or another item, brings in.
 
-**No check is exact.** Go does not tell whether a call has allocated a map, or what that held before the call. A fold that takes a shared map and sets an entry in the same call
+**No check is exact.** Go does not tell what a map held before a call. A fold that takes a shared map and sets an entry in the same call
 returns the same state as a pure fold whose shared map always had that entry. Only the first must fail.
-A spare state per event type would find the reported case, but is a further sample, and costs a copy of a state and its scan after each batch. It was not built.
+
+**Two partial fixes are untried.**
+
+| Fix | Would find | Limit and cost |
+|---|---|---|
+| A spare state per event type | The reported case | It is a further sample. It costs a copy of a state and its scan after each batch |
+| Compare the address ranges of two independently folded copies | Memory that both reach, which the fold therefore did not allocate for one of them | A pure fold may share memory too, so the check must still see it change. It costs a second fold and scans of both copies |
 
 **One fix was built and undone.** It copied the state after every event, so that a later event never changes what an earlier one took. The layout of the test then stayed unchanged.
 But the first decision on a map of seats, which the manual recommends, took 5.6 s instead of 28 ms for 8,000 events. For 80,000 it had no answer after 60 s, instead of one after 0.3 s (one run each, on a busy host).
