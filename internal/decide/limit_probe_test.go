@@ -160,3 +160,23 @@ func TestUnknownLimitsOfAWorkerAreProbedAfterRepeatedCuts(t *testing.T) {
 	}
 	knownbug.Expect(t, "the member is no probe", checkError)
 }
+
+// See journal/bug-decide-probed-commands-are-overtaken.md.
+func TestProbedCommandIsNotOvertaken(t *testing.T) {
+	h := newWorkerHarness(t)
+	h.Submit(h.newSale(unlimited, "show"))
+	h.submitLimitedSale("other")
+	h.flushWithWorker()
+	members := takeRequests[*Append](h)
+	require.True(t, members[0].isProbe)
+	if len(members) > 1 {
+		h.commitAppend(members[1], 11)
+	}
+	members[0].Err = &dcb.Error{Code: dcb.CodeLimitExceeded, LimitIndex: 1}
+	h.completeRequest(members[0])
+	var checkError error
+	if takeRequest[*Append](h).result != 1 {
+		checkError = errors.New("the later command has committed first")
+	}
+	knownbug.Expect(t, "the later command has committed first", checkError)
+}
