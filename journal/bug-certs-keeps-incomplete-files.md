@@ -11,3 +11,15 @@
 **Test.** `TestIncompleteFilesDoNotCountAsIssued`. The case was repeated on the real program with a file size limit of 0.
 
 **Cost.** None.
+
+## A certificate without its key
+
+**Found by** a later independent tester (a model). With `HOST.key` alone missing, `certs HOST` printed `kept HOST.{crt,key}` and exited with 0.
+
+**Cause.** It wrote a new key, failed to create the existing certificate, removed the key again, and took that error for an issued pair.
+
+**Fix.** That is an error that names the key, before anything is written.
+
+**Test.** `TestCertificateWithoutItsKeyDoesNotCountAsIssued`. The case was repeated on the real program.
+
+**Cost.** An operator who has moved a key to its node must omit that host from later `certs HOST` commands.

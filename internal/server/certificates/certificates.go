@@ -118,6 +118,9 @@ func writeKeyPair(path string, template *x509.Certificate, signer *tls.Certifica
 		return err
 	}
 	keyPath, certificatePath := path+keySuffix, path+certificateSuffix
+	if hasContent(certificatePath) && !hasContent(keyPath) {
+		return fmt.Errorf("%s is missing or empty, but %s exists; restore the key, or remove both files and repeat the command", keyPath, certificatePath)
+	}
 	if err := CreateFile(keyPath, key, keyMode); errors.Is(err, fs.ErrExist) && !hasContent(certificatePath) {
 		return fmt.Errorf("%s is missing or empty, but %s exists; restore the certificate, or remove both files and repeat the command", certificatePath, keyPath)
 	} else if err != nil {

@@ -25,3 +25,17 @@ func TestIncompleteFilesDoNotCountAsIssued(t *testing.T) {
 	require.NoError(t, os.Truncate(path+keySuffix, 0))
 	requireFailure(CreateFile(path+keySuffix, []byte("key"), keyMode), "node.key")
 }
+
+func TestCertificateWithoutItsKeyDoesNotCountAsIssued(t *testing.T) {
+	directory := t.TempDir()
+	authority, err := OpenAuthority(directory)
+	require.NoError(t, err)
+	hosts, path := []string{"node"}, filepath.Join(directory, "node")
+	require.NoError(t, authority.IssueNodeCertificate(hosts))
+	require.NoError(t, os.Remove(path+keySuffix))
+	err = authority.IssueNodeCertificate(hosts)
+	require.NotErrorIs(t, err, fs.ErrExist)
+	require.ErrorContains(t, err, "node.key is missing")
+	require.NoFileExists(t, path+keySuffix)
+	require.FileExists(t, path+certificateSuffix)
+}
