@@ -31,12 +31,31 @@ A cluster that was restored with `--complete` may state no shared position, and 
 
 **Cost.** Merged exports of unrelated clusters also need `--allow-partial` if one states a shared position and the earlier one does not start at position 1.
 
-## Still open
+## Across a complete restore, and with discarded events
 
-| Accepted file | Valid file with the same `export` fields | Expected-failure test |
-|---|---|---|
-| A's 1 to 6, then B's 7 to 9 | The later cluster was restored at 6, and has the shared position 3 from an earlier restore. A's own shared position can tell the two apart only if it has one. | `TestExportOfEventsThatARestoreDiscardedFillsNoGap` |
-| A's 1 to 3, then 7 to 9 of a cluster restored with `--complete` | Merged exports of unrelated clusters | `TestExportsMustContinueAcrossACompleteRestore` |
-| 4 to 6 of such a cluster, then A's 1 to 3 | The same | `TestExportsMustBeInOrderAcrossACompleteRestore` |
+**Found by** independent testers (models) that reviewed those fixes. B was restored from A at position 3.
 
-An exact check needs the predecessor's ID and the restored head in the export. That was not attempted.
+| Accepted file | Valid file with the same `export` fields |
+|---|---|
+| A's 1 to 6, then B's 7 to 9 | The later cluster was restored at 6, and has the shared position 3 from an earlier restore |
+| A's 1 to 3, then B's 7 to 9, after `restore --complete` | Merged exports of unrelated clusters |
+| B's 4 to 6, then A's 1 to 3, after `restore --complete` | The same |
+
+**Cause.** An export did not state which events precede it.
+
+**Fix.** Its first line has a hash of the source's first event, which tells related clusters from others, and one of the event at `after`, which an earlier line must have.
+A hash covers position, timestamp and key, so the data of a line may still be edited. Lines of earlier releases have all three, so they can fill a gap, and their export from position 1 is now checked too.
+
+The predecessor's ID and the restored head in the export were considered, and not built. They need new state in the sequencer's log, and a list of all predecessors if a cluster in between has no export.
+
+**Tests.** `TestExportOfEventsThatARestoreDiscardedFillsNoGap`, `TestExportsMustContinueAcrossACompleteRestore`, `TestExportsMustBeInOrderAcrossACompleteRestore`,
+`TestExportMustContinueAnEarlierReleasesExportFromPositionOne` and `TestClustersThatEachCommitAnEqualFirstAppendAreUnrelated`. On real processes, six invalid files were accepted before and are refused now,
+and six valid ones still import. So do the exports of each of the four releases, followed by one after the upgrade.
+
+**Cost.**
+
+- An export has up to 70 bytes more, and first reads those two appends. An import keeps a map entry per append, of up to 40 bytes (calculated).
+- `--allow-partial` is needed if keys or timestamps were edited in exports that span a restore or an upgrade, and to merge only the later exports of two copies of one history.
+
+**Limit.** Clusters that share no event with its timestamp are unrelated. That holds after the restore of an empty backup, and after an import without `--keep-positions`,
+which cannot be told from two clusters that each got the same first append. Only the rule of the shared position applies to them.

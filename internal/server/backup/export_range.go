@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 )
@@ -23,6 +24,9 @@ type exportRange struct {
 	// ClusterID and SharedPosition are as in a backup's manifest.
 	ClusterID      string  `json:"clusterId,omitempty"`
 	SharedPosition *uint64 `json:"sharedPosition,omitempty"`
+	// FirstHash and AfterHash are hashCommit of the source's events at positions 1 and After. Only an export's first line has them.
+	FirstHash uint64 `json:"firstHash,omitzero,string"`
+	AfterHash uint64 `json:"afterHash,omitzero,string"`
 }
 
 // exportChecker verifies that a file has all lines of each export in it, in order.
@@ -38,6 +42,11 @@ type exportChecker struct {
 	lastClusterID string
 	// initialAfter is After of the latest export that was unrelated to the preceding ones.
 	initialAfter uint64
+	history      historyChecker
+}
+
+func newExportChecker(hasExpectedCount bool) exportChecker {
+	return exportChecker{hasExpectedCount: hasExpectedCount, history: historyChecker{startHashes: map[uint64]uint64{}, endHashes: map[uint64]bool{}}}
 }
 
 // hasExportFields reports whether line has the fields that every release has exported.
@@ -52,7 +61,7 @@ func (c *exportChecker) addLine(line *eventLine) error {
 		if line.hasExportFields() && !c.hasExpectedCount {
 			return errUnknownExportEnd
 		}
-		return nil
+		return c.history.addLine(line)
 	}
 	if isResumed := line.Export.After == c.current.After && line.Position == c.position+1; !isResumed && c.checkEnd() == nil {
 		c.position = line.Export.After
@@ -61,7 +70,7 @@ func (c *exportChecker) addLine(line *eventLine) error {
 		return fmt.Errorf("the export is incomplete: position is %d; expected %d; %s", line.Position, c.position+1, partialExportAdvice)
 	}
 	c.current, c.position = line.Export, line.Position
-	return c.addExport(line.Export)
+	return cmp.Or(c.addExport(line.Export), c.history.addLine(line))
 }
 
 // addExport accepts any export without a cluster ID, since that may have another source than the earlier ones.
@@ -73,13 +82,11 @@ func (c *exportChecker) addExport(exported exportRange) error {
 	earlier, mustContinue := covered, exists
 	if !exists {
 		covered = exported
-		// A restore or recovery changes the cluster's ID, and keeps its positions.
-		earlier, mustContinue = c.covered[c.lastClusterID]
-		mustContinue = mustContinue && (exported.SharedPosition != nil || earlier.SharedPosition != nil)
-		if !mustContinue {
-			c.initialAfter = exported.After
+		if isRelated, err := c.history.addExport(exported); err != nil {
+			return err
+		} else if !isRelated {
+			earlier, mustContinue = c.inferPredecessor(exported)
 		}
-		mustContinue = mustContinue && (exported.After > 0 || c.initialAfter > 0)
 	}
 	if mustContinue && (exported.After < earlier.After || exported.After > earlier.Through) {
 		return fmt.Errorf("the export after position %d does not continue the earlier exports of its cluster, which have positions %d to %d; %s",
@@ -91,6 +98,17 @@ func (c *exportChecker) addExport(exported exportRange) error {
 	covered.Through = max(covered.Through, exported.Through)
 	c.covered[exported.ClusterID], c.lastClusterID = covered, exported.ClusterID
 	return nil
+}
+
+// inferPredecessor returns the preceding cluster's range, and whether exported must continue it. A shared position
+// may be the only evidence of a copy: an import can keep the source's positions without its timestamps or keys.
+func (c *exportChecker) inferPredecessor(exported exportRange) (earlier exportRange, mustContinue bool) {
+	earlier, exists := c.covered[c.lastClusterID]
+	if !exists || exported.SharedPosition == nil && earlier.SharedPosition == nil {
+		c.initialAfter = exported.After
+		return earlier, false
+	}
+	return earlier, exported.After > 0 || c.initialAfter > 0
 }
 
 func (c *exportChecker) checkEnd() error {

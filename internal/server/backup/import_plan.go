@@ -216,25 +216,9 @@ func (p *importPlanner) checkPredecessor(ctx context.Context, first parsedAppend
 	if first.Position > p.head+1 {
 		return refuseLine(first, "the file starts at position %d, but the store ends at position %d", first.Position, p.head)
 	}
-	// A page has the appends that start in its range, so the search steps back until it reaches the start of the last one.
-	for through, length := p.head, uint64(1); through > 0; length *= 2 {
-		var last *storedAppend
-		start := through - min(through, length)
-		for after := start; after < through; {
-			page, err := p.store.readPage(ctx, after, through)
-			if err != nil {
-				return err
-			}
-			if after = page.Covered; len(page.Appends) > 0 {
-				last = page.Appends[len(page.Appends)-1]
-			}
-		}
-		if last.GetTimestampUnixMicros() > first.TimestampUnixMicros {
-			return refuseLine(first, "the timestamp precedes that of the store's event at position %d", p.head)
-		}
-		if through = start; last != nil {
-			break
-		}
+	last, err := p.store.readAppendAt(ctx, p.head)
+	if last.GetTimestampUnixMicros() > first.TimestampUnixMicros {
+		return refuseLine(first, "the timestamp precedes that of the store's event at position %d", p.head)
 	}
-	return nil
+	return err
 }

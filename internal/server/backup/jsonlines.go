@@ -52,6 +52,9 @@ func appendLines(buffer []byte, stored *storedAppend, exported exportRange) ([]b
 			EventIndex: uint64(index), EventCount: uint64(len(stored.Events)), Export: exported,
 			Event: jsonapi.FromSequencedEvent(&dcb.SequencedEvent{Event: event.ToDCB()}).Event,
 		}
+		if line.Position != exported.After+1 {
+			line.Export.FirstHash, line.Export.AfterHash = 0, 0
+		}
 		if index == 0 {
 			line.Receipt = jsonapi.FromReceipt(dcb.Receipt{Result: stored.Result, CommandHash: stored.CommandHash})
 		}
@@ -110,7 +113,7 @@ type lineParser struct {
 func parseLines(input io.Reader, options ImportOptions, visit func(parsedAppend) error) error {
 	scanner := bufio.NewScanner(newTextReader(input))
 	scanner.Buffer(nil, maxLineBytes)
-	parser := lineParser{options: options, exports: exportChecker{hasExpectedCount: options.ExpectedEventCount != 0}}
+	parser := lineParser{options: options, exports: newExportChecker(options.ExpectedEventCount != 0)}
 	lineNumber := 1
 	for ; scanner.Scan(); lineNumber++ {
 		previous := parser.open

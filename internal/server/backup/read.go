@@ -110,6 +110,25 @@ func (s *Store) readPage(ctx context.Context, after, through uint64) (page *tags
 	return page, err
 }
 
+// readAppendAt returns the append that has the event at position, or nil if position is 0.
+func (s *Store) readAppendAt(ctx context.Context, position uint64) (last *storedAppend, err error) {
+	// A page has the appends that start in its range, so the search steps back until it reaches the start of the last one.
+	for through, length := position, uint64(1); through > 0 && last == nil; length *= 2 {
+		start := through - min(through, length)
+		for after := start; after < through; {
+			page, err := s.readPage(ctx, after, through)
+			if err != nil {
+				return nil, err
+			}
+			if after = page.Covered; len(page.Appends) > 0 {
+				last = page.Appends[len(page.Appends)-1]
+			}
+		}
+		through = start
+	}
+	return last, nil
+}
+
 // advancePosition moves position past appends, which must follow it without a gap.
 func advancePosition(position *uint64, appends []*storedAppend) error {
 	for _, stored := range appends {
