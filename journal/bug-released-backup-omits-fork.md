@@ -11,9 +11,9 @@ and so did a cluster restored from C's continuation of that backup.
 A later restore replaces that 0, so `--complete` still ends a migration without a fork.
 
 A second review found that `tagstore read`, and exports without `eventCount`, still counted as having no fork. They are now unknown too (`TestOutputOfReadSharesNoPosition`).
-In a concatenation the last such line decides (`TestOutputOfReadAfterAnExportSharesNoPosition`). Without `--keep-positions` an unknown fork is not taken over: that cluster
+In a concatenation the last line decides (`TestOutputOfReadAfterAnExportSharesNoPosition`). Without `--keep-positions` an unknown fork is not taken over: that cluster
 is [a new one](bug-lost-position-equals-current-one.md), and refusing all its bare positions would break every plain copy of events.
-A file is recognized as the output of `read` by its `nextPosition`. One of a single line or of an earlier release equals a file of another program, whose positions are taken to have one history.
+The output of an earlier release's `read` [was missed at first](bug-released-read-output-omits-fork.md).
 
 Refusing the old `backup` command on a forked cluster was rejected: it stops scheduled backups, and does nothing for those that exist.
 

@@ -140,6 +140,13 @@ func TestOutputOfReadSharesNoPosition(t *testing.T) {
 	imported.requireLastBarePosition(0)
 }
 
+// Neither the output of an earlier release's read nor one of a single line has nextPosition.
+func TestOutputOfReadWithoutNextPositionSharesNoPosition(t *testing.T) {
+	imported := startRestartableNode(t)
+	requireImport(t, imported.Store, `{"position":1,"timestamp":"2026-01-01T00:00:00Z","type":"Sold"}`, ImportOptions{KeepsPositions: true}, Summary{EventCount: 1, Position: 1})
+	imported.requireLastBarePosition(0)
+}
+
 func TestOutputOfReadAfterAnExportSharesNoPosition(t *testing.T) {
 	source, imported := startStore(t), startRestartableNode(t)
 	appendShowEvents(t, source, 1)

@@ -30,7 +30,7 @@ type importFile struct {
 	sharedPosition *uint64
 	// clusterID is that of the last line's source, if it states one.
 	clusterID string
-	// hasUnknownFork is set if the last line from a store is not from an export that has every sharedPosition.
+	// hasUnknownFork is set if the last line is not from an export that has every sharedPosition.
 	hasUnknownFork bool
 	// isRepetition marks, by index, each append that equals an earlier one with its key.
 	isRepetition []bool
@@ -102,9 +102,7 @@ func (f *importFile) addAppend(parsed parsedAppend) {
 	f.eventCount += uint64(len(parsed.Events))
 	f.firstPosition, f.sharedPosition = cmp.Or(f.firstPosition, parsed.linePosition), selectEarlierFork(f.sharedPosition, parsed.export.SharedPosition)
 	f.clusterID = parsed.export.ClusterID
-	if parsed.isFromStore {
-		f.hasUnknownFork = parsed.export.Version < exportVersion
-	}
+	f.hasUnknownFork = parsed.export.Version < exportVersion
 	if parsed.IdempotencyKey != "" {
 		return
 	}

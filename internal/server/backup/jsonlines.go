@@ -89,8 +89,6 @@ type parsedAppend struct {
 	export        exportRange
 	// isExported is set for the lines of an export since the third release.
 	isExported bool
-	// isFromStore is set if `tagstore read` or the export of any release has written the line.
-	isFromStore bool
 	// hasDerivedKey is set once the import has given a key to a line without one.
 	hasDerivedKey bool
 }
@@ -176,7 +174,6 @@ func (p *lineParser) addLine(lineNumber int, text []byte) error {
 	if p.previous = line; !continuesAppend {
 		p.open = parsedAppend{storedAppend: stored, lineNumber: lineNumber, linePosition: line.Position, lineTimestamp: line.Timestamp, export: line.Export}
 		p.open.isExported = line.EventCount != 0
-		p.open.isFromStore = line.hasExportFields() || line.NextPosition != 0
 		p.openBytes, p.openDataBytes = event.GetSize(), len(event.Data)
 		return nil
 	}
