@@ -238,13 +238,18 @@ func (a *application) sendRequest(request decide.Request) {
 	switch r := request.(type) {
 	case *decide.Append:
 		sent := r.BuildRequest(new(decide.AppendBuffer))
+		var original dcb.Query
 		if sent.Condition != nil {
-			sent.Condition.FailIfEventsMatch = copyQuery(sent.Condition.FailIfEventsMatch)
+			original = sent.Condition.FailIfEventsMatch
+			sent.Condition.FailIfEventsMatch = copyQuery(original)
 		}
 		a.traceValue("sends an append", sent)
 		record := a.recordDecisionAppend(sent)
 		a.startAppend(sent, func(result dcb.AppendResult, err error) {
 			a.writeTrace("%s append %q: %+v %v", a.name, sent.IdempotencyKey, result, err)
+			if sent.Condition != nil && !reflect.DeepEqual(sent.Condition.FailIfEventsMatch, original) {
+				a.reportViolation("%s has changed the condition of an append in flight from %v to %v", a.name, sent.Condition.FailIfEventsMatch, original)
+			}
 			record(result, err)
 			r.Result, r.Err = result, err
 			a.completeRequest(r)

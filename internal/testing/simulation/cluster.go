@@ -36,6 +36,8 @@ type cluster struct {
 	faultEndCount int
 	// hasStoppedInitializing leaves further initialization requests to a script.
 	hasStoppedInitializing bool
+	// mayReplaceAwaitedNodes enables replaceAwaitedNodes. Scripted faults must end without that step.
+	mayReplaceAwaitedNodes bool
 
 	// counters counts probes, faults and the outcomes of operations.
 	counters map[string]int

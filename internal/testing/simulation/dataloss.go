@@ -146,8 +146,9 @@ func (c *cluster) reviveAwaitedVoters(stopped *node) {
 
 // replaceAwaitedNodes follows the advice of status. Voters that have no leader after a loss of data await
 // every possible successor, so the operator starts an empty node at the address of a retired one.
+// It ends only the waits that docs/deployment.md lists, so that any other is still a timeout.
 func (c *cluster) replaceAwaitedNodes() {
-	if c.findLeader() != nil || !slices.ContainsFunc(c.listMembers(), func(n *node) bool { return n.isRecovering || n.hasFlippedBits }) {
+	if !c.mayReplaceAwaitedNodes || c.findLeader() != nil || !slices.ContainsFunc(c.listMembers(), (*node).mayHaveLostRaftLog) {
 		return
 	}
 	for _, p := range c.listProcesses() {
@@ -155,7 +156,7 @@ func (c *cluster) replaceAwaitedNodes() {
 			continue
 		}
 		for _, id := range p.sequencer.Status().UnsurveyedNodes {
-			if n := c.findNode(id); n != nil && n.isRetired {
+			if n := c.findNode(id); n != nil && n.isRetired && c.isPossibleSuccessor(n) {
 				c.counters["awaited node replaced"]++
 				n.isRetired, n.isDestroyed, n.isDrainRequested = false, false, false
 				c.replaceDisk(n, disk.New(c.random))
@@ -163,4 +164,15 @@ func (c *cluster) replaceAwaitedNodes() {
 			}
 		}
 	}
+}
+
+func (n *node) mayHaveLostRaftLog() bool {
+	return n.info.Roles&protocol.RoleSequencer != 0 && (n.isRecovering || n.hasFlippedBits)
+}
+
+// isPossibleSuccessor reports whether n has the sequencer role, or is a seed of a running node with that role.
+func (c *cluster) isPossibleSuccessor(n *node) bool {
+	return n.info.Roles&protocol.RoleSequencer != 0 || slices.ContainsFunc(c.listProcesses(), func(p *process) bool {
+		return p.sequencer != nil && slices.Contains(p.seeds, n.info.ID)
+	})
 }

@@ -109,6 +109,7 @@ func requireProcess(inject func(*cluster, *process)) func(*cluster, *node) {
 // injectFaults injects a random subset of faultKinds for duration. A small
 // subset repeats the same few faults, which reaches deeper states than a mix of all.
 func (c *cluster) injectFaults(duration time.Duration) {
+	c.mayReplaceAwaitedNodes = true
 	enabled := slices.Clone(drawElement(c.random, allFaults, allFaults, placementFaults, electionFaults, storageFaults))
 	c.random.Shuffle(len(enabled), func(i, j int) { enabled[i], enabled[j] = enabled[j], enabled[i] })
 	enabled = enabled[:drawElement(c.random, 2, 4, 6, 8, len(enabled))]

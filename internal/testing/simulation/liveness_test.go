@@ -12,6 +12,7 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/placement"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/cluster/sequencer"
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 // Followers serve fences, but not the map that those name.
@@ -42,27 +43,45 @@ func TestVotersBesideAnEmptyOneAwaitALostMemberUntilItIsReplaced(t *testing.T) {
 		for _, n := range s.nodes {
 			s.startProcess(n)
 		}
+		s.mayReplaceAwaitedNodes = true
 		s.waitUntilReady()
 		s.Equal(1, s.counters["awaited node replaced"])
 	})
 }
 
-// The remaining voter restarts with a Raft quorum of two, and a roster without the other voter.
 func TestOnlyVoterRecoversAfterLosingTheCommitOfARemoval(t *testing.T) {
+	runLostRemovalScenarios(t, func(_ *testing.T, s scenario, remaining, learner *node) {
+		// The only voter awaits every seed, so the operator removes the lost learner from join.
+		learner.isRetired = true
+		s.startProcess(remaining)
+		learner.isRetired = false
+		s.waitForCondition("the remaining voter leads", func() bool { return s.findLeader() == remaining })
+	})
+}
+
+func TestOnlyVoterRecoversWhileALostLearnerIsItsSeed(t *testing.T) {
+	runLostRemovalScenarios(t, func(t *testing.T, s scenario, remaining, learner *node) {
+		s.startProcess(remaining)
+		s.advanceTime(recoveryTimeout)
+		var checkError error
+		if s.findLeader() != remaining {
+			checkError = fmt.Errorf("the remaining voter does not lead, and awaits %v", remaining.process.sequencer.Status().UnsurveyedNodes)
+		}
+		knownbug.Expect(t, fmt.Sprintf("awaits [%s]", learner.info.ID), checkError)
+	})
+}
+
+// runLostRemovalScenarios calls restartVoter once remaining has stopped with a Raft quorum of two, and a roster without the other voter.
+func runLostRemovalScenarios(t *testing.T, restartVoter func(t *testing.T, s scenario, remaining, learner *node)) {
 	for _, restartsRemovedVoter := range []bool{false, true} {
 		t.Run(fmt.Sprint("restartsRemovedVoter=", restartsRemovedVoter), func(t *testing.T) {
 			runScenario(t, listSeparateRoles(1, 1, 1), func(s scenario) {
-				remaining := s.nodes[0]
 				learner, removed := s.abandonGrowthAtTwoVoters()
 				lastMessage := s.crashLeaderAtCommitOfVoterChange()
 				if restartsRemovedVoter {
 					s.restartAsDormant(removed, lastMessage)
 				}
-				// The only voter awaits every seed, so the operator removes the lost learner from join.
-				learner.isRetired = true
-				s.startProcess(remaining)
-				learner.isRetired = false
-				s.waitForCondition("the remaining voter leads", func() bool { return s.findLeader() == remaining })
+				restartVoter(t, s, s.nodes[0], learner)
 			})
 		})
 	}

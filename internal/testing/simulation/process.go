@@ -31,6 +31,8 @@ type process struct {
 	node    *node
 	mount   *disk.Mount
 	logger  *slog.Logger
+	// seeds is the join setting at the start.
+	seeds []protocol.NodeID
 
 	// environments is indexed by actor, and nil for a role that the node lacks.
 	environments []*environment
@@ -79,6 +81,7 @@ func (c *cluster) startProcess(n *node) {
 
 func (p *process) createMachines() (err error) {
 	settings, roles := &p.cluster.settings, p.node.info.Roles
+	p.seeds = p.cluster.listSeeds()
 	if roles&protocol.RoleSequencer != 0 {
 		env, config := p.addEnvironment(protocol.ActorSequencer), settings.sequencer
 		config.FS, config.Directory = p.mount, sequencerDirectory
