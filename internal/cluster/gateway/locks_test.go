@@ -177,7 +177,8 @@ func TestClaimsOutlastLostMessagesAndLeaders(t *testing.T) {
 	_, grant = h.requestLock()
 	h.advanceTime(claimTimeout + sweepInterval)
 	require.Equal(t, dcb.CodeUnavailable, dcb.GetCode(grant.err))
-	h.advanceTime(dcb.LockYieldTimeout)
+	// An expired request keeps its position in the queue for this long.
+	h.advanceTime(500 * time.Millisecond)
 	require.False(t, h.gateway.locks.needsLease())
 }
 

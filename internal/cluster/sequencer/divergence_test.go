@@ -18,17 +18,23 @@ func requireStaysStopped(t *testing.T, node *testNode) {
 }
 
 func TestFeedRefusesLostHistoryAfterTheHeadHasPassedIt(t *testing.T) {
+	t.Run("with nonces", func(t *testing.T) { requireRefusalOfLostHistory(t, true) })
+	// Only times can be compared for the leaders of earlier releases.
+	t.Run("without nonces", func(t *testing.T) { requireRefusalOfLostHistory(t, false) })
+}
+
+func requireRefusalOfLostHistory(t *testing.T, hasNonces bool) {
 	c := startCluster(t, 1, Config{SnapshotInterval: 3})
 	node := c.nodes[0]
-	pollFeed := func(reached protocol.HistoryPoint) *protocol.FeedFrame {
+	pollFeed := func(reached *protocol.FeedFrame) *protocol.FeedFrame {
 		request := buildFeedRequest(0)
-		request.Reached = reached
+		request.Reached = protocol.HistoryPoint{Position: reached.To, Timestamp: reached.Timestamp}
+		if hasNonces {
+			request.ReachedSpan = reached.Span
+		}
 		return callNode[*protocol.FeedFrame](c, node, request)
 	}
-	getReached := func() protocol.HistoryPoint {
-		frame := pollFeed(protocol.HistoryPoint{})
-		return protocol.HistoryPoint{Position: frame.To, Timestamp: frame.Timestamp}
-	}
+	getReached := func() *protocol.FeedFrame { return pollFeed(&protocol.FeedFrame{}) }
 	c.registerClient()
 	c.commitEvents(2)
 	kept, oldDisk := getReached(), node.copyDisk()
@@ -41,9 +47,10 @@ func TestFeedRefusesLostHistoryAfterTheHeadHasPassedIt(t *testing.T) {
 	// The evidence survives further terms, and snapshots.
 	c.startNode(node, node.copyDisk())
 	c.commitEvents(1)
-	// Only times can be compared for the leaders of earlier releases.
-	for index := range node.state.termStarts {
-		node.state.termStarts[index].nonce = 0
+	if !hasNonces {
+		for index := range node.state.termStarts {
+			node.state.termStarts[index].nonce = 0
+		}
 	}
 	require.True(t, pollFeed(lost).IsDivergent)
 	require.False(t, pollFeed(kept).IsDivergent)
