@@ -42,7 +42,7 @@ func TestContention(t *testing.T) {
 		"SellsOutExactly":                 inBothModes(testSellOut),
 		"PlainClientProgresses":           inBothModes(testPlainClient),
 		"ProgressesInPlainStorm":          inBothModes(testPlainStorm),
-		"ProgressesBesidePlainLoop":       testPlainLoop,
+		"ProgressesBesidePlainLoop":       inBothModes(testPlainLoop),
 		"WideCommandProgresses":           inBothModes(testWideCommand),
 		"VersionsDoNotMix":                testVersions,
 		"NarrowStatesSeeUnqueriedTags":    inBothModes(testUnqueriedTags),
@@ -75,7 +75,9 @@ func testMechanisms(t *testing.T, cluster *localcluster.Cluster) {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t, cluster, 3, options)
 			stop := s.startLoad(s.processes, s.newMixedCommand)
-			s.waitForCommits(600)
+			// This bound also holds if the scenario has a longer timeout.
+			require.Eventually(t, func() bool { return s.commitCount.Load() >= 150 }, testTimeout, time.Millisecond)
+			s.waitForCommits(450)
 			stop()
 			s.checkCalls()
 		})
@@ -150,8 +152,8 @@ func testPlainStorm(t *testing.T, cluster *localcluster.Cluster, options decide.
 }
 
 // A plain writer that chains its appends without reading is faster than any read and append of a slow decider.
-func testPlainLoop(t *testing.T, cluster *localcluster.Cluster) {
-	s := newScenario(t, cluster, 1, decide.Options{})
+func testPlainLoop(t *testing.T, cluster *localcluster.Cluster, options decide.Options) {
+	s := newScenario(t, cluster, 1, options)
 	s.processes[0].beforeDecide.Store(new(func(reservation) error {
 		time.Sleep(30 * time.Millisecond)
 		return nil

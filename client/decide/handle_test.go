@@ -16,11 +16,11 @@ func TestHandle(t *testing.T) {
 	runOnCluster(t, map[string]func(*testing.T, *localcluster.Cluster){
 		"RepeatedKeyGivesOriginalOutcome": inBothModes(testRepeatedKey),
 		"RepeatedKeyAfterLongHistory":     testOldKey,
-		"CachedStateNeverRefuses":         testOutdatedCache,
+		"CachedStateNeverRefuses":         inBothModes(testOutdatedCache),
 		"ErrorsAndPanicsReachTheCaller":   inBothModes(testDeciderErrors),
 		"BadInputFailsOneCommand":         testBadInput,
 		"UnserializableResult":            testUnserializableResult,
-		"CancellationAndClose":            testCancellation,
+		"CancellationAndClose":            inBothModes(testCancellation),
 	})
 }
 
@@ -53,8 +53,8 @@ func testOldKey(t *testing.T, cluster *localcluster.Cluster) {
 	require.Less(t, p.foldCount.Load(), int64(1000), "the history must not be folded again")
 }
 
-func testOutdatedCache(t *testing.T, cluster *localcluster.Cluster) {
-	s := newScenario(t, cluster, 1, decide.Options{})
+func testOutdatedCache(t *testing.T, cluster *localcluster.Cluster, options decide.Options) {
+	s := newScenario(t, cluster, 1, options)
 	for range 3 {
 		require.True(t, s.runCommand(s.processes[0], "", s.newCommand(1, 1, "seat", "seat")).outcome.Committed)
 		_, err := s.observer.Append(s.ctx, dcb.AppendRequest{Events: []dcb.Event{s.newCommand(-1, 1, "seat").toEvent()}})
@@ -135,8 +135,8 @@ func testUnserializableResult(t *testing.T, cluster *localcluster.Cluster) {
 	s.checkCalls()
 }
 
-func testCancellation(t *testing.T, cluster *localcluster.Cluster) {
-	s := newScenario(t, cluster, 1, decide.Options{})
+func testCancellation(t *testing.T, cluster *localcluster.Cluster, options decide.Options) {
+	s := newScenario(t, cluster, 1, options)
 	p := s.processes[0]
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()

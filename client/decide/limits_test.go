@@ -17,15 +17,15 @@ import (
 
 func TestLimits(t *testing.T) {
 	runOnCluster(t, map[string]func(*testing.T, *localcluster.Cluster){
-		"UnansweredCommandsAreBounded":  testUnansweredCommandLimit,
+		"UnansweredCommandsAreBounded":  inBothModes(testUnansweredCommandLimit),
 		"OversizedCommandRunsLocally":   testOversizedCommand,
 		"FinalRefusalBehindPausedOwner": testFinalRefusal,
 	})
 }
 
-func testUnansweredCommandLimit(t *testing.T, cluster *localcluster.Cluster) {
+func testUnansweredCommandLimit(t *testing.T, cluster *localcluster.Cluster, options decide.Options) {
 	const maxUnansweredCount = 131_072
-	s := newScenario(t, cluster, 1, decide.Options{})
+	s := newScenario(t, cluster, 1, options)
 	p, command := s.processes[0], s.newCommand(1, 0, "sold out")
 	resume := pauseProcess(t, p)
 	var answerCount atomic.Int64
