@@ -37,16 +37,22 @@ for (const padding of ["", "x".repeat(200)])
         await Promise.all(handles.map((handle, origin) => handle.decide({ product, origin })));
         return foreignOrigins.size === 2;
       });
-      const errors: TagstoreError[] = [];
+      const errors: [TagstoreError, number][] = [];
+      const client = createClient<Event>();
+      const readLastPosition = async (product: number) =>
+        (await client.read({ query: { items: [{ tags: [name + product] }] } })).events.at(-1)!.position;
       for (let product = 0; product < 24; product++)
         for (const origin of [0, 1, callerIndex])
           await handles[origin]!.decide({ product: `${product}`, origin }).then(
             ({ commit, result }) => assert.equal(Boolean(commit), result! < capacities[origin]!),
-            (error) => errors.push(error),
+            async (error) => errors.push([error, await readLastPosition(product)]),
           );
       assert.equal(errors.length, 1 - callerIndex);
-      for (const { code, message } of errors) {
+      for (const [{ code, message }, position] of errors) {
         assert.equal(code, "outcome_unknown");
-        assert.match(message, /committed in another process at positions \d+ to .* version/);
+        assert.match(
+          message,
+          new RegExp(`committed in another process at positions ${position} to ${position}\\b.* version`),
+        );
       }
     });

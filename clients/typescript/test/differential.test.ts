@@ -144,11 +144,16 @@ function generateCommand(draw: (count: number) => number, tags: string[], origin
   };
 }
 
-const MODES: RegisterOptions[] = [{ trustsPeers: true, trustsCommandCopies: true }, {}, { trustsDecide: true }];
+const MODES: RegisterOptions[] = [
+  { trustsPeers: true, trustsCommandCopies: true },
+  { trustsPeers: true },
+  {},
+  { trustsDecide: true },
+];
 const SEEDS = readSeeds("1,2,3");
 
 for (const [seed, options] of MODES.flatMap((options) => SEEDS.map((seed) => [seed, options] as const))) {
-  const mode = Object.keys(options)[0] ?? "default options";
+  const mode = Object.keys(options).join(" and ") || "default options";
   test(`generated decider ${seed} with ${mode} answers as a loop over the log does`, async (context) => {
     const draw = createRandom(seed);
     const rules = generateRules(seed, draw);
@@ -204,10 +209,10 @@ for (const [seed, options] of MODES.flatMap((options) => SEEDS.map((seed) => [se
         const expectedCount = answers.length + 300;
         await waitUntil("a worker runs forwarded commands", () => {
           end.signal.throwIfAborted();
-          if (!options.trustsPeers) ownerIndex = handoverCount;
-          return ownerIndex !== undefined && answers.length >= expectedCount;
+          return (ownerIndex !== undefined || !options.trustsCommandCopies) && answers.length >= expectedCount;
         });
-        const index = ownerIndex!;
+        if (!options.trustsCommandCopies) assert.equal(ownerIndex, undefined, "an object command was forwarded");
+        const index = ownerIndex ?? handoverCount;
         const owner = workers[index]!;
         workers[index] = await startWorker(index);
         await owner.close();

@@ -1,9 +1,10 @@
 // Mistakes of an application give a clear error, and never a wrong answer.
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { Client, type Event } from "@wildgate/tagstore";
 import { waitUntil } from "./cluster.js";
+import { testKnownBug } from "./expected_failure.js";
 import { closeAfter, cluster, createClient, postCommand } from "./workers.js";
 
 /** Registers a decider that counts the events with the tag `name`. `fold` and `decider` replace its fields. */
@@ -221,57 +222,85 @@ test("one client's registrations with different closures have different code IDs
   assert.equal(new Set(codeIds).size, 2);
 });
 
+/** Returns once workers with `trustsPeers` and a weight of 1 have taken the state of their predecessors. */
+async function startWeightedWorkers(context: TestContext, name: string, padding: string) {
+  const startWorker = async (weight: number, gatewayIndex: number, trustsPeers = true) => {
+    const worker = { foldedCount: 0, hasForeignCommand: false };
+    const evolve = ({ total }: any, { data }: any) => (
+      data < historyLength && worker.foldedCount++,
+      { total: total + weight, padding }
+    );
+    const decide = (origin: number, [{ total }]: any) => {
+      worker.hasForeignCommand ||= origin !== gatewayIndex;
+      return { events: [{ type: "Counted", tags: [name], data: total / weight }] };
+    };
+    const registration = registerCounter(
+      name,
+      { initialState: { total: 0 }, evolve },
+      { decide },
+      gatewayIndex,
+      trustsPeers,
+    );
+    return Object.assign(worker, { gatewayIndex, handle: await closeAfter(context, registration) });
+  };
+  type Worker = Awaited<ReturnType<typeof startWorker>>;
+  const runUntilForwarded = (workers: Worker[]) =>
+    waitUntil("the item has an owner", async () => {
+      await Promise.all(
+        workers.flatMap(({ handle, gatewayIndex }) => Array.from({ length: 50 }, () => handle.decide(gatewayIndex))),
+      );
+      return workers.some((worker) => worker.hasForeignCommand);
+    });
+  const client = createClient<Event>();
+  const historyLength = 4000;
+  for (let data = 0; data < historyLength;)
+    await client.append({
+      events: Array.from({ length: 4000 }, () => ({ type: "Counted", tags: [name], data: data++ })),
+    });
+  let workers: Worker[] = [];
+  const replaceWorkers = async (weight: number) => {
+    const successors = await Promise.all([0, 1].map((index) => startWorker(weight, index)));
+    await Promise.all(workers.map(({ handle }) => handle.close()));
+    workers = successors;
+    // The owner publishes its state with its next report.
+    for (const endTime = performance.now() + 1000; performance.now() < endTime;) await runUntilForwarded(workers);
+    return workers.every((worker) => worker.foldedCount < historyLength);
+  };
+  await waitUntil("successors start from their predecessor's state", () => replaceWorkers(1));
+
+  const replaceWithoutTrust = async (weight: number) => {
+    const successor = await startWorker(weight, 0, false);
+    await Promise.all(workers.map(({ handle }) => handle.close()));
+    await Promise.all(Array.from({ length: 50 }, () => successor.handle.decide(0)));
+    return successor.foldedCount < historyLength;
+  };
+  const checkLog = async () => {
+    const { events } = await client.read({ query: { items: [{ tags: [name] }] } });
+    events.forEach(({ data }, index) => assert.equal(data, index, `event ${index} was decided on a count of ${data}`));
+  };
+  return { replaceWorkers, replaceWithoutTrust, checkLog };
+}
+
 for (const padding of ["", "resident".repeat(50)]) {
   test(`a successor takes a state of ${padding.length} extra bytes only if it trusts its peers`, async (context) => {
-    const name = `weighted-${padding.length}`;
-    const startWorker = async (weight: number, gatewayIndex: number, trustsPeers = true) => {
-      const worker = { foldedCount: 0, hasForeignCommand: false };
-      const evolve = ({ total }: any, { data }: any) => (
-        data < historyLength && worker.foldedCount++,
-        { total: total + weight, padding }
-      );
-      const decide = (origin: number, [{ total }]: any) => {
-        worker.hasForeignCommand ||= origin !== gatewayIndex;
-        return { events: [{ type: "Counted", tags: [name], data: total / weight }] };
-      };
-      const registration = registerCounter(
-        name,
-        { initialState: { total: 0 }, evolve },
-        { decide },
-        gatewayIndex,
-        trustsPeers,
-      );
-      return Object.assign(worker, { gatewayIndex, handle: await closeAfter(context, registration) });
-    };
-    type Worker = Awaited<ReturnType<typeof startWorker>>;
-    const runUntilForwarded = (workers: Worker[]) =>
-      waitUntil("the item has an owner", async () => {
-        await Promise.all(
-          workers.flatMap(({ handle, gatewayIndex }) => Array.from({ length: 50 }, () => handle.decide(gatewayIndex))),
-        );
-        return workers.some((worker) => worker.hasForeignCommand);
-      });
-    const client = createClient<Event>();
-    const historyLength = 4000;
-    for (let data = 0; data < historyLength;)
-      await client.append({
-        events: Array.from({ length: 4000 }, () => ({ type: "Counted", tags: [name], data: data++ })),
-      });
-    let workers: Worker[] = [];
-    const replaceWorkers = async () => {
-      const successors = await Promise.all([0, 1].map((index) => startWorker(1, index)));
-      await Promise.all(workers.map(({ handle }) => handle.close()));
-      workers = successors;
-      // The owner publishes its state with its next report.
-      for (const endTime = performance.now() + 1000; performance.now() < endTime;) await runUntilForwarded(workers);
-      return workers.every((worker) => worker.foldedCount < historyLength);
-    };
-    await waitUntil("successors start from their predecessor's state", replaceWorkers);
-    const reconfigured = await startWorker(2, 0, false);
-    await Promise.all(workers.map(({ handle }) => handle.close()));
-    await Promise.all(Array.from({ length: 50 }, () => reconfigured.handle.decide(0)));
-    assert.ok(reconfigured.foldedCount >= historyLength);
-    const { events } = await client.read({ query: { items: [{ tags: [name] }] } });
-    events.forEach(({ data }, index) => assert.equal(data, index));
+    const { replaceWithoutTrust, checkLog } = await startWeightedWorkers(
+      context,
+      `weighted-${padding.length}`,
+      padding,
+    );
+    assert.equal(await replaceWithoutTrust(2), false);
+    await checkLog();
   });
+
+  testKnownBug(
+    `with trustsPeers, a successor takes a state of ${padding.length} extra bytes only if its fold has the same setting`,
+    /was decided on a count of/,
+    async (context) => {
+      const { replaceWorkers, checkLog } = await startWeightedWorkers(context, `reweighted-${padding.length}`, padding);
+      // Successors can miss their predecessor's state and fold the log, which hides the bug in that round.
+      let weight = 1;
+      await waitUntil("successors with another weight take a state", () => replaceWorkers(++weight));
+      await checkLog();
+    },
+  );
 }

@@ -5,7 +5,7 @@ import { writeFileSync } from "node:fs";
 import { createInterface } from "node:readline";
 import { test, type TestContext } from "node:test";
 import { fileURLToPath } from "node:url";
-import { TagstoreError, type Event } from "@wildgate/tagstore";
+import { TagstoreError, type Event, type RegisterOptions } from "@wildgate/tagstore";
 import { auditShow, type Answer } from "./audit.js";
 import { TOKENS, waitUntil } from "./cluster.js";
 import { registerShop, type Purchase } from "./shop.js";
@@ -215,23 +215,32 @@ test("commands beyond the running ones wait in the process, and close waits for 
   await assert.rejects(buyTickets(), { message: /closed/ });
 });
 
-test("lost requests and answers behind a load balancer cost only time", async (context) => {
-  const { endpoints } = cluster;
-  let requestCount = 0;
-  const balanceRequests: typeof fetch = async (url, init) => {
-    const number = ++requestCount;
-    if (number % 97 === 0) throw new Error("the request was lost");
-    const response = await fetch(String(url).replace(/^http:\/\/[^/]*/, endpoints[number % endpoints.length]!), init);
-    if (number % 41 === 0) throw new Error("the response was lost");
-    return response;
-  };
-  const shops = await Promise.all(
-    [0, 1].map(() => closeAfter(context, registerShop(createClient(0, { fetch: balanceRequests }), "balanced"))),
-  );
-  const getPurchase = () => buildPurchase("show:balanced", 1e9, 500);
-  const answers = await runBuyers(shops, getPurchase, () => requestCount > 600);
-  assert.ok((await auditShow(createClient(), "show:balanced", 1e9, answers)) > 0);
-});
+const TRUSTING_OPTIONS: RegisterOptions = { trustsPeers: true, trustsCommandCopies: true };
+const describeOptions = (options: RegisterOptions) => (options.trustsPeers ? "trustsPeers" : "default options");
+
+for (const options of [TRUSTING_OPTIONS, {}]) {
+  const mode = describeOptions(options);
+  test(`lost requests and answers behind a load balancer cost only time, with ${mode}`, async (context) => {
+    const { endpoints } = cluster;
+    let requestCount = 0;
+    const balanceRequests: typeof fetch = async (url, init) => {
+      const number = ++requestCount;
+      if (number % 97 === 0) throw new Error("the request was lost");
+      const response = await fetch(String(url).replace(/^http:\/\/[^/]*/, endpoints[number % endpoints.length]!), init);
+      if (number % 41 === 0) throw new Error("the response was lost");
+      return response;
+    };
+    const shops = await Promise.all(
+      [0, 1].map(() =>
+        closeAfter(context, registerShop(createClient(0, { fetch: balanceRequests }), "balanced", 0, options)),
+      ),
+    );
+    const show = `show:balanced:${mode}`;
+    const getPurchase = () => buildPurchase(show, 1e9, 500);
+    const answers = await runBuyers(shops, getPurchase, () => requestCount > 600);
+    assert.ok((await auditShow(createClient(), show, 1e9, answers)) > 0);
+  });
+}
 
 for (const lostMessage of ["request", "response"]) {
   test(`a worker keeps its session if the ${lostMessage} of a task reply is lost`, async (context) => {
@@ -315,14 +324,20 @@ test("a command that is forwarded to a paused gateway ends with an error", async
   assert.match(answer.error.code, /outcome_unknown|unavailable/);
 });
 
-for (const signal of ["SIGSTOP", "SIGKILL"] as const) {
-  test(`commands continue after ${signal} of a gateway`, async (context) => {
+// SIGKILL is last, since that node is not restarted.
+for (const [signal, options] of [
+  ["SIGSTOP", TRUSTING_OPTIONS],
+  ["SIGSTOP", {}],
+  ["SIGKILL", TRUSTING_OPTIONS],
+] as const) {
+  const mode = describeOptions(options);
+  test(`commands continue after ${signal} of a gateway, with ${mode}`, async (context) => {
     const shops = await Promise.all(
       [0, 0, 1].map((index) =>
-        closeAfter(context, registerShop(createClient(index, { attemptTimeoutMs: 1000 }), signal)),
+        closeAfter(context, registerShop(createClient(index, { attemptTimeoutMs: 1000 }), signal, 0, options)),
       ),
     );
-    const show = `show:${signal}`;
+    const show = `show:${signal}:${mode}`;
     const getPurchase = () => buildPurchase(show, 1e9, 1000);
     let hasSignaled = false;
     const answers = await runBuyers(shops, getPurchase, ({ length }) => {
