@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 func requireStaysStopped(t *testing.T, node *testNode) {
@@ -82,4 +84,19 @@ func TestTermsWithoutCommitsTakeNoSpace(t *testing.T) {
 		s.recordTermStart(term + 1)
 	}
 	require.Len(t, s.termStarts, 3)
+}
+
+// Truncating the list hid lost histories. See journal/bug-old-copy-of-only-voter.md.
+func TestTermStartsAreBounded(t *testing.T) {
+	const maxStartCount = 1024
+	s := &state{}
+	for term := range uint64(3 * maxStartCount) {
+		s.applied.Term, s.head, s.timestamp = term, term/2, int64(term)
+		s.recordTermStart(term + 1)
+	}
+	var checkError error
+	if len(s.termStarts) > maxStartCount {
+		checkError = fmt.Errorf("the state has %d term starts, expected at most %d", len(s.termStarts), maxStartCount)
+	}
+	knownbug.Expect(t, "the state has 1536 term starts", checkError)
 }

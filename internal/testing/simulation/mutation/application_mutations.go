@@ -44,6 +44,7 @@ var applicationMutations = []mutation{
 	{"executor: remote caller's token is not renewed", "decide/key.go", "; d.fenceToken.IsZero() {", "; true {"},
 	{"executor: closing leaves an append in doubt", "decide/executor.go", "e.failDecision(d, err)", "e.finishDecision(d, Answer{Err: err})"},
 	forceCondition("executor: receipt is of the same command", "decide/receipt.go", "hash == c.Hash"),
+	forceCondition("executor: receipt without a result is of the same command", "decide/receipt.go", "hash&commandHalfMask == c.Hash&commandHalfMask"),
 	forceCondition("executor: replay starts before the original", "decide/entry.go", "item.changedAt < position"),
 
 	{"router: lost command may have committed", "decide/router/forward_table.go", "markPossiblyCommitted(entry.command)", ""},
