@@ -137,3 +137,34 @@ A reviewer (a model) read every test line that was removed or changed after `763
 
 Under the race detector, `endtoend` still loses its leaders on a host with a load average of 150 to 200: two of three such runs failed, in different tests. The third had a process for each test.
 Round trips between nodes on loopback then took 200 to 650 ms.
+
+## A third audit
+
+An auditor (a model) that had written none of the code compared every test file that changed between `76334a0` and `08943d1`, and ran the old form where in doubt.
+
+| Weaker | Restored |
+|---|---|
+| The simulated operator replaced any awaited node, after any node's loss of data, also in scripted scenarios | Only after random faults, after a loss on a node with the `sequencer` role, and for a seed or a node with that role |
+| The simulator copied an append's condition, which hid a change to it in flight | It compares the two, as for reads. 2,000 seeds showed no change |
+| `TestFeedRefusesLostHistoryAfterTheHeadHasPassedIt` erased the nonces, so it tested only the history of earlier releases | It runs with and without them |
+| The mutant of a receipt's command hash covered only receipts with a result | A second mutant. Tests detect both, and the six others that had moved |
+| `NoChains` under the race detector had no bound of 30 s for 150 commits | Restored, beside 600 in 2 min |
+| Unchanged tests of one process no longer had forwarding enabled, because the default changed | Four run in both modes. Two in `handle_test.go` would disturb their shared log, and those of statistics, status, replay and cursors keep the default |
+| `differential.test.ts` had no mode with `trustsPeers` alone | Restored. Without `trustsCommandCopies` it also requires that no command is forwarded |
+| The gateway faults of `worker.test.ts` no longer ran with default options | Lost requests and SIGSTOP run in both modes. SIGKILL does not, since its node stays down |
+| `comparison.test.ts` accepted any position in the error | It must be that of the log |
+
+These old forms fail on `08943d1`, or test code that was removed:
+
+| Test | Cause | Expected failure |
+|---|---|---|
+| `TestSeeds` without the operator's step: seed 14, and no other of 2,000 | [Voters await possible successors](bug-former-voters-without-roster-file.md) | `TestAbsentNodeWithoutAVoteDelaysNoRestart` |
+| `TestOnlyVoterRecoversAfterLosingTheCommitOfARemoval` with the lost learner in `join` | The only voter awaits every seed | The old form, as `TestOnlyVoterRecoversWhileALostLearnerIsItsSeed` |
+| A state passes only between folds with equal results | [No samples](bug-fold-samples.md), so `TrustsPeers` does not compare folds | Added: `TestStatesPassOnlyBetweenFoldsWithEqualResults`, and its counterpart in `mistakes.test.ts` |
+| At most 1,024 term starts | [The bound hid lost histories](bug-old-copy-of-only-voter.md) | Added: `TestTermStartsAreBounded` |
+| `resident.test.ts`: no copy of a large initial array | Items without events share one copy once `evolve` has changed it | "a task does not visit a large initial object …" |
+| `TestClaimsOutlastLostMessagesAndLeaders`: no lease is needed once a lock request expires | It keeps its position for 500 ms. The test now states that time, instead of using the product's constant | None: another test requires that behaviour |
+| An oversized cursor of repeated marks is refused | Repeated marks are ignored. Distinct ones are still refused | None: the refusal was a bug |
+
+Two more old forms fail, but their limits are as strict. The sequencer's directory may still grow by 16 KiB beside a peers file of fixed size.
+A batch of the record log makes 18 reads as before, and may make 23; only the test's set-up went from 6 reads to 12.
