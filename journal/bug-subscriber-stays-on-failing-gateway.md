@@ -15,5 +15,18 @@ From the code: it advises the failing gateway, which has no clients. A client th
 
 **Cost.** A subscription that fails at every gateway, as for a lost partition, moves its client after each failure, as failing calls do. A move ends that client's chains.
 
-**What remains.** The gateway stays ready, so the balancer can send a subscriber back after 10 s. That delayed events by up to 6.8 s.
-`gateway.TestLaneThatReachesNoStorageNodeIsIsolated` is the expected failure.
+## The gateway stayed ready
+
+**How it showed.** The balancer could send a subscriber back after 10 s. That delayed events by up to 6.8 s.
+
+**Fix.** The readiness that clients and the balancer see includes [`ProbeStorage`](bug-worker-stays-on-cut-gateway.md).
+
+On nine processes with 12 subscribers, one of three gateways was cut from two of three storage nodes. Before, its subscribers stayed, and events were up to 3.2 s late.
+Now they leave, and from 12 s after the cut the worst delay was 0.2 s. With a cut from all three, two runs did not reproduce the return, even without the fix.
+
+**Tests.** `gateway.TestLaneThatReachesNoStorageNodeIsIsolated` and `node.TestGatewayWithoutStorageEndsWorkerSessionsAndIsUnready`.
+
+**Cost.** An idle gateway without replicas sends three empty prepare batches about every 2 s, also without workers.
+If all gateways are cut, all are unready. A new Go client then still connected, and read from the remaining replica.
+
+**Not covered.** `/readyz` is unchanged, and so is a gateway that has a replica.

@@ -14,8 +14,20 @@ Nodes that are marked down do not count, since no other gateway reaches them eit
 | Count such a lane as isolated | That changes readiness for all clients, after a much shorter silence |
 | The client changes its gateway after failed commands | One lost partition would make all workers drop their states again and again |
 
-**Test.** `gateway.TestLaneIsCutOffOnlyWhileNoRunningStorageNodeAnswers`.
+**Tests.** `gateway.TestLaneIsCutOffOnlyWhileRunningStorageNodesAreSilent` and `node.TestGatewayWithoutStorageEndsWorkerSessionsAndIsUnready`.
 
 **Cost.** An idle gateway with workers and without replicas sends three empty prepare batches about every 2 s.
 
-**Not covered.** A gateway that has a replica, or still reaches one storage node, keeps its workers.
+**Not covered.** A gateway that has a replica keeps its workers.
+
+## A gateway that reached one storage node
+
+**How it showed.** Cut from two of three storage nodes, a gateway had no quorum, but still accepted workers after 42 s. Any replica's message ended the count of rounds.
+
+**Fix.** The count ends only when at least half of the running replicas of some partition have answered. The first probe asks three nodes, and later ones ask all.
+With a majority in place of half, one unresponsive node beside one that is down would cut off every gateway. On real processes the gateway now refuses workers until the links return.
+With one or two of three storage nodes killed, it accepts them.
+
+**Tests.** `gateway.TestLaneThatReachesOneOfThreeStorageNodesIsCutOff`, `TestOneSilentNodeBesideADownOneCutsOffNoLane` and `TestLaneThatReachesOnePartitionIsNeverCutOff`.
+
+**Not covered.** A gateway that reaches half of the running replicas of one partition keeps its workers.

@@ -51,7 +51,7 @@ type laneContext struct {
 	now       time.Duration
 	topology  topology
 	isolation isolationDetector
-	// storageProbe is used only while the node has workers.
+	// storageProbe is used only in the first lane of a node.
 	storageProbe storageProbe
 }
 
@@ -141,7 +141,9 @@ func (g *Gateway) Step(from protocol.Address, message protocol.Message) {
 		g.isolation.RecordReply()
 	}
 	if from.Actor == protocol.ActorReplica {
-		g.storageProbe.roundCount = 0
+		if p := g.topology.peers[from.Node]; p != nil {
+			p.hasAnswered = true
+		}
 	}
 	switch message := message.(type) {
 	case *protocol.View:
@@ -218,7 +220,7 @@ func (g *Gateway) GetIdleDuration() time.Duration {
 type Status struct {
 	// Ready is true once the lane knows the cluster map.
 	Ready bool
-	// IsIsolated is set while no other node answers the lane.
+	// IsIsolated is set while no other node answers the lane, or ProbeStorage reports that it is cut off.
 	IsIsolated bool
 	HotTags    []dcb.HotTag
 	// Stages is indexed by Stage.
@@ -227,7 +229,8 @@ type Status struct {
 
 // Status must be called as a step of the machine.
 func (g *Gateway) Status() Status {
-	return Status{Ready: g.topology.clusterMap != nil, IsIsolated: g.isolation.isIsolated(g.now), HotTags: g.hotTags.published, Stages: g.stages.histograms}
+	isIsolated := g.isolation.isIsolated(g.now) || g.storageProbe.isCutOff()
+	return Status{Ready: g.topology.clusterMap != nil, IsIsolated: isIsolated, HotTags: g.hotTags.published, Stages: g.stages.histograms}
 }
 
 // operation is the state that appends, reads and counts share.

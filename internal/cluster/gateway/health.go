@@ -22,6 +22,8 @@ type peerHealth struct {
 	// down is copied from the current map.
 	down        bool
 	requestedAt time.Duration
+	// hasAnswered is set by each message of the node's replica, and cleared by ProbeStorage.
+	hasAnswered bool
 	// discardsUntil is set while the node answers PrepareNotReady.
 	discardsUntil time.Duration
 	// answeredID is the latest prepare batch that the node stored, at answeredAt.

@@ -40,36 +40,59 @@ func (g *Gateway) probePeers() {
 		return
 	}
 	d.roundCount++
-	g.sendProbes(peers, d.roundCount)
-}
-
-func (g *Gateway) sendProbes(peers []*peer, roundIndex int) {
 	for index := range probesPerRound {
-		if p := peers[(roundIndex*probesPerRound+index)%len(peers)]; !p.isLocal() {
+		if p := peers[(d.roundCount*probesPerRound+index)%len(peers)]; !p.isLocal() {
 			g.env.Send(p.address, &protocol.PrepareBatch{ID: probeBatchID})
 		}
 	}
 }
 
-// storageProbe counts the rounds of ProbeStorage since the latest message from a replica.
+// storageProbe counts the rounds of ProbeStorage since the lane last reached a partition.
 type storageProbe struct {
 	roundCount  int
 	nextRoundAt time.Duration
 }
 
-// ProbeStorage reports whether the lane is cut off from all storage nodes that the map has as running, which is
+func (p *storageProbe) isCutOff() bool { return p.roundCount > storageRoundCount }
+
+// isPartitionReached reports whether at least half of the running replicas, and at least one, have answered.
+// Half suffices, so that one unresponsive node beside one that is down does not cut off every gateway.
+func isPartitionReached(replicas []*peer) bool {
+	runningCount, answerCount := 0, 0
+	for _, p := range replicas {
+		if !p.down {
+			if runningCount++; p.hasAnswered {
+				answerCount++
+			}
+		}
+	}
+	return answerCount > 0 && 2*answerCount >= runningCount
+}
+
+// ProbeStorage reports whether the lane reaches no partition although the map has running storage nodes, which is
 // possible while the leader answers. Only calls send probes, so repeat it. It must be called as a step of the machine.
 func (g *Gateway) ProbeStorage() (isCutOff bool) {
 	probe := &g.storageProbe
 	peers := slices.DeleteFunc(slices.Clone(g.topology.sortedPeers), func(p *peer) bool { return p.down })
 	if len(peers) == 0 || slices.ContainsFunc(peers, (*peer).isLocal) {
 		probe.roundCount = 0
-	} else if now := g.env.Now(); now >= probe.nextRoundAt {
-		// A lane that has had a reply since the previous round needs no probe.
-		if probe.roundCount > 0 {
-			g.sendProbes(peers, probe.roundCount)
+		return false
+	}
+	if slices.ContainsFunc(g.topology.replicas, isPartitionReached) {
+		probe.roundCount = 0
+		for _, p := range g.topology.sortedPeers {
+			p.hasAnswered = false
+		}
+	}
+	if now := g.env.Now(); now >= probe.nextRoundAt {
+		// Round 0 follows a reply and needs no probe. Round 1 usually succeeds, and asks only the replicas of the first partition.
+		if probe.roundCount <= 1 {
+			peers = peers[:min(len(peers), probe.roundCount*probesPerRound)]
+		}
+		for _, p := range peers {
+			g.env.Send(p.address, &protocol.PrepareBatch{ID: probeBatchID})
 		}
 		probe.roundCount, probe.nextRoundAt = probe.roundCount+1, now+storageRoundInterval
 	}
-	return probe.roundCount > storageRoundCount
+	return probe.isCutOff()
 }

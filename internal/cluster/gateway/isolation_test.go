@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
@@ -9,7 +8,6 @@ import (
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/runtime/machine/machinetest"
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 func TestLaneIsIsolatedOnlyWhileNoNodeAnswers(t *testing.T) {
@@ -26,8 +24,8 @@ func TestLaneIsIsolatedOnlyWhileNoNodeAnswers(t *testing.T) {
 	require.False(t, h.gateway.Status().IsIsolated)
 }
 
-// runStorageRounds returns the last result of ProbeStorage. The leader and the replica on respondingNode answer.
-func (h *harness) runStorageRounds(roundCount int, respondingNode protocol.NodeID) (isCutOff bool) {
+// runStorageRounds returns the last result of ProbeStorage. The leader and the replicas on respondingNodes answer.
+func (h *harness) runStorageRounds(roundCount int, respondingNodes ...protocol.NodeID) (isCutOff bool) {
 	for range roundCount {
 		h.advanceTime(storageRoundInterval)
 		h.deliverMessage("a", &protocol.HeadReply{})
@@ -36,7 +34,7 @@ func (h *harness) runStorageRounds(roundCount int, respondingNode protocol.NodeI
 		h.gateway.ProbeStorage()
 		isCutOff = h.gateway.ProbeStorage()
 		for _, sent := range machinetest.TakeMessages[*protocol.PrepareBatch](h.env) {
-			if sent.To.Node == respondingNode {
+			if slices.Contains(respondingNodes, sent.To.Node) {
 				h.gateway.Step(sent.To, &protocol.PrepareReply{ID: sent.Message.ID})
 			}
 		}
@@ -44,12 +42,12 @@ func (h *harness) runStorageRounds(roundCount int, respondingNode protocol.NodeI
 	return isCutOff
 }
 
-func TestLaneIsCutOffOnlyWhileNoRunningStorageNodeAnswers(t *testing.T) {
+func TestLaneIsCutOffOnlyWhileRunningStorageNodesAreSilent(t *testing.T) {
 	h := newHarnessOn(t, "gateway")
-	require.False(t, h.runStorageRounds(3*storageRoundCount, "c"), "one storage node answers")
+	require.False(t, h.runStorageRounds(3*storageRoundCount, "b", "c"), "two storage nodes answer")
 	require.False(t, h.runStorageRounds(storageRoundCount-1, ""), "the silence is short")
 	require.True(t, h.runStorageRounds(2, ""))
-	require.False(t, h.runStorageRounds(2, "b"), "a link is restored")
+	require.False(t, h.runStorageRounds(2, "a", "b"), "two links are restored")
 
 	next := *h.clusterMap
 	next.Version, next.Nodes = next.Version+1, slices.Clone(next.Nodes)
@@ -65,18 +63,44 @@ func TestLaneIsCutOffOnlyWhileNoRunningStorageNodeAnswers(t *testing.T) {
 func TestLaneThatReachesNoStorageNodeIsIsolated(t *testing.T) {
 	h := newHarnessOn(t, "gateway")
 	require.True(t, h.runStorageRounds(3*storageRoundCount, ""))
-	var err error
-	if !h.gateway.Status().IsIsolated {
-		err = errors.New("the lane is not isolated")
-	}
-	knownbug.Expect(t, "the lane is not isolated", err)
+	require.True(t, h.gateway.Status().IsIsolated)
+	require.False(t, h.runStorageRounds(2, "a", "b", "c"))
+	require.False(t, h.gateway.Status().IsIsolated)
 }
 
 // One of three replicas is no quorum, so the lane can commit no command of its workers.
 func TestLaneThatReachesOneOfThreeStorageNodesIsCutOff(t *testing.T) {
-	var err error
-	if !newHarnessOn(t, "gateway").runStorageRounds(3*storageRoundCount, "c") {
-		err = errors.New("the lane is not cut off")
+	require.True(t, newHarnessOn(t, "gateway").runStorageRounds(3*storageRoundCount, "c"))
+}
+
+func TestOneSilentNodeBesideADownOneCutsOffNoLane(t *testing.T) {
+	h := newHarnessOn(t, "gateway")
+	h.setDownNodes("a")
+	require.False(t, h.runStorageRounds(3*storageRoundCount, "c"))
+}
+
+func TestLaneThatReachesOnePartitionIsNeverCutOff(t *testing.T) {
+	h := newHarnessOn(t, "gateway")
+	next, added := *h.clusterMap, []protocol.NodeID{"d", "e", "f"}
+	next.Version, next.Hasher.PartitionCount = next.Version+1, 2
+	next.Partitions = append(next.Partitions, protocol.Partition{Replicas: added})
+	for _, id := range added {
+		next.Nodes = append(next.Nodes, protocol.Node{NodeInfo: protocol.NodeInfo{ID: id}, Incarnation: 1})
 	}
-	knownbug.Expect(t, "the lane is not cut off", err)
+	h.deliverMessage("a", &protocol.View{Map: &next, Leader: "a"})
+	for range 3 * storageRoundCount {
+		require.False(t, h.runStorageRounds(1, "e", "f"))
+	}
+	require.True(t, h.runStorageRounds(3*storageRoundCount, "a", "f"), "one replica of each partition answers")
+}
+
+// setDownNodes installs a map in which exactly downNodes are marked down.
+func (h *harness) setDownNodes(downNodes ...protocol.NodeID) {
+	next := *h.clusterMap
+	next.Version, next.Nodes = next.Version+1, slices.Clone(next.Nodes)
+	for index := range next.Nodes {
+		next.Nodes[index].Down = slices.Contains(downNodes, next.Nodes[index].ID)
+	}
+	h.clusterMap = &next
+	h.deliverMessage("a", &protocol.View{Map: &next, Leader: "a"})
 }

@@ -102,6 +102,7 @@ func (n *Node) IsReady() bool { return n.checkHealth().IsReady }
 // message, and so does not tell how far the node is behind.
 func (n *Node) isServing() bool {
 	s := n.takeSnapshot()
+	n.probeStorage() // The lane's IsIsolated includes the result.
 	for _, lane := range n.lanes {
 		if queryActor(s, lane, (*gateway.Gateway).Status).IsIsolated {
 			return false

@@ -40,7 +40,7 @@ type Config struct {
 	GRPCAddress string
 	// GetGateways returns the HTTP addresses of the live gateways by ID. It is safe for concurrent use.
 	GetGateways func() map[string]string
-	// ProbeStorage reports whether this node is cut off from all running storage nodes. It is safe for concurrent use.
+	// ProbeStorage reports whether this node is cut off from most running replicas of every partition. It is safe for concurrent use.
 	ProbeStorage func() (isCutOff bool)
 	// MemoryBytes is the memory of the node, which the bounds of states and caches follow.
 	MemoryBytes int64

@@ -33,7 +33,7 @@ const (
 	memoryBytesPerItem = 64 << 10
 )
 
-var errStorageUnreachable = dcb.Errorf(dcb.CodeUnavailable, "this node cannot reach any running storage node")
+var errStorageUnreachable = dcb.Errorf(dcb.CodeUnavailable, "this node reaches too few of the running storage nodes")
 
 // session is one registration of a worker. It lasts as long as the response to that request.
 type session struct {
