@@ -16,7 +16,8 @@ const (
 type deadlineQueue struct {
 	slots [deadlineSlotCount][]uint64
 	// next is the first unvisited time, in units of deadlineResolution.
-	next int64
+	next    int64
+	idCount int
 }
 
 // addID schedules id. A deadline beyond the range of the wheel is visited early.
@@ -24,6 +25,7 @@ func (q *deadlineQueue) addID(id uint64, deadline time.Duration) {
 	due := int64((deadline + deadlineResolution - 1) / deadlineResolution)
 	slot := &q.slots[min(max(due, q.next), q.next+deadlineSlotCount-1)%deadlineSlotCount]
 	*slot = append(*slot, id)
+	q.idCount++
 }
 
 // takeDue removes and returns the IDs that are due at now.
@@ -33,6 +35,6 @@ func (q *deadlineQueue) takeDue(now time.Duration) (due []uint64) {
 		slot := &q.slots[unit%deadlineSlotCount]
 		due, *slot = append(due, *slot...), nil
 	}
-	q.next = end
+	q.next, q.idCount = end, q.idCount-len(due)
 	return due
 }

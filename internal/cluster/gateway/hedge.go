@@ -31,6 +31,8 @@ const (
 	maxHedgeDelay = 400 * time.Millisecond
 	// idleRequestCount is credited at each pass, so that a lane without new lookups still hedges.
 	idleRequestCount = 256
+	// Beyond maxLateLookupCount, a lookup of a lost partition does not wait, because its call holds credit that others need.
+	maxLateLookupCount = 8
 )
 
 func (t *lookupTable) getHedgeDelay(class lookupClass) time.Duration {
@@ -106,7 +108,7 @@ func (g *Gateway) hedgeLookups() {
 func (g *Gateway) checkLateLookup(s *scan) {
 	t, owner := &g.lookups, s.owner.getOperation()
 	timeoutAt := max(s.sentAt, owner.answeredAt) + replicaTimeout
-	if owner.finished || g.stopIfEnded(s.owner) || g.now >= timeoutAt {
+	if owner.finished || g.stopIfEnded(s.owner) || g.now >= timeoutAt || t.mustShedLookup(s) {
 		if !owner.finished {
 			s.owner.failOperation(g, dcb.Errorf(dcb.CodeUnavailable,
 				"no current replica of partition %d answered within %v", s.request.Partition, replicaTimeout))
@@ -123,6 +125,18 @@ func (g *Gateway) checkLateLookup(s *scan) {
 		}
 	}
 	t.deadlines.addID(s.request.ID, min(s.resendAt, timeoutAt))
+}
+
+// mustShedLookup reports whether the late lookup of s fails before its timeout. That of a shared read stands for many calls.
+func (t *lookupTable) mustShedLookup(s *scan) bool {
+	read, isRead := s.owner.(*readOperation)
+	return (t.deadlines.idCount >= maxLateLookupCount || isRead && len(read.joinedReads) > 0) && t.isPartitionLost(s.request.Partition)
+}
+
+// isPartitionLost reports whether every replica of partition is marked down, and has left the lane's requests unanswered
+// for replicaTimeout. The mark alone would also refuse reads during a short restart, or of replicas that are cut off only from the voters.
+func (t *lookupTable) isPartitionLost(partition protocol.PartitionID) bool {
+	return !slices.ContainsFunc(t.topology.replicas[partition], func(p *peer) bool { return !p.down || p.GetSilence(t.now) < replicaTimeout })
 }
 
 // chooseHedgeTarget returns nil while the replica of s answers, and no other is likely to be faster. The budget
