@@ -24,12 +24,22 @@ because only a dropped voter could replace it.
 
 **Cost.** A voter that merely restarts during another's drain can lose its vote to a further node.
 
-## Still open: drains before the down mark
+## Drains before the down mark
 
 **Found by** an independent tester (a model) that reviewed that fix. With the drains 0.5 s after the kill, the lost node stayed one of three voters, and another's restart stopped appends. No data was lost.
 
 **Cause.** The group shrinks before the node is marked down. The result equals that of a loss just after the drains, which moves no vote until `dead-timeout`.
 
-**No fix was attempted.** A wait while a remaining voter is unresponsive only shortens the interval. A wait until all have stored the drain would block it behind a full or stalled disk, whose node is not marked down.
+**Fix.** The leader removes a responsive voter only once each remaining voter is marked down, or has shown that it ran after the choice: by storing that map, by a Raft message, or by its node's heartbeat.
+A node either sends a heartbeat or is marked down, so the wait needs no timeout. The rules by which a restarted voter waits are unchanged.
 
-**Test.** `sequencer.TestDrainsBeforeTheDownMarkReplaceTheLostVoter` is expected to fail.
+| Alternative | Why not |
+|---|---|
+| Wait while a remaining voter is unresponsive | It only shortens the interval |
+| Wait until all have stored the drain | A full or stalled disk would block it, since its node is not marked down |
+| Count only messages after the choice | Tried. It delayed every such removal by one maintenance run |
+
+**Tests.** `sequencer.TestDrainsBeforeTheDownMarkReplaceTheLostVoter` and `TestVoterThatSendsOnlyHeartbeatsBlocksNoDrain`.
+On five and six processes, with drains 0 to 0.5 s after the kill of a follower or the leader, the lost node stayed a voter in four of four runs before, and in none afterwards.
+
+**Cost.** After a loss, the removal waits for the down mark, about 3 s. Those drains took 4 to 5 s with and without the fix. A voter that is lost after it has answered is an ordinary loss, which moves no vote until `dead-timeout`.

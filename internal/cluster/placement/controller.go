@@ -141,6 +141,11 @@ func (c *Controller) recordRelayedHeartbeat(id protocol.NodeID) {
 	}
 }
 
+// HasHeartbeatAfter reports whether a heartbeat of node id has arrived after startTime.
+func (c *Controller) HasHeartbeatAfter(id protocol.NodeID, startTime time.Duration) bool {
+	return c.liveness[id].confirmed && c.liveness[id].since > startTime
+}
+
 // RecordFullDisk takes the report of the sequencer of node id. A node without partitions sends no other.
 func (c *Controller) RecordFullDisk(id protocol.NodeID) { c.planner.recordFullDisk(id, c.env.Now()) }
 

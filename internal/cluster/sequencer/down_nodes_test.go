@@ -1,14 +1,12 @@
 package sequencer
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 func TestDeadTimeoutContinuesAcrossAChangeOfLeader(t *testing.T) {
@@ -62,9 +60,22 @@ func TestDrainsBeforeTheDownMarkReplaceTheLostVoter(t *testing.T) {
 	require.True(t, leader.state.clusterMap.FindNode(lost.id).Down)
 	require.False(t, leader.state.clusterMap.FindNode(nonVoter.id).Down)
 	require.Equal(t, 3, leader.state.countVoters())
-	var err error
-	if findMemberID(leader.state.clusterMap.Voters, lost.id) != 0 {
-		err = errors.New("the lost node is still a voter")
-	}
-	knownbug.Expect(t, "still a voter", err)
+	require.Zero(t, findMemberID(leader.state.clusterMap.Voters, lost.id), "the lost node is still a voter")
+}
+
+func TestVoterThatSendsOnlyHeartbeatsBlocksNoDrain(t *testing.T) {
+	c := startCluster(t, 5, Config{})
+	leader, followers := c.waitForLeader()
+	stalled := followers[0]
+	stalled.cutPower()
+	c.drainVoter(followers[3])
+	c.runFor(2 * time.Second)
+	require.Contains(t, leader.leader.voters.desired, stalled.id)
+	require.Equal(t, 5, leader.state.countVoters())
+	c.waitUntil("three voters remain", func() bool {
+		for _, node := range c.listRunningNodes() {
+			node.Step(protocol.Address{Node: stalled.id}, &protocol.Heartbeat{MapVersion: node.state.clusterMap.Version})
+		}
+		return followers[1].state.countVoters() == 3
+	})
 }

@@ -35,6 +35,9 @@ type voterChanges struct {
 	// desired is placement.ChooseVoters of desiredMap.
 	desired    []protocol.NodeID
 	desiredMap *protocol.ClusterMap
+	// desired last changed at chosenAt, for the map of the entry at chosenIndex.
+	chosenAt    time.Duration
+	chosenIndex uint64
 }
 
 // applyVoterChange returns clusterMap after change, which is logged at index.
@@ -66,7 +69,10 @@ func (s *state) countVoters() (count int) {
 func (l *leader) maintainVoters() {
 	v := &l.voters
 	if clusterMap := l.controller.MarkUnreachableNodes(l.state.clusterMap); clusterMap != v.desiredMap {
-		v.desired, v.desiredMap = placement.ChooseVoters(clusterMap), clusterMap
+		if desired := placement.ChooseVoters(clusterMap); !slices.Equal(desired, v.desired) {
+			v.desired, v.chosenAt, v.chosenIndex = desired, l.env.Now(), clusterMap.Version
+		}
+		v.desiredMap = clusterMap
 	}
 	// A leader whose disk has stalled commits only while all of a majority of
 	// followers answer, and its unsynced entries accumulate.
@@ -113,6 +119,15 @@ func (l *leader) hasCaughtUpMajority(voters []protocol.Voter) bool {
 	return caughtUpCount > len(voters)/2
 }
 
+// isUnconfirmed reports whether voter is desired and not marked down, but may have been lost before that choice.
+// Its next heartbeat or the mark ends this state, whatever its disk does.
+func (l *leader) isUnconfirmed(voter protocol.Voter) bool {
+	v, node := &l.voters, l.state.clusterMap.FindNode(voter.Node)
+	hasAnswered := voter.MemberID == l.member.id || l.member.getProgress(voter.MemberID).Match >= v.chosenIndex ||
+		l.member.contacts[voter.MemberID].time > v.chosenAt || l.controller.HasHeartbeatAfter(voter.Node, v.chosenAt)
+	return l.isDesired(voter) && node != nil && !node.Down && !hasAnswered
+}
+
 // removeSurplusVoter, like resolveLearner and addLearner, reports whether it acted.
 func (l *leader) removeSurplusVoter() bool {
 	voters := l.listVoters()
@@ -126,6 +141,10 @@ func (l *leader) removeSurplusVoter() bool {
 	for index, voter := range voters {
 		if l.isDesired(voter) || !l.hasCaughtUpMajority(slices.Concat(voters[:index], voters[index+1:])) {
 			continue
+		}
+		if l.member.isResponsive(voter.MemberID) && slices.ContainsFunc(voters, l.isUnconfirmed) {
+			// The silent voter may be lost, and ChooseVoters replaces it only before the running ones have left. No other change overtakes this one.
+			return true
 		}
 		if voter.MemberID == l.member.id {
 			return l.transferLeadership()
