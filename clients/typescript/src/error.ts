@@ -45,7 +45,7 @@ export class TagstoreError extends Error {
   declare readonly lastPosition?: number;
   /** The stored result of the command that has committed, for `idempotency_key_reused` from a registered decider. */
   declare readonly result?: unknown;
-  /** The suggested delay for `overloaded` and `conflict`. */
+  /** The suggested delay for `overloaded` and `conflict`, and for `outcome_unknown` from a registered decider. */
   declare readonly retryAfterMs?: number;
   /** The fence of the key, for `conflict`, `limit_exceeded` and `fenced`. The client uses them itself. */
   declare readonly fenceToken?: string;

@@ -160,7 +160,8 @@ export class DeciderHandle<Command, Result> {
       const isFinal = hasCode(cause, "decider_failed", "limit_exceeded", "fenced", "idempotency_key_reused");
       if (!isResend || (isFinal && !isAborted)) throw cause;
       const message = `the command with idempotencyKey "${idempotencyKey}" may commit; its last send failed with ${formatCause(cause)}`;
-      throw new TagstoreError("outcome_unknown", message, { cause, idempotencyKey });
+      const retryAfterMs = !isAborted && isTransient(cause) ? cause.retryAfterMs : undefined;
+      throw new TagstoreError("outcome_unknown", message, { cause, idempotencyKey, retryAfterMs });
     }
   }
 

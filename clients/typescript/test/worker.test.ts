@@ -261,6 +261,18 @@ for (const lostMessage of ["request", "response"]) {
   });
 }
 
+test("the unknown outcome of a command has the gateway's retryAfterMs", async (context) => {
+  const error = { code: "outcome_unknown", retryAfterMs: 3_600_000 };
+  const failCommands: typeof fetch = async (url, init) =>
+    String(url).includes("/commands") ? Response.json({ error }, { status: 504 }) : fetch(url, init);
+  const shop = await closeAfter(context, registerShop(createClient(0, { fetch: failCommands }), "delayed"));
+  const idempotencyKey = "delayed";
+  await assert.rejects(shop.decide(buildPurchase("show:delayed", 10), { idempotencyKey }), {
+    ...error,
+    idempotencyKey,
+  });
+});
+
 /** Starts a process that prints its codeId. Its state's field is named in another module, unlike in its functions' text. */
 async function startCounterProcess(context: TestContext, decider: string, moduleName: string, field: string) {
   const getPath = (name: string) => fileURLToPath(new URL(name, import.meta.url));
