@@ -11,4 +11,4 @@ Before the resends, the client had ended the session first, with `unavailable`.
 
 **Test.** `node.TestTruncatedTaskReplyEndsSessionWithTransientError`.
 
-**Not covered.** The session still ends, which other workers count as a lost owner.
+**Since then,** [the task awaits a resend](bug-truncated-task-reply-ends-session.md), and the session ends only without one.

@@ -53,7 +53,7 @@ type session struct {
 	// messages has the lines for the worker. A nil element asks for a heartbeat.
 	messages chan []byte
 	queries  chan *query
-	// replies maps the ID of each unanswered task to a chan [][]byte. There are at most two.
+	// replies maps the ID of each unanswered task to a *pendingTask. There are at most two.
 	replies    sync.Map
 	lastTaskID atomic.Uint64
 }

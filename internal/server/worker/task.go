@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -25,11 +26,18 @@ const (
 	repliesPerGoroutine = 64
 )
 
+// pendingTask is a task that awaits its reply.
+type pendingTask struct {
+	reply chan [][]byte
+	// isClaimed is set by the request that reads the reply, and cleared only if its body is incomplete.
+	isClaimed atomic.Bool
+}
+
 // runTask sends a task with fields, and returns the replies to its first steps, at least one. An error has ended the session.
 func (s *session) runTask(fields []byte, stepCount int) ([]jsonapi.StepReply, error) {
 	id := strconv.FormatUint(s.lastTaskID.Add(1), 10)
 	reply := make(chan [][]byte, 1)
-	s.replies.Store(id, reply)
+	s.replies.Store(id, &pendingTask{reply: reply})
 	defer s.replies.Delete(id)
 	defer time.AfterFunc(taskTimeout, func() {
 		s.end(dcb.Errorf(dcb.CodeUnavailable, "the worker has not answered task %s within %v", id, taskTimeout))
@@ -68,11 +76,16 @@ func decodeReplies(lines [][]byte) []jsonapi.StepReply {
 	return replies
 }
 
-// handleReply reads one body per task, which bounds its memory.
+// handleReply reads one body per task at a time, which bounds its memory. After an incomplete body, the task awaits a resend until taskTimeout.
 func (s *session) handleReply(writer http.ResponseWriter, request *http.Request) error {
-	reply, exists := s.replies.LoadAndDelete(request.PathValue("task"))
+	id := request.PathValue("task")
+	value, exists := s.replies.Load(id)
 	if !exists {
-		return dcb.Errorf(dcb.CodeInvalidArgument, "task %.60q does not await a reply", request.PathValue("task"))
+		return dcb.Errorf(dcb.CodeInvalidArgument, "task %.60q does not await a reply", id)
+	}
+	task := value.(*pendingTask)
+	if task.isClaimed.Swap(true) {
+		return dcb.Errorf(dcb.CodeUnavailable, "another reply to task %s is being read", id)
 	}
 	request.Body = http.MaxBytesReader(writer, request.Body, tagstorev1.MaxMessageBytes)
 	body, err := api.ReadBody(writer, request)
@@ -80,14 +93,15 @@ func (s *session) handleReply(writer http.ResponseWriter, request *http.Request)
 	if err == nil {
 		lines, err = jsonapi.SplitLines(body, maxStepCount)
 	} else if failure := dcb.ConvertError(err); !failure.TooLarge {
-		// The worker's commands fail with the session's error, which must be transient after a broken connection.
-		err = dcb.Errorf(dcb.CodeUnavailable, "the reply to task %s is incomplete: %s", request.PathValue("task"), failure.Message)
+		task.isClaimed.Store(false)
+		return dcb.Errorf(dcb.CodeUnavailable, "the reply to task %s is incomplete: %s", id, failure.Message)
 	}
+	s.replies.Delete(id)
 	if err != nil {
 		s.end(err)
 		return err
 	}
-	reply.(chan [][]byte) <- lines
+	task.reply <- lines
 	api.WriteJSON(writer, struct{}{})
 	return nil
 }
