@@ -14,6 +14,11 @@ type compactor struct {
 
 	isCompacting bool
 	sweep        sweepState
+	// replayStart is the address at which this start's replay began. No checkpoint reveals a truncation
+	// of the segments from there on, and a compacted copy would supersede an intact file that is put back.
+	// They are therefore kept until hasBeenComplete: until the node has once held all its records.
+	replayStart     uint64
+	hasBeenComplete bool
 }
 
 // startCompaction rewrites one log segment below the checkpoint.
@@ -21,7 +26,11 @@ func (k *compactor) startCompaction() {
 	if k.isCompacting {
 		return
 	}
-	compaction := k.log.StartCompaction(k.checkpoints.replayFrom)
+	limit := k.replayStart
+	if k.hasBeenComplete {
+		limit = k.checkpoints.replayFrom
+	}
+	compaction := k.log.StartCompaction(limit)
 	if compaction == nil {
 		compaction = k.planSweepStep()
 	}

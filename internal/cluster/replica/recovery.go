@@ -63,6 +63,7 @@ func (r *Replica) openStore() error {
 		return err
 	}
 	r.writes.startAddress, r.checkpoints.replayFrom, r.checkpoints.needsSegmentCheck = r.log.GetEnd(), stored.replayFrom, stored.segments.needsCheck
+	r.compactor.replayStart = stored.replayFrom
 	r.records.summaries = index.NewSummaryCache(r.view.Map.Hasher, min(int(r.config.MemoryBytes/summaryMemoryDivisor), maxSummaryBytes)/index.SummaryBytes)
 	if err := r.replayLog(stored); err != nil {
 		return err

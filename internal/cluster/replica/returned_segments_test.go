@@ -81,3 +81,34 @@ func TestSegmentTruncatedBeyondTheCheckpointIsUsedOnceItIsPutBack(t *testing.T) 
 		c.requireSelfSufficient(c.a)
 	}
 }
+
+// A compacted copy of the truncated file would supersede the intact one, which the next start would then delete.
+func TestSegmentTruncatedBeyondTheCheckpointIsNotCompacted(t *testing.T) {
+	c := startSingleNode(t, Config{})
+	c.commitRecords(1, c.a)
+	path, checkpointPath := c.listPaths(c.a, "log")[0], testStorePath+checkpointFileName
+	earlierCheckpoint := c.readStore(c.a)[checkpointPath]
+	c.commitRecords(3, c.a)
+	truncatedContent := c.readStore(c.a)[path]
+	c.commitAttempt(c.newAttempt(0), c.a)
+	c.fenceAttempts()
+	c.runFor(checkpointInterval)
+	c.trimFeed(c.head)
+	c.crashNodes(c.a)
+	content := c.readStore(c.a)[path]
+	c.replaceFile(c.a, path, truncatedContent)
+	c.replaceFile(c.a, checkpointPath, earlierCheckpoint)
+	c.restartNodes(c.a)
+	// Partition 1 is complete. Its record and the flushes move the checkpoint past the truncated segment.
+	c.commitAttempt(c.newAttempt(1), c.a)
+	c.fenceAttempts()
+	c.skipTime(maxUnflushedAge)
+	c.runFor(3 * checkpointInterval)
+	require.Greater(t, c.a.replica.checkpoints.replayFrom, c.a.replica.writes.startAddress)
+	require.False(t, c.a.replica.Status().Ready)
+	require.Contains(t, c.listPaths(c.a, "log"), path)
+
+	c.replaceFile(c.a, path, content)
+	c.runFor(stuckFailureCount * maxTransferTimeout)
+	c.requireSelfSufficient(c.a)
+}

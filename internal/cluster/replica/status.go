@@ -54,8 +54,7 @@ type Status struct {
 // GetHealth must be called as a step of the machine.
 func (r *Replica) GetHealth() Health {
 	health := Health{
-		Ready: r.view != nil && !r.failed && !r.maintenance.hasUnopenedPartitions &&
-			!slices.ContainsFunc(r.hosted, r.isCatchingUp) && !r.isRepairing() && !r.hasDeviceFailure(),
+		Ready:      r.view != nil && !r.failed && !r.maintenance.hasUnopenedPartitions && r.hasAllRecords() && !r.hasDeviceFailure(),
 		Partitions: make(map[protocol.PartitionID]PartitionHealth, len(r.hosted)), AppliedPosition: r.feed.cursor,
 		DiskFull: r.writes.isDiskFull(), Problems: r.listProblems(),
 	}
@@ -98,6 +97,10 @@ func (r *Replica) Status() Status {
 func (p *partition) hasDamage() bool { return p.damage != nil || len(p.repairs) > 0 }
 
 func (p *partition) mayLackRecords() bool { return p.hasDamage() || p.needsSegmentCheck() }
+
+func (r *Replica) hasAllRecords() bool {
+	return !slices.ContainsFunc(r.hosted, r.isCatchingUp) && !r.isRepairing()
+}
 
 // isRepairing reports whether the disk lacks something that the node has acknowledged.
 func (r *Replica) isRepairing() bool {
