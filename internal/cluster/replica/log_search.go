@@ -73,6 +73,9 @@ func (s *logSearcher) advanceSearch() {
 	s.members = nil
 }
 
+// cancelSearch makes the next search start at the first segment. The current one may have passed a file that was put back since.
+func (s *logSearcher) cancelSearch() { s.members = nil }
+
 func (s *logSearcher) searchSegment(base uint64) {
 	search := &segmentSearch{
 		log: s.log.NewSnapshot(), hasher: s.view.Map.Hasher,

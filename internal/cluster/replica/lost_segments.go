@@ -29,6 +29,7 @@ type segmentChecker struct {
 	*nodeState
 	records    *recordStore
 	scrub      *scrubber
+	search     *logSearcher
 	diskErrors *diskErrorReporter
 
 	stepDueAt  time.Duration
@@ -109,6 +110,7 @@ func (s *segmentChecker) handleListing(incomplete []recordlog.SegmentSize, err e
 	if len(incomplete) > 0 {
 		s.env.Logger().Error("segments of the record log were removed, truncated or put back", "count", len(incomplete), "first_address", incomplete[0].Base)
 		s.restartChecks()
+		s.search.cancelSearch()
 		for _, p := range s.hosted {
 			s.reconsiderDamage(p)
 		}

@@ -68,7 +68,7 @@ func New(env machine.Environment, config Config) (*Replica, error) {
 	r.fetchServer = fetchServer{nodeState: node, records: &r.records, scrub: &r.scrub, diskErrors: &r.diskErrors, confirmedReads: map[protocol.Address]*confirmedRead{}}
 	r.scans = scanQueue{nodeState: node, replies: &r.replies, scrub: &r.scrub}
 	r.checkpoints = checkpointer{nodeState: node, feed: &r.feed, writes: &r.writes, diskErrors: &r.diskErrors, records: &r.records, scrub: &r.scrub}
-	r.segments = segmentChecker{nodeState: node, records: &r.records, scrub: &r.scrub, diskErrors: &r.diskErrors}
+	r.segments = segmentChecker{nodeState: node, search: &r.search, records: &r.records, scrub: &r.scrub, diskErrors: &r.diskErrors}
 	r.replayScrub = replayScrubber{nodeState: node, segments: &r.segments, checkpoints: &r.checkpoints, scrub: &r.scrub, diskErrors: &r.diskErrors}
 	r.compactor = compactor{nodeState: node, checkpoints: &r.checkpoints, records: &r.records}
 	r.search = logSearcher{nodeState: node, compactor: &r.compactor, diskErrors: &r.diskErrors}

@@ -112,3 +112,29 @@ func TestSegmentTruncatedBeyondTheCheckpointIsNotCompacted(t *testing.T) {
 	c.runFor(stuckFailureCount * maxTransferTimeout)
 	c.requireSelfSufficient(c.a)
 }
+
+func TestSegmentThatIsPutBackBehindARunningSearchIsUsed(t *testing.T) {
+	c := startSingleNode(t, Config{})
+	c.commitAttempt(c.newAttempt(0), c.a)
+	c.fenceAttempts()
+	c.runFor(checkpointInterval)
+	c.trimFeed(c.head)
+	c.crashNodes(c.a)
+	path := c.listPaths(c.a, "log")[0]
+	content := c.readStore(c.a)[path]
+	c.removeFile(c.a, path)
+	// Each start adds a segment, so that the search outlasts two listings of the files.
+	for range 16 {
+		c.restartNodes(c.a)
+		c.commitAttempt(c.newAttempt(1), c.a)
+		c.fenceAttempts()
+		c.runFor(4 * appliedInterval)
+	}
+	for deadline := c.now + stuckFailureCount*maxTransferTimeout; c.a.replica.search.cursor == 0; c.runFor(appliedInterval) {
+		require.Less(t, c.now, deadline)
+	}
+
+	c.replaceFile(c.a, path, content)
+	c.runFor(stuckFailureCount * maxTransferTimeout)
+	c.requireSelfSufficient(c.a)
+}
