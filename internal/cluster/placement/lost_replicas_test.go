@@ -50,3 +50,25 @@ func TestReleaseSkipsOnlyDrainedDownReplicasBesideARunningSuccessor(t *testing.T
 		require.Equal(t, c.expected, planner.canRelease(m, 0), name)
 	}
 }
+
+func TestReleaseSkipsADrainedDownSuccessorOnlyBesideAMajority(t *testing.T) {
+	for name, c := range map[string]struct {
+		reachedCount                 int
+		isDown, isDraining, expected bool
+	}{
+		"down and draining": {reachedCount: 2, isDown: true, isDraining: true, expected: true},
+		"only down":         {reachedCount: 2, isDown: true},
+		"only draining":     {reachedCount: 2, isDraining: true},
+		"no majority":       {reachedCount: 1, isDown: true, isDraining: true},
+	} {
+		m := newTestMap(t, 1, 6, 6, 1)
+		partition := &m.Partitions[0]
+		successor := m.FindNode(partition.Replicas[2])
+		successor.Down, successor.Draining, partition.SwapPosition = c.isDown, c.isDraining, 10
+		planner := newMovePlanner(m)
+		for _, id := range partition.Replicas[:c.reachedCount] {
+			planner.progress[id] = nodeProgress{durable: map[protocol.PartitionID]uint64{0: partition.SwapPosition}}
+		}
+		require.Equal(t, c.expected, planner.canRelease(m, 0), name)
+	}
+}

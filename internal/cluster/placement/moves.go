@@ -130,6 +130,7 @@ func isBlockingRepair(m *protocol.ClusterMap, partition *protocol.Partition) boo
 // The exception is the successor, which holds the replacement copy: without a
 // majority it is awaited until the operator drains it. A node without the storage role counts as dead.
 // A drained replica that is down is not awaited either, if a running successor has all that the outgoing one had.
+// If that replica is the successor, a majority suffices.
 func (p *movePlanner) canRelease(m *protocol.ClusterMap, id protocol.PartitionID) bool {
 	partition := &m.Partitions[id]
 	reachedCount, awaitedCount := 0, 0
@@ -142,6 +143,8 @@ func (p *movePlanner) canRelease(m *protocol.ClusterMap, id protocol.PartitionID
 		case isDead:
 		case p.progress.hasReached(replica, id, partition.SwapPosition):
 			reachedCount++
+		case isSuccessor && node.Down && node.Draining:
+			awaitedCount++
 		case isSuccessor:
 			return false
 		case node.Down && node.Draining && isSuccessorUp:
