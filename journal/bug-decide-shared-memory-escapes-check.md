@@ -10,14 +10,22 @@ Another show then sold 40 of its 10 seats, and no command failed with the docume
 **No check is exact.** Go does not tell what a map held before a call. A fold that takes a shared map and sets an entry in the same call
 returns the same state as a pure fold whose shared map always had that entry. Only the first must fail.
 
-**Two partial fixes are untried.**
+**Two further checks were built and dropped.** Both apply an event also to an exact copy of its state, so the fold gets only the order of a log. They keep that result as a further spare state, and compare it after each batch.
+The first keeps one per event type. The second copies for every event, and keeps a copy whose address ranges overlap those of the real state at a new address.
 
-| Fix | Would find | Limit and cost |
-|---|---|---|
-| A spare state per event type | The reported case | It is a further sample. It costs a copy of a state and its scan after each batch |
-| Compare the address ranges of two independently folded copies | Memory that both reach, which the fold therefore did not allocate for one of them | A pure fold may share memory too, so the check must still see it change. It costs a second fold and scans of both copies |
+Sequential commands with `TrustsDecide` on an in-process store, one run each on a busy host. In the first three rows, the second event takes the shared memory.
 
-**One fix was built and undone.** It copied the state after every event, so that a later event never changes what an earlier one took. The layout of the test then stayed unchanged.
+| Program | Without a check | A spare state per type | Overlapping ranges |
+|---|---|---|---|
+| The fold modifies a shared map; failed commands of 10 | 0 | 8 | 8 |
+| A pure fold points to an object whose `int64` the application increments between commands; failed commands of 1,000 | 0 | 998 | 998 |
+| A pure fold takes a read-only map of 80,000 entries; 500 commands | 1.9 s | 28 s | 69 s |
+| The first decision on 8,000 events, each of which adds to the state's own map | 61 ms | 50 ms | 15 s |
+| The test below, whose events have one type | Not detected | Not detected | Detected |
+
+A changed checksum does not tell who has written, so each further watched object fails valid programs. Fewer copies would help only the fourth row.
+
+**A fix without a check was built and undone.** It copied the state after every event, so that a later event never changes what an earlier one took. The layout of the test then stayed unchanged.
 But the first decision on a map of seats, which the manual recommends, took 5.6 s instead of 28 ms for 8,000 events. For 80,000 it had no answer after 60 s, instead of one after 0.3 s (one run each, on a busy host).
 
 **Test.** `TestFoldThatModifiesSharedMemoryOfALaterEventFails` in `client/decide`, as an expected failure.
