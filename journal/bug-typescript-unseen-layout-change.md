@@ -47,4 +47,4 @@ of a module-level layout ...", after 300 events, and "a layout that enters, chan
 A cold fold of 100,000 events into a small state with a module-level object took 0.3 to 0.6 s instead of 0.1 to 0.2 s, and with 18 objects in that state 2.4 to 3.0 s instead of 0.2 to 0.3 s (three runs each).
 
 An independent tester (a model) found wrong answers where 76334a0 refuses: the first batch of a large state takes a layout, and the twin's fold changes it again.
-That state is again encoded before and after the twin's fold. The layout stays changed. The test is "a command fails if the first batch of a large state ...".
+That state is again encoded before and after the twin's fold. The layout stays changed; see bug-typescript-corrupted-layout.md. The test is "a command fails if the first batch of a large state ...".

@@ -7,6 +7,7 @@
 import { findFrozenTargets } from "./frozen.js";
 import { checkCopyable, getKind, isNode } from "./graph.js";
 import { captureOutcome } from "./isolation.js";
+import { replaceNestedNodes, scanSmallState } from "./nested.js";
 import type { VisitShared } from "./pair.js";
 import { classifyChanges, type ChangeOrigins, type RepeatCall } from "./repetition.js";
 import { copyNodes, findAncestors, listChanged, Snapshot, takeSnapshots, type Snapshots } from "./snapshot.js";
@@ -34,6 +35,8 @@ interface Constant {
   readonly family: { members: Constant[]; isLarge: boolean; hasTemplate: boolean };
   /** Set once it, or an object that it reaches, has been changed. */
   isTemplate: boolean;
+  /** Set once a scan has found this template itself, instead of a copy, within a field of a state. */
+  isNested?: true;
   /** Set once checkChanges has found it frozen or sealed. */
   isFrozen?: true;
   /** Set if it reaches an object that listChanges omits. */
@@ -42,6 +45,10 @@ interface Constant {
 
 function isNewlyFrozen({ snapshot, isFrozen }: Constant): boolean {
   return !isFrozen && snapshot.hasLostExtensibility();
+}
+
+function getCopyGroup(constant: Constant): object {
+  return constant.family.isLarge ? constant.family : constant;
 }
 
 /** Has the objects that rules have changed once by name. Several handles may share them. */
@@ -55,18 +62,27 @@ export class Constants {
   readonly #writtenNodes = new Set<object>();
   /** The constants that were changed and then frozen. */
   readonly #unrestoredNodes = new Set<object>();
+  /** The module-level objects that `evolve` has changed before they had snapshots. */
+  readonly #corruptedNodes = new WeakSet<object>();
   readonly #constants = new Map<unknown, Constant>();
   readonly #initialNodes: object[] = [];
+  /** The initial nodes that reach an object that can change, so each may become a template. */
+  readonly #writableNodes: Set<object>;
   #watched: Constant[] = [];
   #discovered: Constant[] = [];
   /** Set once the rules have made changes that can be neither kept nor undone. */
   #hasAmbiguousChanges = false;
   #watchedSize = 0;
   #templateCount = 0;
+  /** The nested templates, or their large families, that were written or copied. Small states get copies of them at any depth. */
+  readonly #nestedGroups = new Set<object>();
   #discoveredCount = 0;
 
   constructor(initialStates: readonly unknown[]) {
     for (const state of initialStates) this.#addNodes(state, true);
+    const snapshots = new Map(this.#initialNodes.map((node) => [node, this.#constants.get(node)!.snapshot]));
+    const watchedNodes = this.#watched.map(({ snapshot }) => snapshot.node);
+    this.#writableNodes = findAncestors(watchedNodes, snapshots);
   }
 
   /** Reports whether the watched objects can be compared after each event. */
@@ -79,13 +95,31 @@ export class Constants {
   }
 
   /**
-   * Watches an object that `evolve` has put into a state, unless it cannot be copied.
+   * Watches the module-level `nodes` that `evolve` has put into `state`, unless they cannot be copied.
    * `earlier` has the contents that objects had at that time, if later events have been applied.
    */
-  watchNode(node: object, earlier?: Snapshots): void {
-    if (this.#unrestoredNodes.has(node))
-      throw new TypeError("a state contains a module-level object that was changed and frozen; expected a copy of it");
-    this.#watchCopyableNode(node, earlier);
+  watchNodes(state: unknown, nodes: object[], earlier?: Snapshots): void {
+    if (nodes.some((node) => this.#corruptedNodes.has(node)))
+      throw new TypeError(
+        "a state contains an object that evolve has changed outside its state; copy it when taking it, and restart the process",
+      );
+    for (const node of nodes) {
+      if (this.#unrestoredNodes.has(node))
+        throw new TypeError(
+          "a state contains a module-level object that was changed and frozen; expected a copy of it",
+        );
+      this.#watchCopyableNode(node, earlier);
+    }
+    if (!nodes.some((node) => this.#isTemplate(node) && !this.#constants.get(node)!.isNested)) return;
+    const nested = [...this.takeOwnSnapshots(state).values()].flatMap(({ node, children }) =>
+      node === state ? [] : children,
+    );
+    for (const template of this.#listTemplates(nested)) template.isNested = true;
+  }
+
+  /** Makes watchNodes refuse the changed `node`, unless undoChanges will restore it. */
+  markCorrupted(node: object): void {
+    if (!this.#constants.has(node)) this.#corruptedNodes.add(node);
   }
 
   #watchCopyableNode(node: object, earlier?: Snapshots): void {
@@ -172,6 +206,9 @@ export class Constants {
       keptChanges.set(snapshot.node, { snapshot: new Snapshot(snapshot.node), isAmbiguous });
     }
     if (changed.size === 0) return;
+    // A repetition cannot see a write to a copy that copyNestedTemplates has made.
+    if (this.#nestedGroups.size > 0)
+      writtenThroughState = writtenThroughState.concat([...changed].filter(({ node }) => this.#isTemplate(node)));
     const unrestored = [...changed].filter((snapshot) => !snapshot.restoreNode());
     for (const { node } of [...writtenThroughState, ...unrestored]) this.#writtenNodes.add(node);
     if (writtenThroughState.length > 0) return;
@@ -235,6 +272,29 @@ export class Constants {
     return constant?.isTemplate ? undefined : constant?.index;
   }
 
+  /**
+   * Reports whether `state`, which refers to the initial `nodes`, reaches a future template twice. Only its events tell whether
+   * it then needs one copy or two, as after `{ ...INITIAL, previous: state.lines }`, so it must be folded again.
+   */
+  mayShareTemplate(state: unknown, nodes: object[], initialState: unknown): boolean {
+    const writable = nodes.filter((node) => this.#writableNodes.has(node));
+    if (writable.length < 2) return false;
+    const referenced = new Set(writable.map((node) => this.#constants.get(node)!));
+    // Fields that are equal to those of `initialState` keep the references that they share there.
+    const initialFields = Object.entries(state as object).filter(
+      ([key, value]) => referenced.has(this.#constants.get(value)!) && value === Object(initialState)[key],
+    );
+    if (initialFields.length === writable.length) return false;
+    if (referenced.size < writable.length) return true;
+    const ancestors = new Set(referenced);
+    for (const { parents } of ancestors)
+      for (const parent of parents) {
+        if (referenced.has(parent)) return true;
+        ancestors.add(parent);
+      }
+    return false;
+  }
+
   /** Returns what a state has for the constant at `index`. `copies` has that state's copies of templates. */
   getValue(index: number, copies: Map<unknown, object>, visitShared?: VisitShared): unknown {
     return this.copyTemplates(this.#initialNodes[index], copies, visitShared);
@@ -259,15 +319,28 @@ export class Constants {
     return copyNodes(state, snapshots.keys(), snapshots);
   }
 
-  /** Is copyTemplates for a new state, which may be `INITIAL` or `{ ...INITIAL }`. `evolve` has computed it from `previous`. */
-  detachState(state: unknown, previous: unknown, initialState: unknown): unknown {
+  /**
+   * Is copyTemplates for a new state, which may be `INITIAL` or `{ ...INITIAL }`. `evolve` has computed it from `previous`.
+   * `copiesNested` is the result of allowsNestedCopies before that call.
+   */
+  detachState(state: unknown, previous: unknown, initialState: unknown, copiesNested: boolean): unknown {
+    const isNested = copiesNested && (this.#findNestedTemplates(state)?.templates.length ?? 0) > 0;
+    if (state === previous && !this.hasChangedTemplate && !isNested) return state;
     if (this.#templateCount === 0 || !isNode(state) || this.#constants.has(state)) return this.copyTemplates(state);
-    if (!this.#hasTemplateField(state)) return state;
-    const [kind, copies] = [getKind(state), new Map()];
+    const copies = new Map();
+    if (this.#hasTemplateField(state)) state = this.#copyTemplateFields(state, previous, initialState, copies);
+    return isNested ? this.#copyNestedTemplates(state, copies) : state;
+  }
+
+  #copyTemplateFields(state: object, previous: unknown, initialState: unknown, copies: Map<unknown, object>): object {
+    const kind = getKind(state);
     const values = kind.readContents(state);
     // Fields that are equal to those of `initialState` keep the references that they share there.
-    if (!this.hasChangedTemplate && this.#hasTemplateField(previous) && this.#hasMovedTemplate(state, initialState))
-      this.#recordAliasedTemplate(values);
+    if (this.#hasMovedTemplate(state, initialState))
+      this.#recordAliasedTemplate(values, !this.hasChangedTemplate && this.#hasTemplateField(previous));
+    // A field that was read from a nested one must share its copy.
+    for (const { snapshot } of this.#listTemplates(values.filter((value) => this.#lacksNestedCopies(value))))
+      this.#writtenNodes.add(snapshot.node);
     const contents = values.map((value) => this.copyTemplates(value, copies));
     const detached = Object.isExtensible(state) ? state : kind.createEmpty(contents.length);
     kind.writeContents(detached, contents);
@@ -275,22 +348,63 @@ export class Constants {
     return Object.isFrozen(state) ? Object.freeze(detached) : detached;
   }
 
+  /** Reports false if `state` may have a template of an earlier event, which must not share the copy of the next event. */
+  allowsNestedCopies(state: unknown): boolean {
+    return this.#findNestedTemplates(state)?.templates.length === 0 && !this.#hasTemplateField(state);
+  }
+
+  /** Returns the templates of #nestedGroups in a small `state`, and the snapshots of its own objects. */
+  #findNestedTemplates(state: unknown): { templates: object[]; snapshots: Snapshots } | undefined {
+    const snapshots = this.#nestedGroups.size > 0 && scanSmallState(state, (node) => this.#constants.has(node));
+    if (!snapshots) return undefined;
+    const templates = [...snapshots.values()]
+      .flatMap(({ children }) => children)
+      .filter((node) => this.#isTemplate(node) && this.#nestedGroups.has(getCopyGroup(this.#constants.get(node)!)));
+    return { templates, snapshots };
+  }
+
+  /** `copies` has those of the templates in the fields of `state`. */
+  #copyNestedTemplates(state: unknown, copies: Map<unknown, object>): unknown {
+    const found = this.#findNestedTemplates(state);
+    if (!found) return state;
+    const replacements = new Map<unknown, object>();
+    for (const { snapshot } of this.#listTemplates(found.templates))
+      replacements.set(snapshot.node, this.copyTemplates(snapshot.node, copies) as object);
+    return replaceNestedNodes(state, found.snapshots, replacements);
+  }
+
+  /** Reports whether a nested field of a small state may have the template `value` itself. */
+  #lacksNestedCopies(value: unknown): boolean {
+    const constant = isNode(value) ? this.#constants.get(value) : undefined;
+    return constant?.isNested === true && !this.#nestedGroups.has(getCopyGroup(constant));
+  }
+
+  /** Returns the templates among `values`, and those that they reach. */
+  #listTemplates(values: unknown[]): Constant[] {
+    const nodes = new Set(values.filter((value) => this.#isTemplate(value)));
+    for (const node of nodes)
+      for (const child of this.#constants.get(node)!.snapshot.children) if (this.#isTemplate(child)) nodes.add(child);
+    return Array.from(nodes, (node) => this.#constants.get(node)!);
+  }
+
   /**
    * If two of `values` reach one template, an earlier event may have assigned it in place, and it needs two copies.
-   * Recording it as written sets hasChangedTemplate, so the task runs again with a copy after each such assignment.
+   * Recording it as written makes the task run again with a copy after each such assignment.
+   * `hasAssignedField` is set if a field of the previous state has a template itself.
    */
-  #recordAliasedTemplate(values: unknown[]): void {
-    const visited = new Set<unknown>();
+  #recordAliasedTemplate(values: unknown[], hasAssignedField: boolean): void {
+    const [visited, aliased] = [new Set<unknown>(), [] as unknown[]];
     for (const value of values) {
       const reached = new Set([value]);
       for (const node of reached) {
         if (!this.#isTemplate(node)) continue;
-        const { snapshot } = this.#constants.get(node)!;
-        if (visited.has(node)) return void this.#writtenNodes.add(snapshot.node);
+        if (visited.has(node)) aliased.push(node);
+        else for (const child of this.#constants.get(node)!.snapshot.children) reached.add(child);
         visited.add(node);
-        for (const child of snapshot.children) reached.add(child);
       }
     }
+    for (const { snapshot } of this.#listTemplates(aliased))
+      if (hasAssignedField || this.#lacksNestedCopies(snapshot.node)) this.#writtenNodes.add(snapshot.node);
   }
 
   /** Must follow the exception `cause` of `evolve` on `getState()`. Finds the frozen constants of which it needs copies. */
@@ -337,7 +451,7 @@ export class Constants {
     for (const node of this.#writtenNodes) templates.add(this.#constants.get(node)!);
     this.#writtenNodes.clear();
     if (templates.size === 0) return "none";
-    const previousCount = this.#templateCount;
+    const previousCount = this.#templateCount + this.#nestedGroups.size;
     // A frozen object cannot be restored. States get copies of its snapshot.
     const unrestored = new Set([...templates].filter(({ snapshot }) => !snapshot.restoreNode()));
     this.#watched = this.#watched.filter((constant) => !unrestored.has(constant));
@@ -347,13 +461,14 @@ export class Constants {
     for (const { snapshot } of unrestored) this.#unrestoredNodes.add(snapshot.node);
     for (const template of templates) {
       if (!template.isTemplate) this.#templateCount++;
+      if (template.isNested) this.#nestedGroups.add(getCopyGroup(template));
       template.isTemplate = true;
       const { parents, family } = template;
       for (const parent of parents) templates.add(parent);
       family.hasTemplate = true;
       if (family.isLarge) for (const member of family.members.splice(0)) templates.add(member);
     }
-    return this.#templateCount > previousCount ? "repeatable" : "impure";
+    return this.#templateCount + this.#nestedGroups.size > previousCount ? "repeatable" : "impure";
   }
 
   #isTemplate(value: unknown): boolean {

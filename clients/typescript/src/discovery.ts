@@ -4,12 +4,10 @@
 import type { Constants } from "./constants.js";
 import { OPAQUE } from "./graph.js";
 import { captureOutcome } from "./isolation.js";
+import { MAX_SCANNED_VALUE_COUNT } from "./nested.js";
 import type { StatePair } from "./pair.js";
 import type { RepeatCall } from "./repetition.js";
 import { listChanged, Snapshot, takeSnapshots, type Snapshots } from "./snapshot.js";
-
-/** A scan of a larger state for each event would make its fold quadratic. Shared constants do not count. */
-const MAX_SCANNED_VALUE_COUNT = 64;
 
 /** Watches the objects that both states of `pair` have. Reports whether the rest is small. */
 export function discoverInPair(constants: Constants, [state, twin]: StatePair): boolean {
@@ -85,7 +83,8 @@ function visitStates(fold: RepeatCall, visitState: (state: unknown) => boolean):
 
 /** Watches the objects of `snapshots` that `twin` has too. */
 function watchCommonNodes(constants: Constants, twin: unknown, snapshots: Snapshots): void {
-  for (const node of scanState(constants, twin).keys()) if (snapshots.has(node)) constants.watchNode(node, snapshots);
+  const common = [...scanState(constants, twin).keys()].filter((node) => snapshots.has(node));
+  constants.watchNodes(twin, common, snapshots);
 }
 
 /**

@@ -7,6 +7,7 @@ import { copyJSON, parseJSON } from "./json.js";
 import { copyPair, type StatePair, type VisitShared } from "./pair.js";
 import type { RepeatCall } from "./repetition.js";
 import type { ResidentState, ResidentStates } from "./resident.js";
+import { listChanged, listNodes } from "./snapshot.js";
 import { decodeState, encodeState, hasSymbol, Traversal } from "./state.js";
 import type { Event } from "./types.js";
 import { checkDefinition, refusePromise } from "./validation.js";
@@ -130,23 +131,27 @@ export class FoldRunner {
         discoverInTrials(this.constants, batch.length, (eventCount) =>
           this.#createFold(() => this.#readState(current), batch.slice(0, eventCount)),
         );
-      if (resident) this.#foldResident(name!, resident, batch, name !== slot.state && index >= events.length);
+      if (resident) name = this.#foldResident(name!, resident, batch, name !== slot.state && index >= events.length);
       else name = this.#foldBatch(current, batch);
     }
     return name!;
   }
 
-  /** `endsFirstStep` is set for the last events of the step that has made the state resident. */
-  #foldResident(name: string, resident: ResidentState, events: readonly WireEvent[], endsFirstStep: boolean): void {
+  /** Returns the new state. `endsFirstStep` is set for the last events of the step that has made the state resident. */
+  #foldResident(name: string, resident: ResidentState, events: readonly WireEvent[], endsFirstStep: boolean): string {
     const [state, twin] = resident.pair;
     const copyTwin = () => this.constants.copyOwnNodes(twin);
     const next = this.#applyEvents(state, events, copyTwin);
     const computeTwin = () => events.reduce(this.#repeatEvent, twin);
     // Checks a new state, and discovers its module-level objects, whatever its size.
     // The encoding precedes the twin's fold, so that it reveals an object that gets the events twice.
-    resident.pair = endsFirstStep ? this.#encodePair(next, computeTwin).pair : [next, computeTwin()];
+    const encoded = endsFirstStep ? this.#encodePair(next, computeTwin) : undefined;
+    // The state has been large only within this step, so its later events are scanned again.
+    if (encoded && isShortText(encoded.text)) return (this.residents.dropState(name), encoded.text!);
+    resident.pair = encoded?.pair ?? [next, computeTwin()];
     resident.isSmall &&= discoverInPair(this.constants, resident.pair);
     this.residents.recordChange(name);
+    return name;
   }
 
   /** Returns a call that folds `events` into `getState()`. */
@@ -161,7 +166,7 @@ export class FoldRunner {
     const state = this.#applyEvents(this.#readState(slot), events, () => this.#readState(slot));
     if (typeof state === "number" || typeof state === "boolean") return encodeState(state);
     const { text, pair } = this.#encodePair(state, computeTwin);
-    if (text !== null && text.length <= MAX_ENCODED_LENGTH) return text;
+    if (isShortText(text)) return text!;
     return this.residents.addState(getItemKey(slot), pair);
   }
 
@@ -177,19 +182,34 @@ export class FoldRunner {
       throw error;
     }
     const nodes = [...traversal.nodeIndexes.keys()];
+    const snapshots = traversal.remainingCount < 0 && constants.takeOwnSnapshots(state);
     const twin = nodes.length > 0 ? computeTwin() : state;
-    if (traversal.remainingCount < 0) {
+    if (snapshots) {
       const twinNodes = constants.takeOwnSnapshots(twin);
-      for (const node of constants.takeOwnSnapshots(state).keys()) if (twinNodes.has(node)) constants.watchNode(node);
+      const common = [...snapshots.values()].filter(({ node }) => twinNodes.has(node));
+      const changed = listNodes(listChanged(common));
+      if (changed.length > 0) this.#refuseChanges(changed);
+      constants.watchNodes(state, listNodes(common));
       return { text: null, pair: [state, twin] };
     }
     const twinTraversal = nodes.length > 1 ? new Traversal() : undefined;
     if (twinTraversal) encodeState(twin, constants, twinTraversal);
     const shared = nodes.filter((node) => node === twin || twinTraversal?.nodeIndexes.has(node));
     if (shared.length > 0 && encodeState(state, constants) !== text)
-      throw new TypeError(`evolve of fold "${this.name}" changes an object outside its state; expected a copy of it`);
-    for (const node of shared) constants.watchNode(node);
-    return { text: shared.length > 0 || hasSymbol(text) ? null : text, pair: [state, twin] };
+      this.#refuseChanges(shared.filter((node) => traversal.hasChanged(node)));
+    constants.watchNodes(state, shared);
+    // A new template drops the resident states, but the gateway keeps the encoded ones.
+    const isLocal =
+      shared.length > 0 ||
+      hasSymbol(text) ||
+      constants.mayShareTemplate(state, traversal.constantNodes, this.fold.initialState);
+    return { text: isLocal ? null : text, pair: [state, twin] };
+  }
+
+  /** The twin's fold has changed the module-level `nodes`. So has the state's fold, and their earlier contents are unknown. */
+  #refuseChanges(nodes: object[]): never {
+    for (const node of nodes) this.constants.markCorrupted(node);
+    throw new TypeError(`evolve of fold "${this.name}" changes an object outside its state; expected a copy of it`);
   }
 
   /**
@@ -228,14 +248,18 @@ export class FoldRunner {
 
   readonly #applyEvent = (state: unknown, event: WireEvent): unknown => {
     try {
+      const copiesNested = this.constants.allowsNestedCopies(state);
       const next = refusePromise("evolve", this.fold.evolve(state, normalizeEvent(event)));
-      if (next === state && !this.constants.hasChangedTemplate) return state;
-      return this.constants.detachState(next, state, this.fold.initialState);
+      return this.constants.detachState(next, state, this.fold.initialState, copiesNested);
     } catch (cause) {
       const subject = `an event of type "${event.type}" with the tags ${JSON.stringify(event.tags ?? [])}`;
       throw new Error(`evolve of fold "${this.name}" failed with ${formatCause(cause)}, on ${subject}`, { cause });
     }
   };
+}
+
+function isShortText(text: string | null): boolean {
+  return text !== null && text.length <= MAX_ENCODED_LENGTH;
 }
 
 /** Identifies the item of `slot`. */

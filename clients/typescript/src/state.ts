@@ -2,7 +2,7 @@
 // on where its state had been. So the encoding keeps types, shared references, cycles and the identity
 // of constants, and refuses what it cannot keep.
 
-import { checkCopyable, getKind, isNode, KINDS } from "./graph.js";
+import { checkCopyable, getKind, haveSameElements, isNode, KINDS } from "./graph.js";
 import type { VisitShared } from "./pair.js";
 
 /** Numbers the objects that keep their identity. */
@@ -17,9 +17,17 @@ type Tagged = string | number | boolean | null | Tagged[];
 /** Collects what encodeState meets. */
 export class Traversal {
   readonly nodeIndexes = new Map<object, number>();
+  /** Has the contents of each node, by its index. */
+  readonly nodeContents: unknown[][] = [];
+  /** Has the target of each reference to a shared constant. */
+  readonly constantNodes: object[] = [];
 
   /** Once `remainingCount` values are encoded, it becomes negative, and the text is incomplete. */
   constructor(public remainingCount = Infinity) {}
+
+  hasChanged(node: object): boolean {
+    return !haveSameElements(getKind(node).readContents(node), this.nodeContents[this.nodeIndexes.get(node)!]!);
+  }
 }
 
 /** Returns the text of `state`. Throws for a function, an accessor or a class instance. A symbol becomes its name. */
@@ -32,12 +40,16 @@ export function encodeState(state: unknown, constants?: References, traversal?: 
     if (!isNode(value)) return tagPrimitive(value);
     if (traversal.remainingCount < 0) return null;
     const constantIndex = constants?.findIndex(value);
-    if (constantIndex !== undefined) return ["constant", constantIndex];
+    if (constantIndex !== undefined) {
+      traversal.constantNodes.push(value);
+      return ["constant", constantIndex];
+    }
     if (nodeIndexes.has(value)) return ["node", nodeIndexes.get(value)!];
     nodeIndexes.set(value, nodeIndexes.size);
     const kind = getKind(value);
     checkCopyable(value, kind, buffers);
     const contents = kind.readContents(value);
+    traversal.nodeContents.push(contents);
     if ((traversal.remainingCount -= contents.length) < 0) return null;
     const tagged: Tagged[] = [KINDS.indexOf(kind)];
     for (const child of contents) tagged.push(addTags(child));

@@ -156,7 +156,7 @@ for (const [description, addQueue, codeCount, outcomes] of [
   ["new state beside codes", (_state: any, queue: string[]) => ({ queue }), 300, { a: ["ada"], b: [] }],
   ["existing state", assignQueue, 0, { a: ["ada"], b: [] }],
   ["existing state beside codes", assignQueue, 300, { a: ["ada"], b: [] }],
-  ["nested state", addNestedQueue, 0, { a: /outside its state/, b: [] }],
+  ["nested state", addNestedQueue, 0, { a: ["ada"], b: [] }],
   ["nested state beside codes", addNestedQueue, 300, { a: /changed and frozen/, b: /changed and frozen/ }],
 ] as const) {
   test(`a module-level array that evolve has changed and frozen shows in no other ${description}`, async (context) => {
@@ -581,6 +581,40 @@ test("a command fails if the first batch of a large state changes a layout once 
   });
   await shop.appendEvents("a", "create", "open", "sell");
   await assert.rejects(shop.getResult("a"), { code: "decider_failed", message: /outside its state/ });
+});
+
+/** Registers shows that get `codeCount` values of their own, take a module-level layout, and change it. */
+function registerLargeShows(context: TestContext, codeCount: number) {
+  const [layout, status] = [{ soldCount: 0 }, { name: "open" }];
+  return registerRules<any>(context, {
+    initialState: null,
+    evolve(state, { data }) {
+      if (data === "create") return { codes: listIndexes(codeCount) };
+      if (data === "reset") return {};
+      if (data === "announce") return { status };
+      return data === "open" ? { ...state, layout, status } : (state.layout.soldCount++, state);
+    },
+    observe: ([state]) => state.layout?.soldCount ?? null,
+  });
+}
+
+for (const codeCount of [100, SEAT_COUNT])
+  test(`no small state gets a layout that the first batch of a state of ${codeCount} values has changed`, async (context) => {
+    const shows = await registerLargeShows(context, codeCount);
+    await shows.appendEvents("a", "create", "open", "sell");
+    await shows.appendEvents("b", "open", "sell");
+    await shows.appendEvents("c", "announce");
+    for (const item of "ab")
+      await assert.rejects(shows.getResult(item), { code: "decider_failed", message: /outside its state/ });
+    assert.equal(await shows.getResult("c"), null);
+  });
+
+test("a state that was large only within its first batch gets its own copy of a layout", async (context) => {
+  const shows = await registerLargeShows(context, 100);
+  // The gateway sends at most 64 events in one step.
+  await shows.appendEvents("a", "create", ...Array(64).fill("reset"), "open", "sell");
+  await shows.appendEvents("b", "open");
+  assert.deepEqual([await shows.getResult("a"), await shows.getResult("b")], [1, 0]);
 });
 
 /** The items "a" and "b" are small and resident before they take `venue`. */

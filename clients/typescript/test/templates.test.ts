@@ -66,27 +66,6 @@ test("an initial array that evolve has assigned in place is distinct from that o
   assert.deepEqual(await museum.getResult("a"), [], "the previous day has the visitor");
 });
 
-testKnownBug(
-  "an initial array that evolve has assigned to a nested field is distinct from that of the next reset",
-  /the previous day has the visitor/,
-  async (context) => {
-    const initialState = { visitors: [], day: {} };
-    const museum = await registerRules<any>(context, {
-      initialState,
-      evolve(state, { data }) {
-        if (data === "reset") return { ...initialState, previousVisitors: state.day.visitors };
-        if (data === "clear") state.day.visitors = initialState.visitors;
-        else state.visitors.push(data);
-        return state;
-      },
-      observe: ([state]) => state.previousVisitors,
-    });
-    // The long name makes the state resident.
-    await museum.appendEvents("a", "x".repeat(200), "clear", "reset", "bob");
-    assert.deepEqual(await museum.getResult("a"), [], "the previous day has the visitor");
-  },
-);
-
 test("a reset in place gives a writable copy of an initial array that another item has frozen", async (context) => {
   const initialState = { visitors: [] as string[] };
   const museum = await registerRules(context, {
