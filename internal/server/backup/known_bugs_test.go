@@ -72,3 +72,17 @@ func TestKnownBugTruncatedFileWithoutAnEndImports(t *testing.T) {
 	}
 	knownbug.Expect(t, "the import succeeded with 1 of 2 events", checkError)
 }
+
+func TestKnownBugLostPositionOfAnEarlierRestoreOfTheBackup(t *testing.T) {
+	source, lost, replacement, path := startStore(t), startStore(t), startStore(t), t.TempDir()
+	appendShowEvents(t, source, 3)
+	appendShowEvents(t, source, 3)
+	writeTestBackup(t, source, path)
+	restoreTestBackup(t, lost, path, RestoreOptions{Through: 3})
+	appendShowEvents(t, lost, 3)
+	lostPosition, err := lost.Client.Head(t.Context())
+	require.NoError(t, err)
+	restoreTestBackup(t, replacement, path, RestoreOptions{})
+	_, err = replacement.Client.Append(t.Context(), newSale(lostPosition))
+	knownbug.Expect(t, lostPositionSymptom, checkLostPosition(err))
+}
