@@ -116,6 +116,9 @@ func (b *backupService) ChangeRestoreState(ctx context.Context, request *tagstor
 	change := &protocol.RestoreChange{ExpectedVersion: request.ExpectedVersion, SourceID: request.SourceId, InheritsPositions: request.InheritsPositions}
 	if request.SharedPosition != nil {
 		change.Fork = new(protocol.NewFork(*request.SharedPosition))
+	} else if request.InheritsPositions {
+		// A command of the fourth release omits the shared position of its source, which may be as low as 0.
+		change.Fork = new(protocol.NewFork(0))
 	}
 	return b.submitRestoreChange(ctx, RightAdmin, change)
 }

@@ -38,6 +38,10 @@ type exclusiveWrite struct {
 
 func (s *Store) newExclusiveWrite(ctx context.Context) (*exclusiveWrite, error) {
 	state, err := s.GetRestoreState(ctx)
+	if err == nil && state.ClusterId == "" {
+		// The fourth release would accept the write, and ignore its shared position.
+		err = errEarlierRelease
+	}
 	return &exclusiveWrite{store: s, state: state, initial: state}, err
 }
 

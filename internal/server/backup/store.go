@@ -5,6 +5,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -28,6 +29,8 @@ const (
 	// the distance between export checkpoints. It bounds the work lost to a kill.
 	defaultCheckpointBytes = 64 << 20
 )
+
+var errEarlierRelease = errors.New("the cluster runs an earlier release; use that release's command")
 
 type storedAppend = tagstorev1.StoredAppend
 
@@ -103,7 +106,7 @@ func (s *Store) retryOnGateways(ctx context.Context, run attempt) error {
 		case err != nil && ctx.Err() != nil:
 			return context.Cause(ctx)
 		case status.Code(err) == codes.Unimplemented:
-			return fmt.Errorf("the cluster runs an earlier release; use that release's command: %w", err)
+			return fmt.Errorf("%w: %w", errEarlierRelease, err)
 		case !code.IsTransient() && code != dcb.CodeDependencyFailed && !mayBeOtherCluster:
 			return err
 		case time.Since(progressTime) > retryTimeout:

@@ -1,17 +1,21 @@
 package backup
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"net"
 	"net/http"
 	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
 // An earlier release would rewrite the manifest without its shared position, or restore without it.
@@ -106,4 +110,43 @@ func TestLaterRestoreReplacesAnUnknownFork(t *testing.T) {
 	require.NoError(t, target.running.Stop()) // A running node's map may lag.
 	target.startNode()
 	target.requireLastBarePosition(10)
+}
+
+// releasedBackupService answers GetRestoreState as an empty cluster of the fourth release does.
+type releasedBackupService struct {
+	tagstorev1.UnimplementedBackupServer
+}
+
+func (releasedBackupService) GetRestoreState(context.Context, *tagstorev1.GetRestoreStateRequest) (*tagstorev1.RestoreState, error) {
+	return &tagstorev1.RestoreState{}, nil
+}
+
+// startStoreWithService returns a Store whose calls of the Backup service go to service, until one has a transient error.
+func startStoreWithService(t *testing.T, service tagstorev1.BackupServer) *Store {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server := grpc.NewServer()
+	tagstorev1.RegisterBackupServer(server, service)
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Stop)
+	store := startStore(t)
+	store.Endpoints = []string{listener.Addr().String()}
+	store.gatewayIndex.Store(1) // An odd index selects Endpoints.
+	return store
+}
+
+func TestRestoreRefusesAClusterOfTheFourthRelease(t *testing.T) {
+	_, err := startStoreWithService(t, releasedBackupService{}).newExclusiveWrite(t.Context())
+	require.ErrorContains(t, err, "the cluster runs an earlier release")
+}
+
+func TestRestoreByACommandOfTheFourthReleaseSharesNoPosition(t *testing.T) {
+	target := startRestartableNode(t)
+	write, err := target.newExclusiveWrite(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, write.beginWrite(t.Context(), 1, nil))
+	_, err = target.writeAppends(t.Context(), write.state.Version, 1, func(emit func(*storedAppend) error) error { return emit(newStoredAppend(1, "key-1", "Sold")) })
+	require.NoError(t, err)
+	require.NoError(t, write.changeState(t.Context(), &tagstorev1.ChangeRestoreStateRequest{InheritsPositions: true}))
+	target.requireLastBarePosition(0)
 }
