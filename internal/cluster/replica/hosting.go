@@ -83,12 +83,15 @@ func (r *Replica) reconcilePartitions() (err error) {
 	return err
 }
 
+// getMemtableShare returns the size of one memtable. Half of memoryBytes holds up to two for each partition.
+func getMemtableShare(memoryBytes, partitionCount int64) int64 {
+	return min(max(memoryBytes/4/partitionCount, minMemtableBytes), maxMemtableBytes)
+}
+
 // distributeMemory gives each hosted partition an equal share.
 func (r *Replica) distributeMemory() {
 	partitionCount := int64(max(len(r.hosted), 1))
-	// Half of the memory holds up to two memtables for each partition.
-	memtableShare := min(max(r.config.MemoryBytes/4/partitionCount, minMemtableBytes), maxMemtableBytes)
-	memtableBytes := cmp.Or(r.config.Index.MemtableBytes, int(memtableShare))
+	memtableBytes := cmp.Or(r.config.Index.MemtableBytes, int(getMemtableShare(r.config.MemoryBytes, partitionCount)))
 	mappedBytes := cmp.Or(r.config.Index.MappedBytes, int(r.config.MappedBytes/partitionCount))
 	for _, p := range r.hosted {
 		p.runWhenIdle(func() { p.index.SetMemoryLimits(memtableBytes, mappedBytes) })

@@ -11,19 +11,24 @@ import (
 )
 
 const (
-	// maxBatchAppends and tagstorev1.MaxBatchBytes bound a batch of several appends.
+	// maxBatchAppends, maxBatchTags and tagstorev1.MaxBatchBytes bound a batch of several appends.
 	maxBatchAppends = 1024
+	maxBatchTags    = 4096
 	// maxUnacknowledgedBatches and maxUnacknowledgedBytes keep one writer at a
 	// fraction of a gateway lane's quota.
 	maxUnacknowledgedBatches = 8
 	maxUnacknowledgedBytes   = 8 << 20
 	// maxQueuedBatches bounds the batches that are built but not yet sent.
 	maxQueuedBatches = 4
+	// maxUnindexedTags is the distance between two waits for the indexes. A commit is acknowledged before
+	// it is indexed, and until then each of its tags may keep a queue entry in a replica's memory.
+	maxUnindexedTags = 128 << 10
 )
 
 type batch struct {
 	appends   []*storedAppend
 	byteCount int
+	tagCount  int
 }
 
 // hasRoom reports whether an append of byteCount bytes may join b.
@@ -39,6 +44,8 @@ type batchWriter struct {
 	unacknowledged []batch
 	summary        Summary
 	onProgress     func(doneCount uint64)
+	// unindexedTagCount covers the batches since the latest waitForIndexes.
+	unindexedTagCount int
 }
 
 // writeAppends commits, in order, the appends that produce emits. totalCount is
@@ -51,7 +58,13 @@ func (s *Store) writeAppends(ctx context.Context, restoreVersion, totalCount uin
 	group.Go(func() error {
 		// No timeout runs during the wait for produce.
 		for next := range queue {
-			writer.unacknowledged = []batch{next}
+			if writer.unindexedTagCount >= maxUnindexedTags {
+				if err := s.waitForIndexes(ctx); err != nil {
+					return err
+				}
+				writer.unindexedTagCount = 0
+			}
+			writer.addBatch(next)
 			if err := s.retryOnGateways(ctx, writer.runStream); err != nil {
 				return err
 			}
@@ -62,16 +75,29 @@ func (s *Store) writeAppends(ctx context.Context, restoreVersion, totalCount uin
 	return writer.summary, err
 }
 
+// waitForIndexes returns once a replica of each partition has indexed all commits, as it must to answer a read at the head.
+// The store must have an event.
+func (s *Store) waitForIndexes(ctx context.Context) error {
+	state, err := s.GetRestoreState(ctx)
+	if err == nil {
+		_, err = s.readPage(ctx, state.Head-1, state.Head)
+	}
+	return err
+}
+
 func buildBatches(ctx context.Context, produce func(emit func(*storedAppend) error) error, queue chan<- batch) error {
 	defer close(queue)
 	var open batch
 	err := produce(func(stored *storedAppend) (err error) {
-		size := stored.SizeVT()
-		if !open.hasRoom(size) {
+		size, tagCount := stored.SizeVT(), 0
+		for _, event := range stored.Events {
+			tagCount += len(event.Tags)
+		}
+		if !open.hasRoom(size) || len(open.appends) > 0 && open.tagCount+tagCount > maxBatchTags {
 			err = sendValue(ctx, queue, open)
 			open = batch{}
 		}
-		open.appends, open.byteCount = append(open.appends, stored), open.byteCount+size
+		open.appends, open.byteCount, open.tagCount = append(open.appends, stored), open.byteCount+size, open.tagCount+tagCount
 		return err
 	})
 	if err != nil || len(open.appends) == 0 {
@@ -116,11 +142,15 @@ func (w *batchWriter) dequeueBatch() bool {
 	for _, sent := range w.unacknowledged {
 		byteCount += sent.byteCount
 	}
-	if len(w.unacknowledged) >= maxUnacknowledgedBatches || byteCount >= maxUnacknowledgedBytes || len(w.queue) == 0 {
+	if len(w.unacknowledged) >= maxUnacknowledgedBatches || byteCount >= maxUnacknowledgedBytes || w.unindexedTagCount >= maxUnindexedTags || len(w.queue) == 0 {
 		return false
 	}
-	w.unacknowledged = append(w.unacknowledged, <-w.queue)
+	w.addBatch(<-w.queue)
 	return true
+}
+
+func (w *batchWriter) addBatch(next batch) {
+	w.unacknowledged, w.unindexedTagCount = append(w.unacknowledged, next), w.unindexedTagCount+next.tagCount
 }
 
 // acknowledgeAppends reports whether response completes the oldest batch.
