@@ -116,9 +116,13 @@ func waitUntilRemoved(ctx context.Context, client *admin.Client, output io.Write
 		if len(status.Nodes) == 0 {
 			continue
 		}
-		if !slices.ContainsFunc(status.Nodes, func(node dcb.NodeStatus) bool { return node.PeerAddress == peerAddress }) {
+		if !containsNode(status.Nodes, peerAddress) {
 			_, err := fmt.Fprintf(output, "Node %s is removed and can be stopped.\n", peerAddress)
 			return err
+		}
+		if !containsNode(status.Nodes, status.Node) {
+			return fmt.Errorf("node %s at --http-address has left the cluster, and gets no further progress; the drain of %s continues until a member's `tagstore status` omits it",
+				status.Node, peerAddress)
 		}
 		hosted := slices.DeleteFunc(status.Partitions, func(partition dcb.PartitionStatus) bool { return !slices.Contains(partition.Replicas, peerAddress) })
 		if len(hosted) != reportedCount {
@@ -126,6 +130,10 @@ func waitUntilRemoved(ctx context.Context, client *admin.Client, output io.Write
 			fmt.Fprintf(output, "Replicas left: %d\n", reportedCount)
 		}
 	}
+}
+
+func containsNode(nodes []dcb.NodeStatus, peerAddress string) bool {
+	return slices.ContainsFunc(nodes, func(node dcb.NodeStatus) bool { return node.PeerAddress == peerAddress })
 }
 
 func newRecoverSequencerCommand() *cobra.Command {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/json"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -153,6 +154,17 @@ func TestDrainReplacesVoterWithAddedNode(t *testing.T) {
 	require.NoError(t, cluster.StopNode(0))
 	require.NoError(t, cluster.KillNode(1))
 	require.Equal(t, 2, appendAndCountEvents(t, client.Config{Endpoints: cluster.GRPCEndpoints()[added:]}))
+}
+
+func TestDrainStopsWaitingAtARemovedNode(t *testing.T) {
+	// A removed node answers from its last map, without itself.
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(response).Encode(dcb.Status{Node: "removed:7402", Nodes: []dcb.NodeStatus{{PeerAddress: "draining:7402"}}})
+	}))
+	defer server.Close()
+	address := server.Listener.Addr().String()
+	require.NoError(t, runOperatorCommand(t, "drain", "--http-address", address, "removed:7402"))
+	require.ErrorContains(t, runOperatorCommand(t, "drain", "--http-address", address, "draining:7402"), "node removed:7402 at --http-address has left the cluster")
 }
 
 func TestRecoverSequencerResumesWithoutLostVoter(t *testing.T) {
