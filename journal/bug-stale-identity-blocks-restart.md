@@ -13,6 +13,7 @@
 **Cost.** Two fields in the identity of data format 5.
 
 **Open.** An identity of format 4 has no version, so all voters still await its nodes at the upgrade. `TestUnversionedIdentityThatPredatesADrainDelaysNoRestart` is the expected failure.
+A later independent tester (a model), operator's tools, showed that a voter that was merely down from the drain until the upgrade suffices. Starting it once under the earlier release avoided the wait.
 
 **Attempt.** Awaiting those nodes only beside an empty log made that test pass. But an old roster then elected a leader in `TestUnversionedIdentityThatFollowsAnIntactLogIsAwaited`, so it was undone.
 In both tests, three voters have intact logs, and an identity names a silent node that no log lists. It was drained in one and is a successor in the other, and a snapshot keeps no trace of a drained node.

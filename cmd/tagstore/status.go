@@ -42,7 +42,7 @@ func newStatusCommand() *cobra.Command {
 
 func printStatus(output io.Writer, status dcb.Status) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "Cluster\t%s\n", cmp.Or(status.ClusterID, "not initialized"))
+	fmt.Fprintf(table, "Cluster\t%s\n", cmp.Or(status.ClusterID, "unknown"))
 	fmt.Fprintf(table, "Health\t%s\n", status.Health)
 	fmt.Fprintf(table, "Answered by\t%s (version %s, ready: %t)\n", status.Node, status.Version, status.Ready)
 	fmt.Fprintf(table, "Leader\t%s\n", cmp.Or(status.Leader, "none"))

@@ -68,3 +68,10 @@ func TestStatusAndMetricsShowABlockedDecider(t *testing.T) {
 	require.Error(t, err)
 	waitForStatus(`tagstore_decider_calls_total{decider="sell",outcome="failed"} 1`, `Last error of "sell".*no such show`)
 }
+
+// A restarted node has no cluster ID until it reaches a leader.
+func TestStatusWithoutAClusterIDDoesNotClaimAnUninitializedCluster(t *testing.T) {
+	var output strings.Builder
+	require.NoError(t, printStatus(&output, dcb.Status{}))
+	require.Regexp(t, "^Cluster +unknown\n", output.String())
+}

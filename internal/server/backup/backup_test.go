@@ -145,3 +145,10 @@ func TestDamagedBackupIsRefused(t *testing.T) {
 	}
 	require.Empty(t, readEvents(t, target.Client))
 }
+
+func TestBackupWithoutASegmentAdvisesNoPartialRestore(t *testing.T) {
+	d := &directory{path: t.TempDir(), FormatVersion: formatVersion, Position: 5}
+	require.NoError(t, d.writeManifest())
+	_, err := openBackup(d.path, 0)
+	require.EqualError(t, err, "the backup was interrupted at position 0 of 5; repeat it")
+}

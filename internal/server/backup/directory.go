@@ -70,6 +70,8 @@ func openBackup(path string, through uint64) (*directory, error) {
 		return nil, fmt.Errorf("%s is not a backup directory: it has no %s", path, manifestName)
 	case through > d.getEnd():
 		return nil, fmt.Errorf("--through is %d, but the backup ends at position %d", through, d.getEnd())
+	case d.getEnd() == 0 && d.Position > 0:
+		return nil, fmt.Errorf("the backup was interrupted at position 0 of %d; repeat it", d.Position)
 	case through == 0 && d.getEnd() != d.Position:
 		return nil, fmt.Errorf("the backup was interrupted at position %d of %d; repeat it, or restore that part with --through %[1]d", d.getEnd(), d.Position)
 	default:

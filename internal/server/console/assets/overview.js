@@ -48,7 +48,7 @@ function renderOverview(overview) {
     .sort((a, b) => Number(b.alive) - Number(a.alive))
     .slice(0, MAX_CONSOLE_LINK_COUNT)
     .map((node) => `${location.protocol}//${node.httpAddress}/`);
-  renderChildren("identity", [new Text(`cluster ${status.clusterId || "not initialized"} · node ${status.node}`)]);
+  renderChildren("identity", [new Text(`cluster ${status.clusterId || "unknown"} · node ${status.node}`)]);
   getElement("identity").title = `Version ${status.version}`;
   getElement("coverage").textContent =
     reports.length < status.nodes.length ? `Figures cover ${reports.length} of ${status.nodes.length} nodes.` : "";
