@@ -57,5 +57,8 @@ and six valid ones still import. So do the exports of each of the four releases,
 - An export has up to 70 bytes more, and first reads those two appends. An import keeps a map entry per append, of up to 40 bytes (calculated).
 - `--allow-partial` is needed if keys or timestamps were edited in exports that span a restore or an upgrade, and to merge only the later exports of two copies of one history.
 
+**In separate imports.** An independent tester (a model), operator's tools, joined the same two histories with two runs of `import --keep-positions`. The first line's hashes are now compared with the store's too,
+which costs two more reads. Test: `TestExportWithPositionsMustContinueTheHistoryOfTheStore`. The case was repeated on real processes.
+
 **Limit.** Clusters that share no event with its timestamp are unrelated. That holds after the restore of an empty backup, and after an import without `--keep-positions`,
 which cannot be told from two clusters that each got the same first append. Only the rule of the shared position applies to them.

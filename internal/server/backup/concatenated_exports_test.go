@@ -144,3 +144,21 @@ func TestExportMustContinueAnEarlierReleasesExportFromPositionOne(t *testing.T) 
 	requireDiscontinuity(t, released1, current7)
 	requireDiscontinuity(t, current7, released1, released4)
 }
+
+func TestExportWithPositionsMustContinueTheHistoryOfTheStore(t *testing.T) {
+	source, options := startStore(t), ImportOptions{KeepsPositions: true}
+	source1 := exportNewAppend(t, source)
+	restored := startRestoredCopy(t, source, RestoreOptions{})
+	discarded4, restored4, restored7 := exportNewAppend(t, source), exportNewAppend(t, restored), exportNewAppend(t, restored)
+	importAfter := func(prefix string, options ImportOptions) error {
+		target := startStore(t)
+		requireImport(t, target, prefix, options, Summary{EventCount: 6, Position: 6})
+		_, err := importText(t, target, restored7, options)
+		return err
+	}
+	require.ErrorContains(t, importAfter(source1+discarded4, options), "the store has another event at position 6")
+	require.NoError(t, importAfter(source1+discarded4, ImportOptions{KeepsPositions: true, AllowsPartial: true}))
+	require.NoError(t, importAfter(source1+restored4, options))
+	readOutput := regexp.MustCompile(`"idempotencyKey":[^}]*},`).ReplaceAllString(source1+restored4, "")
+	require.NoError(t, importAfter(readOutput, options))
+}

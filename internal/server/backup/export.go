@@ -65,10 +65,7 @@ func (s *Store) exportPages(ctx context.Context, after, resumeAfter uint64, writ
 		return Summary{Position: head}, write([]byte("\n"), head)
 	}
 	exported := exportRange{After: after, Through: head, Version: exportVersion, ClusterID: source.ClusterId, SharedPosition: source.SharedPosition}
-	if exported.FirstHash, err = s.readCommitHash(ctx, 1); err != nil {
-		return Summary{}, err
-	}
-	if exported.AfterHash, err = s.readCommitHash(ctx, after); err != nil {
+	if err := s.readHashes(ctx, &exported); err != nil {
 		return Summary{}, err
 	}
 	return Summary{EventCount: head - resumeAfter, Position: head}, s.readAppends(ctx, resumeAfter, head, func(page []*storedAppend) error {

@@ -25,6 +25,14 @@ func (s *Store) readCommitHash(ctx context.Context, position uint64) (uint64, er
 	return hashCommit(position, stored.TimestampUnixMicros, stored.IdempotencyKey), nil
 }
 
+// readHashes sets FirstHash and AfterHash of exported to those of the store.
+func (s *Store) readHashes(ctx context.Context, exported *exportRange) (err error) {
+	if exported.FirstHash, err = s.readCommitHash(ctx, 1); err == nil {
+		exported.AfterHash, err = s.readCommitHash(ctx, exported.After)
+	}
+	return err
+}
+
 // historyChecker verifies that the exports of related clusters, which have the same first event, continue each other.
 type historyChecker struct {
 	// startHashes maps each FirstHash to the AfterHash of the earliest export that has it.
@@ -63,4 +71,15 @@ func (c *historyChecker) addLine(line *eventLine) (err error) {
 		_, err = c.addExport(exportRange{FirstHash: hash})
 	}
 	return err
+}
+
+// checkStoredHistory refuses first if its export is related to the store, and follows an event that the store lacks.
+// The store must have reached the export's After.
+func (s *Store) checkStoredHistory(ctx context.Context, first parsedAppend) error {
+	stored := exportRange{After: first.export.After}
+	if err := s.readHashes(ctx, &stored); err != nil || stored.FirstHash != first.export.FirstHash || stored.AfterHash == first.export.AfterHash {
+		return err
+	}
+	return refuseLine(first, "the store has another event at position %d than the export's source, such as one that a restore or recovery discarded; "+
+		"import one history into an empty cluster, or pass --allow-partial to join both on purpose", stored.After)
 }

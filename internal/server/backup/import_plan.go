@@ -211,10 +211,15 @@ func isStoredAs(parsed parsedAppend, stored *storedAppend) bool {
 		bytes.Equal(encodeAppend(parsed.ToDCB()), encodeAppend(stored.ToDCB()))
 }
 
-// checkPredecessor verifies that the store ends just before first, with a timestamp that is not later.
+// checkPredecessor verifies that the store ends just before first, in its history and with a timestamp that is not later.
 func (p *importPlanner) checkPredecessor(ctx context.Context, first parsedAppend) error {
 	if first.Position > p.head+1 {
 		return refuseLine(first, "the file starts at position %d, but the store ends at position %d", first.Position, p.head)
+	}
+	if first.export.AfterHash != 0 && !p.file.options.AllowsPartial {
+		if err := p.store.checkStoredHistory(ctx, first); err != nil {
+			return err
+		}
 	}
 	last, err := p.store.readAppendAt(ctx, p.head)
 	if last.GetTimestampUnixMicros() > first.TimestampUnixMicros {
