@@ -43,4 +43,7 @@ Five changes were built and undone. A simulation with both causes and with keys 
 
 None bounds the wait. Failing accepted commands would refuse bursts that the released manual allows. Not tried: folding a command's events into every item in use that they match, as if it had selected those.
 
+A later tester (a model) saw it without bursts. Four Go processes sent 160 commands/s that all wrote one of 150 customers, and a quarter selected it. The median wait rose to 3 to 15 s
+in 3 of 6 runs after a pause of 4 s, in 1 of 3 without it, and in 0 of 2 on the previous release. Random queries behind a proxy that broke connections waited up to 120 s, in one run.
+
 **Test.** `TestBurstThatWritesUnselectedItemsHasBoundedLatency` in the simulation, as an expected failure. Its longest wait is 6.0 to 8.8 s in eight seeds.

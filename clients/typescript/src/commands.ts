@@ -22,7 +22,7 @@ import { decodeState, encodeState } from "./state.js";
 /** An attachment is one of these, a UUID, and for a portable command that JSON only approximates, its exact encoding. */
 const [LOCAL_PREFIX, PORTABLE_PREFIX] = ["@", "#"];
 const ENCODING_OFFSET = 37;
-/** A gateway may run a command until its deadline of 30 s, also after its call has ended with an unknown outcome. */
+/** A gateway may run a command after its call has ended with an unknown outcome. See canDecode for a later run. */
 const RETENTION_MS = 60_000;
 
 export interface WireCommand {
