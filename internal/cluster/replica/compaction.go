@@ -16,9 +16,10 @@ type compactor struct {
 	sweep        sweepState
 	// replayStart is the address at which this start's replay began. No checkpoint reveals a truncation
 	// of the segments from there on, and a compacted copy would supersede an intact file that is put back.
-	// They are therefore kept until hasBeenComplete: until the node has once held all its records.
-	replayStart     uint64
-	hasBeenComplete bool
+	// They are therefore kept until canCompactReplayed: until the node has once held all its records,
+	// or its disk has been full, since its catch-up may then need their space.
+	replayStart        uint64
+	canCompactReplayed bool
 }
 
 // startCompaction rewrites one log segment below the checkpoint.
@@ -27,7 +28,7 @@ func (k *compactor) startCompaction() {
 		return
 	}
 	limit := k.replayStart
-	if k.hasBeenComplete {
+	if k.canCompactReplayed {
 		limit = k.checkpoints.replayFrom
 	}
 	compaction := k.log.StartCompaction(limit)

@@ -52,7 +52,7 @@ func (r *Replica) runMaintenance() {
 	r.records.trimParseCache()
 	r.startIndexJobs()
 	r.search.advanceSearch()
-	r.compactor.hasBeenComplete = r.compactor.hasBeenComplete || r.hasAllRecords()
+	r.compactor.canCompactReplayed = r.compactor.canCompactReplayed || r.hasAllRecords() || r.writes.isDiskFull()
 	r.compactor.startCompaction()
 	r.scrub.startScrubStep()
 	r.replayScrub.startReplayScrub()

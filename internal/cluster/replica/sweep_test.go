@@ -57,3 +57,36 @@ func TestRecordsOfMovedPartitionAreReclaimed(t *testing.T) {
 		})
 	}
 }
+
+// The catch-up needs the space that only the sweep can free.
+func TestFullDiskIsSweptBeforeTheNodeHasCaughtUp(t *testing.T) {
+	c := startCluster(t, Config{ScrubInterval: 25 * time.Millisecond, MinFreeBytes: 1 << 20})
+	setFreeBytes := func(node *testNode, freeBytes uint64) {
+		node.replica.config.FS = measuredFS{node.replica.config.FS, freeBytes}
+		node.replica.writes.freeBytes = freeBytes
+	}
+	for _, node := range c.nodes {
+		setFreeBytes(node, 1<<30)
+	}
+	moved := c.commitAttempt(c.newAttempt(0), c.a, c.b, c.c)
+	// A sweep rewrites a segment only if a quarter of it is garbage.
+	for range 10 {
+		c.commitAttempt(c.newAttempt(0), c.a, c.b, c.c)
+	}
+	c.commitRecords(20, c.a, c.b, c.c)
+	c.crashNodes(c.c)
+	c.commitRecords(20, c.a, c.b)
+	c.trimFeed(c.head)
+	c.startNodes(c.c)
+	setFreeBytes(c.c, c.config.MinFreeBytes-1)
+	c.runFor(settleDuration)
+	require.Equal(t, 1, c.countCopies(c.c, moved))
+
+	c.changeMap(func(next *protocol.ClusterMap) { next.Partitions[0].Replicas = []protocol.NodeID{"a", "b", "d"} })
+	c.runFor(maxUnflushedAge + settleDuration)
+	require.False(t, c.c.replica.Status().Ready)
+	require.Zero(t, c.countCopies(c.c, moved))
+
+	setFreeBytes(c.c, 1<<30)
+	c.requireCaughtUp(c.c)
+}
