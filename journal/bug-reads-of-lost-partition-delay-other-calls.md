@@ -27,5 +27,6 @@ Measured on 11 processes, with three of six storage nodes killed, on a loaded ma
 
 **Cost.** Calls in the last 3 s of a longer outage can be refused instead of delayed: 158 reads without retries instead of 125 in a restart of 8 s, and none with the Go client's retries.
 Restarts of 1 and 2 s refused none. Retries are more frequent: with the 1,000 subscribers, the gateways used 27% of a core instead of 20%.
+A Go client with many such reads also changes its gateway more often. An independent tester (a model) counted 64 moves instead of 7 in an outage of 24 s, at 50 reads per second.
 
 **What remains.** The delays last until each lane has seen 3 s of silence. `gateway.TestReadOfALostPartitionEndsBeforeItsTimeout` is still expected to fail, since the first read waits for its timeout.

@@ -30,4 +30,7 @@ With one or two of three storage nodes killed, it accepts them.
 
 **Tests.** `gateway.TestLaneThatReachesOneOfThreeStorageNodesIsCutOff`, `TestOneSilentNodeBesideADownOneCutsOffNoLane` and `TestLaneThatReachesOnePartitionIsNeverCutOff`.
 
+**Cost**, found by an independent tester (a model). If every gateway is cut from two of three storage nodes, no worker can register, and commands fail after `retryTimeoutMs`.
+Before, those with events waited for the links, and those without were answered. In a cut of 24 s of the only gateway, 270 of 471 and 38 of 119 failed, and none before.
+
 **Not covered.** A gateway that reaches half of the running replicas of one partition keeps its workers.
