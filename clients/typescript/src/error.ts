@@ -102,7 +102,17 @@ export function parseError(body: string): TagstoreError | undefined {
 }
 
 /** Converts the `error` field of a response, unless it has no known code. */
-export function convertError(fields: { code?: ErrorCode; message?: string } = {}): TagstoreError | undefined {
+export function convertError(
+  fields: { code?: ErrorCode; message?: string; total?: Total } = {},
+): TagstoreError | undefined {
   const { code, message = "", ...details } = fields;
+  if (code === "limit_exceeded" && details.total && !Number.isSafeInteger(details.total.quantity ?? 0)) {
+    delete details.total;
+    return new TagstoreError(
+      "invalid_argument",
+      `total.quantity is not a safe JavaScript integer; ${message}`,
+      details,
+    );
+  }
   return code && CODES.includes(code) ? new TagstoreError(code, message, details) : undefined;
 }

@@ -187,3 +187,15 @@ test("data at the nesting limit with a large integer is read, subscribed to and 
   });
   assert.equal((await (await closeAfter(context, registration)).decide(null)).result, true);
 });
+
+test("an exceeded limit with a total beyond 2^53 gives invalid_argument", async () => {
+  const client = createClient<Event>();
+  const tags = ["unsafe-total"];
+  const limits = [{ item: { tags }, maxQuantity: Number.MAX_SAFE_INTEGER }];
+  const appendQuantity = (quantity: number) => client.append({ events: [{ type: "Added", tags, quantity }], limits });
+  await appendQuantity(Number.MAX_SAFE_INTEGER);
+  const expected = { code: "invalid_argument", message: /safe JavaScript integer/ };
+  await assert.rejects(appendQuantity(2), expected);
+  // Concurrent appends share a batch.
+  await Promise.all([1, 2, 3, 4].map((quantity) => assert.rejects(appendQuantity(quantity), expected)));
+});
