@@ -11,10 +11,6 @@ type AppendRequest struct {
 	// IdempotencyKey makes resends safe. One is generated when it is empty. A
 	// resend is a duplicate if its events differ at most in their metadata.
 	IdempotencyKey string
-	// KeyCreatedAfter is ignored.
-	//
-	// Deprecated: a generated key contains its position.
-	KeyCreatedAfter uint64
 	// ReturnMissedEvents asks that a conflict error carry Error.Missed.
 	ReturnMissedEvents bool
 	// Receipt is optional. That of a duplicate is not stored.

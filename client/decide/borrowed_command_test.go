@@ -9,7 +9,6 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	core "github.com/wildgate/tagstore/internal/decide"
-	"github.com/wildgate/tagstore/internal/decide/router"
 	"github.com/wildgate/tagstore/tagstoretest"
 )
 
@@ -30,11 +29,9 @@ func TestAnsweredCommandIsNeitherReadNorRetained(t *testing.T) {
 
 	tags[0] = "seat:2"
 	require.Equal(t, []string{"seat:1"}, c.command.Items[0].Tags)
-	run, checks := core.Run{Command: c.command.Value}, []router.Check{{Command: &c.command}}
+	run := core.Run{Command: c.command.Value}
 	handle.rules.Decide(&run)
 	require.True(t, run.IsSkipped)
-	require.NoError(t, handle.rules.runChecks(checks))
-	require.True(t, checks[0].IsSkipped)
 	_, err = handle.rules.encodeCommand(c.command.Value)
 	require.ErrorIs(t, err, errCommandReleased)
 }

@@ -27,8 +27,6 @@ type Decider[Command, Result any] struct {
 	// Limits is optional, and pure like Query. The store checks them with the command's events, as a
 	// second line of defense. A command that exceeds one fails with dcb.CodeLimitExceeded and writes nothing.
 	Limits func(command Command) []dcb.Limit
-	// RefusalsAreFinal has no effect: a refusal always stops the earlier runs of its command.
-	RefusalsAreFinal bool
 	// CommandCodec and ResultCodec serialize forwarded commands and their
 	// results. ResultCodec also decodes the results that earlier deploys stored
 	// with idempotency keys. The defaults serve ordinary structs.
@@ -48,7 +46,7 @@ type Outcome[Result any] struct {
 	// FirstPosition-1, or for a refusal the head at some moment of the call.
 	DecidedAt uint64
 	// ExecutionCount is the number of Decider.Decide calls for the command,
-	// without those of a process that was lost, and those that compare the rules of two processes.
+	// without those of a process that was lost.
 	ExecutionCount int
 }
 

@@ -101,7 +101,7 @@ func startDriver(c *client.Client, r *rules, options Options) *driver.Driver {
 		Router: router.Config{
 			OwnerCount: options.OwnerCount, DisableForwarding: options.DisableForwarding,
 			EncodeCommand: r.encodeCommand, EncodeResult: r.replyCodec.Encode, HasReplyFormat: true,
-			RunChecks: r.runChecks, OnDecline: r.counters.commands.recordUse,
+			OnDecline: r.counters.commands.recordUse,
 		},
 		Decoder:       router.Decoder{DecodeCommand: r.decodeCommand, DecodeResult: r.replyCodec.Decode},
 		Evaluate:      r.evaluateBatch,

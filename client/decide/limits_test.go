@@ -70,7 +70,7 @@ func testOversizedCommand(t *testing.T, cluster *localcluster.Cluster) {
 func testFinalRefusal(t *testing.T, cluster *localcluster.Cluster) {
 	s := newScenario(t, cluster, 0, decide.Options{})
 	for range 2 {
-		s.addProcess(trustingOptions, func(d *decide.Decider[reservation, receipt]) { d.RefusalsAreFinal = true })
+		s.addProcess(trustingOptions, func(*decide.Decider[reservation, receipt]) {})
 	}
 	stop := s.startLoad(s.processes, s.newHotCommand)
 	owner := s.waitForOwner()

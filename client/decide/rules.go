@@ -12,7 +12,6 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	core "github.com/wildgate/tagstore/internal/decide"
-	"github.com/wildgate/tagstore/internal/decide/witness"
 )
 
 // maxCommandBytes bounds a serialized command. A larger one runs in the process that received it.
@@ -38,8 +37,6 @@ type rules struct {
 	hashUnstoredResult func(result any) uint64
 	counters           counters
 	guard              stateGuard
-	hashResult         func(result any) uint64
-	witnesses          witness.Codec
 	// states is the reused argument of decide.
 	states []State
 	// isBatchFull leaves the remaining runs of the current batch to the next one.
@@ -48,7 +45,7 @@ type rules struct {
 }
 
 func eraseDecider[Command, Result any](decider Decider[Command, Result], options Options) *rules {
-	cloneResult, hashedResult := newCloner[Result](copyNoPointers), new(Result)
+	cloneResult := newCloner[Result](copyNoPointers)
 	cloneCommand := newCloner[Command](copyNoPointers)
 	r := &rules{
 		name: decider.Name, version: decider.Version, codeHash: hashDecider(&decider),
@@ -57,11 +54,6 @@ func eraseDecider[Command, Result any](decider Decider[Command, Result], options
 		replyCodec:         newReplyCodec(decider.ResultCodec),
 		hasResultCodec:     decider.ResultCodec.isComplete(),
 		hashUnstoredResult: hashUnstoredResult[Result],
-		hashResult: func(result any) uint64 {
-			*hashedResult = castValue[Result](result)
-			return hashTarget(hashedResult)
-		},
-		witnesses: witness.Codec{States: &witnessCodec{}},
 		query: func(command any) (items []core.Item, err error) {
 			defer recoverPanic(&err)
 			return unwrapItems(decider.Query(*command.(*Command)))
@@ -136,7 +128,6 @@ func (r *rules) hashIdentity() uint64 {
 
 func (r *rules) evaluateBatch(batch *core.Batch) error {
 	r.batchStartedAt, r.isBatchFull = time.Now(), false
-	r.witnesses.StartBatch(r.batchStartedAt)
 	batch.Evaluate(r)
 	if err := r.guard.checkCanaries(); err != nil {
 		batch.Fail(err)
@@ -176,14 +167,8 @@ func (r *rules) decideWithGuard(command any, run *core.Run) {
 	if stepCount > minSlowStepCount {
 		r.counters.scans.recordUse(errLargeState)
 	}
-	hasWitness := r.witnesses.StartWitness(run)
-	if hasWitness {
-		r.witnesses.RecordStates(run)
-	}
 	r.decide(command, run, r.states)
-	if run.Events = cloneEvents(run.Events); hasWitness {
-		run.Witness.OutcomeHash = witness.HashOutcome(run, r.hashResult(run.Result))
-	}
+	run.Events = cloneEvents(run.Events)
 	if cause := r.guard.dropTaintedInputs(run); cause != nil {
 		r.counters.rebuilds.recordUse(cause)
 	}

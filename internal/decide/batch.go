@@ -43,8 +43,6 @@ type Run struct {
 	Command any
 	// Inputs has one element per item of the command's query.
 	Inputs []Input
-	// Witness is that of the command. The host overwrites it, unless it is nil.
-	Witness *Witness
 
 	// The host sets the fields below. Events is empty for a refusal, and with Err.
 	// The executor keeps their memory, and requires events in the form in which a read
@@ -65,16 +63,6 @@ type Run struct {
 	probe *dcb.AppendRequest
 	// screensLimits makes the run a probe also if the total of a limit is unknown.
 	screensLimits bool
-}
-
-// MaxWitnessBytes bounds Witness.States.
-const MaxWitnessBytes = 256 << 10
-
-// Witness describes a run, so that another process can repeat it (package witness).
-type Witness struct {
-	// States encodes the state of each item before the run. It is empty if they were not recorded.
-	States      []byte
-	OutcomeHash uint64
 }
 
 // Input connects a run to a slot.

@@ -89,8 +89,6 @@ type Command struct {
 	IsOwned bool
 	// IsForwarded is set if Call is in another member of the group.
 	IsForwarded bool
-	// Witness, if not nil, describes the latest run.
-	Witness *Witness
 	// LostOwnerIDs has the last two members whose links ended before they had answered the command.
 	LostOwnerIDs [2]uint64
 

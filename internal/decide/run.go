@@ -93,7 +93,7 @@ func (e *Executor) addRun(d *decision) {
 	d.state = stateRunning
 	r.decisions = append(r.decisions, d)
 	r.batch.Runs = append(r.batch.Runs, Run{
-		Command: d.command.Value, Witness: d.command.Witness, Inputs: r.inputs[start:len(r.inputs):len(r.inputs)],
+		Command: d.command.Value, Inputs: r.inputs[start:len(r.inputs):len(r.inputs)],
 		screensLimits: e.now < e.screening.limitsUntil && !d.hasPassedProbe && !d.isDetached() && !e.config.HasRemoteHost,
 	})
 }

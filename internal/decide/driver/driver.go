@@ -66,8 +66,6 @@ type Driver struct {
 
 	// callCount counts the unanswered commands of this process's callers.
 	callCount atomic.Int64
-	// rulesMutex is held during Config.Evaluate and Router.RunChecks.
-	rulesMutex sync.Mutex
 	// timers are the router's as of its last Flush.
 	timersMutex sync.Mutex
 	timers      router.Timers
@@ -86,7 +84,6 @@ func Start(config Config) *Driver {
 	d.execution.driver, d.execution.loop = d, newLoop(d.getTime, d.execution.handleInputs)
 	d.execution.ObservePosition(config.Position)
 	config.Router.Executor, config.Router.Random = &d.execution, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-	config.Router.RunChecks = d.runChecks
 	if !config.TrustsPeers {
 		IsolateMember(&config.Executor, &config.Router)
 	}
@@ -216,22 +213,12 @@ func (d *Driver) closeLoops() (now time.Duration) {
 }
 
 func (d *Driver) evaluateBatch(batch *core.Batch) {
-	d.rulesMutex.Lock()
-	defer d.rulesMutex.Unlock()
 	if err := d.config.Evaluate(batch); err != nil {
 		d.monitor.recordError(err)
 		batch.Fail(err)
 		d.machine.Executor.Close(ErrClosed)
 		d.post(d.machine.Stop)
 	}
-}
-
-func (d *Driver) runChecks(checks []router.Check) error {
-	// The executor need not wait for the checks.
-	d.machine.Router.RecordBusyTime(d.execution.passCommands())
-	d.rulesMutex.Lock()
-	defer d.rulesMutex.Unlock()
-	return d.config.Router.RunChecks(checks)
 }
 
 func (d *Driver) applyRouting(output *router.Output) {

@@ -41,7 +41,7 @@ type Machine struct {
 }
 
 // IsolateMember configures a member whose every answer follows from its own rules and folds: it forwards no command, and
-// takes no state from another. Equal code may read different settings, and no comparison short of folding every event can rule that out.
+// takes no state from another. Equal code may read different settings.
 func IsolateMember(executor *core.Config, routing *router.Config) {
 	executor.StateCodec, routing.DisableForwarding = nil, true
 }

@@ -2,6 +2,7 @@ package router
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -19,13 +20,14 @@ const (
 	maxQueueDelay = time.Second
 )
 
+var errDeclined = errors.New("its owner cannot decode it, or computes other items from it")
+
 // forwarder takes each command of this process to its owner, which may be this member, and its answer back.
 type forwarder struct {
 	*environment
 	network  *network
 	handover *handover
 	reporter *reporter
-	comparer *comparer
 	routes   *routeChooser
 
 	// owners has an element for each owner of the table.
@@ -139,8 +141,8 @@ func (f *forwarder) checkLostOwners(command *decide.Command) error {
 		"two processes stopped responding while they had the command with idempotency key %q, so it is not sent to a third; it may have committed", command.Key)
 }
 
-// hashItems identifies the folds and tags of items, in order. Equal code does not imply equal
-// rules, so an owner runs a command only if its own Query gives the items that the origin's gave.
+// hashItems identifies the folds and tags of items, in order. An owner
+// runs a command only if its own Query gives the items that the origin's gave.
 func hashItems(items []decide.Item) (hash uint64) {
 	for _, item := range items {
 		hash = 31*(31*hash+item.Fold.CodeHash) + item.Key
@@ -155,11 +157,6 @@ func (f *forwarder) isOverloaded(command *decide.Command) bool {
 }
 
 func (f *forwarder) sendCommand(command *decide.Command, owner *remoteOwner) {
-	if f.comparer.isDifferent(owner.link.memberID) {
-		f.recordDecline()
-		f.handover.executeCommand(command)
-		return
-	}
 	encoded, err := f.config.EncodeCommand(command.Value)
 	if err != nil || len(encoded) > MaxPayloadBytes {
 		f.handover.executeCommand(command)
@@ -186,29 +183,18 @@ func (f *forwarder) sendCommand(command *decide.Command, owner *remoteOwner) {
 		f.message.TimeoutMilliseconds = uint32(min(max(command.Deadline-f.now, 0).Milliseconds()+1, math.MaxUint32))
 	}
 	entry.size = owner.link.enqueueMessage(commandsField, &f.message)
-	owner.link.trials.recordCommand(entry.id, command, f.config.TrialInterval)
 	owner.unansweredBytes += entry.size
 	f.reporter.forwardedBytes += uint64(entry.size)
 	f.unansweredCount++
 }
 
-func (f *forwarder) recordDecline() {
-	if f.config.OnDecline != nil {
-		f.config.OnDecline(ErrDifferentRules)
-	}
-}
-
 func (f *forwarder) handleReplies(s *session, replies []receivedReply) {
 	for i := range replies {
 		reply := &replies[i]
-		reply.owner, reply.command = f.forwards.takeAnswered(reply.message.Id, s.findLink(reply.senderID))
-	}
-	f.comparer.checkReplies(replies)
-	for i := range replies {
-		if replies[i].command != nil {
-			f.handleReply(&replies[i])
+		if reply.owner, reply.command = f.forwards.takeAnswered(reply.message.Id, s.findLink(reply.senderID)); reply.command != nil {
+			f.handleReply(reply)
 		}
-		for owner := replies[i].owner; owner != nil && len(owner.queue) > 0 && !owner.isWindowFull(); {
+		for owner := reply.owner; owner != nil && len(owner.queue) > 0 && !owner.isWindowFull(); {
 			command := owner.queue[0]
 			owner.queue[0], owner.queue = nil, owner.queue[1:]
 			f.unansweredCount--
@@ -223,8 +209,8 @@ func (f *forwarder) handleReply(reply *receivedReply) {
 	f.reporter.forwardedBytes += uint64(len(message.Result))
 	f.timers.Transit.recordDuration(f.now - command.RoutedAt - time.Duration(message.OwnerMicroseconds)*time.Microsecond)
 	command.Answer.ExecutionCount += int(message.ExecutionCount)
-	if reply.isDeclined {
-		f.recordDecline()
+	if message.Kind == tagstorev1.ReplyKind_REPLY_KIND_DECLINED && f.config.OnDecline != nil {
+		f.config.OnDecline(errDeclined)
 	}
 	if reply.isAnswer {
 		f.answerCommand(command, reply.answer)

@@ -46,8 +46,6 @@ type receivedReply struct {
 	// answer lacks ExecutionCount. Without isAnswer, the command must run again.
 	answer   decide.Answer
 	isAnswer bool
-	// isDeclined is set if the owner has other rules.
-	isDeclined bool
 	// The router sets owner and, unless its call has ended, command.
 	owner   *remoteOwner
 	command *decide.Command
@@ -129,14 +127,13 @@ func (f *Frame) decodeBatch(decoder Decoder, relayed *tagstorev1.RelayedBatch) e
 
 func (d Decoder) decodeCall(routed *tagstorev1.RoutedCommand, receivedAt time.Duration) *inboundCall {
 	call := freeCalls.Get().(*inboundCall)
-	*call = inboundCall{id: routed.Id, tableVersion: routed.TableVersion}
+	*call = inboundCall{id: routed.Id, tableVersion: routed.TableVersion, replyLinkID: routed.ReplyLinkId}
 	call.command = decide.Command{
-		Call: call, RouteIndex: int(routed.RouteIndex), IsForwarded: true, Witness: &call.witness, ArrivedAt: receivedAt,
+		Call: call, RouteIndex: int(routed.RouteIndex), IsForwarded: true, ArrivedAt: receivedAt,
 		Key: string(routed.IdempotencyKey), CallScope: routed.CallScope, CallID: routed.CallId, Hash: routed.CommandHash,
 		FenceToken:   dcb.FenceToken{Position: routed.FencePosition, LogIndex: routed.FenceLogIndex},
 		KeyMayBeUsed: routed.KeyMayBeUsed, MayHaveCommitted: routed.MayHaveCommitted,
 	}
-	call.replyLinkID, call.witness.States = routed.ReplyLinkId, call.inlineStates[:0]
 	if routed.TimeoutMilliseconds != 0 {
 		call.command.Deadline = receivedAt + time.Duration(routed.TimeoutMilliseconds)*time.Millisecond
 	}
@@ -152,7 +149,7 @@ func (d Decoder) decodeCall(routed *tagstorev1.RoutedCommand, receivedAt time.Du
 
 func (d Decoder) decodeReply(reply *receivedReply) {
 	message, answer := &reply.message, &reply.answer
-	reply.isAnswer, reply.isDeclined = true, message.Kind == tagstorev1.ReplyKind_REPLY_KIND_DECLINED
+	reply.isAnswer = true
 	answer.DecidedAt, answer.EventCount, answer.EncodedResult = message.DecidedAt, int(message.EventCount), message.Result
 	switch message.Kind {
 	case tagstorev1.ReplyKind_REPLY_KIND_COMMITTED, tagstorev1.ReplyKind_REPLY_KIND_REFUSED:

@@ -23,12 +23,10 @@ var freeCalls = sync.Pool{New: func() any { return new(inboundCall) }}
 // inboundCall is a command of another member. It is the Call of its own command.
 type inboundCall struct {
 	command                decide.Command
-	witness                decide.Witness
 	environment            *environment
 	link, replyLink        *link
 	id, tableVersion       uint64
 	replyLinkID, heldTicks uint32
-	inlineStates           [24]byte
 }
 
 // isLost reports whether the origin sends the command again.
@@ -105,7 +103,6 @@ func (r *responder) sendReply(call *inboundCall) {
 	*reply = tagstorev1.RoutedReply{
 		Id: call.id, DecidedAt: answer.DecidedAt, EventCount: uint32(answer.EventCount), ExecutionCount: uint32(answer.ExecutionCount),
 		MayHaveCommitted: command.MayHaveCommitted || answer.EventCount > 0, UnwrittenItems: answer.UnwrittenItems,
-		WitnessStates: call.witness.States, OutcomeHash: call.witness.OutcomeHash,
 		OwnerMicroseconds: uint32(max(r.now-command.ArrivedAt, 0).Microseconds()),
 	}
 	if r.describeAnswer(answer, reply); command.Items == nil {

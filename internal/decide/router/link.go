@@ -36,9 +36,8 @@ type link struct {
 	// hasEnded is also read by the executor's goroutine.
 	hasEnded      atomic.Bool
 	isPeerLeaving bool
-	// payloads are encoded CommandBatch messages for the next frame, and trials has some of their commands.
+	// payloads are encoded CommandBatch messages for the next frame.
 	payloads []*tagstorev1.RelayedBatch
-	trials   trialQueue
 }
 
 func newLink(s *session, peer *tagstorev1.PeerSession) *link {

@@ -173,7 +173,7 @@ func (n *network) getTickInterval() time.Duration {
 }
 
 // sendFrames outputs the frames that are due.
-func (n *network) sendFrames(encodeTrials func(*trialQueue) []byte) {
+func (n *network) sendFrames() {
 	for _, s := range n.sessions {
 		if !s.isLive() {
 			continue
@@ -186,7 +186,7 @@ func (n *network) sendFrames(encodeTrials func(*trialQueue) []byte) {
 				frame.RoundTripMicroseconds = uint32(s.meanRoundTrip.Microseconds())
 				n.output.Frames = append(n.output.Frames, OutgoingFrame{s.id, frame})
 				return frame
-			}, encodeTrials)
+			})
 		}
 		n.output.FlushAt, n.output.IsPacing = min(n.output.FlushAt, s.getFrameTime()), n.output.IsPacing || s.hasPayloads()
 	}

@@ -62,11 +62,7 @@ type Config struct {
 	EncodeCommand, EncodeResult func(any) ([]byte, error)
 	// HasReplyFormat is set if the encoding of EncodeResult differs from Answer.EncodedResult.
 	HasReplyFormat bool
-	// RunChecks, if set, lets members compare their rules (comparison.go). After an error, the host must stop.
-	RunChecks func([]Check) error
-	// TrialInterval, unless 0, is the number of commands per trial after the first ones of a link.
-	TrialInterval int
-	// OnDecline, if set, observes each command that runs here because its owner has other rules.
+	// OnDecline, if set, observes each command that runs here because its owner has declined it.
 	OnDecline func(error)
 }
 
@@ -116,18 +112,17 @@ type Router struct {
 	responder responder
 	handover  handover
 	reporter  reporter
-	comparer  comparer
 	// returned is the result of the last Flush, whose memory the next one reuses.
 	returned Output
 }
 
 // New returns a router, whose first Flush opens a session.
 func New(config Config) *Router {
-	r := &Router{environment: environment{config: config, memberID: config.Random.Uint64() | 1}, comparer: comparer{runChecks: config.RunChecks}}
+	r := &Router{environment: environment{config: config, memberID: config.Random.Uint64() | 1}}
 	shared := &r.environment
 	r.routes.folds = map[*decide.Fold]*foldFrequency{}
 	r.network = network{environment: shared, linksByMember: map[uint64][]*link{}}
-	r.forwarder = forwarder{environment: shared, network: &r.network, handover: &r.handover, reporter: &r.reporter, comparer: &r.comparer, routes: &r.routes}
+	r.forwarder = forwarder{environment: shared, network: &r.network, handover: &r.handover, reporter: &r.reporter, routes: &r.routes}
 	r.responder = responder{environment: shared, network: &r.network, handover: &r.handover}
 	r.reporter = reporter{environment: shared, network: &r.network, snapshotTimes: map[uint64]time.Duration{}}
 	r.handover = handover{
@@ -259,7 +254,6 @@ func (r *Router) applyTable(frame *tagstorev1.GatewayFrame) {
 }
 
 func (r *Router) handleBatch(sender *link, batch *receivedBatch) {
-	r.comparer.checkTrials(sender.memberID, batch)
 	for _, call := range batch.calls {
 		r.recordIntake(&call.command)
 		r.responder.handleCall(sender, call)
@@ -314,7 +308,7 @@ func (r *Router) Flush(now time.Duration) *Output {
 	r.SetTime(now)
 	r.reporter.queueReports()
 	r.handover.releaseLostSlots()
-	r.network.sendFrames(r.comparer.encodeTrials)
+	r.network.sendFrames()
 	clear(r.returned.Answered)
 	clear(r.returned.Frames)
 	r.returned, r.output = r.output, Output{Frames: r.returned.Frames[:0], Answered: r.returned.Answered[:0]}

@@ -200,7 +200,7 @@ func TestOwnerGetsTheKeyAndTheTokenOfTheOrigin(t *testing.T) {
 	owner.receiveBatch(origin.takeSent())
 	run := owner.executor.submitted[0]
 	sent.Call, sent.IsForwarded, sent.FenceToken = run.Call, true, origin.executor.token
-	sent.ArrivedAt, sent.RoutedAt, sent.Witness = owner.now, owner.now, &decide.Witness{States: []byte{}}
+	sent.ArrivedAt, sent.RoutedAt = owner.now, owner.now
 	require.Equal(t, sent, *run)
 
 	// The owner's current token may pass a later fence.

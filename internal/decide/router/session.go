@@ -52,18 +52,16 @@ func (s *session) getFrameTime() time.Duration {
 	return max(s.pacer.GetNextFrameTime(), s.heartbeatAt)
 }
 
-// takeFrames moves the report and the payloads into frames of addFrame. encodeTrials returns the suffix of a link's payloads.
-func (s *session) takeFrames(addFrame func() *tagstorev1.MemberFrame, encodeTrials func(*trialQueue) []byte) {
+// takeFrames moves the report and the payloads into frames of addFrame.
+func (s *session) takeFrames(addFrame func() *tagstorev1.MemberFrame) {
 	frame, size := addFrame(), 0
 	frame.Report, s.report = s.report, nil
 	frame.Batches = make([]*tagstorev1.RelayedBatch, 0, len(s.busyLinks))
 	for _, l := range s.busyLinks {
-		trials := encodeTrials(&l.trials)
 		for _, batch := range l.payloads {
 			if size >= tagstorev1.RoutingFrameBytes {
 				frame, size = addFrame(), 0
 			}
-			batch.Payload = append(batch.Payload, trials...)
 			frame.Batches, size = append(frame.Batches, batch), size+len(batch.Payload)
 		}
 		clear(l.payloads)

@@ -33,7 +33,7 @@ type Registration struct {
 	ResidentPrefix string `json:"residentPrefix,omitzero"`
 	// TrustsPeers lets workers with equal registrations run each other's commands and use each other's states.
 	TrustsPeers bool `json:"trustsPeers,omitzero"`
-	// AcceptsRepeatedSlots is set if the worker folds events once into a slot that a step names several times.
+	// AcceptsRepeatedSlots is set if the worker folds events once into a slot that a step names several times. Otherwise such a step fails.
 	AcceptsRepeatedSlots bool `json:"acceptsRepeatedSlots,omitzero"`
 }
 

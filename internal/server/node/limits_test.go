@@ -34,17 +34,17 @@ func TestKeyWithAPositionBeyondTheHeadIsRefused(t *testing.T) {
 	}
 }
 
-func TestResendWithARaisedKeyCreatedAfterIsADuplicate(t *testing.T) {
+func TestResendOfANewKeyAfterARestartIsADuplicate(t *testing.T) {
 	config := node.NewStandaloneConfig(t.TempDir())
 	config.Logger = slog.New(slog.DiscardHandler)
 	// A restart empties the conflict window, which would otherwise find the key.
-	for createdAfter, isDuplicate := range []bool{false, true} {
+	for _, isDuplicate := range []bool{false, true} {
 		started, err := node.StartStandalone(t.Context(), config)
 		require.NoError(t, err)
 		config.AdvertiseAddress = string(started.Info().ID)
 		connection, err := grpc.NewClient(started.Info().GRPCAddress, grpc.WithTransportCredentials(insecure.NewCredentials()))
 		require.NoError(t, err)
-		request := &tagstorev1.AppendRequest{Events: []*tagstorev1.Event{{Type: "T"}}, IdempotencyKey: "key", KeyCreatedAfter: uint64(createdAfter), IsNewKey: true}
+		request := &tagstorev1.AppendRequest{Events: []*tagstorev1.Event{{Type: "T"}}, IdempotencyKey: "key", IsNewKey: true}
 		response, err := tagstorev1.NewEventStoreClient(connection).Append(t.Context(), request)
 		require.NoError(t, errors.Join(err, connection.Close(), started.Stop()))
 		result := response.ToDCB()

@@ -3,6 +3,7 @@ package node
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -22,10 +23,12 @@ type summingStep struct {
 }
 
 // summingWorker sums the quantities of the tag "a". A command lists the tags of its items, and sells one ticket.
-// It folds into each slot of a step before it encodes any, so the gateway cannot see a repeated fold in its reply.
 type summingWorker struct {
 	isResident bool
-	residents  []int
+	// foldsRepeatedly folds into a repeated slot each time, before it encodes any, so the gateway cannot see that in its reply.
+	foldsRepeatedly bool
+	hasNoCopies     bool
+	residents       []int
 }
 
 func (w *summingWorker) getSum(slot *summingSlot) int {
@@ -53,7 +56,7 @@ func (w *summingWorker) runStep(step summingStep, slots []summingSlot) map[strin
 	}
 	if items != nil {
 		return map[string]any{"items": items}
-	} else if step.Exports {
+	} else if step.Exports || step.Copies && w.hasNoCopies {
 		return map[string]any{"states": []any{nil}}
 	}
 	reply, addedQuantity := map[string]any{}, 0
@@ -67,8 +70,10 @@ func (w *summingWorker) runStep(step summingStep, slots []summingSlot) map[strin
 		}
 		addedQuantity, reply["result"], reply["events"] = 1, sums, json.RawMessage(`[{"type":"Sold","tags":["a"],"quantity":1}]`)
 	}
-	for _, index := range step.Slots {
-		w.storeSum(&slots[index], w.getSum(&slots[index])+addedQuantity, step.Copies)
+	for i, index := range step.Slots {
+		if w.foldsRepeatedly || !slices.Contains(step.Slots[:i], index) {
+			w.storeSum(&slots[index], w.getSum(&slots[index])+addedQuantity, step.Copies)
+		}
 	}
 	for _, index := range step.Slots {
 		states = append(states, slots[index].State)
@@ -78,7 +83,8 @@ func (w *summingWorker) runStep(step summingStep, slots []summingSlot) map[strin
 }
 
 func (c *secureCluster) serveSums(worker *summingWorker) {
-	response := c.openPost(0, workerSecret, "/v1/workers", `{"decider":"sum","residentPrefix":"@","folds":{"sum":{"types":["Sold"]}}}`)
+	response := c.openPost(0, workerSecret, "/v1/workers",
+		fmt.Sprintf(`{"decider":"sum","residentPrefix":"@","acceptsRepeatedSlots":%t,"folds":{"sum":{"types":["Sold"]}}}`, !worker.foldsRepeatedly))
 	messages := json.NewDecoder(response)
 	var first struct{ WorkerID string }
 	require.NoError(c.t, messages.Decode(&first))
@@ -138,13 +144,25 @@ func TestWorkerFoldsOnceIntoAnItemThatACommandRepeats(t *testing.T) {
 	}
 }
 
-func TestRepetitionsOfAnItemAreBounded(t *testing.T) {
+func TestRepeatedItemFailsWithoutAcceptsRepeatedSlots(t *testing.T) {
 	c := startSecureCluster(t)
-	c.serveSums(&summingWorker{isResident: true})
-	submitItems := func(count int) string {
-		return c.sendPost(0, workerSecret, "/v1/deciders/sum", `{"command":["a"`+strings.Repeat(`,"a"`, count-1)+`]}`)
+	c.serveSums(&summingWorker{isResident: true, foldsRepeatedly: true})
+	for sum := range 3 {
+		require.Contains(t, c.sendPost(0, workerSecret, "/v1/deciders/sum", `{"command":["a"]}`), fmt.Sprintf(`"result":[%d]`, sum))
+		require.Contains(t, c.sendPost(0, workerSecret, "/v1/deciders/sum", `{"command":["a","a"]}`), "acceptsRepeatedSlots")
 	}
-	require.Contains(t, submitItems(1), `"result":[0]`)
-	require.Contains(t, submitItems(100), "register acceptsRepeatedSlots")
-	require.Contains(t, submitItems(2), `"result":[1,1]`)
+}
+
+func TestResidentStateExcludesTheEventsOfAFailedAppend(t *testing.T) {
+	for _, hasNoCopies := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasNoCopies=", hasNoCopies), func(t *testing.T) {
+			c := startSecureCluster(t)
+			c.serveSums(&summingWorker{isResident: true, hasNoCopies: hasNoCopies})
+			for round := range 5 {
+				require.Contains(t, c.sendPost(0, workerSecret, "/v1/deciders/sum", `{"command":["a"]}`), fmt.Sprintf(`"result":[%d]`, 11*round))
+				// The next decision runs on the cached state first, and conflicts.
+				c.sendPost(0, workerSecret, "/v1/append", `{"events":[{"type":"Sold","tags":["a"],"quantity":10}]}`)
+			}
+		})
+	}
 }

@@ -19,21 +19,16 @@ const (
 	maxStepEventCount = 64
 )
 
-// step is a run, or else folds events into a slot, or else exports or copies the slot's resident state.
+var errRepeatedSlot = errors.New(`the command names an item twice; fold its events once into a slot that a step repeats, and register "acceptsRepeatedSlots": true`)
+
+// step is a run, or else folds events into a slot, or else copies the slot's resident state.
 type step struct {
-	run        *decide.Run
-	hasWitness bool
-	// isTrial is set if nothing needs the states after run.
-	isTrial bool
-	// exportedInput receives the exported state, for the witness of the next run.
-	exportedInput *decide.Input
-	slotIndex     int
-	events        []*dcb.Event
-	// repeatedStates has, by the index of an input of run, the state of a separate slot in the task.
-	repeatedStates map[int]string
+	run       *decide.Run
+	slotIndex int
+	events    []*dcb.Event
 }
 
-func (s *step) isCopy() bool { return s.run == nil && s.events == nil && s.exportedInput == nil }
+func (s *step) isCopy() bool { return s.run == nil && s.events == nil }
 
 func (s *step) getSlotCount() int {
 	if s.run == nil {
@@ -49,29 +44,31 @@ func (s *step) getSlotIndex(index int) int {
 	return s.run.Inputs[index].SlotIndex
 }
 
+func (s *step) repeatsSlot() bool {
+	for i := 1; i < s.getSlotCount(); i++ {
+		if slices.ContainsFunc(s.run.Inputs[:i], func(input decide.Input) bool { return input.SlotIndex == s.getSlotIndex(i) }) {
+			return true
+		}
+	}
+	return false
+}
+
 // evaluateBatch does the work of decide.Batch.Evaluate through the worker. It
 // blocks the driver, as a Go decider does, so an unresponsive worker loses its items.
 func (s *session) evaluateBatch(batch *decide.Batch) error {
-	return s.runSteps(batch, s.listSteps(batch), decide.MaxBatchDuration)
-}
-
-// runSteps skips the runs that remain after maxDuration.
-func (s *session) runSteps(batch *decide.Batch, steps []step, maxDuration time.Duration) error {
-	for maxCount, startedAt := maxStepCount, time.Now(); ; {
+	for steps, maxCount, startedAt := listSteps(batch), maxStepCount, time.Now(); ; {
 		if steps = dropImpossibleSteps(batch, steps); len(steps) == 0 {
 			return nil
 		}
-		replies, err := s.runFirstSteps(batch, steps[:min(maxCount, len(steps), maxStepCount)])
+		replies, err := s.runTask(encodeSteps(batch, steps[:min(maxCount, len(steps), maxStepCount)]))
 		if err != nil {
 			return err
 		}
 		count := s.applyReplies(batch, steps, replies)
-		if last := steps[count-1]; last.run != nil && time.Since(startedAt) > maxDuration {
-			// Only runs and their exports follow a run.
+		if last := steps[count-1]; last.run != nil && time.Since(startedAt) > decide.MaxBatchDuration {
+			// Only runs follow a run.
 			for _, remaining := range steps[count:] {
-				if remaining.run != nil {
-					remaining.run.IsSkipped = true
-				}
+				remaining.run.IsSkipped = true
 			}
 			return nil
 		}
@@ -80,19 +77,7 @@ func (s *session) runSteps(batch *decide.Batch, steps []step, maxDuration time.D
 	}
 }
 
-// runFirstSteps returns the replies to the first steps, at least one.
-func (s *session) runFirstSteps(batch *decide.Batch, steps []step) ([]jsonapi.StepReply, error) {
-	if !s.registration.AcceptsRepeatedSlots {
-		index := findRepeatedSlot(batch, steps)
-		if index == 0 {
-			return s.runStepWithRepeatedSlots(batch, steps[0])
-		}
-		steps = steps[:index]
-	}
-	return s.runTask(encodeSteps(batch, steps))
-}
-
-func (s *session) listSteps(batch *decide.Batch) []step {
+func listSteps(batch *decide.Batch) []step {
 	steps := make([]step, 0, len(batch.Runs))
 	for i := range batch.Slots {
 		if batch.Slots[i].PreservesState {
@@ -102,23 +87,8 @@ func (s *session) listSteps(batch *decide.Batch) []step {
 			steps = append(steps, step{slotIndex: i, events: events})
 		}
 	}
-	if len(batch.Runs) > 0 {
-		s.witnesses.StartBatch(time.Now())
-	}
 	for i := range batch.Runs {
-		run := &batch.Runs[i]
-		hasWitness := s.witnesses.StartWitness(run) && !slices.ContainsFunc(run.Inputs, func(input decide.Input) bool {
-			resident, ok := batch.Slots[input.SlotIndex].State.(*residentState)
-			return ok && resident.isUnexportable
-		})
-		for j, input := range run.Inputs {
-			slot := &batch.Slots[input.SlotIndex]
-			// The slot's events may make its state resident.
-			if hasWitness && (isResident(slot.State) || len(slot.Events) > 0 && s.registration.ResidentPrefix != "") {
-				steps = append(steps, step{slotIndex: input.SlotIndex, exportedInput: &run.Inputs[j]})
-			}
-		}
-		steps = append(steps, step{run: run, hasWitness: hasWitness})
+		steps = append(steps, step{run: &batch.Runs[i]})
 	}
 	return steps
 }
@@ -146,20 +116,11 @@ func encodeSteps(batch *decide.Batch, steps []step) (fields []byte, stepCount in
 		step := &steps[stepCount]
 		fields = append(jsonapi.AppendSeparator(fields), `{"slots":[`...)
 		for i := range step.getSlotCount() {
-			if state, isRepeated := step.repeatedStates[i]; isRepeated {
-				fields = appendSlotNumber(fields, slots.addSlot(step.getSlotIndex(i), state))
-			} else {
-				fields = slots.appendIndex(fields, step.getSlotIndex(i))
-			}
+			fields = slots.appendIndex(fields, step.getSlotIndex(i))
 		}
 		switch {
 		case step.run != nil:
 			fields = step.run.Command.(*command).AppendFields(append(fields, "],"...))
-			if step.isTrial {
-				fields = append(fields, `,"isTrial":true`...)
-			}
-		case step.exportedInput != nil:
-			fields = append(fields, `],"exports":true`...)
 		case step.isCopy():
 			fields = append(fields, `],"copies":true`...)
 		default:
@@ -186,21 +147,12 @@ type slotEncoder struct {
 // appendIndex appends to fields the index in the task of a slot of the batch.
 func (e *slotEncoder) appendIndex(fields []byte, slotIndex int) []byte {
 	if e.numbers[slotIndex] == 0 {
-		e.numbers[slotIndex] = e.addSlot(slotIndex, formatState(e.batch.Slots[slotIndex].State))
+		slot := &e.batch.Slots[slotIndex]
+		e.encoded = jsonapi.AppendSlot(jsonapi.AppendSeparator(e.encoded), getFoldName(slot.Item.Fold), slot.Item.Tags, formatState(slot.State))
+		e.count++
+		e.numbers[slotIndex] = e.count
 	}
-	return appendSlotNumber(fields, e.numbers[slotIndex])
-}
-
-// addSlot returns the index in the task plus 1.
-func (e *slotEncoder) addSlot(slotIndex int, state string) (number int) {
-	item := e.batch.Slots[slotIndex].Item
-	e.encoded = jsonapi.AppendSlot(jsonapi.AppendSeparator(e.encoded), getFoldName(item.Fold), item.Tags, state)
-	e.count++
-	return e.count
-}
-
-func appendSlotNumber(fields []byte, number int) []byte {
-	return strconv.AppendInt(jsonapi.AppendSeparator(fields), int64(number-1), 10)
+	return strconv.AppendInt(jsonapi.AppendSeparator(fields), int64(e.numbers[slotIndex]-1), 10)
 }
 
 // applyReplies returns the number of steps that are done. It stops after an invalid reply or
@@ -208,16 +160,8 @@ func appendSlotNumber(fields []byte, number int) []byte {
 func (s *session) applyReplies(batch *decide.Batch, steps []step, replies []jsonapi.StepReply) int {
 	for i := range replies {
 		step, reply := &steps[i], &replies[i]
-		if step.exportedInput != nil {
-			if text, exists := s.parseExport(reply); exists {
-				step.exportedInput.State = text
-			} else if resident, ok := batch.Slots[step.slotIndex].State.(*residentState); ok {
-				resident.isUnexportable = true
-			}
-			continue
-		}
-		if step.hasWitness {
-			s.recordWitnessStates(batch, step.run)
+		if !s.registration.AcceptsRepeatedSlots && step.repeatsSlot() {
+			reply.Err = errRepeatedSlot
 		}
 		if err := checkReply(batch, step, reply); err != nil {
 			discardSteps(batch, steps[i:], replies[i:])
@@ -232,19 +176,6 @@ func (s *session) applyReplies(batch *decide.Batch, steps []step, replies []json
 	return len(replies)
 }
 
-func (s *session) recordWitnessStates(batch *decide.Batch, run *decide.Run) {
-	for i, input := range run.Inputs {
-		if input.State == nil {
-			run.Inputs[i].State = batch.Slots[input.SlotIndex].State
-		}
-		// The worker has already changed it.
-		if isResident(run.Inputs[i].State) {
-			return
-		}
-	}
-	s.witnesses.RecordStates(run)
-}
-
 // discardSteps gives up the resident states that the worker may have changed in the steps that have replies.
 func discardSteps(batch *decide.Batch, steps []step, replies []jsonapi.StepReply) {
 	// The steps after a discarded copy have changed only that copy, unless it has failed.
@@ -255,7 +186,7 @@ func discardSteps(batch *decide.Batch, steps []step, replies []jsonapi.StepReply
 			index := step.getSlotIndex(i)
 			slot := &batch.Slots[index]
 			if step.isCopy() {
-				isIntact[index] = checkReply(batch, step, reply) == nil && isStepDone(reply)
+				isIntact[index] = checkReply(batch, step, reply) == nil && isStepDone(reply) && reply.States[0] != nil
 				slot.PreservesState = isIntact[index]
 			}
 			if !isIntact[index] && isResident(slot.State) {
@@ -269,7 +200,7 @@ func isStepDone(reply *jsonapi.StepReply) bool {
 	return reply.Error == nil && !slices.Contains(reply.Lost, true)
 }
 
-// checkReply verifies that reply has a new state for exactly the slots that its step changes. It drops those of a trial.
+// checkReply verifies that reply has a new state for exactly the slots that its step changes.
 func checkReply(batch *decide.Batch, step *step, reply *jsonapi.StepReply) error {
 	for i, isLost := range reply.Lost {
 		if i >= step.getSlotCount() {
@@ -284,10 +215,6 @@ func checkReply(batch *decide.Batch, step *step, reply *jsonapi.StepReply) error
 	if len(reply.Items) > 0 || step.run == nil && len(reply.Append.Events)+len(reply.Append.Limits) > 0 {
 		return errors.New("the reply has items, events or limits, which its step does not take")
 	}
-	if step.isTrial {
-		reply.States = make([]*string, step.getSlotCount())
-		return nil
-	}
 	if len(reply.States) != step.getSlotCount() {
 		return fmt.Errorf("the reply has %d states; expected %d", len(reply.States), step.getSlotCount())
 	}
@@ -295,6 +222,7 @@ func checkReply(batch *decide.Batch, step *step, reply *jsonapi.StepReply) error
 		slot := &batch.Slots[step.getSlotIndex(i)]
 		isChanged := step.run == nil || slices.ContainsFunc(reply.Append.Events, func(event dcb.Event) bool { return slot.Item.Matches(&event) })
 		switch {
+		case step.isCopy() && state == nil:
 		case isChanged != (state != nil):
 			return fmt.Errorf("states[%d] must be a string if an event matches its item, and else null", i)
 		case isChanged && (len(*state) == 0 || len(*state) > maxStateBytes):
@@ -312,6 +240,9 @@ func (s *session) applyReply(batch *decide.Batch, step *step, reply *jsonapi.Ste
 		slot := &batch.Slots[step.getSlotIndex(i)]
 		if isDone && reply.States[i] != nil {
 			slot.State = s.parseState(slot.State, *reply.States[i])
+		} else if isDone && step.isCopy() {
+			// The worker has no exact copy, so the later steps modify the original.
+			slot.PreservesState = false
 		} else if step.isCopy() {
 			// The worker's slot may still name the original, into which it has then folded the later steps.
 			slot.State, slot.PreservesState = decide.NoState, false
@@ -337,8 +268,5 @@ func (s *session) applyReply(batch *decide.Batch, step *step, reply *jsonapi.Ste
 	default:
 		// As a result, the error is also the answer at another gateway.
 		run.Result = result(string(errorMarker) + *reply.Error)
-	}
-	if step.hasWitness {
-		step.run.Witness.OutcomeHash = hashOutcome(step.run)
 	}
 }

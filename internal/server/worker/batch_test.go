@@ -19,7 +19,7 @@ func applyLines(lines string) (slot *decide.Slot, run *decide.Run) {
 		Slots: []decide.Slot{{Item: item, State: &residentState{name: "@1"}, PreservesState: true, Events: []*dcb.Event{{Type: "Sold"}}}},
 		Runs:  []decide.Run{{Inputs: []decide.Input{{}}}},
 	}
-	steps := new(session).listSteps(batch)
+	steps := listSteps(batch)
 	dropImpossibleSteps(batch, steps[s.applyReplies(batch, steps, decodeReplies(bytes.Fields([]byte(lines)))):])
 	return &batch.Slots[0], &batch.Runs[0]
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/decide"
 	"github.com/wildgate/tagstore/internal/decide/driver"
-	"github.com/wildgate/tagstore/internal/decide/router"
 	"github.com/wildgate/tagstore/internal/server/api"
 	"github.com/wildgate/tagstore/internal/server/jsonapi"
 )
@@ -203,10 +202,6 @@ func convertAnswer(answered *decide.Command) (*jsonapi.Outcome, error) {
 	// Every commit of a worker stores a result, even an empty one. Without a query, no events were compared either.
 	isForeignCommit := answer.Verdict == decide.Repeated && answer.EncodedResult == nil && answered.QueryError != nil
 	switch {
-	case errors.Is(answer.Err, router.ErrDifferentRules):
-		// The delay makes a client report the error. An immediate resend would return the commit, and hide it.
-		message := dcb.ConvertError(answer.Err).Message + ", but " + router.ErrDifferentRules.Error()
-		return nil, &dcb.Error{Code: dcb.CodeOutcomeUnknown, Message: message, RetryAfter: suspectRetryDelay}
 	case answer.Verdict == decide.KeyReused || isForeignCommit:
 		failure := dcb.NewKeyReusedError(answered.Key, outcome.Commit.FirstPosition, outcome.Commit.LastPosition)
 		failure.Receipt = &dcb.Receipt{Result: answer.EncodedResult}

@@ -25,13 +25,20 @@ func TestFailedCopyGivesUpTheOriginal(t *testing.T) {
 func TestFailedCopyAfterAnotherFailureGivesUpTheOriginal(t *testing.T) {
 	s, events := &session{registration: &jsonapi.Registration{ResidentPrefix: "@"}}, []*dcb.Event{{Type: "Sold"}}
 	item := decide.NewItem(&decide.Fold{Function: "fold"}, nil)
-	for _, line := range append(failedCopyLines, `{"states":["@2"]}`) {
+	for _, line := range append(failedCopyLines, `{"states":[null]}`, `{"states":["@2"]}`) {
 		batch := &decide.Batch{Slots: []decide.Slot{
 			{Item: item, State: "0", Events: events}, {Item: item, State: &residentState{name: "@1"}, PreservesState: true, Events: events},
 		}}
-		s.applyReplies(batch, s.listSteps(batch), decodeReplies(bytes.Fields([]byte(`{"error":"failed"} `+line+` {"states":["@1"]}`))))
+		s.applyReplies(batch, listSteps(batch), decodeReplies(bytes.Fields([]byte(`{"error":"failed"} `+line+` {"states":["@1"]}`))))
 		isIntact := line == `{"states":["@2"]}`
 		require.Equal(t, isIntact, batch.Slots[1].PreservesState, line)
 		require.Equal(t, isIntact, batch.Slots[1].State != decide.NoState, line)
 	}
+}
+
+func TestSlotWithoutACopyContinuesOnItsOriginal(t *testing.T) {
+	slot, run := applyLines(`{"states":[null]} {"states":["@1"]} {"states":["@1"],"events":[{"type":"Sold"}]}`)
+	require.False(t, slot.PreservesState)
+	require.Equal(t, "@1", formatState(slot.State))
+	require.Len(t, run.Events, 1)
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/wildgate/tagstore/internal/decide"
 	"github.com/wildgate/tagstore/internal/decide/driver"
 	"github.com/wildgate/tagstore/internal/decide/router"
-	"github.com/wildgate/tagstore/internal/decide/witness"
 	"github.com/wildgate/tagstore/internal/server/api"
 	"github.com/wildgate/tagstore/internal/server/jsonapi"
 )
@@ -45,7 +44,6 @@ type session struct {
 	cacheItemCount int
 	client         *client.Client
 	driver         *driver.Driver
-	witnesses      witness.Codec
 
 	lifetime  context.Context
 	end       context.CancelCauseFunc
@@ -103,12 +101,11 @@ func (s *session) startDriver(head uint64, workerAddress string) {
 			IsPortable: true, HasExactEquality: true, IsMutable: isResident, Function: name,
 		}
 	}
-	s.witnesses = witness.Codec{States: textCodec{}}
 	s.driver = driver.Start(driver.Config{
 		Client: s.client, Name: identity.Decider, Version: identity.Version, CodeHash: codeHash, Position: head, WorkerAddress: workerAddress,
 		TrustsPeers: identity.TrustsPeers,
 		Executor:    decide.Config{CodeHash: codeHash, StateCodec: s, CacheItemCount: s.cacheItemCount, MaxRunCount: maxRunCount, HasRemoteHost: true},
-		Router:      router.Config{EncodeCommand: encodeCommand, EncodeResult: encodeResult, RunChecks: s.runChecks, TrialInterval: trialInterval},
+		Router:      router.Config{EncodeCommand: encodeCommand, EncodeResult: encodeResult},
 		Decoder:     router.Decoder{DecodeCommand: s.decodeForwardedCommand, DecodeResult: decodeResult},
 		Evaluate:    s.evaluateBatch, DeliverAnswer: s.deliverAnswer, FindException: findException,
 	})

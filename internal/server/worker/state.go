@@ -46,13 +46,6 @@ func (s *session) parseState(previous any, text string) any {
 	return text
 }
 
-func (s *session) parseExport(reply *jsonapi.StepReply) (text string, exists bool) {
-	if len(reply.States) == 1 && reply.States[0] != nil {
-		text = *reply.States[0]
-	}
-	return text, text != "" && !s.isResidentName(text)
-}
-
 func getFoldName(fold *decide.Fold) string { return fold.Function.(string) }
 
 // EncodeState implements decide.StateCodec.
@@ -77,8 +70,8 @@ func (s *session) exportState(fold *decide.Fold, state any) (string, error) {
 		if err != nil {
 			return "", err
 		}
-		if text, exists := s.parseExport(&replies[0]); exists {
-			return text, nil
+		if states := replies[0].States; len(states) == 1 && states[0] != nil && *states[0] != "" && !s.isResidentName(*states[0]) {
+			return *states[0], nil
 		}
 		resident.isUnexportable = true
 	}

@@ -614,8 +614,6 @@ type AppendRequest struct {
 	IdempotencyKey string                 `protobuf:"bytes,4,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// Asks that a conflict error carry the events that the condition matches.
 	ReturnMissedEvents bool `protobuf:"varint,5,opt,name=return_missed_events,json=returnMissedEvents,proto3" json:"return_missed_events,omitempty"`
-	// Ignored. A generated key contains its position.
-	KeyCreatedAfter uint64 `protobuf:"varint,6,opt,name=key_created_after,json=keyCreatedAfter,proto3" json:"key_created_after,omitempty"`
 	// The receipt, which is stored with the events and returned by LookupKey: at
 	// most 64 KiB for the writer's own caller, and a hash of the command.
 	Result      []byte `protobuf:"bytes,7,opt,name=result,proto3" json:"result,omitempty"`
@@ -698,13 +696,6 @@ func (x *AppendRequest) GetReturnMissedEvents() bool {
 		return x.ReturnMissedEvents
 	}
 	return false
-}
-
-func (x *AppendRequest) GetKeyCreatedAfter() uint64 {
-	if x != nil {
-		return x.KeyCreatedAfter
-	}
-	return 0
 }
 
 func (x *AppendRequest) GetResult() []byte {
@@ -2663,14 +2654,13 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\r_min_quantity\"9\n" +
 	"\x05Total\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x1a\n" +
-	"\bquantity\x18\x02 \x01(\x12R\bquantity\"\xf5\x03\n" +
+	"\bquantity\x18\x02 \x01(\x12R\bquantity\"\xcf\x03\n" +
 	"\rAppendRequest\x12*\n" +
 	"\x06events\x18\x01 \x03(\v2\x12.tagstore.v1.EventR\x06events\x12:\n" +
 	"\tcondition\x18\x02 \x01(\v2\x1c.tagstore.v1.AppendConditionR\tcondition\x12*\n" +
 	"\x06limits\x18\x03 \x03(\v2\x12.tagstore.v1.LimitR\x06limits\x12'\n" +
 	"\x0fidempotency_key\x18\x04 \x01(\tR\x0eidempotencyKey\x120\n" +
-	"\x14return_missed_events\x18\x05 \x01(\bR\x12returnMissedEvents\x12*\n" +
-	"\x11key_created_after\x18\x06 \x01(\x04R\x0fkeyCreatedAfter\x12\x16\n" +
+	"\x14return_missed_events\x18\x05 \x01(\bR\x12returnMissedEvents\x12\x16\n" +
 	"\x06result\x18\a \x01(\fR\x06result\x12!\n" +
 	"\fcommand_hash\x18\b \x01(\x06R\vcommandHash\x128\n" +
 	"\vfence_token\x18\t \x01(\v2\x17.tagstore.v1.FenceTokenR\n" +
@@ -2680,7 +2670,7 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	" \x01(\bR\bisNewKey\x12\x17\n" +
 	"\acall_id\x18\x0f \x01(\rR\x06callId\x12\x1d\n" +
 	"\n" +
-	"call_scope\x18\v \x01(\x04R\tcallScope\"E\n" +
+	"call_scope\x18\v \x01(\x04R\tcallScopeJ\x04\b\x06\x10\a\"E\n" +
 	"\n" +
 	"FenceToken\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1b\n" +

@@ -615,11 +615,6 @@ func (m *AppendRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x3a
 	}
-	if m.KeyCreatedAfter != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyCreatedAfter))
-		i--
-		dAtA[i] = 0x30
-	}
 	if m.ReturnMissedEvents {
 		i--
 		if m.ReturnMissedEvents {
@@ -2577,9 +2572,6 @@ func (m *AppendRequest) SizeVT() (n int) {
 	}
 	if m.ReturnMissedEvents {
 		n += 2
-	}
-	if m.KeyCreatedAfter != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeyCreatedAfter))
 	}
 	l = len(m.Result)
 	if l > 0 {
@@ -4866,25 +4858,6 @@ func (m *AppendRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReturnMissedEvents = bool(v != 0)
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeyCreatedAfter", wireType)
-			}
-			m.KeyCreatedAfter = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.KeyCreatedAfter |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 7:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Result", wireType)

@@ -38,7 +38,7 @@ const (
 	ReplyKind_REPLY_KIND_TOKEN_OUTDATED ReplyKind = 6
 	// A newer table names another owner, and the command has no append in flight.
 	ReplyKind_REPLY_KIND_MOVED ReplyKind = 7
-	// The owner has other rules, so the sender runs the command.
+	// The owner cannot decode the command or computes other items, so the sender runs the command.
 	ReplyKind_REPLY_KIND_DECLINED ReplyKind = 8
 )
 
@@ -1069,7 +1069,6 @@ type CommandBatch struct {
 	ReleasedVersion uint64 `protobuf:"varint,3,opt,name=released_version,json=releasedVersion,proto3" json:"released_version,omitempty"`
 	// With released_version: the final states of the recipient's new items.
 	Snapshots []*StateSnapshot `protobuf:"bytes,4,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
-	Trials    []*Trial         `protobuf:"bytes,5,rep,name=trials,proto3" json:"trials,omitempty"`
 	// The sender is closing, so the end of this link is no crash.
 	IsLeaving     bool `protobuf:"varint,6,opt,name=is_leaving,json=isLeaving,proto3" json:"is_leaving,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1134,71 +1133,11 @@ func (x *CommandBatch) GetSnapshots() []*StateSnapshot {
 	return nil
 }
 
-func (x *CommandBatch) GetTrials() []*Trial {
-	if x != nil {
-		return x.Trials
-	}
-	return nil
-}
-
 func (x *CommandBatch) GetIsLeaving() bool {
 	if x != nil {
 		return x.IsLeaving
 	}
 	return false
-}
-
-// The outcome of a command on the initial states. An owner with another declines all commands of the sender.
-type Trial struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	CommandId     uint64                 `protobuf:"varint,1,opt,name=command_id,json=commandId,proto3" json:"command_id,omitempty"`
-	OutcomeHash   uint64                 `protobuf:"fixed64,2,opt,name=outcome_hash,json=outcomeHash,proto3" json:"outcome_hash,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Trial) Reset() {
-	*x = Trial{}
-	mi := &file_tagstore_v1_routing_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Trial) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Trial) ProtoMessage() {}
-
-func (x *Trial) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_routing_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Trial.ProtoReflect.Descriptor instead.
-func (*Trial) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_routing_proto_rawDescGZIP(), []int{13}
-}
-
-func (x *Trial) GetCommandId() uint64 {
-	if x != nil {
-		return x.CommandId
-	}
-	return 0
-}
-
-func (x *Trial) GetOutcomeHash() uint64 {
-	if x != nil {
-		return x.OutcomeHash
-	}
-	return 0
 }
 
 type RoutedCommand struct {
@@ -1233,7 +1172,7 @@ type RoutedCommand struct {
 
 func (x *RoutedCommand) Reset() {
 	*x = RoutedCommand{}
-	mi := &file_tagstore_v1_routing_proto_msgTypes[14]
+	mi := &file_tagstore_v1_routing_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1184,7 @@ func (x *RoutedCommand) String() string {
 func (*RoutedCommand) ProtoMessage() {}
 
 func (x *RoutedCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_routing_proto_msgTypes[14]
+	mi := &file_tagstore_v1_routing_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1197,7 @@ func (x *RoutedCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutedCommand.ProtoReflect.Descriptor instead.
 func (*RoutedCommand) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_routing_proto_rawDescGZIP(), []int{14}
+	return file_tagstore_v1_routing_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RoutedCommand) GetId() uint64 {
@@ -1393,18 +1332,14 @@ type RoutedReply struct {
 	// The time from the arrival of the command to this reply.
 	OwnerMicroseconds uint32 `protobuf:"varint,14,opt,name=owner_microseconds,json=ownerMicroseconds,proto3" json:"owner_microseconds,omitempty"`
 	// With REPLY_KIND_MOVED: the version of that table. The member runs every command with at least this table_version.
-	TableVersion uint64 `protobuf:"varint,16,opt,name=table_version,json=tableVersion,proto3" json:"table_version,omitempty"`
-	// With REPLY_KIND_COMMITTED or REPLY_KIND_REFUSED, unless the states are too large: the states
-	// of the decision, and a hash of its events, limits and result. The sender decides again, and compares.
-	WitnessStates []byte `protobuf:"bytes,17,opt,name=witness_states,json=witnessStates,proto3" json:"witness_states,omitempty"`
-	OutcomeHash   uint64 `protobuf:"fixed64,18,opt,name=outcome_hash,json=outcomeHash,proto3" json:"outcome_hash,omitempty"`
+	TableVersion  uint64 `protobuf:"varint,16,opt,name=table_version,json=tableVersion,proto3" json:"table_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RoutedReply) Reset() {
 	*x = RoutedReply{}
-	mi := &file_tagstore_v1_routing_proto_msgTypes[15]
+	mi := &file_tagstore_v1_routing_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1351,7 @@ func (x *RoutedReply) String() string {
 func (*RoutedReply) ProtoMessage() {}
 
 func (x *RoutedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_routing_proto_msgTypes[15]
+	mi := &file_tagstore_v1_routing_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1364,7 @@ func (x *RoutedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutedReply.ProtoReflect.Descriptor instead.
 func (*RoutedReply) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_routing_proto_rawDescGZIP(), []int{15}
+	return file_tagstore_v1_routing_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RoutedReply) GetId() uint64 {
@@ -1558,20 +1493,6 @@ func (x *RoutedReply) GetTableVersion() uint64 {
 	return 0
 }
 
-func (x *RoutedReply) GetWitnessStates() []byte {
-	if x != nil {
-		return x.WitnessStates
-	}
-	return nil
-}
-
-func (x *RoutedReply) GetOutcomeHash() uint64 {
-	if x != nil {
-		return x.OutcomeHash
-	}
-	return 0
-}
-
 var File_tagstore_v1_routing_proto protoreflect.FileDescriptor
 
 const file_tagstore_v1_routing_proto_rawDesc = "" +
@@ -1665,19 +1586,14 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\fRelayedBatch\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x18\n" +
-	"\apayload\x18\x02 \x01(\fR\apayload\"\xaa\x02\n" +
+	"\apayload\x18\x02 \x01(\fR\apayload\"\x84\x02\n" +
 	"\fCommandBatch\x126\n" +
 	"\bcommands\x18\x01 \x03(\v2\x1a.tagstore.v1.RoutedCommandR\bcommands\x122\n" +
 	"\areplies\x18\x02 \x03(\v2\x18.tagstore.v1.RoutedReplyR\areplies\x12)\n" +
 	"\x10released_version\x18\x03 \x01(\x04R\x0freleasedVersion\x128\n" +
-	"\tsnapshots\x18\x04 \x03(\v2\x1a.tagstore.v1.StateSnapshotR\tsnapshots\x12*\n" +
-	"\x06trials\x18\x05 \x03(\v2\x12.tagstore.v1.TrialR\x06trials\x12\x1d\n" +
+	"\tsnapshots\x18\x04 \x03(\v2\x1a.tagstore.v1.StateSnapshotR\tsnapshots\x12\x1d\n" +
 	"\n" +
-	"is_leaving\x18\x06 \x01(\bR\tisLeaving\"I\n" +
-	"\x05Trial\x12\x1d\n" +
-	"\n" +
-	"command_id\x18\x01 \x01(\x04R\tcommandId\x12!\n" +
-	"\foutcome_hash\x18\x02 \x01(\x06R\voutcomeHash\"\x9d\x04\n" +
+	"is_leaving\x18\x06 \x01(\bR\tisLeavingJ\x04\b\x05\x10\x06\"\x9d\x04\n" +
 	"\rRoutedCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x12'\n" +
@@ -1697,7 +1613,7 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\n" +
 	"folds_hash\x18\f \x01(\x06R\tfoldsHash\x121\n" +
 	"\x14timeout_milliseconds\x18\r \x01(\rR\x13timeoutMilliseconds\x12\"\n" +
-	"\rreply_link_id\x18\x0e \x01(\aR\vreplyLinkId\"\xa3\x06\n" +
+	"\rreply_link_id\x18\x0e \x01(\aR\vreplyLinkId\"\xe5\x05\n" +
 	"\vRoutedReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x16.tagstore.v1.ReplyKindR\x04kind\x12\x1b\n" +
@@ -1720,10 +1636,8 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\x11has_equal_call_id\x18\x14 \x01(\bR\x0ehasEqualCallId\x12'\n" +
 	"\x0funwritten_items\x18\r \x01(\x04R\x0eunwrittenItems\x12-\n" +
 	"\x12owner_microseconds\x18\x0e \x01(\rR\x11ownerMicroseconds\x12#\n" +
-	"\rtable_version\x18\x10 \x01(\x04R\ftableVersion\x12%\n" +
-	"\x0ewitness_states\x18\x11 \x01(\fR\rwitnessStates\x12!\n" +
-	"\foutcome_hash\x18\x12 \x01(\x06R\voutcomeHashB\t\n" +
-	"\a_result*\xf2\x01\n" +
+	"\rtable_version\x18\x10 \x01(\x04R\ftableVersionB\t\n" +
+	"\a_resultJ\x04\b\x11\x10\x12J\x04\b\x12\x10\x13*\xf2\x01\n" +
 	"\tReplyKind\x12\x1a\n" +
 	"\x16REPLY_KIND_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14REPLY_KIND_COMMITTED\x10\x01\x12\x16\n" +
@@ -1750,7 +1664,7 @@ func file_tagstore_v1_routing_proto_rawDescGZIP() []byte {
 }
 
 var file_tagstore_v1_routing_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tagstore_v1_routing_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_tagstore_v1_routing_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_tagstore_v1_routing_proto_goTypes = []any{
 	(ReplyKind)(0),         // 0: tagstore.v1.ReplyKind
 	(*MemberFrame)(nil),    // 1: tagstore.v1.MemberFrame
@@ -1766,9 +1680,8 @@ var file_tagstore_v1_routing_proto_goTypes = []any{
 	(*RoutingTable)(nil),   // 11: tagstore.v1.RoutingTable
 	(*RelayedBatch)(nil),   // 12: tagstore.v1.RelayedBatch
 	(*CommandBatch)(nil),   // 13: tagstore.v1.CommandBatch
-	(*Trial)(nil),          // 14: tagstore.v1.Trial
-	(*RoutedCommand)(nil),  // 15: tagstore.v1.RoutedCommand
-	(*RoutedReply)(nil),    // 16: tagstore.v1.RoutedReply
+	(*RoutedCommand)(nil),  // 14: tagstore.v1.RoutedCommand
+	(*RoutedReply)(nil),    // 15: tagstore.v1.RoutedReply
 }
 var file_tagstore_v1_routing_proto_depIdxs = []int32{
 	2,  // 0: tagstore.v1.MemberFrame.request:type_name -> tagstore.v1.SessionRequest
@@ -1785,18 +1698,17 @@ var file_tagstore_v1_routing_proto_depIdxs = []int32{
 	11, // 11: tagstore.v1.GatewayFrame.table:type_name -> tagstore.v1.RoutingTable
 	6,  // 12: tagstore.v1.GatewayFrame.snapshots:type_name -> tagstore.v1.StateSnapshot
 	10, // 13: tagstore.v1.RoutingTable.relays:type_name -> tagstore.v1.GatewayAddress
-	15, // 14: tagstore.v1.CommandBatch.commands:type_name -> tagstore.v1.RoutedCommand
-	16, // 15: tagstore.v1.CommandBatch.replies:type_name -> tagstore.v1.RoutedReply
+	14, // 14: tagstore.v1.CommandBatch.commands:type_name -> tagstore.v1.RoutedCommand
+	15, // 15: tagstore.v1.CommandBatch.replies:type_name -> tagstore.v1.RoutedReply
 	6,  // 16: tagstore.v1.CommandBatch.snapshots:type_name -> tagstore.v1.StateSnapshot
-	14, // 17: tagstore.v1.CommandBatch.trials:type_name -> tagstore.v1.Trial
-	0,  // 18: tagstore.v1.RoutedReply.kind:type_name -> tagstore.v1.ReplyKind
-	1,  // 19: tagstore.v1.Routing.Attach:input_type -> tagstore.v1.MemberFrame
-	7,  // 20: tagstore.v1.Routing.Attach:output_type -> tagstore.v1.GatewayFrame
-	20, // [20:21] is the sub-list for method output_type
-	19, // [19:20] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	0,  // 17: tagstore.v1.RoutedReply.kind:type_name -> tagstore.v1.ReplyKind
+	1,  // 18: tagstore.v1.Routing.Attach:input_type -> tagstore.v1.MemberFrame
+	7,  // 19: tagstore.v1.Routing.Attach:output_type -> tagstore.v1.GatewayFrame
+	19, // [19:20] is the sub-list for method output_type
+	18, // [18:19] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_tagstore_v1_routing_proto_init() }
@@ -1805,14 +1717,14 @@ func file_tagstore_v1_routing_proto_init() {
 		return
 	}
 	file_tagstore_v1_routing_proto_msgTypes[3].OneofWrappers = []any{}
-	file_tagstore_v1_routing_proto_msgTypes[15].OneofWrappers = []any{}
+	file_tagstore_v1_routing_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tagstore_v1_routing_proto_rawDesc), len(file_tagstore_v1_routing_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
