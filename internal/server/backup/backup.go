@@ -18,7 +18,7 @@ import (
 // WriteBackup extends the backup in path, which it creates if necessary, to the current head.
 // It succeeds only if the segments of earlier runs are intact too.
 func (s *Store) WriteBackup(ctx context.Context, path string) (Summary, error) {
-	if err := os.MkdirAll(path, 0o750); err != nil {
+	if err := durablefs.CreateRootDirectory(vfs.Default, path); err != nil {
 		return Summary{}, err
 	}
 	lock, err := vfs.Default.Lock(filepath.Join(path, "LOCK"))
@@ -62,7 +62,7 @@ func (s *Store) beginBackup(ctx context.Context, path string) (*directory, error
 	if err := s.compareHistory(ctx, d, d.getEnd(), isSource, "use an empty directory"); err != nil {
 		return nil, err
 	}
-	return d, errors.Join(d.writeManifest(), durablefs.SyncParentDirectory(vfs.Default, filepath.Clean(path)))
+	return d, d.writeManifest()
 }
 
 func (s *Store) copySegments(ctx context.Context, d *directory) error {

@@ -70,7 +70,7 @@ func (w *segmentWriter) writeAppends(appends []*storedAppend) error {
 
 // finishFile makes the file durable and closes it.
 func (w *segmentWriter) finishFile() error {
-	err := errors.Join(w.compressor.Close(), w.file.Sync(), w.file.Close(), durablefs.SyncParentDirectory(vfs.Default, w.file.Name()))
+	err := errors.Join(w.compressor.Close(), durablefs.FinishFile(w.file))
 	w.SHA256 = hex.EncodeToString(w.checksum.Sum(nil))
 	return err
 }

@@ -18,6 +18,10 @@ import (
 	"regexp"
 	"strings"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
 )
 
 // A certificate called name is stored as name.crt and name.key.
@@ -50,7 +54,11 @@ type Authority struct {
 
 // OpenAuthority loads the authority in directory, or creates one if there is none.
 func OpenAuthority(directory string) (*Authority, error) {
+	// The directory has keys, so its mode is stricter than that of a data directory.
 	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	if err := durablefs.CreateRootDirectory(vfs.Default, directory); err != nil {
 		return nil, err
 	}
 	path := filepath.Join(directory, AuthorityName)
@@ -166,17 +174,11 @@ func encodeCertificates(certificates ...*x509.Certificate) (encoded []byte) {
 	return encoded
 }
 
-// CreateFile writes a new file, and removes it if the write fails. It never overwrites one, which may hold a secret in use.
+// CreateFile durably writes a new file. It never overwrites one, which may hold a secret in use.
 func CreateFile(path string, content []byte, mode fs.FileMode) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	err := durablefs.CreateFile(path, content, mode)
 	if errors.Is(err, fs.ErrExist) && !hasContent(path) {
 		return fmt.Errorf("%s is empty; remove it and repeat the command", path)
-	} else if err != nil {
-		return err
 	}
-	_, err = file.Write(content)
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return errors.Join(err, os.Remove(path))
-	}
-	return nil
+	return err
 }

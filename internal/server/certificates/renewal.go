@@ -12,7 +12,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/google/renameio/v2/maybe"
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
 )
 
 // RenewCertificates extends the authority, and signs every node certificate in
@@ -36,7 +36,7 @@ func (a *Authority) RenewCertificates() (paths []string, err error) {
 	for _, node := range nodes {
 		encoded, err := a.signAgain(node.certificate, nodeLifetime)
 		if err == nil {
-			err = maybe.WriteFile(node.path, encoded, certificateMode)
+			err = durablefs.ReplaceFile(node.path, encoded, certificateMode)
 		}
 		if err != nil {
 			return paths, fmt.Errorf("renew %s: %w", node.path, err)
@@ -64,7 +64,7 @@ func (a *Authority) RotateAuthority() (paths []string, err error) {
 	if err := a.writeBundle(slices.Concat(certificate, encodeCertificates(a.bundle...))); err != nil {
 		return nil, err
 	}
-	return []string{a.getPath(certificateSuffix), a.getPath(keySuffix)}, maybe.WriteFile(a.getPath(keySuffix), key, keyMode)
+	return []string{a.getPath(certificateSuffix), a.getPath(keySuffix)}, durablefs.ReplaceFile(a.getPath(keySuffix), key, keyMode)
 }
 
 // RetireAuthorities removes all authorities but the signing one. It fails while a node certificate depends on another.
@@ -86,7 +86,7 @@ func (a *Authority) listFormerAuthorities() []*x509.Certificate {
 }
 
 func (a *Authority) writeBundle(content []byte) error {
-	return maybe.WriteFile(a.getPath(certificateSuffix), content, certificateMode)
+	return durablefs.ReplaceFile(a.getPath(certificateSuffix), content, certificateMode)
 }
 
 type nodeCertificate struct {

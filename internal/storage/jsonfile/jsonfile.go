@@ -7,9 +7,8 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 
-	"github.com/google/renameio/v2"
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
 )
 
 // Read decodes the file at path into value. A missing file is not an error.
@@ -33,12 +32,5 @@ func Write(path string, value any) error {
 	if err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(path, append(content, '\n'), 0o600, renameio.WithTempDir(filepath.Dir(path))); err != nil {
-		return err
-	}
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return durablefs.ReplaceFile(path, append(content, '\n'), 0o600)
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wildgate/tagstore/internal/runtime/prefault"
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
 	"github.com/wildgate/tagstore/internal/storage/jsonfile"
 )
 
@@ -111,7 +112,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 func (c *Cluster) startNodes() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if err := os.MkdirAll(c.config.Directory, 0o750); err != nil {
+	if err := durablefs.CreateRootDirectory(vfs.Default, c.config.Directory); err != nil {
 		return err
 	}
 	lock, err := vfs.Default.Lock(c.getPath("LOCK"))
