@@ -51,8 +51,6 @@ type KeyUse struct {
 type RestoreState struct {
 	protocol.Restore
 	Head uint64
-	// SharedPosition also accounts for recoveries. It may be protocol.NoFork.
-	SharedPosition uint64
 }
 
 // NewRestoreInProgressError refuses a call that needs the whole history.

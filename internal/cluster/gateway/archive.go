@@ -81,7 +81,7 @@ func (r *restoreChangeOperation) handleHead(g *Gateway, head uint64) {
 		return
 	}
 	r.closeOperation(g)
-	r.call.Done(backend.RestoreState{Restore: g.heads.restore, Head: head, SharedPosition: g.heads.restore.GetSharedPosition(&g.topology.clusterMap.History)}, nil)
+	r.call.Done(backend.RestoreState{Restore: g.heads.restore, Head: head}, nil)
 }
 
 // handleScanResult is never called, because the operation starts no scan.

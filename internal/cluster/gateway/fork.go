@@ -18,7 +18,7 @@ func (g *Gateway) getSharedPosition() uint64 {
 	if clusterMap.Restore.Version > restore.Version {
 		restore = &clusterMap.Restore
 	}
-	return restore.GetSharedPosition(&clusterMap.History)
+	return restore.GetSharedPosition()
 }
 
 func (g *Gateway) checkBarePosition(position uint64) *dcb.Error {

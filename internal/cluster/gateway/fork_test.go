@@ -14,7 +14,7 @@ import (
 const sharedPosition = initialHead - 10
 
 // endedRestore is later than the map of a harness.
-var endedRestore = protocol.Restore{Version: 5, Position: sharedPosition, Fork: protocol.NewFork(sharedPosition)}
+var endedRestore = protocol.Restore{Version: 5, Position: sharedPosition, Histories: dcb.Histories{{ClusterID: "earlier", ForkPosition: sharedPosition}}}
 
 func (h *harness) answerHeadsAfterRestore() {
 	h.gateway.Flush()

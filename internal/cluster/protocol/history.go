@@ -12,7 +12,7 @@ type History struct {
 	Recoveries Recoveries
 	// Version is that of the first map of this history.
 	Version uint64
-	// SharedPosition is the position through which all histories of the cluster are equal.
+	// SharedPosition is the fork of the first history. Only snapshots of data formats 4 and 5 have it; see Restore.Histories.
 	SharedPosition uint64
 	// LeaseOffset exceeds the lease IDs of all earlier histories, whose records replicas may still hold in doubt.
 	LeaseOffset uint64
@@ -62,5 +62,7 @@ func (h *History) Code(c *Codec) {
 	c.Uvarint(&h.LeaseOffset)
 }
 
+const clusterIDFormat = "%016x"
+
 // FormatHistoryID returns dcb.Status.ClusterID.
-func (m *ClusterMap) FormatHistoryID() string { return fmt.Sprintf("%016x", m.GetHistoryID()) }
+func (m *ClusterMap) FormatHistoryID() string { return fmt.Sprintf(clusterIDFormat, m.GetHistoryID()) }

@@ -7,7 +7,7 @@ import (
 
 // WireVersion identifies the encoding of messages. Peers exchange it in their
 // handshake. Increase it when the encoding of an existing kind changes.
-const WireVersion = 10
+const WireVersion = 11
 
 // maxRelayedKind is the last kind that a RelayedMessage may contain.
 const maxRelayedKind = 10

@@ -1,32 +1,6 @@
 package protocol
 
-import "math"
-
-// NoFork is the shared position of a history in which no position was assigned again.
-const NoFork = math.MaxUint64
-
-// Fork is the first position that an earlier history may have had for another event, or 0 if there is none.
-type Fork uint64
-
-// NewFork returns the fork that follows sharedPosition, which may be NoFork.
-func NewFork(sharedPosition uint64) Fork { return Fork(sharedPosition + 1) }
-
-// GetSharedPosition is the inverse of NewFork.
-func (f Fork) GetSharedPosition() uint64 { return uint64(f) - 1 }
-
-// Code stores the shared position, with 0 and NoFork exchanged, since data format 4 has 0 for no fork.
-func (f *Fork) Code(c *Codec) {
-	exchangeEnds := func(value uint64) uint64 {
-		if value == 0 || value == NoFork {
-			return ^value
-		}
-		return value
-	}
-	stored := exchangeEnds(f.GetSharedPosition())
-	if c.Uvarint(&stored); c.decoding {
-		*f = NewFork(exchangeEnds(stored))
-	}
-}
+import "github.com/wildgate/tagstore/dcb"
 
 // Restore is the state of the latest restore or import. While one is in progress
 // the history is incomplete, so the cluster refuses all other appends and reads.
@@ -37,20 +11,12 @@ type Restore struct {
 	SourceID uint64
 	// Position is the head at which the restore began, or at which it ended.
 	Position uint64
-	// Fork is the earliest fork that a restore has caused, in this cluster or in one from which its events come.
-	Fork Fork
+	// Histories also has those that forced recoveries have ended. During a restore, a fork may exceed the head.
+	Histories dcb.Histories
 }
 
 // KeepsPositions reports whether the source of a restore in progress has positions of its own. The lowest bit of its ID tells.
 func (r *Restore) KeepsPositions() bool { return r.SourceID&1 == 1 }
-
-// GetSharedPosition returns the position through which all histories are equal, or NoFork.
-func (r *Restore) GetSharedPosition(history *History) uint64 {
-	if history.Version == 0 {
-		return r.Fork.GetSharedPosition()
-	}
-	return min(r.Fork.GetSharedPosition(), history.SharedPosition)
-}
 
 // IsInProgress reports whether the cluster refuses clients.
 func (r *Restore) IsInProgress() bool { return r.SourceID != 0 }
@@ -79,9 +45,10 @@ type RestoreChange struct {
 	ExpectedVersion uint64
 	// SourceID is 0 to end the restore.
 	SourceID uint64
-	// Fork, if set, replaces Restore.Fork. No log entry of data format 4 has it.
-	Fork *Fork
-	// InheritsPositions forks the history at the head, unless Fork is earlier.
+	// Histories, if set, replaces Restore.Histories.
+	Histories *dcb.Histories
+	// Only the log entries of data formats 4 and 5 have Fork and InheritsPositions.
+	Fork              *ReleasedFork
 	InheritsPositions bool
 }
 
@@ -107,37 +74,53 @@ func (m *ClusterMap) ApplyRestoreChange(change *RestoreChange, index, head uint6
 	if !m.Restore.IsInProgress() || !m.Restore.isContinuedBy(change.SourceID) {
 		next.Restore.Position = head
 	}
-	switch {
-	case change.Fork != nil && change.InheritsPositions:
-		next.Restore.Fork = NewFork(min(change.Fork.GetSharedPosition(), head))
-	case change.Fork != nil:
-		next.Restore.Fork = *change.Fork
-	case change.InheritsPositions && head > 0: // Every member must apply an entry of format 4 as that release did.
-		next.Restore.Fork = NewFork(head)
+	next.Restore.Histories = change.applyReleasedFork(m.Restore.Histories, head)
+	if change.Histories != nil {
+		next.Restore.Histories = change.Histories.Remove(m.FormatHistoryID())
+	}
+	if !next.Restore.IsInProgress() {
+		next.Restore.Histories = next.Restore.Histories.Truncate(head)
 	}
 	return &next
 }
 
 // Code implements Codable.
 func (r *Restore) Code(c *Codec) {
+	r.codeProgress(c)
+	codeHistories(&r.Histories, c)
+}
+
+func (r *Restore) codeProgress(c *Codec) {
 	c.Uvarint(&r.Version)
 	c.Uvarint(&r.SourceID)
 	c.Uvarint(&r.Position)
-	r.Fork.Code(c)
+}
+
+func codeHistories(histories *dcb.Histories, c *Codec) {
+	CodeSlice(c, histories, func(history *dcb.History, c *Codec) {
+		CodeString(c, &history.ClusterID)
+		c.Uvarint(&history.ForkPosition)
+		c.Bool(&history.IsComplete)
+	})
 }
 
 // Code implements Codable.
 func (m *RestoreChange) Code(c *Codec) {
 	c.Uvarint(&m.ExpectedVersion)
 	c.Uvarint(&m.SourceID)
-	hasFork := m.Fork != nil
-	if c.Bool(&m.InheritsPositions, &hasFork); !hasFork {
-		return
+	hasFork, hasHistories := m.Fork != nil, m.Histories != nil
+	if c.Bool(&m.InheritsPositions, &hasFork, &hasHistories); hasFork {
+		if c.decoding {
+			m.Fork = new(ReleasedFork)
+		}
+		m.Fork.Code(c)
 	}
-	if c.decoding {
-		m.Fork = new(Fork)
+	if hasHistories {
+		if c.decoding {
+			m.Histories = new(dcb.Histories)
+		}
+		codeHistories(m.Histories, c)
 	}
-	m.Fork.Code(c)
 }
 
 // Code implements Codable.
@@ -145,4 +128,15 @@ func (a *RestoredAppend) Code(c *Codec) {
 	c.Uvarint(&a.Version)
 	c.Timestamp(&a.Timestamp)
 	c.Position(&a.KeyAfter)
+}
+
+// GetSharedPosition returns the lowest fork of an incomplete history, or NoFork.
+func (r *Restore) GetSharedPosition() uint64 {
+	shared := uint64(NoFork)
+	for _, history := range r.Histories {
+		if !history.IsComplete {
+			shared = min(shared, history.ForkPosition)
+		}
+	}
+	return shared
 }

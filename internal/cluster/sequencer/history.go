@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/storage/durablefs"
 )
@@ -108,10 +109,8 @@ func (s *state) getRecoveries() protocol.Recoveries {
 func (s *state) startHistory(recoveries protocol.Recoveries, timestamp int64) {
 	next, previous := *s.clusterMap, s.clusterMap.History
 	next.Version = s.applied.Index
-	next.History = protocol.History{Recoveries: slices.Concat(previous.Recoveries, recoveries), Version: next.Version, SharedPosition: s.head}
-	if previous.Version != 0 {
-		next.History.SharedPosition = previous.SharedPosition
-	}
+	next.History = protocol.History{Recoveries: slices.Concat(previous.Recoveries, recoveries), Version: next.Version}
+	next.Restore.Histories = next.Restore.Histories.Truncate(s.head).Merge(dcb.History{ClusterID: s.clusterMap.FormatHistoryID(), ForkPosition: s.head})
 	next.History.LeaseOffset = max(previous.LeaseOffset+maxLostEntryCount, uint64(max(timestamp, 0)))
 	next.Nodes = slices.Clone(next.Nodes)
 	for index := range next.Nodes {

@@ -58,7 +58,7 @@ func TestForcedRecoveryStartsOneHistoryAcrossPowerLosses(t *testing.T) {
 		}
 		started := c.getLeaderMap()
 		require.NotEqualValues(t, testClusterID, started.GetHistoryID())
-		require.EqualValues(t, 3, started.History.SharedPosition)
+		require.EqualValues(t, 3, started.Restore.Histories[0].ForkPosition)
 
 		c.registerClient()
 		c.commitEvents(10)

@@ -190,7 +190,7 @@ func (l *leader) proposeMapChange(change protocol.MapChange) {
 func (l *leader) proposeRestoreChange(change *protocol.RestoreChange) {
 	changed := l.clusterMap.ApplyRestoreChange(change, l.nextIndex, l.window.Head())
 	if changed != l.clusterMap && !l.isOverloaded() {
-		if change.InheritsPositions || l.clusterMap.Restore.KeepsPositions() && !changed.Restore.IsInProgress() {
+		if !changed.Restore.IsInProgress() && (l.clusterMap.Restore.KeepsPositions() || len(changed.Restore.Histories) > 0) {
 			l.open.timestamp = getForkTimestamp(l.state.timestamp, l.env.WallTime())
 		}
 		l.clusterMap, l.open.restoreChange = changed, change

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
@@ -15,10 +16,10 @@ func TestBatchWithAMapFromBeforeARestoreIsRetried(t *testing.T) {
 	leader, _ := c.waitForLeader()
 	stale := buildBatch(lease, 1, 0)
 	stale.MapVersion = leader.state.clusterMap.Version
-	leader.Step(clientAddress, &protocol.RestoreChange{Fork: new(protocol.Fork), InheritsPositions: true})
+	leader.Step(clientAddress, &protocol.RestoreChange{Histories: &dcb.Histories{{ClusterID: "source", ForkPosition: 9}}})
 	c.runFor(100 * time.Millisecond)
 	reply := requireVerdict(c, stale, protocol.VerdictRetry)
-	require.Equal(t, protocol.NewFork(0), reply.Map.Restore.Fork)
+	require.Equal(t, dcb.Histories{{ClusterID: "source"}}, reply.Map.Restore.Histories)
 
 	current := buildBatch(lease, 2, 0)
 	current.MapVersion = reply.Map.Version

@@ -238,8 +238,8 @@ func (s *state) cloneState() *state {
 }
 
 // snapshotVersion starts every snapshot. Version 2 added termStarts, version 3 the map's history and keyFences,
-// and version 4 the nonces of termStarts.
-const snapshotVersion = 4
+// version 4 the nonces of termStarts, and version 5 the list of histories.
+const snapshotVersion = 5
 
 func (s *state) Code(c *protocol.Codec) {
 	version := uint64(snapshotVersion)
@@ -256,7 +256,11 @@ func (s *state) Code(c *protocol.Codec) {
 	if version >= 3 && s.clusterMap != nil {
 		s.clusterMap.History.Code(c)
 		s.keyFences.Code(c)
-		s.clusterMap.Restore.Code(c)
+		if version >= 5 {
+			s.clusterMap.Restore.Code(c)
+		} else {
+			s.clusterMap.DecodeReleasedRestore(c)
+		}
 	}
 	if version >= 4 {
 		for index := range s.termStarts {

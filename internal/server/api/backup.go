@@ -115,10 +115,16 @@ func (b *backupService) GetSourceState(ctx context.Context, _ *tagstorev1.GetRes
 func (b *backupService) ChangeRestoreState(ctx context.Context, request *tagstorev1.ChangeRestoreStateRequest) (*tagstorev1.RestoreState, error) {
 	change := &protocol.RestoreChange{ExpectedVersion: request.ExpectedVersion, SourceID: request.SourceId, InheritsPositions: request.InheritsPositions}
 	if request.SharedPosition != nil {
-		change.Fork = new(protocol.NewFork(*request.SharedPosition))
+		change.Fork = new(protocol.ReleasedFork(*request.SharedPosition))
 	} else if request.InheritsPositions {
 		// A command of the fourth release omits the shared position of its source, which may be as low as 0.
-		change.Fork = new(protocol.NewFork(0))
+		change.Fork = new(protocol.ReleasedFork(0))
+	}
+	if request.Histories != nil {
+		change.Histories = new(request.Histories.ToDCB())
+		if err := change.Histories.Validate(); err != nil {
+			return nil, tagstorev1.ToGRPCError(err)
+		}
 	}
 	return b.submitRestoreChange(ctx, RightAdmin, change)
 }
@@ -138,9 +144,10 @@ func (b *backupService) submitRestoreChange(ctx context.Context, right Right, ch
 	}
 	response := &tagstorev1.RestoreState{
 		Version: state.Version, SourceId: state.SourceID, ChangePosition: state.Position, Head: state.Head, ClusterId: b.server.config.GetClusterID(),
+		Histories: tagstorev1.FromHistories(state.Histories),
 	}
-	if state.SharedPosition != protocol.NoFork {
-		response.SharedPosition = &state.SharedPosition
+	if shared := state.GetSharedPosition(); shared != protocol.NoFork {
+		response.SharedPosition = &shared
 	}
 	return response, nil
 }

@@ -23,7 +23,7 @@ func (n *Node) getSharedPosition() (position uint64, isFinal bool) {
 		return protocol.NoFork, false
 	}
 	restore := &view.Map.Restore
-	if position = restore.GetSharedPosition(&view.Map.History); restore.KeepsPositions() {
+	if position = restore.GetSharedPosition(); restore.KeepsPositions() {
 		return min(position, restore.Position), false
 	}
 	return position, true

@@ -19,7 +19,8 @@ const (
 	// Version 4 added the history to the sequencer's entries and snapshot.
 	// Version 5 added a fork at position 0, and the fork of a restore's source, to both.
 	// It also added content hashes and the log's end to the index runs.
-	formatVersion       = 5
+	// Version 6 replaced the forks in the sequencer's entries and snapshot by the list of histories.
+	formatVersion       = 6
 	oldestFormatVersion = 1
 	// maxKnownPeerCount bounds the remembered peers, besides the voters.
 	maxKnownPeerCount = 8

@@ -18,3 +18,17 @@ func (m *StoredAppend) ToDCB() dcb.AppendRequest {
 
 // GetLastPosition returns the position of the append's last event.
 func (m *StoredAppend) GetLastPosition() uint64 { return m.Position + uint64(len(m.Events)) - 1 }
+
+// FromHistories converts histories to a message, which is never nil.
+func FromHistories(histories dcb.Histories) *Histories {
+	return &Histories{Histories: buildMessages(histories, func(message *History, history *dcb.History) {
+		message.ClusterId, message.ForkPosition, message.IsComplete = history.ClusterID, history.ForkPosition, history.IsComplete
+	})}
+}
+
+// ToDCB converts the message, which may be nil.
+func (m *Histories) ToDCB() dcb.Histories {
+	return buildValues(m.GetHistories(), func(history *History) dcb.History {
+		return dcb.History{ClusterID: history.GetClusterId(), ForkPosition: history.GetForkPosition(), IsComplete: history.GetIsComplete()}
+	})
+}

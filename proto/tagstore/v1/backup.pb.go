@@ -479,8 +479,11 @@ type ChangeRestoreStateRequest struct {
 	// If set, replaces the shared_position of the state, as far as restores have caused it.
 	// inherits_positions then only lowers that. 2^64 - 1 removes it.
 	SharedPosition *uint64 `protobuf:"varint,4,opt,name=shared_position,json=sharedPosition,proto3,oneof" json:"shared_position,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If set, replaces the histories of the state, and may be empty. The cluster omits its own ID.
+	// Every change that ends a restore lowers the forks to the head.
+	Histories     *Histories `protobuf:"bytes,5,opt,name=histories,proto3" json:"histories,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeRestoreStateRequest) Reset() {
@@ -541,6 +544,13 @@ func (x *ChangeRestoreStateRequest) GetSharedPosition() uint64 {
 	return 0
 }
 
+func (x *ChangeRestoreStateRequest) GetHistories() *Histories {
+	if x != nil {
+		return x.Histories
+	}
+	return nil
+}
+
 type RestoreState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Increases with each change.
@@ -551,8 +561,9 @@ type RestoreState struct {
 	ChangePosition uint64 `protobuf:"varint,3,opt,name=change_position,json=changePosition,proto3" json:"change_position,omitempty"`
 	Head           uint64 `protobuf:"varint,4,opt,name=head,proto3" json:"head,omitempty"`
 	// If set, an earlier history may have had other events beyond this position.
-	SharedPosition *uint64 `protobuf:"varint,5,opt,name=shared_position,json=sharedPosition,proto3,oneof" json:"shared_position,omitempty"`
-	ClusterId      string  `protobuf:"bytes,6,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	SharedPosition *uint64    `protobuf:"varint,5,opt,name=shared_position,json=sharedPosition,proto3,oneof" json:"shared_position,omitempty"`
+	ClusterId      string     `protobuf:"bytes,6,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Histories      *Histories `protobuf:"bytes,7,opt,name=histories,proto3" json:"histories,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -629,6 +640,121 @@ func (x *RestoreState) GetClusterId() string {
 	return ""
 }
 
+func (x *RestoreState) GetHistories() *Histories {
+	if x != nil {
+		return x.Histories
+	}
+	return nil
+}
+
+// Histories lists the earlier event sequences that a cluster continues, oldest first.
+type Histories struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Histories     []*History             `protobuf:"bytes,1,rep,name=histories,proto3" json:"histories,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Histories) Reset() {
+	*x = Histories{}
+	mi := &file_tagstore_v1_backup_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Histories) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Histories) ProtoMessage() {}
+
+func (x *Histories) ProtoReflect() protoreflect.Message {
+	mi := &file_tagstore_v1_backup_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Histories.ProtoReflect.Descriptor instead.
+func (*Histories) Descriptor() ([]byte, []int) {
+	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Histories) GetHistories() []*History {
+	if x != nil {
+		return x.Histories
+	}
+	return nil
+}
+
+type History struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if it was not recorded.
+	ClusterId string `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The last position at which that history is known to have the cluster's events.
+	ForkPosition uint64 `protobuf:"varint,2,opt,name=fork_position,json=forkPosition,proto3" json:"fork_position,omitempty"`
+	// Records the statement of `restore --complete`.
+	IsComplete    bool `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *History) Reset() {
+	*x = History{}
+	mi := &file_tagstore_v1_backup_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *History) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*History) ProtoMessage() {}
+
+func (x *History) ProtoReflect() protoreflect.Message {
+	mi := &file_tagstore_v1_backup_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use History.ProtoReflect.Descriptor instead.
+func (*History) Descriptor() ([]byte, []int) {
+	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *History) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *History) GetForkPosition() uint64 {
+	if x != nil {
+		return x.ForkPosition
+	}
+	return 0
+}
+
+func (x *History) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
 var File_tagstore_v1_backup_proto protoreflect.FileDescriptor
 
 const file_tagstore_v1_backup_proto_rawDesc = "" +
@@ -659,13 +785,14 @@ const file_tagstore_v1_backup_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12&\n" +
 	"\x0fhas_same_events\x18\x02 \x01(\bR\rhasSameEvents\x12!\n" +
 	"\fcommand_hash\x18\x03 \x01(\x06R\vcommandHash\"\x18\n" +
-	"\x16GetRestoreStateRequest\"\xd4\x01\n" +
+	"\x16GetRestoreStateRequest\"\x8a\x02\n" +
 	"\x19ChangeRestoreStateRequest\x12)\n" +
 	"\x10expected_version\x18\x01 \x01(\x04R\x0fexpectedVersion\x12\x1b\n" +
 	"\tsource_id\x18\x02 \x01(\x06R\bsourceId\x12-\n" +
 	"\x12inherits_positions\x18\x03 \x01(\bR\x11inheritsPositions\x12,\n" +
-	"\x0fshared_position\x18\x04 \x01(\x04H\x00R\x0esharedPosition\x88\x01\x01B\x12\n" +
-	"\x10_shared_position\"\xe3\x01\n" +
+	"\x0fshared_position\x18\x04 \x01(\x04H\x00R\x0esharedPosition\x88\x01\x01\x124\n" +
+	"\thistories\x18\x05 \x01(\v2\x16.tagstore.v1.HistoriesR\thistoriesB\x12\n" +
+	"\x10_shared_position\"\x99\x02\n" +
 	"\fRestoreState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tsource_id\x18\x02 \x01(\x06R\bsourceId\x12'\n" +
@@ -673,8 +800,17 @@ const file_tagstore_v1_backup_proto_rawDesc = "" +
 	"\x04head\x18\x04 \x01(\x04R\x04head\x12,\n" +
 	"\x0fshared_position\x18\x05 \x01(\x04H\x00R\x0esharedPosition\x88\x01\x01\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x06 \x01(\tR\tclusterIdB\x12\n" +
-	"\x10_shared_position2\xf2\x03\n" +
+	"cluster_id\x18\x06 \x01(\tR\tclusterId\x124\n" +
+	"\thistories\x18\a \x01(\v2\x16.tagstore.v1.HistoriesR\thistoriesB\x12\n" +
+	"\x10_shared_position\"?\n" +
+	"\tHistories\x122\n" +
+	"\thistories\x18\x01 \x03(\v2\x14.tagstore.v1.HistoryR\thistories\"n\n" +
+	"\aHistory\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12#\n" +
+	"\rfork_position\x18\x02 \x01(\x04R\fforkPosition\x12\x1f\n" +
+	"\vis_complete\x18\x03 \x01(\bR\n" +
+	"isComplete2\xf2\x03\n" +
 	"\x06Backup\x12P\n" +
 	"\vReadAppends\x12\x1f.tagstore.v1.ReadAppendsRequest\x1a .tagstore.v1.ReadAppendsResponse\x12O\n" +
 	"\fWriteAppends\x12\x18.tagstore.v1.AppendBatch\x1a!.tagstore.v1.WriteAppendsResponse(\x010\x01\x12G\n" +
@@ -695,7 +831,7 @@ func file_tagstore_v1_backup_proto_rawDescGZIP() []byte {
 	return file_tagstore_v1_backup_proto_rawDescData
 }
 
-var file_tagstore_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_tagstore_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_tagstore_v1_backup_proto_goTypes = []any{
 	(*StoredAppend)(nil),              // 0: tagstore.v1.StoredAppend
 	(*AppendBatch)(nil),               // 1: tagstore.v1.AppendBatch
@@ -707,30 +843,35 @@ var file_tagstore_v1_backup_proto_goTypes = []any{
 	(*GetRestoreStateRequest)(nil),    // 7: tagstore.v1.GetRestoreStateRequest
 	(*ChangeRestoreStateRequest)(nil), // 8: tagstore.v1.ChangeRestoreStateRequest
 	(*RestoreState)(nil),              // 9: tagstore.v1.RestoreState
-	(*Event)(nil),                     // 10: tagstore.v1.Event
+	(*Histories)(nil),                 // 10: tagstore.v1.Histories
+	(*History)(nil),                   // 11: tagstore.v1.History
+	(*Event)(nil),                     // 12: tagstore.v1.Event
 }
 var file_tagstore_v1_backup_proto_depIdxs = []int32{
-	10, // 0: tagstore.v1.StoredAppend.events:type_name -> tagstore.v1.Event
+	12, // 0: tagstore.v1.StoredAppend.events:type_name -> tagstore.v1.Event
 	0,  // 1: tagstore.v1.AppendBatch.appends:type_name -> tagstore.v1.StoredAppend
 	0,  // 2: tagstore.v1.ReadAppendsResponse.appends:type_name -> tagstore.v1.StoredAppend
 	6,  // 3: tagstore.v1.FindKeysResponse.uses:type_name -> tagstore.v1.KeyUse
-	2,  // 4: tagstore.v1.Backup.ReadAppends:input_type -> tagstore.v1.ReadAppendsRequest
-	1,  // 5: tagstore.v1.Backup.WriteAppends:input_type -> tagstore.v1.AppendBatch
-	1,  // 6: tagstore.v1.Backup.FindKeys:input_type -> tagstore.v1.AppendBatch
-	7,  // 7: tagstore.v1.Backup.GetRestoreState:input_type -> tagstore.v1.GetRestoreStateRequest
-	7,  // 8: tagstore.v1.Backup.GetSourceState:input_type -> tagstore.v1.GetRestoreStateRequest
-	8,  // 9: tagstore.v1.Backup.ChangeRestoreState:input_type -> tagstore.v1.ChangeRestoreStateRequest
-	3,  // 10: tagstore.v1.Backup.ReadAppends:output_type -> tagstore.v1.ReadAppendsResponse
-	4,  // 11: tagstore.v1.Backup.WriteAppends:output_type -> tagstore.v1.WriteAppendsResponse
-	5,  // 12: tagstore.v1.Backup.FindKeys:output_type -> tagstore.v1.FindKeysResponse
-	9,  // 13: tagstore.v1.Backup.GetRestoreState:output_type -> tagstore.v1.RestoreState
-	9,  // 14: tagstore.v1.Backup.GetSourceState:output_type -> tagstore.v1.RestoreState
-	9,  // 15: tagstore.v1.Backup.ChangeRestoreState:output_type -> tagstore.v1.RestoreState
-	10, // [10:16] is the sub-list for method output_type
-	4,  // [4:10] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	10, // 4: tagstore.v1.ChangeRestoreStateRequest.histories:type_name -> tagstore.v1.Histories
+	10, // 5: tagstore.v1.RestoreState.histories:type_name -> tagstore.v1.Histories
+	11, // 6: tagstore.v1.Histories.histories:type_name -> tagstore.v1.History
+	2,  // 7: tagstore.v1.Backup.ReadAppends:input_type -> tagstore.v1.ReadAppendsRequest
+	1,  // 8: tagstore.v1.Backup.WriteAppends:input_type -> tagstore.v1.AppendBatch
+	1,  // 9: tagstore.v1.Backup.FindKeys:input_type -> tagstore.v1.AppendBatch
+	7,  // 10: tagstore.v1.Backup.GetRestoreState:input_type -> tagstore.v1.GetRestoreStateRequest
+	7,  // 11: tagstore.v1.Backup.GetSourceState:input_type -> tagstore.v1.GetRestoreStateRequest
+	8,  // 12: tagstore.v1.Backup.ChangeRestoreState:input_type -> tagstore.v1.ChangeRestoreStateRequest
+	3,  // 13: tagstore.v1.Backup.ReadAppends:output_type -> tagstore.v1.ReadAppendsResponse
+	4,  // 14: tagstore.v1.Backup.WriteAppends:output_type -> tagstore.v1.WriteAppendsResponse
+	5,  // 15: tagstore.v1.Backup.FindKeys:output_type -> tagstore.v1.FindKeysResponse
+	9,  // 16: tagstore.v1.Backup.GetRestoreState:output_type -> tagstore.v1.RestoreState
+	9,  // 17: tagstore.v1.Backup.GetSourceState:output_type -> tagstore.v1.RestoreState
+	9,  // 18: tagstore.v1.Backup.ChangeRestoreState:output_type -> tagstore.v1.RestoreState
+	13, // [13:19] is the sub-list for method output_type
+	7,  // [7:13] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_tagstore_v1_backup_proto_init() }
@@ -747,7 +888,7 @@ func file_tagstore_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tagstore_v1_backup_proto_rawDesc), len(file_tagstore_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
