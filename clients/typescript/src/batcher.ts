@@ -1,5 +1,5 @@
 import { addAbortListener, removeAbortListener } from "./abort.js";
-import { convertError, formatCause, hasCode, TagstoreError } from "./error.js";
+import { convertError, formatCause, TagstoreError } from "./error.js";
 import { parseLines } from "./lines.js";
 
 /** The server's limit. */
@@ -126,11 +126,8 @@ function deliverAnswer({ call, resolve, reject }: PendingCall, { result, error, 
 }
 
 /** Applies the failure of a whole request to one of its calls. */
-function failCall({ call, resolve, reject }: PendingCall, failure: unknown): void {
-  if (hasCode(failure, "invalid_argument") && call.sendAlone) {
-    // No call has run, and the error is about none of them: an earlier release of the server lacks the route.
-    resolve(call.sendAlone());
-  } else if (failure instanceof TagstoreError && (call.isAppend || failure.code !== "outcome_unknown")) {
+function failCall({ call, reject }: PendingCall, failure: unknown): void {
+  if (failure instanceof TagstoreError && (call.isAppend || failure.code !== "outcome_unknown")) {
     reject(failure);
   } else {
     reject(buildUnansweredError(call, failure instanceof TagstoreError ? (failure.cause ?? failure) : failure));

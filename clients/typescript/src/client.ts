@@ -1,17 +1,15 @@
 import { appendEvents } from "./append.js";
-import { loadCaptureSearch, unsearchedObjects } from "./captures.js";
 import { checkQuantity, decodeEvent, encodeJSON, type WireEvent } from "./codec.js";
-import { CommandCodec } from "./commands.js";
 import { runDecision, type DecideOptions, type Decider, type Outcome } from "./decide.js";
 import { TagstoreError } from "./error.js";
-import { checkFold, type Fold, type FoldDefinition, type FoldItem } from "./fold.js";
+import { createFold, type Fold, type FoldDefinition, type FoldItem } from "./fold.js";
 import { DeciderHandle, type RegisterOptions } from "./handle.js";
-import { captureOutcome } from "./isolation.js";
 import { resolveOptions } from "./options.js";
 import { copyCountRequest, copyGroup, copyQuery, copyReadRequest } from "./request.js";
 import { ResidentStates } from "./resident.js";
 import { Rules, type CommandDecider } from "./rules.js";
 import { subscribeToEvents } from "./subscribe.js";
+import { TaskRunner } from "./task.js";
 import { Transport } from "./transport.js";
 import type {
   AppendRequest,
@@ -28,7 +26,7 @@ import type {
   SubscribeRequest,
   Update,
 } from "./types.js";
-import { checkDefinition, checkFields, getSignal } from "./validation.js";
+import { captureOutcome, checkFields, getSignal } from "./validation.js";
 
 /** A client of one cluster. E is the application's union of events. Calls may be concurrent. */
 export class Client<E extends Event = Event> {
@@ -36,7 +34,6 @@ export class Client<E extends Event = Event> {
 
   constructor(options: ClientOptions) {
     this.#transport = new Transport(resolveOptions(options));
-    unsearchedObjects.add(this).add(this.#transport);
   }
 
   /**
@@ -131,13 +128,8 @@ export class Client<E extends Event = Event> {
   }
 
   /** Returns a fold for the deciders of `register`. */
-  defineFold<State>(definition: FoldDefinition<E, State>): Fold<State> {
-    checkFold("the fold", definition as Fold);
-    // A spread omits the getters and methods of a class.
-    const { types, initialState, evolve } = definition;
-    const fold: Fold<State> = { ...definition, types, initialState, evolve, select: (...tags) => ({ fold, tags }) };
-    Object.setPrototypeOf(fold, Object.getPrototypeOf(definition));
-    return fold;
+  defineFold<State, Type extends E["type"] = E["type"]>(definition: FoldDefinition<E, State, Type>): Fold<State> {
+    return createFold<State>(definition);
   }
 
   /** Makes this process a worker of `decider`. With `trustsPeers` it may also run the commands of others, until the handle is closed. */
@@ -145,28 +137,16 @@ export class Client<E extends Event = Event> {
     decider: CommandDecider<E, Command, Items, Result>,
     options: RegisterOptions = {},
   ): Promise<DeciderHandle<Command, Result>> {
-    checkFields("the options", options, {
-      codeId: true,
-      maxStateBytes: true,
-      trustsDecide: true,
-      trustsPeers: true,
-      trustsCommandCopies: true,
-    });
-    checkDefinition("the decider", decider, { name: true, version: true, folds: true, query: true, decide: true });
-    for (const [name, fold] of Object.entries(decider.folds)) checkFold(`fold "${name}"`, fold);
+    if (Object.hasOwn(options, "trustsCommandCopies"))
+      throw new TagstoreError(
+        "invalid_argument",
+        `remove the option trustsCommandCopies, since the rules always get a copy of the command; see "Upgrade" in CHANGELOG.md`,
+      );
+    checkFields("the options", options, { codeId: true, maxStateBytes: true, trustsDecide: true, trustsPeers: true });
+    const rules = new Rules(decider, options.trustsDecide);
     const { maxStateBytes = 256 << 20 } = options;
     if (!(maxStateBytes >= 0))
       throw new TagstoreError("invalid_argument", `maxStateBytes is ${maxStateBytes}; expected 0 or more`);
-    const searchCaptures = await loadCaptureSearch();
-    const roots = [decider, ...Object.values(decider.folds).flatMap((fold) => [fold.initialState, fold.evolve])];
-    const commands = new CommandCodec(
-      () => searchCaptures(roots),
-      options.trustsPeers === true,
-      options.trustsCommandCopies === true,
-    );
-    const residents = new ResidentStates(maxStateBytes);
-    const rules = new Rules(decider, residents, commands, searchCaptures, options.trustsDecide === true);
-    unsearchedObjects.add(rules);
-    return DeciderHandle.register(this.#transport, rules, options);
+    return DeciderHandle.register(this.#transport, new TaskRunner(rules, new ResidentStates(maxStateBytes)), options);
   }
 }

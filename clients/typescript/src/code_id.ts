@@ -2,18 +2,10 @@
 // code is identified as in the Go client, by the whole program: every module that is loaded at the registration.
 
 import { importBuiltin } from "./builtin.js";
-import { loadInspector } from "./inspector.js";
 
-/**
- * Returns a hash of the program and of `parts`, or "" if there is no `programId` and the modules are unknown.
- * `listReachedScripts` returns the IDs of the code that the rules reach, which includes WebAssembly and that of node:vm or eval.
- */
-export async function computeCodeId(
-  programId: string | undefined,
-  parts: unknown[],
-  listReachedScripts: () => Iterable<string>,
-): Promise<string> {
-  programId ||= await hashProgram(listReachedScripts).catch(() => "");
+/** Returns a hash of the program and of `parts`, or "" if there is no `programId` and the modules are unknown. */
+export async function computeCodeId(programId: string | undefined, parts: unknown[]): Promise<string> {
+  programId ||= await hashProgram().catch(() => "");
   return programId && hashValue([programId, parts]);
 }
 
@@ -36,24 +28,21 @@ async function hashValue(value: unknown): Promise<string> {
   return btoa(String.fromCharCode(...new Uint8Array(digest)));
 }
 
-async function hashProgram(listReachedScripts: () => Iterable<string>): Promise<string> {
-  const [{ createRequire }, { readFileSync, statSync }, { createHash }, { execPath }] = await Promise.all(
-    ["module", "fs", "crypto", "process"].map(importBuiltin),
+async function hashProgram(): Promise<string> {
+  const [{ createRequire }, { readFileSync, statSync }, { createHash }, { execPath }, { Session }] = await Promise.all(
+    ["module", "fs", "crypto", "process", "inspector"].map(importBuiltin),
   );
   const hashes: string[] = [];
   // The directory may differ between machines.
   const addHash = (path: string, hash: string) => hashes.push(`${path.split(/[/\\]/).at(-1)} ${hash}`);
-  // Whether V8 still has a script that is no module depends on the garbage collector, unless the rules reach it.
-  const reachedIds = new Set(listReachedScripts());
-  const inspector = (await loadInspector())()!;
-  try {
-    for (const script of inspector.listScripts()) {
-      if (script.isModule) addHash(script.url, script.hash);
-      else if (reachedIds.has(script.scriptId)) addHash("", inspector.identifyScript(script));
-    }
-  } finally {
-    inspector.disconnect();
-  }
+  // Enabling the debugger reports, synchronously, each script with the hash of the text from which it was compiled.
+  const session = new Session();
+  session.connect();
+  session.on("Debugger.scriptParsed", ({ params }: { params: { url: string; hash: string; isModule?: boolean } }) => {
+    if (params.isModule) addHash(params.url, params.hash);
+  });
+  session.post("Debugger.enable");
+  session.disconnect();
   // V8 discards a CommonJS script that defines no function, and never sees a JSON module.
   for (const path of Object.keys(createRequire(execPath).cache)) {
     // A deploy may have replaced the file since it was loaded.

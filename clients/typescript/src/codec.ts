@@ -1,5 +1,5 @@
 import { formatCause, TagstoreError } from "./error.js";
-import { isReadAsBigInt } from "./json.js";
+import { isJSONValue, isReadAsBigInt } from "./json.js";
 import type { Event, SequencedEvent } from "./types.js";
 
 /** An event in a response. */
@@ -15,7 +15,7 @@ export const integerHolders = new WeakSet<object>();
 let numberMarker: string | undefined;
 
 /** Serializes a request, or throws `invalid_argument`. parseJSON returns each number in it as the same number. */
-export function encodeJSON(request: object): string {
+export function encodeJSON(request: unknown): string {
   let hasMarkers = false;
   const replaceValue = function (this: object, key: string, value: unknown) {
     refuseLossyValue(key, value);
@@ -30,6 +30,12 @@ export function encodeJSON(request: object): string {
     const message = `the request is not serializable as JSON: ${formatCause(cause)}`;
     throw new TagstoreError("invalid_argument", message, { cause });
   }
+}
+
+/** Returns the text that defines the content of a command, or throws `invalid_argument`. */
+export function encodeCommand(command: unknown): string {
+  if (!isJSONValue(command)) throw new TagstoreError("invalid_argument", "the command is not a JSON value");
+  return encodeJSON(command);
 }
 
 /** JSON.stringify would write null or omit fields, which changes event data and turns a limit's bound off. */

@@ -1,13 +1,11 @@
 import { isAbortReason } from "./abort.js";
 import { waitForRetry } from "./backoff.js";
-import { loadCaptureSearch, usesThis } from "./captures.js";
 import type { Client } from "./client.js";
 import { hasCode, TagstoreError } from "./error.js";
-import { loadInspector } from "./inspector.js";
+import { copyJSON } from "./json.js";
 import { copyQuery } from "./request.js";
-import { takeSnapshots } from "./snapshot.js";
-import { UndoLog } from "./undo.js";
-import { checkDefinition, checkFields, refusePromise } from "./validation.js";
+import { createStateRules, FoldedState, type StateDefinition } from "./state.js";
+import { checkDefinition, checkFields } from "./validation.js";
 import type { AppendResult, CallOptions, Event, Limit, Query, SequencedEvent } from "./types.js";
 
 /** Keeps a page of maximum-size events below the maximum string length of V8. */
@@ -32,15 +30,9 @@ export function checkDecision<Value extends Decision<Event, unknown>>(decision: 
 }
 
 /** A decision over the state folded from the events that match `query`. */
-export interface Decider<E extends Event, State, Result> {
+export interface Decider<E extends Event, State, Result> extends StateDefinition<State, SequencedEvent<E>> {
   query: Query;
-  initialState: State;
-  /** Is called once per event, in position order. */
-  evolve(state: State, event: SequencedEvent<E>): State;
-  /**
-   * Is called again after each conflict, so it must not have side effects. Its changes to `state` are undone.
-   * If that is impossible, as for a private field or a change after an `await`, the conflict is thrown.
-   */
+  /** Is called again after each conflict, so it must not have side effects. It may change `state`. */
   decide(state: State): Decision<E, Result> | Promise<Decision<E, Result>>;
 }
 
@@ -48,6 +40,8 @@ export interface Decider<E extends Event, State, Result> {
 export interface DecideOptions extends CallOptions {
   /** The number of executions after which a conflict is thrown. Default 100. */
   maxExecutionCount?: number;
+  /** Declares that `decide` changes no state, which then needs no copy and no refold after a conflict. Default false. */
+  trustsDecide?: boolean;
 }
 
 /** Describes the last execution of a decision. */
@@ -60,60 +54,37 @@ export interface Outcome<Result> {
   executionCount: number;
 }
 
-/** Has the call that has changed each part of an initialState. */
-const changingCalls = new WeakMap<object, object>();
-
-/** Returns a function that records this call's changes to `initialState`, and throws if another call has made any. */
-function watchInitialState(initialState: unknown): () => void {
-  const snapshots = takeSnapshots(initialState);
-  const call = {};
-  return () => {
-    for (const [node, snapshot] of snapshots) {
-      if (!changingCalls.has(node) && snapshot.hasChanged()) changingCalls.set(node, call);
-      if ((changingCalls.get(node) ?? call) !== call)
-        throw new TagstoreError(
-          "invalid_argument",
-          "another call has changed initialState; expected a new one per call",
-        );
-    }
-  };
+function copySequencedEvent<E extends Event>(event: SequencedEvent<E>): SequencedEvent<E> {
+  if (!(event.data instanceof Uint8Array)) return copyJSON(event);
+  return { ...copyJSON({ ...event, data: null }), data: event.data.slice() };
 }
 
-/** Implements Client.decide. After a conflict it reads only the events that it has not folded yet. */
+/** Implements Client.decide. After a conflict it reads only the new events, unless the state is lost. */
 export async function runDecision<E extends Event, State, Result>(
   client: Client<E>,
   decider: Decider<E, State, Result>,
   options: DecideOptions,
 ): Promise<Outcome<Result>> {
-  checkFields("the options", options, { signal: true, maxExecutionCount: true });
-  checkDefinition("the decider", decider, { query: true, initialState: true, evolve: true, decide: true });
-  const { signal, maxExecutionCount = DEFAULT_MAX_EXECUTION_COUNT } = options;
+  checkFields("the options", options, { signal: true, maxExecutionCount: true, trustsDecide: true });
+  checkDefinition("the decider", decider, { query: true, initialState: true, evolve: true, clone: true, decide: true });
+  const { signal, maxExecutionCount = DEFAULT_MAX_EXECUTION_COUNT, trustsDecide } = options;
   // The condition must be the query that was read, also if the caller reuses its object.
   const query = copyQuery(decider.query);
-  const { evolve, decide } = decider;
-  const checkInitialState = watchInitialState(decider.initialState);
-  let state = decider.initialState;
-  const connectInspector = await loadInspector();
-  const searchCaptures = await loadCaptureSearch();
+  const { decide } = decider;
+  const rules = createStateRules("Client.decide", decider, copySequencedEvent<E>, trustsDecide);
+  let state = new FoldedState(rules);
   let after = 0;
   for (let executionCount = 1; ; executionCount++) {
+    if (state.isLost) [state, after] = [new FoldedState(rules), 0];
     for (let hasMore = true; hasMore;) {
       const page = await client.read({ query, after, limit: PAGE_SIZE }, { signal });
-      checkInitialState();
-      for (const event of page.events) state = refusePromise("evolve", evolve.call(decider, state, event));
-      checkInitialState();
+      state.foldEvents(page.events);
       after = page.position;
       hasMore = page.events.length === PAGE_SIZE;
     }
-    const undoLog = new UndoLog(state, connectInspector);
-    const decision = decide.call(decider, state);
-    undoLog.recordChanges();
-    const awaited = await decision;
-    const { events, limits, result } = checkDecision(awaited);
-    checkInitialState();
+    const { events, limits, result } = checkDecision(await decide.call(decider, state.takeState() as State));
     const outcome = { result, decidedAt: after, executionCount };
     if (!events?.length) return outcome;
-    undoLog.findObstacles(awaited !== decision);
     try {
       const commit = await client.append(
         { events, limits, condition: { failIfEventsMatch: query, after } },
@@ -123,11 +94,6 @@ export async function runDecision<E extends Event, State, Result>(
     } catch (error) {
       if (isAbortReason(error, signal) || !(hasCode(error, "conflict") && executionCount < maxExecutionCount))
         throw error;
-      const obstacle = undoLog.undoChanges(() => searchCaptures(usesThis(`${decide}`) ? [decide, decider] : [decide]));
-      if (obstacle) {
-        const message = `the decision cannot be repeated, because ${obstacle}; call decide again with a new initialState`;
-        throw new TagstoreError("conflict", message, { cause: error, position: error.position });
-      }
       await waitForRetry(executionCount - 1, error.retryAfterMs, signal);
     }
   }

@@ -1,16 +1,14 @@
 import { isAbortReason } from "./abort.js";
 import { waitForRetry } from "./backoff.js";
 import { CallLimiter } from "./call_limiter.js";
-import { unsearchedObjects } from "./captures.js";
 import { computeCodeId, findVariantIndex } from "./code_id.js";
-import { encodeJSON } from "./codec.js";
-import type { WireCommand } from "./commands.js";
+import { encodeCommand, encodeJSON } from "./codec.js";
 import type { Outcome } from "./decide.js";
 import { formatCause, hasCode, isTransient, TagstoreError } from "./error.js";
+import { parseJSON } from "./json.js";
 import { RESIDENT_PREFIX } from "./resident.js";
-import type { Rules } from "./rules.js";
 import { Session } from "./session.js";
-import { encodeState } from "./state.js";
+import type { TaskRunner } from "./task.js";
 import type { Transport } from "./transport.js";
 import type { CallOptions } from "./types.js";
 import { checkFields } from "./validation.js";
@@ -28,11 +26,11 @@ const REFUSED_REGISTRATION_DELAY_MS = 1000;
 export interface RegisterOptions {
   /** Identifies the program's code, for example by its commit. The default is a hash of all loaded modules. */
   codeId?: string;
-  /** The estimated memory of large states beyond which idle ones are dropped. Default 256 MiB. */
+  /** The memory of states that are no primitives, estimated by their events, beyond which idle ones are dropped. Default 256 MiB. */
   maxStateBytes?: number;
   /**
-   * Declares that `decide` changes no state. It then gets a large state itself, once, and no shared object is compared.
-   * Default false, since a change would give wrong answers; see journal/bug-typescript-state-views.md.
+   * Declares that `decide` changes no state. It then gets the cached state itself, which saves a `clone` or a refold
+   * per decision. Default false, since a change would give wrong answers; see journal/typescript-fold-contract.md.
    */
   trustsDecide?: boolean;
   /**
@@ -41,12 +39,6 @@ export interface RegisterOptions {
    * declaration is false, a command can commit under another process's setting. Default false.
    */
   trustsPeers?: boolean;
-  /**
-   * Declares that no rule depends on the identity of the command object, as `command === RESET` does. With `trustsPeers`,
-   * an object with only primitive fields is then sent to the owner of a hot item, which is faster. Default false, since
-   * the owner decides on a copy; see journal/bug-typescript-late-command-identity.md.
-   */
-  trustsCommandCopies?: boolean;
 }
 
 /** The options of DeciderHandle.decide. */
@@ -64,22 +56,23 @@ export class DeciderHandle<Command, Result> {
 
   private constructor(
     private readonly transport: Transport,
-    private readonly rules: Rules,
+    private readonly runner: TaskRunner,
     private readonly registration: string,
   ) {
     this.#calls = new CallLimiter(MAX_RUNNING_COMMAND_COUNT, transport.options);
-    unsearchedObjects.add(this);
   }
 
   /** Implements Client.register. */
-  static async register<Command, Result>(transport: Transport, rules: Rules, options: RegisterOptions) {
-    const { name, version, folds, query, decide } = rules.decider;
-    const functions = [query, decide, ...Object.values(folds).map((fold) => fold.evolve)];
-    const sources = [functions.map(String), findVariantIndex(transport, JSON.stringify([name, version]), functions)];
-    const initialStates = Object.values(folds).map((fold) => encodeState(fold.initialState));
-    const listReachedScripts = () =>
-      options.trustsPeers ? rules.searchCaptures([rules.decider, ...functions]).scriptIds : [];
-    const codeId = await computeCodeId(options.codeId, [sources, initialStates], listReachedScripts);
+  static async register<Command, Result>(transport: Transport, runner: TaskRunner, options: RegisterOptions) {
+    const { name, version, folds, query, decide } = runner.rules.decider;
+    const foldParts = Object.values(folds).flatMap((fold) => [fold.initialState, fold.evolve, fold.clone]);
+    const parts = [query, decide, ...foldParts];
+    const functions = parts.filter((part) => typeof part === "function");
+    const variantIndex = findVariantIndex(transport, JSON.stringify([name, version]), functions);
+    const codeId = await computeCodeId(options.codeId, [
+      parts.map((part) => [typeof part, String(part)]),
+      variantIndex,
+    ]);
     if (!codeId)
       console.warn(`tagstore: the code of decider "${name}" cannot be identified, so it shares no work; set codeId`);
     const types = Object.fromEntries(Object.entries(folds).map(([name, { types }]) => [name, { types }]));
@@ -92,7 +85,7 @@ export class DeciderHandle<Command, Result> {
       residentPrefix: RESIDENT_PREFIX,
       trustsPeers: options.trustsPeers,
     });
-    const handle = new DeciderHandle<Command, Result>(transport, rules, registration);
+    const handle = new DeciderHandle<Command, Result>(transport, runner, registration);
     const index = await transport.repeatSend({}, (index) => handle.#openSession(index).then(() => index));
     void handle.#replaceLostSessions(index);
     return handle;
@@ -105,26 +98,15 @@ export class DeciderHandle<Command, Result> {
   async decide(command: Command, options: CommandOptions = {}): Promise<Outcome<Result>> {
     checkFields("the options", options, { idempotencyKey: true, signal: true });
     if (this.#closed) throw new TagstoreError("invalid_argument", "the decider is closed");
-    const encoded = this.rules.commands.encodeCommand(command);
-    let mayStillRun = false;
-    try {
-      return await this.#runCommand(encoded, options);
-    } catch (error) {
-      mayStillRun = hasCode(error, "outcome_unknown");
-      throw error;
-    } finally {
-      this.rules.commands.releaseCommand(encoded, mayStillRun);
-    }
-  }
-
-  async #runCommand(encoded: WireCommand, { idempotencyKey, signal }: CommandOptions): Promise<Outcome<Result>> {
-    const { command, attachment } = encoded;
+    const encoded = encodeCommand(command);
+    const { signal } = options;
+    let { idempotencyKey } = options;
     const isNewKey = !idempotencyKey;
     idempotencyKey ||= this.transport.fenceTokens.generateKey(this.transport.clusterId);
     let items: object[] | undefined;
     let queryError: unknown;
     try {
-      items = this.rules.selectItems(encoded);
+      items = this.runner.rules.selectItems(parseJSON(encoded));
     } catch (cause) {
       queryError = hasCode(cause, "invalid_argument")
         ? cause
@@ -132,7 +114,7 @@ export class DeciderHandle<Command, Result> {
       // An earlier release may have committed the command. Without items, the gateway only looks its key up.
       if (isNewKey) throw queryError;
     }
-    const fields = encodeJSON({ command, attachment, items, idempotencyKey, isNewKey });
+    const fields = `"command":${encoded},${encodeJSON({ items, idempotencyKey, isNewKey }).slice(1, -1)}`;
     let isResend = false;
     const onFailure = (error: unknown) => {
       isResend ||= hasCode(error, "outcome_unknown");
@@ -142,7 +124,7 @@ export class DeciderHandle<Command, Result> {
       await session.opened;
       signal?.throwIfAborted();
       if (session.failure) throw session.failure;
-      const line = `${fields.slice(0, -1)},${fence}${isResend ? ',"isResend":true' : ""}}`;
+      const line = `{${fields},${fence}${isResend ? ',"isResend":true' : ""}}`;
       return session.batcher.sendCall({ line, signal, isAppend: true });
     };
     const { transport } = this;
@@ -177,7 +159,7 @@ export class DeciderHandle<Command, Result> {
   }
 
   #openSession(index: number): Promise<void> {
-    this.#session = new Session(this.transport, index, this.rules, this.registration);
+    this.#session = new Session(this.transport, index, this.runner, this.registration);
     return this.#session.opened;
   }
 
@@ -190,7 +172,7 @@ export class DeciderHandle<Command, Result> {
     let reportedCode: string | undefined;
     for (let failureCount = 0, delayMs = 0; ;) {
       await this.#session.ended;
-      this.rules.residents.dropAllStates();
+      this.runner.residents.dropAllStates();
       await waitForRetry(failureCount, delayMs, signal);
       if (signal.aborted) return;
       index = this.transport.getNextIndex(index);
@@ -204,7 +186,7 @@ export class DeciderHandle<Command, Result> {
         if (delayMs === 0 || code === reportedCode) continue;
         reportedCode = code;
         console.warn(
-          `tagstore: decider "${this.rules.decider.name}" runs no commands until it can register: ${message}`,
+          `tagstore: decider "${this.runner.rules.decider.name}" runs no commands until it can register: ${message}`,
         );
       }
     }

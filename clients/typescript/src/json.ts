@@ -1,39 +1,37 @@
 /** Ends the walk through a cycle. */
 const MAX_DEPTH = 1000;
+/** The estimated memory of a value, apart from its characters and bytes. */
+const VALUE_BYTES = 24;
 /** V8 searches for this form nine times as fast as for `\d{16}`. */
 const SIXTEEN_DIGITS = new RegExp("\\d".repeat(16));
 
-/**
- * Returns how JSON represents `value`: exactly; except for undefined fields, the sign of 0, null
- * prototypes and repeated references; or not at all.
- */
-export function classifyJSON(value: unknown): "exact" | "approximate" | "invalid" {
-  let isExact = true;
-  // Most values have one object, and need no set.
-  let nestedNodes: Set<object> | undefined;
-  const isValid = (value: any, depth: number): boolean => {
-    if (typeof value === "number") {
-      isExact &&= !Object.is(value, -0);
-      return Number.isFinite(value);
-    }
-    if (typeof value !== "object" || value === null)
-      return typeof value === "string" || typeof value === "boolean" || value === null;
-    if (depth > MAX_DEPTH) return false;
-    if (depth > 0 && (nestedNodes ??= new Set()).size === nestedNodes.add(value).size) isExact = false;
-    const prototype = Object.getPrototypeOf(value);
-    if (prototype === Array.prototype) {
-      for (const element of value) if (!isValid(element, depth + 1)) return false;
-      return true;
-    }
-    if (prototype === null) isExact = false;
-    else if (prototype !== Object.prototype) return false;
-    for (const name in value) {
-      if (value[name] === undefined) isExact = false;
-      else if (!isValid(value[name], depth + 1)) return false;
-    }
+/** Reports whether `value` consists of plain objects, arrays and JSON's primitives. A field may be undefined. */
+export function isJSONValue(value: any, depth = 0): boolean {
+  if (typeof value === "number") return Number.isFinite(value);
+  if (typeof value !== "object" || value === null)
+    return typeof value === "string" || typeof value === "boolean" || value === null;
+  if (depth > MAX_DEPTH) return false;
+  const prototype = Object.getPrototypeOf(value);
+  if (prototype === Array.prototype) {
+    for (const element of value) if (!isJSONValue(element, depth + 1)) return false;
     return true;
-  };
-  return !isValid(value, 0) ? "invalid" : isExact ? "exact" : "approximate";
+  }
+  if (prototype !== null && prototype !== Object.prototype) return false;
+  for (const name in value) if (value[name] !== undefined && !isJSONValue(value[name], depth + 1)) return false;
+  return true;
+}
+
+/** Estimates the memory of a decoded event. */
+export function estimateByteCount(event: unknown): number {
+  let byteCount = 0;
+  for (const pending = [event]; pending.length > 0;) {
+    const value = pending.pop();
+    byteCount += VALUE_BYTES + (typeof value === "string" || value instanceof Uint8Array ? value.length : 0);
+    if (typeof value !== "object" || value === null || value instanceof Uint8Array) continue;
+    if (Array.isArray(value)) for (const element of value) pending.push(element);
+    else for (const [name, field] of Object.entries(value)) ((byteCount += name.length), pending.push(field));
+  }
+  return byteCount;
 }
 
 export function copyJSON<Value>(value: Value): Value {

@@ -1,56 +1,29 @@
-// A state that is large, or that refers to module-level objects, stays in the worker and is folded in place.
-// The gateway holds only its name.
+// A state that is no short primitive stays in the worker and is folded in place. The gateway holds only its name.
 
-import { isNode } from "./graph.js";
-import type { StatePair } from "./pair.js";
+import { importBuiltin } from "./builtin.js";
+import type { WireEvent } from "./codec.js";
+import type { FoldedState } from "./state.js";
 
 /** Starts the name of a resident state. No encoded state starts with it. */
 export const RESIDENT_PREFIX = "@";
 
 /** The gateway uses a working and a committed state of an item, and rarely an earlier one. Older ones are garbage. */
 const MAX_ITEM_STATE_COUNT = 4;
-/** A state is idle this long after its last use. A changed one is also measured at this interval. */
+/** A state is idle this long after its last use. */
 const MIN_IDLE_MS = 1000;
 /** The states of a step are kept this long after the last progress of a lost one. Its command may have ended. */
 const MAX_REBUILD_PAUSE_MS = 10_000;
-/** Each includes the state and its twin. */
-const NODE_BYTES = 200;
-const VALUE_BYTES = 32;
+/** A state can be far larger than its events, so idle ones are also dropped beyond this part of the heap's limit. */
+const MAX_HEAP_FRACTION = 0.5;
+/** The estimated memory of a state, apart from its events. */
+const BASE_STATE_BYTES = 1024;
 
-export class ResidentState {
-  /** An estimate, as of the last measureState. */
-  byteCount = 0;
-  usedAt = 0;
-  /** Set once it was too large to export, or had an identity. Another attempt would cost milliseconds. */
-  isUnexportable = false;
-  /** False once it had too many values for a scan after each event. Absent until its first event. */
-  isSmall?: boolean;
-
-  constructor(
-    readonly itemKey: string,
-    public pair: StatePair,
-  ) {}
-
-  /** Returns the growth of byteCount. */
-  measureState(): number {
-    const previous = this.byteCount;
-    this.byteCount = 0;
-    const nodes = new Set<object>([[this.pair[0]]]);
-    const countValue = (value: unknown) => {
-      this.byteCount += VALUE_BYTES + (typeof value === "string" ? 2 * value.length : 0);
-      if (isNode(value)) nodes.add(value);
-    };
-    for (const node of nodes) {
-      this.byteCount += NODE_BYTES;
-      if (ArrayBuffer.isView(node)) this.byteCount += 2 * node.byteLength;
-      else if (node instanceof Map) node.forEach((value, key) => (countValue(key), countValue(value)));
-      else if (node instanceof Set) node.forEach(countValue);
-      // The forEach of an array visits its holes too.
-      else if (Array.isArray(node)) Object.values(node).forEach(countValue);
-      else for (const key in node) (countValue(key), countValue(Object.getOwnPropertyDescriptor(node, key)?.value));
-    }
-    return this.byteCount - previous;
-  }
+interface ResidentState {
+  itemKey: string;
+  state: FoldedState<WireEvent>;
+  /** The state's part of the total. */
+  byteCount: number;
+  usedAt: number;
 }
 
 /** A step that could not run. Its other states must not be evicted while the gateway rebuilds the lost ones. */
@@ -65,40 +38,47 @@ export class ResidentStates {
   /** In the order of their last use. */
   readonly #states = new Map<string, ResidentState>();
   readonly #namesByItem = new Map<string, Set<string>>();
-  /** Has the time of the first change of each state since it was measured, in that order. */
-  readonly #changeTimes = new Map<string, number>();
   readonly #blockedSteps = new Map<string, BlockedStep>();
   #lastNumber = 0;
   #byteCount = 0;
 
-  constructor(private readonly maxByteCount: number) {}
+  #getHeapStatistics?: () => { used_heap_size: number; heap_size_limit: number };
+
+  constructor(private readonly maxByteCount: number) {
+    // Other runtimes have only maxByteCount.
+    importBuiltin("v8").then(
+      (v8) => (this.#getHeapStatistics = v8.getHeapStatistics),
+      () => {},
+    );
+  }
 
   /** Returns the name of the new state. */
-  addState(itemKey: string, pair: StatePair): string {
+  addState(itemKey: string, state: FoldedState<WireEvent>): string {
     const name = RESIDENT_PREFIX + ++this.#lastNumber;
     const names = (this.#namesByItem.get(itemKey) ?? new Set()).add(name);
     this.#namesByItem.set(itemKey, names);
-    this.#states.set(name, new ResidentState(itemKey, pair));
-    this.#byteCount += this.#states.get(name)!.measureState();
+    this.#states.set(name, { itemKey, state, byteCount: 0, usedAt: 0 });
     this.markUsed(name);
     for (const other of names) if (names.size > MAX_ITEM_STATE_COUNT && this.#isIdle(other)) this.dropState(other);
     return name;
   }
 
-  findState(name: string | undefined): ResidentState | undefined {
-    return name?.startsWith(RESIDENT_PREFIX) ? this.#states.get(name) : undefined;
+  /** Returns nothing for a state that is dropped or lost. */
+  findState(name: string): FoldedState<WireEvent> | undefined {
+    const state = this.#states.get(name)?.state;
+    return state?.isLost ? undefined : state;
   }
 
-  markUsed(name: string | undefined): void {
-    const state = this.findState(name);
-    if (!state) return;
-    state.usedAt = performance.now();
-    this.#states.delete(name!);
-    this.#states.set(name!, state);
-  }
-
-  recordChange(name: string): void {
-    if (!this.#changeTimes.has(name)) this.#changeTimes.set(name, performance.now());
+  /** Also updates the state's size. */
+  markUsed(name: string): void {
+    const resident = this.#states.get(name);
+    if (!resident) return;
+    const byteCount = BASE_STATE_BYTES + resident.state.byteCount;
+    this.#byteCount += byteCount - resident.byteCount;
+    resident.byteCount = byteCount;
+    resident.usedAt = performance.now();
+    this.#states.delete(name);
+    this.#states.set(name, resident);
   }
 
   get hasBlockedSteps(): boolean {
@@ -120,14 +100,13 @@ export class ResidentStates {
     for (const { lostKeys } of this.#blockedSteps.values()) for (const key of itemKeys) lostKeys.delete(key);
   }
 
-  dropState(name: string | undefined): void {
-    const state = this.findState(name);
+  dropState(name: string): void {
+    const state = this.#states.get(name);
     if (!state) return;
-    this.#states.delete(name!);
-    this.#changeTimes.delete(name!);
+    this.#states.delete(name);
     this.#byteCount -= state.byteCount;
     const names = this.#namesByItem.get(state.itemKey)!;
-    if (names.delete(name!) && names.size === 0) this.#namesByItem.delete(state.itemKey);
+    if (names.delete(name) && names.size === 0) this.#namesByItem.delete(state.itemKey);
   }
 
   dropAllStates(): void {
@@ -135,21 +114,19 @@ export class ResidentStates {
     this.#blockedSteps.clear();
   }
 
-  /** Drops the least recently used states beyond maxByteCount. */
+  /** Drops the least recently used states beyond maxByteCount, and half of the rest if the heap is filling up. */
   evictStates(): void {
+    const heap = this.#states.size > 0 ? this.#getHeapStatistics?.() : undefined;
+    const isHeapFull = heap && heap.used_heap_size > MAX_HEAP_FRACTION * heap.heap_size_limit;
+    const maxByteCount = Math.min(this.maxByteCount, isHeapFull ? this.#byteCount / 2 : Infinity);
     const now = performance.now();
-    for (const [name, changeTime] of this.#changeTimes) {
-      if (now - changeTime < MIN_IDLE_MS) break;
-      this.#changeTimes.delete(name);
-      this.#byteCount += this.#states.get(name)!.measureState();
-    }
     const keptKeys = new Set<string>();
     for (const [key, { itemKeys, progressTime }] of this.#blockedSteps) {
       if (now - progressTime > MAX_REBUILD_PAUSE_MS) this.#blockedSteps.delete(key);
       else for (const itemKey of itemKeys) keptKeys.add(itemKey);
     }
     for (const [name, { itemKey }] of this.#states) {
-      if (this.#byteCount <= this.maxByteCount || !this.#isIdle(name)) return;
+      if (this.#byteCount <= maxByteCount || !this.#isIdle(name)) return;
       if (!keptKeys.has(itemKey)) this.dropState(name);
     }
   }

@@ -2,7 +2,7 @@ import { waitForRetry } from "./backoff.js";
 import type { Batcher } from "./batcher.js";
 import { convertError, hasCode, isTransient, TagstoreError } from "./error.js";
 import { parseLines } from "./lines.js";
-import type { Rules, Task } from "./rules.js";
+import type { Task, TaskRunner } from "./task.js";
 import type { Call, Transport } from "./transport.js";
 
 type Message = { workerId: string; fenceToken: string } | (Task & { taskId: number }) | { error: object };
@@ -22,7 +22,7 @@ export class Session {
   constructor(
     private readonly transport: Transport,
     private readonly endpointIndex: number,
-    private readonly rules: Rules,
+    private readonly runner: TaskRunner,
     registration: string,
   ) {
     this.batcher = transport.createBatcher(
@@ -74,7 +74,7 @@ export class Session {
     for await (const messages of parseLines<Message>(chunks)) {
       for (const message of messages) {
         if ("taskId" in message) {
-          const reply = { path: `${this.#path}/tasks/${message.taskId}`, body: this.rules.runTask(message) };
+          const reply = { path: `${this.#path}/tasks/${message.taskId}`, body: this.runner.runTask(message) };
           this.#sendReply(reply).catch((error) => this.#abort(`replying to a task: ${error}`));
         } else if ("workerId" in message) {
           this.#path = `/v1/workers/${message.workerId}`;

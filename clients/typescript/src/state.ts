@@ -1,95 +1,188 @@
-// A gateway stores small states as text. A state must come back indistinguishable, or a decision would depend
-// on where its state had been. So the encoding keeps types, shared references, cycles and the identity
-// of constants, and refuses what it cannot keep.
+// For deterministic rules, `decide` gets what the plain loop gives: a new initial state with all events folded.
+// An application's object is opaque here. So one that `decide` may have changed is never used again.
 
-import { checkCopyable, getKind, haveSameElements, isNode, KINDS } from "./graph.js";
-import type { VisitShared } from "./pair.js";
+import { TagstoreError } from "./error.js";
+import { estimateByteCount } from "./json.js";
+import { refusePromise } from "./validation.js";
 
-/** Numbers the objects that keep their identity. */
-interface References {
-  findIndex(node: object): number | undefined;
-  getValue(index: number, copies: Map<unknown, object>, visitShared?: VisitShared): unknown;
+/** Beyond either bound a state caches no events, and is folded anew from the log. A worker has 5 s for a task. */
+const MAX_CACHED_BYTES = 64 << 20;
+const MAX_REFOLD_MS = 500;
+/** The size of a state without cached events is unknown. That of its events counts up to this value. */
+const MAX_UNCACHED_ESTIMATE_BYTES = 4 << 20;
+/** A refold is logged from either value on. */
+const SLOW_REFOLD_EVENT_COUNT = 1000;
+const SLOW_REFOLD_MS = 50;
+
+type Primitive = string | number | bigint | boolean | symbol | null | undefined;
+
+/** A function that returns a new state, or a primitive. */
+export type InitialState<State> =
+  (() => State) | (unknown extends State ? State : [Extract<State, Primitive>] extends [never] ? never : State);
+
+/** The fields that define a state, in a fold and in the decider of Client.decide. */
+export interface StateDefinition<State, FoldedEvent> {
+  /** A function that returns a new state, or a primitive. For an object, write `() => ({ ... })`. */
+  initialState: InitialState<State>;
+  /** May change `state` and return it, and may keep or change `event`. */
+  evolve(state: State, event: FoldedEvent): State;
+  /**
+   * Returns a copy that shares nothing which `evolve` or `decide` changes.
+   * Without it, a state that is no primitive is folded anew for each execution of `decide`.
+   */
+  clone?(state: State): State;
 }
 
-/** The first element of an array is its tag: an index into KINDS, or a name. */
-type Tagged = string | number | boolean | null | Tagged[];
+/** Calls the functions of a StateDefinition. */
+export interface StateRules<Input> {
+  /** Names the definition in messages. */
+  subject: string;
+  trustsDecide: boolean;
+  createState(): unknown;
+  /** Passes a copy of `event` to the application, since the original is cached. */
+  evolve(state: unknown, event: Input): unknown;
+  clone?(state: unknown): unknown;
+}
 
-/** Collects what encodeState meets. */
-export class Traversal {
-  readonly nodeIndexes = new Map<object, number>();
-  /** Has the contents of each node, by its index. */
-  readonly nodeContents: unknown[][] = [];
-  /** Has the target of each reference to a shared constant. */
-  readonly constantNodes: object[] = [];
+export function isPrimitive(value: unknown): value is Primitive {
+  return value === null || (typeof value !== "object" && typeof value !== "function");
+}
 
-  /** Once `remainingCount` values are encoded, it becomes negative, and the text is incomplete. */
-  constructor(public remainingCount = Infinity) {}
+/** Throws `invalid_argument` for an object, which all calls and items would share. */
+export function checkInitialState(subject: string, initialState: unknown): void {
+  if (isPrimitive(initialState) || typeof initialState === "function") return;
+  throw new TagstoreError(
+    "invalid_argument",
+    `initialState of ${subject} is an object; expected a primitive or a function that returns a new state. ` +
+      `Replace "initialState: { ... }" with "initialState: () => ({ ... })"; see "Upgrade" in CHANGELOG.md`,
+  );
+}
 
-  hasChanged(node: object): boolean {
-    return !haveSameElements(getKind(node).readContents(node), this.nodeContents[this.nodeIndexes.get(node)!]!);
+/** `copyEvent` returns the event that the application gets. The result ignores later changes to `definition`. */
+export function createStateRules<Input, FoldedEvent>(
+  subject: string,
+  definition: StateDefinition<any, FoldedEvent>,
+  copyEvent: (event: Input) => FoldedEvent,
+  trustsDecide = false,
+): StateRules<Input> {
+  const { initialState, evolve, clone } = definition;
+  checkInitialState(subject, initialState);
+  return {
+    subject,
+    trustsDecide: trustsDecide === true,
+    createState: () =>
+      typeof initialState === "function" ? refusePromise("initialState", initialState.call(definition)) : initialState,
+    evolve: (state, event) => refusePromise("evolve", evolve.call(definition, state, copyEvent(event))),
+    clone: clone && ((state) => refusePromise("clone", clone.call(definition, state))),
+  };
+}
+
+/** Stands for a state that must be folded from the cached events before its next use. */
+const UNFOLDED = Symbol();
+/** Stands for a new initial state. */
+const INITIAL = Symbol();
+
+/** The state of one query item. After an exception of foldEvents it must be discarded. */
+export class FoldedState<Input> {
+  #state: unknown = UNFOLDED;
+  /** The last primitive state, or INITIAL. */
+  #base: unknown = INITIAL;
+  /** The events after #base. Absent beyond the bounds, and if `clone` makes them unnecessary. */
+  #events?: Input[] = [];
+  /** The size of the events after #base, and the time that their fold took. */
+  #byteCount = 0;
+  #foldMs = 0;
+
+  constructor(private readonly rules: StateRules<Input>) {}
+
+  static fromPrimitive<Input>(rules: StateRules<Input>, state: Primitive): FoldedState<Input> {
+    const folded = new FoldedState(rules);
+    folded.#state = folded.#base = state;
+    return folded;
+  }
+
+  /** True once the state has been given away and its events are not cached. The caller must start again from the log. */
+  get isLost(): boolean {
+    return this.#state === UNFOLDED && !this.#events;
+  }
+
+  /** Estimates the memory by the events, also if they are not cached, since the state itself cannot be measured. */
+  get byteCount(): number {
+    return this.#events ? this.#byteCount : Math.min(this.#byteCount, MAX_UNCACHED_ESTIMATE_BYTES);
+  }
+
+  /** The state in a box, if it is a primitive. */
+  findPrimitive(): { value: Primitive } | undefined {
+    return this.#state !== UNFOLDED && isPrimitive(this.#state) ? { value: this.#state } : undefined;
+  }
+
+  /** A lost state stays lost. The caller must not change `events` afterwards. */
+  foldEvents(events: readonly Input[]): void {
+    if (this.isLost || events.length === 0) return;
+    let state = this.#getState();
+    const startTime = performance.now();
+    for (const event of events) {
+      state = this.rules.evolve(state, event);
+      if (isPrimitive(state)) {
+        this.#base = state;
+        if (this.#events?.length !== 0) this.#events = [];
+        this.#byteCount = this.#foldMs = 0;
+      } else {
+        this.#events?.push(event);
+        if (this.#events || this.#byteCount < MAX_UNCACHED_ESTIMATE_BYTES) this.#byteCount += estimateByteCount(event);
+      }
+    }
+    this.#state = state;
+    if (isPrimitive(state)) return;
+    this.#foldMs += performance.now() - startTime;
+    if (this.rules.clone || this.#byteCount >= MAX_CACHED_BYTES || this.#foldMs >= MAX_REFOLD_MS)
+      this.#events = undefined;
+  }
+
+  /** Returns a state for one execution of `decide`. */
+  takeState(): unknown {
+    const state = this.#getState();
+    if (isPrimitive(state) || this.rules.trustsDecide) return state;
+    if (this.rules.clone) return this.rules.clone(state);
+    this.#state = UNFOLDED;
+    if (!this.#events) reportSlowRefold(this.rules, "the log, because its events exceed the cache");
+    return state;
+  }
+
+  /** Returns an independent copy, or nothing without `clone` and cached events. */
+  copyState(): FoldedState<Input> | undefined {
+    const copy = new FoldedState(this.rules);
+    if (this.#events) copy.#events = this.#events.slice();
+    else if (this.rules.clone) [copy.#state, copy.#events] = [this.rules.clone(this.#state), undefined];
+    else return undefined;
+    copy.#base = this.#base;
+    copy.#byteCount = this.#byteCount;
+    copy.#foldMs = this.#foldMs;
+    return copy;
+  }
+
+  #getState(): unknown {
+    if (this.#state !== UNFOLDED) return this.#state;
+    const { rules } = this;
+    const events = this.#events;
+    if (!events)
+      throw new RangeError(`the query repeats an item of ${rules.subject} whose events exceed the cache; add clone`);
+    let state = this.#base === INITIAL ? rules.createState() : this.#base;
+    if (events.length === 0) return (this.#state = state);
+    const startTime = performance.now();
+    for (const event of events) state = rules.evolve(state, event);
+    this.#foldMs = performance.now() - startTime;
+    if (events.length >= SLOW_REFOLD_EVENT_COUNT || this.#foldMs >= SLOW_REFOLD_MS)
+      reportSlowRefold(rules, `${events.length} events, which took ${this.#foldMs.toFixed(1)} ms`);
+    return (this.#state = state);
   }
 }
 
-/** Returns the text of `state`. Throws for a function, an accessor or a class instance. A symbol becomes its name. */
-export function encodeState(state: unknown, constants?: References, traversal?: Traversal): string {
-  if (Number.isFinite(state) && state !== 0) return `${state}`;
-  if (!isNode(state)) return JSON.stringify(tagPrimitive(state));
-  const { nodeIndexes } = (traversal ??= new Traversal());
-  const buffers = new Set<ArrayBufferLike>();
-  const addTags = (value: unknown): Tagged => {
-    if (!isNode(value)) return tagPrimitive(value);
-    if (traversal.remainingCount < 0) return null;
-    const constantIndex = constants?.findIndex(value);
-    if (constantIndex !== undefined) {
-      traversal.constantNodes.push(value);
-      return ["constant", constantIndex];
-    }
-    if (nodeIndexes.has(value)) return ["node", nodeIndexes.get(value)!];
-    nodeIndexes.set(value, nodeIndexes.size);
-    const kind = getKind(value);
-    checkCopyable(value, kind, buffers);
-    const contents = kind.readContents(value);
-    traversal.nodeContents.push(contents);
-    if ((traversal.remainingCount -= contents.length) < 0) return null;
-    const tagged: Tagged[] = [KINDS.indexOf(kind)];
-    for (const child of contents) tagged.push(addTags(child));
-    return tagged;
-  };
-  return JSON.stringify(addTags(state));
-}
+const reportedSubjects = new Set<string>();
 
-function tagPrimitive(value: unknown): Tagged {
-  if (value === undefined) return ["undefined"];
-  if (typeof value === "symbol") return ["symbol", String(value)];
-  if (typeof value === "bigint") return ["bigint", `${value}`];
-  if (Object.is(value, -0)) return ["number", "-0"];
-  return typeof value === "number" && !Number.isFinite(value) ? ["number", `${value}`] : (value as Tagged);
-}
-
-/** Reports whether the state that `text` encodes may have a symbol, which cannot be decoded. */
-export function hasSymbol(text: string): boolean {
-  return text.includes('["symbol"');
-}
-
-/** Returns a new copy of the state that `text` encodes. */
-export function decodeState(text: string, constants?: References, visitShared?: VisitShared): unknown {
-  const root: Tagged = JSON.parse(text);
-  if (!Array.isArray(root)) return root;
-  const nodes: object[] = [];
-  const copies = new Map<unknown, object>();
-  const removeTags = (value: Tagged): unknown => {
-    if (!Array.isArray(value)) return value;
-    const [tag, argument] = value as [string | number, any];
-    if (tag === "undefined") return undefined;
-    if (tag === "bigint") return BigInt(argument);
-    if (tag === "number") return Number(argument);
-    if (tag === "node") return nodes[argument];
-    if (tag === "constant") return constants!.getValue(argument, copies, visitShared);
-    const kind = KINDS[tag as number]!;
-    const node = kind.createEmpty(value.length - 1);
-    nodes.push(node);
-    kind.writeContents(node, value.slice(1).map(removeTags));
-    return node;
-  };
-  return removeTags(root);
+function reportSlowRefold({ subject, trustsDecide }: StateRules<never>, source: string): void {
+  if (reportedSubjects.has(subject)) return;
+  reportedSubjects.add(subject);
+  const alternative = trustsDecide ? "" : ", or set trustsDecide if decide changes no state";
+  console.warn(`tagstore: a state of ${subject} is folded anew from ${source}; add a clone function${alternative}`);
 }

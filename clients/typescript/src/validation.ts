@@ -26,6 +26,18 @@ export function refusePromise<Value>(functionName: string, value: Value): Value 
   throw new TypeError(`${functionName} returned a promise; expected a synchronous function`);
 }
 
+/** Calls `compute` now. Returns a function that returns its result or throws its exception. */
+export function captureOutcome<Result>(compute: () => Result): () => Result {
+  try {
+    const result = compute();
+    return () => result;
+  } catch (error) {
+    return () => {
+      throw error;
+    };
+  }
+}
+
 /** Returns the only field of `options`. */
 export function getSignal(options: CallOptions): AbortSignal | undefined {
   checkFields("the options", options, { signal: true });

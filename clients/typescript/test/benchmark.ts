@@ -28,6 +28,7 @@ const { values: flags } = parseArgs({
     "seat-map": { type: "string", default: "0" },
     "trust-peers": { type: "boolean", default: false },
     "trust-decide": { type: "boolean", default: false },
+    "no-clone": { type: "boolean", default: false },
     endpoints: { type: "string" },
     token: { type: "string", default: TOKENS.admin },
   },
@@ -70,11 +71,16 @@ async function runBuyers(endpoints: string[], show: string): Promise<Report> {
   const client = new Client<Purchased>({ endpoints, token: flags.token });
   const shop =
     flags.style === "decide"
-      ? await registerShop(client, "purchase", Number(flags["seat-map"]), {
-          trustsPeers: flags["trust-peers"],
-          trustsCommandCopies: flags["trust-peers"],
-          trustsDecide: flags["trust-decide"],
-        })
+      ? await registerShop(
+          client,
+          "purchase",
+          Number(flags["seat-map"]),
+          {
+            trustsPeers: flags["trust-peers"],
+            trustsDecide: flags["trust-decide"],
+          },
+          !flags["no-clone"],
+        )
       : undefined;
   const report: Report = {
     answers: [],

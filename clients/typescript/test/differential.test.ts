@@ -89,12 +89,10 @@ const PARTS: Record<string, Part> = {
 };
 
 interface Command {
-  /** Separated by commas, since only a command without a nested object is forwarded. */
-  tags: string;
+  tags: string[];
   value: number;
   kind: "write" | "refuse" | "mutate" | "unfoldable" | "limited";
   originIndex: number;
-  details?: any;
 }
 
 /** Three consecutive seeds have all parts. */
@@ -110,46 +108,25 @@ function generateRules(seed: number, draw: (count: number) => number) {
       if (type === "Unfoldable") throw new Error("the event is unfoldable");
       return isInPlace ? Object.assign(state, next) : next;
     },
-    computeResult: ({ value, details }: Command, states: readonly any[]) =>
+    computeResult: ({ value }: Command, states: readonly any[]) =>
       inspect(
-        [
-          details,
-          details?.[0] === details?.[1],
-          SEATS.indexOf(details?.[0]),
-          states.map((state) => mapParts((part, name) => part.observe(state[name], value))),
-        ],
-        {
-          depth: null,
-          breakLength: Infinity,
-        },
+        states.map((state) => mapParts((part, name) => part.observe(state[name], value))),
+        { depth: null, breakLength: Infinity },
       ),
   };
 }
 
 function generateCommand(draw: (count: number) => number, tags: string[], originIndex: number): Command {
-  const shared = { id: 1 };
-  const details = [[shared, shared], [shared, { ...shared }], [{ absent: undefined }, -0], [Object.create(null)]];
-  const localDetails = [[SEATS[draw(8)], { number: 0 }], [{ [POSTPONED]: 1 }], Object.assign([1], { named: 2 })];
   const kinds = ["refuse", "refuse", "mutate", "mutate", "unfoldable", "limited"] as const;
   return {
-    tags: [tags[0]!, ...(draw(3) ? [] : [tags[1 + draw(tags.length - 1)]!])].join(),
+    tags: [tags[0]!, ...(draw(3) ? [] : [tags[1 + draw(tags.length - 1)]!])],
     value: draw(1000),
     kind: kinds[draw(40)] ?? "write",
     originIndex,
-    details: draw(2)
-      ? [undefined, -0][draw(2)]
-      : draw(10)
-        ? details[draw(details.length)]
-        : localDetails[draw(localDetails.length)],
   };
 }
 
-const MODES: RegisterOptions[] = [
-  { trustsPeers: true, trustsCommandCopies: true },
-  { trustsPeers: true },
-  {},
-  { trustsDecide: true },
-];
+const MODES: RegisterOptions[] = [{ trustsPeers: true }, {}, { trustsDecide: true }];
 const SEEDS = readSeeds("1,2,3");
 
 for (const [seed, options] of MODES.flatMap((options) => SEEDS.map((seed) => [seed, options] as const))) {
@@ -161,15 +138,14 @@ for (const [seed, options] of MODES.flatMap((options) => SEEDS.map((seed) => [se
     let ownerIndex: number | undefined;
     const startWorker = (index: number) => {
       const client = createClient<Changed>(index);
-      const fold = client.defineFold({ initialState: rules.createState(), evolve: rules.evolve });
+      const fold = client.defineFold({ initialState: rules.createState, evolve: rules.evolve });
       const registration = client.register(
         {
           name: `generated-${mode}-${seed}`,
           folds: { fold },
-          query: (command: Command) => command.tags.split(",").map((tag) => fold.select(tag)),
+          query: (command: Command) => command.tags.map((tag) => fold.select(tag)),
           decide(command, states) {
-            const { kind, value } = command;
-            const tags = command.tags.split(",");
+            const { kind, value, tags } = command;
             if (command.originIndex !== index) ownerIndex = index;
             const result = rules.computeResult(command, states);
             if (kind === "mutate" && !options.trustsDecide)
@@ -209,9 +185,9 @@ for (const [seed, options] of MODES.flatMap((options) => SEEDS.map((seed) => [se
         const expectedCount = answers.length + 300;
         await waitUntil("a worker runs forwarded commands", () => {
           end.signal.throwIfAborted();
-          return (ownerIndex !== undefined || !options.trustsCommandCopies) && answers.length >= expectedCount;
+          return (ownerIndex !== undefined || !options.trustsPeers) && answers.length >= expectedCount;
         });
-        if (!options.trustsCommandCopies) assert.equal(ownerIndex, undefined, "an object command was forwarded");
+        if (!options.trustsPeers) assert.equal(ownerIndex, undefined, "a command was forwarded");
         const index = ownerIndex ?? handoverCount;
         const owner = workers[index]!;
         workers[index] = await startWorker(index);
@@ -234,7 +210,7 @@ for (const [seed, options] of MODES.flatMap((options) => SEEDS.map((seed) => [se
       }
       const expected = rules.computeResult(
         command,
-        command.tags.split(",").map((tag) => states.get(tag)),
+        command.tags.map((tag) => states.get(tag)),
       );
       assert.equal(result, expected, `the result at position ${decidedAt}`);
       assert.equal(commit && events[foldedCount]!.data, command.kind === "refuse" ? undefined : command.value);

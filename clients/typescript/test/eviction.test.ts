@@ -1,10 +1,13 @@
 // The bound on the memory of large states.
 
 import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
 import { test, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
+import { promisify } from "node:util";
 import type { Event } from "@wildgate/tagstore";
-import { closeAfter, createClient } from "./workers.js";
+import { TOKENS } from "./cluster.js";
+import { closeAfter, cluster, createClient } from "./workers.js";
 
 /** Exceeds the time after which a state is idle. */
 const IDLE_MS = 1100;
@@ -18,7 +21,7 @@ async function registerEditor(
   const client = createClient<Event>(0, { fetch, attemptTimeoutMs: 60_000 });
   let foldedCount = 0;
   const pages = client.defineFold<unknown[]>({
-    initialState: [],
+    initialState: () => [],
     evolve: (state, { data }) => (foldedCount++, [...state, data]),
   });
   const registration = client.register(
@@ -65,4 +68,19 @@ test("a command runs although each of its states becomes idle while the other is
   await handle.decide({ documents: ["b"] });
   assert.deepEqual((await handle.decide({ documents: ["a", "b"] }, { signal: controller.signal })).result, [3, 3]);
   assert.ok(lossCount > 0);
+});
+
+test("idle states that are far larger than their events do not exhaust the heap", async () => {
+  const source = `
+    import { setTimeout } from "node:timers/promises";
+    import { Client } from "@wildgate/tagstore";
+    const client = new Client({ endpoints: ["${cluster.endpoints[0]}"], token: "${TOKENS.admin}" });
+    const seats = client.defineFold({ initialState: () => new Array(1e6).fill(0), evolve: (seats) => seats });
+    const decide = (tag) => ({ events: [{ type: "Sold", tags: [tag] }] });
+    const decider = { name: "heap", folds: { seats }, query: (tag) => [seats.select(tag)], decide };
+    const handle = await client.register(decider, { trustsDecide: true });
+    for (let index = 0; index < 40; index++) await Promise.all([handle.decide("heap:" + index), setTimeout(100)]);
+    await handle.close();`;
+  const flags = ["--max-old-space-size=256", "--input-type=module", "--eval", source];
+  await promisify(execFile)(process.execPath, flags, { cwd: new URL(".", import.meta.url) });
 });

@@ -4,7 +4,6 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { Client, type Event } from "@wildgate/tagstore";
 import { waitUntil } from "./cluster.js";
-import { testKnownBug } from "./expected_failure.js";
 import { closeAfter, cluster, createClient, postCommand } from "./workers.js";
 
 /** Registers a decider that counts the events with the tag `name`. `fold` and `decider` replace its fields. */
@@ -67,71 +66,35 @@ test("an unknown field in any input is refused, and nothing is written", async (
   assert.equal(await client.head(), head);
 });
 
-test("a state that cannot be copied is refused with its cause", async (context) => {
-  const sharedLines: number[] = [];
-  const folds: [() => unknown, RegExp][] = [
-    [() => new (class Account {})(), /an instance of Account/],
-    [() => ({ getTotal: () => 1 }), /a function/],
-    [
-      () => ({
-        get total() {
-          return 1;
-        },
-      }),
-      /the accessor "total"/,
-    ],
-    [() => Object.assign(new Map(), { total: 1 }), /a Map with the property "total"/],
-    [(bytes = new Uint8Array(2)) => [bytes, bytes.subarray(1)], /two views of one buffer/],
-    [async () => 1, /evolve returned a promise/],
-    [() => (sharedLines.push(1), { sharedLines }), /changes an object outside its state/],
+test("an object as initialState, and trustsCommandCopies, give an error with the upgrade step", async () => {
+  const client = createClient<Event>();
+  const expected = { code: "invalid_argument", message: /initialState: \(\) => \({ ... }\).*CHANGELOG/ };
+  const definition = { initialState: { count: 0 }, evolve: (state: { count: number }) => state };
+  const query = { items: [{ tags: ["upgrade"] }] };
+  // @ts-expect-error
+  assert.throws(() => client.defineFold(definition), expected);
+  // @ts-expect-error
+  assert.throws(() => client.defineFold({ initialState: [], evolve: (state) => state }), expected);
+  // @ts-expect-error
+  await assert.rejects(client.decide({ ...definition, query, decide: () => ({ result: 0 }) }), expected);
+  await assert.rejects(registerCounter("upgrade", {}, { folds: { counter: definition } }), expected);
+  // @ts-expect-error
+  await assert.rejects(client.register({}, { trustsCommandCopies: true }), /remove the option trustsCommandCopies/);
+});
+
+test("a function of a fold that throws or returns a promise fails the command", async (context) => {
+  const throwError = () => assert.fail("the function failed");
+  const folds: [object, RegExp][] = [
+    [{ initialState: async () => 0 }, /initialState returned a promise/],
+    [{ evolve: async () => 0 }, /evolve returned a promise/],
+    [{ initialState: () => ({}), clone: async () => ({}) }, /clone returned a promise/],
+    [{ initialState: throwError }, /the function failed/],
+    [{ initialState: () => ({}), clone: throwError }, /the function failed/],
   ];
-  for (const [index, [createState, message]] of folds.entries()) {
-    const handle = await closeAfter(context, registerCounter(`uncopyable-${index}`, { evolve: () => createState() }));
+  for (const [index, [fold, message]] of folds.entries()) {
+    const handle = await closeAfter(context, registerCounter(`failing-${index}`, fold));
     await assert.rejects(handle.decide(null), { code: "decider_failed", message });
   }
-});
-
-test("changes to initialState reach no other item or call", async (context) => {
-  const client = createClient<Event>();
-  const initialState = { account: { balance: 0 } };
-  const evolve = (state: typeof initialState, { type }: Event) =>
-    type === "Closed" ? { ...initialState } : (state.account.balance++, state);
-  const account = client.defineFold({ initialState, evolve });
-  const registration = client.register({
-    name: "transfer",
-    folds: { account },
-    query: (tags: string[]) => tags.map((tag) => account.select(tag)),
-    decide: (_tags, states) => ({ result: states.map(({ account }) => (account.balance += 10)) }),
-  });
-  const handle = await closeAfter(context, registration);
-  assert.deepEqual((await handle.decide(["account:1", "account:2"])).result, [10, 10]);
-  await client.append({ events: ["Paid", "Closed", "Paid", "Paid"].map((type) => ({ type, tags: ["account:3"] })) });
-  assert.deepEqual((await handle.decide(["account:3", "account:4"])).result, [12, 10]);
-  assert.deepEqual(initialState, { account: { balance: 0 } });
-
-  const query = { items: [{ types: ["Paid"], tags: ["account:3"] }] };
-  const getBalance = () =>
-    client.decide({ query, initialState, evolve, decide: ({ account }) => ({ result: account.balance }) });
-  assert.equal((await getBalance()).result, 3);
-  await assert.rejects(getBalance(), /another call has changed initialState/);
-});
-
-test("a conflict undoes the changes of Client.decide's decision to its state", async () => {
-  const client = createClient<Event>();
-  const events = [{ type: "Reserved", tags: ["undone"] }];
-  let hasConflict = false;
-  const { result } = await client.decide({
-    query: { items: [{ tags: ["undone"] }] },
-    initialState: { seats: new Set<number>() },
-    evolve: (state, { position }) => (state.seats.add(position), state),
-    async decide({ seats }) {
-      seats.add(-seats.size);
-      if (!hasConflict) await client.append({ events });
-      hasConflict = true;
-      return { events, result: seats.size };
-    },
-  });
-  assert.equal(result, 2);
 });
 
 test("a retry with a new timestamp gets the stored result with its error", async (context) => {
@@ -223,24 +186,15 @@ test("one client's registrations with different closures have different code IDs
 });
 
 /** Returns once workers with `trustsPeers` and a weight of 1 have taken the state of their predecessors. */
-async function startWeightedWorkers(context: TestContext, name: string, padding: string) {
+async function startWeightedWorkers(context: TestContext, name: string) {
   const startWorker = async (weight: number, gatewayIndex: number, trustsPeers = true) => {
     const worker = { foldedCount: 0, hasForeignCommand: false };
-    const evolve = ({ total }: any, { data }: any) => (
-      data < historyLength && worker.foldedCount++,
-      { total: total + weight, padding }
-    );
-    const decide = (origin: number, [{ total }]: any) => {
+    const evolve = (total: number, { data }: any) => (data < historyLength && worker.foldedCount++, total + weight);
+    const decide = (origin: number, [total]: [number]) => {
       worker.hasForeignCommand ||= origin !== gatewayIndex;
       return { events: [{ type: "Counted", tags: [name], data: total / weight }] };
     };
-    const registration = registerCounter(
-      name,
-      { initialState: { total: 0 }, evolve },
-      { decide },
-      gatewayIndex,
-      trustsPeers,
-    );
+    const registration = registerCounter(name, { evolve }, { decide }, gatewayIndex, trustsPeers);
     return Object.assign(worker, { gatewayIndex, handle: await closeAfter(context, registration) });
   };
   type Worker = Awaited<ReturnType<typeof startWorker>>;
@@ -278,29 +232,11 @@ async function startWeightedWorkers(context: TestContext, name: string, padding:
     const { events } = await client.read({ query: { items: [{ tags: [name] }] } });
     events.forEach(({ data }, index) => assert.equal(data, index, `event ${index} was decided on a count of ${data}`));
   };
-  return { replaceWorkers, replaceWithoutTrust, checkLog };
+  return { replaceWithoutTrust, checkLog };
 }
 
-for (const padding of ["", "resident".repeat(50)]) {
-  test(`a successor takes a state of ${padding.length} extra bytes only if it trusts its peers`, async (context) => {
-    const { replaceWithoutTrust, checkLog } = await startWeightedWorkers(
-      context,
-      `weighted-${padding.length}`,
-      padding,
-    );
-    assert.equal(await replaceWithoutTrust(2), false);
-    await checkLog();
-  });
-
-  testKnownBug(
-    `with trustsPeers, a successor takes a state of ${padding.length} extra bytes only if its fold has the same setting`,
-    /was decided on a count of/,
-    async (context) => {
-      const { replaceWorkers, checkLog } = await startWeightedWorkers(context, `reweighted-${padding.length}`, padding);
-      // Successors can miss their predecessor's state and fold the log, which hides the bug in that round.
-      let weight = 1;
-      await waitUntil("successors with another weight take a state", () => replaceWorkers(++weight));
-      await checkLog();
-    },
-  );
-}
+test("a successor takes a state only if it trusts its peers", async (context) => {
+  const { replaceWithoutTrust, checkLog } = await startWeightedWorkers(context, "weighted");
+  assert.equal(await replaceWithoutTrust(2), false);
+  await checkLog();
+});

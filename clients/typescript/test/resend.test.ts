@@ -174,14 +174,10 @@ test("an abort ends one call of a batch, and is definite before the send", async
   assert.equal(received[0]!.body.split("\n").length, 2);
 });
 
-test("calls are sent singly to a server without the batch route", async (context) => {
-  const respond = createResponder(200, JSON.stringify(committed));
-  const { client, received } = await startServer(context, [createRefusal("invalid_argument"), respond, respond]);
-  assert.deepEqual(await Promise.all([client.append(request), client.append(request)]), [committed, committed]);
-  assert.deepEqual(
-    received.map(({ url }) => url),
-    ["/v1/batch", "/v1/append", "/v1/append"],
-  );
+test("the refusal of a batch is that of each of its calls", async (context) => {
+  const { client, received } = await startServer(context, [createRefusal("invalid_argument")]);
+  await Promise.all([0, 1].map(() => assert.rejects(client.append(request), { code: "invalid_argument" })));
+  assert.equal(received.length, 1);
 });
 
 test("a truncated read is repeated", async (context) => {

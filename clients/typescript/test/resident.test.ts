@@ -2,7 +2,6 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { types } from "node:util";
 import type { Event, RegisterOptions } from "@wildgate/tagstore";
 import { waitUntil } from "./cluster.js";
 import { closeAfter, createClient } from "./workers.js";
@@ -15,13 +14,6 @@ const ACTIONS = {
   read: (seats: Seats) => ([...seats.values()].includes(seats.get(0)!) ? "Sold" : ""),
   change: (seats: Seats) => (seats.clear(), "Sold"),
   changeSeat: (seats: Seats) => ((seats.get(0)!.buyer = "changed"), "Sold"),
-  catchChange(seats: Seats) {
-    try {
-      return seats.delete(0) ? "Sold" : "";
-    } catch {
-      return "";
-    }
-  },
   clone: (seats: Seats) => (structuredClone(seats).size === seats.size ? "Sold" : ""),
   failInEvolve: () => "Unfoldable",
   failAtGateway: () => "",
@@ -36,7 +28,7 @@ async function registerSeatMap(context: TestContext, name: string, options?: Reg
     },
   });
   const seatMap = client.defineFold<Seats>({
-    initialState: new Map(),
+    initialState: () => new Map(),
     evolve(seats, { type, data }) {
       counts.foldedEvents++;
       seats.set(data as number, { buyer: "original" });
@@ -65,9 +57,9 @@ function sellSeats(show: string, length: number) {
   });
 }
 
-test("a decision on a large state costs only its events", async (context) => {
+test("with trustsDecide, a decision on a large state costs only its events", async (context) => {
   await sellSeats("large", 4000);
-  const { handle, counts } = await registerSeatMap(context, "large");
+  const { handle, counts } = await registerSeatMap(context, "large", { trustsDecide: true });
   await handle.decide({ show: "large" });
   counts.foldedEvents = counts.replyLength = 0;
   const outcomes = await Promise.all(Array.from({ length: 1000 }, () => handle.decide({ show: "large" })));
@@ -139,35 +131,47 @@ test("a slow fold is answered in parts", async (context) => {
   assert.deepEqual([...repliedCounts], [0, 64, 128, 192, 256, 300]);
 });
 
-test("decisions without events do not copy a large initial state", async (context) => {
+/** Registers a decider that changes its state, whose fold blocks the thread for `eventMs` per event. */
+async function registerCounter(context: TestContext, name: string, eventMs: number, fields = {}) {
   const client = createClient<Event>();
-  const seenSeats = new Set<unknown>();
-  const seatMap = client.defineFold({
-    initialState: Array.from({ length: 1000 }, () => false),
-    evolve: (seats, { data }) => ((seats[data as number] = true), seats),
+  const counts = { foldedEvents: 0 };
+  const counter = client.defineFold({
+    initialState: () => ({ count: 0 }),
+    evolve(state) {
+      if (eventMs > 0) Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, eventMs);
+      return (counts.foldedEvents++, state.count++, state);
+    },
+    ...fields,
   });
   const registration = client.register({
-    name: "initial",
-    folds: { seatMap },
-    query: (seat: number) => [seatMap.select(`initial:${seat % 10}`)],
-    decide(seat, [seats]) {
-      if (!types.isProxy(seats)) seenSeats.add(seats);
-      return { events: seat > 0 ? [] : [{ type: "Sold", tags: ["initial:0"], data: 0 }], result: seats[0] };
-    },
+    name,
+    folds: { counter },
+    query: (_isWrite: boolean) => [counter.select(name)],
+    decide: (isWrite, [state]) => ({ events: isWrite ? [{ type: "Sold", tags: [name] }] : [], result: state.count++ }),
   });
-  const handle = await closeAfter(context, registration);
-  const listSeenSeats = async () => {
-    seenSeats.clear();
-    for (let seat = 1; seat < 10; seat++) assert.equal((await handle.decide(seat)).result, false);
-    return [...seenSeats].map((seats) => (seats === seatMap.initialState ? "original" : "copy"));
-  };
-  assert.deepEqual(await listSeenSeats(), ["original"]);
-  assert.equal((await handle.decide(0)).result, false);
-  // That sale has made the array a template. All items without events share one copy of it.
-  assert.deepEqual(await listSeenSeats(), ["copy"]);
-  assert.equal((await handle.decide(0)).result, true);
-  // Command 10 reads the resident state of item 0, and has no events.
-  seenSeats.clear();
-  for (let index = 0; index < 10; index++) assert.equal((await handle.decide(10)).result, true);
-  assert.equal(seenSeats.size, 1, "expected only the twin of the resident state, and no copy");
+  return { handle: await closeAfter(context, registration), counts };
+}
+
+test("a slow refold is logged once with both remedies, and clone ends it", async (context) => {
+  const { mock } = context.mock.method(console, "warn", () => {});
+  for (const [name, fields] of Object.entries({ refolded: {}, cloned: { clone: (state: object) => ({ ...state }) } })) {
+    await sellSeats(name, 1000);
+    const { handle, counts } = await registerCounter(context, name, 0, fields);
+    for (let count = 1000; count < 1010; count++) assert.equal((await handle.decide(true)).result, count);
+    assert.equal(counts.foldedEvents > 10_000, name === "refolded");
+  }
+  assert.equal(mock.callCount(), 1);
+  assert.match(mock.calls[0]!.arguments[0], /fold "counter" of decider "refolded".*clone.*trustsDecide/);
+});
+
+test("a state whose refold would take too long is folded anew from the log", async (context) => {
+  const { mock } = context.mock.method(console, "warn", () => {});
+  await sellSeats("uncached", 100);
+  const { handle } = await registerCounter(context, "uncached", 5);
+  const outcomes = await Promise.all([false, true, true].map((isWrite) => handle.decide(isWrite)));
+  const { events } = await createClient().read({ query: { items: [{ tags: ["uncached"] }] } });
+  assert.equal(events.length, 102);
+  for (const { result, decidedAt } of outcomes)
+    assert.equal(result, events.filter(({ position }) => position <= decidedAt).length);
+  assert.match(mock.calls[0]!.arguments[0], /from the log/);
 });

@@ -74,7 +74,7 @@ test("workers that trust each other fold events only in the order of the log", a
       onEvent: (total, type) => void (misorderedCount += Number((type === "Opened") !== (total === 0))),
       onDecide: (originIndex) => void (forwardCounts[originIndex]! += Number(originIndex !== index)),
     };
-    return startWorker(context, "ordered", index, settings, { trustsPeers: true, trustsCommandCopies: true });
+    return startWorker(context, "ordered", index, settings, { trustsPeers: true });
   };
   const handles = await Promise.all([0, 1].map(startTrustingWorker));
   await waitUntil("each worker has run commands of the other", async () => {

@@ -32,7 +32,8 @@ export function registerShop(
   client: Client<Purchased>,
   name = "purchase",
   seatCount = 0,
-  options: RegisterOptions = { trustsPeers: true, trustsCommandCopies: true },
+  options: RegisterOptions = { trustsPeers: true },
+  hasClone = true,
 ) {
   const tickets = client.defineFold({
     types: ["TicketsPurchased"],
@@ -41,7 +42,8 @@ export function registerShop(
   });
   const seatMap = client.defineFold({
     types: ["TicketsPurchased"],
-    initialState: { total: 0, orders: new Map(Array.from({ length: seatCount }, (_, seat) => [seat, ""])) },
+    initialState: () => ({ total: 0, orders: new Map(Array.from({ length: seatCount }, (_, seat) => [seat, ""])) }),
+    clone: hasClone ? ({ total, orders }) => ({ total, orders: new Map(orders) }) : undefined,
     evolve(state, { quantity, data }) {
       for (let count = 0; count < quantity; count++) state.orders.set(state.total++ % seatCount, data.order);
       return state;

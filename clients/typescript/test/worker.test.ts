@@ -89,18 +89,17 @@ test("a failing command changes no state, and fails no other", async (context) =
   const client = createClient<Event>();
   const tags = ["faulty"];
   const counter = client.defineFold({
-    initialState: { count: 0 },
+    initialState: () => ({ count: 0 }),
     evolve: (state, { type }) => {
       state.count++;
       if (type === "Unfoldable") throw new Error("evolve failed");
-      return type === "Instance" ? Object.assign(new URLSearchParams(), state) : state;
+      return state;
     },
   });
   const decisions: Record<string, () => any> = {
     Valid: () => ({}),
     Throwing: () => assert.fail("decide failed"),
     Unfoldable: () => ({}),
-    Instance: () => ({}),
     InvalidTag: () => ({ events: [{ type: "Valid", tags: [...tags, ""] }] }),
     UnknownField: () => ({ events: [{ type: "Valid", tags, unknown: 1 }] }),
     DateResult: () => ({ result: new Date() }),
@@ -142,7 +141,7 @@ test("a fold sees one form of an event, and its state keeps its types", async (c
   const extras = [new Map([[1n, new Set([NaN, -0])]]), new Date(5), { absent: undefined }, Object.create(null)];
   const seen: unknown[] = [];
   const history = client.defineFold({
-    initialState: { extras, events: [] as unknown[] },
+    initialState: () => ({ extras, events: [] as unknown[] }),
     evolve: (state, event) => ({ ...state, events: [...state.events, event] }),
   });
   const registerRecorder = (name: string) =>
@@ -150,11 +149,7 @@ test("a fold sees one form of an event, and its state keeps its types", async (c
       name,
       folds: { history },
       query: (_isWrite: boolean) => [history.select("forms")],
-      // Freezing is a change, so the state is a copy and not a view.
-      decide: (isWrite, [state]) => (
-        seen.push(Object.freeze(state)),
-        { events: isWrite ? events : [], result: undefined }
-      ),
+      decide: (isWrite, [state]) => (seen.push(state), { events: isWrite ? events : [], result: undefined }),
     });
   const writer = await closeAfter(context, registerRecorder("writer"));
   assert.equal((await writer.decide(true)).result, undefined);
@@ -215,7 +210,7 @@ test("commands beyond the running ones wait in the process, and close waits for 
   await assert.rejects(buyTickets(), { message: /closed/ });
 });
 
-const TRUSTING_OPTIONS: RegisterOptions = { trustsPeers: true, trustsCommandCopies: true };
+const TRUSTING_OPTIONS: RegisterOptions = { trustsPeers: true };
 const describeOptions = (options: RegisterOptions) => (options.trustsPeers ? "trustsPeers" : "default options");
 
 for (const options of [TRUSTING_OPTIONS, {}]) {
@@ -284,7 +279,7 @@ async function startCounterProcess(context: TestContext, decider: string, module
     let codeId;
     const recordCodeId = (url, init) => ((codeId ??= JSON.parse(init.body).codeId), fetch(url, init));
     const client = new Client({ endpoints: [process.argv[2]], token: "${TOKENS.admin}", fetch: recordCodeId });
-    const counter = client.defineFold({ initialState: {}, evolve: (state) => ({ [field]: (state[field] ?? 0) + 1 }) });
+    const counter = client.defineFold({ initialState: () => ({}), evolve: (state) => ({ [field]: (state[field] ?? 0) + 1 }) });
     const handle = await client.register({
       name: "${decider}", folds: { counter }, query: () => [counter.select("${decider}")],
       decide: (_, [state]) => ({ events: [{ type: "Counted", tags: ["${decider}"], data: state[field] ?? 0 }] }),
