@@ -26,6 +26,8 @@ const (
 	// CodeClusterChanged means that the node belongs to another cluster than the
 	// caller's positions do, for example after a restore from a backup.
 	CodeClusterChanged Code = "cluster_changed"
+	// CodeDeciderFailed is a panic or exception in a decider or fold. A repetition of the command fails again.
+	CodeDeciderFailed Code = "decider_failed"
 )
 
 // Error is a failure reported by the store.
@@ -34,7 +36,7 @@ type Error struct {
 	Message string
 	// Position is a conflicting event's position for CodeConflict, and the
 	// original append's first position for CodeIdempotencyKeyReused, which
-	// also sets LastPosition.
+	// also sets LastPosition. For CodeDeciderFailed it is that of a stored event on which a Go fold panicked.
 	Position, LastPosition uint64
 	// Receipt is that of the original append, for CodeIdempotencyKeyReused in the answer to a worker's command.
 	Receipt *Receipt

@@ -1,6 +1,7 @@
 package decide_test
 
 import (
+	"log/slog"
 	"runtime"
 	"slices"
 	"strconv"
@@ -29,9 +30,13 @@ func appendSeats(b testing.TB, c *client.Client, count int) {
 
 // sellSeats makes b.N decisions, 2,000 at a time, on an item with seatCount earlier events.
 func sellSeats[S any](b *testing.B, seatCount int, apply func(S, *dcb.Event) S) {
+	sellSeatsWithOptions(b, seatCount, decide.NewFold(apply), decide.Options{TrustsPeers: true, TrustsDecide: true})
+}
+
+func sellSeatsWithOptions[S any](b *testing.B, seatCount int, fold *decide.Fold[S], options decide.Options) {
 	c := tagstoretest.Start(b).Client
 	appendSeats(b, c, seatCount)
-	handle := registerRule(b, c, decide.NewFold(apply), func(seat int, _ S) ([]dcb.Event, bool) { return newEvents(strconv.Itoa(seat), nil), true })
+	handle := registerDecider(b, c, newRuleDecider(fold, func(seat int, _ S) ([]dcb.Event, bool) { return newEvents(strconv.Itoa(seat), nil), true }), options)
 	_, err := handle.Decide(b.Context(), 0)
 	require.NoError(b, err)
 	b.ResetTimer()
@@ -57,6 +62,19 @@ func BenchmarkCounter(b *testing.B) {
 }
 
 func BenchmarkSeatMap(b *testing.B) { sellSeats(b, 80_000, countSeat) }
+
+// BenchmarkStateSources compares the ways in which a decision gets a map. Run it with a fixed -benchtime, such as 200x, since each decision adds an entry.
+func BenchmarkStateSources(b *testing.B) {
+	for _, seatCount := range []int{2000, 80_000} {
+		for _, name := range []string{"TrustsDecide", "Clone", "CachedEvents", "NoCachedEvents"} {
+			b.Run(name+"/"+strconv.Itoa(seatCount), func(b *testing.B) {
+				source := stateSources[name]
+				source.options.Logger = slog.New(slog.DiscardHandler)
+				sellSeatsWithOptions(b, seatCount, source.newFold(countSeat), source.options)
+			})
+		}
+	}
+}
 
 // BenchmarkResoldSeats keeps the map at 80,000 seats.
 func BenchmarkResoldSeats(b *testing.B) {

@@ -21,8 +21,8 @@ type Decider[Command, Result any] struct {
 	Version string
 	// Query returns the items that the decision depends on.
 	Query func(command Command) []Item
-	// Decide receives one state per item of Query, in order. Returning no
-	// events refuses the command, which writes nothing.
+	// Decide receives one state per item of Query, in order. It may modify and return them, unless
+	// Options.TrustsDecide is set. Returning no events refuses the command, which writes nothing.
 	Decide func(command Command, states []State) ([]dcb.Event, Result, error)
 	// Limits is optional, and pure like Query. The store checks them with the command's events, as a
 	// second line of defense. A command that exceeds one fails with dcb.CodeLimitExceeded and writes nothing.
@@ -56,6 +56,9 @@ type Outcome[Result any] struct {
 type Options struct {
 	// CacheItemCount bounds the cached item states. The default is 131,072.
 	CacheItemCount int
+	// CacheEventBytes bounds the memory of the events from which states without a clone function are folded anew.
+	// A decision on an item whose events do not fit reads them again. The default is 64 MiB.
+	CacheEventBytes int
 	// TrustsPeers declares that all processes with this executable, Name, Version and token have the same rules, folds and codecs,
 	// whatever settings those read. They then send the commands of a hot item to one owner, and pass states to each other. That makes an item
 	// which many processes write several times faster; see journal/bug-decide-foreign-settings.md. If the declaration is false, a command can
@@ -65,9 +68,8 @@ type Options struct {
 	// theirs. The default is 16. Raise it if Decide needs more than 16 cores in
 	// total. The largest value among the processes applies.
 	OwnerCount int
-	// TrustsDecide omits the checks that Decider.Decide neither modifies a state nor returns a pointer into one, either
-	// of which then gives wrong answers. It saves about 0.2 µs per map entry and decision. Set it for large
-	// states, once Stats.RebuiltStateCount has stayed 0 in tests without it. See journal/bug-decide-unnoticed-writes.md.
+	// TrustsDecide declares that Decider.Decide neither modifies a state, nor keeps it, nor returns a pointer or an error that refers into it. Decide then
+	// gets the cached state and no copy, so a large state costs nothing per decision. If the declaration is false, answers are wrong; [CheckRules] tests it.
 	TrustsDecide bool
 	// DisableChains makes a decision wait for the in-flight appends on its items.
 	DisableChains bool

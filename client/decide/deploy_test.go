@@ -19,17 +19,7 @@ import (
 func registerRule[Command, State, Result any](
 	t testing.TB, c *client.Client, fold *decide.Fold[State], rule func(Command, State) ([]dcb.Event, Result),
 ) *decide.Handle[Command, Result] {
-	handle, err := decide.Register(c, decide.Decider[Command, Result]{
-		Name: "rule", Version: "1",
-		Query: func(Command) []decide.Item { return []decide.Item{fold.Select("item")} },
-		Decide: func(command Command, states []decide.State) ([]dcb.Event, Result, error) {
-			events, result := rule(command, fold.Get(states[0]))
-			return events, result, nil
-		},
-	}, trustingOptions)
-	require.NoError(t, err)
-	t.Cleanup(handle.Close)
-	return handle
+	return registerDecider(t, c, newRuleDecider(fold, rule), trustingOptions)
 }
 
 func newWeightedCount(weight int) *decide.Fold[int] {

@@ -31,7 +31,11 @@ type referenceFold struct {
 }
 
 func newStateShape[S any](name string, apply func(S, *dcb.Event) S, describe func(S) string) stateShape {
-	fold := decide.NewFold(apply, generatedEventType)
+	return newShapeWithClone(name, apply, nil, describe)
+}
+
+func newShapeWithClone[S any](name string, apply func(S, *dcb.Event) S, clone func(S) S, describe func(S) string) stateShape {
+	fold := decide.NewFold(apply, generatedEventType).WithClone(clone)
 	return stateShape{
 		name: name, selectItem: fold.Select,
 		describeState: func(state decide.State) string { return describe(fold.Get(state)) },
@@ -99,6 +103,9 @@ var stateShapes = []stateShape{
 		counts[event.GetQuantity()%8]++
 		return counts
 	}, formatValue),
+	newShapeWithClone("map with a clone function", func(seats seatCounts, event *dcb.Event) seatCounts {
+		return countSeat(seats, &dcb.Event{Data: fmt.Append(nil, event.GetQuantity()%8)})
+	}, maps.Clone, formatValue),
 	newStateShape("slice in place", func(sums []int64, event *dcb.Event) []int64 {
 		if len(sums) < 5 {
 			return append(sums, event.GetQuantity())

@@ -36,6 +36,8 @@ func TestDifferential(t *testing.T) {
 		shape := commandShapes[(seed+seed/uint64(len(stateShapes)))%uint64(len(commandShapes))]
 		tests[fmt.Sprint(shape.name, seed)] = inBothModes(func(t *testing.T, cluster *localcluster.Cluster, options decide.Options) {
 			options.Logger = slog.New(slog.DiscardHandler)
+			// Some seeds give Decide the cached states, and some evict the events of a state within a round.
+			options.TrustsDecide, options.CacheEventBytes = seed%3 == 1, []int{0, 0, 0, 32 << 10}[seed%4]
 			shape.runTest(t, cluster, options, seed)
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -15,52 +16,59 @@ import (
 // cached per Fold, so create each one once, not per command.
 type Fold[S any] struct{ untyped core.Fold }
 
-// foldFunctions is the core.Fold.Function of a Fold.
+// foldFunctions is the core.Fold.Function of a Fold. Its functions do not recover from panics.
 type foldFunctions struct {
 	name string
-	// hasReferences is set if a state can be modified in place.
+	// hasReferences is set unless an assignment copies a state.
 	hasReferences bool
-	applyEvent    func(state any, event *dcb.Event) (any, error)
-	copyState     func(state any) (copied any, isExact bool)
-	writeState    func(w *valueWriter, state any) ([]byte, error)
-	readState     func(data []byte) (any, error)
+	applyEvent    func(state any, event *dcb.Event) any
+	// cloneState is nil unless the fold has references and a clone function.
+	cloneState func(state any) any
+	// writeState and readState are nil for a fold with references.
+	writeState func(state any) ([]byte, error)
+	readState  func(data []byte) (any, error)
 }
 
 func getFunctions(fold *core.Fold) *foldFunctions { return fold.Function.(*foldFunctions) }
 
-// NewFold returns a fold over the events of the given types, or of all types
-// if none is given. It starts from the zero S. apply may modify state in place, but
-// nothing else, and must depend only on its arguments. If apply captures no variables, processes
-// with Options.TrustsPeers pass the states of contended items to each other and save reading their events.
+// NewFold returns a fold over the events of the given types, or of all types if none is given. It starts
+// from the zero S. apply may modify state in place, but nothing else, and must depend only on its arguments.
+//
+// If S has a map, slice, pointer, interface, function or channel, each decision gets a state that is folded anew, unless the
+// fold has [Fold.WithClone] or the decider Options.TrustsDecide. Any other state is cached. If apply also captures
+// no variables, processes with Options.TrustsPeers pass it to each other and save reading its events.
 func NewFold[S any](apply func(state S, event *dcb.Event) S, types ...string) *Fold[S] {
 	var initial S
-	offset := getFunctionOffset(apply)
-	isPortable := isInExecutable(offset)
-	if !isPortable {
+	stateType, offset := reflect.TypeFor[S](), getFunctionOffset(apply)
+	capturesNothing := isInExecutable(offset)
+	if !capturesNothing {
 		offset = 0
 	}
-	hasReferences := isMutable(reflect.TypeFor[S]())
-	// A fold that modifies one of two parts that share memory would no longer modify the other in a copy.
-	coder := compileTypedCoder[S](hasReferences)
 	functions := &foldFunctions{
-		name: describeFunction(apply), hasReferences: hasReferences,
-		applyEvent: func(state any, event *dcb.Event) (next any, err error) {
-			defer recoverPanic(&err)
-			if hasReferences {
-				// The state may keep the event's memory, and modify it later.
-				event = &cloneEvents([]dcb.Event{*event})[0]
-			}
-			return apply(castValue[S](state), event), nil
-		},
-		copyState:  func(state any) (any, bool) { return copyState(castValue[S](state)) },
-		writeState: func(w *valueWriter, state any) ([]byte, error) { return coder.encodeCopy(w, castValue[S](state)) },
-		readState:  eraseCodec(Codec[S]{}, Codec[S]{Decode: coder.decodeCopy}).Decode,
+		name: describeFunction(apply), hasReferences: hasReferences(stateType),
+		applyEvent: func(state any, event *dcb.Event) any { return apply(castValue[S](state), event) },
+	}
+	if !functions.hasReferences {
+		coder := compileTypedCoder[S](false)
+		functions.writeState = func(state any) ([]byte, error) { return coder.encodeCopy(new(valueWriter), castValue[S](state)) }
+		functions.readState = func(data []byte) (any, error) { return coder.decodeCopy(data) }
 	}
 	return &Fold[S]{core.Fold{
-		Types: slices.Clone(types), Initial: initial, IsMutable: newMutabilityTest(reflect.TypeFor[S]()),
-		CodeHash:   xxhash.Sum64String(fmt.Sprintf("%s %d %q", describeFunction(apply), offset, types)),
-		IsPortable: isPortable, HasExactEquality: hasExactEquality(reflect.TypeFor[S]()), Function: functions,
+		Types: slices.Clone(types), Initial: initial, IsMutable: newMutabilityTest(stateType),
+		CodeHash:   xxhash.Sum64String(fmt.Sprintf("%s %d %q", functions.name, offset, types)),
+		IsPortable: capturesNothing && !functions.hasReferences, HasExactEquality: hasExactEquality(stateType), Function: functions,
 	}}
+}
+
+// WithClone returns a fold like f, whose decisions get clone(state) instead of a state that is folded anew. The copy must be
+// equal to state, and share no memory with it that the fold, Decider.Decide or the receiver of a result modifies.
+// clone is not called for an item without events, or if an assignment copies an S. [CheckRules] tests it.
+func (f *Fold[S]) WithClone(clone func(state S) S) *Fold[S] {
+	untyped, functions := f.untyped, *getFunctions(&f.untyped)
+	if untyped.Function = &functions; functions.hasReferences && clone != nil {
+		functions.cloneState = func(state any) any { return clone(castValue[S](state)) }
+	}
+	return &Fold[S]{untyped}
 }
 
 // Select returns the item that folds the events that have all of tags. A
@@ -84,13 +92,27 @@ type State struct {
 	value any
 }
 
+// hasReferences reports whether an assignment of a t may share memory that a function can modify.
+func hasReferences(t reflect.Type) bool {
+	switch kind := t.Kind(); kind {
+	case reflect.Array:
+		return hasReferences(t.Elem())
+	case reflect.Struct:
+		return t.PkgPath() != "unique" && slices.ContainsFunc(slices.Collect(t.Fields()), func(field reflect.StructField) bool { return hasReferences(field.Type) })
+	default:
+		return kind > reflect.Complex128 && kind != reflect.String && t != reflect.TypeFor[*time.Location]()
+	}
+}
+
 // maxVersionedStateBytes bounds the states of which the engine keeps one per append in flight.
 const maxVersionedStateBytes = 2048
 
 // newMutabilityTest returns the core.Fold.IsMutable for states of type t. Large values count as mutable, so that an item has only two of them.
 func newMutabilityTest(t reflect.Type) func(state any) bool {
 	switch {
-	case isMutable(t) || t.Size() > maxVersionedStateBytes:
+	case hasReferences(t):
+		return isOwnedState
+	case t.Size() > maxVersionedStateBytes:
 		return func(any) bool { return true }
 	case hasString(t):
 		return func(state any) bool { return countStringBytes(reflect.ValueOf(state)) > maxVersionedStateBytes }

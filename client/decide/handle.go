@@ -54,9 +54,9 @@ func Register[Command, Result any](c *client.Client, decider Decider[Command, Re
 			len(decider.Name), len(decider.Version), dcb.MaxNameBytes)
 	case decider.Query == nil || decider.Decide == nil:
 		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "decider %q must have both Query and Decide", decider.Name)
-	case min(options.CacheItemCount, options.OwnerCount) < 0:
-		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "Options.CacheItemCount is %d and OwnerCount is %d; expected 0 or more",
-			options.CacheItemCount, options.OwnerCount)
+	case min(options.CacheItemCount, options.CacheEventBytes, options.OwnerCount) < 0:
+		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "Options.CacheItemCount is %d, CacheEventBytes is %d and OwnerCount is %d; expected 0 or more",
+			options.CacheItemCount, options.CacheEventBytes, options.OwnerCount)
 	}
 	if observeConflict := options.OnConflict; observeConflict != nil {
 		options.OnConflict = func(value any, condition *dcb.AppendCondition, position uint64) {

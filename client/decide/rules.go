@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
-	"slices"
 	"time"
 	"unsafe"
 
@@ -17,11 +16,8 @@ import (
 // maxCommandBytes bounds a serialized command. A larger one runs in the process that received it.
 const maxCommandBytes = 256 << 10
 
-// maxScanningBatchDuration bounds a batch whose runs scan large states, so that the executor keeps serving its locks.
-const maxScanningBatchDuration = dcb.LockYieldTimeout / 10
-
-// From minSlowStepCount, the scans of one decision take about a millisecond.
-const minSlowStepCount = 5000
+// maxCopyingBatchDuration bounds a batch whose runs copy their states, so that the executor keeps serving its locks.
+const maxCopyingBatchDuration = dcb.LockYieldTimeout / 10
 
 // rules is a Decider without type parameters, whose functions return panics as errors. Its commands are of type *Command.
 type rules struct {
@@ -36,7 +32,7 @@ type rules struct {
 	hasResultCodec     bool
 	hashUnstoredResult func(result any) uint64
 	counters           counters
-	guard              stateGuard
+	stateKeeper
 	// states is the reused argument of decide.
 	states []State
 	// isBatchFull leaves the remaining runs of the current batch to the next one.
@@ -69,7 +65,7 @@ func eraseDecider[Command, Result any](decider Decider[Command, Result], options
 			}
 		},
 	}
-	r.guard = newStateGuard(options.TrustsDecide)
+	r.stateKeeper = stateKeeper{trustsDecide: options.TrustsDecide, events: eventCache{maxByteCount: options.CacheEventBytes}, stats: &r.counters}
 	r.counters.initialize(options.Logger, decider.Name)
 	if resultType := reflect.TypeFor[Result](); !decider.ResultCodec.isComplete() && hasJSONPointer(resultType, map[reflect.Type]bool{}) {
 		// The caller would get the stored result, whose pointers are not those that Decide returned.
@@ -129,49 +125,24 @@ func (r *rules) hashIdentity() uint64 {
 func (r *rules) evaluateBatch(batch *core.Batch) error {
 	r.batchStartedAt, r.isBatchFull = time.Now(), false
 	batch.Evaluate(r)
-	if err := r.guard.checkCanaries(); err != nil {
-		batch.Fail(err)
-	}
 	return nil
-}
-
-// CopyState implements core.Rules.
-func (r *rules) CopyState(fold *core.Fold, state any) (copied any, isExact bool) {
-	return getFunctions(fold).copyState(state)
-}
-
-// ApplyEvent implements core.Rules.
-func (r *rules) ApplyEvent(fold *core.Fold, state any, event *dcb.Event) (any, error) {
-	if getFunctions(fold).hasReferences {
-		if err := r.guard.watchFold(fold, state, event); err != nil {
-			return nil, err
-		}
-	}
-	return getFunctions(fold).applyEvent(state, event)
 }
 
 // Decide implements core.Rules.
 func (r *rules) Decide(run *core.Run) {
 	// The executor fails a command whose call has ended before it runs again.
-	run.IsSkipped = r.isBatchFull || !useCommand(run.Command, func(command any) { r.decideWithGuard(command, run) })
+	run.IsSkipped = r.isBatchFull || !useCommand(run.Command, func(command any) { r.evaluateRun(command, run) })
 }
 
-func (r *rules) decideWithGuard(command any, run *core.Run) {
-	r.states = slices.Grow(r.states[:0], len(run.Inputs))
-	for _, input := range run.Inputs {
-		r.states = append(r.states, State{input.Fold, input.State})
-	}
-	stepCount := r.guard.scanInputs(run)
+func (r *rules) evaluateRun(command any, run *core.Run) {
+	var hasCopies bool
+	r.states, hasCopies, run.Err = r.appendStates(r.states[:0], run.Inputs)
 	elapsed := time.Since(r.batchStartedAt)
-	r.isBatchFull = elapsed > core.MaxBatchDuration || stepCount > 0 && elapsed > maxScanningBatchDuration
-	if stepCount > minSlowStepCount {
-		r.counters.scans.recordUse(errLargeState)
+	if r.isBatchFull = elapsed > core.MaxBatchDuration || hasCopies && elapsed > maxCopyingBatchDuration; run.Err != nil {
+		return
 	}
 	r.decide(command, run, r.states)
 	run.Events = cloneEvents(run.Events)
-	if cause := r.guard.dropTaintedInputs(run); cause != nil {
-		r.counters.rebuilds.recordUse(cause)
-	}
 	if len(run.Events) > 0 && run.Err == nil {
 		if data, err := r.resultCodec.Encode(run.Result); err == nil {
 			run.EncodedResult = data
@@ -179,24 +150,6 @@ func (r *rules) decideWithGuard(command any, run *core.Run) {
 			run.ResultHash = r.hashUnstoredResult(run.Result)
 		}
 	}
-}
-
-// EncodeState implements core.StateCodec.
-func (r *rules) EncodeState(fold *core.Fold, state any) ([]byte, error) {
-	data, err := getFunctions(fold).writeState(new(valueWriter), state)
-	if err != nil {
-		r.counters.states.recordUse(err)
-	}
-	return data, err
-}
-
-// DecodeState implements core.StateCodec.
-func (r *rules) DecodeState(fold *core.Fold, data []byte) (any, error) {
-	state, err := getFunctions(fold).readState(data)
-	if err != nil {
-		r.counters.states.recordUse(err)
-	}
-	return state, err
 }
 
 func (r *rules) encodeCommand(value any) (data []byte, err error) {

@@ -7,24 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Another goroutine may be writing to the map, which would end the process.
-func TestMemoryBehindAHeldMutexIsNotRead(t *testing.T) {
-	type catalog struct {
-		mutex  sync.RWMutex
-		prices map[string]int
-	}
-	shared := &catalog{prices: map[string]int{"A1": 1}}
-	shared.mutex.Lock()
-	scan := new(memoryScanner).scanValue(shared)
-	require.True(t, scan.hasHiddenMemory)
-	require.Empty(t, scan.ranges)
-
-	shared.mutex.Unlock()
-	require.False(t, new(memoryScanner).scanValue(shared).hasHiddenMemory)
-	require.True(t, shared.mutex.TryLock())
-	require.False(t, new(memoryScanner).scanValue(&shared.mutex).hasHiddenMemory, "a mutex holds no content")
-}
-
 type tenant struct {
 	mutex    sync.Mutex
 	once     sync.Once
@@ -99,13 +81,4 @@ func TestCommandHashTakesMutexesInListsAndBehindPointers(t *testing.T) {
 			require.True(t, hasher.hasFailed)
 		})
 	}
-}
-
-func TestScanDoesNotReadBehindAHeldMutexInAnArray(t *testing.T) {
-	shards := &[2]tenant{1: {counters: map[string]int{"calls": 1}}}
-	shards[1].mutex.Lock()
-	defer shards[1].mutex.Unlock()
-	scan := new(memoryScanner).scanValue(shards)
-	require.True(t, scan.hasHiddenMemory)
-	require.Empty(t, scan.ranges)
 }

@@ -1,12 +1,18 @@
 package decide_test
 
 import (
+	"bytes"
+	"log/slog"
+	"maps"
 	"strconv"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/client/decide"
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/tagstoretest"
@@ -14,11 +20,14 @@ import (
 
 type seatCounts map[string]int
 
+// countSeat updates its map in place. It panics after counting the seat "invalid".
 func countSeat(seats seatCounts, event *dcb.Event) seatCounts {
 	if seats == nil {
 		seats = seatCounts{}
 	}
-	seats[string(event.Data)]++
+	if seats[string(event.Data)]++; string(event.Data) == "invalid" {
+		panic("invalid seat")
+	}
 	return seats
 }
 
@@ -29,69 +38,187 @@ func sumCounts(seats seatCounts) (sum int) {
 	return sum
 }
 
-// sellAcrossConflicts requires that each of 30 decisions sees all earlier events, though another writer makes 5 of them conflict.
-func sellAcrossConflicts[S any](t *testing.T, apply func(S, *dcb.Event) S, countEvents func(S) int) decide.Stats {
-	c := tagstoretest.Start(t).Client
-	handle := registerRule(t, c, decide.NewFold(apply), func(seat int, state S) ([]dcb.Event, int) {
-		return newEvents(strconv.Itoa(seat), nil), countEvents(state)
-	})
+// stateSource is a way in which a decision gets a state with references.
+type stateSource struct {
+	hasClone bool
+	options  decide.Options
+}
+
+var stateSources = map[string]stateSource{
+	"Clone":                {hasClone: true},
+	"CachedEvents":         {},
+	"FewCachedEvents":      {options: decide.Options{CacheEventBytes: 4 << 10}},
+	"NoCachedEvents":       {options: decide.Options{CacheEventBytes: 1}},
+	"TrustsDecide":         {options: decide.Options{TrustsDecide: true}},
+	"TrustsDecideAndClone": {hasClone: true, options: decide.Options{TrustsDecide: true}},
+	"TrustsDecideNoEvents": {options: decide.Options{TrustsDecide: true, CacheEventBytes: 1}},
+}
+
+func runWithEachSource(t *testing.T, test func(t *testing.T, c *client.Client, source stateSource)) {
+	for name, source := range stateSources {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			source.options.Logger = slog.New(slog.DiscardHandler)
+			test(t, tagstoretest.Start(t).Client, source)
+		})
+	}
+}
+
+func newRuleDecider[Command, State, Result any](fold *decide.Fold[State], rule func(Command, State) ([]dcb.Event, Result)) decide.Decider[Command, Result] {
+	return decide.Decider[Command, Result]{
+		Name: "rule", Version: "1",
+		Query: func(Command) []decide.Item { return []decide.Item{fold.Select("item")} },
+		Decide: func(command Command, states []decide.State) ([]dcb.Event, Result, error) {
+			events, result := rule(command, fold.Get(states[0]))
+			return events, result, nil
+		},
+	}
+}
+
+func registerDecider[Command, Result any](t testing.TB, c *client.Client, decider decide.Decider[Command, Result], options decide.Options) *decide.Handle[Command, Result] {
+	handle, err := decide.Register(c, decider, options)
+	require.NoError(t, err)
+	t.Cleanup(handle.Close)
+	return handle
+}
+
+func (s stateSource) newFold(apply func(seatCounts, *dcb.Event) seatCounts) *decide.Fold[seatCounts] {
+	if s.hasClone {
+		return decide.NewFold(apply).WithClone(maps.Clone)
+	}
+	return decide.NewFold(apply)
+}
+
+// registerSale registers a rule that sells a seat and returns the number of earlier events. It clears its state if it may.
+func (s stateSource) registerSale(t *testing.T, c *client.Client, apply func(seatCounts, *dcb.Event) seatCounts) *decide.Handle[string, int] {
+	return registerDecider(t, c, newRuleDecider(s.newFold(apply), func(seat string, seats seatCounts) ([]dcb.Event, int) {
+		if !s.options.TrustsDecide {
+			defer clear(seats)
+		}
+		return newEvents(seat, nil), sumCounts(seats)
+	}), s.options)
+}
+
+func appendSeat(t *testing.T, c *client.Client, seat string) (position uint64) {
+	result, err := c.Append(t.Context(), dcb.AppendRequest{Events: newEvents(seat, nil)})
+	require.NoError(t, err)
+	return result.LastPosition
+}
+
+// sellAcrossConflicts requires that each of 30 decisions sees all earlier events, though another writer appends 5 between them.
+func sellAcrossConflicts(t *testing.T, c *client.Client, handle *decide.Handle[string, int]) {
 	for seat := range 35 {
 		if seat%7 == 5 {
-			_, err := c.Append(t.Context(), dcb.AppendRequest{Events: newEvents("0", nil)})
-			require.NoError(t, err)
+			appendSeat(t, c, "0")
 			continue
 		}
-		outcome, err := handle.Decide(t.Context(), seat)
+		outcome, err := handle.Decide(t.Context(), strconv.Itoa(seat))
 		require.NoError(t, err)
 		require.Equal(t, seat, outcome.Result)
 	}
 	require.NotZero(t, handle.Stats().ConflictCount)
-	return handle.Stats()
 }
 
-func TestFoldModifiesStateInPlace(t *testing.T) {
-	var callCount atomic.Int64
-	stats := sellAcrossConflicts(t, func(seats seatCounts, event *dcb.Event) seatCounts {
-		callCount.Add(1)
-		return countSeat(seats, event)
-	}, sumCounts)
-	require.Zero(t, stats.RebuiltStateCount)
-	require.Less(t, callCount.Load(), int64(3*35), "each event is folded into two copies")
-}
-
-func TestStateWithoutExactCopyIsRefolded(t *testing.T) {
-	type aliased struct{ written, read seatCounts }
-	stats := sellAcrossConflicts(t, func(state aliased, event *dcb.Event) aliased {
-		if state.written == nil {
-			state.written = seatCounts{}
-			state.read = state.written
+func TestMapThatIsUpdatedInPlaceIsExactAfterConflicts(t *testing.T) {
+	runWithEachSource(t, func(t *testing.T, c *client.Client, source stateSource) {
+		var callCount atomic.Int64
+		handle := source.registerSale(t, c, func(seats seatCounts, event *dcb.Event) seatCounts {
+			callCount.Add(1)
+			return countSeat(seats, event)
+		})
+		sellAcrossConflicts(t, c, handle)
+		switch refoldCount := handle.Stats().RebuiltStateCount; {
+		case source.hasClone:
+			require.Zero(t, refoldCount)
+			require.Less(t, callCount.Load(), int64(3*35), "each event is folded into two copies")
+		case source.options.TrustsDecide:
+			require.Less(t, refoldCount, uint64(15), "only a failed append needs a refold")
+		default:
+			require.Greater(t, refoldCount, uint64(25))
 		}
-		countSeat(state.written, event)
-		return state
-	}, func(state aliased) int { return sumCounts(state.read) })
-	require.NotZero(t, stats.RebuiltStateCount)
-}
-
-func TestStateThatDecideModifiesIsReplaced(t *testing.T) {
-	stats := sellAcrossConflicts(t, countSeat, func(seats seatCounts) int {
-		defer clear(seats)
-		return sumCounts(seats)
 	})
-	require.NotZero(t, stats.RebuiltStateCount)
 }
 
-func TestFoldModifiesRetainedEventData(t *testing.T) {
-	sellAcrossConflicts(t, func(counter []byte, event *dcb.Event) []byte {
-		if counter == nil {
-			counter = event.Data
+func TestChainedDecisionsSeeExactStates(t *testing.T) {
+	runWithEachSource(t, func(t *testing.T, c *client.Client, source stateSource) {
+		const saleCount = 100
+		handle := source.registerSale(t, c, countSeat)
+		var calls sync.WaitGroup
+		calls.Add(saleCount)
+		outcomes, errs := make([]decide.Outcome[int], saleCount), make([]error, saleCount)
+		for i := range saleCount {
+			handle.DecideAsync(t.Context(), "", strconv.Itoa(i), func(outcome decide.Outcome[int], err error) {
+				outcomes[i], errs[i] = outcome, err
+				calls.Done()
+			})
+			if i%25 == 20 {
+				appendSeat(t, c, "foreign")
+			}
 		}
-		counter[0]++
-		return counter
-	}, func(counter []byte) int {
-		if counter == nil {
-			return 0
+		calls.Wait()
+		for i, outcome := range outcomes {
+			require.NoError(t, errs[i])
+			require.EqualValues(t, outcome.DecidedAt, outcome.Result)
 		}
-		return int(counter[0] - '0')
+	})
+}
+
+type lockedCounter struct {
+	mutex sync.Mutex
+	count int
+}
+
+func (c *lockedCounter) incrementCount() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.count++
+	return c.count - 1
+}
+
+// sellWithState runs sellAcrossConflicts with a rule that gets the number of events from a state that is not the initial one.
+func sellWithState[S any](t *testing.T, apply func(S, *dcb.Event) S, countEvents func(S) int) {
+	c := tagstoretest.Start(t).Client
+	sellAcrossConflicts(t, c, registerDecider(t, c, newRuleDecider(decide.NewFold(apply), func(seat string, state S) ([]dcb.Event, int) {
+		if seat == "0" {
+			return newEvents(seat, nil), 0
+		}
+		return newEvents(seat, nil), countEvents(state)
+	}), decide.Options{}))
+}
+
+func TestDecideMayModifyAnyState(t *testing.T) {
+	t.Run("Closure", func(t *testing.T) {
+		sellWithState(t, func(incrementCount func() int, _ *dcb.Event) func() int {
+			if incrementCount == nil {
+				incrementCount = new(lockedCounter).incrementCount
+			}
+			incrementCount()
+			return incrementCount
+		}, func(incrementCount func() int) int { return incrementCount() })
+	})
+	t.Run("Channel", func(t *testing.T) {
+		sellWithState(t, func(tokens chan bool, _ *dcb.Event) chan bool {
+			if tokens == nil {
+				tokens = make(chan bool, 100)
+			}
+			tokens <- true
+			return tokens
+		}, func(tokens chan bool) int {
+			tokens <- true
+			return len(tokens) - 1
+		})
+	})
+	t.Run("RetainedEventData", func(t *testing.T) {
+		sellWithState(t, func(counter []byte, event *dcb.Event) []byte {
+			if counter == nil {
+				counter = event.Data
+			}
+			counter[0]++
+			return counter
+		}, func(counter []byte) int {
+			counter[0]++
+			return int(counter[0]-'0') - 1
+		})
 	})
 }
 
@@ -100,55 +227,132 @@ type seatsError struct{ seats seatCounts }
 func (*seatsError) Error() string { return "refused" }
 
 func TestReturnedStateIsNotModifiedLater(t *testing.T) {
-	handle := registerRule(t, tagstoretest.Start(t).Client, decide.NewFold(countSeat), func(sells bool, seats seatCounts) ([]dcb.Event, error) {
-		if sells {
-			return newEvents("A1", nil), nil
+	runWithEachSource(t, func(t *testing.T, c *client.Client, source stateSource) {
+		fold := source.newFold(countSeat)
+		handle := registerDecider(t, c, decide.Decider[bool, seatCounts]{
+			Name:  "report",
+			Query: func(bool) []decide.Item { return []decide.Item{fold.Select("item")} },
+			Decide: func(sells bool, states []decide.State) ([]dcb.Event, seatCounts, error) {
+				if sells {
+					return newEvents("A1", nil), fold.Get(states[0]), nil
+				}
+				return nil, nil, &seatsError{fold.Get(states[0])}
+			},
+		}, source.options)
+		var results []seatCounts
+		var refusal *seatsError
+		for _, sells := range []bool{true, true, false, true, true} {
+			if outcome, err := handle.Decide(t.Context(), sells); sells {
+				require.NoError(t, err)
+				results = append(results, outcome.Result)
+			} else {
+				require.ErrorAs(t, err, &refusal)
+			}
 		}
-		return nil, &seatsError{seats}
+		require.Equal(t, []seatCounts{nil, {"A1": 1}, {"A1": 2}, {"A1": 3}}, results)
+		if !source.options.TrustsDecide {
+			require.Equal(t, seatCounts{"A1": 2}, refusal.seats)
+		}
 	})
-	var refusal *seatsError
-	for _, sells := range []bool{true, true, false, true} {
-		outcome, err := handle.Decide(t.Context(), sells)
-		require.NoError(t, err)
-		if !sells {
-			require.ErrorAs(t, outcome.Result, &refusal)
-		}
-	}
-	require.Equal(t, seatCounts{"A1": 2}, refusal.seats)
 }
 
-func TestFoldThatModifiesSharedInitialStateFails(t *testing.T) {
-	initial := seatCounts{}
-	fold := decide.NewFold(func(seats seatCounts, event *dcb.Event) seatCounts {
-		if seats == nil {
-			seats = initial
-		}
-		return countSeat(seats, event)
+func TestRepeatedItemHasOneState(t *testing.T) {
+	runWithEachSource(t, func(t *testing.T, c *client.Client, source stateSource) {
+		fold := source.newFold(countSeat)
+		sellAcrossConflicts(t, c, registerDecider(t, c, decide.Decider[string, int]{
+			Name:  "repeated",
+			Query: func(string) []decide.Item { return []decide.Item{fold.Select("item"), fold.Select("item")} },
+			Decide: func(seat string, states []decide.State) ([]dcb.Event, int, error) {
+				count := sumCounts(fold.Get(states[1]))
+				if !source.options.TrustsDecide {
+					clear(fold.Get(states[0]))
+					count += sumCounts(fold.Get(states[1]))
+				}
+				return newEvents(seat, nil), count, nil
+			},
+		}, source.options))
 	})
+}
+
+func TestSlowRefoldIsLoggedOnceWithBothRemedies(t *testing.T) {
 	c := tagstoretest.Start(t).Client
-	handle := registerRule(t, c, fold, func(seat string, _ seatCounts) ([]dcb.Event, bool) { return newEvents(seat, nil), true })
-	_, err := handle.Decide(t.Context(), "A1")
-	require.ErrorContains(t, err, "modifies memory that the states of different items share")
-	page, err := c.Read(t.Context(), dcb.ReadRequest{})
-	require.NoError(t, err)
-	require.Empty(t, page.Events)
+	appendSeats(t, c, 2000)
+	for name, source := range stateSources {
+		var log bytes.Buffer
+		source.options.Logger = slog.New(slog.NewTextHandler(&log, nil))
+		handle := source.registerSale(t, c, countSeat)
+		for range 3 {
+			_, err := handle.Decide(t.Context(), "A1")
+			require.NoError(t, err)
+		}
+		handle.Close()
+		if source.hasClone {
+			require.Empty(t, log.String(), name)
+		} else if !source.options.TrustsDecide {
+			require.Equal(t, 1, strings.Count(log.String(), "\n"), name)
+			require.Regexp(t, "Fold.WithClone.*Options.TrustsDecide", log.String(), name)
+		}
+	}
 }
 
-func TestFoldPanicAfterModificationLeavesNoTrace(t *testing.T) {
-	fold := decide.NewFold(func(seats seatCounts, event *dcb.Event) seatCounts {
-		if seats = countSeat(seats, event); string(event.Data) == "invalid" {
-			panic("invalid seat")
-		}
-		return seats
-	})
-	handle := registerRule(t, tagstoretest.Start(t).Client, fold, func(seat string, seats seatCounts) ([]dcb.Event, int) {
-		return newEvents(seat, nil), sumCounts(seats)
-	})
-	for expected := range 4 {
-		outcome, err := handle.Decide(t.Context(), "A1")
-		require.NoError(t, err)
-		require.Equal(t, expected, outcome.Result)
-		_, err = handle.Decide(t.Context(), "invalid")
-		require.ErrorAs(t, err, new(*decide.PanicError))
+func requireFoldPanic(t *testing.T, err error, position uint64) {
+	t.Helper()
+	var failure *decide.PanicError
+	require.ErrorAs(t, err, &failure)
+	require.Equal(t, dcb.CodeDeciderFailed, dcb.GetCode(err))
+	require.Equal(t, "invalid seat", failure.Value)
+	require.Equal(t, position, dcb.ConvertError(err).Position)
+	if position != 0 {
+		require.ErrorContains(t, err, "the Changed event at position "+strconv.FormatUint(position, 10))
 	}
+}
+
+func TestFoldPanicNamesThePositionOfAStoredEvent(t *testing.T) {
+	runWithEachSource(t, func(t *testing.T, c *client.Client, source stateSource) {
+		warm := source.registerSale(t, c, countSeat)
+		for range 3 {
+			_, err := warm.Decide(t.Context(), "A1")
+			require.NoError(t, err)
+		}
+		position := appendSeat(t, c, "invalid")
+		appendSeat(t, c, "A2")
+		counts := decide.NewFold(func(count int, event *dcb.Event) int { return count + len(countSeat(nil, event)) })
+		byValue := registerRule(t, c, counts, func(seat string, count int) ([]dcb.Event, int) { return newEvents(seat, nil), count })
+		for _, handle := range []*decide.Handle[string, int]{warm, source.registerSale(t, c, countSeat), byValue} {
+			for _, key := range []string{"", "order", "", "order"} {
+				outcome, err := handle.DecideWithKey(t.Context(), key, "A3")
+				requireFoldPanic(t, err, position)
+				require.False(t, outcome.Committed)
+			}
+		}
+	})
+}
+
+func TestFoldPanicOnAnEventOfTheCommandLeavesNoTrace(t *testing.T) {
+	runWithEachSource(t, func(t *testing.T, c *client.Client, source stateSource) {
+		handle := source.registerSale(t, c, countSeat)
+		for expected := range 4 {
+			outcome, err := handle.Decide(t.Context(), "A1")
+			require.NoError(t, err)
+			require.Equal(t, expected, outcome.Result)
+			if outcome, err = handle.Decide(t.Context(), "invalid"); outcome.Committed {
+				// Decide has had the only state, so no fold saw the event before the append, as in the plain loop.
+				require.Equal(t, 1, source.options.CacheEventBytes)
+				_, err = handle.Decide(t.Context(), "A1")
+				requireFoldPanic(t, err, outcome.FirstPosition)
+				return
+			}
+			requireFoldPanic(t, err, 0)
+		}
+	})
+}
+
+func TestPanicOfACloneFunctionFailsTheCommand(t *testing.T) {
+	c := tagstoretest.Start(t).Client
+	appendSeat(t, c, "A1")
+	fold := decide.NewFold(countSeat).WithClone(func(seatCounts) seatCounts { panic("invalid clone") })
+	handle := registerRule(t, c, fold, func(seat string, _ seatCounts) ([]dcb.Event, bool) { return newEvents(seat, nil), true })
+	_, err := handle.Decide(t.Context(), "A2")
+	require.Equal(t, dcb.CodeDeciderFailed, dcb.GetCode(err))
+	require.ErrorContains(t, err, "invalid clone")
 }

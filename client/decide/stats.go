@@ -20,13 +20,13 @@ type Stats struct {
 	UnsharedStateCount uint64
 	// ConflictCount counts the appends that met an event which their decision had not seen.
 	ConflictCount uint64
-	// RebuiltStateCount counts the states that were refolded because they have no exact copy, or replaced because Decide may have modified or returned them.
+	// RebuiltStateCount counts the states that were folded anew, because their fold has references and no clone function.
 	RebuiltStateCount uint64
 }
 
 type counters struct {
-	commands, results, states, rebuilds, scans slowPath
-	conflictCount                              atomic.Uint64
+	commands, results, states, slowRefolds slowPath
+	conflictCount, refoldCount             atomic.Uint64
 }
 
 // slowPath counts its uses, and logs the first.
@@ -47,14 +47,13 @@ func (c *counters) initialize(logger *slog.Logger, deciderName string) {
 	c.commands.logger, c.commands.message = logger, "tagstore: a command cannot be serialized, so it runs in this process and may wait for locks"
 	c.results.logger, c.results.message = logger, "tagstore: a result cannot be serialized, so other processes and repeated keys must compute it again"
 	c.states.logger, c.states.message = logger, "tagstore: the state of a contended item cannot be shared, so each process reads the item's events"
-	c.rebuilds.logger, c.rebuilds.message = logger, "tagstore: the state of an item had to be computed again"
-	c.scans.logger, c.scans.message = logger, "tagstore: the checks that Decide modifies no state limit the rate of decisions; see Options.TrustsDecide"
+	c.slowRefolds.logger, c.slowRefolds.message = logger, "tagstore: folding a state anew limits the rate of decisions; "+
+		"give its fold a clone function with Fold.WithClone, or set Options.TrustsDecide"
 }
 
 var (
-	errCapturingFold = errors.New("the function of its fold captures variables or is a method value")
-	errLargeState    = errors.New("each decision scans its states twice")
-	errOversizedNote = errors.New("its encoding exceeds dcb.MaxLockNoteBytes")
+	errUnportableFold = errors.New("an assignment does not copy it, or the function of its fold captures variables or is a method value")
+	errOversizedNote  = errors.New("its encoding exceeds dcb.MaxLockNoteBytes")
 )
 
 func (c *counters) recordProbe(name string) {
@@ -62,9 +61,10 @@ func (c *counters) recordProbe(name string) {
 	case core.ProbeConflict:
 		c.conflictCount.Add(1)
 	case core.ProbeUnportableFold:
-		c.states.recordUse(errCapturingFold)
+		c.states.recordUse(errUnportableFold)
 	case core.ProbeRefold:
-		c.rebuilds.recordUse(errUncopiedState)
+		c.refoldCount.Add(1)
+		c.slowRefolds.recordUse(errUncachedEvents)
 	case core.ProbeOversizedNote:
 		c.states.recordUse(errOversizedNote)
 	}
@@ -73,5 +73,5 @@ func (c *counters) recordProbe(name string) {
 // Stats returns the counts since Register.
 func (h *Handle[Command, Result]) Stats() Stats {
 	c := &h.rules.counters
-	return Stats{c.commands.count.Load(), c.results.count.Load(), c.states.count.Load(), c.conflictCount.Load(), c.rebuilds.count.Load()}
+	return Stats{c.commands.count.Load(), c.results.count.Load(), c.states.count.Load(), c.conflictCount.Load(), c.refoldCount.Load()}
 }

@@ -15,9 +15,10 @@ import (
 
 // newUncheckedDecider accepts every command.
 func newUncheckedDecider[Result any](result Result) decide.Decider[string, Result] {
+	eventCount := newWeightedCount(1)
 	return decide.Decider[string, Result]{
 		Name:   "unchecked",
-		Query:  func(string) []decide.Item { return []decide.Item{lastEvent.Select("item")} },
+		Query:  func(string) []decide.Item { return []decide.Item{eventCount.Select("item")} },
 		Decide: func(string, []decide.State) ([]dcb.Event, Result, error) { return newEvents("", nil), result, nil },
 	}
 }

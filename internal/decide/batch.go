@@ -34,8 +34,14 @@ type Slot struct {
 	// PreservesState makes the host start from an exact copy of State. It clears the field unless the original stays intact.
 	PreservesState bool
 	// Events all match Item. The host folds them into State, or sets Err.
-	Events []*dcb.Event
+	Events []FoldEvent
 	Err    error
+}
+
+// FoldEvent is an argument of a fold. Position is 0 unless a read has returned the event.
+type FoldEvent struct {
+	*dcb.Event
+	Position uint64
 }
 
 // Run is one execution of the decider.
@@ -77,12 +83,12 @@ type Input struct {
 
 // Rules are the application's functions, for a host that can call them directly.
 type Rules interface {
-	// CopyState returns an independent copy of a mutable state, unless that could differ from state.
+	// CopyState returns an independent copy of a mutable state, or reports that it has none.
 	CopyState(fold *Fold, state any) (copied any, isExact bool)
 	// ApplyEvent may modify state only if it is mutable.
-	ApplyEvent(fold *Fold, state any, event *dcb.Event) (any, error)
+	ApplyEvent(fold *Fold, state any, event FoldEvent) (any, error)
 	// Decide sets the results of run, except Input.State, which holds the state of each item.
-	// It sets that to NoState if it has modified the state, or has handed it to the application.
+	// It sets that to NoState if it has handed the state itself to code that may modify it.
 	// It may set Run.IsSkipped instead, and must then do so for the remaining runs of the batch, unless the call of run has ended.
 	Decide(run *Run)
 }
@@ -90,19 +96,29 @@ type Rules interface {
 // Evaluate does the host's work on b.
 func (b *Batch) Evaluate(rules Rules) {
 	for i := range b.Slots {
-		slot := &b.Slots[i]
-		if slot.PreservesState {
-			var copied any
-			if copied, slot.PreservesState = rules.CopyState(slot.Item.Fold, slot.State); slot.PreservesState {
-				slot.State = copied
-			}
-		}
-		for j := 0; j < len(slot.Events) && slot.Err == nil; j++ {
-			slot.State, slot.Err = rules.ApplyEvent(slot.Item.Fold, slot.State, slot.Events[j])
-		}
+		b.Slots[i].foldEvents(rules)
 	}
 	for i := range b.Runs {
 		b.evaluateRun(&b.Runs[i], rules)
+	}
+}
+
+func (s *Slot) foldEvents(rules Rules) {
+	if s.PreservesState {
+		var copied any
+		if copied, s.PreservesState = rules.CopyState(s.Item.Fold, s.State); s.PreservesState {
+			s.State = copied
+		}
+	}
+	for _, event := range s.Events {
+		if s.State, s.Err = rules.ApplyEvent(s.Item.Fold, s.State, event); s.Err == nil {
+			continue
+		}
+		if event.Position == 0 {
+			// The event is of a run that had lost its state, and may never commit. Only the refold of the item can tell.
+			s.State, s.PreservesState, s.Err = NoState, false, nil
+		}
+		return
 	}
 }
 
@@ -175,7 +191,7 @@ func (b *Batch) applyRun(run *Run, rules Rules) {
 		input.State = slot.State
 		for j := 0; j < len(run.Events) && run.Err == nil && hasState(input.State); j++ {
 			if slot.Item.Matches(&run.Events[j]) {
-				input.State, run.Err = rules.ApplyEvent(input.Fold, input.State, &run.Events[j])
+				input.State, run.Err = rules.ApplyEvent(input.Fold, input.State, FoldEvent{Event: &run.Events[j]})
 			}
 		}
 	}

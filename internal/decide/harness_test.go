@@ -50,7 +50,7 @@ func (*harness) DecodeState(_ *Fold, data []byte) (any, error) { return strconv.
 
 func (*harness) CopyState(_ *Fold, state any) (any, bool) { return state, true }
 
-func (*harness) ApplyEvent(_ *Fold, state any, _ *dcb.Event) (any, error) {
+func (*harness) ApplyEvent(_ *Fold, state any, _ FoldEvent) (any, error) {
 	return state.(int) + 1, nil
 }
 

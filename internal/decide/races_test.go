@@ -46,7 +46,7 @@ func newRace(t *testing.T, codeHash uint64) *race {
 
 func (*race) CopyState(_ *decide.Fold, state any) (any, bool) { return state, true }
 
-func (r *race) ApplyEvent(_ *decide.Fold, state any, event *dcb.Event) (any, error) {
+func (r *race) ApplyEvent(_ *decide.Fold, state any, event decide.FoldEvent) (any, error) {
 	return state.(string) + event.Type, nil
 }
 

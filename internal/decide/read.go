@@ -48,7 +48,7 @@ type pendingFold struct {
 	entry  *entry
 	baseID uint64
 	state  any
-	events []*dcb.Event
+	events []FoldEvent
 	// The page is complete through position. stamp is that of its request.
 	position, changedAt, stamp uint64
 	hasMore                    bool
@@ -153,7 +153,7 @@ func (s *itemStore) applySlice(item *entry, page *dcb.ReadPage, stamp uint64, si
 				fold.position, fold.rest = fold.changedAt, &dcb.ReadPage{Events: page.Events[i:], Position: page.Position, HasMore: page.HasMore}
 				break
 			}
-			fold.events, fold.changedAt = append(fold.events, &event.Event), event.Position
+			fold.events, fold.changedAt = append(fold.events, FoldEvent{&event.Event, event.Position}), event.Position
 		}
 	}
 	if len(fold.events) == 0 || !hasState(item.committed.state) {
@@ -218,7 +218,7 @@ func (s *itemStore) completeFold(fold *pendingFold, state any) {
 			item.openCopies().committed = &stateCopy{state: state}
 		}
 		for _, event := range fold.events {
-			s.filter.addEvent(item, event, next.id)
+			s.filter.addEvent(item, event.Event, next.id)
 		}
 		if item.isLoaded() {
 			if fold.rest == nil {

@@ -14,7 +14,7 @@ var errInvalidEvent = errors.New("the event has type Invalid")
 // failingFoldRules fail on each event of type Invalid.
 type failingFoldRules struct{ *harness }
 
-func (r failingFoldRules) ApplyEvent(fold *Fold, state any, event *dcb.Event) (any, error) {
+func (r failingFoldRules) ApplyEvent(fold *Fold, state any, event FoldEvent) (any, error) {
 	if event.Type == "Invalid" {
 		return NoState, errInvalidEvent
 	}

@@ -1,16 +1,12 @@
 package decide
 
-import (
-	"slices"
-
-	"github.com/wildgate/tagstore/dcb"
-)
+import "slices"
 
 // A fold may modify a mutable state in place, so a version cannot hold one: its state is
 // NoState, and the entry owns two copies instead. Runs use the working copy, which includes
 // the tentative events. The committed copy receives each event again after its commit. So a
 // decision costs the size of its events. Only a cut, which invalidates the working copy, makes
-// the host copy the committed one. A state that it cannot copy exactly is refolded from the log.
+// the host copy the committed one. A state that it cannot copy is refolded from the log.
 
 // The committed copy of an entry with appends in flight is updated every copyUpdateEventCount events.
 const copyUpdateEventCount = 512
@@ -18,7 +14,7 @@ const copyUpdateEventCount = 512
 // stateCopy is a state that results from folding events into state.
 type stateCopy struct {
 	state  any
-	events []*dcb.Event
+	events []FoldEvent
 	// position is one at which state is exact, or 0. It is set only while there are events.
 	position uint64
 	// isInBatch is set while the host may read or modify state.
@@ -72,7 +68,7 @@ func (item *entry) hasWorkingCopy() bool {
 
 // traceState returns the nearest copy from which the state after writeCount
 // tentative writes follows, or nil, and the tentative events after that copy.
-func (item *entry) traceState(writeCount int) (base *stateCopy, events []*dcb.Event) {
+func (item *entry) traceState(writeCount int) (base *stateCopy, events []FoldEvent) {
 	start := writeCount
 	for start > 0 && !hasState(item.tentative[start-1].state) && item.tentative[start-1].member != nil {
 		start--
@@ -80,7 +76,7 @@ func (item *entry) traceState(writeCount int) (base *stateCopy, events []*dcb.Ev
 	for _, write := range item.tentative[start:writeCount] {
 		for i := range write.member.request.Events {
 			if event := &write.member.request.Events[i]; item.Matches(event) {
-				events = append(events, event)
+				events = append(events, FoldEvent{Event: event})
 			}
 		}
 	}
@@ -113,7 +109,7 @@ func (s *itemStore) commitCopy(item *entry, next version) {
 }
 
 // extendCopies runs before the version with nextID, which adds events from a read, becomes the committed one.
-func (s *itemStore) extendCopies(item *entry, events []*dcb.Event, nextID uint64) {
+func (s *itemStore) extendCopies(item *entry, events []FoldEvent, nextID uint64) {
 	s.addEvents(item, item.openCopies().committed, events)
 	if item.hasWorkingCopy() {
 		s.addEvents(item, item.copies.working, events)
@@ -121,7 +117,7 @@ func (s *itemStore) extendCopies(item *entry, events []*dcb.Event, nextID uint64
 	}
 }
 
-func (s *itemStore) addEvents(item *entry, target *stateCopy, events []*dcb.Event) {
+func (s *itemStore) addEvents(item *entry, target *stateCopy, events []FoldEvent) {
 	copies := item.openCopies()
 	if target == nil {
 		return

@@ -15,7 +15,7 @@ import (
 // This file holds the messages of the worker protocol; see docs/workers.md.
 
 // CodeDeciderFailed is the code of an error in a worker's code. The command has not committed.
-const CodeDeciderFailed dcb.Code = "decider_failed"
+const CodeDeciderFailed = dcb.CodeDeciderFailed
 
 // maxFoldCount bounds the folds of a decider.
 const maxFoldCount = 256

@@ -25,7 +25,7 @@ var errRepeatedSlot = errors.New(`the command names an item twice; fold its even
 type step struct {
 	run       *decide.Run
 	slotIndex int
-	events    []*dcb.Event
+	events    []decide.FoldEvent
 }
 
 func (s *step) isCopy() bool { return s.run == nil && s.events == nil }
@@ -126,7 +126,7 @@ func encodeSteps(batch *decide.Batch, steps []step) (fields []byte, stepCount in
 		default:
 			fields = append(fields, `],"events":[`...)
 			for _, event := range step.events {
-				fields = jsonapi.AppendFoldedEvent(jsonapi.AppendSeparator(fields), event)
+				fields = jsonapi.AppendFoldedEvent(jsonapi.AppendSeparator(fields), event.Event)
 			}
 			fields = append(fields, ']')
 		}

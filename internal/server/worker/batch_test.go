@@ -16,7 +16,7 @@ func applyLines(lines string) (slot *decide.Slot, run *decide.Run) {
 	s := &session{registration: &jsonapi.Registration{ResidentPrefix: "@"}}
 	item := decide.NewItem(&decide.Fold{Function: "fold"}, nil)
 	batch := &decide.Batch{
-		Slots: []decide.Slot{{Item: item, State: &residentState{name: "@1"}, PreservesState: true, Events: []*dcb.Event{{Type: "Sold"}}}},
+		Slots: []decide.Slot{{Item: item, State: &residentState{name: "@1"}, PreservesState: true, Events: []decide.FoldEvent{{Event: &dcb.Event{Type: "Sold"}}}}},
 		Runs:  []decide.Run{{Inputs: []decide.Input{{}}}},
 	}
 	steps := listSteps(batch)

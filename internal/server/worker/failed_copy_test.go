@@ -23,7 +23,7 @@ func TestFailedCopyGivesUpTheOriginal(t *testing.T) {
 }
 
 func TestFailedCopyAfterAnotherFailureGivesUpTheOriginal(t *testing.T) {
-	s, events := &session{registration: &jsonapi.Registration{ResidentPrefix: "@"}}, []*dcb.Event{{Type: "Sold"}}
+	s, events := &session{registration: &jsonapi.Registration{ResidentPrefix: "@"}}, []decide.FoldEvent{{Event: &dcb.Event{Type: "Sold"}}}
 	item := decide.NewItem(&decide.Fold{Function: "fold"}, nil)
 	for _, line := range append(failedCopyLines, `{"states":[null]}`, `{"states":["@2"]}`) {
 		batch := &decide.Batch{Slots: []decide.Slot{

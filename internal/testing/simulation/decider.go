@@ -161,8 +161,8 @@ func (*decider) CopyState(_ *decide.Fold, state any) (copied any, isExact bool) 
 }
 
 // ApplyEvent implements decide.Rules.
-func (*decider) ApplyEvent(fold *decide.Fold, state any, event *dcb.Event) (any, error) {
-	hash := foldEvent(getStateHash(state), event)
+func (*decider) ApplyEvent(fold *decide.Fold, state any, event decide.FoldEvent) (any, error) {
+	hash := foldEvent(getStateHash(state), event.Event)
 	if isMutableState(state) {
 		*state.(*uint64) = hash
 	}

@@ -1,0 +1,147 @@
+package decide
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/wildgate/tagstore/dcb"
+	core "github.com/wildgate/tagstore/internal/decide"
+)
+
+// A state that Decider.Decide has received never reaches a fold or another decision, unless an assignment
+// copies it or Options.TrustsDecide is set. So nothing needs to know what Decide does with it.
+
+// minSlowRefoldEventCount is the history from which a state that is folded anew is logged.
+const minSlowRefoldEventCount = 512
+
+var errUncachedEvents = errors.New("its events are not in the cache of Options.CacheEventBytes, so they are read again")
+
+// ownedState is the engine's form of a state with references. The initial state has none, and is not wrapped.
+type ownedState struct {
+	value any
+	// history has the events behind value. It is nil if the fold has a clone function.
+	history *eventHistory
+}
+
+func isOwnedState(state any) bool {
+	_, isOwned := state.(*ownedState)
+	return isOwned
+}
+
+// stateKeeper folds and copies the states of one handle. It belongs to the goroutine that evaluates the batches.
+type stateKeeper struct {
+	trustsDecide bool
+	events       eventCache
+	stats        *counters
+}
+
+// ApplyEvent implements core.Rules.
+func (k *stateKeeper) ApplyEvent(fold *core.Fold, state any, event core.FoldEvent) (next any, err error) {
+	defer recoverFoldPanic(&err, event)
+	functions := getFunctions(fold)
+	if !functions.hasReferences {
+		return functions.applyEvent(state, event.Event), nil
+	}
+	owned, isOwned := state.(*ownedState)
+	if !isOwned {
+		if owned = (&ownedState{value: state}); functions.cloneState == nil {
+			owned.history = k.events.addHistory(&eventHistory{})
+		}
+	}
+	owned.value = functions.applyCopyOfEvent(owned.value, event.Event)
+	if owned.history != nil {
+		k.events.appendEvent(owned.history, event.Event)
+	}
+	return owned, nil
+}
+
+// applyCopyOfEvent lets the state keep the memory of the event, and modify it later.
+func (f *foldFunctions) applyCopyOfEvent(state any, event *dcb.Event) any {
+	return f.applyEvent(state, &cloneEvents([]dcb.Event{*event})[0])
+}
+
+// CopyState implements core.Rules.
+func (k *stateKeeper) CopyState(fold *core.Fold, state any) (copied any, isExact bool) {
+	original, isOwned := state.(*ownedState)
+	if !isOwned {
+		return state, true
+	}
+	// The next decision on the state reports a panic of the clone function.
+	value, isCopied, _ := k.copyValue(fold, original)
+	if !isCopied {
+		return nil, false
+	}
+	owned := &ownedState{value: value}
+	if original.history != nil {
+		owned.history = k.events.addHistory(original.history)
+	}
+	return owned, true
+}
+
+// copyValue reports false if the fold has no clone function, and the cache has evicted the events of state.
+func (k *stateKeeper) copyValue(fold *core.Fold, state *ownedState) (value any, isCopied bool, err error) {
+	defer recoverPanic(&err)
+	functions := getFunctions(fold)
+	if functions.cloneState != nil {
+		return functions.cloneState(state.value), true, nil
+	}
+	events := state.history.events
+	if !k.events.markUsed(state.history) {
+		return nil, false, nil
+	}
+	value = fold.Initial
+	for _, event := range events {
+		value = functions.applyCopyOfEvent(value, event)
+	}
+	if k.stats.refoldCount.Add(1); len(events) >= minSlowRefoldEventCount && k.stats.slowRefolds.count.Load() == 0 {
+		k.stats.slowRefolds.recordUse(fmt.Errorf("the fold %s has applied %d events again", functions.name, len(events)))
+	}
+	return value, true, nil
+}
+
+// appendStates appends the arguments of Decider.Decide for inputs to states. An item that the query
+// repeats has one state. If a state has no copy, Decide gets the original, and the executor reads the item again.
+func (k *stateKeeper) appendStates(states []State, inputs []core.Input) (_ []State, hasCopies bool, err error) {
+	start := len(states)
+	for i := range inputs {
+		input := &inputs[i]
+		owned, isOwned := input.State.(*ownedState)
+		state := State{input.Fold, input.State}
+		if isOwned {
+			state.value = owned.value
+		}
+		if isOwned && !k.trustsDecide {
+			hasCopies = true
+			if first := slices.IndexFunc(inputs, func(other core.Input) bool { return other.SlotIndex == input.SlotIndex }); first < i {
+				state = states[start+first]
+			} else if value, isCopied, err := k.copyValue(input.Fold, owned); err != nil {
+				return states, true, err
+			} else if isCopied {
+				state.value = value
+			} else {
+				input.State = core.NoState
+			}
+		}
+		states = append(states, state)
+	}
+	return states, hasCopies, nil
+}
+
+// EncodeState implements core.StateCodec.
+func (k *stateKeeper) EncodeState(fold *core.Fold, state any) ([]byte, error) {
+	data, err := getFunctions(fold).writeState(state)
+	if err != nil {
+		k.stats.states.recordUse(err)
+	}
+	return data, err
+}
+
+// DecodeState implements core.StateCodec.
+func (k *stateKeeper) DecodeState(fold *core.Fold, data []byte) (any, error) {
+	state, err := getFunctions(fold).readState(data)
+	if err != nil {
+		k.stats.states.recordUse(err)
+	}
+	return state, err
+}
