@@ -11,4 +11,4 @@ It freed nothing, and was neither ready nor accepting appends 180 s later (3 of 
 
 **Test.** `replica.TestFullDiskIsSweptBeforeTheNodeHasCaughtUp`. The real node was ready after 57 to 67 s (3 of 3 runs).
 
-**Cost.** A node whose disk has been full may compact a segment that was truncated beyond its checkpoint. Its `.compact` file must then be removed, with the node stopped, before the intact file is put back.
+**Cost.** A node whose disk has been full may compact a segment that was truncated beyond its checkpoint. An intact file that is put back is then [used after a restart](bug-truncated-segment-is-compacted.md#second-fix-compare-before-deleting).

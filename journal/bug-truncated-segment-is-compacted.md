@@ -14,3 +14,30 @@ Earlier segments do not wait, so a sweep after a further start is not covered. T
 **Test.** `TestSegmentTruncatedBeyondTheCheckpointIsNotCompacted`. On the real node all events were readable, also after a restart (3 of 3 runs).
 
 **Cost.** A restarted node compacts no new segment until it has caught up. While one of its partitions is lost, that garbage stays until the disk is full.
+
+## Second fix: compare before deleting
+
+The first fix only made the deletion rarer. After a full disk the node compacted the truncated file, and the next start again deleted the intact one, because it judged a file by its name.
+The log had four such steps, and each now looks at the content (`recordlog/removal.go`):
+
+| Step | Now |
+|---|---|
+| A start finds an original beside its compacted file | It never deletes the original. If that holds every entry of the compacted file, it is made durable and the compacted file is deleted. Otherwise both stay |
+| A compaction removes its source | It renames the file to a private name, and deletes it only if its hash is that from before the read. The next start gives any other file its name back |
+| A compaction or sweep renames its output | The destination must be absent, or have the hash of the sweep's source |
+| The writer restores an active segment that was replaced | The replacing file is renamed and kept |
+
+| Rejected | Reason |
+|---|---|
+| Delete the original if it is no longer than the compacted range | An intact file is as long as one with a flipped bit, or one that was truncated and extended with zeros |
+| Store the source's hash in the compacted file | It needs a new format, and says nothing about the files of earlier releases |
+| Compare sizes and modification times | `cp -p` preserves both |
+| Never compact a segment that may be truncated | That is the [deadlock on a full disk](bug-full-disk-awaits-its-own-catch-up.md) |
+
+**Wrong guess.** I expected that preferring the original would matter only after a crash within the compaction. The removal was never synced, so any power loss soon afterwards brought the original back, as `TestDiskReaderFindsWhatARebootWouldFindDamaged` showed. It is synced now.
+
+**Tests.** `TestSegmentThatIsPutBackAfterAFullDiskIsUsedAfterARestart`, and those of `recordlog/removal_test.go`.
+
+**Cost.** A compaction reads its source twice more. A crash between its two steps leaves that segment's garbage until a sweep. The wait of the first fix stays, because it spares the operator a restart.
+
+**Limit.** POSIX has no conditional rename. A `.compact` file that is moved into place during the last comparison of a compaction of the same segment is still replaced.

@@ -15,7 +15,7 @@ type compactor struct {
 	isCompacting bool
 	sweep        sweepState
 	// replayStart is the address at which this start's replay began. No checkpoint reveals a truncation
-	// of the segments from there on, and a compacted copy would supersede an intact file that is put back.
+	// of the segments from there on, and an intact file that is put back beside a compacted copy is used only after a restart.
 	// They are therefore kept until canCompactReplayed: until the node has once held all its records,
 	// or its disk has been full, since its catch-up may then need their space.
 	replayStart        uint64

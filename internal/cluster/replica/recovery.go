@@ -63,6 +63,9 @@ func (r *Replica) openStore() error {
 		return err
 	}
 	r.writes.startAddress, r.checkpoints.replayFrom, r.checkpoints.needsSegmentCheck = r.log.GetEnd(), stored.replayFrom, stored.segments.needsCheck
+	if names := r.log.ListUnusedFiles(); len(names) > 0 {
+		r.env.Logger().Warn("files of the record log are unused, because their segments have other files; remove them once the node is ready", "names", names)
+	}
 	r.compactor.replayStart = stored.replayFrom
 	r.records.summaries = index.NewSummaryCache(r.view.Map.Hasher, min(int(r.config.MemoryBytes/summaryMemoryDivisor), maxSummaryBytes)/index.SummaryBytes)
 	if err := r.replayLog(stored); err != nil {

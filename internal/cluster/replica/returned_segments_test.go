@@ -82,11 +82,12 @@ func TestSegmentTruncatedBeyondTheCheckpointIsUsedOnceItIsPutBack(t *testing.T) 
 	}
 }
 
-// A compacted copy of the truncated file would supersede the intact one, which the next start would then delete.
-func TestSegmentTruncatedBeyondTheCheckpointIsNotCompacted(t *testing.T) {
-	c := startSingleNode(t, Config{})
+// startNodeWithTruncatedSegment returns the path and the intact content of a segment whose truncation no checkpoint reveals.
+func startNodeWithTruncatedSegment(t *testing.T) (c *testCluster, path string, content []byte) {
+	c = startSingleNode(t, Config{})
 	c.commitRecords(1, c.a)
-	path, checkpointPath := c.listPaths(c.a, "log")[0], testStorePath+checkpointFileName
+	checkpointPath := testStorePath + checkpointFileName
+	path = c.listPaths(c.a, "log")[0]
 	earlierCheckpoint := c.readStore(c.a)[checkpointPath]
 	c.commitRecords(3, c.a)
 	truncatedContent := c.readStore(c.a)[path]
@@ -95,7 +96,7 @@ func TestSegmentTruncatedBeyondTheCheckpointIsNotCompacted(t *testing.T) {
 	c.runFor(checkpointInterval)
 	c.trimFeed(c.head)
 	c.crashNodes(c.a)
-	content := c.readStore(c.a)[path]
+	content = c.readStore(c.a)[path]
 	c.replaceFile(c.a, path, truncatedContent)
 	c.replaceFile(c.a, checkpointPath, earlierCheckpoint)
 	c.restartNodes(c.a)
@@ -106,9 +107,27 @@ func TestSegmentTruncatedBeyondTheCheckpointIsNotCompacted(t *testing.T) {
 	c.runFor(3 * checkpointInterval)
 	require.Greater(t, c.a.replica.checkpoints.replayFrom, c.a.replica.writes.startAddress)
 	require.False(t, c.a.replica.Status().Ready)
+	return c, path, content
+}
+
+func TestSegmentTruncatedBeyondTheCheckpointIsNotCompacted(t *testing.T) {
+	c, path, content := startNodeWithTruncatedSegment(t)
 	require.Contains(t, c.listPaths(c.a, "log"), path)
 
 	c.replaceFile(c.a, path, content)
+	c.runFor(stuckFailureCount * maxTransferTimeout)
+	c.requireSelfSufficient(c.a)
+}
+
+func TestSegmentThatIsPutBackAfterAFullDiskIsUsedAfterARestart(t *testing.T) {
+	c, path, content := startNodeWithTruncatedSegment(t)
+	writes := c.a.replica.writes
+	c.a.replica.config.MinFreeBytes, c.a.replica.config.FS, writes.freeBytes = 1<<20, measuredFS{c.a.replica.config.FS, 1}, 1
+	c.runFor(3 * checkpointInterval)
+	require.NotContains(t, c.listPaths(c.a, "log"), path, "the truncated segment was not compacted")
+
+	c.replaceFile(c.a, path, content)
+	c.restartNodes(c.a)
 	c.runFor(stuckFailureCount * maxTransferTimeout)
 	c.requireSelfSufficient(c.a)
 }

@@ -61,6 +61,8 @@ type Compaction struct {
 	segments     *segmentSet
 	target       *segment
 	sourceSuffix string
+	// sourceHash is that of the source's file before the job read it.
+	sourceHash uint64
 	// garbage is given, or a sweep finds it with isGarbage.
 	garbage     []span
 	isGarbage   func(Entry) bool
@@ -92,7 +94,10 @@ func (l *Log) StartCompaction(limit uint64) *Compaction {
 // one. An open reader keeps the replaced file, together with its omissions.
 func (c *Compaction) Run() { c.err = c.rewriteSegment() }
 
-func (c *Compaction) rewriteSegment() error {
+func (c *Compaction) rewriteSegment() (err error) {
+	if c.sourceHash, err = hashFile(c.segments.fs, c.segments.getPath(c.target.base, c.sourceSuffix)); err != nil {
+		return err
+	}
 	// Read-ahead would queue megabytes before the log's writes.
 	source, err := c.segments.openFile(c.target.base, c.sourceSuffix, vfs.RandomReadsOption)
 	if err != nil {
@@ -119,7 +124,19 @@ func (c *Compaction) rewriteSegment() error {
 		return fmt.Errorf("%w: the segment at address %d may be incomplete", ErrDamaged, c.target.base)
 	}
 	c.isRewritten = true
-	return c.segments.writeCompactedFile(c.target, omissions, content)
+	return c.segments.writeCompactedFile(c.target, omissions, content, c.verifyDestination)
+}
+
+// verifyDestination requires that the compacted file will replace nothing but the source that the job has read.
+func (c *Compaction) verifyDestination() error {
+	path := c.segments.getPath(c.target.base, compactSuffix)
+	if c.sourceSuffix == compactSuffix {
+		return verifyFileHash(c.segments.fs, path, c.sourceHash)
+	}
+	if isUnused, err := isAbsent(c.segments.fs, path); !isUnused {
+		return cmp.Or(err, fmt.Errorf("%s: %w", path, errFileChanged))
+	}
+	return nil
 }
 
 // removeGarbage overwrites data. The spans of garbage may overlap.
@@ -158,5 +175,5 @@ func (c *Compaction) RemoveOriginal() error {
 	if c.replaced.releaseFile(); c.sourceSuffix == compactSuffix || !c.isRewritten {
 		return nil
 	}
-	return c.segments.fs.Remove(c.segments.getPath(c.target.base, c.sourceSuffix))
+	return removeUnchangedFile(c.segments.fs, c.segments.getPath(c.target.base, c.sourceSuffix), c.sourceHash)
 }

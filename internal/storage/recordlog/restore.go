@@ -28,6 +28,10 @@ func (w *segmentWriter) ensureFileLinked() error {
 	if err := w.segments.ensureDirectory(); err != nil {
 		return err
 	}
+	// The open file may have been truncated, and the named one be an intact copy.
+	if _, err := detachFile(fs, path); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return classifyWriteError(err)
+	}
 	if err := replaceWithCopy(fs, path, durablefs.NewAlignedReader(w.file)); err != nil {
 		return err
 	}

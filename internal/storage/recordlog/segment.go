@@ -29,9 +29,9 @@ const (
 	temporarySuffix = "tmp"
 )
 
-func isSegmentSuffix(suffix string) bool {
-	return suffix == framedSuffix || suffix == plainSuffix || suffix == compactSuffix
-}
+func isOriginalSuffix(suffix string) bool { return suffix == framedSuffix || suffix == plainSuffix }
+
+func isSegmentSuffix(suffix string) bool { return isOriginalSuffix(suffix) || suffix == compactSuffix }
 
 // segment is one file of the log.
 type segment struct {
@@ -68,6 +68,8 @@ type segmentSet struct {
 	directory string
 	codec     entryCodec
 	list      []*segment
+	// unusedNames is the result of ListUnusedFiles.
+	unusedNames []string
 	// mutex guards opened, written, and each segment's reader, generation and sizes. The owner
 	// also holds it to modify list or a segment's suffix.
 	mutex sync.Mutex
@@ -90,19 +92,27 @@ type writtenSegment struct {
 func openSegmentSet(fs vfs.FS, directory string, codec entryCodec) (set *segmentSet, end uint64, err error) {
 	set = &segmentSet{fs: fs, directory: directory, codec: codec}
 	names, err := fs.List(directory)
+	if err == nil {
+		slices.Sort(names)
+		err = set.reattachFiles(names)
+	}
 	// A killed process may have left a renamed or created file unsynced.
 	if err = errors.Join(err, durablefs.SyncDirectory(set.fs, set.directory)); err != nil {
 		return nil, 0, err
 	}
 	slices.Sort(names)
+	if names, err = set.removeRedundantCompactedFiles(names); err != nil {
+		return nil, 0, err
+	}
 	for _, name := range names {
 		base, suffix, parseError := parseFileName(name)
-		isOriginal := suffix == framedSuffix || suffix == plainSuffix
 		switch isReplaced := len(set.list) > 0 && set.list[len(set.list)-1].base == base; {
 		case parseError != nil:
-		case strings.HasSuffix(suffix, temporarySuffix) || isOriginal && isReplaced:
+		case strings.HasSuffix(suffix, temporarySuffix):
 			err = errors.Join(err, fs.Remove(fs.PathJoin(directory, name)))
-		case isOriginal || suffix == compactSuffix:
+		case isOriginalSuffix(suffix) && isReplaced || strings.Contains(suffix, detachedInfix):
+			set.unusedNames = append(set.unusedNames, name)
+		case isSegmentSuffix(suffix):
 			info, statError := fs.Stat(fs.PathJoin(directory, name))
 			if statError != nil {
 				return nil, 0, statError

@@ -168,7 +168,7 @@ func decodeFields(encoded []byte, fields ...any) error {
 }
 
 // writeCompactedFile overwrites content.
-func (s *segmentSet) writeCompactedFile(target *segment, omissions []omission, content []byte) (err error) {
+func (s *segmentSet) writeCompactedFile(target *segment, omissions []omission, content []byte, verifyDestination func() error) (err error) {
 	header := tableHeader{OmissionCount: uint32(len(omissions)), ContentBytes: uint32(len(content))}
 	stored, ends := compressInPlace(content)
 	var table []byte
@@ -181,7 +181,12 @@ func (s *segmentSet) writeCompactedFile(target *segment, omissions []omission, c
 	s.mutex.Lock()
 	target.compactedBytes = int64(len(table) + len(stored))
 	s.mutex.Unlock()
-	return replaceFile(s.fs, s.getPath(target.base, compactSuffix), table, stored)
+	return replaceFileWith(s.fs, s.getPath(target.base, compactSuffix), func(file vfs.File) error {
+		if err := writeAndSync(file, table, stored); err != nil {
+			return err
+		}
+		return verifyDestination()
+	})
 }
 
 // translateOffset returns where the content holds length bytes at offset from the segment's base.

@@ -1,0 +1,130 @@
+package recordlog
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+// truncatedLog has lost the last of entries from the file at path, whose garbage is marked.
+type truncatedLog struct {
+	*Log
+	directory, path   string
+	entries           []Entry
+	truncated, intact []byte
+}
+
+func readFile(t *testing.T, path string) []byte {
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	return content
+}
+
+func writeFile(t *testing.T, path string, content []byte) {
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+}
+
+func openTruncatedLog(t *testing.T) *truncatedLog {
+	l := &truncatedLog{directory: t.TempDir()}
+	l.Log = openLog(t, vfs.Default, l.directory, 0)
+	t.Cleanup(func() { require.NoError(t, l.Close()) })
+	l.path = l.segments.getPath(l.activeSegment, framedSuffix)
+	garbage := appendEntry(l.Log, 3000)
+	l.entries = []Entry{appendRandomEntry(l.Log, 100)}
+	require.NoError(t, writeLog(l.Log))
+	l.truncated = readFile(t, l.path)
+	l.entries = append(l.entries, appendRandomEntry(l.Log, 200))
+	require.NoError(t, writeLog(l.Log))
+	l.intact = readFile(t, l.path)
+	writeFile(t, l.path, l.truncated)
+	l.reopenLog(t)
+	replayLog(t, l.Log, 0)
+	l.Discard(garbage.Address, len(garbage.Payload))
+	appendEntry(l.Log, 100)
+	require.NoError(t, writeLog(l.Log))
+	return l
+}
+
+func (l *truncatedLog) reopenLog(t *testing.T) {
+	require.NoError(t, l.Close())
+	l.Log = openLog(t, vfs.Default, l.directory, 0)
+}
+
+func (l *truncatedLog) getCompactedPath() string {
+	return l.segments.getPath(l.segments.list[0].base, compactSuffix)
+}
+
+func TestIntactFileSurvivesEachStepOfTheCompactionOfATruncatedOne(t *testing.T) {
+	for putBackIndex := range 3 {
+		l := openTruncatedLog(t)
+		compaction := l.StartCompaction(l.GetEnd())
+		for index, step := range []func(){compaction.Run, func() { _ = l.FinishCompaction(compaction) }, func() { _ = compaction.RemoveOriginal() }} {
+			if step(); index == putBackIndex {
+				writeFile(t, l.path, l.intact)
+			}
+		}
+		require.FileExists(t, l.getCompactedPath())
+		for range 2 {
+			l.reopenLog(t)
+			requireReadable(t, l.Log, l.entries)
+			require.Empty(t, l.ListUnusedFiles())
+		}
+	}
+}
+
+func TestOriginalThatLacksACompactedEntryIsNeitherUsedNorRemoved(t *testing.T) {
+	for _, isTruncated := range []bool{true, false} {
+		l := openTruncatedLog(t)
+		compactLog(t, l.Log, l.GetEnd())
+		original := bytes.Clone(l.intact)
+		if offset := bytes.Index(original, l.entries[0].Payload[50:60]); isTruncated {
+			original = original[:offset]
+		} else {
+			original[offset]++
+		}
+		writeFile(t, l.path, original)
+		l.reopenLog(t)
+		requireReadable(t, l.Log, l.entries[:1])
+		require.Equal(t, original, readFile(t, l.path))
+		require.Equal(t, []string{filepath.Base(l.path)}, l.ListUnusedFiles())
+	}
+}
+
+func TestCompactionReplacesNoCompactedFileThatItHasNotRead(t *testing.T) {
+	l, returned := openTruncatedLog(t), []byte("another compacted file")
+	writeFile(t, l.getCompactedPath(), returned)
+	compaction := l.StartCompaction(l.GetEnd())
+	compaction.Run()
+	require.ErrorIs(t, l.FinishCompaction(compaction), errFileChanged)
+	require.Equal(t, returned, readFile(t, l.getCompactedPath()))
+}
+
+func TestSweepReplacesNoFileThatIsPutBackMeanwhile(t *testing.T) {
+	l := openTruncatedLog(t)
+	compactLog(t, l.Log, l.GetEnd())
+	returned := append(readFile(t, l.getCompactedPath()), 1)
+	sweep, _ := l.StartSweep(0, l.GetEnd(), func(Entry) bool {
+		writeFile(t, l.getCompactedPath(), returned)
+		return true
+	})
+	sweep.Run()
+	require.ErrorIs(t, l.FinishCompaction(sweep), errFileChanged)
+	require.Equal(t, returned, readFile(t, l.getCompactedPath()))
+}
+
+func TestFileThatReplacesTheActiveSegmentIsKept(t *testing.T) {
+	l, returned := openTruncatedLog(t), []byte("another copy")
+	path := l.segments.getPath(l.activeSegment, framedSuffix)
+	require.NoError(t, os.Remove(path))
+	writeFile(t, path, returned)
+	added := appendEntry(l.Log, 100)
+	require.NoError(t, writeLog(l.Log))
+	l.reopenLog(t)
+	requireReadable(t, l.Log, []Entry{added})
+	require.Len(t, l.ListUnusedFiles(), 1)
+	require.Equal(t, returned, readFile(t, filepath.Join(l.directory, l.ListUnusedFiles()[0])))
+}
