@@ -13,8 +13,10 @@ import (
 // survey collects a report from every node.
 type survey struct {
 	exchange
-	waiters []func(dcb.Status)
-	reports map[protocol.NodeID]*protocol.HealthReport
+	waiters   []func(dcb.Status)
+	reports   map[protocol.NodeID]*protocol.HealthReport
+	clocks    map[protocol.NodeID]clockRange
+	startedAt time.Duration
 	// view is the one under which awaited was computed.
 	view *protocol.View
 	// awaited holds the nodes that are not down and have not reported.
@@ -32,7 +34,7 @@ func (c *Checker) handleHealthRequest(from protocol.Address, request *protocol.H
 			if c.ListDeciders != nil {
 				report.Deciders = selectDeciders(c.ListDeciders())
 			}
-			c.env.Send(from, &protocol.HealthReply{ID: request.ID, Origin: request.Origin, Report: *report})
+			c.env.Send(from, &protocol.HealthReply{ID: request.ID, Origin: request.Origin, Report: *report, WallTime: c.env.WallTime().UnixMicro()})
 		}})
 	}
 }
@@ -45,6 +47,7 @@ func (c *Checker) handleHealthReply(reply *protocol.HealthReply) {
 	for _, s := range c.surveys {
 		if s.id == reply.ID && len(s.reports) < placement.MaxNodeCount {
 			s.reports[reply.Report.Node] = &reply.Report
+			s.clocks[reply.Report.Node] = clockRange{reply.WallTime - (c.env.Now() - s.startedAt).Microseconds(), reply.WallTime}
 			delete(s.awaited, reply.Report.Node)
 		}
 	}
@@ -52,7 +55,7 @@ func (c *Checker) handleHealthReply(reply *protocol.HealthReply) {
 
 func (c *Checker) flushSurveys() {
 	if now := c.env.Now(); len(c.surveyWaiters) > 0 && now >= c.nextSurveyAt {
-		started := &survey{exchange: c.startExchange(surveyTimeout), waiters: c.surveyWaiters, reports: map[protocol.NodeID]*protocol.HealthReport{}}
+		started := &survey{exchange: c.startExchange(surveyTimeout), waiters: c.surveyWaiters, reports: reportTable{}, clocks: map[protocol.NodeID]clockRange{}, startedAt: now}
 		c.updateAwaitedNodes(started)
 		c.surveys, c.surveyWaiters = append(c.surveys, started), nil
 		c.nextSurveyAt = now + max(pollInterval, time.Duration(len(started.awaited))*surveyIntervalPerNode)
@@ -79,6 +82,7 @@ func (c *Checker) advanceSurvey(s *survey) (isFinished bool) {
 		c.sendIfDue(&s.exchange, surveyResendInterval, func() { c.sendHealthRequests(s) })
 		return false
 	}
+	addClockProblems(s.reports, s.clocks)
 	status := BuildStatus(c.getNodeID(), c.view, s.reports)
 	for _, done := range s.waiters {
 		done(status)

@@ -38,6 +38,8 @@ type HealthReply struct {
 	ID     uint64
 	Origin NodeID
 	Report HealthReport
+	// WallTime is the reporting node's clock, in microseconds since the Unix epoch.
+	WallTime int64
 }
 
 // HealthReport is the result of one node's check.
@@ -101,6 +103,7 @@ func (m *HealthReply) Code(c *Codec) {
 	c.Fixed64(&m.ID)
 	m.Origin.Code(c)
 	m.Report.Code(c)
+	c.Varint(&m.WallTime)
 }
 
 // Code implements Codable.

@@ -1,6 +1,11 @@
 package protocol
 
+import "time"
+
 // This file holds the messages between sequencers.
+
+// MaxClockSkew is the distance from the median at which a wall clock counts as wrong.
+const MaxClockSkew = time.Second
 
 // RaftMessage carries one protobuf-encoded raftpb.Message. A snapshot message
 // carries metadata only; the receiver fetches the data with SnapshotRequest.
@@ -11,6 +16,8 @@ type RaftMessage struct {
 	PendingRecoveries Recoveries
 	// Epochs are those that the sender knows, including its own.
 	Epochs Epochs
+	// WallTime is the sender's clock, in microseconds since the Unix epoch.
+	WallTime int64
 }
 
 // Roster is the membership of the Raft group in the map with Version.
@@ -116,6 +123,7 @@ func (m *RaftMessage) Code(c *Codec) {
 	CodeBytes(c, &m.Payload)
 	m.PendingRecoveries.Code(c)
 	m.Epochs.Code(c)
+	c.Varint(&m.WallTime)
 }
 
 // Code implements Codable.

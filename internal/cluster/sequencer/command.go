@@ -15,7 +15,7 @@ type command struct {
 	// head is the head that the leader assumed before this entry. A member
 	// whose own head differs has a divergent history, and stops.
 	head uint64
-	// timestamp is the leader's wall time, in microseconds since the Unix epoch.
+	// timestamp is the time of the proposal, in microseconds since the Unix epoch.
 	timestamp int64
 	batches   []decidedBatch
 	expired   []protocol.LeaseID

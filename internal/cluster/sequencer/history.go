@@ -83,7 +83,7 @@ func (s *Sequencer) advanceHistory(term uint64) {
 
 // proposeHistory expires all leases, which ends the appends whose conditions belong to the previous history.
 func (s *Sequencer) proposeHistory() {
-	start := command{head: s.state.head, timestamp: getForkTimestamp(s.state.timestamp, s.env.WallTime()), recoveries: s.pendingRecoveries}
+	start := command{head: s.state.head, timestamp: s.member.getForkTimestamp(), recoveries: s.pendingRecoveries}
 	for index := range s.state.leases {
 		start.expired = append(start.expired, s.state.leases[index].id)
 	}

@@ -191,7 +191,7 @@ func (l *leader) proposeRestoreChange(change *protocol.RestoreChange) {
 	changed := l.clusterMap.ApplyRestoreChange(change, l.nextIndex, l.window.Head())
 	if changed != l.clusterMap && !l.isOverloaded() {
 		if !changed.Restore.IsInProgress() && (l.clusterMap.Restore.KeepsPositions() || len(changed.Restore.Histories) > 0) {
-			l.open.timestamp = getForkTimestamp(l.state.timestamp, l.env.WallTime())
+			l.open.timestamp = l.member.getForkTimestamp()
 		}
 		l.clusterMap, l.open.restoreChange = changed, change
 		l.proposeCommand()
@@ -220,7 +220,7 @@ func (l *leader) proposeIfNotEmpty() {
 
 // proposeCommand proposes the open command and opens the next one.
 func (l *leader) proposeCommand() {
-	l.open.timestamp, l.proposedAt = max(l.open.timestamp, getClockTimestamp(l.env.WallTime())), l.env.Now()
+	l.open.timestamp, l.proposedAt = max(l.open.timestamp, l.member.getTimestamp()), l.env.Now()
 	l.open.fences, l.open.generation = l.fences.closeGroup(), l.generation
 	if len(l.open.batches) > 0 {
 		for _, request := range l.heads.takeWaiting() {

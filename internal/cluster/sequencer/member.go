@@ -88,6 +88,8 @@ type member struct {
 type contact struct {
 	node protocol.NodeID
 	time time.Duration
+	// wallTime is RaftMessage.WallTime.
+	wallTime int64
 }
 
 func newMember(s *Sequencer) (*member, error) {
@@ -196,8 +198,8 @@ func isLeaderMessage(message *raftpb.Message) bool {
 	return messageType == raftpb.MsgApp || messageType == raftpb.MsgHeartbeat || messageType == raftpb.MsgSnap
 }
 
-func (m *member) receiveMessage(from protocol.NodeID, message *raftpb.Message) {
-	m.contacts[message.GetFrom()] = contact{from, m.env.Now()}
+func (m *member) receiveMessage(from protocol.NodeID, message *raftpb.Message, wallTime int64) {
+	m.contacts[message.GetFrom()] = contact{from, m.env.Now(), wallTime}
 	messageType := message.GetType()
 	if isLeaderMessage(message) && message.GetTerm() >= m.log.GetHardState().Term {
 		if err := m.verifyAppliedEntries(message); err != nil {
@@ -310,5 +312,7 @@ func (m *member) sendMessage(message *raftpb.Message) {
 		m.env.Fail(fmt.Errorf("encode Raft message %s: %w", message.GetType(), err))
 		return
 	}
-	m.env.Send(getSequencerAddress(node), &protocol.RaftMessage{ClusterID: m.roster.ClusterID, Payload: payload, PendingRecoveries: *m.pendingRecoveries, Epochs: *m.epochs})
+	m.env.Send(getSequencerAddress(node), &protocol.RaftMessage{
+		ClusterID: m.roster.ClusterID, Payload: payload, PendingRecoveries: *m.pendingRecoveries, Epochs: *m.epochs, WallTime: m.env.WallTime().UnixMicro(),
+	})
 }

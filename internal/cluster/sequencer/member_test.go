@@ -28,7 +28,7 @@ func TestQueuedHeartbeatResponsesDoNotMultiplyProbes(t *testing.T) {
 	for range 1000 {
 		leader.member.receiveMessage(paused.id, &raftpb.Message{
 			Type: raftpb.MsgHeartbeatResp.Enum(), From: &paused.memberID, To: &leader.memberID, Term: new(leader.Status().Term),
-		})
+		}, paused.env.WallTime().UnixMicro())
 	}
 	c.runRound()
 	require.Positive(t, messageCount)

@@ -455,7 +455,7 @@ func (s *Sequencer) handleRaftMessage(from protocol.Address, envelope *protocol.
 			return
 		}
 	}
-	s.member.receiveMessage(from.Node, message)
+	s.member.receiveMessage(from.Node, message, envelope.WallTime)
 }
 
 // ForceRecovery makes a recovering member proceed with the voters that still

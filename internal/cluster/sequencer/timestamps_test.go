@@ -1,13 +1,13 @@
 package sequencer
 
 import (
-	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
 func TestSuccessiveForksShareNoTimestamp(t *testing.T) {
@@ -17,7 +17,7 @@ func TestSuccessiveForksShareNoTimestamp(t *testing.T) {
 		forkIndexes := map[int64]int{lastTimestamp: -1}
 		for forkIndex := range 40 {
 			forkedAt := start.Add(time.Duration(forkIndex) * time.Millisecond)
-			timestamp := getForkTimestamp(lastTimestamp, forkedAt)
+			timestamp := max(getClockTimestamp(forkedAt), getForkConstant(lastTimestamp, forkedAt))
 			require.Greater(t, timestamp, lastTimestamp)
 			require.LessOrEqual(t, timestamp, max(forkedAt.UnixMicro(), lastTimestamp+skew.Microseconds()/500+2))
 			for elapsed := time.Duration(0); elapsed < time.Millisecond; elapsed += time.Microsecond {
@@ -46,37 +46,87 @@ func TestForcedRecoveriesAheadOfTheClockShareNoTimestamp(t *testing.T) {
 	}
 }
 
-// See journal/bug-timestamp-repeats-after-restore.md.
-func TestForksInOneMillisecondShareNoTimestamp(t *testing.T) {
-	now := time.Unix(1_800_000_000, 0)
-	lastTimestamp := now.Add(time.Hour).UnixMicro()
-	var checkError error
-	if getForkTimestamp(lastTimestamp, now) == getForkTimestamp(lastTimestamp, now.Add(500*time.Microsecond)) {
-		checkError = errors.New("both histories get one timestamp")
-	}
-	knownbug.Expect(t, "both histories get one timestamp", checkError)
+const year = 365 * 24 * time.Hour
+
+// getTimestampSkew returns the duration by which the leader's last timestamp is ahead of a correct clock.
+func (c *testCluster) getTimestampSkew() time.Duration {
+	leader, _ := c.waitForLeader()
+	return time.UnixMicro(leader.state.timestamp).Sub(leader.env.WallTime().Add(-leader.env.WallClockOffset))
 }
 
-// See journal/bug-timestamp-repeats-after-restore.md.
-func TestSimultaneousCommitsOfTwoHistoriesShareNoTimestamp(t *testing.T) {
-	source, fork := startCluster(t, 3, Config{}), loseCommits(t)
-	require.True(t, fork.nodes[0].ForceRecovery())
-	fork.waitForLeader()
-	fork.registerClient()
-	source.commitEvents(fork.readHead())
-	commitTime := max(source.now, fork.now) + time.Second
-	commitEvent := func(c *testCluster) (timestamp int64) {
-		c.runFor(commitTime - c.now)
-		leader, _ := c.waitForLeader()
-		previousTimestamp := leader.state.timestamp
-		c.commitEvents(1)
-		require.Greater(t, leader.state.timestamp, previousTimestamp)
-		return leader.state.timestamp
+func (c *testCluster) requireCurrentTimestamp() {
+	c.t.Helper()
+	c.commitEvents(1)
+	require.Less(c.t, c.getTimestampSkew().Abs(), 10*roundDuration)
+}
+
+func TestOneWrongClockDoesNotAffectTimestamps(t *testing.T) {
+	for _, counts := range []struct{ voter, down int }{{3, 0}, {3, 1}, {5, 0}, {5, 1}, {5, 2}} {
+		for _, offset := range []time.Duration{year, 2 * protocol.MaxClockSkew, -year} {
+			for _, isLeader := range []bool{true, false} {
+				t.Run(fmt.Sprintf("%+v %v leader=%t", counts, offset, isLeader), func(t *testing.T) {
+					c := startCluster(t, counts.voter, Config{})
+					skewed, others := c.waitForLeader()
+					if !isLeader {
+						skewed = others[len(others)-1]
+					}
+					for _, node := range others[:counts.down] {
+						node.cutPower()
+					}
+					c.runFor(2 * maxClockReadingAge)
+					c.requireCurrentTimestamp()
+					skewed.env.WallClockOffset = offset
+					c.runFor(time.Second / 4)
+					if counts.voter-counts.down == 2 && offset < 0 {
+						// Two clocks have no majority, so timestamps pause.
+						c.commitEvents(1)
+						require.Negative(t, c.getTimestampSkew())
+						leader, _ := c.waitForLeader()
+						require.Equal(t, leader.state.timestamp+1, leader.member.getForkTimestamp())
+					} else {
+						c.requireCurrentTimestamp()
+					}
+					skewed.env.WallClockOffset = 0
+					c.runFor(time.Second / 4)
+					c.requireCurrentTimestamp()
+				})
+			}
+		}
 	}
-	var checkError error
-	if commitEvent(source) == commitEvent(fork) {
-		checkError = errors.New("both commits get one timestamp")
+}
+
+func TestFirstEntryOfALeaderWhoseClockIsAheadHasTheCurrentTime(t *testing.T) {
+	for index := range 2 {
+		c := startCluster(t, 3, Config{})
+		previous, others := c.waitForLeader()
+		others[index].env.WallClockOffset = year
+		previous.cutPower()
+		c.requireCurrentTimestamp()
 	}
-	require.Equal(t, source.readHead(), fork.readHead())
-	knownbug.Expect(t, "both commits get one timestamp", checkError)
+}
+
+func TestJumpOfBothClocksAdvancesTimestampsByAtMostTheAgeOfAReading(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	leader, _ := c.waitForLeader()
+	before := leader.env.WallTime()
+	leader.env.Time += year
+	require.WithinDuration(t, before, time.UnixMicro(leader.member.getTimestamp()), maxClockReadingAge)
+}
+
+func TestOneWrongClockDoesNotAdvanceTheTimestampOfAForcedRecovery(t *testing.T) {
+	for index := range 3 {
+		for _, offset := range []time.Duration{year, -year} {
+			c := loseCommits(t)
+			c.nodes[index].env.WallClockOffset = offset
+			require.True(t, c.nodes[0].ForceRecovery())
+			require.LessOrEqual(t, c.getTimestampSkew(), time.Duration(0))
+		}
+	}
+}
+
+func BenchmarkGetTimestamp(b *testing.B) {
+	leader, _ := startPartitionedCluster(b, 5, protocol.Hasher{PartitionCount: testPartitionCount}, Config{}).waitForLeader()
+	for b.Loop() {
+		leader.member.getTimestamp()
+	}
 }

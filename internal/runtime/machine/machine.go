@@ -41,7 +41,7 @@ type Environment interface {
 	Address() protocol.Address
 	// Now is monotonic time since an arbitrary origin. It is cheap to call.
 	Now() time.Duration
-	// WallTime is used for event timestamps only, and may jump.
+	// WallTime may jump. It is for event timestamps, and for reporting a wrong clock.
 	WallTime() time.Time
 	Random() *rand.Rand
 	Logger() *slog.Logger

@@ -19,8 +19,8 @@ import (
 const (
 	// maxLineBytes exceeds the JSON form of the largest valid event.
 	maxLineBytes = 4 << 20
-	// maxClockSkew bounds how far in the future an imported timestamp may be.
-	// Timestamps never decrease, so later appends would inherit it.
+	// maxClockSkew bounds how far in the future a timestamp may be in a file that is no export.
+	// Timestamps never decrease, so later appends would inherit it. Those of an export's source have already done so.
 	maxClockSkew = time.Hour
 )
 
@@ -220,7 +220,7 @@ func (p *lineParser) setPosition(stored *storedAppend, line *eventLine) error {
 		return errors.New("position is missing; --keep-positions requires it")
 	case p.open.storedAppend != nil && line.Position != p.open.GetLastPosition()+1:
 		return fmt.Errorf("position is %d; expected %d", line.Position, p.open.GetLastPosition()+1)
-	case err != nil || stored.TimestampUnixMicros <= 0 || time.Until(timestamp) > maxClockSkew:
+	case err != nil || stored.TimestampUnixMicros <= 0 || time.Until(timestamp) > maxClockSkew && !line.hasExportFields():
 		return fmt.Errorf("timestamp is %.60q; expected an RFC 3339 time between 1970 and now", line.Timestamp)
 	case stored.TimestampUnixMicros < p.open.GetTimestampUnixMicros():
 		return fmt.Errorf("timestamp %q precedes that of the previous line", line.Timestamp)

@@ -50,3 +50,17 @@ func TestRestoredClusterRepeatsNoTimestampOfALostImport(t *testing.T) {
 	requireImport(t, source, `{"type":"Sold"}`, ImportOptions{}, Summary{EventCount: 1, Position: 3})
 	require.NoError(t, checkNextTimestampsDiffer(t, source, startRestoredStore(t, path, RestoreOptions{})))
 }
+
+func TestExportThatIsFarAheadOfTheClockImports(t *testing.T) {
+	source, options := startStore(t), ImportOptions{KeepsPositions: true}
+	timestamp := time.Now().AddDate(1, 0, 0).Format(time.RFC3339)
+	line := fmt.Sprintf(`{"position":1,"timestamp":%q,"type":"Sold"}`, timestamp)
+	requireRefusedImport(t, source, line, options, "between 1970 and now")
+	line = fmt.Sprintf(`{"position":1,"timestamp":%q,"idempotencyKey":"k","type":"Sold"}`, timestamp)
+	requireImport(t, source, line, ImportOptions{KeepsPositions: true, AllowsPartial: true}, Summary{EventCount: 1, Position: 1})
+	appendShowEvents(t, source, 1)
+
+	target := startStore(t)
+	requireImport(t, target, exportText(t, source, 0), options, Summary{EventCount: 2, Position: 2})
+	require.Equal(t, readEvents(t, source.Client), readEvents(t, target.Client))
+}

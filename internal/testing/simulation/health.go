@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -210,15 +211,29 @@ func (c *cluster) checkReadyClaim(n *node, start *truth) error {
 	return nil
 }
 
-// checkHealthRestored returns nil if a status reports no problem except the permanently dead nodes.
+// checkHealthRestored returns nil if a status reports no problem except the permanently dead nodes and the clocks that faults have left wrong.
 func (c *cluster) checkHealthRestored() error {
 	status, err := waitForAnswer(c, c.requestStatus(drawElement(c.random, c.listProcesses()...), c.captureTruth(nil)))
 	expectedCount := 0
 	if slices.ContainsFunc(status.Nodes, func(n dcb.NodeStatus) bool { return c.findNode(protocol.NodeID(n.PeerAddress)).isRetired }) {
 		expectedCount = 1
 	}
-	if err != nil || len(status.Problems) != expectedCount {
+	if err != nil || len(slices.DeleteFunc(slices.Clone(status.Problems), c.isTrueClockProblem)) != expectedCount {
 		return errors.Join(err, fmt.Errorf("the status of %s has the problems %+v", status.Node, status.Problems))
 	}
 	return nil
+}
+
+// isTrueClockProblem reports whether problem names a clock that disagrees with at least half of those of the running nodes.
+func (c *cluster) isTrueClockProblem(problem dcb.Problem) bool {
+	if !strings.Contains(problem.Description, "its clock is") {
+		return false
+	}
+	offset, processes, disagreeingCount := c.findNode(protocol.NodeID(problem.Node)).wallClockOffset, c.listProcesses(), 0
+	for _, p := range processes {
+		if (p.node.wallClockOffset - offset).Abs() > protocol.MaxClockSkew {
+			disagreeingCount++
+		}
+	}
+	return 2*disagreeingCount >= len(processes)
 }

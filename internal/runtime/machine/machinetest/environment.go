@@ -22,10 +22,12 @@ type Task struct{ Work, Done func() }
 // Environment records a machine's output. Nothing happens until the test
 // advances Time, delivers messages or completes tasks.
 type Environment struct {
-	Time   time.Duration
-	Sent   []Envelope[protocol.Message]
-	Tasks  []Task
-	Probes map[string]int
+	Time time.Duration
+	// WallClockOffset shifts WallTime.
+	WallClockOffset time.Duration
+	Sent            []Envelope[protocol.Message]
+	Tasks           []Task
+	Probes          map[string]int
 	// FlushAt is the latest argument of ScheduleFlush.
 	FlushAt time.Duration
 	// Failure is the first error passed to Fail.
@@ -70,7 +72,9 @@ func (e *Environment) Address() protocol.Address { return e.address }
 func (e *Environment) Now() time.Duration { return e.Time }
 
 // WallTime implements machine.Environment.
-func (e *Environment) WallTime() time.Time { return time.Unix(1_800_000_000, 0).Add(e.Time) }
+func (e *Environment) WallTime() time.Time {
+	return time.Unix(1_800_000_000, 0).Add(e.Time + e.WallClockOffset)
+}
 
 // Random implements machine.Environment.
 func (e *Environment) Random() *rand.Rand { return e.random }
