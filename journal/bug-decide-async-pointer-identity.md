@@ -1,4 +1,6 @@
-# DecideAsync changes the address of an optional number (open)
+# DecideAsync changes the address of an optional number
+
+Ended by the contract in [commands-are-values.md](commands-are-values.md). The text below describes `51206d2`.
 
 **Found by** the developers ([exact-values.md](exact-values.md)).
 

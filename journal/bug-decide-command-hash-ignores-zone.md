@@ -1,4 +1,6 @@
-# A command in another zone passes as a repetition (open)
+# A command in another zone passes as a repetition
+
+Ended by the contract in [commands-are-values.md](commands-are-values.md). The text below describes `51206d2`.
 
 **Found by** an independent tester (a model), from the code; confirmed by the developers.
 

@@ -49,20 +49,18 @@ func TestStateAliasesNeitherEventsNorResults(t *testing.T) {
 func TestCommandMayBeReusedAfterDecideAsync(t *testing.T) {
 	type command struct {
 		Events []dcb.Event
-		Self   *command
 		Cause  error
 	}
 	c, overwritten := tagstoretest.Start(t).Client, make(chan struct{})
 	handle := registerRule(t, c, lastEvent, func(received *command, _ dcb.Event) ([]dcb.Event, bool) {
 		<-overwritten
-		return received.Self.Events, received.Self == received && errors.Is(received.Cause, io.EOF)
+		return received.Events, errors.Is(received.Cause, io.EOF)
 	})
-	sent, keepsIdentities := &command{Events: []dcb.Event{newFullEvent()}, Cause: io.EOF}, make(chan bool)
-	sent.Self = sent
-	handle.DecideAsync(t.Context(), "key", sent, func(outcome decide.Outcome[bool], _ error) { keepsIdentities <- outcome.Result })
+	sent, keepsError := &command{Events: []dcb.Event{newFullEvent()}, Cause: io.EOF}, make(chan bool)
+	handle.DecideAsync(t.Context(), "key", sent, func(outcome decide.Outcome[bool], _ error) { keepsError <- outcome.Result })
 	overwriteEvent(sent.Events[0])
 	close(overwritten)
-	require.True(t, <-keepsIdentities)
+	require.True(t, <-keepsError)
 	page, err := c.Read(t.Context(), dcb.ReadRequest{})
 	require.NoError(t, err)
 	require.Equal(t, newFullEvent(), page.Events[0].Event)

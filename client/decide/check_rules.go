@@ -17,10 +17,14 @@ import (
 // differs from its original or shares memory with it, and with options.TrustsDecide a decision that modifies a state or returns a pointer into one.
 // It compares values to a depth of ten levels, and finds only the faults that these events and commands reveal.
 func CheckRules[Command, Result any](decider Decider[Command, Result], options Options, events []dcb.Event, commands ...Command) error {
+	erased, err := eraseDecider(decider, options)
+	if err != nil {
+		return err
+	}
 	var runs [2]plainLoop
 	for i := range runs {
 		loop := &runs[i]
-		*loop = plainLoop{rules: eraseDecider(decider, options), trustsDecide: options.TrustsDecide, usesClones: i == 1, log: cloneEvents(events)}
+		*loop = plainLoop{rules: erased, trustsDecide: options.TrustsDecide, usesClones: i == 1, log: cloneEvents(events)}
 		for index := range commands {
 			if err := loop.runCommand(new(commands[index]), fmt.Sprintf("command %d", index)); err != nil {
 				return err

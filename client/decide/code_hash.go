@@ -76,5 +76,5 @@ func describeFunction(function any) string {
 
 func hashDecider[Command, Result any](decider *Decider[Command, Result]) uint64 {
 	return xxhash.Sum64String(fmt.Sprintln(hashExecutable(), hashLocalZone(), describeFunction(decider.Query), describeFunction(decider.Decide), describeFunction(decider.Limits),
-		describeFunction(decider.CommandCodec.Encode), describeFunction(decider.ResultCodec.Encode)))
+		describeFunction(decider.CommandCodec.Encode), describeFunction(decider.ResultCodec.Encode), decider.CopiesPointers))
 }

@@ -83,34 +83,17 @@ func TestDecodedTimesAreTheSameMapKeys(t *testing.T) {
 	}
 }
 
-func TestStateCodecRefusesSharedMemory(t *testing.T) {
-	seats, list := map[string]any{}, []byte{1, 2, 3}
-	for _, state := range [][2]any{{seats, seats}, {list, list[1:]}} {
-		_, err := newStateCodec[[2]any]().Encode(state)
-		require.ErrorIs(t, err, errSharedMemory)
-	}
-	_, err := newStateCodec[[2]any]().Encode([2]any{seats, list})
+func TestCloneEqualsItsOriginalAndSharesOnlyConstants(t *testing.T) {
+	original := newRichCommand()
+	original.At, original.Pointer = original.At.In(time.FixedZone("X", 60)), &treeNode{}
+	original.Missing = []any{io.EOF, time.March, original.Tree, make([]byte, 2*maxCommandBytes), []int{1}}
+	clone, err := compileTypedCoder[richCommand](true).cloneValue(original)
 	require.NoError(t, err)
-}
-
-var packageLevelCount = 1
-
-func TestClonesKeepPointerIdentity(t *testing.T) {
-	type command struct {
-		Node  *treeNode
-		Count *int
-		Nodes []treeNode
-	}
-	clone := newArgumentCloner[command]()
-	original := command{&treeNode{}, &packageLevelCount, make([]treeNode, 2)}
-	cloned := clone(original)
-	require.Same(t, original.Node, cloned.Node)
-	require.Same(t, original.Count, cloned.Count)
-	require.NotSame(t, &original.Nodes[0], &cloned.Nodes[0])
-	original.Node = &original.Nodes[1]
-	cloned = clone(original)
-	require.Same(t, &cloned.Nodes[1], cloned.Node)
-	requireResultRefused(t, &packageLevelCount)
+	require.Equal(t, original, clone)
+	require.Same(t, original.At.Location(), clone.At.Location())
+	require.Same(t, io.EOF, clone.Missing.([]any)[0])
+	require.NotSame(t, original.Pointer, clone.Pointer)
+	require.NotSame(t, &original.Tree.Children[0], &clone.Missing.([]any)[2].(treeNode).Children[0])
 }
 
 func TestBinaryCodecRejectsTruncatedData(t *testing.T) {
@@ -162,8 +145,6 @@ func TestOnlyPlainValuesAreInterned(t *testing.T) {
 }
 
 func newBinaryCodec[T any]() Codec[T] { return adaptCoder(compileTypedCoder[T](false)) }
-
-func newStateCodec[T any]() Codec[T] { return adaptCoder(compileTypedCoder[T](true)) }
 
 func adaptCoder[T any](coder typedCoder[T]) Codec[T] {
 	return Codec[T]{func(value T) ([]byte, error) { return coder.encodeCopy(new(valueWriter), value) }, coder.decodeCopy}

@@ -2,10 +2,8 @@ package decide_test
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -13,7 +11,6 @@ import (
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/client/decide"
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 	"github.com/wildgate/tagstore/tagstoretest"
 )
 
@@ -26,7 +23,7 @@ func startSeatSale(t *testing.T, onDecide func()) (*client.Client, *decide.Handl
 	require.NoError(t, err)
 	isSold := decide.NewFold(func(bool, *dcb.Event) bool { return true })
 	handle, err := decide.Register(c, decide.Decider[*seatPurchase, bool]{
-		Name:  "seats",
+		Name: "seats", CopiesPointers: true,
 		Query: func(p *seatPurchase) []decide.Item { return []decide.Item{isSold.Select(p.SeatTags...)} },
 		Decide: func(p *seatPurchase, states []decide.State) ([]dcb.Event, bool, error) {
 			if onDecide(); isSold.Get(states[0]) {
@@ -49,22 +46,21 @@ func listSoldSeats(t *testing.T, c *client.Client) (seatTags []string) {
 	return seatTags
 }
 
+// The call returns while its rule still blocks.
 func TestCommandMayBeReusedAfterACancellationDuringItsRun(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	reused := make(chan struct{})
 	c, handle := startSeatSale(t, sync.OnceFunc(func() {
 		cancel()
-		select {
-		case <-reused:
-		case <-time.After(300 * time.Millisecond): // The caller waits for this run.
-		}
+		<-reused
 	}))
 	purchase := &seatPurchase{[]string{"seat:1"}}
-	_, _ = handle.Decide(ctx, purchase) // Either the cancellation or the answer is first.
-	purchase.SeatTags = []string{"seat:0"}
+	_, err := handle.Decide(ctx, purchase)
+	require.ErrorIs(t, err, context.Canceled)
+	purchase.SeatTags[0] = "seat:0"
 	close(reused)
-	_, err := handle.Decide(t.Context(), &seatPurchase{[]string{"seat:1"}})
+	_, err = handle.Decide(t.Context(), &seatPurchase{[]string{"seat:1"}})
 	require.NoError(t, err)
 	handle.Close()
 	require.Equal(t, []string{"seat:0", "seat:1"}, listSoldSeats(t, c))
@@ -105,22 +101,4 @@ func TestEachRunGetsTheOriginalCommand(t *testing.T) {
 	require.NoError(t, err)
 	require.Greater(t, outcome.ExecutionCount, 1)
 	require.Equal(t, []string{"seat:0", "seat:2", "seat:1"}, listSoldSeats(t, c))
-}
-
-func TestCanceledCallReturnsWhileItsRuleBlocks(t *testing.T) {
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	returned, checkErrors := make(chan struct{}), make(chan error, 1)
-	_, handle := startSeatSale(t, sync.OnceFunc(func() {
-		cancel()
-		select {
-		case <-returned:
-			checkErrors <- nil
-		case <-time.After(2 * time.Second):
-			checkErrors <- errors.New("the canceled call waits for its rule")
-		}
-	}))
-	_, _ = handle.Decide(ctx, &seatPurchase{[]string{"seat:1"}}) // Either the cancellation or the answer is first.
-	close(returned)
-	knownbug.Expect(t, "the canceled call waits for its rule", <-checkErrors)
 }

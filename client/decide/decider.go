@@ -27,6 +27,9 @@ type Decider[Command, Result any] struct {
 	// Limits is optional, and pure like Query. The store checks them with the command's events, as a
 	// second line of defense. A command that exceeds one fails with dcb.CodeLimitExceeded and writes nothing.
 	Limits func(command Command) []dcb.Limit
+	// Commands and results are values, which the engine copies, so Register refuses a type with a pointer.
+	// CopiesPointers declares that only the targets of their pointers count, and no code compares the addresses.
+	CopiesPointers bool
 	// CommandCodec and ResultCodec serialize forwarded commands and their
 	// results. ResultCodec also decodes the results that earlier deploys stored
 	// with idempotency keys. The defaults serve ordinary structs.
@@ -83,6 +86,6 @@ type Options struct {
 	Logger *slog.Logger
 	// OnConflict, if set, observes each conflict of an append of this process:
 	// its condition, with the items in Query order, and the position of the
-	// conflicting event. It must not block. A command with pointers is not observed after its call has ended.
+	// conflicting event. It must not block.
 	OnConflict func(command any, condition *dcb.AppendCondition, position uint64)
 }

@@ -35,22 +35,22 @@ func newEvents(data string, metadata map[string]string) []dcb.Event {
 func TestStateOfOtherFoldIsNeverUsed(t *testing.T) {
 	const callerCount, commandsPerCaller = 50, 100
 	store := tagstoretest.Start(t)
-	reportCount := func(_ chan int, count int) ([]dcb.Event, int) { return newEvents("", nil), count }
+	reportCount := func(_ any, count int) ([]dcb.Event, int) { return newEvents("", nil), count }
 	previous := registerRule(t, store.Connect(t), newWeightedCount(2), reportCount)
 	next := registerRule(t, store.Connect(t), newWeightedCount(1), reportCount)
 	var callers sync.WaitGroup
 	for caller := range callerCount {
 		callers.Go(func() {
 			for range commandsPerCaller {
-				if _, err := []*decide.Handle[chan int, int]{previous, next}[caller%2].Decide(t.Context(), make(chan int)); err != nil {
+				if _, err := []*decide.Handle[any, int]{previous, next}[caller%2].Decide(t.Context(), time.March); err != nil {
 					t.Error(err)
 				}
 			}
 		})
 	}
 	callers.Wait()
-	for weight, handle := range map[int]*decide.Handle[chan int, int]{1: next, 2: previous} {
-		outcome, err := handle.Decide(t.Context(), make(chan int))
+	for weight, handle := range map[int]*decide.Handle[any, int]{1: next, 2: previous} {
+		outcome, err := handle.Decide(t.Context(), time.March)
 		require.NoError(t, err)
 		require.Equal(t, weight*int(outcome.DecidedAt), outcome.Result)
 	}

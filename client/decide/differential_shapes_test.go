@@ -54,7 +54,6 @@ type phase struct{ Name string }
 var (
 	// The phases have equal contents, so only their addresses distinguish them.
 	phases       = [2]*phase{{"phase"}, {"phase"}}
-	heapPhases   = make([]phase, 2)
 	errSuspended = errors.New("suspended")
 	easternZone  = time.FixedZone("east", 3600)
 )
@@ -239,18 +238,21 @@ var commandShapes = []commandShape{
 	newCommandShape("Time", buildTime, func(value time.Time) string {
 		return fmt.Sprint(value.Unix(), map[*time.Location]int{time.UTC: 1, time.Local: 2, easternZone: 3}[value.Location()])
 	}),
-	newCommandShape("Pointer", func(number int64) *phase { return []*phase{nil, phases[0], phases[1]}[number%3] },
-		func(value *phase) string { return fmt.Sprint(value == phases[0], value == phases[1]) }),
-	newCommandShape("HeapPointer", func(number int64) *phase { return &heapPhases[number%2] },
-		func(value *phase) string { return fmt.Sprint(value == &heapPhases[0], value == &heapPhases[1]) }),
+	newCommandShape("Pointer", func(number int64) *summed[*int64] { return []*summed[*int64]{nil, {}, {number, &number}}[number%3] }, func(value *summed[*int64]) string {
+		if value == nil || value.Value == nil {
+			return formatValue(value)
+		}
+		return fmt.Sprint(value.Sum, *value.Value)
+	}),
+	newCommandShape("Error", func(number int64) error {
+		return []error{nil, errSuspended, errors.New(errSuspended.Error())}[number%3]
+	},
+		func(value error) string { return fmt.Sprint(value, errors.Is(value, errSuspended)) }),
 	newCommandShape("Interface", buildVariant, func(value any) string { return fmt.Sprintf("%T", value) }),
 	newCommandShape("UnexportedFields", func(number int64) hiddenFields {
 		return []hiddenFields{{}, {zero: math.Copysign(0, -1)}, {zero: math.NaN()}, {empty: []int{}}, {text: "\xff"}}[number%5]
 	}, formatValue),
 	newCommandShape("UniqueHandle", func(number int64) unique.Handle[int64] { return unique.Make(number % 2) },
 		func(value unique.Handle[int64]) string { return fmt.Sprint(value == unique.Make[int64](0)) }),
-	newCommandShape("SharedPointer", func(number int64) [2]*int64 {
-		return [2]*int64{&number, []*int64{&number, new(number)}[number%2]}
-	}, func(value [2]*int64) string { return fmt.Sprint(*value[0], value[0] == value[1]) }),
 	newCommandShape("Map", func(number int64) map[string][]int64 { return map[string][]int64{"seats": {number}, "": nil} }, formatValue),
 }

@@ -105,7 +105,7 @@ func (r generatedRules[P]) applyRule(command generatedCommand[P], descriptions [
 
 func (r generatedRules[P]) buildDecider(name string) decide.Decider[generatedCommand[P], string] {
 	return decide.Decider[generatedCommand[P], string]{
-		Name: name,
+		Name: name, CopiesPointers: true,
 		Query: func(command generatedCommand[P]) (items []decide.Item) {
 			for _, index := range command.ItemIndexes {
 				items = append(items, r.items[index].shape.selectItem(r.items[index].tags...))

@@ -1,14 +1,11 @@
 package decide
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
-	"reflect"
 	"strconv"
-	"sync"
 	"sync/atomic"
 
 	"github.com/wildgate/tagstore/client"
@@ -35,14 +32,12 @@ var ErrResultUnavailable = errors.New("the original result is unavailable")
 
 // Handle runs the commands of one registered decider. It is safe for concurrent use.
 type Handle[Command, Result any] struct {
-	driver *driver.Driver
-	rules  *rules
-	// cloneAsyncCommand copies more, because the caller of DecideAsync continues at once.
-	cloneCommand, cloneAsyncCommand func(Command) Command
-	unregister                      func()
-	keyPrefix                       string
-	keyCount                        atomic.Uint64
-	borrowsCommands                 bool
+	driver     *driver.Driver
+	rules      *rules
+	commands   typedCoder[Command]
+	unregister func()
+	keyPrefix  string
+	keyCount   atomic.Uint64
 }
 
 // Register starts decider on c. With Options.TrustsPeers, the process may also
@@ -58,36 +53,23 @@ func Register[Command, Result any](c *client.Client, decider Decider[Command, Re
 		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "Options.CacheItemCount is %d, CacheEventBytes is %d and OwnerCount is %d; expected 0 or more",
 			options.CacheItemCount, options.CacheEventBytes, options.OwnerCount)
 	}
+	r, err := eraseDecider(decider, options)
+	if err != nil {
+		return nil, err
+	}
 	if observeConflict := options.OnConflict; observeConflict != nil {
-		options.OnConflict = func(value any, condition *dcb.AppendCondition, position uint64) {
-			useCommand(value, func(command any) { observeConflict(*command.(*Command), condition, position) })
+		options.OnConflict = func(command any, condition *dcb.AppendCondition, position uint64) {
+			observeConflict(*command.(*Command), condition, position)
 		}
 	}
-	encoderMutex := new(sync.Mutex)
-	serializeEncoder(&decider.CommandCodec, encoderMutex)
-	serializeEncoder(&decider.ResultCodec, encoderMutex)
-	r := eraseDecider(decider, options)
 	unregister := func() {}
 	if options.TrustsPeers {
 		unregister = recordRegistration(c, r, options.Logger, listClosures(&decider))
 	}
 	return &Handle[Command, Result]{
 		driver: startDriver(c, r, options), rules: r, unregister: unregister, keyPrefix: rand.Text()[:keyPrefixLength],
-		cloneCommand: newCloner[Command](copyNoPointers), cloneAsyncCommand: newArgumentCloner[Command](),
-		borrowsCommands: mayShareMemory(reflect.TypeFor[Command](), map[reflect.Type]bool{}),
+		commands: compileTypedCoder[Command](decider.CopiesPointers),
 	}, nil
-}
-
-// serializeEncoder lets both loops of the driver call an encoder that reuses its buffer.
-func serializeEncoder[T any](c *Codec[T], mutex *sync.Mutex) {
-	if encode := c.Encode; encode != nil {
-		c.Encode = func(value T) ([]byte, error) {
-			mutex.Lock()
-			defer mutex.Unlock()
-			data, err := encode(value)
-			return bytes.Clone(data), err
-		}
-	}
 }
 
 func startDriver(c *client.Client, r *rules, options Options) *driver.Driver {
@@ -100,7 +82,7 @@ func startDriver(c *client.Client, r *rules, options Options) *driver.Driver {
 		},
 		Router: router.Config{
 			OwnerCount: options.OwnerCount, DisableForwarding: options.DisableForwarding,
-			EncodeCommand: r.encodeCommand, EncodeResult: r.replyCodec.Encode, HasReplyFormat: true,
+			EncodeCommand: r.commandCodec.Encode, EncodeResult: r.replyCodec.Encode, HasReplyFormat: true,
 			OnDecline: r.counters.commands.recordUse,
 		},
 		Decoder:       router.Decoder{DecodeCommand: r.decodeCommand, DecodeResult: r.replyCodec.Decode},
@@ -112,8 +94,7 @@ func startDriver(c *client.Client, r *rules, options Options) *driver.Driver {
 
 // Decide runs command until it commits or is refused. An error of the decider
 // is returned unchanged and, like a refusal, follows from committed events. A
-// command whose ctx ends first may still commit. The slices and maps of command are copied.
-// The targets of its pointers are shared until Decide returns, so after the end of ctx it waits for a rule that is reading them.
+// command whose ctx ends first may still commit. The call copies command, so the caller may reuse its memory.
 func (h *Handle[Command, Result]) Decide(ctx context.Context, command Command) (Outcome[Result], error) {
 	return h.DecideWithKey(ctx, "", command)
 }
@@ -123,29 +104,36 @@ func (h *Handle[Command, Result]) Decide(ctx context.Context, command Command) (
 // a deploy. If that run had another command and other events, the error then has
 // dcb.CodeIdempotencyKeyReused. After a refusal, no earlier call with the key can commit.
 func (h *Handle[Command, Result]) DecideWithKey(ctx context.Context, key string, command Command) (Outcome[Result], error) {
-	c := &call[Command, Result]{Context: ctx, value: h.cloneCommand(command), answered: await.NewSignal()}
-	h.startCall(c, key)
+	c := &call[Command, Result]{Context: ctx, answered: await.NewSignal()}
+	h.startCall(c, key, command)
 	if err := c.answered.Wait(ctx); err != nil {
-		c.borrowed.release()
 		return Outcome[Result]{}, err
 	}
 	return convertAnswer[Result](&c.command.Answer)
 }
 
 // DecideAsync is DecideWithKey without waiting; an empty key is generated.
-// done runs exactly once and must not block. It runs within the call if Query fails
-// without a key, or the handle is closed or overloaded, and soon after the end of ctx.
-// A command that is a pointer, and its optional numbers, strings and times, are passed
-// by value, so the caller may reuse them. Rules that compare their addresses need Decide.
-// Other pointers stay shared until done runs, as do package-level variables, errors, contexts,
-// and all of a command that has such a pointer to one of its own parts. So does
-// a pointer in an interface whose target has a field of package sync or atomic.
+// done runs exactly once and must not block. It runs within the call if command is no value, Query
+// fails without a key, or the handle is closed or overloaded, and soon after the end of ctx.
 func (h *Handle[Command, Result]) DecideAsync(ctx context.Context, key string, command Command, done func(Outcome[Result], error)) {
-	h.startCall(&call[Command, Result]{Context: ctx, value: h.cloneAsyncCommand(command), done: done}, key)
+	h.startCall(&call[Command, Result]{Context: ctx, done: done}, key, command)
 }
 
-func (h *Handle[Command, Result]) startCall(c *call[Command, Result], key string) {
+func (h *Handle[Command, Result]) startCall(c *call[Command, Result], key string, command Command) {
 	c.command = core.Command{Value: &c.value, Call: c, Key: key, KeyMayBeUsed: key != "", Hash: core.HasResultBit}
+	var err error
+	if c.value, err = h.commands.cloneValue(command); err != nil {
+		h.driver.RecordFailure(&c.command, err)
+	} else {
+		err = h.submitCall(c, key)
+	}
+	if err != nil {
+		c.command.Answer.Err = err
+		c.receiveAnswer(&c.command.Answer)
+	}
+}
+
+func (h *Handle[Command, Result]) submitCall(c *call[Command, Result], key string) error {
 	if key != "" {
 		h.driver.BeginCall(&c.command)
 		c.command.Hash = hashCommand(h.rules.name, &c.value)
@@ -154,28 +142,19 @@ func (h *Handle[Command, Result]) startCall(c *call[Command, Result], key string
 		c.command.Key = h.driver.GenerateKey(string(strconv.AppendUint(append(buffer[:0], h.keyPrefix...), h.keyCount.Add(1), 36)))
 	}
 	c.command.Items, c.command.QueryError = h.rules.query(c.command.Value)
-	if h.borrowsCommands {
-		c.borrowed.command, c.command.Value, c.command.Items = &c.value, &c.borrowed, cloneItems(c.command.Items)
-	}
-	err := c.command.QueryError
-	if err == nil || key != "" {
-		err = h.driver.Submit(&c.command)
-	} else {
+	if err := c.command.QueryError; err != nil && key == "" {
 		h.driver.RecordFailure(&c.command, err)
+		return err
 	}
-	if err != nil {
-		c.command.Answer.Err = err
-		c.receiveAnswer(&c.command.Answer)
-	}
+	return h.driver.Submit(&c.command)
 }
 
 // call is the core.Call of a command of this process. It has either answered or done.
 type call[Command, Result any] struct {
 	context.Context
 	command core.Command
-	// value is the target of command.Value, directly or through borrowed.
+	// value is the target of command.Value.
 	value    Command
-	borrowed borrowedCommand
 	answered await.Signal
 	done     func(Outcome[Result], error)
 }
@@ -184,7 +163,6 @@ type call[Command, Result any] struct {
 type answerReceiver interface{ receiveAnswer(answer *core.Answer) }
 
 func (c *call[Command, Result]) receiveAnswer(answer *core.Answer) {
-	c.borrowed.release()
 	if c.answered != nil {
 		c.answered.Send()
 	} else {

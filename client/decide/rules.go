@@ -1,9 +1,9 @@
 package decide
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"reflect"
 	"time"
 	"unsafe"
 
@@ -12,9 +12,6 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	core "github.com/wildgate/tagstore/internal/decide"
 )
-
-// maxCommandBytes bounds a serialized command. A larger one runs in the process that received it.
-const maxCommandBytes = 256 << 10
 
 // maxCopyingBatchDuration bounds a batch whose runs copy their states, so that the executor keeps serving its locks.
 const maxCopyingBatchDuration = dcb.LockYieldTimeout / 10
@@ -25,13 +22,8 @@ type rules struct {
 	codeHash      uint64
 	query         func(command any) ([]core.Item, error)
 	decide        func(command any, run *core.Run, states []State)
-	// commandCodec and resultCodec count their failures to encode.
-	commandCodec, resultCodec Codec[any]
-	// replyCodec carries the result of a forwarded command, which resultCodec stores.
-	replyCodec         Codec[any]
-	hasResultCodec     bool
-	hashUnstoredResult func(result any) uint64
-	counters           counters
+	codecs
+	counters counters
 	stateKeeper
 	// states is the reused argument of decide.
 	states []State
@@ -40,16 +32,15 @@ type rules struct {
 	batchStartedAt time.Time
 }
 
-func eraseDecider[Command, Result any](decider Decider[Command, Result], options Options) *rules {
-	cloneResult := newCloner[Result](copyNoPointers)
-	cloneCommand := newCloner[Command](copyNoPointers)
+func eraseDecider[Command, Result any](decider Decider[Command, Result], options Options) (*rules, error) {
+	commands, results := compileTypedCoder[Command](decider.CopiesPointers), compileTypedCoder[Result](decider.CopiesPointers)
+	if commands.typeErr != nil {
+		return nil, newValueError[Command](commands.typeErr)
+	} else if results.typeErr != nil {
+		return nil, newValueError[Result](results.typeErr)
+	}
 	r := &rules{
 		name: decider.Name, version: decider.Version, codeHash: hashDecider(&decider),
-		commandCodec:       newCommandCodec(decider.CommandCodec),
-		resultCodec:        eraseCodec(decider.ResultCodec, newResultCodec[Result]()),
-		replyCodec:         newReplyCodec(decider.ResultCodec),
-		hasResultCodec:     decider.ResultCodec.isComplete(),
-		hashUnstoredResult: hashUnstoredResult[Result],
 		query: func(command any) (items []core.Item, err error) {
 			defer recoverPanic(&err)
 			return unwrapItems(decider.Query(*command.(*Command)))
@@ -57,46 +48,25 @@ func eraseDecider[Command, Result any](decider Decider[Command, Result], options
 		decide: func(value any, run *core.Run, states []State) {
 			defer recoverPanic(&run.Err)
 			// A run that sorts or filters a slice in place must not change the command of the next one.
-			command := cloneCommand(*value.(*Command))
+			command, err := commands.cloneValue(*value.(*Command))
+			if run.Err = err; err != nil {
+				return
+			}
 			events, result, err := decider.Decide(command, states)
-			run.Events, run.Result, run.Err = events, cloneResult(result), err
-			if decider.Limits != nil && len(events) > 0 && err == nil {
-				run.Limits = cloneLimits(decider.Limits(command))
+			result, cloneErr := results.cloneValue(result)
+			run.Events, run.Result, run.Err = events, result, cmp.Or(err, cloneErr)
+			if decider.Limits != nil && len(events) > 0 && run.Err == nil {
+				run.Limits, run.Err = limitsCoder.cloneValue(decider.Limits(command))
 			}
 		},
 	}
 	r.stateKeeper = stateKeeper{trustsDecide: options.TrustsDecide, events: eventCache{maxByteCount: options.CacheEventBytes}, stats: &r.counters}
 	r.counters.initialize(options.Logger, decider.Name)
-	if resultType := reflect.TypeFor[Result](); !decider.ResultCodec.isComplete() && hasJSONPointer(resultType, map[reflect.Type]bool{}) {
-		// The caller would get the stored result, whose pointers are not those that Decide returned.
-		err := fmt.Errorf("the result type %s has a pointer, which another process cannot return without a ResultCodec", resultType)
-		r.commandCodec.Encode = func(any) ([]byte, error) { return nil, err }
-	}
-	r.replyCodec.Encode = observeEncoder(r.replyCodec.Encode, dcb.MaxResultBytes, &r.counters.results)
-	r.commandCodec.Encode = observeEncoder(r.commandCodec.Encode, maxCommandBytes, &r.counters.commands)
-	r.resultCodec.Encode = observeEncoder(r.resultCodec.Encode, dcb.MaxResultBytes, &r.counters.results)
-	return r
+	r.codecs = newCodecs(&decider, commands, results, &r.counters)
+	return r, nil
 }
 
-var cloneLimits = newCloner[[]dcb.Limit](copyAllPointers)
-
-// observeEncoder returns an encoder that fails above maxBytes, records its failures, and never returns nil data otherwise.
-func observeEncoder(encode func(any) ([]byte, error), maxBytes int, failures *slowPath) func(any) ([]byte, error) {
-	return func(value any) ([]byte, error) {
-		data, err := encode(value)
-		if err == nil && len(data) > maxBytes {
-			err = fmt.Errorf("the encoding has %d bytes; the maximum is %d", len(data), maxBytes)
-		}
-		if err != nil {
-			failures.recordUse(err)
-			return nil, err
-		}
-		if data == nil {
-			data = []byte{}
-		}
-		return data, nil
-	}
-}
+var limitsCoder = compileTypedCoder[[]dcb.Limit](true)
 
 // unwrapItems validates items, since the executor neither reads nor locks all of them through the store.
 func unwrapItems(items []Item) ([]core.Item, error) {
@@ -130,18 +100,16 @@ func (r *rules) evaluateBatch(batch *core.Batch) error {
 
 // Decide implements core.Rules.
 func (r *rules) Decide(run *core.Run) {
-	// The executor fails a command whose call has ended before it runs again.
-	run.IsSkipped = r.isBatchFull || !useCommand(run.Command, func(command any) { r.evaluateRun(command, run) })
-}
-
-func (r *rules) evaluateRun(command any, run *core.Run) {
+	if run.IsSkipped = r.isBatchFull; run.IsSkipped {
+		return
+	}
 	var hasCopies bool
 	r.states, hasCopies, run.Err = r.appendStates(r.states[:0], run.Inputs)
 	elapsed := time.Since(r.batchStartedAt)
 	if r.isBatchFull = elapsed > core.MaxBatchDuration || hasCopies && elapsed > maxCopyingBatchDuration; run.Err != nil {
 		return
 	}
-	r.decide(command, run, r.states)
+	r.decide(run.Command, run, r.states)
 	run.Events = cloneEvents(run.Events)
 	if len(run.Events) > 0 && run.Err == nil {
 		if data, err := r.resultCodec.Encode(run.Result); err == nil {
@@ -150,13 +118,6 @@ func (r *rules) evaluateRun(command any, run *core.Run) {
 			run.ResultHash = r.hashUnstoredResult(run.Result)
 		}
 	}
-}
-
-func (r *rules) encodeCommand(value any) (data []byte, err error) {
-	if !useCommand(value, func(command any) { data, err = r.commandCodec.Encode(command) }) {
-		return nil, errCommandReleased
-	}
-	return data, err
 }
 
 func (r *rules) decodeCommand(data []byte) (value any, items []core.Item, err error) {
@@ -177,7 +138,7 @@ func (r *rules) deliverAnswer(command *core.Command) {
 
 // decodeStoredAnswer sets the result and the error of an answer from a receipt.
 func (r *rules) decodeStoredAnswer(key string, answer *core.Answer) {
-	// The result of the call's own run also has its addresses. A custom codec may omit more, in which the runs can differ.
+	// The result of the call's own run also has its constants. Runs can differ in what a custom codec omits.
 	if answer.Result != nil && !r.hasResultCodec {
 		return
 	}

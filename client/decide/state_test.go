@@ -66,7 +66,7 @@ func runWithEachSource(t *testing.T, test func(t *testing.T, c *client.Client, s
 
 func newRuleDecider[Command, State, Result any](fold *decide.Fold[State], rule func(Command, State) ([]dcb.Event, Result)) decide.Decider[Command, Result] {
 	return decide.Decider[Command, Result]{
-		Name: "rule", Version: "1",
+		Name: "rule", Version: "1", CopiesPointers: true,
 		Query: func(Command) []decide.Item { return []decide.Item{fold.Select("item")} },
 		Decide: func(command Command, states []decide.State) ([]dcb.Event, Result, error) {
 			events, result := rule(command, fold.Get(states[0]))

@@ -150,3 +150,8 @@ func (m *timeMover) moveTimesOfMap(value reflect.Value, depth int) (isModified b
 	}
 	return isModified
 }
+
+// isHandle reports whether field points to the private part of an opaque type, or to an interned value.
+func isHandle(field reflect.StructField) bool {
+	return !field.IsExported() && field.Type.Kind() == reflect.Pointer && (field.Type.Elem().Kind() == reflect.Struct || field.PkgPath == "unique")
+}

@@ -18,12 +18,6 @@ import (
 
 // A result is stored as JSON, which later releases can read, if that keeps its content. The locations of its times follow the JSON (stored_locations.go).
 
-func pointsToPackageLevel[T any](value T) bool {
-	c := cloner{policy: copyAllPointers, copies: map[reference]reflect.Value{}}
-	c.detachValue(reflect.ValueOf(&value).Elem())
-	return c.sharesPackageLevel
-}
-
 // newResultCodec is for stored results. Its Encode fails unless its Decode returns the same content.
 func newResultCodec[T any]() Codec[T] {
 	isPlain := isPlainJSON(reflect.TypeFor[T](), 0)
@@ -45,7 +39,7 @@ func verifyJSON[T any](value T, data []byte, isExact bool) ([]byte, error) {
 	expectedHash := hashWith(&h, &value)
 	isReproduced := func() bool {
 		decoded, err := decodeStoredResult[T](data)
-		return err == nil && (hashWith(&valueHasher{ignoresEmptiness: true}, &decoded) == expectedHash || reflect.DeepEqual(decoded, value)) && !pointsToPackageLevel(value)
+		return err == nil && (hashWith(&valueHasher{ignoresEmptiness: true}, &decoded) == expectedHash || reflect.DeepEqual(decoded, value))
 	}
 	if isExact && !h.hasZonedTime || isReproduced() {
 		return data, nil
@@ -81,11 +75,7 @@ func hasTime(t reflect.Type) bool {
 
 // hashUnstoredResult returns core.Run.ResultHash.
 func hashUnstoredResult[T any](result any) uint64 {
-	h := valueHasher{failsAtSharedMemory: true}
-	if hash := hashWith(&h, new(castValue[T](result))); !h.hasFailed {
-		return combineHashes(xxhash.Sum64String(reflect.TypeFor[T]().String()), hash)
-	}
-	return 0
+	return combineHashes(xxhash.Sum64String(reflect.TypeFor[T]().String()), hashWith(&valueHasher{namesLocations: true}, new(castValue[T](result))))
 }
 
 // isPlainJSON reports whether every value of t with valid UTF-8 survives a JSON round trip, which then needs no check.

@@ -3,7 +3,6 @@ package decide_test
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -20,7 +19,6 @@ import (
 	"github.com/wildgate/tagstore/internal/server/api"
 	"github.com/wildgate/tagstore/internal/server/api/apitest"
 	"github.com/wildgate/tagstore/internal/server/jsonapi"
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 	"github.com/wildgate/tagstore/tagstoretest"
 )
 
@@ -160,8 +158,7 @@ func TestStoredResultMayHaveDerivedFields(t *testing.T) {
 	require.Equal(t, extendedQuote{Prices: []price{{250}}}, outcome.Result)
 }
 
-// See journal/bug-decide-command-hash-ignores-zone.md.
-func TestCommandsThatDifferInRepresentationAreCompared(t *testing.T) {
+func TestEqualityOfCommandsIgnoresZonesAndEmptiness(t *testing.T) {
 	type delivery struct {
 		At    time.Time
 		Items []string
@@ -169,7 +166,7 @@ func TestCommandsThatDifferInRepresentationAreCompared(t *testing.T) {
 	}
 	original := delivery{At: time.Date(2030, time.January, 5, 23, 0, 0, 0, time.UTC)}
 	handle := registerRule(t, tagstoretest.Start(t).Client, newWeightedCount(1), func(d delivery, _ int) ([]dcb.Event, bool) {
-		return newEvents(fmt.Sprint(d.At.Day(), d.At.AddDate(0, 6, 0).Unix(), d.Items == nil, d.Notes == nil), nil), true
+		return newEvents(fmt.Sprintf("%#v", d), nil), true
 	})
 	_, err := handle.DecideWithKey(t.Context(), "delivery", original)
 	require.NoError(t, err)
@@ -179,16 +176,12 @@ func TestCommandsThatDifferInRepresentationAreCompared(t *testing.T) {
 		"slice":    {At: original.At, Items: []string{}},
 		"map":      {At: original.At, Notes: map[string]string{}},
 	} {
-		_, err := handle.DecideWithKey(t.Context(), "delivery", other)
-		if err == nil {
-			err = errors.New("a command with another " + name + " passed as the same")
-		} else if dcb.GetCode(err) == dcb.CodeIdempotencyKeyReused {
-			err = nil
-		}
-		knownbug.Expect(t, "passed as the same", err)
+		outcome, err := handle.DecideWithKey(t.Context(), "delivery", other)
+		require.NoError(t, err, name)
+		requireOriginalPositions(t, outcome)
 	}
-	_, err = handle.DecideWithKey(t.Context(), "delivery", delivery{At: original.At.In(time.FixedZone("", -3600))})
-	require.NoError(t, err, "a command with the same events is a repetition")
+	_, err = handle.DecideWithKey(t.Context(), "delivery", delivery{At: original.At.Add(1)})
+	require.Equal(t, dcb.CodeIdempotencyKeyReused, dcb.GetCode(err), err)
 }
 
 type unstoredResult struct {
@@ -214,6 +207,20 @@ func TestUnstoredResultIsReturnedOnlyIfEqual(t *testing.T) {
 		outcome, err := newHandle(setting).DecideWithKey(t.Context(), "different", traceID)
 		require.ErrorIs(t, err, decide.ErrResultUnavailable)
 		require.True(t, outcome.Committed)
+	}
+}
+
+// Both handles have the same code and version, and JSON cannot store a location.
+func TestUnstoredResultOfAnotherSettingIsNotReturned(t *testing.T) {
+	c := tagstoretest.Start(t).Client
+	for _, step := range []struct {
+		locationName string
+		expectedErr  error
+	}{{"Europe/Berlin", nil}, {"Europe/Berlin", nil}, {"Europe/Lisbon", decide.ErrResultUnavailable}} {
+		location := loadLocation(t, step.locationName)
+		outcome, err := registerCounter(t, c, func(string, int) *time.Location { return location }).DecideWithKey(t.Context(), "venue", "")
+		require.ErrorIs(t, err, step.expectedErr)
+		require.Equal(t, err == nil, outcome.Result == location)
 	}
 }
 

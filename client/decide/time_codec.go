@@ -1,7 +1,6 @@
 package decide
 
 import (
-	"fmt"
 	"reflect"
 	"slices"
 	"sync"
@@ -19,7 +18,7 @@ const (
 )
 
 // sharedLocations have the same role in every process. Parsing gives a whole-hour offset one of the
-// unnamed zones, which package time allocates once. Any other location is an object of the application.
+// unnamed zones, which package time allocates once. Any other location is a constant of its process.
 var sharedLocations = func() []*time.Location {
 	locations := []*time.Location{nil, time.Local}
 	for hour := -12; hour <= 14; hour++ {
@@ -35,9 +34,9 @@ var monotonicOrigin = func() int64 {
 	return now.UnixNano() - reflect.ValueOf(now).Field(extField).Int()
 }()
 
-// getMonotonicOrigin returns 0 for a time.Time without a monotonic reading.
+// getMonotonicOrigin returns 0 for a time without a monotonic reading.
 func getMonotonicOrigin(value reflect.Value) int64 {
-	if instant := *castValue[*time.Time](value.Addr().Interface()); instant == instant.Round(0) { //nolint:staticcheck // Equal ignores the representation.
+	if instant := *(*time.Time)(value.Addr().UnsafePointer()); instant == instant.Round(0) { //nolint:staticcheck // Equal ignores the representation.
 		return 0
 	}
 	return monotonicOrigin
@@ -47,9 +46,11 @@ func encodeTime(w *valueWriter, value reflect.Value) {
 	w.writeNumber(value.Field(wallField).Uint())
 	w.writeNumber(uint64(value.Field(extField).Int() + getMonotonicOrigin(value)))
 	location := (*time.Location)(value.Field(locationField).UnsafePointer())
-	index := slices.Index(sharedLocations, location)
-	if w.writeNumber(uint64(index)); index < 0 {
-		w.err = fmt.Errorf("a time.Time has the location %q, whose address == compares; UTC and Local can be sent", location)
+	if index := slices.Index(sharedLocations, location); index >= 0 {
+		w.writeNumber(uint64(index))
+	} else {
+		w.writeNumber(uint64(len(sharedLocations)))
+		w.writeConstant(location)
 	}
 }
 
@@ -59,7 +60,7 @@ func decodeTime(r *valueReader, value reflect.Value) {
 	if index := r.readNumber(); index < uint64(len(sharedLocations)) {
 		accessField(value, locationField).Set(reflect.ValueOf(sharedLocations[index]))
 	} else {
-		r.data, r.isMalformed = nil, true
+		accessField(value, locationField).Set(reflect.ValueOf(castValue[*time.Location](r.readConstant())))
 	}
 }
 

@@ -58,7 +58,7 @@ type Run struct {
 	Result any
 	// EncodedResult is the stored form of Result, or nil if it has none. A refusal needs none.
 	EncodedResult []byte
-	// ResultHash identifies a Result without EncodedResult. It is 0 if there is no such hash.
+	// ResultHash identifies a Result without EncodedResult.
 	ResultHash uint64
 	Err        error
 	// IsSkipped is set instead of all these if a slot of the run has Err or NoState, or if the host leaves the run to a later batch.

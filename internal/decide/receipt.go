@@ -2,7 +2,6 @@ package decide
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 
 	"github.com/cespare/xxhash/v2"
@@ -42,15 +41,9 @@ func (c *Command) hasReceipt(original *dcb.KeyStatus) bool {
 	return hash == c.Hash
 }
 
-// hashCommandAndCode stands for a result without Run.ResultHash, which only the same code computes again from the same command.
-func (e *Executor) hashCommandAndCode(d *decision) uint64 {
-	return combineHashes(d.command.Hash, e.config.CodeHash) &^ HasResultBit
-}
-
 func (e *Executor) buildReceipt(d *decision, run *Run) dcb.Receipt {
 	if run.EncodedResult == nil || len(run.EncodedResult) > dcb.MaxResultBytes {
-		resultHash := cmp.Or(run.ResultHash, e.hashCommandAndCode(d))
-		return dcb.Receipt{CommandHash: d.command.Hash&commandHalfMask | resultHash&^commandHalfMask&^HasResultBit}
+		return dcb.Receipt{CommandHash: d.command.Hash&commandHalfMask | run.ResultHash&^commandHalfMask&^HasResultBit}
 	}
 	return dcb.Receipt{Result: run.EncodedResult, CommandHash: d.command.Hash}
 }

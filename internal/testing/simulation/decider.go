@@ -176,7 +176,7 @@ func (*decider) Decide(run *decide.Run) {
 		states[index] = getStateHash(input.State)
 	}
 	if run.Events, run.Result, run.Err = call.applyRule(states); len(run.Events) > 0 {
-		run.Limits = call.limits
+		run.Limits, run.ResultHash = call.limits, run.Result.(decisionResult).hash
 		run.EncodedResult, _ = encodeResult(run.Result) // The receipt then has no result.
 	}
 	if input := &run.Inputs[0]; isMutableState(input.State) && run.Result.(decisionResult).hash%31 == 0 {
