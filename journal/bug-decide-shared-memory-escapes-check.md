@@ -1,4 +1,6 @@
-# A Go fold can modify shared memory without an error (open)
+# A Go fold can modify shared memory without an error
+
+**Outcome.** The check and its tests were deleted. Such a fold is outside [the contract](go-states.md), and `CheckRules` finds it.
 
 **Found by** an independent tester (a model), clients.
 

@@ -1,5 +1,7 @@
 # Writes by Decide to a state went unnoticed
 
+The scans of this entry were later [replaced by copies](go-states.md).
+
 **Found by** the developers ([in-place-states.md](in-place-states.md)).
 
 **How it showed.** In a burst on a map of 2,000 seats, one `Decide` added an entry that the fold of the next event deleted. The decision between them counted it, and committed.

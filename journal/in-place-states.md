@@ -1,5 +1,7 @@
 # Folds that modify their state in place
 
+The two copies remain. The reflective copy and the checks of `Decide` were [replaced](go-states.md).
+
 ## Problem
 
 The executor kept one state per append in flight, and trusted folds never to modify one. A fold that updated its map

@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/wildgate/tagstore/client/decide"
@@ -84,7 +85,11 @@ var (
 	takenSeats = decide.NewFold(func(count int, event *dcb.Event) int { return count + int(event.GetQuantity()) }, seatEventTypes...)
 	// isSeatTaken serves one seat.
 	isSeatTaken = decide.NewFold(func(_ bool, event *dcb.Event) bool { return event.Type == seatsHeld }, seatEventTypes...)
-	holds       = decide.NewFold(func(_ holdState, event *dcb.Event) holdState {
+	// A holdState has a slice, so an assignment does not copy it. Without the clone function, each decision would fold the events again.
+	holds = decide.NewFold(func(_ holdState, event *dcb.Event) holdState {
 		return holdState{Hold: decodeData[hold](event), LatestType: event.Type}
-	}, seatsHeld, holdConfirmed, holdExpired, purchaseRefunded)
+	}, seatsHeld, holdConfirmed, holdExpired, purchaseRefunded).WithClone(func(state holdState) holdState {
+		state.Hold.Seats = slices.Clone(state.Hold.Seats)
+		return state
+	})
 )

@@ -180,3 +180,13 @@ func TestConcurrentCommandsOfTwoShopsKeepAllRules(t *testing.T) {
 	require.NoError(t, customers.Wait())
 	require.Len(t, requireValidLog(t, store), 6, "every event type occurs")
 }
+
+// The check needs no store. The commands are accepted first and refused later, so that they reach both kinds of answers.
+func TestRulesArePure(t *testing.T) {
+	held := hold{ID: "first", Show: testShow, Customer: "ada", Seats: []int{1, 2}, ExpiresAt: saleStart.Add(holdDuration)}
+	events := append(venue{SeatCount: 10, Capacity: 10}.buildEvents(showScheduled, testShow), held.buildEvents(seatsHeld, 2)...)
+	confirmation, expiration := confirmHold{testShow, held.ID, saleStart}, expireHold{testShow, held.ID, held.ExpiresAt}
+	require.NoError(t, decide.CheckRules(holdSeatsDecider, decide.Options{}, events, newHold("second", "bob", 4, 3), newHold("third", "bob", 3)))
+	require.NoError(t, decide.CheckRules(confirmHoldDecider, decide.Options{}, events, confirmation, confirmation))
+	require.NoError(t, decide.CheckRules(expireHoldDecider, decide.Options{}, events, expiration, expiration))
+}
