@@ -72,6 +72,16 @@ func ChooseVoters(m *protocol.ClusterMap) []protocol.NodeID {
 	return voters
 }
 
+// ListEligibleVoters returns the running nodes that may become voters.
+func ListEligibleVoters(m *protocol.ClusterMap) (nodes []protocol.NodeID) {
+	for index := range m.Nodes {
+		if isEligible(&m.Nodes[index], protocol.RoleSequencer) {
+			nodes = append(nodes, m.Nodes[index].ID)
+		}
+	}
+	return nodes
+}
+
 // drainsRunningVoter reports whether chosen omits a running voter that drains.
 func drainsRunningVoter(m *protocol.ClusterMap, chosen []voterCandidate) bool {
 	return slices.ContainsFunc(m.Voters, func(voter protocol.Voter) bool {

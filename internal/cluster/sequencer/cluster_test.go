@@ -34,6 +34,8 @@ type testCluster struct {
 	now        time.Duration
 	initialMap *protocol.ClusterMap
 	nodes      []*testNode
+	// isNodeNamed, unless nil, lets an only voter add each node, although later processes lack it among their seeds.
+	isNodeNamed map[protocol.NodeID]bool
 	// replies holds the messages sent to clientAddress.
 	replies []protocol.Message
 	// lossRate and delayRate apply to each message between sequencers in each round.
@@ -68,7 +70,7 @@ func startCluster(t *testing.T, voterCount int, config Config) *testCluster {
 
 func startPartitionedCluster(t testing.TB, voterCount int, hasher protocol.Hasher, config Config) *testCluster {
 	config.Directory, config.DownTimeout = testDirectory, cmp.Or(config.DownTimeout, time.Hour)
-	c := &testCluster{t: t, config: config, random: rand.New(rand.NewPCG(1, 2))}
+	c := &testCluster{t: t, config: config, random: rand.New(rand.NewPCG(1, 2)), isNodeNamed: map[protocol.NodeID]bool{}}
 	var infos []protocol.NodeInfo
 	for range voterCount {
 		infos = append(infos, buildNodeInfo(c.addNode().id))
@@ -100,6 +102,9 @@ func (c *testCluster) startNode(node *testNode, fs *vfs.MemFS) {
 	var err error
 	node.Sequencer, err = New(node.env, config)
 	require.NoError(c.t, err)
+	if c.isNodeNamed != nil {
+		c.isNodeNamed[node.id], node.seeds.isNodeNamed = true, c.isNodeNamed
+	}
 }
 
 // copyDisk returns the synced content of the node's disk.

@@ -24,7 +24,7 @@ type Config struct {
 	// IsLogCurrent is the Sequencer.IsLogCurrent of a predecessor that this process has just closed. The
 	// directory then cannot be an old copy, so the member does not wait for the other voters' reports.
 	IsLogCurrent bool
-	// Seeds are the configured seeds and KnownVoters, the voters that the data directory names outside Directory. KnownPeers are the other nodes that it names.
+	// Seeds is the node's join setting. KnownVoters are the voters that the data directory names outside Directory, and KnownPeers its other nodes.
 	Seeds, KnownVoters, KnownPeers []protocol.NodeID
 	// KnownVersion has the RecoveryCount and Version of the map that named those nodes, or zeros if they are unknown.
 	KnownVersion protocol.Roster

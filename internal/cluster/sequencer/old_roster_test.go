@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 // growToThreeVoters commits 2 events on one voter, and 3 more on three. It returns each
@@ -91,18 +89,6 @@ func TestOnlyVoterWithoutSeedsFollowsTheLeaderThatContactsIt(t *testing.T) {
 		require.False(t, c.nodes[0].leader != nil && c.nodes[0].state.head < 5, "it leads on its old log")
 		return c.nodes[0].state.head == 5
 	})
-}
-
-// Nothing distinguishes this start from that of a one-node cluster.
-func TestOnlyVoterWithoutSeedsOrContactDoesNotLeadOnAnOldDisk(t *testing.T) {
-	c, oldDisks := growToThreeVoters(t)
-	c.restartDuringSuspension(oldDisks[0])
-	c.runFor(3 * time.Second)
-	var err error
-	if first := c.nodes[0]; first.leader != nil {
-		err = fmt.Errorf("the old disk leads with head %d", first.state.head)
-	}
-	knownbug.Expect(t, "the old disk leads with head 2", err)
 }
 
 func TestOnlyVoterThatLedOnAnOldDiskStopsAtTheFirstContact(t *testing.T) {

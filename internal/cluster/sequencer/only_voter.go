@@ -16,9 +16,9 @@ import (
 // the nodes that its disk names, its seeds, and any leader that contacts it. A newer roster turns
 // this into an ordinary recovery.
 //
-// If none of those is a later voter, and no later voter reaches it in time, the start is
-// indistinguishable from that of a one-node cluster. The member then leads, and stops as
-// divergent at the first contact, before it can affect the others.
+// One of the seeds knows of the growth; see growth.go. If the seeds are old too, which is outside the fault model,
+// and no later voter reaches it in time, the start is indistinguishable from that of a one-node cluster.
+// The member then leads, and stops as divergent at the first contact, before it can affect the others.
 
 // contactTimeouts, in election timeouts, is how long the only voter listens for a leader. It exceeds
 // the transport's longest redial delay plus the interval of heartbeats.
@@ -92,10 +92,14 @@ func (s *Sequencer) listKnownNodes() []protocol.NodeID {
 	return nodes
 }
 
+func (s *Sequencer) listSeedsAndKnownVoters() []protocol.NodeID {
+	return slices.Concat(s.config.Seeds, s.config.KnownVoters)
+}
+
 // listSurveyTargets includes those that have answered.
 func (s *Sequencer) listSurveyTargets() (nodes, seeds []protocol.NodeID) {
 	if s.needsSurvey() {
-		return slices.DeleteFunc(s.listKnownNodes(), s.isUnlikelyVoter), s.config.Seeds
+		return slices.DeleteFunc(s.listKnownNodes(), s.isUnlikelyVoter), s.listSeedsAndKnownVoters()
 	}
 	return s.listPossibleSuccessors()
 }

@@ -52,6 +52,7 @@ type Sequencer struct {
 	deferredRoster protocol.Roster
 	// unloggedNodes is the result of findUnloggedNodes.
 	unloggedNodes []protocol.NodeID
+	seeds         identifiedSeeds
 	// isStopped is set by stopOnlyVoter.
 	isStopped bool
 	// abandonedClusterID is set by yieldToCluster, and refused until abandonedUntil.
@@ -94,6 +95,7 @@ func New(env machine.Environment, config Config) (*Sequencer, error) {
 	routes := newGatewayRoutes(env, &config)
 	s := &Sequencer{startNonce: generateNonce(env), env: routes, routes: routes, relay: requestrelay.New(env), config: config, log: log, state: &state{getTime: env.Now}}
 	s.baseElectionTimeout, s.fences = s.config.ElectionTimeout, newPeerFences(env, &s.roster, &s.epochs)
+	s.seeds = newIdentifiedSeeds()
 	if err := s.state.loadLog(log); err != nil {
 		return nil, fmt.Errorf("load sequencer state from %s: %w", config.Directory, err)
 	}
@@ -217,6 +219,7 @@ func (s *Sequencer) GetIdleDuration() time.Duration {
 func (s *Sequencer) advanceMember() error {
 	if s.isInRoster() {
 		s.fences.queryRosterIfDue()
+		s.identifySeedsIfDue()
 	}
 	s.member.advanceTimers(s.isInRoster() && s.isElectable(s.log.GetLastEntryID()))
 	// Applying first frees pipeline slots for the proposals of this flush.
@@ -268,6 +271,7 @@ func (s *Sequencer) updateLeadership() {
 	}
 	if s.leader == nil && mayLead && isApplied {
 		s.leader = newLeader(s.member, s.routes)
+		s.leader.voters.isNamedBySeeds = s.isNamedBySeeds
 		s.env.Logger().Info("leading the sequencer", "term", s.leader.term, "head", s.state.head)
 	}
 	if s.leader != nil || !s.member.isRaftLeader() {

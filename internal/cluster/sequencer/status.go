@@ -67,6 +67,7 @@ func (s *Sequencer) Status() Status {
 			Description: "its sequencer cannot store the restarts of the voters: " + err.Error(), Action: "free disk space, or remove the cause of that error",
 		})
 	}
+	status.Warnings = append(status.Warnings, s.listSeedWarnings()...)
 	if s.leader != nil {
 		status.Locks = s.leader.locks.GetStatistics()
 	}
@@ -176,7 +177,7 @@ func (s *Sequencer) listProblems() []dcb.Problem {
 			"put its current data directory back, or reconnect the other voters if there are any. Otherwise restore a backup")
 	case s.needsSurvey() && len(s.listUnsurveyedNodes()) > 0:
 		addProblem(fmt.Sprintf("its sequencer is the only voter that its disk names, and may not lead until %v have confirmed that the cluster has no others", s.listUnsurveyedNodes()),
-			"start or reconnect those nodes; an empty node at the address of a lost one counts. If one has never been a voter, remove it from join and restart this node")
+			"start or reconnect those nodes. If the cluster has other voters, reconnect one of them. Only if it has none, start an empty node at the address of a lost one, or remove it from join and restart this node")
 	case len(blocking) > 0:
 		action := "start or reconnect those voters, with their data directories intact"
 		if s.needsForcedRecovery() {

@@ -29,7 +29,7 @@ func (s *Sequencer) findUnloggedNodes() []protocol.NodeID {
 
 // buildKnownNodes returns what this node's disk and settings name.
 func (s *Sequencer) buildKnownNodes() protocol.KnownNodes {
-	known := protocol.KnownNodes{Seeds: s.config.Seeds, Members: slices.DeleteFunc(s.listKnownNodes(), s.lacksSequencerRole)}
+	known := protocol.KnownNodes{Seeds: s.listSeedsAndKnownVoters(), Members: slices.DeleteFunc(s.listKnownNodes(), s.lacksSequencerRole)}
 	known.OtherMembers = slices.DeleteFunc(s.listKnownNodes(), func(node protocol.NodeID) bool { return !s.lacksSequencerRole(node) })
 	// After a failed write, as on a full disk, the identity is older than the log and may name drained nodes.
 	if version := &s.config.KnownVersion; version.Version == 0 || version.IsNewerThan(&s.roster) {

@@ -32,12 +32,15 @@ type voterChanges struct {
 	// caughtUpIndex was the applied index at the previous maintenance run. A
 	// member that has stored it counts as caught up.
 	caughtUpIndex uint64
-	// desired is placement.ChooseVoters of desiredMap.
+	// desired is placement.ChooseVoters of desiredMap, or for the only voter the result of restrictGrowth.
 	desired    []protocol.NodeID
 	desiredMap *protocol.ClusterMap
 	// desired last changed at chosenAt, for the map of the entry at chosenIndex.
 	chosenAt    time.Duration
 	chosenIndex uint64
+	// refused are the chosen nodes that the only voter may not add.
+	refused        []protocol.NodeID
+	isNamedBySeeds func(protocol.NodeID) bool
 }
 
 // applyVoterChange returns clusterMap after change, which is logged at index.
@@ -68,8 +71,13 @@ func (s *state) countVoters() (count int) {
 
 func (l *leader) maintainVoters() {
 	v := &l.voters
-	if clusterMap := l.controller.MarkUnreachableNodes(l.state.clusterMap); clusterMap != v.desiredMap {
-		if desired := placement.ChooseVoters(clusterMap); !slices.Equal(desired, v.desired) {
+	isOnlyVoter := l.state.countVoters() == 1
+	if clusterMap := l.controller.MarkUnreachableNodes(l.state.clusterMap); clusterMap != v.desiredMap || isOnlyVoter {
+		desired := placement.ChooseVoters(clusterMap)
+		if v.refused = nil; isOnlyVoter {
+			desired = l.restrictGrowth(desired, clusterMap)
+		}
+		if !slices.Equal(desired, v.desired) {
 			v.desired, v.chosenAt, v.chosenIndex = desired, l.env.Now(), clusterMap.Version
 		}
 		v.desiredMap = clusterMap

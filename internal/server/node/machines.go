@@ -148,7 +148,7 @@ func (n *Node) startSequencer(loop *eventloop.Loop) error {
 		DeadTimeout:    n.config.DeadTimeout,
 		IsLogCurrent:   n.config.isSequencerLogCurrent,
 		GetBusyTime:    loop.BusyTime,
-		Seeds:          append(n.listConfiguredSeeds(), n.identity.KnownVoters...),
+		Seeds:          n.listConfiguredSeeds(),
 		KnownVoters:    n.identity.KnownVoters,
 		KnownPeers:     n.identity.KnownPeers,
 		KnownVersion:   n.getKnownVersion(),
@@ -158,6 +158,9 @@ func (n *Node) startSequencer(loop *eventloop.Loop) error {
 	})
 	if err == nil {
 		n.closers = append(n.closers, opened.Close)
+		err = opened.CheckSeeds()
+	}
+	if err == nil {
 		n.transport.SetStoredMap(opened.GetAppliedMap())
 		n.transport.SetStoredPeers(opened.GetStoredPeers())
 		n.sequencer = startActor(n, loop, opened)

@@ -147,7 +147,16 @@ func (c *Cluster) startNodes() error {
 }
 
 // AddNode starts one more node and returns its index. It does not wait for readiness.
+// With the second node it restarts the first, which adds no voter until its join names one.
 func (c *Cluster) AddNode() (int, error) {
+	index, err := c.startAddedNode()
+	if err == nil && index == 1 {
+		err = c.RestartNode(0)
+	}
+	return index, err
+}
+
+func (c *Cluster) startAddedNode() (int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	index := len(c.members)

@@ -6,8 +6,11 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/placement"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/testing/simulation/disk"
 	"github.com/wildgate/tagstore/internal/testing/verify/workload"
@@ -17,6 +20,8 @@ const (
 	initializationRetryInterval = time.Second
 	// maxSeedCount is about the number of peers that a real node remembers.
 	maxSeedCount = 12
+	// seedUpdateInterval is the period of updateSeedsOfOnlyVoter.
+	seedUpdateInterval = 500 * time.Millisecond
 )
 
 // cluster is the whole state of one simulation.
@@ -127,7 +132,24 @@ func (c *cluster) addNode(roles protocol.Roles) *node {
 	c.nodes, c.nodesByID[added.info.ID] = append(c.nodes, added), added
 	c.startProcess(added)
 	c.markRecovering(added)
+	if len(c.nodes) > len(c.settings.nodeRoles) {
+		c.scheduleAction(seedUpdateInterval, c.updateSeedsOfOnlyVoter)
+	}
 	return added
+}
+
+// updateSeedsOfOnlyVoter restarts a leader with the current seeds if its status asks for that. It repeats until three voters exist.
+func (c *cluster) updateSeedsOfOnlyVoter() {
+	if len(c.observer.latestMap.Voters) >= placement.ReplicaCount && !slices.ContainsFunc(c.observer.latestMap.Voters, func(voter protocol.Voter) bool { return voter.Learner }) {
+		return
+	}
+	needsSeed := func(warning dcb.Problem) bool { return strings.Contains(warning.Description, "until its join names") }
+	if leader := c.findLeader(); leader != nil && !slices.Equal(leader.process.seeds, c.listSeeds()) && slices.ContainsFunc(leader.process.sequencer.Status().Warnings, needsSeed) {
+		c.counters["seeds of the only voter updated"]++
+		c.killProcess(leader)
+		c.startProcess(leader)
+	}
+	c.scheduleAction(seedUpdateInterval, c.updateSeedsOfOnlyVoter)
 }
 
 // findNode returns the node with id, or nil.

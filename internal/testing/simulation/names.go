@@ -66,13 +66,22 @@ func (p *process) identifySeed(seed protocol.NodeID, done func([]protocol.NodeID
 	done([]protocol.NodeID{seed})
 }
 
-// identifyRunningSeed implements sequencer.Config.IdentifySeed. The dial of a node without a process fails.
+// identifyRunningSeed implements sequencer.Config.IdentifySeed. The dial of a node without a process fails, and a name needs a majority.
 func (p *process) identifyRunningSeed(seed protocol.NodeID, done func([]protocol.NodeID)) {
-	if target := p.cluster.findNode(seed); target != nil && target.process == nil {
-		done(nil)
-		return
+	named := []*node{p.cluster.findNode(seed)}
+	if seed == seedName {
+		named = p.cluster.listMembers()
 	}
-	p.identifySeed(seed, done)
+	var running []protocol.NodeID
+	for _, n := range named {
+		if n.process != nil {
+			running = append(running, n.info.ID)
+		}
+	}
+	if 2*len(running) <= len(named) {
+		running = nil
+	}
+	done(running)
 }
 
 // changeAddresses restarts target and another node, or all nodes, on other addresses.

@@ -89,6 +89,9 @@ func (p *process) createMachines() (err error) {
 		if p.sequencer, err = sequencer.New(damageAuditor{env}, config); err != nil {
 			return err
 		}
+		if err = p.sequencer.CheckSeeds(); err != nil {
+			return err
+		}
 		env.machine = p.sequencer
 	}
 	if roles&protocol.RoleStorage != 0 {

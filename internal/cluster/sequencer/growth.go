@@ -1,0 +1,126 @@
+package sequencer
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/placement"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// A copy of the only voter's disk names no later node, so only Config.Seeds can lead the survey in only_voter.go to one.
+// The second voter is therefore always a node that those seeds name. It stores the growth before any commit
+// that the first voter does not make alone, and keeps that knowledge after its own removal.
+
+// seedIdentificationInterval separates two calls of Config.IdentifySeed for one seed.
+const seedIdentificationInterval = time.Second
+
+// identifiedSeeds accumulates the results of Config.IdentifySeed, each of which may omit some nodes of a name.
+type identifiedSeeds struct {
+	isNodeNamed map[protocol.NodeID]bool
+	// isIdentified and isPending have seeds as keys.
+	isIdentified, isPending map[protocol.NodeID]bool
+	nextIdentification      deadline
+}
+
+func newIdentifiedSeeds() identifiedSeeds {
+	return identifiedSeeds{isNodeNamed: map[protocol.NodeID]bool{}, isIdentified: map[protocol.NodeID]bool{}, isPending: map[protocol.NodeID]bool{}}
+}
+
+// isNamedBySeeds is false for the own node.
+func (s *Sequencer) isNamedBySeeds(node protocol.NodeID) bool {
+	return node != s.env.Address().Node && (s.seeds.isNodeNamed[node] || slices.Contains(s.config.Seeds, node))
+}
+
+func (s *Sequencer) listOtherSeeds() []protocol.NodeID {
+	return slices.DeleteFunc(slices.Clone(s.config.Seeds), func(seed protocol.NodeID) bool { return seed == s.env.Address().Node })
+}
+
+// identifySeedsIfDue finds the nodes behind the seeds that are not the ID of a member.
+func (s *Sequencer) identifySeedsIfDue() {
+	seeds := &s.seeds
+	if !seeds.nextIdentification.renewIfDue(s.env.Now(), seedIdentificationInterval) || s.config.IdentifySeed == nil {
+		return
+	}
+	if !s.isGrowthRefused() && !s.hasOnlyOwnAliases() && (!s.mayHaveOutgrownOnlyVote() || len(seeds.isIdentified) > 0) {
+		return
+	}
+	for _, seed := range s.listOtherSeeds() {
+		if seeds.isPending[seed] || s.findMapNode(seed) != nil {
+			continue
+		}
+		seeds.isPending[seed] = true
+		s.config.IdentifySeed(seed, func(nodes []protocol.NodeID) {
+			seeds.isPending[seed] = false
+			for _, node := range nodes {
+				seeds.isIdentified[seed], seeds.isNodeNamed[node] = true, true
+			}
+		})
+	}
+}
+
+// restrictGrowth returns the part of desired that the only voter may add, and sets voterChanges.refused if that is none.
+// A named node that desired lacks becomes a voter until its successors have joined.
+func (l *leader) restrictGrowth(desired []protocol.NodeID, clusterMap *protocol.ClusterMap) []protocol.NodeID {
+	self, isNamed := l.env.Address().Node, l.voters.isNamedBySeeds
+	added := slices.DeleteFunc(slices.Clone(desired), func(node protocol.NodeID) bool { return node == self })
+	if len(added) == 0 {
+		return desired
+	}
+	if slices.ContainsFunc(added, isNamed) {
+		return slices.DeleteFunc(desired, func(node protocol.NodeID) bool { return node != self && !isNamed(node) })
+	}
+	eligible := placement.ListEligibleVoters(clusterMap)
+	if index := slices.IndexFunc(eligible, isNamed); index >= 0 {
+		return []protocol.NodeID{self, eligible[index]}
+	}
+	l.voters.refused = added
+	return []protocol.NodeID{self}
+}
+
+func (s *Sequencer) isGrowthRefused() bool {
+	return s.leader != nil && len(s.leader.voters.refused) > 0
+}
+
+// mayHaveOutgrownOnlyVote reports whether the roster has other voters, and this node may once have been the only one. A group
+// never shrinks from three voters to one, so a second initial voter excludes that, as does a first one on another node.
+func (s *Sequencer) mayHaveOutgrownOnlyVote() bool {
+	return len(s.listOtherVoters()) > 0 && !slices.ContainsFunc(s.roster.Voters, func(voter protocol.Voter) bool {
+		return voter.MemberID < firstJoinedMemberID && (voter.MemberID > 1 || voter.Node != s.env.Address().Node)
+	})
+}
+
+// CheckSeeds returns an error if an old copy of this node's disk could lead alone under Config.Seeds, because an
+// earlier release has added the voters, or the seeds were removed since. It must precede the first step of the machine.
+func (s *Sequencer) CheckSeeds() error {
+	if !s.mayHaveOutgrownOnlyVote() || len(s.listOtherSeeds()) > 0 {
+		return nil
+	}
+	return fmt.Errorf("join names no other node, so a copy of this data directory from a time with one voter could lead alone: add one of the voters %v to join", s.listOtherVoters())
+}
+
+// hasOnlyOwnAliases covers what CheckSeeds cannot see. It does not stop the node, since a DNS record may be incomplete for a while.
+func (s *Sequencer) hasOnlyOwnAliases() bool {
+	seeds := &s.seeds
+	return len(seeds.isNodeNamed) == 1 && seeds.isNodeNamed[s.env.Address().Node] && s.mayHaveOutgrownOnlyVote() &&
+		!slices.ContainsFunc(s.listOtherSeeds(), func(seed protocol.NodeID) bool { return !seeds.isIdentified[seed] })
+}
+
+func (s *Sequencer) listSeedWarnings() []dcb.Problem {
+	const action = "add one of %v to join, and restart this node"
+	switch {
+	case s.isGrowthRefused():
+		return []dcb.Problem{{
+			Description: "its sequencer is the only voter, and adds no other until its join names a running member with the sequencer role",
+			Action:      fmt.Sprintf(action, s.leader.voters.refused),
+		}}
+	case s.isInRoster() && s.hasOnlyOwnAliases():
+		return []dcb.Problem{{
+			Description: "each name in its join resolves only to itself, so a copy of its data directory from a time with one voter could lead alone",
+			Action:      fmt.Sprintf(action, s.listOtherVoters()),
+		}}
+	}
+	return nil
+}
