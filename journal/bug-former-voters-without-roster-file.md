@@ -32,7 +32,7 @@ Six fault tests of the sequencer then timed out. Such a member was therefore awa
 a slow gateway, and one that starts between the voters. Instead, once nothing else is awaited, a voter awaits each such member until it answers or a dial to it fails (`sequencer/other_members.go`).
 The member omits the voters of an identity that is no newer than the voter's roster, since those may have been drained.
 
-**Open.** No node that answers names a successor: each member that knows one is absent from the old logs and the seeds, or lacks the sequencer role there and is down, cut off, or paused beyond the handshake timeout of 3 s.
+**Outside the fault model,** by a [proof](impossibility-proofs.md#2-a-former-voter-has-lost-its-data-while-another-voters-disk-is-old). Two disks have lost data, and no node that answers names a successor: each member that knows one is absent from the old logs and the seeds, or lacks the sequencer role there and is down, cut off, or paused beyond the handshake timeout of 3 s.
 On real processes, a gateway that was paused for 5 s still let the seat be sold twice.
 Compare a cluster that stopped when the old copy was taken, never changed its voters, has lost the same disk, and cannot reach the same members.
 Its three voters have the same logs, identities and settings. They get the same messages too, since every node that differs is silent. That cluster must resume with all its
@@ -42,7 +42,7 @@ At the upgrade, the same holds for successors that the log lists as dead, if the
 **Test.** In `internal/cluster/sequencer`: `TestFormerVotersWithoutARosterFileAskTheNodesOfTheirIdentity`, `TestFormerVotersThatNeverLearnedOfTheirRemovalElectNoLeader`,
 `TestUpgradedFormerVotersAwaitSuccessorsThatTheirLogLists` and `TestLeaderOfAPausedFormerVoterEndsNoSurvey`. The other tests of `unlogged_nodes_test.go` cover who is not awaited, and the operator's steps.
 `other_members_test.go` covers the members without the sequencer role.
-`TestFormerVotersThatKnowNoSuccessorElectNoLeader` is the expected failure. On real processes, the tester's case 3 sold the seat twice before the last change, and passes with it, as does case 1.
+`TestFormerVotersThatKnowNoSuccessorTolerateOneOldDisk` covers the boundary. On real processes, the tester's case 3 sold the seat twice before the last change, and passes with it, as does case 1.
 
 **Cost.** An absent node that is no voter [can block a restart](bug-absent-node-blocks-restart.md), which breaks four promises of availability.
 A member without the sequencer role whose machine drops packets delays such a restart by 8 s. One that accepts connections and never answers blocks it until it is stopped.

@@ -1,4 +1,4 @@
-# Open: two limits of final refusals
+# Two limits of final refusals
 
 **Found by** the developers; see [keys.md](keys.md). A developer who had not written that file checked its arguments. Two further cases are
 fixed: [equal call IDs](bug-equal-call-ids.md) and [a key that was never refused](bug-fenced-without-refusal.md).
@@ -17,4 +17,4 @@ later one whose process has not heard of the refusal. A repetition on another pr
 idle client. A round trip at the start of a call does not help, since that message can be the delayed one. So one of the two promises must yield, and
 the clock keeps both whenever it runs. `tagstoretest.TestRefusedAppendStopsOnlyEarlierCallsWithItsKey` failed in that attempt.
 
-**Expected failure.** `TestCallWithAStoppedClockDoesNotContinue`, in `internal/cluster/sequencer`.
+Both are outside the fault model, by a [proof](impossibility-proofs.md#5-the-start-of-a-call-is-not-observable).

@@ -27,8 +27,8 @@ A poll without a nonce was still checked only by time, because that meant either
 its stored leaders. It now names the first position of its earliest stored leader, and so also stops if just that position is lost. A poll without a nonce is then refused wherever the voters have one.
 Data formats 1 and 2 stored no point, so such a node was never checked. It now names its applied position (`TestEntryWithoutAPointHasReachedItsAppliedPosition`).
 
-**Open.** If a leader of an earlier release has already assigned the lost positions again, with an earlier clock, neither side has a nonce.
-`TestLostHistoryIsContradictedIfAnEarlierReleaseReusedItsPositions` is the expected failure. Once the feed is trimmed, the voters keep nothing of those commits. The disks, settings and messages
+**Outside the fault model,** by a [proof](impossibility-proofs.md#3-an-earlier-release-has-assigned-positions-twice). If a leader of an earlier release has already assigned the lost positions again, with an earlier clock, neither side has a nonce.
+`TestPositionsThatAnEarlierReleaseReusedAreCheckedByTime` covers the boundary. Once the feed is trimmed, the voters keep nothing of those commits. The disks, settings and messages
 of the voters and the node then equal those of an ordinary upgrade, in which the node's events are the committed ones, so no check between them can refuse it.
 Only the records of the other replicas differ.
 

@@ -28,12 +28,30 @@ The first version never awaited a seed without the sequencer role. A reviewer (a
 Such a seed is now awaited, and `identity.json` lists the voters, which count as seeds (`TestOnlyVoterAwaitsASeedThatHadNoSequencerRole`).
 An agent without a map answers with the voters of its `identity.json`, which are then awaited too (`TestRestartedStorageNodeConfirmsOrRefutesTheOnlyVoter`).
 
-## What remains
+## Growth needs a seed
 
 A node with a copy from its time alone, no later voter in `join`, and no message from the others has the same disk, settings and messages as a
-one-node cluster that restarts. That one must serve, so no protocol can stop this one. The docs tell operators to set `join`.
-Refusing to grow until `join` is set was rejected: it stops the released procedure for adding a node, needs a restart of the only node, and helps no cluster that has grown.
-`TestOnlyVoterWithoutSeedsOrContactDoesNotLeadOnAnOldDisk` is the expected failure.
+one-node cluster that restarts. For one release the docs only told operators to set `join`. Refusing to grow without it had been rejected, because it needs a restart of the only node and
+helps no cluster that has grown. That was wrong: one old disk is inside the fault model, and a note is no fix. `sequencer/growth.go` now refuses both states.
+
+| State | Now |
+|---|---|
+| The only voter's `join` names no running member with the sequencer role | It adds no voter, and status names the nodes to add |
+| It names one | That node becomes the second voter. If the spread over machines excludes it, it votes until its successors have joined |
+| An earlier release has added the voters, or `join` was emptied since | A node that may have been the only voter does not start until `join` has another entry. If each entry resolves to the node itself, status reports a problem; stopping would turn a late DNS record into an outage |
+| `join` names only nodes that were removed later | Nothing new is needed. An absent seed is awaited, and a running one has stored the growth. An emptied one is a second lost disk. Status used to advise such an empty node without a condition, and now only for a cluster without other voters |
+
+| Option | Outcome |
+|---|---|
+| Any entry in `join` allows the growth | Rejected. An address without a member, or a member that is cut off, would confirm the old disk while two other voters commit |
+| The named node only has to be among the chosen voters | Rejected for the same reason: another one can be promoted first |
+| Every voter of every cluster needs another seed | Rejected. Three initial voters with one seed are safe, and common |
+| Record the first node in the map | Not needed, and unknown for existing clusters. Member IDs tell: a group with a second initial voter never had only one. Once all initial voters are replaced, the check applies to every node with the sequencer role |
+
+An old `join` beside the old disk [cannot be detected](impossibility-proofs.md#1-the-first-node-returns-with-its-old-disk-and-its-old-settings). The tests are in `growth_test.go`; four of them fail without the restriction.
+`localcluster.TestOneNodeGrowsToThreeVoters` runs real processes. The simulator's operator restarts the only voter when its status asks for that. The cost is one restart when a one-node cluster grows.
+
+## Narrower cases
 
 Two narrower cases are fixed. A developer (a model) reproduced both in the sequencer's test cluster, not on real processes. Their tests are in
 `internal/cluster/sequencer/roster_limits_test.go`, each with a control that passes.
@@ -51,7 +69,7 @@ Two narrower cases are fixed. A developer (a model) reproduced both in the seque
 
 ## Tests
 
-`internal/cluster/sequencer/old_roster_test.go` restarts the first voter on its disk after every map version of the growth. Each test but the expected failure and
+`internal/cluster/sequencer/old_roster_test.go` restarts the first voter on its disk after every map version of the growth. Each test but
 `TestOnlyVoterLeadsOnceItsSeedsKnowOfNoOtherVoter` failed with the checks removed. The simulator now gives its sequencers the seeds.
 `TestFeedRefusesLostHistoryAfterTheHeadHasPassedIt` now registers its client, since the same request from an unknown node stops the voter.
 

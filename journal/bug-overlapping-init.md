@@ -23,7 +23,7 @@ Requiring an answer of every stored voter was built first. It blocked the simula
 
 **Test.** `TestCallsThatChooseTheirVotersAtOnceCreateOneCluster`, `TestInitializerThatRestartsBetweenTwoCallsCreatesOneCluster`,
 `TestInitializerClaimsNoVoterThatItCannotStore` and `TestSeedThatRestartsBetweenTwoCallsCreatesOneCluster` in `internal/cluster/membership`, and `node.TestRestartedNodeRemembersAnInitializer` and `node.TestRestartedInitializerRemembersItsVoters`.
-The expected failure is `TestGroupsWithDisjointSeedsCreateOneCluster`.
+`TestGroupsCreateTwoClustersOnlyWithDisjointSeeds` covers the [boundary](impossibility-proofs.md#4-two-groups-that-do-not-name-each-other-each-run-init).
 
 **Cost.** One write per node during `init`, and one more round trip if another node has run it. If an initializer or all of its voters are lost before a cluster exists, the others must restart on
 empty directories, where a restart sufficed. Three new fields in discovery messages, in peer wire version 10, and two in `identity.json`, in data format 5.

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 func (c *testCluster) checkSingleCluster() error {
@@ -119,9 +118,17 @@ func TestRepeatedCallKeepsAVoterOfTheEarlierOne(t *testing.T) {
 	require.NoError(t, c.checkSingleCluster())
 }
 
-func TestGroupsWithDisjointSeedsCreateOneCluster(t *testing.T) {
-	c := newClusterWithSeeds(t, []int{0}, []int{1})
+// This is the boundary of the fault model, with proof 4 of journal/impossibility-proofs.md.
+func TestGroupsCreateTwoClustersOnlyWithDisjointSeeds(t *testing.T) {
+	c := newClusterWithSeeds(t, []int{0}, []int{0})
 	require.NoError(t, c.initializeFrom(c.nodes[0], 8, 1))
-	_ = c.initializeFrom(c.nodes[1], 8, 1)
-	knownbug.Expect(t, "2 clusters exist", c.checkSingleCluster())
+	require.ErrorIs(t, c.initializeFrom(c.nodes[1], 8, 1), ErrAlreadyInitialized)
+	require.NoError(t, c.checkSingleCluster())
+
+	c = newClusterWithSeeds(t, []int{0}, []int{1})
+	c.onDelivery = func(p *packet) { require.Equal(t, p.from.Node, p.to.Node, "no node hears of the other") }
+	for _, node := range c.nodes {
+		require.NoError(t, c.initializeFrom(node, 8, 1))
+	}
+	require.EqualError(t, c.checkSingleCluster(), "2 clusters exist")
 }

@@ -1,13 +1,11 @@
 package sequencer
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 // The voters have lost the commits from position 3, and a replica has applied them through position 5 at time 1,000.
@@ -93,15 +91,15 @@ func TestLostHistoryIsContradictedWithoutTheNonceOfItsLeader(t *testing.T) {
 	}
 }
 
-// A leader without a nonce has also assigned the lost positions again. A replica that followed it until time 1,000 sends the same request.
-func TestLostHistoryIsContradictedIfAnEarlierReleaseReusedItsPositions(t *testing.T) {
-	s := &state{head: 2, timestamp: 900}
-	s.recordTermStart(0)
-	s.head, s.timestamp = 6, 1100
-	s.recordTermStart(100)
-	var err error
-	if !s.contradicts(&protocol.FeedRequest{Reached: protocol.HistoryPoint{Position: 5, Timestamp: 1000}}) {
-		err = errors.New("the feed accepts a point of the lost history")
+// This is the boundary of the fault model, with proof 3 of journal/impossibility-proofs.md. A leader without a nonce has committed the positions
+// from 3. A replica that followed it until time 1,000 sends the same request as one that followed a lost leader until then.
+func TestPositionsThatAnEarlierReleaseReusedAreCheckedByTime(t *testing.T) {
+	for firstTimestamp, isContradicted := range map[int64]bool{1001: true, 1000: false, 900: false} {
+		s := &state{head: 2, timestamp: firstTimestamp}
+		s.recordTermStart(0)
+		s.head, s.timestamp = 6, 1100
+		s.recordTermStart(100)
+		request := &protocol.FeedRequest{Reached: protocol.HistoryPoint{Position: 5, Timestamp: 1000}}
+		require.Equal(t, isContradicted, s.contradicts(request), "the leader's first timestamp is %d", firstTimestamp)
 	}
-	knownbug.Expect(t, "the feed accepts a point of the lost history", err)
 }

@@ -100,7 +100,7 @@ func restartFormerVoters(t *testing.T, prepare func(former *testNode, clusterMap
 func (c *testCluster) restartReplacedVoters(replaceVoter func(*testNode) *testNode, prepare func(former *testNode, clusterMap *protocol.ClusterMap)) error {
 	first, others := c.waitForLeader()
 	formerVoters := slices.DeleteFunc(others, func(node *testNode) bool { return !node.isInRoster() })
-	oldDisk := first.copyDisk()
+	oldDisk, oldHead := first.copyDisk(), first.state.head
 	var successors []*testNode
 	var configs []Config
 	for index, former := range formerVoters {
@@ -130,7 +130,7 @@ func (c *testCluster) restartReplacedVoters(replaceVoter func(*testNode) *testNo
 	for _, successor := range successors {
 		c.startNode(successor, successor.fs)
 	}
-	c.requireConvergedHead(5)
+	c.requireConvergedHead(oldHead + 5)
 	return nil
 }
 
@@ -174,12 +174,24 @@ func TestFormerVotersThatNeverLearnedOfTheirRemovalElectNoLeader(t *testing.T) {
 	})
 }
 
-// No disk and no seed of the three nodes names a successor, and the only other member that they may name is down.
-// Nothing distinguishes this start from that of three current voters of which one has lost its disk.
-func TestFormerVotersThatKnowNoSuccessorElectNoLeader(t *testing.T) {
-	clusterWithGateway, _ := startClusterWithGateway(t)
-	for _, c := range []*testCluster{startCluster(t, 3, Config{}), clusterWithGateway} {
-		knownbug.Expect(t, "the old roster has elected a leader", c.restartReplacedVoters(c.replaceVoter, func(*testNode, *protocol.ClusterMap) {}))
+// This is the boundary of the fault model, with proof 2 of journal/impossibility-proofs.md. No seed names a successor, and the only other
+// member is down. One old copy is then tolerated, but not together with the empty disk of the only other node that logged a change of the voters.
+func TestFormerVotersThatKnowNoSuccessorTolerateOneOldDisk(t *testing.T) {
+	for name, start := range map[string]func() *testCluster{
+		"voters only":    func() *testCluster { return startCluster(t, 3, Config{}) },
+		"with a gateway": func() *testCluster { c, _ := startClusterWithGateway(t); return c },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, ownDisks := start(), map[*testNode]*vfs.MemFS{}
+			replaceVoter := func(former *testNode) *testNode {
+				ownDisks[former] = former.copyDisk()
+				return c.replaceVoter(former)
+			}
+			require.NoError(t, c.restartReplacedVoters(replaceVoter, func(former *testNode, _ *protocol.ClusterMap) { former.fs = ownDisks[former] }))
+
+			c = start()
+			require.EqualError(t, c.restartReplacedVoters(c.replaceVoter, func(*testNode, *protocol.ClusterMap) {}), "the old roster has elected a leader")
+		})
 	}
 }
 

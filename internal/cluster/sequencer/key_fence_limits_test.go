@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/runtime/resend"
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 // delayedCall has begun a second before the first request to its cluster.
@@ -113,12 +111,10 @@ func TestLaterCallIsNotFencedAfterARestart(t *testing.T) {
 	require.Empty(t, call.runCall(callID{1, 3}, call.getAge), "its repetition must continue")
 }
 
-func TestCallWithAStoppedClockDoesNotContinue(t *testing.T) {
+// This is the boundary of the fault model, with proof 5 of journal/impossibility-proofs.md.
+func TestCallIsFencedOnlyIfItsClockDatesItBeforeTheRefusal(t *testing.T) {
 	call := startDelayedCall(t)
 	call.sendRequest(1, callID{1, 1}, true)
-	var err error
-	if call.runCall(callID{1, 2}, func() time.Duration { return 0 }) == "" {
-		err = errors.New("the earlier call has renewed its token")
-	}
-	knownbug.Expect(t, "the earlier call has renewed its token", err)
+	require.Equal(t, dcb.CodeFenced, call.runCall(callID{1, 2}, call.getAge))
+	require.Empty(t, call.runCall(callID{1, 3}, func() time.Duration { return 0 }), "a call whose clock has stopped counts as a later one")
 }

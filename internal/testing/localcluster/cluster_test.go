@@ -3,6 +3,7 @@ package localcluster_test
 import (
 	"context"
 	"net"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -89,4 +90,27 @@ func TestStoppedLeaderHandsOverLeadership(t *testing.T) {
 	require.NoError(t, cluster.StopNode(leader))
 	require.Contains(t, cluster.ReadLogTail(leader), "transferring sequencer leadership")
 	require.Equal(t, 2, appendEvent(t, cluster, (leader+1)%3))
+}
+
+func TestOneNodeGrowsToThreeVoters(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Config{NodeCount: 1, PartitionCount: 1})
+	require.Equal(t, 1, appendEvent(t, cluster, 0))
+	for range 2 {
+		_, err := cluster.AddNode()
+		require.NoError(t, err)
+	}
+	require.Eventually(t, func() bool {
+		status, err := cluster.NewAdminClient(0).GetStatus(t.Context())
+		return err == nil && status.Redundant && len(status.Problems) == 0
+	}, testTimeout, 50*time.Millisecond)
+	require.Equal(t, 2, appendEvent(t, cluster, 2))
+
+	require.NoError(t, cluster.KillNode(0))
+	command := cluster.Nodes()[0].Command
+	index := slices.Index(command, "--join")
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	output, err := exec.CommandContext(ctx, command[0], slices.Concat(command[1:index], command[index+2:])...).CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "join names no other node")
 }

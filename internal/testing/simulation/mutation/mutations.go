@@ -137,6 +137,7 @@ var clusterMutations = []mutation{
 	disableCondition("stalled replica is not writable", "cluster/health/report.go", "state.DurableLogEnd < e.logEnd"),
 	disableCondition("node without a report is a problem", "cluster/health/problems.go", "len(unknown) > 0"),
 
+	{"only voter adds a node that its seeds name", "cluster/sequencer/voters.go", "desired = l.restrictGrowth(desired, clusterMap)", ""},
 	disableCondition("dead learner is not a desired voter", "cluster/placement/voters.go", "candidate.membership == membershipLearner && node.Dead"),
 	forceCondition("delayed registration", "cluster/placement/apply.go", "node.Incarnation <= registration.MapVersion"),
 	forceCondition("registration predates a removal", "cluster/placement/controller.go", "registration.MapVersion >= c.removalVersion"),

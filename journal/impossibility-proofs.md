@@ -1,0 +1,126 @@
+# What the fault model excludes, and why
+
+Five cases end in a wrong answer that tagstore neither prevents nor refuses. Each is one line of the [fault model](../docs/guarantees.md#fault-model).
+Each proof gives two executions that the deciding nodes cannot tell apart. Progress is required in one, and that same progress is wrong in the other.
+A design can escape only by dropping an assumption or the requirement, so each section names those designs, and why none was built.
+
+## Common assumptions
+
+- **Local inputs.** A process acts only on its data directory, its settings with the DNS records of their names, its messages, its random numbers and its clocks.
+  There is no storage that cannot be rolled back, and no registry outside the cluster.
+- **Asynchrony.** Messages may be delayed for any finite time, and nodes may be down for any time. A timeout or a refused connection therefore proves nothing about a node's data.
+- **Progress is finite.** If a node must act, it does so after finitely many steps. An execution that gives it the same inputs until then gets the same action.
+
+In each pair, the clocks and random numbers of the deciding nodes are equal. Where one execution contains more history, the other is idle for that long.
+
+## 1. The first node returns with its old disk and its old settings
+
+**Requirements.** (a) A one-node cluster whose settings name no other node serves again after a restart, without an operator. (b) A one-node cluster
+can grow, and keep its cluster ID and its clients.
+
+| Execution | Steps |
+|---|---|
+| Right | A runs alone with the settings S, and stops with the disk D. It starts with D and S. |
+| Wrong | The same until the stop, at which D is copied. A grows into A, B and C by any procedure, and they acknowledge an append. A starts with the copy of D and with S, and the messages of B and C are delayed. A client that knows only A's address reads. |
+
+A has the same inputs in both. By (a) it answers in the first, so it answers in the second, without the acknowledged append. ∎
+
+The proof needs S, and fails if the growth forces other settings on A. That part is [refused](bug-old-roster-leads-alone.md#growth-needs-a-seed), so an old disk under the current `join` is tolerated.
+What remains is a rollback of both, as from an image of the whole machine, or of the DNS record of a name in `join`.
+
+**Other designs.** One that never grows a one-node cluster drops (b): users would restore a backup into a new cluster. One that asks an operator at each start drops (a).
+
+**Test.** `sequencer.TestOldDiskLeadsOnlyWithItsOldSeeds`.
+
+## 2. A former voter has lost its data while another voter's disk is old
+
+**Requirements.** (a) Of three voters, any two can replace the third, without a change of any node's settings. (b) After all nodes have stopped, the three voters
+resume without an operator once they are connected, also if one of them has an empty disk. They do not need a node that is no voter.
+
+| Execution | Steps |
+|---|---|
+| Right | A, B and C are the voters. All nodes stop at time t. C loses its disk. The three start, and every other node stays down. |
+| Wrong | The same until t, when B stops and A's disk is copied. A and C replace B with a new node D. C loses its disk, and A and D replace it with a new node E. An append is acknowledged, and all nodes stop. A starts on the copy, B on its own disk, and C on an empty one. Every other node stays down. |
+
+A, B and C have the same inputs in both. By (b) they serve in the first, so they serve in the second, without the acknowledged append. ∎
+
+If C starts on a copy from t instead, the right execution has no disk fault at all. So the proof holds even for a design that never counts an empty disk.
+
+**One disk is not enough.** The first change after an old copy was committed by a majority of that copy's voters. A restarted voter needs reports from enough others to
+intersect every majority, so one reporter has logged the change, unless it has lost data too. It names the next voters, to which the same applies. A former voter that has
+lost its data knows the current voters again once it is ready, because it stores them first. So the wrong execution needs two unrepaired disks, of which one may belong to a node that has left the cluster.
+
+**Other designs.** One that refuses to count an empty disk would stop the variant in the table, but not the one with two old copies. It would need `recover-sequencer`, and so a new cluster ID, after one lost disk and a power loss.
+One that replaces a voter only after an operator has named the successor in the others' settings drops (a): a dead voter would stay until somebody restarts the two that remain.
+tagstore uses such settings where they exist: beside an empty disk the voters [await their seeds](bug-former-voters-without-roster-file.md).
+
+**Test.** `sequencer.TestFormerVotersThatKnowNoSuccessorTolerateOneOldDisk`, and `TestRandomRosterChangesAndOldDisksLoseNoCommit` for one disk at a time.
+
+## 3. An earlier release has assigned positions twice
+
+The voters have lost acknowledged commits before the upgrade, so the promises were already broken. The question is only whether a later release can always stop a replica that holds them.
+
+**Assumption.** Under data formats 1 to 4, no disk records which leader made a commit, and the voters drop a commit once a majority of its partition has applied it. Those releases cannot be changed.
+
+**Requirement.** After the upgrade, a partition serves while a majority of its replicas is connected, if none of them has lost data.
+
+A partition has the replicas X, Y and Z. Z is down from before position p until after the upgrade, and Y is down from the upgrade on.
+
+| Execution | Steps under the earlier release |
+|---|---|
+| Right | X and Y store the records r and s. r commits at p with the timestamp t, and s never commits. A later commit in another partition follows. X and Y report both positions as applied, and the voters drop the commit of r. |
+| Wrong | X and Y store r and s. r commits at p with the timestamp t, but only X applies it before a pause. The voters return on old copies without that commit, and s commits at p, also with the timestamp t. Y applies it. The same later commit follows. X resumes at p, which no check of that release contradicts. X and Y report both positions as applied, and the voters drop the commit of s. |
+
+Let the voters restart in the first execution too, before they commit r, so that their terms agree. Once they have compacted their logs, only Y's disk differs. X must serve r at p
+in the first execution, so it does in the second, where s was acknowledged at p. ∎
+
+**Other designs.** The proof does not cover two weaker goals. Both are possible, and neither was built.
+
+- An upgrade that awaits every replica and compares all their records finds the disagreement. It drops the requirement: each upgrade would read the whole log, and one absent replica would block it.
+- If X first returns after the upgrade, the voters have dropped nothing on its word. It could compare its records with the feed, and with a peer for the dropped part.
+  A [first attempt](bug-old-copy-of-only-voter.md#a-replica-that-returns-late) stopped a good replica. An exact one would not end the case above, which is the one that the upgrade steps lead to, since they start every member under the old binary.
+
+From data format 5 on, each commit has its leader's random ID, and the check is exact.
+
+**Test.** `sequencer.TestPositionsThatAnEarlierReleaseReusedAreCheckedByTime`.
+
+## 4. Two groups that do not name each other each run `init`
+
+**Requirement.** `init` creates a cluster from connected nodes whose settings name no node outside that group.
+
+| Execution | Steps |
+|---|---|
+| Right | The groups G and H belong to two installations. Each runs `init`. |
+| Wrong | The same nodes, settings and commands, from an operator who meant one cluster. |
+
+The executions differ in no input of any node, so both end with two clusters. ∎
+
+Each of them keeps every promise, under its own cluster ID. They refuse each other's nodes and cursors. Groups with a `join` list in common [form one cluster](bug-overlapping-init.md).
+
+**Other designs.** A cluster name or a list of all nodes in the settings does not help, since the operator can give each group its own. A registry outside the cluster drops the first common assumption, and each group can be given its own too.
+
+**Test.** `membership.TestGroupsCreateTwoClustersOnlyWithDisjointSeeds`.
+
+## 5. The start of a call is not observable
+
+**Requirements.** (a) A call that began before a refusal of its key never commits. (b) Without faults, a call that begins after the refusal can commit, also in a process that has not heard of the refusal.
+
+P is such a process. The call of another process is refused, and the reason for that then ends, as after a refund.
+
+| Execution | With a stopped clock | Without a `fenceToken` |
+|---|---|---|
+| Right | The refusal happens. P then begins its call. | The refusal happens. P then sends its request, which arrives at time t. |
+| Wrong | P begins its call, and its machine is suspended with all its clocks before the first message. The refusal happens. P resumes, with the clock readings of the right execution. | P sends its request, and the network delays it. The refusal happens. The request arrives at t. |
+
+In the first column, P and all nodes have the same inputs in both executions, at any number of round trips. In the second, the request has no value that depends on when it was sent, so all
+nodes have, and P does nothing but wait for the answer. By (b) the right execution commits, so the wrong one does, against (a). ∎
+
+In both wrong executions the two calls overlap, so the commit is linearizable: its condition and limits hold at its position, and the key commits once. The four promises of durability, conditions, order and idempotency
+do not depend on (a).
+
+**Other designs.** Refusing a refused key for ever drops (b), and stores a record for every buyer of a sold-out show. Failing each call that cannot prove that it is later drops (b) too; that was [tried](bug-limits-of-final-refusals.md).
+Requiring a token in every keyed append would refuse the second column, so that one is impossible only for a single request without a prior exchange. It was not built, because it ends
+the plain HTTP append with an idempotency key, for which every caller would need the [token protocol](../docs/api.md#final-refusals). A caller who needs (a) has that protocol, and both clients use it.
+A clock that counts suspensions would make the first column rarer, but a hypervisor can stop that one too.
+
+**Test.** `sequencer.TestCallIsFencedOnlyIfItsClockDatesItBeforeTheRefusal`. `gateway.TestEveryAppendWithACallersKeyHasAToken` covers the start of a call without a token.
