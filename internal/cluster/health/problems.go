@@ -45,7 +45,7 @@ func listClusterProblems(clusterMap *protocol.ClusterMap, status *dcb.Status) (p
 			"Check that they run and are reachable. Stop no other node until they answer.")
 	}
 	if isGainingRedundancy(clusterMap) {
-		addProblem("The cluster is still adding voters or replicas, and does not yet tolerate the loss of a node.", "Wait, and keep all nodes running.")
+		addProblem("The cluster is still adding voters or replicas, and does not yet tolerate the loss of a node.", "Keep all nodes running, and resolve their problems if they have any.")
 	}
 	// A report that was built under an older map may omit a partition without stating a problem.
 	if degraded := listPartitions(status, dcb.HealthDegraded); len(degraded) > 0 && len(problems) == 0 {
