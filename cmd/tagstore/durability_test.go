@@ -18,16 +18,18 @@ import (
 )
 
 var (
-	// With strace's -z, each line is a whole call that has succeeded. With -y, a descriptor is followed by its path.
-	tracedCallPattern     = regexp.MustCompile(`(?m)^\d+ +(\w+)\((.*)\) += `)
-	quotedPathPattern     = regexp.MustCompile(`"([^"]*)"`)
+	// With -z, strace prints a call once it has succeeded. It breaks the line if another thread's call has begun meanwhile.
+	lineBreakPattern  = regexp.MustCompile(` <unfinished \.\.\.>\n(\d+ +<\.\.\. \w+ resumed>)?`)
+	tracedCallPattern = regexp.MustCompile(`(?m)^\d+ +(\w+)\((.*)\) += `)
+	quotedPathPattern = regexp.MustCompile(`"([^"]*)"`)
+	// With -y, a descriptor is followed by its path.
 	descriptorPathPattern = regexp.MustCompile(`^\d+<([^>]*)>`)
 )
 
 // findUnsyncedPaths replays trace. It returns the paths under root whose name or content a power loss could undo, and the number of new names.
 func findUnsyncedPaths(trace, root string) (paths []string, nameCount int) {
 	unsyncedNames, unsyncedContents := map[string]bool{}, map[string]bool{}
-	for _, call := range tracedCallPattern.FindAllStringSubmatch(trace, -1) {
+	for _, call := range tracedCallPattern.FindAllStringSubmatch(lineBreakPattern.ReplaceAllString(trace, ""), -1) {
 		name, arguments := call[1], call[2]
 		var path string
 		if descriptor := descriptorPathPattern.FindStringSubmatch(arguments); descriptor != nil {
@@ -80,6 +82,6 @@ func TestCommandsSyncEverythingThatTheyCreate(t *testing.T) {
 		require.NoError(t, err)
 		paths, nameCount := findUnsyncedPaths(string(trace), root)
 		require.Positive(t, nameCount, arguments)
-		require.Empty(t, paths, arguments)
+		require.Empty(t, paths, "%s:\n%s", arguments, trace)
 	}
 }
