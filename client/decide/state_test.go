@@ -347,6 +347,35 @@ func TestFoldPanicOnAnEventOfTheCommandLeavesNoTrace(t *testing.T) {
 	})
 }
 
+// A command that has used up its state sends its events unfolded. The commands behind it must not fail on one that never commits.
+func TestFoldPanicOnAnUncommittedEventFailsNoOtherCommand(t *testing.T) {
+	c := tagstoretest.Start(t).Client
+	decider := newRuleDecider(decide.NewFold(countSeat), func(seat string, seats seatCounts) ([]dcb.Event, int) {
+		return newEvents(seat, nil), sumCounts(seats)
+	})
+	decider.Limits = func(seat string) []dcb.Limit {
+		if seat != "invalid" {
+			return nil
+		}
+		return []dcb.Limit{{Item: dcb.QueryItem{Tags: []string{"item"}}, MaxCount: new(uint64(0))}}
+	}
+	handle := registerDecider(t, c, decider, decide.Options{CacheEventBytes: 1, Logger: slog.New(slog.DiscardHandler)})
+	seats := []string{"A1", "invalid", "A2", "A3"}
+	errs := make([]error, len(seats))
+	var calls sync.WaitGroup
+	calls.Add(len(seats))
+	for i, seat := range seats {
+		handle.DecideAsync(t.Context(), "", seat, func(_ decide.Outcome[int], err error) {
+			errs[i] = err
+			calls.Done()
+		})
+	}
+	calls.Wait()
+	for i, seat := range seats {
+		require.Equal(t, seat == "invalid", errs[i] != nil, "seat %s: %v", seat, errs[i])
+	}
+}
+
 func TestPanicOfACloneFunctionFailsTheCommand(t *testing.T) {
 	c := tagstoretest.Start(t).Client
 	appendSeat(t, c, "A1")
