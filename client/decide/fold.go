@@ -98,7 +98,11 @@ func hasReferences(t reflect.Type) bool {
 	case reflect.Array:
 		return hasReferences(t.Elem())
 	case reflect.Struct:
-		return t.PkgPath() != "unique" && slices.ContainsFunc(slices.Collect(t.Fields()), func(field reflect.StructField) bool { return hasReferences(field.Type) })
+		if t.PkgPath() == "unique" {
+			// Nothing modifies the value behind a handle, but that value may have references.
+			return hasReferences(t.Field(0).Type.Elem())
+		}
+		return slices.ContainsFunc(slices.Collect(t.Fields()), func(field reflect.StructField) bool { return hasReferences(field.Type) })
 	default:
 		return kind > reflect.Complex128 && kind != reflect.String && t != reflect.TypeFor[*time.Location]()
 	}
