@@ -55,8 +55,12 @@ export interface Outcome<Result> {
 }
 
 function copySequencedEvent<E extends Event>(event: SequencedEvent<E>): SequencedEvent<E> {
-  if (!(event.data instanceof Uint8Array)) return copyJSON(event);
-  return { ...copyJSON({ ...event, data: null }), data: event.data.slice() };
+  const { tags, data, metadata } = event;
+  const copy = { ...event };
+  if (tags) copy.tags = [...tags];
+  if (data) copy.data = data instanceof Uint8Array ? data.slice() : copyJSON(data);
+  if (metadata) copy.metadata = { ...metadata };
+  return copy;
 }
 
 /** Implements Client.decide. After a conflict it reads only the new events, unless the state is lost. */

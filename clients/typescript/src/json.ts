@@ -24,12 +24,15 @@ export function isJSONValue(value: any, depth = 0): boolean {
 /** Estimates the memory of a decoded event. */
 export function estimateByteCount(event: unknown): number {
   let byteCount = 0;
-  for (const pending = [event]; pending.length > 0;) {
-    const value = pending.pop();
-    byteCount += VALUE_BYTES + (typeof value === "string" || value instanceof Uint8Array ? value.length : 0);
-    if (typeof value !== "object" || value === null || value instanceof Uint8Array) continue;
-    if (Array.isArray(value)) for (const element of value) pending.push(element);
-    else for (const [name, field] of Object.entries(value)) ((byteCount += name.length), pending.push(field));
+  const pending: any[] = [event];
+  const countValue = (value: unknown) => {
+    byteCount += VALUE_BYTES;
+    if (typeof value === "string" || value instanceof Uint8Array) byteCount += value.length;
+    else if (typeof value === "object" && value !== null) pending.push(value);
+  };
+  for (let node; (node = pending.pop());) {
+    if (Array.isArray(node)) node.forEach(countValue);
+    else for (const name in node) ((byteCount += name.length), countValue(node[name]));
   }
   return byteCount;
 }

@@ -10,7 +10,7 @@ const MAX_CACHED_BYTES = 64 << 20;
 const MAX_REFOLD_MS = 500;
 /** The size of a state without cached events is unknown. That of its events counts up to this value. */
 const MAX_UNCACHED_ESTIMATE_BYTES = 4 << 20;
-/** A refold is logged from either value on. */
+/** A refold is logged from either value on. With trustsDecide refolds are rare, so only their time counts. */
 const SLOW_REFOLD_EVENT_COUNT = 1000;
 const SLOW_REFOLD_MS = 50;
 
@@ -172,7 +172,7 @@ export class FoldedState<Input> {
     const startTime = performance.now();
     for (const event of events) state = rules.evolve(state, event);
     this.#foldMs = performance.now() - startTime;
-    if (events.length >= SLOW_REFOLD_EVENT_COUNT || this.#foldMs >= SLOW_REFOLD_MS)
+    if ((events.length >= SLOW_REFOLD_EVENT_COUNT && !rules.trustsDecide) || this.#foldMs >= SLOW_REFOLD_MS)
       reportSlowRefold(rules, `${events.length} events, which took ${this.#foldMs.toFixed(1)} ms`);
     return (this.#state = state);
   }

@@ -279,6 +279,7 @@ test("checkDecider finds each kind of impure rule", () => {
   const expected = /decider "impure" is impure.*command \d, "a", gave .* in the plain loop/;
   assert.throws(() => checkRules({}, () => nextId++), expected);
   assert.throws(() => checkRules({ initialState: () => shared }, (list) => list.length), expected);
+  assert.throws(() => checkRules({ evolve: () => shared }, (list) => list.push(0)), expected);
   assert.throws(() => checkRules({ clone: (list: number[]) => list }, (list) => list.push(0)), expected);
   assert.throws(() => checkRules({}, (list) => list.push(0), true), expected);
   assert.throws(() => checkRules({}, () => assert.fail("the rule failed")), /the rule failed/);
