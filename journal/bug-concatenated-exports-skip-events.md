@@ -1,5 +1,7 @@
 # Concatenated exports with a gap imported as complete
 
+The [list of histories](backup-histories.md) has replaced the fixes below.
+
 **Found by** an independent tester (a model), operator's tools.
 
 **Symptom.** Of three consecutive exports, the first and third imported without an error. In another order, the events were stored in that order.

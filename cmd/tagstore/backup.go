@@ -96,8 +96,8 @@ func newRestoreCommand() *cobra.Command {
 			return summary, err
 		}
 		state, err := store.GetRestoreState(ctx)
-		if err == nil && state.SharedPosition != nil {
-			command.PrintErrf("Positions beyond %d need the cluster ID %s, because an earlier history may have had other events there.\n", *state.SharedPosition, state.ClusterId)
+		if err == nil && !state.Histories.ToDCB().AcceptsBarePositions() {
+			command.PrintErrf("Each position needs its cluster ID, because an earlier history may have had other events there. This cluster's is %s.\n", state.ClusterId)
 		}
 		return summary, err
 	})
@@ -147,12 +147,13 @@ func newImportCommand() *cobra.Command {
 		Use:   "import FILE",
 		Short: "Append the events of a JSON Lines file",
 		Long: "Validate FILE, or standard input for -, and append its events in order. The cluster refuses clients until that has finished. " +
-			"Repeating the command appends only what is missing.",
+			"Repeating the command appends only what is missing. " +
+			`A file that you write yourself needs "isLast":true in its last event, or --expected-events.`,
 	}
 	var options backup.ImportOptions
 	command.Flags().BoolVar(&options.KeepsPositions, "keep-positions", false, "give each event the position and timestamp of its line")
-	command.Flags().BoolVar(&options.AllowsPartial, "allow-partial", false, "accept an export, or the output of read, that was filtered, split or cut on purpose")
-	command.Flags().Uint64Var(&options.ExpectedEventCount, "expected-events", 0, "refuse a file with another `number` of events; required for an export of an earlier release")
+	command.Flags().BoolVar(&options.AllowsPartial, "allow-partial", false, "accept a file that states no end, was filtered, split or cut on purpose, or is not known to continue one history")
+	command.Flags().Uint64Var(&options.ExpectedEventCount, "expected-events", 0, "refuse a file with another `number` of events; for a file that states no end")
 	setFlagRule(command.Flags(), refuseZero, "expected-events")
 	command.Flags().BoolVar(&options.IsOnline, "online", false, "keep serving clients, which then see the events of FILE arrive one append at a time")
 	command.Flags().StringVar(&options.EqualEvents, "equal-events", "", "`action`, skip or append, for lines without a key whose events an import of another file has added; by default such a file is refused; skip compares with all stored events")

@@ -55,7 +55,7 @@ func (s *Store) beginBackup(ctx context.Context, path string) (*directory, error
 		return nil, err
 	}
 	isSource := d.ClusterID == source.ClusterId
-	d.Position, d.ClusterID, d.SharedPosition = source.Head, source.ClusterId, selectEarlierFork(d.SharedPosition, source.SharedPosition)
+	d.Position, d.origin = source.Head, newOrigin(source)
 	if d.Position < d.getEnd() {
 		return nil, fmt.Errorf("the store ends at position %d, before the backup's %d; use an empty directory", d.Position, d.getEnd())
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/storage/jsonfile"
 )
 
 func writeTestBackup(t *testing.T, source *Store, path string) *directory {
@@ -132,7 +133,7 @@ func TestDamagedBackupIsRefused(t *testing.T) {
 		"is damaged":         func(d *directory) error { return os.Truncate(d.getSegmentPath(0), 100) },
 		"no such file":       func(d *directory) error { return os.Remove(d.getSegmentPath(0)) },
 		"no manifest.json":   func(d *directory) error { return os.Remove(d.getManifestPath()) },
-		"format version 2":   func(d *directory) error { d.FormatVersion++; return d.writeManifest() },
+		"format version 2":   func(d *directory) error { d.FormatVersion++; return jsonfile.Write(d.getManifestPath(), d) },
 		"the segments reach": func(d *directory) error { d.Position--; return d.writeManifest() },
 		"does not continue":  func(d *directory) error { d.Segments[0].After++; return d.writeManifest() },
 	} {

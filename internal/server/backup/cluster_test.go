@@ -90,7 +90,7 @@ func TestReadingRequiresBackupRightAndWritingRequiresAdminRight(t *testing.T) {
 	_, err = archive.ExportFile(t.Context(), filepath.Join(t.TempDir(), "events.jsonl"), 0)
 	require.NoError(t, err)
 	for _, store := range []*Store{application, archive} {
-		_, err = store.ImportLines(t.Context(), strings.NewReader(`{"type":"A"}`), ImportOptions{})
+		_, err = importText(t, store, `{"type":"A"}`, ImportOptions{})
 		require.ErrorContains(t, err, "does not have the admin right")
 	}
 }

@@ -1,14 +1,14 @@
 package backup
 
 import (
-	"errors"
+	"fmt"
 	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wildgate/tagstore/client"
+	"github.com/wildgate/tagstore/dcb"
 )
 
 func TestConcatenatedExportsMustNotSkipOrReorderEvents(t *testing.T) {
@@ -20,36 +20,10 @@ func TestConcatenatedExportsMustNotSkipOrReorderEvents(t *testing.T) {
 	}
 	for _, lines := range []string{exports[0] + exports[2], exports[1] + exports[0]} {
 		_, err := importText(t, target, lines, ImportOptions{})
-		require.ErrorContains(t, err, "does not continue the earlier exports of its cluster")
+		require.ErrorContains(t, err, "does not continue the earlier lines")
 	}
 	requireImport(t, target, exports[0]+exports[1]+exports[0]+exports[2], ImportOptions{}, Summary{EventCount: 3, SkippedCount: 1, Position: 3})
 	requireImport(t, startStore(t), exports[0]+exports[2], ImportOptions{AllowsPartial: true}, Summary{EventCount: 2, Position: 2})
-}
-
-func checkExports(exports ...exportRange) (err error) {
-	var checker exportChecker
-	for _, exported := range exports {
-		err = errors.Join(err, checker.addExport(exported))
-	}
-	return err
-}
-
-func TestExportsMustContinueAcrossARestoreOrRecovery(t *testing.T) {
-	first, second := exportRange{Through: 3, ClusterID: "source"}, exportRange{After: 3, Through: 6, ClusterID: "source"}
-	third := exportRange{After: 6, Through: 9, ClusterID: "recovered", SharedPosition: new(uint64(6))}
-	require.NoError(t, checkExports(first, second, third))
-	require.ErrorContains(t, checkExports(first, third), "does not continue")
-	require.ErrorContains(t, checkExports(third, second), "does not continue")
-	require.NoError(t, checkExports(first, exportRange{After: 6, Through: 9, ClusterID: "unrelated"}))
-	require.NoError(t, checkExports(first, second, third, exportRange{Through: 2, ClusterID: "unrelated"}))
-}
-
-func TestExportFromPositionOneMustNotFollowLaterPositionsAcrossARestore(t *testing.T) {
-	source := exportRange{Through: 3, ClusterID: "source"}
-	restored := exportRange{After: 3, Through: 6, ClusterID: "restored", SharedPosition: new(uint64(3))}
-	require.NoError(t, checkExports(source, restored, source))
-	require.ErrorContains(t, checkExports(restored, source), "does not continue")
-	require.NoError(t, checkExports(exportRange{After: 3, Through: 6, ClusterID: "unrelated"}, source))
 }
 
 // exportNewAppend appends three events to store, and returns their export.
@@ -58,11 +32,7 @@ func exportNewAppend(t *testing.T, store *Store) string {
 	state, err := store.GetRestoreState(t.Context())
 	require.NoError(t, err)
 	appendShowEvents(t, store, 3)
-	// A position beyond the shared one needs the cluster ID.
-	pinned, err := client.Connect(t.Context(), client.Config{Endpoints: store.Client.Gateways(), ClusterID: state.ClusterId})
-	require.NoError(t, err)
-	defer func() { require.NoError(t, pinned.Close()) }()
-	return exportText(t, &Store{Client: pinned}, state.Head)
+	return exportText(t, store, state.Head)
 }
 
 func startRestoredCopy(t *testing.T, source *Store, options RestoreOptions) *Store {
@@ -73,13 +43,15 @@ func startRestoredCopy(t *testing.T, source *Store, options RestoreOptions) *Sto
 	return restored
 }
 
-func parseExports(exports ...string) error {
-	return parseLines(strings.NewReader(strings.Join(exports, "")), ImportOptions{}, func(parsedAppend) error { return nil })
+func requireContinuity(t *testing.T, exports ...string) {
+	t.Helper()
+	require.NoError(t, validateText(t, strings.Join(exports, ""), ImportOptions{}))
 }
 
 func requireDiscontinuity(t *testing.T, exports ...string) {
 	t.Helper()
-	require.ErrorContains(t, parseExports(exports...), "does not continue")
+	require.ErrorContains(t, validateText(t, strings.Join(exports, ""), ImportOptions{}), "does not continue")
+	require.NoError(t, validateText(t, strings.Join(exports, ""), ImportOptions{AllowsPartial: true}))
 }
 
 // In the following tests, the name of an export ends with its first position.
@@ -92,7 +64,10 @@ func TestExportOfEventsThatARestoreDiscardedFillsNoGap(t *testing.T) {
 		discarded4, restored4, restored7 := exportNewAppend(t, source), exportNewAppend(t, restored), exportNewAppend(t, restored)
 		requireDiscontinuity(t, source1, discarded4, restored7)
 		requireDiscontinuity(t, discarded4, restored7)
-		require.NoError(t, parseExports(source1, discarded4, restored4, restored7))
+		requireDiscontinuity(t, source1, discarded4, restored4, restored7)
+		requireDiscontinuity(t, source1, discarded4, exportText(t, restored, 0))
+		requireDiscontinuity(t, restored4, source1)
+		requireContinuity(t, source1, restored4, source1, restored7)
 		// The second restore inherits the shared position 3, although it discards nothing.
 		successor10 := exportNewAppend(t, startRestoredCopy(t, restored, options))
 		requireDiscontinuity(t, source1, discarded4, exportNewAppend(t, source), successor10)
@@ -107,9 +82,10 @@ func TestExportsMustContinueAcrossACompleteRestore(t *testing.T) {
 	restored7, unrelated1 := exportNewAppend(t, restored), exportNewAppend(t, startStore(t))
 	requireDiscontinuity(t, source1, restored7)
 	requireDiscontinuity(t, source1, unrelated1, restored7)
-	require.NoError(t, parseExports(source1, source4, unrelated1, restored7))
-	require.NoError(t, parseExports(exportText(t, source, 0), exportText(t, restored, 3)))
-	require.NoError(t, parseExports(source4, exportText(t, restored, 3)))
+	requireDiscontinuity(t, source1, unrelated1)
+	requireContinuity(t, source1, source4, restored7)
+	requireContinuity(t, exportText(t, source, 0), exportText(t, restored, 3))
+	requireContinuity(t, source4, exportText(t, restored, 3))
 	requireImport(t, startStore(t), source1+restored7, ImportOptions{AllowsPartial: true}, Summary{EventCount: 6, Position: 6})
 }
 
@@ -120,45 +96,65 @@ func TestExportsMustBeInOrderAcrossACompleteRestore(t *testing.T) {
 	restored7 := exportNewAppend(t, restored)
 	requireDiscontinuity(t, restored7, source1, source4)
 	requireDiscontinuity(t, restored7, source4)
-	require.NoError(t, parseExports(source1, exportText(t, restored, 0)))
+	requireContinuity(t, source1, exportText(t, restored, 0))
 }
 
-func TestClustersThatEachCommitAnEqualFirstAppendAreUnrelated(t *testing.T) {
-	var exports [2][2]string
-	for index := range exports {
-		store := startStore(t)
-		requireImport(t, store, `{"idempotencyKey":"first","type":"Opened"}`, ImportOptions{}, Summary{EventCount: 1, Position: 1})
-		exports[index] = [2]string{exportNewAppend(t, store), exportNewAppend(t, store)}
-	}
-	require.NoError(t, parseExports(exports[0][1], exports[1][0]))
+func TestExportsOfEarlierReleasesContinueOnlyUnderOneClusterID(t *testing.T) {
+	const fourthRelease = `{"type":"Sold","position":%d,"export":{"after":%d,"through":%[1]d}}` + "\n"
+	const fifthRelease = `{"type":"Sold","position":%d,"export":{"after":%d,"through":%[1]d,"version":2,"clusterId":%[3]q,"sharedPosition":1,"firstHash":"7","afterHash":"8"}}` + "\n"
+	requireContinuity(t, fmt.Sprintf(fifthRelease, 1, 0, "a"), fmt.Sprintf(fifthRelease, 2, 1, "a"))
+	requireDiscontinuity(t, fmt.Sprintf(fifthRelease, 1, 0, "a"), fmt.Sprintf(fifthRelease, 2, 1, "b"))
+	requireDiscontinuity(t, fmt.Sprintf(fourthRelease, 1, 0), fmt.Sprintf(fifthRelease, 2, 1, "a"))
+	requireDiscontinuity(t, fmt.Sprintf(fourthRelease, 1, 0), fmt.Sprintf(fourthRelease, 2, 1))
 }
 
-func TestExportMustContinueAnEarlierReleasesExportFromPositionOne(t *testing.T) {
-	source, laterFields := startStore(t), regexp.MustCompile(`,"version":[^}]*`)
-	released1 := laterFields.ReplaceAllString(exportNewAppend(t, source), "")
-	released4 := laterFields.ReplaceAllString(exportNewAppend(t, source), "")
-	current7 := exportNewAppend(t, source)
-	require.NotContains(t, released1, "clusterId")
-	require.NoError(t, parseExports(released1, released4, current7))
-	require.NoError(t, parseExports(released4, current7))
-	requireDiscontinuity(t, released1, current7)
-	requireDiscontinuity(t, current7, released1, released4)
+// convertToReadOutput removes the fields of an export that `tagstore read` omits.
+func convertToReadOutput(exported string) string {
+	return markEnd(regexp.MustCompile(`"idempotencyKey":.*?,"type"`).ReplaceAllString(exported, `"type"`))
 }
 
-func TestExportWithPositionsMustContinueTheHistoryOfTheStore(t *testing.T) {
+func TestImportsWithPositionsMustContinueOneHistory(t *testing.T) {
 	source, options := startStore(t), ImportOptions{KeepsPositions: true}
 	source1 := exportNewAppend(t, source)
 	restored := startRestoredCopy(t, source, RestoreOptions{})
 	discarded4, restored4, restored7 := exportNewAppend(t, source), exportNewAppend(t, restored), exportNewAppend(t, restored)
-	importAfter := func(prefix string, options ImportOptions) error {
+	importSeparately := func(files ...string) *Store {
 		target := startStore(t)
-		requireImport(t, target, prefix, options, Summary{EventCount: 6, Position: 6})
-		_, err := importText(t, target, restored7, options)
-		return err
+		for _, file := range files {
+			_, err := importText(t, target, file, options)
+			require.NoError(t, err)
+		}
+		return target
 	}
-	require.ErrorContains(t, importAfter(source1+discarded4, options), "the store has another event at position 6")
-	require.NoError(t, importAfter(source1+discarded4, ImportOptions{KeepsPositions: true, AllowsPartial: true}))
-	require.NoError(t, importAfter(source1+restored4, options))
-	readOutput := regexp.MustCompile(`"idempotencyKey":[^}]*},`).ReplaceAllString(source1+restored4, "")
-	require.NoError(t, importAfter(readOutput, options))
+	const refusal = "the store is not known to have the events of its source beyond position "
+	requireHistories(t, importSeparately(source1, restored4, restored7), newHistory(source, 3), newHistory(restored, 9))
+
+	joined := importSeparately(source1, discarded4)
+	requireRefusedImport(t, joined, restored7, options, refusal+"3")
+	requireRefusedImport(t, joined, convertToReadOutput(restored7), options, refusal+"0")
+	requireImport(t, joined, restored7, ImportOptions{KeepsPositions: true, AllowsPartial: true}, Summary{EventCount: 3, Position: 9})
+	requireHistories(t, joined, newHistory(source, 6), dcb.History{})
+
+	unnamed := importSeparately(convertToReadOutput(source1))
+	requireRefusedImport(t, unnamed, discarded4, options, refusal+"0")
+	requireImport(t, unnamed, convertToReadOutput(source1+discarded4), options, Summary{EventCount: 3, SkippedCount: 3, Position: 6})
+	requireRefusedImport(t, unnamed, restored7, options, refusal+"0")
+	for _, later := range []string{restored7, convertToReadOutput(restored7)} {
+		require.ErrorContains(t, validateText(t, convertToReadOutput(source1+discarded4)+later, options), "does not continue")
+	}
+}
+
+func TestOutputsOfReadContinueByTheirHistoryID(t *testing.T) {
+	formatOutput := func(first int, historyIDs ...string) (lines string) {
+		for index, id := range historyIDs {
+			lines += fmt.Sprintf(`{"position":%d,"timestamp":"2024-01-01T12:00:00Z","historyId":%q,"type":"Sold"}`+"\n", first+index, id)
+		}
+		return markEnd(lines)
+	}
+	store, options := startStore(t), ImportOptions{KeepsPositions: true}
+	requireImport(t, store, formatOutput(1, "source", "restored"), options, Summary{EventCount: 2, Position: 2})
+	requireRefusedImport(t, store, formatOutput(3, "source"), options, "beyond position 1")
+	requireRefusedImport(t, store, formatOutput(3, "restored")+formatOutput(4, "source"), options, "line 2: position 4 does not continue")
+	requireImport(t, store, formatOutput(3, "restored")+formatOutput(4, "restored"), options, Summary{EventCount: 2, Position: 4})
+	requireHistories(t, store, dcb.History{ClusterID: "source", ForkPosition: 1}, dcb.History{ClusterID: "restored", ForkPosition: 4})
 }

@@ -14,10 +14,11 @@ import (
 const (
 	// formatVersion identifies the layout of the manifest and the segments.
 	formatVersion = 1
-	// forkedFormatVersion marks a manifest with a SharedPosition, which a release that reads only version 1 would drop.
-	forkedFormatVersion = 2
-	manifestName        = "manifest.json"
-	segmentSuffix       = ".appends.zst"
+	// The later versions have the same layout. They keep a release that would drop a field of origin from reading the manifest.
+	sharedPositionFormatVersion = 2
+	historiesFormatVersion      = 3
+	manifestName                = "manifest.json"
+	segmentSuffix               = ".appends.zst"
 	// checksumWorkerCount is the number of segments that are read concurrently.
 	checksumWorkerCount = 4
 )
@@ -31,10 +32,8 @@ type directory struct {
 	// Position is the head that the latest backup set out to reach. The backup
 	// is complete when Segments reach it.
 	Position uint64 `json:"position"`
-	// ClusterID is that of the latest source. The fourth release and earlier ones wrote neither it nor SharedPosition.
-	ClusterID string `json:"clusterId,omitempty"`
-	// SharedPosition, if set, is the position beyond which a predecessor of the source may have had other events.
-	SharedPosition *uint64 `json:"sharedPosition,omitempty"`
+	// origin is that of the latest source, which has all events of the backup.
+	origin
 	// Segments cover the positions from 1 without a gap.
 	Segments []segment `json:"segments"`
 }
@@ -45,8 +44,8 @@ func loadDirectory(path string) (d *directory, exists bool, err error) {
 	if exists, err = jsonfile.Read(d.getManifestPath(), d); err != nil || !exists {
 		return &directory{path: path, FormatVersion: formatVersion}, false, err
 	}
-	if d.FormatVersion != formatVersion && (d.FormatVersion != forkedFormatVersion || d.SharedPosition == nil) {
-		return nil, true, fmt.Errorf("%s has format version %d, but this binary reads version %d, and version %d with a sharedPosition", path, d.FormatVersion, formatVersion, forkedFormatVersion)
+	if d.FormatVersion != d.selectFormatVersion() {
+		return nil, true, fmt.Errorf("%s has format version %d, but this binary reads version 1, version 2 with a sharedPosition, and version 3 with histories", path, d.FormatVersion)
 	}
 	var position uint64
 	for index, listed := range d.Segments {
@@ -95,10 +94,18 @@ func (d *directory) getEnd() uint64 {
 	return d.Segments[len(d.Segments)-1].Through
 }
 
-func (d *directory) writeManifest() error {
-	if d.SharedPosition != nil {
-		d.FormatVersion = forkedFormatVersion
+func (d *directory) selectFormatVersion() int {
+	switch {
+	case len(d.Histories) > 0:
+		return historiesFormatVersion
+	case d.SharedPosition != nil:
+		return sharedPositionFormatVersion
 	}
+	return formatVersion
+}
+
+func (d *directory) writeManifest() error {
+	d.FormatVersion = d.selectFormatVersion()
 	return jsonfile.Write(d.getManifestPath(), d)
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/dcb"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
 const sharedLine = `{"type":"Sold"}` + "\n"
@@ -36,9 +37,9 @@ func TestMergedExportKeepsEqualEventsOfAnotherFile(t *testing.T) {
 func TestOnlineImportDoesNotSkipEqualEventsOfAConcurrentOne(t *testing.T) {
 	for _, action := range []string{"", AppendEqualEvents} {
 		store, options := startStore(t), ImportOptions{IsOnline: true, EqualEvents: action}
-		file, err := validateFile(t.Context(), strings.NewReader(secondFile), options, store.reportProgress)
+		file, err := validateFile(t.Context(), strings.NewReader(markEnd(secondFile)), options, store.reportProgress)
 		require.NoError(t, err)
-		plan, err := store.planImport(t.Context(), file, 0)
+		plan, err := store.planImport(t.Context(), file, &tagstorev1.RestoreState{})
 		require.NoError(t, err)
 		requireImport(t, store, firstFile, options, Summary{EventCount: 3, Position: 3})
 		summary, err := store.writeLines(t.Context(), plan, 0)

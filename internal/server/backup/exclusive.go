@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -20,9 +21,6 @@ func (d *directory) getSourceID() uint64 {
 	return xxhash.Sum64String(d.ClusterID)<<2 | 1
 }
 
-// unknownSharedPosition stands for that of a source which does not state it, as no backup or export of the fourth release does.
-const unknownSharedPosition uint64 = 0
-
 var errOtherSource = errors.New("the cluster has an unfinished restore or import of other data; finish that, or run `tagstore cancel-restore`")
 
 // exclusiveWrite is a restore or import during which the cluster refuses all other
@@ -38,8 +36,8 @@ type exclusiveWrite struct {
 
 func (s *Store) newExclusiveWrite(ctx context.Context) (*exclusiveWrite, error) {
 	state, err := s.GetRestoreState(ctx)
-	if err == nil && state.ClusterId == "" {
-		// The fourth release would accept the write, and ignore its shared position.
+	if err == nil && state.Histories == nil {
+		// An earlier release would accept the write, and ignore its histories.
 		err = errEarlierRelease
 	}
 	return &exclusiveWrite{store: s, state: state, initial: state}, err
@@ -47,75 +45,62 @@ func (s *Store) newExclusiveWrite(ctx context.Context) (*exclusiveWrite, error) 
 
 func (w *exclusiveWrite) isInProgress() bool { return w.state.SourceId != 0 }
 
-// getSharedPosition returns protocol.NoFork for nil.
-func getSharedPosition(position *uint64) uint64 {
-	if position == nil {
-		return protocol.NoFork
+// mergeHistories returns the list of the store once it continues a source with the list source.
+// It lowers the store's forks to the head, since an unfinished write of another source may have left higher ones.
+func (w *exclusiveWrite) mergeHistories(source dcb.Histories) dcb.Histories {
+	own := w.state.Histories.ToDCB().Truncate(w.state.Head)
+	if _, hasUnknown := source.Find(""); w.isRestore && !hasUnknown {
+		own = own.Remove("") // A backup holds the whole history, so its list names every ancestor.
 	}
-	return *position
+	return own.Merge(source...).Remove(w.state.ClusterId)
 }
 
-// selectEarlierFork returns the lower of two shared positions, either of which may be nil.
-func selectEarlierFork(first, second *uint64) *uint64 {
-	if getSharedPosition(second) < getSharedPosition(first) {
-		return second
-	}
-	return first
+func (w *exclusiveWrite) changesHistories(source dcb.Histories) bool {
+	return !slices.Equal(w.mergeHistories(source), w.state.Histories.ToDCB())
 }
 
 // beginWrite starts or resumes the write of sourceID. It replaces that of another source only if it has written nothing.
-// sourceShared is the shared position of the source's history. The cluster records it first, so that it outlasts a cancellation.
-func (w *exclusiveWrite) beginWrite(ctx context.Context, sourceID uint64, sourceShared *uint64) error {
-	request := &tagstorev1.ChangeRestoreStateRequest{SourceId: sourceID}
-	if getSharedPosition(sourceShared) < getSharedPosition(w.state.SharedPosition) {
-		request.SharedPosition = sourceShared
-	} else if w.state.SourceId == sourceID {
+// It records source only through the head that the caller has compared, since a client may append before the write begins.
+func (w *exclusiveWrite) beginWrite(ctx context.Context, sourceID uint64, source dcb.Histories) error {
+	if w.state.SourceId == sourceID {
 		return nil
 	}
-	return w.changeState(ctx, request)
+	return w.changeState(ctx, sourceID, tagstorev1.FromHistories(w.mergeHistories(source.Truncate(w.state.Head))))
 }
 
-// getInheritedPosition returns the shared position that remains once the store, which ended at
-// startPosition, continues the source. A fork at startPosition is void: no position was assigned again.
-// A backup also replaces unknownSharedPosition. If that was a real fork at 0, the backup has it too.
-func (w *exclusiveWrite) getInheritedPosition(startPosition uint64, sourceShared *uint64) uint64 {
-	if own := getSharedPosition(w.state.SharedPosition); own < startPosition && (own != unknownSharedPosition || !w.isRestore) {
-		return min(own, getSharedPosition(sourceShared))
+// recordHistories precedes the first append, so that the list outlasts a cancellation.
+func (w *exclusiveWrite) recordHistories(ctx context.Context, source dcb.Histories) error {
+	if !w.changesHistories(source) {
+		return nil
 	}
-	return getSharedPosition(sourceShared)
+	return w.changeState(ctx, w.state.SourceId, tagstorev1.FromHistories(w.mergeHistories(source)))
 }
 
-// changesFork reports whether endCopy, without isComplete, would change the shared position at the current head.
-func (w *exclusiveWrite) changesFork(sourceShared *uint64) bool {
-	return min(w.getInheritedPosition(w.state.Head, sourceShared), w.state.Head) != getSharedPosition(w.state.SharedPosition)
+// endWrite lets the cluster serve clients again. The cluster lowers the forks of histories to its head.
+func (w *exclusiveWrite) endWrite(ctx context.Context, histories dcb.Histories) error {
+	return explainInterruption(w.changeState(ctx, 0, tagstorev1.FromHistories(histories)))
 }
 
-// endCopy ends a write that has kept the positions of its source. Unless isComplete is set, the source may have had further events.
-func (w *exclusiveWrite) endCopy(ctx context.Context, sourceShared *uint64, isComplete bool) error {
-	inherited := w.getInheritedPosition(w.state.ChangePosition, sourceShared)
-	return explainInterruption(w.changeState(ctx, &tagstorev1.ChangeRestoreStateRequest{SharedPosition: &inherited, InheritsPositions: !isComplete}))
+// undoWrite is endWrite with the list that the cluster had before this run.
+func (w *exclusiveWrite) undoWrite(ctx context.Context) error {
+	return w.endWrite(ctx, w.initial.Histories.ToDCB())
 }
 
-// endWrite lets the cluster serve clients again, with the shared position that it had before this run, or sourceShared if that is lower.
-func (w *exclusiveWrite) endWrite(ctx context.Context, sourceShared *uint64) error {
-	shared := getSharedPosition(selectEarlierFork(w.initial.SharedPosition, sourceShared))
-	return explainInterruption(w.changeState(ctx, &tagstorev1.ChangeRestoreStateRequest{SharedPosition: &shared}))
-}
-
-// endIfUnwritten is endWrite, unless any run of the write has committed an append.
+// endIfUnwritten is undoWrite, unless any run of the write has committed an append.
 func (w *exclusiveWrite) endIfUnwritten(ctx context.Context) (hasEnded bool, err error) {
 	// The sequencer admits another source only while nothing is written. That fences the appends in flight.
 	const otherSourceBit = 1 << 63
-	if err := w.changeState(ctx, &tagstorev1.ChangeRestoreStateRequest{SourceId: w.state.SourceId ^ otherSourceBit}); errors.Is(err, errOtherSource) {
+	if err := w.changeState(ctx, w.state.SourceId^otherSourceBit, nil); errors.Is(err, errOtherSource) {
 		return false, nil
 	} else if err != nil {
 		return false, err
 	}
-	return true, w.endWrite(ctx, nil)
+	return true, w.undoWrite(ctx)
 }
 
-func (w *exclusiveWrite) changeState(ctx context.Context, request *tagstorev1.ChangeRestoreStateRequest) error {
-	request.ExpectedVersion = w.state.Version
+// changeState keeps the cluster's list if histories is nil.
+func (w *exclusiveWrite) changeState(ctx context.Context, sourceID uint64, histories *tagstorev1.Histories) error {
+	request := &tagstorev1.ChangeRestoreStateRequest{ExpectedVersion: w.state.Version, SourceId: sourceID, Histories: histories}
 	err := w.store.retryOnGateways(ctx, func(ctx context.Context, service tagstorev1.BackupClient, _ func()) error {
 		state, err := service.ChangeRestoreState(ctx, request)
 		if err == nil {
@@ -149,8 +134,10 @@ func (s *Store) CancelRestore(ctx context.Context) (head uint64, err error) {
 	if !w.isInProgress() {
 		return 0, errors.New("the cluster has no unfinished restore or import")
 	}
-	err = explainInterruption(w.changeState(ctx, &tagstorev1.ChangeRestoreStateRequest{
-		SharedPosition: new(getSharedPosition(w.state.SharedPosition)), InheritsPositions: (&protocol.Restore{SourceID: w.state.SourceId}).KeepsPositions(),
-	}))
+	histories := w.state.Histories.ToDCB()
+	if (&protocol.Restore{SourceID: w.state.SourceId}).KeepsPositions() && histories.AcceptsBarePositions() {
+		histories = histories.Merge(unknownHistories...) // An earlier release has begun the write.
+	}
+	err = w.endWrite(ctx, histories)
 	return w.state.Head, err
 }

@@ -94,9 +94,9 @@ func TestUnfinishedWriteRefusesClientsAcrossRestarts(t *testing.T) {
 			require.NoError(t, target.running.Stop())
 			target.startNode()
 			target.requireClientsRefused()
-			_, err = target.ImportLines(t.Context(), strings.NewReader(keyedLines), ImportOptions{})
+			_, err = importText(t, target.Store, keyedLines, ImportOptions{})
 			require.ErrorContains(t, err, "unfinished restore or import of other data")
-			_, err = target.ImportLines(t.Context(), strings.NewReader(keyedLines), ImportOptions{IsOnline: true})
+			_, err = importText(t, target.Store, keyedLines, ImportOptions{IsOnline: true})
 			require.Equal(t, dcb.CodeFenced, dcb.GetCode(err))
 
 			_, err = write(t.Context(), target.Store)
@@ -143,7 +143,7 @@ func TestCancellationFencesARunningImport(t *testing.T) {
 	var head uint64
 	var cancelError error
 	runAtProgress(store, 1, func() { head, cancelError = (&Store{Client: store.Client}).CancelRestore(t.Context()) })
-	_, err = store.ImportLines(t.Context(), strings.NewReader(strings.Repeat(`{"type":"A"}`+"\n", interruptibleCount)), ImportOptions{})
+	_, err = importText(t, store, strings.Repeat(`{"type":"A"}`+"\n", interruptibleCount), ImportOptions{})
 	require.NoError(t, cancelError)
 	require.Equal(t, dcb.CodeFenced, dcb.GetCode(err))
 	require.Len(t, readEvents(t, store.Client), int(head))
@@ -155,7 +155,7 @@ func TestOnlineImportKeepsServingClients(t *testing.T) {
 	runAtProgress(store, 1, func() {
 		_, appendError = store.Client.Append(t.Context(), dcb.AppendRequest{Events: []dcb.Event{{Type: "A"}}})
 	})
-	summary, err := store.ImportLines(t.Context(), strings.NewReader(keyedLines), ImportOptions{IsOnline: true})
+	summary, err := importText(t, store, keyedLines, ImportOptions{IsOnline: true})
 	require.NoError(t, err)
 	require.NoError(t, appendError)
 	require.Equal(t, Summary{EventCount: 6, Position: 7}, summary)

@@ -64,10 +64,7 @@ func (s *Store) exportPages(ctx context.Context, after, resumeAfter uint64, writ
 		// A blank line distinguishes an export without events from one that failed at once.
 		return Summary{Position: head}, write([]byte("\n"), head)
 	}
-	exported := exportRange{After: after, Through: head, Version: exportVersion, ClusterID: source.ClusterId, SharedPosition: source.SharedPosition}
-	if err := s.readHashes(ctx, &exported); err != nil {
-		return Summary{}, err
-	}
+	exported := exportRange{After: after, Through: head, Version: exportVersion, origin: newOrigin(source)}
 	return Summary{EventCount: head - resumeAfter, Position: head}, s.readAppends(ctx, resumeAfter, head, func(page []*storedAppend) error {
 		lines, err := encodePage(page, exported)
 		if err != nil {

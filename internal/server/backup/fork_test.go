@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/server/api/apitest"
 )
@@ -26,26 +25,23 @@ func restoreTestBackup(t *testing.T, store *Store, path string, options RestoreO
 	require.NoError(t, err)
 }
 
-// requireLastBarePosition appends events, and then checks up to which position a program without the cluster ID can read.
-func (n *restartableNode) requireLastBarePosition(expected uint64) {
-	n.t.Helper()
-	appendShowEvents(n.t, n.Store, 30)
-	require.Contains(n.t, n.postRequest("count", fmt.Sprintf(`{"after":%d}`, expected), nil), `"position"`)
-	require.Contains(n.t, n.postRequest("count", fmt.Sprintf(`{"after":%d}`, expected+1), nil), fmt.Sprintf("assigned the positions beyond %d again", expected))
+// newHistory returns the entry of a cluster that has the events of source through forkPosition.
+func newHistory(source *Store, forkPosition uint64) dcb.History {
+	return dcb.History{ClusterID: source.Client.ClusterID(), ForkPosition: forkPosition}
 }
 
-func (n *restartableNode) requireNoFork() {
-	n.t.Helper()
-	appendShowEvents(n.t, n.Store, 30)
-	state, err := n.GetRestoreState(n.t.Context())
-	require.NoError(n.t, err)
-	require.Nil(n.t, state.SharedPosition)
-	require.NoError(n.t, n.running.Stop()) // A running node's map may lag.
-	n.startNode()
-	require.Contains(n.t, n.postRequest("count", fmt.Sprintf(`{"after":%d}`, state.Head), nil), `"position"`)
+func newCompleteHistory(source *Store, forkPosition uint64) dcb.History {
+	return dcb.History{ClusterID: source.Client.ClusterID(), ForkPosition: forkPosition, IsComplete: true}
 }
 
-func TestForkIsInheritedByEveryCopy(t *testing.T) {
+func requireHistories(t *testing.T, store *Store, expected ...dcb.History) {
+	t.Helper()
+	state, err := store.GetRestoreState(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, fmt.Sprint(expected), fmt.Sprint(state.Histories.ToDCB()))
+}
+
+func TestHistoriesAreInheritedByEveryCopy(t *testing.T) {
 	first, second, path := startStore(t), startStore(t), t.TempDir()
 	appendShowEvents(t, first, 10)
 	writeTestBackup(t, first, path)
@@ -74,7 +70,14 @@ func TestForkIsInheritedByEveryCopy(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			third := startRestartableNode(t)
 			copyStore(t, third.Store)
-			third.requireLastBarePosition(10)
+			switch name {
+			case "CompleteRestore":
+				requireHistories(t, third.Store, newHistory(first, 10), newCompleteHistory(second, 30))
+			case "ImportThatHappensToKeepPositions":
+				requireHistories(t, third.Store, newHistory(first, 10))
+			default:
+				requireHistories(t, third.Store, newHistory(first, 10), newHistory(second, 30))
+			}
 		})
 	}
 }
@@ -85,13 +88,13 @@ func TestRestoreOfAnEmptyBackupForksAtZero(t *testing.T) {
 	restoreTestBackup(t, target.Store, path, RestoreOptions{})
 	require.NoError(t, target.running.Stop())
 	target.startNode()
-	target.requireLastBarePosition(0)
+	requireHistories(t, target.Store, newHistory(source, 0))
 }
 
 func TestImportOfAnEmptyExportForksAtZero(t *testing.T) {
 	target := startRestartableNode(t)
 	requireImport(t, target.Store, exportText(t, startStore(t), 0), ImportOptions{KeepsPositions: true}, Summary{})
-	target.requireLastBarePosition(0)
+	requireHistories(t, target.Store, dcb.History{})
 }
 
 // The manifest of an earlier release does not name its source.
@@ -104,10 +107,10 @@ func TestRestoreWithoutASourceIDForksOnlyACopy(t *testing.T) {
 	d.ClusterID = ""
 	require.NoError(t, d.writeManifest())
 	restoreTestBackup(t, source.Store, path, RestoreOptions{})
-	source.requireNoFork()
+	requireHistories(t, source.Store)
 	restoreTestBackup(t, target.Store, path, RestoreOptions{IsComplete: true})
 	restoreTestBackup(t, target.Store, path, RestoreOptions{})
-	target.requireLastBarePosition(0)
+	requireHistories(t, target.Store, dcb.History{})
 }
 
 func TestImportWithPositionsCorrectsACompleteRestore(t *testing.T) {
@@ -120,8 +123,8 @@ func TestImportWithPositionsCorrectsACompleteRestore(t *testing.T) {
 		_, err := importText(t, store, exported, ImportOptions{KeepsPositions: true})
 		require.NoError(t, err)
 	}
-	target.requireLastBarePosition(10)
-	source.requireNoFork()
+	requireHistories(t, target.Store, newHistory(source.Store, 10))
+	requireHistories(t, source.Store)
 }
 
 func TestImportOfTheStoresOwnExportChangesNothing(t *testing.T) {
@@ -129,7 +132,7 @@ func TestImportOfTheStoresOwnExportChangesNothing(t *testing.T) {
 	requireImport(t, source.Store, `{"type":"Sold"}`, ImportOptions{}, Summary{EventCount: 1, Position: 1})
 	requireImport(t, source.Store, exportText(t, source.Store, 0), ImportOptions{KeepsPositions: true}, Summary{SkippedCount: 1, Position: 1})
 	requireImport(t, source.Store, exportText(t, source.Store, 1), ImportOptions{KeepsPositions: true}, Summary{Position: 1})
-	source.requireNoFork()
+	requireHistories(t, source.Store)
 }
 
 func TestOutputOfReadSharesNoPosition(t *testing.T) {
@@ -137,14 +140,14 @@ func TestOutputOfReadSharesNoPosition(t *testing.T) {
 {"position":2,"timestamp":"2026-01-01T00:00:00Z","type":"Sold"}`
 	imported := startRestartableNode(t)
 	requireImport(t, imported.Store, lines, ImportOptions{KeepsPositions: true}, Summary{EventCount: 2, Position: 2})
-	imported.requireLastBarePosition(0)
+	requireHistories(t, imported.Store, dcb.History{})
 }
 
 // Neither the output of an earlier release's read nor one of a single line has nextPosition.
 func TestOutputOfReadWithoutNextPositionSharesNoPosition(t *testing.T) {
 	imported := startRestartableNode(t)
 	requireImport(t, imported.Store, `{"position":1,"timestamp":"2026-01-01T00:00:00Z","type":"Sold"}`, ImportOptions{KeepsPositions: true}, Summary{EventCount: 1, Position: 1})
-	imported.requireLastBarePosition(0)
+	requireHistories(t, imported.Store, dcb.History{})
 }
 
 func TestOutputOfReadAfterAnExportSharesNoPosition(t *testing.T) {
@@ -152,8 +155,9 @@ func TestOutputOfReadAfterAnExportSharesNoPosition(t *testing.T) {
 	appendShowEvents(t, source, 1)
 	lines := exportText(t, source, 0) + fmt.Sprintf(`{"position":2,"timestamp":%q,"type":"Sold","nextPosition":3}
 {"position":3,"timestamp":%[1]q,"type":"Sold"}`, time.Now().Add(time.Minute).Format(time.RFC3339))
-	requireImport(t, imported.Store, lines, ImportOptions{KeepsPositions: true}, Summary{EventCount: 3, Position: 3})
-	imported.requireLastBarePosition(0)
+	requireRefusedImport(t, imported.Store, lines, ImportOptions{KeepsPositions: true}, "line 2: position 2 does not continue")
+	requireImport(t, imported.Store, lines, keepPositions, Summary{EventCount: 3, Position: 3})
+	requireHistories(t, imported.Store, dcb.History{})
 }
 
 func TestRestoreIntoTheSourceChangesNothing(t *testing.T) {
@@ -166,7 +170,7 @@ func TestRestoreIntoTheSourceChangesNothing(t *testing.T) {
 		for _, options := range []RestoreOptions{{}, {StaysOffline: true}} {
 			restoreTestBackup(t, source.Store, path, options)
 		}
-		source.requireNoFork()
+		requireHistories(t, source.Store)
 	}
 }
 
@@ -176,20 +180,17 @@ func TestLastRestoreDecidesTheFork(t *testing.T) {
 	writeTestBackup(t, source, shortPath)
 	appendShowEvents(t, source, 10)
 	writeTestBackup(t, source, longPath)
-	restoreTwice := func(firstOptions RestoreOptions, path string, options RestoreOptions) *restartableNode {
-		target := startRestartableNode(t)
-		restoreTestBackup(t, target.Store, shortPath, firstOptions)
-		restoreTestBackup(t, target.Store, path, options)
+	restoreTwice := func(firstOptions RestoreOptions, path string, options RestoreOptions) *Store {
+		target := startStore(t)
+		restoreTestBackup(t, target, shortPath, firstOptions)
+		restoreTestBackup(t, target, path, options)
 		return target
 	}
 	complete := RestoreOptions{IsComplete: true}
-	restoreTwice(RestoreOptions{}, longPath, complete).requireNoFork()
-	restoreTwice(RestoreOptions{}, shortPath, complete).requireNoFork()
-	restoreTwice(complete, shortPath, RestoreOptions{}).requireLastBarePosition(10)
-	target := restoreTwice(RestoreOptions{}, longPath, RestoreOptions{})
-	require.NoError(t, target.running.Stop())
-	target.startNode()
-	target.requireLastBarePosition(20)
+	requireHistories(t, restoreTwice(RestoreOptions{}, longPath, complete), newCompleteHistory(source, 20))
+	requireHistories(t, restoreTwice(RestoreOptions{}, shortPath, complete), newCompleteHistory(source, 10))
+	requireHistories(t, restoreTwice(complete, shortPath, RestoreOptions{}), newHistory(source, 10))
+	requireHistories(t, restoreTwice(RestoreOptions{}, longPath, RestoreOptions{}), newHistory(source, 20))
 }
 
 // The subscription retries its first call until the restore has ended. Position 11 is then beyond the head, or names a new event.
@@ -215,23 +216,6 @@ func TestSubscriptionThatOutlastsARestoreChecksItsPosition(t *testing.T) {
 	appendShowEvents(t, target.Store, 10)
 	for range subscriberCount {
 		require.Equal(t, dcb.CodeInvalidArgument, dcb.GetCode(<-outcomes))
-	}
-}
-
-func TestReceivedAndSharedPositionsCombine(t *testing.T) {
-	_, connect := startForkedNode(t, RestoreOptions{})
-	for name, read := range map[string]func(*client.Client, context.Context, dcb.ReadRequest) (dcb.ReadPage, error){
-		"Read": (*client.Client).Read, "ReadPageAtAnyGateway": (*client.Client).ReadPageAtAnyGateway,
-	} {
-		store := connect(client.Config{})
-		_, err := store.Head(t.Context())
-		require.NoError(t, err)
-		page, err := read(store, t.Context(), dcb.ReadRequest{Query: showQuery})
-		require.NoError(t, err)
-		sale := newSale(page.Position)
-		sale.Limits = []dcb.Limit{{Item: showQuery.Items[0], After: forkPosition - 1, MaxCount: new(uint64(100))}}
-		_, err = store.Append(t.Context(), sale)
-		require.NoError(t, err, name)
 	}
 }
 

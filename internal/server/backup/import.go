@@ -20,10 +20,10 @@ const (
 type ImportOptions struct {
 	// KeepsPositions gives each event the position and timestamp of its line.
 	KeepsPositions bool
-	// AllowsPartial accepts an export that lacks lines.
+	// AllowsPartial accepts a file that may lack lines, or join several histories.
 	AllowsPartial bool
 	// ExpectedEventCount is the number of events that the file must have, or 0 if it is unknown.
-	// An export that does not state its range requires it or AllowsPartial.
+	// A file that does not state its end requires it or AllowsPartial.
 	ExpectedEventCount uint64
 	// IsOnline lets other clients use the store, and see a prefix of the file, during the import.
 	IsOnline bool
@@ -49,13 +49,13 @@ func (s *Store) ImportLines(ctx context.Context, input io.ReadSeeker, options Im
 	if !options.IsOnline && !isResumed && write.isInProgress() && state.Head > state.ChangePosition {
 		return Summary{}, errOtherSource
 	}
-	plan, err := s.planImport(ctx, file, state.Head)
+	plan, err := s.planImport(ctx, file, state)
 	switch {
 	case err != nil && isResumed:
 		return Summary{}, abandonImport(ctx, write, err)
 	case err != nil:
 		return Summary{}, explainUnchangedStore(err)
-	case plan.newEventCount == 0 && !isResumed && !write.needsFork(file):
+	case plan.newEventCount == 0 && !isResumed && !write.needsHistories(plan):
 		return Summary{SkippedCount: file.eventCount, Position: state.Head}, nil
 	case !options.IsOnline:
 		return s.importExclusively(ctx, write, plan)
@@ -68,42 +68,36 @@ func (s *Store) ImportLines(ctx context.Context, input io.ReadSeeker, options Im
 	return summary, err
 }
 
-// isCopyThrough reports whether f has the positions of a source that has reached position. An empty export may follow any position.
-func (f *importFile) isCopyThrough(position uint64) bool {
-	return f.options.KeepsPositions && (f.eventCount == 0 || f.firstPosition+f.eventCount > position)
-}
-
-// needsFork reports whether an import of file changes the shared position although it writes nothing.
+// needsHistories reports whether an import that writes nothing must still change the list of histories.
 // A store whose last event was appended by a client is the file's source, not a copy. So may be any other
 // store with events, unless the file names another source.
-func (w *exclusiveWrite) needsFork(file *importFile) bool {
-	head := w.state.Head
-	mayBeSource := file.clusterID == w.state.ClusterId || file.clusterID == "" && head > 0
-	return !mayBeSource && file.isCopyThrough(head) && w.state.ChangePosition == head && (head == 0 || !w.isInProgress()) && w.changesFork(file.sharedPosition)
+func (w *exclusiveWrite) needsHistories(plan *importPlan) bool {
+	head, clusterID := w.state.Head, plan.file.history.current.ClusterID
+	mayBeSource := clusterID == w.state.ClusterId || head > 0 && (clusterID == "" || w.state.ChangePosition != head || w.isInProgress())
+	return plan.file.options.KeepsPositions && !mayBeSource && w.changesHistories(plan.histories)
 }
 
 func explainUnchangedStore(err error) error { return fmt.Errorf("%w; nothing was imported", err) }
 
 func (s *Store) importExclusively(ctx context.Context, write *exclusiveWrite, plan *importPlan) (summary Summary, err error) {
-	file, plannedHead := plan.file, write.state.Head
-	if err := write.beginWrite(ctx, file.sourceID, plan.getSharedPosition()); err != nil {
+	plannedHead := write.state.Head
+	if err := write.beginWrite(ctx, plan.file.sourceID, plan.histories); err != nil {
 		return Summary{}, err
 	}
 	if write.state.Head != plannedHead {
 		// A client may have taken a key or a position meanwhile.
-		plan, err = s.planImport(ctx, file, write.state.Head)
+		plan, err = s.planImport(ctx, plan.file, write.state)
+	}
+	if err == nil {
+		err = write.recordHistories(ctx, plan.histories)
 	}
 	if err == nil {
 		summary, err = s.writeLines(ctx, plan, write.state.Version)
 	}
-	switch {
-	case err != nil:
+	if err != nil {
 		return summary, abandonImport(ctx, write, err)
-	case file.isCopyThrough(write.state.ChangePosition) && (file.eventCount > 0 || write.state.Head == plannedHead):
-		err = write.endCopy(ctx, file.sharedPosition, false)
-	default:
-		err = write.endWrite(ctx, plan.getSharedPosition())
 	}
+	err = write.endWrite(ctx, write.mergeHistories(plan.histories))
 	summary.Position = write.state.Head
 	return summary, err
 }

@@ -25,13 +25,10 @@ type importFile struct {
 	options       ImportOptions
 
 	eventCount uint64
-	// firstPosition and sharedPosition are those of the source, if the lines state them.
-	firstPosition  uint64
-	sharedPosition *uint64
-	// clusterID is that of the last line's source, if it states one.
-	clusterID string
-	// hasUnknownFork is set if the last line is not from an export that has every sharedPosition.
-	hasUnknownFork bool
+	// firstPosition is that of the source, if the lines state it.
+	firstPosition uint64
+	// history covers the lines of exports, and with KeepsPositions all lines.
+	history fileHistory
 	// isRepetition marks, by index, each append that equals an earlier one with its key.
 	isRepetition []bool
 	// firstUnkeyed is the first append without a key, or zero.
@@ -61,6 +58,11 @@ func validateFile(ctx context.Context, input io.ReadSeeker, options ImportOption
 	}
 	err = f.parseInput(func(parsed parsedAppend) error {
 		f.addAppend(parsed)
+		if parsed.linePosition != 0 && (parsed.export.isSet() || options.KeepsPositions) {
+			if err := f.history.addAppend(parsed); err != nil && !options.AllowsPartial {
+				return err
+			}
+		}
 		onProgress(f.eventCount, 0)
 		record, origin := protocol.EncodeRecord(parsed.IdempotencyKey, parsed.ToDCB().Events), encodeOrigin(parsed)
 		eventsDigest.Write(record)
@@ -72,9 +74,6 @@ func validateFile(ctx context.Context, input io.ReadSeeker, options ImportOption
 	})
 	if expected := options.ExpectedEventCount; err == nil && expected != 0 && f.eventCount != expected {
 		err = fmt.Errorf("the file has %d events; expected %d (--expected-events)", f.eventCount, expected)
-	}
-	if options.KeepsPositions && f.hasUnknownFork {
-		f.sharedPosition = new(unknownSharedPosition)
 	}
 	eventsDigest.Sum(f.eventsDigest[:0])
 	f.sourceID = f.deriveSourceID(digest.Sum(f.digest[:0])[8:])
@@ -100,9 +99,7 @@ func (f *importFile) adoptEarlierImport(sourceID uint64) {
 
 func (f *importFile) addAppend(parsed parsedAppend) {
 	f.eventCount += uint64(len(parsed.Events))
-	f.firstPosition, f.sharedPosition = cmp.Or(f.firstPosition, parsed.linePosition), selectEarlierFork(f.sharedPosition, parsed.export.SharedPosition)
-	f.clusterID = parsed.export.ClusterID
-	f.hasUnknownFork = parsed.export.Version < exportVersion
+	f.firstPosition = cmp.Or(f.firstPosition, parsed.linePosition)
 	if parsed.IdempotencyKey != "" {
 		return
 	}

@@ -32,14 +32,27 @@ type importPlan struct {
 	newEventCount uint64
 	// isShifted is set once the store may differ from the file's source, at or before the position of a line.
 	isShifted bool
+	// histories is the result of listHistories.
+	histories dcb.Histories
 }
 
-// getSharedPosition returns the source's shared position, if the store becomes a copy of the source.
-func (p *importPlan) getSharedPosition() *uint64 {
-	if p.isShifted {
+// listHistories returns the histories that the store continues after the import. state is the one before.
+func (p *importPlan) listHistories(state *tagstorev1.RestoreState) dcb.Histories {
+	history := &p.file.history
+	histories := history.listHistories()
+	switch {
+	case p.isShifted:
 		return nil
+	case !p.file.options.KeepsPositions:
+		// The events get new timestamps, so the store is no copy of the source. Its positions are as ambiguous as there.
+		histories = histories.Remove(history.current.ClusterID)
+	case p.file.eventCount == 0 && state.Head == 0:
+		return unknownHistories // An export without events names no source.
 	}
-	return p.file.sharedPosition
+	if (history.isJoined || history.checkStore(state) != nil) && len(histories) > 0 {
+		return unknownHistories
+	}
+	return histories
 }
 
 // visitAppends passes each append to visit, with a key.
@@ -74,9 +87,9 @@ type importPlanner struct {
 	unmatchedCounts map[[16]byte]uint64
 }
 
-// planImport fails with a lineError unless a store that ends at head can take every line. It also works during a restore.
-func (s *Store) planImport(ctx context.Context, file *importFile, head uint64) (plan *importPlan, err error) {
-	count := len(file.isRepetition)
+// planImport fails with a lineError unless a store in state can take every line. It also works during a restore.
+func (s *Store) planImport(ctx context.Context, file *importFile, state *tagstorev1.RestoreState) (plan *importPlan, err error) {
+	count, head := len(file.isRepetition), state.Head
 	p := &importPlanner{importPlan: importPlan{file: file, isNew: make([]bool, count), isQualified: make([]bool, count)}, store: s, head: head}
 	p.isShifted = !file.options.KeepsPositions && file.firstPosition != 1
 	if p.fileDigest, err = s.selectFileDigest(ctx, file); err != nil {
@@ -105,6 +118,12 @@ func (s *Store) planImport(ctx context.Context, file *importFile, head uint64) (
 	if err == nil && len(pending) > 0 {
 		err = p.checkBatch(ctx, pending, open.appends)
 	}
+	if err == nil && file.options.KeepsPositions && !file.options.AllowsPartial && p.newEventCount > 0 {
+		if err = file.history.checkStore(state); err != nil {
+			err = &lineError{1, err}
+		}
+	}
+	p.histories = p.listHistories(state)
 	return &p.importPlan, err
 }
 
@@ -211,15 +230,10 @@ func isStoredAs(parsed parsedAppend, stored *storedAppend) bool {
 		bytes.Equal(encodeAppend(parsed.ToDCB()), encodeAppend(stored.ToDCB()))
 }
 
-// checkPredecessor verifies that the store ends just before first, in its history and with a timestamp that is not later.
+// checkPredecessor verifies that the store ends just before first, with a timestamp that is not later.
 func (p *importPlanner) checkPredecessor(ctx context.Context, first parsedAppend) error {
 	if first.Position > p.head+1 {
 		return refuseLine(first, "the file starts at position %d, but the store ends at position %d", first.Position, p.head)
-	}
-	if first.export.AfterHash != 0 && !p.file.options.AllowsPartial {
-		if err := p.store.checkStoredHistory(ctx, first); err != nil {
-			return err
-		}
 	}
 	last, err := p.store.readAppendAt(ctx, p.head)
 	if last.GetTimestampUnixMicros() > first.TimestampUnixMicros {

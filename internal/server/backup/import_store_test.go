@@ -12,13 +12,23 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/client/projection"
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
+// markEnd adds isLast to the last line of text, unless that states its end otherwise.
+func markEnd(text string) string {
+	start := strings.LastIndex(strings.TrimSpace(text), "\n") + 1
+	if lastLine := text[start:]; !regexp.MustCompile(`"(export|nextPosition|isLast)"`).MatchString(lastLine) {
+		return text[:start] + strings.Replace(lastLine, "{", `{"isLast":true,`, 1)
+	}
+	return text
+}
+
 func importText(t *testing.T, store *Store, text string, options ImportOptions) (Summary, error) {
-	return store.ImportLines(t.Context(), strings.NewReader(text), options)
+	return store.ImportLines(t.Context(), strings.NewReader(markEnd(text)), options)
 }
 
 func requireImport(t *testing.T, store *Store, text string, options ImportOptions, expected Summary) {
@@ -51,7 +61,9 @@ func formatLines(format string, first, last int) string {
 
 func exportText(t *testing.T, store *Store, after uint64) string {
 	var exported strings.Builder
-	_, err := store.ExportLines(t.Context(), &exported, after)
+	// On a restored cluster, after needs the cluster ID.
+	pinned := connectStore(t, client.Config{Endpoints: store.Client.Gateways(), ClusterID: store.Client.ClusterID()})
+	_, err := pinned.ExportLines(t.Context(), &exported, after)
 	require.NoError(t, err)
 	return exported.String()
 }

@@ -22,7 +22,7 @@ const keyedLines = `{"type":"A","idempotencyKey":"a","tags":["😀"]}
 
 func exportKeyedLines(t *testing.T) string {
 	store := startStore(t)
-	_, err := store.ImportLines(t.Context(), strings.NewReader(keyedLines), ImportOptions{})
+	_, err := importText(t, store, keyedLines, ImportOptions{})
 	require.NoError(t, err)
 	var exported bytes.Buffer
 	_, err = store.ExportLines(t.Context(), &exported, 0)
@@ -88,7 +88,7 @@ func TestTruncatedExportOfAnEarlierReleaseIsRefused(t *testing.T) {
 		lines := slices.Collect(strings.Lines(regexp.MustCompile(newerFields).ReplaceAllString(exported, "")))
 		for lineCount := 1; lineCount <= len(lines); lineCount++ {
 			_, err := store.ImportLines(t.Context(), strings.NewReader(strings.Join(lines[:lineCount], "")), ImportOptions{})
-			require.ErrorContains(t, err, "pass --expected-events N")
+			require.Regexp(t, `pass --expected-events N|the file ends after \d of`, err)
 		}
 		for _, part := range [][]string{lines[:3], lines[3:]} {
 			_, err := store.ImportLines(t.Context(), strings.NewReader(strings.Join(part, "")), ImportOptions{ExpectedEventCount: 6})
@@ -98,7 +98,7 @@ func TestTruncatedExportOfAnEarlierReleaseIsRefused(t *testing.T) {
 	require.Empty(t, readEvents(t, store.Client))
 
 	const readOutput = `{"position":4,"timestamp":"2020-01-01T00:00:00Z","type":"A"}`
-	_, err := store.ImportLines(t.Context(), strings.NewReader(readOutput), ImportOptions{})
+	_, err := importText(t, store, readOutput, ImportOptions{})
 	require.NoError(t, err)
 	_, err = store.ImportLines(t.Context(), strings.NewReader(`{"idempotencyKey":"k",`+readOutput[1:]), ImportOptions{AllowsPartial: true})
 	require.NoError(t, err)
@@ -107,7 +107,7 @@ func TestTruncatedExportOfAnEarlierReleaseIsRefused(t *testing.T) {
 
 func TestImportWritesNothingUnlessEveryLineCanCommit(t *testing.T) {
 	store := startStore(t)
-	_, err := store.ImportLines(t.Context(), strings.NewReader(keyedLines), ImportOptions{})
+	_, err := importText(t, store, keyedLines, ImportOptions{})
 	require.NoError(t, err)
 	const first = `{"type":"New","idempotencyKey":"new"}` + "\n"
 	utf16 := encodeUTF16(t, first+`{"type":"😀"}`)
@@ -121,7 +121,7 @@ func TestImportWritesNothingUnlessEveryLineCanCommit(t *testing.T) {
 		strings.Replace(utf16, "\x3d\xd8", "", 1):                                          "line 2: the line is neither valid",
 		utf16 + "\n": "line 2: the line is neither valid",
 	} {
-		_, err := store.ImportLines(t.Context(), strings.NewReader(content), ImportOptions{})
+		_, err := importText(t, store, content, ImportOptions{})
 		require.ErrorContains(t, err, expected, "%q", content)
 	}
 	events := readEvents(t, store.Client)
@@ -132,7 +132,7 @@ func TestImportWritesNothingUnlessEveryLineCanCommit(t *testing.T) {
 	_, err = store.ImportLines(t.Context(), strings.NewReader(movedKey), ImportOptions{KeepsPositions: true, ExpectedEventCount: 2})
 	require.ErrorContains(t, err, `line 2: the store has idempotencyKey "b" at position 4; expected position 8`)
 
-	summary, err := store.ImportLines(t.Context(), strings.NewReader(keyedLines+first), ImportOptions{})
+	summary, err := importText(t, store, keyedLines+first, ImportOptions{})
 	require.NoError(t, err)
 	require.Equal(t, Summary{EventCount: 1, SkippedCount: 6, Position: 7}, summary)
 }

@@ -38,9 +38,18 @@ type eventLine struct {
 	Export exportRange `json:"export"`
 	// NextPosition is that of the next line, in all but the last line of `tagstore read`.
 	NextPosition uint64 `json:"nextPosition,omitzero"`
+	// HistoryID, in the output of `tagstore read`, names a history that has this event and all earlier ones.
+	HistoryID string `json:"historyId,omitzero"`
+	// IsLast states the end of a file that is no export.
+	IsLast bool `json:"isLast,omitzero"`
 	// Receipt is set only in the first line of an append.
 	jsonapi.Receipt
 	jsonapi.Event
+}
+
+// hasExportFields reports whether l has the fields that every release has exported. The output of `tagstore read` has no keys.
+func (l *eventLine) hasExportFields() bool {
+	return l.Position != 0 && l.Timestamp != "" && (l.IdempotencyKey != "" || l.EventCount != 0)
 }
 
 // appendLines appends one line per event of stored to buffer.
@@ -53,7 +62,7 @@ func appendLines(buffer []byte, stored *storedAppend, exported exportRange) ([]b
 			Event: jsonapi.FromSequencedEvent(&dcb.SequencedEvent{Event: event.ToDCB()}).Event,
 		}
 		if line.Position != exported.After+1 {
-			line.Export.FirstHash, line.Export.AfterHash = 0, 0
+			line.Export.Histories = nil
 		}
 		if index == 0 {
 			line.Receipt = jsonapi.FromReceipt(dcb.Receipt{Result: stored.Result, CommandHash: stored.CommandHash})
@@ -86,9 +95,12 @@ type parsedAppend struct {
 	// linePosition and lineTimestamp are set also without ImportOptions.KeepsPositions.
 	linePosition  uint64
 	lineTimestamp string
-	export        exportRange
+	// export has only a ClusterID, if any, unless the line is from an export.
+	export exportRange
 	// isExported is set for the lines of an export since the third release.
 	isExported bool
+	// followsEnd is set if the previous line is the stated end of a part that is no export.
+	followsEnd bool
 	// hasDerivedKey is set once the import has given a key to a line without one.
 	hasDerivedKey bool
 }
@@ -96,8 +108,7 @@ type parsedAppend struct {
 // lineParser validates lines and groups them into appends.
 type lineParser struct {
 	options ImportOptions
-	exports exportChecker
-	reads   readChecker
+	parts   completenessChecker
 	// open is the append of the latest line. openBytes is the size of its
 	// events, and openDataBytes that of their data.
 	open                     parsedAppend
@@ -111,7 +122,7 @@ type lineParser struct {
 func parseLines(input io.Reader, options ImportOptions, visit func(parsedAppend) error) error {
 	scanner := bufio.NewScanner(newTextReader(input))
 	scanner.Buffer(nil, maxLineBytes)
-	parser := lineParser{options: options, exports: newExportChecker(options.ExpectedEventCount != 0)}
+	parser := lineParser{options: options, parts: completenessChecker{hasExpectedCount: options.ExpectedEventCount != 0}}
 	lineNumber := 1
 	for ; scanner.Scan(); lineNumber++ {
 		previous := parser.open
@@ -133,7 +144,7 @@ func parseLines(input io.Reader, options ImportOptions, visit func(parsedAppend)
 		return fmt.Errorf("line %d: the file ends after %d of the %d events of the append that starts here",
 			parser.open.lineNumber, len(parser.open.Events), parser.previous.EventCount)
 	default:
-		return cmp.Or(parser.exports.checkEnd(), parser.reads.checkEnd(), visit(parser.open))
+		return cmp.Or(visit(parser.open), parser.parts.checkExport(), parser.parts.checkOtherLines())
 	}
 }
 
@@ -164,16 +175,18 @@ func (p *lineParser) addLine(lineNumber int, text []byte) error {
 			return err
 		}
 	}
+	followsEnd := p.parts.hasEnded
 	continuesAppend, err := p.checkGrouping(&line)
 	if err == nil && !p.options.AllowsPartial {
-		err = cmp.Or(p.exports.addLine(&line), p.reads.addLine(&line))
+		err = p.parts.addLine(&line)
 	}
 	if err != nil {
 		return err
 	}
 	if p.previous = line; !continuesAppend {
 		p.open = parsedAppend{storedAppend: stored, lineNumber: lineNumber, linePosition: line.Position, lineTimestamp: line.Timestamp, export: line.Export}
-		p.open.isExported = line.EventCount != 0
+		p.open.isExported, p.open.followsEnd = line.EventCount != 0, followsEnd
+		p.open.export.ClusterID = cmp.Or(line.Export.ClusterID, line.HistoryID)
 		p.openBytes, p.openDataBytes = event.GetSize(), len(event.Data)
 		return nil
 	}

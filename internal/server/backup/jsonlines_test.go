@@ -67,9 +67,9 @@ func TestInterruptedImportResumesInOrder(t *testing.T) {
 	for index := range lineCount {
 		content = fmt.Appendf(content, "{\"type\":\"T\",\"data\":%d}\n", index/2)
 	}
-	_, err := store.ImportLines(cancelAtProgress(t, store, 1), bytes.NewReader(content), ImportOptions{})
+	_, err := store.ImportLines(cancelAtProgress(t, store, 1), bytes.NewReader(content), ImportOptions{ExpectedEventCount: lineCount})
 	require.ErrorIs(t, err, context.Canceled)
-	summary, err := store.ImportLines(t.Context(), bytes.NewReader(content), ImportOptions{})
+	summary, err := store.ImportLines(t.Context(), bytes.NewReader(content), ImportOptions{ExpectedEventCount: lineCount})
 	require.NoError(t, err)
 	require.Positive(t, summary.SkippedCount)
 	events := readEvents(t, store.Client)
@@ -80,7 +80,7 @@ func TestInterruptedImportResumesInOrder(t *testing.T) {
 }
 
 func TestImportIgnoresFileFormatting(t *testing.T) {
-	const clean = "{\"type\":\"A\",\"tags\":[\"é😀\ufffd\"]}\n{\"type\":\"B\",\"data\":1}\n"
+	const clean = "{\"type\":\"A\",\"tags\":[\"é😀\ufffd\"]}\n{\"type\":\"B\",\"data\":1,\"isLast\":true}\n"
 	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(clean)
 	require.NoError(t, err)
 	bigEndian, err := unicode.UTF16(unicode.BigEndian, unicode.UseBOM).NewEncoder().String(clean)
@@ -122,7 +122,7 @@ func TestImportErrorsNameTheLine(t *testing.T) {
 func TestExportRefusesToSplitAnAppend(t *testing.T) {
 	store := startStore(t)
 	content := strings.Repeat(`{"type":"A","idempotencyKey":"k"}`+"\n", 2) + `{"type":"B"}`
-	_, err := store.ImportLines(t.Context(), strings.NewReader(content), ImportOptions{})
+	_, err := importText(t, store, content, ImportOptions{})
 	require.NoError(t, err)
 	_, err = store.ExportLines(t.Context(), io.Discard, 1)
 	require.ErrorContains(t, err, "no append starts at position 2")

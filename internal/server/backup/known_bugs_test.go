@@ -2,8 +2,6 @@ package backup
 
 import (
 	"errors"
-	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -59,18 +57,6 @@ func TestKnownBugLostPositionOnAnEmptyReplacement(t *testing.T) {
 	appendShowEvents(t, replacement, 3)
 	_, err = replacement.Client.Append(t.Context(), newSale(lostPosition))
 	knownbug.Expect(t, lostPositionSymptom, checkLostPosition(err))
-}
-
-func TestKnownBugTruncatedFileWithoutAnEndImports(t *testing.T) {
-	truncated, _, _ := strings.Cut(formatLines(keyedLine, 1, 2), "\n")
-	summary, err := importText(t, startStore(t), truncated+"\n", ImportOptions{})
-	var checkError error
-	if err == nil {
-		checkError = fmt.Errorf("the import succeeded with %d of 2 events", summary.EventCount)
-	} else if !strings.Contains(err.Error(), "nothing was imported") {
-		checkError = err
-	}
-	knownbug.Expect(t, "the import succeeded with 1 of 2 events", checkError)
 }
 
 func TestKnownBugLostPositionOfAnEarlierRestoreOfTheBackup(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 
 	"github.com/wildgate/tagstore/dcb"
-	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
 const restoreAdvice = "restore into an empty cluster"
@@ -30,9 +29,6 @@ func (s *Store) RestoreBackup(ctx context.Context, path string, options RestoreO
 		return Summary{}, err
 	}
 	through := cmp.Or(options.Through, d.Position)
-	if d.ClusterID == "" && d.SharedPosition == nil && !options.IsComplete {
-		d.SharedPosition = new(unknownSharedPosition)
-	}
 	write, err := s.newExclusiveWrite(ctx)
 	if err != nil {
 		return Summary{}, err
@@ -45,7 +41,10 @@ func (s *Store) RestoreBackup(ctx context.Context, path string, options RestoreO
 	if err := s.beginRestore(ctx, write, d, through); err != nil {
 		return Summary{}, err
 	}
-	if err := write.enforceThrough(ctx, options.Through); err != nil {
+	if err = write.enforceThrough(ctx, options.Through); err == nil {
+		err = write.recordHistories(ctx, d.listHistories(through, false))
+	}
+	if err != nil {
 		return Summary{}, explainInterruption(err)
 	}
 	summary, err := s.writeAppends(ctx, write.state.Version, through-head, func(emit func(*storedAppend) error) error {
@@ -67,7 +66,7 @@ func (s *Store) RestoreBackup(ctx context.Context, path string, options RestoreO
 	if err != nil || options.StaysOffline {
 		return summary, explainInterruption(err)
 	}
-	return summary, write.endCopy(ctx, d.SharedPosition, options.IsComplete)
+	return summary, write.endWrite(ctx, write.mergeHistories(d.listHistories(through, options.IsComplete)))
 }
 
 // enforceThrough fences the other runs of the restore, and fails if one has passed through. It does nothing if through is 0.
@@ -75,7 +74,7 @@ func (w *exclusiveWrite) enforceThrough(ctx context.Context, through uint64) err
 	if through == 0 {
 		return nil
 	}
-	if err := w.changeState(ctx, &tagstorev1.ChangeRestoreStateRequest{SourceId: w.state.SourceId}); err != nil {
+	if err := w.changeState(ctx, w.state.SourceId, nil); err != nil {
 		return err
 	}
 	return checkHead(w.state.Head, through)
@@ -93,7 +92,7 @@ func (w *exclusiveWrite) hasSameSource(d *directory) bool {
 	return d.ClusterID != "" && (d.ClusterID == w.state.ClusterId || d.getSourceID() == w.state.SourceId)
 }
 
-// needsRestore is false if a restore would neither add an event nor change which positions are ambiguous.
+// needsRestore is false if a restore would neither add an event nor change the list of histories.
 func (w *exclusiveWrite) needsRestore(d *directory, through uint64, options RestoreOptions) bool {
 	switch head := w.state.Head; {
 	case w.isInProgress() || head != through:
@@ -102,12 +101,10 @@ func (w *exclusiveWrite) needsRestore(d *directory, through uint64, options Rest
 		return false
 	case options.StaysOffline:
 		return true
-	case options.IsComplete:
-		return w.getInheritedPosition(head, d.SharedPosition) != getSharedPosition(w.state.SharedPosition)
-	case d.ClusterID == "" && w.state.ChangePosition != head:
+	case d.ClusterID == "" && w.state.ChangePosition != head && !options.IsComplete:
 		return false // The manifest does not name its source, but the last event was appended in this cluster.
 	default:
-		return w.changesFork(d.SharedPosition)
+		return w.changesHistories(d.listHistories(through, options.IsComplete))
 	}
 }
 
@@ -126,7 +123,7 @@ func (s *Store) beginRestore(ctx context.Context, write *exclusiveWrite, d *dire
 			return err
 		}
 	}
-	if err := write.beginWrite(ctx, d.getSourceID(), d.SharedPosition); err != nil {
+	if err := write.beginWrite(ctx, d.getSourceID(), d.listHistories(through, false)); err != nil {
 		return err
 	}
 	err := fmt.Errorf("another client appended at position %d; %s", head+1, restoreAdvice)
@@ -136,7 +133,7 @@ func (s *Store) beginRestore(ctx context.Context, write *exclusiveWrite, d *dire
 	if err == nil || isResumed || ctx.Err() != nil {
 		return explainInterruption(err)
 	}
-	return errors.Join(fmt.Errorf("%w; nothing was restored", err), write.endWrite(ctx, nil))
+	return errors.Join(fmt.Errorf("%w; nothing was restored", err), write.undoWrite(ctx))
 }
 
 // fenceOtherSource stops a run that may have written another backup's appends since the comparison with d, and compares those too.
@@ -144,7 +141,7 @@ func (s *Store) fenceOtherSource(ctx context.Context, write *exclusiveWrite, d *
 	// No run writes under this ID, and each that continues it compares every append. Its lowest bits are those of a backup.
 	const unverifiedSourceID = 1<<2 | 1
 	comparedHead := write.state.Head
-	if err := write.changeState(ctx, &tagstorev1.ChangeRestoreStateRequest{SourceId: unverifiedSourceID}); err != nil || write.state.Head == comparedHead {
+	if err := write.changeState(ctx, unverifiedSourceID, nil); err != nil || write.state.Head == comparedHead {
 		return err
 	}
 	err := checkHead(write.state.Head, through)

@@ -19,7 +19,35 @@ func TestRestoreContinuesFromABackupThatAnotherClusterExtended(t *testing.T) {
 	writeTestBackup(t, successor, path)
 	restoreTestBackup(t, target.Store, path, RestoreOptions{IsComplete: true})
 	require.Equal(t, readEvents(t, successor.Client), readEvents(t, target.Client))
-	target.requireNoFork()
+	requireHistories(t, target.Store, newCompleteHistory(source, 3), newCompleteHistory(successor, 5))
+}
+
+// The first run has recorded the position that it set out to reach, and the second continues from a fork below that.
+func TestInterruptedRestoreClaimsOnlyTheEventsThatItHasWritten(t *testing.T) {
+	source, target, sourcePath, forkPath := startStore(t), startStore(t), t.TempDir(), t.TempDir()
+	appendShowEvents(t, source, 3)
+	forked := startRestoredCopy(t, source, RestoreOptions{})
+	appendShowEvents(t, source, 3)
+	appendShowEvents(t, forked, 3)
+	d := writeTestBackup(t, source, sourcePath)
+	writeTestBackup(t, forked, forkPath)
+	restoreTestBackup(t, target, sourcePath, RestoreOptions{Through: 3, StaysOffline: true})
+	write, err := target.newExclusiveWrite(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, write.recordHistories(t.Context(), d.listHistories(d.Position, false)))
+	restoreTestBackup(t, target, forkPath, RestoreOptions{})
+	requireHistories(t, target, newHistory(source, 3), newHistory(forked, 6))
+}
+
+func TestCanceledWriteDoesNotClaimAnAppendThatPrecededIt(t *testing.T) {
+	target := startStore(t)
+	write, err := target.newExclusiveWrite(t.Context())
+	require.NoError(t, err)
+	appendShowEvents(t, target, 3)
+	require.NoError(t, write.beginWrite(t.Context(), 1, dcb.Histories{{ClusterID: "source", ForkPosition: 3}}))
+	_, err = target.CancelRestore(t.Context())
+	require.NoError(t, err)
+	requireHistories(t, target, dcb.History{ClusterID: "source"})
 }
 
 func TestRestoreThroughAPositionFencesAnEarlierRun(t *testing.T) {

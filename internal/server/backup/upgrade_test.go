@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"net"
-	"net/http"
 	"regexp"
 	"strings"
 	"testing"
@@ -18,7 +17,7 @@ import (
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
-// An earlier release would rewrite the manifest without its shared position, or restore without it.
+// An earlier release would rewrite the manifest without its histories, or restore without them.
 func TestOnlyAManifestWithAForkExcludesEarlierReleases(t *testing.T) {
 	first, second, path := startStore(t), startStore(t), t.TempDir()
 	appendShowEvents(t, first, 10)
@@ -26,7 +25,7 @@ func TestOnlyAManifestWithAForkExcludesEarlierReleases(t *testing.T) {
 		writeTestBackup(t, source, path)
 		d, err := openBackup(path, 0)
 		require.NoError(t, err)
-		require.Equal(t, index+1, d.FormatVersion)
+		require.Equal(t, []int{1, 3}[index], d.FormatVersion)
 		restoreTestBackup(t, second, path, RestoreOptions{})
 	}
 }
@@ -47,29 +46,12 @@ func TestImportThatTheFourthReleaseBeganResumes(t *testing.T) {
 	require.Len(t, readEvents(t, store.Client), 2)
 }
 
-// The TypeScript client of the fourth release keeps the first shared position that it receives.
-func TestProvisionalSharedPositionHasItsOwnHeader(t *testing.T) {
-	source, target, path := startStore(t), startRestartableNode(t), t.TempDir()
-	appendShowEvents(t, source, 10)
-	writeTestBackup(t, source, path)
-	restoreTestBackup(t, target.Store, path, RestoreOptions{StaysOffline: true})
-	require.NoError(t, target.running.Stop()) // A running node's map may lag.
-	target.startNode()
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+target.running.Info().HTTPAddress+"/v1/count", strings.NewReader("{}"))
-	require.NoError(t, err)
-	response, err := http.DefaultClient.Do(request)
-	require.NoError(t, err)
-	require.NoError(t, response.Body.Close())
-	require.Empty(t, response.Header.Get(dcb.SharedPositionHeader))
-	require.Equal(t, "0", response.Header.Get("Tagstore-Provisional-Shared-Position"))
-}
-
 // writeReleasedBackup writes the manifest of the fourth release, which names neither the source nor its fork.
 func writeReleasedBackup(t *testing.T, source *Store, path string) {
 	writeTestBackup(t, source, path)
 	d, err := openBackup(path, 0)
 	require.NoError(t, err)
-	d.FormatVersion, d.ClusterID, d.SharedPosition = formatVersion, "", nil
+	d.origin = origin{}
 	require.NoError(t, d.writeManifest())
 }
 
@@ -81,16 +63,17 @@ func TestCopyOfAnEarlierReleaseSharesNoPosition(t *testing.T) {
 	appendShowEvents(t, second, 20)
 	writeReleasedBackup(t, second, path)
 
-	imported, releasedExport := startRestartableNode(t), regexp.MustCompile(`("through":\d+)[^}]*`).ReplaceAllString(exportText(t, second, 0), "$1")
+	imported, releasedExport := startRestartableNode(t), regexp.MustCompile(`,"version":.*?},"type"`).ReplaceAllString(exportText(t, second, 0), `},"type"`)
 	requireImport(t, imported.Store, releasedExport, ImportOptions{KeepsPositions: true}, Summary{EventCount: 30, Position: 30})
-	imported.requireLastBarePosition(0)
+	requireHistories(t, imported.Store, dcb.History{})
 
 	restored, continued := startRestartableNode(t), startRestartableNode(t)
 	restoreTestBackup(t, restored.Store, path, RestoreOptions{})
-	restored.requireLastBarePosition(0)
+	requireHistories(t, restored.Store, dcb.History{})
+	appendShowEvents(t, restored.Store, 30)
 	writeTestBackup(t, restored.Store, path)
 	restoreTestBackup(t, continued.Store, path, RestoreOptions{IsComplete: true})
-	continued.requireLastBarePosition(0)
+	requireHistories(t, continued.Store, dcb.History{}, newCompleteHistory(restored.Store, 60))
 }
 
 func TestLaterRestoreReplacesAnUnknownFork(t *testing.T) {
@@ -102,23 +85,35 @@ func TestLaterRestoreReplacesAnUnknownFork(t *testing.T) {
 		target := startRestartableNode(t)
 		restoreTestBackup(t, target.Store, releasedPath, firstOptions)
 		restoreTestBackup(t, target.Store, releasedPath, RestoreOptions{IsComplete: true})
-		target.requireNoFork()
+		requireHistories(t, target.Store)
 	}
 	target := startRestartableNode(t)
 	restoreTestBackup(t, target.Store, releasedPath, RestoreOptions{})
 	restoreTestBackup(t, target.Store, path, RestoreOptions{})
-	require.NoError(t, target.running.Stop()) // A running node's map may lag.
-	target.startNode()
-	target.requireLastBarePosition(10)
+	requireHistories(t, target.Store, newHistory(source, 10))
 }
 
-// releasedBackupService answers GetRestoreState as an empty cluster of the fourth release does.
+func TestSharedPositionOfTheFifthReleaseBecomesAHistory(t *testing.T) {
+	source, restored, path := startStore(t), startStore(t), t.TempDir()
+	appendShowEvents(t, source, 10)
+	d := writeTestBackup(t, source, path)
+	d.SharedPosition = new(uint64(4))
+	require.NoError(t, d.writeManifest())
+	restoreTestBackup(t, restored, path, RestoreOptions{IsComplete: true})
+	requireHistories(t, restored, dcb.History{ForkPosition: 4}, newCompleteHistory(source, 10))
+
+	imported, exported := startStore(t), strings.ReplaceAll(exportText(t, source, 0), `"clusterId"`, `"sharedPosition":4,"clusterId"`)
+	requireImport(t, imported, exported, ImportOptions{}, Summary{EventCount: 10, Position: 10})
+	requireHistories(t, imported, dcb.History{ForkPosition: 4})
+}
+
+// releasedBackupService answers GetRestoreState as an empty cluster of the fifth release does.
 type releasedBackupService struct {
 	tagstorev1.UnimplementedBackupServer
 }
 
 func (releasedBackupService) GetRestoreState(context.Context, *tagstorev1.GetRestoreStateRequest) (*tagstorev1.RestoreState, error) {
-	return &tagstorev1.RestoreState{}, nil
+	return &tagstorev1.RestoreState{ClusterId: "released"}, nil
 }
 
 // startStoreWithService returns a Store whose calls of the Backup service go to service, until one has a transient error.
@@ -135,18 +130,19 @@ func startStoreWithService(t *testing.T, service tagstorev1.BackupServer) *Store
 	return store
 }
 
-func TestRestoreRefusesAClusterOfTheFourthRelease(t *testing.T) {
+func TestRestoreRefusesAClusterOfAnEarlierRelease(t *testing.T) {
 	_, err := startStoreWithService(t, releasedBackupService{}).newExclusiveWrite(t.Context())
 	require.ErrorContains(t, err, "the cluster runs an earlier release")
 }
 
-func TestRestoreByACommandOfTheFourthReleaseSharesNoPosition(t *testing.T) {
+func TestCancellationOfARestoreThatAnEarlierReleaseBeganRecordsAHistory(t *testing.T) {
 	target := startRestartableNode(t)
 	write, err := target.newExclusiveWrite(t.Context())
 	require.NoError(t, err)
 	require.NoError(t, write.beginWrite(t.Context(), 1, nil))
 	_, err = target.writeAppends(t.Context(), write.state.Version, 1, func(emit func(*storedAppend) error) error { return emit(newStoredAppend(1, "key-1", "Sold")) })
 	require.NoError(t, err)
-	require.NoError(t, write.changeState(t.Context(), &tagstorev1.ChangeRestoreStateRequest{InheritsPositions: true}))
-	target.requireLastBarePosition(0)
+	_, err = target.CancelRestore(t.Context())
+	require.NoError(t, err)
+	requireHistories(t, target.Store, dcb.History{})
 }
