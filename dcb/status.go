@@ -32,8 +32,8 @@ type Status struct {
 	Node    string `json:"node"`
 	Version string `json:"version"`
 	Health  Health `json:"health"`
-	// Redundant is true if there are at least three voters, and three replicas of
-	// each partition. A healthy cluster then tolerates the loss of any one node.
+	// Redundant is true if the cluster tolerates the loss of any one node now: it is
+	// healthy, and has at least three voters, and three replicas of each partition.
 	Redundant bool `json:"redundant"`
 	// Ready is true when every role of the answering node has caught up.
 	Ready bool `json:"ready"`

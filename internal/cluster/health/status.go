@@ -27,7 +27,7 @@ func BuildStatus(self protocol.NodeID, view *protocol.View, reports map[protocol
 		status.Problems = listNodeProblems([]protocol.NodeID{self}, reports)
 		return status
 	}
-	status.ClusterID, status.Nodes, status.Redundant = FormatClusterID(view), DescribeNodes(view), isRedundant(view.Map)
+	status.ClusterID, status.Nodes = FormatClusterID(view), DescribeNodes(view)
 	// usable omits the report of a process that a later start has replaced.
 	usable, reporters := reportTable{self: reports[self]}, []protocol.NodeID{self}
 	for index := range view.Map.Nodes {
@@ -44,7 +44,7 @@ func BuildStatus(self protocol.NodeID, view *protocol.View, reports map[protocol
 	case len(status.Problems) > 0:
 		status.Health = dcb.HealthDegraded
 	default:
-		status.Health = dcb.HealthHealthy
+		status.Health, status.Redundant = dcb.HealthHealthy, isRedundant(view.Map)
 	}
 	addDeciders(&status, usable)
 	return status

@@ -57,6 +57,7 @@ func TestStatusNamesEachProblem(t *testing.T) {
 			test.change(view.Map, reports)
 			status := BuildStatus("a", view, reports)
 			require.Equal(t, test.expected, status.Health)
+			require.Equal(t, test.expected == dcb.HealthHealthy, status.Redundant)
 			require.Contains(t, fmt.Sprint(status.Problems), test.problem)
 		})
 	}
