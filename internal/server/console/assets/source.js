@@ -12,6 +12,14 @@ function getDepthChange(token) {
   return token === "{" || token === "[" ? 1 : token === "}" || token === "]" ? -1 : 0;
 }
 
+/**
+ * Replaces the escapes in the strings of `source` by their characters, except those that JSON requires.
+ * @param {string} source
+ */
+function decodeEscapes(source) {
+  return source.replace(TOKEN_PATTERN, (token) => (token.includes("\\") ? JSON.stringify(JSON.parse(token)) : token));
+}
+
 /** @param {string} text @returns {ReadResult} */
 export function parseReadResult(text) {
   /** @type {ReadResult} */
@@ -22,8 +30,8 @@ export function parseReadResult(text) {
     if (depth === FIELD_DEPTH) {
       if (token === ":") dataStart = previous === '"data"' ? index + 1 : 0;
       if (dataStart && (token === "," || token === "}"))
-        result.events[eventIndex].dataSource = text.slice(dataStart, index);
-      if (token === "}") result.events[eventIndex++].source = text.slice(eventStart, index + 1);
+        result.events[eventIndex].dataSource = decodeEscapes(text.slice(dataStart, index));
+      if (token === "}") result.events[eventIndex++].source = decodeEscapes(text.slice(eventStart, index + 1));
     }
     depth += getDepthChange(token);
     previous = token;

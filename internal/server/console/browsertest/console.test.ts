@@ -214,6 +214,17 @@ test("the live tail keeps an open row, and leads to the events that it skipped",
   await waitForTypes([...types.slice(50), "Opened0"]);
 });
 
+test("escaped characters are shown decoded, except those that JSON must escape", async () => {
+  const data = new TextEncoder().encode(String.raw`{"name":"\u5c71 \u003c \ud83c\udfab \u0022\n\\u0041"}`);
+  await client.append({ events: [{ type: "Escaped<", tags: ["escaped"], data }] });
+  await queryTags("escaped");
+  const expected = String.raw`"山 < 🎫 \"\n\\u0041"`;
+  await waitForText("#event-rows code", expected);
+  await page.locator("#event-rows strong").click();
+  await waitForText("#event-rows pre", expected);
+  await waitForText("#event-rows pre", '"type": "Escaped<"');
+});
+
 test("data is shown as stored, also on a phone", async () => {
   const texts = ['{"b":1,"2":{},"b":1.0}', "[".repeat(5000) + "]".repeat(5000), "plain text é"];
   const events = texts.map((text) => ({
