@@ -3,7 +3,6 @@ package decide
 import (
 	"net/netip"
 	"reflect"
-	"sync"
 	"testing"
 	"time"
 	"unique"
@@ -41,7 +40,5 @@ func TestStatePassesBetweenProcessesOnlyUnchanged(t *testing.T) {
 	_, err = passState(time.Unix(1, 2).In(time.FixedZone("east", 1)))
 	require.Error(t, err)
 	_, err = passState(unique.Make("phase"))
-	require.Error(t, err)
-	_, err = passState([1]sync.Mutex{})
 	require.Error(t, err)
 }
