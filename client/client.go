@@ -41,9 +41,8 @@ type Config struct {
 	TLS *tls.Config
 	// Token is the bearer token, if the cluster requires one.
 	Token string
-	// ClusterID, when not empty, is the Client.ClusterID that was stored with the
-	// application's positions. Another cluster fails with dcb.CodeClusterChanged. Without it, a
-	// restored or recovered cluster accepts only the positions that it has returned to this client.
+	// ClusterID, when not empty, is the only cluster that the client uses; another one fails with
+	// dcb.CodeClusterChanged. It is also the history of every position whose request names none.
 	ClusterID string
 	// DisableDiscovery restricts the client to Endpoints, tried in order.
 	DisableDiscovery bool
@@ -66,9 +65,8 @@ type Client struct {
 	pageReader  paging.Reader
 	lastCallID  atomic.Uint64
 	callIDs     resend.CallIDs
-	// clusterID is set once, to the cluster from which all of the client's positions come.
+	// clusterID is set once, to the cluster that executes all of the client's calls.
 	clusterID atomic.Pointer[string]
-	received  *cursor.Received
 	// seenPosition is a committed position from a recent result.
 	seenPosition atomic.Uint64
 	// refusalToken is the latest fence token of an error, or nil.
@@ -116,11 +114,11 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		return nil, err
 	}
 	config.Endpoints = slices.Clone(config.Endpoints)
+	config.ClusterID = cursor.RemoveSignature(config.ClusterID)
 	config.RetryTimeout = cmp.Or(config.RetryTimeout, defaultRetryTimeout)
 	c := &Client{
 		config:       config,
 		rankingSeed:  maphash.MakeSeed(),
-		received:     cursor.NewReceived(),
 		sessions:     map[*session]struct{}{},
 		delayed:      map[*call]struct{}{},
 		gateways:     slices.Compact(slices.Sorted(slices.Values(config.Endpoints))),
@@ -128,7 +126,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		moveSignal:   make(chan struct{}, 1),
 		ranges:       rangeRouter{failureTimes: map[string]time.Time{}, busyTimes: map[string]time.Time{}},
 	}
-	c.pinClusterID(cursor.RemoveSignature(config.ClusterID))
+	c.pinClusterID(config.ClusterID)
 	c.connections = newConnectionPool(config, c.ClusterID)
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	first, err := c.connectToAny(ctx, config.Endpoints, false)

@@ -53,7 +53,6 @@ func (f *gatewayFailures) recordResult(code dcb.Code, isAppend bool) {
 // one on loopback behind a port forward, never leads to another cluster.
 func (c *Client) applyGatewayInfo(info *tagstorev1.GatewayInfo) {
 	c.pinClusterID(info.GetClusterId())
-	c.applyHistory(info)
 	if !c.config.DisableDiscovery && len(info.GetGateways()) > 0 {
 		c.gateways = info.Gateways
 	}

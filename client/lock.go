@@ -12,8 +12,13 @@ import (
 // for you. The call is never resent, and after an error the chain should release
 // the lock or request it again. Otherwise the rules of AppendAsync apply.
 func (c *Client) AcquireLockAsync(ctx context.Context, request *dcb.LockRequest, done func(dcb.LockGrant, error)) {
-	started := &call{ctx: ctx, sends: resend.Call{IsChained: true}, done: lockCallback(recordAnswer(ctx, c, []dcb.QueryItem{request.GetItem()}, done, recordGrant))}
-	c.submitCall(started, request, &tagstorev1.PipelineCall{AcquireLock: tagstorev1.FromLockRequest(request), PositionOrigin: c.getOrigin(ctx, request)})
+	message := tagstorev1.FromLockRequest(request)
+	message.ClusterId = c.selectHistory(ctx, message.ClusterId)
+	started := &call{ctx: ctx, sends: resend.Call{IsChained: true}, done: lockCallback(func(grant dcb.LockGrant, err error) {
+		c.markPage(grant.Missed)
+		done(grant, err)
+	})}
+	c.submitCall(started, request, &tagstorev1.PipelineCall{AcquireLock: message})
 }
 
 // ReleaseLock gives up a lock, in order with the appends that were submitted

@@ -4,10 +4,8 @@ import (
 	"context"
 	"time"
 
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
-	"github.com/wildgate/tagstore/dcb"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -32,9 +30,6 @@ func (c *Client) sendUnaryAppend(shared *connection, sent *call, message *tagsto
 	ctx, cancel := context.WithCancel(sent.ctx)
 	defer cancel()
 	defer context.AfterFunc(c.ctx, cancel)()
-	if message.PositionOrigin == tagstorev1.PositionOrigin_POSITION_ORIGIN_UNKNOWN {
-		ctx = metadata.AppendToOutgoingContext(ctx, dcb.BarePositionsHeader, "true")
-	}
 	response, err := tagstorev1.NewEventStoreClient(shared).Append(ctx, message.Append)
 	c.updateCalls(func(completed *completions) {
 		delete(c.delayed, sent)

@@ -54,7 +54,7 @@ func (l barePositionLane) SubmitAppends(calls []backend.AppendCall) {
 }
 
 // A restore may end during the first send, and only BarePosition then refuses a position of the lost history.
-func TestUnaryAppendKeepsThePositionOrigin(t *testing.T) {
+func TestUnaryAppendKeepsTheHistoryOfItsPosition(t *testing.T) {
 	for clusterID, expected := range map[string]uint64{"": 5, "00000000000000a1": 0} {
 		lane := barePositionLane{new(apitest.Store).NewLane(), make(chan uint64, 1)}
 		server := apitest.StartServer(t, longCheckLane{lane}, api.Config{GetStatus: func() dcb.Status { return dcb.Status{ClusterID: "00000000000000a1"} }})

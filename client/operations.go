@@ -8,6 +8,7 @@ import (
 
 	"github.com/wildgate/tagstore/client/internal/await"
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/runtime/cursor"
 	"github.com/wildgate/tagstore/internal/runtime/paging"
 	"github.com/wildgate/tagstore/internal/runtime/resend"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
@@ -48,8 +49,14 @@ func (c *Client) startAppend(ctx context.Context, request *dcb.AppendRequest, do
 			callerDone(result, err)
 		}
 	}
-	if request.Condition != nil {
-		done = recordAnswer(ctx, c, request.Condition.FailIfEventsMatch.Items, done, recordAppend)
+	if c.nameAppendHistories(ctx, message); request.ReturnMissedEvents {
+		callerDone := done
+		done = func(result dcb.AppendResult, err error) {
+			if err != nil {
+				c.markPage(dcb.ConvertError(err).Missed)
+			}
+			callerDone(result, err)
+		}
 	}
 	started := &call{ctx: ctx, sends: resend.Call{IsAppend: true, IsChained: message.Condition.GetChain() != nil}, done: appendCallback(done)}
 	// A lookup can fence any key of the caller. A generated key has a token so that the client, unlike the gateway, always renews it.
@@ -59,7 +66,7 @@ func (c *Client) startAppend(ctx context.Context, request *dcb.AppendRequest, do
 		buffer.SetFenceToken(started.sends.Fence.Token)
 		message.CallScope, message.CallId = c.callIDs.AllocateID()
 	}
-	return c.submitCall(started, request, &tagstorev1.PipelineCall{Append: message, PositionOrigin: c.getOrigin(ctx, request)})
+	return c.submitCall(started, request, &tagstorev1.PipelineCall{Append: message})
 }
 
 // Read returns all selected events as one page. Its Position is safe as the
@@ -83,17 +90,18 @@ func (c *Client) Read(ctx context.Context, request dcb.ReadRequest) (dcb.ReadPag
 func (c *Client) ReadPages(ctx context.Context, request dcb.ReadRequest) iter.Seq2[dcb.ReadPage, error] {
 	request = cloneReadRequest(request)
 	return func(yield func(dcb.ReadPage, error) bool) {
-		// The bounds of later pages derive from request, so only its own positions can be bare.
-		trusted := resend.TrustPositions(ctx)
+		// The first page checks the positions of request. All later bounds are then valid in the client's cluster.
+		trusted, remaining := resend.TrustPositions(ctx), request
+		remaining.ClusterID = ""
 		source := paging.Source{
 			ReadPage:  func(page *dcb.ReadRequest) (dcb.ReadPage, error) { return awaitCall(trusted, c, page, c.startRead) },
 			ReadRange: func(page *dcb.ReadRequest) (dcb.ReadPage, error) { return c.readRange(trusted, page) },
 		}
-		if c.hasBarePositions(ctx, &request) {
-			source.ReadFirstPage = func(page *dcb.ReadRequest) (dcb.ReadPage, error) { return awaitCall(ctx, c, page, c.startRead) }
+		if bound := cursor.AppendBounds(nil, &request)[0]; !bound.IsValidEverywhere() && !c.isOwnHistory(ctx, bound.ClusterID) {
+			source.ReadFirstPage = func(*dcb.ReadRequest) (dcb.ReadPage, error) { return awaitCall(ctx, c, &request, c.startRead) }
 		}
-		for page, err := range c.pageReader.IteratePages(request, source) {
-			if c.recordPage(request.Query, &page); !yield(page, err) {
+		for page, err := range c.pageReader.IteratePages(remaining, source) {
+			if c.markPage(&page); !yield(page, err) {
 				return
 			}
 		}
@@ -103,11 +111,8 @@ func (c *Client) ReadPages(ctx context.Context, request dcb.ReadRequest) iter.Se
 // ReadPageAtAnyGateway reads one page through the gateways in turn, so that many or large reads do not delay the client's other calls.
 func (c *Client) ReadPageAtAnyGateway(ctx context.Context, request dcb.ReadRequest) (dcb.ReadPage, error) {
 	request = cloneReadRequest(request)
-	if c.hasBarePositions(ctx, &request) {
-		return awaitCall(ctx, c, &request, c.startRead)
-	}
 	page, err := c.readRange(ctx, &request)
-	c.recordPage(request.Query, &page)
+	c.markPage(&page)
 	return page, err
 }
 
@@ -118,8 +123,11 @@ func (c *Client) ReadPageAsync(ctx context.Context, request *dcb.ReadRequest, do
 }
 
 func (c *Client) startRead(ctx context.Context, request *dcb.ReadRequest, done func(dcb.ReadPage, error)) *call {
-	started := &call{ctx: ctx, done: readCallback(recordAnswer(ctx, c, request.Query.Items, done, recordRead))}
-	return c.submitCall(started, request, &tagstorev1.PipelineCall{Read: tagstorev1.FromReadRequest(request), PositionOrigin: c.getOrigin(ctx, request)})
+	started := &call{ctx: ctx, done: readCallback(func(page dcb.ReadPage, err error) {
+		c.markPage(&page)
+		done(page, err)
+	})}
+	return c.submitCall(started, request, &tagstorev1.PipelineCall{Read: c.convertRead(ctx, request)})
 }
 
 // Count returns the total of each item of request, all at one position.
@@ -133,8 +141,13 @@ func (c *Client) CountAsync(ctx context.Context, request *dcb.CountRequest, done
 }
 
 func (c *Client) startCount(ctx context.Context, request *dcb.CountRequest, done func(dcb.CountResult, error)) *call {
-	started := &call{ctx: ctx, done: countCallback(recordAnswer(ctx, c, request.Items, done, recordCount))}
-	return c.submitCall(started, request, &tagstorev1.PipelineCall{Count: tagstorev1.FromCountRequest(request), PositionOrigin: c.getOrigin(ctx, request)})
+	message := tagstorev1.FromCountRequest(request)
+	message.ClusterId = c.selectHistory(ctx, message.ClusterId)
+	started := &call{ctx: ctx, done: countCallback(func(result dcb.CountResult, err error) {
+		result.ClusterID = c.ClusterID()
+		done(result, err)
+	})}
+	return c.submitCall(started, request, &tagstorev1.PipelineCall{Count: message})
 }
 
 // Head returns the position of the last committed event, or 0 for an empty store.

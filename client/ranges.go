@@ -141,7 +141,7 @@ func (c *Client) readPageFrom(ctx context.Context, address string, request *dcb.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go watchForSilence(ctx, gateway, timeout, onSilence)
-	message := &tagstorev1.ReadPageRequest{Read: tagstorev1.FromReadRequest(request)}
+	message := &tagstorev1.ReadPageRequest{Read: c.convertRead(ctx, request)}
 	stream, err := tagstorev1.NewEventStoreClient(gateway).ReadPage(ctx, message)
 	if err != nil {
 		return dcb.ReadPage{}, err

@@ -5,7 +5,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
-	"strconv"
+	"slices"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -26,20 +26,16 @@ type SubscribeRequest = dcb.SubscribeRequest
 // long as ctx lasts. With FromNow, the first update gives the starting position.
 // Store Update.Cursor, and pass it as request.Cursor to resume in another process.
 // The sequence ends only when the caller stops it or with an error, which is
-// dcb.CodeClusterChanged if the cursor or the client belongs to another history.
+// dcb.CodeClusterChanged if the cluster lacks an event that the cursor covers, or is not the client's.
 func (c *Client) Subscribe(ctx context.Context, request SubscribeRequest) iter.Seq2[dcb.Update, error] {
 	request.Query.Items, request.Group = cloneItems(request.Query.Items), cloneGroup(request.Group)
 	request.Cursor = cursor.RemoveRepeatedMarks(request.Cursor)
 	return func(yield func(dcb.Update, error) bool) {
-		s := &subscription{Subscription: resend.NewSubscription(request), heartbeatTimeout: initialHeartbeatTimeout}
-		s.yield = func(update dcb.Update, err error) bool {
-			c.recordPage(request.Query, &dcb.ReadPage{Events: update.Events, Position: update.Position})
-			return yield(update, err)
-		}
+		s := &subscription{Subscription: resend.NewSubscription(request), yield: yield, heartbeatTimeout: initialHeartbeatTimeout}
 		err := request.Validate()
-		if request.After > 0 && c.hasBarePositions(ctx, &dcb.ReadRequest{Query: request.Query, After: request.After}) {
-			// The cluster ID that the client sends does not tell where this position comes from.
-			s.Request.Cursor = strconv.FormatUint(request.After, 10)
+		// In a group of several members, a position stays ambiguous with its history.
+		if request.After > 0 && request.Group.GetMemberCount() <= 1 && c.isOwnHistory(ctx, "") {
+			s.Request.Cursor = c.NewCursor(request.After)
 		}
 		for ; err == nil && !s.isStopped; s.rate = (rateMeter{}) {
 			if err = c.followWithStreams(ctx, s); err == nil && !s.isStopped {
@@ -81,9 +77,10 @@ func (s *subscription) deliverUpdate(update dcb.Update) bool {
 func (c *Client) followWithStreams(ctx context.Context, s *subscription) (refusal error) {
 	err := c.retryOnGateway(ctx, func(ctx context.Context, store tagstorev1.EventStoreClient) error {
 		err := tagstorev1.FromGRPCError(s.receiveUpdates(ctx, store))
-		// No other gateway of the client's cluster would accept a cursor of another one.
+		// No other gateway of the client's cluster would accept that cursor of another history.
 		if dcb.GetCode(err) == dcb.CodeClusterChanged {
-			if start, parseError := cursor.Parse(s.Request.Cursor); parseError == nil && start.ClusterID != c.ClusterID() {
+			start, _ := cursor.Parse(s.Request.Cursor)
+			if slices.ContainsFunc(start.Bounds, func(bound cursor.Bound) bool { return bound.ClusterID != c.ClusterID() }) {
 				refusal, err = err, nil
 			}
 		}

@@ -43,6 +43,8 @@ type AppendCondition struct {
 	// ItemAfter, when not empty, has one position per query item. Item i is
 	// checked after max(After, ItemAfter[i]).
 	ItemAfter []uint64
+	// ClusterID names the history of these positions, as ReadPage.ClusterID does. A restored or recovered cluster requires it.
+	ClusterID string `json:",omitzero"`
 	// Chain is set when the writer also saw events that were still in flight.
 	Chain *ChainLink
 }
@@ -82,6 +84,8 @@ type Limit struct {
 	MaxCount    *uint64   `json:"maxCount,omitempty"`
 	MaxQuantity *int64    `json:"maxQuantity,omitempty"`
 	MinQuantity *int64    `json:"minQuantity,omitempty"`
+	// ClusterID names the history of After.
+	ClusterID string `json:"clusterId,omitempty"`
 }
 
 // AppendResult gives the consecutive positions of a committed append.

@@ -1,20 +1,11 @@
 package dcb
 
 // ClusterIDHeader is the HTTP header, and in lower case the gRPC metadata key, by
-// which a request names the cluster from which its positions come.
+// which a request names the only cluster that may execute it. It does not name the history of a position.
 const ClusterIDHeader = "Tagstore-Cluster-Id"
 
-// A client library that sends ClusterIDHeader by itself uses these HTTP headers.
-const (
-	// CallScopeHeader, with any value in a request, asks for a new AppendRequest.CallScope in the same header of the response.
-	CallScopeHeader = "Tagstore-Call-Scope"
-	// BarePositionsHeader states that the positions of a request may come from another cluster than it names.
-	BarePositionsHeader = "Tagstore-Bare-Positions"
-	// SharedPositionHeader, in a response, is the position beyond which a restore or recovery has assigned positions again.
-	SharedPositionHeader = "Tagstore-Shared-Position"
-	// ProvisionalSharedPositionHeader replaces it during a restore, which may end with a higher position.
-	ProvisionalSharedPositionHeader = "Tagstore-Provisional-Shared-Position"
-)
+// CallScopeHeader, with any value in an HTTP request, asks for a new AppendRequest.CallScope in the same header of the response.
+const CallScopeHeader = "Tagstore-Call-Scope"
 
 // CheckClusterID returns nil if a caller that expects the cluster expectedID may
 // use a node of the cluster actualID. An empty expectedID accepts every node. An

@@ -37,6 +37,8 @@ type LockRequest struct {
 	Types []string
 	// After is the position through which the chain knows the matching events.
 	After uint64
+	// ClusterID names the history of After.
+	ClusterID string
 	// NoteFormat identifies the code that reads the note. 0 declines notes.
 	NoteFormat uint64
 	// AcceptsHandoff allows a grant before the previous holder's appends have

@@ -1,5 +1,7 @@
 package dcb
 
+import "cmp"
+
 // ReadRequest selects the events that match Query with After < position < Before.
 type ReadRequest struct {
 	Query Query
@@ -15,6 +17,8 @@ type ReadRequest struct {
 	// Head, when not 0, is the ReadPage.Head of the read that this request
 	// continues. When 0, the read takes a fresh, linearizable head.
 	Head uint64
+	// ClusterID names the history of all positions of the request.
+	ClusterID string `json:",omitzero"`
 	// Group, when not nil, keeps only the events of one member. Position is then
 	// not safe as the After of a condition on Query.
 	Group *Group
@@ -30,6 +34,8 @@ type ReadPage struct {
 	// otherwise min(Head, Before-1). When HasMore is set it is the cursor that
 	// ReadRequest.ContinueAfter uses.
 	Position uint64
+	// ClusterID names the history of the page's positions. Keep it with them, and pass it wherever you pass one.
+	ClusterID string `json:",omitzero"`
 	// HasMore is true when further pages follow. Such a page may be empty.
 	HasMore bool
 }
@@ -38,7 +44,7 @@ type ReadPage struct {
 // must have HasMore set. It lowers Before in a backward read, so the position of
 // the whole read is then min(Head, Before-1) with the first request's Before.
 func (r ReadRequest) ContinueAfter(page *ReadPage) ReadRequest {
-	r.Head = page.Head
+	r.Head, r.ClusterID = page.Head, cmp.Or(page.ClusterID, r.ClusterID)
 	if r.Backwards {
 		r.Before = page.Position
 	} else {
@@ -54,6 +60,8 @@ func (r ReadRequest) ContinueAfter(page *ReadPage) ReadRequest {
 type CountRequest struct {
 	Items []QueryItem `json:"items"`
 	After uint64      `json:"after,omitempty"`
+	// ClusterID names the history of After.
+	ClusterID string `json:"clusterId,omitempty"`
 }
 
 // Total is the number of matching events and the sum of their quantities.
@@ -66,6 +74,8 @@ type Total struct {
 type CountResult struct {
 	Totals   []Total `json:"totals"`
 	Position uint64  `json:"position"`
+	// ClusterID names the history of Position.
+	ClusterID string `json:"clusterId,omitempty"`
 }
 
 // SubscribeRequest selects the stored and future events that match Query and
@@ -76,7 +86,7 @@ type SubscribeRequest struct {
 	// of all previous members, joined by commas.
 	Cursor string
 	// After is an exclusive position. It is refused where it is ambiguous: with a Group of several
-	// members, and if a restore or recovery has assigned it again and the client names no cluster ID.
+	// members, and in a restored or recovered cluster, unless the client is configured with a cluster ID.
 	After uint64
 	// FromNow starts at the current head.
 	FromNow bool

@@ -1,4 +1,6 @@
-# Open: a lost position passes where it looks like a current one
+# A lost position passes where it looks like a current one
+
+**Since fixed** by [the list of histories](histories.md). The rest of this file describes the fifth release and its tests.
 
 **Found by** the developers.
 

@@ -1,4 +1,6 @@
-# Open: a restore accepts the positions of an earlier, shorter restore
+# A restore accepts the positions of an earlier, shorter restore
+
+**Since fixed** by [the list of histories](histories.md). The rest of this file describes the fifth release and its tests.
 
 **Found by** an independent tester (a model), operator's tools.
 

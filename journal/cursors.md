@@ -1,5 +1,7 @@
 # Cursors, heartbeats and event streams
 
+[The list of histories](histories.md) has since replaced the shared position, the clients' tables, and the header as the name of a position's history.
+
 ## A position does not name its history
 
 After a backup had replaced a cluster, a TypeScript subscriber resumed at its old cursor and skipped the new history's events below it.

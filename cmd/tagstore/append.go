@@ -23,6 +23,7 @@ type appendFlags struct {
 	quantity       int64
 	condition      queryFlags
 	after          uint64
+	afterClusterID string
 	limits         []string
 	idempotencyKey string
 	file           string
@@ -73,7 +74,7 @@ func (f *appendFlags) registerFlags(command *cobra.Command) {
 	flags.Var(metadataEntries(f.event.Metadata), "metadata", "one metadata entry, as `KEY=VALUE` (repeatable)")
 	flags.Int64Var(&f.quantity, "quantity", 1, "amount that limits and counts sum")
 	f.condition.registerFlags(command, "fail-if-", "fail if there are")
-	flags.Uint64Var(&f.after, "after", 0, "apply the --fail-if flags only to events after this `position`")
+	flags.Var(positionFlag{&f.after, &f.afterClusterID}, "after", "apply the --fail-if flags only to events after this `position`, or POSITION@CLUSTER_ID")
 	flags.StringArrayVar(&f.limits, "limit", nil, "limit condition, as `JSON` (repeatable)")
 	flags.StringVar(&f.idempotencyKey, "idempotency-key", "", "key that makes repeating the command safe (default random)")
 	flags.StringVar(&f.file, "file", "", "read the request, in the format of POST /v1/append, from this `path` (- for standard input)")
@@ -101,7 +102,7 @@ func (f *appendFlags) buildRequest(command *cobra.Command) (*dcb.AppendRequest, 
 	}
 	if f.condition.isSet() {
 		query, err := f.condition.buildQuery()
-		request.Condition = &dcb.AppendCondition{FailIfEventsMatch: query, After: f.after}
+		request.Condition = &dcb.AppendCondition{FailIfEventsMatch: query, After: f.after, ClusterID: f.afterClusterID}
 		return request, err
 	}
 	if command.Flags().Changed("after") {

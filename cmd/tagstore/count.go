@@ -12,7 +12,7 @@ import (
 )
 
 func newCountCommand() *cobra.Command {
-	var after uint64
+	var request dcb.CountRequest
 	command := &cobra.Command{
 		Use:     "count",
 		Short:   "Print the event count and total quantity of each query item",
@@ -22,12 +22,13 @@ func newCountCommand() *cobra.Command {
 		if len(query.Items) == 0 {
 			return errors.New("count requires --type, --tag, or a --query with at least one item")
 		}
-		result, err := store.Count(ctx, dcb.CountRequest{Items: query.Items, After: after})
+		request.Items = query.Items
+		result, err := store.Count(ctx, request)
 		if err != nil {
 			return err
 		}
 		return jsonapi.WriteLine(command.OutOrStdout(), result)
 	})
-	command.Flags().Uint64Var(&after, "after", 0, "count events after this `position`")
+	command.Flags().Var(positionFlag{&request.After, &request.ClusterID}, "after", "count events after this `position`, or POSITION@CLUSTER_ID")
 	return command
 }

@@ -38,7 +38,7 @@ func newReadCommand() *cobra.Command {
 		return nil
 	})
 	flags := command.Flags()
-	flags.Uint64Var(&request.After, "after", 0, "select events after this `position`")
+	flags.Var(positionFlag{&request.After, &request.ClusterID}, "after", "select events after this `position`, or POSITION@CLUSTER_ID, whose ID also applies to --before")
 	flags.Uint64Var(&request.Before, "before", 0, "select events before this `position`")
 	flags.BoolVar(&request.Backwards, "backwards", false, "print the newest event first")
 	flags.Uint64Var(&request.Limit, "limit", 0, "print at most this `number` of events")

@@ -39,7 +39,7 @@ func subscribeStudent(ctx context.Context, store *client.Client, student, course
 		}
 		_, err = store.Append(ctx, dcb.AppendRequest{
 			Events:    []dcb.Event{{Type: "StudentSubscribed", Tags: []string{studentTag, courseTag}}},
-			Condition: &dcb.AppendCondition{FailIfEventsMatch: query, After: page.Position},
+			Condition: &dcb.AppendCondition{FailIfEventsMatch: query, After: page.Position, ClusterID: page.ClusterID},
 		})
 		if err == nil {
 			return "subscribed", nil

@@ -48,7 +48,7 @@ func (totals knownTotals) buildProbeLimits(run *Run) []dcb.Limit {
 		if own.Count == 0 || !isKnown && !run.screensLimits || isKnown && isWithinLimit(limit, known.Count+own.Count, known.Quantity+own.Quantity) {
 			continue
 		}
-		limits := append(slices.Clip(run.Limits), dcb.Limit{Item: limit.Item, After: limit.After, MaxCount: new(uint64)})
+		limits := append(slices.Clip(run.Limits), dcb.Limit{Item: limit.Item, After: limit.After, ClusterID: limit.ClusterID, MaxCount: new(uint64)})
 		if (&dcb.AppendRequest{Events: run.Events, Limits: limits}).Validate() == nil {
 			return limits
 		}

@@ -12,15 +12,10 @@ export async function appendEvents(
   signal?: AbortSignal,
 ): Promise<AppendResult> {
   const request = copyAppendRequest(original);
+  for (const bounds of [request.condition, ...(request.limits ?? [])]) transport.nameHistory(bounds);
   const isNewKey = !request.idempotencyKey || undefined;
   request.idempotencyKey ||= transport.fenceTokens.generateKey(transport.clusterId);
   const fields = encodeJSON({ ...request, events: request.events.map(encodeEvent), isNewKey }).slice(0, -1);
-  const { condition, limits } = request;
-  const items = condition?.failIfEventsMatch?.items;
-  const hasKnownPositions = transport.knowsPositions(() => [
-    { items, after: condition?.after },
-    ...(limits ?? []).map(({ item, after }) => ({ items: [item], after })),
-  ]);
   let isInDoubt = false;
   const onFailure = (error: unknown) => {
     isInDoubt ||= hasCode(error, "outcome_unknown");
@@ -33,14 +28,12 @@ export async function appendEvents(
       body,
       signal,
       isAppend: true,
-      hasKnownPositions,
       onFailure,
     });
   };
   try {
     const result = await transport.fenceTokens.runCall({ isNewKey, signal }, sendAppend);
     transport.fenceTokens.recordPosition(result.lastPosition);
-    if (condition) transport.received?.recordAnswer(items, { position: result.lastPosition });
     return result;
   } catch (cause) {
     // These refusals also apply to an earlier send that is still delayed somewhere.

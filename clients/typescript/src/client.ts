@@ -61,32 +61,30 @@ export class Client<E extends Event = Event> {
   /** Returns all selected events in memory. A truncated response is read again, never returned. */
   async read(request: ReadRequest = {}, options: CallOptions = {}): Promise<ReadResult<E>> {
     request = copyReadRequest(request);
+    this.#transport.nameHistory(request);
     const call = {
       path: "/v1/read",
       operation: "read",
-      hasKnownPositions: this.#transport.knowsPositions(() => [{ ...request, items: request.query?.items }]),
       body: encodeJSON(request),
       signal: getSignal(options),
     } as const;
     const { events, position } = await this.#transport.executeCall<{ events: WireEvent[]; position: number }>(call);
-    this.#transport.received?.recordAnswer(request.query?.items, { events, position });
-    return { events: events.map(decodeEvent<E>), position };
+    return { events: events.map(decodeEvent<E>), position, clusterId: this.clusterId };
   }
 
   /** Returns the total of each item without reading its events. */
   async count(request: CountRequest, options: CallOptions = {}): Promise<CountResult> {
     request = copyCountRequest(request);
+    this.#transport.nameHistory(request);
     const call = {
       path: "/v1/count",
       operation: "count",
-      hasKnownPositions: this.#transport.knowsPositions(() => [request]),
       body: encodeJSON(request),
       signal: getSignal(options),
     } as const;
     const result = await this.#transport.executeCall<CountResult>(call);
-    this.#transport.received?.recordAnswer(request.items, result);
     result.totals.forEach(checkQuantity);
-    return result;
+    return { ...result, clusterId: this.clusterId };
   }
 
   /** Returns the position of the last committed event. */

@@ -81,7 +81,7 @@ export async function runDecision<E extends Event, State, Result>(
   for (let executionCount = 1; ; executionCount++) {
     if (state.isLost) [state, after] = [new FoldedState(rules), 0];
     for (let hasMore = true; hasMore;) {
-      const page = await client.read({ query, after, limit: PAGE_SIZE }, { signal });
+      const page = await client.read({ query, after, clusterId: client.clusterId, limit: PAGE_SIZE }, { signal });
       state.foldEvents(page.events);
       after = page.position;
       hasMore = page.events.length === PAGE_SIZE;
@@ -91,7 +91,7 @@ export async function runDecision<E extends Event, State, Result>(
     if (!events?.length) return outcome;
     try {
       const commit = await client.append(
-        { events, limits, condition: { failIfEventsMatch: query, after } },
+        { events, limits, condition: { failIfEventsMatch: query, after, clusterId: client.clusterId } },
         { signal },
       );
       return { ...outcome, commit };

@@ -48,6 +48,7 @@ export const copyEvent = defineCopier<Event>({
 export const copyLimit = defineCopier<Limit>({
   item: copyItem,
   after: keepValue,
+  clusterId: keepValue,
   maxCount: keepValue,
   maxQuantity: keepValue,
   minQuantity: keepValue,
@@ -56,7 +57,7 @@ export const copyLimit = defineCopier<Limit>({
 /** The copy shares `result`, and the `data` and `metadata` of its events. */
 export const copyAppendRequest = defineCopier<AppendRequest>({
   events: defineListCopier(copyEvent),
-  condition: defineCopier<AppendCondition>({ failIfEventsMatch: copyQuery, after: keepValue }),
+  condition: defineCopier<AppendCondition>({ failIfEventsMatch: copyQuery, after: keepValue, clusterId: keepValue }),
   limits: defineListCopier(copyLimit),
   idempotencyKey: keepValue,
   result: keepValue,
@@ -65,10 +66,15 @@ export const copyAppendRequest = defineCopier<AppendRequest>({
 export const copyReadRequest = defineCopier<ReadRequest>({
   query: copyQuery,
   after: keepValue,
+  clusterId: keepValue,
   before: keepValue,
   backwards: keepValue,
   limit: keepValue,
   group: copyGroup,
 });
 
-export const copyCountRequest = defineCopier<CountRequest>({ items: defineListCopier(copyItem), after: keepValue });
+export const copyCountRequest = defineCopier<CountRequest>({
+  items: defineListCopier(copyItem),
+  after: keepValue,
+  clusterId: keepValue,
+});

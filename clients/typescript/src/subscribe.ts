@@ -22,14 +22,16 @@ export async function* subscribeToEvents<E extends Event>(
   const selection = `query=${encodeQuery(query)}` + (group ? `&group=${encodeURIComponent(encodeJSON(group))}` : "");
   // Each of joined cursors may repeat the marks of all previous members.
   if (typeof after === "string") after = [...new Set(after.split(","))].join(",");
+  // In a group of several members, a position stays ambiguous with its history.
+  const { clusterId } = transport.options;
+  if (clusterId && /^\d+$/.test(String(after)) && (group?.memberCount ?? 1) <= 1) after = `${after}@${clusterId}`;
   let position = 0;
   let hasCaughtUp = false;
   let failureCount = 0;
   // The deadline applies until the first update, so that a wrong endpoint or certificate is reported.
   let deadline = performance.now() + transport.options.retryTimeoutMs;
   for (let index = transport.endpointIndex; !signal?.aborted; index = transport.getNextIndex(index)) {
-    const hasKnownPositions = transport.knowsPositions(() => [{ items: query.items, after: Number(after) }]);
-    const call = { path: `/v1/subscribe?${selection}&after=${encodeURIComponent(after)}`, signal, hasKnownPositions };
+    const call = { path: `/v1/subscribe?${selection}&after=${encodeURIComponent(after)}`, signal };
     let retryAfterMs: number | undefined;
     try {
       for await (const update of parseUpdates<E>(
@@ -42,7 +44,6 @@ export async function* subscribeToEvents<E extends Event>(
         if (update.position <= position && !update.caughtUp) continue;
         hasCaughtUp ||= update.caughtUp;
         ({ cursor: after, position } = update);
-        transport.received?.recordAnswer(query.items, update);
         yield update;
       }
       throw new TagstoreError(

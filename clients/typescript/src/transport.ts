@@ -7,14 +7,10 @@ import { FenceTokens } from "./fence.js";
 import { sendRequest, type HttpResponse } from "./http.js";
 import { parseJSON } from "./json.js";
 import type { ResolvedOptions } from "./options.js";
-import { ReceivedPositions, type Bounds } from "./positions.js";
 import type { CallOptions } from "./types.js";
 
 const CLUSTER_ID_HEADER = "Tagstore-Cluster-Id";
-const BARE_POSITIONS_HEADER = "Tagstore-Bare-Positions";
 const CALL_SCOPE_HEADER = "Tagstore-Call-Scope";
-const SHARED_POSITION_HEADER = "Tagstore-Shared-Position";
-const PROVISIONAL_POSITION_HEADER = "Tagstore-Provisional-Shared-Position";
 const MAX_QUOTED_BODY_LENGTH = 200;
 /**
  * A running call has a permit per PERMIT_LENGTH of its body. The rest of a burst waits in the process,
@@ -34,8 +30,6 @@ export interface Call extends CallOptions {
   operation?: "append" | "read" | "count";
   /** True if a send without an answer may have committed. */
   isAppend?: boolean;
-  /** True if the call's positions come from the client's cluster. Otherwise the server refuses ambiguous ones. */
-  hasKnownPositions?: boolean;
   /** Receives the error of every failed send. */
   onFailure?: (error: unknown) => void;
 }
@@ -44,13 +38,11 @@ export interface Call extends CallOptions {
 export class Transport {
   /** The endpoint that new calls use. */
   endpointIndex = 0;
-  /** The cluster from which all of the client's positions come, or "" before the first answer. */
+  /** The cluster that executes all of the client's calls, or "" before the first answer. */
   clusterId: string;
   readonly fenceTokens = new FenceTokens();
-  /** Is set once the cluster reports a restore or recovery. */
-  received?: ReceivedPositions;
-  /** Both have one element per endpoint. The second is for calls with known positions. */
-  readonly #batchers: [Batcher[], Batcher[]];
+  /** One per endpoint. */
+  readonly #batchers: Batcher[];
   readonly #appends: CallLimiter;
   readonly #reads: CallLimiter;
 
@@ -58,25 +50,18 @@ export class Transport {
     this.clusterId = options.clusterId;
     this.#appends = new CallLimiter(MAX_PERMIT_COUNT, options);
     this.#reads = new CallLimiter(MAX_PERMIT_COUNT, options);
-    const createBatchers = (hasKnownPositions: boolean) =>
-      options.endpoints.map((_, index) => this.createBatcher(index, () => "/v1/batch", hasKnownPositions));
-    this.#batchers = [createBatchers(false), createBatchers(true)];
+    this.#batchers = options.endpoints.map((_, index) => this.createBatcher(index, () => "/v1/batch"));
   }
 
-  /** Returns Call.hasKnownPositions. `getBounds` runs only if the cluster has had another history. */
-  knowsPositions(getBounds: () => Bounds[]): boolean {
-    const { received } = this;
-    return !!received && getBounds().every((bounds) => received.containsBounds(bounds));
+  /** Gives `bounds`, the client's copy of a part of a request, the configured cluster ID unless it has one. */
+  nameHistory(bounds: { clusterId?: string } | undefined): void {
+    if (bounds && this.options.clusterId) bounds.clusterId ||= this.options.clusterId;
   }
 
   /** Returns a batcher for the endpoint at `index`. `getPath` runs at each send. */
-  createBatcher(index: number, getPath: () => string, hasKnownPositions = true): Batcher {
+  createBatcher(index: number, getPath: () => string): Batcher {
     return new Batcher((body, signal) =>
-      this.streamResponse(
-        index,
-        { path: getPath(), body, signal, isAppend: true, hasKnownPositions },
-        this.options.attemptTimeoutMs,
-      ),
+      this.streamResponse(index, { path: getPath(), body, signal, isAppend: true }, this.options.attemptTimeoutMs),
     );
   }
 
@@ -125,7 +110,7 @@ export class Transport {
     const { operation, body, signal, isAppend } = call;
     const sendAlone = () => this.fetchJSON(index, call);
     if (!operation) return sendAlone();
-    return this.#batchers[call.hasKnownPositions ? 1 : 0][index]!.sendCall({
+    return this.#batchers[index]!.sendCall({
       line: `{"${operation}":${body}}`,
       signal,
       isAppend,
@@ -193,28 +178,19 @@ export class Transport {
   #pinClusterId({ status, getHeader }: HttpResponse): void {
     const actual = getHeader(CLUSTER_ID_HEADER);
     this.clusterId ||= actual ?? "";
-    if (actual === this.clusterId) {
-      const sharedPosition = getHeader(SHARED_POSITION_HEADER) ?? getHeader(PROVISIONAL_POSITION_HEADER);
-      if (sharedPosition) (this.received ??= new ReceivedPositions()).sharedPosition = Number(sharedPosition);
-    } else if (status < 300 && actual) {
+    if (status < 300 && actual && actual !== this.clusterId) {
       throw new Error(`cluster "${actual}" executed the request; expected cluster "${this.clusterId}"`);
     }
   }
 
-  #sendRequest(
-    index: number,
-    { path, body, method, hasKnownPositions }: Call,
-    signal: AbortSignal,
-  ): Promise<HttpResponse> {
-    const { endpoints, token, clusterId } = this.options;
+  #sendRequest(index: number, { path, body, method }: Call, signal: AbortSignal): Promise<HttpResponse> {
+    const { endpoints, token } = this.options;
     const headers = {
       ...(body && { "Content-Type": "application/json" }),
       // A cache could give the response to a GET to several clients.
       ...(body && this.fenceTokens.needsCallScope && { [CALL_SCOPE_HEADER]: "new" }),
       ...(token && { Authorization: `Bearer ${token}` }),
       ...(this.clusterId && { [CLUSTER_ID_HEADER]: this.clusterId }),
-      // Only a cluster ID from the application tells where its stored positions come from.
-      ...(!clusterId && !hasKnownPositions && { [BARE_POSITIONS_HEADER]: "true" }),
     };
     method ??= body ? "POST" : "GET";
     return sendRequest({ url: endpoints[index] + path, method, headers, body, signal }, this.options.fetch);

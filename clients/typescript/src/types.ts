@@ -29,12 +29,16 @@ export interface Query {
 export interface AppendCondition {
   failIfEventsMatch: Query;
   after?: number;
+  /** The `clusterId` that came with `after`. A restored or recovered cluster requires it. */
+  clusterId?: string;
 }
 
 /** Bounds the total of the events that match `item` after `after`, the append's own events included. */
 export interface Limit {
   item: QueryItem;
   after?: number;
+  /** The `clusterId` that came with `after`. */
+  clusterId?: string;
   maxCount?: number;
   maxQuantity?: number;
   minQuantity?: number;
@@ -78,6 +82,8 @@ export interface ReadRequest {
   query?: Query;
   after?: number;
   before?: number;
+  /** The `clusterId` that came with `after` and `before`. */
+  clusterId?: string;
   backwards?: boolean;
   limit?: number;
   /** Keeps only the events of one member. `position` is then not safe as the `after` of a condition. */
@@ -89,12 +95,16 @@ export interface ReadResult<E extends Event = Event> {
   events: SequencedEvent<E>[];
   /** Safe as a condition's `after` and as the cursor of a forward read. */
   position: number;
+  /** Names the history of the positions. Keep it with them, and pass it wherever you pass one. */
+  clusterId: string;
 }
 
 /** Asks for the total of each item after `after`. */
 export interface CountRequest {
   items: readonly QueryItem[];
   after?: number;
+  /** The `clusterId` that came with `after`. */
+  clusterId?: string;
 }
 
 /** The number of matching events and the sum of their quantities. */
@@ -107,6 +117,8 @@ export interface Total {
 export interface CountResult {
   totals: Total[];
   position: number;
+  /** Names the history of the positions. Keep it with them, and pass it wherever you pass one. */
+  clusterId: string;
 }
 
 /** Selects the stored and future events that match `query`. */
@@ -114,8 +126,8 @@ export interface SubscribeRequest {
   query?: Query;
   /**
    * A stored `Update.cursor`; the cursors of all members of a previous group, joined by commas; or "now" for the
-   * head at the start of the iteration. A bare position (default 0) is refused with a group, and if a restore or
-   * recovery has assigned it again.
+   * head at the start of the iteration. A bare position (default 0) is refused with a group, and in a restored or
+   * recovered cluster unless the client has the option `clusterId`.
    */
   after?: string | number;
   /** Keeps only the events of one member. */
@@ -144,7 +156,7 @@ export interface ClientOptions {
   endpoints: readonly string[];
   /** The bearer token. */
   token?: string;
-  /** The `clusterId` that was stored with the application's positions. By default, that of the first answer. */
+  /** The only cluster that the client uses, and the history of every position whose request names none. */
   clusterId?: string;
   /** Time without response bytes after which one send fails. Default 3,000. */
   attemptTimeoutMs?: number;

@@ -185,7 +185,7 @@ test("a truncated read is repeated", async (context) => {
     createResponder(200, '{"events":['),
     createResponder(200, '{"events":[],"position":7}'),
   ]);
-  assert.deepEqual(await client.read(), { events: [], position: 7 });
+  assert.deepEqual(await client.read(), { events: [], position: 7, clusterId: "" });
 });
 
 test("a subscription resumes after its last complete message and reports caughtUp once", async (context) => {

@@ -9,31 +9,42 @@ after(() => Promise.all([original.stop(), restored.stop()]));
 
 const events = [{ type: "Sold", tags: ["show"] }];
 const query = { items: [{ tags: ["show"] }] };
-const sellAfter = (client: Client, after: number) =>
-  client.append({ events, condition: { failIfEventsMatch: query, after } });
+const sellAfter = (client: Client, after: number, clusterId?: string) =>
+  client.append({ events, condition: { failIfEventsMatch: query, after, clusterId } });
 
-test("a restored cluster refuses a kept position, and accepts those that it has returned", async () => {
+test("a restored cluster accepts a position only with a history that it continues", async () => {
   const writer = new Client({ endpoints: original.endpoints, token: TOKENS.admin });
   await writer.append({ events });
+  const shared = await writer.read({ query });
   restored.restoreFrom(original);
-  const { lastPosition: kept } = await writer.append({ events });
+  await writer.append({ events });
+  const { position: kept, clusterId: lostId } = await writer.count(query);
   const options = { endpoints: restored.endpoints, token: TOKENS.admin };
   const client = new Client(options);
-  await sellAfter(client, 1);
+  await sellAfter(client, shared.position, shared.clusterId);
 
   const restarted = new Client(options);
+  assert.equal((await restarted.read({ query })).position, kept);
   const expected = { code: "invalid_argument", message: /bare position 2.*clusterId/ };
-  await assert.rejects(sellAfter(restarted, kept), expected);
-  assert.equal(await restarted.head(), kept);
-  assert.equal((await restarted.read({ query: { items: [{ tags: ["other"] }] } })).position, kept);
-  const calls = [
-    sellAfter(restarted, kept),
-    restarted.append({ events, limits: [{ item: query.items[0]!, after: kept, maxCount: 1 }] }),
-    restarted.read({ query, after: kept }),
-    restarted.read({ query, before: kept + 1 }),
-    restarted.count({ ...query, after: kept }),
-  ];
-  await Promise.all(calls.map((call) => assert.rejects(call, expected)));
+  for (const [clusterId, refusal] of [
+    [undefined, expected],
+    [lostId, { code: "cluster_changed", message: /only through position 1/ }],
+  ] as const) {
+    const calls = [
+      sellAfter(restarted, kept, clusterId),
+      restarted.append({ events, limits: [{ item: query.items[0]!, after: kept, clusterId, maxCount: 1 }] }),
+      restarted.read({ query, after: kept, clusterId }),
+      restarted.read({ query, before: kept + 1, clusterId }),
+      restarted.count({ ...query, after: kept, clusterId }),
+      restarted.subscribe({ query, after: clusterId ? `${kept}@${clusterId}` : kept }).next(),
+    ];
+    await Promise.all(calls.map((call) => assert.rejects(call, refusal)));
+  }
+  const configured = new Client({ ...options, clusterId: client.clusterId });
+  for (const updates of [restarted.subscribe({ after: `1@${lostId}` }), configured.subscribe({ after: 1 })]) {
+    assert.equal((await updates.next()).value?.cursor, `2@${client.clusterId}`);
+    await updates.return();
+  }
 
   const decider = {
     query,
@@ -42,41 +53,24 @@ test("a restored cluster refuses a kept position, and accepts those that it has 
     decide: (soldCount: number) => ({ events: soldCount < 6 ? events : [], result: null }),
   };
   await Promise.all(Array.from({ length: 8 }, () => restarted.decide(decider)));
-  const { lastPosition } = await sellAfter(client, (await client.count(query)).position);
-  assert.equal(lastPosition, 7);
-  await sellAfter(client, lastPosition);
-  await sellAfter(new Client({ ...options, clusterId: client.clusterId }), 8);
+  const counted = await client.count(query);
+  assert.equal((await sellAfter(client, counted.position, counted.clusterId)).lastPosition, 7);
+  await sellAfter(configured, 7);
 
-  const sellWithinQuota = async (store: Client) => {
+  const sellWithinQuota = async (store: Client, clusterId?: string) => {
     const sales = store.defineFold({ initialState: 0, evolve: (soldCount: number) => soldCount + 1 });
     const handle = await store.register({
       name: "quota",
       folds: { sales },
       query: (_after: number) => [sales.select("show")],
-      decide: (after) => ({ events, limits: [{ item: query.items[0]!, after, maxCount: 100 }], result: null }),
+      decide: (after) => ({
+        events,
+        limits: [{ item: query.items[0]!, after, clusterId, maxCount: 100 }],
+        result: null,
+      }),
     });
     return handle.decide(kept).finally(() => handle.close());
   };
   await assert.rejects(sellWithinQuota(new Client(options)), { message: expected.message });
-  assert.ok((await sellWithinQuota(new Client({ ...options, clusterId: client.clusterId }))).commit);
-});
-
-test("a client follows the shared position as it rises at the end of a restore", async () => {
-  let sharedPosition = 0;
-  const bareHeaders: (string | null)[] = [];
-  const client = new Client({
-    endpoints: ["http://127.0.0.1:1"],
-    fetch: async (_, init) => {
-      bareHeaders.push(new Headers(init?.headers).get("Tagstore-Bare-Positions"));
-      const name = sharedPosition ? "Tagstore-Shared-Position" : "Tagstore-Provisional-Shared-Position";
-      const headers = { "Tagstore-Cluster-Id": "c1", [name]: String(sharedPosition) };
-      return new Response(JSON.stringify({ totals: [], position: 20 }), { headers });
-    },
-  });
-  await client.count(query);
-  sharedPosition = 10;
-  await client.count({ ...query, after: 20 });
-  await client.count({ ...query, after: 10 });
-  await client.count({ ...query, after: 11 });
-  assert.deepEqual(bareHeaders.slice(1), [null, null, "true"]);
+  assert.ok((await sellWithinQuota(new Client(options), client.clusterId)).commit);
 });

@@ -12,20 +12,17 @@ import (
 // count is checked after its head, whose reply carries the restore state. An append is checked
 // before each commit request, which the sequencer retries unless its map has the current state.
 
-// getSharedPosition uses the later of the map and the latest head.
-func (g *Gateway) getSharedPosition() uint64 {
-	clusterMap, restore := g.topology.clusterMap, &g.heads.restore
-	if clusterMap.Restore.Version > restore.Version {
-		restore = &clusterMap.Restore
-	}
-	return restore.GetSharedPosition()
-}
-
+// checkBarePosition uses the later of the map and the latest head.
 func (g *Gateway) checkBarePosition(position uint64) *dcb.Error {
-	if shared := g.getSharedPosition(); position > shared {
-		return cursor.NewBarePositionError("a bound of the request", position, shared)
+	restore := &g.heads.restore
+	if mapped := &g.topology.clusterMap.Restore; mapped.Version >= restore.Version {
+		restore = mapped
 	}
-	return nil
+	err := cursor.Bound{Field: "a bound of the request", Position: position}.Check(restore.Histories)
+	if err != nil && restore.IsInProgress() {
+		return backend.NewRestoreInProgressError() // It may end with --complete.
+	}
+	return err
 }
 
 // guardBarePositions makes each of calls check its BarePosition before it succeeds.

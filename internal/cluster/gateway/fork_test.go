@@ -11,10 +11,10 @@ import (
 	"github.com/wildgate/tagstore/internal/runtime/machine/machinetest"
 )
 
-const sharedPosition = initialHead - 10
+const forkPosition = initialHead - 10
 
 // endedRestore is later than the map of a harness.
-var endedRestore = protocol.Restore{Version: 5, Position: sharedPosition, Histories: dcb.Histories{{ClusterID: "earlier", ForkPosition: sharedPosition}}}
+var endedRestore = protocol.Restore{Version: 5, Position: forkPosition, Histories: dcb.Histories{{ClusterID: "earlier", ForkPosition: forkPosition}}}
 
 func (h *harness) answerHeadsAfterRestore() {
 	h.gateway.Flush()
@@ -24,13 +24,20 @@ func (h *harness) answerHeadsAfterRestore() {
 }
 
 func TestCountChecksItsBarePositionAtItsHead(t *testing.T) {
-	for position, expected := range map[uint64]dcb.Code{sharedPosition: "", sharedPosition + 1: dcb.CodeInvalidArgument} {
+	for position, expected := range map[uint64]dcb.Code{0: "", 1: dcb.CodeInvalidArgument} {
 		h, counted := newHarness(t), &outcome[dcb.CountResult]{}
 		h.backend.SubmitCounts([]backend.CountCall{{Request: &dcb.CountRequest{}, BarePosition: position, Done: counted.recordResult}})
 		h.answerHeadsAfterRestore()
 		require.True(t, counted.done)
 		require.Equal(t, expected, dcb.GetCode(counted.err))
 	}
+}
+
+func TestBarePositionIsRetriedDuringARestore(t *testing.T) {
+	h := newHarness(t)
+	h.gateway.heads.restore = endedRestore
+	h.gateway.heads.restore.SourceID = 1
+	require.Equal(t, dcb.CodeUnavailable, h.gateway.checkBarePosition(1).Code)
 }
 
 func TestReadChecksItsBarePositionAtItsHead(t *testing.T) {

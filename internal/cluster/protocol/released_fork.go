@@ -10,16 +10,16 @@ import (
 // Data formats 4 and 5 have no list of histories. They store one fork for all restores, without a
 // cluster ID, and one for all forced recoveries. This file converts both.
 
-// NoFork is the position of a ReleasedFork that does not exist.
-const NoFork = math.MaxUint64
+// noFork is the position of a ReleasedFork that does not exist.
+const noFork = math.MaxUint64
 
-// ReleasedFork is the last position that all restored histories share, or NoFork.
+// ReleasedFork is the last position that all restored histories share, or noFork.
 type ReleasedFork uint64
 
-// Code exchanges 0 and NoFork, since data format 4 has 0 for no fork.
+// Code exchanges 0 and noFork, since data format 4 has 0 for no fork.
 func (f *ReleasedFork) Code(c *Codec) {
 	exchangeEnds := func(value uint64) uint64 {
-		if value == 0 || value == NoFork {
+		if value == 0 || value == noFork {
 			return ^value
 		}
 		return value
@@ -32,7 +32,7 @@ func (f *ReleasedFork) Code(c *Codec) {
 
 // replaceIn makes f the fork of the history without a cluster ID.
 func (f ReleasedFork) replaceIn(histories dcb.Histories) dcb.Histories {
-	if histories = histories.Remove(""); f == NoFork {
+	if histories = histories.Remove(""); f == noFork {
 		return histories
 	}
 	return dcb.Histories{{ForkPosition: uint64(f)}}.Merge(histories...)

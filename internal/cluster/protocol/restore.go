@@ -129,14 +129,3 @@ func (a *RestoredAppend) Code(c *Codec) {
 	c.Timestamp(&a.Timestamp)
 	c.Position(&a.KeyAfter)
 }
-
-// GetSharedPosition returns the lowest fork of an incomplete history, or NoFork.
-func (r *Restore) GetSharedPosition() uint64 {
-	shared := uint64(NoFork)
-	for _, history := range r.Histories {
-		if !history.IsComplete {
-			shared = min(shared, history.ForkPosition)
-		}
-	}
-	return shared
-}

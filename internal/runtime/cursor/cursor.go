@@ -18,6 +18,7 @@ package cursor
 import (
 	"encoding/base64"
 	"errors"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -33,6 +34,8 @@ const (
 	maxSignatures = 8
 	// maxTagPrefixes bounds the hashes that a subscription computes per event.
 	maxTagPrefixes = 8
+	// maxHistories bounds the work of Parse per mark.
+	maxHistories = 64
 )
 
 // Mark states that every event of Member and Query through Position was delivered.
@@ -76,10 +79,13 @@ func RemoveSignature(text string) (clusterID string) {
 	return text
 }
 
-// Cursor is the progress of one or more subscribers in one history.
+// Cursor is the progress of one or more subscribers.
 type Cursor struct {
+	// ClusterID is the history that String writes for all marks. Parse sets that of the first.
 	ClusterID string
 	Marks     []Mark
+	// Bounds is set by Parse. It has the highest position of each history, since some members of a group may have continued in a later one.
+	Bounds []Bound
 }
 
 // String returns the text that Parse reads.
@@ -131,10 +137,9 @@ func Parse(text string) (parsed Cursor, err error) {
 		if !isValid {
 			return Cursor{}, dcb.Errorf(dcb.CodeInvalidArgument, "%.60q is not the cursor of a subscription", part)
 		}
-		if len(parsed.Marks) > 0 && clusterID != parsed.ClusterID {
-			return Cursor{}, dcb.Errorf(dcb.CodeInvalidArgument, "the cursor joins cursors of the clusters %.40q and %.40q", parsed.ClusterID, clusterID)
+		if parsed.addMark(mark, clusterID); len(parsed.Bounds) > maxHistories {
+			return Cursor{}, dcb.Errorf(dcb.CodeInvalidArgument, "the cursor joins cursors of more than %d clusters", maxHistories)
 		}
-		parsed = Cursor{ClusterID: clusterID, Marks: append(parsed.Marks, mark)}
 		if signatures[mark.Query] = true; mark.Member != nil {
 			tagPrefixes[mark.Member.TagPrefix] = true
 		}
@@ -146,6 +151,15 @@ func Parse(text string) (parsed Cursor, err error) {
 		return Cursor{}, dcb.Errorf(dcb.CodeInvalidArgument, "the cursor joins cursors of %d different queries; the maximum is %d", len(signatures), maxSignatures)
 	}
 	return parsed, nil
+}
+
+func (c *Cursor) addMark(mark Mark, clusterID string) {
+	index := slices.IndexFunc(c.Bounds, func(bound Bound) bool { return bound.ClusterID == clusterID })
+	if index < 0 {
+		index, c.Bounds = len(c.Bounds), append(c.Bounds, Bound{Field: "the cursor", ClusterID: clusterID})
+	}
+	c.Bounds[index].Position = max(c.Bounds[index].Position, mark.Position)
+	c.ClusterID, c.Marks = c.Bounds[0].ClusterID, append(c.Marks, mark)
 }
 
 func parseMark(text string) (mark Mark, clusterID string, isValid bool) {
@@ -175,12 +189,4 @@ func (m *Mark) parseSignature(text string) (isValid bool) {
 		m.Query, m.Origin = Signature(signature), origin
 	}
 	return hasOrigin && hasPosition && origin <= position && signature != "" && Signature(signature).isValid()
-}
-
-// CheckCluster returns an error unless c belongs to the cluster clusterID.
-func (c Cursor) CheckCluster(clusterID string) error {
-	if c.ClusterID == "" && clusterID != "" {
-		return dcb.Errorf(dcb.CodeInvalidArgument, "the cursor %.60q has an empty cluster ID", c)
-	}
-	return dcb.CheckClusterID(c.ClusterID, clusterID)
 }

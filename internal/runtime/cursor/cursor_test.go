@@ -15,7 +15,8 @@ func TestStoredTextRemainsReadable(t *testing.T) {
 	const text = "7@ab,9@ab.1.4.c2hvdzo"
 	parsed, err := Parse(" 7@ab\r\n,9@ab.1.4.c2hvdzo\n")
 	require.NoError(t, err)
-	require.Equal(t, Cursor{"ab", []Mark{{Position: 7}, {Position: 9, Member: &dcb.Group{TagPrefix: "show:", MemberCount: 4, MemberIndex: 1}}}}, parsed)
+	marks := []Mark{{Position: 7}, {Position: 9, Member: &dcb.Group{TagPrefix: "show:", MemberCount: 4, MemberIndex: 1}}}
+	require.Equal(t, Cursor{"ab", marks, []Bound{{"the cursor", 9, "ab"}}}, parsed)
 	require.Equal(t, text, parsed.String())
 }
 
@@ -26,13 +27,10 @@ func TestMalformedCursorsAreRefused(t *testing.T) {
 	}
 	oversized := distinctMarks.String()
 	for _, text := range []string{
-		"", "7", "7@", "-1@ab", "7@ab,", "7@ab,8", "7@ab,8@cd", "7@ab.1", "7@ab.4.4.YQ", "7@ab.0.257.YQ", "7@ab.0.1.", "7@ab.0.1.*",
+		"", "7", "-1@ab", "7@ab,", "7@ab,8", "7@ab.1", "7@ab.4.4.YQ", "7@ab.0.257.YQ", "7@ab.0.1.", "7@ab.0.1.*",
 		oversized + "7@ab", "7@ab~", "7@ab~~0-7", "7@ab~AAAAAAAA", "7@ab~AAAA~0-7", "7@ab~AAAAAAAA~8-7", "7@ab~AAAAAAAA~7",
 	} {
-		parsed, err := Parse(text)
-		if err == nil {
-			err = parsed.CheckCluster("ab")
-		}
+		_, err := Parse(text)
 		require.Equal(t, dcb.CodeInvalidArgument, dcb.GetCode(err), "%.40q", text)
 	}
 }

@@ -1,75 +1,66 @@
 package cursor
 
 import (
-	"iter"
+	"slices"
 
 	"github.com/wildgate/tagstore/dcb"
 )
 
-// usage is one position of a request, with the query items that it bounds.
-type usage struct {
-	field    string
-	position uint64
-	items    []dcb.QueryItem
+// Bound is the highest of some positions that come from one history.
+type Bound struct {
+	// Field names the positions in an error.
+	Field    string
+	Position uint64
+	// ClusterID is empty for a bare position.
+	ClusterID string
 }
 
-// beforeField is exclusive, so its usage has the position before the field's value.
-const beforeField = "before - 1"
-
-// iterateUsages yields the positions of request that exceed sharedPosition.
-func iterateUsages(request any, sharedPosition uint64) iter.Seq[usage] {
-	return func(yield func(usage) bool) {
-		continues := true
-		visit := func(field string, position uint64, items ...dcb.QueryItem) {
-			continues = continues && (position <= sharedPosition || yield(usage{field, position, items}))
+// AppendBounds appends the bounds of request, which points to a request of package dcb.
+func AppendBounds(bounds []Bound, request any) []Bound {
+	switch r := request.(type) {
+	case *dcb.AppendRequest:
+		for index := range r.Limits {
+			bounds = append(bounds, Bound{"the after of a limit", r.Limits[index].After, r.Limits[index].ClusterID})
 		}
-		visitQuery := func(items []dcb.QueryItem, after uint64, itemAfter []uint64) {
-			visit("after", after, items...)
-			for i := range min(len(itemAfter), len(items)) {
-				visit("itemAfter", itemAfter[i], items[i])
-			}
+		if c := r.Condition; c != nil {
+			bounds = append(bounds, Bound{"the after of the condition", findHighest(c.ItemAfter, c.After), c.ClusterID})
 		}
-		switch r := request.(type) {
-		case *dcb.AppendRequest:
-			// An error names the first position. In a decider's append, only those of limits are the application's.
-			for _, limit := range r.Limits {
-				visit("the after of a limit", limit.After, limit.Item)
-			}
-			if c := r.Condition; c != nil {
-				visitQuery(c.FailIfEventsMatch.Items, c.After, c.ItemAfter)
-			}
-		case *dcb.ReadRequest:
-			visitQuery(r.Query.Items, r.After, r.ItemAfter)
-			visit("head", r.Head, r.Query.Items...)
-			visit(beforeField, max(r.Before, 1)-1, r.Query.Items...)
-		case *dcb.CountRequest:
-			visit("after", r.After, r.Items...)
-		case *dcb.LockRequest:
-			visit("after", r.After, r.GetItem())
-		}
+	case *dcb.ReadRequest:
+		bounds = append(bounds, Bound{"a bound of the read", findHighest(r.ItemAfter, max(r.After, r.Head, max(r.Before, 1)-1)), r.ClusterID})
+	case *dcb.CountRequest:
+		bounds = append(bounds, Bound{"after", r.After, r.ClusterID})
+	case *dcb.LockRequest:
+		bounds = append(bounds, Bound{"after", r.After, r.ClusterID})
 	}
+	return bounds
 }
 
-// CheckBarePositions refuses a request that does not name the history of its positions, unless all
-// histories agree on them. They do through sharedPosition. request points to a request of package dcb.
-func CheckBarePositions(request any, sharedPosition uint64) error {
-	for used := range iterateUsages(request, sharedPosition) {
-		return NewBarePositionError(used.field, used.position, sharedPosition)
-	}
-	return nil
-}
-
-// GetHighestPosition returns the least sharedPosition with which request passes CheckBarePositions.
-func GetHighestPosition(request any) (highest uint64) {
-	for used := range iterateUsages(request, 0) {
-		highest = max(highest, used.position)
+func findHighest(positions []uint64, highest uint64) uint64 {
+	if len(positions) > 0 {
+		return max(highest, slices.Max(positions))
 	}
 	return highest
 }
 
-// NewBarePositionError refuses position, the value of field, which exceeds sharedPosition.
-func NewBarePositionError(field string, position, sharedPosition uint64) *dcb.Error {
-	return dcb.Errorf(dcb.CodeInvalidArgument, "%s is the bare position %d, but a restore or recovery has assigned the positions beyond %d again; "+
-		"send the ID of the cluster that returned the position in the header %s (Go: Config.ClusterID, TypeScript: clusterId, command line: --cluster-id)",
-		field, position, sharedPosition, dcb.ClusterIDHeader)
+// IsValidEverywhere reports whether b is the bare position 0, which every history has.
+func (b Bound) IsValidEverywhere() bool { return b.ClusterID == "" && b.Position == 0 }
+
+// Check returns nil if b names the same events in a cluster with the given earlier histories. b.ClusterID must not be that cluster's own.
+func (b Bound) Check(histories dcb.Histories) *dcb.Error {
+	if b.ClusterID == "" {
+		if b.Position == 0 || histories.AcceptsBarePositions() {
+			return nil
+		}
+		return dcb.Errorf(dcb.CodeInvalidArgument, "%s is the bare position %d, which is ambiguous, because this cluster was restored or recovered; "+
+			"send the cluster ID that came with the position in the field clusterId beside it (Go: ClusterID; subscriptions and --after: %[2]d@CLUSTER_ID). "+
+			"The header %s is not sufficient, and a client library without that field must be upgraded", b.Field, b.Position, dcb.ClusterIDHeader)
+	}
+	switch history, exists := histories.Find(b.ClusterID); {
+	case !exists:
+		return dcb.Errorf(dcb.CodeClusterChanged, "%s is position %d of cluster %.40q, which is not among the histories of this cluster", b.Field, b.Position, b.ClusterID)
+	case b.Position > history.ForkPosition:
+		return dcb.Errorf(dcb.CodeClusterChanged, "%s is position %d of cluster %q, but this cluster has that history's events only through position %d",
+			b.Field, b.Position, b.ClusterID, history.ForkPosition)
+	}
+	return nil
 }

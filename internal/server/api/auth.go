@@ -151,9 +151,5 @@ func (s *Server) authorizeMethod(ctx context.Context, info *tap.Info) (context.C
 	if err != nil {
 		return ctx, tagstorev1.ToGRPCError(err)
 	}
-	marked, err := s.checkClusterIDs(ctx, info.Header.Get(dcb.ClusterIDHeader))
-	if len(info.Header.Get(dcb.BarePositionsHeader)) == 0 {
-		ctx = marked
-	}
-	return ctx, tagstorev1.ToGRPCError(err)
+	return ctx, tagstorev1.ToGRPCError(s.checkClusterIDs(info.Header.Get(dcb.ClusterIDHeader)))
 }

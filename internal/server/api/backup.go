@@ -113,18 +113,12 @@ func (b *backupService) GetSourceState(ctx context.Context, _ *tagstorev1.GetRes
 }
 
 func (b *backupService) ChangeRestoreState(ctx context.Context, request *tagstorev1.ChangeRestoreStateRequest) (*tagstorev1.RestoreState, error) {
-	change := &protocol.RestoreChange{ExpectedVersion: request.ExpectedVersion, SourceID: request.SourceId, InheritsPositions: request.InheritsPositions}
-	if request.SharedPosition != nil {
-		change.Fork = new(protocol.ReleasedFork(*request.SharedPosition))
-	} else if request.InheritsPositions {
-		// A command of the fourth release omits the shared position of its source, which may be as low as 0.
-		change.Fork = new(protocol.ReleasedFork(0))
+	if request.Histories == nil {
+		return nil, tagstorev1.ToGRPCError(dcb.Errorf(dcb.CodeInvalidArgument, "histories is missing; use the tagstore command of the cluster's release"))
 	}
-	if request.Histories != nil {
-		change.Histories = new(request.Histories.ToDCB())
-		if err := change.Histories.Validate(); err != nil {
-			return nil, tagstorev1.ToGRPCError(err)
-		}
+	change := &protocol.RestoreChange{ExpectedVersion: request.ExpectedVersion, SourceID: request.SourceId, Histories: new(request.Histories.ToDCB())}
+	if err := change.Histories.Validate(); err != nil {
+		return nil, tagstorev1.ToGRPCError(err)
 	}
 	return b.submitRestoreChange(ctx, RightAdmin, change)
 }
@@ -142,14 +136,10 @@ func (b *backupService) submitRestoreChange(ctx context.Context, right Right, ch
 	if err != nil {
 		return nil, tagstorev1.ToGRPCError(err)
 	}
-	response := &tagstorev1.RestoreState{
+	return &tagstorev1.RestoreState{
 		Version: state.Version, SourceId: state.SourceID, ChangePosition: state.Position, Head: state.Head, ClusterId: b.server.config.GetClusterID(),
 		Histories: tagstorev1.FromHistories(state.Histories),
-	}
-	if shared := state.GetSharedPosition(); shared != protocol.NoFork {
-		response.SharedPosition = &shared
-	}
-	return response, nil
+	}, nil
 }
 
 // pendingBatch collects the results of one AppendBatch.

@@ -7,7 +7,6 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/wildgate/tagstore/dcb"
-	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
 // The generated decoder and the conversion to package dcb allocate about 35
@@ -46,8 +45,6 @@ func decodeSmallAppend(encoded []byte, call *pipelineCall) (request *dcb.AppendR
 	d := appendDecoder{rest: encoded}
 	call.result.Id, _ = d.readVarint(1)
 	content, isAppend := d.readBytes(2)
-	originNumber, _ := d.readVarint(8)
-	call.origin = tagstorev1.PositionOrigin(originNumber)
 	call.deadlineMilliseconds, _ = d.readVarint(9)
 	if !isAppend || len(d.rest) > 0 || len(encoded) > maxUncountedBytes {
 		return nil
@@ -107,6 +104,7 @@ func (d *appendDecoder) readLimits(memory *smallAppend) (limits []dcb.Limit) {
 			limit.MaxCount = &d.integers[len(d.integers)-1]
 		}
 		limit.MaxQuantity, limit.MinQuantity = d.readQuantity(4), d.readQuantity(5)
+		limit.ClusterID, _ = d.readString(6)
 		limits = append(limits, limit)
 	}
 	for d.readMessage(3, readLimit) {
@@ -143,6 +141,7 @@ func (d *appendDecoder) readCondition(memory *smallAppend) *dcb.AppendCondition 
 		chain.Follows, _ = d.readVarint(6)
 		condition.Chain = chain
 	})
+	condition.ClusterID, _ = d.readString(5)
 	return condition
 }
 

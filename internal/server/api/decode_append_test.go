@@ -16,12 +16,12 @@ func encodeChainedAppend(t testing.TB) []byte {
 		Events: []dcb.Event{{Type: "Sold", Tags: tags, Data: []byte("data"), Quantity: new(int64(-2))}, {Type: "Paid", Tags: tags}},
 		Condition: &dcb.AppendCondition{
 			FailIfEventsMatch: dcb.Query{Items: []dcb.QueryItem{{Types: types, Tags: tags[:1]}, {Types: types, Tags: tags}, {}}},
-			After:             7, ItemAfter: []uint64{1000, 0, 9},
+			ClusterID:         "current", After: 7, ItemAfter: []uint64{1000, 0, 9},
 			Chain: &dcb.ChainLink{ID: 5, Index: 6, DependsOn: []uint64{4, 5}, SeenCounts: []uint64{3, 0, 1}},
 		},
 		Limits: []dcb.Limit{
 			{Item: dcb.QueryItem{Tags: tags[:1]}, MinQuantity: new(int64(-1)), MaxQuantity: new(int64(9))},
-			{Item: dcb.QueryItem{Types: types[:1]}, After: 3, MaxCount: new(uint64(0))},
+			{Item: dcb.QueryItem{Types: types[:1]}, After: 3, ClusterID: "earlier", MaxCount: new(uint64(0))},
 		},
 		IdempotencyKey: "key", ReturnMissedEvents: true, CallID: 8, CallScope: 1 << 40,
 	})}).MarshalVT()
@@ -42,7 +42,7 @@ func compareDecoders(t *testing.T, encoded []byte) bool {
 	require.NoError(t, call.UnmarshalVT(encoded))
 	expected, err := call.Append.ToDCB()
 	require.NoError(t, err)
-	require.True(t, call.Id == decoded.result.Id && call.PositionOrigin == decoded.origin && call.DeadlineMs == decoded.deadlineMilliseconds && call.Read == nil && call.Count == nil)
+	require.True(t, call.Id == decoded.result.Id && call.DeadlineMs == decoded.deadlineMilliseconds && call.Read == nil && call.Count == nil)
 	require.Equal(t, expected, actual)
 	return true
 }

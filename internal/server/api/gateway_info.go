@@ -65,9 +65,6 @@ func (s *Server) getRouting() dcb.Status {
 func (s *Server) buildGatewayInfo() *tagstorev1.GatewayInfo {
 	status := s.getRouting()
 	info := &tagstorev1.GatewayInfo{ClusterId: status.ClusterID, Ready: status.Ready && s.lifetime.Err() == nil && len(s.config.Lanes) > 0}
-	if shared, isForked := s.getFork(); isForked {
-		info.SharedPosition = &shared
-	}
 	for _, node := range status.Nodes {
 		if node.Alive && node.PreferredGateway {
 			info.Gateways = append(info.Gateways, node.GRPCAddress)

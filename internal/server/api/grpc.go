@@ -64,7 +64,7 @@ func (e *eventStoreService) ReadPage(message *tagstorev1.ReadPageRequest, stream
 	if expected, actual := cursor.RemoveSignature(message.ClusterId), e.server.config.GetClusterID(); expected != "" && expected != actual {
 		return tagstorev1.ToGRPCError(dcb.Errorf(dcb.CodeUnavailable, "clusterId is %.40q, but this node belongs to cluster %q", expected, actual))
 	}
-	ctx := markHistory(stream.Context(), message.ClusterId)
+	ctx := stream.Context()
 	request := cmp.Or(message.Read, new(tagstorev1.ReadRequest)).ToDCB()
 	return tagstorev1.ToGRPCError(e.server.readFirstPage(ctx, e.server.openStreamAccount(ctx), request, newPageSender(stream)))
 }

@@ -35,8 +35,6 @@ type pipeline struct {
 	appendCredit, largeAppendCredit, readCredit, otherCredit *credit.Account
 	// meanAppendCost converts credit to a number of appends.
 	meanAppendCost atomic.Int64
-	// namesHistory is set if the stream or batch names the history of its calls' positions.
-	namesHistory bool
 
 	// lane is chosen at the first call, so streams used only for discovery do not skew the spread.
 	lane        backend.Backend
@@ -74,7 +72,6 @@ type pipelineCall struct {
 	deadlineMilliseconds uint64
 	metrics              *operationMetrics
 	request              *dcb.AppendRequest
-	origin               tagstorev1.PositionOrigin
 	// barePosition is backend.Call.BarePosition, also for the read of missed events.
 	barePosition uint64
 	// result gets page and err from the sender: callbacks run on the lane's
@@ -103,7 +100,7 @@ func (c *pipelineCall) recycleMemory() {
 
 func (s *Server) newPipeline(ctx context.Context, account *readbudget.Account) *pipeline {
 	p := &pipeline{
-		server: s, caller: getCaller(ctx), account: account, namesHistory: namesHistory(ctx),
+		server: s, caller: getCaller(ctx), account: account,
 		ctx: ctx, unanswered: semaphore.NewWeighted(math.MaxInt64), sendSignal: make(chan struct{}, 1),
 		appendCredit: s.pools.appends.OpenAccount(account.Client), readCredit: s.pools.reads.OpenAccount(account.Client),
 		largeAppendCredit: s.pools.largeAppends.OpenAccount(account.Client), otherCredit: s.pools.calls.OpenAccount(account.Client),

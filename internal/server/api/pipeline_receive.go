@@ -11,7 +11,6 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/runtime/credit"
-	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
 // The field numbers of PipelineRequest.calls, PipelineRequest.clock_ms and PipelineCall.id.
@@ -156,7 +155,7 @@ func (p *pipeline) decodeCall(call *pipelineCall, encoded []byte) (decoded decod
 		call.result.Id = findVarint(encoded, callIDFieldNumber)
 		return decoded, err
 	}
-	call.result.Id, call.origin, call.deadlineMilliseconds = message.Id, message.PositionOrigin, message.DeadlineMs
+	call.result.Id, call.deadlineMilliseconds = message.Id, message.DeadlineMs
 	switch {
 	case countSetFields(message.Append != nil, message.Read != nil, message.Count != nil, message.LookupKey != nil,
 		message.AcquireLock != nil, message.ReleaseLock != nil) != 1:
@@ -207,8 +206,7 @@ func (p *pipeline) admitCall(call *pipelineCall, decoded decodedCall) error {
 
 func (c *pipelineCall) admitRequest(right Right, request interface{ Validate() error }) (err error) {
 	p := c.pipeline
-	isHistoryNamed := c.origin == tagstorev1.PositionOrigin_POSITION_ORIGIN_THIS_CLUSTER || c.origin == 0 && p.namesHistory
-	c.barePosition, err = p.server.admitPositions(p.caller, right, request, isHistoryNamed)
+	c.barePosition, err = p.server.admitPositions(p.caller, right, request)
 	return err
 }
 

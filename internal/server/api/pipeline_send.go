@@ -68,7 +68,7 @@ func (p *pipeline) takeFinished(buffer []*pipelineCall) (calls []*pipelineCall, 
 
 func (p *pipeline) sendResponses(ctx context.Context) error {
 	cachedInfo := p.server.info.getFresh()
-	sentInfo := p.server.updateHistory(p.ctx, cachedInfo)
+	sentInfo := p.server.addClusterID(cachedInfo)
 	client, redirect := p.server.clients.AddClient(getMobility(ctx))
 	defer client.Close()
 	callScope := p.server.config.IssueCallScope()
@@ -82,7 +82,7 @@ func (p *pipeline) sendResponses(ctx context.Context) error {
 			var notices []*tagstorev1.YieldNotice
 			calls, notices = p.takeFinished(calls)
 			// A client needs the history of a position before the position.
-			if info := p.server.updateHistory(p.ctx, sentInfo); info != sentInfo {
+			if info := p.server.addClusterID(sentInfo); info != sentInfo {
 				sentInfo, err = info, p.sendResponse(&tagstorev1.PipelineResponse{Gateway: info})
 			}
 			if err = cmp.Or(err, p.sendResults(calls)); err == nil && len(notices) > 0 {
@@ -99,7 +99,7 @@ func (p *pipeline) sendResponses(ctx context.Context) error {
 				heartbeat.CallScope = callScope
 			}
 			if info := p.server.info.latest.Load(); info != cachedInfo {
-				cachedInfo, sentInfo = info, p.server.updateHistory(p.ctx, info)
+				cachedInfo, sentInfo = info, p.server.addClusterID(info)
 				heartbeat.Gateway = sentInfo
 			}
 			p.server.info.startRefresh()

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"math"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -46,9 +45,9 @@ type Config struct {
 	MemoryBytes int64
 	// GetClusterID, if set, returns the ClusterID of the status without blocking.
 	GetClusterID func() string
-	// GetSharedPosition, if set, returns the position beyond which an earlier history may have had other events,
-	// or protocol.NoFork. Unless isFinal is set, a restore is in progress, which may end with a higher one.
-	GetSharedPosition func() (position uint64, isFinal bool)
+	// GetHistories, if set, returns the cluster's earlier histories without blocking.
+	// isFinal is false until the node has joined, and during a restore.
+	GetHistories func() (histories dcb.Histories, isFinal bool)
 	// IssueCallScope, if set, returns a new dcb.AppendRequest.CallScope without blocking, or 0.
 	IssueCallScope func() uint64
 	// Archive serves the Backup service. It is set whenever Lanes is not empty.
@@ -71,6 +70,7 @@ type Config struct {
 
 // Server implements the public API. Register further services and routes before serving.
 type Server struct {
+	clusterID     atomic.Pointer[string]
 	config        Config
 	authenticator *authenticator
 	metrics       *metrics
@@ -102,8 +102,8 @@ func New(config Config) *Server {
 	if config.IssueCallScope == nil {
 		config.IssueCallScope = func() uint64 { return 0 }
 	}
-	if config.GetSharedPosition == nil {
-		config.GetSharedPosition = func() (uint64, bool) { return math.MaxUint64, true }
+	if config.GetHistories == nil {
+		config.GetHistories = func() (dcb.Histories, bool) { return nil, config.GetClusterID() != "" }
 	}
 	if config.HealthMetrics == nil {
 		config.HealthMetrics = prometheus.NewRegistry()

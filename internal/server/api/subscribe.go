@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"slices"
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
@@ -15,35 +16,36 @@ func (s *Server) resolveStart(ctx context.Context, request *dcb.SubscribeRequest
 		return nil, err
 	}
 	if request.Cursor == "" {
-		return s.resolvePosition(request.After, request.Group, namesHistory(ctx))
+		return s.resolvePosition(request.After, request.Group)
 	}
-	// A client library sends the header by itself, so it passes a position of unknown origin as a cursor.
 	if position, isBare := cursor.ParsePosition(request.Cursor); isBare {
-		return s.resolvePosition(position, request.Group, false)
+		return s.resolvePosition(position, request.Group)
 	}
 	parsed, err := cursor.Parse(request.Cursor)
-	if err == nil {
-		err = parsed.CheckCluster(s.config.GetClusterID())
-	}
 	if err != nil {
+		return nil, err
+	}
+	if s.getClusterID() != "" && slices.ContainsFunc(parsed.Bounds, func(bound cursor.Bound) bool { return bound.ClusterID == "" }) {
+		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "the cursor %.60q has an empty cluster ID", request.Cursor)
+	}
+	if _, err := s.checkBounds(parsed.Bounds); err != nil {
 		return nil, err
 	}
 	return cursor.Resume(parsed.Marks, request.Group)
 }
 
 // resolvePosition refuses a bare position that may come from another group or history.
-func (s *Server) resolvePosition(position uint64, group *dcb.Group, namesCluster bool) (*cursor.Resumption, error) {
+func (s *Server) resolvePosition(position uint64, group *dcb.Group) (*cursor.Resumption, error) {
 	if position > 0 && group.GetMemberCount() > 1 {
 		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "after is the bare position %d, which does not tell for which group it is valid; pass the member's cursor, "+
 			"or %[1]d@CLUSTER_ID if all of this member's events through it were handled", position)
 	}
-	if shared := s.getFinalSharedPosition(); position > shared && !namesCluster {
-		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "after is the bare position %d, but a restore or recovery has assigned the positions beyond %d again; "+
-			"pass the subscription's cursor, or %[1]d@CLUSTER_ID with the ID of the cluster that returned the position", position, shared)
+	if _, err := s.checkBounds([]cursor.Bound{{Field: "after", Position: position}}); err != nil {
+		return nil, err
 	}
 	start, err := cursor.Resume([]cursor.Mark{{Position: position}}, group)
 	if err == nil {
-		start.IsBare = !namesCluster
+		start.IsBare = true
 	}
 	return start, err
 }

@@ -90,7 +90,7 @@ func (w *exclusiveWrite) undoWrite(ctx context.Context) error {
 func (w *exclusiveWrite) endIfUnwritten(ctx context.Context) (hasEnded bool, err error) {
 	// The sequencer admits another source only while nothing is written. That fences the appends in flight.
 	const otherSourceBit = 1 << 63
-	if err := w.changeState(ctx, w.state.SourceId^otherSourceBit, nil); errors.Is(err, errOtherSource) {
+	if err := w.changeState(ctx, w.state.SourceId^otherSourceBit, w.state.Histories); errors.Is(err, errOtherSource) {
 		return false, nil
 	} else if err != nil {
 		return false, err
@@ -98,7 +98,6 @@ func (w *exclusiveWrite) endIfUnwritten(ctx context.Context) (hasEnded bool, err
 	return true, w.undoWrite(ctx)
 }
 
-// changeState keeps the cluster's list if histories is nil.
 func (w *exclusiveWrite) changeState(ctx context.Context, sourceID uint64, histories *tagstorev1.Histories) error {
 	request := &tagstorev1.ChangeRestoreStateRequest{ExpectedVersion: w.state.Version, SourceId: sourceID, Histories: histories}
 	err := w.store.retryOnGateways(ctx, func(ctx context.Context, service tagstorev1.BackupClient, _ func()) error {

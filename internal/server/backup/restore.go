@@ -74,7 +74,7 @@ func (w *exclusiveWrite) enforceThrough(ctx context.Context, through uint64) err
 	if through == 0 {
 		return nil
 	}
-	if err := w.changeState(ctx, w.state.SourceId, nil); err != nil {
+	if err := w.changeState(ctx, w.state.SourceId, w.state.Histories); err != nil {
 		return err
 	}
 	return checkHead(w.state.Head, through)
@@ -141,7 +141,7 @@ func (s *Store) fenceOtherSource(ctx context.Context, write *exclusiveWrite, d *
 	// No run writes under this ID, and each that continues it compares every append. Its lowest bits are those of a backup.
 	const unverifiedSourceID = 1<<2 | 1
 	comparedHead := write.state.Head
-	if err := write.changeState(ctx, unverifiedSourceID, nil); err != nil || write.state.Head == comparedHead {
+	if err := write.changeState(ctx, unverifiedSourceID, write.state.Histories); err != nil || write.state.Head == comparedHead {
 		return err
 	}
 	err := checkHead(write.state.Head, through)

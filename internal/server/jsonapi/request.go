@@ -7,6 +7,7 @@ type appendRequest struct {
 	Condition *struct {
 		FailIfEventsMatch *dcb.Query `json:"failIfEventsMatch"`
 		After             uint64     `json:"after"`
+		ClusterID         string     `json:"clusterId"`
 	} `json:"condition"`
 	Limits             []dcb.Limit    `json:"limits"`
 	IdempotencyKey     *string        `json:"idempotencyKey"`
@@ -43,7 +44,7 @@ func DecodeAppendRequest(document []byte) (*dcb.AppendRequest, error) {
 		if condition.FailIfEventsMatch == nil {
 			return nil, dcb.NewMissingQueryError()
 		}
-		request.Condition = &dcb.AppendCondition{FailIfEventsMatch: *condition.FailIfEventsMatch, After: condition.After}
+		request.Condition = &dcb.AppendCondition{FailIfEventsMatch: *condition.FailIfEventsMatch, After: condition.After, ClusterID: condition.ClusterID}
 	}
 	return request, nil
 }
@@ -68,6 +69,7 @@ func DecodeReadRequest(document []byte) (*dcb.ReadRequest, error) {
 		Query     dcb.Query `json:"query"`
 		After     uint64    `json:"after"`
 		Before    uint64    `json:"before"`
+		ClusterID string    `json:"clusterId"`
 		Backwards bool      `json:"backwards"`
 		Limit     uint64    `json:"limit"`
 		Group     *group    `json:"group"`
@@ -76,7 +78,9 @@ func DecodeReadRequest(document []byte) (*dcb.ReadRequest, error) {
 		return nil, err
 	}
 	selected, err := body.Group.toDCB()
-	return &dcb.ReadRequest{Query: body.Query, After: body.After, Before: body.Before, Backwards: body.Backwards, Limit: body.Limit, Group: selected}, err
+	return &dcb.ReadRequest{
+		Query: body.Query, After: body.After, Before: body.Before, ClusterID: body.ClusterID, Backwards: body.Backwards, Limit: body.Limit, Group: selected,
+	}, err
 }
 
 // group requires memberIndex: by default, all members would receive the same part.

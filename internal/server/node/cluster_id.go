@@ -3,8 +3,8 @@ package node
 import (
 	"context"
 
+	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/health"
-	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/runtime/eventloop"
 )
 
@@ -16,17 +16,13 @@ func (n *Node) getClusterID() string {
 	return ""
 }
 
-// getSharedPosition implements api.Config.GetSharedPosition.
-func (n *Node) getSharedPosition() (position uint64, isFinal bool) {
+// getHistories implements api.Config.GetHistories.
+func (n *Node) getHistories() (histories dcb.Histories, isFinal bool) {
 	view := n.view.Load()
 	if view == nil {
-		return protocol.NoFork, false
+		return nil, false
 	}
-	restore := &view.Map.Restore
-	if position = restore.GetSharedPosition(); restore.KeepsPositions() {
-		return min(position, restore.Position), false
-	}
-	return position, true
+	return view.Map.Restore.Histories, !view.Map.Restore.IsInProgress()
 }
 
 // issueCallScope implements api.Config.IssueCallScope. A lane has scopes only from its first append on.

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -29,6 +30,7 @@ import (
 //	go test ./internal/server/node -run TestStoredFormats -update-fixture
 //
 // format-2.zip has an uncompressed log, and format-2-frames.zip a compressed one.
+// format-5-restored.zip was written by the binary of 51206d2, which had restored the backup of format-5.zip.
 var updateFixture = flag.Bool("update-fixture", false, "rewrite the fixture of the current format version")
 
 const (
@@ -146,7 +148,13 @@ func TestStoredFormatsRemainReadable(t *testing.T) {
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			root := extractFixture(t, path)
-			_, reopened := startFixtureNode(t, filepath.Join(root, "data"))
+			reopenedNode, reopened := startFixtureNode(t, filepath.Join(root, "data"))
+			var expected dcb.Histories
+			if strings.HasSuffix(path, "-restored.zip") {
+				expected = dcb.Histories{{ForkPosition: 600}}
+			}
+			histories, _ := reopenedNode.getHistories()
+			require.ElementsMatch(t, expected, histories)
 			_, restored := startFixtureNode(t, t.TempDir())
 			_, err := (&backup.Store{Client: restored}).RestoreBackup(t.Context(), filepath.Join(root, "backup"), backup.RestoreOptions{})
 			require.NoError(t, err)

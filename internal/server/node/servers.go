@@ -33,17 +33,17 @@ func (n *Node) startServers() error {
 		return err
 	}
 	config := api.Config{
-		GetStatus:         n.GetStatus,
-		MemoryBytes:       n.config.MemoryBytes,
-		GetClusterID:      n.getClusterID,
-		GetSharedPosition: n.getSharedPosition,
-		IsReady:           n.IsReady,
-		Tokens:            n.credentials.initialTokens,
-		TLS:               n.newClientTLS(),
-		Registry:          n.newRegistry(),
-		GetRouting:        n.getRouting,
-		HealthMetrics:     n.newHealthRegistry(),
-		AllowedHosts:      []string{advertisedHost},
+		GetStatus:     n.GetStatus,
+		MemoryBytes:   n.config.MemoryBytes,
+		GetClusterID:  n.getClusterID,
+		GetHistories:  n.getHistories,
+		IsReady:       n.IsReady,
+		Tokens:        n.credentials.initialTokens,
+		TLS:           n.newClientTLS(),
+		Registry:      n.newRegistry(),
+		GetRouting:    n.getRouting,
+		HealthMetrics: n.newHealthRegistry(),
+		AllowedHosts:  []string{advertisedHost},
 	}
 	for _, lane := range n.lanes {
 		config.Lanes = append(config.Lanes, newBackend(lane))

@@ -65,7 +65,6 @@ func (h *Host) startSession(request *http.Request, id string, registration *json
 	_, secret, _ := strings.Cut(request.Header.Get("Authorization"), " ")
 	connected, err := client.Connect(ctx, client.Config{
 		Endpoints: []string{h.config.GRPCAddress}, TLS: h.config.PeerTLS, Token: strings.TrimSpace(secret), DisableDiscovery: true,
-		ClusterID: api.GetNamedClusterID(ctx),
 	})
 	if err != nil {
 		return nil, dcb.Errorf(dcb.CodeUnavailable, "connecting to this node's gRPC listener: %v", err)

@@ -58,11 +58,11 @@ func TestPositionsOfALostHistoryAreRefused(t *testing.T) {
 	_, err = getFirstUpdate(t, store, client.SubscribeRequest{Cursor: old.NewCursor(lost.LastPosition)})
 	require.Equal(t, dcb.CodeClusterChanged, dcb.GetCode(err), err)
 	_, err = getFirstUpdate(t, store, client.SubscribeRequest{After: lost.LastPosition})
-	require.ErrorContains(t, err, "positions beyond 1 again")
+	require.ErrorContains(t, err, "is the bare position 3")
 	_, err = (&backup.Store{Client: store}).WriteBackup(ctx, backupDirectory)
 	require.ErrorContains(t, err, "differ at position 3")
 
-	update, err := getFirstUpdate(t, store, client.SubscribeRequest{After: 1})
+	update, err := getFirstUpdate(t, store, client.SubscribeRequest{Cursor: old.NewCursor(1)})
 	require.NoError(t, err)
 	require.Equal(t, "new", update.Events[0].Type)
 	configured := connectClient(t, client.Config{Endpoints: cluster.GRPCEndpoints(), ClusterID: store.ClusterID()})
@@ -88,7 +88,7 @@ func TestRunningNodeEntersANewHistoryWithoutTheLostVoter(t *testing.T) {
 	requireCopyCount(t, store, newAppend("before", "seat"), 1)
 }
 
-func TestBarePositionsBeyondARestoreAreRefused(t *testing.T) {
+func TestRestoredClusterTakesCursorsButNoBarePositions(t *testing.T) {
 	t.Parallel()
 	startStore := func() (*client.Client, string) {
 		address := startStandalone(t, newStandaloneConfig(t)).Info().GRPCAddress
@@ -109,9 +109,9 @@ func TestBarePositionsBeyondARestoreAreRefused(t *testing.T) {
 	require.NoError(t, err)
 	requireSingleCommit(t, restored, newAppend("new", "seat"))
 
-	_, err = getFirstUpdate(t, restored, client.SubscribeRequest{After: 2})
-	require.ErrorContains(t, err, "positions beyond 1 again")
-	update, err := getFirstUpdate(t, restored, client.SubscribeRequest{After: 1})
+	_, err = getFirstUpdate(t, restored, client.SubscribeRequest{After: 1})
+	require.ErrorContains(t, err, "is the bare position 1")
+	update, err := getFirstUpdate(t, restored, client.SubscribeRequest{Cursor: old.NewCursor(1)})
 	require.NoError(t, err)
 	require.Equal(t, restored.NewCursor(2), update.Cursor)
 	_, err = getFirstUpdate(t, restored, client.SubscribeRequest{Cursor: update.Cursor})

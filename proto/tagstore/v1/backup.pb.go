@@ -474,12 +474,7 @@ type ChangeRestoreStateRequest struct {
 	ExpectedVersion uint64 `protobuf:"varint,1,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
 	// The next source_id of the state. 0 ends the restore.
 	SourceId uint64 `protobuf:"fixed64,2,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
-	// Records that another cluster's history may have had other events beyond the head.
-	InheritsPositions bool `protobuf:"varint,3,opt,name=inherits_positions,json=inheritsPositions,proto3" json:"inherits_positions,omitempty"`
-	// If set, replaces the shared_position of the state, as far as restores have caused it.
-	// inherits_positions then only lowers that. 2^64 - 1 removes it.
-	SharedPosition *uint64 `protobuf:"varint,4,opt,name=shared_position,json=sharedPosition,proto3,oneof" json:"shared_position,omitempty"`
-	// If set, replaces the histories of the state, and may be empty. The cluster omits its own ID.
+	// Required, but may be empty. It replaces the histories of the state. The cluster omits its own ID.
 	// Every change that ends a restore lowers the forks to the head.
 	Histories     *Histories `protobuf:"bytes,5,opt,name=histories,proto3" json:"histories,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -530,20 +525,6 @@ func (x *ChangeRestoreStateRequest) GetSourceId() uint64 {
 	return 0
 }
 
-func (x *ChangeRestoreStateRequest) GetInheritsPositions() bool {
-	if x != nil {
-		return x.InheritsPositions
-	}
-	return false
-}
-
-func (x *ChangeRestoreStateRequest) GetSharedPosition() uint64 {
-	if x != nil && x.SharedPosition != nil {
-		return *x.SharedPosition
-	}
-	return 0
-}
-
 func (x *ChangeRestoreStateRequest) GetHistories() *Histories {
 	if x != nil {
 		return x.Histories
@@ -558,10 +539,8 @@ type RestoreState struct {
 	// Identifies the data that is being restored. It is 0 unless a restore is in progress.
 	SourceId uint64 `protobuf:"fixed64,2,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
 	// The head at the latest change of source_id.
-	ChangePosition uint64 `protobuf:"varint,3,opt,name=change_position,json=changePosition,proto3" json:"change_position,omitempty"`
-	Head           uint64 `protobuf:"varint,4,opt,name=head,proto3" json:"head,omitempty"`
-	// If set, an earlier history may have had other events beyond this position.
-	SharedPosition *uint64    `protobuf:"varint,5,opt,name=shared_position,json=sharedPosition,proto3,oneof" json:"shared_position,omitempty"`
+	ChangePosition uint64     `protobuf:"varint,3,opt,name=change_position,json=changePosition,proto3" json:"change_position,omitempty"`
+	Head           uint64     `protobuf:"varint,4,opt,name=head,proto3" json:"head,omitempty"`
 	ClusterId      string     `protobuf:"bytes,6,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Histories      *Histories `protobuf:"bytes,7,opt,name=histories,proto3" json:"histories,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -622,13 +601,6 @@ func (x *RestoreState) GetChangePosition() uint64 {
 func (x *RestoreState) GetHead() uint64 {
 	if x != nil {
 		return x.Head
-	}
-	return 0
-}
-
-func (x *RestoreState) GetSharedPosition() uint64 {
-	if x != nil && x.SharedPosition != nil {
-		return *x.SharedPosition
 	}
 	return 0
 }
@@ -785,24 +757,19 @@ const file_tagstore_v1_backup_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12&\n" +
 	"\x0fhas_same_events\x18\x02 \x01(\bR\rhasSameEvents\x12!\n" +
 	"\fcommand_hash\x18\x03 \x01(\x06R\vcommandHash\"\x18\n" +
-	"\x16GetRestoreStateRequest\"\x8a\x02\n" +
+	"\x16GetRestoreStateRequest\"\xa5\x01\n" +
 	"\x19ChangeRestoreStateRequest\x12)\n" +
 	"\x10expected_version\x18\x01 \x01(\x04R\x0fexpectedVersion\x12\x1b\n" +
-	"\tsource_id\x18\x02 \x01(\x06R\bsourceId\x12-\n" +
-	"\x12inherits_positions\x18\x03 \x01(\bR\x11inheritsPositions\x12,\n" +
-	"\x0fshared_position\x18\x04 \x01(\x04H\x00R\x0esharedPosition\x88\x01\x01\x124\n" +
-	"\thistories\x18\x05 \x01(\v2\x16.tagstore.v1.HistoriesR\thistoriesB\x12\n" +
-	"\x10_shared_position\"\x99\x02\n" +
+	"\tsource_id\x18\x02 \x01(\x06R\bsourceId\x124\n" +
+	"\thistories\x18\x05 \x01(\v2\x16.tagstore.v1.HistoriesR\thistoriesJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xdd\x01\n" +
 	"\fRestoreState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tsource_id\x18\x02 \x01(\x06R\bsourceId\x12'\n" +
 	"\x0fchange_position\x18\x03 \x01(\x04R\x0echangePosition\x12\x12\n" +
-	"\x04head\x18\x04 \x01(\x04R\x04head\x12,\n" +
-	"\x0fshared_position\x18\x05 \x01(\x04H\x00R\x0esharedPosition\x88\x01\x01\x12\x1d\n" +
+	"\x04head\x18\x04 \x01(\x04R\x04head\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x06 \x01(\tR\tclusterId\x124\n" +
-	"\thistories\x18\a \x01(\v2\x16.tagstore.v1.HistoriesR\thistoriesB\x12\n" +
-	"\x10_shared_position\"?\n" +
+	"\thistories\x18\a \x01(\v2\x16.tagstore.v1.HistoriesR\thistoriesJ\x04\b\x05\x10\x06\"?\n" +
 	"\tHistories\x122\n" +
 	"\thistories\x18\x01 \x03(\v2\x14.tagstore.v1.HistoryR\thistories\"n\n" +
 	"\aHistory\x12\x1d\n" +
@@ -880,8 +847,6 @@ func file_tagstore_v1_backup_proto_init() {
 		return
 	}
 	file_tagstore_v1_event_store_proto_init()
-	file_tagstore_v1_backup_proto_msgTypes[8].OneofWrappers = []any{}
-	file_tagstore_v1_backup_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

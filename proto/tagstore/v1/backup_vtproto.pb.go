@@ -452,21 +452,6 @@ func (m *ChangeRestoreStateRequest) MarshalToSizedBufferVT(dAtA []byte) (int, er
 		i--
 		dAtA[i] = 0x2a
 	}
-	if m.SharedPosition != nil {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SharedPosition))
-		i--
-		dAtA[i] = 0x20
-	}
-	if m.InheritsPositions {
-		i--
-		if m.InheritsPositions {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x18
-	}
 	if m.SourceId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SourceId))
@@ -527,11 +512,6 @@ func (m *RestoreState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ClusterId)))
 		i--
 		dAtA[i] = 0x32
-	}
-	if m.SharedPosition != nil {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SharedPosition))
-		i--
-		dAtA[i] = 0x28
 	}
 	if m.Head != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Head))
@@ -817,12 +797,6 @@ func (m *ChangeRestoreStateRequest) SizeVT() (n int) {
 	if m.SourceId != 0 {
 		n += 9
 	}
-	if m.InheritsPositions {
-		n += 2
-	}
-	if m.SharedPosition != nil {
-		n += 1 + protohelpers.SizeOfVarint(uint64(*m.SharedPosition))
-	}
 	if m.Histories != nil {
 		l = m.Histories.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -848,9 +822,6 @@ func (m *RestoreState) SizeVT() (n int) {
 	}
 	if m.Head != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Head))
-	}
-	if m.SharedPosition != nil {
-		n += 1 + protohelpers.SizeOfVarint(uint64(*m.SharedPosition))
 	}
 	l = len(m.ClusterId)
 	if l > 0 {
@@ -1779,46 +1750,6 @@ func (m *ChangeRestoreStateRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SourceId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field InheritsPositions", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.InheritsPositions = bool(v != 0)
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SharedPosition", wireType)
-			}
-			var v uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.SharedPosition = &v
 		case 5:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Histories", wireType)
@@ -1973,26 +1904,6 @@ func (m *RestoreState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SharedPosition", wireType)
-			}
-			var v uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.SharedPosition = &v
 		case 6:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClusterId", wireType)

@@ -93,12 +93,13 @@ func fillLimit(m *Limit, limit *dcb.Limit) {
 		m.Item = new(QueryItem)
 	}
 	fillQueryItem(m.Item, &limit.Item)
+	m.ClusterId = limit.ClusterID
 	m.After, m.MaxCount, m.MaxQuantity, m.MinQuantity = limit.After, limit.MaxCount, limit.MaxQuantity, limit.MinQuantity
 }
 
 // ToDCB converts the message.
 func (m *Limit) ToDCB() dcb.Limit {
-	return dcb.Limit{Item: m.Item.ToDCB(), After: m.After, MaxCount: m.MaxCount, MaxQuantity: m.MaxQuantity, MinQuantity: m.MinQuantity}
+	return dcb.Limit{Item: m.Item.ToDCB(), After: m.After, ClusterID: m.ClusterId, MaxCount: m.MaxCount, MaxQuantity: m.MaxQuantity, MinQuantity: m.MinQuantity}
 }
 
 // FromAppendRequest converts request to a message.
@@ -134,7 +135,7 @@ func (b *AppendBuffer) Convert(request *dcb.AppendRequest) *AppendRequest {
 	}
 	if condition := request.Condition; condition != nil {
 		b.query.Items = fillMessages(&b.items, condition.FailIfEventsMatch.Items, fillQueryItem)
-		b.condition = AppendCondition{FailIfEventsMatch: &b.query, After: condition.After, ItemAfter: condition.ItemAfter}
+		b.condition = AppendCondition{FailIfEventsMatch: &b.query, After: condition.After, ItemAfter: condition.ItemAfter, ClusterId: condition.ClusterID}
 		b.message.Condition = &b.condition
 		if chain := condition.Chain; chain != nil {
 			b.chain = ChainLink{Id: chain.ID, Index: chain.Index, DependsOn: chain.DependsOn, SeenCounts: chain.SeenCounts, HandoffIds: chain.HandoffIDs, Follows: chain.Follows}
@@ -167,7 +168,7 @@ func (m *AppendRequest) ToDCB() (*dcb.AppendRequest, error) {
 		if condition.FailIfEventsMatch == nil {
 			return nil, dcb.NewMissingQueryError()
 		}
-		request.Condition = &dcb.AppendCondition{FailIfEventsMatch: condition.FailIfEventsMatch.ToDCB(), After: condition.After, ItemAfter: condition.ItemAfter}
+		request.Condition = &dcb.AppendCondition{FailIfEventsMatch: condition.FailIfEventsMatch.ToDCB(), After: condition.After, ItemAfter: condition.ItemAfter, ClusterID: condition.ClusterId}
 		if chain := condition.Chain; chain != nil {
 			request.Condition.Chain = &dcb.ChainLink{
 				ID: chain.Id, Index: chain.Index, DependsOn: chain.DependsOn, SeenCounts: chain.SeenCounts, HandoffIDs: chain.HandoffIds, Follows: chain.Follows,
@@ -211,7 +212,7 @@ func (m *Group) ToDCB() *dcb.Group {
 // FromReadRequest converts request to a message.
 func FromReadRequest(request *dcb.ReadRequest) *ReadRequest {
 	return &ReadRequest{
-		Query: FromQuery(request.Query), After: request.After, ItemAfter: request.ItemAfter,
+		Query: FromQuery(request.Query), After: request.After, ItemAfter: request.ItemAfter, ClusterId: request.ClusterID,
 		Before: request.Before, Backwards: request.Backwards, Limit: request.Limit, Head: request.Head, Group: fromGroup(request.Group),
 	}
 }
@@ -219,7 +220,7 @@ func FromReadRequest(request *dcb.ReadRequest) *ReadRequest {
 // ToDCB converts the message.
 func (m *ReadRequest) ToDCB() *dcb.ReadRequest {
 	return &dcb.ReadRequest{
-		Query: m.Query.ToDCB(), After: m.After, ItemAfter: m.ItemAfter,
+		Query: m.Query.ToDCB(), After: m.After, ItemAfter: m.ItemAfter, ClusterID: m.ClusterId,
 		Before: m.Before, Backwards: m.Backwards, Limit: m.Limit, Head: m.Head, Group: m.Group.ToDCB(),
 	}
 }
@@ -236,12 +237,12 @@ func (m *ReadResponse) ToDCB() dcb.ReadPage {
 
 // FromCountRequest converts request to a message.
 func FromCountRequest(request *dcb.CountRequest) *CountRequest {
-	return &CountRequest{Items: buildMessages(request.Items, fillQueryItem), After: request.After}
+	return &CountRequest{Items: buildMessages(request.Items, fillQueryItem), After: request.After, ClusterId: request.ClusterID}
 }
 
 // ToDCB converts the message.
 func (m *CountRequest) ToDCB() *dcb.CountRequest {
-	return &dcb.CountRequest{Items: buildValues(m.Items, (*QueryItem).ToDCB), After: m.After}
+	return &dcb.CountRequest{Items: buildValues(m.Items, (*QueryItem).ToDCB), After: m.After, ClusterID: m.ClusterId}
 }
 
 func fillTotal(m *Total, total *dcb.Total) { m.Count, m.Quantity = total.Count, total.Quantity }

@@ -21,58 +21,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// PositionOrigin tells from which history the positions of a call come.
-type PositionOrigin int32
-
-const (
-	// That of the cluster ID in the stream's metadata, if there is one.
-	PositionOrigin_POSITION_ORIGIN_UNSPECIFIED PositionOrigin = 0
-	PositionOrigin_POSITION_ORIGIN_UNKNOWN     PositionOrigin = 1
-	// That of the stream's GatewayInfo.
-	PositionOrigin_POSITION_ORIGIN_THIS_CLUSTER PositionOrigin = 2
-)
-
-// Enum value maps for PositionOrigin.
-var (
-	PositionOrigin_name = map[int32]string{
-		0: "POSITION_ORIGIN_UNSPECIFIED",
-		1: "POSITION_ORIGIN_UNKNOWN",
-		2: "POSITION_ORIGIN_THIS_CLUSTER",
-	}
-	PositionOrigin_value = map[string]int32{
-		"POSITION_ORIGIN_UNSPECIFIED":  0,
-		"POSITION_ORIGIN_UNKNOWN":      1,
-		"POSITION_ORIGIN_THIS_CLUSTER": 2,
-	}
-)
-
-func (x PositionOrigin) Enum() *PositionOrigin {
-	p := new(PositionOrigin)
-	*p = x
-	return p
-}
-
-func (x PositionOrigin) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (PositionOrigin) Descriptor() protoreflect.EnumDescriptor {
-	return file_tagstore_v1_event_store_proto_enumTypes[0].Descriptor()
-}
-
-func (PositionOrigin) Type() protoreflect.EnumType {
-	return &file_tagstore_v1_event_store_proto_enumTypes[0]
-}
-
-func (x PositionOrigin) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use PositionOrigin.Descriptor instead.
-func (PositionOrigin) EnumDescriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{0}
-}
-
 // Event is an immutable fact. Types and tags are compared byte for byte.
 type Event struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -320,7 +268,10 @@ type AppendCondition struct {
 	// Empty, or one position per item: item i is checked after max(after, item_after[i]).
 	ItemAfter []uint64 `protobuf:"varint,3,rep,packed,name=item_after,json=itemAfter,proto3" json:"item_after,omitempty"`
 	// Valid only on the Pipeline stream.
-	Chain         *ChainLink `protobuf:"bytes,4,opt,name=chain,proto3" json:"chain,omitempty"`
+	Chain *ChainLink `protobuf:"bytes,4,opt,name=chain,proto3" json:"chain,omitempty"`
+	// The ID of the cluster that returned these positions. It must be the current one, or that of an earlier
+	// history whose fork they do not exceed. A restored or recovered cluster requires it for a position above 0.
+	ClusterId     string `protobuf:"bytes,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -381,6 +332,13 @@ func (x *AppendCondition) GetChain() *ChainLink {
 		return x.Chain
 	}
 	return nil
+}
+
+func (x *AppendCondition) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
 }
 
 // ChainLink makes an append depend on earlier appends of the same stream. It
@@ -478,12 +436,14 @@ func (x *ChainLink) GetFollows() uint64 {
 // Limit bounds the total of the events that match item after a position, the
 // append's own events included.
 type Limit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Item          *QueryItem             `protobuf:"bytes,1,opt,name=item,proto3" json:"item,omitempty"`
-	After         uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
-	MaxCount      *uint64                `protobuf:"varint,3,opt,name=max_count,json=maxCount,proto3,oneof" json:"max_count,omitempty"`
-	MaxQuantity   *int64                 `protobuf:"zigzag64,4,opt,name=max_quantity,json=maxQuantity,proto3,oneof" json:"max_quantity,omitempty"`
-	MinQuantity   *int64                 `protobuf:"zigzag64,5,opt,name=min_quantity,json=minQuantity,proto3,oneof" json:"min_quantity,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Item        *QueryItem             `protobuf:"bytes,1,opt,name=item,proto3" json:"item,omitempty"`
+	After       uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	MaxCount    *uint64                `protobuf:"varint,3,opt,name=max_count,json=maxCount,proto3,oneof" json:"max_count,omitempty"`
+	MaxQuantity *int64                 `protobuf:"zigzag64,4,opt,name=max_quantity,json=maxQuantity,proto3,oneof" json:"max_quantity,omitempty"`
+	MinQuantity *int64                 `protobuf:"zigzag64,5,opt,name=min_quantity,json=minQuantity,proto3,oneof" json:"min_quantity,omitempty"`
+	// As in AppendCondition.
+	ClusterId     string `protobuf:"bytes,6,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -551,6 +511,13 @@ func (x *Limit) GetMinQuantity() int64 {
 		return *x.MinQuantity
 	}
 	return 0
+}
+
+func (x *Limit) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
 }
 
 // Total is the number of matching events and the sum of their quantities.
@@ -1094,7 +1061,9 @@ type ReadRequest struct {
 	// The head of the read that this request continues, or 0 for a fresh head.
 	Head uint64 `protobuf:"varint,7,opt,name=head,proto3" json:"head,omitempty"`
 	// When set, only the events of one member are selected.
-	Group         *Group `protobuf:"bytes,8,opt,name=group,proto3" json:"group,omitempty"`
+	Group *Group `protobuf:"bytes,8,opt,name=group,proto3" json:"group,omitempty"`
+	// As in AppendCondition.
+	ClusterId     string `protobuf:"bytes,9,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1183,6 +1152,13 @@ func (x *ReadRequest) GetGroup() *Group {
 		return x.Group
 	}
 	return nil
+}
+
+func (x *ReadRequest) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
 }
 
 type ReadPageRequest struct {
@@ -1391,9 +1367,11 @@ func (x *HeadResponse) GetPosition() uint64 {
 }
 
 type CountRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Items         []*QueryItem           `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
-	After         uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Items []*QueryItem           `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	After uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	// As in AppendCondition.
+	ClusterId     string `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1440,6 +1418,13 @@ func (x *CountRequest) GetAfter() uint64 {
 		return x.After
 	}
 	return 0
+}
+
+func (x *CountRequest) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
 }
 
 type CountResponse struct {
@@ -1497,8 +1482,8 @@ func (x *CountResponse) GetPosition() uint64 {
 type SubscribeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Query *Query                 `protobuf:"bytes,1,opt,name=query,proto3" json:"query,omitempty"`
-	// An exclusive position. It is refused with a group of several members, and without
-	// the metadata tagstore-cluster-id if a restore or recovery has assigned it again.
+	// An exclusive position. It is refused with a group of several members, and in a
+	// restored or recovered cluster. Pass the cursor POSITION@CLUSTER_ID there.
 	After uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
 	// Starts at the current head.
 	FromNow bool `protobuf:"varint,3,opt,name=from_now,json=fromNow,proto3" json:"from_now,omitempty"`
@@ -1876,8 +1861,7 @@ type PipelineCall struct {
 	LookupKey   *LookupKeyRequest   `protobuf:"bytes,5,opt,name=lookup_key,json=lookupKey,proto3" json:"lookup_key,omitempty"`
 	AcquireLock *AcquireLockRequest `protobuf:"bytes,6,opt,name=acquire_lock,json=acquireLock,proto3" json:"acquire_lock,omitempty"`
 	// Has no result unless it is invalid.
-	ReleaseLock    *ReleaseLockRequest `protobuf:"bytes,7,opt,name=release_lock,json=releaseLock,proto3" json:"release_lock,omitempty"`
-	PositionOrigin PositionOrigin      `protobuf:"varint,8,opt,name=position_origin,json=positionOrigin,proto3,enum=tagstore.v1.PositionOrigin" json:"position_origin,omitempty"`
+	ReleaseLock *ReleaseLockRequest `protobuf:"bytes,7,opt,name=release_lock,json=releaseLock,proto3" json:"release_lock,omitempty"`
 	// If not 0, the call stops at this time with "unavailable". An append that is already being committed continues.
 	DeadlineMs    uint64 `protobuf:"varint,9,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1963,13 +1947,6 @@ func (x *PipelineCall) GetReleaseLock() *ReleaseLockRequest {
 	return nil
 }
 
-func (x *PipelineCall) GetPositionOrigin() PositionOrigin {
-	if x != nil {
-		return x.PositionOrigin
-	}
-	return PositionOrigin_POSITION_ORIGIN_UNSPECIFIED
-}
-
 func (x *PipelineCall) GetDeadlineMs() uint64 {
 	if x != nil {
 		return x.DeadlineMs
@@ -1999,6 +1976,8 @@ type AcquireLockRequest struct {
 	ContinuesSet bool `protobuf:"varint,9,opt,name=continues_set,json=continuesSet,proto3" json:"continues_set,omitempty"`
 	// Delays a grant with a handoff_id until the sequencer has accepted that append.
 	AwaitsVerdict bool `protobuf:"varint,10,opt,name=awaits_verdict,json=awaitsVerdict,proto3" json:"awaits_verdict,omitempty"`
+	// As in AppendCondition.
+	ClusterId     string `protobuf:"bytes,11,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2101,6 +2080,13 @@ func (x *AcquireLockRequest) GetAwaitsVerdict() bool {
 		return x.AwaitsVerdict
 	}
 	return false
+}
+
+func (x *AcquireLockRequest) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
 }
 
 type AcquireLockResponse struct {
@@ -2537,11 +2523,9 @@ type GatewayInfo struct {
 	// Whether the answering node is ready.
 	Ready bool `protobuf:"varint,2,opt,name=ready,proto3" json:"ready,omitempty"`
 	// The sorted gRPC addresses of the live preferred gateways that are not slow.
-	Gateways []string `protobuf:"bytes,3,rep,name=gateways,proto3" json:"gateways,omitempty"`
-	// Set after a restore or recovery, which has assigned the positions beyond it again.
-	SharedPosition *uint64 `protobuf:"varint,4,opt,name=shared_position,json=sharedPosition,proto3,oneof" json:"shared_position,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Gateways      []string `protobuf:"bytes,3,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GatewayInfo) Reset() {
@@ -2595,13 +2579,6 @@ func (x *GatewayInfo) GetGateways() []string {
 	return nil
 }
 
-func (x *GatewayInfo) GetSharedPosition() uint64 {
-	if x != nil && x.SharedPosition != nil {
-		return *x.SharedPosition
-	}
-	return 0
-}
-
 var File_tagstore_v1_event_store_proto protoreflect.FileDescriptor
 
 const file_tagstore_v1_event_store_proto_rawDesc = "" +
@@ -2625,13 +2602,15 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\x05types\x18\x01 \x03(\tR\x05types\x12\x12\n" +
 	"\x04tags\x18\x02 \x03(\tR\x04tags\"5\n" +
 	"\x05Query\x12,\n" +
-	"\x05items\x18\x01 \x03(\v2\x16.tagstore.v1.QueryItemR\x05items\"\xb9\x01\n" +
+	"\x05items\x18\x01 \x03(\v2\x16.tagstore.v1.QueryItemR\x05items\"\xd8\x01\n" +
 	"\x0fAppendCondition\x12C\n" +
 	"\x14fail_if_events_match\x18\x01 \x01(\v2\x12.tagstore.v1.QueryR\x11failIfEventsMatch\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x1d\n" +
 	"\n" +
 	"item_after\x18\x03 \x03(\x04R\titemAfter\x12,\n" +
-	"\x05chain\x18\x04 \x01(\v2\x16.tagstore.v1.ChainLinkR\x05chain\"\xac\x01\n" +
+	"\x05chain\x18\x04 \x01(\v2\x16.tagstore.v1.ChainLinkR\x05chain\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x05 \x01(\tR\tclusterId\"\xac\x01\n" +
 	"\tChainLink\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1d\n" +
@@ -2641,13 +2620,15 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"seenCounts\x12\x1f\n" +
 	"\vhandoff_ids\x18\x05 \x03(\x04R\n" +
 	"handoffIds\x12\x18\n" +
-	"\afollows\x18\x06 \x01(\x04R\afollows\"\xeb\x01\n" +
+	"\afollows\x18\x06 \x01(\x04R\afollows\"\x8a\x02\n" +
 	"\x05Limit\x12*\n" +
 	"\x04item\x18\x01 \x01(\v2\x16.tagstore.v1.QueryItemR\x04item\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12 \n" +
 	"\tmax_count\x18\x03 \x01(\x04H\x00R\bmaxCount\x88\x01\x01\x12&\n" +
 	"\fmax_quantity\x18\x04 \x01(\x12H\x01R\vmaxQuantity\x88\x01\x01\x12&\n" +
-	"\fmin_quantity\x18\x05 \x01(\x12H\x02R\vminQuantity\x88\x01\x01B\f\n" +
+	"\fmin_quantity\x18\x05 \x01(\x12H\x02R\vminQuantity\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x06 \x01(\tR\tclusterIdB\f\n" +
 	"\n" +
 	"_max_countB\x0f\n" +
 	"\r_max_quantityB\x0f\n" +
@@ -2696,7 +2677,7 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\n" +
 	"tag_prefix\x18\x01 \x01(\tR\ttagPrefix\x12!\n" +
 	"\fmember_count\x18\x02 \x01(\rR\vmemberCount\x12!\n" +
-	"\fmember_index\x18\x03 \x01(\rR\vmemberIndex\"\xf6\x01\n" +
+	"\fmember_index\x18\x03 \x01(\rR\vmemberIndex\"\x95\x02\n" +
 	"\vReadRequest\x12(\n" +
 	"\x05query\x18\x01 \x01(\v2\x12.tagstore.v1.QueryR\x05query\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x16\n" +
@@ -2706,7 +2687,9 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\n" +
 	"item_after\x18\x06 \x03(\x04R\titemAfter\x12\x12\n" +
 	"\x04head\x18\a \x01(\x04R\x04head\x12(\n" +
-	"\x05group\x18\b \x01(\v2\x12.tagstore.v1.GroupR\x05group\"^\n" +
+	"\x05group\x18\b \x01(\v2\x12.tagstore.v1.GroupR\x05group\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\t \x01(\tR\tclusterId\"^\n" +
 	"\x0fReadPageRequest\x12,\n" +
 	"\x04read\x18\x01 \x01(\v2\x18.tagstore.v1.ReadRequestR\x04read\x12\x1d\n" +
 	"\n" +
@@ -2718,10 +2701,12 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\bhas_more\x18\x04 \x01(\bR\ahasMore\"\r\n" +
 	"\vHeadRequest\"*\n" +
 	"\fHeadResponse\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\"R\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\"q\n" +
 	"\fCountRequest\x12,\n" +
 	"\x05items\x18\x01 \x03(\v2\x16.tagstore.v1.QueryItemR\x05items\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05after\"W\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x03 \x01(\tR\tclusterId\"W\n" +
 	"\rCountResponse\x12*\n" +
 	"\x06totals\x18\x01 \x03(\v2\x12.tagstore.v1.TotalR\x06totals\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\"\xaf\x01\n" +
@@ -2757,7 +2742,7 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"item_index\x18\x10 \x01(\x05R\titemIndex\"]\n" +
 	"\x0fPipelineRequest\x12/\n" +
 	"\x05calls\x18\x01 \x03(\v2\x19.tagstore.v1.PipelineCallR\x05calls\x12\x19\n" +
-	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\"\xde\x03\n" +
+	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\"\x9e\x03\n" +
 	"\fPipelineCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\x06append\x18\x02 \x01(\v2\x1a.tagstore.v1.AppendRequestR\x06append\x12,\n" +
@@ -2766,10 +2751,9 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\n" +
 	"lookup_key\x18\x05 \x01(\v2\x1d.tagstore.v1.LookupKeyRequestR\tlookupKey\x12B\n" +
 	"\facquire_lock\x18\x06 \x01(\v2\x1f.tagstore.v1.AcquireLockRequestR\vacquireLock\x12B\n" +
-	"\frelease_lock\x18\a \x01(\v2\x1f.tagstore.v1.ReleaseLockRequestR\vreleaseLock\x12D\n" +
-	"\x0fposition_origin\x18\b \x01(\x0e2\x1b.tagstore.v1.PositionOriginR\x0epositionOrigin\x12\x1f\n" +
+	"\frelease_lock\x18\a \x01(\v2\x1f.tagstore.v1.ReleaseLockRequestR\vreleaseLock\x12\x1f\n" +
 	"\vdeadline_ms\x18\t \x01(\x04R\n" +
-	"deadlineMs\"\xc9\x02\n" +
+	"deadlineMsJ\x04\b\b\x10\t\"\xe8\x02\n" +
 	"\x12AcquireLockRequest\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\x06R\achainId\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\tR\x03tag\x12\x12\n" +
@@ -2782,7 +2766,9 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\x14return_missed_events\x18\b \x01(\bR\x12returnMissedEvents\x12#\n" +
 	"\rcontinues_set\x18\t \x01(\bR\fcontinuesSet\x12%\n" +
 	"\x0eawaits_verdict\x18\n" +
-	" \x01(\bR\rawaitsVerdict\"\xc7\x01\n" +
+	" \x01(\bR\rawaitsVerdict\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\v \x01(\tR\tclusterId\"\xc7\x01\n" +
 	"\x13AcquireLockResponse\x12\x1d\n" +
 	"\n" +
 	"changed_at\x18\x01 \x01(\x04R\tchangedAt\x12\x1a\n" +
@@ -2822,18 +2808,12 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\x05error\x18\x05 \x01(\v2\x12.tagstore.v1.ErrorR\x05error\x12=\n" +
 	"\n" +
 	"lookup_key\x18\x06 \x01(\v2\x1e.tagstore.v1.LookupKeyResponseR\tlookupKey\x12C\n" +
-	"\facquire_lock\x18\a \x01(\v2 .tagstore.v1.AcquireLockResponseR\vacquireLock\"\xa0\x01\n" +
+	"\facquire_lock\x18\a \x01(\v2 .tagstore.v1.AcquireLockResponseR\vacquireLock\"d\n" +
 	"\vGatewayInfo\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x1a\n" +
-	"\bgateways\x18\x03 \x03(\tR\bgateways\x12,\n" +
-	"\x0fshared_position\x18\x04 \x01(\x04H\x00R\x0esharedPosition\x88\x01\x01B\x12\n" +
-	"\x10_shared_position*p\n" +
-	"\x0ePositionOrigin\x12\x1f\n" +
-	"\x1bPOSITION_ORIGIN_UNSPECIFIED\x10\x00\x12\x1b\n" +
-	"\x17POSITION_ORIGIN_UNKNOWN\x10\x01\x12 \n" +
-	"\x1cPOSITION_ORIGIN_THIS_CLUSTER\x10\x022\xfc\x04\n" +
+	"\bgateways\x18\x03 \x03(\tR\bgatewaysJ\x04\b\x04\x10\x052\xfc\x04\n" +
 	"\n" +
 	"EventStore\x12A\n" +
 	"\x06Append\x12\x1a.tagstore.v1.AppendRequest\x1a\x1b.tagstore.v1.AppendResponse\x12=\n" +
@@ -2858,110 +2838,107 @@ func file_tagstore_v1_event_store_proto_rawDescGZIP() []byte {
 	return file_tagstore_v1_event_store_proto_rawDescData
 }
 
-var file_tagstore_v1_event_store_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_tagstore_v1_event_store_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_tagstore_v1_event_store_proto_goTypes = []any{
-	(PositionOrigin)(0),         // 0: tagstore.v1.PositionOrigin
-	(*Event)(nil),               // 1: tagstore.v1.Event
-	(*SequencedEvent)(nil),      // 2: tagstore.v1.SequencedEvent
-	(*QueryItem)(nil),           // 3: tagstore.v1.QueryItem
-	(*Query)(nil),               // 4: tagstore.v1.Query
-	(*AppendCondition)(nil),     // 5: tagstore.v1.AppendCondition
-	(*ChainLink)(nil),           // 6: tagstore.v1.ChainLink
-	(*Limit)(nil),               // 7: tagstore.v1.Limit
-	(*Total)(nil),               // 8: tagstore.v1.Total
-	(*AppendRequest)(nil),       // 9: tagstore.v1.AppendRequest
-	(*FenceToken)(nil),          // 10: tagstore.v1.FenceToken
-	(*LookupKeyRequest)(nil),    // 11: tagstore.v1.LookupKeyRequest
-	(*LookupKeyResponse)(nil),   // 12: tagstore.v1.LookupKeyResponse
-	(*AppendResponse)(nil),      // 13: tagstore.v1.AppendResponse
-	(*Group)(nil),               // 14: tagstore.v1.Group
-	(*ReadRequest)(nil),         // 15: tagstore.v1.ReadRequest
-	(*ReadPageRequest)(nil),     // 16: tagstore.v1.ReadPageRequest
-	(*ReadResponse)(nil),        // 17: tagstore.v1.ReadResponse
-	(*HeadRequest)(nil),         // 18: tagstore.v1.HeadRequest
-	(*HeadResponse)(nil),        // 19: tagstore.v1.HeadResponse
-	(*CountRequest)(nil),        // 20: tagstore.v1.CountRequest
-	(*CountResponse)(nil),       // 21: tagstore.v1.CountResponse
-	(*SubscribeRequest)(nil),    // 22: tagstore.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),   // 23: tagstore.v1.SubscribeResponse
-	(*Error)(nil),               // 24: tagstore.v1.Error
-	(*PipelineRequest)(nil),     // 25: tagstore.v1.PipelineRequest
-	(*PipelineCall)(nil),        // 26: tagstore.v1.PipelineCall
-	(*AcquireLockRequest)(nil),  // 27: tagstore.v1.AcquireLockRequest
-	(*AcquireLockResponse)(nil), // 28: tagstore.v1.AcquireLockResponse
-	(*ReleaseLockRequest)(nil),  // 29: tagstore.v1.ReleaseLockRequest
-	(*YieldNotice)(nil),         // 30: tagstore.v1.YieldNotice
-	(*PipelineResponse)(nil),    // 31: tagstore.v1.PipelineResponse
-	(*PipelineResult)(nil),      // 32: tagstore.v1.PipelineResult
-	(*GatewayInfo)(nil),         // 33: tagstore.v1.GatewayInfo
-	nil,                         // 34: tagstore.v1.Event.MetadataEntry
-	(*StatusRequest)(nil),       // 35: tagstore.v1.StatusRequest
-	(*StatusResponse)(nil),      // 36: tagstore.v1.StatusResponse
+	(*Event)(nil),               // 0: tagstore.v1.Event
+	(*SequencedEvent)(nil),      // 1: tagstore.v1.SequencedEvent
+	(*QueryItem)(nil),           // 2: tagstore.v1.QueryItem
+	(*Query)(nil),               // 3: tagstore.v1.Query
+	(*AppendCondition)(nil),     // 4: tagstore.v1.AppendCondition
+	(*ChainLink)(nil),           // 5: tagstore.v1.ChainLink
+	(*Limit)(nil),               // 6: tagstore.v1.Limit
+	(*Total)(nil),               // 7: tagstore.v1.Total
+	(*AppendRequest)(nil),       // 8: tagstore.v1.AppendRequest
+	(*FenceToken)(nil),          // 9: tagstore.v1.FenceToken
+	(*LookupKeyRequest)(nil),    // 10: tagstore.v1.LookupKeyRequest
+	(*LookupKeyResponse)(nil),   // 11: tagstore.v1.LookupKeyResponse
+	(*AppendResponse)(nil),      // 12: tagstore.v1.AppendResponse
+	(*Group)(nil),               // 13: tagstore.v1.Group
+	(*ReadRequest)(nil),         // 14: tagstore.v1.ReadRequest
+	(*ReadPageRequest)(nil),     // 15: tagstore.v1.ReadPageRequest
+	(*ReadResponse)(nil),        // 16: tagstore.v1.ReadResponse
+	(*HeadRequest)(nil),         // 17: tagstore.v1.HeadRequest
+	(*HeadResponse)(nil),        // 18: tagstore.v1.HeadResponse
+	(*CountRequest)(nil),        // 19: tagstore.v1.CountRequest
+	(*CountResponse)(nil),       // 20: tagstore.v1.CountResponse
+	(*SubscribeRequest)(nil),    // 21: tagstore.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),   // 22: tagstore.v1.SubscribeResponse
+	(*Error)(nil),               // 23: tagstore.v1.Error
+	(*PipelineRequest)(nil),     // 24: tagstore.v1.PipelineRequest
+	(*PipelineCall)(nil),        // 25: tagstore.v1.PipelineCall
+	(*AcquireLockRequest)(nil),  // 26: tagstore.v1.AcquireLockRequest
+	(*AcquireLockResponse)(nil), // 27: tagstore.v1.AcquireLockResponse
+	(*ReleaseLockRequest)(nil),  // 28: tagstore.v1.ReleaseLockRequest
+	(*YieldNotice)(nil),         // 29: tagstore.v1.YieldNotice
+	(*PipelineResponse)(nil),    // 30: tagstore.v1.PipelineResponse
+	(*PipelineResult)(nil),      // 31: tagstore.v1.PipelineResult
+	(*GatewayInfo)(nil),         // 32: tagstore.v1.GatewayInfo
+	nil,                         // 33: tagstore.v1.Event.MetadataEntry
+	(*StatusRequest)(nil),       // 34: tagstore.v1.StatusRequest
+	(*StatusResponse)(nil),      // 35: tagstore.v1.StatusResponse
 }
 var file_tagstore_v1_event_store_proto_depIdxs = []int32{
-	34, // 0: tagstore.v1.Event.metadata:type_name -> tagstore.v1.Event.MetadataEntry
-	1,  // 1: tagstore.v1.SequencedEvent.event:type_name -> tagstore.v1.Event
-	3,  // 2: tagstore.v1.Query.items:type_name -> tagstore.v1.QueryItem
-	4,  // 3: tagstore.v1.AppendCondition.fail_if_events_match:type_name -> tagstore.v1.Query
-	6,  // 4: tagstore.v1.AppendCondition.chain:type_name -> tagstore.v1.ChainLink
-	3,  // 5: tagstore.v1.Limit.item:type_name -> tagstore.v1.QueryItem
-	1,  // 6: tagstore.v1.AppendRequest.events:type_name -> tagstore.v1.Event
-	5,  // 7: tagstore.v1.AppendRequest.condition:type_name -> tagstore.v1.AppendCondition
-	7,  // 8: tagstore.v1.AppendRequest.limits:type_name -> tagstore.v1.Limit
-	10, // 9: tagstore.v1.AppendRequest.fence_token:type_name -> tagstore.v1.FenceToken
-	4,  // 10: tagstore.v1.ReadRequest.query:type_name -> tagstore.v1.Query
-	14, // 11: tagstore.v1.ReadRequest.group:type_name -> tagstore.v1.Group
-	15, // 12: tagstore.v1.ReadPageRequest.read:type_name -> tagstore.v1.ReadRequest
-	2,  // 13: tagstore.v1.ReadResponse.events:type_name -> tagstore.v1.SequencedEvent
-	3,  // 14: tagstore.v1.CountRequest.items:type_name -> tagstore.v1.QueryItem
-	8,  // 15: tagstore.v1.CountResponse.totals:type_name -> tagstore.v1.Total
-	4,  // 16: tagstore.v1.SubscribeRequest.query:type_name -> tagstore.v1.Query
-	14, // 17: tagstore.v1.SubscribeRequest.group:type_name -> tagstore.v1.Group
-	2,  // 18: tagstore.v1.SubscribeResponse.events:type_name -> tagstore.v1.SequencedEvent
-	8,  // 19: tagstore.v1.Error.total:type_name -> tagstore.v1.Total
-	17, // 20: tagstore.v1.Error.missed:type_name -> tagstore.v1.ReadResponse
-	10, // 21: tagstore.v1.Error.fence_token:type_name -> tagstore.v1.FenceToken
-	26, // 22: tagstore.v1.PipelineRequest.calls:type_name -> tagstore.v1.PipelineCall
-	9,  // 23: tagstore.v1.PipelineCall.append:type_name -> tagstore.v1.AppendRequest
-	15, // 24: tagstore.v1.PipelineCall.read:type_name -> tagstore.v1.ReadRequest
-	20, // 25: tagstore.v1.PipelineCall.count:type_name -> tagstore.v1.CountRequest
-	11, // 26: tagstore.v1.PipelineCall.lookup_key:type_name -> tagstore.v1.LookupKeyRequest
-	27, // 27: tagstore.v1.PipelineCall.acquire_lock:type_name -> tagstore.v1.AcquireLockRequest
-	29, // 28: tagstore.v1.PipelineCall.release_lock:type_name -> tagstore.v1.ReleaseLockRequest
-	0,  // 29: tagstore.v1.PipelineCall.position_origin:type_name -> tagstore.v1.PositionOrigin
-	32, // 30: tagstore.v1.PipelineResponse.results:type_name -> tagstore.v1.PipelineResult
-	33, // 31: tagstore.v1.PipelineResponse.gateway:type_name -> tagstore.v1.GatewayInfo
-	30, // 32: tagstore.v1.PipelineResponse.yield_notices:type_name -> tagstore.v1.YieldNotice
-	13, // 33: tagstore.v1.PipelineResult.append:type_name -> tagstore.v1.AppendResponse
-	17, // 34: tagstore.v1.PipelineResult.read:type_name -> tagstore.v1.ReadResponse
-	21, // 35: tagstore.v1.PipelineResult.count:type_name -> tagstore.v1.CountResponse
-	24, // 36: tagstore.v1.PipelineResult.error:type_name -> tagstore.v1.Error
-	12, // 37: tagstore.v1.PipelineResult.lookup_key:type_name -> tagstore.v1.LookupKeyResponse
-	28, // 38: tagstore.v1.PipelineResult.acquire_lock:type_name -> tagstore.v1.AcquireLockResponse
-	9,  // 39: tagstore.v1.EventStore.Append:input_type -> tagstore.v1.AppendRequest
-	15, // 40: tagstore.v1.EventStore.Read:input_type -> tagstore.v1.ReadRequest
-	16, // 41: tagstore.v1.EventStore.ReadPage:input_type -> tagstore.v1.ReadPageRequest
-	18, // 42: tagstore.v1.EventStore.Head:input_type -> tagstore.v1.HeadRequest
-	20, // 43: tagstore.v1.EventStore.Count:input_type -> tagstore.v1.CountRequest
-	11, // 44: tagstore.v1.EventStore.LookupKey:input_type -> tagstore.v1.LookupKeyRequest
-	22, // 45: tagstore.v1.EventStore.Subscribe:input_type -> tagstore.v1.SubscribeRequest
-	35, // 46: tagstore.v1.EventStore.Status:input_type -> tagstore.v1.StatusRequest
-	25, // 47: tagstore.v1.EventStore.Pipeline:input_type -> tagstore.v1.PipelineRequest
-	13, // 48: tagstore.v1.EventStore.Append:output_type -> tagstore.v1.AppendResponse
-	17, // 49: tagstore.v1.EventStore.Read:output_type -> tagstore.v1.ReadResponse
-	17, // 50: tagstore.v1.EventStore.ReadPage:output_type -> tagstore.v1.ReadResponse
-	19, // 51: tagstore.v1.EventStore.Head:output_type -> tagstore.v1.HeadResponse
-	21, // 52: tagstore.v1.EventStore.Count:output_type -> tagstore.v1.CountResponse
-	12, // 53: tagstore.v1.EventStore.LookupKey:output_type -> tagstore.v1.LookupKeyResponse
-	23, // 54: tagstore.v1.EventStore.Subscribe:output_type -> tagstore.v1.SubscribeResponse
-	36, // 55: tagstore.v1.EventStore.Status:output_type -> tagstore.v1.StatusResponse
-	31, // 56: tagstore.v1.EventStore.Pipeline:output_type -> tagstore.v1.PipelineResponse
-	48, // [48:57] is the sub-list for method output_type
-	39, // [39:48] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	33, // 0: tagstore.v1.Event.metadata:type_name -> tagstore.v1.Event.MetadataEntry
+	0,  // 1: tagstore.v1.SequencedEvent.event:type_name -> tagstore.v1.Event
+	2,  // 2: tagstore.v1.Query.items:type_name -> tagstore.v1.QueryItem
+	3,  // 3: tagstore.v1.AppendCondition.fail_if_events_match:type_name -> tagstore.v1.Query
+	5,  // 4: tagstore.v1.AppendCondition.chain:type_name -> tagstore.v1.ChainLink
+	2,  // 5: tagstore.v1.Limit.item:type_name -> tagstore.v1.QueryItem
+	0,  // 6: tagstore.v1.AppendRequest.events:type_name -> tagstore.v1.Event
+	4,  // 7: tagstore.v1.AppendRequest.condition:type_name -> tagstore.v1.AppendCondition
+	6,  // 8: tagstore.v1.AppendRequest.limits:type_name -> tagstore.v1.Limit
+	9,  // 9: tagstore.v1.AppendRequest.fence_token:type_name -> tagstore.v1.FenceToken
+	3,  // 10: tagstore.v1.ReadRequest.query:type_name -> tagstore.v1.Query
+	13, // 11: tagstore.v1.ReadRequest.group:type_name -> tagstore.v1.Group
+	14, // 12: tagstore.v1.ReadPageRequest.read:type_name -> tagstore.v1.ReadRequest
+	1,  // 13: tagstore.v1.ReadResponse.events:type_name -> tagstore.v1.SequencedEvent
+	2,  // 14: tagstore.v1.CountRequest.items:type_name -> tagstore.v1.QueryItem
+	7,  // 15: tagstore.v1.CountResponse.totals:type_name -> tagstore.v1.Total
+	3,  // 16: tagstore.v1.SubscribeRequest.query:type_name -> tagstore.v1.Query
+	13, // 17: tagstore.v1.SubscribeRequest.group:type_name -> tagstore.v1.Group
+	1,  // 18: tagstore.v1.SubscribeResponse.events:type_name -> tagstore.v1.SequencedEvent
+	7,  // 19: tagstore.v1.Error.total:type_name -> tagstore.v1.Total
+	16, // 20: tagstore.v1.Error.missed:type_name -> tagstore.v1.ReadResponse
+	9,  // 21: tagstore.v1.Error.fence_token:type_name -> tagstore.v1.FenceToken
+	25, // 22: tagstore.v1.PipelineRequest.calls:type_name -> tagstore.v1.PipelineCall
+	8,  // 23: tagstore.v1.PipelineCall.append:type_name -> tagstore.v1.AppendRequest
+	14, // 24: tagstore.v1.PipelineCall.read:type_name -> tagstore.v1.ReadRequest
+	19, // 25: tagstore.v1.PipelineCall.count:type_name -> tagstore.v1.CountRequest
+	10, // 26: tagstore.v1.PipelineCall.lookup_key:type_name -> tagstore.v1.LookupKeyRequest
+	26, // 27: tagstore.v1.PipelineCall.acquire_lock:type_name -> tagstore.v1.AcquireLockRequest
+	28, // 28: tagstore.v1.PipelineCall.release_lock:type_name -> tagstore.v1.ReleaseLockRequest
+	31, // 29: tagstore.v1.PipelineResponse.results:type_name -> tagstore.v1.PipelineResult
+	32, // 30: tagstore.v1.PipelineResponse.gateway:type_name -> tagstore.v1.GatewayInfo
+	29, // 31: tagstore.v1.PipelineResponse.yield_notices:type_name -> tagstore.v1.YieldNotice
+	12, // 32: tagstore.v1.PipelineResult.append:type_name -> tagstore.v1.AppendResponse
+	16, // 33: tagstore.v1.PipelineResult.read:type_name -> tagstore.v1.ReadResponse
+	20, // 34: tagstore.v1.PipelineResult.count:type_name -> tagstore.v1.CountResponse
+	23, // 35: tagstore.v1.PipelineResult.error:type_name -> tagstore.v1.Error
+	11, // 36: tagstore.v1.PipelineResult.lookup_key:type_name -> tagstore.v1.LookupKeyResponse
+	27, // 37: tagstore.v1.PipelineResult.acquire_lock:type_name -> tagstore.v1.AcquireLockResponse
+	8,  // 38: tagstore.v1.EventStore.Append:input_type -> tagstore.v1.AppendRequest
+	14, // 39: tagstore.v1.EventStore.Read:input_type -> tagstore.v1.ReadRequest
+	15, // 40: tagstore.v1.EventStore.ReadPage:input_type -> tagstore.v1.ReadPageRequest
+	17, // 41: tagstore.v1.EventStore.Head:input_type -> tagstore.v1.HeadRequest
+	19, // 42: tagstore.v1.EventStore.Count:input_type -> tagstore.v1.CountRequest
+	10, // 43: tagstore.v1.EventStore.LookupKey:input_type -> tagstore.v1.LookupKeyRequest
+	21, // 44: tagstore.v1.EventStore.Subscribe:input_type -> tagstore.v1.SubscribeRequest
+	34, // 45: tagstore.v1.EventStore.Status:input_type -> tagstore.v1.StatusRequest
+	24, // 46: tagstore.v1.EventStore.Pipeline:input_type -> tagstore.v1.PipelineRequest
+	12, // 47: tagstore.v1.EventStore.Append:output_type -> tagstore.v1.AppendResponse
+	16, // 48: tagstore.v1.EventStore.Read:output_type -> tagstore.v1.ReadResponse
+	16, // 49: tagstore.v1.EventStore.ReadPage:output_type -> tagstore.v1.ReadResponse
+	18, // 50: tagstore.v1.EventStore.Head:output_type -> tagstore.v1.HeadResponse
+	20, // 51: tagstore.v1.EventStore.Count:output_type -> tagstore.v1.CountResponse
+	11, // 52: tagstore.v1.EventStore.LookupKey:output_type -> tagstore.v1.LookupKeyResponse
+	22, // 53: tagstore.v1.EventStore.Subscribe:output_type -> tagstore.v1.SubscribeResponse
+	35, // 54: tagstore.v1.EventStore.Status:output_type -> tagstore.v1.StatusResponse
+	30, // 55: tagstore.v1.EventStore.Pipeline:output_type -> tagstore.v1.PipelineResponse
+	47, // [47:56] is the sub-list for method output_type
+	38, // [38:47] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_tagstore_v1_event_store_proto_init() }
@@ -2972,20 +2949,18 @@ func file_tagstore_v1_event_store_proto_init() {
 	file_tagstore_v1_status_proto_init()
 	file_tagstore_v1_event_store_proto_msgTypes[0].OneofWrappers = []any{}
 	file_tagstore_v1_event_store_proto_msgTypes[6].OneofWrappers = []any{}
-	file_tagstore_v1_event_store_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tagstore_v1_event_store_proto_rawDesc), len(file_tagstore_v1_event_store_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      0,
 			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_tagstore_v1_event_store_proto_goTypes,
 		DependencyIndexes: file_tagstore_v1_event_store_proto_depIdxs,
-		EnumInfos:         file_tagstore_v1_event_store_proto_enumTypes,
 		MessageInfos:      file_tagstore_v1_event_store_proto_msgTypes,
 	}.Build()
 	File_tagstore_v1_event_store_proto = out.File

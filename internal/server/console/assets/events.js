@@ -39,9 +39,8 @@ const rowsByEvent = new WeakMap();
  * @param {string} clusterId
  */
 async function readEvents(range, clusterId) {
-  return parseReadResult(
-    await fetchText("v1/read", READ_TIMEOUT_MS, { query: getQuery(), limit: PAGE_SIZE + 1, ...range }, clusterId),
-  );
+  const request = { query: getQuery(), limit: PAGE_SIZE + 1, ...range, clusterId };
+  return parseReadResult(await fetchText("v1/read", READ_TIMEOUT_MS, request, clusterId));
 }
 
 /** @param {PageRange} range @param {string} [clusterId] By default, the current one. @returns {Promise<Page>} */
