@@ -36,3 +36,11 @@ A worker may also answer that it has no copy of a state, as a Go fold without a 
 
 ## Cost
 
+`bench onsale --trust-peers --hot-share 1 --rate 30000 --duration 6s --processes 8` on three nodes, alternating with `51206d2`. The 32 cores had a load of 39 to 53 from other work, and the new binary also had the contract for states.
+
+| | Purchases/s | p99 ms | Client µs per commit | Server µs per commit |
+|---|---|---|---|---|
+| `51206d2` | 29,205; 29,394; 29,431 | 17; 24; 36 | 67; 69; 67 | 127; 120; 114 |
+| Values | 29,286; 29,314; 29,365 | 66; 18; 18 | 61; 71; 73 | 104; 137; 146 |
+
+The differences are within the noise; I had expected the deleted second run of each command to show. The copy of a command with two strings, a slice of two tags and a time takes 0.87 µs and 136 bytes, and took 1.02 µs and 728 bytes.

@@ -25,7 +25,7 @@ var applicationMutations = []mutation{
 	{"executor: duplicate is no commit", "decide/chain.go", " && !m.Result.Duplicate", ""},
 	{"executor: append has a fence token", "decide/member.go", ", FenceToken: d.fenceToken", ""},
 	{"executor: filter has the tentative events", "decide/tentative.go", "s.filter.addEvent(f.entry, event, m.stamp)", ""},
-	{"executor: filter has the read events", "decide/read.go", "s.filter.addEvent(item, event, next.id)", "_ = event"},
+	{"executor: filter has the read events", "decide/read.go", "s.filter.addEvent(item, event.Event, next.id)", "_ = event"},
 	{"executor: filter knows what a note skipped", "decide/note.go", "item.tracking.skipEvents(item.position, position)", ""},
 	{"executor: write removes a stored version", "decide/tagfilter.go", "f.versions.removeVersion(hash, stamp)", ""},
 	disableCondition("executor: overtaken version is not stored", "decide/versiontable.go", "t.isWrittenAfter(hash, stamp)"),
