@@ -16,7 +16,7 @@ func newReadCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "read",
 		Short: "Print the matching events as JSON Lines",
-		Long: "Print the matching events as JSON Lines. Each line but the last has `nextPosition`, so that `import` refuses an incomplete output. " +
+		Long: "Print the matching events as JSON Lines. The last line has `isLast` and the others `nextPosition`, so that `import` refuses an incomplete output. " +
 			"The read position, for `append --after`, goes to standard error.",
 		Example: "  tagstore read --tag show:1 --backwards --limit 10",
 	}
@@ -50,6 +50,7 @@ func newReadCommand() *cobra.Command {
 type readLine struct {
 	*jsonapi.SequencedEvent
 	NextPosition uint64 `json:"nextPosition,omitzero"`
+	IsLast       bool   `json:"isLast,omitzero"`
 }
 
 // eventPrinter holds back each event until it knows whether another follows.
@@ -62,7 +63,7 @@ func (p *eventPrinter) printPending(nextPosition uint64) error {
 	if p.pending == nil {
 		return nil
 	}
-	return jsonapi.WriteLine(p.output, readLine{p.pending, nextPosition})
+	return jsonapi.WriteLine(p.output, readLine{p.pending, nextPosition, nextPosition == 0})
 }
 
 func (p *eventPrinter) printPage(page dcb.ReadPage) error {

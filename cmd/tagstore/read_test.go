@@ -37,6 +37,8 @@ func TestOnlyTheCompleteOutputOfReadImports(t *testing.T) {
 			_, err := importText(strings.Join(lines[:lineCount], ""), backup.ImportOptions{})
 			require.ErrorContains(t, err, "the file is truncated")
 		}
+		require.NotContains(t, lines[2], "isLast")
+		require.Contains(t, lines[3], `"isLast":true`)
 		_, err := importText(lines[0]+complete, backup.ImportOptions{})
 		require.ErrorContains(t, err, "the nextPosition of the previous line")
 
