@@ -48,4 +48,15 @@ type SequencedEvent struct {
 	Event
 	Position  uint64
 	Timestamp time.Time
+	// IndexInAppend is the number of events that precede this one in its append, whether or not a query matches them.
+	IndexInAppend uint32
+}
+
+// GetAppendPosition returns the first position of the event's append, which identifies that append.
+func (e *SequencedEvent) GetAppendPosition() uint64 { return e.Position - uint64(e.IndexInAppend) }
+
+// EndsAppend reports whether events[index] is the last event of its append among events. For the
+// events of an Update or a ReadPage, a consumer that commits only there never exposes a part of an append.
+func EndsAppend(events []SequencedEvent, index int) bool {
+	return index == len(events)-1 || events[index].GetAppendPosition() != events[index+1].GetAppendPosition()
 }

@@ -24,7 +24,8 @@ type ReadRequest struct {
 	Group *Group
 }
 
-// ReadPage is a size-bounded part of a read.
+// ReadPage is a size-bounded part of a read. It has all selected events of an append or none, unless the
+// request's Limit, After or Before lies inside that append.
 type ReadPage struct {
 	Events []SequencedEvent
 	// Head is the position at which the read is evaluated.
@@ -38,6 +39,8 @@ type ReadPage struct {
 	ClusterID string `json:",omitzero"`
 	// HasMore is true when further pages follow. Such a page may be empty.
 	HasMore bool
+	// PartialEventCount is the number of events at the end of the page whose append Limit may have cut.
+	PartialEventCount int
 }
 
 // ContinueAfter returns the request for the page that follows page, which
@@ -94,7 +97,8 @@ type SubscribeRequest struct {
 	Group *Group
 }
 
-// Update is one delivery of a subscription. Without events it is a checkpoint.
+// Update is one delivery of a subscription. It has all of the subscriber's events
+// of an append or none. Without events it is a checkpoint.
 type Update struct {
 	Events []SequencedEvent
 	// Position is the position up to which every matching event was delivered.

@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// maxBatchEvents and maxBatchDuration bound the handled events per checkpoint,
-	// and so the work that a crash or a lost race repeats.
+	// The append that reaches maxBatchEvents or maxBatchDuration ends a batch. They
+	// bound the work that a crash or a lost race repeats.
 	maxBatchEvents   = 1024
 	maxBatchDuration = time.Second
 	// finalCommitTimeout is the time that commits have after the end of Run's context.
@@ -54,7 +54,7 @@ type Projection struct {
 // Run follows the query from the stored checkpoint until ctx ends, Handle fails
 // or the store refuses a request permanently. It always returns an error. Any
 // number of processes may run the same projection. When ctx ends, Run starts no
-// further call of Handle, and takes up to 2 s to commit the finished ones.
+// further call of Handle, and takes up to 2 s to commit the results of the finished appends.
 func Run(ctx context.Context, store *client.Client, projection Projection) error {
 	if projection.Handle == nil {
 		return dcb.Errorf(dcb.CodeInvalidArgument, "projection %q has no Handle function", projection.Name)
@@ -73,8 +73,8 @@ func Run(ctx context.Context, store *client.Client, projection Projection) error
 		}
 		select {
 		case <-ctx.Done():
-			if current.handledCount > 0 && dcb.GetCode(err) != dcb.CodeConflict {
-				return fmt.Errorf("projection %q: %w, and the next run may repeat %d handled events: %w", projection.Name, ctx.Err(), current.handledCount, err)
+			if handledCount := current.handledCount + current.open.handledCount; handledCount > 0 && dcb.GetCode(err) != dcb.CodeConflict {
+				return fmt.Errorf("projection %q: %w, and the next run may repeat %d handled events: %w", projection.Name, ctx.Err(), handledCount, err)
 			}
 			return ctx.Err()
 		case <-time.After(restartDelay):
@@ -89,7 +89,9 @@ type pass struct {
 	store *client.Client
 	// commitContext ends finalCommitTimeout after the context of Run.
 	commitContext context.Context
+	// batch covers whole appends. open has the handled events of the next one, which no checkpoint may split.
 	batch
+	open batch
 }
 
 // batch is the work that no checkpoint covers yet.
@@ -100,6 +102,12 @@ type batch struct {
 	handledPosition uint64
 	// handleDuration is the total duration of the calls of Handle.
 	handleDuration time.Duration
+}
+
+func (b *batch) addBatch(later batch) {
+	b.derived, b.derivedBytes = append(b.derived, later.derived...), b.derivedBytes+later.derivedBytes
+	b.handledCount, b.handledPosition = b.handledCount+later.handledCount, max(b.handledPosition, later.handledPosition)
+	b.handleDuration += later.handleDuration
 }
 
 // loadProgress replaces another division only if maySplit is set, so that running instances of two divisions do not alternate.
@@ -123,11 +131,15 @@ func (p *pass) followQuery(ctx context.Context) error {
 		if err != nil {
 			return classifyStoreError(err)
 		}
-		for _, event := range update.Events {
+		for index, event := range update.Events {
 			if ctx.Err() != nil {
 				return cmp.Or(p.commitBatch(), ctx.Err())
 			}
-			if err := p.handleEvent(ctx, event); err != nil {
+			err := p.handleEvent(ctx, event)
+			if err == nil && dcb.EndsAppend(update.Events, index) {
+				err = p.finishAppend()
+			}
+			if err != nil {
 				return err
 			}
 		}
@@ -153,20 +165,32 @@ func (p *pass) handleEvent(ctx context.Context, event dcb.SequencedEvent) error 
 	if err == nil {
 		byteCount, err = validateDerived(derived)
 	}
-	if err != nil || !fitsInAppend(len(p.derived)+len(derived), p.derivedBytes+byteCount) {
+	if err != nil {
+		return cmp.Or(p.commitBatch(), fmt.Errorf("handle the event at position %d: %w", event.Position, err))
+	}
+	if !fitsInAppend(len(p.open.derived)+len(derived), p.open.derivedBytes+byteCount) {
+		// No append can hold the results of all events of this one.
+		if err := p.finishAppend(); err != nil {
+			return err
+		}
+	}
+	result := batch{derivedBytes: byteCount, handledCount: 1, handledPosition: event.Position, handleDuration: duration}
+	for _, event := range derived {
+		result.derived = append(result.derived, cloneEvent(event))
+	}
+	p.open.addBatch(result)
+	return nil
+}
+
+// finishAppend lets the next checkpoint cover the open append.
+func (p *pass) finishAppend() error {
+	if !fitsInAppend(len(p.derived)+len(p.open.derived), p.derivedBytes+p.open.derivedBytes) {
 		if err := p.commitBatch(); err != nil {
 			return err
 		}
 	}
-	if err != nil {
-		return fmt.Errorf("handle the event at position %d: %w", event.Position, err)
-	}
-	for _, result := range derived {
-		p.derived = append(p.derived, cloneEvent(result))
-	}
-	p.derivedBytes, p.handleDuration = p.derivedBytes+byteCount, p.handleDuration+duration
-	p.handledCount, p.handledPosition = p.handledCount+1, event.Position
-	if p.handledCount == maxBatchEvents || p.handleDuration >= maxBatchDuration {
+	p.addBatch(p.open)
+	if p.open = (batch{}); p.handledCount >= maxBatchEvents || p.handleDuration >= maxBatchDuration {
 		return p.commitBatch()
 	}
 	return nil

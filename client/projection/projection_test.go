@@ -36,6 +36,14 @@ func appendInputs(t *testing.T, store *client.Client, eventCount int) (lastPosit
 	return result.LastPosition
 }
 
+// appendSingleInputs makes each event an append of its own.
+func appendSingleInputs(t *testing.T, store *client.Client, eventCount int) (lastPosition uint64) {
+	for range eventCount {
+		lastPosition = appendInputs(t, store, 1)
+	}
+	return lastPosition
+}
+
 func startInstance(t *testing.T, store *client.Client, definition projection.Projection) {
 	result := make(chan error, 1)
 	go func() { result <- projection.Run(t.Context(), store, definition) }()
@@ -83,7 +91,7 @@ func TestCompetingInstancesApplyEachEventOnce(t *testing.T) {
 func TestResumesAtTheFailedEventAndSplitsBatches(t *testing.T) {
 	const copyCount = 1500
 	store := tagstoretest.Start(t).Client
-	lastPosition, failure := appendInputs(t, store, 10), errors.New("handler failure")
+	lastPosition, failure := appendSingleInputs(t, store, 10), errors.New("handler failure")
 	err := projection.Run(t.Context(), store, newCopier(copyCount, func(event dcb.SequencedEvent) error {
 		if event.Position == 6 {
 			return failure
@@ -97,6 +105,30 @@ func TestResumesAtTheFailedEventAndSplitsBatches(t *testing.T) {
 	startInstance(t, store, newCopier(copyCount, acceptEvent))
 	waitForCheckpoint(t, store, lastPosition)
 	requireCopies(t, store, copyCount)
+}
+
+func TestCheckpointsCoverWholeAppends(t *testing.T) {
+	store := tagstoretest.Start(t).Client
+	// The second append reaches the size of a batch in its middle, and the results of the first two do not fit in one append together.
+	appendEnds := []uint64{appendInputs(t, store, 1000), appendInputs(t, store, 1100), appendInputs(t, store, 3), appendInputs(t, store, 3)}
+	failure := errors.New("handler failure")
+	require.ErrorIs(t, projection.Run(t.Context(), store, newCopier(2, func(event dcb.SequencedEvent) error {
+		if event.Position == appendEnds[3] {
+			return failure
+		}
+		return nil
+	})), failure)
+	checkpoints, err := store.Read(t.Context(), dcb.ReadRequest{Query: selectType(projection.CheckpointType)})
+	require.NoError(t, err)
+	require.Len(t, checkpoints.Events, 3)
+	for index, checkpoint := range checkpoints.Events {
+		require.JSONEq(t, fmt.Sprintf(`{"position":%d}`, appendEnds[index]), string(checkpoint.Data))
+	}
+
+	startInstance(t, store, newCopier(2, acceptEvent))
+	// No append can hold the results of this one.
+	waitForCheckpoint(t, store, appendInputs(t, store, dcb.MaxAppendEvents))
+	requireCopies(t, store, 2)
 }
 
 func TestMatchAllQuerySkipsCheckpoints(t *testing.T) {
@@ -173,7 +205,7 @@ func TestGroupTakesOverAProjection(t *testing.T) {
 
 func TestCancellationCommitsTheFinishedCallsAndStartsNoOther(t *testing.T) {
 	store := tagstoretest.Start(t).Client
-	lastPosition := appendInputs(t, store, 20)
+	lastPosition := appendSingleInputs(t, store, 20)
 	for _, testCase := range []struct {
 		lastCall, expectedCheckpoint uint64
 		result                       error

@@ -34,6 +34,9 @@ func newReadCommand() *cobra.Command {
 			if !page.HasMore {
 				command.PrintErrln("position", page.Position)
 			}
+			if page.PartialEventCount > 0 {
+				command.PrintErrf("--limit may have cut the append of the last %d events\n", page.PartialEventCount)
+			}
 		}
 		return nil
 	})

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/wildgate/tagstore/internal/cluster/placement"
+	"github.com/wildgate/tagstore/internal/server/jsonapi"
 	"github.com/wildgate/tagstore/internal/server/node"
 )
 
@@ -86,7 +87,12 @@ func registerNodeFlags(flags *pflag.FlagSet, config *node.Config) {
 }
 
 func newLogger(output io.Writer, format string, level slog.Level) (*slog.Logger, error) {
-	options := &slog.HandlerOptions{Level: level}
+	options := &slog.HandlerOptions{Level: level, ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+		if attribute.Value.Kind() == slog.KindTime {
+			return slog.String(attribute.Key, string(jsonapi.AppendTimestamp(nil, attribute.Value.Time())))
+		}
+		return attribute
+	}}
 	switch strings.ToLower(format) {
 	case "text":
 		return slog.New(slog.NewTextHandler(output, options)), nil

@@ -24,7 +24,7 @@ func printDeciders(table io.Writer, deciders []dcb.DeciderStatus) {
 			}
 		}
 		if d.LastError != "" {
-			fmt.Fprintf(table, "\nLast error of %q, at %s: %q\n", d.Name, d.LastErrorAt.Format(time.RFC3339), d.LastError)
+			fmt.Fprintf(table, "\nLast error of %q, at %s: %q\n", d.Name, d.LastErrorAt.UTC().Format(time.RFC3339), d.LastError)
 		}
 	}
 }

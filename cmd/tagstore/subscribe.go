@@ -21,7 +21,8 @@ func newSubscribeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "subscribe",
 		Short: "Print stored and then live events as JSON Lines, until interrupted",
-		Long:  "Print stored and then live events as JSON Lines, until interrupted. To resume, pass the field `cursor` of the last handled line as --after.",
+		Long: "Print stored and then live events as JSON Lines, until interrupted. To resume, pass the field `cursor` of the last handled line as --after. " +
+			"To handle whole appends, commit only at a line whose `endsAppend` is true.",
 		Example: "  tagstore subscribe --type TicketsPurchased --from-now\n" +
 			"  tagstore subscribe --group-tag-prefix show: --member-count 4 --member-index 0",
 	}
@@ -65,7 +66,7 @@ func printUpdate(output io.Writer, update dcb.Update, previous string, group *dc
 	buffered := bufio.NewWriter(output)
 	for index := range update.Events {
 		event := &update.Events[index]
-		line := jsonapi.AppendEvent(buffered.AvailableBuffer(), event)
+		line := jsonapi.AppendStreamedEvent(buffered.AvailableBuffer(), update.Events, index)
 		// A cursor needs no escaping. Flush reports a failed write.
 		_, _ = buffered.Write(fmt.Appendf(line[:len(line)-1], `,"cursor":"%s"}`+"\n", start.FormatCursor(event.Position, reached.ClusterID)))
 	}

@@ -68,8 +68,8 @@ export class Client<E extends Event = Event> {
       body: encodeJSON(request),
       signal: getSignal(options),
     } as const;
-    const { events, position } = await this.#transport.executeCall<{ events: WireEvent[]; position: number }>(call);
-    return { events: events.map(decodeEvent<E>), position, clusterId: this.clusterId };
+    const result = await this.#transport.executeCall<{ events: WireEvent[]; position: number }>(call);
+    return { ...result, events: result.events.map(decodeEvent<E>), clusterId: this.clusterId };
   }
 
   /** Returns the total of each item without reading its events. */

@@ -1,5 +1,5 @@
 import { waitForRetry } from "./backoff.js";
-import { decodeEvent, encodeJSON } from "./codec.js";
+import { decodeEvent, encodeJSON, type WireEvent } from "./codec.js";
 import { isTransient, parseError, TagstoreError } from "./error.js";
 import { parseJSON } from "./json.js";
 import { MessageParser, type Message } from "./sse.js";
@@ -67,24 +67,30 @@ function encodeQuery(query: Query): string {
   );
 }
 
-/** Merges the consecutive events of each chunk into one update. */
+/** Merges the appends that each chunk completes into one update. The events of an incomplete append are dropped with their stream. */
 async function* parseUpdates<E extends Event>(chunks: AsyncIterable<string>): AsyncGenerator<Update<E>, void> {
   const parser = new MessageParser();
+  const events: Update<E>["events"] = [];
+  /** The first `wholeCount` events are those of complete appends, and `cursor` follows them. */
+  let [wholeCount, cursor] = [0, ""];
+  function* takeWholeAppends(): Generator<Update<E>, void> {
+    if (wholeCount === 0) return;
+    const taken = events.splice(0, wholeCount);
+    wholeCount = 0;
+    yield { events: taken, position: taken.at(-1)!.position, cursor, caughtUp: false };
+  }
   for await (const chunk of chunks) {
-    const messages = parser.parseChunk(chunk);
-    let events: Update<E>["events"] = [];
-    for (const [index, message] of messages.entries()) {
+    for (const message of parser.parseChunk(chunk)) {
       if (message.name) {
+        yield* takeWholeAppends();
         yield* parseNamedMessage<E>(message);
         continue;
       }
-      const event = decodeEvent<E>(parseJSON(message.data));
-      events.push(event);
-      if (messages[index + 1]?.name !== "") {
-        yield { events, position: event.position, cursor: message.id, caughtUp: false };
-        events = [];
-      }
+      const { endsAppend, ...event }: WireEvent & { endsAppend?: boolean } = parseJSON(message.data);
+      events.push(decodeEvent<E>(event));
+      if (endsAppend !== false) [wholeCount, cursor] = [events.length, message.id];
     }
+    yield* takeWholeAppends();
   }
 }
 

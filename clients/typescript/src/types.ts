@@ -9,7 +9,7 @@ export interface Event {
   quantity?: number;
 }
 
-/** A committed event. Positions are dense from 1, and `timestamp` is in RFC 3339 format. */
+/** A committed event. Positions are dense from 1, and `timestamp` is in RFC 3339 format and sorts as text. */
 export type SequencedEvent<E extends Event = Event> = E & {
   tags: readonly string[];
   position: number;
@@ -97,6 +97,8 @@ export interface ReadResult<E extends Event = Event> {
   position: number;
   /** Names the history of the positions. Keep it with them, and pass it wherever you pass one. */
   clusterId: string;
+  /** The number of events at the end whose append `limit` may have cut. It is absent if there are none. */
+  partialEventCount?: number;
 }
 
 /** Asks for the total of each item after `after`. */
@@ -134,7 +136,7 @@ export interface SubscribeRequest {
   group?: Group;
 }
 
-/** One delivery of a subscription. Without events it is a checkpoint. */
+/** One delivery of a subscription, with all of the subscriber's events of an append or none. Without events it is a checkpoint. */
 export interface Update<E extends Event = Event> {
   events: SequencedEvent<E>[];
   /** Every matching event up to this position was delivered. */

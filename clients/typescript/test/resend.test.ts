@@ -219,6 +219,29 @@ test("a subscription resumes after its last complete message and reports caughtU
   );
 });
 
+test("an update has whole appends, and a stream that ends inside one resumes before it", async (context) => {
+  const formatEvent = (position: number, endsAppend: boolean) =>
+    `id: ${position}@c\ndata: ${JSON.stringify({ position, endsAppend })}\n\n`;
+  const { client, received } = await startServer(context, [
+    createResponder(200, formatEvent(1, false) + formatEvent(2, true) + formatEvent(3, false)),
+    createResponder(200, formatEvent(3, false) + formatEvent(4, true)),
+    createRefusal("unauthenticated"),
+  ]);
+  const updates: unknown[] = [];
+  const consumeUpdates = async () => {
+    for await (const { events, cursor } of client.subscribe()) updates.push([events, cursor]);
+  };
+  await assert.rejects(consumeUpdates, { code: "unauthenticated" });
+  assert.deepEqual(updates, [
+    [[{ position: 1 }, { position: 2 }], "2@c"],
+    [[{ position: 3 }, { position: 4 }], "4@c"],
+  ]);
+  assert.deepEqual(
+    received.map(({ url }) => new URLSearchParams(url).get("after")),
+    ["0", "2@c", "4@c"],
+  );
+});
+
 test("the part of a burst that cannot be sent in time is refused without being sent", async () => {
   let sentCount = 0;
   const answerNothing: typeof fetch = async (_url, init) => {

@@ -17,7 +17,7 @@ type Call[Request, Result any] struct {
 	Request Request
 	Done    func(Result, error)
 	// MaxResultBytes, when not 0, is a strict bound on the events of a ReadCall's
-	// page. A page whose first event does not fit is empty and has HasMore set.
+	// page. A page whose first append does not fit is empty and has HasMore set.
 	MaxResultBytes int
 	// Context, if set, and Timeout, if not 0, stop the call. An append whose commit request was sent continues.
 	Context context.Context

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
@@ -10,7 +11,7 @@ import (
 )
 
 const (
-	// pageBytes ends a page after the event that reaches it.
+	// pageBytes ends a page after the event that reaches it. Only the page's first append may continue beyond it.
 	pageBytes = 2 << 20
 	// minEventBytes is the least that an event counts toward pageBytes. It bounds
 	// the decoded size of a page of tiny events.
@@ -39,6 +40,8 @@ type readOperation struct {
 	// which the read stops, when the page is full; truncated is then set.
 	after, through uint64
 	truncated      bool
+	// nextEvent is the latest fetched event before which the page was truncated, without its content.
+	nextEvent protocol.StoredEvent
 	// spreadLimit is the limit that the scans have to apply, or 0.
 	spreadLimit uint64
 
@@ -278,14 +281,19 @@ func (r *readOperation) skipFetchedEvent(s *partialScan) {
 	}
 }
 
-// needsProgress reports whether the page covers no position yet, so that the
-// next page would repeat it for ever. A caller that sets MaxResultBytes handles that itself.
+// needsProgress reports whether the page covers no position yet, or only a part of its first append, so
+// that the next page would repeat it for ever. A caller that sets MaxResultBytes handles that itself.
 func (r *readOperation) needsProgress() bool {
-	unread := &r.partial[0].request
-	if r.call.Request.Backwards {
-		return r.call.MaxResultBytes == 0 && unread.Through == r.through
+	if r.call.MaxResultBytes != 0 {
+		return false
 	}
-	return r.call.MaxResultBytes == 0 && unread.After == r.after
+	unread := &r.partial[0].request
+	after, through := r.after, unread.After
+	if r.call.Request.Backwards {
+		after, through = unread.Through, r.through
+	}
+	coveredCount := sort.Search(len(r.events), func(index int) bool { return r.events[index].Position <= after || r.events[index].Position > through })
+	return after == through || coveredCount > 0 && r.countWholeAppendEvents(r.events[:coveredCount], after, through) == 0
 }
 
 // hasPageCapacity reports whether another round is worthwhile: the page is not nearly

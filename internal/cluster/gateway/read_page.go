@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -37,8 +38,10 @@ func (r *readOperation) mergeEvents() {
 	}
 	r.byteCount = 0
 	for index, event := range r.events {
-		if r.byteCount >= r.maxBytes || (index > 0 && uint64(index) == r.call.Request.Limit) {
+		isFull := r.byteCount >= r.maxBytes && event.GetAppendPosition() != r.events[0].GetAppendPosition()
+		if isFull || (index > 0 && uint64(index) == r.call.Request.Limit) {
 			r.truncatePage(event.Position-1, event.Position)
+			r.nextEvent = protocol.StoredEvent{Position: event.Position, IndexInAppend: event.IndexInAppend}
 		}
 		if event.Position <= r.after || event.Position > r.through {
 			r.events = slices.Delete(r.events, index, len(r.events))
@@ -48,13 +51,52 @@ func (r *readOperation) mergeEvents() {
 	}
 }
 
+// countWholeAppendEvents takes the events of (after, through] in read order. It omits
+// those of the last append if the read may select more of them beyond that range.
+func (r *readOperation) countWholeAppendEvents(events []protocol.StoredEvent, after, through uint64) int {
+	if len(events) == 0 {
+		return 0
+	}
+	last := &events[len(events)-1]
+	start, nextStart := last.GetAppendPosition(), r.nextEvent.GetAppendPosition()
+	isWhole := start > after
+	if !r.call.Request.Backwards {
+		isWhole = !last.MayContinueAppend || through+1 >= start+dcb.MaxAppendEvents || start < nextStart && nextStart <= through+1
+	}
+	if isWhole {
+		return len(events)
+	}
+	return sort.Search(len(events), func(index int) bool { return events[index].GetAppendPosition() == start })
+}
+
+// removePartialAppend leaves the last append of a truncated page to the next page, unless it is whole.
+func (r *readOperation) removePartialAppend() {
+	count := r.countWholeAppendEvents(r.events, r.after, r.through)
+	if count == len(r.events) {
+		return
+	}
+	if first := &r.events[count]; r.call.Request.Backwards {
+		r.after = first.Position
+	} else {
+		r.through = max(r.after, first.GetAppendPosition()-1)
+	}
+	r.events = slices.Delete(r.events, count, len(r.events))
+}
+
 func (r *readOperation) finishRead(g *Gateway) {
 	r.mergeEvents()
 	request := r.call.Request
+	isAtLimit := request.Limit > 0 && uint64(len(r.events)) >= request.Limit
+	if r.truncated && !isAtLimit {
+		r.removePartialAppend()
+	}
 	page := dcb.ReadPage{Head: r.head, Position: r.getUpperBound()}
 	switch {
-	case request.Limit > 0 && uint64(len(r.events)) >= request.Limit:
+	case isAtLimit:
 		r.events = r.events[:request.Limit]
+		if r.after > request.After || r.through < page.Position {
+			page.PartialEventCount = len(r.events) - r.countWholeAppendEvents(r.events, r.after, r.through)
+		}
 		if !request.Backwards {
 			page.Position = r.events[request.Limit-1].Position
 		}
@@ -94,7 +136,9 @@ func decodeEvents(stored []protocol.StoredEvent) ([]dcb.SequencedEvent, error) {
 		if err != nil {
 			return nil, dcb.Errorf(dcb.CodeUnavailable, "event at position %d: %v", next.Position, err)
 		}
-		events[index] = dcb.SequencedEvent{Event: event, Position: next.Position, Timestamp: time.UnixMicro(next.Timestamp).UTC()}
+		events[index] = dcb.SequencedEvent{
+			Event: event, Position: next.Position, Timestamp: time.UnixMicro(next.Timestamp).UTC(), IndexInAppend: uint32(next.IndexInAppend),
+		}
 	}
 	return events, nil
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -304,4 +305,65 @@ func TestPageOfRecordsFetchesFewLargeRecords(t *testing.T) {
 	require.Len(t, page.result.Records, 2)
 	require.EqualValues(t, 2, page.result.Covered)
 	require.Equal(t, 2, fetchedCount)
+}
+
+// In the modelled log, all appends have one length, and tag "n" is on every position that n divides.
+func TestPagesEndBetweenAppends(t *testing.T) {
+	const head = 120
+	events := []protocol.EncodedEvent{encodeEvent(t, 10), encodeEvent(t, 300_000)}
+	rapid.Check(t, func(property *rapid.T) {
+		h := newHarness(t)
+		event, appendLength := events[rapid.IntRange(0, 1).Draw(property, "size")], rapid.SampledFrom([]uint64{1, 3, 10, 24}).Draw(property, "appendLength")
+		hasOldIndex := rapid.Bool().Draw(property, "hasOldIndex")
+		divisors, divisorOfTag := rapid.SliceOfN(rapid.Uint64Range(1, 6), 1, 3).Draw(property, "divisors"), map[protocol.Fingerprint]uint64{}
+		request := dcb.ReadRequest{
+			After: rapid.Uint64Range(0, 30).Draw(property, "after"), Limit: rapid.Uint64Range(0, 60).Draw(property, "limit"),
+			Backwards: rapid.Bool().Draw(property, "backwards"),
+		}
+		for _, divisor := range divisors {
+			request.Query.Items = append(request.Query.Items, dcb.QueryItem{Tags: []string{fmt.Sprint(divisor)}})
+			divisorOfTag[h.clusterMap.Hasher.HashTag(fmt.Sprint(divisor))] = divisor
+		}
+		answer := func(lookup protocol.Lookup) protocol.LookupResult {
+			result, workBound := protocol.LookupResult{Covered: lookup.Through}, rapid.IntRange(1, 30).Draw(property, "workBound")
+			for _, position := range listMultiples(lookup.After, lookup.Through, request.Backwards, divisorOfTag[lookup.Item.Tags[0]]) {
+				result.Events = append(result.Events, protocol.StoredEvent{
+					Position: position, Event: event,
+					IndexInAppend: uint16((position - 1) % appendLength), MayContinueAppend: hasOldIndex || position%appendLength != 0,
+				})
+				if count := len(result.Events); count == workBound || count*len(event) >= int(lookup.MaxBytes) {
+					result.Status, result.Covered = protocol.LookupPartial, position
+					break
+				}
+			}
+			return result
+		}
+		expected, readCount := listMultiples(request.After, head, request.Backwards, divisors...), 0
+		for next := request; ; {
+			page, maxBytes := &outcome[dcb.ReadPage]{}, rapid.SampledFrom([]int{0, 0, 700_000}).Draw(property, "maxBytes")
+			h.backend.SubmitReads([]backend.ReadCall{{Request: new(next), Done: page.recordResult, MaxResultBytes: maxBytes}})
+			h.gateway.Flush()
+			h.answerHeads(head)
+			for !page.done {
+				require.NotZero(property, h.answerLookups(answer))
+			}
+			require.NoError(property, page.err)
+			for _, read := range page.result.Events {
+				require.Equal(property, expected[readCount], read.Position)
+				readCount++
+			}
+			if end := readCount - page.result.PartialEventCount; end > 0 && end < len(expected) {
+				require.NotEqual(property, (expected[end-1]-1)/appendLength, (expected[end]-1)/appendLength, "the page splits an append")
+			}
+			if !page.result.HasMore {
+				break
+			}
+			require.Zero(property, page.result.PartialEventCount)
+			previous := next
+			if next = next.ContinueAfter(&page.result); maxBytes == 0 {
+				require.True(property, next.After != previous.After || next.Before != previous.Before, "the page makes no progress")
+			}
+		}
+		require.Equal(property, min(len(expected), int(cmp.Or(request.Limit, head))), readCount)
+	})
 }

@@ -143,7 +143,14 @@ type StoredEvent struct {
 	// Timestamp is in microseconds since the Unix epoch.
 	Timestamp int64
 	Event     EncodedEvent
+	// IndexInAppend is as in dcb.SequencedEvent.
+	IndexInAppend uint16
+	// MayContinueAppend is false only for the last event of an append. An index from before data format 6 always sets it.
+	MayContinueAppend bool
 }
+
+// GetAppendPosition returns the first position of the event's append.
+func (e *StoredEvent) GetAppendPosition() uint64 { return e.Position - uint64(e.IndexInAppend) }
 
 // LookupReply carries results of lookups from one gateway lane.
 type LookupReply struct {

@@ -70,6 +70,8 @@ func (e *StoredEvent) Code(c *Codec) {
 	c.Position(&e.Position)
 	c.Timestamp(&e.Timestamp)
 	CodeBytes(c, &e.Event)
+	CodeUint(c, &e.IndexInAppend)
+	c.Bool(&e.MayContinueAppend)
 }
 
 // Code implements Codable.

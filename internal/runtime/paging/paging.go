@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"sort"
 	"sync"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -52,8 +53,8 @@ type Source struct {
 	ReadFirstPage ReadPageFunc
 	// ReadRange replaces ReadPage for the pages that are requested concurrently.
 	ReadRange ReadPageFunc
-	// DiscardPage receives a page that was read ahead but has to be read again.
-	DiscardPage func(*dcb.ReadPage)
+	// ReleasePage receives each page of the source once it has been yielded, or has to be read again.
+	ReleasePage func(*dcb.ReadPage)
 	// GetHead returns a recent head without blocking. A read without Before then
 	// continues beyond its own head for as long as whole ranges are available, so
 	// a fast subscriber always has requests in flight.
@@ -74,10 +75,13 @@ type Reader struct {
 }
 
 // IteratePages yields the pages of request in order. The sequence ends with the
-// page that has HasMore unset, or with the first error.
+// page that has HasMore unset, or with the first error. Like the pages of source, none ends inside an append.
 func (r *Reader) IteratePages(request dcb.ReadRequest, source Source) iter.Seq2[dcb.ReadPage, error] {
 	if source.ReadRange == nil {
 		source.ReadRange = source.ReadPage
+	}
+	if source.ReleasePage == nil {
+		source.ReleasePage = func(*dcb.ReadPage) {}
 	}
 	return func(yield func(dcb.ReadPage, error) bool) {
 		remaining, span, readPage := request, estimateSpan(&request), source.ReadPage
@@ -100,7 +104,8 @@ func (r *Reader) IteratePages(request dcb.ReadRequest, source Source) iter.Seq2[
 				// The page reports the bound of its own request, which ContinueAfter has lowered.
 				page.Position = getLastPosition(&request, page.Head)
 			}
-			if !yield(page, err) || err != nil || !page.HasMore {
+			continues := yield(page, err)
+			if source.ReleasePage(&page); !continues || err != nil || !page.HasMore {
 				return
 			}
 			span = fitSpan(page.Position - remaining.After)
@@ -162,6 +167,8 @@ type readAhead struct {
 	depth int
 	// span is the number of positions in the next range.
 	span uint64
+	// held are the events of an append that may continue in the next range. The next page starts with them.
+	held []dcb.SequencedEvent
 }
 
 // rangeRead is the first page of a range. page and err are set once finished is closed.
@@ -173,7 +180,7 @@ type rangeRead struct {
 }
 
 func (a *readAhead) yieldPages(yield func(dcb.ReadPage, error) bool) {
-	for {
+	for position := a.request.After; ; {
 		for len(a.pending) == 0 || (len(a.pending) < a.depth && a.request.After < a.last) {
 			next := a.request
 			a.request.After = min(a.request.After+a.span, a.last)
@@ -181,10 +188,41 @@ func (a *readAhead) yieldPages(yield func(dcb.ReadPage, error) bool) {
 			a.pending = append(a.pending, a.startRange(next))
 		}
 		page, err := a.takePage()
-		if !yield(page, err) || !page.HasMore {
+		if err != nil {
+			yield(page, err)
 			return
 		}
+		aligned := a.alignPage(page, position)
+		continues := yield(aligned, nil)
+		if a.source.ReleasePage(&page); !continues || !page.HasMore {
+			return
+		}
+		position = aligned.Position
 	}
+}
+
+// alignPage moves the end of page, which follows position, out of any append. The end of a range is arbitrary.
+func (a *readAhead) alignPage(page dcb.ReadPage, position uint64) dcb.ReadPage {
+	if len(a.held) > 0 {
+		page.Events, a.held = slices.Concat(a.held, page.Events), nil
+	}
+	if len(page.Events) == 0 || !page.HasMore || page.Position == page.Head {
+		return page
+	}
+	if last := &page.Events[len(page.Events)-1]; page.Position+1 < last.GetAppendPosition()+dcb.MaxAppendEvents {
+		a.held = slices.Clone(CutLastAppend(&page))
+		page.Position = max(page.Position, position)
+	}
+	return page
+}
+
+// CutLastAppend ends page, which has events of a forward read, before its last append. It returns the removed events.
+func CutLastAppend(page *dcb.ReadPage) []dcb.SequencedEvent {
+	events := page.Events
+	start := events[len(events)-1].GetAppendPosition()
+	count := sort.Search(len(events), func(index int) bool { return events[index].Position >= start })
+	page.Events, page.Position = events[:count:count], start-1
+	return events[count:]
 }
 
 func (a *readAhead) startRange(request dcb.ReadRequest) *rangeRead {
@@ -212,7 +250,10 @@ func (a *readAhead) takePage() (dcb.ReadPage, error) {
 	growth := min(2, targetPageBytes/float64(1+EstimateMemory(page.Events)))
 	a.span = max(a.span, uint64(growth*float64(span)))
 	a.pending = slices.Delete(a.pending, 0, 1)
-	a.extendRead()
+	if a.extendRead(); a.source.GetHead != nil && page.Position == a.last {
+		// Only a head is certain to end an append.
+		a.last = a.request.Head
+	}
 	page.HasMore = page.Position < a.last
 	return page, nil
 }
@@ -235,9 +276,8 @@ func (a *readAhead) continueOldestRange(rest dcb.ReadRequest) {
 		return
 	}
 	for _, later := range a.pending[1:] {
-		if <-later.finished; a.source.DiscardPage != nil {
-			a.source.DiscardPage(&later.page)
-		}
+		<-later.finished
+		a.source.ReleasePage(&later.page)
 	}
 	a.pending, a.request.After = nil, rest.After
 }

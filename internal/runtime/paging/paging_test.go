@@ -73,21 +73,21 @@ func TestFailedRangeEndsTheRead(t *testing.T) {
 	require.Equal(t, dcb.CodeUnavailable, dcb.GetCode(err))
 }
 
-func TestEveryPageIsYieldedOrDiscardedWhenRangesAreTooLong(t *testing.T) {
+func TestEveryPageIsReleasedWhenRangesAreTooLong(t *testing.T) {
 	const head = 30_000
 	var store apitest.Store
 	_, err := store.Append(apitest.NewAppend(head))
 	require.NoError(t, err)
 	var events []dcb.SequencedEvent
-	yieldedCount, discardedCount := 0, 0
-	source := paging.Source{ReadPage: store.Read, DiscardPage: func(*dcb.ReadPage) { discardedCount++ }}
+	yieldedCount, releasedCount := 0, 0
+	source := paging.Source{ReadPage: store.Read, ReleasePage: func(*dcb.ReadPage) { releasedCount++ }}
 	for page, err := range new(paging.Reader).IteratePages(dcb.ReadRequest{Head: head}, source) {
 		require.NoError(t, err)
 		events, yieldedCount = append(events, page.Events...), yieldedCount+1
 	}
 	require.Equal(t, store.GetEvents(), events)
-	require.NotZero(t, discardedCount)
-	require.EqualValues(t, store.ReadCount.Load(), yieldedCount+discardedCount)
+	require.Greater(t, releasedCount, yieldedCount)
+	require.EqualValues(t, store.ReadCount.Load(), releasedCount)
 }
 
 func TestReadFollowsTheHeadWhileWholeRangesAreAvailable(t *testing.T) {
@@ -130,4 +130,26 @@ func TestReadsShareABoundedExtraDepth(t *testing.T) {
 			synctest.Wait()
 		}
 	})
+}
+
+func TestRangesAreJoinedAtTheEndsOfAppends(t *testing.T) {
+	store := apitest.Store{TracksAppends: true}
+	appendEvents := func(eventCount int) {
+		_, err := store.Append(apitest.NewAppend(eventCount))
+		require.NoError(t, err)
+	}
+	for index := range 600 {
+		if appendEvents(7); index%200 == 100 {
+			appendEvents(dcb.MaxAppendEvents)
+		}
+	}
+	source := paging.Source{ReadPage: store.Read, GetHead: func() uint64 { return uint64(len(store.GetEvents())) }}
+	var events []dcb.SequencedEvent
+	for page, err := range new(paging.Reader).IteratePages(dcb.ReadRequest{Head: 700}, source) {
+		require.NoError(t, err)
+		events = append(events, page.Events...)
+		require.EqualValues(t, len(events), page.Position)
+		require.True(t, dcb.EndsAppend(store.GetEvents(), len(events)-1), "position %d lies inside an append", page.Position)
+	}
+	require.Equal(t, store.GetEvents(), events)
 }

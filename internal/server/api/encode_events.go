@@ -4,7 +4,6 @@ import (
 	"io"
 	"sync"
 
-	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/runtime/bulk"
 )
 
@@ -16,21 +15,21 @@ const minBulkEventCount = 256
 
 var partBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// encodeEvents returns consecutive parts of the encoding of events, at least one.
+// encodeEvents returns consecutive parts of the encoding of eventCount events, at least one.
 // They are encoded in parallel, since a stream's single sender would otherwise
 // limit a replay. The caller returns each part to partBuffers.
 // hasMore marks a page of a long read, which waits for package bulk at any length.
-func encodeEvents(events []dcb.SequencedEvent, hasMore bool, appendEvent func([]byte, *dcb.SequencedEvent) []byte) []*[]byte {
-	parts := make([]*[]byte, max(1, len(events)/partEventCount))
+func encodeEvents(eventCount int, hasMore bool, appendEvent func(buffer []byte, index int) []byte) []*[]byte {
+	parts := make([]*[]byte, max(1, eventCount/partEventCount))
 	encodePart := func(part int) {
 		parts[part] = partBuffers.Get().(*[]byte)
 		buffer := (*parts[part])[:0]
-		for index := part * len(events) / len(parts); index < (part+1)*len(events)/len(parts); index++ {
-			buffer = appendEvent(buffer, &events[index])
+		for index := part * eventCount / len(parts); index < (part+1)*eventCount/len(parts); index++ {
+			buffer = appendEvent(buffer, index)
 		}
 		*parts[part] = buffer
 	}
-	if len(events) < minBulkEventCount && !hasMore {
+	if eventCount < minBulkEventCount && !hasMore {
 		encodePart(0)
 		return parts
 	}
@@ -42,9 +41,9 @@ func encodeEvents(events []dcb.SequencedEvent, hasMore bool, appendEvent func([]
 	return parts
 }
 
-// writeEvents writes the encoding of events, followed by trailer.
-func writeEvents(writer io.Writer, events []dcb.SequencedEvent, hasMore bool, appendEvent func([]byte, *dcb.SequencedEvent) []byte, trailer string) error {
-	for _, part := range encodeEvents(events, hasMore, appendEvent) {
+// writeEvents writes the encoding of eventCount events, followed by trailer.
+func writeEvents(writer io.Writer, eventCount int, hasMore bool, appendEvent func(buffer []byte, index int) []byte, trailer string) error {
+	for _, part := range encodeEvents(eventCount, hasMore, appendEvent) {
 		if _, err := writer.Write(*part); err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/runtime/cursor"
+	"github.com/wildgate/tagstore/internal/runtime/paging"
 	"github.com/wildgate/tagstore/internal/server/readbudget"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
@@ -47,7 +48,8 @@ func truncateMissedEvents(page *dcb.ReadPage) {
 	size := 0
 	for index, event := range tagstorev1.FromSequencedEvents(page.Events) {
 		if size += event.SizeVT(); size > maxStatusEventBytes {
-			page.Events, page.Position, page.HasMore = page.Events[:index], event.Position-1, true
+			page.Events, page.Position, page.HasMore = page.Events[:index+1], event.Position, true
+			paging.CutLastAppend(page)
 			return
 		}
 	}
@@ -71,7 +73,9 @@ func (e *eventStoreService) ReadPage(message *tagstorev1.ReadPageRequest, stream
 
 func newPageSender(stream grpc.ServerStream) func(dcb.ReadPage) error {
 	return func(page dcb.ReadPage) error {
-		return sendEvents(stream, page.Events, page.HasMore, &tagstorev1.ReadResponse{Position: page.Position, Head: page.Head, HasMore: page.HasMore})
+		return sendEvents(stream, page.Events, page.HasMore, &tagstorev1.ReadResponse{
+			Position: page.Position, Head: page.Head, HasMore: page.HasMore, PartialEventCount: uint32(page.PartialEventCount),
+		})
 	}
 }
 

@@ -202,12 +202,6 @@ func (s *Server) handleRead(writer http.ResponseWriter, request *http.Request) e
 	}
 	writer.Header().Set("Content-Type", "application/json")
 	var firstPosition uint64
-	appendElement := func(buffer []byte, event *dcb.SequencedEvent) []byte {
-		if event.Position != firstPosition {
-			buffer = append(buffer, ',')
-		}
-		return jsonapi.AppendEvent(buffer, event)
-	}
 	hasWritten := false
 	err = s.readEvents(request.Context(), s.openResponseAccount(request.Context(), writer), decoded, func(page dcb.ReadPage) error {
 		if !hasWritten {
@@ -219,9 +213,14 @@ func (s *Server) handleRead(writer http.ResponseWriter, request *http.Request) e
 		}
 		trailer := ""
 		if !page.HasMore {
-			trailer = fmt.Sprintf("],\"position\":%d}\n", page.Position)
+			trailer = string(jsonapi.AppendReadEnd(nil, &page)) + "\n"
 		}
-		return writeEvents(writer, page.Events, page.HasMore, appendElement, trailer)
+		return writeEvents(writer, len(page.Events), page.HasMore, func(buffer []byte, index int) []byte {
+			if page.Events[index].Position != firstPosition {
+				buffer = append(buffer, ',')
+			}
+			return jsonapi.AppendEvent(buffer, &page.Events[index])
+		}, trailer)
 	})
 	if err != nil && hasWritten {
 		panic(http.ErrAbortHandler)

@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"time"
 
@@ -152,5 +151,5 @@ func (c *pipelineCall) appendAnswer(buffer []byte) []byte {
 	for i := range c.page.Events {
 		buffer = jsonapi.AppendEvent(jsonapi.AppendSeparator(buffer), &c.page.Events[i])
 	}
-	return fmt.Appendf(buffer, "],\"position\":%d}}\n", c.page.Position)
+	return append(jsonapi.AppendReadEnd(buffer, c.page), "}\n"...)
 }

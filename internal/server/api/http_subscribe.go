@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -73,11 +72,11 @@ func disableProxyBuffering(header http.Header) {
 }
 
 // appendEvent runs on several goroutines at once.
-func (s *eventStream) appendEvent(buffer []byte, event *dcb.SequencedEvent) []byte {
+func (s *eventStream) appendEvent(buffer []byte, events []dcb.SequencedEvent, index int) []byte {
 	mark := s.ownMark
-	mark.Position = event.Position
+	mark.Position = events[index].Position
 	buffer = append(cursor.AppendMark(append(buffer, "id: "...), mark, s.clusterID), s.idSuffix...)
-	return append(jsonapi.AppendEvent(append(buffer, "\ndata: "...), event), "\n\n"...)
+	return append(jsonapi.AppendStreamedEvent(append(buffer, "\ndata: "...), events, index), "\n\n"...)
 }
 
 func (s *eventStream) writeUpdate(update dcb.Update) error {
@@ -88,8 +87,9 @@ func (s *eventStream) writeUpdate(update dcb.Update) error {
 		id := first.String()
 		s.ownMark, s.clusterID = first.Marks[0], first.ClusterID
 		s.idSuffix = id[len(cursor.AppendMark(nil, s.ownMark, s.clusterID)):]
-		for events := range slices.Chunk(update.Events, max(1, maxEncodedIDBytes/len(id))) {
-			if err := writeEvents(s.writer, events, false, s.appendEvent, ""); err != nil {
+		for start, maxCount := 0, max(1, maxEncodedIDBytes/len(id)); start < len(update.Events); start += maxCount {
+			appendEvent := func(buffer []byte, index int) []byte { return s.appendEvent(buffer, update.Events, start+index) }
+			if err := writeEvents(s.writer, min(maxCount, len(update.Events)-start), false, appendEvent, ""); err != nil {
 				return err
 			}
 		}

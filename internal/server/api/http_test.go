@@ -121,7 +121,7 @@ func TestInvalidInputNamesTheField(t *testing.T) {
 		{"append", `{"events":[]}`, "events is empty"},
 		{"append", `{"events":[{"type":"T","tag":["a"]}]}`, `unknown field "events[0].tag"`},
 		{"append", `{"events":[{"Type":"T"}]}`, `unknown field "events[0].Type"`},
-		{"append", `{"events":[{"type":"T","tags":["a",null]}]}`, `events[0].tags[1] is ""`},
+		{"append", `{"events":[{"type":"T","tags":["a",null]}]}`, `events[0].tags[1] is null`},
 		{"append", `{"events":[{"type":"T","tags": "a"}]}`, `events[0].tags is "a"; expected an array`},
 		{"append", `{"events":[{"type":"T","tags":["\ud800"]}]}`, "invalid JSON in events[0].tags[0]"},
 		{"append", `{"events":[{"type":"T","dataBase64":"!"}]}`, `events[0].dataBase64 is "!"; expected a base64 string`},
@@ -177,9 +177,9 @@ func TestServerSentEventsResumeFromLastEventID(t *testing.T) {
 			require.Equal(t, line, timestampField.ReplaceAllString(lines.Text(), ""))
 		}
 	}
-	requireLines("id: 2@own~5jK3CVsL~1-2", `data: {"position":2,"type":"T","tags":[],"data":[1,2]}`, "", "event: caught-up", "id: 3@own~5jK3CVsL~1-3", `data: {"position":3}`, "")
+	requireLines("id: 2@own~5jK3CVsL~1-2", `data: {"position":2,"type":"T","tags":[],"data":[1,2],"endsAppend":true}`, "", "event: caught-up", "id: 3@own~5jK3CVsL~1-3", `data: {"position":3}`, "")
 	sendRequest(t, server.URL+"/v1/append", minimalAppend)
-	requireLines("id: 4@own~5jK3CVsL~1-4", `data: {"position":4,"type":"T","tags":[]}`, "")
+	requireLines("id: 4@own~5jK3CVsL~1-4", `data: {"position":4,"type":"T","tags":[],"endsAppend":true}`, "")
 	sendRequest(t, server.URL+"/v1/append", `{"events":[{"type":"U"}]}`)
 	requireLines("event: checkpoint", "id: 5@own~5jK3CVsL~1-5", `data: {"position":5}`, "")
 	_, metrics := sendRequest(t, server.URL+"/metrics", "")

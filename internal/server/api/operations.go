@@ -73,7 +73,10 @@ func attachMissedEvents(conflict error, page dcb.ReadPage, readError error) erro
 		return conflict
 	}
 	extended := *dcb.ConvertError(conflict)
-	page.HasMore = page.Position < page.Head // Also when maxMissedEvents cut the page.
+	if page.PartialEventCount > 0 {
+		paging.CutLastAppend(&page)
+	}
+	page.HasMore, page.PartialEventCount = page.Position < page.Head, 0 // Also when maxMissedEvents cut the page.
 	extended.Missed = &page
 	return &extended
 }

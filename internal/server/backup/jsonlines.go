@@ -54,7 +54,7 @@ func (l *eventLine) hasExportFields() bool {
 
 // appendLines appends one line per event of stored to buffer.
 func appendLines(buffer []byte, stored *storedAppend, exported exportRange) ([]byte, error) {
-	timestamp := time.UnixMicro(stored.TimestampUnixMicros).UTC().Format(time.RFC3339Nano)
+	timestamp := string(jsonapi.AppendTimestamp(nil, time.UnixMicro(stored.TimestampUnixMicros)))
 	for index, event := range stored.Events {
 		line := eventLine{
 			Position: stored.Position + uint64(index), Timestamp: timestamp, IdempotencyKey: stored.IdempotencyKey,
@@ -183,8 +183,9 @@ func (p *lineParser) addLine(lineNumber int, text []byte) error {
 	if err != nil {
 		return err
 	}
+	timestamp := line.getDigestTimestamp(&p.previous)
 	if p.previous = line; !continuesAppend {
-		p.open = parsedAppend{storedAppend: stored, lineNumber: lineNumber, linePosition: line.Position, lineTimestamp: line.Timestamp, export: line.Export}
+		p.open = parsedAppend{storedAppend: stored, lineNumber: lineNumber, linePosition: line.Position, lineTimestamp: timestamp, export: line.Export}
 		p.open.isExported, p.open.followsEnd = line.EventCount != 0, followsEnd
 		p.open.export.ClusterID = cmp.Or(line.Export.ClusterID, line.HistoryID)
 		p.openBytes, p.openDataBytes = event.GetSize(), len(event.Data)
@@ -202,6 +203,15 @@ func (p *lineParser) addLine(lineNumber int, text []byte) error {
 			line.IdempotencyKey, dcb.MaxAppendEvents, dcb.MaxAppendBytes, dcb.MaxAppendTotalBytes)
 	}
 	return nil
+}
+
+// getDigestTimestamp returns the timestamp as the file's digest has it. For a line of `tagstore export` or `tagstore read`
+// that is without trailing zeros, as earlier releases wrote it, so that the same events have one digest in all releases.
+func (l *eventLine) getDigestTimestamp(previous *eventLine) string {
+	if timestamp, err := time.Parse(time.RFC3339Nano, l.Timestamp); err == nil && cmp.Or(l.EventCount, l.NextPosition, previous.NextPosition) != 0 {
+		return timestamp.Format(time.RFC3339Nano)
+	}
+	return l.Timestamp
 }
 
 // expectsLine reports whether the open append has fewer events than its lines announce.

@@ -1,9 +1,9 @@
 // Package jsonapi is the JSON representation of requests, events and errors,
 // shared by the HTTP API and the command line.
 //
-// Decoding is strict. Unknown, repeated or differently capitalized fields and
-// invalid Unicode are errors, because ignoring or repairing them could remove
-// a condition or change a tag. Event data is opaque, and may be any JSON value.
+// Decoding is strict. Unknown, repeated or differently capitalized fields, invalid
+// Unicode and null in a list or map of strings are errors, because ignoring or repairing
+// them could remove a condition or change a value. Event data is opaque, and may be any JSON value.
 package jsonapi
 
 import (
@@ -27,8 +27,8 @@ const maxUncountedBytes = 32 << 10
 
 var (
 	strictOptions   = json.RejectUnknownMembers(true)
-	entryCounter    = json.UnmarshalFromFunc(checkEntryCount)
-	countingOptions = json.JoinOptions(strictOptions, json.WithUnmarshalers(entryCounter))
+	entryCheckers   = json.JoinUnmarshalers(json.UnmarshalFromFunc(checkEntryCount), json.UnmarshalFromFunc(refuseNullEntry))
+	checkingOptions = json.JoinOptions(strictOptions, json.WithUnmarshalers(entryCheckers))
 	// dataOptions allow repeated names and unpaired surrogate escapes, as RFC 8259
 	// does. They also allow bytes that are not UTF-8, which their users must refuse.
 	dataOptions = json.JoinOptions(jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
@@ -50,6 +50,22 @@ func checkEntryCount(decoder *jsontext.Decoder, _ any) error {
 	return errors.ErrUnsupported
 }
 
+// refuseNullEntry runs before each string. The default would store null as an empty string, which is
+// right only for a field: there null means that the field is absent. The only map of strings is metadata.
+func refuseNullEntry(decoder *jsontext.Decoder, _ *string) error {
+	if decoder.PeekKind() != 'n' {
+		return errors.ErrUnsupported
+	}
+	kind, _ := decoder.StackIndex(decoder.StackDepth())
+	if kind != '[' && decoder.StackPointer().Parent().LastToken() != "metadata" {
+		return errors.ErrUnsupported
+	}
+	if err := decoder.SkipValue(); err != nil {
+		return err
+	}
+	return dcb.Errorf(dcb.CodeInvalidArgument, "%.200s is null; expected a string", formatPath(decoder.StackPointer()))
+}
+
 // Decode parses one JSON document into destination. It accepts a byte order
 // mark, and leaves destination unchanged for empty input. The error has
 // dcb.CodeInvalidArgument and names the field.
@@ -59,8 +75,8 @@ func Decode(document []byte, destination any) error {
 		return nil
 	}
 	options := strictOptions
-	if len(document) > maxUncountedBytes {
-		options = countingOptions
+	if len(document) > maxUncountedBytes || bytes.Contains(document, []byte("null")) {
+		options = checkingOptions
 	}
 	err := json.Unmarshal(document, destination, options)
 	if _, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
@@ -94,9 +110,9 @@ func decodeWithOpaqueData(document []byte, destination any) error {
 		}
 		return err
 	})
-	err := json.Unmarshal(document, destination, dataOptions, json.WithUnmarshalers(json.JoinUnmarshalers(entryCounter, dataReader)))
+	err := json.Unmarshal(document, destination, dataOptions, json.WithUnmarshalers(json.JoinUnmarshalers(entryCheckers, dataReader)))
 	discarded := reflect.New(reflect.TypeOf(destination).Elem()).Interface()
-	return cmp.Or(json.Unmarshal(masked, discarded, countingOptions), err)
+	return cmp.Or(json.Unmarshal(masked, discarded, checkingOptions), err)
 }
 
 func describeSemanticError(document []byte, err *json.SemanticError) error {

@@ -79,7 +79,7 @@ func WriteLine(writer io.Writer, value any) error {
 
 // Encode returns value as compact JSON. Nil slices become empty arrays.
 func Encode(value any) ([]byte, error) {
-	return json.Marshal(value, json.Deterministic(true), dataOptions, jsontext.PreserveRawStrings(true))
+	return json.Marshal(value, json.Deterministic(true), dataOptions, jsontext.PreserveRawStrings(true), timestampOptions)
 }
 
 // AppendEvent appends the encoding of FromSequencedEvent(event) to buffer. It
@@ -87,7 +87,22 @@ func Encode(value any) ([]byte, error) {
 func AppendEvent(buffer []byte, event *dcb.SequencedEvent) []byte {
 	buffer = strconv.AppendUint(append(buffer, `{"position":`...), event.Position, 10)
 	buffer = AppendEventFields(append(buffer, ','), &event.Event)
-	return append(event.Timestamp.UTC().AppendFormat(append(buffer, `,"timestamp":"`...), time.RFC3339Nano), `"}`...)
+	return append(AppendTimestamp(append(buffer, `,"timestamp":"`...), event.Timestamp), `"}`...)
+}
+
+// AppendStreamedEvent is AppendEvent for events[index] of an update that is sent event by event. It adds the field endsAppend.
+func AppendStreamedEvent(buffer []byte, events []dcb.SequencedEvent, index int) []byte {
+	buffer = AppendEvent(buffer, &events[index])
+	return append(strconv.AppendBool(append(buffer[:len(buffer)-1], `,"endsAppend":`...), dcb.EndsAppend(events, index)), '}')
+}
+
+// AppendReadEnd appends what follows the events in the result of a read. page is the last one.
+func AppendReadEnd(buffer []byte, page *dcb.ReadPage) []byte {
+	buffer = strconv.AppendUint(append(buffer, `],"position":`...), page.Position, 10)
+	if page.PartialEventCount > 0 {
+		buffer = strconv.AppendInt(append(buffer, `,"partialEventCount":`...), int64(page.PartialEventCount), 10)
+	}
+	return append(buffer, '}')
 }
 
 // AppendEventFields appends the encoding of event without its braces.

@@ -1,12 +1,10 @@
 package jsonapi
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -169,45 +167,13 @@ func DecodeStepReply(line []byte) (reply StepReply) {
 		return StepReply{Err: fmt.Errorf("the result has %d bytes; the maximum is %d", size, dcb.MaxResultBytes)}
 	}
 	if request.Events, reply.Err = convertEvents(body.Events); reply.Err == nil && len(request.Events) > 0 {
-		reply.Err = cmp.Or(request.Validate(), checkMetadataValues(line, request.Events))
+		reply.Err = request.Validate()
 	}
 	for i := range request.Events {
 		slices.Sort(request.Events[i].Tags)
 		request.Events[i].Tags = slices.Compact(request.Events[i].Tags)
 	}
 	return reply
-}
-
-// checkMetadataValues refuses a null in line, which the worker has folded as such although events have "" for it.
-func checkMetadataValues(line []byte, events []dcb.Event) error {
-	if !slices.ContainsFunc(events, hasEmptyMetadataValue) {
-		return nil
-	}
-	var body struct {
-		Events []struct {
-			Metadata map[string]*string `json:"metadata"`
-		} `json:"events"`
-	}
-	if err := json.Unmarshal(line, &body, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)); err != nil {
-		return err
-	}
-	for index, event := range body.Events {
-		for name, value := range event.Metadata {
-			if value == nil {
-				return fmt.Errorf("events[%d].metadata[%.60q] is null; expected a string", index, name)
-			}
-		}
-	}
-	return nil
-}
-
-func hasEmptyMetadataValue(event dcb.Event) bool {
-	for _, value := range event.Metadata {
-		if value == "" {
-			return true
-		}
-	}
-	return false
 }
 
 // AppendSlot appends a slot of a task. The initial state is empty, and is left out.

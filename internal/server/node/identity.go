@@ -20,6 +20,7 @@ const (
 	// Version 5 added a fork at position 0, and the fork of a restore's source, to both.
 	// It also added content hashes and the log's end to the index runs.
 	// Version 6 replaced the forks in the sequencer's entries and snapshot by the list of histories.
+	// It also added the bounds of appends to the index runs.
 	formatVersion       = 6
 	oldestFormatVersion = 1
 	// maxKnownPeerCount bounds the remembered peers, besides the voters.

@@ -5,7 +5,7 @@
 // few events. So on a busy node a read first reserves a small page. If that
 // overflows, the read is repeated with a full page if it has credit for one; otherwise the
 // small page is the result, and its reader continues as after any page. A small
-// page that its first event does not fit is repeated with more of the same pool, so a
+// page that its first append does not fit is repeated with more of the same pool, so a
 // read waits for a full page, which slow clients may hold, only if that pool is used up too.
 package readbudget
 
@@ -31,7 +31,7 @@ const (
 	maxGrownPageBytes = 2 << 20
 	// UntaggedLookupCount is assumed for a query that reads every partition.
 	UntaggedLookupCount = 64
-	// FullPageBytes is typical. A full page takes 2 to 5 MiB.
+	// FullPageBytes is typical. A full page takes 2 to 5 MiB, or as much as its only append.
 	FullPageBytes = 3 << 20
 )
 
@@ -101,10 +101,10 @@ func (a *Account) ExtendFullPage(pageBytes int) {
 // DeliverPages passes each page of request to deliver and then releases it.
 // source must read through BindLane of this account.
 func (a *Account) DeliverPages(request dcb.ReadRequest, source paging.Source, deliver func(dcb.ReadPage) error) error {
-	source.DiscardPage = a.ReleasePage
+	source.ReleasePage = a.ReleasePage
 	for page, err := range a.budget.pageReader.IteratePages(request, source) {
 		if err == nil {
-			err = a.DeliverPage(page, deliver)
+			err = a.Send(func() error { return deliver(page) })
 		}
 		if err != nil {
 			return err
@@ -136,9 +136,15 @@ func (a *Account) holdPage(events []dcb.SequencedEvent, reserved reservation) {
 	size := int64(paging.EstimateMemory(events))
 	if size > smallPageBytes {
 		// The rest covers the frames that the events refer to, and their encoding.
-		size = reserved.cost
+		size = max(size, reserved.cost)
 	}
-	if reserved.account.Release(reserved.cost - size); size > 0 {
+	if size > reserved.cost {
+		// A page has a whole append, whatever its size.
+		reserved.account.ChargeAllocated(size - reserved.cost)
+	} else {
+		reserved.account.Release(reserved.cost - size)
+	}
+	if size > 0 {
 		a.pages.Store(&events[0], reservation{reserved.account, size})
 	}
 }

@@ -30,7 +30,7 @@ func NewFanout(position uint64, limits QueueLimits) *Fanout {
 	return &Fanout{limits: limits, index: newQueryIndex(), position: position}
 }
 
-// PublishPage takes the next page, whose memory it keeps.
+// PublishPage takes the next page, whose memory it keeps. It must end between appends.
 func (t *Fanout) PublishPage(page dcb.ReadPage) {
 	for i := range page.Events {
 		t.readBytes += page.Events[i].GetSize() + paging.EventOverheadBytes
@@ -87,15 +87,15 @@ func (t *Fanout) DetachFollower(f *Follower) {
 	f.wake()
 }
 
-// TakeQueue returns about MaxUpdateBytes of queued events at most, and the position that they cover.
+// TakeQueue returns queued events through the append that exceeds MaxUpdateBytes, and the position that they cover.
 func (t *Fanout) TakeQueue(f *Follower) (events []*dcb.SequencedEvent, position uint64, isAttached bool) {
 	size := 0
 	for i, event := range f.queue {
-		if size > t.limits.MaxUpdateBytes {
+		if size > t.limits.MaxUpdateBytes && event.GetAppendPosition() != f.queue[i-1].GetAppendPosition() {
 			events, f.queue = f.queue[:i], f.queue[i:]
 			f.queueStartBytes += size
 			f.wake()
-			return events, event.Position - 1, true
+			return events, event.GetAppendPosition() - 1, true
 		}
 		size += event.GetSize() + paging.EventOverheadBytes
 	}

@@ -41,7 +41,7 @@ func (x *Index) applyParsed(location RecordLocation, parsed *parsedRecord, tags 
 		}
 		event := &parsed.events[index]
 		posting := memtablePosting{
-			recordIndex: uint32(len(active.records) - 1), eventIndex: uint32(index),
+			recordIndex: uint32(len(active.records) - 1), eventIndex: uint16(index), isLast: index == len(parsed.events)-1,
 			offset: uint32(event.offset), length: uint32(event.length), hash: event.hash, quantity: newRunningQuantity(event.quantity),
 		}
 		for ; len(tags) > 0 && int(tags[0].eventIndex) == index; tags = tags[1:] {

@@ -7,12 +7,17 @@ import "github.com/wildgate/tagstore/internal/cluster/protocol"
 type DetachedScan struct {
 	// scan has not advanced, and has no scratch.
 	scan      eventScan
-	postings  []row
+	postings  []plannedPosting
 	readBytes int
 	// lastPosition is that of the last posting that was planned or skipped.
 	lastPosition uint64
 	// result is the answer if none of postings matches.
 	result protocol.LookupResult
+}
+
+type plannedPosting struct {
+	row
+	indexInAppend uint16
 }
 
 // PlanScan detaches a lookup of any kind but LookupKey. Running the scan gives
@@ -23,8 +28,8 @@ func (x *Index) PlanScan(lookup *protocol.Lookup, applied uint64) (*DetachedScan
 	bounds.scratch = nil
 	planned := &DetachedScan{scan: bounds, result: result}
 	err := x.readSegments(func() error {
-		x.visitCandidates(&bounds, lookup, positions, &planned.result, func(posting *row) bool {
-			planned.postings = append(planned.postings, *posting)
+		x.visitCandidates(&bounds, lookup, positions, &planned.result, func(posting *row, indexInAppend uint16) bool {
+			planned.postings = append(planned.postings, plannedPosting{*posting, indexInAppend})
 			// A posting counts as a match only if it is certain to be one.
 			if length := bounds.countRead(posting); !bounds.filtersEvents() {
 				bounds.countMatch(length)
@@ -45,7 +50,7 @@ func (s *DetachedScan) GetReadCount() int { return len(s.postings) }
 
 // GetRead returns the location of Run's read with the given index.
 func (s *DetachedScan) GetRead(index int) RecordLocation {
-	return newRecordLocation(&s.postings[index])
+	return newRecordLocation(&s.postings[index].row)
 }
 
 // Run reads the events. It reports damage as ExecuteLookup does.
@@ -53,11 +58,12 @@ func (s *DetachedScan) Run(read LogReader) (protocol.LookupResult, error) {
 	scan, result := s.scan, s.result
 	scan.scratch = &lookupScratch{arena: make([]byte, min(s.readBytes, maxScanBytes))}
 	// PlanScan has verified the lengths, so countRead cannot panic.
-	for index := 0; index < len(s.postings) && scan.advanceTo(s.postings[index][postingPosition], &result); index++ {
-		if !scan.hasRoomFor(&s.postings[index], &result) {
+	for index := 0; index < len(s.postings) && scan.advanceTo(s.postings[index].row[postingPosition], &result); index++ {
+		planned := &s.postings[index]
+		if !scan.hasRoomFor(&planned.row, &result) {
 			return result, nil
 		}
-		if err := scan.examineEvent(&s.postings[index], read, &result); err != nil {
+		if err := scan.examineEvent(&planned.row, planned.indexInAppend, read, &result); err != nil {
 			return protocol.LookupResult{ID: result.ID, Status: protocol.LookupUnavailable}, err
 		}
 	}

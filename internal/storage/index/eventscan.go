@@ -116,7 +116,7 @@ func (s *eventScan) countMatch(length int) {
 }
 
 // examineEvent reads and verifies the event of posting, and adds it to result if it matches.
-func (s *eventScan) examineEvent(posting *row, read LogReader, result *protocol.LookupResult) error {
+func (s *eventScan) examineEvent(posting *row, indexInAppend uint16, read LogReader, result *protocol.LookupResult) error {
 	length, location := s.countRead(posting), newRecordLocation(posting)
 	if len(s.scratch.arena) < length {
 		s.scratch.arena = make([]byte, max(length, arenaBytes))
@@ -142,7 +142,10 @@ func (s *eventScan) examineEvent(posting *row, read LogReader, result *protocol.
 		result.Total, result.Position = result.Total.Add(protocol.NewTotal(s.scratch.header.Quantity)), location.Position
 	default:
 		s.scratch.arena = s.scratch.arena[length:]
-		result.Events = append(result.Events, protocol.StoredEvent{Position: location.Position, Timestamp: location.Timestamp, Event: event})
+		result.Events = append(result.Events, protocol.StoredEvent{
+			Position: location.Position, Timestamp: location.Timestamp, Event: event,
+			IndexInAppend: indexInAppend, MayContinueAppend: !s.readsRecords && posting.mayContinueAppend(),
+		})
 	}
 	s.countMatch(length)
 	return nil

@@ -64,8 +64,8 @@ func (x *Index) findKey(key protocol.Fingerprint, positions positionRange) (posi
 
 func (x *Index) lookUpItem(lookup *protocol.Lookup, positions positionRange, read LogReader, result *protocol.LookupResult) (err error) {
 	scan := x.newEventScan(lookup)
-	x.visitCandidates(&scan, lookup, positions, result, func(posting *row) bool {
-		err = scan.examineEvent(posting, read, result)
+	x.visitCandidates(&scan, lookup, positions, result, func(posting *row, indexInAppend uint16) bool {
+		err = scan.examineEvent(posting, indexInAppend, read, result)
 		return err == nil
 	})
 	return err
@@ -75,19 +75,19 @@ func (x *Index) lookUpItem(lookup *protocol.Lookup, positions positionRange, rea
 // item of lookup. It calls visit for each posting whose event has to be read,
 // until visit returns false or scan reaches a bound.
 func (x *Index) visitCandidates(scan *eventScan, lookup *protocol.Lookup, positions positionRange,
-	result *protocol.LookupResult, visit func(posting *row) bool,
+	result *protocol.LookupResult, visit func(posting *row, indexInAppend uint16) bool,
 ) {
 	if lookup.Summarizes {
 		x.visitPostings(&selection{positionRange: positions, tag: recordsTag}, true, func(posting *row) bool {
 			if scan.advanceTo(posting[postingPosition], result) {
-				visit(posting)
+				visit(posting, 0)
 			}
 			return false
 		})
 		return
 	}
 	if lookup.Kind == protocol.LookupRecords {
-		x.visitHomeRecords(scan, positions, result, visit)
+		x.visitHomeRecords(scan, positions, result, func(posting *row) bool { return visit(posting, 0) })
 		return
 	}
 	selected := newSelection(&lookup.Item, positions)
@@ -115,6 +115,9 @@ func (x *Index) visitCandidates(scan *eventScan, lookup *protocol.Lookup, positi
 			scan.skipCount++
 			return true
 		}
-		return scan.hasRoomFor(posting, result) && visit(posting)
+		if scan.isTotal {
+			return scan.hasRoomFor(posting, result) && visit(posting, 0)
+		}
+		return scan.hasRoomFor(posting, result) && visit(posting, findIndexInAppend(x.scratch.heap.source, posting))
 	})
 }

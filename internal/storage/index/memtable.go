@@ -64,10 +64,12 @@ func (q runningQuantity) addQuantity(other runningQuantity) runningQuantity {
 
 // memtablePosting locates an event within one of memtable.records.
 type memtablePosting struct {
-	recordIndex, eventIndex uint32
-	offset, length          uint32
-	signature               uint32
-	hash                    ContentHash
+	recordIndex    uint32
+	eventIndex     uint16
+	isLast         bool
+	offset, length uint32
+	signature      uint32
+	hash           ContentHash
 	// quantity is the event's own until the posting is linked.
 	quantity runningQuantity
 }

@@ -114,7 +114,7 @@ func (m *memtable) readPosting(number int, target *row) {
 	switch {
 	case number >= recordNumberBase:
 		index := number - recordNumberBase
-		posting = &memtablePosting{recordIndex: uint32(index), length: m.records[index].Length, hash: m.records[index].Hash}
+		posting = &memtablePosting{recordIndex: uint32(index), isLast: true, length: m.records[index].Length, hash: m.records[index].Hash}
 	case number >= homeNumberBase:
 		posting = &m.homePostings[number-homeNumberBase]
 	default:
@@ -124,5 +124,5 @@ func (m *memtable) readPosting(number int, target *row) {
 	target[postingPosition], target[postingTimestamp] = record.Position+uint64(posting.eventIndex), uint64(record.Timestamp)
 	target[postingAddress], target[postingLength] = record.Address+uint64(posting.offset), uint64(posting.length)
 	target[postingQuantityLow], target[postingQuantityHigh] = posting.quantity.getLowBits(), uint64(int32(posting.quantity.high))
-	target[postingSignature] = uint64(posting.hash)<<contentHashShift | uint64(posting.signature)
+	target[postingSignature] = encodeAppendBounds(posting.eventIndex, posting.isLast) | uint64(posting.hash)<<contentHashShift | uint64(posting.signature)
 }

@@ -99,7 +99,10 @@ func (f *fixture) appendRecord(gap uint64, events ...dcb.Event) {
 	for offset := range uint64(len(events)) {
 		event, _, err := reader.ReadEvent()
 		require.NoError(f.t, err)
-		record.stored = append(record.stored, protocol.StoredEvent{Position: record.Position + offset, Timestamp: record.Timestamp, Event: event})
+		record.stored = append(record.stored, protocol.StoredEvent{
+			Position: record.Position + offset, Timestamp: record.Timestamp, Event: event,
+			IndexInAppend: uint16(offset), MayContinueAppend: int(offset) < len(events)-1,
+		})
 	}
 	f.log, f.records = append(f.log, encoded...), append(f.records, record)
 	f.head += gap + uint64(len(events))

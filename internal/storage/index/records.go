@@ -16,7 +16,7 @@ func newRecordLocation(posting *row) RecordLocation {
 	return RecordLocation{
 		Position: posting[postingPosition], Timestamp: int64(posting[postingTimestamp]),
 		Address: posting[postingAddress], Length: uint32(posting[postingLength]),
-		Hash: ContentHash(posting[postingSignature] >> contentHashShift),
+		Hash: ContentHash(posting[postingSignature] >> contentHashShift & contentHashMask),
 	}
 }
 

@@ -12,7 +12,8 @@ const (
 	runMagic = 0x58495354
 	// Format version 2 added signatures to the term filter, FilterBitCount and termLastPosition.
 	// Version 3 added the content hashes, and the unit with the log's end before the footer.
-	formatVersion       = 3
+	// Version 4 added the bounds of appends to the postings.
+	formatVersion       = 4
 	logEndVersion       = 3
 	logEndUnitBytes     = 8 + checksumBytes
 	oldestFormatVersion = 1
@@ -62,6 +63,9 @@ type run struct {
 	// filters and the readers belong to the index's owner. A merge creates its own readers.
 	filters               [postingTable]unitArray
 	keys, terms, postings tableReader
+	// records reads recordList without evicting the block of postings. findRecordPosition sets both.
+	records    tableReader
+	recordList postingList
 	runFile
 	footer runFooter
 }

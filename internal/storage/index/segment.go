@@ -37,7 +37,7 @@ type row [maxColumns]uint64
 // Columns of a posting: the location of one event, or of one record. The
 // quantity is the 128-bit sum over its list, up to and including the posting.
 // Under a real tag, the signature covers the event's other tags. Under homeTag
-// and typedHomeTag it holds the event's groupSlots. The ContentHash lies above either.
+// and typedHomeTag it holds the event's groupSlots. The ContentHash lies above either, and above that the bounds of the append.
 const (
 	postingPosition = iota
 	postingTimestamp
@@ -133,4 +133,6 @@ type segment interface {
 	// position, or list.end.
 	searchAfter(list postingList, position uint64) int
 	getPosting(number int) row
+	// findRecordPosition returns the first position of the record that holds the event at position.
+	findRecordPosition(position uint64) uint64
 }

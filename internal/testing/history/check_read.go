@@ -29,9 +29,26 @@ func (c *checker) checkRead(call *readCall) {
 	if expected.Count == limit && !request.Backwards {
 		expectedPosition = expected.LastPosition
 	}
+	if call.HasMore && c.isAppendSplit(call, items) {
+		c.addViolation(KindRead, call, "the page ends inside the append of position %d", expected.LastPosition)
+	}
 	if !call.HasMore && call.Position != expectedPosition {
 		c.addViolation(KindReadPosition, call, "position is %d; expected %d", call.Position, expectedPosition)
 	}
+}
+
+// isAppendSplit reports whether a later page of the read has an event of the same append as the last event of call.
+func (c *checker) isAppendSplit(call *readCall, items []boundedItem) bool {
+	last, request := call.Events.LastPosition, &call.Request
+	if call.Events.Count == 0 {
+		return false
+	}
+	if !request.Backwards {
+		through := min(c.roundUpToBoundary(last), request.Before-1) // Before 0 wraps around to no bound.
+		return slices.ContainsFunc(c.listMatches(items, through, true, 1), func(position uint64) bool { return position > last })
+	}
+	earlier := c.listMatches(listBoundedItems(request.Query, request.After, request.ItemAfter), last-1, true, 1)
+	return len(earlier) > 0 && c.roundUpToBoundary(earlier[0]) >= last
 }
 
 // getRange returns the positions (after, through] that the page claims to cover.
@@ -98,13 +115,16 @@ func (c *checker) checkSubscription(call *subscription) {
 	}
 }
 
-// checkUpdate reports whether the update holds exactly the matches after cursor.
+// checkUpdate reports whether the update holds exactly the matches after cursor, and leaves none of their appends incomplete.
 func (c *checker) checkUpdate(call *subscription, operation delivery, cursor uint64) bool {
 	current := operation.Update
 	items := listBoundedItems(call.Request.Query, cursor, nil)
-	positions := slices.DeleteFunc(c.listMatches(items, current.Position, false, noBound), func(position uint64) bool {
-		return !call.Request.Group.Includes(c.getEvent(position).Tags)
-	})
+	listPositions := func(through uint64) []uint64 {
+		return slices.DeleteFunc(c.listMatches(items, through, false, noBound), func(position uint64) bool {
+			return !call.Request.Group.Includes(c.getEvent(position).Tags)
+		})
+	}
+	positions := listPositions(current.Position)
 	switch expected := c.summarizePositions(positions); {
 	case current.Position > max(c.head, call.Request.After):
 		c.addViolation(KindDurability, operation, "position %d was delivered, but the log ends at %d", current.Position, c.head)
@@ -112,6 +132,8 @@ func (c *checker) checkUpdate(call *subscription, operation delivery, cursor uin
 		c.addViolation(KindSubscription, operation, "the position moved backward from %d", cursor)
 	case current.Events != expected:
 		c.addViolation(KindSubscription, operation, "expected events %+v after position %d", expected, cursor)
+	case len(positions) > 0 && len(listPositions(c.roundUpToBoundary(expected.LastPosition))) > len(positions):
+		c.addViolation(KindSubscription, operation, "the update ends inside the append of position %d", expected.LastPosition)
 	default:
 		return true
 	}

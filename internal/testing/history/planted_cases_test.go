@@ -182,7 +182,14 @@ var readCases = []plantedCase{
 		s.answerRead(dcb.ReadRequest{}, dcb.ReadPage{Head: 3, Position: 3, Events: events})
 	}},
 	{"page cursor skips an event", KindRead, func(s *script, isFaulty bool) {
-		s.answerRead(dcb.ReadRequest{Backwards: true}, dcb.ReadPage{Head: 3, HasMore: true, Position: chooseValue[uint64](isFaulty, 3, 2)}, 3)
+		s.answerRead(dcb.ReadRequest{Backwards: true}, dcb.ReadPage{Head: 3, HasMore: true, Position: chooseValue[uint64](isFaulty, 2, 1)}, 3, 2)
+	}},
+	{"page ends inside an append", KindRead, func(s *script, isFaulty bool) {
+		position := chooseValue[uint64](isFaulty, 1, 2)
+		s.answerRead(dcb.ReadRequest{}, dcb.ReadPage{Head: 3, HasMore: true, Position: position, Events: s.stored[:position]})
+	}},
+	{"backward page ends inside an append", KindRead, func(s *script, isFaulty bool) {
+		s.answerRead(dcb.ReadRequest{Backwards: true, Query: chooseValue(isFaulty, newQuery("a"), dcb.Query{})}, dcb.ReadPage{Head: 3, HasMore: true, Position: 3}, 3)
 	}},
 	{"limited read returns the head", KindReadPosition, func(s *script, isFaulty bool) {
 		s.answerRead(dcb.ReadRequest{Limit: 1}, dcb.ReadPage{Head: 3, Position: chooseValue[uint64](isFaulty, 1, 3)}, 1)
@@ -210,6 +217,9 @@ var readCases = []plantedCase{
 	{"subscription with a repetition", KindSubscription, func(s *script, isFaulty bool) {
 		s.deliverUpdates(dcb.SubscribeRequest{},
 			dcb.Update{Position: 1, Events: s.stored[:1]}, dcb.Update{Position: 3, Events: s.stored[chooseValue(isFaulty, 1, 0):]})
+	}},
+	{"update ends inside an append", KindSubscription, func(s *script, isFaulty bool) {
+		s.deliverUpdates(dcb.SubscribeRequest{After: 1, Query: chooseValue(isFaulty, newQuery("b"), newQuery("a", "b"))}, dcb.Update{Position: 2, Events: s.stored[1:2]})
 	}},
 	{"subscription cursor moves backward", KindSubscription, func(s *script, isFaulty bool) {
 		s.deliverUpdates(dcb.SubscribeRequest{After: 3}, dcb.Update{Position: chooseValue[uint64](isFaulty, 3, 1)})

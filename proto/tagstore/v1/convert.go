@@ -60,14 +60,16 @@ func FromSequencedEvents(events []dcb.SequencedEvent) []*SequencedEvent {
 	return buildMessages(events, func(m *SequencedEvent, event *dcb.SequencedEvent) {
 		m.Event, unused = &unused[0], unused[1:]
 		fillEvent(m.Event, &event.Event)
-		m.Position, m.TimestampUnixNanos = event.Position, event.Timestamp.UnixNano()
+		m.Position, m.TimestampUnixNanos, m.IndexInAppend = event.Position, event.Timestamp.UnixNano(), event.IndexInAppend
 	})
 }
 
 // ToSequencedEvents converts messages to events.
 func ToSequencedEvents(messages []*SequencedEvent) []dcb.SequencedEvent {
 	return buildValues(messages, func(m *SequencedEvent) dcb.SequencedEvent {
-		return dcb.SequencedEvent{Event: m.Event.ToDCB(), Position: m.Position, Timestamp: time.Unix(0, m.TimestampUnixNanos).UTC()}
+		return dcb.SequencedEvent{
+			Event: m.Event.ToDCB(), Position: m.Position, Timestamp: time.Unix(0, m.TimestampUnixNanos).UTC(), IndexInAppend: m.IndexInAppend,
+		}
 	})
 }
 
@@ -227,12 +229,18 @@ func (m *ReadRequest) ToDCB() *dcb.ReadRequest {
 
 // FromReadPage converts page to a message.
 func FromReadPage(page dcb.ReadPage) *ReadResponse {
-	return &ReadResponse{Events: FromSequencedEvents(page.Events), Position: page.Position, Head: page.Head, HasMore: page.HasMore}
+	return &ReadResponse{
+		Events: FromSequencedEvents(page.Events), Position: page.Position, Head: page.Head, HasMore: page.HasMore,
+		PartialEventCount: uint32(page.PartialEventCount),
+	}
 }
 
 // ToDCB converts the message.
 func (m *ReadResponse) ToDCB() dcb.ReadPage {
-	return dcb.ReadPage{Events: ToSequencedEvents(m.GetEvents()), Position: m.GetPosition(), Head: m.GetHead(), HasMore: m.GetHasMore()}
+	return dcb.ReadPage{
+		Events: ToSequencedEvents(m.GetEvents()), Position: m.GetPosition(), Head: m.GetHead(), HasMore: m.GetHasMore(),
+		PartialEventCount: int(m.GetPartialEventCount()),
+	}
 }
 
 // FromCountRequest converts request to a message.

@@ -27,9 +27,10 @@ const (
 	dataField, metadataField   = 3, 4
 	mapKeyField, mapValueField = 1, 2
 	// The tags, with field number and wire type, of the fields that are not length-delimited.
-	positionTag  = 2<<3 | byte(protowire.VarintType)
-	timestampTag = 3<<3 | byte(protowire.Fixed64Type)
-	quantityTag  = 5<<3 | byte(protowire.VarintType)
+	positionTag      = 2<<3 | byte(protowire.VarintType)
+	timestampTag     = 3<<3 | byte(protowire.Fixed64Type)
+	indexInAppendTag = 4<<3 | byte(protowire.VarintType)
+	quantityTag      = 5<<3 | byte(protowire.VarintType)
 )
 
 type unmarshaler interface{ UnmarshalVT([]byte) error }

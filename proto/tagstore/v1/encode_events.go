@@ -13,10 +13,17 @@ import (
 func AppendEventsField(buffer []byte, event *dcb.SequencedEvent) []byte {
 	eventSize := computeEventSize(&event.Event)
 	size := computeFieldSize(eventSize) + 1 + protowire.SizeVarint(event.Position) + 1 + protowire.SizeFixed64()
+	if event.IndexInAppend > 0 {
+		size += 1 + protowire.SizeVarint(uint64(event.IndexInAppend))
+	}
 	buffer = appendFieldHeader(appendFieldHeader(buffer, eventsField, size), eventField, eventSize)
 	buffer = appendEventFields(buffer, &event.Event)
 	buffer = protowire.AppendVarint(append(buffer, positionTag), event.Position)
-	return protowire.AppendFixed64(append(buffer, timestampTag), uint64(event.Timestamp.UnixNano()))
+	buffer = protowire.AppendFixed64(append(buffer, timestampTag), uint64(event.Timestamp.UnixNano()))
+	if event.IndexInAppend > 0 {
+		buffer = protowire.AppendVarint(append(buffer, indexInAppendTag), uint64(event.IndexInAppend))
+	}
+	return buffer
 }
 
 func computeFieldSize(contentSize int) int { return 1 + protowire.SizeBytes(contentSize) }

@@ -15,7 +15,10 @@ func TestDirectEncoderAgreesWithGeneratedMessages(t *testing.T) {
 	generateEvent := rapid.Custom(func(t *rapid.T) dcb.SequencedEvent {
 		event := rapid.Make[dcb.Event]().Draw(t, "event")
 		event.Data = append(event.Data, make([]byte, rapid.IntRange(0, 20_000).Draw(t, "paddingBytes"))...)
-		return dcb.SequencedEvent{Event: event, Position: rapid.Uint64().Draw(t, "position"), Timestamp: time.Unix(0, rapid.Int64().Draw(t, "timestamp"))}
+		return dcb.SequencedEvent{
+			Event: event, IndexInAppend: rapid.Uint32Max(dcb.MaxAppendEvents-1).Draw(t, "index"),
+			Position: rapid.Uint64().Draw(t, "position"), Timestamp: time.Unix(0, rapid.Int64().Draw(t, "timestamp")),
+		}
 	})
 	rapid.Check(t, func(t *rapid.T) {
 		events := rapid.SliceOf(generateEvent).Draw(t, "events")

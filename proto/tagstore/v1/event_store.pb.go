@@ -105,8 +105,10 @@ type SequencedEvent struct {
 	Event              *Event                 `protobuf:"bytes,1,opt,name=event,proto3" json:"event,omitempty"`
 	Position           uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
 	TimestampUnixNanos int64                  `protobuf:"fixed64,3,opt,name=timestamp_unix_nanos,json=timestampUnixNanos,proto3" json:"timestamp_unix_nanos,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The number of earlier events in the same append. position minus it identifies the append.
+	IndexInAppend uint32 `protobuf:"varint,4,opt,name=index_in_append,json=indexInAppend,proto3" json:"index_in_append,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SequencedEvent) Reset() {
@@ -156,6 +158,13 @@ func (x *SequencedEvent) GetPosition() uint64 {
 func (x *SequencedEvent) GetTimestampUnixNanos() int64 {
 	if x != nil {
 		return x.TimestampUnixNanos
+	}
+	return 0
+}
+
+func (x *SequencedEvent) GetIndexInAppend() uint32 {
+	if x != nil {
+		return x.IndexInAppend
 	}
 	return 0
 }
@@ -1214,7 +1223,8 @@ func (x *ReadPageRequest) GetClusterId() string {
 	return ""
 }
 
-// ReadResponse is one page of a read.
+// ReadResponse is one page of a read. It has all selected events of an append or none, unless the
+// request's limit, after or before lies inside that append. A page can therefore have up to 16 MiB.
 type ReadResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Events []*SequencedEvent      `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
@@ -1222,10 +1232,12 @@ type ReadResponse struct {
 	// position in a subscription's cursor. With has_more, the after (backwards: the before) of the next page.
 	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
 	// The position at which the read is evaluated.
-	Head          uint64 `protobuf:"varint,3,opt,name=head,proto3" json:"head,omitempty"`
-	HasMore       bool   `protobuf:"varint,4,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Head    uint64 `protobuf:"varint,3,opt,name=head,proto3" json:"head,omitempty"`
+	HasMore bool   `protobuf:"varint,4,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	// The number of events at the end of the page whose append the limit may have cut.
+	PartialEventCount uint32 `protobuf:"varint,5,opt,name=partial_event_count,json=partialEventCount,proto3" json:"partial_event_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReadResponse) Reset() {
@@ -1284,6 +1296,13 @@ func (x *ReadResponse) GetHasMore() bool {
 		return x.HasMore
 	}
 	return false
+}
+
+func (x *ReadResponse) GetPartialEventCount() uint32 {
+	if x != nil {
+		return x.PartialEventCount
+	}
+	return 0
 }
 
 type HeadRequest struct {
@@ -1562,7 +1581,8 @@ func (x *SubscribeRequest) GetCursor() string {
 }
 
 // SubscribeResponse is one delivery. Without events it is a checkpoint, which
-// an idle subscription repeats at least every 3 s as a heartbeat.
+// an idle subscription repeats at least every 3 s as a heartbeat. It has all of the
+// subscriber's events of an append or none, and so up to 16 MiB.
 type SubscribeResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Events []*SequencedEvent      `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
@@ -2593,11 +2613,12 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\v\n" +
-	"\t_quantity\"\x88\x01\n" +
+	"\t_quantity\"\xb0\x01\n" +
 	"\x0eSequencedEvent\x12(\n" +
 	"\x05event\x18\x01 \x01(\v2\x12.tagstore.v1.EventR\x05event\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x120\n" +
-	"\x14timestamp_unix_nanos\x18\x03 \x01(\x10R\x12timestampUnixNanos\"5\n" +
+	"\x14timestamp_unix_nanos\x18\x03 \x01(\x10R\x12timestampUnixNanos\x12&\n" +
+	"\x0findex_in_append\x18\x04 \x01(\rR\rindexInAppend\"5\n" +
 	"\tQueryItem\x12\x14\n" +
 	"\x05types\x18\x01 \x03(\tR\x05types\x12\x12\n" +
 	"\x04tags\x18\x02 \x03(\tR\x04tags\"5\n" +
@@ -2693,12 +2714,13 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\x0fReadPageRequest\x12,\n" +
 	"\x04read\x18\x01 \x01(\v2\x18.tagstore.v1.ReadRequestR\x04read\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\x8e\x01\n" +
+	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\xbe\x01\n" +
 	"\fReadResponse\x123\n" +
 	"\x06events\x18\x01 \x03(\v2\x1b.tagstore.v1.SequencedEventR\x06events\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04head\x18\x03 \x01(\x04R\x04head\x12\x19\n" +
-	"\bhas_more\x18\x04 \x01(\bR\ahasMore\"\r\n" +
+	"\bhas_more\x18\x04 \x01(\bR\ahasMore\x12.\n" +
+	"\x13partial_event_count\x18\x05 \x01(\rR\x11partialEventCount\"\r\n" +
 	"\vHeadRequest\"*\n" +
 	"\fHeadResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\"q\n" +

@@ -129,6 +129,11 @@ func (m *SequencedEvent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IndexInAppend != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IndexInAppend))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.TimestampUnixNanos != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TimestampUnixNanos))
@@ -1153,6 +1158,11 @@ func (m *ReadResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PartialEventCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartialEventCount))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.HasMore {
 		i--
@@ -2417,6 +2427,9 @@ func (m *SequencedEvent) SizeVT() (n int) {
 	if m.TimestampUnixNanos != 0 {
 		n += 9
 	}
+	if m.IndexInAppend != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IndexInAppend))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2822,6 +2835,9 @@ func (m *ReadResponse) SizeVT() (n int) {
 	}
 	if m.HasMore {
 		n += 2
+	}
+	if m.PartialEventCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PartialEventCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3684,6 +3700,25 @@ func (m *SequencedEvent) UnmarshalVT(dAtA []byte) error {
 			}
 			m.TimestampUnixNanos = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IndexInAppend", wireType)
+			}
+			m.IndexInAppend = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IndexInAppend |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6333,6 +6368,25 @@ func (m *ReadResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasMore = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartialEventCount", wireType)
+			}
+			m.PartialEventCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PartialEventCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

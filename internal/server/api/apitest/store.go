@@ -21,6 +21,8 @@ const PageEventCount = 100
 type Store struct {
 	// ReadCount is the number of pages read so far.
 	ReadCount atomic.Int64
+	// TracksAppends sets IndexInAppend. Otherwise reads treat each event as an append, so that one call can fill many pages.
+	TracksAppends bool
 
 	mutex    sync.Mutex
 	events   []dcb.SequencedEvent
@@ -58,6 +60,9 @@ func (s *Store) Append(request *dcb.AppendRequest) (dcb.AppendResult, error) {
 			event.Quantity = new(*event.Quantity)
 		}
 		s.events = append(s.events, dcb.SequencedEvent{Event: event, Position: result.FirstPosition + uint64(i), Timestamp: time.Now().UTC()})
+		if s.TracksAppends {
+			s.events[len(s.events)-1].IndexInAppend = uint32(i)
+		}
 	}
 	if s.results == nil {
 		s.results, s.receipts = map[string]dcb.AppendResult{}, map[string]dcb.Receipt{}
@@ -95,7 +100,11 @@ func readPage(events []dcb.SequencedEvent, request *dcb.ReadRequest) dcb.ReadPag
 		}
 		page.Events = append(page.Events, event)
 		isAtLimit := uint64(len(page.Events)) == request.Limit
-		if isAtLimit || len(page.Events) == PageEventCount {
+		endsAppend := event.IndexInAppend == 0
+		if !request.Backwards {
+			endsAppend = dcb.EndsAppend(events, int(event.Position-1))
+		}
+		if isAtLimit || len(page.Events) >= PageEventCount && endsAppend {
 			if page.HasMore = !isAtLimit; page.HasMore || !request.Backwards {
 				page.Position = event.Position
 			}

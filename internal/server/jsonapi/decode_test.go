@@ -1,0 +1,30 @@
+package jsonapi
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestNullIsRefusedInListsAndMapsOfStrings(t *testing.T) {
+	// These select the decoders of small documents, of large ones, and of data that is not strict JSON.
+	for _, data := range []string{`1`, `"` + strings.Repeat("x", maxUncountedBytes) + `"`, `{"a":1,"a":2}`} {
+		for rest, expectedPath := range map[string]string{
+			`"metadata":{"user":"","causationId":null}}]`:                               "events[0].metadata.causationId",
+			`"tags":["a",null]}]`:                                                       "events[0].tags[1]",
+			`"tags":[]}],"limits":[{"item":{"types":[null]}}]`:                          "limits[0].item.types[0]",
+			`"tags":[]}],"condition":{"failIfEventsMatch":{"items":[{"tags":[null]}]}}`: "condition.failIfEventsMatch.items[0].tags[0]",
+		} {
+			_, err := DecodeAppendRequest([]byte(`{"events":[{"type":"T","data":` + data + `,` + rest + `}`))
+			require.ErrorContains(t, err, expectedPath+" is null; expected a string")
+		}
+	}
+}
+
+func TestNullIsValidAsAFieldAndInData(t *testing.T) {
+	request, err := DecodeAppendRequest([]byte(`{"events":[{"type":"T","tags":null,"metadata":null,"data":{"metadata":{"a":null},"b":[null]}}],"idempotencyKey":null}`))
+	require.NoError(t, err)
+	require.Empty(t, request.Events[0].Metadata)
+	require.Equal(t, `{"metadata":{"a":null},"b":[null]}`, string(request.Events[0].Data))
+}
