@@ -28,6 +28,8 @@ const (
 // Status describes the cluster as one node found it during the request.
 type Status struct {
 	ClusterID string `json:"clusterId"`
+	// Histories are the earlier ones that the cluster continues.
+	Histories Histories `json:"histories,omitempty"`
 	// Node is the peer address of the node that answered.
 	Node    string `json:"node"`
 	Version string `json:"version"`

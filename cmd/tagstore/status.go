@@ -43,6 +43,9 @@ func newStatusCommand() *cobra.Command {
 func printStatus(output io.Writer, status dcb.Status) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "Cluster\t%s\n", cmp.Or(status.ClusterID, "unknown"))
+	for _, history := range status.Histories {
+		fmt.Fprintf(table, "Continues\t%s through position %d\n", cmp.Or(history.ClusterID, "an unrecorded cluster"), history.ForkPosition)
+	}
 	fmt.Fprintf(table, "Health\t%s\n", status.Health)
 	fmt.Fprintf(table, "Answered by\t%s (version %s, ready: %t)\n", status.Node, status.Version, status.Ready)
 	fmt.Fprintf(table, "Leader\t%s\n", cmp.Or(status.Leader, "none"))

@@ -75,3 +75,9 @@ func TestStatusWithoutAClusterIDDoesNotClaimAnUninitializedCluster(t *testing.T)
 	require.NoError(t, printStatus(&output, dcb.Status{}))
 	require.Regexp(t, "^Cluster +unknown\n", output.String())
 }
+
+func TestStatusListsEarlierHistories(t *testing.T) {
+	var output strings.Builder
+	require.NoError(t, printStatus(&output, dcb.Status{Histories: dcb.Histories{{ForkPosition: 3}, {ClusterID: "c1", ForkPosition: 8}}}))
+	require.Regexp(t, "\nContinues +an unrecorded cluster through position 3\nContinues +c1 through position 8\n", output.String())
+}

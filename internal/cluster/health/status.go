@@ -27,7 +27,7 @@ func BuildStatus(self protocol.NodeID, view *protocol.View, reports map[protocol
 		status.Problems = listNodeProblems([]protocol.NodeID{self}, reports)
 		return status
 	}
-	status.ClusterID, status.Nodes = FormatClusterID(view), DescribeNodes(view)
+	status.ClusterID, status.Histories, status.Nodes = FormatClusterID(view), view.Map.Restore.Histories, DescribeNodes(view)
 	// usable omits the report of a process that a later start has replaced.
 	usable, reporters := reportTable{self: reports[self]}, []protocol.NodeID{self}
 	for index := range view.Map.Nodes {

@@ -35,6 +35,7 @@ interface PartitionStatus {
 
 interface ClusterStatus {
   clusterId: string;
+  histories?: { clusterId: string; forkPosition: number }[];
   node: string;
   version: string;
   health: Health;

@@ -50,6 +50,9 @@ func TestPositionsOfALostHistoryAreRefused(t *testing.T) {
 	written, err := store.Append(ctx, newAppend("new", "seat", "seat"))
 	require.NoError(t, err)
 	require.Equal(t, lost.LastPosition, written.LastPosition)
+	status, err := store.Status(ctx)
+	require.NoError(t, err)
+	require.Equal(t, dcb.Histories{{ClusterID: old.ClusterID(), ForkPosition: 1}}, status.Histories)
 
 	request := newAppend("stale", "seat")
 	request.Condition = &dcb.AppendCondition{FailIfEventsMatch: newTagQuery("seat"), After: lost.LastPosition}

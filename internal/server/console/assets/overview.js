@@ -49,7 +49,11 @@ function renderOverview(overview) {
     .slice(0, MAX_CONSOLE_LINK_COUNT)
     .map((node) => `${location.protocol}//${node.httpAddress}/`);
   renderChildren("identity", [new Text(`cluster ${status.clusterId || "unknown"} · node ${status.node}`)]);
-  getElement("identity").title = `Version ${status.version}`;
+  const histories = (status.histories ?? []).map(
+    ({ clusterId, forkPosition }) =>
+      `Continues ${clusterId || "an unrecorded cluster"} through position ${forkPosition}`,
+  );
+  getElement("identity").title = [`Version ${status.version}`, ...histories].join("\n");
   getElement("coverage").textContent =
     reports.length < status.nodes.length ? `Figures cover ${reports.length} of ${status.nodes.length} nodes.` : "";
   renderHealth(getClusterState(overview), listProblems(overview));
