@@ -27,6 +27,7 @@ A has the same inputs in both. By (a) it answers in the first, so it answers in 
 
 The proof needs S, and fails if the growth forces other settings on A. That part is [refused](bug-old-roster-leads-alone.md#growth-needs-a-seed), so an old disk under the current `join` is tolerated.
 What remains is a rollback of both, as from an image of the whole machine, or of the DNS record of a name in `join`.
+An earlier release let a cluster grow under S. A then refuses to start on its current disk until S has changed. If its very first start under this release is on the copy, the proof applies as it stands.
 
 **Other designs.** One that never grows a one-node cluster drops (b): users would restore a backup into a new cluster. One that asks an operator at each start drops (a).
 
