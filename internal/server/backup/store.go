@@ -118,7 +118,7 @@ func (s *Store) retryOnGateways(ctx context.Context, run attempt) error {
 	}
 }
 
-// GetRestoreState returns the head, the shared position and the cluster ID, also during a restore.
+// GetRestoreState returns the head, the earlier histories and the cluster ID, also during a restore.
 func (s *Store) GetRestoreState(ctx context.Context) (state *tagstorev1.RestoreState, err error) {
 	err = s.retryOnGateways(ctx, func(ctx context.Context, service tagstorev1.BackupClient, _ func()) (err error) {
 		state, err = service.GetRestoreState(ctx, &tagstorev1.GetRestoreStateRequest{})
