@@ -25,7 +25,7 @@ can grow, and keep its cluster ID and its clients.
 
 A has the same inputs in both. By (a) it answers in the first, so it answers in the second, without the acknowledged append. ∎
 
-The proof needs S, and fails if the growth forces other settings on A. That part is [refused](bug-old-roster-leads-alone.md#growth-needs-a-seed), so an old disk under the current `join` is tolerated.
+The proof needs S, and fails if the growth forces other settings on A. That part is [refused](bug-old-roster-leads-alone.md#growth-needs-a-seed), so an old disk under a current `join` that lists addresses is tolerated. For a name with many addresses, see the [review](#review).
 What remains is a rollback of both, as from an image of the whole machine, or of the DNS record of a name in `join`.
 An earlier release let a cluster grow under S. A then refuses to start on its current disk until S has changed. If its very first start under this release is on the copy, the proof applies as it stands.
 
@@ -125,3 +125,26 @@ the plain HTTP append with an idempotency key, for which every caller would need
 A clock that counts suspensions would make the first column rarer, but a hypervisor can stop that one too.
 
 **Test.** `sequencer.TestCallIsFencedOnlyIfItsClockDatesItBeforeTheRefusal`. `gateway.TestEveryAppendWithACallersKeyHasAToken` covers the start of a call without a token.
+
+## Review
+
+By a model that wrote neither the proofs nor the code. It asked whether the executions are indistinguishable, whether the product needs the requirement, and whether the fault model excludes more than is proved.
+
+| Proof | Verdict |
+|---|---|
+| 1 | **Holds.** It extends to any settings that name only nodes which missed the growth. But the reviewed code did not tolerate all that remains inside the model; see below. |
+| 2 | **Holds.** Requirement (a) is a choice, but dropping it gains nothing against two bad disks: with fixed voters, A and C can commit alone and then both lose their data. The line said "old directory", which could include B's own disk and so exclude a single old copy. It now does not. On real processes, A's old copy waited beside B and C, both with C's own disk and with one that had been emptied and was ready again. |
+| 3 | **Holds for its execution, and not for the whole line.** See below. Checked on paper only. |
+| 4 | **Holds.** The line said "disjoint lists", which includes two nodes that name each other. The proof does not, and five such arrangements each formed one cluster on real processes, with concurrent and with successive calls. The line now follows the proof. |
+| 5 | **Holds** for a stopped caller and for one request without a token. Requirement (b) is needed, or a refused buyer could never retry the key. The line named only the caller's clock, but the leader's measures the age of a refusal: when it gained 2 s in the sequencer's test cluster, an earlier call continued. The line now names it. That dependency is proved only if all nodes' clocks gain together; the least age at a majority of the voters would tolerate one. |
+| [Bare positions](histories.md#what-no-system-can-detect) | **Holds,** given dense positions from 1 and programs that send no ID. Both are earlier promises of this product, not necessities: a random first position per history would avoid it. The line omitted two kinds of cluster that accept bare positions, those restored with `--complete` and those restored under data formats 1 to 3. It now covers them. |
+
+None of the lines weakens durability, conditions, order or idempotency for crashes and restarts, and one old disk at a time remains inside the model.
+
+**A name in `join` is not enough.** The growth accepts any one node of a name as the second voter, but a restarted only voter awaits just a majority of the name's addresses, itself included.
+With five addresses, the two later voters paused and two nodes that had missed the growth, an old disk sold a seat twice on real processes. Its settings and the DNS records were current, so this is a bug, not a limit.
+The fix is that the only voter awaits every address of a name, as it does every listed seed.
+
+**A replica that first returns after the upgrade can be checked.** Proof 3 needs X to have resumed under the earlier release. If it has not, the voters dropped the commit at p on the word of Y and Z,
+so every majority with X contains a replica that has applied it. X can compare its records through the dropped position with that peer, and the rest with the feed, before it serves. That keeps the requirement.
+For this case the line records a check that was not built. It follows an earlier loss of commits, so it takes no single fault of a current cluster out of the model.
