@@ -48,6 +48,9 @@ type SequencedEvent struct {
 	Event
 	Position  uint64
 	Timestamp time.Time
+	// HistoryID is the cluster ID under which the event was committed. With Position it identifies
+	// the event in all clusters, also after a restore or a forced recovery.
+	HistoryID string
 	// IndexInAppend is the number of events that precede this one in its append, whether or not a query matches them.
 	IndexInAppend uint32
 }

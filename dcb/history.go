@@ -26,6 +26,16 @@ func (h Histories) Find(clusterID string) (history History, exists bool) {
 	return History{}, false
 }
 
+// FindHistoryID returns SequencedEvent.HistoryID of position in the cluster currentID: the oldest recorded history that has the event.
+func (h Histories) FindHistoryID(position uint64, currentID string) string {
+	for index := range h {
+		if position <= h[index].ForkPosition && h[index].ClusterID != "" {
+			return h[index].ClusterID
+		}
+	}
+	return currentID
+}
+
 func (h Histories) findIndex(clusterID string) int {
 	return slices.IndexFunc(h, func(history History) bool { return history.ClusterID == clusterID })
 }

@@ -47,7 +47,8 @@ type Projection struct {
 	// Handle returns the events to append for event, if any. It receives events
 	// in position order, and never a checkpoint. It may run several times for one
 	// event, but the result of exactly one run is committed, so it must not carry
-	// state between calls and its other effects must be idempotent.
+	// state between calls and its other effects must be idempotent, with
+	// event.HistoryID and event.Position as their key.
 	Handle func(ctx context.Context, event dcb.SequencedEvent) ([]dcb.Event, error)
 }
 

@@ -14,6 +14,8 @@ export type SequencedEvent<E extends Event = Event> = E & {
   tags: readonly string[];
   position: number;
   timestamp: string;
+  /** The cluster ID under which the event was committed. With `position` it identifies the event in all clusters. */
+  historyId: string;
 };
 
 /** Matches an event whose type is among `types` and that has all of `tags`. At least one list is required. */

@@ -29,7 +29,7 @@ test("events round-trip through read and subscribe", async () => {
   const result = await client.read({ query });
   assert.deepEqual(
     result.events.map(({ position, timestamp, ...event }) => event),
-    events,
+    events.map((event) => ({ ...event, historyId: client.clusterId })),
   );
   assert.equal(result.position, lastPosition);
   assert.equal(await client.head(), firstPosition + 3);

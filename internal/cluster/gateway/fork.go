@@ -12,12 +12,8 @@ import (
 // count is checked after its head, whose reply carries the restore state. An append is checked
 // before each commit request, which the sequencer retries unless its map has the current state.
 
-// checkBarePosition uses the later of the map and the latest head.
 func (g *Gateway) checkBarePosition(position uint64) *dcb.Error {
-	restore := &g.heads.restore
-	if mapped := &g.topology.clusterMap.Restore; mapped.Version >= restore.Version {
-		restore = mapped
-	}
+	restore := g.getLatestRestore()
 	err := cursor.Bound{Field: "a bound of the request", Position: position}.Check(restore.Histories)
 	if err != nil && restore.IsInProgress() {
 		return backend.NewRestoreInProgressError() // It may end with --complete.

@@ -100,3 +100,11 @@ func (g *Gateway) handleHeadReply(from protocol.NodeID, reply *protocol.HeadRepl
 func newSequencerUnavailableError() *dcb.Error {
 	return dcb.Errorf(dcb.CodeUnavailable, "the sequencer did not answer within %v", replicaTimeout)
 }
+
+// getLatestRestore returns the later of the states in the map and at the latest head.
+func (g *Gateway) getLatestRestore() *protocol.Restore {
+	if mapped := &g.topology.clusterMap.Restore; mapped.Version >= g.heads.restore.Version {
+		return mapped
+	}
+	return &g.heads.restore
+}

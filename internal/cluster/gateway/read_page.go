@@ -110,7 +110,8 @@ func (r *readOperation) finishRead(g *Gateway) {
 	}
 	g.detectRereads(r)
 	var err error
-	decodePage := func() { page.Events, err = decodeEvents(r.events) }
+	histories, clusterID := g.getLatestRestore().Histories, g.topology.historyID
+	decodePage := func() { page.Events, err = decodeEvents(r.events, histories, clusterID) }
 	answerPage := func() {
 		switch {
 		case r.finished:
@@ -128,7 +129,7 @@ func (r *readOperation) finishRead(g *Gateway) {
 	}
 }
 
-func decodeEvents(stored []protocol.StoredEvent) ([]dcb.SequencedEvent, error) {
+func decodeEvents(stored []protocol.StoredEvent, histories dcb.Histories, clusterID string) ([]dcb.SequencedEvent, error) {
 	events := make([]dcb.SequencedEvent, len(stored))
 	var decoder protocol.EventDecoder
 	for index, next := range stored {
@@ -138,6 +139,7 @@ func decodeEvents(stored []protocol.StoredEvent) ([]dcb.SequencedEvent, error) {
 		}
 		events[index] = dcb.SequencedEvent{
 			Event: event, Position: next.Position, Timestamp: time.UnixMicro(next.Timestamp).UTC(), IndexInAppend: uint32(next.IndexInAppend),
+			HistoryID: histories.FindHistoryID(next.Position, clusterID),
 		}
 	}
 	return events, nil

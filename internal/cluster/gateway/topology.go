@@ -50,7 +50,9 @@ func (p *peer) isLocal() bool { return p.rank == 0 }
 // topology is the cluster map resolved to peers.
 type topology struct {
 	clusterMap *protocol.ClusterMap
-	peers      map[protocol.NodeID]*peer
+	// historyID is the result of clusterMap.FormatHistoryID.
+	historyID string
+	peers     map[protocol.NodeID]*peer
 	// sortedPeers holds the values of peers in a deterministic order.
 	sortedPeers   []*peer
 	medianLatency time.Duration
@@ -77,7 +79,7 @@ func (g *Gateway) installMap(clusterMap *protocol.ClusterMap) {
 		return
 	}
 	previous := t.peers
-	t.clusterMap = clusterMap
+	t.clusterMap, t.historyID = clusterMap, clusterMap.FormatHistoryID()
 	t.peers, t.sortedPeers = map[protocol.NodeID]*peer{}, nil
 	t.replicas = make([][]*peer, len(clusterMap.Partitions))
 	for index, partition := range clusterMap.Partitions {

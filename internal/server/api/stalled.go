@@ -68,7 +68,7 @@ func sendEvents(stream grpc.ServerStream, events []dcb.SequencedEvent, hasMore b
 	if err != nil {
 		return err
 	}
-	parts := encodeEvents(len(events), hasMore, func(buffer []byte, index int) []byte { return tagstorev1.AppendEventsField(buffer, &events[index]) })
+	parts := encodeEvents(len(events), hasMore, func(buffer []byte, index int) []byte { return tagstorev1.AppendEventsField(buffer, events, index) })
 	written, unwrittenCount := make(releaseSignal, len(parts)), 0
 	var message mem.BufferSlice
 	for _, part := range parts {

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/dcb"
 )
 
 // writeBackupAheadOfTheClock returns a store whose last timestamp is ahead, as after a leader with a wrong clock.
@@ -49,6 +51,42 @@ func TestRestoredClusterRepeatsNoTimestampOfALostImport(t *testing.T) {
 	source, path := writeBackupAheadOfTheClock(t)
 	requireImport(t, source, `{"type":"Sold"}`, ImportOptions{}, Summary{EventCount: 1, Position: 3})
 	require.NoError(t, checkNextTimestampsDiffer(t, source, startRestoredStore(t, path, RestoreOptions{})))
+}
+
+func TestHistoryIDSurvivesRestoresAndDiffersBetweenCopies(t *testing.T) {
+	source, firstPath, secondPath := startStore(t), t.TempDir(), t.TempDir()
+	appendShowEvents(t, source, 2)
+	writeTestBackup(t, source, firstPath)
+	child, sibling := startRestoredStore(t, firstPath, RestoreOptions{}), startRestoredStore(t, firstPath, RestoreOptions{IsComplete: true})
+	for _, store := range []*Store{source, child, sibling} {
+		appendShowEvents(t, store, 1)
+	}
+	writeTestBackup(t, child, secondPath)
+	grandchild, imported := startRestoredStore(t, secondPath, RestoreOptions{}), startStore(t)
+	requireImport(t, imported, exportText(t, child, 0), ImportOptions{KeepsPositions: true}, Summary{EventCount: 3, Position: 3})
+
+	for store, committers := range map[*Store][]*Store{
+		source: {source, source, source}, sibling: {source, source, sibling}, child: {source, source, child},
+		grandchild: {source, source, child, grandchild}, imported: {source, source, child, imported},
+	} {
+		if len(committers) == 4 {
+			appendShowEvents(t, store, 1)
+		}
+		var expected, delivered []string
+		for _, committer := range committers {
+			expected = append(expected, committer.Client.ClusterID())
+		}
+		for update, err := range store.Client.Subscribe(t.Context(), dcb.SubscribeRequest{}) {
+			require.NoError(t, err)
+			for _, event := range update.Events {
+				delivered = append(delivered, event.HistoryID)
+			}
+			if len(delivered) >= len(expected) {
+				break
+			}
+		}
+		require.Equal(t, expected, delivered)
+	}
 }
 
 func TestExportThatIsFarAheadOfTheClockImports(t *testing.T) {

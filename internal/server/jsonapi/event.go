@@ -42,6 +42,7 @@ func (e *Event) ToDCB() (dcb.Event, error) {
 type SequencedEvent struct {
 	Position uint64 `json:"position"`
 	Event
+	HistoryID string    `json:"historyId,omitzero"`
 	Timestamp time.Time `json:"timestamp"`
 }
 
@@ -53,7 +54,7 @@ func FromSequencedEvent(event *dcb.SequencedEvent) *SequencedEvent {
 	} else {
 		converted.DataBase64 = event.Data
 	}
-	return &SequencedEvent{Position: event.Position, Event: converted, Timestamp: event.Timestamp.UTC()}
+	return &SequencedEvent{Position: event.Position, Event: converted, HistoryID: event.HistoryID, Timestamp: event.Timestamp.UTC()}
 }
 
 // isEmbeddable reports whether data is JSON that stays within the encoder's
@@ -87,6 +88,9 @@ func Encode(value any) ([]byte, error) {
 func AppendEvent(buffer []byte, event *dcb.SequencedEvent) []byte {
 	buffer = strconv.AppendUint(append(buffer, `{"position":`...), event.Position, 10)
 	buffer = AppendEventFields(append(buffer, ','), &event.Event)
+	if event.HistoryID != "" {
+		buffer = appendString(append(buffer, `,"historyId":`...), event.HistoryID)
+	}
 	return append(AppendTimestamp(append(buffer, `,"timestamp":"`...), event.Timestamp), `"}`...)
 }
 

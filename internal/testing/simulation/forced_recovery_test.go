@@ -79,3 +79,18 @@ func TestReplicasOfAnEarlierHistoryServeNoAppendOrRead(t *testing.T) {
 		s.requireCommit(s.buildAppend("a"))
 	})
 }
+
+func TestEventsKeepTheirHistoryIDThroughAForcedRecovery(t *testing.T) {
+	runScenario(t, listSeparateRoles(3, 3, 1), func(s scenario) {
+		s.requireCommit(s.buildAppend("a"))
+		s.advanceTime(time.Second)
+		previousID := s.getGateway().view.Map.FormatHistoryID()
+		s.loseLogEntries(func() {})
+		s.requireCommit(s.buildAppend("a"))
+		page, err := waitForAnswer(s.cluster, s.submitRead(s.getGateway().lanes[0], &dcb.ReadRequest{}))
+		s.NoError(err)
+		s.Equal(previousID, page.Events[0].HistoryID)
+		s.Equal(s.getGateway().view.Map.FormatHistoryID(), page.Events[len(page.Events)-1].HistoryID)
+		s.NotEqual(previousID, page.Events[len(page.Events)-1].HistoryID)
+	})
+}

@@ -1,6 +1,7 @@
 package tagstorev1
 
 import (
+	"cmp"
 	"encoding/json"
 	"time"
 
@@ -58,6 +59,7 @@ func (m *Event) ToDCB() dcb.Event {
 func FromSequencedEvents(events []dcb.SequencedEvent) []*SequencedEvent {
 	unused := make([]Event, len(events))
 	return buildMessages(events, func(m *SequencedEvent, event *dcb.SequencedEvent) {
+		m.HistoryId = getChangedHistoryID(events, len(events)-len(unused))
 		m.Event, unused = &unused[0], unused[1:]
 		fillEvent(m.Event, &event.Event)
 		m.Position, m.TimestampUnixNanos, m.IndexInAppend = event.Position, event.Timestamp.UnixNano(), event.IndexInAppend
@@ -66,9 +68,11 @@ func FromSequencedEvents(events []dcb.SequencedEvent) []*SequencedEvent {
 
 // ToSequencedEvents converts messages to events.
 func ToSequencedEvents(messages []*SequencedEvent) []dcb.SequencedEvent {
+	historyID := ""
 	return buildValues(messages, func(m *SequencedEvent) dcb.SequencedEvent {
+		historyID = cmp.Or(m.HistoryId, historyID)
 		return dcb.SequencedEvent{
-			Event: m.Event.ToDCB(), Position: m.Position, Timestamp: time.Unix(0, m.TimestampUnixNanos).UTC(), IndexInAppend: m.IndexInAppend,
+			Event: m.Event.ToDCB(), Position: m.Position, Timestamp: time.Unix(0, m.TimestampUnixNanos).UTC(), IndexInAppend: m.IndexInAppend, HistoryID: historyID,
 		}
 	})
 }

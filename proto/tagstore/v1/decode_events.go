@@ -26,6 +26,7 @@ const (
 	typeField, tagsField       = 1, 2
 	dataField, metadataField   = 3, 4
 	mapKeyField, mapValueField = 1, 2
+	historyIDField             = 5
 	// The tags, with field number and wire type, of the fields that are not length-delimited.
 	positionTag      = 2<<3 | byte(protowire.VarintType)
 	timestampTag     = 3<<3 | byte(protowire.Fixed64Type)

@@ -8,13 +8,17 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 )
 
-// AppendEventsField appends event as one element of ReadResponse.events or of
+// AppendEventsField appends events[index] as one element of ReadResponse.events or of
 // SubscribeResponse.events. Unlike the generated encoder, it needs no messages.
-func AppendEventsField(buffer []byte, event *dcb.SequencedEvent) []byte {
+func AppendEventsField(buffer []byte, events []dcb.SequencedEvent, index int) []byte {
+	event, historyID := &events[index], getChangedHistoryID(events, index)
 	eventSize := computeEventSize(&event.Event)
 	size := computeFieldSize(eventSize) + 1 + protowire.SizeVarint(event.Position) + 1 + protowire.SizeFixed64()
 	if event.IndexInAppend > 0 {
 		size += 1 + protowire.SizeVarint(uint64(event.IndexInAppend))
+	}
+	if historyID != "" {
+		size += computeFieldSize(len(historyID))
 	}
 	buffer = appendFieldHeader(appendFieldHeader(buffer, eventsField, size), eventField, eventSize)
 	buffer = appendEventFields(buffer, &event.Event)
@@ -23,7 +27,18 @@ func AppendEventsField(buffer []byte, event *dcb.SequencedEvent) []byte {
 	if event.IndexInAppend > 0 {
 		buffer = protowire.AppendVarint(append(buffer, indexInAppendTag), uint64(event.IndexInAppend))
 	}
+	if historyID != "" {
+		buffer = appendDelimitedField(buffer, historyIDField, historyID)
+	}
 	return buffer
+}
+
+// getChangedHistoryID returns SequencedEvent.history_id for events[index].
+func getChangedHistoryID(events []dcb.SequencedEvent, index int) string {
+	if index > 0 && events[index].HistoryID == events[index-1].HistoryID {
+		return ""
+	}
+	return events[index].HistoryID
 }
 
 func computeFieldSize(contentSize int) int { return 1 + protowire.SizeBytes(contentSize) }

@@ -107,6 +107,9 @@ type SequencedEvent struct {
 	TimestampUnixNanos int64                  `protobuf:"fixed64,3,opt,name=timestamp_unix_nanos,json=timestampUnixNanos,proto3" json:"timestamp_unix_nanos,omitempty"`
 	// The number of earlier events in the same append. position minus it identifies the append.
 	IndexInAppend uint32 `protobuf:"varint,4,opt,name=index_in_append,json=indexInAppend,proto3" json:"index_in_append,omitempty"`
+	// The cluster ID under which the event was committed. With position it identifies the event in
+	// all clusters. It is empty if it equals that of the previous event of the same message.
+	HistoryId     string `protobuf:"bytes,5,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -167,6 +170,13 @@ func (x *SequencedEvent) GetIndexInAppend() uint32 {
 		return x.IndexInAppend
 	}
 	return 0
+}
+
+func (x *SequencedEvent) GetHistoryId() string {
+	if x != nil {
+		return x.HistoryId
+	}
+	return ""
 }
 
 // QueryItem matches an event whose type is among types (when given) and that
@@ -2613,12 +2623,14 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\v\n" +
-	"\t_quantity\"\xb0\x01\n" +
+	"\t_quantity\"\xcf\x01\n" +
 	"\x0eSequencedEvent\x12(\n" +
 	"\x05event\x18\x01 \x01(\v2\x12.tagstore.v1.EventR\x05event\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x120\n" +
 	"\x14timestamp_unix_nanos\x18\x03 \x01(\x10R\x12timestampUnixNanos\x12&\n" +
-	"\x0findex_in_append\x18\x04 \x01(\rR\rindexInAppend\"5\n" +
+	"\x0findex_in_append\x18\x04 \x01(\rR\rindexInAppend\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x05 \x01(\tR\thistoryId\"5\n" +
 	"\tQueryItem\x12\x14\n" +
 	"\x05types\x18\x01 \x03(\tR\x05types\x12\x12\n" +
 	"\x04tags\x18\x02 \x03(\tR\x04tags\"5\n" +

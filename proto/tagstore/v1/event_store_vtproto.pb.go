@@ -129,6 +129,13 @@ func (m *SequencedEvent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.HistoryId) > 0 {
+		i -= len(m.HistoryId)
+		copy(dAtA[i:], m.HistoryId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HistoryId)))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if m.IndexInAppend != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IndexInAppend))
 		i--
@@ -2430,6 +2437,10 @@ func (m *SequencedEvent) SizeVT() (n int) {
 	if m.IndexInAppend != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.IndexInAppend))
 	}
+	l = len(m.HistoryId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3719,6 +3730,38 @@ func (m *SequencedEvent) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
