@@ -31,6 +31,7 @@ The log had four such steps, and each now looks at the content (`recordlog/remov
 |---|---|
 | Delete the original if it is no longer than the compacted range | An intact file is as long as one with a flipped bit, or one that was truncated and extended with zeros |
 | Store the source's hash in the compacted file | It needs a new format, and says nothing about the files of earlier releases |
+| Let an intact entry of the original replace different bytes, which would also repair a damaged compacted file | Built first. An independent tester (a model) put back a file from before a rollback, with other intact entries at the same addresses, and the start deleted the node's own |
 | Compare sizes and modification times | `cp -p` preserves both |
 | Never compact a segment that may be truncated | That is the [deadlock on a full disk](bug-full-disk-awaits-its-own-catch-up.md) |
 

@@ -112,7 +112,7 @@ func (s *segmentSet) removeRedundantCompactedFiles(names []string) (remaining []
 	return remaining, nil
 }
 
-// holdsCompactedEntries reports whether the file with originalSuffix is known to hold each intact entry of the compacted one.
+// holdsCompactedEntries reports whether the file with originalSuffix is known to hold every byte of the compacted one, at the same address.
 func (s *segmentSet) holdsCompactedEntries(base uint64, originalSuffix string) bool {
 	file, err := s.openFile(base, compactSuffix)
 	if err != nil {
@@ -124,14 +124,8 @@ func (s *segmentSet) holdsCompactedEntries(base uint64, originalSuffix string) b
 	if originalError != nil || compactedError != nil || len(original) < len(compacted) {
 		return false
 	}
-	// The files may differ where the compacted one has nothing, and where the original has an intact entry.
 	for _, omitted := range file.omissions {
 		copy(compacted[omitted.Start:omitted.End], original[omitted.Start:])
-	}
-	for entry := range s.codec.scanEntries(base, original) {
-		if offset := int(entry.Address - base); offset < len(compacted) {
-			copy(compacted[offset:], original[offset:offset+HeaderBytes+len(entry.Payload)])
-		}
 	}
 	return bytes.HasPrefix(original, compacted)
 }

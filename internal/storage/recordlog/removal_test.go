@@ -94,6 +94,20 @@ func TestOriginalThatLacksACompactedEntryIsNeitherUsedNorRemoved(t *testing.T) {
 	}
 }
 
+// A directory that was rolled back assigns the same addresses again.
+func TestOriginalWithOtherIntactEntriesRemovesNoCompactedFile(t *testing.T) {
+	l, other := openTruncatedLog(t), openLog(t, vfs.Default, t.TempDir(), 0)
+	compactLog(t, l.Log, l.GetEnd())
+	appendEntry(other, 3000)
+	require.Equal(t, l.entries[0].Address, appendEntry(other, 100).Address)
+	require.NoError(t, writeLog(other))
+	require.NoError(t, other.Close())
+	writeFile(t, l.path, readFile(t, other.segments.getPath(other.activeSegment, framedSuffix)))
+	l.reopenLog(t)
+	requireReadable(t, l.Log, l.entries[:1])
+	require.Equal(t, []string{filepath.Base(l.path)}, l.ListUnusedFiles())
+}
+
 func TestCompactionReplacesNoCompactedFileThatItHasNotRead(t *testing.T) {
 	l, returned := openTruncatedLog(t), []byte("another compacted file")
 	writeFile(t, l.getCompactedPath(), returned)
