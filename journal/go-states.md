@@ -50,9 +50,18 @@ The differences have both signs, and are below those between runs.
 ## Panics
 
 A fold that panicked gave an error without a code, which `GetCode` reports as `outcome_unknown`. It is now `decider_failed`, with the event's position.
-The first plan was to compute positions for a process's own events too, but reordered replies leave some unknown. It also missed a wrong answer:
-a run that has used up its state sends its events unfolded, and the commands behind it would fail on an event that may never commit.
-So only an event from a read fails other commands. An error on any other discards the state, and the refold finds the event if it has committed.
+The first plan was to compute positions for a process's own events too, but reordered replies leave some unknown.
+
+Beyond the event cache, `Decide` first got the only state, and its events were appended unfolded. A test by another model showed the cost: an event on which
+the fold panics was committed, and the item failed forever, but only with a long history. Three ways to fold the events first:
+
+| Option | Verdict |
+|---|---|
+| Hold the append until the item is refolded | The refold runs without the lock, so under contention the held decision is always outdated |
+| A second slot per item | A new step in the worker protocol, and a third copy in the executor |
+| **Each fold from the log builds two states** | Chosen. The first decision takes the spare and saves its refold, so cached items cost the same. The executor lost its special case |
+
+A fold with a value state got the event that was then appended, so `event.Data = event.Data[1:]` changed the log. Every fold now gets a copy, in reused memory if its state has no string.
 
 ## The test helper
 

@@ -72,7 +72,7 @@ type Options struct {
 	// total. The largest value among the processes applies.
 	OwnerCount int
 	// TrustsDecide declares that Decider.Decide neither modifies a state, nor keeps it, nor returns a pointer or an error that refers into it. Decide then
-	// gets the cached state and no copy, so a large state costs nothing per decision. If the declaration is false, answers are wrong; [CheckRules] tests it.
+	// gets the cached state and no copy, so a large state costs nothing per decision. If the declaration is false, answers are wrong; decidetest.CheckRules tests it.
 	TrustsDecide bool
 	// DisableChains makes a decision wait for the in-flight appends on its items.
 	DisableChains bool

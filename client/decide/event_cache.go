@@ -23,6 +23,8 @@ type eventHistory struct {
 	element *list.Element
 }
 
+func (h *eventHistory) isEvicted() bool { return h.element == nil }
+
 // eventCache bounds the memory of histories by evicting the least recently used ones.
 type eventCache struct {
 	// maxByteCount is Options.CacheEventBytes.
@@ -41,10 +43,10 @@ func (c *eventCache) addHistory(source *eventHistory) *eventHistory {
 
 // markUsed reports false if history has been evicted.
 func (c *eventCache) markUsed(history *eventHistory) bool {
-	if history.element != nil {
+	if !history.isEvicted() {
 		c.histories.MoveToFront(history.element)
 	}
-	return history.element != nil
+	return !history.isEvicted()
 }
 
 // appendEvent adds a copy of event to history, unless that has been evicted.

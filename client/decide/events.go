@@ -39,6 +39,31 @@ func cloneEvents(events []dcb.Event) []dcb.Event {
 	return clones
 }
 
+// scratchEvent is the reused memory of the event for a fold that may modify it, but cannot keep it.
+type scratchEvent struct {
+	event    dcb.Event
+	tags     []string
+	data     []byte
+	quantity int64
+}
+
+// copyEvent returns a copy of event, which is valid until the next call.
+func (s *scratchEvent) copyEvent(event *dcb.Event) *dcb.Event {
+	s.event = dcb.Event{Type: event.Type, Metadata: maps.Clone(event.Metadata)}
+	if len(event.Tags) > 0 {
+		s.tags = append(s.tags[:0], event.Tags...)
+		s.event.Tags = slices.Clip(s.tags)
+	}
+	if len(event.Data) > 0 {
+		s.data = append(s.data[:0], event.Data...)
+		s.event.Data = slices.Clip(s.data)
+	}
+	if event.Quantity != nil {
+		s.quantity, s.event.Quantity = *event.Quantity, &s.quantity
+	}
+	return &s.event
+}
+
 // appendSortedTags returns buffer with the distinct elements of tags in order, and that part of it.
 func appendSortedTags(buffer, tags []string) (extended, sorted []string) {
 	extended = append(buffer, tags...) //nolint:gocritic // extended replaces buffer.

@@ -21,6 +21,7 @@ type foldFunctions struct {
 	name string
 	// hasReferences is set unless an assignment copies a state.
 	hasReferences bool
+	hasStrings    bool
 	applyEvent    func(state any, event *dcb.Event) any
 	// cloneState is nil unless the fold has references and a clone function.
 	cloneState func(state any) any
@@ -32,7 +33,7 @@ type foldFunctions struct {
 func getFunctions(fold *core.Fold) *foldFunctions { return fold.Function.(*foldFunctions) }
 
 // NewFold returns a fold over the events of the given types, or of all types if none is given. It starts
-// from the zero S. apply may modify state in place, but nothing else, and must depend only on its arguments.
+// from the zero S. apply may modify state and event in place, but nothing else, and must depend only on its arguments.
 //
 // If S has a map, slice, pointer, interface, function or channel, each decision gets a state that is folded anew, unless the
 // fold has [Fold.WithClone] or the decider Options.TrustsDecide. Any other state is cached. If apply also captures
@@ -45,7 +46,7 @@ func NewFold[S any](apply func(state S, event *dcb.Event) S, types ...string) *F
 		offset = 0
 	}
 	functions := &foldFunctions{
-		name: describeFunction(apply), hasReferences: hasReferences(stateType),
+		name: describeFunction(apply), hasReferences: hasReferences(stateType), hasStrings: hasString(stateType),
 		applyEvent: func(state any, event *dcb.Event) any { return apply(castValue[S](state), event) },
 	}
 	if !functions.hasReferences {
@@ -62,7 +63,7 @@ func NewFold[S any](apply func(state S, event *dcb.Event) S, types ...string) *F
 
 // WithClone returns a fold like f, whose decisions get clone(state) instead of a state that is folded anew. The copy must be
 // equal to state, and share no memory with it that the fold, Decider.Decide or the receiver of a result modifies.
-// clone is not called for an item without events, or if an assignment copies an S. [CheckRules] tests it.
+// clone is not called for an item without events, or if an assignment copies an S. decidetest.CheckRules tests it.
 func (f *Fold[S]) WithClone(clone func(state S) S) *Fold[S] {
 	untyped, functions := f.untyped, *getFunctions(&f.untyped)
 	if untyped.Function = &functions; functions.hasReferences && clone != nil {

@@ -113,36 +113,34 @@ func (h *Handle[Command, Result]) DecideWithKey(ctx context.Context, key string,
 }
 
 // DecideAsync is DecideWithKey without waiting; an empty key is generated.
-// done runs exactly once and must not block. It runs within the call if command is no value, Query
-// fails without a key, or the handle is closed or overloaded, and soon after the end of ctx.
+// done runs exactly once and must not block. It runs within the call if there is no key and command is
+// no value or Query fails, or if the handle is closed or overloaded, and soon after the end of ctx.
 func (h *Handle[Command, Result]) DecideAsync(ctx context.Context, key string, command Command, done func(Outcome[Result], error)) {
 	h.startCall(&call[Command, Result]{Context: ctx, done: done}, key, command)
 }
 
 func (h *Handle[Command, Result]) startCall(c *call[Command, Result], key string, command Command) {
 	c.command = core.Command{Value: &c.value, Call: c, Key: key, KeyMayBeUsed: key != "", Hash: core.HasResultBit}
-	var err error
-	if c.value, err = h.commands.cloneValue(command); err != nil {
-		h.driver.RecordFailure(&c.command, err)
-	} else {
-		err = h.submitCall(c, key)
-	}
-	if err != nil {
+	if err := h.submitCall(c, key, command); err != nil {
 		c.command.Answer.Err = err
 		c.receiveAnswer(&c.command.Answer)
 	}
 }
 
-func (h *Handle[Command, Result]) submitCall(c *call[Command, Result], key string) error {
+func (h *Handle[Command, Result]) submitCall(c *call[Command, Result], key string, command Command) (err error) {
 	if key != "" {
 		h.driver.BeginCall(&c.command)
+		c.value = command
 		c.command.Hash = hashCommand(h.rules.name, &c.value)
 	} else {
 		var buffer [2 * keyPrefixLength]byte
 		c.command.Key = h.driver.GenerateKey(string(strconv.AppendUint(append(buffer[:0], h.keyPrefix...), h.keyCount.Add(1), 36)))
 	}
-	c.command.Items, c.command.QueryError = h.rules.query(c.command.Value)
-	if err := c.command.QueryError; err != nil && key == "" {
+	// An earlier deploy may have committed a command that is no value, so that error also follows a lookup of the key.
+	if c.value, err = h.commands.cloneValue(command); err == nil {
+		c.command.Items, err = h.rules.query(c.command.Value)
+	}
+	if c.command.QueryError = err; err != nil && key == "" {
 		h.driver.RecordFailure(&c.command, err)
 		return err
 	}

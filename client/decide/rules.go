@@ -100,7 +100,7 @@ func (r *rules) evaluateBatch(batch *core.Batch) error {
 
 // Decide implements core.Rules.
 func (r *rules) Decide(run *core.Run) {
-	if run.IsSkipped = r.isBatchFull; run.IsSkipped {
+	if run.IsSkipped = r.isBatchFull || r.dropUncopyableStates(run.Inputs); run.IsSkipped {
 		return
 	}
 	var hasCopies bool

@@ -335,19 +335,12 @@ func TestFoldPanicOnAnEventOfTheCommandLeavesNoTrace(t *testing.T) {
 			outcome, err := handle.Decide(t.Context(), "A1")
 			require.NoError(t, err)
 			require.Equal(t, expected, outcome.Result)
-			if outcome, err = handle.Decide(t.Context(), "invalid"); outcome.Committed {
-				// Decide has had the only state, so no fold saw the event before the append, as in the plain loop.
-				require.Equal(t, 1, source.options.CacheEventBytes)
-				_, err = handle.Decide(t.Context(), "A1")
-				requireFoldPanic(t, err, outcome.FirstPosition)
-				return
-			}
+			_, err = handle.Decide(t.Context(), "invalid")
 			requireFoldPanic(t, err, 0)
 		}
 	})
 }
 
-// A command that has used up its state sends its events unfolded. The commands behind it must not fail on one that never commits.
 func TestFoldPanicOnAnUncommittedEventFailsNoOtherCommand(t *testing.T) {
 	c := tagstoretest.Start(t).Client
 	decider := newRuleDecider(decide.NewFold(countSeat), func(seat string, seats seatCounts) ([]dcb.Event, int) {
@@ -374,6 +367,46 @@ func TestFoldPanicOnAnUncommittedEventFailsNoOtherCommand(t *testing.T) {
 	for i, seat := range seats {
 		require.Equal(t, seat == "invalid", errs[i] != nil, "seat %s: %v", seat, errs[i])
 	}
+}
+
+// The events of each item fit into the cache, but not those of both.
+func TestItemsThatEvictEachOtherAreDecided(t *testing.T) {
+	c, fold := tagstoretest.Start(t).Client, decide.NewFold(countSeat)
+	handle := registerDecider(t, c, decide.Decider[string, int]{
+		Name:  "pair",
+		Query: func(string) []decide.Item { return []decide.Item{fold.Select("first"), fold.Select("second")} },
+		Decide: func(seat string, states []decide.State) ([]dcb.Event, int, error) {
+			defer clear(fold.Get(states[0]))
+			event := dcb.Event{Type: "Changed", Tags: []string{"first", "second"}, Data: []byte(seat)}
+			return []dcb.Event{event}, sumCounts(fold.Get(states[0])) + sumCounts(fold.Get(states[1])), nil
+		},
+	}, decide.Options{CacheEventBytes: 4 << 10, Logger: slog.New(slog.DiscardHandler)})
+	for index := range 16 {
+		outcome, err := handle.Decide(t.Context(), "A1")
+		require.NoError(t, err)
+		require.Equal(t, 2*index, outcome.Result)
+	}
+}
+
+func modifyEvent(event *dcb.Event) {
+	event.Data[0], event.Tags[0], event.Metadata["trace"], *event.Quantity = 'X', "other", "other", 9
+	event.Type, event.Data = "Other", event.Data[1:]
+}
+
+func requireUnchangedEvents[S any](t *testing.T, apply func(S, *dcb.Event) S) {
+	c := tagstoretest.Start(t).Client
+	expected := dcb.Event{Type: "Changed", Tags: []string{"item"}, Data: []byte("A1"), Metadata: map[string]string{"trace": "1"}, Quantity: new(int64(2))}
+	handle := registerRule(t, c, decide.NewFold(apply), func(string, S) ([]dcb.Event, bool) { return []dcb.Event{expected}, true })
+	_, err := handle.Decide(t.Context(), "")
+	require.NoError(t, err)
+	page, err := c.Read(t.Context(), dcb.ReadRequest{})
+	require.NoError(t, err)
+	require.Equal(t, expected, page.Events[0].Event)
+}
+
+func TestFoldThatModifiesItsEventChangesNoStoredEvent(t *testing.T) {
+	requireUnchangedEvents(t, func(count int, event *dcb.Event) int { modifyEvent(event); return count + 1 })
+	requireUnchangedEvents(t, func(_ string, event *dcb.Event) string { modifyEvent(event); return event.Type })
 }
 
 func TestPanicOfACloneFunctionFailsTheCommand(t *testing.T) {

@@ -10,7 +10,8 @@ import (
 )
 
 // A state that Decider.Decide has received never reaches a fold or another decision, unless an assignment
-// copies it or Options.TrustsDecide is set. So nothing needs to know what Decide does with it.
+// copies it or Options.TrustsDecide is set. So nothing needs to know what Decide does with it,
+// and the engine always has a state into which it folds the decision's events before their append.
 
 // minSlowRefoldEventCount is the history from which a state that is folded anew is logged.
 const minSlowRefoldEventCount = 512
@@ -22,7 +23,13 @@ type ownedState struct {
 	value any
 	// history has the events behind value. It is nil if the fold has a clone function.
 	history *eventHistory
+	// spare is a second fold of the same events, which serves one decision also after history has been evicted.
+	spare    any
+	hasSpare bool
 }
+
+// canCopy reports whether a decision can get a state equal to value.
+func (s *ownedState) canCopy() bool { return s.hasSpare || s.history == nil || !s.history.isEvicted() }
 
 func isOwnedState(state any) bool {
 	_, isOwned := state.(*ownedState)
@@ -34,22 +41,29 @@ type stateKeeper struct {
 	trustsDecide bool
 	events       eventCache
 	stats        *counters
+	scratch      scratchEvent
 }
 
 // ApplyEvent implements core.Rules.
 func (k *stateKeeper) ApplyEvent(fold *core.Fold, state any, event core.FoldEvent) (next any, err error) {
 	defer recoverFoldPanic(&err, event)
 	functions := getFunctions(fold)
-	if !functions.hasReferences {
-		return functions.applyEvent(state, event.Event), nil
+	if !functions.hasReferences && functions.hasStrings {
+		// A decoder may return strings that refer to the event's data.
+		return functions.applyCopyOfEvent(state, event.Event), nil
+	} else if !functions.hasReferences {
+		return functions.applyEvent(state, k.scratch.copyEvent(event.Event)), nil
 	}
 	owned, isOwned := state.(*ownedState)
 	if !isOwned {
 		if owned = (&ownedState{value: state}); functions.cloneState == nil {
-			owned.history = k.events.addHistory(&eventHistory{})
+			owned.history, owned.spare, owned.hasSpare = k.events.addHistory(&eventHistory{}), state, !k.trustsDecide
 		}
 	}
 	owned.value = functions.applyCopyOfEvent(owned.value, event.Event)
+	if owned.hasSpare {
+		owned.spare = functions.applyCopyOfEvent(owned.spare, event.Event)
+	}
 	if owned.history != nil {
 		k.events.appendEvent(owned.history, event.Event)
 	}
@@ -72,8 +86,9 @@ func (k *stateKeeper) CopyState(fold *core.Fold, state any) (copied any, isExact
 	if !isCopied {
 		return nil, false
 	}
-	owned := &ownedState{value: value}
-	if original.history != nil {
+	// Decisions use the copy.
+	owned := &ownedState{value: value, spare: original.spare, hasSpare: original.hasSpare}
+	if original.spare, original.hasSpare = nil, false; original.history != nil {
 		owned.history = k.events.addHistory(original.history)
 	}
 	return owned, true
@@ -100,27 +115,33 @@ func (k *stateKeeper) copyValue(fold *core.Fold, state *ownedState) (value any, 
 	return value, true, nil
 }
 
-// appendStates appends the arguments of Decider.Decide for inputs to states. An item that the query
-// repeats has one state. If a state has no copy, Decide gets the original, and the executor reads the item again.
+// dropUncopyableStates reports whether an input has no copy for a decision. The executor then reads its item again, which gives a spare.
+func (k *stateKeeper) dropUncopyableStates(inputs []core.Input) (hasDropped bool) {
+	for i := range inputs {
+		if owned, isOwned := inputs[i].State.(*ownedState); isOwned && !k.trustsDecide && !owned.canCopy() {
+			inputs[i].State, hasDropped = core.NoState, true
+		}
+	}
+	return hasDropped
+}
+
+// appendStates appends the arguments of Decider.Decide for inputs, which all have a copy, to states. An item that the query repeats has one state.
 func (k *stateKeeper) appendStates(states []State, inputs []core.Input) (_ []State, hasCopies bool, err error) {
 	start := len(states)
-	for i := range inputs {
-		input := &inputs[i]
-		owned, isOwned := input.State.(*ownedState)
-		state := State{input.Fold, input.State}
-		if isOwned {
+	for i, input := range inputs {
+		state := State{fold: input.Fold, value: input.State}
+		switch owned, isOwned := input.State.(*ownedState); {
+		case !isOwned:
+		case k.trustsDecide:
 			state.value = owned.value
-		}
-		if isOwned && !k.trustsDecide {
+		default:
 			hasCopies = true
 			if first := slices.IndexFunc(inputs, func(other core.Input) bool { return other.SlotIndex == input.SlotIndex }); first < i {
 				state = states[start+first]
-			} else if value, isCopied, err := k.copyValue(input.Fold, owned); err != nil {
+			} else if owned.hasSpare {
+				state.value, owned.spare, owned.hasSpare = owned.spare, nil, false
+			} else if state.value, _, err = k.copyValue(input.Fold, owned); err != nil {
 				return states, true, err
-			} else if isCopied {
-				state.value = value
-			} else {
-				input.State = core.NoState
 			}
 		}
 		states = append(states, state)

@@ -26,3 +26,17 @@ func TestReceiptOfAnEarlierReleaseIdentifiesItsCommand(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, 7, outcome.Result)
 }
+
+func TestCommandThatIsNoValueFindsTheCommitOfItsKey(t *testing.T) {
+	c := tagstoretest.Start(t).Client
+	earlier, err := registerSeller[any](t, c, true, 7)
+	require.NoError(t, err)
+	expected, err := earlier.DecideWithKey(t.Context(), "order", &sale{Quantity: 1})
+	require.NoError(t, err)
+	upgraded, err := registerSeller[any](t, c, false, 8)
+	require.NoError(t, err)
+	outcome, err := upgraded.DecideWithKey(t.Context(), "order", &sale{Quantity: 1})
+	require.NoError(t, err)
+	expected.ExecutionCount = 0
+	require.Equal(t, expected, outcome)
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/client/decide"
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/decidetest"
 	"github.com/wildgate/tagstore/tagstoretest"
 )
 
@@ -186,7 +187,7 @@ func TestRulesArePure(t *testing.T) {
 	held := hold{ID: "first", Show: testShow, Customer: "ada", Seats: []int{1, 2}, ExpiresAt: saleStart.Add(holdDuration)}
 	events := append(venue{SeatCount: 10, Capacity: 10}.buildEvents(showScheduled, testShow), held.buildEvents(seatsHeld, 2)...)
 	confirmation, expiration := confirmHold{testShow, held.ID, saleStart}, expireHold{testShow, held.ID, held.ExpiresAt}
-	require.NoError(t, decide.CheckRules(holdSeatsDecider, decide.Options{}, events, newHold("second", "bob", 4, 3), newHold("third", "bob", 3)))
-	require.NoError(t, decide.CheckRules(confirmHoldDecider, decide.Options{}, events, confirmation, confirmation))
-	require.NoError(t, decide.CheckRules(expireHoldDecider, decide.Options{}, events, expiration, expiration))
+	require.NoError(t, decidetest.CheckRules(holdSeatsDecider, decide.Options{}, events, newHold("second", "bob", 4, 3), newHold("third", "bob", 3)))
+	require.NoError(t, decidetest.CheckRules(confirmHoldDecider, decide.Options{}, events, confirmation, confirmation))
+	require.NoError(t, decidetest.CheckRules(expireHoldDecider, decide.Options{}, events, expiration, expiration))
 }

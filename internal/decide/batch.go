@@ -88,8 +88,9 @@ type Rules interface {
 	// ApplyEvent may modify state only if it is mutable.
 	ApplyEvent(fold *Fold, state any, event FoldEvent) (any, error)
 	// Decide sets the results of run, except Input.State, which holds the state of each item.
-	// It sets that to NoState if it has handed the state itself to code that may modify it.
-	// It may set Run.IsSkipped instead, and must then do so for the remaining runs of the batch, unless the call of run has ended.
+	// It leaves those states unchanged, since the run's events must be folded into them before their append.
+	// It may set Run.IsSkipped instead. It must then set an Input.State to NoState, which has that item folded from
+	// the log again, or skip the remaining runs of the batch too, unless the call of run has ended.
 	Decide(run *Run)
 }
 
@@ -111,14 +112,9 @@ func (s *Slot) foldEvents(rules Rules) {
 		}
 	}
 	for _, event := range s.Events {
-		if s.State, s.Err = rules.ApplyEvent(s.Item.Fold, s.State, event); s.Err == nil {
-			continue
+		if s.State, s.Err = rules.ApplyEvent(s.Item.Fold, s.State, event); s.Err != nil {
+			return
 		}
-		if event.Position == 0 {
-			// The event is of a run that had lost its state, and may never commit. Only the refold of the item can tell.
-			s.State, s.PreservesState, s.Err = NoState, false, nil
-		}
-		return
 	}
 }
 
@@ -156,12 +152,12 @@ func (b *Batch) evaluateRun(run *Run, rules Rules) {
 		}
 	}
 	if rules.Decide(run); run.IsSkipped {
-		return
-	}
-	for _, input := range run.Inputs {
-		if !hasState(input.State) {
-			b.Slots[input.SlotIndex].State = NoState
+		for _, input := range run.Inputs {
+			if !hasState(input.State) {
+				b.Slots[input.SlotIndex].State = NoState
+			}
 		}
+		return
 	}
 	if run.Err == nil && len(run.Events) > 0 {
 		// An invalid append follows from the states as an error of the decider does, so the sequencer must check it as one.
@@ -189,7 +185,7 @@ func (b *Batch) applyRun(run *Run, rules Rules) {
 		}
 		slot := &b.Slots[input.SlotIndex]
 		input.State = slot.State
-		for j := 0; j < len(run.Events) && run.Err == nil && hasState(input.State); j++ {
+		for j := 0; j < len(run.Events) && run.Err == nil; j++ {
 			if slot.Item.Matches(&run.Events[j]) {
 				input.State, run.Err = rules.ApplyEvent(input.Fold, input.State, FoldEvent{Event: &run.Events[j]})
 			}

@@ -169,7 +169,7 @@ func (*decider) ApplyEvent(fold *decide.Fold, state any, event decide.FoldEvent)
 	return newState(fold, hash), nil
 }
 
-// Decide implements decide.Rules. It rarely modifies a state.
+// Decide implements decide.Rules. It rarely discards a state instead, once per call and state.
 func (*decider) Decide(run *decide.Run) {
 	call, states := run.Command.(*decisionCall), make([]uint64, len(run.Inputs))
 	for index, input := range run.Inputs {
@@ -179,8 +179,9 @@ func (*decider) Decide(run *decide.Run) {
 		run.Limits, run.ResultHash = call.limits, run.Result.(decisionResult).hash
 		run.EncodedResult, _ = encodeResult(run.Result) // The receipt then has no result.
 	}
-	if input := &run.Inputs[0]; isMutableState(input.State) && run.Result.(decisionResult).hash%31 == 0 {
-		*input.State.(*uint64), input.State = 0, decide.NoState
+	if input, hash := &run.Inputs[0], run.Result.(decisionResult).hash; isMutableState(input.State) && hash%31 == 0 && hash != call.discardedHash {
+		*input.State.(*uint64), input.State, call.discardedHash = 0, decide.NoState, hash
+		*run = decide.Run{Command: run.Command, Inputs: run.Inputs, IsSkipped: true}
 	}
 }
 

@@ -39,6 +39,8 @@ type decisionCall struct {
 	startedAt, endedAt time.Duration
 	cancellation       error
 	answer             *decide.Answer
+	// discardedHash is the result of the last run that discarded its state.
+	discardedHash uint64
 }
 
 // Err implements decide.Call.

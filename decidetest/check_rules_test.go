@@ -1,4 +1,4 @@
-package decide_test
+package decidetest_test
 
 import (
 	"maps"
@@ -10,11 +10,45 @@ import (
 
 	"github.com/wildgate/tagstore/client/decide"
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/decidetest"
 )
 
+type seatCounts map[string]int
+
+type seatsError struct{ seats seatCounts }
+
+func (*seatsError) Error() string { return "refused" }
+
+func countSeat(seats seatCounts, event *dcb.Event) seatCounts {
+	if string(event.Data) == "invalid" {
+		panic("invalid seat")
+	} else if seats == nil {
+		seats = seatCounts{}
+	}
+	seats[string(event.Data)]++
+	return seats
+}
+
+func countSeats(seats seatCounts) int { return len(seats) }
+
+func newEvents(seat string) []dcb.Event {
+	return []dcb.Event{{Type: "Sold", Tags: []string{"item"}, Data: []byte(seat)}}
+}
+
+func newRuleDecider[State, Result any](fold *decide.Fold[State], rule func(string, State) ([]dcb.Event, Result)) decide.Decider[string, Result] {
+	return decide.Decider[string, Result]{
+		Name: "rule", CopiesPointers: true,
+		Query: func(string) []decide.Item { return []decide.Item{fold.Select("item")} },
+		Decide: func(seat string, states []decide.State) ([]dcb.Event, Result, error) {
+			events, result := rule(seat, fold.Get(states[0]))
+			return events, result, nil
+		},
+	}
+}
+
 func checkSales[S, Result any](fold *decide.Fold[S], options decide.Options, getResult func(S) Result) error {
-	decider := newRuleDecider(fold, func(seat string, state S) ([]dcb.Event, Result) { return newEvents(seat, nil), getResult(state) })
-	return decide.CheckRules(decider, options, newEvents("A0", nil), "A1", "A2", "A1")
+	decider := newRuleDecider(fold, func(seat string, state S) ([]dcb.Event, Result) { return newEvents(seat), getResult(state) })
+	return decidetest.CheckRules(decider, options, newEvents("A0"), "A1", "A2", "A1")
 }
 
 func TestCheckRules(t *testing.T) {
@@ -51,28 +85,28 @@ func TestCheckRules(t *testing.T) {
 		// expected is a part of the message, or empty for rules within the contract.
 		expected string
 	}{
-		"map in place":              {checkSales(seats, defaults, sumCounts), ""},
+		"map in place":              {checkSales(seats, defaults, countSeats), ""},
 		"pointers":                  {checkSales(times, trusting, func(state *time.Time) int64 { return state.Unix() }), ""},
 		"write to a refolded state": {checkSales(seats, defaults, clearSeats), ""},
 		"write to a clone":          {checkSales(seats.WithClone(maps.Clone), defaults, clearSeats), ""},
 		"trusted result with a map": {checkSales(seats, trusting, func(state seatCounts) seatCounts { return state }), ""},
 
-		"impure query":    {decide.CheckRules(impureQuery, defaults, nil, "A1"), "the query of command 0 differs"},
+		"impure query":    {decidetest.CheckRules(impureQuery, defaults, nil, "A1"), "the query of command 0 differs"},
 		"impure decision": {checkSales(seats, defaults, func(seatCounts) int { return countCalls() }), "the decision of command 0 differs"},
 		"impure fold":     {checkSales(decide.NewFold(func(int, *dcb.Event) int { return countCalls() }), defaults, func(int) bool { return true }), "at position 1 differs"},
 		"shared memory":   {checkSales(sharedLayout, defaults, func(map[string]bool) bool { return true }), "at position 1 differs"},
 		"trusted write":   {checkSales(seats, trusting, clearSeats), "modifies state 0, although Options.TrustsDecide is set"},
 		"trusted pointer": {checkSales(seats, trusting, func(state seatCounts) error { return &seatsError{state} }), "of command 0 points into a state"},
-		"shallow clone":   {checkSales(seats.WithClone(func(state seatCounts) seatCounts { return state }), defaults, sumCounts), "shares memory with the copy"},
+		"shallow clone":   {checkSales(seats.WithClone(func(state seatCounts) seatCounts { return state }), defaults, countSeats), "shares memory with the copy"},
 		"write through a shallow clone": {
 			checkSales(history.WithClone(slices.Clip), defaults, func(state []string) bool { clear(state); return true }), "clone function of its fold does not copy",
 		},
-		"lossy clone": {checkSales(seats.WithClone(func(seatCounts) seatCounts { return nil }), defaults, sumCounts), "after a copy by its clone function"},
+		"lossy clone": {checkSales(seats.WithClone(func(seatCounts) seatCounts { return nil }), defaults, countSeats), "after a copy by its clone function"},
 		"clone that separates aliases": {checkSales(aliased.WithClone(func(state aliasedCounts) aliasedCounts {
 			return aliasedCounts{maps.Clone(state.written), maps.Clone(state.read)}
 		}), defaults, func(aliasedCounts) bool { return true }), "after a copy by its clone function"},
-		"panic of a fold": {decide.CheckRules(newRuleDecider(seats, func(string, seatCounts) ([]dcb.Event, bool) { return nil, true }),
-			defaults, newEvents("invalid", nil), "A1"), "event at position 1: invalid seat"},
+		"panic of a fold": {decidetest.CheckRules(newRuleDecider(seats, func(string, seatCounts) ([]dcb.Event, bool) { return nil, true }),
+			defaults, newEvents("invalid"), "A1"), "event at position 1: invalid seat"},
 		"panic of a decision": {checkSales(seats, defaults, func(seatCounts) bool { panic("invalid rule") }), "command 0 failed: decider_failed"},
 	} {
 		if test.expected == "" {

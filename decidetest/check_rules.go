@@ -1,30 +1,34 @@
-package decide
+// Package decidetest tests the rules of a decider without a store.
+package decidetest
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/kr/pretty"
 
+	"github.com/wildgate/tagstore/client/decide"
 	"github.com/wildgate/tagstore/dcb"
 	core "github.com/wildgate/tagstore/internal/decide"
+	"github.com/wildgate/tagstore/internal/decide/erased"
 )
 
-// CheckRules is for tests, and needs no store. It runs commands in order in a plain loop, on a log that starts with events
+// CheckRules runs commands in order in a plain loop, on a log that starts with events
 // and receives the events of each command. It does so twice, and returns an error for the first difference, which shows
 // a query, fold or decision that is not deterministic or modifies shared memory. It also reports a panic, a clone function whose copy
 // differs from its original or shares memory with it, and with options.TrustsDecide a decision that modifies a state or returns a pointer into one.
 // It compares values to a depth of ten levels, and finds only the faults that these events and commands reveal.
-func CheckRules[Command, Result any](decider Decider[Command, Result], options Options, events []dcb.Event, commands ...Command) error {
-	erased, err := eraseDecider(decider, options)
+func CheckRules[Command, Result any](decider decide.Decider[Command, Result], options decide.Options, events []dcb.Event, commands ...Command) error {
+	rules, err := erased.ConvertDecider(decider)
 	if err != nil {
 		return err
 	}
 	var runs [2]plainLoop
 	for i := range runs {
 		loop := &runs[i]
-		*loop = plainLoop{rules: erased, trustsDecide: options.TrustsDecide, usesClones: i == 1, log: cloneEvents(events)}
+		*loop = plainLoop{rules: rules, trustsDecide: options.TrustsDecide, usesClones: i == 1, log: rules.CloneEvents(events)}
 		for index := range commands {
 			if err := loop.runCommand(new(commands[index]), fmt.Sprintf("command %d", index)); err != nil {
 				return err
@@ -48,7 +52,7 @@ func CheckRules[Command, Result any](decider Decider[Command, Result], options O
 
 // plainLoop folds the whole log for each command.
 type plainLoop struct {
-	rules        *rules
+	rules        erased.Rules
 	trustsDecide bool
 	// usesClones gives Decider.Decide the copies of the folds that have a clone function, and tests those functions.
 	usesClones   bool
@@ -74,15 +78,14 @@ type foldedItem struct {
 	logLength, eventCount int
 }
 
-func (l *plainLoop) runCommand(command any, name string) (err error) {
-	defer recoverPanic(&err)
-	items, err := l.rules.query(command)
+func (l *plainLoop) runCommand(command any, name string) error {
+	items, err := l.rules.Query(command)
 	if err != nil {
 		return fmt.Errorf("the query of %s failed: %w", name, err)
 	}
-	folded, states, queried := make([]foldedItem, len(items)), make([]State, len(items)), make([]any, len(items))
+	folded, states, queried := make([]foldedItem, len(items)), make([]any, len(items)), make([]any, len(items))
 	for i, item := range items {
-		folded[i], queried[i] = foldedItem{Item: item, state: item.Fold.Initial}, []any{getFunctions(item.Fold).name, item.Fold.Types, item.Tags}
+		folded[i], queried[i] = foldedItem{Item: item, state: item.Fold.Initial}, []any{l.rules.GetFoldName(item.Fold), item.Fold.Types, item.Tags}
 	}
 	l.recordValue("the query of "+name, queried)
 	before := make([]string, len(items))
@@ -91,13 +94,14 @@ func (l *plainLoop) runCommand(command any, name string) (err error) {
 		if err := l.foldLog(item); err != nil {
 			return err
 		}
-		if states[i], before[i] = (State{item.Fold, item.state}), formatValue(item.state); l.clonesState(item) {
-			states[i].value = getFunctions(item.Fold).cloneState(item.state)
+		if states[i], before[i] = item.state, formatValue(item.state); l.clonesState(item) {
+			if states[i], err = l.rules.CloneState(item.Fold, item.state); err != nil {
+				return err
+			}
 		}
 	}
-	var run core.Run
-	l.rules.decide(command, &run, states)
-	if cause := findPanic(&core.Answer{Err: run.Err}); cause != nil {
+	run := l.rules.Decide(command, items, states)
+	if cause, isPanic := errors.AsType[*decide.PanicError](run.Err); isPanic {
 		return fmt.Errorf("%s failed: %w", name, cause)
 	}
 	l.recordValue("the decision of "+name, []any{run.Events, run.Limits, run.Result, run.Err})
@@ -111,14 +115,14 @@ func (l *plainLoop) runCommand(command any, name string) (err error) {
 		}
 	}
 	if run.Err == nil {
-		l.log = append(l.log, cloneEvents(run.Events)...)
+		l.log = append(l.log, run.Events...)
 	}
 	l.addResultCheck(name, []any{run.Result, run.Err}, folded)
 	return nil
 }
 
 func (l *plainLoop) clonesState(item *foldedItem) bool {
-	return l.usesClones && !l.trustsDecide && item.eventCount > 0 && getFunctions(item.Fold).cloneState != nil
+	return l.usesClones && !l.trustsDecide && item.eventCount > 0 && l.rules.HasClone(item.Fold)
 }
 
 // addResultCheck will fold the rest of the log into the states that the engine would keep, which must not change result.
@@ -127,7 +131,7 @@ func (l *plainLoop) addResultCheck(name string, result any, folded []foldedItem)
 	kept := slices.DeleteFunc(folded, func(item foldedItem) bool { return !l.trustsDecide && !l.clonesState(&item) })
 	l.resultChecks = append(l.resultChecks, func() error {
 		// Only one of the two runs has such states, so this must add no observations.
-		later := plainLoop{log: l.log}
+		later := plainLoop{rules: l.rules, log: l.log}
 		for i := range kept {
 			if err := later.foldLog(&kept[i]); err != nil {
 				return err
@@ -154,18 +158,24 @@ func (l *plainLoop) foldLog(item *foldedItem) error {
 
 // applyEvent also applies event to a clone of the state, which must behave like the original and leave it unchanged.
 func (l *plainLoop) applyEvent(item *foldedItem, event core.FoldEvent) (err error) {
-	defer recoverFoldPanic(&err, event)
-	functions := getFunctions(item.Fold)
-	subject := fmt.Sprintf("the state of the fold %s with tags %q at position %d", functions.name, item.Tags, event.Position)
+	subject := fmt.Sprintf("the state of the fold %s with tags %q at position %d", l.rules.GetFoldName(item.Fold), item.Tags, event.Position)
 	var clonedResult string
-	if l.usesClones && item.eventCount > 0 && functions.cloneState != nil {
+	if l.usesClones && item.eventCount > 0 && l.rules.HasClone(item.Fold) {
 		before := formatValue(item.state)
-		clonedResult = formatValue(functions.applyCopyOfEvent(functions.cloneState(item.state), event.Event))
+		cloned, err := l.rules.CloneState(item.Fold, item.state)
+		if err == nil {
+			cloned, err = l.rules.ApplyEvent(item.Fold, cloned, event)
+		}
+		if clonedResult = formatValue(cloned); err != nil {
+			return err
+		}
 		if after := formatValue(item.state); after != before {
 			return fmt.Errorf("%s shares memory with the copy of its clone function: %s, and then %s", subject, before, after)
 		}
 	}
-	item.state = functions.applyCopyOfEvent(item.state, event.Event)
+	if item.state, err = l.rules.ApplyEvent(item.Fold, item.state, event); err != nil {
+		return err
+	}
 	item.eventCount++
 	if result := formatValue(item.state); cmp.Or(clonedResult, result) != result {
 		return fmt.Errorf("%s is %s, but %s after a copy by its clone function", subject, result, clonedResult)
