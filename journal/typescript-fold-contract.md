@@ -19,9 +19,17 @@ The next use then folds it anew from the last primitive state and the cached eve
 | Form of cached events | JSON text; decoded events that are copied on each use | The second: `bigint` and binary data need no further codec. Not timed against text |
 | A history beyond the cache | An error; the state is lost after `decide`, and folded from the log | The second, which is the plain loop. The cache also ends at 0.5 s of folding, because a refold is one step of a task that must end in 5 s |
 | Memory of a state | Walk it; estimate it by its events | The second, with at most 4 MiB for a state without cached events, so that counters with long histories do not evict all others. That misses a large initial state: 40 items of 8 MB exhausted a heap of 256 MiB. So idle states are also dropped beyond half of the heap's limit |
-| Commands | The caller's objects; a copy from JSON | The copy. Keeping both identity and the contents at the call needs comparisons. `command.tier === VIP` is now false, which no error can report |
+| Commands | The caller's objects; a copy from JSON | The copy. Keeping both identity and the contents at the call needs comparisons. See below for `command.tier === VIP` |
 | States for peers | An encoding of plain data; primitives only | Primitives only. A successor folds an object state from the log |
 | Code ID | Modules, and the other scripts that the rules reach; modules only | Modules only, since reachability needed the search of closures |
+
+## What an independent test found
+
+| Bug | Options | Choice |
+|---|---|---|
+| `command.tier === VIP` became false without an error. The first guess, that no error could report it, was wrong | Refuse only nested objects (leaves `command === CANCEL`); a flag that every new program must set; rename `register` (breaks primitive commands too) | An object command needs a decider from `defineDecider`. New programs call it anyway, for the types of a decider that is a value of its own |
+| Beyond the cache, `decide` took the only state, so an event on which its own fold throws was committed. A repeated item was an error only there. 14 items of 0.4 s each exceeded a task's 5 s | Always fold a second state; cache without a bound; fold further states on demand | On demand. A command whose refolds are impossible or exceed 1 s in total reports its states as lost. The fold from the log then builds one spare per use, in steps of 64 events. Bounds and time now select only the cost |
+| `checkDecider` accepted a shallow `clone` | | It folds each event into a state and its copy, and continues on the copy |
 
 ## Measurements
 

@@ -7,7 +7,7 @@ import { DeciderHandle, type RegisterOptions } from "./handle.js";
 import { resolveOptions } from "./options.js";
 import { copyCountRequest, copyGroup, copyQuery, copyReadRequest } from "./request.js";
 import { ResidentStates } from "./resident.js";
-import { Rules, type CommandDecider } from "./rules.js";
+import { definedDeciders, Rules, type CommandDecider, type Defined } from "./rules.js";
 import { subscribeToEvents } from "./subscribe.js";
 import { TaskRunner } from "./task.js";
 import { Transport } from "./transport.js";
@@ -130,15 +130,24 @@ export class Client<E extends Event = Event> {
     return createFold<State>(definition);
   }
 
+  /** Returns `decider`, for `register`. Its rules get a copy of each command, which is decoded from its JSON. */
+  defineDecider<Command, const Items extends readonly FoldItem[], Result>(
+    decider: CommandDecider<E, Command, Items, Result>,
+  ): CommandDecider<E, Command, Items, Result> & Defined {
+    definedDeciders.add(decider);
+    return decider as typeof decider & Defined;
+  }
+
   /** Makes this process a worker of `decider`. With `trustsPeers` it may also run the commands of others, until the handle is closed. */
   async register<Command, const Items extends readonly FoldItem[], Result>(
-    decider: CommandDecider<E, Command, Items, Result>,
+    decider: CommandDecider<E, Command, Items, Result> &
+      NoInfer<[Extract<Command, object>] extends [never] ? unknown : Defined>,
     options: RegisterOptions = {},
   ): Promise<DeciderHandle<Command, Result>> {
     if (Object.hasOwn(options, "trustsCommandCopies"))
       throw new TagstoreError(
         "invalid_argument",
-        `remove the option trustsCommandCopies, since the rules always get a copy of the command; see "Upgrade" in CHANGELOG.md`,
+        `remove the option trustsCommandCopies, and register the result of Client.defineDecider; see "Upgrade" in CHANGELOG.md`,
       );
     checkFields("the options", options, { codeId: true, maxStateBytes: true, trustsDecide: true, trustsPeers: true });
     const rules = new Rules(decider, options.trustsDecide);

@@ -79,7 +79,10 @@ export async function runDecision<E extends Event, State, Result>(
   let state = new FoldedState(rules);
   let after = 0;
   for (let executionCount = 1; ; executionCount++) {
-    if (state.isLost) [state, after] = [new FoldedState(rules), 0];
+    if (state.isLost) {
+      state.reportRefoldFromLog();
+      [state, after] = [new FoldedState(rules), 0];
+    }
     for (let hasMore = true; hasMore;) {
       const page = await client.read({ query, after, clusterId: client.clusterId, limit: PAGE_SIZE }, { signal });
       state.foldEvents(page.events);

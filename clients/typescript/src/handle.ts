@@ -7,7 +7,9 @@ import type { Outcome } from "./decide.js";
 import { formatCause, hasCode, isTransient, TagstoreError } from "./error.js";
 import { parseJSON } from "./json.js";
 import { RESIDENT_PREFIX } from "./resident.js";
+import { definedDeciders } from "./rules.js";
 import { Session } from "./session.js";
+import { isPrimitive } from "./state.js";
 import type { TaskRunner } from "./task.js";
 import type { Transport } from "./transport.js";
 import type { CallOptions } from "./types.js";
@@ -106,6 +108,12 @@ export class DeciderHandle<Command, Result> {
     let items: object[] | undefined;
     let queryError: unknown;
     try {
+      if ((!isPrimitive(command) || Object.is(command, -0)) && !definedDeciders.has(this.runner.rules.decider))
+        throw new TagstoreError(
+          "invalid_argument",
+          "the rules get a copy of this command from its JSON, without the identity of its objects, undefined fields and -0. " +
+            `If they depend on none of those, register the result of Client.defineDecider; see "Upgrade" in CHANGELOG.md`,
+        );
       items = this.runner.rules.selectItems(parseJSON(encoded));
     } catch (cause) {
       queryError = hasCode(cause, "invalid_argument")

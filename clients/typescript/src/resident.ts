@@ -63,10 +63,9 @@ export class ResidentStates {
     return name;
   }
 
-  /** Returns nothing for a state that is dropped or lost. */
+  /** Returns nothing for a state that is dropped. */
   findState(name: string): FoldedState<WireEvent> | undefined {
-    const state = this.#states.get(name)?.state;
-    return state?.isLost ? undefined : state;
+    return this.#states.get(name)?.state;
   }
 
   /** Also updates the state's size. */
@@ -90,6 +89,14 @@ export class ResidentStates {
     this.#blockedSteps.set(`${itemKeys}`, { itemKeys, lostKeys: new Set(lostKeys), progressTime: performance.now() });
   }
 
+  /** Returns the largest number of states of the item that a command needs whose state of it is lost. */
+  countAwaitedStates(itemKey: string): number {
+    let count = 0;
+    for (const { itemKeys, lostKeys } of this.#blockedSteps.values())
+      if (lostKeys.has(itemKey)) count = Math.max(count, itemKeys.filter((key) => key === itemKey).length);
+    return count;
+  }
+
   recordFold(itemKey: string): void {
     for (const step of this.#blockedSteps.values())
       if (step.lostKeys.has(itemKey)) step.progressTime = performance.now();
@@ -107,6 +114,12 @@ export class ResidentStates {
     this.#byteCount -= state.byteCount;
     const names = this.#namesByItem.get(state.itemKey)!;
     if (names.delete(name) && names.size === 0) this.#namesByItem.delete(state.itemKey);
+  }
+
+  /** Drops each state of the item that needs a refold for `takeCount` states, so that the gateway copies none of them. */
+  dropUnpreparedStates(itemKey: string, takeCount: number): void {
+    for (const name of this.#namesByItem.get(itemKey) ?? [])
+      if (this.findState(name)!.estimateRefoldMs(takeCount) > 0) this.dropState(name);
   }
 
   dropAllStates(): void {

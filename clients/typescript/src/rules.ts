@@ -33,6 +33,14 @@ export interface CommandDecider<E extends Event, Command, Items extends readonly
   decide(command: Command, states: States<Items>): Decision<E, Result>;
 }
 
+declare const IS_DEFINED: unique symbol;
+
+/** Marks the result of Client.defineDecider. */
+export type Defined = { readonly [IS_DEFINED]: true };
+
+/** The results of Client.defineDecider. Any other decider may be from the fifth release, which kept a command's objects. */
+export const definedDeciders = new WeakSet<object>();
+
 /** An item in the form of the protocol. */
 export interface WireItem {
   fold: string;

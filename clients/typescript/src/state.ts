@@ -7,7 +7,7 @@ import { refusePromise } from "./validation.js";
 
 /** Beyond either bound a state caches no events, and is folded anew from the log. A worker has 5 s for a task. */
 const MAX_CACHED_BYTES = 64 << 20;
-const MAX_REFOLD_MS = 500;
+export const MAX_REFOLD_MS = 500;
 /** The size of a state without cached events is unknown. That of its events counts up to this value. */
 const MAX_UNCACHED_ESTIMATE_BYTES = 4 << 20;
 /** A refold is logged from either value on. With trustsDecide refolds are rare, so only their time counts. */
@@ -92,6 +92,8 @@ export class FoldedState<Input> {
   /** The size of the events after #base, and the time that their fold took. */
   #byteCount = 0;
   #foldMs = 0;
+  /** Further states with the same events, each for one execution of `decide`. */
+  #spares: unknown[] = [];
 
   constructor(private readonly rules: StateRules<Input>) {}
 
@@ -116,9 +118,23 @@ export class FoldedState<Input> {
     return this.#state !== UNFOLDED && isPrimitive(this.#state) ? { value: this.#state } : undefined;
   }
 
-  /** A lost state stays lost. The caller must not change `events` afterwards. */
+  /** Makes the next `takeCount` calls of takeState need no refold. It must precede the first call of foldEvents. */
+  addSpares(takeCount: number): void {
+    if (this.#needsRefolds) this.#spares = Array.from({ length: takeCount }, () => this.#createBase());
+  }
+
+  /** Estimates the refolds for `takeCount` calls of takeState and then one of foldEvents. Infinity means a lost state. */
+  estimateRefoldMs(takeCount: number): number {
+    const missingCount = this.#needsRefolds && !this.findPrimitive() ? Math.max(takeCount - this.#spares.length, 0) : 0;
+    const refoldCount = missingCount + (this.#state === UNFOLDED ? 1 : 0);
+    return refoldCount > 0 && !this.#events ? Infinity : refoldCount * this.#foldMs;
+  }
+
+  /** The state must not be lost. The caller must not change `events` afterwards. */
   foldEvents(events: readonly Input[]): void {
-    if (this.isLost || events.length === 0) return;
+    if (events.length === 0) return;
+    for (const index of this.#spares.keys())
+      for (const event of events) this.#spares[index] = this.rules.evolve(this.#spares[index], event);
     let state = this.#getState();
     const startTime = performance.now();
     for (const event of events) {
@@ -139,35 +155,48 @@ export class FoldedState<Input> {
       this.#events = undefined;
   }
 
-  /** Returns a state for one execution of `decide`. */
+  /** Returns a state for one execution of `decide`. The state must not be lost. */
   takeState(): unknown {
+    if (this.#spares.length > 0) return this.#spares.pop();
     const state = this.#getState();
     if (isPrimitive(state) || this.rules.trustsDecide) return state;
     if (this.rules.clone) return this.rules.clone(state);
     this.#state = UNFOLDED;
-    if (!this.#events) reportSlowRefold(this.rules, "the log, because its events exceed the cache");
     return state;
   }
 
-  /** Returns an independent copy, or nothing without `clone` and cached events. */
+  /** Logs, once per definition, that the caller replaces this state with a fold of the log. */
+  reportRefoldFromLog(): void {
+    reportSlowRefold(this.rules, "the log, because its events exceed the cache or take too long");
+  }
+
+  /** Returns an independent copy, or nothing without `clone` and cached events. The copy is used first, so it needs no refold. */
   copyState(): FoldedState<Input> | undefined {
+    if (!this.#events && !this.rules.clone) return undefined;
     const copy = new FoldedState(this.rules);
-    if (this.#events) copy.#events = this.#events.slice();
-    else if (this.rules.clone) [copy.#state, copy.#events] = [this.rules.clone(this.#state), undefined];
-    else return undefined;
+    copy.#events = this.#events?.slice();
+    copy.#state = this.#events ? this.#state : this.rules.clone!(this.#state);
+    if (this.#events) this.#state = UNFOLDED;
+    copy.#spares = this.#spares.splice(0);
     copy.#base = this.#base;
     copy.#byteCount = this.#byteCount;
     copy.#foldMs = this.#foldMs;
     return copy;
   }
 
+  get #needsRefolds(): boolean {
+    return !this.rules.clone && !this.rules.trustsDecide;
+  }
+
+  #createBase(): unknown {
+    return this.#base === INITIAL ? this.rules.createState() : this.#base;
+  }
+
   #getState(): unknown {
     if (this.#state !== UNFOLDED) return this.#state;
     const { rules } = this;
-    const events = this.#events;
-    if (!events)
-      throw new RangeError(`the query repeats an item of ${rules.subject} whose events exceed the cache; add clone`);
-    let state = this.#base === INITIAL ? rules.createState() : this.#base;
+    const events = this.#events!;
+    let state = this.#createBase();
     if (events.length === 0) return (this.#state = state);
     const startTime = performance.now();
     for (const event of events) state = rules.evolve(state, event);

@@ -6,10 +6,12 @@ import { formatCause } from "./error.js";
 import { selectEvents } from "./fold.js";
 import { RESIDENT_PREFIX, type ResidentStates } from "./resident.js";
 import type { Rules, WireItem } from "./rules.js";
-import { FoldedState } from "./state.js";
+import { FoldedState, MAX_REFOLD_MS } from "./state.js";
 
 /** A reply ends at FULL_BATCH_LENGTH or after this time, and the gateway sends the remaining steps again. */
 const MAX_TASK_DURATION_MS = 50;
+/** Bounds the refolds of one step, since a task must end in 5 s. One cached state may need two. */
+const MAX_STEP_REFOLD_MS = 2 * MAX_REFOLD_MS;
 /** A longer string becomes resident. Sending it in every step would cost more than the decision. */
 const MAX_ENCODED_LENGTH = 128;
 
@@ -43,6 +45,7 @@ export class TaskRunner {
     for (const step of task.steps) {
       const slots = "slots" in step ? step.slots.map((index) => task.slots[index]!) : [];
       try {
+        if ("command" in step) this.#dropSlowStates(slots);
         reply += `${this.#trackLostStates(step, slots) ? this.#encodeFailure(slots) : this.#runStep(step, slots)}\n`;
       } catch (error) {
         reply += `${this.#encodeFailure(slots, formatCause(error))}\n`;
@@ -56,6 +59,24 @@ export class TaskRunner {
 
   #encodeFailure(slots: Slot[], error?: string): string {
     return JSON.stringify({ error, lost: slots.map(this.#isLost) });
+  }
+
+  /**
+   * Drops the states of a command if it cannot refold them in one step. The gateway then sends their events again, in
+   * small steps, which also fold spares for `decide`. So the events of a decision are always folded before their append.
+   */
+  #dropSlowStates(slots: Slot[]): void {
+    if (!slots.some(isResident)) return;
+    const refolds = [...new Set(slots)].filter(isResident).map((slot) => {
+      const [state, takeCount] = [this.residents.findState(slot.state), slots.filter((other) => other === slot).length];
+      return { slot, state, takeCount, durationMs: state?.estimateRefoldMs(takeCount) ?? 0 };
+    });
+    if (refolds.reduce((sum, { durationMs }) => sum + durationMs, 0) <= MAX_STEP_REFOLD_MS) return;
+    for (const { slot, state, takeCount, durationMs } of refolds) {
+      if (durationMs === 0) continue;
+      state!.reportRefoldFromLog();
+      this.residents.dropUnpreparedStates(getItemKey(slot), takeCount);
+    }
   }
 
   /** Reports whether a state of `step` is lost, and tells the resident states which items a command waits for. */
@@ -75,7 +96,11 @@ export class TaskRunner {
     if ("query" in step) return encodeJSON({ items: this.rules.selectItems(step.query) });
     if ("exports" in step) return '{"states":[null]}'; // Only the application could encode its objects.
     const states = slots.map((slot) => this.#loadState(slot));
-    if ("events" in step) return `{"states":${this.#foldEvents(step.events, slots, states)}}`;
+    if ("events" in step) {
+      if (this.residents.hasBlockedSteps && !isResident(slots[0]!))
+        states[0]!.addSpares(this.residents.countAwaitedStates(getItemKey(slots[0]!)));
+      return `{"states":${this.#foldEvents(step.events, slots, states)}}`;
+    }
     if ("copies" in step) {
       const slot = slots[0]!;
       const copy = states[0]!.copyState();

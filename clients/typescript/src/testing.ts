@@ -49,8 +49,11 @@ function runCommands(rules: Rules, log: WireEvent[], commands: string[], cachesS
     if (!cachesStates) return selectAfter(0).reduce(stateRules.evolve, stateRules.createState());
     const key = JSON.stringify([fold, tags]);
     const cached = cache.get(key);
-    const { state, after } = cached && !cached.state.isLost ? cached : { state: new FoldedState(stateRules), after: 0 };
-    state.foldEvents(selectAfter(after));
+    const { state: original, after } =
+      cached && !cached.state.isLost ? cached : { state: new FoldedState(stateRules), after: 0 };
+    // As a worker does, it folds each event into a state and into its copy, and decides on the copy.
+    const state = original.copyState() ?? original;
+    for (const target of new Set([original, state])) target.foldEvents(selectAfter(after));
     cache.set(key, { state, after: log.length });
     return state.takeState();
   };

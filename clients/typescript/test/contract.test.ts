@@ -196,12 +196,12 @@ for (const [name, program] of Object.entries(PROGRAMS)) {
       const [client, tag] = [createClient<Changed>(), crypto.randomUUID()];
       const { definition, options, decide } = defineRules(program, mode, tag);
       const fold = client.defineFold(definition);
-      const decider = {
+      const decider = client.defineDecider({
         name: tag,
         folds: { fold },
         query: (_command: Command) => [fold.select(tag)],
-        decide: (command: Command, [state]: unknown[]) => decide(command, state),
-      };
+        decide: (command: Command, [state]) => decide(command, state),
+      });
       checkDecider(decider, { commands: COMMANDS, ...options });
       const handles = await Promise.all(
         [0, 1].map((index) => closeAfter(context, createClient<Changed>(index).register(decider, options))),
@@ -282,6 +282,12 @@ test("checkDecider finds each kind of impure rule", () => {
   assert.throws(() => checkRules({ evolve: () => shared }, (list) => list.push(0)), expected);
   assert.throws(() => checkRules({ clone: (list: number[]) => list }, (list) => list.push(0)), expected);
   assert.throws(() => checkRules({}, (list) => list.push(0), true), expected);
+  for (const trustsDecide of [false, true]) {
+    checkRules({ clone: (list: number[]) => [...list] }, (list) => list.length, trustsDecide);
+    // The first clone shares what only evolve changes, and the second loses an element.
+    for (const clone of [(list: number[]) => list, (list: number[]) => list.slice(1)])
+      assert.throws(() => checkRules({ clone }, (list) => list.length, trustsDecide), expected);
+  }
   assert.throws(() => checkRules({}, () => assert.fail("the rule failed")), /the rule failed/);
 });
 

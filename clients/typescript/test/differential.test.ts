@@ -140,7 +140,7 @@ for (const [seed, options] of MODES.flatMap((options) => SEEDS.map((seed) => [se
       const client = createClient<Changed>(index);
       const fold = client.defineFold({ initialState: rules.createState, evolve: rules.evolve });
       const registration = client.register(
-        {
+        client.defineDecider({
           name: `generated-${mode}-${seed}`,
           folds: { fold },
           query: (command: Command) => command.tags.map((tag) => fold.select(tag)),
@@ -154,7 +154,7 @@ for (const [seed, options] of MODES.flatMap((options) => SEEDS.map((seed) => [se
             const limits = kind === "limited" ? [{ item: { tags }, maxCount: 0 }] : [];
             return { events: kind === "refuse" ? [] : [event], limits, result };
           },
-        },
+        }),
         options,
       );
       return closeAfter(context, registration);

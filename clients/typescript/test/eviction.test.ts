@@ -25,7 +25,7 @@ async function registerEditor(
     evolve: (state, { data }) => (foldedCount++, [...state, data]),
   });
   const registration = client.register(
-    {
+    client.defineDecider({
       name,
       folds: { pages },
       query: ({ documents }: { documents: string[]; text?: string }) =>
@@ -34,7 +34,7 @@ async function registerEditor(
         events: text ? documents.map((tag) => ({ type: "PageAdded", tags: [name + tag], data: text })) : [],
         result: states.map(({ length }) => length),
       }),
-    },
+    }),
     { maxStateBytes },
   );
   return { handle: await closeAfter(context, registration), getFoldedCount: () => foldedCount };

@@ -142,12 +142,14 @@ test("a large number stays that number in data, commands, states and results", a
   const numbers = [2 ** 60, -(2 ** 62), 1_799_448_000_123 * 1e6, 2 ** 53, 1e20, 1e21];
   const last = client.defineFold({ initialState: null as unknown, evolve: (_state, { data }) => data });
   const registerEcho = (name: string) =>
-    client.register({
-      name,
-      folds: { last },
-      query: (_data: number[]) => [last.select("numbers")],
-      decide: (data, [state]) => ({ events: [{ type: "Numbers", tags: ["numbers"], data }], result: [data, state] }),
-    });
+    client.register(
+      client.defineDecider({
+        name,
+        folds: { last },
+        query: (_data: number[]) => [last.select("numbers")],
+        decide: (data, [state]) => ({ events: [{ type: "Numbers", tags: ["numbers"], data }], result: [data, state] }),
+      }),
+    );
   await (await closeAfter(context, registerEcho("writer"))).decide(numbers);
   const reader = await closeAfter(context, registerEcho("reader"));
   assert.deepEqual((await reader.decide(numbers)).result, [numbers, numbers]);

@@ -11,13 +11,13 @@ function registerCounter(name: string, fold: object = {}, decider: object = {}, 
   const client = createClient<Event>(gatewayIndex);
   const counter = client.defineFold({ initialState: 0, evolve: (count) => count + 1, ...fold });
   return client.register(
-    {
+    client.defineDecider({
       name,
       folds: { counter },
       query: (_command: any) => [counter.select(name)],
       decide: (data, [count]) => ({ events: [{ type: "Counted", tags: [name], data }], result: count }),
       ...decider,
-    },
+    }),
     { trustsPeers },
   );
 }

@@ -137,7 +137,7 @@ for (const result of ["opened", undefined]) {
     const fold = client.defineFold({ initialState: 0, evolve: (count: number) => count + 1 });
     const query = () => assert.fail("the command is invalid");
     const decider = { name: idempotencyKey, folds: { fold }, query, decide: () => ({ events, result: 0 }) };
-    const handle = await closeAfter(context, client.register(decider));
+    const handle = await closeAfter(context, client.register(client.defineDecider(decider)));
     const { firstPosition } = await client.append({ events, idempotencyKey, result });
     const expected = { code: "idempotency_key_reused", position: firstPosition };
     await assert.rejects(handle.decide({}, { idempotencyKey }), expected);

@@ -15,7 +15,7 @@ test("the replies to a burst fit a proxy's body limit of 1 MiB", async (context)
   const fold = client.defineFold({ initialState: 0, evolve: (count: number) => count + 1 });
   const decide = () => ({ events: [{ type: "Sold", tags: ["show"], data: "€".repeat(30_000) }], result: 0 });
   const decider = { name: "sell", folds: { fold }, query: () => [fold.select("show")], decide };
-  const handle = await closeAfter(context, client.register(decider));
+  const handle = await closeAfter(context, client.register(client.defineDecider(decider)));
   await Promise.all(Array.from({ length: 100 }, () => handle.decide({})));
   assert.ok(maxBodyBytes <= 1 << 20, `a request has ${maxBodyBytes} bytes`);
 });

@@ -36,7 +36,7 @@ async function registerSeatMap(context: TestContext, name: string, options?: Reg
     },
   });
   const registration = client.register(
-    {
+    client.defineDecider({
       name,
       folds: { seatMap },
       query: ({ show }: Command) => [seatMap.select(show), seatMap.select(show)],
@@ -45,7 +45,7 @@ async function registerSeatMap(context: TestContext, name: string, options?: Reg
         const seat = seats.size;
         return { events: [{ type: action ? ACTIONS[action](seats) : "Sold", tags: [show], data: seat }], result: seat };
       },
-    },
+    }),
     options,
   );
   return { handle: await closeAfter(context, registration), counts };
@@ -174,4 +174,54 @@ test("a state whose refold would take too long is folded anew from the log", asy
   for (const { result, decidedAt } of outcomes)
     assert.equal(result, events.filter(({ position }) => position <= decidedAt).length);
   assert.match(mock.calls[0]!.arguments[0], /from the log/);
+});
+
+/** Each event seems to take 10 ms to fold. `decide` changes its states, and `evolve` fails on an event with negative data. */
+async function registerSlowFold(context: TestContext, tags: string[], eventCount: number) {
+  context.mock.method(console, "warn", () => {});
+  const times = { foldMs: 0, repliedFoldMs: 0, maxTaskMs: 0 };
+  const getTime = performance.now.bind(performance);
+  context.mock.method(performance, "now", () => getTime() + times.foldMs);
+  const client = createClient<Event>(0, {
+    fetch(url, init) {
+      times.maxTaskMs = Math.max(times.maxTaskMs, times.foldMs - times.repliedFoldMs);
+      times.repliedFoldMs = times.foldMs;
+      return fetch(url, init);
+    },
+  });
+  await client.append({ events: Array.from({ length: eventCount }, () => ({ type: "Sold", tags, data: 0 })) });
+  const counter = client.defineFold({
+    initialState: () => ({ count: 0 }),
+    evolve: (state, { data }) => (assert.ok((data as number) >= 0), (times.foldMs += 10), state.count++, state),
+  });
+  const registration = client.register({
+    name: tags[0]!,
+    folds: { counter },
+    query: (_data: number) => tags.map((tag) => counter.select(tag)),
+    decide: (data, states) => ({
+      events: [{ type: "Sold", tags, data }],
+      result: states.map((state) => state.count++),
+    }),
+  });
+  return { handle: await closeAfter(context, registration), times };
+}
+
+test("beyond the cache, an event on which the command's own fold fails is not committed", async (context) => {
+  const { handle } = await registerSlowFold(context, ["unfoldable"], 100);
+  for (const count of [100, 101]) {
+    await assert.rejects(handle.decide(-1), { code: "decider_failed" });
+    assert.deepEqual((await handle.decide(0)).result, [count]);
+  }
+});
+
+test("beyond the cache, an item that a query repeats has independent states", async (context) => {
+  const { handle } = await registerSlowFold(context, ["repeated", "repeated", "repeated"], 100);
+  for (const count of [100, 101]) assert.deepEqual((await handle.decide(0)).result, [count, count, count]);
+});
+
+test("no task refolds all slow items of a query", async (context) => {
+  const tags = Array.from({ length: 14 }, (_, index) => `item:${index}`);
+  const { handle, times } = await registerSlowFold(context, tags, 40);
+  for (const count of [40, 41, 42]) assert.deepEqual((await handle.decide(0)).result, Array(14).fill(count));
+  assert.ok(times.maxTaskMs < 2500, `a task folded for ${times.maxTaskMs} ms`);
 });

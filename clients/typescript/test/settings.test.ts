@@ -27,7 +27,7 @@ function startWorker(context: TestContext, name: string, index: number, settings
     evolve: (total, { type, quantity }) => (onEvent?.(total, type), total + Math.min(quantity!, maxCountedQuantity)),
   });
   const registration = client.register(
-    {
+    client.defineDecider({
       name,
       folds: { sold },
       query: ({ show }: Sale) => [sold.select(name + show)],
@@ -35,7 +35,7 @@ function startWorker(context: TestContext, name: string, index: number, settings
         onDecide?.(originIndex);
         return { events: total < capacity ? [{ type, tags: [name + show], quantity }] : [], result: total };
       },
-    },
+    }),
     options,
   );
   return closeAfter(context, registration);

@@ -50,7 +50,7 @@ export function registerShop(
     },
   });
   return client.register(
-    {
+    client.defineDecider({
       name,
       folds: { tickets, seatMap },
       query: ({ show, customer }: Purchase) => [
@@ -64,7 +64,7 @@ export function registerShop(
         if (customerTickets + purchase.quantity > MAX_CUSTOMER_TICKETS) return { result };
         return { events: [buildEvent(purchase, seatsBefore)], result };
       },
-    },
+    }),
     options,
   );
 }

@@ -45,6 +45,6 @@ test("a command does not wait for the resends of unavailable ones", async (conte
     query: () => [fold.select("available")],
     decide: () => ({ events, result: 0 }),
   };
-  const handle = await closeAfter(context, client.register(decider));
+  const handle = await closeAfter(context, client.register(client.defineDecider(decider)));
   await assertLastCallSucceedsFirst((idempotencyKey, signal) => handle.decide({}, { idempotencyKey, signal }));
 });
