@@ -25,7 +25,7 @@ can grow, and keep its cluster ID and its clients.
 
 A has the same inputs in both. By (a) it answers in the first, so it answers in the second, without the acknowledged append. ∎
 
-The proof needs S, and fails if the growth forces other settings on A. That part is [refused](bug-old-roster-leads-alone.md#growth-needs-a-seed), so an old disk under a current `join` that lists addresses is tolerated. For a name with many addresses, see the [review](#review).
+The proof needs S, and fails if the growth forces other settings on A. That part is [refused](bug-old-roster-leads-alone.md#growth-needs-a-seed), so an old disk under a current `join` is tolerated. For a name with many addresses, see the [review](#review).
 What remains is a rollback of both, as from an image of the whole machine, or of the DNS record of a name in `join`.
 An earlier release let a cluster grow under S. A then refuses to start on its current disk until S has changed. If its very first start under this release is on the copy, the proof applies as it stands.
 
@@ -143,7 +143,9 @@ None of the lines weakens durability, conditions, order or idempotency for crash
 
 **A name in `join` is not enough.** The growth accepts any one node of a name as the second voter, but a restarted only voter awaits just a majority of the name's addresses, itself included.
 With five addresses, the two later voters paused and two nodes that had missed the growth, an old disk sold a seat twice on real processes. Its settings and the DNS records were current, so this is a bug, not a limit.
-The fix is that the only voter awaits every address of a name, as it does every listed seed.
+The only voter now awaits every address of a name, as it does every listed seed. The growth and the survey must agree on the nodes of a seed, which ruled out three more cases.
+A load balancer may show the second voter to the growth and another node to the survey, so a node counts only at an address of its own ID. A seed that is a node's ID counts for that node alone.
+And the address family is fixed beforehand: "all addresses of either family" would let a pause choose the family without the later voter, and "all of both" would block a node that has `localhost` in `join` and listens on `127.0.0.1`.
 
 **A replica that first returns after the upgrade can be checked.** Proof 3 needs X to have resumed under the earlier release. If it has not, the voters dropped the commit at p on the word of Y and Z,
 so every majority with X contains a replica that has applied it. X can compare its records through the dropped position with that peer, and the rest with the feed, before it serves. That keeps the requirement.

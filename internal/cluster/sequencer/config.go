@@ -28,8 +28,8 @@ type Config struct {
 	Seeds, KnownVoters, KnownPeers []protocol.NodeID
 	// KnownVersion has the RecoveryCount and Version of the map that named those nodes, or zeros if they are unknown.
 	KnownVersion protocol.Roster
-	// IdentifySeed is that of membership.Config, except that done runs as a step of the sequencer.
-	IdentifySeed func(seed protocol.NodeID, done func([]protocol.NodeID))
+	// IdentifySeed calls done, as a step of the sequencer, with the nodes of seed in scope. If it is nil, every seed is the ID of a node.
+	IdentifySeed func(seed protocol.NodeID, scope protocol.SeedScope, done func([]protocol.NodeID))
 	// GetPeerProcesses is that of the transport, or nil if that does not tell processes apart.
 	GetPeerProcesses func(node protocol.NodeID) protocol.PeerProcesses
 	// WindowCapacity is the event capacity of the leader's conflict window.

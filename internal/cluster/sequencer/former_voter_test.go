@@ -161,7 +161,9 @@ func TestFormerVotersThatNeverLearnedOfTheirRemovalElectNoLeader(t *testing.T) {
 				c, seeds := startCluster(t, 3, Config{}), make([][]protocol.NodeID, 3)
 				seeds[ownerIndex] = []protocol.NodeID{seed}
 				c.config.Seeds = seeds[0]
-				c.config.IdentifySeed = func(_ protocol.NodeID, done func([]protocol.NodeID)) { done([]protocol.NodeID{"node3"}) }
+				c.config.IdentifySeed = func(_ protocol.NodeID, _ protocol.SeedScope, done func([]protocol.NodeID)) {
+					done([]protocol.NodeID{"node3"})
+				}
 				require.NoError(t, c.restartReplacedVoters(c.replaceVoter, func(former *testNode, _ *protocol.ClusterMap) {
 					former.config.Seeds, seeds = seeds[1], seeds[1:]
 				}))

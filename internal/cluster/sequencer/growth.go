@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -17,7 +18,7 @@ import (
 // seedIdentificationInterval separates two calls of Config.IdentifySeed for one seed.
 const seedIdentificationInterval = time.Second
 
-// identifiedSeeds accumulates the results of Config.IdentifySeed, each of which may omit some nodes of a name.
+// identifiedSeeds accumulates the results of Config.IdentifySeed for protocol.SeedDirect: the nodes that every survey awaits.
 type identifiedSeeds struct {
 	isNodeNamed map[protocol.NodeID]bool
 	// isIdentified and isPending have seeds as keys.
@@ -52,10 +53,17 @@ func (s *Sequencer) identifySeedsIfDue() {
 			continue
 		}
 		seeds.isPending[seed] = true
-		s.config.IdentifySeed(seed, func(nodes []protocol.NodeID) {
+		s.config.IdentifySeed(seed, protocol.SeedDirect, func(nodes []protocol.NodeID) {
 			seeds.isPending[seed] = false
+			if nodes != nil {
+				seeds.isIdentified[seed] = true
+			}
+			// The survey accepts the answer of a node for the seed that is its ID, whatever other addresses that has.
+			if slices.Contains(nodes, seed) {
+				nodes = []protocol.NodeID{seed}
+			}
 			for _, node := range nodes {
-				seeds.isIdentified[seed], seeds.isNodeNamed[node] = true, true
+				seeds.isNodeNamed[node] = true
 			}
 		})
 	}
@@ -104,7 +112,7 @@ func (s *Sequencer) CheckSeeds() error {
 // hasOnlyOwnAliases covers what CheckSeeds cannot see. It does not stop the node, since a DNS record may be incomplete for a while.
 func (s *Sequencer) hasOnlyOwnAliases() bool {
 	seeds := &s.seeds
-	return len(seeds.isNodeNamed) == 1 && seeds.isNodeNamed[s.env.Address().Node] && s.mayHaveOutgrownOnlyVote() &&
+	return len(seeds.isIdentified) > 0 && s.mayHaveOutgrownOnlyVote() && !slices.ContainsFunc(slices.Collect(maps.Keys(seeds.isNodeNamed)), s.isNamedBySeeds) &&
 		!slices.ContainsFunc(s.listOtherSeeds(), func(seed protocol.NodeID) bool { return !seeds.isIdentified[seed] })
 }
 
@@ -113,12 +121,12 @@ func (s *Sequencer) listSeedWarnings() []dcb.Problem {
 	switch {
 	case s.isGrowthRefused():
 		return []dcb.Problem{{
-			Description: "its sequencer is the only voter, and adds no other until its join names a running member with the sequencer role",
+			Description: "its sequencer is the only voter, and adds no other until its join names a running member with the sequencer role: by its ID, or by a name that resolves to its advertised address and all of whose addresses answer",
 			Action:      fmt.Sprintf(action, s.leader.voters.refused),
 		}}
 	case s.isInRoster() && s.hasOnlyOwnAliases():
 		return []dcb.Problem{{
-			Description: "each name in its join resolves only to itself, so a copy of its data directory from a time with one voter could lead alone",
+			Description: "no name in its join resolves to the advertised address of another node, so a copy of its data directory from a time with one voter could lead alone",
 			Action:      fmt.Sprintf(action, s.listOtherVoters()),
 		}}
 	}

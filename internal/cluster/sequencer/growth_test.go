@@ -61,7 +61,7 @@ func TestOnlyVoterAddsNoVoterUntilItsSeedsNameOne(t *testing.T) {
 			c, oldDisk := startOnlyVoter(t, 2)
 			c.requireRefusedGrowth()
 
-			c.config.IdentifySeed = func(name protocol.NodeID, done func([]protocol.NodeID)) {
+			c.config.IdentifySeed = func(name protocol.NodeID, _ protocol.SeedScope, done func([]protocol.NodeID)) {
 				if name == "alias" {
 					name = "node2"
 				}
@@ -72,6 +72,44 @@ func TestOnlyVoterAddsNoVoterUntilItsSeedsNameOne(t *testing.T) {
 			c.commitEvents(3)
 			require.Empty(t, c.nodes[0].Status().Warnings)
 			c.requireOldDiskWaits(oldDisk)
+		})
+	}
+}
+
+// The name lists five nodes. Its first majority consists of the first node and two that have missed the growth.
+func TestOldDiskAwaitsEveryAddressOfASeedName(t *testing.T) {
+	c, oldDisk := startOnlyVoter(t, 2)
+	record := []protocol.NodeID{"node0", "node1", "node2"}
+	c.config.IdentifySeed = func(_ protocol.NodeID, scope protocol.SeedScope, done func([]protocol.NodeID)) {
+		if scope == protocol.SeedMajority {
+			done(record[:len(record)/2+1])
+		} else {
+			done(record)
+		}
+	}
+	c.restartFirstNode("name")
+	c.waitForVoters(c.nodes)
+	c.commitEvents(3)
+	uninformed := []*testNode{c.addNode(), c.addNode()}
+	record = []protocol.NodeID{"node0", "node3", "node4", "node1", "node2"}
+	c.requireOldDiskWaits(oldDisk, uninformed...)
+}
+
+// After a restart, the survey may get its answer for either seed from another node than node1.
+func TestSeedThatMayHideANodeAllowsNoGrowth(t *testing.T) {
+	for seed, direct := range map[protocol.NodeID][]protocol.NodeID{"load-balancer": {}, "node3": {"node1", "node3"}} {
+		t.Run(string(seed), func(t *testing.T) {
+			c, _ := startOnlyVoter(t, 2)
+			c.addNode()
+			c.config.IdentifySeed = func(_ protocol.NodeID, scope protocol.SeedScope, done func([]protocol.NodeID)) {
+				if scope == protocol.SeedDirect {
+					done(direct)
+				} else {
+					done([]protocol.NodeID{"node1"})
+				}
+			}
+			c.restartFirstNode(seed)
+			c.requireRefusedGrowth()
 		})
 	}
 }
@@ -153,11 +191,11 @@ func TestGrownClusterReportsSeedsThatResolveOnlyToItsFirstNode(t *testing.T) {
 	c, _ := growToThreeVoters(t)
 	first, record := c.nodes[0], []protocol.NodeID{"node0"}
 	c.isNodeNamed = nil
-	c.config.IdentifySeed = func(_ protocol.NodeID, done func([]protocol.NodeID)) { done(record) }
+	c.config.IdentifySeed = func(_ protocol.NodeID, _ protocol.SeedScope, done func([]protocol.NodeID)) { done(record) }
 	c.restartFirstNode("alias")
 	c.waitUntilConverged()
 	require.Len(t, first.Status().Warnings, 1)
-	require.Contains(t, first.Status().Warnings[0].Description, "resolves only to itself")
+	require.Contains(t, first.Status().Warnings[0].Description, "no name in its join resolves to the advertised address of another node")
 	record = []protocol.NodeID{"node0", "node1"}
 	c.waitUntil("the warning has ended", func() bool { return len(first.Status().Warnings) == 0 })
 }

@@ -55,7 +55,9 @@ func TestVoterWithAnyRosterOfItsGrowthWaitsForTheOthers(t *testing.T) {
 		"known peers": func(config *Config) { config.KnownPeers = []protocol.NodeID{"node0", "node1", "node2"} },
 		"seed name": func(config *Config) {
 			config.Seeds = []protocol.NodeID{"service"}
-			config.IdentifySeed = func(_ protocol.NodeID, done func([]protocol.NodeID)) { done([]protocol.NodeID{"node0", "node1"}) }
+			config.IdentifySeed = func(_ protocol.NodeID, _ protocol.SeedScope, done func([]protocol.NodeID)) {
+				done([]protocol.NodeID{"node0", "node1"})
+			}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

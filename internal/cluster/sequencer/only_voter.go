@@ -30,9 +30,10 @@ type rosterSurvey struct {
 	hasAnswered map[protocol.NodeID]bool
 	// isUnreachable marks the nodes for which dialOtherMembers has failed.
 	isUnreachable map[protocol.NodeID]bool
-	// seedNodes holds the latest result of Config.IdentifySeed, and pendingSeeds the unfinished calls.
+	// seedNodes holds the latest result of Config.IdentifySeed for seedScope, and pendingSeeds the unfinished calls.
 	seedNodes    map[protocol.NodeID][]protocol.NodeID
 	pendingSeeds map[protocol.NodeID]bool
+	seedScope    protocol.SeedScope
 }
 
 func newRosterSurvey() rosterSurvey {
@@ -152,12 +153,20 @@ func (s *Sequencer) sendSurveyRequests() {
 	if s.config.IdentifySeed == nil {
 		return
 	}
-	survey := s.recovery.survey
+	survey, scope := s.recovery.survey, protocol.SeedMajority
+	if s.needsSurvey() {
+		// Any one node of a name may have become the second voter.
+		scope = protocol.SeedAll
+	}
+	if survey.seedScope != scope {
+		survey.seedNodes, survey.pendingSeeds, survey.seedScope = map[protocol.NodeID][]protocol.NodeID{}, map[protocol.NodeID]bool{}, scope
+		s.recovery.survey = survey
+	}
 	for _, seed := range seeds {
 		nodes := survey.seedNodes[seed]
 		if !survey.pendingSeeds[seed] && s.isUnsurveyed(seed) && (len(nodes) == 0 || slices.ContainsFunc(nodes, s.isUnsurveyed)) {
 			survey.pendingSeeds[seed] = true
-			s.config.IdentifySeed(seed, func(nodes []protocol.NodeID) { survey.seedNodes[seed], survey.pendingSeeds[seed] = nodes, false })
+			s.config.IdentifySeed(seed, scope, func(nodes []protocol.NodeID) { survey.seedNodes[seed], survey.pendingSeeds[seed] = nodes, false })
 		}
 	}
 }

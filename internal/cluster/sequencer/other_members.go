@@ -32,7 +32,7 @@ func (s *Sequencer) dialOtherMembers(nodes []protocol.NodeID) {
 	for _, node := range nodes {
 		if !survey.pendingSeeds[node] {
 			survey.pendingSeeds[node] = true
-			s.config.IdentifySeed(node, func(identified []protocol.NodeID) {
+			s.config.IdentifySeed(node, protocol.SeedMajority, func(identified []protocol.NodeID) {
 				survey.isUnreachable[node], survey.pendingSeeds[node] = !slices.Contains(identified, node), false
 			})
 		}

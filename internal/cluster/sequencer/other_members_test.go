@@ -21,7 +21,7 @@ func startClusterWithGateway(t *testing.T) (c *testCluster, gateway *testNode) {
 	leader.Step(protocol.Address{Node: gateway.id}, &protocol.Register{Info: info, Nonce: 1, MapVersion: leader.roster.Version})
 	c.runFor(time.Second)
 	c.commitEvents(2)
-	c.config.IdentifySeed = func(id protocol.NodeID, done func([]protocol.NodeID)) {
+	c.config.IdentifySeed = func(id protocol.NodeID, _ protocol.SeedScope, done func([]protocol.NodeID)) {
 		var identified []protocol.NodeID
 		if slices.ContainsFunc(c.nodes, func(node *testNode) bool { return node.id == id && node.Sequencer != nil }) {
 			identified = append(identified, id)

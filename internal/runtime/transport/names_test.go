@@ -83,19 +83,47 @@ func TestSeedNameReachesEveryAddressAndIsResolvedAgain(t *testing.T) {
 	sendUntilDelivered(t, sender, &protocol.Discover{}, replacement)
 }
 
-func TestSeedIsIdentifiedOnlyByAMajorityOfOneAddressFamily(t *testing.T) {
+func TestEachSeedScopeAwaitsItsAddresses(t *testing.T) {
+	const seed = protocol.NodeID("seed.invalid:7402")
 	var record testRecord
-	sender, first, second := startTestNode(t, 0, record.installResolver), startTestNode(t, 0), startTestNode(t, 0)
+	sender := startTestNode(t, 0, func(config *Config) {
+		config.Resolve = func(_ context.Context, name string) ([]string, error) {
+			if name == string(seed) {
+				return *record.addresses.Load(), nil
+			}
+			return []string{name}, nil
+		}
+	})
+	first, second, proxied := startTestNode(t, 0).address, startTestNode(t, 0).address, startTestNode(t, 0, setNamedID)
+	proxy := protocol.Address{Node: protocol.NodeID(proxied.config.Listener.Addr().String())}
 	listener, closed := openListener(t)
 	require.NoError(t, listener.Close())
-	identifySeed := func(addresses ...protocol.Address) []protocol.NodeID {
-		record.setAddresses(addresses...)
-		results := make(chan []protocol.NodeID)
-		sender.IdentifySeed(namedAddress.Node, func(nodes []protocol.NodeID) { results <- nodes })
-		return <-results
+	toIPv6 := func(address protocol.Address) protocol.Address {
+		return protocol.Address{Node: protocol.NodeID(strings.Replace(string(address.Node), "127.0.0.1", "[::ffff:127.0.0.1]", 1))}
 	}
-	require.Empty(t, identifySeed(first.address, closed))
-	require.ElementsMatch(t, []protocol.NodeID{first.address.Node, second.address.Node}, identifySeed(first.address, closed, second.address))
-	closedIPv6 := protocol.Address{Node: protocol.NodeID(strings.Replace(string(closed.Node), "127.0.0.1", "[::ffff:127.0.0.1]", 1))}
-	require.Equal(t, []protocol.NodeID{first.address.Node}, identifySeed(first.address, closedIPv6))
+	type nodes = []protocol.NodeID
+	for name, test := range map[string]struct {
+		scope     protocol.SeedScope
+		addresses []protocol.Address
+		expected  nodes
+	}{
+		"half is no majority":            {protocol.SeedMajority, []protocol.Address{first, closed}, nil},
+		"majority":                       {protocol.SeedMajority, []protocol.Address{first, closed, second}, nodes{first.Node, second.Node}},
+		"majority of either family":      {protocol.SeedMajority, []protocol.Address{toIPv6(first), closed}, nodes{first.Node}},
+		"all":                            {protocol.SeedAll, []protocol.Address{first, proxy, second}, nodes{first.Node, second.Node, namedAddress.Node}},
+		"a majority is not all":          {protocol.SeedAll, []protocol.Address{first, closed, second}, nil},
+		"all of the own family":          {protocol.SeedAll, []protocol.Address{first, toIPv6(closed), toIPv6(second)}, nodes{first.Node}},
+		"all of the other family":        {protocol.SeedAll, []protocol.Address{toIPv6(first), closed}, nil},
+		"all of the only family":         {protocol.SeedAll, []protocol.Address{toIPv6(first)}, nodes{first.Node}},
+		"direct omits a proxied node":    {protocol.SeedDirect, []protocol.Address{first, proxy}, nodes{first.Node}},
+		"direct omits the other family":  {protocol.SeedDirect, []protocol.Address{proxy, toIPv6(first)}, nodes{}},
+		"direct awaits a closed address": {protocol.SeedDirect, []protocol.Address{first, closed, second}, nil},
+	} {
+		record.setAddresses(test.addresses...)
+		results := make(chan nodes)
+		sender.IdentifySeed(seed, test.scope, func(identified nodes) { results <- identified })
+		identified := <-results
+		require.ElementsMatch(t, test.expected, identified, name)
+		require.Equal(t, test.expected == nil, identified == nil, name)
+	}
 }

@@ -8,6 +8,8 @@ package transport
 import (
 	"context"
 	"math/rand/v2"
+	"net/netip"
+	"slices"
 	"strings"
 	"sync"
 
@@ -40,26 +42,43 @@ func (l *link) forwardToSeedAddresses(pending []envelope) {
 // maxConcurrentSeedDials bounds the unfinished dials of one call of IdentifySeed.
 const maxConcurrentSeedDials = 64
 
-// IdentifySeed calls done, on another goroutine, with the nodes at more than half
-// of the IPv4 or of the IPv6 addresses of seed, or with nil if too few answer.
-// The families count separately because a node may have both and listen on one.
-func (t *Transport) IdentifySeed(seed protocol.NodeID, done func([]protocol.NodeID)) {
-	t.goroutines.Go(func() { done(t.dialSeedMajority(seed)) })
+// IdentifySeed calls done, on another goroutine, with the nodes of seed in scope.
+func (t *Transport) IdentifySeed(seed protocol.NodeID, scope protocol.SeedScope, done func([]protocol.NodeID)) {
+	t.goroutines.Go(func() { done(t.dialSeed(seed, scope)) })
 }
 
-func (t *Transport) dialSeedMajority(seed protocol.NodeID) (majority []protocol.NodeID) {
+func isIPv6(address string) bool { return strings.HasPrefix(address, "[") }
+
+// selectAddressFamily returns the addresses of the family that protocol.SeedAll describes.
+func (t *Transport) selectAddressFamily(addresses []string) []string {
+	own, err := netip.ParseAddrPort(t.config.Listener.Addr().String())
+	prefersIPv6 := err == nil && own.Addr().Is6() && !own.Addr().IsUnspecified()
+	if preferred := slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return isIPv6(address) != prefersIPv6 }); len(preferred) > 0 {
+		return preferred
+	}
+	return addresses
+}
+
+func (t *Transport) resolvesTo(ctx context.Context, node protocol.NodeID, address string) bool {
+	addresses, err := t.config.Resolve(ctx, string(node))
+	return err == nil && slices.Contains(addresses, address)
+}
+
+func (t *Transport) dialSeed(seed protocol.NodeID, scope protocol.SeedScope) (identified []protocol.NodeID) {
 	ctx, cancel := context.WithTimeout(t.ctx, dialTimeout)
 	defer cancel()
 	addresses, err := t.config.Resolve(ctx, string(seed))
 	if err != nil {
 		return nil
 	}
-	isIPv6 := func(address string) bool { return strings.HasPrefix(address, "[") }
-	addressCounts, nodes := map[bool]int{}, map[bool][]protocol.NodeID{}
+	if scope != protocol.SeedMajority {
+		addresses = t.selectAddressFamily(addresses)
+	}
+	addressCounts, answerCounts, nodes := map[bool]int{}, map[bool]int{}, map[bool][]protocol.NodeID{}
 	for _, address := range addresses {
 		addressCounts[isIPv6(address)]++
 	}
-	var mutex sync.Mutex // guards nodes and majority
+	var mutex sync.Mutex // guards answerCounts, nodes and identified
 	var dials errgroup.Group
 	dials.SetLimit(maxConcurrentSeedDials)
 	for _, address := range addresses {
@@ -68,16 +87,20 @@ func (t *Transport) dialSeedMajority(seed protocol.NodeID) (majority []protocol.
 			if err != nil {
 				return err
 			}
+			family, isInScope := isIPv6(address), scope != protocol.SeedDirect || t.resolvesTo(ctx, c.peer, address)
 			mutex.Lock()
 			defer mutex.Unlock()
-			family := isIPv6(address)
-			if nodes[family] = append(nodes[family], c.peer); 2*len(nodes[family]) > addressCounts[family] {
-				majority = nodes[family]
+			if isInScope {
+				nodes[family] = append(nodes[family], c.peer)
+			}
+			answerCounts[family]++
+			if count := answerCounts[family]; count == addressCounts[family] || scope == protocol.SeedMajority && 2*count > addressCounts[family] {
+				identified = append([]protocol.NodeID{}, nodes[family]...)
 				cancel()
 			}
 			return c.Close()
 		})
 	}
-	_ = dials.Wait() // A failed dial only leaves its address out of the majority.
-	return majority
+	_ = dials.Wait() // A failed dial only leaves its address out of answerCounts.
+	return identified
 }

@@ -87,7 +87,10 @@ func (n *Node) startMachines() error {
 	}
 	agent := membership.New(loop, membership.Config{
 		Info: n.info, ClusterID: n.identity.ClusterID, Seeds: n.listConfiguredSeeds(), OnView: onView, BenchmarkTime: balance.MeasureBestTime(),
-		IdentifySeed: n.newSeedIdentifier(loop), Nonce: nonce, KnownPeers: n.identity.KnownPeers, KnownVoters: n.identity.KnownVoters,
+		IdentifySeed: func(seed protocol.NodeID, done func([]protocol.NodeID)) {
+			n.newSeedIdentifier(loop)(seed, protocol.SeedMajority, done)
+		},
+		Nonce: nonce, KnownPeers: n.identity.KnownPeers, KnownVoters: n.identity.KnownVoters,
 		KnownVersion: n.getKnownVersion(),
 		Initializers: n.identity.Initializers, StoreInitializers: n.storeInitializers,
 		ChosenVoters: n.identity.ChosenVoters, StoreChosenVoters: n.storeChosenVoters,
@@ -101,9 +104,9 @@ func (n *Node) getKnownVersion() protocol.Roster {
 }
 
 // newSeedIdentifier returns the IdentifySeed function of the machine on loop.
-func (n *Node) newSeedIdentifier(loop *eventloop.Loop) func(protocol.NodeID, func([]protocol.NodeID)) {
-	return func(seed protocol.NodeID, done func([]protocol.NodeID)) {
-		n.transport.IdentifySeed(seed, func(nodes []protocol.NodeID) { loop.Post(func() { done(nodes) }) })
+func (n *Node) newSeedIdentifier(loop *eventloop.Loop) func(protocol.NodeID, protocol.SeedScope, func([]protocol.NodeID)) {
+	return func(seed protocol.NodeID, scope protocol.SeedScope, done func([]protocol.NodeID)) {
+		n.transport.IdentifySeed(seed, scope, func(nodes []protocol.NodeID) { loop.Post(func() { done(nodes) }) })
 	}
 }
 

@@ -66,22 +66,30 @@ func (p *process) identifySeed(seed protocol.NodeID, done func([]protocol.NodeID
 	done([]protocol.NodeID{seed})
 }
 
-// identifyRunningSeed implements sequencer.Config.IdentifySeed. The dial of a node without a process fails, and a name needs a majority.
-func (p *process) identifyRunningSeed(seed protocol.NodeID, done func([]protocol.NodeID)) {
-	named := []*node{p.cluster.findNode(seed)}
+// identifyRunningSeed implements sequencer.Config.IdentifySeed. A dial fails if its node is stopped, paused or
+// cut off. The others answer in a random order, and protocol.SeedMajority returns only the first majority.
+func (p *process) identifyRunningSeed(seed protocol.NodeID, scope protocol.SeedScope, done func([]protocol.NodeID)) {
+	c, self := p.cluster, p.node.info.ID
+	named := []*node{c.findNode(seed)}
 	if seed == seedName {
-		named = p.cluster.listMembers()
+		named = c.listMembers()
 	}
-	var running []protocol.NodeID
-	for _, n := range named {
-		if n.process != nil {
-			running = append(running, n.info.ID)
+	var answered []protocol.NodeID
+	for _, index := range c.random.Perm(len(named)) {
+		n := named[index]
+		if n.process != nil && n.process.pauseCount == 0 && c.network.getLink(self, n.info.ID).cutCount+c.network.getLink(n.info.ID, self).cutCount == 0 {
+			answered = append(answered, n.info.ID)
 		}
 	}
-	if 2*len(running) <= len(named) {
-		running = nil
+	requiredCount := len(named)
+	if scope == protocol.SeedMajority {
+		requiredCount = len(named)/2 + 1
 	}
-	done(running)
+	if len(answered) < requiredCount {
+		done(nil)
+	} else {
+		done(answered[:requiredCount])
+	}
 }
 
 // changeAddresses restarts target and another node, or all nodes, on other addresses.
