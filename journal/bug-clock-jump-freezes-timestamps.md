@@ -22,7 +22,7 @@ The first timestamp of a restore or recovery [grows with the distance to the clo
 **Status** does not use these readings: a follower cannot tell a leader that is behind from a message that was delayed. Each reply of a survey has its node's clock, which was read between the survey's start and the reply's arrival.
 A node is named only if that whole range is over 1 s from the median's. This covers nodes that may become voters later.
 
-**Import.** A single node still inherits its own jump. The bound of one hour now applies only to files that are no export.
+**Import.** A single node still inherits its own jump, and its leader then reports the distance in the status. The bound of one hour now applies only to files that are no export.
 
 **Tests.** `sequencer/timestamps_test.go`, `simulation/clocks_test.go` and `TestExportThatIsFarAheadOfTheClockImports`. The simulator never corrects a clock that it has shifted,
 so its final check of the status now accepts a problem about a clock, if that clock really disagrees with at least half of the nodes.

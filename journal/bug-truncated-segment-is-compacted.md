@@ -25,7 +25,7 @@ The log had four such steps, and each now looks at the content (`recordlog/remov
 | A start finds an original beside its compacted file | It never deletes the original. If that holds every entry of the compacted file, it is made durable and the compacted file is deleted. Otherwise both stay |
 | A compaction removes its source | It renames the file to a private name, and deletes it only if its hash is that from before the read. The next start gives any other file its name back |
 | A compaction or sweep renames its output | The destination must be absent, or have the hash of the sweep's source |
-| The writer restores an active segment that was replaced | The replacing file is renamed and kept |
+| The writer restores an active segment that was replaced | The replacing file is renamed and kept. If it agrees with the open file wherever both have non-zero bytes, it also fills the hole of a truncation: without that, neither file was complete |
 
 | Rejected | Reason |
 |---|---|

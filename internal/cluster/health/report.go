@@ -77,6 +77,10 @@ func (e *evidence) buildReport(id protocol.NodeID, timeout time.Duration) *proto
 	for _, warning := range slices.Concat(s.Sequencer.Warnings, s.Replica.Warnings, s.Warnings) {
 		report.Problems = append(report.Problems, protocol.NewHealthProblem(warning))
 	}
+	if skew := s.Sequencer.TimestampSkew; skew > 0 {
+		addProblem(report, fmt.Sprintf("the last timestamp is %v ahead of the voters' clocks, so new events get that one until then", skew.Round(time.Second)),
+			"correct the clocks if they are behind. Otherwise wait, or import an export into a new cluster without --keep-positions, which replaces all timestamps")
+	}
 	return report
 }
 

@@ -41,6 +41,8 @@ type Status struct {
 	LeaseCount   int
 	// FeedCommitCount sums the untrimmed commits of all partitions.
 	FeedCommitCount int
+	// TimestampSkew is 0 unless the node leads, and the last timestamp is ahead of the voters' clocks by more than one wrong clock explains.
+	TimestampSkew time.Duration
 	// Locks is zero unless the node leads.
 	Locks contention.Statistics
 	// UnsurveyedNodes are the nodes and seeds outside the voters whose answer the member awaits.
@@ -69,7 +71,7 @@ func (s *Sequencer) Status() Status {
 	}
 	status.Warnings = append(status.Warnings, s.listSeedWarnings()...)
 	if s.leader != nil {
-		status.Locks = s.leader.locks.GetStatistics()
+		status.Locks, status.TimestampSkew = s.leader.locks.GetStatistics(), s.member.getTimestampSkew()
 	}
 	for index := range s.state.feeds {
 		status.FeedCommitCount += int(s.state.feeds[index].count - s.state.feeds[index].trimmedCount)

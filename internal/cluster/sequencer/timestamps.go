@@ -50,6 +50,15 @@ func (m *member) getTimestamp() int64 {
 	return getClockTimestamp(lower)
 }
 
+// getTimestampSkew returns Status.TimestampSkew.
+func (m *member) getTimestampSkew() time.Duration {
+	_, upper := m.getMedianClocks()
+	if skew := time.UnixMicro(m.state.timestamp).Sub(upper); skew > 2*protocol.MaxClockSkew+maxClockReadingAge {
+		return skew
+	}
+	return 0
+}
+
 // getForkTimestamp returns the first timestamp of a new history.
 func (m *member) getForkTimestamp() int64 {
 	lower, upper := m.getMedianClocks()

@@ -142,3 +142,19 @@ func TestFileThatReplacesTheActiveSegmentIsKept(t *testing.T) {
 	require.Len(t, l.ListUnusedFiles(), 1)
 	require.Equal(t, returned, readFile(t, filepath.Join(l.directory, l.ListUnusedFiles()[0])))
 }
+
+func TestIntactCopyThatIsMovedOverATruncatedActiveSegmentIsUsed(t *testing.T) {
+	l := openTruncatedLog(t)
+	entries := []Entry{appendRandomEntry(l.Log, 5000)}
+	require.NoError(t, writeLog(l.Log))
+	path := l.segments.getPath(l.activeSegment, framedSuffix)
+	intact := readFile(t, path)
+	require.NoError(t, os.Truncate(path, int64(len(intact)/2)))
+	require.NoError(t, os.Remove(path))
+	writeFile(t, path, intact)
+	entries = append(entries, appendEntry(l.Log, 100))
+	require.NoError(t, writeLog(l.Log))
+	require.Equal(t, 1, l.GetRestoredFileCount())
+	l.reopenLog(t)
+	requireReadable(t, l.Log, entries)
+}

@@ -1,7 +1,9 @@
 package recordlog
 
 import (
+	"cmp"
 	"errors"
+	"io"
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -29,10 +31,16 @@ func (w *segmentWriter) ensureFileLinked() error {
 		return err
 	}
 	// The open file may have been truncated, and the named one be an intact copy.
-	if _, err := detachFile(fs, path); err != nil && !errors.Is(err, os.ErrNotExist) {
+	if detachedPath, err := detachFile(fs, path); err == nil {
+		w.detachedPath = detachedPath
+	} else if !errors.Is(err, os.ErrNotExist) {
 		return classifyWriteError(err)
 	}
-	if err := replaceWithCopy(fs, path, durablefs.NewAlignedReader(w.file)); err != nil {
+	source, err := fillHoles(fs, durablefs.NewAlignedReader(w.file), w.detachedPath)
+	if err == nil {
+		err = replaceWithCopy(fs, path, source)
+	}
+	if err != nil {
 		return err
 	}
 	restored, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
@@ -40,8 +48,55 @@ func (w *segmentWriter) ensureFileLinked() error {
 		return err
 	}
 	unlinked := w.file
+	w.detachedPath = ""
 	w.file, w.needsRestore, w.restoredBases = restored, false, append(w.restoredBases, w.base)
 	return unlinked.Close()
+}
+
+// filledFile reads a byte of earlierCopy wherever File has a zero.
+type filledFile struct {
+	vfs.File
+	earlierCopy []byte
+}
+
+// ReadAt implements io.ReaderAt.
+func (f filledFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := f.File.ReadAt(buffer, offset)
+	for index := range min(count, len(f.earlierCopy)-int(offset)) {
+		buffer[index] = cmp.Or(buffer[index], f.earlierCopy[int(offset)+index])
+	}
+	return count, err
+}
+
+// fillHoles returns file with the zeros that a truncation has left replaced from copyPath.
+// It returns file itself if copyPath is empty, or if the two have different non-zero bytes at an offset.
+func fillHoles(fs vfs.FS, file vfs.File, copyPath string) (vfs.File, error) {
+	if copyPath == "" {
+		return file, nil
+	}
+	copied, err := fs.Open(copyPath)
+	if errors.Is(err, os.ErrNotExist) {
+		return file, nil
+	} else if err != nil {
+		return nil, err
+	}
+	content, err := io.ReadAll(copied)
+	// A write must not depend on a file that is only a candidate. It stays detached.
+	if errors.Join(err, copied.Close()) != nil {
+		return file, nil //nolint:nilerr // See above.
+	}
+	isCopy := true
+	err = visitParts(file, func(part []byte, offset int64) error {
+		for index := range min(len(part), len(content)-int(offset)) {
+			own, other := part[index], content[int(offset)+index]
+			isCopy = isCopy && (own == other || own == 0 || other == 0)
+		}
+		return nil
+	})
+	if !isCopy {
+		return file, err
+	}
+	return filledFile{file, content}, err
 }
 
 // isUnlinked reports whether path is known not to name file. Each write extends file, so an

@@ -83,6 +83,8 @@ type segmentWriter struct {
 	buffer           []byte
 	// needsRestore outlasts a failed restore, which may have left a copy whose name is not durable.
 	needsRestore bool
+	// detachedPath is the file that a pending restore has found under the name of file, or "".
+	detachedPath string
 	// restoredBases lists the segments that ensureFileLinked has restored during this Write.
 	restoredBases []uint64
 }

@@ -73,3 +73,15 @@ func TestDelayedReportIsNotTakenForAClockSkew(t *testing.T) {
 		s.Empty(s.getStatus(leader).Problems)
 	})
 }
+
+func TestTimestampThatIsAheadAfterAJumpOfTheOnlyClockIsReported(t *testing.T) {
+	runScenario(t, repeatRoles(allRoles, 1), func(s scenario) {
+		only := s.nodes[0]
+		only.wallClockOffset = 10 * time.Second
+		s.requireCommit(s.buildAppend("a"))
+		only.wallClockOffset = 0
+		s.True(s.requireProblem(only, dcb.HealthDegraded, "the last timestamp is 10s ahead").Ready)
+		s.advanceTime(10 * time.Second)
+		s.Empty(s.getStatus(only).Problems)
+	})
+}

@@ -224,10 +224,11 @@ func (c *cluster) checkHealthRestored() error {
 	return nil
 }
 
-// isTrueClockProblem reports whether problem names a clock that disagrees with at least half of those of the running nodes.
+// isTrueClockProblem reports whether problem names a clock that disagrees with at least half of those of the running nodes,
+// or a timestamp that is ahead after a clock has jumped.
 func (c *cluster) isTrueClockProblem(problem dcb.Problem) bool {
 	if !strings.Contains(problem.Description, "its clock is") {
-		return false
+		return c.clients.history.HasClockJumped && strings.Contains(problem.Description, "the last timestamp is")
 	}
 	offset, processes, disagreeingCount := c.findNode(protocol.NodeID(problem.Node)).wallClockOffset, c.listProcesses(), 0
 	for _, p := range processes {
