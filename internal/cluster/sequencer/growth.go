@@ -2,7 +2,6 @@ package sequencer
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -45,7 +44,7 @@ func (s *Sequencer) identifySeedsIfDue() {
 	if !seeds.nextIdentification.renewIfDue(s.env.Now(), seedIdentificationInterval) || s.config.IdentifySeed == nil {
 		return
 	}
-	if !s.isGrowthRefused() && !s.hasOnlyOwnAliases() && (!s.mayHaveOutgrownOnlyVote() || len(seeds.isIdentified) > 0) {
+	if !s.isGrowthRefused() && !s.lacksSequencerSeed() {
 		return
 	}
 	for _, seed := range s.listOtherSeeds() {
@@ -54,10 +53,7 @@ func (s *Sequencer) identifySeedsIfDue() {
 		}
 		seeds.isPending[seed] = true
 		s.config.IdentifySeed(seed, protocol.SeedDirect, func(nodes []protocol.NodeID) {
-			seeds.isPending[seed] = false
-			if nodes != nil {
-				seeds.isIdentified[seed] = true
-			}
+			seeds.isPending[seed], seeds.isIdentified[seed] = false, nodes != nil
 			// The survey accepts the answer of a node for the seed that is its ID, whatever other addresses that has.
 			if slices.Contains(nodes, seed) {
 				nodes = []protocol.NodeID{seed}
@@ -109,11 +105,20 @@ func (s *Sequencer) CheckSeeds() error {
 	return fmt.Errorf("join names no other node, so a copy of this data directory from a time with one voter could lead alone: add one of the voters %v to join", s.listOtherVoters())
 }
 
-// hasOnlyOwnAliases covers what CheckSeeds cannot see. It does not stop the node, since a DNS record may be incomplete for a while.
-func (s *Sequencer) hasOnlyOwnAliases() bool {
-	seeds := &s.seeds
-	return len(seeds.isIdentified) > 0 && s.mayHaveOutgrownOnlyVote() && !slices.ContainsFunc(slices.Collect(maps.Keys(seeds.isNodeNamed)), s.isNamedBySeeds) &&
-		!slices.ContainsFunc(s.listOtherSeeds(), func(seed protocol.NodeID) bool { return !seeds.isIdentified[seed] })
+// lacksSequencerSeed reports whether this node may once have been the only voter, and its seeds are not known to name
+// another member with the sequencer role. Each such member stores the current voters before it is ready.
+func (s *Sequencer) lacksSequencerSeed() bool {
+	return s.mayHaveOutgrownOnlyVote() && s.state.clusterMap != nil && !slices.ContainsFunc(s.state.clusterMap.Nodes, func(node protocol.Node) bool {
+		return node.Roles&protocol.RoleSequencer != 0 && s.isNamedBySeeds(node.ID)
+	})
+}
+
+// hasOnlyUnsuitableSeeds covers what CheckSeeds cannot see. It does not stop the node, since a DNS record may be incomplete for a while.
+// A seed that does not answer is suitable, because the survey awaits it.
+func (s *Sequencer) hasOnlyUnsuitableSeeds() bool {
+	seeds := s.listOtherSeeds()
+	return len(seeds) > 0 && s.lacksSequencerSeed() &&
+		!slices.ContainsFunc(seeds, func(seed protocol.NodeID) bool { return !s.seeds.isIdentified[seed] && s.findMapNode(seed) == nil })
 }
 
 func (s *Sequencer) listSeedWarnings() []dcb.Problem {
@@ -121,12 +126,12 @@ func (s *Sequencer) listSeedWarnings() []dcb.Problem {
 	switch {
 	case s.isGrowthRefused():
 		return []dcb.Problem{{
-			Description: "its sequencer is the only voter, and adds no other until its join names a running member with the sequencer role: by its ID, or by a name that resolves to its advertised address and all of whose addresses answer",
+			Description: "its sequencer is the only voter, and adds no other until its join names a running member with the sequencer role by its advertised address",
 			Action:      fmt.Sprintf(action, s.leader.voters.refused),
 		}}
-	case s.isInRoster() && s.hasOnlyOwnAliases():
+	case s.isInRoster() && s.hasOnlyUnsuitableSeeds():
 		return []dcb.Problem{{
-			Description: "no name in its join resolves to the advertised address of another node, so a copy of its data directory from a time with one voter could lead alone",
+			Description: "its join names no other member with the sequencer role by its advertised address, so a copy of its data directory from a time with one voter could lead alone",
 			Action:      fmt.Sprintf(action, s.listOtherVoters()),
 		}}
 	}

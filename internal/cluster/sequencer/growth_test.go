@@ -195,9 +195,35 @@ func TestGrownClusterReportsSeedsThatResolveOnlyToItsFirstNode(t *testing.T) {
 	c.restartFirstNode("alias")
 	c.waitUntilConverged()
 	require.Len(t, first.Status().Warnings, 1)
-	require.Contains(t, first.Status().Warnings[0].Description, "no name in its join resolves to the advertised address of another node")
+	require.Contains(t, first.Status().Warnings[0].Description, "names no other member with the sequencer role")
 	record = []protocol.NodeID{"node0", "node1"}
 	c.waitUntil("the warning has ended", func() bool { return len(first.Status().Warnings) == 0 })
+}
+
+func TestGrownClusterReportsSeedsThatCannotHaveBeenVoters(t *testing.T) {
+	c, _ := growToThreeVoters(t)
+	leader, _ := c.waitForLeader()
+	leader.Step(protocol.Address{Node: "gateway"}, &protocol.Register{
+		Info: protocol.NodeInfo{ID: "gateway", Roles: protocol.RoleGateway}, Nonce: 1, MapVersion: leader.roster.Version,
+	})
+	c.commitEvents(1)
+	c.isNodeNamed = nil
+	c.config.IdentifySeed = func(seed protocol.NodeID, _ protocol.SeedScope, done func([]protocol.NodeID)) {
+		done(map[protocol.NodeID][]protocol.NodeID{"foreign": {"foreign"}, "load-balancer": {}}[seed])
+	}
+	for _, test := range []struct {
+		seeds        []protocol.NodeID
+		warningCount int
+	}{
+		{[]protocol.NodeID{"gateway"}, 1},
+		{[]protocol.NodeID{"gateway", "foreign", "load-balancer"}, 1},
+		{[]protocol.NodeID{"gateway", "absent"}, 0},
+		{[]protocol.NodeID{"gateway", "node2"}, 0},
+	} {
+		c.restartFirstNode(test.seeds...)
+		c.waitUntilConverged()
+		require.Len(t, c.nodes[0].Status().Warnings, test.warningCount, test.seeds)
+	}
 }
 
 // This is the boundary of the fault model, with proof 1 of journal/impossibility-proofs.md. The same old disk waits under its

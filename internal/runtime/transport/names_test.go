@@ -107,17 +107,18 @@ func TestEachSeedScopeAwaitsItsAddresses(t *testing.T) {
 		addresses []protocol.Address
 		expected  nodes
 	}{
-		"half is no majority":            {protocol.SeedMajority, []protocol.Address{first, closed}, nil},
-		"majority":                       {protocol.SeedMajority, []protocol.Address{first, closed, second}, nodes{first.Node, second.Node}},
-		"majority of either family":      {protocol.SeedMajority, []protocol.Address{toIPv6(first), closed}, nodes{first.Node}},
-		"all":                            {protocol.SeedAll, []protocol.Address{first, proxy, second}, nodes{first.Node, second.Node, namedAddress.Node}},
-		"a majority is not all":          {protocol.SeedAll, []protocol.Address{first, closed, second}, nil},
-		"all of the own family":          {protocol.SeedAll, []protocol.Address{first, toIPv6(closed), toIPv6(second)}, nodes{first.Node}},
-		"all of the other family":        {protocol.SeedAll, []protocol.Address{toIPv6(first), closed}, nil},
-		"all of the only family":         {protocol.SeedAll, []protocol.Address{toIPv6(first)}, nodes{first.Node}},
-		"direct omits a proxied node":    {protocol.SeedDirect, []protocol.Address{first, proxy}, nodes{first.Node}},
-		"direct omits the other family":  {protocol.SeedDirect, []protocol.Address{proxy, toIPv6(first)}, nodes{}},
-		"direct awaits a closed address": {protocol.SeedDirect, []protocol.Address{first, closed, second}, nil},
+		"half is no majority":           {protocol.SeedMajority, []protocol.Address{first, closed}, nil},
+		"majority":                      {protocol.SeedMajority, []protocol.Address{first, closed, second}, nodes{first.Node, second.Node}},
+		"majority of either family":     {protocol.SeedMajority, []protocol.Address{toIPv6(first), closed}, nodes{first.Node}},
+		"all":                           {protocol.SeedAll, []protocol.Address{first, proxy, second}, nodes{first.Node, second.Node, namedAddress.Node}},
+		"a majority is not all":         {protocol.SeedAll, []protocol.Address{first, closed, second}, nil},
+		"all of the own family":         {protocol.SeedAll, []protocol.Address{first, toIPv6(closed), toIPv6(second)}, nodes{first.Node}},
+		"all of the other family":       {protocol.SeedAll, []protocol.Address{toIPv6(first), closed}, nil},
+		"all of the only family":        {protocol.SeedAll, []protocol.Address{toIPv6(first)}, nodes{first.Node}},
+		"direct omits a proxied node":   {protocol.SeedDirect, []protocol.Address{first, proxy}, nodes{first.Node}},
+		"direct omits the other family": {protocol.SeedDirect, []protocol.Address{proxy, toIPv6(first)}, nodes{}},
+		"direct omits a closed address": {protocol.SeedDirect, []protocol.Address{first, closed, second}, nodes{first.Node, second.Node}},
+		"direct needs one answer":       {protocol.SeedDirect, []protocol.Address{closed}, nil},
 	} {
 		record.setAddresses(test.addresses...)
 		results := make(chan nodes)

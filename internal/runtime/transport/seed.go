@@ -94,9 +94,11 @@ func (t *Transport) dialSeed(seed protocol.NodeID, scope protocol.SeedScope) (id
 				nodes[family] = append(nodes[family], c.peer)
 			}
 			answerCounts[family]++
-			if count := answerCounts[family]; count == addressCounts[family] || scope == protocol.SeedMajority && 2*count > addressCounts[family] {
+			if answerCounts[family] >= scope.CountRequiredAnswers(addressCounts[family]) {
 				identified = append([]protocol.NodeID{}, nodes[family]...)
-				cancel()
+				if scope == protocol.SeedMajority {
+					cancel()
+				}
 			}
 			return c.Close()
 		})

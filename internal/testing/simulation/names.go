@@ -81,15 +81,13 @@ func (p *process) identifyRunningSeed(seed protocol.NodeID, scope protocol.SeedS
 			answered = append(answered, n.info.ID)
 		}
 	}
-	requiredCount := len(named)
-	if scope == protocol.SeedMajority {
-		requiredCount = len(named)/2 + 1
+	switch requiredCount := scope.CountRequiredAnswers(len(named)); {
+	case len(answered) < requiredCount:
+		answered = nil
+	case scope == protocol.SeedMajority:
+		answered = answered[:requiredCount]
 	}
-	if len(answered) < requiredCount {
-		done(nil)
-	} else {
-		done(answered[:requiredCount])
-	}
+	done(answered)
 }
 
 // changeAddresses restarts target and another node, or all nodes, on other addresses.
