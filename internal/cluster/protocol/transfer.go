@@ -27,6 +27,9 @@ type CopyRequest struct {
 	IsOverdue bool
 	// MaxRecordBytes is as in FetchRequest.
 	MaxRecordBytes uint32
+	// IsComparison asks for a hash in place of each record, for one partition. A peer that is damaged or has
+	// applied nothing beyond After abstains: its reply covers no position, and refuses nothing.
+	IsComparison bool
 }
 
 // TransferReply answers a FetchRequest or a CopyRequest, up to a size bound.
@@ -85,6 +88,7 @@ func (m *CopyRequest) Code(c *Codec) {
 	c.Position(&m.Through)
 	m.Omitted.Code(c)
 	c.Bool(&m.IsOverdue)
+	c.Bool(&m.IsComparison)
 	CodeUint(c, &m.MaxRecordBytes)
 }
 

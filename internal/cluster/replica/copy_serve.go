@@ -79,14 +79,19 @@ func (l *recordListing) listRecords(source *index.Index) {
 	}
 }
 
-func (s *copyServer) canSupplyCopy(id protocol.PartitionID) bool {
+func (s *copyServer) canSupplyCopy(id protocol.PartitionID, request *protocol.CopyRequest) bool {
 	p := s.findPartition(id)
-	return p != nil && !p.isUnconfirmed
+	return p != nil && (p.isConfirmed() || request.IsComparison)
 }
 
 func (s *copyServer) queueCopyRequest(peer protocol.Address, request *protocol.CopyRequest) {
-	if refused := slices.DeleteFunc(slices.Clone(request.Partitions), s.canSupplyCopy); len(refused) > 0 {
+	canSupply := func(id protocol.PartitionID) bool { return s.canSupplyCopy(id, request) }
+	if refused := slices.DeleteFunc(slices.Clone(request.Partitions), canSupply); len(refused) > 0 {
 		s.env.Send(peer, &protocol.TransferReply{ID: request.ID, Copy: &protocol.CopyResult{Refused: refused}})
+		return
+	}
+	if request.IsComparison && len(request.Partitions) == 1 && s.findPartition(request.Partitions[0]).abstainsFromComparison(request) {
+		s.env.Send(peer, &protocol.TransferReply{ID: request.ID, Copy: &protocol.CopyResult{Covered: request.After}})
 		return
 	}
 	if len(s.queue) >= maxQueuedCopyCount {
@@ -140,7 +145,7 @@ func (s *copyServer) startServedCopy(served *servedCopy) {
 	served.listings, served.unassigned = make([]recordListing, len(request.Partitions)), make([]*recordListing, len(s.partitions))
 	served.result.Covered = max(min(request.Through, request.After+maxCopySpan), request.After)
 	for slot, id := range request.Partitions {
-		if !s.canSupplyCopy(id) || served.unassigned[id] != nil {
+		if !s.canSupplyCopy(id, request) || served.unassigned[id] != nil {
 			served.result.Refused = append(served.result.Refused, id)
 			continue
 		}
@@ -267,6 +272,10 @@ func (s *servedCopy) readRecords(log *recordlog.Reader, hasher protocol.Hasher, 
 			isStored, _ := isOmitted(record.Record) // A malformed record is sent.
 			return isStored
 		})
+	}
+	if s.request.IsComparison {
+		replaceWithHashes(s.records)
+		return
 	}
 	s.result.Positions = make([][]uint64, len(s.listings))
 	for slot, listing := range s.listings {

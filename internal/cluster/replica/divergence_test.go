@@ -145,7 +145,7 @@ func TestRestartBelowTheStoredSpansNamesTheEarliestOne(t *testing.T) {
 
 // The first leader after the upgrade has committed a record that no node has.
 func TestRestartBelowTheFirstNonceNamesItsAppliedPosition(t *testing.T) {
-	c := startCluster(t, Config{})
+	c := startClusterWithoutNonces(t)
 	c.commitRecords(1, c.a, c.b, c.c)
 	c.runFor(settleDuration)
 	c.crashNodes(c.a, c.b, c.c, c.d)

@@ -75,7 +75,9 @@ type testNode struct {
 	// replica is nil while the node is down.
 	replica       *Replica
 	isDiskStalled bool
-	pollCounts    map[protocol.NodeID]int
+	// mayFail is set if the test checks env.Failure itself.
+	mayFail    bool
+	pollCounts map[protocol.NodeID]int
 }
 
 type testAttempt struct {
@@ -90,6 +92,7 @@ func startCluster(t *testing.T, config Config) *testCluster {
 	config.SegmentBytes, config.MemoryBytes = 32<<10, 128<<10
 	config.Index = index.Config{MemtableBytes: 4000, MergeFanIn: 2, BlockRows: 4}
 	c := &testCluster{t: t, config: config, random: rand.New(rand.NewPCG(1, 2)), leases: []protocol.LeaseFence{{Lease: testLease}}}
+	c.span.Nonce = 1
 	c.clusterMap = &protocol.ClusterMap{ClusterID: 1, Hasher: testHasher, Voters: []protocol.Voter{{Node: "leader"}, {Node: "follower"}}}
 	for range testPartitionCount {
 		c.clusterMap.Partitions = append(c.clusterMap.Partitions, protocol.Partition{Replicas: []protocol.NodeID{"a", "b", "c"}})
@@ -163,6 +166,9 @@ func (c *testCluster) runNode(node *testNode) {
 	node.replica.Flush()
 	if !node.isDiskStalled {
 		node.env.CompleteTasks()
+	}
+	if node.mayFail && node.env.Failure != nil {
+		return
 	}
 	require.NoError(c.t, node.env.Failure)
 	sent := node.env.Sent

@@ -85,7 +85,7 @@ func (r *Replica) reportProgress() {
 	report := &protocol.ProgressReport{Incarnation: r.view.Incarnation, MapVersion: r.view.Map.Version, DiskFull: r.writes.isDiskFull()}
 	for _, p := range r.hosted {
 		progress := protocol.PartitionProgress{Partition: p.id}
-		if p.damage == nil {
+		if p.damage == nil && !p.isComparing() {
 			progress.Durable = p.durable
 		}
 		report.Partitions = append(report.Partitions, progress)

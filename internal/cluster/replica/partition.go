@@ -39,6 +39,8 @@ type partition struct {
 	isReplica bool
 	// isUnconfirmed is set until the sequencer has accepted the history that a restart replayed.
 	isUnconfirmed bool
+	// comparison is nil unless the records predate the leaders' nonces, and have not been compared yet.
+	comparison *comparison
 	// required is the durable position at which the partition has caught up.
 	required uint64
 	// replayEnd is the highest applied position that the replayed batches and the checkpoint name.
@@ -126,8 +128,11 @@ func searchCommits(commits []locatedCommit, position uint64) (index int, found b
 
 // canServe reports whether the partition has caught up since it started and is intact.
 func (p *partition) canServe() bool {
-	return p.durable >= p.required && p.damage == nil && !p.isUnconfirmed
+	return p.durable >= p.required && p.damage == nil && p.isConfirmed()
 }
+
+// isConfirmed reports whether the records of p are known to be those of the committed history.
+func (p *partition) isConfirmed() bool { return !p.isUnconfirmed && !p.isComparing() }
 
 // isCurrent reports whether acknowledgments may count for p. Withdrawing them
 // from a partition that lags is what bounds its pending and retained commits.

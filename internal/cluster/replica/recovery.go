@@ -74,6 +74,9 @@ func (r *Replica) openStore() error {
 	if r.resumePartitions(); !r.feed.resumeHistory() {
 		return nil
 	}
+	if err := r.comparisons.startComparisons(); err != nil {
+		return err
+	}
 	r.segments.compareWithCheckpoint(stored)
 	r.replayScrub.checkpointDueAt = r.now
 	return r.destroyUnhostedIndexes()

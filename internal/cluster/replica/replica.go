@@ -31,6 +31,7 @@ type Replica struct {
 	scrub       scrubber
 	fetches     fetcher
 	feed        feedFollower
+	comparisons comparer
 	copy        copier
 	copyServer  copyServer
 	fetchServer fetchServer
@@ -63,6 +64,7 @@ func New(env machine.Environment, config Config) (*Replica, error) {
 	r.scrub = scrubber{nodeState: node, diskErrors: &r.diskErrors}
 	r.fetches = fetcher{nodeState: node, writes: &r.writes, records: &r.records, scrub: &r.scrub, diskErrors: &r.diskErrors, confirmationCounts: map[protocol.NodeID]uint64{}}
 	r.feed = feedFollower{nodeState: node, records: &r.records, fetches: &r.fetches, writes: &r.writes}
+	r.comparisons = comparer{nodeState: node, feed: &r.feed}
 	r.copy = copier{nodeState: node, budget: &r.budget, records: &r.records, feed: &r.feed, writes: &r.writes}
 	r.copyServer = copyServer{nodeState: node, scrub: &r.scrub, diskErrors: &r.diskErrors, budget: &r.budget}
 	r.fetchServer = fetchServer{nodeState: node, records: &r.records, scrub: &r.scrub, diskErrors: &r.diskErrors, confirmedReads: map[protocol.Address]*confirmedRead{}}
@@ -91,6 +93,7 @@ func (r *Replica) Step(from protocol.Address, message protocol.Message) {
 		r.handleLookupBatch(from, message)
 	case *protocol.FeedFrame:
 		r.feed.handleFeedFrame(from.Node, message)
+		r.comparisons.handleFeedFrame(message)
 	case *protocol.HeadReply:
 		r.feed.handleHeadReply(message)
 	case *protocol.NotLeader:
@@ -101,6 +104,7 @@ func (r *Replica) Step(from protocol.Address, message protocol.Message) {
 		r.copyServer.queueCopyRequest(from, message)
 	case *protocol.TransferReply:
 		r.handleTransferReply(from.Node, message)
+		r.comparisons.handleTransferReply(from.Node, message)
 	}
 }
 
@@ -130,6 +134,7 @@ func (r *Replica) Flush() {
 	r.replies.sendReplies()
 	r.feed.applyFences()
 	r.feed.pollCatchUpFeed()
+	r.comparisons.advanceComparisons()
 	r.fetches.startFetches()
 	r.copy.advanceCopy()
 	r.runMaintenance()

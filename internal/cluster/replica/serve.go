@@ -46,7 +46,7 @@ func newLocatedCommits(records []index.RecordLocation) []locatedCommit {
 func (s *fetchServer) serveFetch(peer protocol.Address, request *protocol.FetchRequest) {
 	p, reply := s.findPartition(request.Partition), &protocol.TransferReply{ID: request.ID, Partition: request.Partition, ConfirmationCount: request.ConfirmationCount}
 	switch {
-	case p == nil || p.isUnconfirmed:
+	case p == nil || !p.isConfirmed():
 		s.env.Send(peer, reply)
 		return
 	case s.servingCount >= maxServingCount:
