@@ -27,12 +27,12 @@ A poll without a nonce was still checked only by time, because that meant either
 its stored leaders. It now names the first position of its earliest stored leader, and so also stops if just that position is lost. A poll without a nonce is then refused wherever the voters have one.
 Data formats 1 and 2 stored no point, so such a node was never checked. It now names its applied position (`TestEntryWithoutAPointHasReachedItsAppliedPosition`).
 
-**Outside the fault model,** by a [proof](impossibility-proofs.md#3-an-earlier-release-has-assigned-positions-twice). If a leader of an earlier release has already assigned the lost positions again, with an earlier clock, neither side has a nonce.
+**Without nonces.** If a leader of an earlier release has already assigned the lost positions again, with an earlier clock, neither side has a nonce.
 `TestPositionsThatAnEarlierReleaseReusedAreCheckedByTime` covers the boundary. Once the feed is trimmed, the voters keep nothing of those commits. The disks, settings and messages
 of the voters and the node then equal those of an ordinary upgrade, in which the node's events are the committed ones, so no check between them can refuse it.
 Only the records of the other replicas differ.
 
-**Attempt, undone.** A restarted replica without a nonce served no lookup, fetch or copy until a peer returned the same digest of the positions and timestamps of its records.
+**First attempt, undone.** A restarted replica without a nonce served no lookup, fetch or copy until a peer returned the same digest of the positions and timestamps of its records.
 That took about 75 lines and one message. It ran in the replica package's test cluster, not on real processes:
 
 | Case | Without it | With it |
@@ -51,6 +51,42 @@ and `TestRestartBelowTheStoredSpansNamesTheEarliestOne`. The earlier clock was n
 
 **Cost.** 32 bytes of memory per election with commits, about 10 bytes per poll, frame and applied batch, and 1 per log entry.
 A new storage node receives about 12 bytes per earlier election with commits, and repeats them in each applied batch until its copies have passed them. Data format 5 and wire version 10. Speed was not measured.
+
+## The comparison
+
+The [review of the proofs](impossibility-proofs.md#review) showed what the first attempt had missed. The voters trim a commit once a majority has applied it. A replica that has reported nothing
+since the loss is not in that majority, so both of its peers have every trimmed commit. Conversely, a peer that lacks one proves that this replica has reported since, which is the case of the
+[proof](impossibility-proofs.md#3-an-earlier-release-has-assigned-positions-twice). So comparing the common prefix is exact, provided that the feed checks the rest. The feed also contradicts two replicas that confirm each other.
+
+**Fix.** A node whose stored point has no nonce compares each partition, range by range, and reports no progress in it meanwhile. The ranges are ordinary copy requests, to its peers and to itself,
+whose replies hold a hash of each record. A marker file repeats the comparison after a restart, since the node may have stored a nonce by then.
+
+| Answers for a range | Result |
+|---|---|
+| The feed has other commits | The node stops |
+| One peer has the same records | Accepted |
+| Both peers have other records | The node stops. Its directory stays as it is |
+| One peer has other records | Both wait for the third, and status says so |
+| Each running peer is damaged or has not applied the range | Accepted, since the peer may need this node to catch up |
+| No peer runs | The partition waits, unless they are drained |
+
+**Other options.**
+
+| Option | Why not |
+|---|---|
+| Rebuild each such replica from its peers | In a good upgrade all three are such replicas, and one may hold the only copy |
+| Refuse a replica that was down at the upgrade | The mark `Down` is a hint: an upgrade soon after the loss has none, and a good node may have one |
+| Compare only the indexes, or only the last record | Their runs have no content hash, and a frozen clock gives both histories equal timestamps |
+| Compare the untrimmed part only with the feed | A wrong guess of mine. Lease IDs are log indexes, so the new history reuses attempt IDs too |
+
+The last row leaves a remainder: a lost commit with the position, timestamp and attempt ID of its replacement passes if no running peer has applied the replacement yet.
+
+**Test.** `TestReplicaWithReusedPositionsStopsIfItReturnsAfterTheUpgrade`, `TestDisputeOfTwoReplicasAwaitsTheThirdAcrossRestarts` and `TestFeedContradictsTwoReplicasWithTheSameLostCommit` fail without it.
+`TestUpgradeWithoutLostCommitsNeedsNoThirdReplica` has a peer that is current, lagging, empty, damaged or drained. The loss itself was not staged on real processes.
+
+**Cost.** One read of each partition's records for the node and for each peer. On real processes, builds with the formats 1 to 5 took appends of up to 40 events, with a restart and a pause, and were killed under load.
+With 58 to 129 MB per node, three nodes were ready 8.6 to 11.3 s after the upgrade, against 3.2 s from format 5, which compares nothing. Four of five nodes were ready after 7.6 and 9.8 s. These are single runs on a busy machine.
+A record is read once per partition that stores it, here up to 45 times. Comparing all partitions of a replica set together would avoid that, but a peer would then abstain for all of them when it lags in one.
 
 ## What no node can know
 

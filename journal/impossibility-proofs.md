@@ -75,15 +75,15 @@ A partition has the replicas X, Y and Z. Z is down from before position p until 
 Let the voters restart in the first execution too, before they commit r, so that their terms agree. Once they have compacted their logs, only Y's disk differs. X must serve r at p
 in the first execution, so it does in the second, where s was acknowledged at p. ∎
 
-**Other designs.** The proof does not cover two weaker goals. Both are possible, and neither was built.
+The same holds if X resumes under data format 5, which compares no records either.
 
-- An upgrade that awaits every replica and compares all their records finds the disagreement. It drops the requirement: each upgrade would read the whole log, and one absent replica would block it.
-- If X first returns after the upgrade, the voters have dropped nothing on its word. It could compare its records with the feed, and with a peer for the dropped part.
-  A [first attempt](bug-old-copy-of-only-voter.md#a-replica-that-returns-late) stopped a good replica. An exact one would not end the case above, which is the one that the upgrade steps lead to, since they start every member under the old binary.
+**Other designs.** An upgrade that awaits every replica and compares all their records finds the disagreement. It drops the requirement: one absent replica would block it.
+
+The proof needs X to resume under an earlier release. A replica that first returns under this one [is checked](bug-old-copy-of-only-voter.md#the-comparison).
 
 From data format 5 on, each commit has its leader's random ID, and the check is exact.
 
-**Test.** `sequencer.TestPositionsThatAnEarlierReleaseReusedAreCheckedByTime`.
+**Test.** `sequencer.TestPositionsThatAnEarlierReleaseReusedAreCheckedByTime`, and `replica.TestUpgradeWithoutLostCommitsNeedsNoThirdReplica` for the requirement.
 
 ## 4. Two groups that do not name each other each run `init`
 
@@ -149,4 +149,4 @@ And the address family is fixed beforehand: "all addresses of either family" wou
 
 **A replica that first returns after the upgrade can be checked.** Proof 3 needs X to have resumed under the earlier release. If it has not, the voters dropped the commit at p on the word of Y and Z,
 so every majority with X contains a replica that has applied it. X can compare its records through the dropped position with that peer, and the rest with the feed, before it serves. That keeps the requirement.
-For this case the line records a check that was not built. It follows an earlier loss of commits, so it takes no single fault of a current cluster out of the model.
+That check [has since been built](bug-old-copy-of-only-voter.md#the-comparison), and the line now names only a node that has run under an earlier release.

@@ -91,7 +91,7 @@ func TestLostHistoryIsContradictedWithoutTheNonceOfItsLeader(t *testing.T) {
 	}
 }
 
-// This is the boundary of the fault model, with proof 3 of journal/impossibility-proofs.md. A leader without a nonce has committed the positions
+// This is the limit of the voters' check, with proof 3 of journal/impossibility-proofs.md. A leader without a nonce has committed the positions
 // from 3. A replica that followed it until time 1,000 sends the same request as one that followed a lost leader until then.
 func TestPositionsThatAnEarlierReleaseReusedAreCheckedByTime(t *testing.T) {
 	for firstTimestamp, isContradicted := range map[int64]bool{1001: true, 1000: false, 900: false} {
