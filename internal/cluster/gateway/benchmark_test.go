@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"strconv"
 	"testing"
 
@@ -33,7 +34,8 @@ func BenchmarkChainedAppend(b *testing.B) {
 			}
 		}
 	}
-	verdicts := make([]protocol.Verdict, maxBatchLength)
+	// The head stays constant, so that the conflict window covers every condition and key without a lookup.
+	verdicts := slices.Repeat([]protocol.Verdict{{Position: initialHead}}, maxBatchLength)
 	b.ReportAllocs()
 	b.ResetTimer()
 	for sentCount := 0; sentCount < b.N; {
