@@ -70,5 +70,5 @@ var applicationMutations = []mutation{
 	{"subscription: event is queued once", "server/subscription/fanout.go", "f.queue[len(f.queue)-1] != event", "true"},
 	{"subscription: gap detaches all", "server/subscription/fanout.go", "t.DetachFollower(f)\n\t}\n\tt.position = position", "_ = f\n\t}\n\tt.position = position"},
 	{"subscription: detached follower takes no position", "server/subscription/fanout.go", "t.index.keys[f] != nil", "true"},
-	{"subscription: partial queue ends before its rest", "server/subscription/fanout.go", "event.Position - 1", "t.position"},
+	{"subscription: partial queue ends before its rest", "server/subscription/fanout.go", "event.GetAppendPosition() - 1", "t.position"},
 }
