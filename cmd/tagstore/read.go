@@ -53,7 +53,9 @@ func newReadCommand() *cobra.Command {
 type readLine struct {
 	*jsonapi.SequencedEvent
 	NextPosition uint64 `json:"nextPosition,omitzero"`
-	IsLast       bool   `json:"isLast,omitzero"`
+	// NextHistoryID is set before a fork, where another output could otherwise continue an interrupted one unnoticed.
+	NextHistoryID string `json:"nextHistoryId,omitzero"`
+	IsLast        bool   `json:"isLast,omitzero"`
 }
 
 // eventPrinter holds back each event until it knows whether another follows.
@@ -62,22 +64,29 @@ type eventPrinter struct {
 	pending *jsonapi.SequencedEvent
 }
 
-func (p *eventPrinter) printPending(nextPosition uint64) error {
+// printPending takes the following event, or nil at the end of the output.
+func (p *eventPrinter) printPending(next *dcb.SequencedEvent) error {
 	if p.pending == nil {
 		return nil
 	}
-	return jsonapi.WriteLine(p.output, readLine{p.pending, nextPosition, nextPosition == 0})
+	line := readLine{SequencedEvent: p.pending, IsLast: next == nil}
+	if next != nil {
+		if line.NextPosition = next.Position; next.HistoryID != p.pending.HistoryID {
+			line.NextHistoryID = next.HistoryID
+		}
+	}
+	return jsonapi.WriteLine(p.output, line)
 }
 
 func (p *eventPrinter) printPage(page dcb.ReadPage) error {
 	for i := range page.Events {
-		if err := p.printPending(page.Events[i].Position); err != nil {
+		if err := p.printPending(&page.Events[i]); err != nil {
 			return err
 		}
 		p.pending = jsonapi.FromSequencedEvent(&page.Events[i])
 	}
 	if !page.HasMore {
-		if err := p.printPending(0); err != nil {
+		if err := p.printPending(nil); err != nil {
 			return err
 		}
 	}

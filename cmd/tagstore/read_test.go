@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"io"
 	"regexp"
 	"strings"
@@ -51,4 +52,14 @@ func TestOnlyTheCompleteOutputOfReadImports(t *testing.T) {
 			require.EqualValues(t, 4, eventCount)
 		}
 	}
+}
+
+func TestReadAnnouncesOnlyAChangeOfHistory(t *testing.T) {
+	var output strings.Builder
+	printer := eventPrinter{output: bufio.NewWriter(&output)}
+	require.NoError(t, printer.printPage(dcb.ReadPage{Events: []dcb.SequencedEvent{
+		{Position: 1, HistoryID: "source"}, {Position: 2, HistoryID: "source"}, {Position: 3, HistoryID: "restored"},
+	}}))
+	require.Equal(t, 1, strings.Count(output.String(), "nextHistoryId"))
+	require.Contains(t, strings.Split(output.String(), "\n")[1], `"nextHistoryId":"restored"`)
 }

@@ -147,11 +147,14 @@ func TestImportsWithPositionsMustContinueOneHistory(t *testing.T) {
 func TestOutputsOfReadContinueByTheirHistoryID(t *testing.T) {
 	formatOutput := func(first int, historyIDs ...string) (lines string) {
 		for index, id := range historyIDs {
-			lines += fmt.Sprintf(`{"position":%d,"timestamp":"2024-01-01T12:00:00Z","historyId":%q,"type":"Sold"}`+"\n", first+index, id)
+			nextID := historyIDs[min(index+1, len(historyIDs)-1)]
+			lines += fmt.Sprintf(`{"position":%d,"timestamp":"2024-01-01T12:00:00Z","historyId":%q,"nextHistoryId":%q,"type":"Sold"}`+"\n", first+index, id, nextID)
 		}
 		return markEnd(lines)
 	}
 	store, options := startStore(t), ImportOptions{KeepsPositions: true}
+	interrupted := strings.SplitAfter(formatOutput(1, "source", "source"), "\n")[0]
+	requireRefusedImport(t, store, interrupted+formatOutput(2, "restored"), options, "line 2: position 2 does not continue")
 	requireImport(t, store, formatOutput(1, "source", "restored"), options, Summary{EventCount: 2, Position: 2})
 	requireRefusedImport(t, store, formatOutput(3, "source"), options, "beyond position 1")
 	requireRefusedImport(t, store, formatOutput(3, "restored")+formatOutput(4, "source"), options, "line 2: position 4 does not continue")

@@ -74,7 +74,7 @@ func TestHistoriesAreInheritedByEveryCopy(t *testing.T) {
 			case "CompleteRestore":
 				requireHistories(t, third.Store, newHistory(first, 10), newCompleteHistory(second, 30))
 			case "ImportThatHappensToKeepPositions":
-				requireHistories(t, third.Store, newHistory(first, 10))
+				requireHistories(t, third.Store, dcb.History{})
 			default:
 				requireHistories(t, third.Store, newHistory(first, 10), newHistory(second, 30))
 			}

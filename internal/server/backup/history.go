@@ -79,7 +79,7 @@ func (h *fileHistory) addAppend(parsed parsedAppend) (err error) {
 	switch {
 	case h.position == 0:
 		h.current, h.after, h.through, h.sharedPosition = exported, first-1, first-1, math.MaxUint64
-	case !parsed.followsEnd && !exported.isSet() && !current.isSet():
+	case parsed.continuesPart && !exported.isSet() && !current.isSet():
 		// One output of `tagstore read` is one event sequence, even where its historyId changes.
 		if exported.ClusterID != current.ClusterID {
 			h.earlier, h.current = h.listHistories(), exported

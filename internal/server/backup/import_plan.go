@@ -44,8 +44,11 @@ func (p *importPlan) listHistories(state *tagstorev1.RestoreState) dcb.Histories
 	case p.isShifted:
 		return nil
 	case !p.file.options.KeepsPositions:
-		// The events get new timestamps, so the store is no copy of the source. Its positions are as ambiguous as there.
-		histories = histories.Remove(history.current.ClusterID)
+		// The events get new timestamps and may be edited, so the store continues no history. Its bare positions are as ambiguous as the source's.
+		if histories.Remove(history.current.ClusterID).AcceptsBarePositions() {
+			return nil
+		}
+		return unknownHistories
 	case p.file.eventCount == 0 && state.Head == 0:
 		return unknownHistories // An export without events names no source.
 	}

@@ -40,6 +40,8 @@ type eventLine struct {
 	NextPosition uint64 `json:"nextPosition,omitzero"`
 	// HistoryID, in the output of `tagstore read`, names a history that has this event and all earlier ones.
 	HistoryID string `json:"historyId,omitzero"`
+	// NextHistoryID is that of the next line, if the same output of `tagstore read` continues with another one.
+	NextHistoryID string `json:"nextHistoryId,omitzero"`
 	// IsLast states the end of a file that is no export.
 	IsLast bool `json:"isLast,omitzero"`
 	// Receipt is set only in the first line of an append.
@@ -99,8 +101,9 @@ type parsedAppend struct {
 	export exportRange
 	// isExported is set for the lines of an export since the third release.
 	isExported bool
-	// followsEnd is set if the previous line is the stated end of a part that is no export.
-	followsEnd bool
+	// continuesPart is set unless the previous line is the stated end of a part that is no export,
+	// or the historyId changes to one that the previous line did not announce.
+	continuesPart bool
 	// hasDerivedKey is set once the import has given a key to a line without one.
 	hasDerivedKey bool
 }
@@ -175,7 +178,7 @@ func (p *lineParser) addLine(lineNumber int, text []byte) error {
 			return err
 		}
 	}
-	followsEnd := p.parts.hasEnded
+	continuesPart := !p.parts.hasEnded && (line.HistoryID == p.previous.HistoryID || line.HistoryID != "" && line.HistoryID == p.previous.NextHistoryID)
 	continuesAppend, err := p.checkGrouping(&line)
 	if err == nil && !p.options.AllowsPartial {
 		err = p.parts.addLine(&line)
@@ -186,7 +189,7 @@ func (p *lineParser) addLine(lineNumber int, text []byte) error {
 	timestamp := line.getDigestTimestamp(&p.previous)
 	if p.previous = line; !continuesAppend {
 		p.open = parsedAppend{storedAppend: stored, lineNumber: lineNumber, linePosition: line.Position, lineTimestamp: timestamp, export: line.Export}
-		p.open.isExported, p.open.followsEnd = line.EventCount != 0, followsEnd
+		p.open.isExported, p.open.continuesPart = line.EventCount != 0, continuesPart
 		p.open.export.ClusterID = cmp.Or(line.Export.ClusterID, line.HistoryID)
 		p.openBytes, p.openDataBytes = event.GetSize(), len(event.Data)
 		return nil

@@ -3,6 +3,7 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"testing"
@@ -109,6 +110,7 @@ func TestEveryInterfaceChecksAPositionAgainstItsHistory(t *testing.T) {
 		check(store.Count(ctx, dcb.CountRequest{Items: query.Items, After: position, ClusterID: clusterID}))
 		if clusterID == "" {
 			check(getFirstUpdate(t, store, dcb.SubscribeRequest{After: position}))
+			check((&Store{Client: store}).ExportLines(ctx, io.Discard, position))
 		} else {
 			check(getFirstUpdate(t, store, dcb.SubscribeRequest{Cursor: fmt.Sprintf("%d@%s", position, clusterID)}))
 		}
