@@ -164,8 +164,8 @@ func (c *Client) sendCalls(s *session) {
 			continue
 		}
 		pause := getSendPause(batch.Len(), latency)
-		clock, _ := (&tagstorev1.PipelineRequest{ClockMs: readClock(time.Now())}).MarshalVT() // Cannot fail.
-		if s.stream.SendMsg(mem.BufferSlice{mem.SliceBuffer(clock), batch}) != nil {
+		header, _ := (&tagstorev1.PipelineRequest{ClockMs: readClock(time.Now()), ClusterId: c.ClusterID()}).MarshalVT() // Cannot fail.
+		if s.stream.SendMsg(mem.BufferSlice{mem.SliceBuffer(header), batch}) != nil {
 			return // receiveResults gets the stream's error.
 		}
 		time.Sleep(pause)

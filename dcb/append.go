@@ -16,7 +16,7 @@ type AppendRequest struct {
 	// Receipt is optional. That of a duplicate is not stored.
 	Receipt Receipt
 	// FenceToken is the latest token that the caller knew when the call began. If
-	// it is zero, the client or else the gateway supplies one, and renews it.
+	// it is zero, the client or else the gateway supplies one, and renews it. It must come from the cluster of that client.
 	FenceToken FenceToken `json:",omitzero"`
 	// CallID is 0, or a number that all sends of one call share. The client supplies it
 	// with FenceToken. Error.FenceAge disregards the refusals of sends with the same ID.

@@ -1,7 +1,7 @@
 package dcb
 
 // ClusterIDHeader is the HTTP header, and in lower case the gRPC metadata key, by
-// which a request names the only cluster that may execute it. It does not name the history of a position.
+// which a request names the only cluster that may execute it. It names the history of a FenceToken, but not that of a position.
 const ClusterIDHeader = "Tagstore-Cluster-Id"
 
 // CallScopeHeader, with any value in an HTTP request, asks for a new AppendRequest.CallScope in the same header of the response.

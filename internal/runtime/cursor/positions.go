@@ -1,6 +1,7 @@
 package cursor
 
 import (
+	"math"
 	"slices"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -35,6 +36,20 @@ func AppendBounds(bounds []Bound, request any) []Bound {
 	return bounds
 }
 
+const (
+	fenceTokenField = "the fence token"
+	// logIndexPosition stands for a log index of the sequencer, which no other history shares.
+	logIndexPosition = math.MaxUint64
+)
+
+// NewFenceTokenBound returns the bound of a token that comes from the cluster clusterID, which may be empty.
+func NewFenceTokenBound(token dcb.FenceToken, clusterID string) Bound {
+	if token.LogIndex > 1 {
+		return Bound{fenceTokenField, logIndexPosition, clusterID}
+	}
+	return Bound{fenceTokenField, token.Position, clusterID}
+}
+
 func findHighest(positions []uint64, highest uint64) uint64 {
 	if len(positions) > 0 {
 		return max(highest, slices.Max(positions))
@@ -48,8 +63,12 @@ func (b Bound) IsValidEverywhere() bool { return b.ClusterID == "" && b.Position
 // Check returns nil if b names the same events in a cluster with the given earlier histories. b.ClusterID must not be that cluster's own.
 func (b Bound) Check(histories dcb.Histories) *dcb.Error {
 	if b.ClusterID == "" {
-		if b.Position == 0 || histories.AcceptsBarePositions() {
+		if b.Position == 0 || len(histories) == 0 || b.Position != logIndexPosition && histories.AcceptsBarePositions() {
 			return nil
+		}
+		if b.Field == fenceTokenField || b.Position == logIndexPosition {
+			return dcb.Errorf(dcb.CodeInvalidArgument, "fenceToken is ambiguous, because this cluster was restored or recovered; "+
+				"send the ID of the token's cluster in the header %s, or upgrade the client library", dcb.ClusterIDHeader)
 		}
 		return dcb.Errorf(dcb.CodeInvalidArgument, "%s is the bare position %d, which is ambiguous, because this cluster was restored or recovered; "+
 			"send the cluster ID that came with the position in the field clusterId beside it (Go: ClusterID; subscriptions and --after: %[2]d@CLUSTER_ID). "+

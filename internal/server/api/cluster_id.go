@@ -15,17 +15,40 @@ import (
 
 // A restored, recovered or new cluster assigns the positions of its predecessor again, so each
 // position of a request has the ID of its history beside it. dcb.ClusterIDHeader only selects the
-// cluster, since client libraries send it by themselves. A Server keeps its cluster ID until it
-// closes, so one check at the start of a call covers a stream too.
+// cluster, since client libraries send it by themselves. It does name the history of a fence token,
+// which no application stores. A Server keeps its cluster ID until it closes, so one check at the
+// start of a call covers a stream too.
 
-// checkClusterIDs checks the values of a request's dcb.ClusterIDHeader.
-func (s *Server) checkClusterIDs(expectedIDs []string) error {
+type namedClusterKey struct{}
+
+// checkClusterIDs checks the values of a request's dcb.ClusterIDHeader, and records them for getNamedCluster.
+func (s *Server) checkClusterIDs(ctx context.Context, expectedIDs []string) (context.Context, error) {
 	for _, expectedID := range expectedIDs {
-		if err := dcb.CheckClusterID(cursor.RemoveSignature(expectedID), s.getClusterID()); err != nil {
-			return err
+		expectedID = cursor.RemoveSignature(expectedID)
+		if err := dcb.CheckClusterID(expectedID, s.getClusterID()); err != nil {
+			return ctx, err
+		}
+		if expectedID != "" {
+			ctx = context.WithValue(ctx, namedClusterKey{}, expectedID)
 		}
 	}
-	return nil
+	return ctx, nil
+}
+
+// getNamedCluster returns the ID of this cluster if the request of ctx has named it, and otherwise "".
+func getNamedCluster(ctx context.Context) string {
+	clusterID, _ := ctx.Value(namedClusterKey{}).(string)
+	return clusterID
+}
+
+// CheckFenceToken refuses a token in the request of ctx that may come from another history.
+func (s *Server) CheckFenceToken(ctx context.Context, token dcb.FenceToken) error {
+	bound := cursor.NewFenceTokenBound(token, getNamedCluster(ctx))
+	barePosition, err := s.checkBounds([]cursor.Bound{bound})
+	if _, isFinal := s.config.GetHistories(); barePosition > 0 && !isFinal {
+		return backend.NewRestoreInProgressError()
+	}
+	return err
 }
 
 // getClusterID caches Config.GetClusterID, which every conditional append needs.
@@ -41,15 +64,15 @@ func (s *Server) getClusterID() string {
 }
 
 // exchangeClusterID is checkClusterIDs for HTTP. It names the node's cluster in the response.
-func (s *Server) exchangeClusterID(writer http.ResponseWriter, request *http.Request) error {
-	err := s.checkClusterIDs(request.Header.Values(dcb.ClusterIDHeader))
+func (s *Server) exchangeClusterID(ctx context.Context, writer http.ResponseWriter, request *http.Request) (context.Context, error) {
+	ctx, err := s.checkClusterIDs(ctx, request.Header.Values(dcb.ClusterIDHeader))
 	if clusterID := s.getClusterID(); clusterID != "" {
 		writer.Header().Set(dcb.ClusterIDHeader, clusterID)
 	}
 	if err == nil && request.Header.Get(dcb.CallScopeHeader) != "" {
 		writer.Header().Set(dcb.CallScopeHeader, strconv.FormatUint(s.config.IssueCallScope(), 10))
 	}
-	return err
+	return ctx, err
 }
 
 // checkBounds refuses a position that may name other events in this cluster. A position of an earlier history stays
@@ -74,17 +97,22 @@ func (s *Server) checkBounds(bounds []cursor.Bound) (barePosition uint64, err er
 }
 
 // admitPositions is admitRequest for a request with positions. It returns the result of checkBounds.
-func (s *Server) admitPositions(caller *Token, right Right, request interface{ Validate() error }) (barePosition uint64, err error) {
+// tokenClusterID is the history of the request's fence token, or "".
+func (s *Server) admitPositions(caller *Token, tokenClusterID string, right Right, request interface{ Validate() error }) (barePosition uint64, err error) {
 	if err := s.admitRequest(caller, right, request); err != nil {
 		return 0, err
 	}
-	var buffer [4]cursor.Bound
-	return s.checkBounds(cursor.AppendBounds(buffer[:0], request))
+	var buffer [5]cursor.Bound
+	bounds := cursor.AppendBounds(buffer[:0], request)
+	if appended, isAppend := request.(*dcb.AppendRequest); isAppend {
+		bounds = append(bounds, cursor.NewFenceTokenBound(appended.FenceToken, tokenClusterID))
+	}
+	return s.checkBounds(bounds)
 }
 
 // admitUnaryPositions is admitPositions for the caller of ctx. It returns the context for the calls to a lane.
 func (s *Server) admitUnaryPositions(ctx context.Context, right Right, request interface{ Validate() error }) (context.Context, error) {
-	barePosition, err := s.admitPositions(getCaller(ctx), right, request)
+	barePosition, err := s.admitPositions(getCaller(ctx), getNamedCluster(ctx), right, request)
 	return backend.WithBarePosition(ctx, barePosition), err
 }
 

@@ -141,13 +141,17 @@ func consumeField(encoded *[]byte) (number protowire.Number, content []byte, err
 	return number, content, nil
 }
 
-// findVarint returns the first field of a message with fieldNumber, or 0.
-func findVarint(encoded []byte, fieldNumber protowire.Number) uint64 {
+// findField returns the content of the first field of a message with fieldNumber, or nil.
+func findField(encoded []byte, fieldNumber protowire.Number) []byte {
 	for {
-		number, content, err := consumeField(&encoded)
-		if err != nil || number == fieldNumber {
-			value, _ := protowire.ConsumeVarint(content)
-			return value
+		if number, content, err := consumeField(&encoded); err != nil || number == fieldNumber {
+			return content
 		}
 	}
+}
+
+// findVarint is findField for an integer. It returns 0 for an absent field.
+func findVarint(encoded []byte, fieldNumber protowire.Number) uint64 {
+	value, _ := protowire.ConsumeVarint(findField(encoded, fieldNumber))
+	return value
 }

@@ -91,7 +91,7 @@ func (s *Server) Handle(pattern string, right Right, handler http.Handler) {
 		defer countRefusal(ctx, &err)
 		ctx, err = s.authenticator.authorizeCaller(ctx, request.Header.Get("Authorization"), right)
 		if err == nil && right != RightNone {
-			err = s.exchangeClusterID(writer, request)
+			ctx, err = s.exchangeClusterID(ctx, writer, request)
 		}
 		if err != nil {
 			return err

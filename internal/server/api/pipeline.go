@@ -43,6 +43,8 @@ type pipeline struct {
 	now, clockOrigin time.Time
 	// receivedAt is the time at which that batch had been read.
 	receivedAt time.Time
+	// namedClusterID is empty until the request's header or a batch has named this cluster.
+	namedClusterID string
 	// The receiver decodes into message, and collects the admitted calls.
 	message    tagstorev1.PipelineCall
 	appends    []backend.AppendCall
@@ -100,7 +102,7 @@ func (c *pipelineCall) recycleMemory() {
 
 func (s *Server) newPipeline(ctx context.Context, account *readbudget.Account) *pipeline {
 	p := &pipeline{
-		server: s, caller: getCaller(ctx), account: account,
+		server: s, caller: getCaller(ctx), account: account, namedClusterID: getNamedCluster(ctx),
 		ctx: ctx, unanswered: semaphore.NewWeighted(math.MaxInt64), sendSignal: make(chan struct{}, 1),
 		appendCredit: s.pools.appends.OpenAccount(account.Client), readCredit: s.pools.reads.OpenAccount(account.Client),
 		largeAppendCredit: s.pools.largeAppends.OpenAccount(account.Client), otherCredit: s.pools.calls.OpenAccount(account.Client),

@@ -13,11 +13,12 @@ import (
 	"github.com/wildgate/tagstore/internal/runtime/credit"
 )
 
-// The field numbers of PipelineRequest.calls, PipelineRequest.clock_ms and PipelineCall.id.
+// The field numbers of PipelineRequest.calls, clock_ms and cluster_id, and of PipelineCall.id.
 const (
-	callsFieldNumber  = 1
-	clockFieldNumber  = 2
-	callIDFieldNumber = 1
+	callsFieldNumber   = 1
+	clockFieldNumber   = 2
+	clusterFieldNumber = 3
+	callIDFieldNumber  = 1
 )
 
 const (
@@ -56,6 +57,14 @@ func (p *pipeline) startCalls(ctx context.Context, batch []byte) error {
 	defer p.submitCalls()
 	p.now = time.Now()
 	p.receivedAt, p.clockOrigin = p.now, p.now.Add(-convertClock(findVarint(batch, clockFieldNumber)))
+	if p.namedClusterID == "" {
+		named := string(findField(batch, clusterFieldNumber))
+		if err := dcb.CheckClusterID(named, p.server.getClusterID()); err != nil {
+			// The stream ends without an Error detail, which would apply to its unanswered calls.
+			return status.Error(codes.FailedPrecondition, err.Error())
+		}
+		p.namedClusterID = named
+	}
 	for len(batch) > 0 {
 		number, encoded, malformed := consumeField(&batch)
 		if malformed != nil {
@@ -206,7 +215,7 @@ func (p *pipeline) admitCall(call *pipelineCall, decoded decodedCall) error {
 
 func (c *pipelineCall) admitRequest(right Right, request interface{ Validate() error }) (err error) {
 	p := c.pipeline
-	c.barePosition, err = p.server.admitPositions(p.caller, right, request)
+	c.barePosition, err = p.server.admitPositions(p.caller, p.namedClusterID, right, request)
 	return err
 }
 

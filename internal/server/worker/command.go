@@ -110,7 +110,7 @@ func (s *session) deliverAnswer(answered *decide.Command) {
 }
 
 // handleCommands runs the commands of the worker's own process, and streams each answer as soon as it exists.
-func (s *session) handleCommands(writer http.ResponseWriter, request *http.Request) error {
+func (h *Host) handleCommands(s *session, writer http.ResponseWriter, request *http.Request) error {
 	var token dcb.FenceToken
 	err := token.UnmarshalText([]byte(request.URL.Query().Get("fenceToken")))
 	if err != nil {
@@ -124,6 +124,9 @@ func (s *session) handleCommands(writer http.ResponseWriter, request *http.Reque
 	answered, unansweredCount := make(chan *call, len(lines)), 0
 	for index, line := range lines {
 		decoded, err := jsonapi.DecodeCommand(line)
+		if err == nil {
+			err = h.server.CheckFenceToken(request.Context(), cmp.Or(decoded.FenceToken, token))
+		}
 		if err == nil {
 			c := &call{Context: request.Context(), index: uint64(index), hasTokenOfSend: decoded.FenceToken.IsZero(), answered: answered}
 			err = s.submitCall(c, decoded, line, token)

@@ -51,6 +51,7 @@ type Config struct {
 // Host serves the worker protocol. It is safe for concurrent use.
 type Host struct {
 	config   Config
+	server   *api.Server
 	peers    *peers
 	states   stateMeter
 	lifetime context.Context
@@ -71,8 +72,9 @@ func NewHost(config Config) *Host {
 
 // Register adds the routes of the worker protocol to server.
 func (h *Host) Register(server *api.Server) {
+	h.server = server
 	server.HandleBody("POST /v1/workers", workerRights, h.handleRegistration)
-	server.HandleBody("POST /v1/workers/{id}/commands", workerRights, h.routeToSession((*session).handleCommands))
+	server.HandleBody("POST /v1/workers/{id}/commands", workerRights, h.routeToSession(h.handleCommands))
 	server.HandleBody("DELETE /v1/workers/{id}", workerRights, h.routeToSession((*session).handleClose))
 	// A reply must not wait for the memory that the commands which depend on it hold.
 	server.Handle("POST /v1/workers/{id}/tasks/{task}", workerRights, api.FallibleHandler(h.routeToSession((*session).handleReply)))

@@ -727,7 +727,8 @@ func (x *AppendRequest) GetCallScope() uint64 {
 }
 
 // FenceToken is a moment in the sequencer's history: a committed position with
-// log_index 1, or the token of an error.
+// log_index 1, or the token of an error. A restored or recovered cluster requires
+// the ID of the token's cluster in the header "tagstore-cluster-id".
 type FenceToken struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -1829,7 +1830,9 @@ type PipelineRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Calls []*PipelineCall        `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
 	// The time of sending, on the client's clock of PipelineCall.deadline_ms. With 0, each deadline is a timeout.
-	ClockMs       uint64 `protobuf:"varint,2,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	ClockMs uint64 `protobuf:"varint,2,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	// Replaces the header "tagstore-cluster-id" from this batch on, in a stream that was opened without it.
+	ClusterId     string `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1876,6 +1879,13 @@ func (x *PipelineRequest) GetClockMs() uint64 {
 		return x.ClockMs
 	}
 	return 0
+}
+
+func (x *PipelineRequest) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
 }
 
 // PipelineCall has exactly one request. They are not a oneof,
@@ -2773,10 +2783,12 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\x10is_fence_assumed\x18\x11 \x01(\bR\x0eisFenceAssumed\x12)\n" +
 	"\x11has_equal_call_id\x18\x12 \x01(\bR\x0ehasEqualCallId\x12\x1d\n" +
 	"\n" +
-	"item_index\x18\x10 \x01(\x05R\titemIndex\"]\n" +
+	"item_index\x18\x10 \x01(\x05R\titemIndex\"|\n" +
 	"\x0fPipelineRequest\x12/\n" +
 	"\x05calls\x18\x01 \x03(\v2\x19.tagstore.v1.PipelineCallR\x05calls\x12\x19\n" +
-	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\"\x9e\x03\n" +
+	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x03 \x01(\tR\tclusterId\"\x9e\x03\n" +
 	"\fPipelineCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\x06append\x18\x02 \x01(\v2\x1a.tagstore.v1.AppendRequestR\x06append\x12,\n" +
