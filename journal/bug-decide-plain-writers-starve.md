@@ -58,6 +58,22 @@ Without a bound, two writers with short timeouts promoted each other for several
 **Cost.** Wire version 10 has a further lock operation, notice and request flag. Among several plain writers, one that is alone at its gateway also waits up to 1 s for its conflict.
 A new writer at any gateway can use another's hold.
 
+## Waiting to be refused
+
+`TestNoPlainWriterStarvesBesideASale` failed after a compaction gained two file operations, which only changed the simulator's random draws: the fifth release fails 6 of 290 seeds with one process.
+
+A trace showed that the last winner's next append waited for a whole pass of the queue although the next commit had doomed it. Only then did its writer queue for a turn.
+A gateway now resubmits a waiting append as soon as it knows of a conflicting event. The retry of a writer that was answered early also counts as out of turn, unless another writer of its lane has a grant.
+
+| 100 seeds each | One process: median of the longest waits | Seeds over 1 s | Four processes | Seeds over 1 s |
+|---|--:|--:|--:|--:|
+| Before | 791 ms | 4 | 787 ms | 4 |
+| A doomed append stops waiting | 656 ms | 2 | 769 ms | 4 |
+| Also backward reads reveal conflicts, and early replies are out of turn | 666 ms | 5 | 747 ms | 0 |
+
+The rate of failures with one process has not measurably changed. The simulated client gives some appends a timeout of a few milliseconds, and in the one such seed that I traced their retries took other writers' holds: the open case below.
+The test's own seeds pass, but any change of the random draws can make one of them fail.
+
 ## A turn can still be lost (open)
 
 A writer with a short timeout gets its conflict early, and its retry can commit in another writer's hold. The victim gets the next hold only if it has read before that commit, and each such commit lengthens the pass.

@@ -42,7 +42,7 @@ type contendedItem struct {
 	hasSeveralWriters bool
 	// hasUnusedGrant is set from a grant for which no reply was waiting until the next commit, or conflict of an append that has waited.
 	hasUnusedGrant bool
-	// hasGrant is set from a grant among several writers until the next commit. awaitsWinner is then set until the next append or grant.
+	// hasGrant is set from a grant among several writers until the next commit. awaitsWinner is then set, as by sendEarlyReply, until the next append or grant.
 	hasGrant, awaitsWinner bool
 	// waiting has the admitted appends that wait for a lock, oldest first. It may include some whose wait has ended.
 	waiting []*appendOperation
@@ -115,8 +115,8 @@ func (g *Gateway) leaveContendedItem(a *appendOperation, firstPosition uint64) {
 		item.appendCount--
 		item.dropEndedWaits()
 		if firstPosition != 0 && a.findOwnMatch() >= 0 {
-			item.lastMatch, item.hasUnusedGrant = max(item.lastMatch, firstPosition+uint64(a.findOwnMatch())), false
-			item.hasGrant, item.awaitsWinner = false, item.hasGrant
+			item.hasGrant, item.hasUnusedGrant, item.awaitsWinner = false, false, item.hasGrant
+			g.recordMatch(item, firstPosition+uint64(a.findOwnMatch()))
 		}
 		if item.candidate == a && firstPosition == 0 && item.lastMatch <= a.commit.Guards[a.admittedGuard].Checked {
 			// It failed for a reason that the deferred ones may share. One at a time, they would time out.
@@ -160,11 +160,11 @@ func (g *Gateway) startDeferredAppends(item *contendedItem) {
 
 // recordReadMatch learns the latest match of a contended item from a read.
 func (g *Gateway) recordReadMatch(request *protocol.Lookup, events []protocol.StoredEvent) {
-	if len(g.contended) == 0 || len(events) == 0 || request.Kind != protocol.LookupForward {
+	if len(g.contended) == 0 || len(events) == 0 || request.Kind != protocol.LookupForward && request.Kind != protocol.LookupBackward {
 		return
 	}
 	if item := g.contended[sumNames(request.Item)]; item != nil {
-		item.lastMatch = max(item.lastMatch, events[len(events)-1].Position)
+		g.recordMatch(item, max(events[0].Position, events[len(events)-1].Position))
 		g.replaceCandidate(item)
 	}
 }
@@ -181,7 +181,7 @@ func (g *Gateway) recordRefusal(a *appendOperation, guardIndex int, position uin
 		}
 	}
 	item.refusedAt = g.now
-	item.lastMatch = max(item.lastMatch, position)
+	g.recordMatch(item, position)
 	spread := min(retryDelayPerContender*time.Duration(item.appendCount+1), maxRetryDelay)
 	return retryDelayPerContender + time.Duration(g.env.Random().Int64N(int64(spread)))
 }

@@ -167,7 +167,7 @@ func (g *Gateway) sweepLocks() {
 		if g.now-c.requestedAt >= lockWaitTimeout {
 			g.finishRetryClaim(c, len(c.item.retryClaims) > 1)
 		} else if c.isUrgent(g.now) {
-			c.sendReply()
+			c.sendEarlyReply()
 		}
 	}
 }

@@ -31,7 +31,7 @@ func (g *Gateway) handleWaitVerdict(a *appendOperation, generation uint64) {
 		}
 		item.dropEndedWaits()
 		item.waiting = append(item.waiting, a)
-		a.mayResubmit = a.mayResubmit || item.hasUnusedGrant && a.commit.WaitCount == 1
+		a.mayResubmit = a.mayResubmit || item.hasUnusedGrant && a.commit.WaitCount == 1 || item.isKnownToRefuse(a)
 	}
 	// A notice or a grant does not wait for the log, so it can overtake the verdict.
 	a.isWaiting, a.mayResubmit = !a.mayResubmit && generation == g.locks.generation, false
@@ -129,6 +129,26 @@ func (g *Gateway) handleRetryGrant(c *retryClaim, hasWaited bool) {
 	g.finishRetryClaim(c, hasWaited)
 }
 
+// isKnownToRefuse reports whether a, which item has admitted, will conflict and then queue among other plain writers.
+func (item *contendedItem) isKnownToRefuse(a *appendOperation) bool {
+	guard := &a.commit.Guards[a.admittedGuard]
+	return item.hasSeveralWriters && !guard.IsLimit && item.lastMatch > guard.Checked
+}
+
+// recordMatch takes the position of a committed event that matches item. An append that this
+// refuses stops waiting, or its writer would wait for one pass to learn that, and for a second to commit.
+func (g *Gateway) recordMatch(item *contendedItem, position uint64) {
+	if position <= item.lastMatch {
+		return
+	}
+	item.lastMatch = position
+	for _, a := range item.waiting {
+		if a.admittedBy == item && a.isWaiting && !a.finished && item.isKnownToRefuse(a) {
+			g.endWait(a)
+		}
+	}
+}
+
 // dropEndedWaits advances item.waiting to the first append that still waits.
 func (item *contendedItem) dropEndedWaits() {
 	for len(item.waiting) > 0 {
@@ -153,9 +173,18 @@ func (g *Gateway) finishRetryClaim(c *retryClaim, hasWaited bool) {
 func (g *Gateway) sendOverdueReplies() {
 	for l := &g.locks; len(l.delayedReplies) > 0 && g.now >= l.delayedReplies[0].dueAt; l.delayedReplies = l.delayedReplies[1:] {
 		if reply := l.delayedReplies[0]; reply.claim.conflict == reply.conflict && (reply.claim.isUrgent(g.now) || !reply.claim.item.hasSeveralWriters) {
-			reply.claim.sendReply()
+			reply.claim.sendEarlyReply()
 		}
 	}
+}
+
+// sendEarlyReply answers a writer before its turn. Unless another writer of this lane
+// has a grant, the next append is known to be out of turn, and must not use a hold.
+func (c *retryClaim) sendEarlyReply() {
+	if item := c.item; c.conflict != nil && item.hasSeveralWriters && !item.hasGrant {
+		item.awaitsWinner = true
+	}
+	c.sendReply()
 }
 
 func (c *retryClaim) sendReply() {
