@@ -67,14 +67,25 @@ func EncodeSplittableRecord(key string, events []dcb.Event, receipt dcb.Receipt)
 	if !receipt.IsZero() {
 		record = appendReceipt(append(record, 0, extensionVersion), receipt)
 	}
-	record = binary.AppendUvarint(record, uint64(len(events)))
+	return AppendEvents(record, events)
+}
+
+// AppendEvents appends the part of a record that starts with the event count.
+func AppendEvents(buffer []byte, events []dcb.Event) []byte {
+	// Most events have a length prefix of two bytes, and are then not moved.
+	const reservedBytes = 2
+	buffer = binary.AppendUvarint(buffer, uint64(len(events)))
 	for index := range events {
-		start := len(record)
-		record = appendEvent(record, &events[index])
-		var prefix [binary.MaxVarintLen64]byte
-		record = slices.Insert(record, start, binary.AppendUvarint(prefix[:0], uint64(len(record)-start))...)
+		start := len(buffer)
+		buffer = appendEvent(append(buffer, make([]byte, reservedBytes)...), &events[index])
+		var memory [binary.MaxVarintLen64]byte
+		if prefix := binary.AppendUvarint(memory[:0], uint64(len(buffer)-start-reservedBytes)); len(prefix) == reservedBytes {
+			buffer[start], buffer[start+1] = prefix[0], prefix[1]
+		} else {
+			buffer = slices.Replace(buffer, start, start+reservedBytes, prefix...)
+		}
 	}
-	return record
+	return buffer
 }
 
 func appendReceipt(buffer []byte, receipt dcb.Receipt) []byte {
@@ -145,9 +156,10 @@ func (r Record) Open() (RecordReader, error) {
 
 // ComputeDigest returns the keyed hash of all events of the record, with their
 // metadata. Indexes on disk hold it.
-func (r *RecordReader) ComputeDigest(hasher Hasher) uint64 {
-	return hasher.hashValue(domainDigest, r.events).Low
-}
+func (r *RecordReader) ComputeDigest(hasher Hasher) uint64 { return hasher.HashEvents(r.events) }
+
+// HashEvents returns the digest of what AppendEvents has appended.
+func (h Hasher) HashEvents(encoded []byte) uint64 { return h.hashValue(domainDigest, encoded).Low }
 
 // ReadEvent returns the next event and its byte offset in the record. It may
 // be called EventCount times.
