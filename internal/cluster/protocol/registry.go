@@ -47,6 +47,11 @@ var messageConstructors = [256]func() Codable{
 	36: newMessage[ForwardRequest],
 	37: newMessage[ForwardReply],
 
+	40: newMessage[EpochRequest],
+	41: newMessage[EpochReply],
+	42: newMessage[EventRequest],
+	43: newMessage[EventReply],
+
 	48: newMessage[Register],
 	49: newMessage[Heartbeat],
 	50: newMessage[MapUpdate],
@@ -72,6 +77,8 @@ var messageConstructors = [256]func() Codable{
 	80: newMessage[FetchRequest],
 	81: newMessage[CopyRequest],
 	82: newMessage[TransferReply],
+	84: newMessage[SpanRequest],
+	85: newMessage[SpanReply],
 }
 
 func newMessage[T any, P interface {

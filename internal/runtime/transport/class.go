@@ -1,6 +1,9 @@
 package transport
 
-import "github.com/wildgate/tagstore/internal/cluster/protocol"
+import (
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/format"
+)
 
 // trafficClass selects one of the connections to a peer, so that small urgent
 // messages never queue behind large ones.
@@ -32,9 +35,9 @@ const (
 func classifyMessage(message protocol.Message) (class trafficClass, size int) {
 	size = messageBytes + estimateContentBytes(message)
 	switch message.(type) {
-	case *protocol.TransferReply, *protocol.SnapshotChunk:
+	case *protocol.TransferReply, *protocol.SpanReply, *protocol.SnapshotChunk:
 		return classBulk, size
-	case *protocol.PrepareBatch, *protocol.LookupReply, *protocol.ForwardRequest, *protocol.ForwardReply:
+	case *protocol.PrepareBatch, *protocol.LookupReply, *protocol.ForwardRequest, *protocol.ForwardReply, *protocol.EpochRequest, *protocol.EventReply:
 		// A long read has many replies in transit, however small each is.
 		if reply, isReply := message.(*protocol.LookupReply); size >= payloadThresholdBytes || isReply && reply.IsLongRead {
 			return classPayload, size
@@ -60,6 +63,12 @@ func estimateContentBytes(message protocol.Message) int {
 		return sumSizes(message.Results, func(result *protocol.LookupResult) int {
 			return elementBytes + sumSizes(result.Events, func(event *protocol.StoredEvent) int { return len(event.Event) })
 		})
+	case *protocol.EpochRequest:
+		return len(message.Block) + format.FingerprintBytes*(len(message.Keys)+len(message.Totals)+len(message.Names))
+	case *protocol.EventReply:
+		return sumSizes(message.Chunks, func(chunk *format.Chunk) int { return len(*chunk) })
+	case *protocol.SpanReply:
+		return sumSizes(message.Blocks, func(block *format.Block) int { return len(*block) })
 	case *protocol.FeedFrame:
 		return sumSizes(message.Partitions, func(feed *protocol.PartitionFeed) int { return elementBytes + len(feed.Commits.Records) })
 	case *protocol.LookupBatch:

@@ -1,0 +1,117 @@
+package protocol
+
+import "github.com/wildgate/tagstore/internal/storage/format"
+
+// This file holds the messages of the columnar write path.
+
+// EpochRequest is all that one epoch of a lane needs from a storage node. Resends are harmless.
+type EpochRequest struct {
+	ID uint64
+	// Block, unless it is empty, is stored durably. It must cover all partitions that the node hosts.
+	Block format.Block
+	// MinApplied delays the lookups until the node has applied that position.
+	MinApplied uint64
+	// Keys and the first tag of each total belong to partitions that the node hosts.
+	Keys   []format.Fingerprint
+	Totals []TotalLookup
+	// Names holds the tags, and then the types, of each of Totals.
+	Names []format.Fingerprint
+}
+
+// TotalLookup sums the events after After that match an item with at least one tag. Its cost follows the first tag.
+type TotalLookup struct {
+	After               uint64
+	TagCount, TypeCount uint16
+}
+
+// EpochReply answers an EpochRequest. Every request gets an acknowledgment, and one with lookups also
+// gets results. Both share a reply unless one of them is late.
+type EpochReply struct {
+	ID uint64
+	// HasAcknowledgment validates Status, Incarnation and Ready, which are as in PrepareReply.
+	HasAcknowledgment bool
+	Status            PrepareStatus
+	Incarnation       uint64
+	Ready             PartitionSet
+	// HasResults validates the remaining fields. With IsUnavailable they are empty, and another replica may answer.
+	HasResults, IsUnavailable bool
+	// Covered is the position at which all lookups were answered. It may be below the After of a total.
+	Covered uint64
+	// UsedKeys is in order of Index.
+	UsedKeys []UsedKey
+	// Totals is parallel to EpochRequest.Totals.
+	Totals []TotalResult
+}
+
+// UsedKey names the committed append that holds EpochRequest.Keys[Index].
+type UsedKey struct {
+	Index            uint32
+	Position, Digest uint64
+}
+
+// TotalResult answers a TotalLookup. Position is that of the latest match, or 0.
+type TotalResult struct {
+	Total    format.Total
+	Position uint64
+}
+
+// EventRequest reads committed events in (After, Through]. It waits until the node has applied Through.
+type EventRequest struct {
+	ID             uint64
+	After, Through uint64
+	IsBackward     bool
+	// MaxEvents and MaxBytes, unless 0, end the reply after the append that reaches them.
+	// Without tags, MaxBytes counts compressed bytes.
+	MaxEvents, MaxBytes uint32
+	// Types, unless empty, selects the events with one of them.
+	Types []format.Fingerprint
+	// Tags, unless empty, selects the events with all of them. The node hosts the partition of the first.
+	Tags []format.Fingerprint
+	// Without Tags, Homes selects the rows with one of these homes, all of which the node hosts.
+	Homes PartitionSet
+	// Positions, unless empty, restricts a read without Tags to these. It is in ascending order.
+	Positions []uint64
+	// Key, if set, replaces all selections: the reply's only event is the header item of the row with that key, if it has one.
+	Key *format.Fingerprint
+}
+
+// EventReply answers an EventRequest.
+type EventReply struct {
+	ID uint64
+	// Status and Covered are as in LookupResult. A partial reply ends between two appends, after at least one position.
+	Status  LookupStatus
+	Covered uint64
+	// Chunks may hold further items.
+	Chunks []format.Chunk
+	// Events is in the direction of the read.
+	Events []EventLocation
+}
+
+// EventLocation locates a committed event.
+type EventLocation struct {
+	Position uint64
+	// Timestamp is in microseconds since the Unix epoch.
+	Timestamp int64
+	// Chunk is an index into EventReply.Chunks, and Item the ordinal in that chunk.
+	Chunk uint32
+	Item  uint8
+	// IsRemote replaces Chunk and Item with Home: only that partition has the payload.
+	IsRemote bool
+	Home     PartitionID
+}
+
+// SpanRequest asks a peer for the appends in (After, Through] that it has applied. It must host all of Partitions.
+type SpanRequest struct {
+	ID             uint64
+	After, Through uint64
+	Partitions     PartitionSet
+}
+
+// SpanReply lists every append in (After, Covered] that the peer stores. Covered equals After if it has none to offer.
+type SpanReply struct {
+	ID             uint64
+	After, Covered uint64
+	Blocks         []format.Block
+	// Commits is in order of position. One of Blocks has the row of each.
+	Commits CommitList
+}

@@ -1,0 +1,107 @@
+package protocol
+
+import "github.com/wildgate/tagstore/internal/storage/format"
+
+// codeFingerprintColumn codes column without a search for repetitions.
+func codeFingerprintColumn(c *Codec, column *[]format.Fingerprint) {
+	if !c.decoding {
+		c.appendUvarint(uint64(len(*column) * format.FingerprintBytes))
+		c.output = format.AppendFingerprints(c.output, *column...)
+	} else if data := c.input.readBytes(); len(data) > 0 {
+		c.Require(len(data)%format.FingerprintBytes == 0)
+		*column = format.DecodeFingerprints(nil, data)
+	}
+}
+
+// Code implements Codable.
+func (m *EpochRequest) Code(c *Codec) {
+	c.Uvarint(&m.ID)
+	CodeBytes(c, &m.Block)
+	c.Uvarint(&m.MinApplied)
+	codeFingerprintColumn(c, &m.Keys)
+	CodeSlice(c, &m.Totals, (*TotalLookup).Code)
+	codeFingerprintColumn(c, &m.Names)
+}
+
+// Code implements Codable.
+func (l *TotalLookup) Code(c *Codec) {
+	c.Position(&l.After)
+	CodeUint(c, &l.TagCount)
+	CodeUint(c, &l.TypeCount)
+}
+
+// Code implements Codable.
+func (m *EpochReply) Code(c *Codec) {
+	c.Uvarint(&m.ID)
+	c.Bool(&m.HasAcknowledgment, &m.HasResults, &m.IsUnavailable)
+	CodeUint(c, &m.Status)
+	c.Uvarint(&m.Incarnation)
+	m.Ready.Code(c)
+	c.Uvarint(&m.Covered)
+	CodeSlice(c, &m.UsedKeys, (*UsedKey).Code)
+	CodeSlice(c, &m.Totals, (*TotalResult).Code)
+}
+
+// Code implements Codable.
+func (k *UsedKey) Code(c *Codec) {
+	CodeUint(c, &k.Index)
+	c.Uvarint(&k.Position)
+	c.Fixed64(&k.Digest)
+}
+
+// Code implements Codable.
+func (r *TotalResult) Code(c *Codec) {
+	(*Total)(&r.Total).Code(c)
+	c.Uvarint(&r.Position)
+}
+
+// Code implements Codable.
+func (m *EventRequest) Code(c *Codec) {
+	c.Uvarint(&m.ID)
+	c.Position(&m.Through)
+	c.Position(&m.After)
+	c.Bool(&m.IsBackward)
+	CodeUint(c, &m.MaxEvents)
+	CodeUint(c, &m.MaxBytes)
+	codeFingerprintColumn(c, &m.Types)
+	codeFingerprintColumn(c, &m.Tags)
+	m.Homes.Code(c)
+	CodeSlice(c, &m.Positions, func(position *uint64, c *Codec) { c.Position(position) })
+	CodeOptional(c, &m.Key, func(key *format.Fingerprint, c *Codec) { (*Fingerprint)(key).Code(c) })
+}
+
+// Code implements Codable.
+func (m *EventReply) Code(c *Codec) {
+	c.Uvarint(&m.ID)
+	CodeUint(c, &m.Status)
+	c.Position(&m.Covered)
+	CodeSlice(c, &m.Chunks, func(chunk *format.Chunk, c *Codec) { CodeBytes(c, chunk) })
+	CodeSlice(c, &m.Events, (*EventLocation).Code)
+}
+
+// Code implements Codable.
+func (l *EventLocation) Code(c *Codec) {
+	c.Position(&l.Position)
+	c.Timestamp(&l.Timestamp)
+	CodeUint(c, &l.Chunk)
+	c.codeByte(&l.Item)
+	c.Bool(&l.IsRemote)
+	l.Home.Code(c)
+}
+
+// Code implements Codable.
+func (m *SpanRequest) Code(c *Codec) {
+	c.Fixed64(&m.ID)
+	c.Position(&m.After)
+	c.Position(&m.Through)
+	m.Partitions.Code(c)
+}
+
+// Code implements Codable.
+func (m *SpanReply) Code(c *Codec) {
+	c.Fixed64(&m.ID)
+	c.Position(&m.After)
+	c.Position(&m.Covered)
+	CodeSlice(c, &m.Blocks, func(block *format.Block, c *Codec) { CodeBytes(c, block) })
+	m.Commits.Code(c)
+}
