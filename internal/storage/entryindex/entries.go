@@ -1,0 +1,58 @@
+package entryindex
+
+import "github.com/wildgate/tagstore/internal/storage/format"
+
+// Fingerprint names a key, a tag or a type. The partition of a key or a tag is High modulo the partition count.
+type Fingerprint = format.Fingerprint
+
+// Key is the entry of a committed idempotency key.
+type Key struct {
+	Key Fingerprint
+	KeyResult
+}
+
+// KeyResult describes the append that used a key. Position is 0 for an unused key.
+type KeyResult struct {
+	Position, Digest uint64
+	// Locator is opaque to the index. It takes less space if it grows with Position.
+	Locator uint64
+}
+
+// Event is a committed event. It gets one posting in the partition of each of its tags.
+type Event struct {
+	Match
+	Type     Fingerprint
+	Quantity int64
+	// Tags are all tags of the event, also those of other partitions. They are distinct.
+	Tags []Fingerprint
+}
+
+// Match locates an event.
+type Match struct {
+	Position  uint64
+	Timestamp int64
+	// Locator is opaque to the index. It takes less space if it grows with Position.
+	Locator uint64
+}
+
+// Query selects the events above After that have all of Tags, and one of Types if there are any.
+// The partition of Tags[0] answers it. That tag should be the rarest. Both lists have distinct elements.
+type Query struct {
+	Tags, Types []Fingerprint
+	After       uint64
+}
+
+// TotalResult describes the events that a query selects.
+type TotalResult struct {
+	Total format.Total
+	// Position is that of the latest event, or 0.
+	Position uint64
+}
+
+// ScanQuery asks for the first MaxCount events of Query at or below Through, or for the last ones if IsBackward is set.
+type ScanQuery struct {
+	Query
+	Through    uint64
+	MaxCount   int
+	IsBackward bool
+}
