@@ -71,7 +71,7 @@ type EventRequest struct {
 	Homes PartitionSet
 	// Positions, unless empty, restricts a read without Tags to these. It is in ascending order.
 	Positions []uint64
-	// Key, if set, replaces all selections: the reply's only event is the header item of the row with that key, if it has one.
+	// Key, if set, replaces all selections: the reply names the row with that key, and its only event is that row's header item, if it has one.
 	Key *format.Fingerprint
 }
 
@@ -85,6 +85,8 @@ type EventReply struct {
 	Chunks []format.Chunk
 	// Events is in the direction of the read.
 	Events []EventLocation
+	// KeyPosition and KeyDigest answer EventRequest.Key. KeyPosition is 0 if the key is unused through Covered, which may exceed Through.
+	KeyPosition, KeyDigest uint64
 }
 
 // EventLocation locates a committed event.

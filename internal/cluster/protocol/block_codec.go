@@ -77,6 +77,8 @@ func (m *EventReply) Code(c *Codec) {
 	c.Position(&m.Covered)
 	CodeSlice(c, &m.Chunks, func(chunk *format.Chunk, c *Codec) { CodeBytes(c, chunk) })
 	CodeSlice(c, &m.Events, (*EventLocation).Code)
+	c.Uvarint(&m.KeyPosition)
+	c.Uvarint(&m.KeyDigest)
 }
 
 // Code implements Codable.
