@@ -1,0 +1,202 @@
+package blockstore
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/format"
+	"github.com/wildgate/tagstore/internal/storage/recordlog"
+)
+
+const (
+	// A span is logged with the next write once it has targetSpanBytes, or half of maxSpanAge. At maxSpanAge it causes a write.
+	targetSpanBytes = 32 << 10
+	maxSpanAge      = 100 * time.Millisecond
+	// pageSpanCount spans are listed in one page, so that memory holds only an entry for each page.
+	pageSpanCount = 1024
+)
+
+// directoryEntry locates a span, or a page of such entries, whose last position is through.
+type directoryEntry struct {
+	through uint64
+	extent  logExtent
+}
+
+// Code implements protocol.Codable.
+func (e *directoryEntry) Code(c *protocol.Codec) {
+	c.Position(&e.through)
+	e.extent.Code(c)
+}
+
+// directoryPage is in order of position, without gaps.
+type directoryPage []directoryEntry
+
+// Code implements protocol.Codable.
+func (p *directoryPage) Code(c *protocol.Codec) { protocol.CodeSlice(c, p, (*directoryEntry).Code) }
+
+// selectRange returns the entries that may have a position in (after, through].
+func (p directoryPage) selectRange(after, through uint64) directoryPage {
+	p = p[sort.Search(len(p), func(index int) bool { return p[index].through > after }):]
+	return p[:min(len(p), 1+sort.Search(len(p), func(index int) bool { return p[index].through >= through }))]
+}
+
+// directoryState maps every applied position to its block. Its slices are only appended to, so a copy is a snapshot.
+type directoryState struct {
+	// pages precede spans, which precede open.
+	pages, spans directoryPage
+	open         span
+}
+
+// directory owns the applied position, and logs the spans.
+type directory struct {
+	*node
+	directoryState
+	// applied equals open.through.
+	applied uint64
+	// openedAt is when open got its first position.
+	openedAt time.Duration
+	// unsynced lists the logged spans after the position durable.
+	unsynced directoryPage
+	durable  uint64
+}
+
+func (d *directory) advanceTo(position uint64) {
+	if d.open.through == d.open.after {
+		d.openedAt = d.env.Now()
+	}
+	d.applied, d.open.through = position, position
+}
+
+// closeSpanIfDue reports whether it has logged a span, which then needs a write.
+func (d *directory) closeSpanIfDue(isWriteDue bool) bool {
+	age := d.env.Now() - d.openedAt
+	if d.open.through == d.open.after || age < maxSpanAge && (!isWriteDue || age < maxSpanAge/2 && len(d.open.runs) < targetSpanBytes) {
+		return false
+	}
+	entry := directoryEntry{d.applied, d.appendEntry(kindSpan, protocol.Encode(nil, &d.open))}
+	d.unsynced = append(d.unsynced, entry)
+	if d.addSpan(entry, d.open.history); len(d.spans) >= pageSpanCount {
+		d.pages, d.spans = append(d.pages, directoryEntry{d.applied, d.appendEntry(kindDirectoryPage, protocol.Encode(nil, &d.spans))}), nil
+	}
+	return true
+}
+
+// addSpan continues the directory with the logged span at entry.
+func (d *directory) addSpan(entry directoryEntry, history historyPoint) {
+	d.spans, d.applied = append(d.spans, entry), entry.through
+	d.open = span{after: entry.through, through: entry.through, history: history, runs: make([]byte, 0, len(d.open.runs)*5/4)}
+}
+
+// getDurablePosition returns the position through which a restart would find the node complete.
+func (d *directory) getDurablePosition() uint64 {
+	for ; len(d.unsynced) > 0 && d.unsynced[0].extent.getEnd() <= d.log.GetDurableEnd(); d.unsynced = d.unsynced[1:] {
+		d.durable = d.unsynced[0].through
+	}
+	return d.durable
+}
+
+// rangeReader visits the applied appends of a range of positions. It may run on any goroutine.
+type rangeReader struct {
+	directoryState
+	log            *recordlog.Reader
+	after, through uint64
+	isBackward     bool
+	// skipsRun, if set, spares the blocks of some runs their read.
+	skipsRun func(*run) bool
+
+	block loadedBlock
+	runs  []run
+	rows  []committedRow
+}
+
+// loadedBlock is a block from the log with its columns.
+type loadedBlock struct {
+	format.Columns
+	encoded format.Block
+	extent  logExtent
+}
+
+// runVisitor gets rows in the direction of the read. Some may lie outside the range. It returns false to end the read.
+type runVisitor func(block *loadedBlock, timestamp int64, rows []committedRow) bool
+
+// visitRuns calls visit for each run in the range.
+func (r *rangeReader) visitRuns(visit runVisitor) error {
+	visitSpan := func(entry directoryEntry) (bool, error) {
+		var loaded span
+		if err := r.decodeEntry(entry.extent, &loaded); err != nil {
+			return false, err
+		}
+		return r.visitSpan(&loaded, visit)
+	}
+	visitPage := func(entry directoryEntry) (bool, error) {
+		var loaded directoryPage
+		if err := r.decodeEntry(entry.extent, &loaded); err != nil {
+			return false, err
+		}
+		return visitInOrder(loaded.selectRange(r.after, r.through), r.isBackward, visitSpan)
+	}
+	_, err := visitInOrder([]func() (bool, error){
+		func() (bool, error) {
+			return visitInOrder(r.pages.selectRange(r.after, r.through), r.isBackward, visitPage)
+		},
+		func() (bool, error) {
+			return visitInOrder(r.spans.selectRange(r.after, r.through), r.isBackward, visitSpan)
+		},
+		func() (bool, error) { return r.visitSpan(&r.open, visit) },
+	}, r.isBackward, func(visitPart func() (bool, error)) (bool, error) { return visitPart() })
+	return err
+}
+
+// visitInOrder ends at the first element for which visit returns false, as it does with an error.
+func visitInOrder[Element any](elements []Element, isBackward bool, visit func(Element) (bool, error)) (bool, error) {
+	for index := range elements {
+		if isBackward {
+			index = len(elements) - 1 - index
+		}
+		if shouldContinue, err := visit(elements[index]); !shouldContinue {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+func (r *rangeReader) decodeEntry(extent logExtent, value protocol.Codable) error {
+	payload, err := extent.readPayload(r.log)
+	if err == nil && protocol.Decode(payload, value) != nil {
+		return fmt.Errorf("%w: the entry at address %d is malformed", recordlog.ErrDamaged, extent.address)
+	}
+	return err
+}
+
+func (r *rangeReader) visitSpan(visited *span, visit runVisitor) (shouldContinue bool, err error) {
+	if r.runs, err = visited.listRuns(r.runs[:0], r.after, r.through); err != nil {
+		return false, err
+	}
+	return visitInOrder(r.runs, r.isBackward, func(next run) (bool, error) {
+		if r.skipsRun != nil && r.skipsRun(&next) {
+			return true, nil
+		}
+		err := r.loadBlock(next.block)
+		if err == nil {
+			r.rows, err = next.decodeRows(r.rows, len(r.block.Rows))
+		}
+		if r.isBackward {
+			slices.Reverse(r.rows)
+		}
+		return err == nil && visit(&r.block, next.timestamp, r.rows), err
+	})
+}
+
+func (r *rangeReader) loadBlock(extent logExtent) (err error) {
+	if r.block.extent == extent {
+		return nil
+	}
+	if r.block.encoded, err = extent.readPayload(r.log); err == nil {
+		err = r.block.encoded.Decode(&r.block.Columns)
+	}
+	r.block.extent = extent
+	return err
+}

@@ -1,0 +1,213 @@
+package blockstore
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/entryindex"
+	"github.com/wildgate/tagstore/internal/storage/format"
+)
+
+const (
+	// maxWaitingEpochs bounds the unanswered requests, and maxPreparedRows the unfenced rows. Further ones are refused.
+	maxWaitingEpochs = 8192
+	maxPreparedRows  = 2 << 20
+	// maxFeedLag is the distance from the head, in positions, at which blocks are refused.
+	maxFeedLag = 256 << 10
+	// lookupTimeout is how long a request waits for its position.
+	lookupTimeout = time.Second
+	// maxReplyDelay bounds the wait of an acknowledgment for the results, and their wait for it.
+	maxReplyDelay = 5 * time.Millisecond
+)
+
+// waitingEpoch is a request whose reply still lacks a part.
+type waitingEpoch struct {
+	lane       protocol.Address
+	request    *protocol.EpochRequest
+	receivedAt time.Duration
+	// reply holds the parts that are not sent yet. It is nil if there are none.
+	reply *protocol.EpochReply
+	// logEnd is the address from which the block is durable.
+	logEnd                            uint64
+	needsAcknowledgment, needsResults bool
+}
+
+func (e *waitingEpoch) openReply() *protocol.EpochReply {
+	if e.reply == nil {
+		e.reply = &protocol.EpochReply{ID: e.request.ID}
+	}
+	return e.reply
+}
+
+func (e *waitingEpoch) acknowledge(status protocol.PrepareStatus) *protocol.EpochReply {
+	reply := e.openReply()
+	e.needsAcknowledgment, reply.HasAcknowledgment, reply.Status = false, true, status
+	return reply
+}
+
+func (e *waitingEpoch) refuseLookups() {
+	reply := e.openReply()
+	e.needsResults, reply.HasResults, reply.IsUnavailable = false, true, true
+}
+
+// epochQueue stores the block of each request, executes its lookups, and answers with one frame.
+type epochQueue struct {
+	*node
+	writer   *logWriter
+	prepared *preparedTable
+	indexer  *indexer
+	applier  *applier
+
+	waiting []waitingEpoch
+	// awaitedPosition is the highest position for which a request waits.
+	awaitedPosition uint64
+
+	queries      []entryindex.Query
+	keyResults   []entryindex.KeyResult
+	totalResults []entryindex.TotalResult
+}
+
+func (q *epochQueue) addRequest(lane protocol.Address, request *protocol.EpochRequest) {
+	epoch := waitingEpoch{
+		lane: lane, request: request, receivedAt: q.env.Now(), needsAcknowledgment: true, needsResults: len(request.Keys)+len(request.Totals) > 0,
+	}
+	isQueueFull := len(q.waiting) >= maxWaitingEpochs
+	if status := q.storeBlock(&epoch, isQueueFull); status != protocol.PrepareStored {
+		epoch.acknowledge(status)
+	}
+	if epoch.needsResults && (isQueueFull || !q.applier.canAnswer(request.MinApplied)) {
+		epoch.refuseLookups()
+	}
+	// Refusals wait for nothing, so that the lane can ask another replica.
+	if epoch.reply != nil {
+		q.env.Send(lane, epoch.reply)
+		epoch.reply = nil
+	}
+	if epoch.needsResults {
+		q.awaitedPosition = max(q.awaitedPosition, request.MinApplied)
+	}
+	if epoch.needsAcknowledgment || epoch.needsResults {
+		q.waiting = append(q.waiting, epoch)
+	}
+}
+
+func (q *epochQueue) storeBlock(epoch *waitingEpoch, isQueueFull bool) protocol.PrepareStatus {
+	switch feed := q.applier.feed; {
+	case q.view == nil:
+		return protocol.PrepareNotReady
+	case isQueueFull:
+		return protocol.PrepareOverloaded
+	case len(epoch.request.Block) == 0:
+		return protocol.PrepareStored
+	case q.writer.isDiskFull():
+		return protocol.PrepareDiskFull
+	case q.applier.hasGap():
+		// The acknowledgment would not count, and a peer will supply the block.
+		return protocol.PrepareNotReady
+	case q.writer.isBacklogged() || q.indexer.index.IsBacklogged() || feed.head > feed.listed+maxFeedLag ||
+		len(feed.pending) >= maxPendingCommits || q.prepared.rowCount >= maxPreparedRows:
+		q.env.Probe("blockstore.block_refused_overloaded")
+		return protocol.PrepareOverloaded
+	}
+	var err error
+	if epoch.logEnd, err = q.prepared.storeBlock(epoch.request.Block, false); err != nil {
+		q.env.Logger().Error("a lane has sent an unusable block", "lane", epoch.lane, "error", err)
+		return protocol.PrepareNotReady
+	}
+	if epoch.logEnd > q.log.GetDurableEnd() {
+		q.writer.blockCount++
+	}
+	return protocol.PrepareStored
+}
+
+// answerRequests executes the lookups whose position is applied, and sends the replies that are complete or have waited long enough.
+func (q *epochQueue) answerRequests() {
+	now, applied := q.env.Now(), q.applier.directory.applied
+	q.awaitedPosition = 0
+	for index := range q.waiting {
+		epoch := &q.waiting[index]
+		switch {
+		case !epoch.needsAcknowledgment:
+		case epoch.logEnd <= q.log.GetDurableEnd():
+			reply := epoch.acknowledge(protocol.PrepareStored)
+			if reply.Incarnation = q.view.Incarnation; q.applier.isCurrent() {
+				reply.Ready = q.hosted
+			}
+		case q.writer.isOutOfSpace:
+			epoch.acknowledge(protocol.PrepareDiskFull)
+		}
+		switch {
+		case !epoch.needsResults:
+		case epoch.request.MinApplied <= applied:
+			q.executeLookups(epoch)
+		case now >= epoch.receivedAt+lookupTimeout || !q.applier.canAnswer(epoch.request.MinApplied):
+			epoch.refuseLookups()
+		default:
+			q.awaitedPosition = max(q.awaitedPosition, epoch.request.MinApplied)
+		}
+		if epoch.reply == nil {
+			continue
+		}
+		if sendAt := q.getSendTime(epoch); now < sendAt {
+			q.env.ScheduleFlush(sendAt)
+		} else {
+			q.env.Send(epoch.lane, epoch.reply)
+			epoch.reply = nil
+		}
+	}
+	q.waiting = slices.DeleteFunc(q.waiting, func(epoch waitingEpoch) bool {
+		return !epoch.needsAcknowledgment && !epoch.needsResults
+	})
+}
+
+func (q *epochQueue) getSendTime(epoch *waitingEpoch) time.Duration {
+	if !epoch.needsAcknowledgment && !epoch.needsResults {
+		return 0
+	}
+	return epoch.receivedAt + q.writer.getGroupInterval() + maxReplyDelay
+}
+
+func (q *epochQueue) executeLookups(epoch *waitingEpoch) {
+	request := epoch.request
+	if !q.listQueries(request) || slices.ContainsFunc(request.Keys, func(key format.Fingerprint) bool { return !q.hostsName(key) }) {
+		epoch.refuseLookups()
+		return
+	}
+	q.keyResults = slices.Grow(q.keyResults[:0], len(request.Keys))[:len(request.Keys)]
+	q.totalResults = slices.Grow(q.totalResults[:0], len(q.queries))[:len(q.queries)]
+	err := q.indexer.index.LookupKeys(request.Keys, q.keyResults)
+	if err == nil {
+		err = q.indexer.index.LookupTotals(q.queries, q.totalResults)
+	}
+	if err != nil {
+		q.env.Logger().Error("a lookup in the index has failed", "error", err)
+		epoch.refuseLookups()
+		return
+	}
+	reply := epoch.openReply()
+	epoch.needsResults, reply.HasResults, reply.Covered = false, true, q.applier.directory.applied
+	for index := range q.keyResults {
+		if result := &q.keyResults[index]; result.Position != 0 {
+			reply.UsedKeys = append(reply.UsedKeys, protocol.UsedKey{Index: uint32(index), Position: result.Position, Digest: result.Digest})
+		}
+	}
+	reply.Totals = make([]protocol.TotalResult, len(q.totalResults))
+	for index, result := range q.totalResults {
+		reply.Totals[index] = protocol.TotalResult(result)
+	}
+}
+
+// listQueries fills q.queries, and reports whether all totals of request are well formed and hosted.
+func (q *epochQueue) listQueries(request *protocol.EpochRequest) bool {
+	names := request.Names
+	q.queries = q.queries[:0]
+	for _, total := range request.Totals {
+		tagEnd, end := int(total.TagCount), int(total.TagCount)+int(total.TypeCount)
+		if tagEnd == 0 || end > len(names) || !q.hostsName(names[0]) {
+			return false
+		}
+		q.queries, names = append(q.queries, entryindex.Query{Tags: names[:tagEnd], Types: names[tagEnd:end], After: total.After}), names[end:]
+	}
+	return true
+}

@@ -1,0 +1,147 @@
+package blockstore
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/peerhealth"
+)
+
+// A few storage nodes poll the leader continuously, which gives the lowest latency. Many
+// poll followers instead, at intervals proportional to their number, which bounds the voters' load.
+const (
+	maxLeaderPollerCount = 12
+	// pollIntervalPerHost bounds all hosts to 10,000 polls a second, and
+	// urgentPollIntervalPerHost to 25,000 more for requests that wait for the feed.
+	pollIntervalPerHost       = 100 * time.Microsecond
+	urgentPollIntervalPerHost = 40 * time.Microsecond
+	minPollInterval           = 20 * time.Millisecond
+	// idlePollInterval applies after a frame that did not advance.
+	idlePollInterval = 500 * time.Millisecond
+	// feedTimeout exceeds the time for which a voter holds an idle poll. With many hosts it doubles up to maxFeedTimeoutShift times.
+	feedTimeout         = 160 * time.Millisecond
+	maxFeedTimeoutShift = 3
+	// avoidDuration is how long a voter that timed out is not preferred.
+	avoidDuration = 2 * time.Second
+)
+
+// feedSource decides which voter receives a poll, and when.
+type feedSource struct {
+	voter     protocol.NodeID
+	hostCount int
+	// nodeHash spreads the hosts over the followers.
+	nodeHash uint64
+	// dueAt is the earliest time of the next poll, and urgentAt that of an urgent one.
+	dueAt, urgentAt time.Duration
+	timeoutCount    peerhealth.Backoff
+	// expectsResend is set if the outstanding poll went to the source for an earlier leader.
+	expectsResend bool
+	avoided       protocol.NodeID
+	avoidedUntil  time.Duration
+}
+
+// adoptView reports whether view has changed the voter.
+func (s *feedSource) adoptView(view, previous *protocol.View, self protocol.NodeID) bool {
+	hosts := map[protocol.NodeID]bool{}
+	for _, partition := range view.Map.Partitions {
+		for _, id := range partition.Replicas {
+			hosts[id] = true
+		}
+	}
+	s.hostCount, s.nodeHash = len(hosts), xxhash.Sum64String(string(self))
+	switch {
+	case view.Leader != "" && (previous == nil || view.Leader != previous.Leader):
+		s.voter, s.avoidedUntil = s.choosePreferredVoter(view, view.Leader), 0
+	case previous == nil:
+		s.voter = s.getNextVoter(view, "")
+	default:
+		return false
+	}
+	return true
+}
+
+func (s *feedSource) isPaced() bool { return s.hostCount > maxLeaderPollerCount }
+
+func (s *feedSource) getInterval() time.Duration {
+	if !s.isPaced() {
+		return 0
+	}
+	return max(minPollInterval, time.Duration(s.hostCount)*pollIntervalPerHost)
+}
+
+func (s *feedSource) getTimeout() time.Duration {
+	if !s.isPaced() {
+		return feedTimeout
+	}
+	timeout := feedTimeout + s.getInterval()
+	return s.timeoutCount.GetDelay(timeout, timeout<<maxFeedTimeoutShift)
+}
+
+// admitPoll reports whether a poll may be sent now, and if so counts it.
+func (s *feedSource) admitPoll(now time.Duration, isBehindHead, isAwaited bool) bool {
+	if !s.isPaced() || now >= s.dueAt || isBehindHead {
+		return true
+	}
+	if !isAwaited || now < s.urgentAt {
+		return false
+	}
+	s.urgentAt = now + time.Duration(s.hostCount)*urgentPollIntervalPerHost
+	return true
+}
+
+func (s *feedSource) handleTimeout(view *protocol.View, now time.Duration) {
+	if s.expectsResend {
+		s.expectsResend = false
+		return
+	}
+	if now >= s.avoidedUntil {
+		s.avoided, s.avoidedUntil = s.voter, now+avoidDuration
+	}
+	s.timeoutCount++
+	s.voter = s.getNextVoter(view, s.voter)
+}
+
+// recordFrame chooses the preferred voter. If that is avoided, it leaves a sender
+// that has nothing new, because a follower that is cut off from the leader looks idle.
+func (s *feedSource) recordFrame(view *protocol.View, sender protocol.NodeID, frame *protocol.FeedFrame, now time.Duration) {
+	isIdle, preferred := frame.To == frame.From, s.choosePreferredVoter(view, frame.Leader)
+	if s.timeoutCount, s.expectsResend, s.dueAt = 0, false, now+s.getInterval(); isIdle {
+		s.dueAt = now + idlePollInterval
+	}
+	switch isAvoided := preferred == s.avoided && now < s.avoidedUntil; {
+	case preferred == sender || preferred != "" && !isAvoided:
+		s.voter = preferred
+	case isIdle:
+		s.voter = s.getNextVoter(view, sender)
+	default:
+		s.voter = sender
+	}
+}
+
+// choosePreferredVoter returns leader, or this node's share of its followers.
+func (s *feedSource) choosePreferredVoter(view *protocol.View, leader protocol.NodeID) protocol.NodeID {
+	if leader == "" || !s.isPaced() {
+		return leader
+	}
+	followers := slices.DeleteFunc(slices.Clone(view.Map.Voters), func(voter protocol.Voter) bool {
+		node := view.Map.FindNode(voter.Node)
+		return voter.Node == leader || voter.Learner || node != nil && node.Down
+	})
+	if len(followers) == 0 {
+		return leader
+	}
+	return followers[s.nodeHash%uint64(len(followers))].Node
+}
+
+// getNextVoter returns the voter after current, in a cycle. Paced polls skip the leader until each follower has timed out.
+func (s *feedSource) getNextVoter(view *protocol.View, current protocol.NodeID) protocol.NodeID {
+	voters := view.Map.Voters
+	index := slices.IndexFunc(voters, func(voter protocol.Voter) bool { return voter.Node == current }) + 1
+	if s.isPaced() && int(s.timeoutCount) < len(voters)-1 && voters[index%len(voters)].Node == view.Leader {
+		index++
+	}
+	return voters[index%len(voters)].Node
+}

@@ -1,0 +1,183 @@
+package blockstore
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/format"
+)
+
+// maxSpareBlockCount bounds the dropped blocks whose memory is kept for reuse.
+const maxSpareBlockCount = 1024
+
+// preparedBlock is a logged block with a row that may still commit.
+type preparedBlock struct {
+	format.Columns
+	extent logExtent
+	// isCopy is set for a block from a peer that the node has not acknowledged, and so may drop.
+	isCopy bool
+}
+
+func (b *preparedBlock) getFirstSequence() uint64 { return b.Rows[0].Sequence }
+
+func (b *preparedBlock) getLastSequence() uint64 { return b.Rows[len(b.Rows)-1].Sequence }
+
+func (b *preparedBlock) findRow(sequence uint64) (index int, found bool) {
+	if sequence > b.getLastSequence() {
+		return 0, false
+	}
+	index = sort.Search(len(b.Rows), func(index int) bool { return b.Rows[index].Sequence >= sequence })
+	return index, b.Rows[index].Sequence == sequence
+}
+
+// leaseBlocks is sorted by first sequence. Their ranges may overlap.
+type leaseBlocks struct {
+	blocks []*preparedBlock
+	// isActive is set if the lease has added a block since the latest fences.
+	isActive bool
+}
+
+// preparedTable holds the decoded columns of each block until all its rows are fenced.
+type preparedTable struct {
+	*node
+	leases map[protocol.LeaseID]*leaseBlocks
+	// fences are those that were applied last. The node has applied every fenced attempt that committed.
+	fences           protocol.Fences
+	spares           []*preparedBlock
+	rowCount         int
+	activeLeaseCount int
+}
+
+// decodeBlock returns an entry for the table, which has no extent yet.
+func (t *preparedTable) decodeBlock(encoded format.Block) (*preparedBlock, error) {
+	var block *preparedBlock
+	if last := len(t.spares) - 1; last >= 0 {
+		block, t.spares = t.spares[last], t.spares[:last]
+	} else {
+		block = new(preparedBlock)
+	}
+	if err := encoded.Decode(&block.Columns); err != nil {
+		return nil, err
+	}
+	if len(block.Rows) == 0 || !isSubset(t.hosted, block.Partitions) {
+		return nil, fmt.Errorf("block of lease %d has %d rows for partitions %x, but the node hosts %x", block.Lease, len(block.Rows), block.Partitions, t.hosted)
+	}
+	return block, nil
+}
+
+// storeBlock logs encoded, unless it is fenced or logged already. It returns the log address from which the block is durable.
+func (t *preparedTable) storeBlock(encoded format.Block, isCopy bool) (logEnd uint64, err error) {
+	block, err := t.decodeBlock(encoded)
+	if err != nil {
+		return 0, err
+	}
+	if t.isFenced(block) {
+		t.env.Probe("blockstore.block_after_fence")
+		return 0, nil
+	}
+	if lease := t.leases[protocol.LeaseID(block.Lease)]; lease != nil {
+		for index := lease.countThrough(block.getFirstSequence()) - 1; index >= 0 && lease.blocks[index].getFirstSequence() == block.getFirstSequence(); index-- {
+			if stored := lease.blocks[index]; slices.EqualFunc(stored.Rows, block.Rows, func(a, b format.Row) bool { return a.Sequence == b.Sequence }) {
+				t.env.Probe("blockstore.block_repeated")
+				stored.isCopy = stored.isCopy && isCopy
+				return stored.extent.getEnd(), nil
+			}
+		}
+	}
+	block.extent, block.isCopy = t.appendEntry(kindBlock, encoded), isCopy
+	t.insertBlock(block)
+	return block.extent.getEnd(), nil
+}
+
+// countThrough counts the blocks that start at or before sequence.
+func (l *leaseBlocks) countThrough(sequence uint64) int {
+	return sort.Search(len(l.blocks), func(index int) bool { return l.blocks[index].getFirstSequence() > sequence })
+}
+
+func (t *preparedTable) insertBlock(block *preparedBlock) {
+	lease := t.leases[protocol.LeaseID(block.Lease)]
+	if lease == nil {
+		lease = new(leaseBlocks)
+		t.leases[protocol.LeaseID(block.Lease)] = lease
+	}
+	lease.blocks, lease.isActive = slices.Insert(lease.blocks, lease.countThrough(block.getFirstSequence()), block), true
+	t.rowCount += len(block.Rows)
+}
+
+// findRow returns nil if no block has attempt.
+func (t *preparedTable) findRow(attempt protocol.AttemptID) (block *preparedBlock, rowIndex int) {
+	if lease := t.leases[attempt.Lease]; lease != nil {
+		for _, block := range slices.Backward(lease.blocks[:lease.countThrough(attempt.Sequence)]) {
+			if rowIndex, found := block.findRow(attempt.Sequence); found {
+				return block, rowIndex
+			}
+		}
+	}
+	return nil, 0
+}
+
+// getWatermark returns the sequence below which the attempts of lease are fenced.
+func (t *preparedTable) getWatermark(lease protocol.LeaseID) uint64 {
+	index, found := slices.BinarySearchFunc(t.fences.Leases, lease, func(fence protocol.LeaseFence, lease protocol.LeaseID) int {
+		return cmp.Compare(fence.Lease, lease)
+	})
+	switch {
+	case found:
+		return t.fences.Leases[index].Watermark
+	case uint64(lease) <= t.fences.Index:
+		return ^uint64(0)
+	default:
+		return 0
+	}
+}
+
+// applyFences requires that the node has applied the position at which fences were taken.
+func (t *preparedTable) applyFences(fences *protocol.Fences) {
+	if fences.Index < t.fences.Index {
+		return
+	}
+	t.fences, t.activeLeaseCount = *fences, 0
+	for _, lease := range t.leases {
+		if lease.isActive {
+			t.activeLeaseCount++
+		}
+		lease.isActive = false
+	}
+	t.dropBlocks(t.isFenced)
+}
+
+func (t *preparedTable) isFenced(block *preparedBlock) bool {
+	return block.getLastSequence() < t.getWatermark(protocol.LeaseID(block.Lease))
+}
+
+func (t *preparedTable) dropBlocks(shouldDrop func(*preparedBlock) bool) {
+	// The order of this loop decides only which memory is reused.
+	for id, lease := range t.leases {
+		lease.blocks = slices.DeleteFunc(lease.blocks, func(block *preparedBlock) bool {
+			if !shouldDrop(block) {
+				return false
+			}
+			if t.rowCount -= len(block.Rows); len(t.spares) < maxSpareBlockCount {
+				t.spares = append(t.spares, block)
+			}
+			return true
+		})
+		if len(lease.blocks) == 0 {
+			delete(t.leases, id)
+		}
+	}
+}
+
+// getFirstAddress returns the lowest address of a block in the table, or the end of the log.
+func (t *preparedTable) getFirstAddress() uint64 {
+	address := t.log.GetEnd()
+	for _, lease := range t.leases {
+		for _, block := range lease.blocks {
+			address = min(address, block.extent.address)
+		}
+	}
+	return address
+}

@@ -1,0 +1,145 @@
+package blockstore
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
+	"github.com/wildgate/tagstore/internal/storage/entryindex"
+	"github.com/wildgate/tagstore/internal/storage/format"
+	"github.com/wildgate/tagstore/internal/storage/recordlog"
+)
+
+// matchBounds tells how far the index was scanned.
+type matchBounds struct {
+	// Unless isComplete is set, the scan has stopped after the position resume, or if it is backward, before it. The
+	// matches then go on for the length of the longest append, so they include the rest of the append at resume.
+	resume     uint64
+	isComplete bool
+}
+
+// isPassed reports whether position follows the end of the scan.
+func (b matchBounds) isPassed(position uint64, isBackward bool) bool {
+	return !b.isComplete && (position <= b.resume) == isBackward
+}
+
+// replyLimit counts the content of a reply.
+type replyLimit struct{ maxEvents, maxBytes, byteCount int }
+
+func newReplyLimit(request *protocol.EventRequest) replyLimit {
+	return replyLimit{
+		maxEvents: int(min(cmp.Or(request.MaxEvents, maxReplyEvents), maxReplyEvents)),
+		maxBytes:  int(min(cmp.Or(request.MaxBytes, maxReplyBytes), maxReplyBytes)),
+	}
+}
+
+func (l *replyLimit) isReached(reply *protocol.EventReply) bool {
+	return len(reply.Events) >= l.maxEvents || l.byteCount >= l.maxBytes
+}
+
+// readMatches adds the items of matches to reply, in new chunks that hold nothing else.
+func readMatches(log *recordlog.Reader, request *protocol.EventRequest, reply *protocol.EventReply, matches []entryindex.Match, bounds matchBounds) error {
+	items, limit := itemReader{log: log}, newReplyLimit(request)
+	var writer format.ChunkWriter
+	finishChunk := func() { reply.Chunks = append(reply.Chunks, writer.AppendChunk(nil, false)) }
+	var appendStart uint64
+	for _, match := range matches {
+		event, source := protocol.EventLocation{Position: match.Position, Timestamp: match.Timestamp}, locator(match.Locator)
+		item, err := items.readItem(source)
+		if err != nil {
+			return err
+		}
+		start := match.Position - uint64(item.IndexInAppend)
+		if start != appendStart && len(reply.Events) > 0 && limit.isReached(reply) {
+			if bounds = (matchBounds{resume: start - 1}); request.IsBackward {
+				bounds.resume = appendStart - 1
+			}
+			break
+		}
+		if start != appendStart && bounds.isPassed(match.Position, request.IsBackward) {
+			break
+		}
+		if event.IsRemote = source.isRemote(); event.IsRemote {
+			event.Home = protocol.PartitionID(source.getHome())
+		} else {
+			if writer.IsFull(len(item.Data)) {
+				finishChunk()
+			}
+			event.Chunk, event.Item = uint32(len(reply.Chunks)), writer.AddItem(item)
+		}
+		appendStart, reply.Events, limit.byteCount = start, append(reply.Events, event), limit.byteCount+len(item.Data)
+	}
+	if !writer.IsEmpty() {
+		finishChunk()
+	}
+	if !bounds.isComplete {
+		bounds.coverReply(request, reply)
+	}
+	return nil
+}
+
+// coverReply sets the status of a reply that has every match up to the end of the scan, and the rest of its last append.
+func (b matchBounds) coverReply(request *protocol.EventRequest, reply *protocol.EventReply) {
+	resume := b.resume
+	if last := len(reply.Events) - 1; last >= 0 && request.IsBackward {
+		resume = min(resume, reply.Events[last].Position-1)
+	} else if last >= 0 {
+		resume = max(resume, reply.Events[last].Position)
+	}
+	if request.IsBackward && resume > request.After {
+		reply.Status, reply.Covered = protocol.LookupPartial, resume+1
+	} else if !request.IsBackward && resume < request.Through {
+		reply.Status, reply.Covered = protocol.LookupPartial, resume
+	}
+}
+
+// itemReader reads items by their locators, and keeps the latest chunk.
+type itemReader struct {
+	log             *recordlog.Reader
+	address         uint64
+	stored, decoded []byte
+	items           []format.Item
+}
+
+// readItem returns an item that is valid until the next call. A remote one has only IndexInAppend.
+func (r *itemReader) readItem(source locator) (format.Item, error) {
+	if source.isRemote() {
+		return format.Item{IndexInAppend: source.getIndexInAppend()}, nil
+	}
+	if address := source.getChunkAddress(); address != r.address {
+		chunk, err := r.readChunk(address)
+		if err == nil {
+			r.decoded, r.items, err = chunk.Decode(r.decoded[:0], r.items[:0])
+		}
+		if err != nil {
+			return format.Item{}, fmt.Errorf("chunk at address %d: %w", address, err)
+		}
+		r.address = address
+	}
+	if int(source.getOrdinal()) >= len(r.items) {
+		return format.Item{}, fmt.Errorf("chunk at address %d lacks item %d: %w", r.address, source.getOrdinal(), format.ErrCorrupt)
+	}
+	return r.items[source.getOrdinal()], nil
+}
+
+// readChunk learns the length from a first read, which ends at a boundary to which the log is padded.
+func (r *itemReader) readChunk(address uint64) (format.Chunk, error) {
+	firstBytes := format.ChunkHeaderBytes + int(-(address+format.ChunkHeaderBytes)%durablefs.BlockBytes)
+	if header := r.log.FindInTail(address, format.ChunkHeaderBytes); header != nil {
+		length, err := format.MeasureChunk(header)
+		if chunk := r.log.FindInTail(address, length); err != nil || chunk != nil {
+			return chunk, err
+		}
+	}
+	r.stored = append(r.stored[:0], make([]byte, firstBytes)...)
+	if err := r.log.Read(address, r.stored); err != nil {
+		return nil, err
+	}
+	length, err := format.MeasureChunk(r.stored)
+	if err != nil || length <= firstBytes {
+		return r.stored[:length], err
+	}
+	r.stored = append(r.stored, make([]byte, length-firstBytes)...)
+	return r.stored, r.log.Read(address+uint64(firstBytes), r.stored[firstBytes:])
+}

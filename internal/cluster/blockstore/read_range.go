@@ -1,0 +1,120 @@
+package blockstore
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/format"
+)
+
+// maxVisitedBytes of blocks end a read that selects few of their rows.
+const maxVisitedBytes = 16 << 20
+
+// homeRead collects the events of a read without tags. It ships the stored chunks as they are.
+type homeRead struct {
+	request *protocol.EventRequest
+	reply   *protocol.EventReply
+	limit   replyLimit
+	// chunkNumbers holds, for each chunk of block, 1 + its index in the reply, or 0.
+	block        logExtent
+	chunkNumbers []uint32
+	visitedBytes int
+	// lastStart is the first position of the latest append that was visited, or 0.
+	lastStart uint64
+	err       error
+}
+
+func (r *rangeReader) readHomeEvents(request *protocol.EventRequest) (*protocol.EventReply, error) {
+	read := homeRead{request: request, reply: &protocol.EventReply{ID: request.ID, Covered: request.Through}, limit: newReplyLimit(request)}
+	if r.after, r.through, r.isBackward = request.After, request.Through, request.IsBackward; len(request.Positions) > 0 {
+		r.skipsRun = func(next *run) bool {
+			index, _ := slices.BinarySearch(request.Positions, next.getFirstPosition())
+			return index == len(request.Positions) || request.Positions[index] > next.lastPosition
+		}
+	}
+	if err := r.visitRuns(read.visitRun); err != nil {
+		return nil, err
+	}
+	return read.reply, read.err
+}
+
+func (h *homeRead) visitRun(block *loadedBlock, timestamp int64, rows []committedRow) bool {
+	if h.block != block.extent {
+		h.block, h.chunkNumbers = block.extent, append(h.chunkNumbers[:0], make([]uint32, len(block.Chunks))...)
+		h.visitedBytes += len(block.encoded)
+	}
+	request := h.request
+	h.reply.Events = slices.Grow(h.reply.Events, len(rows))
+	for _, committed := range rows {
+		row := &block.Rows[committed.index]
+		if committed.position > request.Through || committed.position+uint64(max(1, row.EventCount)) <= request.After+1 {
+			continue
+		}
+		if h.lastStart != 0 && (h.limit.isReached(h.reply) || h.visitedBytes > maxVisitedBytes) {
+			if h.reply.Status, h.reply.Covered = protocol.LookupPartial, committed.position-1; request.IsBackward {
+				h.reply.Covered = h.lastStart
+			}
+			return false
+		}
+		if h.lastStart = committed.position; row.EventCount > 0 && request.Homes.Contains(protocol.PartitionID(row.Home)) {
+			h.addEvents(block, row, committed.position, timestamp)
+		}
+	}
+	return h.err == nil
+}
+
+func (h *homeRead) addEvents(block *loadedBlock, row *format.Row, firstPosition uint64, timestamp int64) {
+	request, events := h.request, block.GetEvents(row)
+	for number := range events {
+		if request.IsBackward {
+			number = len(events) - 1 - number
+		}
+		event, position := &events[number], firstPosition+uint64(number)
+		if position <= request.After || position > request.Through || len(request.Types) > 0 && !slices.Contains(request.Types, block.Types[event.TypeIndex]) {
+			continue
+		}
+		if len(request.Positions) > 0 {
+			if _, isSelected := slices.BinarySearch(request.Positions, position); !isSelected {
+				continue
+			}
+		}
+		if event.Payload == 0 {
+			h.err = fmt.Errorf("home of position %d has no payload: %w", position, format.ErrCorrupt)
+			return
+		}
+		chunkNumber := &h.chunkNumbers[event.Payload.GetChunkIndex()]
+		if *chunkNumber == 0 {
+			chunk := block.encoded.GetChunk(block.Chunks[event.Payload.GetChunkIndex()])
+			h.reply.Chunks, h.limit.byteCount = append(h.reply.Chunks, chunk), h.limit.byteCount+len(chunk)
+			*chunkNumber = uint32(len(h.reply.Chunks))
+		}
+		h.reply.Events = append(h.reply.Events, protocol.EventLocation{Position: position, Timestamp: timestamp, Chunk: *chunkNumber - 1, Item: event.Payload.GetOrdinal()})
+	}
+}
+
+// readSpans lists the appends after request.After, up to through or the size of a reply.
+func (r *rangeReader) readSpans(request *protocol.SpanRequest, through uint64) (*protocol.SpanReply, error) {
+	reply := &protocol.SpanReply{ID: request.ID, After: request.After, Covered: through}
+	r.after, r.through = request.After, through
+	var previous protocol.ListedCommit
+	isSent, byteCount := map[logExtent]bool{}, 0
+	err := r.visitRuns(func(block *loadedBlock, timestamp int64, rows []committedRow) bool {
+		rows = slices.DeleteFunc(rows, func(row committedRow) bool { return row.position <= request.After || row.position > through })
+		if len(rows) > 0 && !isSent[block.extent] {
+			if byteCount >= maxReplyBytes {
+				reply.Covered = rows[0].position - 1
+				return false
+			}
+			isSent[block.extent], byteCount, reply.Blocks = true, byteCount+len(block.encoded), append(reply.Blocks, block.encoded)
+		}
+		for _, row := range rows {
+			attempt := protocol.AttemptID{Lease: protocol.LeaseID(block.Lease), Sequence: block.Rows[row.index].Sequence}
+			next := protocol.ListedCommit{Commit: protocol.Commit{Attempt: attempt, Position: row.position, Timestamp: timestamp}}
+			reply.Commits.Records = previous.AppendRecord(reply.Commits.Records, &next)
+			reply.Commits.Count++
+		}
+		return true
+	})
+	return reply, err
+}

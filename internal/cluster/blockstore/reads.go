@@ -1,0 +1,206 @@
+package blockstore
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/entryindex"
+	"github.com/wildgate/tagstore/internal/storage/format"
+)
+
+const (
+	// maxWaitingReads bounds the queued requests, and maxRunningReads the disk's queue depth and the memory of replies.
+	maxWaitingReads = 32 << 10
+	maxRunningReads = 32
+	// maxReplyBytes and maxReplyEvents end a reply after the append that reaches them.
+	maxReplyBytes  = 4 << 20
+	maxReplyEvents = 64 << 10
+	// maxTagMatches bounds the matches that one read takes from the index, apart from those of its last append.
+	maxTagMatches = 4096
+)
+
+// rangeReaders keeps the buffers of reads.
+var rangeReaders = sync.Pool{New: func() any { return new(rangeReader) }}
+
+// waitingRead has either events or spans.
+type waitingRead struct {
+	from       protocol.Address
+	events     *protocol.EventRequest
+	spans      *protocol.SpanRequest
+	receivedAt time.Duration
+}
+
+// readQueue serves the requests for events and those of peers. It consults the index on the machine, and reads the log in the background.
+type readQueue struct {
+	*node
+	directory *directory
+	indexer   *indexer
+	applier   *applier
+
+	// ahead waits for the feed, and ready for its turn.
+	ahead, ready []waitingRead
+	// awaitedPosition is the highest position for which a request waits.
+	awaitedPosition uint64
+	// ahead is visited when the node has applied more than checkedPosition, and at timeoutDueAt.
+	checkedPosition uint64
+	timeoutDueAt    time.Duration
+	runningCount    int
+}
+
+func (q *readQueue) addEventRequest(from protocol.Address, request *protocol.EventRequest) {
+	read := waitingRead{from: from, events: request, receivedAt: q.env.Now()}
+	switch {
+	case !q.applier.canAnswer(request.Through) || !q.hostsSelection(request) || len(q.ahead)+len(q.ready) >= maxWaitingReads:
+		q.refuseRead(read)
+	case request.Through > q.directory.applied:
+		q.ahead, q.awaitedPosition = append(q.ahead, read), max(q.awaitedPosition, request.Through)
+	default:
+		q.ready = append(q.ready, read)
+	}
+}
+
+func (q *readQueue) hostsSelection(request *protocol.EventRequest) bool {
+	switch {
+	case request.Key != nil:
+		return q.hostsName(*request.Key)
+	case len(request.Tags) > 0:
+		return q.hostsName(request.Tags[0])
+	default:
+		return isSubset(request.Homes, q.hosted)
+	}
+}
+
+// addSpanRequest serves a peer also while this node is behind, but only once the sequencer has accepted its history.
+func (q *readQueue) addSpanRequest(from protocol.Address, request *protocol.SpanRequest) {
+	read := waitingRead{from: from, spans: request, receivedAt: q.env.Now()}
+	if !q.applier.feed.isConfirmed || request.After >= q.directory.applied || !isSubset(request.Partitions, q.hosted) || len(q.ready) >= maxWaitingReads {
+		q.refuseRead(read)
+	} else {
+		q.ready = append(q.ready, read)
+	}
+}
+
+func (read waitingRead) buildRefusal() protocol.Message {
+	if read.spans != nil {
+		return &protocol.SpanReply{ID: read.spans.ID, After: read.spans.After, Covered: read.spans.After}
+	}
+	return &protocol.EventReply{ID: read.events.ID, Status: protocol.LookupUnavailable}
+}
+
+func (q *readQueue) refuseRead(read waitingRead) { q.env.Send(read.from, read.buildRefusal()) }
+
+func (q *readQueue) startReads() {
+	now := q.env.Now()
+	if len(q.ahead) > 0 && (q.directory.applied > q.checkedPosition || q.isDue(&q.timeoutDueAt, lookupTimeout/4)) {
+		q.checkedPosition, q.awaitedPosition = q.directory.applied, 0
+		q.ahead = slices.DeleteFunc(q.ahead, func(read waitingRead) bool {
+			if read.events.Through > q.directory.applied && now < read.receivedAt+lookupTimeout {
+				q.awaitedPosition = max(q.awaitedPosition, read.events.Through)
+				return false
+			}
+			q.ready = append(q.ready, read)
+			return true
+		})
+	}
+	for len(q.ready) > 0 && q.runningCount < maxRunningReads {
+		read := q.ready[0]
+		if q.ready[0], q.ready = (waitingRead{}), q.ready[1:]; now >= read.receivedAt+lookupTimeout {
+			q.refuseRead(read)
+		} else {
+			q.startRead(read)
+		}
+	}
+}
+
+// readJob builds a reply with a reader of the log.
+type readJob func(reader *rangeReader) (protocol.Message, error)
+
+func (q *readQueue) startRead(read waitingRead) {
+	reply, job, err := q.planRead(read)
+	sendReply := func() {
+		if err != nil {
+			q.env.Logger().Error("a read has failed", "error", err)
+			reply = read.buildRefusal()
+		}
+		q.env.Send(read.from, reply)
+	}
+	if job == nil {
+		sendReply()
+		return
+	}
+	state, log := q.directory.directoryState, q.log.NewSnapshot()
+	q.runningCount++
+	q.env.RunInBackground(func() {
+		reader := rangeReaders.Get().(*rangeReader)
+		reader.directoryState, reader.log = state, log
+		reply, err = job(reader)
+		*reader = rangeReader{block: loadedBlock{Columns: reader.block.Columns}, rows: reader.rows}
+		rangeReaders.Put(reader)
+	}, func() {
+		q.runningCount--
+		sendReply()
+	})
+}
+
+// planRead returns one of its results.
+func (q *readQueue) planRead(read waitingRead) (protocol.Message, readJob, error) {
+	switch request := read.events; {
+	case request == nil:
+		through := min(read.spans.Through, q.directory.applied)
+		return nil, func(reader *rangeReader) (protocol.Message, error) { return reader.readSpans(read.spans, through) }, nil
+	case request.Key != nil:
+		return q.planKeyRead(request)
+	case len(request.Tags) > 0:
+		return q.planTagRead(request)
+	default:
+		return nil, func(reader *rangeReader) (protocol.Message, error) { return reader.readHomeEvents(request) }, nil
+	}
+}
+
+func (q *readQueue) planKeyRead(request *protocol.EventRequest) (protocol.Message, readJob, error) {
+	var results [1]entryindex.KeyResult
+	err := q.indexer.index.LookupKeys([]format.Fingerprint{*request.Key}, results[:])
+	reply := &protocol.EventReply{ID: request.ID, Covered: q.directory.applied, KeyPosition: results[0].Position, KeyDigest: results[0].Digest}
+	if err != nil || results[0].Locator == 0 {
+		return reply, nil, err
+	}
+	return nil, func(reader *rangeReader) (protocol.Message, error) {
+		return reply, readMatches(reader.log, request, reply, []entryindex.Match{{Position: reply.KeyPosition, Locator: results[0].Locator}}, matchBounds{isComplete: true})
+	}, nil
+}
+
+func (q *readQueue) planTagRead(request *protocol.EventRequest) (protocol.Message, readJob, error) {
+	query := entryindex.ScanQuery{
+		Query: entryindex.Query{Tags: request.Tags, Types: request.Types, After: request.After}, Through: request.Through,
+		MaxCount: int(min(cmp.Or(request.MaxEvents, maxTagMatches), maxTagMatches)), IsBackward: request.IsBackward,
+	}
+	matches, resume, err := q.indexer.index.Scan(query, nil)
+	reply := &protocol.EventReply{ID: request.ID, Covered: request.Through}
+	// The last append may continue beyond resume, for fewer than dcb.MaxAppendEvents positions.
+	if query.MaxCount = dcb.MaxAppendEvents; request.IsBackward {
+		query.After, query.Through = max(request.After, resume-min(resume, dcb.MaxAppendEvents)), resume
+	} else {
+		query.After, query.Through = resume, min(request.Through, resume+dcb.MaxAppendEvents)
+	}
+	bounds := matchBounds{resume: resume, isComplete: query.After >= query.Through}
+	for err == nil && query.After < query.Through {
+		if matches, resume, err = q.indexer.index.Scan(query, matches); request.IsBackward {
+			query.Through = resume
+		} else {
+			query.After = resume
+		}
+	}
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case len(matches) == 0 && bounds.isComplete:
+		return reply, nil, nil
+	}
+	return nil, func(reader *rangeReader) (protocol.Message, error) {
+		return reply, readMatches(reader.log, request, reply, matches, bounds)
+	}, nil
+}

@@ -1,0 +1,146 @@
+package blockstore
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/divergence"
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
+	"github.com/wildgate/tagstore/internal/storage/entryindex"
+	"github.com/wildgate/tagstore/internal/storage/recordlog"
+)
+
+// openFiles recovers what the disk holds. Intact, old, torn and empty disks take
+// this one path, and whatever is missing afterwards comes from the feed and from peers.
+func (s *Store) openFiles() error {
+	if err := divergence.Check(s.config.FS, s.config.Directory); err != nil {
+		return err
+	}
+	if err := s.claimDirectory(); err != nil {
+		return err
+	}
+	stored, err := s.readCheckpoint()
+	if err != nil {
+		return err
+	}
+	// The salt names the node, so that a segment of a peer is not taken for its own.
+	salt := uint32(s.view.Map.Hasher.HashType("").Low ^ xxhash.Sum64String(string(s.env.Address().Node)))
+	s.log, err = recordlog.Open(recordlog.Config{
+		FS: s.config.FS, Directory: s.getPath("log"), Salt: salt,
+		SegmentBytes: s.config.SegmentBytes, TailBytes: int(s.config.MemoryBytes / 2), CacheableBytes: s.config.CacheableLogBytes,
+	}, stored.logEnd)
+	if err != nil {
+		return err
+	}
+	if err := s.replayLog(stored); err != nil {
+		return err
+	}
+	applied := s.directory.applied
+	if applied > s.getStartPosition() {
+		s.stopDivergentNode(applied, s.getStartPosition())
+		return nil
+	}
+	s.directory.durable, s.feed.listed, s.feed.history = applied, applied, s.directory.open.history
+	s.checkpoints.takenAt = stored.logEnd
+	return s.openIndex()
+}
+
+// claimDirectory creates the directories of the store, unless another cluster or format has one.
+func (s *Store) claimDirectory() error {
+	expected := s.config.FS.PathBase(s.getPath(""))
+	names, err := s.config.FS.List(s.config.Directory)
+	if index := slices.IndexFunc(names, func(name string) bool { return name != expected }); index >= 0 {
+		return fmt.Errorf("%s belongs to another cluster or format version, expected %s: check the data directory and the seeds", names[index], expected)
+	}
+	for _, name := range []string{"", "log"} {
+		if err == nil {
+			err = durablefs.CreateDirectory(s.config.FS, s.getPath(name))
+		}
+	}
+	return err
+}
+
+// readCheckpoint returns the zero value for a missing or damaged file.
+func (s *Store) readCheckpoint() (*checkpoint, error) {
+	payload, err := recordlog.ReadCheckpoint(s.config.FS, s.getPath(checkpointName))
+	if err != nil && !errors.Is(err, os.ErrNotExist) && !errors.Is(err, recordlog.ErrDamaged) {
+		return nil, err
+	}
+	if stored := new(checkpoint); err == nil && protocol.Decode(payload, stored) == nil {
+		return stored, nil
+	}
+	return new(checkpoint), nil
+}
+
+// replayLog restores the prepared table, and extends the directory by each span that continues it and whose blocks are intact.
+func (s *Store) replayLog(stored *checkpoint) error {
+	d := &s.directory
+	d.pages, d.spans = stored.pages, stored.spans
+	for _, entry := range slices.Concat(d.pages, d.spans) {
+		d.applied = entry.through
+	}
+	d.open = span{after: d.applied, through: d.applied, history: stored.history}
+	isIntact := map[logExtent]bool{}
+	return s.log.Replay(stored.replayFrom, func(entry recordlog.Entry) {
+		extent := logExtent{entry.Address, uint32(len(entry.Payload))}
+		switch entry.Kind {
+		case kindBlock:
+			if block, err := s.prepared.decodeBlock(entry.Payload); err == nil {
+				block.extent, block.isCopy, isIntact[extent] = extent, false, true
+				s.prepared.insertBlock(block)
+			}
+		case kindSpan:
+			var logged span
+			if protocol.Decode(entry.Payload, &logged) != nil || logged.after != d.applied {
+				return
+			}
+			runs, err := logged.listRuns(nil, logged.after, logged.through)
+			if err == nil && !slices.ContainsFunc(runs, func(next run) bool { return !isIntact[next.block] }) {
+				d.addSpan(directoryEntry{logged.through, extent}, logged.history)
+			}
+		}
+	})
+}
+
+// openIndex applies the directory after the index's runs. Runs beyond the directory refer to a lost part of the log, so the index is then rebuilt.
+func (s *Store) openIndex() error {
+	config := entryindex.Config{
+		FS: s.config.FS, Directory: s.getPath("index"), PartitionCount: len(s.view.Map.Partitions), Owner: s.view.Map.ClusterID, MemoryBytes: s.config.MemoryBytes / 2,
+	}
+	index, err := entryindex.Open(config)
+	if err != nil {
+		return err
+	}
+	applied, flushed := s.directory.applied, s.directory.applied
+	for _, id := range s.listHosted() {
+		position := index.GetFlushedPosition(int(id))
+		if flushed = min(flushed, position); position > applied {
+			index.Close()
+			if err := errors.Join(s.config.FS.RemoveAll(config.Directory), durablefs.SyncParentDirectory(s.config.FS, config.Directory)); err != nil {
+				return err
+			}
+			return s.openIndex()
+		}
+	}
+	s.indexer.index = index
+	reader := rangeReader{directoryState: s.directory.directoryState, log: s.log.NewSnapshot(), after: flushed, through: applied}
+	err = reader.visitRuns(func(block *loadedBlock, timestamp int64, rows []committedRow) bool {
+		last := rows[len(rows)-1]
+		s.indexer.addRows(&block.Columns, block.extent, timestamp, rows)
+		through := last.position + uint64(max(1, block.Rows[last.index].EventCount)) - 1
+		s.indexer.applyEntries(through)
+		// Without its flushes, the rebuild of a large index would exhaust the memory.
+		for job := index.StartJob(through); job != nil && !s.hasFailed; job = index.StartJob(through) {
+			job.Run()
+			s.indexer.finishJob(job)
+		}
+		return !s.hasFailed
+	})
+	s.indexer.applyEntries(applied)
+	return err
+}

@@ -1,0 +1,119 @@
+package blockstore
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/recordlog"
+)
+
+// span lists the appends that the node stores in the positions (after, through], in their order.
+// It is all that reads without tags, peers and a restart need to find them.
+type span struct {
+	after, through uint64
+	// history is the latest point of the feed that the node had applied.
+	history historyPoint
+	// runs is a series of encoded runs:
+	//
+	//	run = length(4) last position(8) block address(8) block length(4) timestamp(8) row...
+	//	row = varint(row index difference) uvarint(position difference)
+	//
+	// The differences start at 0 in each run. The last position is that of the run's last event.
+	runs []byte
+}
+
+// historyPoint lets the sequencer detect that it has lost commits which the node has followed.
+type historyPoint struct {
+	reached protocol.HistoryPoint
+	leader  protocol.LeaderSpan
+}
+
+// Code implements protocol.Codable.
+func (p *historyPoint) Code(c *protocol.Codec) {
+	p.reached.Code(c)
+	p.leader.Code(c)
+}
+
+// Code implements protocol.Codable.
+func (s *span) Code(c *protocol.Codec) {
+	c.Position(&s.after)
+	c.Position(&s.through)
+	s.history.Code(c)
+	protocol.CodeBytes(c, &s.runs)
+}
+
+const runHeaderBytes = 32
+
+// run is consecutive appends of one block with one timestamp.
+type run struct {
+	lastPosition uint64
+	block        logExtent
+	timestamp    int64
+	encodedRows  []byte
+}
+
+// committedRow gives a row of a block its first position.
+type committedRow struct {
+	index    int
+	position uint64
+}
+
+// addRun appends the run of rows. It changes no byte of the earlier runs, so readers may share those.
+func (s *span) addRun(added run, rows []committedRow) {
+	start, runs := len(s.runs), append(s.runs, 0, 0, 0, 0)
+	runs = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(runs, added.lastPosition), added.block.address)
+	runs = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(runs, added.block.length), uint64(added.timestamp))
+	var previous committedRow
+	for _, row := range rows {
+		runs, previous = binary.AppendUvarint(binary.AppendVarint(runs, int64(row.index-previous.index)), row.position-previous.position), row
+	}
+	binary.LittleEndian.PutUint32(runs[start:], uint32(len(runs)-start))
+	s.runs = runs
+}
+
+// listRuns appends to runs those that may have a position in (after, through].
+func (s *span) listRuns(runs []run, after, through uint64) ([]run, error) {
+	for data, previousEnd := s.runs, s.after; len(data) > 0 && previousEnd < through; {
+		if len(data) < runHeaderBytes {
+			return nil, s.newDamageError()
+		}
+		length := int(binary.LittleEndian.Uint32(data))
+		if length < runHeaderBytes || length > len(data) {
+			return nil, s.newDamageError()
+		}
+		if previousEnd = binary.LittleEndian.Uint64(data[4:]); previousEnd > after {
+			block := logExtent{binary.LittleEndian.Uint64(data[12:]), binary.LittleEndian.Uint32(data[20:])}
+			runs = append(runs, run{previousEnd, block, int64(binary.LittleEndian.Uint64(data[24:])), data[runHeaderBytes:length]})
+		}
+		data = data[length:]
+	}
+	return runs, nil
+}
+
+func (s *span) newDamageError() error {
+	return fmt.Errorf("%w: the span of positions (%d, %d] is malformed", recordlog.ErrDamaged, s.after, s.through)
+}
+
+// decodeRows overwrites rows. The run's block has rowCount rows.
+func (r *run) decodeRows(rows []committedRow, rowCount int) ([]committedRow, error) {
+	var row committedRow
+	rows = rows[:0]
+	for data := r.encodedRows; len(data) > 0; {
+		indexDifference, indexBytes := binary.Varint(data)
+		positionDifference, positionBytes := binary.Uvarint(data[max(indexBytes, 0):])
+		row = committedRow{row.index + int(indexDifference), row.position + positionDifference}
+		if indexBytes <= 0 || positionBytes <= 0 || row.index < 0 || row.index >= rowCount {
+			return nil, fmt.Errorf("%w: the run that ends at position %d does not fit its block", recordlog.ErrDamaged, r.lastPosition)
+		}
+		rows, data = append(rows, row), data[indexBytes+positionBytes:]
+	}
+	return rows, nil
+}
+
+// getFirstPosition returns 0 if the run is malformed.
+func (r *run) getFirstPosition() uint64 {
+	_, indexBytes := binary.Varint(r.encodedRows)
+	position, _ := binary.Uvarint(r.encodedRows[max(indexBytes, 0):])
+	return position
+}
