@@ -78,7 +78,8 @@ type EventRequest struct {
 // EventReply answers an EventRequest.
 type EventReply struct {
 	ID uint64
-	// Status and Covered are as in LookupResult. A partial reply ends between two appends, after at least one position.
+	// Status and Covered are as in LookupResult. A partial reply covers at least one position, and has all matches of each
+	// of its appends. Without tags it ends between two appends. With tags it may end inside one, after its last match.
 	Status  LookupStatus
 	Covered uint64
 	// Chunks may hold further items.

@@ -33,6 +33,19 @@ type actor[Machine machine.Machine] struct {
 	machine Machine
 }
 
+// storageMachine is the machine of the storage role.
+type storageMachine interface {
+	machine.Machine
+	GetHealth() replica.Health
+	Status() replica.Status
+	Close() error
+}
+
+// openStorage is replaced in a build with the tag columnar.
+var openStorage = func(env machine.Environment, config replica.Config) (storageMachine, error) {
+	return replica.New(env, config)
+}
+
 func startActor[Machine machine.Machine](n *Node, loop *eventloop.Loop, target Machine) actor[Machine] {
 	loop.Start(target)
 	n.addCleanup(loop.Stop)
@@ -179,7 +192,7 @@ func (n *Node) startReplica(loop *eventloop.Loop) error {
 	config.Sleep, config.CoreCount = time.Sleep, runtime.GOMAXPROCS(0)
 	config.CacheableLogBytes = getCacheableLogBytes()
 	config.MappedBytes, config.Index.MemtableBytes = getMappedBytes(n.config.MemoryBytes), n.config.memtableBytes
-	opened, err := replica.New(loop, config)
+	opened, err := openStorage(loop, config)
 	if err == nil {
 		n.closers = append(n.closers, opened.Close)
 		n.replica = startActor(n, loop, opened)

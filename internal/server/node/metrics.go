@@ -14,7 +14,6 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/contention"
 	"github.com/wildgate/tagstore/internal/cluster/gateway"
 	"github.com/wildgate/tagstore/internal/cluster/health"
-	"github.com/wildgate/tagstore/internal/cluster/replica"
 	"github.com/wildgate/tagstore/internal/cluster/sequencer"
 )
 
@@ -117,7 +116,7 @@ func (n *Node) collectRoleMetrics(sink metricSink) {
 		sink.addGauge("sequencer_feed_commits", "Commits retained for replicas.", float64(status.FeedCommitCount))
 	}
 	if n.replica.loop != nil {
-		status := queryActor(ignored, n.replica, (*replica.Replica).Status)
+		status := queryActor(ignored, n.replica, storageMachine.Status)
 		sink.addGauge("in_doubt_records", "Prepared records that are neither committed nor dropped.", float64(status.InDoubtCount))
 		sink.addGauge("oldest_in_doubt_seconds", "Age of the oldest in-doubt record.", status.OldestInDoubt.Seconds())
 		sink.addGauge("replica_applied_position", "Position that the hosted partitions have applied.", float64(status.AppliedPosition))

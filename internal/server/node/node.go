@@ -14,7 +14,6 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/health"
 	"github.com/wildgate/tagstore/internal/cluster/membership"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/cluster/replica"
 	"github.com/wildgate/tagstore/internal/cluster/sequencer"
 	"github.com/wildgate/tagstore/internal/runtime/eventloop"
 	"github.com/wildgate/tagstore/internal/runtime/transport"
@@ -35,7 +34,7 @@ type Node struct {
 	loops      []*eventloop.Loop
 	membership actor[*membership.Agent]
 	sequencer  actor[*sequencer.Sequencer]
-	replica    actor[*replica.Replica]
+	replica    actor[storageMachine]
 	checker    *health.Checker
 	lanes      []actor[*gateway.Gateway]
 	// view is nil until the node has registered.

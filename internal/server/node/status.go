@@ -12,7 +12,6 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/health"
 	"github.com/wildgate/tagstore/internal/cluster/membership"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/cluster/replica"
 	"github.com/wildgate/tagstore/internal/cluster/sequencer"
 	"github.com/wildgate/tagstore/internal/runtime/eventloop"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
@@ -39,7 +38,7 @@ func (n *Node) takeSnapshot() *health.Snapshot {
 	s := &health.Snapshot{Warnings: n.listCredentialProblems()}
 	s.Membership = queryActor(s, n.membership, (*membership.Agent).Status)
 	s.Sequencer = queryActor(s, n.sequencer, (*sequencer.Sequencer).Status)
-	s.Replica = queryActor(s, n.replica, (*replica.Replica).GetHealth)
+	s.Replica = queryActor(s, n.replica, storageMachine.GetHealth)
 	if foreign := n.transport.GetForeignPeer(); foreign != nil && !s.Membership.Registered && !s.Membership.Connected {
 		// The machines see only silence, and would advise to reconnect the voters.
 		s.Sequencer.Problems, s.Membership.Problems = nil, []dcb.Problem{{
@@ -145,7 +144,7 @@ func (n *Node) getLocalFigures() (status dcb.Status) {
 func (n *Node) addLocalFigures(status *dcb.Status) {
 	// A survey reports the machines that do not answer.
 	ignored := &health.Snapshot{}
-	stored := queryActor(ignored, n.replica, (*replica.Replica).Status)
+	stored := queryActor(ignored, n.replica, storageMachine.Status)
 	lanes := make([]gateway.Status, len(n.lanes))
 	for index, lane := range n.lanes {
 		lanes[index] = queryActor(ignored, lane, (*gateway.Gateway).Status)
