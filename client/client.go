@@ -69,8 +69,8 @@ type Client struct {
 	clusterID atomic.Pointer[string]
 	// seenPosition is a committed position from a recent result.
 	seenPosition atomic.Uint64
-	// refusalToken is the latest fence token of an error, or nil.
-	refusalToken atomic.Pointer[dcb.FenceToken]
+	// latestToken is the latest fence token of an error or a heartbeat, or nil.
+	latestToken atomic.Pointer[dcb.FenceToken]
 	// moveSignal wakes superviseSessions when assignedGateway has changed.
 	moveSignal chan struct{}
 	// ctx ends with Close.

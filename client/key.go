@@ -35,11 +35,19 @@ func (done keyCallback) deliverResult(result *tagstorev1.PipelineResult, err err
 // AllocateCallID returns a CallScope and CallID for one call whose FenceToken the caller supplies.
 func (c *Client) AllocateCallID() (scope uint64, id uint32) { return c.callIDs.AllocateID() }
 
-// getFenceToken returns the latest token that the client knows. It passes the fences of the client's refused appends.
-func (c *Client) getFenceToken() dcb.FenceToken {
+// recordFenceToken requires Client.mutex. message may be nil.
+func (c *Client) recordFenceToken(message *tagstorev1.FenceToken) {
+	if token := message.ToDCB(); c.GetFenceToken().Precedes(token) {
+		c.latestToken.Store(new(token))
+		c.seenPosition.Store(token.Position)
+	}
+}
+
+// GetFenceToken returns the latest token that the client knows, for a call that begins now. It passes the fences of the client's refused appends.
+func (c *Client) GetFenceToken() dcb.FenceToken {
 	token := dcb.NewFenceToken(c.seenPosition.Load())
-	if refusalToken := c.refusalToken.Load(); refusalToken != nil {
-		return token.Max(*refusalToken)
+	if latestToken := c.latestToken.Load(); latestToken != nil {
+		return token.Max(*latestToken)
 	}
 	return token
 }

@@ -23,7 +23,7 @@ var appendBuffers = sync.Pool{New: func() any { return new(tagstorev1.AppendBuff
 // hold. Every error code except dcb.CodeOutcomeUnknown guarantees that the call
 // did not commit and never will. To resolve an unknown outcome, set
 // request.IdempotencyKey and repeat the call. After a conflict or an exceeded
-// limit, no earlier call with the key can commit.
+// limit, no earlier call with the key can commit, unless request.IsProvisional is set.
 func (c *Client) Append(ctx context.Context, request dcb.AppendRequest) (dcb.AppendResult, error) {
 	return awaitCall(ctx, c, &request, c.startAppend)
 }
@@ -58,11 +58,11 @@ func (c *Client) startAppend(ctx context.Context, request *dcb.AppendRequest, do
 			callerDone(result, err)
 		}
 	}
-	started := &call{ctx: ctx, sends: resend.Call{IsAppend: true, IsChained: message.Condition.GetChain() != nil}, done: appendCallback(done)}
+	started := &call{ctx: ctx, sends: resend.Call{IsAppend: true, IsProvisional: request.IsProvisional, IsChained: message.Condition.GetChain() != nil}, done: appendCallback(done)}
 	// A lookup can fence any key of the caller. A generated key has a token so that the client, unlike the gateway, always renews it.
 	isGenerated := request.IdempotencyKey == ""
 	if request.FenceToken.IsZero() && !started.sends.IsChained && (!isGenerated || !c.config.DisableRetries || request.NeedsFence()) {
-		started.sends.Fence = resend.Fence{Token: c.getFenceToken(), IsNewKey: isGenerated}
+		started.sends.Fence = resend.Fence{Token: c.GetFenceToken(), IsNewKey: isGenerated}
 		buffer.SetFenceToken(started.sends.Fence.Token)
 		message.CallScope, message.CallId = c.callIDs.AllocateID()
 	}

@@ -127,7 +127,7 @@ func (c *Client) installSession(s *session) {
 		c.assignedGateway = s.connection.address
 	}
 	c.applyAdvice(s.firstResponse)
-	c.callIDs.SetScope(s.firstResponse.CallScope)
+	c.recordScopeAndToken(s, s.firstResponse)
 	c.notifySender()
 	go c.sendCalls(s)
 	go c.receiveResults(s)
@@ -263,7 +263,7 @@ func (c *Client) handleResponse(s *session, response *tagstorev1.PipelineRespons
 			s.window.inFlightCount--
 		}
 		code := dcb.Code(result.Error.GetCode())
-		if answered.sends.IsAppend {
+		if answered.sends.IsAppend || answered.sends.IsCheck {
 			s.window.recordResult(code, now.Sub(answered.sendTime))
 		}
 		if code != dcb.CodeOverloaded {
@@ -277,27 +277,32 @@ func (c *Client) handleResponse(s *session, response *tagstorev1.PipelineRespons
 			result.AcquireLock.MustYield = true
 		}
 		if result.Error == nil {
-			position = max(position, result.Append.GetLastPosition(), result.Read.GetHead())
+			position = max(position, result.Append.GetLastPosition(), result.Check.GetPosition(), result.Read.GetHead())
 		}
 		if result.Error == nil || !c.resendLongAppend(s, answered, result.Error) {
 			c.handleResult(answered, result, completed)
 		}
 	}
-	c.seenPosition.Store(position)
-	c.callIDs.SetScope(response.CallScope)
+	c.seenPosition.Store(max(position, c.seenPosition.Load()))
+	c.recordScopeAndToken(s, response)
 	if c.resendRefusedCalls(); wasFull {
 		c.notifySender()
 	}
 	c.handleYieldNotices(response.YieldNotices, completed)
 }
 
-func (c *Client) handleResult(answered *call, result *tagstorev1.PipelineResult, completed *completions) {
-	if token := result.Error.GetFenceToken(); token != nil {
-		c.refusalToken.Store(new(token.ToDCB().Max(c.getFenceToken())))
+// recordScopeAndToken takes what response offers for marking the start of later calls.
+func (c *Client) recordScopeAndToken(s *session, response *tagstorev1.PipelineResponse) {
+	c.callIDs.SetScope(response.CallScope)
+	if clusterID := c.ClusterID(); clusterID != "" && s.info.GetClusterId() == clusterID {
+		c.recordFenceToken(response.FenceToken)
 	}
+}
+
+func (c *Client) handleResult(answered *call, result *tagstorev1.PipelineResult, completed *completions) {
 	if result.Error == nil {
 		c.finishCall(answered, result, nil, completed)
-	} else if c.handleFailure(answered, result.Error.ToDCB(), completed) {
+	} else if c.recordFenceToken(result.Error.FenceToken); c.handleFailure(answered, result.Error.ToDCB(), completed) {
 		c.scheduleResend(answered)
 	}
 }

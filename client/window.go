@@ -45,7 +45,7 @@ type appendWindow struct {
 	current              credit.LeastLatency
 }
 
-func (k *call) usesWindow() bool { return k.sends.IsAppend && !k.sends.IsChained }
+func (k *call) usesWindow() bool { return k.sends.IsAppend && !k.sends.IsChained || k.sends.IsCheck }
 
 func (w *appendWindow) isFull() bool {
 	return w.size != 0 && w.inFlightCount >= max(min(w.size, cmp.Or(w.rateLimit, initialRateLimit)), minWindowSize)

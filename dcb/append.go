@@ -26,13 +26,16 @@ type AppendRequest struct {
 	// IsNewKey states that no other call has or will have IdempotencyKey, which makes a conflict
 	// cheaper. The client sets it when it generates the key, and it is ignored for other keys.
 	IsNewKey bool
+	// IsProvisional marks one run of a call that may run again. A conflict or an exceeded limit then fences nothing,
+	// and the latter has Error.Totals. All runs share FenceToken and CallID, and a call that does not commit ends with a CheckRequest.
+	IsProvisional bool `json:",omitzero"`
 }
 
 // NeedsFence reports whether a conflict or an exceeded limit must fence the key, so that no earlier
 // send commits afterwards. A conflict applies to all sends of one call anyway. The writer
 // of a chain sends a refused decision again, and fences its key only when it gives up.
 func (r *AppendRequest) NeedsFence() bool {
-	return (r.Condition == nil || r.Condition.Chain == nil) && (len(r.Limits) > 0 || r.IdempotencyKey != "" && !r.IsNewKey)
+	return !r.IsProvisional && (r.Condition == nil || r.Condition.Chain == nil) && (len(r.Limits) > 0 || r.IdempotencyKey != "" && !r.IsNewKey)
 }
 
 // AppendCondition refuses an append if an event that matches
@@ -82,10 +85,17 @@ type Limit struct {
 	Item        QueryItem `json:"item"`
 	After       uint64    `json:"after,omitempty"`
 	MaxCount    *uint64   `json:"maxCount,omitempty"`
+	MinCount    *uint64   `json:"minCount,omitempty"`
 	MaxQuantity *int64    `json:"maxQuantity,omitempty"`
 	MinQuantity *int64    `json:"minQuantity,omitempty"`
 	// ClusterID names the history of After.
 	ClusterID string `json:"clusterId,omitempty"`
+}
+
+// Admits reports whether total is within the bounds of l.
+func (l *Limit) Admits(total Total) bool {
+	return (l.MaxCount == nil || total.Count <= *l.MaxCount) && (l.MinCount == nil || total.Count >= *l.MinCount) &&
+		(l.MaxQuantity == nil || total.Quantity <= *l.MaxQuantity) && (l.MinQuantity == nil || total.Quantity >= *l.MinQuantity)
 }
 
 // AppendResult gives the consecutive positions of a committed append.

@@ -7,6 +7,9 @@ const ClusterIDHeader = "Tagstore-Cluster-Id"
 // CallScopeHeader, with any value in an HTTP request, asks for a new AppendRequest.CallScope in the same header of the response.
 const CallScopeHeader = "Tagstore-Call-Scope"
 
+// FenceTokenHeader, in an HTTP response, has a recent FenceToken for the calls that begin afterwards.
+const FenceTokenHeader = "Tagstore-Fence-Token"
+
 // CheckClusterID returns nil if a caller that expects the cluster expectedID may
 // use a node of the cluster actualID. An empty expectedID accepts every node. An
 // empty actualID, that of a node that has not joined yet, is a transient error.

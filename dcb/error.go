@@ -59,6 +59,9 @@ type Error struct {
 	// refused append's own events.
 	LimitIndex int
 	Total      Total
+	// Totals is set for the CodeLimitExceeded of a provisional append or a check. It has the total of each limit without the append's
+	// own events, at Position. That was the head during the call, and the key was unused and the condition held there.
+	Totals []Total `json:",omitempty"`
 	// TooLarge marks a CodeInvalidArgument caused by a byte size limit.
 	TooLarge bool
 	// Missed is the first page of the events that the condition matches. It is

@@ -59,11 +59,13 @@ func (r ReadRequest) ContinueAfter(page *ReadPage) ReadRequest {
 	return r
 }
 
-// CountRequest asks for the total of each item after After.
+// CountRequest asks for the total of each item in the positions between After and Before.
 type CountRequest struct {
 	Items []QueryItem `json:"items"`
 	After uint64      `json:"after,omitempty"`
-	// ClusterID names the history of After.
+	// Before is exclusive. 0 means no bound.
+	Before uint64 `json:"before,omitempty"`
+	// ClusterID names the history of After and Before.
 	ClusterID string `json:"clusterId,omitempty"`
 }
 
@@ -73,7 +75,7 @@ type Total struct {
 	Quantity int64  `json:"quantity"`
 }
 
-// CountResult holds one total per requested item, all taken at Position.
+// CountResult holds one total per requested item, all taken at Position: the head, or Before - 1 if that is lower.
 type CountResult struct {
 	Totals   []Total `json:"totals"`
 	Position uint64  `json:"position"`

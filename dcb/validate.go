@@ -15,6 +15,18 @@ func (r *AppendRequest) Validate() error {
 			return prependPath(err, "events")
 		}
 	}
+	return r.validateOptionalFields()
+}
+
+// Validate returns a CodeInvalidArgument error that names the first invalid field.
+func (r *CheckRequest) Validate() error {
+	if r.Condition != nil && r.Condition.Chain != nil {
+		return newInvalidError("condition.chain is set; the check of a chain is an append without events")
+	}
+	return r.ToAppend().validateOptionalFields()
+}
+
+func (r *AppendRequest) validateOptionalFields() error {
 	if r.IdempotencyKey != "" {
 		if err := validateName(r.IdempotencyKey); err != nil {
 			return prependPath(err, "idempotencyKey")
@@ -249,8 +261,11 @@ func validateChainLink(link *ChainLink, query Query) *Error {
 
 func validateLimits(limits []Limit) *Error {
 	return validateList(limits, MaxQueryItems, MaxQueryBytes, func(limit *Limit) (int, *Error) {
-		if limit.MaxCount == nil && limit.MaxQuantity == nil && limit.MinQuantity == nil {
-			return 0, newInvalidError(" has none of maxCount, maxQuantity and minQuantity")
+		if limit.MaxCount == nil && limit.MinCount == nil && limit.MaxQuantity == nil && limit.MinQuantity == nil {
+			return 0, newInvalidError(" has none of maxCount, minCount, maxQuantity and minQuantity")
+		}
+		if limit.MaxCount != nil && limit.MinCount != nil && *limit.MinCount > *limit.MaxCount {
+			return 0, newInvalidError(".minCount is %d, which exceeds maxCount %d", *limit.MinCount, *limit.MaxCount)
 		}
 		if limit.MaxQuantity != nil && limit.MinQuantity != nil && *limit.MinQuantity > *limit.MaxQuantity {
 			return 0, newInvalidError(".minQuantity is %d, which exceeds maxQuantity %d", *limit.MinQuantity, *limit.MaxQuantity)

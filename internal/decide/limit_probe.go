@@ -24,11 +24,6 @@ func hashLimit(limit *dcb.Limit) uint64 {
 	return combineHashes(NewItem(nil, limit.Item.Types).Key+limit.After, NewItem(nil, limit.Item.Tags).Key)
 }
 
-func isWithinLimit(limit *dcb.Limit, count uint64, quantity int64) bool {
-	return (limit.MaxCount == nil || count <= *limit.MaxCount) &&
-		(limit.MaxQuantity == nil || quantity <= *limit.MaxQuantity) && (limit.MinQuantity == nil || quantity >= *limit.MinQuantity)
-}
-
 // sumMatches may overflow, which only causes a wrong prediction.
 func sumMatches(item dcb.QueryItem, events []dcb.Event) (total dcb.Total) {
 	for i := range events {
@@ -45,7 +40,7 @@ func (totals knownTotals) buildProbeLimits(run *Run) []dcb.Limit {
 		limit := &run.Limits[i]
 		known, isKnown := totals[hashLimit(limit)]
 		own := sumMatches(limit.Item, run.Events)
-		if own.Count == 0 || !isKnown && !run.screensLimits || isKnown && isWithinLimit(limit, known.Count+own.Count, known.Quantity+own.Quantity) {
+		if own.Count == 0 || !isKnown && !run.screensLimits || isKnown && limit.Admits(dcb.Total{Count: known.Count + own.Count, Quantity: known.Quantity + own.Quantity}) {
 			continue
 		}
 		limits := append(slices.Clip(run.Limits), dcb.Limit{Item: limit.Item, After: limit.After, ClusterID: limit.ClusterID, MaxCount: new(uint64)})

@@ -22,10 +22,10 @@ type Call[Request, Result any] struct {
 	// Context, if set, and Timeout, if not 0, stop the call. An append whose commit request was sent continues.
 	Context context.Context
 	Timeout time.Duration
-	// BarePosition is the highest position of an append, read or count whose caller has not named its history, or 0.
+	// BarePosition is the highest position of an append, check, read or count whose caller has not named its history, or 0.
 	// The lane refuses the call if a restore has made that ambiguous, even one that ends while the call runs.
 	BarePosition uint64
-	// ReceivedAt, Caller and IsLight matter only for an AppendCall. ReceivedAt is when the node had read
+	// ReceivedAt, Caller and IsLight matter only for an AppendCall or a CheckCall. ReceivedAt is when the node had read
 	// the call, which is its start unless it has a fence token. If it is zero, the call starts in the lane.
 	ReceivedAt time.Time
 	Caller     Caller
@@ -42,6 +42,8 @@ var ErrCallEnded = dcb.Errorf(dcb.CodeUnavailable, "the call was canceled, or it
 type (
 	// AppendCall commits one append. ReturnMissedEvents is left to the caller.
 	AppendCall = Call[*dcb.AppendRequest, dcb.AppendResult]
+	// CheckCall tests and fences a key, in order with the appends.
+	CheckCall = Call[*dcb.CheckRequest, dcb.CheckResult]
 	// ReadCall reads one page of at most about 2 MiB.
 	ReadCall = Call[*dcb.ReadRequest, dcb.ReadPage]
 	// CountCall computes totals at a linearizable head. Without items it
@@ -57,6 +59,7 @@ type (
 // Its callers bound the unfinished calls.
 type Backend interface {
 	SubmitAppends(calls []AppendCall)
+	SubmitChecks(calls []CheckCall)
 	SubmitReads(calls []ReadCall)
 	SubmitCounts(calls []CountCall)
 	SubmitKeyLookups(calls []KeyCall)

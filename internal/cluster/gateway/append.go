@@ -41,8 +41,10 @@ type appendOperation struct {
 	restored protocol.RestoredAppend
 	// isRestore makes metadata and a command hash count when the key has committed.
 	isRestore bool
-	// keyStatus receives the answer of a fence, and is nil for an append; see key_lookup.go.
+	// keyStatus receives the answer of a check, and is nil for an append; see key_lookup.go.
 	keyStatus *dcb.KeyStatus
+	// ownTotals has, for a provisional append, the total of its own events for each limit.
+	ownTotals []protocol.Total
 	// isKeyUsed is set while the record that holds the key is looked up; see used_key.go.
 	isKeyUsed, hasEqualDigest bool
 	// fence has a token if the caller sent none, and the call thus began at this gateway; see call_start.go.

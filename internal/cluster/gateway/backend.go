@@ -22,6 +22,10 @@ func (l lane) SubmitAppends(calls []backend.AppendCall) {
 	submitCalls(l, calls, l.newAppendOperation)
 }
 
+func (l lane) SubmitChecks(calls []backend.CheckCall) {
+	submitCalls(l, calls, l.newCheckOperation)
+}
+
 func (l lane) SubmitReads(calls []backend.ReadCall) {
 	submitCalls(l, guardBarePositions(l.gateway, calls), newReadOperation)
 }
@@ -31,7 +35,7 @@ func (l lane) SubmitCounts(calls []backend.CountCall) {
 }
 
 func (l lane) SubmitKeyLookups(calls []backend.KeyCall) {
-	submitCalls(l, calls, newKeyOperation)
+	submitCalls(l, calls, l.newKeyOperation)
 }
 
 func newNotJoinedError() *dcb.Error {

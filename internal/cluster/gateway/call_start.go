@@ -30,6 +30,15 @@ func (g *Gateway) recordFenceToken() {
 		history.popFront()
 	}
 	history.pushBack(learnedToken{token, g.env.WallTime()})
+	g.publishedToken.Store(new(token))
+}
+
+// GetFenceToken returns a token for calls that begin afterwards, or zero. It is safe for concurrent use.
+func (g *Gateway) GetFenceToken() (token dcb.FenceToken) {
+	if published := g.publishedToken.Load(); published != nil {
+		token = *published
+	}
+	return token
 }
 
 // findFenceTokenBefore returns a token that the lane knew before moment.

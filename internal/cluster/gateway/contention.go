@@ -28,6 +28,8 @@ type contendedItem struct {
 	refusedAt time.Duration
 	// lastMatch is the latest known committed event that matches the item.
 	lastMatch uint64
+	// refusedTotal is the total with which a limit on the item last failed.
+	refusedTotal protocol.Total
 	// candidate is an append in flight whose commit would fail the deferred ones, which
 	// are therefore not written yet. This decides no order between writers: the lock does.
 	candidate *appendOperation
@@ -85,7 +87,7 @@ func (g *Gateway) beginAttempt(a *appendOperation) {
 		switch item, guard := g.contended.findContendedItem(a, index), &a.commit.Guards[index]; {
 		case item == nil:
 		case guard.IsLimit:
-			a.skipsWrite = true
+			a.skipsWrite = a.skipsWrite || !guard.Admits(item.refusedTotal)
 		case item.lastMatch > guard.Checked:
 			a.markConflict(index, item.lastMatch)
 		}
@@ -169,9 +171,8 @@ func (g *Gateway) recordReadMatch(request *protocol.Lookup, events []protocol.St
 	}
 }
 
-// recordRefusal marks a guard of a as contended and returns a retry delay.
-// position is the conflicting event's, or 0 for a limit.
-func (g *Gateway) recordRefusal(a *appendOperation, guardIndex int, position uint64) time.Duration {
+// markContended returns the item of the guard of a at guardIndex, which has refused a.
+func (g *Gateway) markContended(a *appendOperation, guardIndex int) *contendedItem {
 	key := getContentionKey(&a.commit.Guards[guardIndex])
 	item := g.contended[key]
 	if item == nil {
@@ -181,6 +182,12 @@ func (g *Gateway) recordRefusal(a *appendOperation, guardIndex int, position uin
 		}
 	}
 	item.refusedAt = g.now
+	return item
+}
+
+// recordConflict takes the position of the event that fails a guard of a, and returns a retry delay.
+func (g *Gateway) recordConflict(a *appendOperation, guardIndex int, position uint64) time.Duration {
+	item := g.markContended(a, guardIndex)
 	g.recordMatch(item, position)
 	spread := min(retryDelayPerContender*time.Duration(item.appendCount+1), maxRetryDelay)
 	return retryDelayPerContender + time.Duration(g.env.Random().Int64N(int64(spread)))

@@ -92,3 +92,18 @@ func TestReadThatFailsTheCandidateRestartsItsContenders(t *testing.T) {
 	requireConflict(t, outdated.err, 980)
 	require.Equal(t, 3, h.acknowledgePrepares())
 }
+
+func TestAppendSkipsItsWriteOnlyIfTheRefusedTotalFailsItsLimit(t *testing.T) {
+	h := newHarness(t)
+	submitLimit := func(limit dcb.Limit) (recordCount int) {
+		request := newRequest("", "hot")
+		limit.Item, limit.After = dcb.QueryItem{Tags: []string{"hot"}}, initialHead
+		request.Limits = []dcb.Limit{limit}
+		h.submitAppend(request)
+		return h.acknowledgePrepares("a", "b")
+	}
+	require.Equal(t, 3, submitLimit(dcb.Limit{MaxCount: new(uint64(5))}))
+	h.decideBatch(h.takeCommitBatch(), protocol.Verdict{Code: protocol.VerdictGuardFailed, Total: protocol.Total{Count: 6}})
+	require.Equal(t, 3, submitLimit(dcb.Limit{MinCount: new(uint64(6))}))
+	require.Zero(t, submitLimit(dcb.Limit{MaxCount: new(uint64(5))}))
+}

@@ -37,6 +37,7 @@ func (c *countOperation) handleHead(g *Gateway, head uint64) {
 		c.failOperation(g, newBeyondHeadError("after", after, head))
 		return
 	}
+	head = min(head, c.call.Request.Before-1) // Before 0 wraps around to no bound.
 	if c.head = head; after < head {
 		for index, item := range c.items {
 			request := protocol.Lookup{Kind: protocol.LookupTotal, Item: item, After: after, Through: head, MinApplied: head}

@@ -84,7 +84,9 @@ type Gateway struct {
 	head uint64
 	// verdictToken is the moment of the latest verdicts.
 	verdictToken dcb.FenceToken
-	tokenHistory ring[learnedToken]
+	// publishedToken is nil or the latest element of tokenHistory.
+	publishedToken atomic.Pointer[dcb.FenceToken]
+	tokenHistory   ring[learnedToken]
 	// windowStart is the leader's last reported conflict window start.
 	windowStart uint64
 

@@ -6,11 +6,14 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
-func newKeyOperation(hasher protocol.Hasher, call backend.KeyCall) startable {
-	key := hasher.HashKey(call.Request.IdempotencyKey)
-	if call.Request.Fence {
-		return newFenceOperation(hasher, key, call)
+func (l lane) newKeyOperation(hasher protocol.Hasher, call backend.KeyCall) startable {
+	if request := call.Request; request.Fence {
+		return l.newCheckOperation(hasher, backend.CheckCall{
+			Request: &dcb.CheckRequest{IdempotencyKey: request.IdempotencyKey, CallID: request.CallID, CallScope: request.CallScope},
+			Done:    func(result dcb.CheckResult, err error) { call.Done(result.Key, err) },
+		})
 	}
+	key := hasher.HashKey(call.Request.IdempotencyKey)
 	k := &keyOperation{call: call, key: key}
 	for _, tag := range (&fingerprinter{hasher: hasher}).hashNames(tagName, call.Request.RequiredTags...) {
 		k.requiredPartitions = append(k.requiredPartitions, hasher.GetPartition(tag))
@@ -62,16 +65,18 @@ func (k *keyOperation) failOperation(g *Gateway, err *dcb.Error) {
 	k.call.Done(dcb.KeyStatus{}, err)
 }
 
-// newFenceOperation returns an append without events. The sequencer checks its
-// key in order with all commits, and fences the key if it is unused.
-func newFenceOperation(hasher protocol.Hasher, key protocol.Fingerprint, call backend.KeyCall) *appendOperation {
-	status := new(dcb.KeyStatus)
-	return &appendOperation{
-		commitBytes: commitEntryBytes, keyStatus: status, skipsWrite: true,
-		commit:       protocol.CommitRequest{Key: key, IsFence: true, CallScope: call.Request.CallScope, CallID: call.Request.CallID},
-		participants: []protocol.PartitionID{hasher.GetPartition(key)},
-		call:         backend.AppendCall{Request: &dcb.AppendRequest{}, Done: func(_ dcb.AppendResult, err error) { call.Done(*status, err) }},
-	}
+// newCheckOperation returns an append without events. The sequencer tests its key and
+// guards in order with all commits, and fences the key if it is unused and they hold.
+func (l lane) newCheckOperation(hasher protocol.Hasher, call backend.CheckCall) *appendOperation {
+	status, done := new(dcb.KeyStatus), call.Done
+	a := l.newAppendOperation(hasher, backend.AppendCall{
+		Request: call.Request.ToAppend(), BarePosition: call.BarePosition, Caller: call.Caller, IsLight: call.IsLight, IsPipelined: call.IsPipelined,
+		Done: func(result dcb.AppendResult, err error) {
+			done(dcb.CheckResult{Position: result.LastPosition, Key: *status}, err)
+		},
+	})
+	a.keyStatus = status
+	return a
 }
 
 // getFenceToken returns the latest token that the gateway knows. It passes the fences of all its answers.
@@ -81,7 +86,7 @@ func (g *Gateway) getFenceToken() dcb.FenceToken {
 
 func (g *Gateway) handleFenceVerdict(a *appendOperation, verdict *protocol.Verdict) {
 	if a.commit.IsFence {
-		g.finishAppend(a, dcb.AppendResult{}, nil)
+		g.acknowledgeAppend(a, verdict.Position+1, false)
 		return
 	}
 	if verdict.LogIndex == 0 {

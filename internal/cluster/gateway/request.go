@@ -21,13 +21,14 @@ func (l lane) newAppendOperation(hasher protocol.Hasher, call backend.AppendCall
 	}
 	names := fingerprinter{hasher: hasher, buffer: a.inline.names[:0]}
 	a.commit = protocol.CommitRequest{
-		Key:        hasher.HashKey(key),
-		FenceToken: request.FenceToken,
-		CallID:     request.CallID,
-		CallScope:  request.CallScope,
-		Writer:     protocol.Writer{Token: call.Caller.ID},
-		Events:     summarizeEvents(a.inline.events[:0], &names, request.Events),
-		Guards:     buildGuards(&names, request),
+		Key:           hasher.HashKey(key),
+		FenceToken:    request.FenceToken,
+		CallID:        request.CallID,
+		CallScope:     request.CallScope,
+		IsProvisional: request.IsProvisional,
+		Writer:        protocol.Writer{Token: call.Caller.ID},
+		Events:        summarizeEvents(a.inline.events[:0], &names, request.Events),
+		Guards:        buildGuards(&names, request),
 	}
 	if a.skipsWrite = len(request.Events) == 0; a.skipsWrite {
 		a.commit.IsFence = !a.hasGeneratedKey
@@ -40,7 +41,7 @@ func (l lane) newAppendOperation(hasher protocol.Hasher, call backend.AppendCall
 	if !a.hasGeneratedKey {
 		// The position may exceed the head that this gateway knows. The sequencer validates it.
 		position, isGenerated := resend.ParseGeneratedKey(key, *l.gateway.clusterID.Load())
-		a.commit.KeyChecked, a.commit.FencesRefusal = position, request.NeedsFence() || !isGenerated && a.getChainLink() == nil
+		a.commit.KeyChecked, a.commit.FencesRefusal = position, request.NeedsFence() || !isGenerated && a.getChainLink() == nil && !request.IsProvisional
 	}
 	a.commitBytes = commitEntryBytes * (1 + len(a.commit.Events) + len(a.commit.Guards))
 	for index := range a.commit.Events {
@@ -50,7 +51,13 @@ func (l lane) newAppendOperation(hasher protocol.Hasher, call backend.AppendCall
 		a.commitBytes += nameBytes * countNames(a.commit.Guards[index].Item)
 	}
 	// The cost is events times limits, which no state machine may spend.
-	sumOwnEvents(a.commit.Guards[len(a.commit.Guards)-len(request.Limits):], a.commit.Events)
+	limits := a.commit.Guards[len(a.commit.Guards)-len(request.Limits):]
+	if sumOwnEvents(limits, a.commit.Events); request.IsProvisional {
+		a.ownTotals = make([]protocol.Total, len(limits))
+		for index := range limits {
+			a.ownTotals[index] = limits[index].Base
+		}
+	}
 	a.assignParticipants(hasher)
 	a.deliveries, a.dependencies, a.dependents = a.inline.deliveries[:0], a.inline.dependencies[:0], a.inline.dependents[:0]
 	return a
@@ -103,6 +110,7 @@ func buildGuards(names *fingerprinter, request *dcb.AppendRequest) []protocol.Gu
 			Item: names.hashItem(limit.Item), Checked: limit.After, IsLimit: true,
 			AllowsUnderflow: limit.MinQuantity == nil, AllowsOverflow: limit.MaxQuantity == nil,
 			MaxCount:    getBound(limit.MaxCount, math.MaxUint64),
+			MinCount:    getBound(limit.MinCount, 0),
 			MinQuantity: getBound(limit.MinQuantity, math.MinInt64),
 			MaxQuantity: getBound(limit.MaxQuantity, math.MaxInt64),
 		})

@@ -133,7 +133,7 @@ func (g *Gateway) refuseConflict(a *appendOperation, guardIndex int, position ui
 		ItemIndex: guardIndex, FenceToken: g.getFenceToken(),
 	}
 	known := g.contended.findContendedItem(a, guardIndex)
-	conflict.RetryAfter = g.recordRefusal(a, guardIndex, position)
+	conflict.RetryAfter = g.recordConflict(a, guardIndex, position)
 	if known != nil && a.call.Caller.MayRead {
 		g.claimForRetry(a, guardIndex, known, conflict)
 	}
@@ -141,7 +141,7 @@ func (g *Gateway) refuseConflict(a *appendOperation, guardIndex int, position ui
 }
 
 func (g *Gateway) refuseLimit(a *appendOperation, verdict *protocol.Verdict) {
-	g.recordRefusal(a, int(verdict.GuardIndex), 0)
+	g.markContended(a, int(verdict.GuardIndex)).refusedTotal = verdict.Total
 	limitIndex := int(verdict.GuardIndex) - (len(a.commit.Guards) - len(a.call.Request.Limits))
 	total, fits := verdict.Total.Narrow()
 	err := dcb.Errorf(dcb.CodeLimitExceeded, "limits[%d]: %s", limitIndex, describeViolatedBound(&a.call.Request.Limits[limitIndex], total))
@@ -149,8 +149,22 @@ func (g *Gateway) refuseLimit(a *appendOperation, verdict *protocol.Verdict) {
 		// CodeLimitExceeded must report the total, which does not fit into dcb.Total.
 		err, total = dcb.Errorf(dcb.CodeInvalidArgument, "limits[%d] would be exceeded, and the sum of its quantities overflows 64 bits", limitIndex), dcb.Total{}
 	}
-	err.LimitIndex, err.Total, err.FenceToken = limitIndex, total, g.getFenceToken()
+	if err.LimitIndex, err.Total, err.FenceToken = limitIndex, total, g.getFenceToken(); fits && a.commit.IsProvisional {
+		err = a.attachTotals(err, verdict)
+	}
 	g.finishAppend(a, dcb.AppendResult{}, err)
+}
+
+// attachTotals returns refusal with the totals of verdict, or another error if one overflows.
+func (a *appendOperation) attachTotals(refusal *dcb.Error, verdict *protocol.Verdict) *dcb.Error {
+	refusal.Position, refusal.Totals = verdict.Position, make([]dcb.Total, len(a.ownTotals))
+	for index, own := range a.ownTotals {
+		var fits bool
+		if refusal.Totals[index], fits = verdict.Totals[index].Subtract(own).Narrow(); !fits {
+			return dcb.Errorf(dcb.CodeInvalidArgument, "limits[%d] would be exceeded, and the sum of the quantities of limits[%d] overflows 64 bits", refusal.LimitIndex, index)
+		}
+	}
+	return refusal
 }
 
 // describeViolatedBound names the first bound of limit that total violates.
@@ -158,6 +172,8 @@ func describeViolatedBound(limit *dcb.Limit, total dcb.Total) string {
 	switch {
 	case limit.MaxCount != nil && total.Count > *limit.MaxCount:
 		return fmt.Sprintf("the count would be %d, above maxCount %d", total.Count, *limit.MaxCount)
+	case limit.MinCount != nil && total.Count < *limit.MinCount:
+		return fmt.Sprintf("the count would be %d, below minCount %d", total.Count, *limit.MinCount)
 	case limit.MaxQuantity != nil && total.Quantity > *limit.MaxQuantity:
 		return fmt.Sprintf("the quantity would be %d, above maxQuantity %d", total.Quantity, *limit.MaxQuantity)
 	case limit.MinQuantity != nil && total.Quantity < *limit.MinQuantity:

@@ -68,7 +68,7 @@ func TestDeferredAppendsRunTogetherAfterTheirCandidateExceedsALimit(t *testing.T
 		h.answerLookups(findNothing)
 		for _, sent := range h.takeCommitBatches() {
 			batch := decodeBatch(sent.Message)
-			h.decideBatch(batch, slices.Repeat([]protocol.Verdict{{Code: protocol.VerdictGuardFailed, GuardIndex: 1}}, len(batch.Requests))...)
+			h.decideBatch(batch, slices.Repeat([]protocol.Verdict{{Code: protocol.VerdictGuardFailed, GuardIndex: 1, Total: protocol.NewTotal(1)}}, len(batch.Requests))...)
 			requestCount += len(batch.Requests)
 		}
 		return requestCount

@@ -69,10 +69,12 @@ type CommitRequest struct {
 	CallScope uint64
 	CallID    uint32
 	// IsFence marks a request without events. If Key is unused, it is fenced, and the verdict is VerdictKeyFenced.
-	// A chain member is fenced only if it also passes the checks of an append, and then gets VerdictCommitted.
+	// A chain member, or a request with guards, is fenced only if it also passes the checks of an append, and then gets VerdictCommitted.
 	IsFence bool
 	// FencesRefusal fences Key if the verdict is VerdictGuardFailed.
 	FencesRefusal bool
+	// IsProvisional asks for Verdict.Totals if a limit fails.
+	IsProvisional bool
 	// HasGeneratedKey is set for a chain member whose gateway counts an append with Key as its own commit.
 	HasGeneratedKey bool
 	// EndsHold is set if a LockRelease names this attempt.
@@ -118,12 +120,13 @@ type Guard struct {
 	Checked uint64
 	// MaxCount bounds the count.
 	MaxCount uint64
-	// IsLimit enables MinQuantity and MaxQuantity.
+	// IsLimit enables MinCount, MinQuantity and MaxQuantity.
 	IsLimit bool
 	// AllowsUnderflow and AllowsOverflow admit a sum below and above the range of int64. They are set for an absent bound.
 	AllowsUnderflow, AllowsOverflow bool
 	MinQuantity                     int64
 	MaxQuantity                     int64
+	MinCount                        uint64
 }
 
 // VerdictCode is the decision on one CommitRequest.
@@ -147,12 +150,13 @@ const (
 	// VerdictDependencyFailed: a sequence in DependsOn is not known to have committed.
 	VerdictDependencyFailed
 	// VerdictGuardFailed: guard GuardIndex is out of bounds with Total. Position
-	// is the latest match after Guard.Checked, or 0 if there is none.
+	// is the latest match after Guard.Checked, or 0 if there is none. If a limit of a provisional request
+	// fails, Position is the head instead, and Totals has the total of each of its limits there.
 	VerdictGuardFailed
 	// VerdictBeyondHead: KeyChecked, or else Checked of guard GuardIndex, or else FenceToken, exceeds the head, Position.
 	VerdictBeyondHead
-	// VerdictKeyFenced: Key is unused and fenced. Unless the request has IsFence, it passed every other
-	// check, the token (Position, LogIndex) passes the fence, and those of other calls are at least FenceAge old.
+	// VerdictKeyFenced: Key is unused at the head, Position, and fenced. Unless the request has IsFence, it passed
+	// every other check, the token (Position, LogIndex) passes the fence, and those of other calls are at least FenceAge old.
 	VerdictKeyFenced
 	// VerdictWait: the request passed every check, but another writer holds a lock. The leader with the
 	// generation in LogIndex will send a NoticeResubmit. The gateway may submit the same attempt at any time.
@@ -171,6 +175,7 @@ type Verdict struct {
 	Position                       uint64
 	GuardIndex                     uint32
 	Total                          Total
+	Totals                         []Total
 	LogIndex                       uint64
 	FenceAge                       time.Duration
 }

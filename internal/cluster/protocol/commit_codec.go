@@ -133,8 +133,8 @@ func (l *VerdictList) Code(c *Codec) {
 func codeVerdict(v *Verdict, c *Codec) {
 	CodeUint(c, &v.Code)
 	hasPosition, hasGuard := v.Position != 0, v.GuardIndex != 0 || v.Total != Total{}
-	hasLogIndex, hasFenceAge := v.LogIndex != 0, v.FenceAge != 0
-	c.Bool(&hasPosition, &hasGuard, &hasLogIndex, &hasFenceAge, &v.IsFenceAssumed, &v.HasEqualCallID)
+	hasLogIndex, hasFenceAge, hasTotals := v.LogIndex != 0, v.FenceAge != 0, len(v.Totals) > 0
+	c.Bool(&hasPosition, &hasGuard, &hasLogIndex, &hasFenceAge, &v.IsFenceAssumed, &v.HasEqualCallID, &hasTotals)
 	if hasFenceAge {
 		c.Varint((*int64)(&v.FenceAge))
 	}
@@ -147,6 +147,9 @@ func codeVerdict(v *Verdict, c *Codec) {
 	if hasGuard {
 		CodeUint(c, &v.GuardIndex)
 		v.Total.Code(c)
+	}
+	if hasTotals {
+		CodeSlice(c, &v.Totals, (*Total).Code)
 	}
 }
 

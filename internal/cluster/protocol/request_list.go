@@ -37,9 +37,10 @@ const (
 	requestIsFence
 	requestHasLockState
 	requestHasFollows
-	requestHasGeneratedKey
+	requestIsProvisional
 	requestHasCallScope
 	requestIsOutOfTurn
+	requestHasGeneratedKey
 )
 
 // The flags of a guard.
@@ -49,7 +50,7 @@ const (
 	guardHasTagRange
 	guardHasBase
 	guardHasMaxCount
-	guardHasQuantities
+	guardHasLimitBounds
 	guardAllowsUnderflow
 	guardAllowsOverflow
 )
@@ -81,9 +82,9 @@ type requestContext struct {
 }
 
 type guardContext struct {
-	types                    []Fingerprint
-	checked, maxCount        uint64
-	minQuantity, maxQuantity int64
+	types                       []Fingerprint
+	checked, maxCount, minCount uint64
+	minQuantity, maxQuantity    int64
 }
 
 // RequestWriter builds a RequestList. The zero value is ready to use.
@@ -150,7 +151,8 @@ func (w *RequestWriter) appendHeader(output []byte, r *CommitRequest) []byte {
 		getFlag(requestHasWriter, r.Writer != w.writer) | getFlag(requestHasSequence, r.Sequence != w.sequence+1) |
 		getFlag(requestFencesRefusal, r.FencesRefusal) | getFlag(requestEndsHold, r.EndsHold) | getFlag(requestIsFence, r.IsFence) | getFlag(requestIsOutOfTurn, r.IsOutOfTurn) |
 		getFlag(requestHasLockState, r.WaitCount != 0 || r.Generation|r.HandoffPosition != 0) | getFlag(requestHasCallID, r.CallID != 0) |
-		getFlag(requestHasFollows, r.Follows != 0) | getFlag(requestHasGeneratedKey, r.HasGeneratedKey) | getFlag(requestHasCallScope, r.CallScope != w.callScope)
+		getFlag(requestHasFollows, r.Follows != 0) | getFlag(requestHasGeneratedKey, r.HasGeneratedKey) | getFlag(requestHasCallScope, r.CallScope != w.callScope) |
+		getFlag(requestIsProvisional, r.IsProvisional)
 	output = binary.AppendUvarint(output, flags)
 	if flags&requestHasSequence != 0 {
 		output = appendDelta(output, r.Sequence, &w.sequence)
@@ -190,7 +192,7 @@ func (w *RequestWriter) appendGuard(output []byte, g *Guard, previous *guardCont
 	flags := getFlag(guardIsLimit, g.IsLimit) | getFlag(guardHasTypes, !slices.Equal(g.Item.Types, previous.types)) |
 		getFlag(guardHasTagRange, start >= 0 && max(start, len(g.Item.Tags)) < tagRangeBase) |
 		getFlag(guardHasBase, g.Base != Total{}) | getFlag(guardHasMaxCount, g.MaxCount != previous.maxCount) |
-		getFlag(guardHasQuantities, g.MinQuantity != previous.minQuantity || g.MaxQuantity != previous.maxQuantity) |
+		getFlag(guardHasLimitBounds, g.MinQuantity != previous.minQuantity || g.MaxQuantity != previous.maxQuantity || g.MinCount != previous.minCount) |
 		getFlag(guardAllowsUnderflow, g.AllowsUnderflow) | getFlag(guardAllowsOverflow, g.AllowsOverflow)
 	if output = append(output, byte(flags)); flags&guardHasTypes != 0 {
 		output, previous.types = w.appendNames(output, g.Item.Types), g.Item.Types
@@ -208,9 +210,10 @@ func (w *RequestWriter) appendGuard(output []byte, g *Guard, previous *guardCont
 	if flags&guardHasMaxCount != 0 {
 		output = appendDelta(output, g.MaxCount, &previous.maxCount)
 	}
-	if flags&guardHasQuantities != 0 {
+	if flags&guardHasLimitBounds != 0 {
 		output = binary.AppendUvarint(binary.AppendUvarint(output, encodeBound(g.MinQuantity)), encodeBound(g.MaxQuantity))
-		previous.minQuantity, previous.maxQuantity = g.MinQuantity, g.MaxQuantity
+		output = binary.AppendUvarint(output, g.MinCount)
+		previous.minQuantity, previous.maxQuantity, previous.minCount = g.MinQuantity, g.MaxQuantity, g.MinCount
 	}
 	return output
 }

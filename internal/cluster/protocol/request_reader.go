@@ -202,6 +202,7 @@ func (r *RequestReader) readHeader(request *CommitRequest, offset int) int {
 	request.Sequence, request.KeyChecked, request.FenceToken, request.Writer = r.sequence, r.keyChecked, r.fenceToken, r.writer
 	request.FencesRefusal, request.EndsHold, request.IsFence = flags&requestFencesRefusal != 0, flags&requestEndsHold != 0, flags&requestIsFence != 0
 	request.CallScope, request.HasGeneratedKey, request.IsOutOfTurn = r.callScope, flags&requestHasGeneratedKey != 0, flags&requestIsOutOfTurn != 0
+	request.IsProvisional = flags&requestIsProvisional != 0
 	return offset
 }
 
@@ -228,14 +229,15 @@ func (r *RequestReader) readGuard(g *Guard, previous *guardContext, eventTags []
 	if flags&guardHasMaxCount != 0 {
 		offset = input.readDelta(&previous.maxCount, offset)
 	}
-	if flags&guardHasQuantities != 0 {
+	if flags&guardHasLimitBounds != 0 {
 		var minimum, maximum uint64
 		minimum, offset = input.readUvarint(offset)
 		maximum, offset = input.readUvarint(offset)
+		previous.minCount, offset = input.readUvarint(offset)
 		previous.minQuantity, previous.maxQuantity = decodeBound(minimum), decodeBound(maximum)
 	}
 	g.Item.Types, g.Checked, g.MaxCount, g.IsLimit = previous.types, previous.checked, previous.maxCount, flags&guardIsLimit != 0
-	g.MinQuantity, g.MaxQuantity = previous.minQuantity, previous.maxQuantity
+	g.MinQuantity, g.MaxQuantity, g.MinCount = previous.minQuantity, previous.maxQuantity, previous.minCount
 	g.AllowsUnderflow, g.AllowsOverflow = flags&guardAllowsUnderflow != 0, flags&guardAllowsOverflow != 0
 	return offset
 }

@@ -36,3 +36,20 @@ func (t Total) Narrow() (total dcb.Total, ok bool) {
 	quantity := int64(t.QuantityLow)
 	return dcb.Total{Count: t.Count, Quantity: quantity}, t.QuantityHigh == quantity>>63
 }
+
+// Admits reports whether total is within the bounds of g.
+func (g *Guard) Admits(total Total) bool {
+	if total.Count > g.MaxCount || !g.IsLimit {
+		return total.Count <= g.MaxCount
+	}
+	switch narrow, fits := total.Narrow(); {
+	case total.Count < g.MinCount:
+		return false
+	case fits:
+		return g.MinQuantity <= narrow.Quantity && narrow.Quantity <= g.MaxQuantity
+	case total.QuantityHigh < 0:
+		return g.AllowsUnderflow
+	default:
+		return g.AllowsOverflow
+	}
+}

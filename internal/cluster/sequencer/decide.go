@@ -177,10 +177,10 @@ func (l *leader) checkRequest(request *protocol.CommitRequest, tracked *leaderLe
 		*refusal = protocol.Verdict{Code: protocol.VerdictRetry}
 	case request.Follows != 0 && !tracked.isDecided(request.Follows):
 		*refusal = protocol.Verdict{Code: protocol.VerdictRetry}
-	case request.IsFence && request.Writer.Chain == 0:
+	case request.IsFence && request.Writer.Chain == 0 && len(request.Guards) == 0:
 		if l.window.CheckKey(request, refusal) {
 			l.fenceKey(request)
-			*refusal = protocol.Verdict{Code: protocol.VerdictKeyFenced}
+			*refusal = protocol.Verdict{Code: protocol.VerdictKeyFenced, Position: l.window.Head()}
 		}
 	case request.Generation != 0 && request.Generation != l.generation && !l.state.generationEnds.hasCommitted(request.Generation, request.HandoffPosition):
 		if l.env.Probe("sequencer_handoff_lost"); l.window.CheckKey(request, refusal) {

@@ -26,10 +26,12 @@ func AppendBounds(bounds []Bound, request any) []Bound {
 		if c := r.Condition; c != nil {
 			bounds = append(bounds, Bound{"the after of the condition", findHighest(c.ItemAfter, c.After), c.ClusterID})
 		}
+	case *dcb.CheckRequest:
+		bounds = AppendBounds(bounds, &dcb.AppendRequest{Condition: r.Condition, Limits: r.Limits})
 	case *dcb.ReadRequest:
 		bounds = append(bounds, Bound{"a bound of the read", findHighest(r.ItemAfter, max(r.After, r.Head, max(r.Before, 1)-1)), r.ClusterID})
 	case *dcb.CountRequest:
-		bounds = append(bounds, Bound{"after", r.After, r.ClusterID})
+		bounds = append(bounds, Bound{"a bound of the count", max(r.After, max(r.Before, 1)-1), r.ClusterID})
 	case *dcb.LockRequest:
 		bounds = append(bounds, Bound{"after", r.After, r.ClusterID})
 	}

@@ -18,6 +18,10 @@ const (
 // Call is the history of the sends of one call.
 type Call struct {
 	IsAppend bool
+	// IsProvisional is that of the append: an exceeded limit does not stop its earlier sends.
+	IsProvisional bool
+	// IsCheck calls count against the stream's window of appends.
+	IsCheck bool
 	// IsChained calls are never resent: their link is valid on one stream only.
 	IsChained bool
 	// Fence has a token if the client, and not its caller, has supplied that of the append.
@@ -80,14 +84,14 @@ func (c *Call) IncreaseDelay() (delay, maxJitter time.Duration) {
 // GetFinalError returns the last failure, unless that is a refusal which an earlier send,
 // still delayed somewhere, could contradict by committing.
 func (c *Call) GetFinalError() *dcb.Error {
-	if !c.isInDoubt || c.lastError.Code == dcb.CodeOutcomeUnknown || isFinal(c.lastError.Code) {
+	if !c.isInDoubt || c.lastError.Code == dcb.CodeOutcomeUnknown || c.isFinal(c.lastError.Code) {
 		return c.Fence.ConvertFailure(c.lastError)
 	}
 	return dcb.Errorf(dcb.CodeOutcomeUnknown, "an earlier send may still commit; the last resend failed with %v", c.lastError)
 }
 
 // isFinal reports whether a refusal with code also applies to the earlier sends of the append.
-// Events, keys and fences are never removed, and an exceeded limit fences the key.
-func isFinal(code dcb.Code) bool {
-	return code == dcb.CodeConflict || code == dcb.CodeIdempotencyKeyReused || code == dcb.CodeLimitExceeded || code == dcb.CodeFenced
+// Events, keys and fences are never removed, and an exceeded limit fences the key unless the append is provisional.
+func (c *Call) isFinal(code dcb.Code) bool {
+	return code == dcb.CodeConflict || code == dcb.CodeIdempotencyKeyReused || code == dcb.CodeLimitExceeded && !c.IsProvisional || code == dcb.CodeFenced
 }

@@ -83,3 +83,12 @@ func TestExhaustedCallScopeIsNotUsedAgain(t *testing.T) {
 	scope, _ = ids.AllocateID()
 	require.Zero(t, scope)
 }
+
+func TestProvisionalRefusalSettlesAnEarlierSendOnlyIfItIsPermanent(t *testing.T) {
+	for code, expected := range map[dcb.Code]dcb.Code{dcb.CodeConflict: dcb.CodeConflict, dcb.CodeLimitExceeded: dcb.CodeOutcomeUnknown} {
+		call := Call{IsAppend: true, IsProvisional: true}
+		call.RecordFailure(&dcb.Error{Code: dcb.CodeOutcomeUnknown})
+		call.RecordFailure(&dcb.Error{Code: code})
+		require.Equal(t, expected, call.GetFinalError().Code)
+	}
+}

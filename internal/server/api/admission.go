@@ -70,6 +70,13 @@ func newPools(memoryBytes int64, laneCount int) pools {
 	}
 }
 
+func (p *pools) selectAppendPool(cost int) *credit.Pool {
+	if cost >= minLargeAppendCost {
+		return p.largeAppends
+	}
+	return p.appends
+}
+
 func newMessagePool(memoryBytes int64) *credit.Pool {
 	return credit.NewPool("large requests", memoryBytes/messageMemoryDivisor, memoryBytes/messageMemoryDivisor)
 }

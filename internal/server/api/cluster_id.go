@@ -63,11 +63,14 @@ func (s *Server) getClusterID() string {
 	return clusterID
 }
 
-// exchangeClusterID is checkClusterIDs for HTTP. It names the node's cluster in the response.
+// exchangeClusterID is checkClusterIDs for HTTP. It names the node's cluster in the response, with a fence token of it.
 func (s *Server) exchangeClusterID(ctx context.Context, writer http.ResponseWriter, request *http.Request) (context.Context, error) {
 	ctx, err := s.checkClusterIDs(ctx, request.Header.Values(dcb.ClusterIDHeader))
 	if clusterID := s.getClusterID(); clusterID != "" {
 		writer.Header().Set(dcb.ClusterIDHeader, clusterID)
+		if token := s.config.GetFenceToken(); err == nil && !token.IsZero() {
+			writer.Header().Set(dcb.FenceTokenHeader, token.String())
+		}
 	}
 	if err == nil && request.Header.Get(dcb.CallScopeHeader) != "" {
 		writer.Header().Set(dcb.CallScopeHeader, strconv.FormatUint(s.config.IssueCallScope(), 10))

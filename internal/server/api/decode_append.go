@@ -70,6 +70,8 @@ func decodeSmallAppend(encoded []byte, call *pipelineCall) (request *dcb.AppendR
 	isNewKey, _ := d.readVarint(10)
 	request.IsNewKey = isNewKey != 0
 	request.CallScope, _ = d.readVarint(11)
+	isProvisional, _ := d.readVarint(12)
+	request.IsProvisional = isProvisional != 0
 	requestCallID, _ := d.readVarint(15)
 	request.CallID = uint32(requestCallID)
 	if d.hasFailed || len(d.rest) > 0 {
@@ -99,18 +101,24 @@ func (d *appendDecoder) readLimits(memory *smallAppend) (limits []dcb.Limit) {
 		hasItem := d.readMessage(1, func() { limit.Item = d.readItem() })
 		d.hasFailed = d.hasFailed || !hasItem
 		limit.After, _ = d.readVarint(2)
-		if maxCount, found := d.readVarint(3); found {
-			d.integers = append(d.integers, maxCount)
-			limit.MaxCount = &d.integers[len(d.integers)-1]
-		}
-		limit.MaxQuantity, limit.MinQuantity = d.readQuantity(4), d.readQuantity(5)
+		limit.MaxCount, limit.MaxQuantity, limit.MinQuantity = d.readCount(3), d.readQuantity(4), d.readQuantity(5)
 		limit.ClusterID, _ = d.readString(6)
+		limit.MinCount = d.readCount(7)
 		limits = append(limits, limit)
 	}
 	for d.readMessage(3, readLimit) {
 		continue
 	}
 	return limits
+}
+
+func (d *appendDecoder) readCount(number protowire.Number) *uint64 {
+	count, found := d.readVarint(number)
+	if !found {
+		return nil
+	}
+	d.integers = append(d.integers, count)
+	return &d.integers[len(d.integers)-1]
 }
 
 func (d *appendDecoder) readQuantity(number protowire.Number) *int64 {

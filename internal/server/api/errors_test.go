@@ -22,7 +22,7 @@ func TestErrorCodesHaveTheDocumentedStatusesAndFields(t *testing.T) {
 		grpcCode   codes.Code
 		jsonFields string
 	}{
-		{dcb.Error{Code: "conflict", Position: 7, RetryAfter: time.Second}, 409, codes.Aborted, `,"position":7,"retryAfterMs":1000`},
+		{dcb.Error{Code: "conflict", Position: 7, ItemIndex: 2, RetryAfter: time.Second}, 409, codes.Aborted, `,"position":7,"itemIndex":2,"retryAfterMs":1000`},
 		{dcb.Error{Code: "limit_exceeded", Total: dcb.Total{Count: 2, Quantity: -3}}, 409, codes.FailedPrecondition, `,"limitIndex":0,"total":{"count":2,"quantity":-3}`},
 		{dcb.Error{Code: "dependency_failed"}, 409, codes.Aborted, ""},
 		{dcb.Error{Code: "idempotency_key_reused", Position: 7}, 422, codes.AlreadyExists, `,"position":7`},

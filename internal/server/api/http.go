@@ -36,6 +36,7 @@ var httpStatuses = map[dcb.Code]int{
 
 func (s *Server) registerRoutes() {
 	s.Handle("POST /v1/append", RightAppend, s.limitBody(s.handleAppend))
+	s.Handle("POST /v1/check", RightRead, s.limitBody(newJSONHandler(jsonapi.DecodeCheckRequest, s.runCheckAsJSON)))
 	s.Handle("POST /v1/count", RightRead, s.limitBody(newJSONHandler(jsonapi.DecodeCountRequest, s.countEvents)))
 	s.Handle("POST /v1/key", RightRead, s.limitBody(newJSONHandler(jsonapi.DecodeKeyRequest, s.lookupKeyAsJSON)))
 	s.Handle("POST /v1/read", RightRead, s.limitBody(s.handleRead))

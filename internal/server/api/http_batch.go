@@ -100,6 +100,9 @@ func (p *pipeline) decodeLine(call *pipelineCall, line []byte) (decoded decodedC
 	case operation == "append":
 		call.metrics = metrics.appends
 		decoded.append, err = jsonapi.DecodeAppendRequest(document)
+	case operation == "check":
+		call.metrics = metrics.checks
+		decoded.check, err = jsonapi.DecodeCheckRequest(document)
 	case operation == "read":
 		call.metrics = metrics.reads
 		decoded.read, err = jsonapi.DecodeReadRequest(document)
@@ -107,7 +110,7 @@ func (p *pipeline) decodeLine(call *pipelineCall, line []byte) (decoded decodedC
 		call.metrics = metrics.counts
 		decoded.count, err = jsonapi.DecodeCountRequest(document)
 	default:
-		err = dcb.Errorf(dcb.CodeInvalidArgument, "the operation is %.60q; expected append, read or count", operation)
+		err = dcb.Errorf(dcb.CodeInvalidArgument, "the operation is %.60q; expected append, check, read or count", operation)
 	}
 	if err != nil {
 		return decodedCall{}, err
@@ -141,6 +144,8 @@ func (c *pipelineCall) appendAnswer(buffer []byte) []byte {
 		return jsonapi.AppendAnswer(buffer, index, nil, c.err)
 	case c.result.Append != nil:
 		return jsonapi.AppendAnswer(buffer, index, c.result.Append.ToDCB(), nil)
+	case c.result.Check != nil:
+		return jsonapi.AppendAnswer(buffer, index, jsonapi.FromCheckResult(c.result.Check.ToDCB()), nil)
 	case c.result.Count != nil:
 		return jsonapi.AppendAnswer(buffer, index, c.result.Count.ToDCB(), nil)
 	case c.page.HasMore:

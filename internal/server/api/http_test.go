@@ -66,7 +66,7 @@ func TestHTTPOperations(t *testing.T) {
 			{"position":1,"type":"T","tags":["a"],"data":{"x":1},"quantity":0,"metadata":{"k":"v"}},
 			{"position":2,"type":"B","tags":[],"dataBase64":"AP8="},{"position":3,"type":"N","tags":[],"data":null}]}`},
 		{"/v1/append", `{"events":[{"type":"T"}],"condition":{"failIfEventsMatch":{"items":[]},"after":3},"returnMissedEvents":true}`, 409,
-			`{"error":{"code":"conflict","message":"an event matches","position":4,"missed":{"events":[{"position":4,"type":"E","tags":[]}],"position":4,"hasMore":false}}}`},
+			`{"error":{"code":"conflict","message":"an event matches","position":4,"itemIndex":0,"missed":{"events":[{"position":4,"type":"E","tags":[]}],"position":4,"hasMore":false}}}`},
 		{"/v1/count", `{"items":[{"types":["T","B"]}]}`, 200, `{"totals":[{"count":2,"quantity":1}],"position":4}`},
 		{"/v1/head", "", 200, `{"position":4}`},
 		{"/healthz", "", 200, `{"alive":true}`},

@@ -14,8 +14,8 @@ import (
 )
 
 type metrics struct {
-	appends, reads, counts, keyLookups, locks *operationMetrics
-	subscriptions                             prometheus.Gauge
+	appends, checks, reads, counts, keyLookups, locks *operationMetrics
+	subscriptions                                     prometheus.Gauge
 	// byRoute has the counters by code of an HTTP pattern or a full gRPC method name.
 	byRoute map[string]*prometheus.CounterVec
 }
@@ -42,11 +42,13 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 	}
 	m := &metrics{
 		appends: newOperation("append"), reads: newOperation("read"), counts: newOperation("count"), keyLookups: newOperation("key"),
+		checks:        newOperation("check"),
 		locks:         newOperation("lock"),
 		subscriptions: factory.NewGauge(prometheus.GaugeOpts{Name: "tagstore_subscriptions", Help: "Open subscriptions."}),
 	}
 	m.byRoute = map[string]*prometheus.CounterVec{
 		"POST /v1/append": m.appends.byCode, tagstorev1.EventStore_Append_FullMethodName: m.appends.byCode,
+		"POST /v1/check": m.checks.byCode, tagstorev1.EventStore_Check_FullMethodName: m.checks.byCode,
 		"POST /v1/read": m.reads.byCode, tagstorev1.EventStore_Read_FullMethodName: m.reads.byCode, tagstorev1.EventStore_ReadPage_FullMethodName: m.reads.byCode,
 		"POST /v1/count": m.counts.byCode, tagstorev1.EventStore_Count_FullMethodName: m.counts.byCode,
 		"GET /v1/head": m.counts.byCode, tagstorev1.EventStore_Head_FullMethodName: m.counts.byCode,

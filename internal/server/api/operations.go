@@ -93,11 +93,8 @@ func (s *Server) appendEvents(ctx context.Context, request *dcb.AppendRequest, o
 	}
 	lane := s.selectAppendLane(1)
 	defer s.unaryAppendsInFlight.Add(-1)
-	pool, cost := s.pools.appends, estimateAppendCost(request)
-	if cost >= minLargeAppendCost {
-		pool = s.pools.largeAppends
-	}
-	result, err = runCall(ctx, pool, cost, lane.SubmitAppends, request, dcb.CodeOutcomeUnknown)
+	cost := estimateAppendCost(request)
+	result, err = runCall(ctx, s.pools.selectAppendPool(cost), cost, lane.SubmitAppends, request, dcb.CodeOutcomeUnknown)
 	if missed := getMissedRead(caller, request, err); missed != nil {
 		page, readError := runCall(ctx, s.pools.reads, estimateReadCost(missed), openPageAccount().BindLane(lane), missed, dcb.CodeUnavailable)
 		err = attachMissedEvents(err, page, readError)

@@ -48,6 +48,7 @@ type pipeline struct {
 	// The receiver decodes into message, and collects the admitted calls.
 	message    tagstorev1.PipelineCall
 	appends    []backend.AppendCall
+	checks     []backend.CheckCall
 	reads      []backend.ReadCall
 	counts     []backend.CountCall
 	keyLookups []backend.KeyCall

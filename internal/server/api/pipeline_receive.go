@@ -113,7 +113,7 @@ func (p *pipeline) startCall(ctx context.Context, call *pipelineCall, size int, 
 	}
 	if failure != nil {
 		call.enqueueResult(failure)
-	} else if len(p.appends) == maxCollectedAppends {
+	} else if len(p.appends)+len(p.checks) == maxCollectedAppends {
 		p.submitCalls()
 	}
 	return nil
@@ -122,6 +122,7 @@ func (p *pipeline) startCall(ctx context.Context, call *pipelineCall, size int, 
 // decodedCall has one request, or none if decoding failed.
 type decodedCall struct {
 	append  *dcb.AppendRequest
+	check   *dcb.CheckRequest
 	read    *dcb.ReadRequest
 	count   *dcb.CountRequest
 	key     *dcb.KeyRequest
@@ -132,13 +133,9 @@ type decodedCall struct {
 func (p *pipeline) estimateCost(d decodedCall) (account *credit.Account, cost int) {
 	switch {
 	case d.append != nil:
-		cost = estimateAppendCost(d.append)
-		mean := p.meanAppendCost.Load()
-		p.meanAppendCost.Store(mean + (int64(cost)-mean)/64)
-		if cost >= minLargeAppendCost {
-			return p.largeAppendCredit, cost
-		}
-		return p.appendCredit, cost
+		return p.selectAppendCredit(estimateAppendCost(d.append))
+	case d.check != nil:
+		return p.selectAppendCredit(estimateCheckCost(d.check))
 	case d.read != nil:
 		return p.readCredit, estimateReadCost(d.read)
 	case d.count != nil:
@@ -151,6 +148,16 @@ func (p *pipeline) estimateCost(d decodedCall) (account *credit.Account, cost in
 	default:
 		return p.otherCredit, callCost
 	}
+}
+
+// selectAppendCredit adds cost to meanAppendCost, and returns it with its account.
+func (p *pipeline) selectAppendCredit(cost int) (*credit.Account, int) {
+	mean := p.meanAppendCost.Load()
+	p.meanAppendCost.Store(mean + (int64(cost)-mean)/64)
+	if cost >= minLargeAppendCost {
+		return p.largeAppendCredit, cost
+	}
+	return p.appendCredit, cost
 }
 
 func (p *pipeline) decodeCall(call *pipelineCall, encoded []byte) (decoded decodedCall, err error) {
@@ -166,12 +173,15 @@ func (p *pipeline) decodeCall(call *pipelineCall, encoded []byte) (decoded decod
 	}
 	call.result.Id, call.deadlineMilliseconds = message.Id, message.DeadlineMs
 	switch {
-	case countSetFields(message.Append != nil, message.Read != nil, message.Count != nil, message.LookupKey != nil,
+	case countSetFields(message.Append != nil, message.Check != nil, message.Read != nil, message.Count != nil, message.LookupKey != nil,
 		message.AcquireLock != nil, message.ReleaseLock != nil) != 1:
-		err = dcb.Errorf(dcb.CodeInvalidArgument, "call %d must have exactly one of append, read, count, lookupKey, acquireLock and releaseLock", message.Id)
+		err = dcb.Errorf(dcb.CodeInvalidArgument, "call %d must have exactly one of append, check, read, count, lookupKey, acquireLock and releaseLock", message.Id)
 	case message.Append != nil:
 		call.metrics = metrics.appends
 		decoded.append, err = message.Append.ToDCB()
+	case message.Check != nil:
+		call.metrics = metrics.checks
+		decoded.check, err = message.Check.ToDCB()
 	case message.Read != nil:
 		call.metrics, decoded.read = metrics.reads, message.Read.ToDCB()
 	case message.Count != nil:
@@ -200,6 +210,8 @@ func (p *pipeline) admitCall(call *pipelineCall, decoded decodedCall) error {
 	case decoded.append != nil:
 		call.request = decoded.append
 		return collectCall(call, &p.appends, RightAppend, decoded.append, call.finishAppend)
+	case decoded.check != nil:
+		return collectCall(call, &p.checks, getCheckRight(decoded.check), decoded.check, call.finishCheck)
 	case decoded.read != nil:
 		return collectCall(call, &p.reads, RightRead, decoded.read, call.finishRead)
 	case decoded.lock != nil:
@@ -240,12 +252,16 @@ func (p *pipeline) submitCalls() {
 	if p.lane == nil {
 		return
 	}
-	if len(p.appends) > 0 && p.appendCredit.GetConnectionCredit() <= credit.MaxLightBytes {
+	if len(p.appends)+len(p.checks) > 0 && p.appendCredit.GetConnectionCredit() <= credit.MaxLightBytes {
 		for index := range p.appends {
 			p.appends[index].IsLight = true
 		}
+		for index := range p.checks {
+			p.checks[index].IsLight = true
+		}
 	}
 	flushCalls(&p.appends, p.lane.SubmitAppends)
+	flushCalls(&p.checks, p.lane.SubmitChecks)
 	flushCalls(&p.locks, p.lane.SubmitLocks)
 	flushCalls(&p.reads, p.submitReads)
 	flushCalls(&p.counts, p.lane.SubmitCounts)

@@ -71,9 +71,10 @@ func (p *pipeline) sendResponses(ctx context.Context) error {
 	sentInfo := p.server.addClusterID(cachedInfo)
 	client, redirect := p.server.clients.AddClient(getMobility(ctx))
 	defer client.Close()
-	callScope := p.server.config.IssueCallScope()
+	callScope, sentToken := p.server.config.IssueCallScope(), p.server.config.GetFenceToken()
 	err := p.stream.Send(&tagstorev1.PipelineResponse{
 		Gateway: sentInfo, MoveTo: redirect, AppendWindow: p.getAppendWindow(), FallbackGateway: client.GetFallback(), CallScope: callScope,
+		FenceToken: new(tagstorev1.FenceToken).SetToken(sentToken),
 	})
 	var calls []*pipelineCall
 	for heartbeats := time.Tick(heartbeatInterval); err == nil; {
@@ -97,6 +98,9 @@ func (p *pipeline) sendResponses(ctx context.Context) error {
 			if callScope == 0 {
 				callScope = p.server.config.IssueCallScope()
 				heartbeat.CallScope = callScope
+			}
+			if token := p.server.config.GetFenceToken(); token != sentToken {
+				sentToken, heartbeat.FenceToken = token, new(tagstorev1.FenceToken).SetToken(token)
 			}
 			if info := p.server.info.latest.Load(); info != cachedInfo {
 				cachedInfo, sentInfo = info, p.server.addClusterID(info)

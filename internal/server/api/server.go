@@ -50,6 +50,8 @@ type Config struct {
 	GetHistories func() (histories dcb.Histories, isFinal bool)
 	// IssueCallScope, if set, returns a new dcb.AppendRequest.CallScope without blocking, or 0.
 	IssueCallScope func() uint64
+	// GetFenceToken, if set, returns the latest token that the node knows without blocking, or zero.
+	GetFenceToken func() dcb.FenceToken
 	// Archive serves the Backup service. It is set whenever Lanes is not empty.
 	Archive backend.Archive
 	// Tokens are the accepted credentials. Without any, every caller has all rights.
@@ -98,6 +100,9 @@ func New(config Config) *Server {
 	}
 	if config.GetClusterID == nil {
 		config.GetClusterID = func() string { return "" }
+	}
+	if config.GetFenceToken == nil {
+		config.GetFenceToken = func() dcb.FenceToken { return dcb.FenceToken{} }
 	}
 	if config.IssueCallScope == nil {
 		config.IssueCallScope = func() uint64 { return 0 }

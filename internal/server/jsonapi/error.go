@@ -21,8 +21,10 @@ type errorBody struct {
 	FenceAgeMilliseconds   float64        `json:"fenceAgeMs,omitzero"`
 	IsFenceAssumed         bool           `json:"isFenceAssumed,omitzero"`
 	HasEqualCallID         bool           `json:"hasEqualCallId,omitzero"`
+	ItemIndex              *int           `json:"itemIndex,omitzero"`
 	LimitIndex             *int           `json:"limitIndex,omitzero"`
 	Total                  *dcb.Total     `json:"total,omitzero"`
+	Totals                 []dcb.Total    `json:"totals,omitempty"`
 	Missed                 *missedPage    `json:"missed,omitzero"`
 	Receipt
 }
@@ -42,7 +44,10 @@ func FromError(failure *dcb.Error) ErrorResponse {
 		IsFenceAssumed: failure.IsFenceAssumed, HasEqualCallID: failure.HasEqualCallID,
 	}
 	if failure.Code == dcb.CodeLimitExceeded {
-		body.LimitIndex, body.Total = &failure.LimitIndex, &failure.Total
+		body.LimitIndex, body.Total, body.Totals = &failure.LimitIndex, &failure.Total, failure.Totals
+	}
+	if failure.Code == dcb.CodeConflict {
+		body.ItemIndex = &failure.ItemIndex
 	}
 	if failure.Receipt != nil {
 		body.Receipt = FromReceipt(*failure.Receipt)

@@ -66,6 +66,17 @@ func FromKeyStatus(status dcb.KeyStatus) KeyStatus {
 	return KeyStatus{Committed: status.Committed, FirstPosition: status.FirstPosition, LastPosition: status.LastPosition, Receipt: FromReceipt(status.Receipt)}
 }
 
+// CheckResult is the JSON form of dcb.CheckResult.
+type CheckResult struct {
+	Position uint64 `json:"position"`
+	KeyStatus
+}
+
+// FromCheckResult converts result to its JSON form.
+func FromCheckResult(result dcb.CheckResult) CheckResult {
+	return CheckResult{result.Position, FromKeyStatus(result.Key)}
+}
+
 // convertOptionalKey refuses an empty key: its sender expects that a resend is safe, but each send would get a new key.
 func convertOptionalKey(key *string) (string, error) {
 	switch {

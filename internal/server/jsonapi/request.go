@@ -2,20 +2,49 @@ package jsonapi
 
 import "github.com/wildgate/tagstore/dcb"
 
-type appendRequest struct {
-	Events    []Event `json:"events"`
+// checkRequest has the fields that a check shares with an append.
+type checkRequest struct {
 	Condition *struct {
 		FailIfEventsMatch *dcb.Query `json:"failIfEventsMatch"`
 		After             uint64     `json:"after"`
+		ItemAfter         []uint64   `json:"itemAfter"`
 		ClusterID         string     `json:"clusterId"`
 	} `json:"condition"`
-	Limits             []dcb.Limit    `json:"limits"`
-	IdempotencyKey     *string        `json:"idempotencyKey"`
+	Limits         []dcb.Limit `json:"limits"`
+	IdempotencyKey *string     `json:"idempotencyKey"`
+	CallID         uint32      `json:"callId"`
+	CallScope      uint64      `json:"callScope,string"`
+}
+
+func (r *checkRequest) toDCB() (request dcb.CheckRequest, err error) {
+	request = dcb.CheckRequest{Limits: r.Limits, CallID: r.CallID, CallScope: r.CallScope}
+	if c := r.Condition; c != nil {
+		if c.FailIfEventsMatch == nil {
+			return request, dcb.NewMissingQueryError()
+		}
+		request.Condition = &dcb.AppendCondition{FailIfEventsMatch: *c.FailIfEventsMatch, After: c.After, ItemAfter: c.ItemAfter, ClusterID: c.ClusterID}
+	}
+	request.IdempotencyKey, err = convertOptionalKey(r.IdempotencyKey)
+	return request, err
+}
+
+// DecodeCheckRequest parses the body of POST /v1/check. The caller validates the result.
+func DecodeCheckRequest(document []byte) (*dcb.CheckRequest, error) {
+	var body checkRequest
+	if err := Decode(document, &body); err != nil {
+		return nil, err
+	}
+	request, err := body.toDCB()
+	return &request, err
+}
+
+type appendRequest struct {
+	checkRequest
+	Events             []Event        `json:"events"`
 	ReturnMissedEvents bool           `json:"returnMissedEvents"`
 	IsNewKey           bool           `json:"isNewKey"`
+	IsProvisional      bool           `json:"isProvisional"`
 	FenceToken         dcb.FenceToken `json:"fenceToken"`
-	CallID             uint32         `json:"callId"`
-	CallScope          uint64         `json:"callScope,string"`
 	Receipt
 }
 
@@ -29,22 +58,15 @@ func DecodeAppendRequest(document []byte) (*dcb.AppendRequest, error) {
 	if err != nil {
 		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "%v", err)
 	}
-	key, err := convertOptionalKey(body.IdempotencyKey)
+	shared, err := body.toDCB()
 	if err != nil {
 		return nil, err
 	}
-	request := &dcb.AppendRequest{
-		Limits: body.Limits, IdempotencyKey: key, ReturnMissedEvents: body.ReturnMissedEvents, Receipt: receipt,
-		IsNewKey: body.IsNewKey, FenceToken: body.FenceToken, CallID: body.CallID, CallScope: body.CallScope,
-	}
+	request := shared.ToAppend()
+	request.Receipt, request.FenceToken = receipt, body.FenceToken
+	request.ReturnMissedEvents, request.IsNewKey, request.IsProvisional = body.ReturnMissedEvents, body.IsNewKey, body.IsProvisional
 	if request.Events, err = convertEvents(body.Events); err != nil {
 		return nil, err
-	}
-	if condition := body.Condition; condition != nil {
-		if condition.FailIfEventsMatch == nil {
-			return nil, dcb.NewMissingQueryError()
-		}
-		request.Condition = &dcb.AppendCondition{FailIfEventsMatch: *condition.FailIfEventsMatch, After: condition.After, ClusterID: condition.ClusterID}
 	}
 	return request, nil
 }

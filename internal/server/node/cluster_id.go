@@ -35,6 +35,14 @@ func (n *Node) issueCallScope() uint64 {
 	return 0
 }
 
+// getFenceToken implements api.Config.GetFenceToken.
+func (n *Node) getFenceToken() (token dcb.FenceToken) {
+	for _, lane := range n.lanes {
+		token = token.Max(lane.machine.GetFenceToken())
+	}
+	return token
+}
+
 // HistoryChanges delivers a value when the cluster has started a new history. The receiver must call Restart.
 func (n *Node) HistoryChanges() <-chan error { return n.historyChanges }
 

@@ -49,7 +49,7 @@ func (n *Node) startServers() error {
 		config.Lanes = append(config.Lanes, newBackend(lane))
 	}
 	if len(n.lanes) > 0 {
-		config.IssueCallScope = n.issueCallScope
+		config.IssueCallScope, config.GetFenceToken = n.issueCallScope, n.getFenceToken
 		config.Archive = gateway.NewArchive(n.lanes[0].machine, n.lanes[0].loop.Post)
 	}
 	server := api.New(config)

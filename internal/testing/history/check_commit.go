@@ -150,6 +150,7 @@ func (c *checker) sumLimit(call *appendCall, limit dcb.Limit, head uint64) dcb.T
 
 func isWithinLimit(total dcb.Total, limit dcb.Limit) bool {
 	return (limit.MaxCount == nil || total.Count <= *limit.MaxCount) &&
+		(limit.MinCount == nil || total.Count >= *limit.MinCount) &&
 		(limit.MaxQuantity == nil || total.Quantity <= *limit.MaxQuantity) &&
 		(limit.MinQuantity == nil || total.Quantity >= *limit.MinQuantity)
 }

@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"maps"
+	"reflect"
 	"slices"
 	"time"
 
@@ -192,7 +193,7 @@ func (c *cluster) observeVerdicts(reply *protocol.VerdictBatch) {
 	if batch.verdicts != nil {
 		if !slices.EqualFunc(batch.verdicts, verdicts, func(first, resent protocol.Verdict) bool {
 			first.FenceAge = resent.FenceAge // It describes the reply, and is no part of the decision.
-			return first == resent
+			return reflect.DeepEqual(first, resent)
 		}) {
 			c.reportViolation("batch %d of lease %d has the verdicts %+v and %+v", reply.Number, reply.Lease, batch.verdicts, verdicts)
 		}

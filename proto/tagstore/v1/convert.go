@@ -99,13 +99,15 @@ func fillLimit(m *Limit, limit *dcb.Limit) {
 		m.Item = new(QueryItem)
 	}
 	fillQueryItem(m.Item, &limit.Item)
-	m.ClusterId = limit.ClusterID
+	m.ClusterId, m.MinCount = limit.ClusterID, limit.MinCount
 	m.After, m.MaxCount, m.MaxQuantity, m.MinQuantity = limit.After, limit.MaxCount, limit.MaxQuantity, limit.MinQuantity
 }
 
 // ToDCB converts the message.
 func (m *Limit) ToDCB() dcb.Limit {
-	return dcb.Limit{Item: m.Item.ToDCB(), After: m.After, ClusterID: m.ClusterId, MaxCount: m.MaxCount, MaxQuantity: m.MaxQuantity, MinQuantity: m.MinQuantity}
+	return dcb.Limit{
+		Item: m.Item.ToDCB(), After: m.After, ClusterID: m.ClusterId, MaxCount: m.MaxCount, MinCount: m.MinCount, MaxQuantity: m.MaxQuantity, MinQuantity: m.MinQuantity,
+	}
 }
 
 // FromAppendRequest converts request to a message.
@@ -138,6 +140,7 @@ func (b *AppendBuffer) Convert(request *dcb.AppendRequest) *AppendRequest {
 		CommandHash:        request.Receipt.CommandHash,
 		FenceToken:         b.fenceToken.SetToken(request.FenceToken),
 		IsNewKey:           request.IsNewKey,
+		IsProvisional:      request.IsProvisional,
 	}
 	if condition := request.Condition; condition != nil {
 		b.query.Items = fillMessages(&b.items, condition.FailIfEventsMatch.Items, fillQueryItem)
@@ -169,6 +172,7 @@ func (m *AppendRequest) ToDCB() (*dcb.AppendRequest, error) {
 		Receipt:            dcb.Receipt{Result: m.Result, CommandHash: m.CommandHash},
 		FenceToken:         m.FenceToken.ToDCB(),
 		IsNewKey:           m.IsNewKey,
+		IsProvisional:      m.IsProvisional,
 	}
 	if condition := m.Condition; condition != nil {
 		if condition.FailIfEventsMatch == nil {
@@ -249,12 +253,12 @@ func (m *ReadResponse) ToDCB() dcb.ReadPage {
 
 // FromCountRequest converts request to a message.
 func FromCountRequest(request *dcb.CountRequest) *CountRequest {
-	return &CountRequest{Items: buildMessages(request.Items, fillQueryItem), After: request.After, ClusterId: request.ClusterID}
+	return &CountRequest{Items: buildMessages(request.Items, fillQueryItem), After: request.After, Before: request.Before, ClusterId: request.ClusterID}
 }
 
 // ToDCB converts the message.
 func (m *CountRequest) ToDCB() *dcb.CountRequest {
-	return &dcb.CountRequest{Items: buildValues(m.Items, (*QueryItem).ToDCB), After: m.After, ClusterID: m.ClusterId}
+	return &dcb.CountRequest{Items: buildValues(m.Items, (*QueryItem).ToDCB), After: m.After, Before: m.Before, ClusterID: m.ClusterId}
 }
 
 func fillTotal(m *Total, total *dcb.Total) { m.Count, m.Quantity = total.Count, total.Quantity }

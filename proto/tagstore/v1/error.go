@@ -35,7 +35,7 @@ func FromError(err error) *Error {
 		IsFenceAssumed: failure.IsFenceAssumed, HasEqualCallId: failure.HasEqualCallID,
 	}
 	if failure.Code == dcb.CodeLimitExceeded {
-		m.Total = new(Total)
+		m.Total, m.Totals = new(Total), buildMessages(failure.Totals, fillTotal)
 		fillTotal(m.Total, &failure.Total)
 	}
 	if failure.Missed != nil {
@@ -49,7 +49,7 @@ func (m *Error) ToDCB() *dcb.Error {
 	failure := &dcb.Error{
 		Code: dcb.Code(m.Code), Message: m.Message, Position: m.Position, ItemIndex: int(m.ItemIndex),
 		RetryAfter: time.Duration(m.RetryAfterMicros) * time.Microsecond,
-		LimitIndex: int(m.LimitIndex), Total: m.Total.ToDCB(), TooLarge: m.TooLarge,
+		LimitIndex: int(m.LimitIndex), Total: m.Total.ToDCB(), Totals: buildValues(m.Totals, (*Total).ToDCB), TooLarge: m.TooLarge,
 		LastPosition: m.LastPosition, FenceToken: m.FenceToken.ToDCB(), FenceAge: time.Duration(m.FenceAgeMicros) * time.Microsecond,
 		IsFenceAssumed: m.IsFenceAssumed, HasEqualCallID: m.HasEqualCallId,
 	}

@@ -462,7 +462,8 @@ type Limit struct {
 	MaxQuantity *int64                 `protobuf:"zigzag64,4,opt,name=max_quantity,json=maxQuantity,proto3,oneof" json:"max_quantity,omitempty"`
 	MinQuantity *int64                 `protobuf:"zigzag64,5,opt,name=min_quantity,json=minQuantity,proto3,oneof" json:"min_quantity,omitempty"`
 	// As in AppendCondition.
-	ClusterId     string `protobuf:"bytes,6,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId     string  `protobuf:"bytes,6,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	MinCount      *uint64 `protobuf:"varint,7,opt,name=min_count,json=minCount,proto3,oneof" json:"min_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -537,6 +538,13 @@ func (x *Limit) GetClusterId() string {
 		return x.ClusterId
 	}
 	return ""
+}
+
+func (x *Limit) GetMinCount() uint64 {
+	if x != nil && x.MinCount != nil {
+		return *x.MinCount
+	}
+	return 0
 }
 
 // Total is the number of matching events and the sum of their quantities.
@@ -614,7 +622,10 @@ type AppendRequest struct {
 	// disregards the refusals of sends with the same ID and scope.
 	CallId uint32 `protobuf:"varint,15,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	// 0, or a PipelineResponse.call_scope, with which the client uses each call_id for one call only.
-	CallScope     uint64 `protobuf:"varint,11,opt,name=call_scope,json=callScope,proto3" json:"call_scope,omitempty"`
+	CallScope uint64 `protobuf:"varint,11,opt,name=call_scope,json=callScope,proto3" json:"call_scope,omitempty"`
+	// Marks one run of a call that may run again. A conflict or an exceeded limit then does not fence
+	// the key, and the latter has Error.totals. A call that does not commit ends with a CheckRequest.
+	IsProvisional bool `protobuf:"varint,12,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -726,6 +737,148 @@ func (x *AppendRequest) GetCallScope() uint64 {
 	return 0
 }
 
+func (x *AppendRequest) GetIsProvisional() bool {
+	if x != nil {
+		return x.IsProvisional
+	}
+	return false
+}
+
+// CheckRequest writes no event, and all its fields are optional. A guard that fails gives the
+// error of a provisional append. It requires the read right, and with a key the append right too.
+type CheckRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It must have no chain.
+	Condition *AppendCondition `protobuf:"bytes,1,opt,name=condition,proto3" json:"condition,omitempty"`
+	Limits    []*Limit         `protobuf:"bytes,2,rep,name=limits,proto3" json:"limits,omitempty"`
+	// If it is unused and all guards hold, no earlier call with it commits.
+	IdempotencyKey string `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	// Those of the appends of the call that ends with this check, or 0.
+	CallId        uint32 `protobuf:"varint,4,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	CallScope     uint64 `protobuf:"varint,5,opt,name=call_scope,json=callScope,proto3" json:"call_scope,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckRequest) Reset() {
+	*x = CheckRequest{}
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckRequest) ProtoMessage() {}
+
+func (x *CheckRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
+func (*CheckRequest) Descriptor() ([]byte, []int) {
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *CheckRequest) GetCondition() *AppendCondition {
+	if x != nil {
+		return x.Condition
+	}
+	return nil
+}
+
+func (x *CheckRequest) GetLimits() []*Limit {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
+func (x *CheckRequest) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
+}
+
+func (x *CheckRequest) GetCallId() uint32 {
+	if x != nil {
+		return x.CallId
+	}
+	return 0
+}
+
+func (x *CheckRequest) GetCallScope() uint64 {
+	if x != nil {
+		return x.CallScope
+	}
+	return 0
+}
+
+type CheckResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The head at which the guards held and the key was unused, or 0 if the key has committed.
+	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	// Set if the key has committed, whatever the guards say.
+	Key           *LookupKeyResponse `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckResponse) Reset() {
+	*x = CheckResponse{}
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckResponse) ProtoMessage() {}
+
+func (x *CheckResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
+func (*CheckResponse) Descriptor() ([]byte, []int) {
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *CheckResponse) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *CheckResponse) GetKey() *LookupKeyResponse {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
 // FenceToken is a moment in the sequencer's history: a committed position with
 // log_index 1, or the token of an error. A restored or recovered cluster requires
 // the ID of the token's cluster in the header "tagstore-cluster-id".
@@ -739,7 +892,7 @@ type FenceToken struct {
 
 func (x *FenceToken) Reset() {
 	*x = FenceToken{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[9]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +904,7 @@ func (x *FenceToken) String() string {
 func (*FenceToken) ProtoMessage() {}
 
 func (x *FenceToken) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[9]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +917,7 @@ func (x *FenceToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceToken.ProtoReflect.Descriptor instead.
 func (*FenceToken) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{9}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FenceToken) GetPosition() uint64 {
@@ -800,7 +953,7 @@ type LookupKeyRequest struct {
 
 func (x *LookupKeyRequest) Reset() {
 	*x = LookupKeyRequest{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[10]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +965,7 @@ func (x *LookupKeyRequest) String() string {
 func (*LookupKeyRequest) ProtoMessage() {}
 
 func (x *LookupKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[10]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +978,7 @@ func (x *LookupKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupKeyRequest.ProtoReflect.Descriptor instead.
 func (*LookupKeyRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{10}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LookupKeyRequest) GetIdempotencyKey() string {
@@ -877,7 +1030,7 @@ type LookupKeyResponse struct {
 
 func (x *LookupKeyResponse) Reset() {
 	*x = LookupKeyResponse{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[11]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +1042,7 @@ func (x *LookupKeyResponse) String() string {
 func (*LookupKeyResponse) ProtoMessage() {}
 
 func (x *LookupKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[11]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +1055,7 @@ func (x *LookupKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupKeyResponse.ProtoReflect.Descriptor instead.
 func (*LookupKeyResponse) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{11}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LookupKeyResponse) GetCommitted() bool {
@@ -952,7 +1105,7 @@ type AppendResponse struct {
 
 func (x *AppendResponse) Reset() {
 	*x = AppendResponse{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[12]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1117,7 @@ func (x *AppendResponse) String() string {
 func (*AppendResponse) ProtoMessage() {}
 
 func (x *AppendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[12]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1130,7 @@ func (x *AppendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResponse.ProtoReflect.Descriptor instead.
 func (*AppendResponse) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{12}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AppendResponse) GetFirstPosition() uint64 {
@@ -1017,7 +1170,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[13]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1182,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[13]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1195,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{13}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Group) GetTagPrefix() string {
@@ -1090,7 +1243,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[14]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1255,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[14]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1268,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{14}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadRequest) GetQuery() *Query {
@@ -1192,7 +1345,7 @@ type ReadPageRequest struct {
 
 func (x *ReadPageRequest) Reset() {
 	*x = ReadPageRequest{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[15]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1357,7 @@ func (x *ReadPageRequest) String() string {
 func (*ReadPageRequest) ProtoMessage() {}
 
 func (x *ReadPageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[15]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1370,7 @@ func (x *ReadPageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadPageRequest.ProtoReflect.Descriptor instead.
 func (*ReadPageRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{15}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadPageRequest) GetRead() *ReadRequest {
@@ -1253,7 +1406,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[16]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1418,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[16]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1431,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{16}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadResponse) GetEvents() []*SequencedEvent {
@@ -1324,7 +1477,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[17]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1489,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[17]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1502,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{17}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{19}
 }
 
 type HeadResponse struct {
@@ -1361,7 +1514,7 @@ type HeadResponse struct {
 
 func (x *HeadResponse) Reset() {
 	*x = HeadResponse{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[18]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1526,7 @@ func (x *HeadResponse) String() string {
 func (*HeadResponse) ProtoMessage() {}
 
 func (x *HeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[18]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +1539,7 @@ func (x *HeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadResponse.ProtoReflect.Descriptor instead.
 func (*HeadResponse) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{18}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HeadResponse) GetPosition() uint64 {
@@ -1401,14 +1554,16 @@ type CountRequest struct {
 	Items []*QueryItem           `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
 	After uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
 	// As in AppendCondition.
-	ClusterId     string `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId string `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// Exclusive. 0 means no upper bound.
+	Before        uint64 `protobuf:"varint,4,opt,name=before,proto3" json:"before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[19]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1575,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[19]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1588,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{19}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CountRequest) GetItems() []*QueryItem {
@@ -1457,17 +1612,25 @@ func (x *CountRequest) GetClusterId() string {
 	return ""
 }
 
+func (x *CountRequest) GetBefore() uint64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
 type CountResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Totals        []*Total               `protobuf:"bytes,1,rep,name=totals,proto3" json:"totals,omitempty"`
-	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Totals []*Total               `protobuf:"bytes,1,rep,name=totals,proto3" json:"totals,omitempty"`
+	// The head, or before - 1 if that is lower.
+	Position      uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[20]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1642,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[20]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1655,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{20}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CountResponse) GetTotals() []*Total {
@@ -1528,7 +1691,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[21]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1540,7 +1703,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[21]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1553,7 +1716,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{21}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SubscribeRequest) GetQuery() *Query {
@@ -1609,7 +1772,7 @@ type SubscribeResponse struct {
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[22]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +1784,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[22]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +1797,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{22}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SubscribeResponse) GetEvents() []*SequencedEvent {
@@ -1671,7 +1834,7 @@ type Error struct {
 	// For example "conflict". Only "outcome_unknown" leaves an append undecided.
 	Code    string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
 	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	// A conflicting event, or the original append of a reused idempotency key.
+	// A conflicting event, the original append of a reused idempotency key, or the position of totals.
 	Position         uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
 	RetryAfterMicros int64  `protobuf:"varint,4,opt,name=retry_after_micros,json=retryAfterMicros,proto3" json:"retry_after_micros,omitempty"`
 	// The exceeded limit, and its total including the refused events.
@@ -1693,14 +1856,17 @@ type Error struct {
 	// Without a call_scope that may have been another call, so the call must not continue.
 	HasEqualCallId bool `protobuf:"varint,18,opt,name=has_equal_call_id,json=hasEqualCallId,proto3" json:"has_equal_call_id,omitempty"`
 	// With "conflict": an item of the condition that the event at position matches.
-	ItemIndex     int32 `protobuf:"varint,16,opt,name=item_index,json=itemIndex,proto3" json:"item_index,omitempty"`
+	ItemIndex int32 `protobuf:"varint,16,opt,name=item_index,json=itemIndex,proto3" json:"item_index,omitempty"`
+	// With the "limit_exceeded" of a provisional append or a check: the total of each limit, without the
+	// refused events. position was the head during the call, and the key was unused and the condition held there.
+	Totals        []*Total `protobuf:"bytes,11,rep,name=totals,proto3" json:"totals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[23]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1712,7 +1878,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[23]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1725,7 +1891,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{23}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Error) GetCode() string {
@@ -1826,6 +1992,13 @@ func (x *Error) GetItemIndex() int32 {
 	return 0
 }
 
+func (x *Error) GetTotals() []*Total {
+	if x != nil {
+		return x.Totals
+	}
+	return nil
+}
+
 type PipelineRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Calls []*PipelineCall        `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
@@ -1839,7 +2012,7 @@ type PipelineRequest struct {
 
 func (x *PipelineRequest) Reset() {
 	*x = PipelineRequest{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[24]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +2024,7 @@ func (x *PipelineRequest) String() string {
 func (*PipelineRequest) ProtoMessage() {}
 
 func (x *PipelineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[24]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +2037,7 @@ func (x *PipelineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineRequest.ProtoReflect.Descriptor instead.
 func (*PipelineRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{24}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PipelineRequest) GetCalls() []*PipelineCall {
@@ -1903,14 +2076,15 @@ type PipelineCall struct {
 	// Has no result unless it is invalid.
 	ReleaseLock *ReleaseLockRequest `protobuf:"bytes,7,opt,name=release_lock,json=releaseLock,proto3" json:"release_lock,omitempty"`
 	// If not 0, the call stops at this time with "unavailable". An append that is already being committed continues.
-	DeadlineMs    uint64 `protobuf:"varint,9,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	DeadlineMs    uint64        `protobuf:"varint,9,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	Check         *CheckRequest `protobuf:"bytes,10,opt,name=check,proto3" json:"check,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PipelineCall) Reset() {
 	*x = PipelineCall{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[25]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1922,7 +2096,7 @@ func (x *PipelineCall) String() string {
 func (*PipelineCall) ProtoMessage() {}
 
 func (x *PipelineCall) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[25]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1935,7 +2109,7 @@ func (x *PipelineCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineCall.ProtoReflect.Descriptor instead.
 func (*PipelineCall) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{25}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PipelineCall) GetId() uint64 {
@@ -1994,6 +2168,13 @@ func (x *PipelineCall) GetDeadlineMs() uint64 {
 	return 0
 }
 
+func (x *PipelineCall) GetCheck() *CheckRequest {
+	if x != nil {
+		return x.Check
+	}
+	return nil
+}
+
 // AcquireLockRequest queues a chain for the advisory lock of a tag or of a type.
 // It requires the read and append rights. The lock ends with the stream.
 type AcquireLockRequest struct {
@@ -2024,7 +2205,7 @@ type AcquireLockRequest struct {
 
 func (x *AcquireLockRequest) Reset() {
 	*x = AcquireLockRequest{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[26]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2036,7 +2217,7 @@ func (x *AcquireLockRequest) String() string {
 func (*AcquireLockRequest) ProtoMessage() {}
 
 func (x *AcquireLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[26]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2049,7 +2230,7 @@ func (x *AcquireLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireLockRequest.ProtoReflect.Descriptor instead.
 func (*AcquireLockRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{26}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AcquireLockRequest) GetChainId() uint64 {
@@ -2147,7 +2328,7 @@ type AcquireLockResponse struct {
 
 func (x *AcquireLockResponse) Reset() {
 	*x = AcquireLockResponse{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[27]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2159,7 +2340,7 @@ func (x *AcquireLockResponse) String() string {
 func (*AcquireLockResponse) ProtoMessage() {}
 
 func (x *AcquireLockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[27]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2172,7 +2353,7 @@ func (x *AcquireLockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireLockResponse.ProtoReflect.Descriptor instead.
 func (*AcquireLockResponse) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{27}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AcquireLockResponse) GetChangedAt() uint64 {
@@ -2234,7 +2415,7 @@ type ReleaseLockRequest struct {
 
 func (x *ReleaseLockRequest) Reset() {
 	*x = ReleaseLockRequest{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[28]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2246,7 +2427,7 @@ func (x *ReleaseLockRequest) String() string {
 func (*ReleaseLockRequest) ProtoMessage() {}
 
 func (x *ReleaseLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[28]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2259,7 +2440,7 @@ func (x *ReleaseLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseLockRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseLockRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{28}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReleaseLockRequest) GetChainId() uint64 {
@@ -2316,7 +2497,7 @@ type YieldNotice struct {
 
 func (x *YieldNotice) Reset() {
 	*x = YieldNotice{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[29]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2328,7 +2509,7 @@ func (x *YieldNotice) String() string {
 func (*YieldNotice) ProtoMessage() {}
 
 func (x *YieldNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[29]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2341,7 +2522,7 @@ func (x *YieldNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use YieldNotice.ProtoReflect.Descriptor instead.
 func (*YieldNotice) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{29}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *YieldNotice) GetChainId() uint64 {
@@ -2379,14 +2560,16 @@ type PipelineResponse struct {
 	// The gateway to try first if this one fails, or drops out of GatewayInfo.gateways.
 	FallbackGateway string `protobuf:"bytes,6,opt,name=fallback_gateway,json=fallbackGateway,proto3" json:"fallback_gateway,omitempty"`
 	// Not 0 in at most one response: a value for AppendRequest.call_scope that no other stream or request receives.
-	CallScope     uint64 `protobuf:"varint,7,opt,name=call_scope,json=callScope,proto3" json:"call_scope,omitempty"`
+	CallScope uint64 `protobuf:"varint,7,opt,name=call_scope,json=callScope,proto3" json:"call_scope,omitempty"`
+	// In the first response and in heartbeats, if it has changed: a token for the calls that begin afterwards.
+	FenceToken    *FenceToken `protobuf:"bytes,8,opt,name=fence_token,json=fenceToken,proto3" json:"fence_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PipelineResponse) Reset() {
 	*x = PipelineResponse{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[30]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2398,7 +2581,7 @@ func (x *PipelineResponse) String() string {
 func (*PipelineResponse) ProtoMessage() {}
 
 func (x *PipelineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[30]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2411,7 +2594,7 @@ func (x *PipelineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineResponse.ProtoReflect.Descriptor instead.
 func (*PipelineResponse) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{30}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PipelineResponse) GetAppendWindow() uint32 {
@@ -2463,6 +2646,13 @@ func (x *PipelineResponse) GetCallScope() uint64 {
 	return 0
 }
 
+func (x *PipelineResponse) GetFenceToken() *FenceToken {
+	if x != nil {
+		return x.FenceToken
+	}
+	return nil
+}
+
 // PipelineResult has either error or the field that corresponds to the call.
 type PipelineResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2473,13 +2663,14 @@ type PipelineResult struct {
 	Error         *Error                 `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
 	LookupKey     *LookupKeyResponse     `protobuf:"bytes,6,opt,name=lookup_key,json=lookupKey,proto3" json:"lookup_key,omitempty"`
 	AcquireLock   *AcquireLockResponse   `protobuf:"bytes,7,opt,name=acquire_lock,json=acquireLock,proto3" json:"acquire_lock,omitempty"`
+	Check         *CheckResponse         `protobuf:"bytes,8,opt,name=check,proto3" json:"check,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PipelineResult) Reset() {
 	*x = PipelineResult{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[31]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2491,7 +2682,7 @@ func (x *PipelineResult) String() string {
 func (*PipelineResult) ProtoMessage() {}
 
 func (x *PipelineResult) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[31]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2504,7 +2695,7 @@ func (x *PipelineResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineResult.ProtoReflect.Descriptor instead.
 func (*PipelineResult) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{31}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PipelineResult) GetId() uint64 {
@@ -2556,6 +2747,13 @@ func (x *PipelineResult) GetAcquireLock() *AcquireLockResponse {
 	return nil
 }
 
+func (x *PipelineResult) GetCheck() *CheckResponse {
+	if x != nil {
+		return x.Check
+	}
+	return nil
+}
+
 // GatewayInfo lets a client choose its gateway.
 type GatewayInfo struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -2570,7 +2768,7 @@ type GatewayInfo struct {
 
 func (x *GatewayInfo) Reset() {
 	*x = GatewayInfo{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[32]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2582,7 +2780,7 @@ func (x *GatewayInfo) String() string {
 func (*GatewayInfo) ProtoMessage() {}
 
 func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[32]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2595,7 +2793,7 @@ func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayInfo.ProtoReflect.Descriptor instead.
 func (*GatewayInfo) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{32}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GatewayInfo) GetClusterId() string {
@@ -2663,7 +2861,7 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"seenCounts\x12\x1f\n" +
 	"\vhandoff_ids\x18\x05 \x03(\x04R\n" +
 	"handoffIds\x12\x18\n" +
-	"\afollows\x18\x06 \x01(\x04R\afollows\"\x8a\x02\n" +
+	"\afollows\x18\x06 \x01(\x04R\afollows\"\xba\x02\n" +
 	"\x05Limit\x12*\n" +
 	"\x04item\x18\x01 \x01(\v2\x16.tagstore.v1.QueryItemR\x04item\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12 \n" +
@@ -2671,14 +2869,17 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\fmax_quantity\x18\x04 \x01(\x12H\x01R\vmaxQuantity\x88\x01\x01\x12&\n" +
 	"\fmin_quantity\x18\x05 \x01(\x12H\x02R\vminQuantity\x88\x01\x01\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x06 \x01(\tR\tclusterIdB\f\n" +
+	"cluster_id\x18\x06 \x01(\tR\tclusterId\x12 \n" +
+	"\tmin_count\x18\a \x01(\x04H\x03R\bminCount\x88\x01\x01B\f\n" +
 	"\n" +
 	"_max_countB\x0f\n" +
 	"\r_max_quantityB\x0f\n" +
-	"\r_min_quantity\"9\n" +
+	"\r_min_quantityB\f\n" +
+	"\n" +
+	"_min_count\"9\n" +
 	"\x05Total\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x1a\n" +
-	"\bquantity\x18\x02 \x01(\x12R\bquantity\"\xcf\x03\n" +
+	"\bquantity\x18\x02 \x01(\x12R\bquantity\"\xf6\x03\n" +
 	"\rAppendRequest\x12*\n" +
 	"\x06events\x18\x01 \x03(\v2\x12.tagstore.v1.EventR\x06events\x12:\n" +
 	"\tcondition\x18\x02 \x01(\v2\x1c.tagstore.v1.AppendConditionR\tcondition\x12*\n" +
@@ -2694,7 +2895,18 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	" \x01(\bR\bisNewKey\x12\x17\n" +
 	"\acall_id\x18\x0f \x01(\rR\x06callId\x12\x1d\n" +
 	"\n" +
-	"call_scope\x18\v \x01(\x04R\tcallScopeJ\x04\b\x06\x10\a\"E\n" +
+	"call_scope\x18\v \x01(\x04R\tcallScope\x12%\n" +
+	"\x0eis_provisional\x18\f \x01(\bR\risProvisionalJ\x04\b\x06\x10\a\"\xd7\x01\n" +
+	"\fCheckRequest\x12:\n" +
+	"\tcondition\x18\x01 \x01(\v2\x1c.tagstore.v1.AppendConditionR\tcondition\x12*\n" +
+	"\x06limits\x18\x02 \x03(\v2\x12.tagstore.v1.LimitR\x06limits\x12'\n" +
+	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKey\x12\x17\n" +
+	"\acall_id\x18\x04 \x01(\rR\x06callId\x12\x1d\n" +
+	"\n" +
+	"call_scope\x18\x05 \x01(\x04R\tcallScope\"]\n" +
+	"\rCheckResponse\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x120\n" +
+	"\x03key\x18\x02 \x01(\v2\x1e.tagstore.v1.LookupKeyResponseR\x03key\"E\n" +
 	"\n" +
 	"FenceToken\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1b\n" +
@@ -2745,12 +2957,13 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\x13partial_event_count\x18\x05 \x01(\rR\x11partialEventCount\"\r\n" +
 	"\vHeadRequest\"*\n" +
 	"\fHeadResponse\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\"q\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\"\x89\x01\n" +
 	"\fCountRequest\x12,\n" +
 	"\x05items\x18\x01 \x03(\v2\x16.tagstore.v1.QueryItemR\x05items\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x03 \x01(\tR\tclusterId\"W\n" +
+	"cluster_id\x18\x03 \x01(\tR\tclusterId\x12\x16\n" +
+	"\x06before\x18\x04 \x01(\x04R\x06before\"W\n" +
 	"\rCountResponse\x12*\n" +
 	"\x06totals\x18\x01 \x03(\v2\x12.tagstore.v1.TotalR\x06totals\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\"\xaf\x01\n" +
@@ -2764,7 +2977,7 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x1b.tagstore.v1.SequencedEventR\x06events\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1b\n" +
 	"\tcaught_up\x18\x03 \x01(\bR\bcaughtUp\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\x97\x04\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\xc3\x04\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1a\n" +
@@ -2783,12 +2996,13 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\x10is_fence_assumed\x18\x11 \x01(\bR\x0eisFenceAssumed\x12)\n" +
 	"\x11has_equal_call_id\x18\x12 \x01(\bR\x0ehasEqualCallId\x12\x1d\n" +
 	"\n" +
-	"item_index\x18\x10 \x01(\x05R\titemIndex\"|\n" +
+	"item_index\x18\x10 \x01(\x05R\titemIndex\x12*\n" +
+	"\x06totals\x18\v \x03(\v2\x12.tagstore.v1.TotalR\x06totals\"|\n" +
 	"\x0fPipelineRequest\x12/\n" +
 	"\x05calls\x18\x01 \x03(\v2\x19.tagstore.v1.PipelineCallR\x05calls\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x03 \x01(\tR\tclusterId\"\x9e\x03\n" +
+	"cluster_id\x18\x03 \x01(\tR\tclusterId\"\xcf\x03\n" +
 	"\fPipelineCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\x06append\x18\x02 \x01(\v2\x1a.tagstore.v1.AppendRequestR\x06append\x12,\n" +
@@ -2799,7 +3013,9 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\facquire_lock\x18\x06 \x01(\v2\x1f.tagstore.v1.AcquireLockRequestR\vacquireLock\x12B\n" +
 	"\frelease_lock\x18\a \x01(\v2\x1f.tagstore.v1.ReleaseLockRequestR\vreleaseLock\x12\x1f\n" +
 	"\vdeadline_ms\x18\t \x01(\x04R\n" +
-	"deadlineMsJ\x04\b\b\x10\t\"\xe8\x02\n" +
+	"deadlineMs\x12/\n" +
+	"\x05check\x18\n" +
+	" \x01(\v2\x19.tagstore.v1.CheckRequestR\x05checkJ\x04\b\b\x10\t\"\xe8\x02\n" +
 	"\x12AcquireLockRequest\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\x06R\achainId\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\tR\x03tag\x12\x12\n" +
@@ -2836,7 +3052,7 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\vYieldNotice\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\x06R\achainId\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\tR\x03tag\x12\x12\n" +
-	"\x04type\x18\x03 \x01(\tR\x04type\"\xd7\x02\n" +
+	"\x04type\x18\x03 \x01(\tR\x04type\"\x91\x03\n" +
 	"\x10PipelineResponse\x12#\n" +
 	"\rappend_window\x18\x0f \x01(\rR\fappendWindow\x125\n" +
 	"\aresults\x18\x01 \x03(\v2\x1b.tagstore.v1.PipelineResultR\aresults\x122\n" +
@@ -2845,7 +3061,9 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\amove_to\x18\x05 \x01(\tR\x06moveTo\x12)\n" +
 	"\x10fallback_gateway\x18\x06 \x01(\tR\x0ffallbackGateway\x12\x1d\n" +
 	"\n" +
-	"call_scope\x18\a \x01(\x04R\tcallScopeJ\x04\b\x03\x10\x04R\vshould_move\"\xe4\x02\n" +
+	"call_scope\x18\a \x01(\x04R\tcallScope\x128\n" +
+	"\vfence_token\x18\b \x01(\v2\x17.tagstore.v1.FenceTokenR\n" +
+	"fenceTokenJ\x04\b\x03\x10\x04R\vshould_move\"\x96\x03\n" +
 	"\x0ePipelineResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
 	"\x06append\x18\x02 \x01(\v2\x1b.tagstore.v1.AppendResponseR\x06append\x12-\n" +
@@ -2854,15 +3072,17 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\x05error\x18\x05 \x01(\v2\x12.tagstore.v1.ErrorR\x05error\x12=\n" +
 	"\n" +
 	"lookup_key\x18\x06 \x01(\v2\x1e.tagstore.v1.LookupKeyResponseR\tlookupKey\x12C\n" +
-	"\facquire_lock\x18\a \x01(\v2 .tagstore.v1.AcquireLockResponseR\vacquireLock\"d\n" +
+	"\facquire_lock\x18\a \x01(\v2 .tagstore.v1.AcquireLockResponseR\vacquireLock\x120\n" +
+	"\x05check\x18\b \x01(\v2\x1a.tagstore.v1.CheckResponseR\x05check\"d\n" +
 	"\vGatewayInfo\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x1a\n" +
-	"\bgateways\x18\x03 \x03(\tR\bgatewaysJ\x04\b\x04\x10\x052\xfc\x04\n" +
+	"\bgateways\x18\x03 \x03(\tR\bgatewaysJ\x04\b\x04\x10\x052\xbc\x05\n" +
 	"\n" +
 	"EventStore\x12A\n" +
-	"\x06Append\x12\x1a.tagstore.v1.AppendRequest\x1a\x1b.tagstore.v1.AppendResponse\x12=\n" +
+	"\x06Append\x12\x1a.tagstore.v1.AppendRequest\x1a\x1b.tagstore.v1.AppendResponse\x12>\n" +
+	"\x05Check\x12\x19.tagstore.v1.CheckRequest\x1a\x1a.tagstore.v1.CheckResponse\x12=\n" +
 	"\x04Read\x12\x18.tagstore.v1.ReadRequest\x1a\x19.tagstore.v1.ReadResponse0\x01\x12E\n" +
 	"\bReadPage\x12\x1c.tagstore.v1.ReadPageRequest\x1a\x19.tagstore.v1.ReadResponse0\x01\x12;\n" +
 	"\x04Head\x12\x18.tagstore.v1.HeadRequest\x1a\x19.tagstore.v1.HeadResponse\x12>\n" +
@@ -2884,7 +3104,7 @@ func file_tagstore_v1_event_store_proto_rawDescGZIP() []byte {
 	return file_tagstore_v1_event_store_proto_rawDescData
 }
 
-var file_tagstore_v1_event_store_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_tagstore_v1_event_store_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_tagstore_v1_event_store_proto_goTypes = []any{
 	(*Event)(nil),               // 0: tagstore.v1.Event
 	(*SequencedEvent)(nil),      // 1: tagstore.v1.SequencedEvent
@@ -2895,36 +3115,38 @@ var file_tagstore_v1_event_store_proto_goTypes = []any{
 	(*Limit)(nil),               // 6: tagstore.v1.Limit
 	(*Total)(nil),               // 7: tagstore.v1.Total
 	(*AppendRequest)(nil),       // 8: tagstore.v1.AppendRequest
-	(*FenceToken)(nil),          // 9: tagstore.v1.FenceToken
-	(*LookupKeyRequest)(nil),    // 10: tagstore.v1.LookupKeyRequest
-	(*LookupKeyResponse)(nil),   // 11: tagstore.v1.LookupKeyResponse
-	(*AppendResponse)(nil),      // 12: tagstore.v1.AppendResponse
-	(*Group)(nil),               // 13: tagstore.v1.Group
-	(*ReadRequest)(nil),         // 14: tagstore.v1.ReadRequest
-	(*ReadPageRequest)(nil),     // 15: tagstore.v1.ReadPageRequest
-	(*ReadResponse)(nil),        // 16: tagstore.v1.ReadResponse
-	(*HeadRequest)(nil),         // 17: tagstore.v1.HeadRequest
-	(*HeadResponse)(nil),        // 18: tagstore.v1.HeadResponse
-	(*CountRequest)(nil),        // 19: tagstore.v1.CountRequest
-	(*CountResponse)(nil),       // 20: tagstore.v1.CountResponse
-	(*SubscribeRequest)(nil),    // 21: tagstore.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),   // 22: tagstore.v1.SubscribeResponse
-	(*Error)(nil),               // 23: tagstore.v1.Error
-	(*PipelineRequest)(nil),     // 24: tagstore.v1.PipelineRequest
-	(*PipelineCall)(nil),        // 25: tagstore.v1.PipelineCall
-	(*AcquireLockRequest)(nil),  // 26: tagstore.v1.AcquireLockRequest
-	(*AcquireLockResponse)(nil), // 27: tagstore.v1.AcquireLockResponse
-	(*ReleaseLockRequest)(nil),  // 28: tagstore.v1.ReleaseLockRequest
-	(*YieldNotice)(nil),         // 29: tagstore.v1.YieldNotice
-	(*PipelineResponse)(nil),    // 30: tagstore.v1.PipelineResponse
-	(*PipelineResult)(nil),      // 31: tagstore.v1.PipelineResult
-	(*GatewayInfo)(nil),         // 32: tagstore.v1.GatewayInfo
-	nil,                         // 33: tagstore.v1.Event.MetadataEntry
-	(*StatusRequest)(nil),       // 34: tagstore.v1.StatusRequest
-	(*StatusResponse)(nil),      // 35: tagstore.v1.StatusResponse
+	(*CheckRequest)(nil),        // 9: tagstore.v1.CheckRequest
+	(*CheckResponse)(nil),       // 10: tagstore.v1.CheckResponse
+	(*FenceToken)(nil),          // 11: tagstore.v1.FenceToken
+	(*LookupKeyRequest)(nil),    // 12: tagstore.v1.LookupKeyRequest
+	(*LookupKeyResponse)(nil),   // 13: tagstore.v1.LookupKeyResponse
+	(*AppendResponse)(nil),      // 14: tagstore.v1.AppendResponse
+	(*Group)(nil),               // 15: tagstore.v1.Group
+	(*ReadRequest)(nil),         // 16: tagstore.v1.ReadRequest
+	(*ReadPageRequest)(nil),     // 17: tagstore.v1.ReadPageRequest
+	(*ReadResponse)(nil),        // 18: tagstore.v1.ReadResponse
+	(*HeadRequest)(nil),         // 19: tagstore.v1.HeadRequest
+	(*HeadResponse)(nil),        // 20: tagstore.v1.HeadResponse
+	(*CountRequest)(nil),        // 21: tagstore.v1.CountRequest
+	(*CountResponse)(nil),       // 22: tagstore.v1.CountResponse
+	(*SubscribeRequest)(nil),    // 23: tagstore.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),   // 24: tagstore.v1.SubscribeResponse
+	(*Error)(nil),               // 25: tagstore.v1.Error
+	(*PipelineRequest)(nil),     // 26: tagstore.v1.PipelineRequest
+	(*PipelineCall)(nil),        // 27: tagstore.v1.PipelineCall
+	(*AcquireLockRequest)(nil),  // 28: tagstore.v1.AcquireLockRequest
+	(*AcquireLockResponse)(nil), // 29: tagstore.v1.AcquireLockResponse
+	(*ReleaseLockRequest)(nil),  // 30: tagstore.v1.ReleaseLockRequest
+	(*YieldNotice)(nil),         // 31: tagstore.v1.YieldNotice
+	(*PipelineResponse)(nil),    // 32: tagstore.v1.PipelineResponse
+	(*PipelineResult)(nil),      // 33: tagstore.v1.PipelineResult
+	(*GatewayInfo)(nil),         // 34: tagstore.v1.GatewayInfo
+	nil,                         // 35: tagstore.v1.Event.MetadataEntry
+	(*StatusRequest)(nil),       // 36: tagstore.v1.StatusRequest
+	(*StatusResponse)(nil),      // 37: tagstore.v1.StatusResponse
 }
 var file_tagstore_v1_event_store_proto_depIdxs = []int32{
-	33, // 0: tagstore.v1.Event.metadata:type_name -> tagstore.v1.Event.MetadataEntry
+	35, // 0: tagstore.v1.Event.metadata:type_name -> tagstore.v1.Event.MetadataEntry
 	0,  // 1: tagstore.v1.SequencedEvent.event:type_name -> tagstore.v1.Event
 	2,  // 2: tagstore.v1.Query.items:type_name -> tagstore.v1.QueryItem
 	3,  // 3: tagstore.v1.AppendCondition.fail_if_events_match:type_name -> tagstore.v1.Query
@@ -2933,58 +3155,67 @@ var file_tagstore_v1_event_store_proto_depIdxs = []int32{
 	0,  // 6: tagstore.v1.AppendRequest.events:type_name -> tagstore.v1.Event
 	4,  // 7: tagstore.v1.AppendRequest.condition:type_name -> tagstore.v1.AppendCondition
 	6,  // 8: tagstore.v1.AppendRequest.limits:type_name -> tagstore.v1.Limit
-	9,  // 9: tagstore.v1.AppendRequest.fence_token:type_name -> tagstore.v1.FenceToken
-	3,  // 10: tagstore.v1.ReadRequest.query:type_name -> tagstore.v1.Query
-	13, // 11: tagstore.v1.ReadRequest.group:type_name -> tagstore.v1.Group
-	14, // 12: tagstore.v1.ReadPageRequest.read:type_name -> tagstore.v1.ReadRequest
-	1,  // 13: tagstore.v1.ReadResponse.events:type_name -> tagstore.v1.SequencedEvent
-	2,  // 14: tagstore.v1.CountRequest.items:type_name -> tagstore.v1.QueryItem
-	7,  // 15: tagstore.v1.CountResponse.totals:type_name -> tagstore.v1.Total
-	3,  // 16: tagstore.v1.SubscribeRequest.query:type_name -> tagstore.v1.Query
-	13, // 17: tagstore.v1.SubscribeRequest.group:type_name -> tagstore.v1.Group
-	1,  // 18: tagstore.v1.SubscribeResponse.events:type_name -> tagstore.v1.SequencedEvent
-	7,  // 19: tagstore.v1.Error.total:type_name -> tagstore.v1.Total
-	16, // 20: tagstore.v1.Error.missed:type_name -> tagstore.v1.ReadResponse
-	9,  // 21: tagstore.v1.Error.fence_token:type_name -> tagstore.v1.FenceToken
-	25, // 22: tagstore.v1.PipelineRequest.calls:type_name -> tagstore.v1.PipelineCall
-	8,  // 23: tagstore.v1.PipelineCall.append:type_name -> tagstore.v1.AppendRequest
-	14, // 24: tagstore.v1.PipelineCall.read:type_name -> tagstore.v1.ReadRequest
-	19, // 25: tagstore.v1.PipelineCall.count:type_name -> tagstore.v1.CountRequest
-	10, // 26: tagstore.v1.PipelineCall.lookup_key:type_name -> tagstore.v1.LookupKeyRequest
-	26, // 27: tagstore.v1.PipelineCall.acquire_lock:type_name -> tagstore.v1.AcquireLockRequest
-	28, // 28: tagstore.v1.PipelineCall.release_lock:type_name -> tagstore.v1.ReleaseLockRequest
-	31, // 29: tagstore.v1.PipelineResponse.results:type_name -> tagstore.v1.PipelineResult
-	32, // 30: tagstore.v1.PipelineResponse.gateway:type_name -> tagstore.v1.GatewayInfo
-	29, // 31: tagstore.v1.PipelineResponse.yield_notices:type_name -> tagstore.v1.YieldNotice
-	12, // 32: tagstore.v1.PipelineResult.append:type_name -> tagstore.v1.AppendResponse
-	16, // 33: tagstore.v1.PipelineResult.read:type_name -> tagstore.v1.ReadResponse
-	20, // 34: tagstore.v1.PipelineResult.count:type_name -> tagstore.v1.CountResponse
-	23, // 35: tagstore.v1.PipelineResult.error:type_name -> tagstore.v1.Error
-	11, // 36: tagstore.v1.PipelineResult.lookup_key:type_name -> tagstore.v1.LookupKeyResponse
-	27, // 37: tagstore.v1.PipelineResult.acquire_lock:type_name -> tagstore.v1.AcquireLockResponse
-	8,  // 38: tagstore.v1.EventStore.Append:input_type -> tagstore.v1.AppendRequest
-	14, // 39: tagstore.v1.EventStore.Read:input_type -> tagstore.v1.ReadRequest
-	15, // 40: tagstore.v1.EventStore.ReadPage:input_type -> tagstore.v1.ReadPageRequest
-	17, // 41: tagstore.v1.EventStore.Head:input_type -> tagstore.v1.HeadRequest
-	19, // 42: tagstore.v1.EventStore.Count:input_type -> tagstore.v1.CountRequest
-	10, // 43: tagstore.v1.EventStore.LookupKey:input_type -> tagstore.v1.LookupKeyRequest
-	21, // 44: tagstore.v1.EventStore.Subscribe:input_type -> tagstore.v1.SubscribeRequest
-	34, // 45: tagstore.v1.EventStore.Status:input_type -> tagstore.v1.StatusRequest
-	24, // 46: tagstore.v1.EventStore.Pipeline:input_type -> tagstore.v1.PipelineRequest
-	12, // 47: tagstore.v1.EventStore.Append:output_type -> tagstore.v1.AppendResponse
-	16, // 48: tagstore.v1.EventStore.Read:output_type -> tagstore.v1.ReadResponse
-	16, // 49: tagstore.v1.EventStore.ReadPage:output_type -> tagstore.v1.ReadResponse
-	18, // 50: tagstore.v1.EventStore.Head:output_type -> tagstore.v1.HeadResponse
-	20, // 51: tagstore.v1.EventStore.Count:output_type -> tagstore.v1.CountResponse
-	11, // 52: tagstore.v1.EventStore.LookupKey:output_type -> tagstore.v1.LookupKeyResponse
-	22, // 53: tagstore.v1.EventStore.Subscribe:output_type -> tagstore.v1.SubscribeResponse
-	35, // 54: tagstore.v1.EventStore.Status:output_type -> tagstore.v1.StatusResponse
-	30, // 55: tagstore.v1.EventStore.Pipeline:output_type -> tagstore.v1.PipelineResponse
-	47, // [47:56] is the sub-list for method output_type
-	38, // [38:47] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	11, // 9: tagstore.v1.AppendRequest.fence_token:type_name -> tagstore.v1.FenceToken
+	4,  // 10: tagstore.v1.CheckRequest.condition:type_name -> tagstore.v1.AppendCondition
+	6,  // 11: tagstore.v1.CheckRequest.limits:type_name -> tagstore.v1.Limit
+	13, // 12: tagstore.v1.CheckResponse.key:type_name -> tagstore.v1.LookupKeyResponse
+	3,  // 13: tagstore.v1.ReadRequest.query:type_name -> tagstore.v1.Query
+	15, // 14: tagstore.v1.ReadRequest.group:type_name -> tagstore.v1.Group
+	16, // 15: tagstore.v1.ReadPageRequest.read:type_name -> tagstore.v1.ReadRequest
+	1,  // 16: tagstore.v1.ReadResponse.events:type_name -> tagstore.v1.SequencedEvent
+	2,  // 17: tagstore.v1.CountRequest.items:type_name -> tagstore.v1.QueryItem
+	7,  // 18: tagstore.v1.CountResponse.totals:type_name -> tagstore.v1.Total
+	3,  // 19: tagstore.v1.SubscribeRequest.query:type_name -> tagstore.v1.Query
+	15, // 20: tagstore.v1.SubscribeRequest.group:type_name -> tagstore.v1.Group
+	1,  // 21: tagstore.v1.SubscribeResponse.events:type_name -> tagstore.v1.SequencedEvent
+	7,  // 22: tagstore.v1.Error.total:type_name -> tagstore.v1.Total
+	18, // 23: tagstore.v1.Error.missed:type_name -> tagstore.v1.ReadResponse
+	11, // 24: tagstore.v1.Error.fence_token:type_name -> tagstore.v1.FenceToken
+	7,  // 25: tagstore.v1.Error.totals:type_name -> tagstore.v1.Total
+	27, // 26: tagstore.v1.PipelineRequest.calls:type_name -> tagstore.v1.PipelineCall
+	8,  // 27: tagstore.v1.PipelineCall.append:type_name -> tagstore.v1.AppendRequest
+	16, // 28: tagstore.v1.PipelineCall.read:type_name -> tagstore.v1.ReadRequest
+	21, // 29: tagstore.v1.PipelineCall.count:type_name -> tagstore.v1.CountRequest
+	12, // 30: tagstore.v1.PipelineCall.lookup_key:type_name -> tagstore.v1.LookupKeyRequest
+	28, // 31: tagstore.v1.PipelineCall.acquire_lock:type_name -> tagstore.v1.AcquireLockRequest
+	30, // 32: tagstore.v1.PipelineCall.release_lock:type_name -> tagstore.v1.ReleaseLockRequest
+	9,  // 33: tagstore.v1.PipelineCall.check:type_name -> tagstore.v1.CheckRequest
+	33, // 34: tagstore.v1.PipelineResponse.results:type_name -> tagstore.v1.PipelineResult
+	34, // 35: tagstore.v1.PipelineResponse.gateway:type_name -> tagstore.v1.GatewayInfo
+	31, // 36: tagstore.v1.PipelineResponse.yield_notices:type_name -> tagstore.v1.YieldNotice
+	11, // 37: tagstore.v1.PipelineResponse.fence_token:type_name -> tagstore.v1.FenceToken
+	14, // 38: tagstore.v1.PipelineResult.append:type_name -> tagstore.v1.AppendResponse
+	18, // 39: tagstore.v1.PipelineResult.read:type_name -> tagstore.v1.ReadResponse
+	22, // 40: tagstore.v1.PipelineResult.count:type_name -> tagstore.v1.CountResponse
+	25, // 41: tagstore.v1.PipelineResult.error:type_name -> tagstore.v1.Error
+	13, // 42: tagstore.v1.PipelineResult.lookup_key:type_name -> tagstore.v1.LookupKeyResponse
+	29, // 43: tagstore.v1.PipelineResult.acquire_lock:type_name -> tagstore.v1.AcquireLockResponse
+	10, // 44: tagstore.v1.PipelineResult.check:type_name -> tagstore.v1.CheckResponse
+	8,  // 45: tagstore.v1.EventStore.Append:input_type -> tagstore.v1.AppendRequest
+	9,  // 46: tagstore.v1.EventStore.Check:input_type -> tagstore.v1.CheckRequest
+	16, // 47: tagstore.v1.EventStore.Read:input_type -> tagstore.v1.ReadRequest
+	17, // 48: tagstore.v1.EventStore.ReadPage:input_type -> tagstore.v1.ReadPageRequest
+	19, // 49: tagstore.v1.EventStore.Head:input_type -> tagstore.v1.HeadRequest
+	21, // 50: tagstore.v1.EventStore.Count:input_type -> tagstore.v1.CountRequest
+	12, // 51: tagstore.v1.EventStore.LookupKey:input_type -> tagstore.v1.LookupKeyRequest
+	23, // 52: tagstore.v1.EventStore.Subscribe:input_type -> tagstore.v1.SubscribeRequest
+	36, // 53: tagstore.v1.EventStore.Status:input_type -> tagstore.v1.StatusRequest
+	26, // 54: tagstore.v1.EventStore.Pipeline:input_type -> tagstore.v1.PipelineRequest
+	14, // 55: tagstore.v1.EventStore.Append:output_type -> tagstore.v1.AppendResponse
+	10, // 56: tagstore.v1.EventStore.Check:output_type -> tagstore.v1.CheckResponse
+	18, // 57: tagstore.v1.EventStore.Read:output_type -> tagstore.v1.ReadResponse
+	18, // 58: tagstore.v1.EventStore.ReadPage:output_type -> tagstore.v1.ReadResponse
+	20, // 59: tagstore.v1.EventStore.Head:output_type -> tagstore.v1.HeadResponse
+	22, // 60: tagstore.v1.EventStore.Count:output_type -> tagstore.v1.CountResponse
+	13, // 61: tagstore.v1.EventStore.LookupKey:output_type -> tagstore.v1.LookupKeyResponse
+	24, // 62: tagstore.v1.EventStore.Subscribe:output_type -> tagstore.v1.SubscribeResponse
+	37, // 63: tagstore.v1.EventStore.Status:output_type -> tagstore.v1.StatusResponse
+	32, // 64: tagstore.v1.EventStore.Pipeline:output_type -> tagstore.v1.PipelineResponse
+	55, // [55:65] is the sub-list for method output_type
+	45, // [45:55] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_tagstore_v1_event_store_proto_init() }
@@ -3001,7 +3232,7 @@ func file_tagstore_v1_event_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tagstore_v1_event_store_proto_rawDesc), len(file_tagstore_v1_event_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	EventStore_Append_FullMethodName    = "/tagstore.v1.EventStore/Append"
+	EventStore_Check_FullMethodName     = "/tagstore.v1.EventStore/Check"
 	EventStore_Read_FullMethodName      = "/tagstore.v1.EventStore/Read"
 	EventStore_ReadPage_FullMethodName  = "/tagstore.v1.EventStore/ReadPage"
 	EventStore_Head_FullMethodName      = "/tagstore.v1.EventStore/Head"
@@ -39,6 +40,8 @@ const (
 type EventStoreClient interface {
 	// Append commits events atomically if the condition and all limits hold.
 	Append(ctx context.Context, in *AppendRequest, opts ...grpc.CallOption) (*AppendResponse, error)
+	// Check tests a key, a condition and limits at one position, and fences an unused key if they hold.
+	Check(ctx context.Context, in *CheckRequest, opts ...grpc.CallOption) (*CheckResponse, error)
 	// Read streams all pages of a read. The last page has has_more unset.
 	// buf:lint:ignore RPC_REQUEST_RESPONSE_UNIQUE
 	Read(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadResponse], error)
@@ -76,6 +79,16 @@ func (c *eventStoreClient) Append(ctx context.Context, in *AppendRequest, opts .
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(AppendResponse)
 	err := c.cc.Invoke(ctx, EventStore_Append_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *eventStoreClient) Check(ctx context.Context, in *CheckRequest, opts ...grpc.CallOption) (*CheckResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CheckResponse)
+	err := c.cc.Invoke(ctx, EventStore_Check_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -201,6 +214,8 @@ type EventStore_PipelineClient = grpc.BidiStreamingClient[PipelineRequest, Pipel
 type EventStoreServer interface {
 	// Append commits events atomically if the condition and all limits hold.
 	Append(context.Context, *AppendRequest) (*AppendResponse, error)
+	// Check tests a key, a condition and limits at one position, and fences an unused key if they hold.
+	Check(context.Context, *CheckRequest) (*CheckResponse, error)
 	// Read streams all pages of a read. The last page has has_more unset.
 	// buf:lint:ignore RPC_REQUEST_RESPONSE_UNIQUE
 	Read(*ReadRequest, grpc.ServerStreamingServer[ReadResponse]) error
@@ -236,6 +251,9 @@ type UnimplementedEventStoreServer struct{}
 
 func (UnimplementedEventStoreServer) Append(context.Context, *AppendRequest) (*AppendResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Append not implemented")
+}
+func (UnimplementedEventStoreServer) Check(context.Context, *CheckRequest) (*CheckResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Check not implemented")
 }
 func (UnimplementedEventStoreServer) Read(*ReadRequest, grpc.ServerStreamingServer[ReadResponse]) error {
 	return status.Error(codes.Unimplemented, "method Read not implemented")
@@ -296,6 +314,24 @@ func _EventStore_Append_Handler(srv interface{}, ctx context.Context, dec func(i
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(EventStoreServer).Append(ctx, req.(*AppendRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _EventStore_Check_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CheckRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(EventStoreServer).Check(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: EventStore_Check_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(EventStoreServer).Check(ctx, req.(*CheckRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -422,6 +458,10 @@ var EventStore_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Append",
 			Handler:    _EventStore_Append_Handler,
+		},
+		{
+			MethodName: "Check",
+			Handler:    _EventStore_Check_Handler,
 		},
 		{
 			MethodName: "Head",

@@ -174,12 +174,30 @@ func (w *Window) checkGuards(request *protocol.CommitRequest, refusal *protocol.
 			return false
 		}
 		total := guard.Base.Add(recent.total)
-		if !isWithinBounds(guard, total) {
+		if !guard.Admits(total) {
 			*refusal = protocol.Verdict{Code: protocol.VerdictGuardFailed, Position: recent.latestPosition, GuardIndex: uint32(index), Total: total}
+			if guard.IsLimit && request.IsProvisional {
+				w.addTotals(request.Guards, refusal)
+			}
 			return false
 		}
 	}
 	return true
+}
+
+// addTotals gives refusal the totals of all limits among guards, or replaces it if they cost too much.
+func (w *Window) addTotals(guards []protocol.Guard, refusal *protocol.Verdict) {
+	refusal.Position, refusal.Totals = w.Head(), make([]protocol.Total, 0, len(guards))
+	for index := range guards {
+		if guard := &guards[index]; index == int(refusal.GuardIndex) {
+			refusal.Totals = append(refusal.Totals, refusal.Total)
+		} else if guard.IsLimit {
+			refusal.Totals = append(refusal.Totals, guard.Base.Add(w.matchItem(&guard.Item, guard.Checked).total))
+		}
+	}
+	if isComplete := w.scanCost <= w.ScanLimit; !isComplete {
+		*refusal = protocol.Verdict{Code: protocol.VerdictRetry, Position: w.Head()}
+	}
 }
 
 // hasRoomForAllEvents reports whether a limit holds whichever of the recent events match it.
@@ -187,26 +205,11 @@ func (w *Window) checkGuards(request *protocol.CommitRequest, refusal *protocol.
 func (w *Window) hasRoomForAllEvents(limit *protocol.Guard) bool {
 	base, fits := limit.Base.Narrow()
 	if !fits || limit.Checked < w.unsummedPosition || base.Count > limit.MaxCount || w.Head()-limit.Checked > limit.MaxCount-base.Count ||
-		base.Quantity < limit.MinQuantity || base.Quantity > limit.MaxQuantity {
+		base.Count < limit.MinCount || base.Quantity < limit.MinQuantity || base.Quantity > limit.MaxQuantity {
 		return false
 	}
 	magnitude := w.sums.getElement(w.Head()).magnitude - w.sums.getElement(limit.Checked).magnitude
 	return magnitude <= min(uint64(limit.MaxQuantity-base.Quantity), uint64(base.Quantity-limit.MinQuantity))
-}
-
-func isWithinBounds(guard *protocol.Guard, total protocol.Total) bool {
-	return total.Count <= guard.MaxCount && (!guard.IsLimit || isQuantityWithinBounds(guard, total))
-}
-
-func isQuantityWithinBounds(limit *protocol.Guard, total protocol.Total) bool {
-	switch narrow, fits := total.Narrow(); {
-	case fits:
-		return limit.MinQuantity <= narrow.Quantity && narrow.Quantity <= limit.MaxQuantity
-	case total.QuantityHigh < 0:
-		return limit.AllowsUnderflow
-	default:
-		return limit.AllowsOverflow
-	}
 }
 
 func (w *Window) insertAppend(request *protocol.CommitRequest) {

@@ -49,10 +49,8 @@ func (s *Store) Append(request *dcb.AppendRequest) (dcb.AppendResult, error) {
 		result.Duplicate = true
 		return result, nil
 	}
-	if condition := request.Condition; condition != nil {
-		if found := readPage(s.events, &dcb.ReadRequest{Query: condition.FailIfEventsMatch, After: condition.After}).Events; len(found) > 0 {
-			return dcb.AppendResult{}, &dcb.Error{Code: dcb.CodeConflict, Message: "an event matches", Position: found[0].Position}
-		}
+	if err := checkCondition(s.events, request.Condition); err != nil {
+		return dcb.AppendResult{}, err
 	}
 	result := dcb.AppendResult{FirstPosition: uint64(len(s.events)) + 1, LastPosition: uint64(len(s.events) + len(request.Events))}
 	for i, event := range request.Events {
@@ -77,6 +75,27 @@ func (s *Store) LookupKey(request *dcb.KeyRequest) (dcb.KeyStatus, error) {
 	defer s.mutex.Unlock()
 	result, found := s.results[request.IdempotencyKey]
 	return dcb.KeyStatus{Committed: found, FirstPosition: result.FirstPosition, LastPosition: result.LastPosition, Receipt: s.receipts[request.IdempotencyKey]}, nil
+}
+
+// Check tests the key and the condition at the head. It fences nothing.
+func (s *Store) Check(request *dcb.CheckRequest) (dcb.CheckResult, error) {
+	events := s.GetEvents()
+	if status, _ := s.LookupKey(&dcb.KeyRequest{IdempotencyKey: request.IdempotencyKey}); status.Committed && request.IdempotencyKey != "" {
+		return dcb.CheckResult{Key: status}, nil
+	}
+	if err := checkCondition(events, request.Condition); err != nil {
+		return dcb.CheckResult{}, err
+	}
+	return dcb.CheckResult{Position: uint64(len(events))}, nil
+}
+
+func checkCondition(events []dcb.SequencedEvent, condition *dcb.AppendCondition) error {
+	if condition != nil {
+		if found := readPage(events, &dcb.ReadRequest{Query: condition.FailIfEventsMatch, After: condition.After}).Events; len(found) > 0 {
+			return &dcb.Error{Code: dcb.CodeConflict, Message: "an event matches", Position: found[0].Position}
+		}
+	}
+	return nil
 }
 
 // Read reads one page.
@@ -117,6 +136,7 @@ func readPage(events []dcb.SequencedEvent, request *dcb.ReadRequest) dcb.ReadPag
 // Count computes totals.
 func (s *Store) Count(request *dcb.CountRequest) (dcb.CountResult, error) {
 	events := s.GetEvents()
+	events = events[:min(uint64(len(events)), request.Before-1)]
 	result := dcb.CountResult{Totals: make([]dcb.Total, len(request.Items)), Position: uint64(len(events))}
 	for i, item := range request.Items {
 		for _, event := range events {
@@ -132,6 +152,7 @@ func (s *Store) Count(request *dcb.CountRequest) (dcb.CountResult, error) {
 // Lane is a synchronous backend.Backend. Tests replace its functions to inject failures.
 type Lane struct {
 	Append    func(*dcb.AppendRequest) (dcb.AppendResult, error)
+	Check     func(*dcb.CheckRequest) (dcb.CheckResult, error)
 	Read      func(*dcb.ReadRequest) (dcb.ReadPage, error)
 	Count     func(*dcb.CountRequest) (dcb.CountResult, error)
 	LookupKey func(*dcb.KeyRequest) (dcb.KeyStatus, error)
@@ -139,11 +160,14 @@ type Lane struct {
 
 // NewLane returns a lane that executes calls on the store.
 func (s *Store) NewLane() *Lane {
-	return &Lane{Append: s.Append, Read: s.Read, Count: s.Count, LookupKey: s.LookupKey}
+	return &Lane{Append: s.Append, Check: s.Check, Read: s.Read, Count: s.Count, LookupKey: s.LookupKey}
 }
 
 // SubmitAppends implements backend.Backend.
 func (l *Lane) SubmitAppends(calls []backend.AppendCall) { executeCalls(calls, l.Append) }
+
+// SubmitChecks implements backend.Backend.
+func (l *Lane) SubmitChecks(calls []backend.CheckCall) { executeCalls(calls, l.Check) }
 
 // SubmitReads implements backend.Backend.
 func (l *Lane) SubmitReads(calls []backend.ReadCall) { executeCalls(calls, l.Read) }
