@@ -149,33 +149,6 @@ func (c *Controller) HasHeartbeatAfter(id protocol.NodeID, startTime time.Durati
 // RecordFullDisk takes the report of the sequencer of node id. A node without partitions sends no other.
 func (c *Controller) RecordFullDisk(id protocol.NodeID) { c.planner.recordFullDisk(id, c.env.Now()) }
 
-// MarkUnreachableNodes returns m as if the heartbeats of the nodes that cannot reach the
-// leader were not relayed. Raft's messages are not, so such a node cannot be a voter.
-// A node that reports a full disk becomes one only if there is no other candidate, which it could block as a learner.
-// That report starts at the replica's MinFreeBytes, so the Raft log may still fit.
-func (c *Controller) MarkUnreachableNodes(m *protocol.ClusterMap) *protocol.ClusterMap {
-	if len(c.relayedSince)+len(c.planner.diskFullUntil) == 0 {
-		return m
-	}
-	marked := cloneMap(m, m.Version)
-	for id, since := range c.relayedSince {
-		if node := marked.FindNode(id); node != nil {
-			node.Down, node.Dead = true, node.Dead || c.env.Now()-since >= c.config.DeadTimeout
-		}
-	}
-	if !slices.ContainsFunc(marked.Nodes, func(node protocol.Node) bool {
-		return isEligible(&node, protocol.RoleSequencer) && c.planner.diskFullUntil[node.ID] == 0 && getMembership(m, node.ID) != membershipVoter
-	}) {
-		return marked
-	}
-	for id := range c.planner.diskFullUntil {
-		if node := marked.FindNode(id); node != nil && getMembership(m, id) != membershipVoter {
-			node.Down, node.Dead = true, true
-		}
-	}
-	return marked
-}
-
 // isRegistrationCurrent also rejects a request that may predate the removal of
 // its node. It would undo the drain, and add a member whose process has left.
 func (c *Controller) isRegistrationCurrent(registration *protocol.Register) bool {

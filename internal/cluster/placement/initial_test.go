@@ -151,7 +151,8 @@ func TestChooseVoters(t *testing.T) {
 		change    protocol.NodeChangeKind
 		expected  []int
 	}{
-		"a down voter stays":                     {4, protocol.NodeDown, []int{0, 1, 2}},
+		"a down voter among five stays":          {6, protocol.NodeDown, []int{0, 1, 2, 3, 4}},
+		"a down voter among three is replaced":   {4, protocol.NodeDown, []int{1, 2, 3}},
 		"a dead voter is replaced":               {4, protocol.NodeDead, []int{1, 2, 3}},
 		"a draining voter is replaced":           {6, protocol.NodeDraining, []int{1, 2, 3, 4, 5}},
 		"a dead voter without a successor stays": {5, protocol.NodeDead, []int{0, 1, 2, 3, 4}},

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/machine/machinetest"
 )
 
 func TestDeadLearnerDoesNotBlockDrainOfVoter(t *testing.T) {
@@ -66,6 +67,24 @@ func TestConcurrentDrainsReplaceTheDownVoterByANonVoter(t *testing.T) {
 	}
 	m.Voters, m.Nodes[0].Down, m.Nodes[3].Draining, m.Nodes[4].Draining = m.Voters[:5], true, true, true
 	require.Equal(t, []protocol.NodeID{"b", "c", "f"}, ChooseVoters(m))
-	m.Voters = m.Voters[:3]
-	require.Equal(t, []protocol.NodeID{"a", "b", "c"}, ChooseVoters(m), "a restart alone moves no vote")
+}
+
+func TestVoteMovesToAMachineWithoutReplicas(t *testing.T) {
+	m := newTestMap(t, 64, 24, 24, 1)
+	m.FindNode(m.Voters[0].Node).Draining = true
+	hosts := machineSet{}
+	hosts.addHosts(m)
+	for _, id := range ChooseVoters(m) {
+		require.False(t, hosts[getFailureDomain(m.FindNode(id))], id)
+	}
+}
+
+func TestVoterThatReportsOnlyThroughARelayIsReplacedAfterTheDownTimeout(t *testing.T) {
+	m := newTestMap(t, 1, 4, 4, 1)
+	env := machinetest.NewEnvironment(protocol.Address{Node: m.Voters[0].Node}, 1)
+	controller, relayed := NewController(env, ControllerConfig{}, m), m.Voters[1].Node
+	controller.Step(protocol.Address{Node: m.Voters[2].Node}, &protocol.Heartbeat{MapVersion: m.Version, Relayed: []protocol.NodeID{relayed}})
+	require.Contains(t, ChooseVoters(controller.MarkUnreachableNodes(m)), relayed)
+	env.Time += DefaultDownTimeout
+	require.NotContains(t, ChooseVoters(controller.MarkUnreachableNodes(m)), relayed)
 }

@@ -9,6 +9,21 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
+// runWithHeartbeats delivers a heartbeat of each running node to each leader, four times a second.
+func (c *testCluster) runWithHeartbeats(duration time.Duration) {
+	const interval = 250 * time.Millisecond
+	for range duration / interval {
+		for _, receiver := range c.listRunningNodes() {
+			for _, sender := range c.listRunningNodes() {
+				if receiver.leader != nil {
+					receiver.Step(protocol.Address{Node: sender.id}, &protocol.Heartbeat{MapVersion: receiver.state.clusterMap.Version})
+				}
+			}
+		}
+		c.runFor(interval)
+	}
+}
+
 func TestDeadTimeoutContinuesAcrossAChangeOfLeader(t *testing.T) {
 	// The test's nodes send no heartbeats.
 	c := startCluster(t, 3, Config{DownTimeout: time.Second, DeadTimeout: 10 * time.Second})
@@ -39,24 +54,15 @@ func TestUnresponsiveSurplusVoterIsRemovedFirst(t *testing.T) {
 func TestDrainsBeforeTheDownMarkReplaceTheLostVoter(t *testing.T) {
 	c := startCluster(t, 5, Config{DownTimeout: 3 * time.Second})
 	leader, followers := c.waitForLeader()
-	runWithHeartbeats := func(duration time.Duration) {
-		const interval = 250 * time.Millisecond
-		for range duration / interval {
-			for _, node := range c.listRunningNodes() {
-				leader.Step(protocol.Address{Node: node.id}, &protocol.Heartbeat{MapVersion: leader.state.clusterMap.Version})
-			}
-			c.runFor(interval)
-		}
-	}
-	runWithHeartbeats(time.Second)
+	c.runWithHeartbeats(time.Second)
 	nonVoter, lost := c.addNode(), followers[0]
 	leader.Step(protocol.Address{Node: nonVoter.id}, &protocol.Register{Info: buildNodeInfo(nonVoter.id), Nonce: 1, MapVersion: leader.roster.Version})
-	runWithHeartbeats(time.Second)
+	c.runWithHeartbeats(time.Second)
 	lost.cutPower()
-	runWithHeartbeats(500 * time.Millisecond)
+	c.runWithHeartbeats(500 * time.Millisecond)
 	c.drainVoter(followers[1])
 	c.drainVoter(followers[2])
-	runWithHeartbeats(10 * time.Second)
+	c.runWithHeartbeats(10 * time.Second)
 	require.True(t, leader.state.clusterMap.FindNode(lost.id).Down)
 	require.False(t, leader.state.clusterMap.FindNode(nonVoter.id).Down)
 	require.Equal(t, 3, leader.state.countVoters())

@@ -34,6 +34,27 @@ var voterChangeScenarios = []voterChangeScenario{
 	{5, (*testCluster).drainVoter, []int{1, 1, 1, 2, 2}},
 }
 
+var downVoterScenarios = []voterChangeScenario{
+	{3, markVotersDown(1, 1), []int{2, 2, 3, 3, 1}},
+	{5, markVotersDown(2, 0), []int{1, 1, 2, 2}},
+	{5, markVotersDown(2, 1), []int{2, 2, 3, 3, 1}},
+}
+
+// markVotersDown suspends no node, so a marked one takes part in the run like one whose heartbeats were lost.
+func markVotersDown(downCount, spareCount int) func(*testCluster, *testNode) {
+	return func(c *testCluster, _ *testNode) {
+		leader, followers := c.waitForLeader()
+		var change protocol.MapChange
+		for _, index := range c.random.Perm(len(followers))[:downCount] {
+			change.Nodes = append(change.Nodes, protocol.NodeChange{Kind: protocol.NodeDown, Node: followers[index].id})
+		}
+		for range spareCount {
+			change.Registrations = append(change.Registrations, protocol.Register{Info: buildNodeInfo(c.addNode().id), Nonce: 1})
+		}
+		leader.leader.proposeMapChange(change)
+	}
+}
+
 func addTwoSequencers(c *testCluster, _ *testNode) {
 	leader, _ := c.waitForLeader()
 	for range 2 {
@@ -66,14 +87,22 @@ type voterChangeRun struct {
 }
 
 func TestRandomFaultsDuringAVoterChangeLoseNoCommit(t *testing.T) {
-	seeds := slices.Clone(voterChangeRegressionSeeds)
+	runVoterChangeSeeds(t, voterChangeScenarios, voterChangeRegressionSeeds...)
+}
+
+func TestRandomFaultsWhileVotesLeaveDownNodesLoseNoCommit(t *testing.T) {
+	runVoterChangeSeeds(t, downVoterScenarios)
+}
+
+func runVoterChangeSeeds(t *testing.T, scenarios []voterChangeScenario, seeds ...uint64) {
+	seeds = slices.Clone(seeds)
 	for seed := range *voterChangeSeedCount {
 		seeds = append(seeds, seed)
 	}
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			run := startVoterChangeRun(t, seed)
+			run := startVoterChangeRun(t, scenarios[seed%uint64(len(scenarios))], seed)
 			run.commitDuringFaults()
 			run.loseOneDisk()
 			for range 1 + run.random.IntN(2) {
@@ -91,8 +120,7 @@ func TestRandomFaultsDuringAVoterChangeLoseNoCommit(t *testing.T) {
 	}
 }
 
-func startVoterChangeRun(t *testing.T, seed uint64) *voterChangeRun {
-	scenario := voterChangeScenarios[seed%uint64(len(voterChangeScenarios))]
+func startVoterChangeRun(t *testing.T, scenario voterChangeScenario, seed uint64) *voterChangeRun {
 	c := startCluster(t, scenario.voterCount, Config{})
 	c.random = rand.New(rand.NewPCG(seed, 5))
 	c.commitEvents(1)
