@@ -37,6 +37,8 @@ type Status struct {
 	// Redundant is true if the cluster tolerates the loss of any one node now: it is
 	// healthy, and has at least three voters, and three replicas of each partition.
 	Redundant bool `json:"redundant"`
+	// SinglePointsOfFailure are the zones, and then the machines, whose loss would stop the cluster or a partition now.
+	SinglePointsOfFailure []SinglePointOfFailure `json:"singlePointsOfFailure"`
 	// Ready is true when every role of the answering node has caught up.
 	Ready bool `json:"ready"`
 	// Leader committed a log entry during the request. It is empty if none did.
@@ -84,6 +86,19 @@ type PartitionStatus struct {
 	CurrentCount int `json:"currentCount"`
 	// Learner is the node that a replica is being moved to, if any.
 	Learner string `json:"learner,omitempty"`
+}
+
+// SinglePointOfFailure is a zone or a machine that a majority of the voters, or of a partition's replicas, needs.
+// It affects Status.Health only while the cluster has the running nodes to end that.
+type SinglePointOfFailure struct {
+	Zone string `json:"zone"`
+	// Machine is empty for a whole zone.
+	Machine        string `json:"machine,omitempty"`
+	StopsSequencer bool   `json:"stopsSequencer"`
+	// PartitionCount counts the partitions that would lose their quorum.
+	PartitionCount int    `json:"partitionCount"`
+	Description    string `json:"description"`
+	Action         string `json:"action"`
 }
 
 // HotTag is a frequently appended tag on the answering gateway.

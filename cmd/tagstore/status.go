@@ -69,7 +69,20 @@ func printStatus(output io.Writer, status dcb.Status) error {
 	for _, problem := range status.Problems {
 		fmt.Fprintf(table, "\nProblem: %s\nAction:  %s\n", problem.Description, problem.Action)
 	}
+	printSinglePoints(table, status.SinglePointsOfFailure)
 	return table.Flush()
+}
+
+// maxPrintedSinglePointCount bounds the list, which has most storage machines while a zone is down.
+const maxPrintedSinglePointCount = 5
+
+func printSinglePoints(output io.Writer, points []dcb.SinglePointOfFailure) {
+	for _, point := range points[:min(len(points), maxPrintedSinglePointCount)] {
+		fmt.Fprintf(output, "\nRisk:    %s\nRemedy:  %s\n", point.Description, point.Action)
+	}
+	if omittedCount := len(points) - maxPrintedSinglePointCount; omittedCount > 0 {
+		fmt.Fprintf(output, "\n--json lists %d more single points of failure.\n", omittedCount)
+	}
 }
 
 func summarizePartitions(partitions []dcb.PartitionStatus) string {

@@ -3,6 +3,7 @@ package main
 import (
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -80,4 +81,13 @@ func TestStatusListsEarlierHistories(t *testing.T) {
 	var output strings.Builder
 	require.NoError(t, printStatus(&output, dcb.Status{Histories: dcb.Histories{{ForkPosition: 3}, {ClusterID: "c1", ForkPosition: 8}}}))
 	require.Regexp(t, "\nContinues +an unrecorded cluster through position 3\nContinues +c1 through position 8\n", output.String())
+}
+
+func TestStatusPrintsTheFirstSinglePointsOfFailure(t *testing.T) {
+	var output strings.Builder
+	points := slices.Repeat([]dcb.SinglePointOfFailure{{Description: "The loss.", Action: "Add nodes."}}, maxPrintedSinglePointCount+2)
+	require.NoError(t, printStatus(&output, dcb.Status{SinglePointsOfFailure: points}))
+	require.Contains(t, output.String(), "No problems.")
+	require.Equal(t, maxPrintedSinglePointCount, strings.Count(output.String(), "Risk:    The loss.\nRemedy:  Add nodes.\n"))
+	require.Contains(t, output.String(), "--json lists 2 more")
 }

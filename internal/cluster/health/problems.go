@@ -3,6 +3,7 @@ package health
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -13,10 +14,12 @@ const (
 	maxListedCount = 16
 	// maxDetailedNodeCount bounds the nodes whose problems a status lists one by one.
 	maxDetailedNodeCount = 16
+
+	awaitMovesAction = "Keep all nodes running while the cluster moves its votes and replicas. If nothing moves, free disk space in the other zones or machines."
 )
 
 // listClusterProblems returns the problems that no single report states.
-func listClusterProblems(clusterMap *protocol.ClusterMap, status *dcb.Status) (problems []dcb.Problem) {
+func listClusterProblems(clusterMap *protocol.ClusterMap, status *dcb.Status, avoidableSinglePoints []string) (problems []dcb.Problem) {
 	addProblem := func(description, action string) {
 		problems = append(problems, dcb.Problem{Description: description, Action: action})
 	}
@@ -46,6 +49,9 @@ func listClusterProblems(clusterMap *protocol.ClusterMap, status *dcb.Status) (p
 	}
 	if isGainingRedundancy(clusterMap) {
 		addProblem("The cluster is still adding voters or replicas, and does not yet tolerate the loss of a node.", "Keep all nodes running, and resolve their problems if they have any.")
+	} else if len(avoidableSinglePoints) > 0 {
+		addProblem(fmt.Sprintf("The cluster has the nodes to tolerate the loss of %s, but does not yet.",
+			strings.Join(avoidableSinglePoints[:min(len(avoidableSinglePoints), maxListedCount)], " or ")), awaitMovesAction)
 	}
 	// A report that was built under an older map may omit a partition without stating a problem.
 	if degraded := listPartitions(status, dcb.HealthDegraded); len(degraded) > 0 && len(problems) == 0 {

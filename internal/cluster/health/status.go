@@ -19,6 +19,7 @@ type reportTable map[protocol.NodeID]*protocol.HealthReport
 func BuildStatus(self protocol.NodeID, view *protocol.View, reports map[protocol.NodeID]*protocol.HealthReport) dcb.Status {
 	status := dcb.Status{
 		Node: string(self), Health: dcb.HealthUnavailable, Nodes: []dcb.NodeStatus{}, Partitions: []dcb.PartitionStatus{}, Deciders: []dcb.DeciderStatus{},
+		SinglePointsOfFailure: []dcb.SinglePointOfFailure{},
 	}
 	if own := reports[self]; own != nil {
 		status.Ready, status.Leader, status.Position = own.IsReady, string(own.Leader), own.Head
@@ -38,7 +39,9 @@ func BuildStatus(self protocol.NodeID, view *protocol.View, reports map[protocol
 		applyReport(&status.Nodes[index], node, usable[node.ID])
 	}
 	status.Partitions = describePartitions(view.Map, usable)
-	status.Problems = slices.Concat([]dcb.Problem{}, listClusterProblems(view.Map, &status), listNodeProblems(reporters, usable))
+	var avoidable []string
+	status.SinglePointsOfFailure, avoidable = listSinglePoints(view.Map, usable)
+	status.Problems = slices.Concat([]dcb.Problem{}, listClusterProblems(view.Map, &status, avoidable), listNodeProblems(reporters, usable))
 	switch {
 	case status.Leader == "" || len(listPartitions(&status, dcb.HealthUnavailable)) > 0 || view.Map.Restore.IsInProgress():
 	case len(status.Problems) > 0:

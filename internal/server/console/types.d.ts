@@ -44,6 +44,7 @@ interface ClusterStatus {
   nodes: NodeStatus[];
   partitions: PartitionStatus[];
   problems: Problem[];
+  singlePointsOfFailure: Problem[];
 }
 
 interface LatencyBucket {

@@ -9,6 +9,7 @@ import { computeLatencies, computeRates } from "./rates.js";
 
 const MAX_HOT_TAG_COUNT = 10;
 const MAX_CONSOLE_LINK_COUNT = 5;
+const MAX_SINGLE_POINT_COUNT = 5;
 const LATENCY_WINDOW_MS = 10_000;
 /** Exceeds the time for which a node waits for a stalled peer. */
 const OVERVIEW_TIMEOUT_MS = 4000;
@@ -69,6 +70,7 @@ function renderOverview(overview) {
       ),
     ),
   );
+  renderSinglePoints(status.singlePointsOfFailure);
   renderPartitions(overview);
   renderHotTags(reports);
   previousReports = reports;
@@ -87,6 +89,17 @@ function renderHealth(state, problems, urls = []) {
   );
   renderChildren("health", [createBadge(state)]);
   renderChildren("problems", panels);
+}
+
+/** @param {Problem[]} points */
+function renderSinglePoints(points) {
+  const lines = points.slice(0, MAX_SINGLE_POINT_COUNT).map(({ description, action }) => `${description} ${action}`);
+  if (points.length > lines.length)
+    lines.push(`There are ${points.length - lines.length} more single points of failure.`);
+  renderChildren(
+    "single-points",
+    lines.map((line) => createElement("p", "", line)),
+  );
 }
 
 /** @param {Overview} overview @param {import("./rates.js").Rates} rates */

@@ -247,6 +247,14 @@ test("data is shown as stored, also on a phone", async () => {
   }
 });
 
+test("a cluster on one machine is healthy, and names that machine as a single point of failure", async () => {
+  await waitForText(
+    "#single-points",
+    /The loss of machine .* would stop the sequencer and 8 of the partitions. Add nodes/,
+  );
+  await waitForText("#health", "Healthy");
+});
+
 test("a hung node is reported, with the other consoles if it is the page's own", async (context) => {
   context.after(() => [0, 2].forEach((index) => cluster.signalNode(index, "SIGCONT")));
   cluster.signalNode(2, "SIGSTOP");
