@@ -28,6 +28,8 @@ type Config struct {
 	Seeds, KnownVoters, KnownPeers []protocol.NodeID
 	// KnownVersion has the RecoveryCount and Version of the map that named those nodes, or zeros if they are unknown.
 	KnownVersion protocol.Roster
+	// HasSeveralInitialVoters is set if HasLaterInitialVoter has held for any map of the cluster.
+	HasSeveralInitialVoters bool
 	// IdentifySeed calls done, as a step of the sequencer, with the nodes of seed in scope. If it is nil, every seed is the ID of a node.
 	IdentifySeed func(seed protocol.NodeID, scope protocol.SeedScope, done func([]protocol.NodeID))
 	// GetPeerProcesses is that of the transport, or nil if that does not tell processes apart.

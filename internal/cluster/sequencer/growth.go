@@ -88,12 +88,17 @@ func (s *Sequencer) isGrowthRefused() bool {
 	return s.leader != nil && len(s.leader.voters.refused) > 0
 }
 
-// mayHaveOutgrownOnlyVote reports whether the roster has other voters, and this node may once have been the only one. A group
-// never shrinks from three voters to one, so a second initial voter excludes that, as does a first one on another node.
+// HasLaterInitialVoter reports whether voters includes an initial voter other than the first.
+// The cluster then never had only one, since a group does not shrink from three voters to one.
+func HasLaterInitialVoter(voters []protocol.Voter) bool {
+	return slices.ContainsFunc(voters, func(voter protocol.Voter) bool { return voter.MemberID > 1 && voter.MemberID < firstJoinedMemberID })
+}
+
+// mayHaveOutgrownOnlyVote reports whether the roster has other voters, and this node may once have been the only one.
 func (s *Sequencer) mayHaveOutgrownOnlyVote() bool {
-	return len(s.listOtherVoters()) > 0 && !slices.ContainsFunc(s.roster.Voters, func(voter protocol.Voter) bool {
-		return voter.MemberID < firstJoinedMemberID && (voter.MemberID > 1 || voter.Node != s.env.Address().Node)
-	})
+	firstVoter := findMemberNode(s.roster.Voters, 1)
+	return len(s.listOtherVoters()) > 0 && !s.config.HasSeveralInitialVoters && !HasLaterInitialVoter(s.roster.Voters) &&
+		(firstVoter == "" || firstVoter == s.env.Address().Node)
 }
 
 // CheckSeeds returns an error if an old copy of this node's disk could lead alone under Config.Seeds, because an

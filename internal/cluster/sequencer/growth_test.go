@@ -187,6 +187,25 @@ func TestNodeThatMayHaveBeenTheOnlyVoterNeedsAnotherSeed(t *testing.T) {
 	}
 }
 
+func TestFirstOfSeveralInitialVotersNeedsNoSeedOnceTheOthersAreReplaced(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	first := c.nodes[0]
+	for _, replaced := range slices.Clone(c.nodes[1:]) {
+		c.replaceVoter(replaced)
+		c.waitForRemoval(replaced)
+	}
+	c.waitUntilConverged()
+	require.NoError(t, first.CheckSeeds())
+	first.member.snapshotRequested = true
+	c.commitEvents(1)
+	c.runFor(time.Second)
+	c.restartFirstNode()
+	require.Error(t, first.CheckSeeds(), "its log no longer shows the initial voters")
+	c.config.HasSeveralInitialVoters = true
+	c.restartFirstNode()
+	require.NoError(t, first.CheckSeeds())
+}
+
 func TestGrownClusterReportsSeedsThatResolveOnlyToItsFirstNode(t *testing.T) {
 	c, _ := growToThreeVoters(t)
 	first, record := c.nodes[0], []protocol.NodeID{"node0"}

@@ -87,6 +87,7 @@ func (s *Sequencer) adoptRoster(roster protocol.Roster) bool {
 		return false
 	}
 	s.roster = roster
+	s.config.HasSeveralInitialVoters = s.config.HasSeveralInitialVoters || hasFormed(&roster) && HasLaterInitialVoter(roster.Voters)
 	if memberID := findMemberID(roster.Voters, s.env.Address().Node); memberID > s.memberID {
 		s.memberID, s.member, s.leader, s.recovery = memberID, nil, nil, newRecovery()
 	}

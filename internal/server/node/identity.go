@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/sequencer"
 	"github.com/wildgate/tagstore/internal/storage/divergence"
 	"github.com/wildgate/tagstore/internal/storage/durablefs"
 )
@@ -40,6 +41,8 @@ type identity struct {
 	// RecoveryCount and MapVersion identify the map from which both lists were taken.
 	RecoveryCount uint64 `json:"recoveryCount,omitempty"`
 	MapVersion    uint64 `json:"mapVersion,omitempty"`
+	// HasSeveralInitialVoters is set once a map has shown that the cluster never had only one voter.
+	HasSeveralInitialVoters bool `json:"hasSeveralInitialVoters,omitempty"`
 	// Initializers have queried the node for an init. They are dropped once it has registered.
 	Initializers []protocol.NodeID `json:"initializers,omitempty"`
 	// ChosenVoters has the voters of each init that ran on the node, for as long.
@@ -110,8 +113,9 @@ func (n *Node) updateIdentity() {
 	clusterMap := n.view.Load().Map
 	updated := n.identity
 	updated.ClusterID, updated.KnownPeers, updated.KnownVoters = clusterMap.ClusterID, listKnownPeers(clusterMap), listKnownVoters(clusterMap)
+	updated.HasSeveralInitialVoters = updated.HasSeveralInitialVoters || sequencer.HasLaterInitialVoter(clusterMap.Voters)
 	if n.isWritingIdentity || updated.ClusterID == n.identity.ClusterID && slices.Equal(updated.KnownPeers, n.identity.KnownPeers) &&
-		slices.Equal(updated.KnownVoters, n.identity.KnownVoters) {
+		slices.Equal(updated.KnownVoters, n.identity.KnownVoters) && updated.HasSeveralInitialVoters == n.identity.HasSeveralInitialVoters {
 		return
 	}
 	updated.RecoveryCount, updated.MapVersion = clusterMap.GetRoster().RecoveryCount, clusterMap.Version

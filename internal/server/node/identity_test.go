@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/server/admin"
 	"github.com/wildgate/tagstore/internal/storage/divergence"
 	"github.com/wildgate/tagstore/internal/testing/simulation/disk"
 )
@@ -85,5 +86,24 @@ func TestUnreadableIdentityIsReplacedOnlyFromAnIntactCopy(t *testing.T) {
 		require.NoError(t, os.Remove(n.getPath(identityNames[1-index])))
 		_, _, err = n.readIdentity(fileSystem)
 		require.ErrorIs(t, err, syscall.EIO)
+	}
+}
+
+func TestIdentityRecordsSeveralInitialVoters(t *testing.T) {
+	for _, nodeCount := range []int{1, 3} {
+		config := newTestConfig(t)
+		first, _ := startTestNode(t, config)
+		for range nodeCount - 1 {
+			joined := newTestConfig(t)
+			joined.Seeds = []string{string(first.Info().ID)}
+			startTestNode(t, joined)
+		}
+		require.NoError(t, first.Initialize(t.Context(), admin.InitRequest{NodeCount: nodeCount, PartitionCount: 1}))
+		reader := &Node{config: config}
+		require.Eventually(t, func() bool {
+			_, _, err := reader.readIdentity(vfs.Default)
+			return err == nil && reader.identity.ClusterID != 0
+		}, testTimeout, testPollInterval)
+		require.Equal(t, nodeCount > 1, reader.identity.HasSeveralInitialVoters)
 	}
 }

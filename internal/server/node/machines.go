@@ -170,7 +170,8 @@ func (n *Node) startSequencer(loop *eventloop.Loop) error {
 		KnownVersion:   n.getKnownVersion(),
 		IdentifySeed:   n.newSeedIdentifier(loop),
 
-		GetPeerProcesses: n.transport.GetPeerProcesses,
+		GetPeerProcesses:        n.transport.GetPeerProcesses,
+		HasSeveralInitialVoters: n.identity.HasSeveralInitialVoters,
 	})
 	if err == nil {
 		n.closers = append(n.closers, opened.Close)
