@@ -61,7 +61,7 @@ type Lanes interface {
 	SetLoads(isShedding bool, busyNodes []protocol.NodeID)
 }
 
-// Balancer is the balancing machine of one process, and a companion of its
+// Balancer is the balancing machine of one process, attached to its
 // membership agent. It has no durable state.
 type Balancer struct {
 	env    machine.Environment

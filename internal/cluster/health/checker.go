@@ -43,7 +43,7 @@ const (
 	maxRemoteWaiterCount = 4096
 )
 
-// Checker is the health machine of one process, and the companion of its membership agent. It has no durable state.
+// Checker is the health machine of one process, attached to its membership agent. It has no durable state.
 // Its methods must be called as steps of the machine.
 type Checker struct {
 	// ListDeciders, if set, returns a new slice with the deciders that report to this node.

@@ -86,7 +86,7 @@ type Agent struct {
 	requestRelay   *requestrelay.Relay
 	initialization *initialization
 	drains         []pendingDrain
-	companions     companions
+	attached       attachedMachines
 }
 
 // New returns the agent of a process that has just started.
@@ -121,7 +121,7 @@ func getSequencerAddress(id protocol.NodeID) protocol.Address {
 
 // Step implements machine.Machine.
 func (a *Agent) Step(from protocol.Address, message protocol.Message) {
-	a.companions.Step(from, message)
+	a.attached.Step(from, message)
 	if reply, ok := message.(*protocol.BootstrapReply); ok {
 		a.handleBootstrapReply(from.Node, reply)
 	}
@@ -137,7 +137,7 @@ func (a *Agent) Step(from protocol.Address, message protocol.Message) {
 	case *protocol.DiscoverReply:
 		a.delaySeedPolls(message)
 		a.recordDiscoveredNode(message)
-		a.recordRivalReply(message)
+		a.recordInitializerReply(message)
 		a.handleAdvertisement(&message.Advertisement)
 	case *protocol.NotLeader:
 		a.handleNotLeader(message.Leader)
@@ -171,7 +171,7 @@ func (a *Agent) sendRoster(to protocol.Address, request *protocol.RecoveryReques
 
 // Flush implements machine.Machine.
 func (a *Agent) Flush() {
-	a.companions.Flush()
+	a.attached.Flush()
 	a.requestRelay.ForwardIfDue()
 	a.flushDrains()
 	a.flushInitialization()
@@ -195,7 +195,7 @@ func (a *Agent) GetIdleDuration() time.Duration {
 	if a.clusterID != 0 {
 		dueAt = min(dueAt, a.upstream.sentAt+placement.HeartbeatInterval)
 	}
-	return min(dueAt-a.env.Now(), a.companions.GetIdleDuration())
+	return min(dueAt-a.env.Now(), a.attached.GetIdleDuration())
 }
 
 func (a *Agent) handleBootstrapReply(from protocol.NodeID, reply *protocol.BootstrapReply) {
@@ -317,7 +317,7 @@ func (a *Agent) updateView() {
 	view := protocol.View{Map: a.clusterMap, Leader: a.leader, Incarnation: self.Incarnation, Relay: a.getFallbackRelay()}
 	if a.view == nil || *a.view != view {
 		a.view = &view
-		a.companions.Step(a.env.Address(), a.view)
+		a.attached.Step(a.env.Address(), a.view)
 		a.config.OnView(a.view)
 	}
 }

@@ -97,11 +97,11 @@ func (a *Agent) buildDiscoverReply(receiver protocol.NodeID, includesPeers bool)
 	reply := &protocol.DiscoverReply{Advertisement: a.buildAdvertisement(receiver), IncludesPeers: includesPeers, BenchmarkTime: a.config.BenchmarkTime}
 	if includesPeers {
 		if call := a.initialization; call != nil && call.initialMap != nil {
-			reply.IsCheckingRivals = len(call.uncheckedRivals) > 0
+			reply.IsCheckingInitializers = len(call.uncheckedInitializers) > 0
 			reply.InitialVoters = call.listVoterNodes()
 		}
 		reply.EarlierVoters = slices.DeleteFunc(slices.Clone(a.discovery.chosenVoters), func(voters []protocol.NodeID) bool {
-			return !reply.IsCheckingRivals && slices.Equal(voters, reply.InitialVoters)
+			return !reply.IsCheckingInitializers && slices.Equal(voters, reply.InitialVoters)
 		})
 		reply.Peers, reply.Seeds, reply.Initializers = slices.Sorted(maps.Keys(a.discovery.peers)), a.allSeeds, slices.Clone(a.discovery.initializers)
 	}

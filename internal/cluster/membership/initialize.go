@@ -44,8 +44,8 @@ type initialization struct {
 	unqueried []protocol.NodeID
 	// initialMap is nil during discovery.
 	initialMap *protocol.ClusterMap
-	// uncheckedRivals are the other initializers that have not answered since initialMap was chosen; see rivals.go.
-	uncheckedRivals []protocol.NodeID
+	// uncheckedInitializers are the other initializers that have not answered since initialMap was chosen; see concurrent_initialization.go.
+	uncheckedInitializers []protocol.NodeID
 	// pendingVoters have not confirmed initialMap yet.
 	pendingVoters []protocol.Voter
 	// voterNonces holds the latest BootstrapReply.Nonce of each of them.
@@ -80,7 +80,7 @@ func (a *Agent) CancelInitialization() {
 }
 
 func (a *Agent) isBootstrapping() bool {
-	return a.initialization != nil && a.initialization.initialMap != nil && len(a.initialization.uncheckedRivals) == 0
+	return a.initialization != nil && a.initialization.initialMap != nil && len(a.initialization.uncheckedInitializers) == 0
 }
 
 func (a *Agent) checkInitialize(partitionCount, expectedNodeCount int) error {
@@ -137,8 +137,8 @@ func (a *Agent) flushInitialization() {
 }
 
 func (call *initialization) describeTimeout() error {
-	if len(call.uncheckedRivals) > 0 {
-		return fmt.Errorf("node %s began an initialization and did not answer within %v", call.uncheckedRivals[0], initializeTimeout)
+	if len(call.uncheckedInitializers) > 0 {
+		return fmt.Errorf("node %s began an initialization and did not answer within %v", call.uncheckedInitializers[0], initializeTimeout)
 	}
 	if call.initialMap != nil {
 		return fmt.Errorf("initial voter %s did not answer within %v", call.pendingVoters[0].Node, initializeTimeout)
@@ -204,7 +204,7 @@ func (a *Agent) bootstrapCluster() {
 		return
 	}
 	call.initialMap, call.pendingVoters = initialMap, slices.Clone(initialMap.Voters)
-	call.uncheckedRivals = a.listOtherInitializers()
+	call.uncheckedInitializers = a.listOtherInitializers()
 	a.sendBootstrap()
 }
 
@@ -249,8 +249,8 @@ func (call *initialization) findFastVoter() []protocol.NodeID {
 // claimed any voter.
 func (a *Agent) sendBootstrap() {
 	call := a.initialization
-	if len(call.uncheckedRivals) > 0 {
-		a.queryRivals()
+	if len(call.uncheckedInitializers) > 0 {
+		a.queryInitializers()
 		return
 	}
 	if !a.storeChosenVoters() {

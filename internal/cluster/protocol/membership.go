@@ -122,9 +122,9 @@ type DiscoverReply struct {
 	Seeds []NodeID
 	// RetryDelayMilliseconds is how long a receiver without a map should wait before it asks a seed again.
 	RetryDelayMilliseconds uint16
-	// InitialVoters are those of a cluster that the sender is creating. With IsCheckingRivals, it has claimed none yet.
-	InitialVoters    []NodeID
-	IsCheckingRivals bool
+	// InitialVoters are those of a cluster that the sender is creating. With IsCheckingInitializers, it has claimed none yet.
+	InitialVoters          []NodeID
+	IsCheckingInitializers bool
 	// EarlierVoters has the voters of each ended initialization of the sender that may have claimed one.
 	EarlierVoters [][]NodeID
 	Nonce         uint64

@@ -161,7 +161,7 @@ func (m *Discover) Code(c *Codec) {
 // Code implements Codable.
 func (m *DiscoverReply) Code(c *Codec) {
 	m.Advertisement.Code(c)
-	c.Bool(&m.IncludesPeers, &m.IsCheckingRivals)
+	c.Bool(&m.IncludesPeers, &m.IsCheckingInitializers)
 	c.Uvarint(&m.Nonce)
 	CodeSlice(c, &m.Peers, (*NodeID).Code)
 	CodeSlice(c, &m.Initializers, (*NodeID).Code)

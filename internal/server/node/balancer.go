@@ -36,7 +36,7 @@ func (n *Node) startBalancer(server *api.Server) {
 			}
 		},
 	})
-	n.membership.loop.Post(func() { n.membership.machine.AttachCompanion(balancer) })
+	n.membership.loop.Post(func() { n.membership.machine.AttachMachine(balancer) })
 }
 
 func getProcessorTime() time.Duration {

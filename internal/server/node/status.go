@@ -29,7 +29,7 @@ const (
 func (n *Node) startChecker() error {
 	n.checker = health.New(n.membership.loop, n.takeSnapshot)
 	n.checker.ListDeciders = n.deciders.ListDeciders
-	n.membership.loop.Post(func() { n.membership.machine.AttachCompanion(n.checker) })
+	n.membership.loop.Post(func() { n.membership.machine.AttachMachine(n.checker) })
 	return nil
 }
 

@@ -52,16 +52,16 @@ func TestClusterFormsAfterItsFirstVoterLosesItsDisk(t *testing.T) {
 	})
 }
 
-func TestAbandonedClusterFormsAfterItsRivalLosesItsOnlyDisk(t *testing.T) {
+func TestAbandonedClusterFormsAfterTheCompetingOneLosesItsOnlyDisk(t *testing.T) {
 	runWithoutInitializer(t, 4, func(s scenario) {
-		yielding, remaining, rival := s.nodes[0], s.nodes[1], s.nodes[2]
-		reconnect := s.isolateNodes(rival)
-		s.claimFirstVoter(1, yielding, remaining, rival)
-		s.claimFirstVoter(2, rival, remaining, s.nodes[3])
+		yielding, remaining, competing := s.nodes[0], s.nodes[1], s.nodes[2]
+		reconnect := s.isolateNodes(competing)
+		s.claimFirstVoter(1, yielding, remaining, competing)
+		s.claimFirstVoter(2, competing, remaining, s.nodes[3])
 		reconnect()
-		reconnect = s.cutLinks(func(from, to *node) bool { return from == rival && to != yielding })
+		reconnect = s.cutLinks(func(from, to *node) bool { return from == competing && to != yielding })
 		s.waitForCounter("sequencer_bootstrap_abandoned", 1)
-		s.restartOnEmptyDisk(rival)
+		s.restartOnEmptyDisk(competing)
 		reconnect()
 		s.waitUntilConverged()
 	})

@@ -110,8 +110,8 @@ func (p *process) createMachines() (err error) {
 	env := p.addEnvironment(protocol.ActorMembership)
 	p.agent = membership.New(env, membership.Config{Info: p.node.info, Seeds: p.cluster.listSeeds(), IdentifySeed: p.identifySeed, OnView: p.publishView, BenchmarkTime: p.node.benchmarkTime})
 	env.machine, p.checker = p.agent, health.New(env, p.takeSnapshot)
-	p.agent.AttachCompanion(p.checker)
-	p.agent.AttachCompanion(balance.New(env, balance.Config{
+	p.agent.AttachMachine(p.checker)
+	p.agent.AttachMachine(balance.New(env, balance.Config{
 		Registry: &p.clients, CoreCount: 1,
 		GetProcessorTime:     func() time.Duration { return p.processorTime },
 		IsReady:              func() bool { return len(p.lanes) > 0 },

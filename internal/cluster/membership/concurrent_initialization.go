@@ -35,8 +35,8 @@ func (a *Agent) checkSingleCluster(voters []protocol.Voter) error {
 }
 
 func checkCommonVoter(reply *protocol.DiscoverReply, voters []protocol.Voter) error {
-	isDisjoint := func(rivals []protocol.NodeID) bool {
-		return len(rivals) > 0 && !slices.ContainsFunc(voters, func(voter protocol.Voter) bool { return slices.Contains(rivals, voter.Node) })
+	isDisjoint := func(otherVoters []protocol.NodeID) bool {
+		return len(otherVoters) > 0 && !slices.ContainsFunc(voters, func(voter protocol.Voter) bool { return slices.Contains(otherVoters, voter.Node) })
 	}
 	if isDisjoint(reply.InitialVoters) {
 		return fmt.Errorf("node %s is creating a cluster with the voters %v: %w", reply.Info.ID, reply.InitialVoters, ErrAlreadyInitialized)
@@ -73,23 +73,23 @@ func (a *Agent) storeChosenVoters() (areStored bool) {
 	return false
 }
 
-func (a *Agent) queryRivals() {
+func (a *Agent) queryInitializers() {
 	call := a.initialization
-	for _, id := range call.uncheckedRivals {
+	for _, id := range call.uncheckedInitializers {
 		a.env.Send(getAgentAddress(id), &protocol.Discover{Advertisement: a.buildAdvertisement(id), IncludePeers: true, Nonce: call.initialMap.ClusterID})
 	}
 }
 
-// recordRivalReply handles an answer to queryRivals. Of two calls that both still check, that of the higher node ID ends.
-func (a *Agent) recordRivalReply(reply *protocol.DiscoverReply) {
+// recordInitializerReply handles an answer to queryInitializers. Of two calls that both still check, that of the higher node ID ends.
+func (a *Agent) recordInitializerReply(reply *protocol.DiscoverReply) {
 	call := a.initialization
-	if call == nil || !slices.Contains(call.uncheckedRivals, reply.Info.ID) || reply.Nonce != call.initialMap.ClusterID || reply.ClusterID != 0 {
+	if call == nil || !slices.Contains(call.uncheckedInitializers, reply.Info.ID) || reply.Nonce != call.initialMap.ClusterID || reply.ClusterID != 0 {
 		return
 	}
 	if err := checkCommonVoter(reply, call.initialMap.Voters); err == nil {
-		call.uncheckedRivals = slices.DeleteFunc(call.uncheckedRivals, func(id protocol.NodeID) bool { return id == reply.Info.ID })
+		call.uncheckedInitializers = slices.DeleteFunc(call.uncheckedInitializers, func(id protocol.NodeID) bool { return id == reply.Info.ID })
 		call.resendAt = distantPast
-	} else if !reply.IsCheckingRivals || reply.Info.ID < a.config.Info.ID {
+	} else if !reply.IsCheckingInitializers || reply.Info.ID < a.config.Info.ID {
 		a.finishInitialization(0, err)
 	}
 }
