@@ -1,8 +1,7 @@
-// Package decide runs read-decide-append loops that stay fast on contended
-// tags. The application describes its rules as a Decider; the package caches
-// folds, pipelines appends in chains, and coordinates with the other processes
-// that registered the same decider. The store checks every append, so no
-// result depends on that coordination. See docs/contention.md.
+// Package decide runs read-decide-append loops that stay fast on contended tags. The application describes its rules as a Decider.
+// A rule that compares a [Total] takes one round trip from the caller's goroutine. For a [Fold], the package caches states, pipelines
+// appends in chains, and coordinates with the other processes that registered the same decider. The store checks every
+// answer, so no result depends on a cache or on that coordination. See docs/contention.md.
 package decide
 
 import (
@@ -14,7 +13,7 @@ import (
 // Decider holds the rules for one command type. Query and Decide must be pure
 // and fast: they may run several times per command, and with Options.TrustsPeers in any
 // process with the same executable that registered the same Name and Version. Put time and
-// randomness in the command.
+// randomness in the command. If the query has a Total, Decide, Limits and the folds run concurrently for different commands.
 type Decider[Command, Result any] struct {
 	Name string
 	// With Options.TrustsPeers, Version must change with any configuration that the rules, folds or codecs read.
@@ -57,7 +56,7 @@ type Outcome[Result any] struct {
 // journal/decision-engine.md gives what each mechanism gains. Set a Disable field only to
 // measure that gain on another workload: answers are the same without the mechanism.
 type Options struct {
-	// CacheItemCount bounds the cached item states. The default is 131,072.
+	// CacheItemCount bounds the cached item states, and the estimates of totals. The default is 131,072.
 	CacheItemCount int
 	// CacheEventBytes bounds the memory of the events from which states without a clone function are folded anew.
 	// A decision on an item whose events do not fit reads them again. The default is 64 MiB.

@@ -4,6 +4,7 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	core "github.com/wildgate/tagstore/internal/decide"
 	"github.com/wildgate/tagstore/internal/decide/erased"
+	"github.com/wildgate/tagstore/internal/decide/totals"
 )
 
 func init() {
@@ -23,7 +24,9 @@ func (e erasedRules) Query(command any) ([]core.Item, error) { return e.rules.qu
 func (e erasedRules) Decide(command any, items []core.Item, values []any) (run core.Run) {
 	states := make([]State, len(items))
 	for i, item := range items {
-		states[i] = State{fold: item.Fold, value: values[i]}
+		if states[i] = (State{fold: item.Fold, value: values[i]}); isTotal(item) {
+			states[i].value = totals.NewExactTotal(values[i].(dcb.Total))
+		}
 	}
 	e.rules.decide(command, &run, states)
 	run.Events = cloneEvents(run.Events)

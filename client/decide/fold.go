@@ -22,7 +22,9 @@ type foldFunctions struct {
 	// hasReferences is set unless an assignment copies a state.
 	hasReferences bool
 	hasStrings    bool
-	applyEvent    func(state any, event *dcb.Event) any
+	// isTotal is set for the fold of a Total, which only decidetest evaluates.
+	isTotal    bool
+	applyEvent func(state any, event *dcb.Event) any
 	// cloneState is nil unless the fold has references and a clone function.
 	cloneState func(state any) any
 	// writeState and readState are nil for a fold with references.
@@ -78,19 +80,23 @@ func (f *Fold[S]) Select(tags ...string) Item { return Item{core.NewItem(&f.unty
 
 // Get returns the value of state. It panics if state belongs to another fold.
 func (f *Fold[S]) Get(state State) S {
-	if state.fold != &f.untyped {
-		panic("Fold.Get: state belongs to another fold; states are in the order of the items of Query")
-	}
-	return castValue[S](state.value)
+	return castValue[S](state.getValue(&f.untyped))
 }
 
-// Item is a query item together with its fold.
+// Item is a query item together with its fold or total.
 type Item struct{ item core.Item }
 
-// State is the folded value of an Item. Fold.Get unwraps it.
+// State is the value of an Item. Fold.Get unwraps it, and the methods of Total compare it.
 type State struct {
 	fold  *core.Fold
 	value any
+}
+
+func (s State) getValue(fold *core.Fold) any {
+	if s.fold != fold {
+		panic("the state belongs to another fold or total; states are in the order of the items of Query")
+	}
+	return s.value
 }
 
 // hasReferences reports whether an assignment of a t may share memory that a function can modify.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"slices"
 	"strconv"
 	"sync/atomic"
 
@@ -14,6 +15,8 @@ import (
 	core "github.com/wildgate/tagstore/internal/decide"
 	"github.com/wildgate/tagstore/internal/decide/driver"
 	"github.com/wildgate/tagstore/internal/decide/router"
+	"github.com/wildgate/tagstore/internal/decide/totals"
+	"github.com/wildgate/tagstore/internal/runtime/resend"
 )
 
 const (
@@ -32,8 +35,7 @@ var ErrResultUnavailable = errors.New("the original result is unavailable")
 
 // Handle runs the commands of one registered decider. It is safe for concurrent use.
 type Handle[Command, Result any] struct {
-	driver     *driver.Driver
-	rules      *rules
+	host
 	commands   typedCoder[Command]
 	unregister func()
 	keyPrefix  string
@@ -43,20 +45,11 @@ type Handle[Command, Result any] struct {
 // Register starts decider on c. With Options.TrustsPeers, the process may also
 // run commands that other processes received, until Close.
 func Register[Command, Result any](c *client.Client, decider Decider[Command, Result], options Options) (*Handle[Command, Result], error) {
-	switch {
-	case decider.Name == "" || max(len(decider.Name), len(decider.Version)) > dcb.MaxNameBytes:
-		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "Decider.Name has %d bytes and Version has %d; expected 1 to %d and 0 to %[3]d",
-			len(decider.Name), len(decider.Version), dcb.MaxNameBytes)
-	case decider.Query == nil || decider.Decide == nil:
-		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "decider %q must have both Query and Decide", decider.Name)
-	case min(options.CacheItemCount, options.CacheEventBytes, options.OwnerCount) < 0:
-		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "Options.CacheItemCount is %d, CacheEventBytes is %d and OwnerCount is %d; expected 0 or more",
-			options.CacheItemCount, options.CacheEventBytes, options.OwnerCount)
-	}
 	r, err := eraseDecider(decider, options)
 	if err != nil {
 		return nil, err
 	}
+	r.codeHash = hashDecider(&decider)
 	if observeConflict := options.OnConflict; observeConflict != nil {
 		options.OnConflict = func(command any, condition *dcb.AppendCondition, position uint64) {
 			observeConflict(*command.(*Command), condition, position)
@@ -66,10 +59,32 @@ func Register[Command, Result any](c *client.Client, decider Decider[Command, Re
 	if options.TrustsPeers {
 		unregister = recordRegistration(c, r, options.Logger, listClosures(&decider))
 	}
+	h := newHandle(c, &decider, r, options)
+	h.driver, h.unregister = startDriver(c, r, options), unregister
+	return h, nil
+}
+
+// newHandle returns a handle without a driver, which runs every command on the caller's goroutine.
+func newHandle[Command, Result any](c *client.Client, decider *Decider[Command, Result], r *rules, options Options) *Handle[Command, Result] {
+	itemCount := cmp.Or(options.CacheItemCount, defaultCacheItemCount)
 	return &Handle[Command, Result]{
-		driver: startDriver(c, r, options), rules: r, unregister: unregister, keyPrefix: rand.Text()[:keyPrefixLength],
-		commands: compileTypedCoder[Command](decider.CopiesPointers),
-	}, nil
+		host: host{
+			client: c, rules: r, estimates: totals.NewEstimates(itemCount), onConflict: options.OnConflict,
+			folds: newFoldCache(c, &r.counters, itemCount, cmp.Or(options.CacheEventBytes, defaultCacheEventBytes)),
+		},
+		commands: compileTypedCoder[Command](decider.CopiesPointers), keyPrefix: rand.Text()[:keyPrefixLength],
+	}
+}
+
+// RunCommand is Handle.DecideWithKey without a registration, for a handler that lives for one request. An empty key is generated.
+// It keeps nothing between calls: it estimates each total as 0, and reads each fold. A command on totals that the estimates
+// let commit takes one request. Without an executor, repeated conflicts of a fold end in dcb.CodeOverloaded.
+func RunCommand[Command, Result any](ctx context.Context, c *client.Client, decider Decider[Command, Result], key string, command Command) (Outcome[Result], error) {
+	r, err := eraseDecider(decider, Options{})
+	if err != nil {
+		return Outcome[Result]{}, err
+	}
+	return newHandle(c, &decider, r, Options{}).DecideWithKey(ctx, key, command)
 }
 
 func startDriver(c *client.Client, r *rules, options Options) *driver.Driver {
@@ -104,9 +119,21 @@ func (h *Handle[Command, Result]) Decide(ctx context.Context, command Command) (
 // a deploy. If that run had another command and other events, the error then has
 // dcb.CodeIdempotencyKeyReused. After a refusal, no earlier call with the key can commit.
 func (h *Handle[Command, Result]) DecideWithKey(ctx context.Context, key string, command Command) (Outcome[Result], error) {
-	c := &call[Command, Result]{Context: ctx, answered: await.NewSignal()}
-	h.startCall(c, key, command)
-	if err := c.answered.Wait(ctx); err != nil {
+	c := &call[Command, Result]{Context: ctx}
+	isDirect, err := h.prepareCall(c, key, command)
+	switch {
+	case err != nil:
+	case isDirect:
+		var outcome Outcome[Result]
+		h.runDirectCall(ctx, &c.command, func(answer *core.Answer) { outcome, err = convertAnswer[Result](answer) })
+		return outcome, err
+	default:
+		c.answered = await.NewSignal()
+		if err = h.driver.Submit(&c.command); err == nil {
+			err = c.answered.Wait(ctx)
+		}
+	}
+	if err != nil {
 		return Outcome[Result]{}, err
 	}
 	return convertAnswer[Result](&c.command.Answer)
@@ -116,35 +143,49 @@ func (h *Handle[Command, Result]) DecideWithKey(ctx context.Context, key string,
 // done runs exactly once and must not block. It runs within the call if there is no key and command is
 // no value or Query fails, or if the handle is closed or overloaded, and soon after the end of ctx.
 func (h *Handle[Command, Result]) DecideAsync(ctx context.Context, key string, command Command, done func(Outcome[Result], error)) {
-	h.startCall(&call[Command, Result]{Context: ctx, done: done}, key, command)
-}
-
-func (h *Handle[Command, Result]) startCall(c *call[Command, Result], key string, command Command) {
-	c.command = core.Command{Value: &c.value, Call: c, Key: key, KeyMayBeUsed: key != "", Hash: core.HasResultBit}
-	if err := h.submitCall(c, key, command); err != nil {
-		c.command.Answer.Err = err
-		c.receiveAnswer(&c.command.Answer)
+	c := &call[Command, Result]{Context: ctx, done: done}
+	isDirect, err := h.prepareCall(c, key, command)
+	if err == nil && isDirect {
+		go h.runDirectCall(ctx, &c.command, c.receiveAnswer)
+	} else if err == nil {
+		err = h.driver.Submit(&c.command)
+	}
+	if err != nil {
+		done(Outcome[Result]{}, err)
 	}
 }
 
-func (h *Handle[Command, Result]) submitCall(c *call[Command, Result], key string, command Command) (err error) {
+// prepareCall marks the start of the call, and computes its query. If the call is direct, runDirectCall must follow.
+func (h *Handle[Command, Result]) prepareCall(c *call[Command, Result], key string, command Command) (isDirect bool, err error) {
+	c.command = core.Command{Value: &c.value, Call: c, Key: key, KeyMayBeUsed: key != "", Hash: core.HasResultBit}
+	token := h.getFenceToken()
 	if key != "" {
-		h.driver.BeginCall(&c.command)
+		h.beginCall(&c.command, token)
 		c.value = command
 		c.command.Hash = hashCommand(h.rules.name, &c.value)
 	} else {
 		var buffer [2 * keyPrefixLength]byte
-		c.command.Key = h.driver.GenerateKey(string(strconv.AppendUint(append(buffer[:0], h.keyPrefix...), h.keyCount.Add(1), 36)))
+		name := strconv.AppendUint(append(buffer[:0], h.keyPrefix...), h.keyCount.Add(1), 36)
+		c.command.Key = resend.GenerateKey(string(name), h.client.ClusterID(), token.Position)
 	}
 	// An earlier deploy may have committed a command that is no value, so that error also follows a lookup of the key.
 	if c.value, err = h.commands.cloneValue(command); err == nil {
 		c.command.Items, err = h.rules.query(c.command.Value)
 	}
 	if c.command.QueryError = err; err != nil && key == "" {
-		h.driver.RecordFailure(&c.command, err)
-		return err
+		if h.driver != nil {
+			h.driver.RecordFailure(&c.command, err)
+		}
+		return false, err
 	}
-	return h.driver.Submit(&c.command)
+	if isDirect = h.driver == nil || slices.ContainsFunc(c.command.Items, isTotal); isDirect && key == "" {
+		h.beginCall(&c.command, token)
+		c.command.MarkKeyAsNew()
+	}
+	if isDirect && h.driver != nil {
+		return true, h.driver.AdmitCall(&c.command)
+	}
+	return isDirect, nil
 }
 
 // call is the core.Call of a command of this process. It has either answered or done.

@@ -33,6 +33,16 @@ type rules struct {
 }
 
 func eraseDecider[Command, Result any](decider Decider[Command, Result], options Options) (*rules, error) {
+	switch {
+	case decider.Name == "" || max(len(decider.Name), len(decider.Version)) > dcb.MaxNameBytes:
+		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "Decider.Name has %d bytes and Version has %d; expected 1 to %d and 0 to %[3]d",
+			len(decider.Name), len(decider.Version), dcb.MaxNameBytes)
+	case decider.Query == nil || decider.Decide == nil:
+		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "decider %q must have both Query and Decide", decider.Name)
+	case min(options.CacheItemCount, options.CacheEventBytes, options.OwnerCount) < 0:
+		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "Options.CacheItemCount is %d, CacheEventBytes is %d and OwnerCount is %d; expected 0 or more",
+			options.CacheItemCount, options.CacheEventBytes, options.OwnerCount)
+	}
 	commands, results := compileTypedCoder[Command](decider.CopiesPointers), compileTypedCoder[Result](decider.CopiesPointers)
 	if commands.typeErr != nil {
 		return nil, newValueError[Command](commands.typeErr)
@@ -40,7 +50,7 @@ func eraseDecider[Command, Result any](decider Decider[Command, Result], options
 		return nil, newValueError[Result](results.typeErr)
 	}
 	r := &rules{
-		name: decider.Name, version: decider.Version, codeHash: hashDecider(&decider),
+		name: decider.Name, version: decider.Version,
 		query: func(command any) (items []core.Item, err error) {
 			defer recoverPanic(&err)
 			return unwrapItems(decider.Query(*command.(*Command)))
@@ -76,7 +86,7 @@ func unwrapItems(items []Item) ([]core.Item, error) {
 	query := dcb.Query{Items: make([]dcb.QueryItem, len(items))}
 	for i, item := range items {
 		if item.item.Fold == nil {
-			return nil, dcb.Errorf(dcb.CodeInvalidArgument, "item %d of Decider.Query was not made by Fold.Select", i)
+			return nil, dcb.Errorf(dcb.CodeInvalidArgument, "item %d of Decider.Query was not made by Fold.Select or Total.Select", i)
 		}
 		query.Items[i] = dcb.QueryItem{Types: item.item.Fold.Types, Tags: item.item.Tags}
 	}
@@ -109,14 +119,24 @@ func (r *rules) Decide(run *core.Run) {
 	if r.isBatchFull = elapsed > core.MaxBatchDuration || hasCopies && elapsed > maxCopyingBatchDuration; run.Err != nil {
 		return
 	}
-	r.decide(run.Command, run, r.states)
+	if run.GuardedCall != nil {
+		run.GuardedCall.(guardedCall).getDirectCall().decideInExecutor(run, r.states)
+	} else {
+		r.decide(run.Command, run, r.states)
+	}
 	run.Events = cloneEvents(run.Events)
-	if len(run.Events) > 0 && run.Err == nil {
-		if data, err := r.resultCodec.Encode(run.Result); err == nil {
-			run.EncodedResult = data
-		} else {
-			run.ResultHash = r.hashUnstoredResult(run.Result)
-		}
+	r.encodeResult(run)
+}
+
+// encodeResult sets the stored form of the result of a run with events.
+func (r *rules) encodeResult(run *core.Run) {
+	if len(run.Events) == 0 || run.Err != nil {
+		return
+	}
+	if data, err := r.resultCodec.Encode(run.Result); err == nil {
+		run.EncodedResult = data
+	} else {
+		run.ResultHash = r.hashUnstoredResult(run.Result)
 	}
 }
 
@@ -129,17 +149,18 @@ func (r *rules) decodeCommand(data []byte) (value any, items []core.Item, err er
 
 // deliverAnswer ends the call of a command of this process.
 func (r *rules) deliverAnswer(command *core.Command) {
-	answer := &command.Answer
-	if answer.Verdict == core.Repeated || answer.Verdict == core.KeyReused {
-		r.decodeStoredAnswer(command.Key, answer)
+	if command.HasGuards {
+		command.Call.(guardedCall).getDirectCall().executed.Send()
+		return
 	}
-	command.Call.(answerReceiver).receiveAnswer(answer)
+	r.decodeStoredAnswer(command.Key, &command.Answer)
+	command.Call.(answerReceiver).receiveAnswer(&command.Answer)
 }
 
-// decodeStoredAnswer sets the result and the error of an answer from a receipt.
+// decodeStoredAnswer sets the result and the error of an answer that is from a receipt.
 func (r *rules) decodeStoredAnswer(key string, answer *core.Answer) {
 	// The result of the call's own run also has its constants. Runs can differ in what a custom codec omits.
-	if answer.Result != nil && !r.hasResultCodec {
+	if answer.Verdict != core.Repeated && answer.Verdict != core.KeyReused || answer.Result != nil && !r.hasResultCodec {
 		return
 	}
 	answer.Result = nil

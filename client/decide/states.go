@@ -105,14 +105,19 @@ func (k *stateKeeper) copyValue(fold *core.Fold, state *ownedState) (value any, 
 	if !k.events.markUsed(state.history) {
 		return nil, false, nil
 	}
-	value = fold.Initial
+	return refoldEvents(fold, events, k.stats), true, nil
+}
+
+// refoldEvents does not recover from panics.
+func refoldEvents(fold *core.Fold, events []*dcb.Event, stats *counters) any {
+	value, functions := fold.Initial, getFunctions(fold)
 	for _, event := range events {
 		value = functions.applyCopyOfEvent(value, event)
 	}
-	if k.stats.refoldCount.Add(1); len(events) >= minSlowRefoldEventCount && k.stats.slowRefolds.count.Load() == 0 {
-		k.stats.slowRefolds.recordUse(fmt.Errorf("the fold %s has applied %d events again", functions.name, len(events)))
+	if stats.refoldCount.Add(1); len(events) >= minSlowRefoldEventCount && stats.slowRefolds.count.Load() == 0 {
+		stats.slowRefolds.recordUse(fmt.Errorf("the fold %s has applied %d events again", functions.name, len(events)))
 	}
-	return value, true, nil
+	return value
 }
 
 // dropUncopyableStates reports whether an input has no copy for a decision. The executor then reads its item again, which gives a spare.

@@ -47,6 +47,8 @@ type FoldEvent struct {
 // Run is one execution of the decider.
 type Run struct {
 	Command any
+	// GuardedCall is the Command.Call of a command with HasGuards, and otherwise nil.
+	GuardedCall Call
 	// Inputs has one element per item of the command's query.
 	Inputs []Input
 
@@ -55,7 +57,9 @@ type Run struct {
 	// returns them.
 	Events []dcb.Event
 	Limits []dcb.Limit
-	Result any
+	// CheckGuards are the limits of the check that confirms the run if it ends without events.
+	CheckGuards []dcb.Limit
+	Result      any
 	// EncodedResult is the stored form of Result, or nil if it has none. A refusal needs none.
 	EncodedResult []byte
 	// ResultHash identifies a Result without EncodedResult.

@@ -89,6 +89,9 @@ type Command struct {
 	IsOwned bool
 	// IsForwarded is set if Call is in another member of the group.
 	IsForwarded bool
+	// HasGuards is set if the rule also compares totals, which are not among Items. Such a command stays in its process,
+	// its runs set Run.CheckGuards, and it may get the verdict Returned.
+	HasGuards bool
 	// LostOwnerIDs has the last two members whose links ended before they had answered the command.
 	LostOwnerIDs [2]uint64
 
@@ -151,6 +154,8 @@ const (
 	KeyReused
 	// TokenOutdated has an Err with dcb.CodeFenced. The host passes it to Command.RenewFenceToken.
 	TokenOutdated
+	// Returned leaves a command with HasGuards to its totals.Call. It has the Err of an exceeded limit, or else needs a replay.
+	Returned
 )
 
 // Snapshot is a committed state that another process with the same code can start from.

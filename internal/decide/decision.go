@@ -71,7 +71,7 @@ type decision struct {
 	// original is set while the decision is replayed on the log before the append that holds its key.
 	original *dcb.KeyStatus
 	// lastRun is that replay, or else a run whose append may be the one that holds the key (receipt.go).
-	lastRun *recordedRun
+	lastRun *RecordedRun
 
 	executionCount, failureCount, conflictCount, cutCount int
 	needsLookup, isAdmitted, isStarving, hasPassedProbe   bool
@@ -339,15 +339,19 @@ func (e *Executor) failAbandonedDecisions() {
 
 // failDecision finishes d with an error that is not the decider's verdict.
 func (e *Executor) failDecision(d *decision, err error) {
-	var answer Answer
-	if d.original != nil {
-		answer, d.command.MayHaveCommitted = newCommitAnswer(Failed, d.original.FirstPosition, d.original.LastPosition), true
-	}
 	if d.state == stateAppending {
 		d.command.KeyMayBeUsed, d.command.MayHaveCommitted = true, true
 	}
-	if answer.Err = err; d.command.MayHaveCommitted && dcb.GetCode(err) != dcb.CodeOutcomeUnknown {
-		unknown := dcb.Errorf(dcb.CodeOutcomeUnknown, "a run with idempotency key %q may have committed", d.command.Key)
+	e.finishDecision(d, d.command.BuildFailure(d.original, err))
+}
+
+// BuildFailure returns the answer for an error that is not the decider's verdict. original is nil unless the key is known to have committed.
+func (c *Command) BuildFailure(original *dcb.KeyStatus, err error) (answer Answer) {
+	if original != nil {
+		answer, c.MayHaveCommitted = NewCommitAnswer(Failed, original.FirstPosition, original.LastPosition), true
+	}
+	if answer.Err = err; c.MayHaveCommitted && dcb.GetCode(err) != dcb.CodeOutcomeUnknown {
+		unknown := dcb.Errorf(dcb.CodeOutcomeUnknown, "a run with idempotency key %q may have committed", c.Key)
 		if _, isUnwrapped := err.(*dcb.Error); isUnwrapped { //nolint:errorlint // Only such an error reaches the origin of a forwarded command.
 			unknown.Message, answer.Err = fmt.Sprintf("%s, and the last one failed: %v", unknown.Message, err), unknown
 		} else {
@@ -355,7 +359,7 @@ func (e *Executor) failDecision(d *decision, err error) {
 			answer.Err = fmt.Errorf("%w (%w)", unknown, err)
 		}
 	}
-	e.finishDecision(d, answer)
+	return answer
 }
 
 // finishDecision answers d in any state but stateFinished. The lists in which it waits skip it.
@@ -380,6 +384,7 @@ func (e *Executor) finishDecision(d *decision, answer Answer) {
 	d.command = nil
 }
 
-func newCommitAnswer(verdict Verdict, firstPosition, lastPosition uint64) Answer {
+// NewCommitAnswer returns an answer with the positions of a commit.
+func NewCommitAnswer(verdict Verdict, firstPosition, lastPosition uint64) Answer {
 	return Answer{Verdict: verdict, DecidedAt: firstPosition - 1, EventCount: int(lastPosition-firstPosition) + 1}
 }

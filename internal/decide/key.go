@@ -37,12 +37,18 @@ func (c *Command) BeginCall(token dcb.FenceToken, callScope uint64, callID uint3
 	c.FenceToken, c.fence, c.CallScope, c.CallID, c.startedAt = token, resend.Fence{Token: token}, callScope, callID, now
 }
 
+// MarkKeyAsNew follows BeginCall if no other call can have Key, so that every fence is passed.
+func (c *Command) MarkKeyAsNew() { c.fence.IsNewKey = true }
+
+// GetAge returns the time since BeginCall.
+func (c *Command) GetAge(now time.Duration) time.Duration { return now - c.startedAt }
+
 // RenewFenceToken reports whether the answered command must run again, because its call may have begun after the fences of all other calls.
 func (c *Command) RenewFenceToken(now time.Duration) bool {
 	if c.Answer.Verdict != TokenOutdated || c.fence.Token.IsZero() {
 		return false
 	}
-	if c.fence.RecordFailure(dcb.ConvertError(c.Answer.Err), now-c.startedAt) {
+	if c.fence.RecordFailure(dcb.ConvertError(c.Answer.Err), c.GetAge(now)) {
 		c.FenceToken = c.fence.Token
 		return true
 	}
@@ -87,14 +93,23 @@ func (e *Executor) handleFencedAppend(d *decision, failure *dcb.Error) {
 
 // rejectDecision answers d with an error of its query or of a fold, unless its key has committed.
 func (e *Executor) rejectDecision(d *decision, err error) {
+	if answer, needsFence := d.command.BuildRejection(d.original, err); needsFence {
+		e.refuseDecision(d, answer)
+	} else {
+		e.finishDecision(d, answer)
+	}
+}
+
+// BuildRejection returns the answer for an error of the query of c, of a fold or of its read. original is nil except in a replay.
+func (c *Command) BuildRejection(original *dcb.KeyStatus, err error) (answer Answer, needsFence bool) {
 	failure, isStoreError := errors.AsType[*dcb.Error](err)
 	switch isTransient := isStoreError && failure.Code.IsTransient(); {
-	case !isTransient && d.original != nil && d.command.hasReceipt(d.original):
-		e.finishDecision(d, newStoredAnswer(Repeated, d.original))
-	case isTransient || !d.command.KeyMayBeUsed || d.original != nil:
-		e.failDecision(d, err)
+	case !isTransient && original != nil && c.hasReceipt(original):
+		return newStoredAnswer(Repeated, original), false
+	case isTransient || !c.KeyMayBeUsed || original != nil:
+		return c.BuildFailure(original, err), false
 	default:
-		e.refuseDecision(d, Answer{Err: err})
+		return Answer{Err: err}, true
 	}
 }
 

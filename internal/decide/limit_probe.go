@@ -36,7 +36,7 @@ func sumMatches(item dcb.QueryItem, events []dcb.Event) (total dcb.Total) {
 
 // buildProbeLimits returns nil unless the events of run will probably exceed one of its limits.
 func (totals knownTotals) buildProbeLimits(run *Run) []dcb.Limit {
-	for i := 0; i < len(run.Limits) && (len(totals) > 0 || run.screensLimits); i++ {
+	for i := 0; i < len(run.Limits) && run.GuardedCall == nil && (len(totals) > 0 || run.screensLimits); i++ {
 		limit := &run.Limits[i]
 		known, isKnown := totals[hashLimit(limit)]
 		own := sumMatches(limit.Item, run.Events)

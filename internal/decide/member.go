@@ -37,8 +37,11 @@ func (e *Executor) startAppend(d *decision, run *Run) {
 		return
 	}
 	if len(run.Events) > 0 {
-		m.request = dcb.AppendRequest{Events: run.Events, Limits: run.Limits, Receipt: e.buildReceipt(d, run), FenceToken: d.fenceToken}
+		m.request = dcb.AppendRequest{Events: run.Events, Limits: run.Limits, Receipt: d.command.RecordRun(run).Receipt, FenceToken: d.fenceToken}
+	} else {
+		m.request.Limits = run.CheckGuards
 	}
+	m.request.IsProvisional = d.command.HasGuards
 	if m.isProbe = run.probe != nil; m.isProbe {
 		m.request = *run.probe
 	} else if len(run.Events) > 0 || d.command.needsFence(run.Err) {
@@ -119,7 +122,7 @@ func (e *Executor) completeMember(m *Append) {
 	case m.hasCommitted() && m.isCheck():
 		e.finishDecision(d, Answer{Verdict: Refused, Result: m.result, Err: m.refusalError, DecidedAt: m.Result.LastPosition})
 	case m.hasCommitted():
-		answer := newCommitAnswer(Committed, m.Result.FirstPosition, m.Result.LastPosition)
+		answer := NewCommitAnswer(Committed, m.Result.FirstPosition, m.Result.LastPosition)
 		answer.Result, answer.EncodedResult = m.result, m.request.Receipt.Result
 		for i := range m.effects {
 			if !m.effects[i].isWrite() {
@@ -182,6 +185,10 @@ func (e *Executor) handleFailure(m *Append, hadSuccessors bool) {
 	case dcb.CodeFenced:
 		e.handleFencedAppend(d, dcb.ConvertError(m.Err))
 	case dcb.CodeLimitExceeded:
+		if d.command.HasGuards {
+			e.finishDecision(d, Answer{Verdict: Returned, Err: m.Err})
+			return
+		}
 		if hadSuccessors && d.cutCount > 0 && !m.isProbe {
 			e.screening.limitsUntil = e.now + limitScreeningDuration
 		}
@@ -190,7 +197,7 @@ func (e *Executor) handleFailure(m *Append, hadSuccessors bool) {
 	case "", dcb.CodeIdempotencyKeyReused, dcb.CodeOutcomeUnknown:
 		// After a lease expiry, a duplicate may be this very append.
 		d.command.KeyMayBeUsed, d.command.MayHaveCommitted, d.needsLookup = true, true, true
-		d.lastRun = &recordedRun{m.request.Receipt, m.result}
+		d.lastRun = &RecordedRun{m.request.Receipt, m.result}
 		for _, in := range d.inputs {
 			in.entry.staleAt = e.clock
 		}

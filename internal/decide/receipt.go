@@ -21,10 +21,10 @@ const LocationsPrefix = "\n" + `{"locations":`
 // commandHalfMask selects the bits that identify the command in a receipt without a result.
 const commandHalfMask uint64 = 0xffffffff << 32
 
-// recordedRun is a run whose result may be that of the key's commit.
-type recordedRun struct {
-	receipt dcb.Receipt
-	result  any
+// RecordedRun is a run whose result may be that of the key's commit.
+type RecordedRun struct {
+	Receipt dcb.Receipt
+	Result  any
 }
 
 func combineHashes(first, second uint64) uint64 {
@@ -41,26 +41,39 @@ func (c *Command) hasReceipt(original *dcb.KeyStatus) bool {
 	return hash == c.Hash
 }
 
-func (e *Executor) buildReceipt(d *decision, run *Run) dcb.Receipt {
+// RecordRun returns the receipt and the result of run.
+func (c *Command) RecordRun(run *Run) RecordedRun {
 	if run.EncodedResult == nil || len(run.EncodedResult) > dcb.MaxResultBytes {
-		return dcb.Receipt{CommandHash: d.command.Hash&commandHalfMask | run.ResultHash&^commandHalfMask&^HasResultBit}
+		return RecordedRun{dcb.Receipt{CommandHash: c.Hash&commandHalfMask | run.ResultHash&^commandHalfMask&^HasResultBit}, run.Result}
 	}
-	return dcb.Receipt{Result: run.EncodedResult, CommandHash: d.command.Hash}
+	return RecordedRun{dcb.Receipt{Result: run.EncodedResult, CommandHash: c.Hash}, run.Result}
+}
+
+// AnswerFromReceipt answers c, whose key has committed original. lastRun is nil, or the last run of the call that was sent.
+func (c *Command) AnswerFromReceipt(original *dcb.KeyStatus, lastRun *RecordedRun) (answer Answer, needsReplay bool) {
+	switch hash := original.Receipt.CommandHash; {
+	case hash&HasResultBit != 0 && c.hasReceipt(original) || !hasStoredResult(original.Receipt) && c.QueryError != nil:
+		answer = newStoredAnswer(Repeated, original)
+		if lastRun != nil && lastRun.Receipt.CommandHash == hash && bytes.Equal(lastRun.Receipt.Result, answer.EncodedResult) {
+			answer.Result = lastRun.Result
+		}
+		return answer, false
+	case c.QueryError != nil:
+		return newStoredAnswer(KeyReused, original), false
+	default:
+		// The command may also differ only in what becomes metadata.
+		return Answer{}, true
+	}
 }
 
 // answerFromReceipt answers or replays d, whose key has committed original.
 func (e *Executor) answerFromReceipt(d *decision, original *dcb.KeyStatus) {
-	switch c, hash := d.command, original.Receipt.CommandHash; {
-	case hash&HasResultBit != 0 && c.hasReceipt(original) || !hasStoredResult(original.Receipt) && c.QueryError != nil:
-		answer := newStoredAnswer(Repeated, original)
-		if run := d.lastRun; run != nil && run.receipt.CommandHash == hash && bytes.Equal(run.receipt.Result, answer.EncodedResult) {
-			answer.Result = run.result
-		}
+	switch answer, needsReplay := d.command.AnswerFromReceipt(original, d.lastRun); {
+	case !needsReplay:
 		e.finishDecision(d, answer)
-	case c.QueryError != nil:
-		e.finishDecision(d, newStoredAnswer(KeyReused, original))
+	case d.command.HasGuards:
+		e.finishDecision(d, Answer{Verdict: Returned})
 	default:
-		// The command may also differ only in what becomes metadata.
 		e.startReplay(d, original)
 	}
 }
@@ -71,7 +84,7 @@ func hasStoredResult(receipt dcb.Receipt) bool {
 }
 
 func newStoredAnswer(verdict Verdict, original *dcb.KeyStatus) Answer {
-	answer := newCommitAnswer(verdict, original.FirstPosition, original.LastPosition)
+	answer := NewCommitAnswer(verdict, original.FirstPosition, original.LastPosition)
 	if hasStoredResult(original.Receipt) {
 		answer.EncodedResult = append([]byte{}, original.Receipt.Result...)
 	}
@@ -89,12 +102,12 @@ func (e *Executor) startReplay(d *decision, original *dcb.KeyStatus) {
 // verifyReplay resends the recomputed events with the used key. The store
 // cannot commit them, and answers whether they equal the committed ones.
 func (e *Executor) verifyReplay(d *decision, run *Run) {
-	d.lastRun = &recordedRun{e.buildReceipt(d, run), run.Result}
+	d.lastRun = new(d.command.RecordRun(run))
 	if run.probe != nil {
 		run.Events = run.probe.Events
 	}
 	if len(run.Events) == 0 {
-		e.answerReplay(d, false)
+		e.finishDecision(d, d.command.AnswerReplay(d.original, d.lastRun, false))
 		return
 	}
 	e.sendAppend(&Append{decision: d, request: dcb.AppendRequest{Events: run.Events, IdempotencyKey: d.command.Key}})
@@ -104,24 +117,24 @@ func (e *Executor) finishReplay(d *decision, m *Append) {
 	if m.Err != nil && dcb.GetCode(m.Err) != dcb.CodeIdempotencyKeyReused {
 		e.failDecision(d, m.Err)
 	} else {
-		e.answerReplay(d, m.Err == nil)
+		e.finishDecision(d, d.command.AnswerReplay(d.original, d.lastRun, m.Err == nil))
 	}
 }
 
-func (e *Executor) answerReplay(d *decision, hasSameEvents bool) {
-	original, run := d.original, d.lastRun
+// AnswerReplay answers c after run, its replay on the log before original.
+func (c *Command) AnswerReplay(original *dcb.KeyStatus, run *RecordedRun, hasSameEvents bool) Answer {
 	hash := original.Receipt.CommandHash
-	confirmsResult := hash == 0 || hash&HasResultBit == 0 && (hash^run.receipt.CommandHash)&^commandHalfMask == 0
+	confirmsResult := hash == 0 || hash&HasResultBit == 0 && (hash^run.Receipt.CommandHash)&^commandHalfMask == 0
 	switch {
-	case !hasSameEvents && !d.command.hasReceipt(original):
-		e.finishDecision(d, newStoredAnswer(KeyReused, original))
+	case !hasSameEvents && !c.hasReceipt(original):
+		return newStoredAnswer(KeyReused, original)
 	case hasSameEvents && confirmsResult && !hasStoredResult(original.Receipt):
-		answer := newCommitAnswer(Committed, original.FirstPosition, original.LastPosition)
-		if answer.Result = run.result; hasStoredResult(run.receipt) {
-			answer.Verdict, answer.EncodedResult = Repeated, run.receipt.Result
+		answer := NewCommitAnswer(Committed, original.FirstPosition, original.LastPosition)
+		if answer.Result = run.Result; hasStoredResult(run.Receipt) {
+			answer.Verdict, answer.EncodedResult = Repeated, run.Receipt.Result
 		}
-		e.finishDecision(d, answer)
+		return answer
 	default:
-		e.finishDecision(d, newStoredAnswer(Repeated, original))
+		return newStoredAnswer(Repeated, original)
 	}
 }

@@ -96,6 +96,9 @@ func (e *Executor) addRun(d *decision) {
 		Command: d.command.Value, Inputs: r.inputs[start:len(r.inputs):len(r.inputs)],
 		screensLimits: e.now < e.screening.limitsUntil && !d.hasPassedProbe && !d.isDetached() && !e.config.HasRemoteHost,
 	})
+	if d.command.HasGuards {
+		r.batch.Runs[len(r.batch.Runs)-1].GuardedCall = d.command.Call
+	}
 }
 
 func (e *Executor) completeBatch() {

@@ -66,6 +66,10 @@ type Driver struct {
 
 	// callCount counts the unanswered commands of this process's callers.
 	callCount atomic.Int64
+	// endDrain closes drained, once callCount is 0 during Close. isDrainOver is set drainTimeout after the start of Close.
+	endDrain    func()
+	drained     chan struct{}
+	isDrainOver atomic.Bool
 	// timers are the router's as of its last Flush.
 	timersMutex sync.Mutex
 	timers      router.Timers
@@ -75,13 +79,14 @@ type Driver struct {
 func Start(config Config) *Driver {
 	d := &Driver{
 		client: config.Client, config: config, loopsClosed: make(chan struct{}),
-		stopped: make(chan struct{}), startedAt: time.Now(),
+		stopped: make(chan struct{}), drained: make(chan struct{}), startedAt: time.Now(),
 	}
+	d.endDrain = sync.OnceFunc(func() { close(d.drained) })
 	d.lifetime, d.cancel = context.WithCancel(resend.TrustPositions(context.Background()))
 	d.sender = sender{driver: d, handoffs: make(chan []core.Request, maxHandoffCount)}
 	config.Executor.Random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-	d.routing, d.group = newLoop(d.getTime, d.routeInputs), newGroup(d)
-	d.execution.driver, d.execution.loop = d, newLoop(d.getTime, d.execution.handleInputs)
+	d.routing, d.group = newLoop(d.GetTime, d.routeInputs), newGroup(d)
+	d.execution.driver, d.execution.loop = d, newLoop(d.GetTime, d.execution.handleInputs)
 	d.execution.ObservePosition(config.Position)
 	config.Router.Executor, config.Router.Random = &d.execution, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	if !config.TrustsPeers {
@@ -99,24 +104,62 @@ func (d *Driver) RecordFailure(command *core.Command, err error) {
 }
 
 // Submit starts command, which then reaches Config.DeliverAnswer exactly once, unless Submit fails.
+// A command with HasGuards must be between AdmitCall and EndCall, and may be submitted again after its answer.
 func (d *Driver) Submit(command *core.Command) (err error) {
-	command.ArrivedAt = d.getTime()
+	command.ArrivedAt = d.GetTime()
 	if ctx, isContext := command.Call.(context.Context); isContext {
 		if deadline, exists := ctx.Deadline(); exists {
 			command.Deadline = max(deadline.Sub(d.startedAt), 1)
 		}
 	}
+	if !command.HasGuards {
+		if err = d.AdmitCall(command); err != nil {
+			return err
+		}
+	}
+	if d.routing.addInputs(false, command) {
+		return nil
+	}
+	if !command.HasGuards {
+		d.EndCall(command, &core.Answer{Err: ErrClosed})
+	}
+	return ErrClosed
+}
+
+// AdmitCall counts a call for status, for the bound on unanswered commands, and for Close. Unless it fails, EndCall must follow.
+func (d *Driver) AdmitCall(command *core.Command) (err error) {
 	d.monitor.recordCall(command)
 	if d.callCount.Add(1) > core.MaxCommandCount {
 		err = core.ErrOverloaded
-	} else if d.isClosing.Load() || !d.routing.addInputs(false, command) {
+	} else if d.isClosing.Load() {
 		err = ErrClosed
 	}
 	if err != nil {
-		d.callCount.Add(-1)
-		d.monitor.recordAnswer(command, core.Failed, err)
+		d.EndCall(command, &core.Answer{Err: err})
 	}
 	return err
+}
+
+// EndCall uses command only as the identity of the call.
+func (d *Driver) EndCall(command *core.Command, answer *core.Answer) {
+	verdict, err := answer.Verdict, answer.Err
+	if verdict == core.Refused {
+		if err = d.config.FindException(answer); err != nil {
+			verdict = core.Failed
+		}
+	}
+	d.monitor.recordAnswer(command, verdict, err)
+	if d.callCount.Add(-1) == 0 && d.isClosing.Load() {
+		d.endDrain()
+	}
+}
+
+// GetCloseError returns ErrClosed once the calls that run outside the executor must end, and otherwise nil.
+func (d *Driver) GetCloseError() error {
+	if d.isDrainOver.Load() {
+		return ErrClosed
+	}
+	return nil
 }
 
 // ObservePosition reports a position that has committed.
@@ -130,7 +173,7 @@ func (d *Driver) GetTimers() router.Timers { return loadLocked(&d.timersMutex, &
 
 // BeginCall marks the start of a call with a caller's key. A refusal of the key from then on ends the call.
 func (d *Driver) BeginCall(command *core.Command) {
-	now := d.getTime()
+	now := d.GetTime()
 	scope, id := d.client.AllocateCallID()
 	command.BeginCall(d.GetFenceToken(), scope, id, now)
 }
@@ -149,8 +192,8 @@ func (d *Driver) IsGeneratedKey(key string) bool {
 // post runs step on the router's loop, unless that has stopped.
 func (d *Driver) post(step func()) { d.routing.addInputs(true, step) }
 
-// getTime returns the time for the state machines.
-func (d *Driver) getTime() time.Duration { return time.Since(d.startedAt) }
+// GetTime returns the time for the state machines.
+func (d *Driver) GetTime() time.Duration { return time.Since(d.startedAt) }
 
 func (d *Driver) runLoops() {
 	defer d.cancel()
@@ -173,7 +216,7 @@ func (d *Driver) routeInputs(inputs []any) (flushAt time.Duration, isPacing bool
 		loadLocked(&l.stepMutex, &l.timerAt)
 	}
 	d.applyInputs(inputs)
-	now := d.getTime()
+	now := d.GetTime()
 	flushAt = d.machine.flushRouter(now)
 	d.machine.Router.RecordBusyTime(d.execution.passCommands())
 	if d.machine.shouldStop(now) {
@@ -184,7 +227,7 @@ func (d *Driver) routeInputs(inputs []any) (flushAt time.Duration, isPacing bool
 }
 
 func (d *Driver) applyInputs(inputs []any) {
-	now := d.getTime()
+	now := d.GetTime()
 	d.machine.Router.SetTime(now)
 	for i, input := range inputs {
 		switch input := input.(type) {
@@ -208,8 +251,8 @@ func (d *Driver) closeLoops() (now time.Duration) {
 	e.loop.stepMutex.Unlock()
 	routerInputs, _ := d.routing.takeInputs(true)
 	d.applyInputs(routerInputs)
-	e.applyInputs(append(executorInputs, e.submitted...), d.getTime())
-	return d.getTime()
+	e.applyInputs(append(executorInputs, e.submitted...), d.GetTime())
+	return d.GetTime()
 }
 
 func (d *Driver) evaluateBatch(batch *core.Batch) {
@@ -230,21 +273,19 @@ func (d *Driver) applyRouting(output *router.Output) {
 }
 
 func (d *Driver) deliverAnswer(command *core.Command) {
-	d.callCount.Add(-1)
-	verdict, err := command.Answer.Verdict, command.Answer.Err
-	if verdict == core.Refused {
-		if err = d.config.FindException(&command.Answer); err != nil {
-			verdict = core.Failed
-		}
+	if !command.HasGuards {
+		d.EndCall(command, &command.Answer)
 	}
-	d.monitor.recordAnswer(command, verdict, err)
 	d.config.DeliverAnswer(command)
 }
 
 // Close hands this driver's items to the others, and waits up to drainTimeout for the unanswered commands.
 func (d *Driver) Close() {
 	if !d.isClosing.Swap(true) {
-		d.post(func() { d.machine.Drain(d.getTime()) })
+		d.post(func() { d.machine.Drain(d.GetTime()) })
+		defer time.AfterFunc(drainTimeout, func() { d.isDrainOver.Store(true) }).Stop()
 	}
-	<-d.stopped
+	if <-d.stopped; d.callCount.Load() > 0 {
+		<-d.drained
+	}
 }

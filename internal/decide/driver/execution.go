@@ -36,10 +36,10 @@ type execution struct {
 
 func (e *execution) handleInputs(inputs []any) (flushAt time.Duration, isPacing bool) {
 	d, executor := e.driver, e.driver.machine.Executor
-	startedAt := d.getTime()
+	startedAt := d.GetTime()
 	inputDelay := e.applyInputs(inputs, startedAt)
-	now, isBusy := d.getTime(), false
-	for end := now + flushTimeRatio*(now-startedAt); flushAt <= now && now <= end; now = d.getTime() {
+	now, isBusy := d.GetTime(), false
+	for end := now + flushTimeRatio*(now-startedAt); flushAt <= now && now <= end; now = d.GetTime() {
 		output := d.machine.flushExecutor(now)
 		e.passAnswers(output.Answered)
 		if flushAt = output.FlushAt; output.Batch != nil {

@@ -85,9 +85,9 @@ func (s *sender) submitRequest(request core.Request) {
 			d.postReply(r, err)
 		})
 	case *core.Acquisition:
-		requestedAt := d.getTime()
+		requestedAt := d.GetTime()
 		d.client.AcquireLockAsync(d.lifetime, &r.Request, func(grant dcb.LockGrant, err error) {
-			d.monitor.recordLockWait(d.getTime() - requestedAt)
+			d.monitor.recordLockWait(d.GetTime() - requestedAt)
 			r.Grant, r.Err = grant, err
 			d.postReply(r, err)
 		})

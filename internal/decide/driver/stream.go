@@ -86,7 +86,7 @@ func (g *group) receiveFrames(ctx context.Context, opening router.Opening, outgo
 			return err
 		}
 		frame := decodedFrames.Get().(*router.Frame)
-		err := frame.Decode(g.driver.config.Decoder, message.ReadOnlyData(), g.driver.getTime())
+		err := frame.Decode(g.driver.config.Decoder, message.ReadOnlyData(), g.driver.GetTime())
 		if message.Free(); err != nil {
 			return err
 		}
@@ -135,7 +135,7 @@ func (g *group) sendFrames(attached tagstorev1.Routing_AttachClient, frames <-ch
 		}
 		if frame != nil {
 			// The loop's own time would add its backlog to the round trip.
-			frame.SentAt = int64(g.driver.getTime())
+			frame.SentAt = int64(g.driver.GetTime())
 			if g.driver.isClientClosed.Load() || attached.Send(frame) != nil {
 				return
 			}

@@ -163,7 +163,7 @@ func (r *Router) Submit(command *decide.Command) {
 	}
 	r.recordIntake(command)
 	command.RouteIndex = r.routes.chooseRoute(command.Items)
-	if r.config.DisableForwarding {
+	if r.config.DisableForwarding || command.HasGuards {
 		r.handover.executeCommand(command)
 		return
 	}

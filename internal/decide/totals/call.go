@@ -1,0 +1,344 @@
+// Package totals decides a command on estimates of its totals. It has no goroutines, clocks or sockets, so the simulator runs it too.
+//
+// A rule can only compare a total. Each comparison narrows the range in which the run has the same outcome (total.go).
+// The request carries those ranges as guards, and a failure reports the true totals for the next run. Safety rests on three rules:
+//
+//  1. An append commits only if each total is within its range, and no event has changed a fold. The rule on the exact log
+//     then takes the same branches. So any send of any run may commit, and the key lets at most one of them.
+//  2. A run without events is an answer only once the store has confirmed the same at one position.
+//  3. All runs have one fence token and call ID. Only the final answer fences the key, which stops the call's own lost sends too.
+//
+// clients/vectors/totals.json has the behavior that all clients share.
+package totals
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+	core "github.com/wildgate/tagstore/internal/decide"
+)
+
+const (
+	// MaxAttemptCount bounds the runs of a command, together with the renewals of its fence token.
+	MaxAttemptCount = 32
+	// A request with an unknown outcome is repeated up to maxResendCount times, while the call is younger than maxResendAge.
+	maxResendCount = 3
+	maxResendAge   = 10 * time.Second
+	// A call waits up to maxWaitCount times for the appends of other calls, and no more after a wait has reached waitTimeout.
+	maxWaitCount = 4
+	waitTimeout  = 250 * time.Millisecond
+)
+
+var errTooManyAttempts = &dcb.Error{
+	Code: dcb.CodeOverloaded, RetryAfter: 100 * time.Millisecond,
+	Message: "the command has run 32 times, and each time a compared total or a fold had changed its outcome; compare totals with wider ranges, or use a fold",
+}
+
+// Step is the host's next work for a Call.
+type Step uint8
+
+// The steps.
+const (
+	// StepDone ends the call with Command.Answer.
+	StepDone Step = iota
+	// StepRun loads the folds, calls BeginRun, runs the rule, and calls CompleteRun. FailRun reports an error of a fold or of its read.
+	// Except in a replay, the host may instead submit Command to an executor, which does the first three, and call CompleteExecution.
+	StepRun
+	// StepAppend sends Append and calls CompleteAppend.
+	StepAppend
+	// StepCheck sends Check and calls CompleteCheck.
+	StepCheck
+	// StepCount sends Count and calls CompleteCount.
+	StepCount
+	// StepWait calls CompleteWait once Ready, which may be nil, is closed, or else after Delay.
+	StepWait
+)
+
+type checkPurpose uint8
+
+const (
+	confirmsRun checkPurpose = iota
+	fencesKey
+	findsCommit
+)
+
+// Call is the state machine of one command. Start and each Complete method return the next step.
+// The times are on the clock of Command.BeginCall.
+type Call struct {
+	// The host sets these fields. Command has Call, Key, Hash, KeyMayBeUsed and QueryError, and has had its BeginCall.
+	Command   *core.Command
+	Totals    []Total
+	Estimates *Estimates
+
+	// The arguments of the steps are valid until the next one.
+	Append dcb.AppendRequest
+	Check  dcb.CheckRequest
+	Count  dcb.CountRequest
+	Ready  <-chan struct{}
+	Delay  time.Duration
+	// A run needs states that include ConflictPosition, which is that of the last of ConflictCount conflicts.
+	ConflictPosition uint64
+	ConflictCount    int
+
+	// outcome is the answer that the current request confirms.
+	outcome core.Answer
+	purpose checkPurpose
+	// reportPosition is that of the last failure, if hasReport is set.
+	reportPosition uint64
+	hasReport      bool
+	// lastRun is the last one that was sent, or else the replay. original is set from the start of a replay.
+	lastRun  core.RecordedRun
+	original *dcb.KeyStatus
+
+	attemptCount, resendCount, waitCount int
+}
+
+// Start returns the first step.
+func (c *Call) Start() Step {
+	if err := c.Command.QueryError; err != nil {
+		return c.FailRun(err)
+	}
+	return c.startRun()
+}
+
+// GetBefore returns 0, unless the run is a replay. Its folds then have only the events before that position.
+func (c *Call) GetBefore() uint64 {
+	if c.original == nil {
+		return 0
+	}
+	return c.original.FirstPosition
+}
+
+func (c *Call) startRun() Step {
+	if c.attemptCount++; c.attemptCount > MaxAttemptCount {
+		return c.Fail(errTooManyAttempts)
+	}
+	return StepRun
+}
+
+// BeginRun prepares Totals for the comparisons of a run.
+func (c *Call) BeginRun() {
+	if c.original == nil {
+		c.Estimates.beginRun(c.Totals)
+	}
+}
+
+// GuardRun adds the guards to the Limits of a run with events, or replaces those events with an error if they overflow a quantity.
+func (c *Call) GuardRun(run *core.Run) {
+	for i := 0; i < len(c.Totals) && run.Err == nil; i++ {
+		if t := &c.Totals[i]; t.isGuarded() && !t.addEvents(run.Events) {
+			run.Err = dcb.Errorf(dcb.CodeInvalidArgument, "the command's events overflow the 64-bit quantity of the total with types %q and tags %q", t.item.Types, t.item.Tags)
+		}
+	}
+	if run.Err != nil || len(run.Events) == 0 {
+		run.Events, run.Limits = nil, nil
+	} else {
+		run.Limits = c.appendGuards(run.Limits, true)
+	}
+}
+
+// BuildCheckGuards returns the limits that confirm the current run without its events.
+func (c *Call) BuildCheckGuards() []dcb.Limit { return c.appendGuards(nil, false) }
+
+func (c *Call) appendGuards(limits []dcb.Limit, hasEvents bool) []dcb.Limit {
+	guardCount := c.countGuards()
+	limits, bounds := slices.Grow(slices.Clip(limits), guardCount), make([]guardBounds, guardCount)
+	for i := range c.Totals {
+		if t := &c.Totals[i]; t.isGuarded() {
+			var own dcb.Total
+			if hasEvents {
+				own = t.own
+			}
+			limits, bounds = append(limits, t.buildGuard(own, &bounds[0])), bounds[1:]
+		}
+	}
+	return limits
+}
+
+func (c *Call) countGuards() (count int) {
+	for i := range c.Totals {
+		if c.Totals[i].isGuarded() {
+			count++
+		}
+	}
+	return count
+}
+
+// CompleteRun takes the results of the rule, and the plain condition of the folds, which is nil without any. It keeps the memory of both.
+func (c *Call) CompleteRun(run *core.Run, condition *dcb.AppendCondition) Step {
+	command := c.Command
+	command.Answer.ExecutionCount++
+	if c.GuardRun(run); c.original != nil {
+		return c.verifyReplay(run)
+	}
+	if c.outcome = (core.Answer{Result: run.Result, Err: run.Err}); len(run.Events) == 0 {
+		return c.confirmRefusal(condition)
+	}
+	if c.Ready = c.Estimates.claimTotals(c.Totals, c.waitCount < maxWaitCount); c.Ready != nil {
+		c.waitCount, c.Delay = c.waitCount+1, waitTimeout
+		return StepWait
+	}
+	c.lastRun = command.RecordRun(run)
+	c.Append = dcb.AppendRequest{
+		Events: run.Events, Condition: condition, Limits: run.Limits, Receipt: c.lastRun.Receipt, IsProvisional: true,
+		IdempotencyKey: command.Key, IsNewKey: !command.KeyMayBeUsed, FenceToken: command.FenceToken, CallScope: command.CallScope, CallID: command.CallID,
+	}
+	return StepAppend
+}
+
+// CompleteWait reports whether Delay has ended the wait.
+func (c *Call) CompleteWait(hasTimedOut bool) Step {
+	if hasTimedOut && c.Ready != nil {
+		c.waitCount = maxWaitCount
+	}
+	return c.startRun()
+}
+
+// confirmRefusal needs only the fence if the last failure has shown all guards of the run to hold.
+func (c *Call) confirmRefusal(condition *dcb.AppendCondition) Step {
+	c.outcome.Verdict = core.Refused
+	if c.hasReport && condition == nil && c.isConfirmedByReport() {
+		c.outcome.DecidedAt = c.reportPosition
+		return c.fenceKey()
+	}
+	return c.startCheck(confirmsRun, condition, c.BuildCheckGuards())
+}
+
+// startCheck omits a key that no send can commit.
+func (c *Call) startCheck(purpose checkPurpose, condition *dcb.AppendCondition, guards []dcb.Limit) Step {
+	if c.purpose, c.Check = purpose, (dcb.CheckRequest{Condition: condition, Limits: guards}); c.Command.KeyMayBeUsed {
+		c.Check.IdempotencyKey, c.Check.CallScope, c.Check.CallID = c.Command.Key, c.Command.CallScope, c.Command.CallID
+	}
+	return StepCheck
+}
+
+// CompleteCheck takes the reply to Check.
+func (c *Call) CompleteCheck(result dcb.CheckResult, err error) Step {
+	switch {
+	case err != nil:
+		return c.handleFailure(err)
+	case result.Key.Committed:
+		return c.answerCommit(result.Key)
+	case c.purpose == findsCommit:
+		return c.Fail(dcb.Errorf(dcb.CodeUnavailable, "the store has not found the commit of the used idempotency key"))
+	case c.purpose == confirmsRun:
+		c.outcome.DecidedAt = result.Position
+	}
+	return c.finish(c.outcome)
+}
+
+func (c *Call) isConfirmedByReport() bool {
+	return !slices.ContainsFunc(c.Totals, func(t Total) bool { return t.isGuarded() && !(t.isInLastReport && t.allows(t.report.total)) })
+}
+
+// CompleteAppend takes the reply to Append.
+func (c *Call) CompleteAppend(result dcb.AppendResult, err error, now time.Duration) Step {
+	code := dcb.GetCode(err)
+	switch {
+	case c.original != nil:
+		return c.completeReplay(err)
+	case err == nil && !result.Duplicate:
+		c.Estimates.releaseTotals(c.Totals, result.LastPosition)
+		answer := core.NewCommitAnswer(core.Committed, result.FirstPosition, result.LastPosition)
+		answer.Result, answer.EncodedResult = c.outcome.Result, c.Append.Receipt.Result
+		return c.finish(answer)
+	case code == dcb.CodeOutcomeUnknown:
+		return c.resendAppend(err, now)
+	case code == dcb.CodeFenced:
+		return c.renewFenceToken(err, now)
+	}
+	defer c.Estimates.releaseTotals(c.Totals, 0)
+	switch code {
+	case "", dcb.CodeIdempotencyKeyReused:
+		return c.lookUpCommit()
+	case dcb.CodeInvalidArgument:
+		// Invalid events follow from the estimates as an error of the rule does.
+		c.outcome = core.Answer{Err: err}
+		return c.confirmRefusal(c.Append.Condition)
+	}
+	return c.handleFailure(err)
+}
+
+// handleFailure takes the error of an append or a check that has not committed.
+func (c *Call) handleFailure(err error) Step {
+	switch failure := dcb.ConvertError(err); failure.Code {
+	case dcb.CodeLimitExceeded:
+		return c.takeReport(failure)
+	case dcb.CodeConflict:
+		c.ConflictCount++
+		if c.ConflictPosition, c.Ready, c.Delay = max(c.ConflictPosition, failure.Position), nil, failure.RetryAfter; c.Delay > 0 {
+			return StepWait
+		}
+		return c.startRun()
+	}
+	return c.Fail(err)
+}
+
+// resendAppend settles a request before the rule runs again. Its lost send may still commit after a later failure, which fences nothing.
+func (c *Call) resendAppend(err error, now time.Duration) Step {
+	command := c.Command
+	command.KeyMayBeUsed, command.MayHaveCommitted = true, true
+	if c.resendCount++; c.resendCount > maxResendCount || command.GetAge(now) >= maxResendAge || command.Call.Err() != nil {
+		return c.Fail(err)
+	}
+	return StepAppend
+}
+
+func (c *Call) renewFenceToken(err error, now time.Duration) Step {
+	command := c.Command
+	if command.Answer.Verdict, command.Answer.Err = core.TokenOutdated, err; !command.RenewFenceToken(now) {
+		command.ConvertFencedAnswer()
+		return c.finish(command.Answer)
+	}
+	if c.Append.FenceToken = command.FenceToken; c.startRun() == StepDone {
+		return StepDone
+	}
+	return StepAppend
+}
+
+// takeReport takes the totals of an exceeded limit. The guards are the last limits of the request.
+func (c *Call) takeReport(failure *dcb.Error) Step {
+	guardCount := c.countGuards()
+	if len(failure.Totals) < guardCount {
+		return c.Fail(dcb.Errorf(dcb.CodeUnavailable, "the store has reported %d totals for %d guards; upgrade the cluster", len(failure.Totals), guardCount))
+	}
+	reported := failure.Totals[len(failure.Totals)-guardCount:]
+	for i := range c.Totals {
+		t := &c.Totals[i]
+		if t.isInLastReport = t.isGuarded(); t.isInLastReport {
+			t.report, reported = report{reported[0], failure.Position}, reported[1:]
+		}
+	}
+	c.reportPosition, c.hasReport = failure.Position, true
+	c.Estimates.shareReports(c.Totals)
+	if failure.LimitIndex < len(failure.Totals)-guardCount && c.isConfirmedByReport() {
+		// The rule on the exact log gives these events, and they exceed a limit of the application.
+		failure.Totals = failure.Totals[:len(failure.Totals)-guardCount]
+		c.outcome = core.Answer{Verdict: core.Refused, Err: failure, DecidedAt: failure.Position}
+		return c.fenceKey()
+	}
+	return c.startRun()
+}
+
+// CompleteExecution takes the answer of an executor, whose runs have had BeginRun and GuardRun.
+func (c *Call) CompleteExecution() Step {
+	switch answer := c.Command.Answer; {
+	case answer.Verdict != core.Returned:
+		return StepDone
+	case dcb.GetCode(answer.Err) == dcb.CodeLimitExceeded:
+		return c.takeReport(dcb.ConvertError(answer.Err))
+	default:
+		return c.lookUpCommit()
+	}
+}
+
+// Fail ends the call, at any step, with an error that is no verdict of the rule.
+func (c *Call) Fail(err error) Step { return c.finish(c.Command.BuildFailure(c.original, err)) }
+
+func (c *Call) finish(answer core.Answer) Step {
+	c.Estimates.releaseTotals(c.Totals, 0)
+	answer.ExecutionCount = c.Command.Answer.ExecutionCount
+	c.Command.Answer = answer
+	return StepDone
+}
