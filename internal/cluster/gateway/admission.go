@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/translate"
 	"github.com/wildgate/tagstore/internal/runtime/credit"
 )
 
@@ -80,10 +81,7 @@ func (m *admission) adjustLimits(now time.Duration) {
 	}
 }
 
-var (
-	errPartitionOverloaded = credit.NewRefusal("the replicas of a partition of this append are saturated")
-	errItemOverloaded      = credit.NewRefusal("too many appends already contend for an item of this request")
-)
+var errItemOverloaded = credit.NewRefusal("too many appends already contend for an item of this request")
 
 // admitAppend returns false if it refused a. It admits every append of a light caller, and every chain
 // member: a refusal would fail all members behind it, and the writer has its own window.
@@ -94,7 +92,7 @@ func (g *Gateway) admitAppend(a *appendOperation) bool {
 	for _, partition := range a.participants {
 		if !a.call.IsLight && g.admission.partitions[partition].IsFull() {
 			g.env.Probe("gateway.partition_overloaded")
-			a.failOperation(g, errPartitionOverloaded)
+			a.failOperation(g, translate.ErrPartitionOverloaded)
 			return false
 		}
 	}

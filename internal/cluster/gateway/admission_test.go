@@ -11,6 +11,7 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/translate"
 )
 
 func TestDeadlineQueueReturnsEachIDOnceWhenDue(t *testing.T) {
@@ -44,7 +45,7 @@ func TestPartitionRefusesAppendsOnlyIfItIsSlowerThanTheLane(t *testing.T) {
 	require.False(t, h.submitAppend(h.newRequestOn(1)).done, "the whole lane has stalled")
 
 	h.passTimeWithFastCommits()
-	require.Equal(t, errPartitionOverloaded, h.submitAppend(h.newRequestOn(1)).err)
+	require.Equal(t, translate.ErrPartitionOverloaded, h.submitAppend(h.newRequestOn(1)).err)
 	member, light := h.newRequestOn(1), new(outcome[dcb.AppendResult])
 	member.Condition = &dcb.AppendCondition{After: initialHead, Chain: &dcb.ChainLink{ID: 1, Index: 1}}
 	require.False(t, h.submitAppend(member).done, "a chain member is admitted")
@@ -68,7 +69,7 @@ func TestLatePartitionCannotPauseStreams(t *testing.T) {
 			request := newRequest("", strconv.Itoa(index))
 			request.Events[0].Data = make([]byte, dataBytes)
 			if result := h.submitAppend(request); result.done {
-				require.Equal(t, errPartitionOverloaded, result.err)
+				require.Equal(t, translate.ErrPartitionOverloaded, result.err)
 			} else {
 				admittedBytes += dataBytes
 			}

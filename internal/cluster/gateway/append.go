@@ -6,6 +6,7 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/translate"
 	"github.com/wildgate/tagstore/internal/runtime/resend"
 )
 
@@ -194,7 +195,7 @@ func (g *Gateway) checkLateAppend(serial uint64) {
 	switch {
 	case a.commitBatch != nil:
 		if age >= verdictTimeout {
-			a.failOperation(g, newSequencerUnavailableError())
+			a.failOperation(g, translate.NewSequencerUnavailableError())
 		}
 	case g.stopIfEnded(a):
 	case age >= replicaTimeout && g.isCheckAdvancing(a) && a.call.IsPipelined && a.renewalCount >= maxRenewalCount:
@@ -230,18 +231,18 @@ func (g *Gateway) renewAttempt(a *appendOperation) {
 
 func (g *Gateway) explainTimeout(a *appendOperation) *dcb.Error {
 	if g.session.lease == 0 {
-		return newSequencerUnavailableError()
+		return translate.NewSequencerUnavailableError()
 	}
 	if partition, isMissing := g.topology.findMissingQuorum(a); isMissing && a.prepareCount > 0 {
-		return newNoQuorumError(partition, "did not acknowledge in time")
+		return translate.NewNoQuorumError(partition, "did not acknowledge in time")
 	}
-	return dcb.Errorf(dcb.CodeUnavailable, "the checks on partitions %v did not finish within %v", a.participants, replicaTimeout)
+	return translate.NewCheckTimeoutError(a.participants)
 }
 
 func (a *appendOperation) failOperation(g *Gateway, err *dcb.Error) {
 	if (a.commitBatch != nil || a.isUncertain) && len(a.commit.Events) > 0 {
 		g.env.Probe("gateway.outcome_unknown")
-		err = dcb.Errorf(dcb.CodeOutcomeUnknown, "%s; resend with the same idempotency key", err.Message)
+		err = translate.NewOutcomeUnknownError(err)
 	}
 	g.finishAppend(a, dcb.AppendResult{}, err)
 }

@@ -1,9 +1,9 @@
 package gateway
 
 import (
-	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/translate"
 )
 
 // lane encodes and hashes calls on the caller's goroutine, which keeps that work off the state machine.
@@ -38,10 +38,6 @@ func (l lane) SubmitKeyLookups(calls []backend.KeyCall) {
 	submitCalls(l, calls, l.newKeyOperation)
 }
 
-func newNotJoinedError() *dcb.Error {
-	return dcb.Errorf(dcb.CodeUnavailable, "this node has not joined a cluster yet")
-}
-
 type startable interface {
 	coordinator
 	startOperation(g *Gateway)
@@ -57,7 +53,7 @@ func submitCalls[Request, Result any, Operation startable](
 	var noResult Result
 	for _, call := range calls {
 		if hasher == nil {
-			call.Done(noResult, newNotJoinedError())
+			call.Done(noResult, translate.NewNotJoinedError())
 			continue
 		}
 		created := newOperation(*hasher, call)

@@ -8,6 +8,7 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/translate"
 	"github.com/wildgate/tagstore/internal/runtime/credit"
 )
 
@@ -58,7 +59,7 @@ func (l lane) SubmitLocks(calls []backend.LockCall) {
 		if hasher != nil {
 			steps = append(steps, newLockStep(*hasher, call))
 		} else if call.Request != nil {
-			call.Done(dcb.LockGrant{}, newNotJoinedError())
+			call.Done(dcb.LockGrant{}, translate.NewNotJoinedError())
 		}
 	}
 	l.post(func() {

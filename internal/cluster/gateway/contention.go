@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/translate"
 )
 
 const (
@@ -52,7 +53,7 @@ type contendedItem struct {
 
 // getContentionKey identifies a guard's item and kind.
 func getContentionKey(guard *protocol.Guard) protocol.Fingerprint {
-	key := sumNames(guard.Item)
+	key := translate.SumNames(guard.Item)
 	if guard.IsLimit {
 		key.Low++
 	}
@@ -108,7 +109,7 @@ func (g *Gateway) beginAttempt(a *appendOperation) {
 // findOwnMatch returns the index of an event of a that matches the item that admitted it, or -1.
 func (a *appendOperation) findOwnMatch() int {
 	item := &a.commit.Guards[a.admittedGuard].Item
-	return slices.IndexFunc(a.commit.Events, func(event protocol.EventSummary) bool { return matchesEvent(item, &event) })
+	return slices.IndexFunc(a.commit.Events, func(event protocol.EventSummary) bool { return translate.MatchesEvent(item, &event) })
 }
 
 // leaveContendedItem records the finished append a. firstPosition is 0 unless its events are committed.
@@ -165,7 +166,7 @@ func (g *Gateway) recordReadMatch(request *protocol.Lookup, events []protocol.St
 	if len(g.contended) == 0 || len(events) == 0 || request.Kind != protocol.LookupForward && request.Kind != protocol.LookupBackward {
 		return
 	}
-	if item := g.contended[sumNames(request.Item)]; item != nil {
+	if item := g.contended[translate.SumNames(request.Item)]; item != nil {
 		g.recordMatch(item, max(events[0].Position, events[len(events)-1].Position))
 		g.replaceCandidate(item)
 	}

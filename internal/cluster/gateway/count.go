@@ -4,6 +4,7 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/translate"
 )
 
 // maxSplitCountScans is the number of concurrent lookups up to which a count
@@ -34,7 +35,7 @@ func (c *countOperation) startOperation(g *Gateway) { g.requestHead(c) }
 func (c *countOperation) handleHead(g *Gateway, head uint64) {
 	after := c.call.Request.After
 	if after > head {
-		c.failOperation(g, newBeyondHeadError("after", after, head))
+		c.failOperation(g, translate.NewBeyondHeadError("after", after, head))
 		return
 	}
 	head = min(head, c.call.Request.Before-1) // Before 0 wraps around to no bound.
@@ -67,13 +68,10 @@ func (c *countOperation) finishIfComplete(g *Gateway) {
 	if c.pendingScans > 0 {
 		return
 	}
-	result := dcb.CountResult{Position: c.head, Totals: make([]dcb.Total, len(c.totals))}
-	for index, total := range c.totals {
-		var fits bool
-		if result.Totals[index], fits = total.Narrow(); !fits {
-			c.failOperation(g, dcb.Errorf(dcb.CodeInvalidArgument, "items[%d]: the sum of quantities overflows 64 bits", index))
-			return
-		}
+	result, err := translate.BuildCountResult(c.totals, c.head)
+	if err != nil {
+		c.failOperation(g, err)
+		return
 	}
 	c.closeOperation(g)
 	c.call.Done(result, nil)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/translate"
 	"github.com/wildgate/tagstore/internal/runtime/credit"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
 )
@@ -20,7 +21,7 @@ import (
 const (
 	// replicaTimeout bounds how long an operation waits for a head, a lookup or
 	// a quorum. It also bounds how long an abandoned record stays unfenced.
-	replicaTimeout = 3 * time.Second
+	replicaTimeout = translate.ReplicaTimeout
 	// An append whose checks are still being answered gets another replicaTimeout,
 	// on a Pipeline stream up to maxRenewalCount times. Its client gives up on a gateway after 20 s.
 	maxRenewalCount = 4
@@ -59,11 +60,11 @@ type laneContext struct {
 type Gateway struct {
 	laneContext
 
-	// hasher, clusterID, callScopes and keys are shared with the goroutines that submit calls.
-	hasher     atomic.Pointer[protocol.Hasher]
-	clusterID  atomic.Pointer[string]
-	callScopes atomic.Pointer[callScopes]
-	keys       keyGenerator
+	// hasher, clusterID, CallScopes and keys are shared with the goroutines that submit calls.
+	hasher    atomic.Pointer[protocol.Hasher]
+	clusterID atomic.Pointer[string]
+	translate.CallScopes
+	keys *translate.KeyGenerator
 
 	leader   leaderLink
 	session  session
@@ -114,7 +115,7 @@ func New(env machine.Environment, config Config) *Gateway {
 	config.MinForwardedBytes = cmp.Or(config.MinForwardedBytes, defaultMinForwardedBytes)
 	g := &Gateway{
 		laneContext: laneContext{env: env, config: config, now: env.Now()},
-		keys:        keyGenerator{prefix: drawKeyPrefix(env)},
+		keys:        translate.NewKeyGenerator(env.Random()),
 		chains:      chainTable{},
 		contended:   contentionTable{},
 		admission:   newAdmission(),

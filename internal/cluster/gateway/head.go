@@ -3,9 +3,9 @@ package gateway
 import (
 	"time"
 
-	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/translate"
 )
 
 // headResendInterval separates head requests while none is answered.
@@ -48,7 +48,7 @@ func (g *Gateway) flushHeads(mayRequest bool) {
 		}
 		h.waiters.popFront()
 		if !consumer.getOperation().finished {
-			consumer.failOperation(g, newSequencerUnavailableError())
+			consumer.failOperation(g, translate.NewSequencerUnavailableError())
 		}
 	}
 	searching := g.leader.isLeaderSuspect() && (h.waiters.length > 0 || g.appends.length > 0 || g.session.lease != 0)
@@ -95,10 +95,6 @@ func (g *Gateway) handleHeadReply(from protocol.NodeID, reply *protocol.HeadRepl
 			waiter.consumer.handleHead(g, reply.Head)
 		}
 	}
-}
-
-func newSequencerUnavailableError() *dcb.Error {
-	return dcb.Errorf(dcb.CodeUnavailable, "the sequencer did not answer within %v", replicaTimeout)
 }
 
 // getLatestRestore returns the later of the states in the map and at the latest head.

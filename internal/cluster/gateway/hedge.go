@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/translate"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
 )
 
@@ -110,8 +110,7 @@ func (g *Gateway) checkLateLookup(s *scan) {
 	timeoutAt := max(s.sentAt, owner.answeredAt) + replicaTimeout
 	if owner.finished || g.stopIfEnded(s.owner) || g.now >= timeoutAt || t.mustShedLookup(s) {
 		if !owner.finished {
-			s.owner.failOperation(g, dcb.Errorf(dcb.CodeUnavailable,
-				"no current replica of partition %d answered within %v", s.request.Partition, replicaTimeout))
+			s.owner.failOperation(g, translate.NewLookupTimeoutError(s.request.Partition))
 		}
 		t.closeLookup(s)
 		return

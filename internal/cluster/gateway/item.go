@@ -4,41 +4,10 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
-var matchAllItems = []dcb.QueryItem{{}}
-
-// getQueryItems returns the items of query; "match all" becomes one empty item.
-func getQueryItems(query dcb.Query) []dcb.QueryItem {
-	if len(query.Items) == 0 {
-		return matchAllItems
-	}
-	return query.Items
-}
-
-// getItemAfter returns the position after which the item at index applies.
-func getItemAfter(after uint64, itemAfter []uint64, index int) uint64 {
-	if index < len(itemAfter) {
-		return max(after, itemAfter[index])
-	}
-	return after
-}
-
 func countNames(item protocol.Item) int { return len(item.Types) + len(item.Tags) }
-
-// sumNames identifies item. Its fingerprints are keyed and distinct, so their
-// sum is as collision resistant as each of them.
-func sumNames(item protocol.Item) (sum protocol.Fingerprint) {
-	for _, names := range [][]protocol.Fingerprint{item.Types, item.Tags} {
-		for _, name := range names {
-			sum.High += name.High
-			sum.Low += name.Low
-		}
-	}
-	return sum
-}
 
 const tagFrequencySlots = 1 << 14
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/translate"
 )
 
 func TestOnlyLimitsCountTheMatchingEventsOfTheirOwnAppend(t *testing.T) {
@@ -55,10 +56,10 @@ func TestIndexedEventsGiveTheTotalsOfDirectComparison(t *testing.T) {
 		events[index] = protocol.EventSummary{Type: drawNames(typeName, 1)[0], Tags: drawNames(tagName, random.IntN(5)), Quantity: random.Int64N(9) - 4}
 		limits[index].Item = protocol.Item{Types: drawNames(typeName, random.IntN(3)), Tags: drawNames(tagName, random.IntN(3))}
 	}
-	sumOwnEvents(limits, events)
+	translate.SumOwnEvents(limits, events)
 	for _, limit := range limits {
 		direct := []protocol.Guard{{Item: limit.Item}}
-		sumOwnEvents(direct, events)
+		translate.SumOwnEvents(direct, events)
 		require.Equal(t, direct[0], limit)
 	}
 }

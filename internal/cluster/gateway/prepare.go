@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/translate"
 	"github.com/wildgate/tagstore/internal/runtime/credit"
 )
 
@@ -230,7 +231,7 @@ func (g *Gateway) handlePrepareRefusal(a *appendOperation, status protocol.Prepa
 	case found && status == protocol.PrepareOverloaded:
 		a.failOperation(g, credit.NewRefusal("the replicas of partition %d are overloaded", partition))
 	case found && status == protocol.PrepareDiskFull:
-		a.failOperation(g, newNoQuorumError(partition, "have a full disk"))
+		a.failOperation(g, translate.NewNoQuorumError(partition, "have a full disk"))
 	}
 }
 

@@ -3,6 +3,7 @@ package gateway
 import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/translate"
 )
 
 // isAcknowledged reports whether p, in its current incarnation, acknowledged a
@@ -63,7 +64,7 @@ func (t *topology) findBlockedPartition(participants []protocol.PartitionID, isB
 // checkQuorums fails if a majority of the replicas of a participant is known to be down.
 func (t *topology) checkQuorums(participants []protocol.PartitionID) *dcb.Error {
 	if partition, found := t.findBlockedPartition(participants, func(p *peer) bool { return p.down }); found {
-		return newNoQuorumError(partition, "are down")
+		return translate.NewNoQuorumError(partition, "are down")
 	}
 	return nil
 }
@@ -76,8 +77,4 @@ func hasMajority(replicas []*peer, isCounted func(*peer) bool) bool {
 		}
 	}
 	return count > len(replicas)/2
-}
-
-func newNoQuorumError(partition protocol.PartitionID, reason string) *dcb.Error {
-	return dcb.Errorf(dcb.CodeUnavailable, "partition %d has no quorum: too many of its replicas %s", partition, reason)
 }

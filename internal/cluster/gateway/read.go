@@ -8,6 +8,7 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/translate"
 )
 
 const (
@@ -66,12 +67,12 @@ type partialScan struct {
 
 func newReadOperation(hasher protocol.Hasher, call backend.ReadCall) *readOperation {
 	request := call.Request
-	queryItems := getQueryItems(request.Query)
+	queryItems := translate.GetQueryItems(request.Query)
 	r := &readOperation{call: call, items: make([]readItem, 0, len(queryItems))}
 	r.maxBytes = min(cmp.Or(call.MaxResultBytes, pageBytes), pageBytes)
 	names := fingerprinter{hasher: hasher}
 	for index, queryItem := range queryItems {
-		item := readItem{names.hashItem(queryItem), getItemAfter(request.After, request.ItemAfter, index)}
+		item := readItem{names.hashItem(queryItem), translate.GetItemAfter(request.After, request.ItemAfter, index)}
 		if !r.mergeTypeOnlyItem(item) {
 			r.items = append(r.items, item)
 		}
@@ -100,7 +101,7 @@ func (r *readOperation) mergeTypeOnlyItem(item readItem) bool {
 }
 
 func (r *readOperation) startOperation(g *Gateway) {
-	if head := r.call.Request.Head; head > r.call.BarePosition && r.checkPositions(g.head) == nil {
+	if head := r.call.Request.Head; head > r.call.BarePosition && translate.CheckReadPositions(r.call.Request, g.head) == nil {
 		r.handleHead(g, g.head)
 	} else if queue := g.runningReads.rereads.findQueue(r); queue != nil && !r.mayNeedLostPartition(&g.topology) {
 		queue.addRead(g, r)
@@ -109,26 +110,9 @@ func (r *readOperation) startOperation(g *Gateway) {
 	}
 }
 
-// checkPositions refuses a position beyond head, which cannot come from this history.
-func (r *readOperation) checkPositions(head uint64) *dcb.Error {
-	request := r.call.Request
-	if request.Head > head {
-		return newBeyondHeadError("head", request.Head, head)
-	}
-	if request.After > head {
-		return newBeyondHeadError("after", request.After, head)
-	}
-	for _, after := range request.ItemAfter {
-		if after > head {
-			return newBeyondHeadError("itemAfter", after, head)
-		}
-	}
-	return nil
-}
-
 func (r *readOperation) handleHead(g *Gateway, head uint64) {
 	request := r.call.Request
-	if err := r.checkPositions(head); err != nil {
+	if err := translate.CheckReadPositions(r.call.Request, head); err != nil {
 		r.failOperation(g, err)
 		return
 	}
@@ -325,8 +309,4 @@ func (r *readOperation) handleScanResult(g *Gateway, s *scan, result *protocol.L
 
 func (r *readOperation) failOperation(g *Gateway, err *dcb.Error) {
 	r.answerCalls(g, dcb.ReadPage{}, err)
-}
-
-func newBeyondHeadError(field string, position, head uint64) *dcb.Error {
-	return dcb.Errorf(dcb.CodeInvalidArgument, "%s: position %d is beyond the head, %d", field, position, head)
 }

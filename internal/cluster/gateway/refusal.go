@@ -1,6 +1,9 @@
 package gateway
 
-import "github.com/wildgate/tagstore/internal/runtime/resend"
+import (
+	"github.com/wildgate/tagstore/internal/cluster/translate"
+	"github.com/wildgate/tagstore/internal/runtime/resend"
+)
 
 // This file refuses an append whose conflict is known, without a commit request.
 //
@@ -9,8 +12,6 @@ import "github.com/wildgate/tagstore/internal/runtime/resend"
 // call and that includes the conflict, the refusal is linearizable at that head.
 // An earlier send with the same condition cannot commit after the conflict.
 // An earlier call may have another condition, so a key that is not new is fenced instead.
-
-const keyPositionParameter = "the position in idempotencyKey"
 
 // isRefusedLocally reports whether a needs no commit request. The dependents of a
 // failed chain member still send one, which usually checks their keys without a lookup.
@@ -37,7 +38,7 @@ func (a *appendOperation) isKeyUnused() bool { return a.hasGeneratedKey && !a.is
 
 func (a *appendOperation) handleHead(g *Gateway, head uint64) {
 	if position, _ := resend.ParseGeneratedKey(a.call.Request.IdempotencyKey, *g.clusterID.Load()); position > head {
-		a.failOperation(g, newBeyondHeadError(keyPositionParameter, position, head))
+		a.failOperation(g, translate.NewBeyondHeadError(translate.KeyPositionParameter, position, head))
 		return
 	}
 	a.isAwaitingHead, a.refusalHead = false, head

@@ -1,12 +1,12 @@
 package gateway
 
 import (
-	"math"
 	"slices"
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/translate"
 	"github.com/wildgate/tagstore/internal/runtime/resend"
 )
 
@@ -17,7 +17,7 @@ func (l lane) newAppendOperation(hasher protocol.Hasher, call backend.AppendCall
 	a := &appendOperation{call: call, hasGeneratedKey: request.IdempotencyKey == ""}
 	key := request.IdempotencyKey
 	if a.hasGeneratedKey {
-		key = l.gateway.keys.generateKey()
+		key = l.gateway.keys.GenerateKey()
 	}
 	names := fingerprinter{hasher: hasher, buffer: a.inline.names[:0]}
 	a.commit = protocol.CommitRequest{
@@ -52,7 +52,7 @@ func (l lane) newAppendOperation(hasher protocol.Hasher, call backend.AppendCall
 	}
 	// The cost is events times limits, which no state machine may spend.
 	limits := a.commit.Guards[len(a.commit.Guards)-len(request.Limits):]
-	if sumOwnEvents(limits, a.commit.Events); request.IsProvisional {
+	if translate.SumOwnEvents(limits, a.commit.Events); request.IsProvisional {
 		a.ownTotals = make([]protocol.Total, len(limits))
 		for index := range limits {
 			a.ownTotals[index] = limits[index].Base
@@ -95,34 +95,21 @@ func buildGuards(names *fingerprinter, request *dcb.AppendRequest) []protocol.Gu
 	var items []dcb.QueryItem
 	condition := request.Condition
 	if condition != nil {
-		items = getQueryItems(condition.FailIfEventsMatch)
+		items = translate.GetQueryItems(condition.FailIfEventsMatch)
 	}
 	guards := make([]protocol.Guard, 0, len(items)+len(request.Limits))
 	for index, item := range items {
-		guard := protocol.Guard{Item: names.hashItem(item), Checked: getItemAfter(condition.After, condition.ItemAfter, index)}
+		guard := protocol.Guard{Item: names.hashItem(item), Checked: translate.GetItemAfter(condition.After, condition.ItemAfter, index)}
 		if condition.Chain != nil && index < len(condition.Chain.SeenCounts) {
 			guard.MaxCount = condition.Chain.SeenCounts[index]
 		}
 		guards = append(guards, guard)
 	}
-	for _, limit := range request.Limits {
-		guards = append(guards, protocol.Guard{
-			Item: names.hashItem(limit.Item), Checked: limit.After, IsLimit: true,
-			AllowsUnderflow: limit.MinQuantity == nil, AllowsOverflow: limit.MaxQuantity == nil,
-			MaxCount:    getBound(limit.MaxCount, math.MaxUint64),
-			MinCount:    getBound(limit.MinCount, 0),
-			MinQuantity: getBound(limit.MinQuantity, math.MinInt64),
-			MaxQuantity: getBound(limit.MaxQuantity, math.MaxInt64),
-		})
+	for index := range request.Limits {
+		guards = append(guards, protocol.Guard{Item: names.hashItem(request.Limits[index].Item)})
+		translate.SetLimit(&guards[len(guards)-1], &request.Limits[index])
 	}
 	return guards
-}
-
-func getBound[T any](bound *T, unbounded T) T {
-	if bound == nil {
-		return unbounded
-	}
-	return *bound
 }
 
 // assignParticipants computes the participants: first the partitions that store the record,

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wildgate/tagstore/internal/cluster/placement"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/translate"
 	"github.com/wildgate/tagstore/internal/runtime/credit"
 )
 
@@ -51,7 +52,7 @@ func (r *readOperation) iterateWholeItems(yield func(protocol.Fingerprint) bool)
 		return
 	}
 	for _, item := range r.items {
-		if item.after == 0 && !yield(sumNames(item.Item)) {
+		if item.after == 0 && !yield(translate.SumNames(item.Item)) {
 			return
 		}
 	}

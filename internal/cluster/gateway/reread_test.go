@@ -8,6 +8,7 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/translate"
 )
 
 func TestRereadsOfAContendedItemRunInTurnAtFreshHeads(t *testing.T) {
@@ -80,7 +81,7 @@ func TestReadThatNeedsALostPartitionTakesNoTurn(t *testing.T) {
 		lostTag += "y"
 	}
 	reread := dcb.ReadRequest{Query: refused.Condition.FailIfEventsMatch}
-	queue := &rereadQueue{item: sumNames(newReadOperation(next.Hasher, backend.ReadCall{Request: &reread}).items[0].Item), turnLength: 1}
+	queue := &rereadQueue{item: translate.SumNames(newReadOperation(next.Hasher, backend.ReadCall{Request: &reread}).items[0].Item), turnLength: 1}
 	h.gateway.runningReads.rereads = rereadQueues{queue}
 
 	blocked := h.submitRead(dcb.ReadRequest{Query: dcb.Query{Items: []dcb.QueryItem{reread.Query.Items[0], {Tags: []string{lostTag}}}}})

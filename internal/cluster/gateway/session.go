@@ -72,7 +72,7 @@ func (g *Gateway) handleLeaseGrant(from protocol.NodeID, grant *protocol.LeaseGr
 	}
 	g.setLeader(from)
 	g.head = max(g.head, grant.Head)
-	g.callScopes.Store(&callScopes{leaseIndex: uint64(grant.Lease) - g.topology.clusterMap.History.LeaseOffset})
+	g.RecordLease(grant.Lease, g.topology.clusterMap)
 	g.session = session{
 		lease: grant.Lease, serialOffset: g.appends.start - 1,
 		batches: ring[*commitBatch]{start: 1}, unsentNumber: 1, usedAt: g.now, sentAt: g.now,

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/translate"
 )
 
 const (
@@ -23,7 +24,7 @@ type runningReads struct {
 func (t *runningReads) findSlot(r *readOperation) **readOperation {
 	hash := r.head*31 + uint64(r.maxBytes)
 	for _, item := range r.items {
-		hash += item.after + sumNames(item.Item).Low
+		hash += item.after + translate.SumNames(item.Item).Low
 	}
 	return &t.slots[hash%runningReadSlotCount]
 }

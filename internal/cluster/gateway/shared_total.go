@@ -3,9 +3,10 @@ package gateway
 import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/translate"
 )
 
-// totalRange is an item, as sumNames, and the position after which its events count.
+// totalRange is an item, as translate.SumNames, and the position after which its events count.
 type totalRange struct {
 	item  protocol.Fingerprint
 	after uint64
@@ -30,7 +31,7 @@ func (g *Gateway) shareTotal(a *appendOperation, guardIndex int, request protoco
 	if guard := &a.commit.Guards[guardIndex]; !guard.IsLimit && guard.MaxCount == 0 || len(request.Item.Tags) != 1 || a.requiredCheckEnd != 0 {
 		return false
 	}
-	name := totalRange{sumNames(request.Item), request.After}
+	name := totalRange{translate.SumNames(request.Item), request.After}
 	shared, isRepeated := g.lookups.sharedTotals[name]
 	if !isRepeated {
 		g.lookups.sharedTotals[name] = nil

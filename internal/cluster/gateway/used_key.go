@@ -5,6 +5,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/translate"
 )
 
 // This file answers an append whose idempotency key has committed.
@@ -37,7 +38,7 @@ func (g *Gateway) requestSummary(owner coordinator, key protocol.Fingerprint, po
 func convertSummary(s *scan, summary *protocol.RecordSummary) (dcb.KeyStatus, *dcb.Error) {
 	position := s.request.Through
 	if summary == nil {
-		return dcb.KeyStatus{}, dcb.Errorf(dcb.CodeUnavailable, "partition %d did not return the append at position %d", s.request.Partition, position)
+		return dcb.KeyStatus{}, translate.NewMissingAppendError(s.request.Partition, position)
 	}
 	return dcb.KeyStatus{
 		Committed: true, FirstPosition: position, LastPosition: position + uint64(summary.EventCount) - 1,

@@ -2,10 +2,10 @@ package gateway
 
 import (
 	"fmt"
-	"strconv"
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/translate"
 )
 
 func (g *Gateway) handleVerdicts(from protocol.NodeID, reply *protocol.VerdictBatch) {
@@ -73,21 +73,11 @@ func (g *Gateway) applyVerdict(a *appendOperation, verdict *protocol.Verdict) {
 	case protocol.VerdictRestoreMismatch:
 		g.handleRestoreMismatch(a)
 	case protocol.VerdictBeyondHead:
-		g.finishAppend(a, dcb.AppendResult{}, a.explainBeyondHead(verdict))
+		g.finishAppend(a, dcb.AppendResult{}, translate.ExplainBeyondHead(&a.commit, verdict))
 	default:
 		// The watermark never passes an unfinished append, so none is fenced.
 		g.env.Fail(fmt.Errorf("unexpected verdict code %d for an unfinished append", verdict.Code))
 	}
-}
-
-func (a *appendOperation) explainBeyondHead(verdict *protocol.Verdict) error {
-	if a.commit.KeyChecked > verdict.Position {
-		return newBeyondHeadError(keyPositionParameter, a.commit.KeyChecked, verdict.Position)
-	}
-	if guards := a.commit.Guards; len(guards) > 0 && guards[verdict.GuardIndex].Checked > verdict.Position {
-		return newBeyondHeadError("after", guards[verdict.GuardIndex].Checked, verdict.Position)
-	}
-	return dcb.Errorf(dcb.CodeInvalidArgument, "fenceToken is %v, which this cluster has not reached; its head is %d", a.commit.FenceToken, verdict.Position)
 }
 
 // retryAppend submits a again. Acknowledgments that are still valid are kept.
@@ -128,10 +118,7 @@ func (g *Gateway) refuseConflict(a *appendOperation, guardIndex int, position ui
 		g.refuseDependent(a)
 		return
 	}
-	conflict := &dcb.Error{
-		Code: dcb.CodeConflict, Message: "the condition matches the event at position " + strconv.FormatUint(position, 10), Position: position,
-		ItemIndex: guardIndex, FenceToken: g.getFenceToken(),
-	}
+	conflict := translate.NewConflictError(guardIndex, position, g.getFenceToken())
 	known := g.contended.findContendedItem(a, guardIndex)
 	conflict.RetryAfter = g.recordConflict(a, guardIndex, position)
 	if known != nil && a.call.Caller.MayRead {
@@ -143,41 +130,5 @@ func (g *Gateway) refuseConflict(a *appendOperation, guardIndex int, position ui
 func (g *Gateway) refuseLimit(a *appendOperation, verdict *protocol.Verdict) {
 	g.markContended(a, int(verdict.GuardIndex)).refusedTotal = verdict.Total
 	limitIndex := int(verdict.GuardIndex) - (len(a.commit.Guards) - len(a.call.Request.Limits))
-	total, fits := verdict.Total.Narrow()
-	err := dcb.Errorf(dcb.CodeLimitExceeded, "limits[%d]: %s", limitIndex, describeViolatedBound(&a.call.Request.Limits[limitIndex], total))
-	if !fits {
-		// CodeLimitExceeded must report the total, which does not fit into dcb.Total.
-		err, total = dcb.Errorf(dcb.CodeInvalidArgument, "limits[%d] would be exceeded, and the sum of its quantities overflows 64 bits", limitIndex), dcb.Total{}
-	}
-	if err.LimitIndex, err.Total, err.FenceToken = limitIndex, total, g.getFenceToken(); fits && a.commit.IsProvisional {
-		err = a.attachTotals(err, verdict)
-	}
-	g.finishAppend(a, dcb.AppendResult{}, err)
-}
-
-// attachTotals returns refusal with the totals of verdict, or another error if one overflows.
-func (a *appendOperation) attachTotals(refusal *dcb.Error, verdict *protocol.Verdict) *dcb.Error {
-	refusal.Position, refusal.Totals = verdict.Position, make([]dcb.Total, len(a.ownTotals))
-	for index, own := range a.ownTotals {
-		var fits bool
-		if refusal.Totals[index], fits = verdict.Totals[index].Subtract(own).Narrow(); !fits {
-			return dcb.Errorf(dcb.CodeInvalidArgument, "limits[%d] would be exceeded, and the sum of the quantities of limits[%d] overflows 64 bits", refusal.LimitIndex, index)
-		}
-	}
-	return refusal
-}
-
-// describeViolatedBound names the first bound of limit that total violates.
-func describeViolatedBound(limit *dcb.Limit, total dcb.Total) string {
-	switch {
-	case limit.MaxCount != nil && total.Count > *limit.MaxCount:
-		return fmt.Sprintf("the count would be %d, above maxCount %d", total.Count, *limit.MaxCount)
-	case limit.MinCount != nil && total.Count < *limit.MinCount:
-		return fmt.Sprintf("the count would be %d, below minCount %d", total.Count, *limit.MinCount)
-	case limit.MaxQuantity != nil && total.Quantity > *limit.MaxQuantity:
-		return fmt.Sprintf("the quantity would be %d, above maxQuantity %d", total.Quantity, *limit.MaxQuantity)
-	case limit.MinQuantity != nil && total.Quantity < *limit.MinQuantity:
-		return fmt.Sprintf("the quantity would be %d, below minQuantity %d", total.Quantity, *limit.MinQuantity)
-	}
-	return "the total would be out of bounds"
+	g.finishAppend(a, dcb.AppendResult{}, translate.ExplainFailedLimit(&a.commit, verdict, limitIndex, a.ownTotals, g.getFenceToken()))
 }

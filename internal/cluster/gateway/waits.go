@@ -6,6 +6,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/translate"
 )
 
 // This file holds back the appends and conflict replies that wait for a lock.
@@ -109,7 +110,7 @@ func (g *Gateway) claimForRetry(a *appendOperation, guardIndex int, item *conten
 		if condition := a.call.Request.Condition; item.hasSeveralWriters && a.commit.WaitCount == 0 && !c.isUrgent(g.now) {
 			g.queueLockOperation(protocol.LockOperation{
 				Kind: protocol.LockReportConflict, ID: c.id, Item: a.commit.Guards[guardIndex].Item, Writer: a.commit.Writer,
-				Position: getItemAfter(condition.After, condition.ItemAfter, guardIndex),
+				Position: translate.GetItemAfter(condition.After, condition.ItemAfter, guardIndex),
 			})
 		}
 		c.conflict, c.done, l.delayedReplies = conflict, a.call.Done, append(l.delayedReplies, delayedReply{c, conflict, g.now + maxReplyDelay})

@@ -1,4 +1,4 @@
-package gateway
+package translate
 
 import (
 	"math/big"
@@ -10,15 +10,15 @@ import (
 // maxDirectMatchCount is the product of events and limits up to which each pair is compared.
 const maxDirectMatchCount = 256
 
-// sumOwnEvents sets the Base of each of limits to the total of the events of their append that match it.
-func sumOwnEvents(limits []protocol.Guard, events []protocol.EventSummary) {
+// SumOwnEvents sets the Base of each of limits to the total of the events of their append that match it.
+func SumOwnEvents(limits []protocol.Guard, events []protocol.EventSummary) {
 	var sets eventSets
 	if len(limits)*len(events) > maxDirectMatchCount {
 		sets = indexEvents(limits, events)
 	}
 	for limitIndex := range limits {
 		limit := &limits[limitIndex]
-		isMatch := func(index int) bool { return matchesEvent(&limit.Item, &events[index]) }
+		isMatch := func(index int) bool { return MatchesEvent(&limit.Item, &events[index]) }
 		if sets != nil {
 			matches := sets.selectEvents(&limit.Item)
 			isMatch = func(index int) bool { return matches.Bit(index) == 1 }
@@ -31,7 +31,8 @@ func sumOwnEvents(limits []protocol.Guard, events []protocol.EventSummary) {
 	}
 }
 
-func matchesEvent(item *protocol.Item, event *protocol.EventSummary) bool {
+// MatchesEvent reports whether event has one of the types of item, if that has any, and all of its tags.
+func MatchesEvent(item *protocol.Item, event *protocol.EventSummary) bool {
 	for _, tag := range item.Tags {
 		if !slices.Contains(event.Tags, tag) {
 			return false
