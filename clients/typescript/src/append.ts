@@ -1,9 +1,9 @@
-import { isAbortReason } from "./abort.js";
 import { decodeEvent, encodeEvent, encodeJSON } from "./codec.js";
-import { formatCause, hasCode, TagstoreError } from "./error.js";
+import { hasCode } from "./error.js";
+import { convertFailure, type FencedCall } from "./fence.js";
 import { copyAppendRequest } from "./request.js";
 import type { Transport } from "./transport.js";
-import type { AppendRequest, AppendResult } from "./types.js";
+import type { AppendRequest, AppendResult, CheckResult } from "./types.js";
 
 /** Implements Client.append. The request is encoded once, so every resend has the same key and events. */
 export async function appendEvents(
@@ -14,14 +14,24 @@ export async function appendEvents(
   const request = copyAppendRequest(original);
   for (const bounds of [request.condition, ...(request.limits ?? [])]) transport.nameHistory(bounds);
   const isNewKey = !request.idempotencyKey || undefined;
-  request.idempotencyKey ||= transport.fenceTokens.generateKey(transport.clusterId);
-  const fields = encodeJSON({ ...request, events: request.events.map(encodeEvent), isNewKey }).slice(0, -1);
-  let isInDoubt = false;
-  const onFailure = (error: unknown) => {
-    isInDoubt ||= hasCode(error, "outcome_unknown");
-  };
-  const sendAppend = (fenceFields: string) => {
-    const body = `${fields},${fenceFields}}`;
+  const key = (request.idempotencyKey ||= transport.fenceTokens.generateKey(transport.clusterId));
+  const text = encodeJSON({ ...request, events: request.events.map(encodeEvent), isNewKey });
+  const call = transport.fenceTokens.startCall(!!isNewKey, signal);
+  try {
+    return await sendAppend(transport, call, text.slice(1, -1));
+  } catch (cause) {
+    throw convertFailure(call, cause, ["conflict", "limit_exceeded", "fenced", "idempotency_key_reused"], key, () =>
+      decodeRequest(text),
+    );
+  }
+}
+
+/** Sends the append with the JSON `fields` until it has an answer. The caller passes a failure to convertFailure. */
+export async function sendAppend(transport: Transport, call: FencedCall, fields: string): Promise<AppendResult> {
+  const { signal } = call;
+  const onFailure = (error: unknown) => (call.isInDoubt ||= hasCode(error, "outcome_unknown"));
+  const result = await transport.fenceTokens.runCall(call, (fenceFields) => {
+    const body = `{${fields},${fenceFields}}`;
     return transport.executeCall<AppendResult>({
       path: "/v1/append",
       operation: "append",
@@ -30,18 +40,14 @@ export async function appendEvents(
       isAppend: true,
       onFailure,
     });
-  };
-  try {
-    const result = await transport.fenceTokens.runCall({ isNewKey, signal }, sendAppend);
-    transport.fenceTokens.recordPosition(result.lastPosition);
-    return result;
-  } catch (cause) {
-    // These refusals also apply to an earlier send that is still delayed somewhere.
-    const isFinal = hasCode(cause, "conflict", "limit_exceeded", "fenced", "idempotency_key_reused");
-    if (!isInDoubt || (isFinal && !isAbortReason(cause, signal))) throw cause;
-    const message = `the append with idempotencyKey "${request.idempotencyKey}" may commit; its last send failed with ${formatCause(cause)}`;
-    throw new TagstoreError("outcome_unknown", message, { cause, request: decodeRequest(`${fields}}`) });
-  }
+  });
+  transport.fenceTokens.recordPosition(result.lastPosition);
+  return result;
+}
+
+/** A check writes no events, so its outcome is never unknown. */
+export function sendCheck(transport: Transport, body: string, signal?: AbortSignal): Promise<CheckResult> {
+  return transport.executeCall({ path: "/v1/check", operation: "check", body, signal });
 }
 
 /** Returns the request that `text` encodes. The caller may have changed its own objects since. */

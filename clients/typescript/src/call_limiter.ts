@@ -48,10 +48,4 @@ export class CallLimiter {
       heldSemaphore?.release(permitCount);
     }
   }
-
-  /** Resolves when no call runs or waits. It has one caller, who starts no further calls. */
-  async waitUntilIdle(): Promise<void> {
-    await this.#newCalls.waitUntilIdle();
-    await this.#unavailableCalls.waitUntilIdle();
-  }
 }

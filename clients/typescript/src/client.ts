@@ -1,20 +1,26 @@
-import { appendEvents } from "./append.js";
+import { appendEvents, sendCheck } from "./append.js";
 import { checkQuantity, decodeEvent, encodeJSON, type WireEvent } from "./codec.js";
+import type { CommandOptions } from "./command.js";
 import { runDecision, type DecideOptions, type Decider, type Outcome } from "./decide.js";
+import { DirectRunner } from "./direct.js";
 import { TagstoreError } from "./error.js";
-import { createFold, type Fold, type FoldDefinition, type FoldItem } from "./fold.js";
+import { Estimates } from "./estimates.js";
+import { createFold, type Fold, type FoldDefinition } from "./fold.js";
 import { DeciderHandle, type RegisterOptions } from "./handle.js";
 import { resolveOptions } from "./options.js";
-import { copyCountRequest, copyGroup, copyQuery, copyReadRequest } from "./request.js";
+import { copyAppendRequest, copyCountRequest, copyGroup, copyQuery, copyReadRequest } from "./request.js";
 import { ResidentStates } from "./resident.js";
-import { definedDeciders, Rules, type CommandDecider, type Defined } from "./rules.js";
+import { definedDeciders, Rules, type CommandDecider, type Defined, type Item } from "./rules.js";
 import { subscribeToEvents } from "./subscribe.js";
 import { TaskRunner } from "./task.js";
+import { createTotal, type TotalDefinition } from "./total.js";
 import { Transport } from "./transport.js";
 import type {
   AppendRequest,
   AppendResult,
   CallOptions,
+  CheckRequest,
+  CheckResult,
   ClientOptions,
   CountRequest,
   CountResult,
@@ -27,10 +33,16 @@ import type {
   Update,
 } from "./types.js";
 import { captureOutcome, checkFields, getSignal } from "./validation.js";
+import { Worker } from "./worker.js";
+
+const DEFAULT_MAX_STATE_BYTES = 256 << 20;
 
 /** A client of one cluster. E is the application's union of events. Calls may be concurrent. */
 export class Client<E extends Event = Event> {
   readonly #transport: Transport;
+  readonly #estimates = new Estimates();
+  /** Those of the deciders that run without a registration. */
+  readonly #handles = new WeakMap<object, DeciderHandle<unknown, unknown>>();
 
   constructor(options: ClientOptions) {
     this.#transport = new Transport(resolveOptions(options));
@@ -47,6 +59,13 @@ export class Client<E extends Event = Event> {
   /** Commits the events at most once. Any error except `outcome_unknown` means that they never commit. */
   async append(request: AppendRequest<E>, options: CallOptions = {}): Promise<AppendResult> {
     return appendEvents(this.#transport, request, getSignal(options));
+  }
+
+  /** Throws `conflict` or `limit_exceeded` unless all guards hold at one position. It writes nothing. */
+  async check(request: CheckRequest, options: CallOptions = {}): Promise<CheckResult> {
+    request = copyAppendRequest(request as AppendRequest);
+    for (const bounds of [request.condition, ...(request.limits ?? [])]) this.#transport.nameHistory(bounds);
+    return sendCheck(this.#transport, encodeJSON(request), getSignal(options));
   }
 
   /** Returns whether an append with the key has committed, where, and its `result`. One in flight may still commit. */
@@ -120,26 +139,49 @@ export class Client<E extends Event = Event> {
     }
   }
 
+  /**
+   * Runs `command` in this process until it commits or is refused, without a registration. It commits at most once, and
+   * any error except `outcome_unknown` means that this call never commits it.
+   */
+  decide<Command, Items extends readonly Item[], Result>(
+    decider: CommandDecider<E, Command, Items, Result> & Defined,
+    command: NoInfer<Command>,
+    options?: CommandOptions,
+  ): Promise<Outcome<Result>>;
   /** Reads, decides, and appends on the condition that nothing matching has committed since. Repeats after a conflict. */
-  decide<State, Result>(decider: Decider<E, State, Result>, options: DecideOptions = {}): Promise<Outcome<Result>> {
-    return runDecision(this, decider, options);
+  decide<State, Result>(decider: Decider<E, State, Result>, options?: DecideOptions): Promise<Outcome<Result>>;
+  async decide(decider: any, commandOrOptions?: any, options?: CommandOptions): Promise<Outcome<unknown>> {
+    if (typeof decider?.query !== "function") return runDecision(this, decider, commandOrOptions ?? {});
+    let handle = this.#handles.get(decider);
+    if (!handle) this.#handles.set(decider, (handle = new DeciderHandle(this.#createRunner(new Rules(decider)))));
+    return handle.decide(commandOrOptions, options);
   }
 
-  /** Returns a fold for the deciders of `register`. */
+  #createRunner(rules: Rules, maxStateBytes = DEFAULT_MAX_STATE_BYTES): DirectRunner {
+    return new DirectRunner(this, this.#transport, this.#estimates, rules, maxStateBytes);
+  }
+
+  /** Returns the count and the sum of the quantities of the events with one of `types`, for a rule to compare. */
+  defineTotal(definition: { types?: readonly E["type"][] }): TotalDefinition {
+    checkFields("the total", definition, { types: true });
+    return createTotal(definition.types ?? []);
+  }
+
+  /** Returns a fold for the query of a decider. */
   defineFold<State, Type extends E["type"] = E["type"]>(definition: FoldDefinition<E, State, Type>): Fold<State> {
     return createFold<State>(definition);
   }
 
-  /** Returns `decider`, for `register`. Its rules get a copy of each command, which is decoded from its JSON. */
-  defineDecider<Command, const Items extends readonly FoldItem[], Result>(
+  /** Returns `decider`, for `decide` and `register`. Its rules get a copy of each command, which is decoded from its JSON. */
+  defineDecider<Command, const Items extends readonly Item[], Result>(
     decider: CommandDecider<E, Command, Items, Result>,
   ): CommandDecider<E, Command, Items, Result> & Defined {
     definedDeciders.add(decider);
     return decider as typeof decider & Defined;
   }
 
-  /** Makes this process a worker of `decider`. With `trustsPeers` it may also run the commands of others, until the handle is closed. */
-  async register<Command, const Items extends readonly FoldItem[], Result>(
+  /** With `folds`, makes this process a worker of `decider` until the handle is closed. With `trustsPeers` it may also run the commands of others. */
+  async register<Command, const Items extends readonly Item[], Result>(
     decider: CommandDecider<E, Command, Items, Result> &
       NoInfer<[Extract<Command, object>] extends [never] ? unknown : Defined>,
     options: RegisterOptions = {},
@@ -151,9 +193,11 @@ export class Client<E extends Event = Event> {
       );
     checkFields("the options", options, { codeId: true, maxStateBytes: true, trustsDecide: true, trustsPeers: true });
     const rules = new Rules(decider, options.trustsDecide);
-    const { maxStateBytes = 256 << 20 } = options;
+    const { maxStateBytes = DEFAULT_MAX_STATE_BYTES } = options;
     if (!(maxStateBytes >= 0))
       throw new TagstoreError("invalid_argument", `maxStateBytes is ${maxStateBytes}; expected 0 or more`);
-    return DeciderHandle.register(this.#transport, new TaskRunner(rules, new ResidentStates(maxStateBytes)), options);
+    const tasks = decider.folds && new TaskRunner(rules, new ResidentStates(maxStateBytes));
+    const worker = tasks && (await Worker.register(this.#transport, tasks, options));
+    return new DeciderHandle(this.#createRunner(rules, maxStateBytes), worker);
   }
 }

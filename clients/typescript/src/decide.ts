@@ -6,7 +6,16 @@ import { copyJSON } from "./json.js";
 import { copyQuery } from "./request.js";
 import { createStateRules, FoldedState, type StateDefinition } from "./state.js";
 import { checkDefinition, checkFields } from "./validation.js";
-import type { AppendResult, CallOptions, Event, Limit, Query, SequencedEvent } from "./types.js";
+import type {
+  AppendResult,
+  CallOptions,
+  Event,
+  Limit,
+  Query,
+  ReadRequest,
+  ReadResult,
+  SequencedEvent,
+} from "./types.js";
 
 /** Keeps a page of maximum-size events below the maximum string length of V8. */
 const PAGE_SIZE = 256;
@@ -63,7 +72,20 @@ function copySequencedEvent<E extends Event>(event: SequencedEvent<E>): Sequence
   return copy;
 }
 
-/** Implements Client.decide. After a conflict it reads only the new events, unless the state is lost. */
+/** Yields the pages of a forward read whose positions are from `client`. */
+export async function* readPages<E extends Event>(
+  client: Client<E>,
+  request: ReadRequest,
+  options?: CallOptions,
+): AsyncGenerator<ReadResult<E>, void> {
+  for (let { after } = request, hasMore = true; hasMore;) {
+    const page = await client.read({ ...request, after, clusterId: client.clusterId, limit: PAGE_SIZE }, options);
+    [after, hasMore] = [page.position, page.events.length === PAGE_SIZE];
+    yield page;
+  }
+}
+
+/** Implements Client.decide without a command. After a conflict it reads only the new events, unless the state is lost. */
 export async function runDecision<E extends Event, State, Result>(
   client: Client<E>,
   decider: Decider<E, State, Result>,
@@ -83,11 +105,9 @@ export async function runDecision<E extends Event, State, Result>(
       state.reportRefoldFromLog();
       [state, after] = [new FoldedState(rules), 0];
     }
-    for (let hasMore = true; hasMore;) {
-      const page = await client.read({ query, after, clusterId: client.clusterId, limit: PAGE_SIZE }, { signal });
+    for await (const page of readPages(client, { query, after }, { signal })) {
       state.foldEvents(page.events);
       after = page.position;
-      hasMore = page.events.length === PAGE_SIZE;
     }
     const { events, limits, result } = checkDecision(await decide.call(decider, state.takeState() as State));
     const outcome = { result, decidedAt: after, executionCount };

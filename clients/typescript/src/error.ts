@@ -30,6 +30,8 @@ type ErrorDetails = Pick<
   | "retryAfterMs"
   | "limitIndex"
   | "total"
+  | "totals"
+  | "itemIndex"
   | "request"
   | "idempotencyKey"
 > & {
@@ -56,6 +58,10 @@ export class TagstoreError extends Error {
   declare readonly limitIndex?: number;
   /** The total including the refused events, for `limit_exceeded`. */
   declare readonly total?: Total;
+  /** For `limit_exceeded` from a check or a command: the total of each limit at `position`, without the refused events. Beyond 2^53 it is rounded. */
+  declare readonly totals?: Total[];
+  /** The index of the condition's item that the event at `position` matches, for `conflict`. */
+  declare readonly itemIndex?: number;
   /** The append with its idempotency key, for `outcome_unknown`. Append it again to learn the outcome. */
   declare readonly request?: AppendRequest;
   /** The key of a registered decider's command, for `outcome_unknown`. Repeat the command with it to learn the outcome. */
@@ -103,10 +109,17 @@ export function parseError(body: string): TagstoreError | undefined {
 
 /** Converts the `error` field of a response, unless it has no known code. */
 export function convertError(
-  fields: { code?: ErrorCode; message?: string; total?: Total } = {},
+  fields: { code?: ErrorCode; message?: string; total?: Total; totals?: Total[] } = {},
 ): TagstoreError | undefined {
   const { code, message = "", ...details } = fields;
-  if (code === "limit_exceeded" && details.total && !Number.isSafeInteger(details.total.quantity ?? 0)) {
+  // A rounded total is still on the right side of every safe integer.
+  for (const total of details.totals ?? []) total.quantity = Number(total.quantity);
+  if (
+    code === "limit_exceeded" &&
+    !details.totals &&
+    details.total &&
+    !Number.isSafeInteger(details.total.quantity ?? 0)
+  ) {
     delete details.total;
     return new TagstoreError(
       "invalid_argument",

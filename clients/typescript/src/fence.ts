@@ -3,12 +3,41 @@
 // end it, or came before and was unknown to the process. So a call continues only if it is younger than the fence.
 
 import { isAbortReason } from "./abort.js";
-import { hasCode, TagstoreError } from "./error.js";
+import { formatCause, hasCode, isTransient, TagstoreError, type ErrorCode } from "./error.js";
+import type { AppendRequest } from "./types.js";
 
 /** A delayed answer makes a call seem older, so one comparison does not end it. */
 const MAX_FENCED_COUNT = 3;
 
 const MAX_CALL_ID = 2 ** 32 - 1;
+
+/** What all sends of one append or command share. */
+export interface FencedCall {
+  /** True if the key was generated for this call. */
+  readonly isNewKey: boolean;
+  readonly signal?: AbortSignal;
+  readonly startTime: number;
+  token: string;
+  nameFields: string | undefined;
+  /** True while a send may have committed, or may still commit. */
+  isInDoubt: boolean;
+}
+
+/** Returns the error of a call that ends with `cause`. `finalCodes` are the refusals that also apply to a delayed send. */
+export function convertFailure(
+  call: FencedCall,
+  cause: unknown,
+  finalCodes: ErrorCode[],
+  idempotencyKey: string,
+  getRequest?: () => AppendRequest,
+): unknown {
+  const isAborted = isAbortReason(cause, call.signal);
+  if (!call.isInDoubt || (!isAborted && hasCode(cause, ...finalCodes))) return cause;
+  const message = `the ${getRequest ? "append" : "command"} with idempotencyKey "${idempotencyKey}" may commit; its last send failed with ${formatCause(cause)}`;
+  const retryAfterMs = !isAborted && isTransient(cause) ? cause.retryAfterMs : undefined;
+  const details = getRequest ? { request: getRequest() } : { idempotencyKey, retryAfterMs };
+  return new TagstoreError("outcome_unknown", message, { cause, ...details });
+}
 
 /** Holds the latest fence token of a client, and numbers its calls. A token is `POSITION.INDEX`. */
 export class FenceTokens {
@@ -26,10 +55,11 @@ export class FenceTokens {
     if (this.needsCallScope && scope && /^[1-9]\d*$/.test(scope)) [this.#callScope, this.#lastCallId] = [scope, 0];
   }
 
-  /** Returns the JSON fields that name a new call. Without a scope, another call may have the same ID. */
-  #allocateCallFields(): string {
-    if (this.needsCallScope) return `"callId":${Math.floor(Math.random() * 2 ** 32)}`;
-    return `"callScope":"${this.#callScope}","callId":${++this.#lastCallId}`;
+  /** Returns the JSON fields that name `call`. Without a scope, another call may have the same ID. */
+  nameCall(call: FencedCall): string {
+    return (call.nameFields ??= this.needsCallScope
+      ? `"callId":${Math.floor(Math.random() * 2 ** 32)}`
+      : `"callScope":"${this.#callScope}","callId":${++this.#lastCallId}`);
   }
 
   get latestToken(): string {
@@ -45,8 +75,15 @@ export class FenceTokens {
       [this.#position, this.#index] = [position, index];
   }
 
-  startCall(): { token: string; startTime: number } {
-    return { token: this.latestToken, startTime: performance.now() };
+  startCall(isNewKey: boolean, signal?: AbortSignal): FencedCall {
+    return {
+      isNewKey,
+      signal,
+      token: this.latestToken,
+      startTime: performance.now(),
+      isInDoubt: false,
+      nameFields: undefined,
+    };
   }
 
   /** Returns a unique key, which the cluster `clusterId` need not search for before the latest position. */
@@ -54,24 +91,20 @@ export class FenceTokens {
     return crypto.randomUUID() + (clusterId && `@${clusterId.slice(0, 8)}:${this.#position}`);
   }
 
-  /** Runs `send` with the JSON fields of a token, and again after a fence that may precede the call. */
-  async runCall<Result>(
-    { isNewKey, signal }: { isNewKey?: boolean; signal?: AbortSignal },
-    send: (fenceFields: string) => Promise<Result>,
-    { token, startTime } = this.startCall(),
-  ): Promise<Result> {
-    const callFields = this.#allocateCallFields();
+  /** Runs `send` with the JSON fields of `call`, and again after a fence that may precede the call. */
+  async runCall<Result>(call: FencedCall, send: (fenceFields: string) => Promise<Result>): Promise<Result> {
+    const { isNewKey, signal, startTime } = call;
     for (let fencedCount = 0; ;) {
       try {
-        return await send(`"fenceToken":"${token}",${callFields}`);
+        return await send(`"fenceToken":"${call.token}",${this.nameCall(call)}`);
       } catch (error) {
         if (isAbortReason(error, signal)) throw error;
         if (error instanceof TagstoreError) this.recordToken(error.fenceToken);
         if (!hasCode(error, "fenced")) throw error;
         const isLater = performance.now() - startTime < (error.fenceAgeMs ?? 0);
         // The latest token may also pass a fence that was set after this error, and whose age is unknown.
-        if (isNewKey) token = this.latestToken;
-        else if (error.fenceToken && isLater && !error.hasEqualCallId) token = error.fenceToken;
+        if (isNewKey) call.token = this.latestToken;
+        else if (error.fenceToken && isLater && !error.hasEqualCallId) call.token = error.fenceToken;
         else if (++fencedCount === MAX_FENCED_COUNT)
           throw isLater || error.isFenceAssumed ? buildUnprovenError() : error;
       }

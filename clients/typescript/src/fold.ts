@@ -73,7 +73,11 @@ export function createFoldRules(subject: string, fold: Fold, trustsDecide?: bool
 }
 
 /** Returns the events that match the item of `fold` and `tags`. */
-export function selectEvents({ types }: Fold, tags: readonly string[], events: readonly WireEvent[]): WireEvent[] {
+export function selectEvents<E extends Event>(
+  { types }: Pick<Fold, "types">,
+  tags: readonly string[],
+  events: readonly E[],
+): E[] {
   return events.filter(
     (event) => (!types?.length || types.includes(event.type)) && tags.every((tag) => event.tags?.includes(tag)),
   );

@@ -29,8 +29,8 @@ function defineListCopier(copyElement: Copier): Copier {
   return (list) => (Array.isArray(list) ? Array.from(list, copyElement) : list);
 }
 
-const copyStrings = defineListCopier(keepValue);
-const copyItem = defineCopier<QueryItem>({ types: copyStrings, tags: copyStrings });
+const copyList = defineListCopier(keepValue);
+const copyItem = defineCopier<QueryItem>({ types: copyList, tags: copyList });
 
 export const copyQuery = defineCopier<Query>({ items: defineListCopier(copyItem) });
 
@@ -39,7 +39,7 @@ export const copyGroup = defineCopier<Group>({ tagPrefix: keepValue, memberCount
 /** The copy shares `data` and `metadata`. */
 export const copyEvent = defineCopier<Event>({
   type: keepValue,
-  tags: copyStrings,
+  tags: copyList,
   data: keepValue,
   metadata: keepValue,
   quantity: keepValue,
@@ -49,6 +49,7 @@ export const copyLimit = defineCopier<Limit>({
   item: copyItem,
   after: keepValue,
   clusterId: keepValue,
+  minCount: keepValue,
   maxCount: keepValue,
   maxQuantity: keepValue,
   minQuantity: keepValue,
@@ -57,7 +58,12 @@ export const copyLimit = defineCopier<Limit>({
 /** The copy shares `result`, and the `data` and `metadata` of its events. */
 export const copyAppendRequest = defineCopier<AppendRequest>({
   events: defineListCopier(copyEvent),
-  condition: defineCopier<AppendCondition>({ failIfEventsMatch: copyQuery, after: keepValue, clusterId: keepValue }),
+  condition: defineCopier<AppendCondition>({
+    failIfEventsMatch: copyQuery,
+    after: keepValue,
+    itemAfter: copyList,
+    clusterId: keepValue,
+  }),
   limits: defineListCopier(copyLimit),
   idempotencyKey: keepValue,
   result: keepValue,
@@ -76,5 +82,6 @@ export const copyReadRequest = defineCopier<ReadRequest>({
 export const copyCountRequest = defineCopier<CountRequest>({
   items: defineListCopier(copyItem),
   after: keepValue,
+  before: keepValue,
   clusterId: keepValue,
 });

@@ -1,8 +1,8 @@
 // A state that is no short primitive stays in the worker and is folded in place. The gateway holds only its name.
 
-import { importBuiltin } from "./builtin.js";
+import { isHeapFull } from "./cache.js";
 import type { WireEvent } from "./codec.js";
-import type { FoldedState } from "./state.js";
+import { BASE_STATE_BYTES, type FoldedState } from "./state.js";
 
 /** Starts the name of a resident state. No encoded state starts with it. */
 export const RESIDENT_PREFIX = "@";
@@ -13,10 +13,6 @@ const MAX_ITEM_STATE_COUNT = 4;
 const MIN_IDLE_MS = 1000;
 /** The states of a step are kept this long after the last progress of a lost one. Its command may have ended. */
 const MAX_REBUILD_PAUSE_MS = 10_000;
-/** A state can be far larger than its events, so idle ones are also dropped beyond this part of the heap's limit. */
-const MAX_HEAP_FRACTION = 0.5;
-/** The estimated memory of a state, apart from its events. */
-const BASE_STATE_BYTES = 1024;
 
 interface ResidentState {
   itemKey: string;
@@ -42,15 +38,7 @@ export class ResidentStates {
   #lastNumber = 0;
   #byteCount = 0;
 
-  #getHeapStatistics?: () => { used_heap_size: number; heap_size_limit: number };
-
-  constructor(private readonly maxByteCount: number) {
-    // Other runtimes have only maxByteCount.
-    importBuiltin("v8").then(
-      (v8) => (this.#getHeapStatistics = v8.getHeapStatistics),
-      () => {},
-    );
-  }
+  constructor(private readonly maxByteCount: number) {}
 
   /** Returns the name of the new state. */
   addState(itemKey: string, state: FoldedState<WireEvent>): string {
@@ -129,9 +117,7 @@ export class ResidentStates {
 
   /** Drops the least recently used states beyond maxByteCount, and half of the rest if the heap is filling up. */
   evictStates(): void {
-    const heap = this.#states.size > 0 ? this.#getHeapStatistics?.() : undefined;
-    const isHeapFull = heap && heap.used_heap_size > MAX_HEAP_FRACTION * heap.heap_size_limit;
-    const maxByteCount = Math.min(this.maxByteCount, isHeapFull ? this.#byteCount / 2 : Infinity);
+    const maxByteCount = Math.min(this.maxByteCount, isHeapFull() ? this.#byteCount / 2 : Infinity);
     const now = performance.now();
     const keptKeys = new Set<string>();
     for (const [key, { itemKeys, progressTime }] of this.#blockedSteps) {

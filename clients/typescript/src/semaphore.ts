@@ -17,7 +17,6 @@ export class Semaphore {
   #usedCount = 0;
   #first?: Waiter;
   #last?: Waiter;
-  #onIdle?: () => void;
   /** All late waiters of one release share it. That saves a stack trace for each. */
   #timeoutError?: TagstoreError;
 
@@ -66,11 +65,5 @@ export class Semaphore {
       }
     }
     this.#timeoutError = undefined;
-    if (this.#usedCount === 0) this.#onIdle?.();
-  }
-
-  /** Resolves when no call runs or waits. It has one caller. */
-  async waitUntilIdle(): Promise<void> {
-    if (this.#usedCount > 0) await new Promise<void>((resolve) => (this.#onIdle = resolve));
   }
 }

@@ -10,6 +10,8 @@ const MAX_CACHED_BYTES = 64 << 20;
 export const MAX_REFOLD_MS = 500;
 /** The size of a state without cached events is unknown. That of its events counts up to this value. */
 const MAX_UNCACHED_ESTIMATE_BYTES = 4 << 20;
+/** The estimated memory of a state, apart from its events. */
+export const BASE_STATE_BYTES = 1024;
 /** A refold is logged from either value on. With trustsDecide refolds are rare, so only their time counts. */
 const SLOW_REFOLD_EVENT_COUNT = 1000;
 const SLOW_REFOLD_MS = 50;

@@ -4,6 +4,7 @@ import { FULL_BATCH_LENGTH } from "./batcher.js";
 import { encodeJSON, type WireEvent } from "./codec.js";
 import { formatCause } from "./error.js";
 import { selectEvents } from "./fold.js";
+import { parseJSON } from "./json.js";
 import { RESIDENT_PREFIX, type ResidentStates } from "./resident.js";
 import type { Rules, WireItem } from "./rules.js";
 import { FoldedState, MAX_REFOLD_MS } from "./state.js";
@@ -93,7 +94,7 @@ export class TaskRunner {
 
   /** No slot has a lost state. */
   #runStep(step: Step, slots: Slot[]): string {
-    if ("query" in step) return encodeJSON({ items: this.rules.selectItems(step.query) });
+    if ("query" in step) return encodeJSON({ items: this.#selectItems(step.query) });
     if ("exports" in step) return '{"states":[null]}'; // Only the application could encode its objects.
     const states = slots.map((slot) => this.#loadState(slot));
     if ("events" in step) {
@@ -108,19 +109,23 @@ export class TaskRunner {
       return JSON.stringify({ states: [copy ? slot.state : null] });
     }
     // Equal code does not imply equal rules, since the functions may capture configuration.
-    const items = this.rules.selectItems(step.command);
+    const items = this.#selectItems(step.command);
     if (!hasSameItems(items, slots)) {
       const error = `query returned ${JSON.stringify(items)}, and other items for the same command before`;
       return JSON.stringify({ error, isMismatch: true });
     }
     const inputs = states.map((state) => state.takeState());
-    const { text, events } = this.rules.decideCommand(step.command, inputs);
-    return `${text.slice(0, -1)},"states":${this.#foldEvents(events, slots, states)}}`;
+    const { fields, limits, eventsText } = this.rules.decideCommand(step.command, inputs);
+    return `{${fields},"limits":[${limits}],"states":${this.#foldEvents(parseJSON(eventsText), slots, states)}}`;
+  }
+
+  #selectItems(command: unknown): WireItem[] {
+    return this.rules.nameItems(this.rules.selectItems(command));
   }
 
   #loadState(slot: Slot): FoldedState<WireEvent> {
     if (isResident(slot)) return this.residents.findState(slot.state)!;
-    const rules = this.rules.stateRules.get(slot.fold)!;
+    const rules = this.rules.getStateRules(this.rules.decider.folds![slot.fold]!);
     return slot.state ? FoldedState.fromPrimitive(rules, decodePrimitive(slot.state)) : new FoldedState(rules);
   }
 
@@ -129,7 +134,7 @@ export class TaskRunner {
     const changed = new Map<Slot, FoldedState<WireEvent>>();
     try {
       for (const [index, slot] of slots.entries()) {
-        const matching = selectEvents(this.rules.decider.folds[slot.fold]!, slot.tags, events);
+        const matching = selectEvents(this.rules.decider.folds![slot.fold]!, slot.tags, events);
         // A query may name an item twice.
         if (matching.length === 0 || changed.has(slot)) continue;
         changed.set(slot, states[index]!);

@@ -1,11 +1,12 @@
 // Finds rules that break the contract for folds. It is for an application's tests, and needs no cluster.
 
 import { encodeCommand, encodeEvent, encodeJSON, type WireEvent } from "./codec.js";
-import { selectEvents, type FoldItem } from "./fold.js";
+import { selectEvents } from "./fold.js";
 import { parseJSON } from "./json.js";
 import { copyEvent } from "./request.js";
-import { Rules, type CommandDecider, type WireItem } from "./rules.js";
+import { Rules, toQueryItem, type CommandDecider, type Item } from "./rules.js";
 import { FoldedState } from "./state.js";
+import { Guard, GuardedTotal, sumEvents } from "./total.js";
 import type { Event } from "./types.js";
 
 /** The input of checkDecider. */
@@ -23,7 +24,7 @@ export interface DeciderSample<Command> {
  * That finds a rule that is not deterministic or changes memory outside its state, a `clone` that shares what the rules
  * change, and a false `trustsDecide`, if the sample's outcomes depend on it. An exception of a rule is thrown.
  */
-export function checkDecider<Command, const Items extends readonly FoldItem[], Result>(
+export function checkDecider<Command, const Items extends readonly Item[], Result>(
   decider: CommandDecider<Event, Command, Items, Result>,
   sample: DeciderSample<NoInfer<Command>>,
 ): void {
@@ -43,11 +44,12 @@ export function checkDecider<Command, const Items extends readonly FoldItem[], R
 /** Returns the items and the decision of each command. */
 function runCommands(rules: Rules, log: WireEvent[], commands: string[], cachesStates: boolean): string[] {
   const cache = new Map<string, { state: FoldedState<WireEvent>; after: number }>();
-  const getState = ({ fold, tags }: WireItem): unknown => {
-    const stateRules = rules.stateRules.get(fold)!;
-    const selectAfter = (after: number) => selectEvents(rules.decider.folds[fold]!, tags, log.slice(after));
+  const getState = (item: Item): unknown => {
+    if ("total" in item) return new GuardedTotal(new Guard(sumEvents(selectEvents(item.total, item.tags, log))));
+    const stateRules = rules.getStateRules(item.fold);
+    const selectAfter = (after: number) => selectEvents(item.fold, item.tags, log.slice(after));
     if (!cachesStates) return selectAfter(0).reduce(stateRules.evolve, stateRules.createState());
-    const key = JSON.stringify([fold, tags]);
+    const key = JSON.stringify([stateRules.id, item.tags]);
     const cached = cache.get(key);
     const { state: original, after } =
       cached && !cached.state.isLost ? cached : { state: new FoldedState(stateRules), after: 0 };
@@ -60,8 +62,8 @@ function runCommands(rules: Rules, log: WireEvent[], commands: string[], cachesS
   return commands.map((encoded) => {
     const command = parseJSON(encoded);
     const items = rules.selectItems(command);
-    const { text, events } = rules.decideCommand(command, items.map(getState));
-    log.push(...events);
-    return `${text} on ${JSON.stringify(items)}`;
+    const { fields, limits, eventsText } = rules.decideCommand(command, items.map(getState));
+    log.push(...parseJSON(eventsText));
+    return `{${fields},"limits":[${limits}]} on ${JSON.stringify(items.map(toQueryItem))}`;
   });
 }

@@ -11,6 +11,7 @@ import type { CallOptions } from "./types.js";
 
 const CLUSTER_ID_HEADER = "Tagstore-Cluster-Id";
 const CALL_SCOPE_HEADER = "Tagstore-Call-Scope";
+const FENCE_TOKEN_HEADER = "Tagstore-Fence-Token";
 const MAX_QUOTED_BODY_LENGTH = 200;
 /**
  * A running call has a permit per PERMIT_LENGTH of its body. The rest of a burst waits in the process,
@@ -27,7 +28,7 @@ export interface Call extends CallOptions {
   body?: string;
   method?: "GET" | "POST" | "DELETE";
   /** The name of the call in a batch, if it may be part of one. */
-  operation?: "append" | "read" | "count";
+  operation?: "append" | "check" | "read" | "count";
   /** True if a send without an answer may have committed. */
   isAppend?: boolean;
   /** Receives the error of every failed send. */
@@ -150,6 +151,9 @@ export class Transport {
       isConnected = true;
       this.#pinClusterId(response);
       this.fenceTokens.recordCallScope(response.getHeader(CALL_SCOPE_HEADER));
+      // Another cluster's token would be a position of another history.
+      if (response.getHeader(CLUSTER_ID_HEADER) === this.clusterId)
+        this.fenceTokens.recordToken(response.getHeader(FENCE_TOKEN_HEADER));
       let errorBody = "";
       while (!isComplete) {
         const text = await applyTimeout(response.readText());

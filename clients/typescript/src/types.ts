@@ -31,6 +31,8 @@ export interface Query {
 export interface AppendCondition {
   failIfEventsMatch: Query;
   after?: number;
+  /** One position for each item of the query, which replaces `after` for that item if it is greater. */
+  itemAfter?: readonly number[];
   /** The `clusterId` that came with `after`. A restored or recovered cluster requires it. */
   clusterId?: string;
 }
@@ -41,6 +43,7 @@ export interface Limit {
   after?: number;
   /** The `clusterId` that came with `after`. */
   clusterId?: string;
+  minCount?: number;
   maxCount?: number;
   maxQuantity?: number;
   minQuantity?: number;
@@ -60,7 +63,20 @@ export interface AppendRequest<E extends Event = Event> {
 /** The state of an idempotency key. A stored result that is not JSON arrives as `resultBase64`. */
 export type KeyStatus =
   | { committed: false }
-  | { committed: true; firstPosition: number; lastPosition: number; result?: unknown; resultBase64?: string };
+  | {
+      committed: true;
+      firstPosition: number;
+      lastPosition: number;
+      result?: unknown;
+      resultBase64?: string;
+      commandHash?: string;
+    };
+
+/** Tests `condition` and all `limits` at one position, without events. If they hold, it is a final refusal of the key. */
+export type CheckRequest = Pick<AppendRequest, "condition" | "limits" | "idempotencyKey">;
+
+/** `position` is the head at which all guards held. It is 0 if the key has committed, whatever the guards say. */
+export type CheckResult = KeyStatus & { position: number };
 
 /** The consecutive positions of a committed append. */
 export interface AppendResult {
@@ -103,11 +119,12 @@ export interface ReadResult<E extends Event = Event> {
   partialEventCount?: number;
 }
 
-/** Asks for the total of each item after `after`. */
+/** Asks for the total of each item's events with `after` < position < `before`. 0 means no bound. */
 export interface CountRequest {
   items: readonly QueryItem[];
   after?: number;
-  /** The `clusterId` that came with `after`. */
+  before?: number;
+  /** The `clusterId` that came with `after` and `before`. */
   clusterId?: string;
 }
 

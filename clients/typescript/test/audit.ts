@@ -8,6 +8,8 @@ const PAGE_SIZE = 100_000;
 export interface Answer extends Pick<Purchase, "order" | "customer" | "quantity"> {
   position?: number;
   decidedAt?: number;
+  /** The result of the rule that compares totals. */
+  verdict?: string;
   result?: { seatsBefore: number; customerTickets: number };
 }
 
@@ -19,10 +21,12 @@ export async function auditShow(client: Client<Purchased>, show: string, capacit
   refusals.sort((a, b) => (b.decidedAt ?? Infinity) - (a.decidedAt ?? Infinity));
   const ticketCounts = new Map<string, number>();
   let seatsBefore = 0;
-  const checkAnswer = ({ order, customer, quantity, position, result }: Answer) => {
+  const checkAnswer = ({ order, customer, quantity, position, verdict, result }: Answer) => {
     const customerTickets = ticketCounts.get(customer) ?? 0;
     const isAllowed = seatsBefore + quantity <= capacity && customerTickets + quantity <= MAX_CUSTOMER_TICKETS;
     assert.equal(position !== undefined, isAllowed, `the verdict of ${order}`);
+    const refusal = seatsBefore + quantity > capacity ? "sold out" : "too many tickets";
+    if (verdict) assert.equal(verdict, isAllowed ? "bought" : refusal, `the result of ${order}`);
     if (result) assert.deepEqual(result, { seatsBefore, customerTickets }, `the state that ${order} saw`);
   };
   for (let after = 0, hasMore = true; hasMore;) {

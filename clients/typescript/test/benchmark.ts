@@ -8,7 +8,14 @@ import { parseArgs } from "node:util";
 import { Client, TagstoreError } from "@wildgate/tagstore";
 import { auditShow, type Answer } from "./audit.js";
 import { Cluster, TOKENS } from "./cluster.js";
-import { buildEvent, MAX_CUSTOMER_TICKETS, registerShop, type Purchase, type Purchased } from "./shop.js";
+import {
+  buildEvent,
+  definePurchase,
+  MAX_CUSTOMER_TICKETS,
+  registerShop,
+  type Purchase,
+  type Purchased,
+} from "./shop.js";
 
 const CUSTOMER_COUNT = 2_000_000;
 const REPEAT_PROBABILITY = 0.05;
@@ -19,16 +26,17 @@ const MAX_P999_MS = 1000;
 
 const { values: flags } = parseArgs({
   options: {
-    style: { type: "string", default: "decide" },
-    rate: { type: "string", default: "20000" },
+    style: { type: "string", default: "totals" },
+    rate: { type: "string", default: "54000" },
     seconds: { type: "string", default: "10" },
     warmup: { type: "string", default: "3" },
-    processes: { type: "string", default: "4" },
+    processes: { type: "string", default: "8" },
     seats: { type: "string", default: "1000000000" },
     "seat-map": { type: "string", default: "0" },
     "trust-peers": { type: "boolean", default: false },
     "trust-decide": { type: "boolean", default: false },
     "no-clone": { type: "boolean", default: false },
+    "new-clients": { type: "boolean", default: false },
     endpoints: { type: "string" },
     token: { type: "string", default: TOKENS.admin },
   },
@@ -39,7 +47,7 @@ const [rate, seconds, warmupSeconds, processCount, capacity] = (
   if (!(Number(flags[name]) > 0)) throw new Error(`--${name} is ${flags[name]}; expected a positive number`);
   return Number(flags[name]);
 }) as [number, number, number, number, number];
-if (flags.style !== "decide" && flags.style !== "limit") throw new Error("--style must be decide or limit");
+if (!["totals", "decide", "limit"].includes(flags.style)) throw new Error("--style must be totals, decide or limit");
 
 interface Report {
   answers: Answer[];
@@ -95,6 +103,18 @@ async function runBuyers(endpoints: string[], show: string): Promise<Report> {
     report.executionCount += outcome.executionCount;
     return { position: outcome.commit?.firstPosition, decidedAt: outcome.decidedAt, result: outcome.result };
   };
+  const decider = definePurchase(client);
+  const buyWithTotals = async (purchase: Purchase): Promise<Partial<Answer>> => {
+    const store = flags["new-clients"] ? new Client<Purchased>({ endpoints, token: flags.token }) : client;
+    const outcome = await store.decide(decider, purchase, { idempotencyKey: purchase.order });
+    report.executionCount += outcome.executionCount;
+    return { position: outcome.commit?.firstPosition, decidedAt: outcome.decidedAt, verdict: outcome.result };
+  };
+  const buy = shop
+    ? buyWithDecider
+    : flags.style === "totals"
+      ? buyWithTotals
+      : (purchase: Purchase) => buyWithLimits(client, purchase);
   const noise = randomBytes(1 << 20).toString("base64");
   const chooseInteger = (count: number) => Math.floor(Math.random() * count);
   process.send!("ready");
@@ -110,7 +130,7 @@ async function runBuyers(endpoints: string[], show: string): Promise<Report> {
     const buyer = { order: randomUUID(), customer, quantity: 1 + chooseInteger(4) };
     const purchase = { order: buyer.order, show, customer, quantity: buyer.quantity, capacity, details };
     unansweredCount++;
-    const answer = await (shop ? buyWithDecider(purchase) : buyWithLimits(client, purchase)).catch((error) => {
+    const answer = await buy(purchase).catch((error) => {
       if (error.code !== "overloaded") throw error;
       report.overloadedCount++;
     });
@@ -172,6 +192,9 @@ async function runBenchmark(endpoints: string[]): Promise<void> {
     overloadedCount: sumField("overloadedCount"),
     executionsPerCommand: Number((sumField("executionCount") / answers.length).toFixed(3)),
     clientCpuMicrosecondsPerCall: Math.round((1e6 * sumField("cpuSeconds")) / answers.length),
+    clientCpuMicrosecondsPerPurchase: Math.round(
+      (1e6 * sumField("cpuSeconds")) / answers.filter(({ position }) => position).length,
+    ),
   };
   console.log(JSON.stringify(summary));
 }

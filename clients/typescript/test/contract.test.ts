@@ -192,22 +192,23 @@ for (const [name, program] of Object.entries(PROGRAMS)) {
       assert.ok(outcomes.some(({ executionCount }) => executionCount > 1));
     });
 
-    test(`a registered decider answers as the plain loop for ${name}, with ${mode}`, async (context) => {
-      const [client, tag] = [createClient<Changed>(), crypto.randomUUID()];
-      const { definition, options, decide } = defineRules(program, mode, tag);
-      const fold = client.defineFold(definition);
-      const decider = client.defineDecider({
-        name: tag,
-        folds: { fold },
-        query: (_command: Command) => [fold.select(tag)],
-        decide: (command: Command, [state]) => decide(command, state),
+    for (const isRegistered of [true, false])
+      test(`${isRegistered ? "a worker" : "a command in its caller"} answers as the plain loop for ${name}, with ${mode}`, async (context) => {
+        const [client, tag] = [createClient<Changed>(), crypto.randomUUID()];
+        const { definition, options, decide } = defineRules(program, mode, tag);
+        const fold = client.defineFold(definition);
+        const decider = client.defineDecider({
+          name: tag,
+          folds: isRegistered ? { fold } : undefined,
+          query: (_command: Command) => [fold.select(tag)],
+          decide: (command: Command, [state]) => decide(command, state),
+        });
+        checkDecider(decider, { commands: COMMANDS, ...options });
+        const handles = await Promise.all(
+          [0, 1].map((index) => closeAfter(context, createClient<Changed>(index).register(decider, options))),
+        );
+        await checkAnswers(client, program, tag, 8, (command) => handles[command.seat % 2]!.decide(command));
       });
-      checkDecider(decider, { commands: COMMANDS, ...options });
-      const handles = await Promise.all(
-        [0, 1].map((index) => closeAfter(context, createClient<Changed>(index).register(decider, options))),
-      );
-      await checkAnswers(client, program, tag, 8, (command) => handles[command.seat % 2]!.decide(command));
-    });
   }
 }
 

@@ -1,34 +1,47 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
-import { test } from "node:test";
+import { mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
 import { fileURLToPath } from "node:url";
 
 import { Client } from "@wildgate/tagstore";
 
 import { Cluster, TOKENS } from "./cluster.js";
 
-/** Compiles an example of the package's README for `cluster`, and returns a function that runs it. */
-function compileExample(cluster: Cluster, index: number): () => string {
-  const readme = readFileSync(new URL("../node_modules/@wildgate/tagstore/README.md", import.meta.url), "utf8");
-  const example = [...readme.matchAll(/```ts\n(.*?)```/gs)][index]![1]!;
+/** A project outside the checkout, which has installed the package's archive. */
+const projectDirectory = mkdtempSync(join(tmpdir(), "tagstore-project-"));
+const resolvePath = (path: string) => fileURLToPath(new URL(path, import.meta.url));
+before(() => {
+  writeFileSync(join(projectDirectory, "package.json"), '{"type": "module"}');
+  const archive = readdirSync(resolvePath("..")).find((name) => name.endsWith(".tgz"))!;
+  execFileSync("npm", ["install", "--offline", "--no-audit", resolvePath(`../${archive}`)], { cwd: projectDirectory });
+});
+after(() => rmSync(projectDirectory, { recursive: true }));
+
+function readExample(index: number): string {
+  const readme = readFileSync(join(projectDirectory, "node_modules/@wildgate/tagstore/README.md"), "utf8");
+  return [...readme.matchAll(/```ts\n(.*?)```/gs)][index]![1]!;
+}
+
+/** Compiles `example` in that project for `cluster`, and returns a function that runs it. */
+function compileExample(cluster: Cluster, example: string): () => string {
   const configuration = `endpoints: ${JSON.stringify(cluster.endpoints)}, token: "${TOKENS.admin}"`;
   const source = example.replace(/endpoints: \[.*?\]/s, configuration);
   assert.notEqual(source, example);
-  const directory = fileURLToPath(new URL("example/", import.meta.url));
-  mkdirSync(directory, { recursive: true });
-  writeFileSync(`${directory}example.ts`, source);
-  const compilerOptions = { strict: true, module: "nodenext", target: "es2022", types: ["node"] };
-  writeFileSync(`${directory}tsconfig.json`, JSON.stringify({ compilerOptions }));
-  execFileSync("tsc", ["-p", directory], { stdio: "inherit" });
-  return () => execFileSync(process.execPath, [`${directory}example.js`], { encoding: "utf8" });
+  writeFileSync(join(projectDirectory, "example.ts"), source);
+  const compilerOptions = { strict: true, module: "nodenext", target: "es2022" };
+  writeFileSync(join(projectDirectory, "tsconfig.json"), JSON.stringify({ compilerOptions }));
+  execFileSync("tsc", ["-p", projectDirectory], { stdio: "inherit" });
+  return () => execFileSync(process.execPath, [join(projectDirectory, "example.js")], { encoding: "utf8" });
 }
 
 test("the documented example ignores other event types with the same tags", async (context) => {
   const cluster = new Cluster();
   context.after(() => cluster.stop());
   await cluster.start();
-  const runExample = compileExample(cluster, 0);
+  const runExample = compileExample(cluster, readExample(1));
   const store = new Client({ endpoints: cluster.endpoints, token: TOKENS.admin });
   const tags = ["show:1", "seat:A1"];
 
@@ -40,10 +53,24 @@ test("the documented example ignores other event types with the same tags", asyn
   assert.equal(runExample(), "sold 5\nada\nada\n");
 });
 
-test("the documented registered decider commits once, and lets its process end", async (context) => {
+test("the documented decider commits once, and lets its process end", async (context) => {
   const cluster = new Cluster();
   context.after(() => cluster.stop());
   await cluster.start(1);
-  const runExample = compileExample(cluster, 1);
+  const runExample = compileExample(cluster, readExample(0));
   assert.deepEqual([runExample(), runExample()], ["bought false\n", "bought true\n"]);
+});
+
+test("the purchase example sells, refuses and repeats an order", async (context) => {
+  const cluster = new Cluster();
+  context.after(() => cluster.stop());
+  await cluster.start(1);
+  const runExample = compileExample(cluster, readFileSync(resolvePath("../../examples/purchase.ts"), "utf8"));
+  assert.deepEqual(runExample().trim().split("\n"), [
+    "order-1: bought for 40, invoice 1",
+    "order-2: seat taken",
+    "order-3: sold out",
+    "order-4: bought for 30, invoice 2",
+    "order-1: bought for 40, invoice 1",
+  ]);
 });

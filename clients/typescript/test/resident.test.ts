@@ -177,7 +177,7 @@ test("a state whose refold would take too long is folded anew from the log", asy
 });
 
 /** Each event seems to take 10 ms to fold. `decide` changes its states, and `evolve` fails on an event with negative data. */
-async function registerSlowFold(context: TestContext, tags: string[], eventCount: number) {
+async function registerSlowFold(context: TestContext, tags: string[], eventCount: number, hasWorker = true) {
   context.mock.method(console, "warn", () => {});
   const times = { foldMs: 0, repliedFoldMs: 0, maxTaskMs: 0 };
   const getTime = performance.now.bind(performance);
@@ -196,7 +196,7 @@ async function registerSlowFold(context: TestContext, tags: string[], eventCount
   });
   const registration = client.register({
     name: tags[0]!,
-    folds: { counter },
+    folds: hasWorker ? { counter } : undefined,
     query: (_data: number) => tags.map((tag) => counter.select(tag)),
     decide: (data, states) => ({
       events: [{ type: "Sold", tags, data }],
@@ -206,18 +206,21 @@ async function registerSlowFold(context: TestContext, tags: string[], eventCount
   return { handle: await closeAfter(context, registration), times };
 }
 
-test("beyond the cache, an event on which the command's own fold fails is not committed", async (context) => {
-  const { handle } = await registerSlowFold(context, ["unfoldable"], 100);
-  for (const count of [100, 101]) {
-    await assert.rejects(handle.decide(-1), { code: "decider_failed" });
-    assert.deepEqual((await handle.decide(0)).result, [count]);
-  }
-});
+for (const hasWorker of [true, false]) {
+  const location = hasWorker ? "in a worker" : "in the caller";
+  test(`beyond the cache ${location}, an event on which the command's own fold fails is not committed`, async (context) => {
+    const { handle } = await registerSlowFold(context, [`unfoldable ${location}`], 100, hasWorker);
+    for (const count of [100, 101]) {
+      await assert.rejects(handle.decide(-1), { code: "decider_failed" });
+      assert.deepEqual((await handle.decide(0)).result, [count]);
+    }
+  });
 
-test("beyond the cache, an item that a query repeats has independent states", async (context) => {
-  const { handle } = await registerSlowFold(context, ["repeated", "repeated", "repeated"], 100);
-  for (const count of [100, 101]) assert.deepEqual((await handle.decide(0)).result, [count, count, count]);
-});
+  test(`beyond the cache ${location}, an item that a query repeats has independent states`, async (context) => {
+    const { handle } = await registerSlowFold(context, Array(3).fill(`repeated ${location}`), 100, hasWorker);
+    for (const count of [100, 101]) assert.deepEqual((await handle.decide(0)).result, [count, count, count]);
+  });
+}
 
 test("no task refolds all slow items of a query", async (context) => {
   const tags = Array.from({ length: 14 }, (_, index) => `item:${index}`);

@@ -24,6 +24,20 @@ export function buildEvent({ order, show, customer, quantity, details }: Purchas
   return { type: "TicketsPurchased", tags: [show, customer], quantity, data: { order, seatsBefore, details } };
 }
 
+/** The same rules with compared totals. */
+export function definePurchase(client: Client<Purchased>) {
+  const tickets = client.defineTotal({ types: ["TicketsPurchased"] });
+  return client.defineDecider({
+    name: "purchase",
+    query: ({ show, customer }: Purchase) => [tickets.select(show), tickets.select(show, customer)],
+    decide(purchase, [sold, owned]) {
+      if (sold.exceeds(purchase.capacity - purchase.quantity)) return { result: "sold out" };
+      if (owned.exceeds(MAX_CUSTOMER_TICKETS - purchase.quantity)) return { result: "too many tickets" };
+      return { events: [buildEvent(purchase)], result: "bought" };
+    },
+  });
+}
+
 /**
  * Each event and result records the state that its decision saw, so that the log can confirm it.
  * With `seatCount`, the show's state also has the latest order of each seat, and purchases take the seats in turn.

@@ -1,0 +1,371 @@
+// Runs a command in its caller, on cached states and estimated totals. Nothing that an execution returns or throws is
+// an answer until the store has confirmed, at one position, everything that it has seen.
+
+import { isAbortReason } from "./abort.js";
+import { sendAppend, sendCheck } from "./append.js";
+import { waitForRetry, waitForSettlement } from "./backoff.js";
+import type { Client } from "./client.js";
+import { encodeEvent, type WireEvent } from "./codec.js";
+import { convertRuleError, type PreparedCommand } from "./command.js";
+import { createCommandHasher } from "./command_hash.js";
+import { readPages, type Outcome } from "./decide.js";
+import { hasCode, TagstoreError } from "./error.js";
+import type { Estimate, Estimates } from "./estimates.js";
+import { convertFailure } from "./fence.js";
+import { selectEvents, type FoldItem } from "./fold.js";
+import { FoldCache, type CachedFold } from "./fold_cache.js";
+import { parseJSON } from "./json.js";
+import { toQueryItem, type EncodedDecision, type Rules } from "./rules.js";
+import { Guard, GuardedTotal, ZERO_TOTAL, type TotalItem } from "./total.js";
+import type { Transport } from "./transport.js";
+import type { AppendResult, CheckResult, KeyStatus, Total } from "./types.js";
+
+const MAX_EXECUTION_COUNT = 32;
+/** Bound the waits of a call for the client's own appends, such as those of the other buyers that a refund has woken. */
+const MAX_WAIT_COUNT = 4;
+const MAX_WAIT_MS = 250;
+const NO_GUARDS = '"limits":[]';
+
+/** A total of a call's query. */
+interface TotalInput {
+  item: TotalItem;
+  /** The JSON of the query item. */
+  key: string;
+  /** Is kept here too, since the client may evict it. */
+  estimate?: Estimate;
+  /** That of the current execution. */
+  guard: Guard;
+  /** What the events of that execution add. */
+  own: Total;
+  /** The value in the last failure, if that had one. */
+  reported?: Total;
+}
+
+/** What the calls of one decider share. */
+export class DirectRunner {
+  readonly folds: FoldCache;
+  readonly hashCommand: (command: unknown) => string;
+
+  constructor(
+    readonly client: Client,
+    readonly transport: Transport,
+    readonly estimates: Estimates,
+    readonly rules: Rules,
+    maxStateBytes: number,
+  ) {
+    const { attemptTimeoutMs, retryTimeoutMs } = transport.options;
+    this.folds = new FoldCache(client, Math.max(attemptTimeoutMs, retryTimeoutMs), maxStateBytes);
+    this.hashCommand = createCommandHasher(rules.decider.name);
+  }
+
+  runCommand(command: PreparedCommand): Promise<Outcome<any>> {
+    return new DirectCall(this, command).run();
+  }
+}
+
+/** All executions of one command. They have one fence token and call ID, and only the answer fences the key. */
+class DirectCall {
+  readonly #totals: TotalInput[] = [];
+  readonly #folds: CachedFold[] = [];
+  /** One for each item of the query. */
+  readonly #inputs: (TotalInput | CachedFold)[];
+  readonly #commandHash: string;
+  /** Those of the states in the current execution. */
+  #foldPositions: number[] = [];
+  #executionCount = 0;
+  #conflictCount = 0;
+  #waitCount = 0;
+  /** The position of the last failure that has reported totals. */
+  #reportedAt?: number;
+
+  constructor(
+    private readonly runner: DirectRunner,
+    private readonly command: PreparedCommand,
+  ) {
+    this.#commandHash = runner.hashCommand(command.value);
+    this.#inputs = command.items.map((item) => {
+      if ("fold" in item) {
+        const rules = runner.rules.getStateRules(item.fold);
+        const fold = runner.folds.openFold(JSON.stringify([rules.id, item.tags]), item, rules);
+        return (this.#folds.push(fold), fold);
+      }
+      const input = { item, key: JSON.stringify(toQueryItem(item)), guard: new Guard(ZERO_TOTAL), own: ZERO_TOTAL };
+      return (this.#totals.push(input), input);
+    });
+  }
+
+  async run(): Promise<Outcome<unknown>> {
+    const { call, idempotencyKey, queryError } = this.command;
+    try {
+      if (queryError) return await this.#throwUnlessCommitted(queryError);
+      while (this.#executionCount < MAX_EXECUTION_COUNT) {
+        call.signal?.throwIfAborted();
+        const outcome = await (this.#folds.length > 0 ? this.#executeOnFolds() : this.#execute());
+        if (outcome) return outcome;
+      }
+      throw new TagstoreError(
+        "overloaded",
+        `decider "${this.runner.rules.decider.name}" has run ${MAX_EXECUTION_COUNT} times, and each time a total or fold had changed its outcome; ` +
+          "compare totals with fewer bounds, or register a decider of folds",
+      );
+    } catch (error) {
+      if (error instanceof UsedKey) return this.#answerFromKey(error.status);
+      throw convertFailure(call, error, ["fenced"], idempotencyKey);
+    }
+  }
+
+  async #executeOnFolds(): Promise<Outcome<unknown> | undefined> {
+    const { signal } = this.command.call;
+    let isExecuted = false;
+    try {
+      return await this.runner.folds.runWhenReady(this.#folds, signal, () => ((isExecuted = true), this.#execute()));
+    } catch (error) {
+      const isLasting = !(error instanceof TagstoreError) || hasCode(error, "invalid_argument");
+      if (isExecuted || !isLasting || isAbortReason(error, signal)) throw error;
+      return this.#throwUnlessCommitted(convertRuleError("a fold", error));
+    }
+  }
+
+  /** Runs the rule before its first await. Returns nothing if the rule must run again. */
+  async #execute(): Promise<Outcome<unknown> | undefined> {
+    const { rules, estimates } = this.runner;
+    const { value, call } = this.command;
+    this.#executionCount++;
+    for (const input of this.#totals) {
+      input.estimate = estimates.findValue(input.key) ?? input.estimate;
+      input.guard = new Guard(input.estimate?.total ?? ZERO_TOTAL);
+    }
+    this.#foldPositions = this.#folds.map(({ position }) => position);
+    const endWrites: ((lastPosition?: number) => void)[] = [];
+    let decision: EncodedDecision | undefined;
+    let failure: unknown;
+    try {
+      const states = this.#inputs.map((input) =>
+        "guard" in input ? new GuardedTotal(input.guard) : input.state.takeState(),
+      );
+      decision = rules.decideCommand(value, states);
+      for (const input of this.#totals)
+        if (input.guard.isBounded)
+          input.own = input.guard.addEvents(selectEvents(input.item.total, input.item.tags, decision.events));
+      const competitor = decision.events.length > 0 && this.#findCompetingAppend();
+      if (competitor) return this.#waitForAppend(competitor);
+      if (this.#folds.length > 0) this.#beginWrites(decision, endWrites);
+    } catch (cause) {
+      [decision, failure] = [undefined, convertRuleError("decide", cause)];
+    }
+    let commit: AppendResult | undefined;
+    let decidedAt: number;
+    try {
+      try {
+        if (decision?.events.length) commit = await this.#appendEvents(decision);
+      } catch (cause) {
+        if (!hasCode(cause, "invalid_argument") || isAbortReason(cause, call.signal)) throw cause;
+        // An invalid event follows from the estimates, as an exception does.
+        failure = convertRuleError("decide", cause);
+      }
+      if (commit?.duplicate) throw new UsedKey();
+      decidedAt = commit ? commit.firstPosition - 1 : await this.#confirmGuards();
+    } catch (error) {
+      return this.#handleFailure(error);
+    } finally {
+      for (const endWrite of endWrites) endWrite(commit && !commit.duplicate ? commit.lastPosition : undefined);
+    }
+    // The condition has proven that no other writer's event matches a fold up to this position.
+    for (const [index, fold] of this.#folds.entries())
+      if (fold.position >= this.#foldPositions[index]!) fold.position = Math.max(fold.position, decidedAt);
+    if (failure) throw failure;
+    const outcome: Outcome<unknown> = {
+      result: decodeResult(decision!),
+      decidedAt,
+      executionCount: this.#executionCount,
+    };
+    if (commit) outcome.commit = commit;
+    return outcome;
+  }
+
+  #findCompetingAppend(): Promise<void> | undefined {
+    for (const { estimate, guard } of this.#totals) {
+      const competitor = estimate?.findCompetingAppend(guard);
+      if (competitor && this.#waitCount++ < MAX_WAIT_COUNT) return competitor;
+    }
+  }
+
+  /** After a timeout the call waits no more. */
+  async #waitForAppend(append: Promise<void>): Promise<undefined> {
+    if (!(await waitForSettlement(append, MAX_WAIT_MS, this.command.call.signal))) this.#waitCount = MAX_WAIT_COUNT;
+  }
+
+  #beginWrites(decision: EncodedDecision, endWrites: ((lastPosition?: number) => void)[]): void {
+    let events: WireEvent[] | undefined;
+    for (const fold of new Set(this.#folds)) {
+      const { tags = [] } = fold.item;
+      if (selectEvents(fold.item, tags, decision.events).length > 0)
+        endWrites.push(fold.beginWrite(selectEvents(fold.item, tags, (events ??= parseJSON(decision.eventsText)))));
+    }
+  }
+
+  /** Returns the JSON fields that confirm what the execution has seen. Its guards follow the limits of `decision`. */
+  #encodeGuards(decision?: EncodedDecision): string {
+    const limits = decision ? [...decision.limits] : [];
+    for (const { key, guard, own } of this.#totals)
+      if (guard.isBounded) limits.push(`{"item":${key}${guard.encodeBounds(decision ? own : ZERO_TOTAL)}}`);
+    if (this.#folds.length === 0) return `"limits":[${limits}]`;
+    const condition = {
+      failIfEventsMatch: { items: this.#folds.map(({ item }) => item) },
+      itemAfter: this.#foldPositions,
+      clusterId: this.runner.transport.clusterId,
+    };
+    return `"limits":[${limits}],"condition":${JSON.stringify(condition)}`;
+  }
+
+  #appendEvents(decision: EncodedDecision): Promise<AppendResult> {
+    const { idempotencyKey, call } = this.command;
+    const fields =
+      `${decision.fields},${this.#encodeGuards(decision)},"commandHash":"${this.#commandHash}","isProvisional":true,` +
+      `"idempotencyKey":${JSON.stringify(idempotencyKey)}${this.#isKeyUnused ? ',"isNewKey":true' : ""}`;
+    const append = sendAppend(this.runner.transport, call, fields);
+    for (const { estimate, guard, own } of this.#totals)
+      if (guard.isBounded && own.count > 0) estimate?.trackAppend(own, append);
+    return append;
+  }
+
+  /** True if no other call has the key, and no send of this one may commit. */
+  get #isKeyUnused(): boolean {
+    return this.command.call.isNewKey && !this.command.call.isInDoubt;
+  }
+
+  /** Returns a position at which the guards of the execution held, and fences the key. */
+  async #confirmGuards(): Promise<number> {
+    if (this.#reportedAt === undefined || this.#folds.length > 0 || !this.#totals.every(isConfirmed))
+      return this.#checkGuards(this.#encodeGuards());
+    await this.#fenceKey();
+    return this.#reportedAt;
+  }
+
+  /** Returns the position of the check. The key is then fenced, so no lost send can commit. */
+  async #checkGuards(guardFields: string): Promise<number> {
+    const status = await this.#sendCheck(guardFields);
+    if (status.committed) throw new UsedKey(status);
+    this.command.call.isInDoubt = false;
+    return status.position;
+  }
+
+  #sendCheck(guardFields: string): Promise<CheckResult> {
+    const { transport } = this.runner;
+    const { idempotencyKey, call } = this.command;
+    const keyFields = this.#isKeyUnused
+      ? ""
+      : `,"idempotencyKey":${JSON.stringify(idempotencyKey)},${transport.fenceTokens.nameCall(call)}`;
+    return sendCheck(transport, `{${guardFields}${keyFields}}`, call.signal);
+  }
+
+  async #fenceKey(): Promise<void> {
+    if (!this.#isKeyUnused) await this.#checkGuards(NO_GUARDS);
+  }
+
+  /** An earlier release of the application may have committed the command. */
+  async #throwUnlessCommitted(error: unknown): Promise<never> {
+    await this.#fenceKey();
+    throw error;
+  }
+
+  /** Prepares the next execution after a failed guard, and throws for any other error. */
+  async #handleFailure(error: unknown): Promise<undefined> {
+    const { signal } = this.command.call;
+    if (isAbortReason(error, signal)) throw error;
+    if (hasCode(error, "idempotency_key_reused")) throw new UsedKey();
+    if (hasCode(error, "conflict")) {
+      // The first conflict may only mean that one cached state was old.
+      const isFirst = this.#conflictCount++ === 0;
+      for (const [index, fold] of this.#folds.entries())
+        if (!isFirst || index === (error.itemIndex ?? 0))
+          fold.minPosition = Math.max(fold.minPosition, error.position!);
+      if (!isFirst) await waitForRetry(this.#conflictCount - 2, error.retryAfterMs, signal);
+      return;
+    }
+    if (!hasCode(error, "limit_exceeded") || !error.totals) throw error;
+    this.#reportedAt = error.position ?? 0;
+    const totals = error.totals.splice(
+      error.totals.length - this.#totals.filter(({ guard }) => guard.isBounded).length,
+    );
+    for (const input of this.#totals) {
+      input.reported = input.guard.isBounded ? totals.shift() : undefined;
+      if (input.reported)
+        input.estimate = this.runner.estimates.recordTotal(input.key, input.reported, this.#reportedAt);
+    }
+    // The rule on the exact log then gives these events, and they exceed a limit of the decision.
+    if (this.#totals.every(isConfirmed)) await this.#throwUnlessCommitted(error);
+  }
+
+  /** Returns the stored outcome if the key has committed this command, or another one with the same events. */
+  async #answerFromKey(status?: KeyStatus): Promise<Outcome<unknown>> {
+    const { idempotencyKey, call } = this.command;
+    let replayed: EncodedDecision | undefined;
+    call.isInDoubt = true;
+    try {
+      status ??= await this.#sendCheck(NO_GUARDS);
+      if (!status.committed) throw new Error("the lookup has not found the used key");
+      if (status.commandHash !== this.#commandHash) replayed = await this.#replayCommand(status.firstPosition);
+    } catch (cause) {
+      throw convertFailure(call, cause, [], idempotencyKey);
+    }
+    const { firstPosition, lastPosition, commandHash, result } = status;
+    if (commandHash !== this.#commandHash && !replayed) {
+      const message = `idempotencyKey "${idempotencyKey}" has committed another command at position ${firstPosition}`;
+      throw new TagstoreError("idempotency_key_reused", message, { position: firstPosition, lastPosition, result });
+    }
+    return {
+      // A plain append may have stored no result.
+      result: commandHash === undefined && result === undefined ? decodeResult(replayed!) : result,
+      commit: { firstPosition, lastPosition, duplicate: true },
+      decidedAt: firstPosition - 1,
+      executionCount: this.#executionCount,
+    };
+  }
+
+  /** Decides on the log before the key's commit at `before`. Returns the decision if it has the events of that commit. */
+  async #replayCommand(before: number): Promise<EncodedDecision | undefined> {
+    const { client, rules } = this.runner;
+    const { value, items, queryError, idempotencyKey, call } = this.command;
+    const options = { signal: call.signal };
+    const foldEvents = async (item: FoldItem) => {
+      const { createState, evolve } = rules.getStateRules(item.fold);
+      let state = createState();
+      for await (const { events } of readPages(client, { query: { items: [toQueryItem(item)] }, before }, options))
+        for (const event of events) state = evolve(state, encodeEvent(event) as WireEvent);
+      return state;
+    };
+    try {
+      const request = { items: this.#totals.map(({ item }) => toQueryItem(item)), before, clusterId: client.clusterId };
+      const totals = request.items.length > 0 ? (await client.count(request, options)).totals : [];
+      const states: unknown[] = [];
+      for (const item of items)
+        states.push("fold" in item ? await foldEvents(item) : new GuardedTotal(new Guard(totals.shift()!)));
+      const decision = queryError ? undefined : rules.decideCommand(value, states);
+      if (!decision?.events.length) return undefined;
+      this.#executionCount++;
+      // The store cannot commit the events under the used key, and answers whether they are the committed ones.
+      const fields = `"events":${decision.eventsText},"idempotencyKey":${JSON.stringify(idempotencyKey)}`;
+      await sendAppend(this.runner.transport, call, fields);
+      return decision;
+    } catch (error) {
+      const isOtherDecision =
+        !(error instanceof TagstoreError) || hasCode(error, "idempotency_key_reused", "invalid_argument");
+      if (!isOtherDecision || isAbortReason(error, call.signal)) throw error;
+    }
+  }
+}
+
+/** Ends the executions of a call whose key has committed. */
+class UsedKey {
+  constructor(readonly status?: KeyStatus) {}
+}
+
+/** Reports whether the last failure has shown the guard to hold. */
+function isConfirmed({ guard, reported }: TotalInput): boolean {
+  return !guard.isBounded || (reported !== undefined && guard.admitsTotal(reported));
+}
+
+function decodeResult({ resultText }: EncodedDecision): unknown {
+  return resultText && parseJSON(resultText);
+}

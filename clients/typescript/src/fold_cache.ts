@@ -1,0 +1,149 @@
+// The states of the commands that run in their caller. All calls share an item's state and its reads.
+
+import { addAbortListener, removeAbortListener } from "./abort.js";
+import { Cache, isHeapFull } from "./cache.js";
+import type { Client } from "./client.js";
+import { encodeEvent, type WireEvent } from "./codec.js";
+import { readPages } from "./decide.js";
+import { TagstoreError } from "./error.js";
+import type { FoldItem } from "./fold.js";
+import { BASE_STATE_BYTES, FoldedState, type StateRules } from "./state.js";
+import type { QueryItem } from "./types.js";
+
+/** Continues a call, or fails it with the error of a read. */
+type Waiter = (ended: { isWrite?: true; error?: unknown }) => void;
+
+/** The state of one item. One read or one append changes it at a time, and calls wait for that in order. */
+export class CachedFold {
+  state: FoldedState<WireEvent>;
+  /** `state` has the item's events through this position. It is -1 before the first read. */
+  position = -1;
+  /** The next decision needs a state at or beyond this position. */
+  minPosition = 0;
+  isChanging = false;
+  readonly waiters = new Set<Waiter>();
+
+  constructor(
+    readonly item: QueryItem,
+    private readonly rules: StateRules<WireEvent>,
+    private readonly updateSize: () => void,
+  ) {
+    this.state = new FoldedState(rules);
+  }
+
+  /** Starts a read, unless the state is ready for `takeCount` calls of takeState or is changing already. */
+  refreshState(client: Client, takeCount: number): void {
+    if (this.isChanging) return;
+    if (this.state.estimateRefoldMs(takeCount) === Infinity) {
+      this.state.reportRefoldFromLog();
+      this.#resetState();
+      this.state.addSpares(takeCount);
+    }
+    if (this.position >= this.minPosition) return;
+    this.isChanging = true;
+    this.#readEvents(client).then(
+      () => this.#endChange({}),
+      (error) => this.#endChange({ error }),
+    );
+  }
+
+  /**
+   * Folds the events of a decision. Returns the function to call with the position of their commit, or without one after
+   * a failure. If it throws, the state is that of the log.
+   */
+  beginWrite(events: WireEvent[]): (lastPosition?: number) => void {
+    const next = this.state.copyState() ?? this.state;
+    const discardNext = () => next === this.state && this.#resetState();
+    try {
+      next.foldEvents(events);
+    } catch (error) {
+      discardNext();
+      throw error;
+    }
+    this.isChanging = true;
+    return (lastPosition) => {
+      if (lastPosition) [this.state, this.position] = [next, lastPosition];
+      else discardNext();
+      // The caller first finishes the other items of its append.
+      queueMicrotask(() => this.#endChange({ isWrite: true }));
+    };
+  }
+
+  #resetState(): void {
+    [this.state, this.position] = [new FoldedState(this.rules), -1];
+  }
+
+  async #readEvents(client: Client): Promise<void> {
+    for await (const page of readPages(client, { query: { items: [this.item] }, after: Math.max(this.position, 0) })) {
+      try {
+        this.state.foldEvents(page.events.map(encodeEvent) as WireEvent[]);
+      } catch (error) {
+        this.#resetState();
+        throw error;
+      }
+      this.position = Math.max(this.position, page.position);
+      if (this.waiters.size === 0) return;
+    }
+  }
+
+  #endChange(ended: Parameters<Waiter>[0]): void {
+    this.isChanging = false;
+    this.updateSize();
+    for (const waiter of this.waiters) {
+      if (this.isChanging) return;
+      this.waiters.delete(waiter);
+      waiter(ended);
+    }
+  }
+}
+
+/** The states of one decider. */
+export class FoldCache {
+  readonly #folds: Cache<CachedFold>;
+
+  constructor(
+    private readonly client: Client,
+    private readonly timeoutMs: number,
+    maxByteCount: number,
+  ) {
+    this.#folds = new Cache(maxByteCount);
+  }
+
+  /** The result stays usable after its eviction. `key` identifies the item. */
+  openFold(key: string, { fold, tags }: FoldItem, rules: StateRules<WireEvent>): CachedFold {
+    const found = this.#folds.findValue(key);
+    if (found) return found;
+    if (isHeapFull()) this.#folds.dropValues();
+    const updateSize = () => this.#folds.setValue(key, cached, BASE_STATE_BYTES + cached.state.byteCount);
+    const cached = new CachedFold({ types: fold.types, tags }, rules, updateSize);
+    updateSize();
+    return cached;
+  }
+
+  /** Calls `execute` at a moment at which each of `folds` has a state for each of its occurrences. */
+  runWhenReady<Result>(folds: CachedFold[], signal: AbortSignal | undefined, execute: () => Result): Promise<Result> {
+    const deadline = performance.now() + this.timeoutMs;
+    let changing: CachedFold | undefined;
+    let abortWait: () => void;
+    return new Promise<Result>((resolve, reject) => {
+      const continueCall: Waiter = (ended) => {
+        if ("error" in ended) return reject(ended.error);
+        if (ended.isWrite && performance.now() > deadline) {
+          const message = `the command waited ${this.timeoutMs} ms for others that write the item ${JSON.stringify(changing!.item)}`;
+          return reject(new TagstoreError("overloaded", `${message}; compare a total, or register the decider`));
+        }
+        try {
+          for (const fold of folds) fold.refreshState(this.client, folds.filter((other) => other === fold).length);
+          changing = folds.find(({ isChanging }) => isChanging);
+          if (changing) changing.waiters.add(continueCall);
+          else resolve(execute());
+        } catch (error) {
+          reject(error);
+        }
+      };
+      abortWait = () => changing?.waiters.delete(continueCall) && reject(signal!.reason);
+      addAbortListener(signal, abortWait);
+      continueCall({});
+    }).finally(() => removeAbortListener(signal, abortWait));
+  }
+}
