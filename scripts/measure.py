@@ -9,6 +9,7 @@ Arguments after the scenario go to `tagstore bench`. Needs Linux.
 """
 
 import argparse
+import collections
 import contextlib
 import datetime
 import json
@@ -47,8 +48,8 @@ def find_free_addresses(count):
 class Node:
     """One `tagstore serve` process."""
 
-    def __init__(self, command, roles, directory, addresses):
-        self.roles, self.directory = roles, directory
+    def __init__(self, command, roles, directory, addresses, environment):
+        self.roles, self.directory, self.environment = roles, directory, os.environ | environment
         self.http_address, self.grpc_address, self.peer_address = addresses
         self.command = [
             *command, "--roles", roles, "--data-dir", directory, "--http-address", self.http_address,
@@ -57,7 +58,7 @@ class Node:
         self.start_process()
 
     def start_process(self):
-        self.process = subprocess.Popen(self.command)
+        self.process = subprocess.Popen(self.command, env=self.environment)
         self.retry_connection(lambda: socket.create_connection(self.http_address.split(":")))
 
     def kill_process(self):
@@ -67,6 +68,10 @@ class Node:
     def wait_until_ready(self, tls_context=None):
         url = f"{'https' if tls_context else 'http'}://{self.http_address}/readyz"
         self.retry_connection(lambda: urllib.request.urlopen(url, timeout=1, context=tls_context))
+
+    def get_processor_seconds(self):
+        user_ticks, system_ticks = Path(f"/proc/{self.process.pid}/stat").read_text().split()[13:15]
+        return (int(user_ticks) + int(system_ticks)) / os.sysconf("SC_CLK_TCK")
 
     def get_metric(self, name):
         with urllib.request.urlopen(f"http://{self.http_address}/metrics") as response:
@@ -85,17 +90,17 @@ class Node:
 class Cluster:
     """An initialized cluster with one node per element of node_roles; exit_stack deletes it."""
 
-    def __init__(self, exit_stack, binary, node_roles, use_tls=False):
+    def __init__(self, exit_stack, binary, node_roles, use_tls=False, serve_flags="", environment=None):
         directory = Path(exit_stack.enter_context(tempfile.TemporaryDirectory(prefix="tagstore-measure-")))
         addresses = find_free_addresses(3 * len(node_roles))
-        command, tls_flags = [binary, "serve", "--join", ",".join(addresses[2::3])], []
+        command, tls_flags = [binary, "serve", "--join", ",".join(addresses[2::3]), *serve_flags.split()], []
         if use_tls:
             subprocess.check_output([binary, "certs", "--output-dir", directory, "127.0.0.1"])
             tls_flags = ["--tls-ca", directory / "ca.crt"]
             command += [*tls_flags, "--tls-cert", directory / "127.0.0.1.crt", "--tls-key", directory / "127.0.0.1.key"]
         self.binary, self.nodes = binary, []
         for index, roles in enumerate(node_roles):
-            self.nodes.append(Node(command, roles, directory / f"node{index}", addresses[3 * index : 3 * index + 3]))
+            self.nodes.append(Node(command, roles, directory / f"node{index}", addresses[3 * index : 3 * index + 3], environment or {}))
             exit_stack.callback(self.nodes[-1].kill_process)
         subprocess.check_output([binary, "init", "--http-address", addresses[0], "--nodes", str(len(node_roles)), *tls_flags])
         endpoints = ",".join(node.grpc_address for node in self.nodes if "gateway" in node.roles)
@@ -253,8 +258,31 @@ def measure_restart(node, wipe):
 
 
 def measure_tls(exit_stack, options):
-    cluster = Cluster(exit_stack, options.binary, [ALL_ROLES] * 3, use_tls=True)
-    run_bench(options.binary, options.arguments + cluster.client_flags)
+    cluster = Cluster(exit_stack, options.binary, [ALL_ROLES] * 3, use_tls=True, serve_flags=options.serve_flags)
+    run_bench_by_role(cluster, options)
+
+
+def measure_separate_roles(exit_stack, options):
+    """Run with TLS on processes that each have one role, and two threads like a small machine."""
+    roles = ["sequencer"] * 3 + ["gateway"] * options.gateway_nodes + ["storage"] * (3 + options.extra_storage_nodes)
+    cluster = Cluster(exit_stack, options.binary, roles, use_tls=True, serve_flags=options.serve_flags, environment={"GOMAXPROCS": "2"})
+    run_bench_by_role(cluster, options)
+
+
+def run_bench_by_role(cluster, options):
+    """Also print each role's processor time per commit, from the first line of progress to the start of the checks."""
+    samples = []
+
+    def sample_nodes(line, _):
+        if line.startswith("Checking") or not samples:
+            samples.append([node.get_processor_seconds() for node in cluster.nodes])
+
+    report = run_bench(options.binary, options.arguments + cluster.client_flags, sample_nodes)
+    seconds = collections.Counter()
+    for node, start, end in zip(cluster.nodes, samples[0], samples[1]):
+        seconds[node.roles] += end - start
+    micros = report["perCommit"]["serverCpuMicros"]
+    print(" cpu", *(f"{roles} {micros * share / seconds.total():.1f}" for roles, share in seconds.items()), f"server {micros:.1f}")
 
 
 def measure_contention(_, options):
@@ -269,6 +297,7 @@ def measure_contention(_, options):
 SCENARIOS = {
     "plain": lambda _, options: run_bench(options.binary, options.arguments),
     "tls": measure_tls,
+    "separate-roles": measure_separate_roles,
     "contention": measure_contention,
     "catch-up": measure_catch_up,
     "large-store": measure_large_store,
@@ -279,7 +308,9 @@ SCENARIOS = {
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--binary", default="bin/tagstore", help="the tagstore executable")
-    parser.add_argument("--extra-storage-nodes", type=int, default=0, help="storage nodes beyond three in a fault scenario")
+    parser.add_argument("--extra-storage-nodes", type=int, default=0, help="storage nodes beyond three in a fault scenario or with separate-roles")
+    parser.add_argument("--gateway-nodes", type=int, default=8, help="gateway nodes of separate-roles")
+    parser.add_argument("--serve-flags", default="", help="further flags of the nodes of tls and separate-roles")
     parser.add_argument("--outage-seconds", type=float, default=20, help="how long the node of catch-up is down")
     parser.add_argument("scenario", choices=SCENARIOS)
     parser.add_argument("arguments", nargs=argparse.REMAINDER)

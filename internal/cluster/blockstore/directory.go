@@ -15,8 +15,6 @@ const (
 	// A span is logged with the next write once it has targetSpanBytes, or half of maxSpanAge. At maxSpanAge it causes a write.
 	targetSpanBytes = 32 << 10
 	maxSpanAge      = 100 * time.Millisecond
-	// pageSpanCount spans are listed in one page, so that memory holds only an entry for each page.
-	pageSpanCount = 1024
 )
 
 // directoryEntry locates a span, or a page of such entries, whose last position is through.
@@ -78,7 +76,7 @@ func (d *directory) closeSpanIfDue(isWriteDue bool) bool {
 	}
 	entry := directoryEntry{d.applied, d.appendEntry(kindSpan, protocol.Encode(nil, &d.open))}
 	d.unsynced = append(d.unsynced, entry)
-	if d.addSpan(entry, d.open.history); len(d.spans) >= pageSpanCount {
+	if d.addSpan(entry, d.open.history); len(d.spans) >= d.config.pageSpanCount {
 		d.pages, d.spans = append(d.pages, directoryEntry{d.applied, d.appendEntry(kindDirectoryPage, protocol.Encode(nil, &d.spans))}), nil
 	}
 	return true

@@ -29,12 +29,15 @@ type Config struct {
 	SegmentBytes int
 	// CoreCount sizes the groups of writes.
 	CoreCount int
+	// pageSpanCount spans are listed in one page of the directory, so that memory holds only an entry for each page.
+	pageSpanCount int
 }
 
 func (c *Config) applyDefaults() {
 	c.MemoryBytes = cmp.Or(c.MemoryBytes, 1<<30)
 	c.SegmentBytes = cmp.Or(c.SegmentBytes, 64<<20)
 	c.CoreCount = cmp.Or(c.CoreCount, 8)
+	c.pageSpanCount = cmp.Or(c.pageSpanCount, 1024)
 }
 
 // The kinds of log entries. The values are stored.

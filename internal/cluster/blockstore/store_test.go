@@ -1,0 +1,132 @@
+package blockstore
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/format"
+	"github.com/wildgate/tagstore/internal/testing/simulation/disk"
+)
+
+var seedCount = flag.Uint64("seed-count", 4, "seeds of each randomized test")
+
+func runSeeds(t *testing.T, run func(c *testCluster)) {
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			run(newTestCluster(t, seed))
+		})
+	}
+}
+
+func TestAnswersMatchTheModelDespiteLostMessages(t *testing.T) {
+	runSeeds(t, func(c *testCluster) {
+		c.lossPercent = 3
+		c.runLoad(600, func() {})
+		c.requireWholeHistory()
+		require.Greater(c.t, c.answeredCount, 200)
+		for _, probe := range []string{"partial_reply", "blockstore.span_requested"} {
+			require.Positive(c.t, c.probes[probe], probe)
+		}
+		require.NotEmpty(c.t, c.nodes[0].store.directory.pages)
+	})
+}
+
+func TestCommitsSurvivePowerLossesInsideWrites(t *testing.T) {
+	runSeeds(t, func(c *testCluster) {
+		c.runLoad(900, func() {
+			switch draw := c.random.IntN(300); {
+			case draw < 6:
+				c.nodes[draw%3].changesUntilCrash = 1 + c.random.IntN(30)
+			case draw == 6:
+				for index := range c.nodes {
+					c.restartAfterPowerLoss(index)
+				}
+			}
+		})
+		c.requireWholeHistory()
+		require.Greater(c.t, len(c.committed), 100)
+	})
+}
+
+func TestNodeWithAnOldOrEmptyDiskCatchesUpBeforeItCounts(t *testing.T) {
+	runSeeds(t, func(c *testCluster) {
+		for _, isEmpty := range []bool{false, true} {
+			c.runLoad(100, func() {})
+			replacement := c.nodes[1].disk.Clone()
+			if c.runLoad(300, func() {}); isEmpty {
+				replacement = disk.New(c.random)
+			}
+			c.nodes[1].disk, c.nodes[1].durable = replacement, 0
+			c.restartAfterPowerLoss(1)
+			startPosition := c.head
+			c.runLoad(100, func() {
+				status := c.nodes[1].store.GetStatus()
+				require.False(c.t, status.IsCurrent && status.Durable < startPosition)
+			})
+			c.requireWholeHistory()
+			require.Positive(c.t, c.nodes[1].store.GetStatus().TransferredBytes)
+		}
+	})
+}
+
+func TestRestartNeedsNoPeerWithOrWithoutItsDerivedFiles(t *testing.T) {
+	for _, removed := range []string{"nothing", checkpointName, "index"} {
+		c := newTestCluster(t, 1)
+		c.runLoad(400, func() {})
+		c.waitUntilCurrent()
+		n := c.nodes[0]
+		require.Positive(t, n.store.checkpoints.replayFrom)
+		require.NoError(t, n.mount.RemoveAll(n.store.getPath(removed)))
+		n.mount.Detach()
+		c.startNode(0)
+		require.Equal(t, c.head, n.store.GetStatus().Durable, removed)
+		c.requireWholeHistory()
+	}
+}
+
+func TestFullDiskRefusesBlocksAndResumes(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.runLoad(50, func() {})
+	c.nodes[0].disk.Space = disk.SpaceExhausted
+	c.runLoad(200, func() {})
+	require.True(t, c.nodes[0].store.GetStatus().IsDiskFull)
+	c.nodes[0].disk.Space = disk.SpaceAmple
+	c.requireWholeHistory()
+}
+
+func TestBlockThatOmitsAHostedPartitionIsRefused(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.waitUntilCurrent()
+	c.builder.Reset(1, []uint64{0b0011})
+	c.builder.AddRow(format.RowHeader{Sequence: 1, HasKey: true}, nil)
+	n := c.nodes[0]
+	n.store.Step(laneAddress, &protocol.EpochRequest{ID: 7, Block: c.builder.Finish()})
+	require.Len(t, n.env.Sent, 1)
+	require.Equal(t, &protocol.EpochReply{ID: 7, HasAcknowledgment: true, Status: protocol.PrepareNotReady}, n.env.Sent[0].Message)
+}
+
+func TestChangedPartitionsStopTheNode(t *testing.T) {
+	c := newTestCluster(t, 1)
+	changed := *c.clusterMap
+	changed.Partitions = slices.Clone(changed.Partitions)
+	changed.Partitions[3].Replicas = []protocol.NodeID{"a"}
+	c.nodes[0].store.Step(protocol.Address{}, &protocol.View{Map: &changed})
+	require.ErrorIs(t, c.nodes[0].env.Failure, errPartitionsChanged)
+}
+
+func TestNodeBeyondTheSequencersHeadStaysStopped(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.runLoad(50, func() {})
+	c.waitUntilCurrent()
+	for _, head := range []uint64{c.head - 1, c.head} {
+		c.head = head
+		c.restartAfterPowerLoss(0)
+		require.ErrorContains(t, c.nodes[0].env.Failure, "history diverges")
+	}
+}
