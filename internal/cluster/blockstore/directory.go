@@ -51,6 +51,7 @@ type directoryState struct {
 // directory owns the applied position, and logs the spans.
 type directory struct {
 	*node
+	prepared *preparedTable
 	directoryState
 	// applied equals open.through.
 	applied uint64
@@ -74,6 +75,7 @@ func (d *directory) closeSpanIfDue(isWriteDue bool) bool {
 	if d.open.through == d.open.after || age < maxSpanAge && (!isWriteDue || age < maxSpanAge/2 && len(d.open.runs) < targetSpanBytes) {
 		return false
 	}
+	d.open.firstBlockAddress = d.prepared.getFirstAddress()
 	entry := directoryEntry{d.applied, d.appendEntry(kindSpan, protocol.Encode(nil, &d.open))}
 	d.unsynced = append(d.unsynced, entry)
 	if d.addSpan(entry, d.open.history); len(d.spans) >= d.config.pageSpanCount {

@@ -3,9 +3,9 @@ package blockstore
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/storage/durablefs"
 	"github.com/wildgate/tagstore/internal/storage/entryindex"
 	"github.com/wildgate/tagstore/internal/storage/format"
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
@@ -123,23 +123,15 @@ func (r *itemReader) readItem(source locator) (format.Item, error) {
 	return r.items[source.getOrdinal()], nil
 }
 
-// readChunk learns the length from a first read, which ends at a boundary to which the log is padded.
 func (r *itemReader) readChunk(address uint64) (format.Chunk, error) {
-	firstBytes := format.ChunkHeaderBytes + int(-(address+format.ChunkHeaderBytes)%durablefs.BlockBytes)
-	if header := r.log.FindInTail(address, format.ChunkHeaderBytes); header != nil {
-		length, err := format.MeasureChunk(header)
-		if chunk := r.log.FindInTail(address, length); err != nil || chunk != nil {
-			return chunk, err
-		}
-	}
-	r.stored = append(r.stored[:0], make([]byte, firstBytes)...)
-	if err := r.log.Read(address, r.stored); err != nil {
+	var header [format.ChunkHeaderBytes]byte
+	if err := r.log.Read(address, header[:]); err != nil {
 		return nil, err
 	}
-	length, err := format.MeasureChunk(r.stored)
-	if err != nil || length <= firstBytes {
-		return r.stored[:length], err
+	length, err := format.MeasureChunk(header[:])
+	if chunk := r.log.FindInTail(address, length); err != nil || chunk != nil {
+		return chunk, err
 	}
-	r.stored = append(r.stored, make([]byte, length-firstBytes)...)
-	return r.stored, r.log.Read(address+uint64(firstBytes), r.stored[firstBytes:])
+	r.stored = slices.Grow(r.stored[:0], length)[:length]
+	return r.stored, r.log.Read(address, r.stored)
 }

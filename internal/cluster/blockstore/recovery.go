@@ -86,7 +86,7 @@ func (s *Store) replayLog(stored *checkpoint) error {
 	}
 	d.open = span{after: d.applied, through: d.applied, history: stored.history}
 	isIntact := map[logExtent]bool{}
-	return s.log.Replay(stored.replayFrom, func(entry recordlog.Entry) {
+	return s.log.ReplayWithCompacted(stored.replayFrom, func(entry recordlog.Entry) {
 		extent := logExtent{entry.Address, uint32(len(entry.Payload))}
 		switch entry.Kind {
 		case kindBlock:
@@ -102,6 +102,12 @@ func (s *Store) replayLog(stored *checkpoint) error {
 			runs, err := logged.listRuns(nil, logged.after, logged.through)
 			if err == nil && !slices.ContainsFunc(runs, func(next run) bool { return !isIntact[next.block] }) {
 				d.addSpan(directoryEntry{logged.through, extent}, logged.history)
+				s.prepared.dropBlocks(func(block *preparedBlock) bool {
+					if block.extent.address < logged.firstBlockAddress {
+						delete(isIntact, block.extent)
+					}
+					return !isIntact[block.extent]
+				})
 			}
 		}
 	})

@@ -14,6 +14,8 @@ type span struct {
 	after, through uint64
 	// history is the latest point of the feed that the node had applied.
 	history historyPoint
+	// firstBlockAddress is at or below every block that a later span refers to.
+	firstBlockAddress uint64
 	// runs is a series of encoded runs:
 	//
 	//	run = length(4) last position(8) block address(8) block length(4) timestamp(8) row...
@@ -40,6 +42,7 @@ func (s *span) Code(c *protocol.Codec) {
 	c.Position(&s.after)
 	c.Position(&s.through)
 	s.history.Code(c)
+	c.Uvarint(&s.firstBlockAddress)
 	protocol.CodeBytes(c, &s.runs)
 }
 

@@ -45,7 +45,7 @@ func New(env machine.Environment, config Config) (*Store, error) {
 	shared := &s.node
 	s.writer = logWriter{node: shared}
 	s.prepared = preparedTable{node: shared, leases: map[protocol.LeaseID]*leaseBlocks{}}
-	s.directory = directory{node: shared}
+	s.directory = directory{node: shared, prepared: &s.prepared}
 	s.indexer = indexer{node: shared}
 	s.feed = feedFollower{node: shared}
 	s.applier = applier{node: shared, prepared: &s.prepared, directory: &s.directory, indexer: &s.indexer, feed: &s.feed}

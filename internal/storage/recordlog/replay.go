@@ -28,6 +28,25 @@ func (l *Log) Replay(from uint64, visit func(Entry)) error {
 	return nil
 }
 
+// ReplayWithCompacted is Replay, except that it does not skip the compacted segments.
+func (l *Log) ReplayWithCompacted(from uint64, visit func(Entry)) (err error) {
+	for _, target := range l.segments.list[max(0, l.segments.findIndex(from)):] {
+		if !target.isCompacted() {
+			err = l.replaySegment(target, max(from, target.base), visit)
+		} else {
+			err = l.ScanSegment(target.base, func(entry Entry) {
+				if entry.Address >= from {
+					visit(entry)
+				}
+			})
+		}
+		if err != nil {
+			return fmt.Errorf("replay record log segment %d: %w", target.base, err)
+		}
+	}
+	return nil
+}
+
 // openForReplay returns a file whose content from the address start on has damagedByte for each permanently unreadable block.
 func (l *Log) openForReplay(target *segment, start uint64) (*segmentFile, error) {
 	confirmFailure := l.config.ConfirmDeviceFailure
