@@ -158,3 +158,12 @@ func TestIntactCopyThatIsMovedOverATruncatedActiveSegmentIsUsed(t *testing.T) {
 	l.reopenLog(t)
 	requireReadable(t, l.Log, entries)
 }
+
+func TestOpenSucceedsAfterACrashDuringTheCopyOfAnOriginal(t *testing.T) {
+	l := openTruncatedLog(t)
+	compactLog(t, l.Log, l.GetEnd())
+	writeFile(t, l.path, l.intact)
+	writeFile(t, l.path+"."+temporarySuffix, l.intact[:100])
+	l.reopenLog(t)
+	requireReadable(t, l.Log, l.entries)
+}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"sort"
 	"strconv"
@@ -109,7 +110,10 @@ func openSegmentSet(fs vfs.FS, directory string, codec entryCodec) (set *segment
 		switch isReplaced := len(set.list) > 0 && set.list[len(set.list)-1].base == base; {
 		case parseError != nil:
 		case strings.HasSuffix(suffix, temporarySuffix):
-			err = errors.Join(err, fs.Remove(fs.PathJoin(directory, name)))
+			// removeRedundantCompactedFiles may have reused the name for a copy, and renamed that.
+			if removeError := fs.Remove(fs.PathJoin(directory, name)); !errors.Is(removeError, os.ErrNotExist) {
+				err = errors.Join(err, removeError)
+			}
 		case isOriginalSuffix(suffix) && isReplaced || strings.Contains(suffix, detachedInfix):
 			set.unusedNames = append(set.unusedNames, name)
 		case isSegmentSuffix(suffix):
