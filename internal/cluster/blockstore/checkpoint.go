@@ -77,12 +77,19 @@ func (k *checkpointer) startCompaction() {
 	if k.isCompacting {
 		return
 	}
-	if compaction := k.log.StartCompaction(k.replayFrom); compaction != nil {
-		k.isCompacting = true
-		k.env.RunInBackground(compaction.Run, func() {
-			if k.isCompacting = false; k.checkWrite(k.log.FinishCompaction(compaction)) {
-				k.startCompaction()
-			}
-		})
+	compaction := k.log.StartCompaction(k.replayFrom)
+	if compaction == nil {
+		return
 	}
+	k.isCompacting = true
+	k.env.RunInBackground(compaction.Run, func() {
+		var err error
+		if k.isCompacting = k.checkWrite(k.log.FinishCompaction(compaction)); k.isCompacting {
+			k.env.RunInBackground(func() { err = compaction.RemoveOriginal() }, func() {
+				if k.isCompacting = false; k.checkWrite(err) {
+					k.startCompaction()
+				}
+			})
+		}
+	})
 }
