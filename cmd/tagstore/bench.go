@@ -115,7 +115,7 @@ func (o *benchOptions) registerClusterFlags(command *cobra.Command) {
 
 func (o *benchOptions) registerOnSaleFlags(command *cobra.Command) {
 	flags := command.Flags()
-	flags.StringVar((*string)(&o.parameters.Style), "style", string(workload.StyleDecide), "client style: decide, naive or limit")
+	flags.StringVar((*string)(&o.parameters.Style), "style", string(workload.StyleTotals), "client style: totals, decide, naive or limit; with --trust-peers the default is decide")
 	flags.Uint32Var(&o.parameters.Seats, "seats", 0, "seats of the hot show (default: they never run out)")
 	flags.Uint32Var(&o.parameters.Buyers, "buyers", 0, "distinct customers of the hot show (default: 2 million, or 40 million above 1.5 million hot arrivals)")
 	flags.IntVar(&o.parameters.FollowerCount, "followers", 0, "subscribers that share the log (default: 1, or one per 100,000/s above 300,000/s)")
@@ -174,6 +174,9 @@ func (o *benchOptions) resolveFlags(command *cobra.Command) error {
 	}
 	if o.parameters.Workload == workload.OnSale && !command.Flags().Changed("followers") {
 		o.parameters.FollowerCount = o.parameters.GetDefaultFollowerCount()
+	}
+	if o.parameters.TrustsPeers && !command.Flags().Changed("style") {
+		o.parameters.Style = workload.StyleDecide
 	}
 	o.parameters.RunID = workload.NewRunID(runNumber)
 	o.parameters.Style = workload.Style(strings.ToLower(string(o.parameters.Style)))

@@ -72,6 +72,7 @@ func TestCommandsShareOneCluster(t *testing.T) {
 	flags := " --json --seed 1 --endpoints " + strings.Join(clustertest.Start(t, localcluster.Config{}).GRPCEndpoints(), ",")
 	for _, arguments := range []string{
 		"onsale --rate 600 --seats 20 --buyers 10 --followers 3", "onsale --rate 600 --seats 20 --buyers 10 --style naive",
+		"onsale --rate 600 --seats 20 --buyers 10 --style decide", "onsale --rate 600 --seats 20 --buyers 10 --trust-peers",
 		"onsale --rate 600 --seats 20 --buyers 10 --style limit", "storm --rate 500", "unique --concurrency 2",
 		"storm --concurrency 2 --interface grpc --reread", "storm --concurrency 2 --interface http",
 	} {

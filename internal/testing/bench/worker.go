@@ -61,7 +61,7 @@ func connectWorker(ctx context.Context, worker *load.Worker, config WorkerConfig
 		return nil, err
 	}
 	releaseDecider := func() {}
-	if worker.Plan.Style != workload.StyleDecide {
+	if !worker.Plan.Style.UsesDecide() {
 		var store load.Store
 		store, err = worker.SelectStore(ctx, connection, config.Client)
 		worker.Driver = load.NewPlainDriver(worker.Plan, store)

@@ -55,7 +55,7 @@ func VerifyRun(input Input, violations *Violations) Result {
 	if c.Plan.Scenario != nil {
 		c.verifyScenario()
 	} else {
-		passes.Go(c.verifySoldOutRefusals)
+		passes.Go(c.verifySeatsOfRefusals)
 		passes.Go(c.verifyCustomers)
 		result.HotSeatsSold = c.replayShowsAndPromos()
 	}

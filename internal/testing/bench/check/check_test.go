@@ -95,7 +95,11 @@ var plantedViolations = []struct {
 	expected Rule
 	plant    func(h *history)
 }{
-	{"one seat too many", OversoldShow, func(h *history) { h.Plan.Seats-- }},
+	{"one seat too many", OversoldShow, func(h *history) {
+		h.Plan.Seats--
+		// The show now sells out before some of these.
+		h.Batches[0] = slices.DeleteFunc(h.Batches[0], func(answer record.Record) bool { return answer.Outcome == workload.CustomerLimit })
+	}},
 	{"seventh ticket", OversoldCustomer, func(h *history) { h.addEntry(7, 0, workload.Facts{}) }},
 	{"promo use 1001", OversoldPromo, func(h *history) {
 		h.Plan.Style = workload.StyleLimit
@@ -130,6 +134,13 @@ var plantedViolations = []struct {
 	{"sold out at an early position", FalseRefusal, func(h *history) { h.findAnswer(workload.SoldOut).Position = h.Log.Base }},
 	{"sold out at an early time", FalseRefusal, func(h *history) { h.findAnswer(workload.SoldOut).Arrival = 0 }},
 	{"customer limit at an early position", FalseRefusal, func(h *history) { h.findAnswer(workload.CustomerLimit).Position = h.Log.Base }},
+	{"refusal beyond the head", FalseRefusal, func(h *history) { h.findAnswer(workload.SoldOut).Position = 1 << 40 }},
+	{"refusal on totals without a position", FalseRefusal, func(h *history) {
+		h.Plan.Style, h.findAnswer(workload.SoldOut).Position = workload.StyleTotals, 0
+	}},
+	{"customer limit of a sold-out show", FalseRefusal, func(h *history) {
+		h.findAnswer(workload.CustomerLimit).Position = h.Log.Base + uint64(len(h.Log.Entries))
+	}},
 	{"customer limit without a purchase", FalseRefusal, func(h *history) {
 		h.Log.Entries, h.Batches[0] = nil, []record.Record{*h.findAnswer(workload.CustomerLimit)}
 	}},

@@ -19,7 +19,7 @@ const customerShardCount = 1024
 // held if and only if the total that the decision saw equals the total just
 // before the entry, since every event increases it.
 func (c *checker) verifyTotal(index uint32, name string, seen, actual int64) {
-	if seen != actual && c.Plan.Style != workload.StyleLimit {
+	if seen != actual && c.Plan.Style.ReadsTotals() {
 		c.violations.Addf(ViolatedCondition, "position %d was decided on %d %s, but the log has %d before it", c.Log.getPosition(index), seen, name, actual)
 	}
 }
@@ -83,7 +83,9 @@ func (c *checker) verifyRefusal(answer *record.Record, cause exhaustion, ruleIfN
 	switch {
 	case !cause.found:
 		c.violations.Addf(ruleIfNeverTrue, "%+v was refused but fits the final log", c.getOperation(answer))
-	case answer.Position != 0 && answer.Position < position:
+	case answer.Position > c.Log.Base+uint64(len(c.Log.Entries)):
+		c.violations.Addf(FalseRefusal, "%+v was refused at position %d, beyond the head", c.getOperation(answer), answer.Position)
+	case (answer.Position != 0 || c.Plan.Style == workload.StyleTotals) && answer.Position < position:
 		c.violations.Addf(FalseRefusal, "%+v was refused at position %d but fits until %d", c.getOperation(answer), answer.Position, position)
 	case c.arrivals[cause.index].ToDuration() > answer.GetAnswerOffset()+c.ClockTolerance:
 		c.violations.Addf(FalseRefusal, "%+v was refused before the buyer at position %d arrived", c.getOperation(answer), position)
@@ -98,21 +100,31 @@ func (c *checker) iterateHotIndexes(yield func(uint32) bool) {
 	}
 }
 
-func (c *checker) verifySoldOutRefusals() {
+// verifySeatsOfRefusals requires that the show was sold out at each such refusal. The rule
+// tests the seats first, so it must not have been at the position of any other.
+func (c *checker) verifySeatsOfRefusals() {
 	causes := map[int64]exhaustion{}
-	for _, answer := range c.soldOutRefusals {
-		operation := c.getOperation(answer)
+	findCause := func(operation workload.Operation) (cause exhaustion, neverFits bool) {
 		maxTotal := c.Plan.GetCapacity(operation.Show) - int64(operation.Tickets)
-		if maxTotal < 0 {
-			continue
-		}
 		// No run reaches the capacity of another show, so it has no cause.
 		cause, known := causes[maxTotal]
 		if !known && operation.Show == workload.HotShow {
 			cause = c.findExhaustion(c.iterateHotIndexes, maxTotal)
 			causes[maxTotal] = cause
 		}
-		c.verifyRefusal(answer, cause, UnsoldSeats)
+		return cause, maxTotal < 0
+	}
+	for _, answer := range c.soldOutRefusals {
+		if cause, neverFits := findCause(c.getOperation(answer)); !neverFits {
+			c.verifyRefusal(answer, cause, UnsoldSeats)
+		}
+	}
+	for _, shard := range c.customerRefusals {
+		for _, answer := range shard {
+			if cause, _ := findCause(c.getOperation(answer)); cause.found && answer.Position >= c.Log.getPosition(cause.index) {
+				c.violations.Addf(FalseRefusal, "%+v got the customer's limit at position %d, where the show was sold out", c.getOperation(answer), answer.Position)
+			}
+		}
 	}
 }
 

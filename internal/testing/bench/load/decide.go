@@ -28,7 +28,11 @@ func (w *Worker) RegisterDecider(connection *client.Client, options decide.Optio
 	options.OnConflict = func(command any, condition *dcb.AppendCondition, position uint64) {
 		w.recordConflict(command.(workload.Purchase).ID, condition, position)
 	}
-	purchases, err := decide.Register(connection, newDecider(w.Plan), options)
+	decider := newFoldDecider(w.Plan)
+	if w.Plan.Style == workload.StyleTotals {
+		decider = newTotalsDecider(w.Plan)
+	}
+	purchases, err := decide.Register(connection, decider, options)
 	if err != nil {
 		return nil, err
 	}
@@ -55,7 +59,7 @@ func (w *Worker) convertDecision(outcome decide.Outcome[workload.Outcome], err e
 	return answer
 }
 
-func newDecider(plan *workload.Plan) decide.Decider[workload.Purchase, workload.Outcome] {
+func newFoldDecider(plan *workload.Plan) decide.Decider[workload.Purchase, workload.Outcome] {
 	return decide.Decider[workload.Purchase, workload.Outcome]{
 		// The rules and tags depend on the run, so runs must not exchange commands.
 		Name: "purchase", Version: plan.RunID,

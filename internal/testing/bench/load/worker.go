@@ -51,7 +51,7 @@ func AwaitAppend(ctx context.Context, store Store, request *dcb.AppendRequest) (
 // Driver starts an operation without blocking, and later finishes its call once.
 type Driver func(*Worker, workload.Operation, time.Duration)
 
-// NewPlainDriver returns the driver for every plan whose style is not StyleDecide.
+// NewPlainDriver returns the driver for every plan whose style does not use Decide.
 func NewPlainDriver(plan *workload.Plan, store Store) Driver {
 	if plan.Style == workload.StyleLimit {
 		return newLimitDriver(store)

@@ -35,10 +35,17 @@ type Style string
 
 // The client styles.
 const (
+	StyleTotals Style = "totals"
 	StyleDecide Style = "decide"
 	StyleNaive  Style = "naive"
 	StyleLimit  Style = "limit"
 )
+
+// UsesDecide reports whether the clients register a decider.
+func (s Style) UsesDecide() bool { return s == StyleTotals || s == StyleDecide }
+
+// ReadsTotals reports whether a decision sees the exact totals, which its event then records.
+func (s Style) ReadsTotals() bool { return s != StyleTotals && s != StyleLimit }
 
 const (
 	// RunIDLength is the length of Parameters.RunID.

@@ -6,7 +6,7 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 )
 
-// Purchase is the command of the decide style. It carries all data of its event.
+// Purchase is the command of the totals and decide styles. It carries all data of its event.
 type Purchase struct {
 	// ID is also the idempotency key.
 	ID string
@@ -37,14 +37,22 @@ func (p *Plan) FindOperation(key string) Operation {
 	return p.GetOperation(uint16(id>>32), uint32(id))
 }
 
+// getEquivalentShow returns a show with the capacity of that of purchase. All but the hot one have the same.
+func (p *Plan) getEquivalentShow(purchase Purchase) uint32 {
+	if purchase.Show == p.hotShowTag {
+		return HotShow
+	}
+	return ShowCount
+}
+
+// GetSeatCount returns the capacity of the show of purchase.
+func (p *Plan) GetSeatCount(purchase Purchase) int64 {
+	return p.GetCapacity(p.getEquivalentShow(purchase))
+}
+
 // DecidePurchase is ApplyRules for a command.
 func (p *Plan) DecidePurchase(purchase Purchase, facts Facts) Outcome {
-	// All other shows have the same capacity.
-	operation := Operation{Show: ShowCount, Tickets: uint8(purchase.TicketCount)}
-	if purchase.Show == p.hotShowTag {
-		operation.Show = HotShow
-	}
-	return p.ApplyRules(operation, facts)
+	return p.ApplyRules(Operation{Show: p.getEquivalentShow(purchase), Tickets: uint8(purchase.TicketCount)}, facts)
 }
 
 // BuildEvent returns the event that the command appends after seeing facts.

@@ -28,8 +28,8 @@ func NewRunID(number uint64) string {
 // Validate returns an error that names the first invalid parameter.
 func (p Parameters) Validate() error {
 	switch {
-	case p.Workload == OnSale && !slices.Contains([]Style{StyleDecide, StyleNaive, StyleLimit}, p.Style):
-		return fmt.Errorf("style is %q, expected decide, naive or limit", p.Style)
+	case p.Workload == OnSale && !slices.Contains([]Style{StyleTotals, StyleDecide, StyleNaive, StyleLimit}, p.Style):
+		return fmt.Errorf("style is %q, expected totals, decide, naive or limit", p.Style)
 	case p.Workload == Contention && p.Style != StyleDecide && p.Style != StyleNaive:
 		return fmt.Errorf("style is %q, expected decide or naive", p.Style)
 	case p.Workload == Contention && findScenario(p.ScenarioName) == nil:
