@@ -39,25 +39,64 @@ type appendDecoder struct {
 	quantities []int64
 }
 
-// decodeSmallAppend decodes a PipelineCall into call, which must be new. It returns a nil request unless the
+// smallCall is a PipelineCall whose content is a small append or check, or neither.
+type smallCall struct {
+	id, deadlineMilliseconds uint64
+	content                  []byte
+	isAppend, isCheck        bool
+}
+
+func splitSmallCall(encoded []byte) (call smallCall) {
+	d := appendDecoder{rest: encoded}
+	call.id, _ = d.readVarint(1)
+	call.content, call.isAppend = d.readBytes(2)
+	if call.deadlineMilliseconds, _ = d.readVarint(9); !call.isAppend {
+		call.content, call.isCheck = d.readBytes(10)
+	}
+	if len(d.rest) > 0 || len(encoded) > maxUncountedBytes {
+		return smallCall{}
+	}
+	return call
+}
+
+// decodeSmallAppend decodes a PipelineCall into call. It returns a nil request unless the
 // call is an append without metadata. It does not retain encoded.
 func decodeSmallAppend(encoded []byte, call *pipelineCall) (request *dcb.AppendRequest) {
-	d := appendDecoder{rest: encoded}
-	call.result.Id, _ = d.readVarint(1)
-	content, isAppend := d.readBytes(2)
-	call.deadlineMilliseconds, _ = d.readVarint(9)
-	if !isAppend || len(d.rest) > 0 || len(encoded) > maxUncountedBytes {
+	parts := splitSmallCall(encoded)
+	if !parts.isAppend || !call.appendMemory.decodeAppend(bytes.Clone(parts.content)) {
 		return nil
 	}
-	memory := &call.appendMemory
-	d = appendDecoder{rest: bytes.Clone(content), names: memory.names[:0], integers: memory.integers[:0], quantities: memory.quantities[:0]}
-	request = &memory.request
+	call.result.Id, call.deadlineMilliseconds = parts.id, parts.deadlineMilliseconds
+	return &call.appendMemory.request
+}
+
+func (memory *smallAppend) newDecoder(content []byte) appendDecoder {
+	return appendDecoder{rest: content, names: memory.names[:0], integers: memory.integers[:0], quantities: memory.quantities[:0]}
+}
+
+// decodeCheck is decodeAppend for a CheckRequest.
+func (memory *smallAppend) decodeCheck(content []byte, request *dcb.CheckRequest) (isDecoded bool) {
+	d := memory.newDecoder(content)
+	*request = dcb.CheckRequest{}
+	d.readMessage(1, func() { request.Condition = d.readCondition(memory) })
+	request.Limits = d.readLimits(2, memory)
+	request.IdempotencyKey, _ = d.readString(3)
+	requestCallID, _ := d.readVarint(4)
+	request.CallID = uint32(requestCallID)
+	request.CallScope, _ = d.readVarint(5)
+	return !d.hasFailed && len(d.rest) == 0
+}
+
+// decodeAppend replaces memory.request, which then aliases content.
+func (memory *smallAppend) decodeAppend(content []byte) (isDecoded bool) {
+	d, request := memory.newDecoder(content), &memory.request
+	*request = dcb.AppendRequest{}
 	events := memory.events[:0]
 	for d.readMessage(1, func() { events = append(events, d.readEvent()) }) {
 		request.Events = events
 	}
 	d.readMessage(2, func() { request.Condition = d.readCondition(memory) })
-	request.Limits = d.readLimits(memory)
+	request.Limits = d.readLimits(3, memory)
 	request.IdempotencyKey, _ = d.readString(4)
 	returnMissedEvents, _ := d.readVarint(5)
 	request.ReturnMissedEvents = returnMissedEvents != 0
@@ -74,10 +113,7 @@ func decodeSmallAppend(encoded []byte, call *pipelineCall) (request *dcb.AppendR
 	request.IsProvisional = isProvisional != 0
 	requestCallID, _ := d.readVarint(15)
 	request.CallID = uint32(requestCallID)
-	if d.hasFailed || len(d.rest) > 0 {
-		return nil
-	}
-	return request
+	return !d.hasFailed && len(d.rest) == 0
 }
 
 func (d *appendDecoder) readEvent() (event dcb.Event) {
@@ -92,7 +128,7 @@ func (d *appendDecoder) readItem() dcb.QueryItem {
 	return dcb.QueryItem{Types: d.readStrings(1), Tags: d.readStrings(2)}
 }
 
-func (d *appendDecoder) readLimits(memory *smallAppend) (limits []dcb.Limit) {
+func (d *appendDecoder) readLimits(number protowire.Number, memory *smallAppend) (limits []dcb.Limit) {
 	readLimit := func() {
 		if limits == nil {
 			limits = memory.limits[:0]
@@ -106,7 +142,7 @@ func (d *appendDecoder) readLimits(memory *smallAppend) (limits []dcb.Limit) {
 		limit.MinCount = d.readCount(7)
 		limits = append(limits, limit)
 	}
-	for d.readMessage(3, readLimit) {
+	for d.readMessage(number, readLimit) {
 		continue
 	}
 	return limits
@@ -132,6 +168,7 @@ func (d *appendDecoder) readQuantity(number protowire.Number) *int64 {
 
 func (d *appendDecoder) readCondition(memory *smallAppend) *dcb.AppendCondition {
 	condition, items := &memory.condition, memory.items[:0]
+	*condition = dcb.AppendCondition{}
 	hasQuery := d.readMessage(1, func() {
 		for d.readMessage(1, func() { items = append(items, d.readItem()) }) {
 			condition.FailIfEventsMatch.Items = items

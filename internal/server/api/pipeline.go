@@ -47,6 +47,7 @@ type pipeline struct {
 	namedClusterID string
 	// The receiver decodes into message, and collects the admitted calls.
 	message    tagstorev1.PipelineCall
+	collector  batchCollector
 	appends    []backend.AppendCall
 	checks     []backend.CheckCall
 	reads      []backend.ReadCall
@@ -59,8 +60,9 @@ type pipeline struct {
 
 	mutex    sync.Mutex
 	finished []*pipelineCall
+	batched  []backend.BatchedResult
 	notices  []*tagstorev1.YieldNotice
-	// sendSignal wakes the sender when finished or notices becomes non-empty.
+	// sendSignal wakes the sender when finished, batched or notices becomes non-empty.
 	sendSignal chan struct{}
 	// unanswered has one permit per call that holds credit.
 	unanswered *semaphore.Weighted
@@ -123,6 +125,7 @@ func (p *pipeline) closeAccounts() {
 
 func (p *pipeline) bindLane(lane backend.Backend) {
 	p.lane, p.submitReads = lane, p.account.BindLane(lane)
+	p.collector.batcher, _ = lane.(backend.Batcher)
 }
 
 func (s *Server) servePipeline(stream tagstorev1.EventStore_PipelineServer) error {

@@ -24,6 +24,8 @@ const (
 const (
 	// maxCollectedAppends bounds the appends that wait for the rest of their batch to be decoded.
 	maxCollectedAppends = 512
+	// meanCostSampleCount is the length of the moving average in meanAppendCost.
+	meanCostSampleCount = 64
 	// maxClockMilliseconds keeps a client's time from overflowing.
 	maxClockMilliseconds = 1 << 42
 )
@@ -47,7 +49,7 @@ func (p *pipeline) receiveCalls(ctx context.Context) error {
 		if err := p.startCalls(ctx, batch.ReadOnlyData()); err != nil {
 			return err
 		}
-		// Both decoders copy what they keep.
+		// The decoders and batches copy what they keep.
 		batch.Free()
 		batch = nil
 	}
@@ -70,7 +72,7 @@ func (p *pipeline) startCalls(ctx context.Context, batch []byte) error {
 		if malformed != nil {
 			return status.Error(codes.InvalidArgument, malformed.Message)
 		}
-		if number != callsFieldNumber {
+		if number != callsFieldNumber || p.addToBatch(encoded) {
 			continue
 		}
 		call := p.newCall()
@@ -153,7 +155,7 @@ func (p *pipeline) estimateCost(d decodedCall) (account *credit.Account, cost in
 // selectAppendCredit adds cost to meanAppendCost, and returns it with its account.
 func (p *pipeline) selectAppendCredit(cost int) (*credit.Account, int) {
 	mean := p.meanAppendCost.Load()
-	p.meanAppendCost.Store(mean + (int64(cost)-mean)/64)
+	p.meanAppendCost.Store(mean + (int64(cost)-mean)/meanCostSampleCount)
 	if cost >= minLargeAppendCost {
 		return p.largeAppendCredit, cost
 	}
@@ -266,6 +268,8 @@ func (p *pipeline) submitCalls() {
 	flushCalls(&p.reads, p.submitReads)
 	flushCalls(&p.counts, p.lane.SubmitCounts)
 	flushCalls(&p.keyLookups, p.lane.SubmitKeyLookups)
+	// The batch may wait for credit, which the other calls hold.
+	p.submitBatch()
 }
 
 func flushCalls[Call any](calls *[]Call, submit func([]Call)) {

@@ -77,19 +77,21 @@ func (p *pipeline) sendResponses(ctx context.Context) error {
 		FenceToken: new(tagstorev1.FenceToken).SetToken(sentToken),
 	})
 	var calls []*pipelineCall
+	var batched batchSender
 	for heartbeats := time.Tick(heartbeatInterval); err == nil; {
 		select {
 		case <-p.sendSignal:
 			var notices []*tagstorev1.YieldNotice
 			calls, notices = p.takeFinished(calls)
+			p.takeBatched(&batched)
 			// A client needs the history of a position before the position.
 			if info := p.server.addClusterID(sentInfo); info != sentInfo {
 				sentInfo, err = info, p.sendResponse(&tagstorev1.PipelineResponse{Gateway: info})
 			}
-			if err = cmp.Or(err, p.sendResults(calls)); err == nil && len(notices) > 0 {
+			if err = cmp.Or(err, p.sendBatched(&batched), p.sendResults(calls)); err == nil && len(notices) > 0 {
 				err = p.sendResponse(&tagstorev1.PipelineResponse{YieldNotices: notices})
 			}
-			client.AddCalls(len(calls))
+			client.AddCalls(len(calls) + len(batched.results))
 			clear(calls)
 		case address := <-client.Moves:
 			err = p.sendResponse(&tagstorev1.PipelineResponse{MoveTo: address})
@@ -116,6 +118,9 @@ func (p *pipeline) sendResponses(ctx context.Context) error {
 }
 
 func (p *pipeline) sendResults(calls []*pipelineCall) error {
+	if len(calls) == 0 {
+		return nil
+	}
 	p.observeResults(calls)
 	results := make([]*tagstorev1.PipelineResult, 0, len(calls))
 	size := 0
@@ -130,18 +135,23 @@ func (p *pipeline) sendResults(calls []*pipelineCall) error {
 		if size < tagstorev1.MaxBatchBytes && i < len(calls)-1 {
 			continue
 		}
-		err := p.sendResponse(&tagstorev1.PipelineResponse{Results: results})
-		if err == nil && size > writeQuotaBytes {
-			// gRPC has only queued the results. They keep their credit until a further message fits behind them.
-			err = p.sendResponse(new(tagstorev1.PipelineResponse))
-		}
-		if err != nil {
+		if err := p.sendResultMessage(&tagstorev1.PipelineResponse{Results: results}, size); err != nil {
 			return err
 		}
 		p.releaseCalls(calls[i+1-len(results) : i+1])
 		results, size = results[len(results):], 0
 	}
 	return nil
+}
+
+// sendResultMessage sends a PipelineResponse of size bytes, which may be encoded.
+func (p *pipeline) sendResultMessage(message any, size int) error {
+	err := p.account.Send(func() error { return p.stream.SendMsg(message) })
+	if err == nil && size > writeQuotaBytes {
+		// gRPC has only queued the results. They keep their credit until a further message fits behind them.
+		err = p.sendResponse(new(tagstorev1.PipelineResponse))
+	}
+	return err
 }
 
 func (p *pipeline) sendResponse(response *tagstorev1.PipelineResponse) error {

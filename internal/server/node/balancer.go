@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/wildgate/tagstore/internal/cluster/balance"
-	"github.com/wildgate/tagstore/internal/cluster/gateway"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/server/api"
 )
@@ -70,7 +69,7 @@ func readTimePerCore(selectSeconds func(procfs.CPUStat) float64) time.Duration {
 }
 
 // laneGroup implements balance.Lanes.
-type laneGroup []actor[*gateway.Gateway]
+type laneGroup []actor[laneMachine]
 
 func (lanes laneGroup) GetBusyTime() (mean time.Duration) {
 	for _, lane := range lanes {

@@ -89,7 +89,7 @@ func (n *Node) startMachines() error {
 		KeepaliveInterval: transport.IdleTimeout * 2 / 3,
 	}
 	for _, loop := range n.loops[protocol.ActorGateway:] {
-		n.lanes = append(n.lanes, startActor(n, loop, gateway.New(loop, laneConfig)))
+		n.lanes = append(n.lanes, startActor(n, loop, newLane(loop, laneConfig)))
 	}
 	loop := n.loops[protocol.ActorMembership]
 	threads := new(leaderThreads)

@@ -104,7 +104,7 @@ func (n *Node) collectRoleMetrics(sink metricSink) {
 	ignored := &health.Snapshot{}
 	var lanes []gateway.Status
 	for _, lane := range n.lanes {
-		lanes = append(lanes, queryActor(ignored, lane, (*gateway.Gateway).Status))
+		lanes = append(lanes, queryActor(ignored, lane, laneMachine.Status))
 	}
 	sink.addStageHistograms(lanes)
 	if n.sequencer.loop != nil {

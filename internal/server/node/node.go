@@ -10,7 +10,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/wildgate/tagstore/internal/cluster/gateway"
 	"github.com/wildgate/tagstore/internal/cluster/health"
 	"github.com/wildgate/tagstore/internal/cluster/membership"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -36,7 +35,7 @@ type Node struct {
 	sequencer  actor[*sequencer.Sequencer]
 	replica    actor[storageMachine]
 	checker    *health.Checker
-	lanes      []actor[*gateway.Gateway]
+	lanes      []actor[laneMachine]
 	// view is nil until the node has registered.
 	view atomic.Pointer[protocol.View]
 

@@ -13,8 +13,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 
-	"github.com/wildgate/tagstore/internal/cluster/backend"
-	"github.com/wildgate/tagstore/internal/cluster/gateway"
 	"github.com/wildgate/tagstore/internal/server/api"
 	"github.com/wildgate/tagstore/internal/server/console"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
@@ -22,10 +20,6 @@ import (
 
 // shutdownTimeout bounds the wait for calls in flight.
 const shutdownTimeout = 5 * time.Second
-
-func newBackend(lane actor[*gateway.Gateway]) backend.Backend {
-	return gateway.NewBackend(lane.machine, lane.loop.Post)
-}
 
 func (n *Node) startServers() error {
 	advertisedHost, _, err := net.SplitHostPort(n.info.HTTPAddress)
@@ -46,11 +40,11 @@ func (n *Node) startServers() error {
 		AllowedHosts:  []string{advertisedHost},
 	}
 	for _, lane := range n.lanes {
-		config.Lanes = append(config.Lanes, newBackend(lane))
+		config.Lanes = append(config.Lanes, lane.machine.NewBackend(lane.loop.Post))
 	}
 	if len(n.lanes) > 0 {
 		config.IssueCallScope, config.GetFenceToken = n.issueCallScope, n.getFenceToken
-		config.Archive = gateway.NewArchive(n.lanes[0].machine, n.lanes[0].loop.Post)
+		config.Archive = n.lanes[0].machine.NewArchive(n.lanes[0].loop.Post)
 	}
 	server := api.New(config)
 	n.credentials.replaceTokens = server.ReplaceTokens

@@ -47,7 +47,7 @@ func (n *Node) takeSnapshot() *health.Snapshot {
 		}}
 	}
 	for _, lane := range n.lanes {
-		if !queryActor(s, lane, (*gateway.Gateway).Status).Ready && s.Membership.Registered && len(s.Faults) == 0 {
+		if !queryActor(s, lane, laneMachine.Status).Ready && s.Membership.Registered && len(s.Faults) == 0 {
 			s.Faults = append(s.Faults, dcb.Problem{Description: "its gateway does not have the cluster map yet", Action: "wait"})
 		}
 	}
@@ -103,7 +103,7 @@ func (n *Node) isServing() bool {
 	s := n.takeSnapshot()
 	n.probeStorage() // The lane's IsIsolated includes the result.
 	for _, lane := range n.lanes {
-		if queryActor(s, lane, (*gateway.Gateway).Status).IsIsolated {
+		if queryActor(s, lane, laneMachine.Status).IsIsolated {
 			return false
 		}
 	}
@@ -147,7 +147,7 @@ func (n *Node) addLocalFigures(status *dcb.Status) {
 	stored := queryActor(ignored, n.replica, storageMachine.Status)
 	lanes := make([]gateway.Status, len(n.lanes))
 	for index, lane := range n.lanes {
-		lanes[index] = queryActor(ignored, lane, (*gateway.Gateway).Status)
+		lanes[index] = queryActor(ignored, lane, laneMachine.Status)
 	}
 	status.Node, status.Version, status.HotTags = string(n.info.ID), n.config.Version, mergeHotTags(lanes)
 	status.InDoubtCount, status.OldestInDoubtSeconds = stored.InDoubtCount, stored.OldestInDoubt.Seconds()

@@ -3,7 +3,6 @@ package node
 import (
 	"strconv"
 
-	"github.com/wildgate/tagstore/internal/cluster/gateway"
 	"github.com/wildgate/tagstore/internal/cluster/health"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/server/worker"
@@ -30,5 +29,5 @@ func (n *Node) newWorkerHost() *worker.Host {
 
 // probeStorage asks one lane, since a cut affects all of them.
 func (n *Node) probeStorage() (isCutOff bool) {
-	return len(n.lanes) > 0 && queryActor(&health.Snapshot{}, n.lanes[0], (*gateway.Gateway).ProbeStorage)
+	return len(n.lanes) > 0 && queryActor(&health.Snapshot{}, n.lanes[0], laneMachine.ProbeStorage)
 }

@@ -1,0 +1,224 @@
+package lane
+
+import (
+	"slices"
+	"sync"
+	"time"
+	"unsafe"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/translate"
+	"github.com/wildgate/tagstore/internal/runtime/resend"
+	"github.com/wildgate/tagstore/internal/storage/format"
+)
+
+// This file translates requests into rows. It runs on the caller's goroutine, which keeps that work off the state machine.
+
+const (
+	// maxPooledRows and maxPooledBytes bound the memory of a batch that is reused.
+	maxPooledRows  = 1024
+	maxPooledBytes = 256 << 10
+	// commitEntryBytes bounds the encoding of a commit request, event or guard without its names.
+	commitEntryBytes = 96
+	nameBytes        = 17
+)
+
+// row is one append. Its slices are parts of the columns of its batch.
+type row struct {
+	// commit accumulates the results of checks. Sequence and Partitions are set for each attempt.
+	commit protocol.CommitRequest
+	batch  *batch
+	call   backend.BatchedCall
+	// header is as in header.go, and events as in protocol.AppendEvents. The key starts at header[summaryBytes].
+	header, events []byte
+	contentDigest  uint64
+	// participants has the storingCount partitions that store the row, sorted, and then those that only guards need.
+	participants []protocol.PartitionID
+	// matches has, for each guard, the latest matching position that a lookup has found.
+	matches []uint64
+	// ownTotals has, for a provisional row, the total of its own events for each limit.
+	ownTotals []protocol.Total
+	// requiredCheckEnd is the position up to which partitions must check the guards, because the sequencer found them too expensive.
+	requiredCheckEnd uint64
+	// fence has a token if the caller sent none, and the call thus began at this gateway.
+	fence resend.Fence
+
+	summaryBytes, commitBytes int32
+	// pendingCheckCount counts the unanswered lookups of the current attempt.
+	pendingCheckCount int32
+	storingCount      uint16
+	// conditionCount guards precede those of the limits.
+	conditionCount uint16
+	keyPartition   protocol.PartitionID
+
+	hasGeneratedKey      bool
+	hasTagOnKeyPartition bool
+	// isSubmitted is set while a commit request is outstanding. Only then can the row commit.
+	isSubmitted bool
+	// isUncertain is set once a commit request was outstanding as its lease expired. Only a key check then gives a definite outcome.
+	isUncertain bool
+	// skipsWrite is set while the attempt stores nothing. isRetried is set from the second attempt on.
+	skipsWrite, isRetried bool
+}
+
+func (r *row) getKey() string { return string(r.header[r.summaryBytes:]) }
+
+// batch implements backend.Batch. After Submit it belongs to the lane, which reuses it when it has delivered all results.
+type batch struct {
+	backend.BatchSource
+	entry     entry
+	identity  *identity
+	isLight   bool
+	startTime time.Time
+	// startedAt is the time of the arrival in the lane. The timeouts of the calls had started delay earlier.
+	startedAt, delay time.Duration
+	unfinishedCount  int
+
+	// A column may move when it grows. The earlier rows then keep its former memory.
+	rows       []row
+	payload    []byte
+	events     []protocol.EventSummary
+	guards     []protocol.Guard
+	matches    []uint64
+	ownTotals  []protocol.Total
+	partitions []protocol.PartitionID
+	names      fingerprinter
+	results    []backend.BatchedResult
+}
+
+var freeBatches = sync.Pool{New: func() any { return new(batch) }}
+
+func (b *batch) recycleMemory() {
+	if cap(b.rows) > maxPooledRows || cap(b.payload)+nameBytes*cap(b.names.column)+commitEntryBytes*cap(b.guards) > maxPooledBytes {
+		return
+	}
+	b.BatchSource, b.entry = backend.BatchSource{}, entry{}
+	b.rows, b.payload, b.events, b.guards, b.matches, b.partitions = b.rows[:0], b.payload[:0], b.events[:0], b.guards[:0], b.matches[:0], b.partitions[:0]
+	b.ownTotals = b.ownTotals[:0]
+	freeBatches.Put(b)
+}
+
+// Submit implements backend.Batch.
+func (b *batch) Submit(startTime time.Time, delay time.Duration, isLight bool) {
+	b.startTime, b.delay, b.isLight = startTime, delay, isLight
+	b.entry.postStep(func(l *Lane) { l.intake.acceptBatch(b) })
+}
+
+func (b *batch) addRow(call backend.BatchedCall) *row {
+	b.rows = append(b.rows, row{})
+	r := &b.rows[len(b.rows)-1]
+	r.batch, r.call, r.commit.Writer.Token = b, call, b.Caller.ID
+	b.names.forgetTags()
+	return r
+}
+
+// AddAppend implements backend.Batch.
+func (b *batch) AddAppend(request *dcb.AppendRequest, call backend.BatchedCall) {
+	r, key := b.addRow(call), request.IdempotencyKey
+	commit := &r.commit
+	if r.hasGeneratedKey = key == ""; r.hasGeneratedKey {
+		key = b.entry.lane.keys.GenerateKey()
+	} else {
+		// The position may exceed the head that this gateway knows. The sequencer validates it.
+		position, isGenerated := resend.ParseGeneratedKey(key, b.identity.historyID)
+		commit.KeyChecked, commit.FencesRefusal = position, request.NeedsFence() || !isGenerated && !request.IsProvisional
+	}
+	commit.Key, commit.FenceToken, commit.CallID, commit.CallScope = b.identity.hasher.HashKey(key), request.FenceToken, request.CallID, request.CallScope
+	commit.IsProvisional, commit.IsFence = request.IsProvisional, len(request.Events) == 0 && !r.hasGeneratedKey
+	b.addEvents(r, request.Events)
+	b.addGuards(r, request.Condition, request.Limits)
+	b.addPayload(r, key, request)
+	b.addParticipants(r)
+}
+
+func (b *batch) addEvents(r *row, events []dcb.Event) {
+	start, nameCount := len(b.events), 0
+	for index := range events {
+		event := &events[index]
+		summary := protocol.EventSummary{Type: b.names.hashType(event.Type)[0], Tags: b.names.hashTags(event.Tags), Quantity: event.GetQuantity()}
+		b.events, nameCount = append(b.events, summary), nameCount+len(summary.Tags)
+	}
+	r.commit.Events = b.events[start:]
+	r.commitBytes += int32(commitEntryBytes*(1+len(events)) + nameBytes*nameCount)
+}
+
+// addGuards adds one guard per condition item, and then one per limit.
+func (b *batch) addGuards(r *row, condition *dcb.AppendCondition, limits []dcb.Limit) {
+	start := len(b.guards)
+	if condition != nil {
+		for index, item := range translate.GetQueryItems(condition.FailIfEventsMatch) {
+			b.addGuard(r, item, translate.GetItemAfter(condition.After, condition.ItemAfter, index))
+		}
+	}
+	r.conditionCount = uint16(len(b.guards) - start)
+	for index := range limits {
+		translate.SetLimit(b.addGuard(r, limits[index].Item, 0), &limits[index])
+	}
+	r.commit.Guards, r.matches = b.guards[start:], b.matches[start:]
+	// The cost is events times limits, which no state machine may spend.
+	limitGuards := r.commit.Guards[r.conditionCount:]
+	if translate.SumOwnEvents(limitGuards, r.commit.Events); r.commit.IsProvisional {
+		start = len(b.ownTotals)
+		for index := range limitGuards {
+			b.ownTotals = append(b.ownTotals, limitGuards[index].Base)
+		}
+		r.ownTotals = b.ownTotals[start:]
+	}
+}
+
+func (b *batch) addGuard(r *row, item dcb.QueryItem, after uint64) *protocol.Guard {
+	b.guards, b.matches = append(b.guards, protocol.Guard{}), append(b.matches, 0)
+	guard := &b.guards[len(b.guards)-1]
+	guard.Item, guard.Checked = b.names.hashItem(item), after
+	r.commitBytes += int32(commitEntryBytes + nameBytes*(len(item.Types)+len(item.Tags)))
+	return guard
+}
+
+func (b *batch) addPayload(r *row, key string, request *dcb.AppendRequest) {
+	hasher, start := b.identity.hasher, len(b.payload)
+	b.payload = protocol.AppendEvents(b.payload, request.Events)
+	r.events, start = b.payload[start:], len(b.payload)
+	r.commit.Digest = hasher.HashEvents(r.events)
+	if r.contentDigest = r.commit.Digest; slices.ContainsFunc(request.Events, func(event dcb.Event) bool { return len(event.Metadata) > 0 }) {
+		r.contentDigest = protocol.ComputeContentDigest(hasher, request.Events)
+	}
+	summary := protocol.RecordSummary{EventCount: uint32(len(request.Events)), ContentDigest: r.contentDigest, Receipt: request.Receipt}
+	b.payload = appendSummary(b.payload, &summary, r.commit.Digest)
+	r.summaryBytes, b.payload = int32(len(b.payload)-start), append(b.payload, key...)
+	r.header = b.payload[start:]
+}
+
+func (b *batch) addParticipants(r *row) {
+	var added [protocol.MaxPartitionCount / 64]uint64
+	hasher, start := b.identity.hasher, len(b.partitions)
+	addPartition := func(partition protocol.PartitionID) (isNew bool) {
+		bit := uint64(1) << (partition % 64)
+		if isNew = added[partition/64]&bit == 0; isNew {
+			added[partition/64] |= bit
+			b.partitions = append(b.partitions, partition)
+		}
+		return isNew
+	}
+	for index := range r.commit.Events {
+		for _, tag := range r.commit.Events[index].Tags {
+			addPartition(hasher.GetPartition(tag))
+		}
+	}
+	r.keyPartition = hasher.GetPartition(r.commit.Key)
+	r.hasTagOnKeyPartition = !addPartition(r.keyPartition)
+	r.storingCount = uint16(len(b.partitions) - start)
+	slices.Sort(b.partitions[start:])
+	for index := range r.commit.Guards {
+		if tags := r.commit.Guards[index].Item.Tags; len(tags) > 0 {
+			addPartition(hasher.GetPartition(tags[0]))
+		}
+	}
+	r.participants = b.partitions[start:]
+}
+
+// convertNames views names as the fingerprints of package format, which have the same fields.
+func convertNames(names []protocol.Fingerprint) []format.Fingerprint {
+	return unsafe.Slice((*format.Fingerprint)(unsafe.SliceData(names)), len(names))
+}

@@ -1,0 +1,161 @@
+package lane
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/translate"
+	"github.com/wildgate/tagstore/internal/storage/format"
+)
+
+// This file asks partitions for whatever the conflict window cannot tell: the history of each key and
+// guard up to a recent position. A row continues from its earlier results, so this also serves a retry.
+
+const (
+	// maxWindowScan bounds the positions over which the sequencer, rather than a
+	// partition, matches an item with several tags, which it does event by event.
+	maxWindowScan = 1 << 15
+	// sharedTotalSlots and tagFrequencySlots size two direct-mapped caches. A collision only costs a lookup more, or a slower one.
+	sharedTotalSlots  = 1 << 10
+	tagFrequencySlots = 1 << 13
+)
+
+// setChecks is the lookups of one epoch in one replica set.
+type setChecks struct {
+	request protocol.EpochRequest
+	// keyRows is parallel to request.Keys, and has indexes of epoch.rows.
+	keyRows []int32
+	waiters []totalWaiter
+}
+
+// totalWaiter is a guard that receives the result of request.Totals[totalIndex].
+type totalWaiter struct{ rowIndex, guardIndex, totalIndex int32 }
+
+// sharedTotal is a lookup of the epoch with number. Without sharing, one replica would sum a hot tag once for each of its appends.
+type sharedTotal struct {
+	item                 protocol.Fingerprint
+	after, number        uint64
+	setIndex, totalIndex int32
+}
+
+// checkWriter builds the checks of one epoch at a time.
+type checkWriter struct {
+	topology *topology
+	history  *knownHistory
+	number   uint64
+	// sets is parallel to topology.sets.
+	sets        []setChecks
+	shared      [sharedTotalSlots]sharedTotal
+	frequencies tagFrequencies
+}
+
+func (w *checkWriter) startChecks(t *topology, history *knownHistory) {
+	w.topology, w.history, w.sets = t, history, resizeSlice(w.sets, len(t.sets))
+	w.number++
+}
+
+// takeChecks returns a copy of the checks of a set, or nil if there are none.
+func (w *checkWriter) takeChecks(setIndex int) *setChecks {
+	open := &w.sets[setIndex]
+	request := &open.request
+	if len(request.Keys)+len(request.Totals) == 0 {
+		return nil
+	}
+	taken := &setChecks{
+		request: protocol.EpochRequest{MinApplied: request.MinApplied, Keys: takeElements(&request.Keys), Totals: takeElements(&request.Totals), Names: takeElements(&request.Names)},
+		keyRows: takeElements(&open.keyRows), waiters: takeElements(&open.waiters),
+	}
+	request.MinApplied = 0
+	return taken
+}
+
+// takeElements returns a copy of buffer, and empties it for reuse.
+func takeElements[T any](buffer *[]T) []T {
+	elements := slices.Clone(*buffer)
+	*buffer = (*buffer)[:0]
+	return elements
+}
+
+func (w *checkWriter) addRow(r *row, rowIndex int32) {
+	head, recent := w.history.head, w.history.getRecentPosition()
+	r.pendingCheckCount = 0
+	if r.hasGeneratedKey && !r.isUncertain {
+		r.commit.KeyChecked = head // No attempt with this key can have committed.
+	} else if r.commit.KeyChecked < recent {
+		checks := &w.sets[w.topology.locations[r.keyPartition].set.index]
+		checks.request.Keys, checks.keyRows = append(checks.request.Keys, format.Fingerprint(r.commit.Key)), append(checks.keyRows, rowIndex)
+		checks.request.MinApplied = max(checks.request.MinApplied, recent)
+		r.pendingCheckCount++
+	}
+	for index := range r.commit.Guards {
+		guard, required := &r.commit.Guards[index], max(recent, r.requiredCheckEnd)
+		if len(guard.Item.Tags) > 1 {
+			required = max(required, head-min(head, maxWindowScan))
+		}
+		if guard.Checked < required {
+			total := w.findOrAddTotal(guard)
+			checks := &w.sets[total.setIndex]
+			checks.waiters = append(checks.waiters, totalWaiter{rowIndex, int32(index), total.totalIndex})
+			checks.request.MinApplied = max(checks.request.MinApplied, required)
+			r.pendingCheckCount++
+		}
+	}
+}
+
+func (w *checkWriter) findOrAddTotal(guard *protocol.Guard) *sharedTotal {
+	item := translate.SumNames(guard.Item)
+	total := &w.shared[(item.Low+guard.Checked)%sharedTotalSlots]
+	if total.number != w.number || total.item != item || total.after != guard.Checked {
+		rarest := w.frequencies.findRarestTag(guard.Item.Tags)
+		set := w.topology.findSet(guard.Item.Tags[rarest])
+		request := &w.sets[set.index].request
+		*total = sharedTotal{item: item, after: guard.Checked, number: w.number, setIndex: int32(set.index), totalIndex: int32(len(request.Totals))}
+		addTotalLookup(request, &guard.Item, rarest, guard.Checked)
+	}
+	return total
+}
+
+// addTotalLookup adds the total of item after the position after. The tag at servingIndex serves it.
+func addTotalLookup(request *protocol.EpochRequest, item *protocol.Item, servingIndex int, after uint64) {
+	request.Totals = append(request.Totals, protocol.TotalLookup{After: after, TagCount: uint16(len(item.Tags)), TypeCount: uint16(len(item.Types))})
+	start, names := len(request.Names), request.Names
+	for _, tag := range item.Tags {
+		names = append(names, format.Fingerprint(tag))
+	}
+	for _, eventType := range item.Types {
+		names = append(names, format.Fingerprint(eventType))
+	}
+	names[start], names[start+servingIndex] = names[start+servingIndex], names[start]
+	request.Names = names
+}
+
+// tagFrequencies caches the magnitudes of the totals of single tags. A slot has 24 bits of the fingerprint and the count's bit length.
+type tagFrequencies [tagFrequencySlots]uint32
+
+// minCommonCount is the count from which a tag is remembered.
+const minCommonCount = 16
+
+func (f *tagFrequencies) recordCount(tag protocol.Fingerprint, count uint64) {
+	if count >= minCommonCount {
+		f[tag.Low%tagFrequencySlots] = uint32(tag.Low>>40)<<8 | uint32(bits.Len64(count))
+	}
+}
+
+// findRarestTag returns an index of tags. It prefers the first of those that are not known to be common.
+func (f *tagFrequencies) findRarestTag(tags []protocol.Fingerprint) (rarest int) {
+	if len(tags) == 1 {
+		return 0
+	}
+	leastMagnitude := ^uint8(0)
+	for index, tag := range tags {
+		slot := f[tag.Low%tagFrequencySlots]
+		if slot>>8 != uint32(tag.Low>>40) {
+			return index
+		}
+		if uint8(slot) < leastMagnitude {
+			rarest, leastMagnitude = index, uint8(slot)
+		}
+	}
+	return rarest
+}

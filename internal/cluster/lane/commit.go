@@ -1,0 +1,233 @@
+package lane
+
+import (
+	"fmt"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/cluster/gateway"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/translate"
+)
+
+const (
+	heartbeatInterval = 100 * time.Millisecond
+	// sessionResendDelay separates resends of a lease request or of commit batches.
+	sessionResendDelay = 200 * time.Millisecond
+	// leaseIdleTimeout is how long a lane renews an unused lease. An idle lane sends nothing.
+	leaseIdleTimeout = 30 * time.Second
+	// maxCommitBatchBytes ends a commit batch, at about 1,500 small appends.
+	maxCommitBatchBytes = 768 << 10
+)
+
+// commitBatch is one numbered CommitBatch. Its requests and map version are the same in every resend.
+type commitBatch struct {
+	number, mapVersion uint64
+	requests           protocol.RequestList
+	attempts           []attempt
+	// oldestAt is at most the arrival of any of its rows.
+	oldestAt, sentAt time.Duration
+}
+
+// committer owns the lease, and each attempt from its commit request to the verdict.
+type committer struct {
+	*laneContext
+	intake   *intake
+	preparer *preparer
+	reader   *reader
+	leader   *leaderLink
+
+	// lease is 0 while the lane has none; nonce is not 0 while it asks for one.
+	lease protocol.LeaseID
+	nonce uint64
+	// batches has the unanswered batches, oldest first.
+	batches    []*commitBatch
+	lastNumber uint64
+	// generation is that of the latest known leader.
+	generation uint64
+	// What is unanswered is resent at resendAt, or once the leader's path is not that with pathNumber.
+	sentAt, resendAt time.Duration
+	pathNumber       uint64
+
+	writer     protocol.RequestWriter
+	stages     [gateway.StageCommit + 1]gateway.StageHistogram
+	callScopes *translate.CallScopes
+}
+
+func (c *committer) needsLeader() bool { return c.lease != 0 || c.intake.unfinishedCount > 0 }
+
+// flushSession maintains the lease, and submits the ready attempts. It reports whether there were any.
+func (c *committer) flushSession() (hasSubmitted bool) {
+	isResendDue := c.now >= c.resendAt || c.pathNumber != c.leader.pathNumber
+	c.pathNumber = c.leader.pathNumber
+	switch {
+	case c.lease == 0:
+		if len(c.intake.waiting) > 0 && (c.nonce == 0 || isResendDue) {
+			c.requestLease()
+		}
+		return false
+	case c.intake.unfinishedCount == 0 && c.now-c.intake.usedAt >= leaseIdleTimeout:
+		c.changeLease(0)
+		return false
+	}
+	if isResendDue || len(c.batches) == 0 {
+		c.resendAt = c.now + sessionResendDelay
+		for _, b := range c.batches {
+			c.env.Probe("gateway.commit_batch_resent")
+			c.sendBatch(b)
+		}
+	}
+	ready := c.preparer.ready
+	for rest := ready; len(rest) > 0; {
+		rest = c.submitBatch(rest)
+	}
+	clear(ready)
+	if c.preparer.ready = ready[:0]; c.now-c.sentAt >= heartbeatInterval {
+		c.sendBatch(&commitBatch{mapVersion: c.topology.clusterMap.Version})
+	}
+	return len(ready) > 0
+}
+
+func (c *committer) requestLease() {
+	if c.nonce == 0 {
+		c.nonce = c.env.Random().Uint64() | 1
+	}
+	c.resendAt = c.now + sessionResendDelay
+	c.leader.sendToLeader(&protocol.LeaseRequest{Nonce: c.nonce})
+}
+
+func (c *committer) changeLease(lease protocol.LeaseID) {
+	c.lease, c.nonce, c.batches, c.lastNumber, c.sentAt = lease, 0, nil, 0, c.now
+	c.preparer.changeLease(lease)
+}
+
+func (c *committer) handleLeaseGrant(from protocol.NodeID, grant *protocol.LeaseGrant) {
+	if c.nonce == 0 || grant.Nonce != c.nonce {
+		return
+	}
+	c.leader.recordReply(from)
+	c.history.recordToken(dcb.NewFenceToken(grant.Head), c.env.WallTime())
+	c.callScopes.RecordLease(grant.Lease, c.topology.clusterMap)
+	c.changeLease(grant.Lease)
+}
+
+func (c *committer) handleLeaseExpired(lease protocol.LeaseID) {
+	if c.lease != 0 && lease == c.lease {
+		c.env.Probe("gateway.lease_expired")
+		c.changeLease(0)
+	}
+}
+
+// submitBatch takes the first of ready, and returns the rest. The batch names the
+// oldest map under which one of them counted its quorums, which can only cause a retry.
+func (c *committer) submitBatch(ready []attempt) []attempt {
+	b := &commitBatch{
+		mapVersion: c.topology.clusterMap.Version, oldestAt: c.now, sentAt: c.now,
+		attempts: make([]attempt, 0, min(len(ready), maxCommitBatchBytes/commitEntryBytes)),
+	}
+	for byteCount := 0; len(ready) > 0 && byteCount < maxCommitBatchBytes; ready = ready[1:] {
+		a := ready[0]
+		r := a.getRow()
+		if r == nil {
+			continue
+		}
+		err := c.history.checkBarePosition(r.call.BarePosition)
+		if c.intake.hasCallEnded(r) {
+			err = backend.ErrCallEnded
+		}
+		if err != nil {
+			a.endAttempt()
+			c.intake.failRow(r, err)
+			continue
+		}
+		r.isSubmitted, byteCount = true, byteCount+int(r.commitBytes)
+		c.writer.AddRequest(&r.commit)
+		b.attempts, b.oldestAt, b.mapVersion = append(b.attempts, a), min(b.oldestAt, a.epoch.oldestAt), min(b.mapVersion, a.epoch.topology.clusterMap.Version)
+	}
+	if len(b.attempts) > 0 {
+		c.lastNumber++
+		b.number, b.requests, c.batches = c.lastNumber, c.writer.TakeList(), append(c.batches, b)
+		c.sendBatch(b)
+	}
+	return ready
+}
+
+func (c *committer) sendBatch(b *commitBatch) {
+	batchWatermark := c.lastNumber + 1
+	if len(c.batches) > 0 {
+		batchWatermark = c.batches[0].number
+	}
+	c.sentAt = c.now
+	c.leader.sendToLeader(&protocol.CommitBatch{
+		Lease: c.lease, Number: b.number, MapVersion: b.mapVersion, Requests: b.requests,
+		BatchWatermark: batchWatermark, Watermark: c.preparer.getWatermark(), Generation: c.generation,
+	})
+}
+
+func (c *committer) handleVerdicts(from protocol.NodeID, reply *protocol.VerdictBatch) {
+	if c.lease == 0 || reply.Lease != c.lease {
+		return
+	}
+	if from == c.leader.node {
+		c.leader.recordReply(from)
+	}
+	c.generation = max(c.generation, reply.Generation)
+	// A call that follows one of these refusals must find the token.
+	c.history.recordToken(dcb.FenceToken{Position: reply.Head, LogIndex: reply.LogIndex}.Max(dcb.NewFenceToken(reply.Head)), c.env.WallTime())
+	// The window also holds undecided appends, so it may start beyond the head.
+	c.history.windowStart = min(max(c.history.windowStart, reply.WindowStart), c.history.head)
+	index := slices.IndexFunc(c.batches, func(b *commitBatch) bool { return b.number == reply.Number })
+	if index < 0 {
+		return
+	}
+	b := c.batches[index]
+	if reply.Verdicts.Len() != len(b.attempts) {
+		c.env.Fail(fmt.Errorf("batch %d has %d requests but %d verdicts", b.number, len(b.attempts), reply.Verdicts.Len()))
+		return
+	}
+	if c.batches = slices.Delete(c.batches, index, index+1); index == 0 && c.resendAt > c.now {
+		c.resendAt = c.now + sessionResendDelay
+	}
+	c.recordStages(b)
+	for index, a := range b.attempts {
+		if r := a.getRow(); r != nil {
+			a.endAttempt()
+			verdict := reply.Verdicts.Get(index)
+			c.applyVerdict(r, &verdict)
+		}
+	}
+}
+
+// recordStages counts all rows of b with the times of its first epoch.
+func (c *committer) recordStages(b *commitBatch) {
+	e, rowCount := b.attempts[0].epoch, len(b.attempts)
+	checkedAt := min(e.checkedAt, b.sentAt)
+	for stage, duration := range [len(c.stages)]time.Duration{
+		gateway.StageEpoch: e.meanWait, gateway.StageCheck: checkedAt - e.startedAt, gateway.StageQuorum: b.sentAt - checkedAt, gateway.StageCommit: c.now - b.sentAt,
+	} {
+		histogram := &c.stages[stage]
+		histogram.Counts[min(bits.Len64(uint64(duration/gateway.StageBucketUnit)), len(histogram.Counts)-1)] += uint64(rowCount)
+		histogram.Sum += duration * time.Duration(rowCount)
+	}
+}
+
+// sweepBatches fails the rows whose verdicts are late. A batch that nobody waits for falls below the batch watermark, and is not resent.
+func (c *committer) sweepBatches() {
+	c.batches = slices.DeleteFunc(c.batches, func(b *commitBatch) (isAbandoned bool) {
+		if c.now-b.oldestAt < verdictTimeout {
+			return false
+		}
+		isAbandoned = true
+		for _, a := range b.attempts {
+			if r := a.getRow(); r != nil && c.now-r.batch.startedAt >= verdictTimeout {
+				a.endAttempt()
+				c.intake.failRow(r, translate.NewSequencerUnavailableError())
+			}
+			isAbandoned = isAbandoned && a.getRow() == nil
+		}
+		return isAbandoned
+	})
+}

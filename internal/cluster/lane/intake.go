@@ -1,0 +1,135 @@
+package lane
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/translate"
+)
+
+// intake holds the rows that wait for an epoch, and the results that wait for the end of a flush.
+// The credit of the callers bounds both. No stage may refer to a row once it has finished.
+type intake struct {
+	*laneContext
+	waiting []*row
+	// answered has the batches with undelivered results.
+	answered        []*batch
+	unfinishedCount int
+	usedAt          time.Duration
+}
+
+func (n *intake) acceptBatch(b *batch) {
+	b.startedAt, b.unfinishedCount, n.usedAt = n.now, len(b.rows), n.now
+	n.unfinishedCount += len(b.rows)
+	var startToken dcb.FenceToken
+	for index := range b.rows {
+		r := &b.rows[index]
+		if r.needsStartToken() {
+			if startToken.IsZero() {
+				startToken = n.findStartToken(b)
+			}
+			n.markCallStart(r, startToken)
+		}
+		if slices.ContainsFunc(r.commit.Guards, func(guard protocol.Guard) bool { return len(guard.Item.Tags) == 0 }) {
+			n.failRow(r, newUnsupportedError("conditions and limits on items without tags"))
+		} else {
+			n.waiting = append(n.waiting, r)
+		}
+	}
+}
+
+// needsStartToken reports whether r has no fence token, although another call or a lookup can fence its key.
+func (r *row) needsStartToken() bool {
+	return r.commit.FenceToken.IsZero() && (r.commit.FencesRefusal || !r.hasGeneratedKey && len(r.commit.Events) > 0)
+}
+
+// findStartToken returns the token of the moment at which the node received b, which may be long before the lane did.
+func (n *intake) findStartToken(b *batch) dcb.FenceToken {
+	if b.ReceivedAt.IsZero() {
+		return n.history.getToken()
+	}
+	return n.history.findTokenBefore(b.ReceivedAt)
+}
+
+func (n *intake) markCallStart(r *row, token dcb.FenceToken) {
+	r.fence.Token, r.commit.FenceToken, r.commit.CallScope, r.commit.CallID = token, token, 0, 0
+	if r.commit.FencesRefusal {
+		r.commit.CallID = n.env.Random().Uint32()
+	}
+}
+
+// getCallAge returns the time since the moment of findStartToken. In a node, both times have a monotonic reading.
+func (n *intake) getCallAge(r *row) time.Duration {
+	if r.batch.ReceivedAt.IsZero() {
+		return n.now - r.batch.startedAt
+	}
+	return n.env.WallTime().Sub(r.batch.ReceivedAt)
+}
+
+// retryRow queues r for a new attempt. Its previous one must have ended, and must be unable to commit from now on.
+func (n *intake) retryRow(r *row) {
+	r.isSubmitted, r.isRetried, n.waiting = false, true, append(n.waiting, r)
+}
+
+// hasCallEnded reports whether nobody waits for r.
+func (n *intake) hasCallEnded(r *row) bool {
+	b := r.batch
+	return r.call.Timeout != 0 && n.now-b.startedAt+b.delay >= r.call.Timeout || b.Context != nil && b.Context.Err() != nil
+}
+
+func (n *intake) isLate(r *row) bool { return n.now-r.batch.startedAt >= replicaTimeout }
+
+// sweepRows fails the rows that have waited too long, as they do without a lease.
+func (n *intake) sweepRows() {
+	if len(n.waiting) == 0 || !n.isLate(n.waiting[0]) {
+		return
+	}
+	n.waiting = slices.DeleteFunc(n.waiting, func(r *row) bool {
+		isLate := n.isLate(r)
+		if isLate {
+			n.failRow(r, translate.NewSequencerUnavailableError())
+		}
+		return isLate
+	})
+}
+
+// failRow finishes r because a peer did not answer or refused work.
+func (n *intake) failRow(r *row, err *dcb.Error) {
+	if (r.isSubmitted || r.isUncertain) && len(r.commit.Events) > 0 {
+		n.env.Probe("gateway.outcome_unknown")
+		err = translate.NewOutcomeUnknownError(err)
+	}
+	n.finishRow(r, dcb.AppendResult{}, err)
+}
+
+// acknowledgeRow reports that the events of r are at position.
+func (n *intake) acknowledgeRow(r *row, position uint64, keyExisted bool) {
+	// Only this call's own earlier attempt can hold a generated key.
+	n.finishRow(r, dcb.AppendResult{FirstPosition: position, LastPosition: position + uint64(len(r.commit.Events)) - 1, Duplicate: keyExisted && !r.hasGeneratedKey}, nil)
+}
+
+// finishRow returns the undelivered result, which is valid until the next call.
+func (n *intake) finishRow(r *row, result dcb.AppendResult, err *dcb.Error) *backend.BatchedResult {
+	b := r.batch
+	if len(b.results) == 0 {
+		n.answered = append(n.answered, b)
+	}
+	b.results = append(b.results, backend.BatchedResult{Label: r.call.Label, StartTime: b.startTime, Result: result, Err: err})
+	return &b.results[len(b.results)-1]
+}
+
+func (n *intake) deliverResults() {
+	for _, b := range n.answered {
+		b.Sink.AcceptResults(b.results)
+		b.unfinishedCount -= len(b.results)
+		n.unfinishedCount -= len(b.results)
+		if b.results = b.results[:0]; b.unfinishedCount == 0 {
+			b.recycleMemory()
+		}
+	}
+	clear(n.answered)
+	n.answered = n.answered[:0]
+}

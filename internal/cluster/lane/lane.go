@@ -1,0 +1,198 @@
+// Package lane coordinates appends and reads on the columnar write path. It holds no durable state.
+//
+// The unit of work is the epoch, not the append. An append is a row of a batch, which its caller's
+// goroutine has encoded and hashed (batch.go). The stages own their state, and pass rows on:
+//
+//	intake     queues the rows, and delivers their results (intake.go)
+//	preparer   makes the waiting rows an epoch, stores its blocks on a majority of each partition,
+//	           and checks keys and guards against committed history (prepare.go)
+//	committer  holds the lease, and has the sequencer decide the prepared rows (commit.go)
+//	reader     answers reads, counts and key lookups at a linearizable head (reader.go)
+//
+// An attempt is one row in one epoch, and has one sequence number. A row that must be tried again returns
+// to the intake and becomes a new attempt, so no replica ever gets two versions of one. See journal/columnar-lane.md.
+package lane
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/gateway"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/translate"
+	"github.com/wildgate/tagstore/internal/runtime/credit"
+	"github.com/wildgate/tagstore/internal/runtime/machine"
+)
+
+const (
+	// replicaTimeout bounds how long an operation waits for a lease, a head, a lookup or a quorum.
+	replicaTimeout = translate.ReplicaTimeout
+	// verdictTimeout bounds an append whose commit request is outstanding.
+	verdictTimeout = 4 * time.Second
+	// sweepInterval is the period of the checks of timeouts, and of the ranking of peers.
+	sweepInterval = credit.Interval
+)
+
+// Config tunes a lane.
+type Config struct {
+	// FrameInterval is the least mean time between two frames of a busy lane to storage nodes.
+	FrameInterval time.Duration
+	// MaxEpochWait bounds how long an incomplete epoch delays the next one, and its own complete rows.
+	MaxEpochWait time.Duration
+	// StoresPayloadOnce keeps a payload only on the replicas of its key, instead of those of each tag. That saves disk
+	// and network, but a read of a tag then takes a second round trip and depends on other replica sets, so it is off.
+	// Turn it on only to measure. See journal/columnar-lane.md.
+	StoresPayloadOnce bool
+}
+
+// laneContext is all that the stages share.
+type laneContext struct {
+	env    machine.Environment
+	config Config
+	now    time.Duration
+	// topology is nil until the first view.
+	topology *topology
+	history  knownHistory
+}
+
+// Lane is one gateway lane. It implements machine.Machine.
+type Lane struct {
+	laneContext
+	// identity, keys and CallScopes are shared with the goroutines that submit calls.
+	identity atomic.Pointer[identity]
+	keys     *translate.KeyGenerator
+	translate.CallScopes
+
+	leader    leaderLink
+	lookups   lookupTable
+	intake    intake
+	preparer  preparer
+	committer committer
+	reader    reader
+	sweptAt   time.Duration
+}
+
+// identity is what a request needs of the cluster before it enters the lane.
+type identity struct {
+	hasher    protocol.Hasher
+	historyID string
+}
+
+// New returns a lane that refuses calls until it receives a protocol.View.
+func New(env machine.Environment, config Config) *Lane {
+	l := &Lane{laneContext: laneContext{env: env, config: config, now: env.Now()}}
+	shared := &l.laneContext
+	l.keys = translate.NewKeyGenerator(env.Random())
+	// Request IDs start at a random number, so that a reply to an earlier process matches nothing.
+	firstID := env.Random().Uint64()>>2 + 1
+	l.leader = leaderLink{laneContext: shared}
+	l.lookups = lookupTable{laneContext: shared, lastID: firstID, byID: map[uint64]*lookup{}}
+	l.intake = intake{laneContext: shared}
+	l.reader = reader{laneContext: shared, lookups: &l.lookups, heads: headQueue{laneContext: shared, leader: &l.leader, sentID: firstID, answeredID: firstID}}
+	l.preparer = preparer{laneContext: shared, intake: &l.intake, lookups: &l.lookups, reader: &l.reader, deliveries: map[uint64]*delivery{}}
+	l.committer = committer{laneContext: shared, intake: &l.intake, preparer: &l.preparer, reader: &l.reader, leader: &l.leader, callScopes: &l.CallScopes}
+	return l
+}
+
+// Step implements machine.Machine.
+func (l *Lane) Step(from protocol.Address, message protocol.Message) {
+	l.now = l.env.Now()
+	if view, isView := message.(*protocol.View); isView {
+		l.installMap(view.Map)
+		l.leader.handleView(view)
+	}
+	if l.topology == nil {
+		return
+	}
+	switch message := message.(type) {
+	case *protocol.NotLeader:
+		l.leader.handleNotLeader(from.Node)
+	case *protocol.UseRelay:
+		l.leader.handleUseRelay(message.Follower)
+	case *protocol.RelayReplies:
+		l.leader.handleRelayReplies(message)
+		for _, relayed := range message.Messages {
+			l.Step(protocol.Address{Node: message.Sequencer, Actor: protocol.ActorSequencer}, relayed.Message)
+		}
+	case *protocol.LeaseGrant:
+		l.committer.handleLeaseGrant(from.Node, message)
+	case *protocol.LeaseExpired:
+		l.committer.handleLeaseExpired(message.Lease)
+	case *protocol.VerdictBatch:
+		if message.Map != nil {
+			l.installMap(message.Map)
+		}
+		l.committer.handleVerdicts(from.Node, message)
+	case *protocol.HeadReply:
+		l.reader.heads.handleReply(from.Node, message)
+	case *protocol.EpochReply:
+		l.topology.recordReply(from.Node)
+		if message.HasResults {
+			l.lookups.handleReply(from.Node, message.ID, message, message.IsUnavailable)
+		}
+		if message.HasAcknowledgment {
+			l.preparer.handleAcknowledgment(from.Node, message)
+		}
+	case *protocol.EventReply:
+		l.topology.recordReply(from.Node)
+		l.lookups.handleReply(from.Node, message.ID, message, message.Status == protocol.LookupUnavailable)
+	}
+}
+
+// installMap adopts clusterMap if it is newer than the current map.
+func (l *Lane) installMap(clusterMap *protocol.ClusterMap) {
+	if l.topology != nil && clusterMap.Version <= l.topology.clusterMap.Version {
+		return
+	}
+	l.topology = newTopology(clusterMap, l.topology, l.env.Address().Node)
+	l.topology.rankPeers(l.env.Random())
+	l.history.recordRestore(&clusterMap.Restore)
+	l.identity.Store(&identity{clusterMap.Hasher, l.topology.historyID})
+}
+
+// Flush implements machine.Machine.
+func (l *Lane) Flush() {
+	l.now = l.env.Now()
+	if l.topology == nil {
+		return
+	}
+	if l.now-l.sweptAt >= sweepInterval {
+		l.sweptAt = l.now
+		l.topology.rankPeers(l.env.Random())
+		l.intake.sweepRows()
+		l.preparer.sweepEpochs()
+		l.committer.sweepBatches()
+	}
+	l.lookups.hedgeLookups()
+	l.preparer.releaseReadyRows()
+	isDue := l.preparer.isEpochDue(len(l.committer.batches) > 0)
+	hasCommitted := l.committer.flushSession()
+	// A busy lane lets head requests and reads share the frames of its appends.
+	l.reader.heads.flushRequests(hasCommitted || isDue, l.committer.needsLeader())
+	if isDue {
+		l.preparer.startEpochs()
+	}
+	l.intake.deliverResults()
+}
+
+// GetIdleDuration implements machine.Idler.
+func (l *Lane) GetIdleDuration() time.Duration {
+	if l.committer.needsLeader() || l.lookups.openCount+len(l.lookups.unsent)+len(l.reader.heads.waiters) > 0 {
+		return 0
+	}
+	return machine.MaxIdleDuration
+}
+
+// GetFenceToken returns a token for calls that begin afterwards, or zero. It is safe for concurrent use.
+func (l *Lane) GetFenceToken() (token dcb.FenceToken) {
+	if published := l.history.published.Load(); published != nil {
+		token = *published
+	}
+	return token
+}
+
+// Status must be called as a step of the machine.
+func (l *Lane) Status() gateway.Status {
+	return gateway.Status{Ready: l.topology != nil, Stages: l.committer.stages}
+}

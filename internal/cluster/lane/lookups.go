@@ -1,0 +1,192 @@
+package lane
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/machine"
+	"github.com/wildgate/tagstore/internal/runtime/peerhealth"
+)
+
+// This file sends a request that any replica of a set can answer, and repeats it on another
+// once it is late for its class. One request carries all checks of an epoch for its set. See journal/hedging.md.
+
+// lookupClass groups lookups with similar latencies.
+type lookupClass uint8
+
+const (
+	// checkClass needs only what a replica has applied.
+	checkClass lookupClass = iota
+	// readClass may wait for the feed, or for the disk.
+	readClass
+	// longClass has large replies, which a hedge doubles.
+	longClass
+	lookupClassCount
+)
+
+var (
+	minHedgeDelays = [lookupClassCount]time.Duration{15 * time.Millisecond, 30 * time.Millisecond, 250 * time.Millisecond}
+	maxHedgeDelays = [lookupClassCount]time.Duration{400 * time.Millisecond, 400 * time.Millisecond, replicaTimeout / 3}
+)
+
+const (
+	// A peer that loses to a hedge is avoided for minAvoidDuration, and for up to maxAvoidDuration if that recurs.
+	minAvoidDuration = 50 * time.Millisecond
+	maxAvoidDuration = 800 * time.Millisecond
+	// avoidDuration is how long a peer that is catching up, or is silent and gets no requests, is not preferred.
+	avoidDuration = 250 * time.Millisecond
+)
+
+// errMapChanged fails a lookup whose partitions may have moved. Its owner starts again.
+var errMapChanged = dcb.Errorf(dcb.CodeUnavailable, "the replicas of a partition changed during the call")
+
+// lookup is one request with its copies. The first answer is used.
+type lookup struct {
+	// request is a *protocol.EpochRequest without a block, or a *protocol.EventRequest. Its ID is id.
+	request protocol.Message
+	id      uint64
+	// carrierID, unless 0, is the request with a block that has carried the first copy.
+	carrierID uint64
+	set       *replicaSet
+	class     lookupClass
+	// done gets a reply of the type that answers request, or an error. It is nil once it has run.
+	done func(reply protocol.Message, err *dcb.Error)
+
+	layoutVersion uint64
+	// peer has received the latest copy.
+	firstPeer, peer  *peer
+	sendCount        int
+	hedges           peerhealth.Backoff
+	sentAt, resendAt time.Duration
+}
+
+// lookupTable tracks the outstanding lookups.
+type lookupTable struct {
+	*laneContext
+	// lastID is that of the latest request to a storage node.
+	lastID uint64
+	byID   map[uint64]*lookup
+	// open has the lookups in the order of their start, and may include answered ones. unsent waits for the next epoch.
+	open, unsent []*lookup
+	openCount    int
+	hedgedAt     time.Duration
+	latencies    [lookupClassCount]peerhealth.Latency
+}
+
+func (t *lookupTable) takeID() uint64 {
+	t.lastID++
+	return t.lastID
+}
+
+func (t *lookupTable) getHedgeDelay(class lookupClass) time.Duration {
+	return t.latencies[class].GetTimeout(minHedgeDelays[class], maxHedgeDelays[class])
+}
+
+// queueLookup starts l with the next epoch. Its set belongs to the current topology.
+func (t *lookupTable) queueLookup(l *lookup) {
+	l.layoutVersion, t.unsent = t.topology.layoutVersion, append(t.unsent, l)
+}
+
+// openLookup chooses l.peer, to which the caller sends the first copy.
+func (t *lookupTable) openLookup(l *lookup) {
+	silenceTimeout := t.getHedgeDelay(checkClass)
+	index := slices.IndexFunc(l.set.peers, func(p *peer) bool {
+		return !p.isDown && !p.IsAvoided(t.now) && (p.GetSilence(t.now) < silenceTimeout || t.now-p.requestedAt >= avoidDuration)
+	})
+	if index < 0 {
+		index = max(0, slices.IndexFunc(l.set.peers, func(p *peer) bool { return !p.isDown }))
+	}
+	l.firstPeer, l.peer, l.sendCount = l.set.peers[index], l.set.peers[index], 1
+	l.sentAt, l.resendAt = t.now, t.now+t.getHedgeDelay(l.class)
+	t.byID[l.id], t.open = l, append(t.open, l)
+	t.openCount++
+}
+
+// attachLookup records that the request with carrierID is the first copy of l.
+func (t *lookupTable) attachLookup(l *lookup, carrierID uint64) {
+	l.carrierID, t.byID[carrierID] = carrierID, l
+}
+
+func (t *lookupTable) sendCopy(l *lookup, p *peer) {
+	l.peer = p
+	l.sendCount++
+	p.recordRequest(t.now)
+	t.env.Send(p.address, l.request)
+}
+
+func (t *lookupTable) closeLookup(l *lookup, reply protocol.Message, err *dcb.Error) {
+	delete(t.byID, l.id)
+	delete(t.byID, l.carrierID)
+	t.openCount--
+	done := l.done
+	l.done, l.request = nil, nil
+	done(reply, err)
+}
+
+func (t *lookupTable) handleReply(from protocol.NodeID, id uint64, reply protocol.Message, isUnavailable bool) {
+	l := t.byID[id]
+	if l == nil {
+		return
+	}
+	if isUnavailable || t.topology.clusterMap.IsInEarlierHistory(from) {
+		if l.layoutVersion != t.topology.layoutVersion {
+			t.closeLookup(l, nil, errMapChanged)
+		} else if from == l.peer.address.Node && l.sendCount < len(l.set.peers) {
+			l.peer.RecordFailure(t.now, minAvoidDuration, maxAvoidDuration)
+			t.sendCopy(l, t.chooseNextPeer(l))
+		}
+		return
+	}
+	if from == l.firstPeer.address.Node {
+		t.latencies[l.class].RecordLatency(t.now - l.sentAt)
+	} else if l.class != longClass && l.hedges > 0 {
+		l.firstPeer.RecordFailure(t.now, minAvoidDuration, maxAvoidDuration)
+	}
+	t.closeLookup(l, reply, nil)
+}
+
+// chooseNextPeer rotates through the replicas, and skips those that are down unless all others are.
+func (t *lookupTable) chooseNextPeer(l *lookup) *peer {
+	peers := l.set.peers
+	current := slices.Index(peers, l.peer)
+	for offset := 1; offset < len(peers); offset++ {
+		if p := peers[(current+offset)%len(peers)]; !p.isDown {
+			return p
+		}
+	}
+	return peers[(current+1)%len(peers)]
+}
+
+// hedgeLookups repeats the late lookups, and fails those that timed out.
+func (t *lookupTable) hedgeLookups() {
+	if t.now-t.hedgedAt < machine.TickInterval/2 {
+		return
+	}
+	t.hedgedAt = t.now
+	for _, l := range t.open {
+		if l.done != nil && t.now >= l.resendAt {
+			t.checkLateLookup(l)
+		}
+	}
+	t.open = slices.DeleteFunc(t.open, func(l *lookup) bool { return l.done == nil })
+}
+
+func (t *lookupTable) checkLateLookup(l *lookup) {
+	age, delay := t.now-l.sentAt, t.getHedgeDelay(l.class)
+	switch {
+	case age >= replicaTimeout:
+		t.closeLookup(l, nil, newLookupTimeoutError(l.set))
+	case l.layoutVersion != t.topology.layoutVersion && age >= maxHedgeDelays[l.class]:
+		t.closeLookup(l, nil, errMapChanged)
+	default:
+		l.resendAt = min(t.now+l.hedges.IncreaseDelay(delay, maxHedgeDelays[l.class]), l.sentAt+replicaTimeout)
+		// While the replica answers other requests and the next is no faster, a copy would only add to the load of a saturated set.
+		next := t.chooseNextPeer(l)
+		if l.peer.GetSilence(t.now) >= t.getHedgeDelay(checkClass) || next.GetLatency() < delay || age >= maxHedgeDelays[l.class] {
+			t.env.Probe("gateway.lookup_hedged")
+			t.sendCopy(l, next)
+		}
+	}
+}

@@ -1,0 +1,265 @@
+package lane
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/translate"
+)
+
+// This file starts epochs. A frame costs far more than a row in it, so work is batched once, here.
+//
+// An epoch starts with one frame to each storage node that the waiting work needs. It is complete
+// when each of its partitions has a quorum and all checks are answered. The next epoch starts
+//
+//   - at once, if nothing that was sent is still unanswered, so a lone caller never waits;
+//   - otherwise when this one is complete, but not before Config.FrameInterval has passed for each of its frames;
+//   - and at the latest Config.MaxEpochWait after that, so a partition without a quorum delays no others.
+//
+// No safety property depends on any of this.
+
+const (
+	// maxEpochBytes of payloads and commit requests end an epoch. Further rows start another at the same time.
+	maxEpochBytes = 2 << 20
+	// refusalSlots sizes the direct-mapped cache of limits that have refused a row within refusalLifetime.
+	refusalSlots    = 1 << 10
+	refusalLifetime = time.Second
+)
+
+// preparer owns the epochs of the current lease, and each attempt until it is ready to commit.
+type preparer struct {
+	*laneContext
+	intake  *intake
+	lookups *lookupTable
+	reader  *reader
+
+	// lease is 0 while the lane has none.
+	lease        protocol.LeaseID
+	nextSequence uint64
+	// epochs has those with live attempts, oldest first, and incomplete those with rows that are not ready.
+	epochs, incomplete []*epoch
+	// deliveries has the unanswered requests of the incomplete epochs, by ID.
+	deliveries map[uint64]*delivery
+	// ready is the output, which the committer takes.
+	ready []attempt
+
+	// frameNumber counts the groups of frames. The next may follow the latest at nextAt.
+	frameNumber uint64
+	frameCount  int
+	nextAt      time.Duration
+
+	blocks   blockWriter
+	checks   checkWriter
+	refusals refusalCache
+}
+
+// isEpochDue reports whether the next epoch may start. hasOpenCommit is set while a commit batch is unanswered.
+func (p *preparer) isEpochDue(hasOpenCommit bool) bool {
+	startAt := p.nextAt
+	if count := len(p.incomplete); count > 0 && p.incomplete[count-1] == p.epochs[len(p.epochs)-1] {
+		startAt += p.config.MaxEpochWait
+	}
+	if p.now >= startAt || !hasOpenCommit && len(p.incomplete)+len(p.ready)+p.lookups.openCount == 0 {
+		return true
+	}
+	if len(p.intake.waiting)+len(p.lookups.unsent)+len(p.reader.heads.waiters) > 0 {
+		p.env.ScheduleFlush(startAt)
+	}
+	return false
+}
+
+// startEpochs sends all waiting rows and lookups.
+func (p *preparer) startEpochs() {
+	p.frameNumber, p.frameCount = p.frameNumber+1, 0
+	firstNew, hasWork := len(p.incomplete), len(p.lookups.unsent) > 0
+	if waiting := p.intake.waiting; p.lease != 0 && len(waiting) > 0 {
+		for rest := waiting; len(rest) > 0; {
+			rest = p.startEpoch(rest)
+		}
+		clear(waiting)
+		p.intake.waiting, hasWork = waiting[:0], true
+	}
+	for _, l := range p.lookups.unsent {
+		p.lookups.openLookup(l)
+		p.sendRequest(l.peer, l.request)
+	}
+	clear(p.lookups.unsent)
+	if p.lookups.unsent = p.lookups.unsent[:0]; hasWork {
+		p.nextAt = p.now + time.Duration(p.frameCount)*p.config.FrameInterval
+	}
+	for _, e := range p.incomplete[firstNew:] {
+		// Rows that need no answer are ready at once.
+		if e.searchAt = p.nextAt + p.config.MaxEpochWait; e.pendingSetCount == 0 {
+			p.env.ScheduleFlush(p.now)
+		}
+	}
+}
+
+func (p *preparer) sendRequest(target *peer, request protocol.Message) {
+	if target.framedEpoch != p.frameNumber && !target.isLocal {
+		target.framedEpoch = p.frameNumber
+		p.frameCount++
+	}
+	target.recordRequest(p.now)
+	p.env.Send(target.address, request)
+}
+
+// startEpoch takes the first of rows, and returns the rest.
+func (p *preparer) startEpoch(rows []*row) []*row {
+	t := p.topology
+	e := &epoch{
+		topology: t, firstSequence: p.nextSequence, rows: make([]*row, 0, min(len(rows), maxEpochBytes/commitEntryBytes)),
+		missingCounts: make([]uint8, len(t.locations)), sets: make([]setProgress, len(t.sets)),
+		oldestAt: p.now, startedAt: p.now, checkedAt: p.now, resendAt: p.now + prepareResendDelay, sendCount: 1, hasProgressed: true,
+	}
+	p.blocks.storesPayloadOnce = p.config.StoresPayloadOnce
+	p.blocks.startBlocks(t, p.lease)
+	p.checks.startChecks(t, &p.history)
+	hasBlockedSet := slices.ContainsFunc(t.sets, func(set *replicaSet) bool { return set.window.IsFull() || set.isDown() })
+	for byteCount := 0; len(rows) > 0 && byteCount < maxEpochBytes; rows = rows[1:] {
+		r := rows[0]
+		r.skipsWrite = len(r.commit.Events) == 0 || !r.isRetried && p.refusals.expectsRefusal(r, p.now)
+		if err := p.admitRow(r, hasBlockedSet); err != nil {
+			p.intake.failRow(r, err)
+			continue
+		}
+		p.addRow(e, r)
+		byteCount += len(r.header) + len(r.events) + int(r.commitBytes)
+	}
+	if e.liveCount = len(e.rows); e.liveCount > 0 {
+		p.nextSequence += uint64(e.liveCount)
+		e.meanWait, e.preparing = e.meanWait/time.Duration(e.liveCount), make([]int32, e.liveCount)
+		for index := range e.preparing {
+			e.preparing[index] = int32(index)
+		}
+		p.epochs, p.incomplete = append(p.epochs, e), append(p.incomplete, e)
+		p.sendEpoch(e)
+	}
+	return rows
+}
+
+func (s *replicaSet) isDown() bool { return !s.hasMajority(func(p *peer) bool { return !p.isDown }) }
+
+// admitRow returns the reason, if any, why r gets no further attempt.
+func (p *preparer) admitRow(r *row, hasBlockedSet bool) *dcb.Error {
+	if p.intake.hasCallEnded(r) {
+		return backend.ErrCallEnded
+	}
+	if p.intake.isLate(r) {
+		return translate.NewCheckTimeoutError(r.participants)
+	}
+	if !hasBlockedSet {
+		return nil
+	}
+	for _, partition := range r.participants {
+		if set := p.topology.locations[partition].set; set.isDown() && !r.skipsWrite {
+			return translate.NewNoQuorumError(partition, "are down")
+		} else if set.window.IsFull() && !r.batch.isLight && !r.isRetried {
+			p.env.Probe("gateway.partition_overloaded")
+			return translate.ErrPartitionOverloaded
+		}
+	}
+	return nil
+}
+
+func (p *preparer) addRow(e *epoch, r *row) {
+	index := int32(len(e.rows))
+	e.rows, e.oldestAt, e.meanWait = append(e.rows, r), min(e.oldestAt, r.batch.startedAt), e.meanWait+p.now-r.batch.startedAt
+	r.commit.Sequence, r.commit.Partitions = e.firstSequence+uint64(index), nil
+	p.checks.addRow(r, index)
+	if r.skipsWrite {
+		return
+	}
+	r.commit.Partitions = r.participants[:r.storingCount]
+	p.blocks.addRow(r)
+	for _, partition := range r.participants {
+		found := &e.topology.locations[partition]
+		progress := &e.sets[found.set.index]
+		if progress.rowCount++; e.missingCounts[partition] == 0 {
+			e.missingCounts[partition] = uint8(len(found.set.peers)/2 + 1)
+			progress.pendingCount++
+			for _, groupIndex := range found.groups {
+				p.blocks.groups[groupIndex].isNeeded = true
+			}
+		}
+	}
+}
+
+// sendEpoch sends each needed node its block, which is empty if it only hosts partitions of guards, and one replica of each set its checks.
+func (p *preparer) sendEpoch(e *epoch) {
+	e.deliveries = make([]delivery, 0, len(e.topology.peers))
+	for index, group := range e.topology.groups {
+		if writer := &p.blocks.groups[index]; writer.isNeeded {
+			block := writer.Finish()
+			for _, member := range group.hosts {
+				request := &protocol.EpochRequest{ID: p.lookups.takeID(), Block: block}
+				e.deliveries = append(e.deliveries, delivery{epoch: e, host: member, hosted: group.partitions, request: request})
+			}
+		}
+	}
+	for index, set := range e.topology.sets {
+		progress := &e.sets[index]
+		if checks := p.checks.takeChecks(index); checks != nil {
+			progress.pendingCount++
+			p.startChecks(e, set, checks)
+		}
+		if progress.pendingCount > 0 {
+			e.pendingSetCount++
+			if set.window.Used == 0 {
+				set.progressedAt = p.now
+			}
+			set.window.Used += int64(progress.rowCount)
+		}
+	}
+	for index := range e.deliveries {
+		d := &e.deliveries[index]
+		p.deliveries[d.request.ID] = d
+		p.sendRequest(d.host.peer, d.request)
+	}
+}
+
+// startChecks adds checks to the request with the chosen replica's block, so that one reply answers both.
+func (p *preparer) startChecks(e *epoch, set *replicaSet, checks *setChecks) {
+	checks.request.ID = p.lookups.takeID()
+	l := &lookup{request: &checks.request, id: checks.request.ID, set: set, class: checkClass, layoutVersion: e.topology.layoutVersion}
+	l.done = func(reply protocol.Message, err *dcb.Error) { p.finishChecks(e, set, checks, reply, err) }
+	p.lookups.openLookup(l)
+	index := slices.IndexFunc(e.deliveries, func(d delivery) bool { return d.host.peer == l.peer && len(d.request.Keys)+len(d.request.Totals) == 0 })
+	if index < 0 {
+		p.sendRequest(l.peer, l.request)
+		return
+	}
+	carrier := e.deliveries[index].request
+	carrier.MinApplied, carrier.Keys, carrier.Totals, carrier.Names = checks.request.MinApplied, checks.request.Keys, checks.request.Totals, checks.request.Names
+	p.lookups.attachLookup(l, carrier.ID)
+}
+
+// refusalCache remembers the totals with which limits have recently refused rows. The first attempt
+// of a row whose limit excludes that total stores nothing, and is repeated if the sequencer would admit it.
+type refusalCache struct {
+	slots [refusalSlots]struct {
+		item      uint64
+		total     protocol.Total
+		expiresAt time.Duration
+	}
+}
+
+func (c *refusalCache) recordRefusal(limit *protocol.Guard, total protocol.Total, now time.Duration) {
+	item := translate.SumNames(limit.Item).Low
+	slot := &c.slots[item%refusalSlots]
+	slot.item, slot.total, slot.expiresAt = item, total, now+refusalLifetime
+}
+
+func (c *refusalCache) expectsRefusal(r *row, now time.Duration) bool {
+	for index := int(r.conditionCount); index < len(r.commit.Guards); index++ {
+		limit := &r.commit.Guards[index]
+		item := translate.SumNames(limit.Item).Low
+		if slot := &c.slots[item%refusalSlots]; slot.item == item && now < slot.expiresAt && !limit.Admits(slot.total) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,191 @@
+package lane
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/credit"
+	"github.com/wildgate/tagstore/internal/runtime/peerhealth"
+)
+
+// The window of a replica set counts rows.
+const (
+	minSetWindow = 256
+	maxSetWindow = 1 << 17
+)
+
+// peer is what the lane knows about a storage node. It outlives maps.
+type peer struct {
+	address protocol.Address
+	peerhealth.Health
+	isLocal, isDown bool
+	// rank orders replicas for lookups, lowest first.
+	rank        uint64
+	requestedAt time.Duration
+	// storedID is the latest request that the node has stored, at storedAt.
+	storedID uint64
+	storedAt time.Duration
+	// framedEpoch is the latest epoch that has sent the node a message.
+	framedEpoch uint64
+}
+
+func (p *peer) recordRequest(now time.Duration) {
+	p.RecordRequest(now)
+	p.requestedAt = now
+}
+
+// host is a peer in one map.
+type host struct {
+	*peer
+	incarnation uint64
+}
+
+// hostGroup is the nodes that host the same partitions, and so get the same block.
+type hostGroup struct {
+	partitions protocol.PartitionSet
+	hosts      []host
+}
+
+// replicaSet is the partitions that have the same replicas, any of which can answer their lookups.
+type replicaSet struct {
+	index      int
+	partitions protocol.PartitionSet
+	// peers is sorted by rank.
+	peers []*peer
+	// window keeps a saturated set from taking all credit of the node. It counts the rows that wait for the set.
+	window credit.Window
+	// progressedAt is the latest time at which the set completed its part of an epoch, or had none.
+	progressedAt time.Duration
+}
+
+// hasMajority reports whether isCounted holds for most peers.
+func (s *replicaSet) hasMajority(isCounted func(*peer) bool) bool {
+	count := 0
+	for _, p := range s.peers {
+		if isCounted(p) {
+			count++
+		}
+	}
+	return count > len(s.peers)/2
+}
+
+// location has the nodes of one partition.
+type location struct {
+	set *replicaSet
+	// groups has indexes of topology.groups.
+	groups []int
+}
+
+// topology is one cluster map, resolved for the lane. An epoch counts its quorums in the one with which it started.
+type topology struct {
+	clusterMap *protocol.ClusterMap
+	historyID  string
+	// layoutVersion is the latest ChangedVersion of a partition.
+	layoutVersion uint64
+	peers         map[protocol.NodeID]*peer
+	groups        []hostGroup
+	sets          []*replicaSet
+	locations     []location
+}
+
+// newTopology takes the peers of previous, which may be nil.
+func newTopology(clusterMap *protocol.ClusterMap, previous *topology, localNode protocol.NodeID) *topology {
+	t := &topology{
+		clusterMap: clusterMap, historyID: clusterMap.FormatHistoryID(),
+		peers: map[protocol.NodeID]*peer{}, locations: make([]location, len(clusterMap.Partitions)),
+	}
+	var nodes []protocol.NodeID
+	hosted, setsByReplicas := map[protocol.NodeID]protocol.PartitionSet{}, map[string]*replicaSet{}
+	for index, partition := range clusterMap.Partitions {
+		t.layoutVersion = max(t.layoutVersion, partition.ChangedVersion)
+		for _, node := range partition.Replicas {
+			if t.peers[node] == nil {
+				nodes, t.peers[node] = append(nodes, node), previous.findOrCreatePeer(node, localNode)
+			}
+			partitions := hosted[node]
+			partitions.Add(protocol.PartitionID(index))
+			hosted[node] = partitions
+		}
+		name := fmt.Sprint(slices.Sorted(slices.Values(partition.Replicas)))
+		if setsByReplicas[name] == nil {
+			setsByReplicas[name] = t.addReplicaSet(partition.Replicas)
+		}
+		t.locations[index].set = setsByReplicas[name]
+		t.locations[index].set.partitions.Add(protocol.PartitionID(index))
+	}
+	for _, node := range nodes {
+		t.addHost(node, hosted[node])
+	}
+	return t
+}
+
+func (t *topology) findOrCreatePeer(node, localNode protocol.NodeID) *peer {
+	if t != nil && t.peers[node] != nil {
+		return t.peers[node]
+	}
+	return &peer{address: protocol.Address{Node: node, Actor: protocol.ActorReplica}, isLocal: node == localNode}
+}
+
+func (t *topology) addReplicaSet(replicas []protocol.NodeID) *replicaSet {
+	set := &replicaSet{index: len(t.sets), window: credit.NewWindow(minSetWindow, maxSetWindow)}
+	for _, node := range replicas {
+		set.peers = append(set.peers, t.peers[node])
+	}
+	t.sets = append(t.sets, set)
+	return set
+}
+
+func (t *topology) addHost(node protocol.NodeID, partitions protocol.PartitionSet) {
+	added := host{peer: t.peers[node]}
+	added.isDown = true
+	if registered := t.clusterMap.FindNode(node); registered != nil {
+		added.incarnation, added.isDown = registered.Incarnation, registered.Down
+	}
+	groupIndex := slices.IndexFunc(t.groups, func(group hostGroup) bool { return slices.Equal(group.partitions, partitions) })
+	if groupIndex < 0 {
+		groupIndex, t.groups = len(t.groups), append(t.groups, hostGroup{partitions: partitions})
+		for index := range t.locations {
+			if partitions.Contains(protocol.PartitionID(index)) {
+				t.locations[index].groups = append(t.locations[index].groups, groupIndex)
+			}
+		}
+	}
+	t.groups[groupIndex].hosts = append(t.groups[groupIndex].hosts, added)
+}
+
+// rankPeers orders each set's replicas by their recent latency. The random factor
+// keeps all lanes from choosing the same one among about equal replicas.
+func (t *topology) rankPeers(random *rand.Rand) {
+	for _, group := range t.groups {
+		for _, member := range group.hosts {
+			if !member.isLocal {
+				member.rank = uint64(float64(member.GetLatency()+time.Millisecond) * (1 + random.Float64()/2))
+			}
+		}
+	}
+	for _, set := range t.sets {
+		slices.SortStableFunc(set.peers, func(a, b *peer) int { return cmp.Compare(a.rank, b.rank) })
+	}
+}
+
+func (t *topology) recordReply(node protocol.NodeID) {
+	if p := t.peers[node]; p != nil {
+		p.RecordReply()
+	}
+}
+
+// findSet returns the replica set of a tag or key.
+func (t *topology) findSet(name protocol.Fingerprint) *replicaSet {
+	return t.locations[t.clusterMap.Hasher.GetPartition(name)].set
+}
+
+// hasChangedSince reports whether a quorum of one of partitions is void if it was counted in the map with version.
+func (t *topology) hasChangedSince(partitions []protocol.PartitionID, version uint64) bool {
+	return t.layoutVersion > version && slices.ContainsFunc(partitions, func(partition protocol.PartitionID) bool {
+		return t.clusterMap.Partitions[partition].ChangedVersion > version
+	})
+}
