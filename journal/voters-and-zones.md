@@ -76,3 +76,5 @@ So this stays a known issue. A fourth node with only the `sequencer` role ends i
 |---|---|
 | `TestVotersOfRandomClustersSurviveWhatAnyChoiceWould`: random zones, machines, growth and outages, against all subsets of the running nodes | 30,000 seeds pass. The earlier choice fails it. |
 | `TestRandomFaultsWhileVotesLeaveDownNodesLoseNoCommit`: faults and one old or empty disk during the moves | 3,000 seeds pass. |
+| The whole simulation, seeds 1 to 3,000 | One failed, without a loss: a start of the record log did not find a temporary file that it had listed. |
+| 4, 5 and 9 processes on a busy host, under eight writers. Zone a is killed or paused, each other node restarts, the zone returns while a voter starts on an old copy, and then zone b is killed | The last vote moved 3.7 to 4.8 s after the loss. In six runs, none of 35,722 acknowledged appends was missing. |
