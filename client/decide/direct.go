@@ -1,8 +1,8 @@
 package decide
 
 import (
-	"cmp"
 	"context"
+	"sync"
 	"time"
 
 	"github.com/wildgate/tagstore/client"
@@ -32,7 +32,7 @@ type host struct {
 	driver     *driver.Driver
 	rules      *rules
 	estimates  *totals.Estimates
-	folds      *foldCache
+	foldCache  *foldCache
 	onConflict func(command any, condition *dcb.AppendCondition, position uint64)
 }
 
@@ -55,11 +55,26 @@ func (h *host) beginCall(command *core.Command, token dcb.FenceToken) {
 	command.BeginCall(token, scope, id, h.getTime())
 }
 
-// directCall is the context of its requests, and the core.Call of its command.
-type directCall struct {
+// callContext is the context of a direct call's requests.
+type callContext struct {
 	context.Context
+	driver *driver.Driver
+}
+
+// Err also reports Handle.Close, which does not close Done. The client polls it.
+func (c *callContext) Err() error {
+	if err := c.Context.Err(); err != nil || c.driver == nil {
+		return err
+	}
+	return c.driver.GetCloseError()
+}
+
+// directCall is the core.Call of its command. It is recycled, unless an executor has seen it.
+type directCall struct {
+	*callContext
 	*host
 	machine totals.Call
+	run     core.Run
 	// items is the query. states has one element per item, and folds one per item that is no total.
 	items  []core.Item
 	states []State
@@ -70,23 +85,16 @@ type directCall struct {
 	inlineStates [3]State
 }
 
-type guardedCall interface{ getDirectCall() *directCall }
+var freeDirectCalls = sync.Pool{New: func() any { return new(directCall) }}
 
-func (c *directCall) getDirectCall() *directCall { return c }
-
-// Err also reports Handle.Close, which does not close Done. The client polls it.
-func (c *directCall) Err() error {
-	if c.driver == nil {
-		return c.Context.Err()
-	}
-	return cmp.Or(c.Context.Err(), c.driver.GetCloseError())
-}
-
-// runDirectCall passes the answer of command to receiveAnswer, before Handle.Close can return.
-func (h *host) runDirectCall(ctx context.Context, command *core.Command, receiveAnswer func(*core.Answer)) {
-	c := &directCall{Context: ctx, host: h, items: command.Items}
-	c.machine = totals.Call{Command: command, Estimates: h.estimates, Totals: c.inlineTotals[:0]}
-	command.Call, command.HasGuards, command.Items, c.states = c, true, nil, c.inlineStates[:0]
+// newDirectCall is not inlined, since each frame below the rule counts toward the stack that a new goroutine must grow.
+//
+//go:noinline
+func (h *host) newDirectCall(ctx context.Context, command *core.Command) *directCall {
+	c := freeDirectCalls.Get().(*directCall)
+	c.callContext, c.host, c.items, c.states = &callContext{ctx, h.driver}, h, command.Items, c.inlineStates[:0]
+	c.machine.Command, c.machine.Estimates, c.machine.Totals = command, h.estimates, c.inlineTotals[:0]
+	command.Call, command.HasGuards, command.Items = c, true, nil
 	for _, item := range c.items {
 		if c.states = append(c.states, State{fold: item.Fold}); isTotal(item) {
 			c.machine.Totals = append(c.machine.Totals, totals.NewTotal(item))
@@ -94,54 +102,82 @@ func (h *host) runDirectCall(ctx context.Context, command *core.Command, receive
 			c.folds, command.Items = append(c.folds, foldInput{item: item}), append(command.Items, item)
 		}
 	}
-	answer := &command.Answer
+	return c
+}
+
+// runDirectCall returns the answer of command. The caller must pass that to endDirectCall.
+func (h *host) runDirectCall(ctx context.Context, command *core.Command) *core.Answer {
+	c := h.newDirectCall(ctx, command)
 	if err := c.performSteps(); err != nil {
-		answer = &core.Answer{Err: err}
+		return &core.Answer{Err: err}
 	}
+	if c.executed == nil {
+		*c = directCall{}
+		freeDirectCalls.Put(c)
+	}
+	h.rules.decodeStoredAnswer(command.Key, &command.Answer)
+	return &command.Answer
+}
+
+func (h *host) endDirectCall(command *core.Command, answer *core.Answer) {
 	if h.driver != nil {
-		defer h.driver.EndCall(command, answer)
+		h.driver.EndCall(command, answer)
 	}
-	h.rules.decodeStoredAnswer(command.Key, answer)
-	receiveAnswer(answer)
 }
 
 // performSteps returns an error only if the call has ended while the executor has its command.
-func (c *directCall) performSteps() error {
-	m := &c.machine
-	for step := m.Start(); step != totals.StepDone; {
+func (c *directCall) performSteps() (err error) {
+	for step := c.machine.Start(); step != totals.StepDone && err == nil; {
 		switch step {
 		case totals.StepRun:
-			if !c.needsExecutor() {
-				step = c.runRule()
-				break
-			}
-			c.executed = await.NewSignal()
-			if err := c.driver.Submit(m.Command); err != nil {
-				step = m.Fail(err)
-			} else if err = c.executed.Wait(c.Context); err != nil {
-				return err
+			if c.needsExecutor() {
+				step, err = c.runInExecutor()
 			} else {
-				step = m.CompleteExecution()
+				step = c.runRule()
 			}
 		case totals.StepAppend:
-			result, err := c.client.Append(c, m.Append)
-			if err == nil && !result.Duplicate && m.GetBefore() == 0 {
-				c.host.folds.applyCommit(c.folds, result.LastPosition)
-			}
-			c.observeFailure(m.Append.Condition, err)
-			step = m.CompleteAppend(result, err, c.getTime())
+			step = c.sendAppend()
 		case totals.StepCheck:
-			result, err := c.client.Check(c, m.Check)
-			c.observeFailure(m.Check.Condition, err)
-			step = m.CompleteCheck(result, err)
+			step = c.sendCheck()
 		case totals.StepCount:
-			m.Count.ClusterID = c.client.ClusterID()
-			step = m.CompleteCount(c.client.Count(c, m.Count))
+			step = c.sendCount()
 		case totals.StepWait:
 			step = c.waitForTurn()
 		}
 	}
-	return nil
+	return err
+}
+
+func (c *directCall) runInExecutor() (totals.Step, error) {
+	c.executed = await.NewSignal()
+	if err := c.host.driver.Submit(c.machine.Command); err != nil {
+		return c.machine.Fail(err), nil
+	}
+	if err := c.executed.Wait(c.Context); err != nil {
+		return totals.StepDone, err
+	}
+	return c.machine.CompleteExecution(), nil
+}
+
+func (c *directCall) sendAppend() totals.Step {
+	m := &c.machine
+	result, err := c.client.Append(c.callContext, m.Append)
+	if err == nil && !result.Duplicate && m.GetBefore() == 0 {
+		c.foldCache.applyCommit(c.folds, result.LastPosition)
+	}
+	c.observeFailure(m.Append.Condition, err)
+	return m.CompleteAppend(result, err, c.getTime())
+}
+
+func (c *directCall) sendCheck() totals.Step {
+	result, err := c.client.Check(c.callContext, c.machine.Check)
+	c.observeFailure(c.machine.Check.Condition, err)
+	return c.machine.CompleteCheck(result, err)
+}
+
+func (c *directCall) sendCount() totals.Step {
+	c.machine.Count.ClusterID = c.client.ClusterID()
+	return c.machine.CompleteCount(c.client.Count(c.callContext, c.machine.Count))
 }
 
 func (c *directCall) waitForTurn() totals.Step {
@@ -156,10 +192,10 @@ func (c *directCall) waitForTurn() totals.Step {
 }
 
 func (c *directCall) needsExecutor() bool {
-	if len(c.folds) == 0 || c.driver == nil || c.machine.GetBefore() != 0 {
+	if len(c.folds) == 0 || c.host.driver == nil || c.machine.GetBefore() != 0 {
 		return false
 	}
-	return c.machine.ConflictCount >= maxDirectConflictCount || c.host.folds.isContended(c.folds, c.getTime())
+	return c.machine.ConflictCount >= maxDirectConflictCount || c.foldCache.isContended(c.folds, c.getTime())
 }
 
 // observeFailure follows each request with the condition of the folds.
@@ -172,7 +208,7 @@ func (c *directCall) observeFailure(condition *dcb.AppendCondition, err error) {
 		c.onConflict(c.machine.Command.Value, condition, failure.Position)
 	}
 	if c.machine.ConflictCount+1 >= maxDirectConflictCount {
-		c.host.folds.markContended(c.folds[failure.ItemIndex].item, c.getTime()+contentionDuration)
+		c.foldCache.markContended(c.folds[failure.ItemIndex].item, c.getTime()+contentionDuration)
 	}
 }
 
@@ -181,31 +217,36 @@ func (c *directCall) runRule() totals.Step {
 	var condition *dcb.AppendCondition
 	var foldStates []State
 	if len(c.folds) > 0 {
-		err := c.host.folds.loadInputs(c, c.folds, m.ConflictPosition, m.GetBefore())
+		err := c.foldCache.loadInputs(c.callContext, c.folds, m.ConflictPosition, m.GetBefore())
 		if err == nil {
-			foldStates, err = c.host.folds.takeStates(c.folds, c.rules.trustsDecide)
+			foldStates, err = c.foldCache.takeStates(c.folds, c.rules.trustsDecide)
 		}
 		if err != nil {
 			return m.FailRun(err)
 		}
 		condition = buildCondition(c.folds, c.client.ClusterID())
 	}
-	var run core.Run
-	if c.decideRun(&run, foldStates); len(c.folds) > 0 && run.Err == nil && m.GetBefore() == 0 {
+	run := &c.run
+	*run = core.Run{}
+	if c.decideRun(run, foldStates); len(c.folds) > 0 && run.Err == nil && m.GetBefore() == 0 {
 		run.Events = cloneEvents(run.Events)
-		run.Err = c.host.folds.foldOwnEvents(c.folds, run.Events)
+		run.Err = c.foldCache.foldOwnEvents(c.folds, run.Events)
 	}
-	c.rules.encodeResult(&run)
-	return m.CompleteRun(&run, condition)
+	c.rules.encodeResult(run)
+	return m.CompleteRun(run, condition)
 }
 
 // decideRun calls Decider.Decide with the estimates, and with one of foldStates for each item that is no total.
 func (c *directCall) decideRun(run *core.Run, foldStates []State) {
 	c.machine.BeginRun()
-	remainingTotals := c.machine.Totals
+	// A State that outlives the run must not reach the totals of a recycled call.
+	running := &runningTotals{c.machine.Totals}
+	defer func() { running.totals = nil }()
+	totalCount := 0
 	for i, item := range c.items {
 		if isTotal(item) {
-			c.states[i], remainingTotals = State{item.Fold, &remainingTotals[0]}, remainingTotals[1:]
+			c.states[i] = State{fold: item.Fold, value: running, totalIndex: totalCount}
+			totalCount++
 		} else {
 			c.states[i], foldStates = foldStates[0], foldStates[1:]
 		}

@@ -25,7 +25,7 @@ func (e erasedRules) Decide(command any, items []core.Item, values []any) (run c
 	states := make([]State, len(items))
 	for i, item := range items {
 		if states[i] = (State{fold: item.Fold, value: values[i]}); isTotal(item) {
-			states[i].value = totals.NewExactTotal(values[i].(dcb.Total))
+			states[i].value = &runningTotals{[]totals.Total{totals.NewExactTotal(values[i].(dcb.Total))}}
 		}
 	}
 	e.rules.decide(command, &run, states)

@@ -90,6 +90,8 @@ type Item struct{ item core.Item }
 type State struct {
 	fold  *core.Fold
 	value any
+	// totalIndex is the index in value, if that is a *runningTotals.
+	totalIndex int
 }
 
 func (s State) getValue(fold *core.Fold) any {

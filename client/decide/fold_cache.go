@@ -178,9 +178,9 @@ func (c *foldCache) takeStates(inputs []foldInput, trustsDecide bool) (states []
 		case first >= 0:
 			states[i], input.seen = states[first], inputs[first].seen
 		case trustsDecide:
-			states[i] = State{input.item.Fold, input.seen.value}
+			states[i] = State{fold: input.item.Fold, value: input.seen.value}
 		default:
-			states[i] = State{input.item.Fold, input.seen.copyValue(input.item.Fold, c.stats)}
+			states[i] = State{fold: input.item.Fold, value: input.seen.copyValue(input.item.Fold, c.stats)}
 		}
 	}
 	return states, nil

@@ -70,7 +70,7 @@ func newHandle[Command, Result any](c *client.Client, decider *Decider[Command, 
 	return &Handle[Command, Result]{
 		host: host{
 			client: c, rules: r, estimates: totals.NewEstimates(itemCount), onConflict: options.OnConflict,
-			folds: newFoldCache(c, &r.counters, itemCount, cmp.Or(options.CacheEventBytes, defaultCacheEventBytes)),
+			foldCache: newFoldCache(c, &r.counters, itemCount, cmp.Or(options.CacheEventBytes, defaultCacheEventBytes)),
 		},
 		commands: compileTypedCoder[Command](decider.CopiesPointers), keyPrefix: rand.Text()[:keyPrefixLength],
 	}
@@ -119,14 +119,15 @@ func (h *Handle[Command, Result]) Decide(ctx context.Context, command Command) (
 // a deploy. If that run had another command and other events, the error then has
 // dcb.CodeIdempotencyKeyReused. After a refusal, no earlier call with the key can commit.
 func (h *Handle[Command, Result]) DecideWithKey(ctx context.Context, key string, command Command) (Outcome[Result], error) {
-	c := &call[Command, Result]{Context: ctx}
-	isDirect, err := h.prepareCall(c, key, command)
+	c := new(call[Command, Result])
+	c.Context, c.value = ctx, command
+	isDirect, err := h.prepareCall(c, key)
+	answer := &c.command.Answer
 	switch {
 	case err != nil:
 	case isDirect:
-		var outcome Outcome[Result]
-		h.runDirectCall(ctx, &c.command, func(answer *core.Answer) { outcome, err = convertAnswer[Result](answer) })
-		return outcome, err
+		answer = h.runDirectCall(ctx, &c.command)
+		h.endDirectCall(&c.command, answer)
 	default:
 		c.answered = await.NewSignal()
 		if err = h.driver.Submit(&c.command); err == nil {
@@ -136,17 +137,22 @@ func (h *Handle[Command, Result]) DecideWithKey(ctx context.Context, key string,
 	if err != nil {
 		return Outcome[Result]{}, err
 	}
-	return convertAnswer[Result](&c.command.Answer)
+	return convertAnswer[Result](answer)
 }
 
 // DecideAsync is DecideWithKey without waiting; an empty key is generated.
 // done runs exactly once and must not block. It runs within the call if there is no key and command is
 // no value or Query fails, or if the handle is closed or overloaded, and soon after the end of ctx.
 func (h *Handle[Command, Result]) DecideAsync(ctx context.Context, key string, command Command, done func(Outcome[Result], error)) {
-	c := &call[Command, Result]{Context: ctx, done: done}
-	isDirect, err := h.prepareCall(c, key, command)
+	c := &call[Command, Result]{Context: ctx, value: command, done: done}
+	isDirect, err := h.prepareCall(c, key)
 	if err == nil && isDirect {
-		go h.runDirectCall(ctx, &c.command, c.receiveAnswer)
+		go func() {
+			answer := h.runDirectCall(ctx, &c.command)
+			// Close waits for done.
+			defer h.endDirectCall(&c.command, answer)
+			c.receiveAnswer(answer)
+		}()
 	} else if err == nil {
 		err = h.driver.Submit(&c.command)
 	}
@@ -155,13 +161,12 @@ func (h *Handle[Command, Result]) DecideAsync(ctx context.Context, key string, c
 	}
 }
 
-// prepareCall marks the start of the call, and computes its query. If the call is direct, runDirectCall must follow.
-func (h *Handle[Command, Result]) prepareCall(c *call[Command, Result], key string, command Command) (isDirect bool, err error) {
+// prepareCall marks the start of the call, replaces its value with a copy, and computes its query. If the call is direct, runDirectCall must follow.
+func (h *Handle[Command, Result]) prepareCall(c *call[Command, Result], key string) (isDirect bool, err error) {
 	c.command = core.Command{Value: &c.value, Call: c, Key: key, KeyMayBeUsed: key != "", Hash: core.HasResultBit}
 	token := h.getFenceToken()
 	if key != "" {
 		h.beginCall(&c.command, token)
-		c.value = command
 		c.command.Hash = hashCommand(h.rules.name, &c.value)
 	} else {
 		var buffer [2 * keyPrefixLength]byte
@@ -169,7 +174,7 @@ func (h *Handle[Command, Result]) prepareCall(c *call[Command, Result], key stri
 		c.command.Key = resend.GenerateKey(string(name), h.client.ClusterID(), token.Position)
 	}
 	// An earlier deploy may have committed a command that is no value, so that error also follows a lookup of the key.
-	if c.value, err = h.commands.cloneValue(command); err == nil {
+	if c.value, err = h.commands.cloneValue(c.value); err == nil {
 		c.command.Items, err = h.rules.query(c.command.Value)
 	}
 	if c.command.QueryError = err; err != nil && key == "" {

@@ -120,7 +120,7 @@ func (r *rules) Decide(run *core.Run) {
 		return
 	}
 	if run.GuardedCall != nil {
-		run.GuardedCall.(guardedCall).getDirectCall().decideInExecutor(run, r.states)
+		run.GuardedCall.(*directCall).decideInExecutor(run, r.states)
 	} else {
 		r.decide(run.Command, run, r.states)
 	}
@@ -150,7 +150,7 @@ func (r *rules) decodeCommand(data []byte) (value any, items []core.Item, err er
 // deliverAnswer ends the call of a command of this process.
 func (r *rules) deliverAnswer(command *core.Command) {
 	if command.HasGuards {
-		command.Call.(guardedCall).getDirectCall().executed.Send()
+		command.Call.(*directCall).executed.Send()
 		return
 	}
 	r.decodeStoredAnswer(command.Key, &command.Answer)

@@ -13,7 +13,7 @@ import (
 // A rule cannot read its value, only compare it. Decisions then conflict only if one changes the result of
 // another's comparison, so any number of processes can write one item, without a read, a lock or an owner.
 //
-// The methods that take a State panic if it belongs to another fold or total, and may be used only during Decider.Decide.
+// The methods that take a State panic if it belongs to another fold or total, or if Decider.Decide has returned.
 type Total struct{ untyped core.Fold }
 
 // NewTotal returns the total of the events of the given types, or of all types if none is given. An event without a quantity counts as 1.
@@ -34,8 +34,15 @@ func isTotal(item core.Item) bool { return getFunctions(item.Fold).isTotal }
 // Select returns the item that totals the events that have all of tags.
 func (t *Total) Select(tags ...string) Item { return Item{core.NewItem(&t.untyped, tags)} }
 
+// runningTotals has the totals of one run until its end.
+type runningTotals struct{ totals []totals.Total }
+
 func (t *Total) unwrapState(state State) *totals.Total {
-	return state.getValue(&t.untyped).(*totals.Total)
+	running := state.getValue(&t.untyped).(*runningTotals)
+	if running.totals == nil {
+		panic("a total was compared after Decider.Decide had returned")
+	}
+	return &running.totals[state.totalIndex]
 }
 
 // Exceeds reports whether the sum of the quantities is above threshold.

@@ -264,6 +264,18 @@ func TestFaultyRuleOnTotalsGetsAClearErrorAndWritesNothing(t *testing.T) {
 	require.Empty(t, page.Events)
 }
 
+func TestStateOfATotalEndsWithItsRun(t *testing.T) {
+	var retained decide.State
+	decider := newOrderDecider(nil)
+	decider.Decide = func(_ ticketOrder, states []decide.State) ([]dcb.Event, string, error) {
+		retained = states[0]
+		return nil, "", nil
+	}
+	_, err := decide.RunCommand(t.Context(), tagstoretest.Start(t).Client, decider, "", ticketOrder{"ann", 1})
+	require.NoError(t, err)
+	require.PanicsWithValue(t, "a total was compared after Decider.Decide had returned", func() { soldTotal.Exceeds(retained, 0) })
+}
+
 func TestCloseWaitsForAsynchronousDecisionsOnTotals(t *testing.T) {
 	handle := registerDecider(t, tagstoretest.Start(t).Client, newOrderDecider(nil), decide.Options{})
 	var answerCount atomic.Int64

@@ -92,6 +92,7 @@ type Call struct {
 	original *dcb.KeyStatus
 
 	attemptCount, resendCount, waitCount int
+	inlineLimits                         [3]dcb.Limit
 }
 
 // Start returns the first step.
@@ -125,6 +126,7 @@ func (c *Call) BeginRun() {
 }
 
 // GuardRun adds the guards to the Limits of a run with events, or replaces those events with an error if they overflow a quantity.
+// Those limits are valid until the next run.
 func (c *Call) GuardRun(run *core.Run) {
 	for i := 0; i < len(c.Totals) && run.Err == nil; i++ {
 		if t := &c.Totals[i]; t.isGuarded() && !t.addEvents(run.Events) {
@@ -134,26 +136,23 @@ func (c *Call) GuardRun(run *core.Run) {
 	if run.Err != nil || len(run.Events) == 0 {
 		run.Events, run.Limits = nil, nil
 	} else {
-		run.Limits = c.appendGuards(run.Limits, true)
+		run.Limits = append(c.inlineLimits[:0], run.Limits...)
+		for i := range c.Totals {
+			if t := &c.Totals[i]; t.isGuarded() {
+				run.Limits = append(run.Limits, t.buildGuard(t.own, &t.bounds))
+			}
+		}
 	}
 }
 
 // BuildCheckGuards returns the limits that confirm the current run without its events.
-func (c *Call) BuildCheckGuards() []dcb.Limit { return c.appendGuards(nil, false) }
-
-func (c *Call) appendGuards(limits []dcb.Limit, hasEvents bool) []dcb.Limit {
-	guardCount := c.countGuards()
-	limits, bounds := slices.Grow(slices.Clip(limits), guardCount), make([]guardBounds, guardCount)
+func (c *Call) BuildCheckGuards() (guards []dcb.Limit) {
 	for i := range c.Totals {
 		if t := &c.Totals[i]; t.isGuarded() {
-			var own dcb.Total
-			if hasEvents {
-				own = t.own
-			}
-			limits, bounds = append(limits, t.buildGuard(own, &bounds[0])), bounds[1:]
+			guards = append(guards, t.buildGuard(dcb.Total{}, new(guardBounds)))
 		}
 	}
-	return limits
+	return guards
 }
 
 func (c *Call) countGuards() (count int) {

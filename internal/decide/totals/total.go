@@ -44,6 +44,8 @@ type Total struct {
 	comparisonCount    int
 	// own is the total of the run's matching events.
 	own dcb.Total
+	// bounds is the memory of the guard of the run's append.
+	bounds guardBounds
 
 	// report is the last value that the store has reported to this call. isInLastReport is set if that was in its last failure.
 	report         report
@@ -65,8 +67,7 @@ func NewTotal(item core.Item) Total {
 }
 
 // NewExactTotal returns a total that belongs to no call, and whose comparisons use value.
-func NewExactTotal(value dcb.Total) *Total {
-	t := new(Total)
+func NewExactTotal(value dcb.Total) (t Total) {
 	t.beginRun(value)
 	return t
 }

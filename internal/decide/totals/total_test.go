@@ -35,7 +35,7 @@ func TestGuardHoldsExactlyWhereTheRunHasTheSameOutcome(t *testing.T) {
 		kinds, thresholds := [3]int{random.IntN(4), random.IntN(4), random.IntN(4)}, [3]int64{drawValue(), drawValue(), drawValue()}
 		events := []dcb.Event{{Quantity: new(drawValue())}, {Quantity: new(drawValue())}}[:random.IntN(3)]
 		runRule := func(value dcb.Total) (result outcome, guard dcb.Limit, sent []dcb.Event) {
-			call, run := Call{Totals: []Total{*NewExactTotal(value)}}, core.Run{Events: events}
+			call, run := Call{Totals: []Total{NewExactTotal(value)}}, core.Run{Events: events}
 			total := &call.Totals[0]
 			for i, kind := range kinds {
 				result.results[i] = []func(int64) bool{total.Exceeds, total.IsBelow, total.CountExceeds, total.CountIsBelow}[kind](thresholds[i])
