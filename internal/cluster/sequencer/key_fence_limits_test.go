@@ -54,19 +54,53 @@ func (d *delayedCall) runCall(id callID, getAge func() time.Duration) dcb.Code {
 
 func (d *delayedCall) getAge() time.Duration { return d.now - d.startTime }
 
-func TestKeyThatWasNeverRefusedIsNotFenced(t *testing.T) {
-	call := startDelayedCall(t)
+// refuseOtherKeys returns the hash of the first one.
+func (d *delayedCall) refuseOtherKeys(keyCount int) (firstKeyHash uint64) {
 	const batchLength = 1 << 14
-	for range 2 * minFenceCount / batchLength {
-		call.batchNumber++
-		batch, requests := buildBatch(call.lease, call.batchNumber, 0), make([]protocol.CommitRequest, batchLength)
+	firstKeyHash = (d.batchNumber + 1) * batchLength
+	for range keyCount / batchLength {
+		d.batchNumber++
+		batch, requests := buildBatch(d.lease, d.batchNumber, 0), make([]protocol.CommitRequest, batchLength)
 		for index := range requests {
-			number := call.batchNumber*batchLength + uint64(index)
+			number := d.batchNumber*batchLength + uint64(index)
 			requests[index] = protocol.CommitRequest{Sequence: number, Key: protocol.Fingerprint{Low: number}, IsFence: true}
 		}
-		batch.Requests = protocol.EncodeRequests(requests...)
-		callLeader[*protocol.VerdictBatch](call.testCluster, batch)
+		batch.Requests, batch.BatchWatermark = protocol.EncodeRequests(requests...), d.batchNumber
+		callLeader[*protocol.VerdictBatch](d.testCluster, batch)
 	}
+	return firstKeyHash
+}
+
+func TestSummarizedFencesOutlastALeaderAndARestart(t *testing.T) {
+	c := startCluster(t, 3, Config{SnapshotInterval: 20})
+	call := &delayedCall{testCluster: c, lease: c.grantLease(), fence: resend.Fence{Token: dcb.NewFenceToken(0)}}
+	refusedKey := call.refuseOtherKeys(3 * minFenceCount)
+	for unrefusedKey, disturb := range []func(){
+		func() {
+			leader, _ := c.waitForLeader()
+			leader.cutPower()
+			c.waitForLeader()
+			c.startNode(leader, leader.copyDisk())
+		},
+		func() {
+			for _, n := range c.nodes {
+				c.startNode(n, n.copyDisk())
+			}
+		},
+	} {
+		disturb()
+		call.lease, call.batchNumber = c.grantLease(), 0
+		require.True(t, call.sendRequest(refusedKey, callID{1, 1}, false).IsFenceAssumed)
+		leader, _ := c.waitForLeader()
+		require.False(t, leader.leader.fences.isFenced(uint64(unrefusedKey), call.fence.Token))
+	}
+}
+
+func TestKeyThatWasNeverRefusedIsNotFenced(t *testing.T) {
+	call := startDelayedCall(t)
+	call.refuseOtherKeys(2 * minFenceCount)
+	call.runFor(summaryLifetime + time.Second)
+	call.lease, call.batchNumber = call.grantLease(), 0
 	require.Equal(t, dcb.CodeUnavailable, call.runCall(callID{1, 1}, call.getAge))
 	call.fence = resend.Fence{Token: dcb.NewFenceToken(0)}
 	require.Empty(t, call.runCall(callID{1, 2}, func() time.Duration { return -1 }), "a later call must continue")

@@ -1,8 +1,6 @@
 package sequencer
 
 import (
-	"cmp"
-	"runtime"
 	"slices"
 	"time"
 
@@ -14,15 +12,14 @@ import (
 //
 // The log entry with the refusal lists the key. A later request with that key commits only if its
 // fence token does not precede the entry. Every voter keeps the recent fences, so a change of
-// leader forgets none. Older ones are covered by the floor, which fences every key: dropping a
-// fence can refuse an append needlessly, but never admits one. The same holds for a collision of
-// the 64-bit key hashes.
+// leader forgets none. Older ones pass to a fenceSummary, and then to the floor, which fences every key:
+// dropping a fence can refuse an append needlessly, but never admits one. The same holds for a collision of key hashes.
 //
 // A fence also stops the delayed sends of its own call. So it names that call, and the age in a verdict is that of the
-// latest fence of any other call. The verdict also states whether that fence is only the floor or of an earlier leader, and whether one follows it whose
+// latest fence of any other call. The verdict also states whether that fence is only a summary, the floor or of an earlier leader, and whether one follows it whose
 // equal ID may be a coincidence. With a scope that the cluster has issued, IDs are unique.
 
-// minFenceCount fences are remembered. The older ones are dropped when there are twice as many.
+// minFenceCount fences are remembered with their calls and tokens.
 const minFenceCount = 1 << 17
 
 // ownFenceAge is reported if no other call has fenced the key. It exceeds the age of every call.
@@ -39,6 +36,9 @@ type callID struct {
 	scope  uint64
 	number uint32
 }
+
+// isSameCall is false if either call is unknown.
+func (id callID) isSameCall(other callID) bool { return id.number != 0 && id == other }
 
 func getCallID(request *protocol.CommitRequest) callID {
 	return callID{request.CallScope, request.CallID}
@@ -73,38 +73,94 @@ type fenceGroup struct {
 	isTimeExact bool
 }
 
+// omitKeys returns a bound for the fences of g and of earlier groups.
+func (g *fenceGroup) omitKeys() fenceGroup { return fenceGroup{token: g.token, knownAt: g.knownAt} }
+
 // keyFences is the part of the replicated state that holds the fences.
 type keyFences struct {
-	// floor is the latest group that was dropped, without its keys.
-	floor    fenceGroup
-	groups   []*fenceGroup
-	keyCount int
+	// floor is the latest group that was forgotten, without its keys.
+	floor fenceGroup
+	// summaries and then groups hold the later ones, oldest first. keyCount counts the fences of groups.
+	summaries []*fenceSummary
+	groups    []*fenceGroup
+	keyCount  int
 }
 
-// addGroup returns the groups that it drops. It changes no element of an earlier copy of f.
-func (f *keyFences) addGroup(group *fenceGroup) (dropped []*fenceGroup) {
+// addGroup takes the timestamp of the entry of group.
+func (f *keyFences) addGroup(group *fenceGroup, timestamp int64) {
 	f.groups, f.keyCount = append(f.groups, group), f.keyCount+len(group.fences)
-	if f.keyCount < 2*minFenceCount {
-		return nil
+	for f.keyCount-len(f.groups[0].fences) >= minFenceCount {
+		f.summarizeGroup(f.groups[0], timestamp)
+		f.groups, f.keyCount = f.groups[1:], f.keyCount-len(f.groups[0].fences)
 	}
-	count := 0
-	for ; f.keyCount-len(f.groups[count].fences) >= minFenceCount; count++ {
-		f.keyCount -= len(f.groups[count].fences)
-		f.floor = fenceGroup{token: f.groups[count].token, knownAt: f.groups[count].knownAt}
+}
+
+func (f *keyFences) summarizeGroup(group *fenceGroup, timestamp int64) {
+	for rest := group.fences; len(rest) > 0; {
+		if len(f.summaries) == 0 || f.summaries[len(f.summaries)-1].isFull() {
+			f.summaries = append(f.summaries, newFenceSummary())
+		}
+		summary := f.summaries[len(f.summaries)-1]
+		rest, summary.latest, summary.timestamp = summary.addKeys(rest), group.omitKeys(), timestamp
 	}
-	dropped, f.groups = f.groups[:count], slices.Clone(f.groups[count:])
-	return dropped
+}
+
+// forgetSummaries takes the timestamp of the latest entry.
+func (f *keyFences) forgetSummaries(timestamp int64) {
+	for len(f.summaries) > maxSummaryCount || len(f.summaries) > 0 && timestamp-f.summaries[0].timestamp > summaryLifetime.Microseconds() {
+		f.floor = f.summaries[0].latest
+		f.summaries = slices.Delete(f.summaries, 0, 1)
+	}
+}
+
+// getSummarizedToken returns that of the latest group that has left f.groups.
+func (f *keyFences) getSummarizedToken() dcb.FenceToken {
+	if len(f.summaries) == 0 {
+		return f.floor.token
+	}
+	return f.summaries[len(f.summaries)-1].latest.token
+}
+
+// findSummarizedFence returns a bound of the fences of a key that follow token and have left f.groups, or nil if there is none.
+func (f *keyFences) findSummarizedFence(keyHash uint64, token dcb.FenceToken) *fenceGroup {
+	for _, summary := range slices.Backward(f.summaries) {
+		if !token.Precedes(summary.latest.token) {
+			return nil
+		}
+		if summary.mayContain(keyHash) {
+			return &summary.latest
+		}
+	}
+	if token.Precedes(f.floor.token) {
+		return &f.floor
+	}
+	return nil
+}
+
+// cloneFences returns a copy that later changes of f do not affect.
+func (f *keyFences) cloneFences() keyFences {
+	frozen := *f
+	frozen.summaries = slices.Clone(f.summaries)
+	if last := len(f.summaries) - 1; last >= 0 {
+		frozen.summaries[last] = new(*f.summaries[last])
+		frozen.summaries[last].slots = slices.Clone(f.summaries[last].slots)
+	}
+	return frozen
 }
 
 // setKnownAt dates the fences of a snapshot that has just been decoded.
 func (f *keyFences) setKnownAt(now time.Duration) {
 	f.floor.knownAt = now
+	for _, summary := range f.summaries {
+		summary.latest.knownAt = now
+	}
 	for _, group := range f.groups {
 		group.knownAt = now
 	}
 }
 
-func (f *keyFences) Code(c *protocol.Codec) {
+// codeGroups codes all but the summaries, which earlier releases lack.
+func (f *keyFences) codeGroups(c *protocol.Codec) {
 	protocol.CodeFenceToken(&f.floor.token, c)
 	protocol.CodeSlice(c, &f.groups, func(group **fenceGroup, c *protocol.Codec) {
 		if c.IsDecoding() {
@@ -117,106 +173,16 @@ func (f *keyFences) Code(c *protocol.Codec) {
 	})
 }
 
+func (f *keyFences) Code(c *protocol.Codec) {
+	f.codeGroups(c)
+	protocol.CodeSlice(c, &f.summaries, codeFenceSummary)
+}
+
 func codeFences(fences *[]fence, c *protocol.Codec) {
 	protocol.CodeSlice(c, fences, func(coded *fence, c *protocol.Codec) {
 		c.Fixed64(&coded.keyHash)
 		coded.callID.Code(c)
 	})
-}
-
-// fenceIndex is the leader's speculative keyFences, with a search by key.
-type fenceIndex struct {
-	keyFences
-	// open belongs to the open command, or is nil.
-	open   *fenceGroup
-	latest map[uint64]latestFence
-	// otherGroups has, by key, the latest fence of another call than that in latest.
-	otherGroups map[uint64]*fenceGroup
-	// latestPositions has, by a hash of the key, the position of the latest fence. It spares nearly all appends the map.
-	latestPositions [1 << 16]uint64
-}
-
-type latestFence struct {
-	group  *fenceGroup
-	callID callID
-}
-
-func (l latestFence) belongsTo(id callID) bool { return id.number != 0 && id == l.callID }
-
-func newFenceIndex(applied keyFences) *fenceIndex {
-	f := &fenceIndex{keyFences: applied, latest: make(map[uint64]latestFence, applied.keyCount), otherGroups: map[uint64]*fenceGroup{}}
-	f.groups = slices.Clone(f.groups)
-	for _, group := range f.groups {
-		for _, added := range group.fences {
-			f.indexFence(added, group)
-		}
-	}
-	return f
-}
-
-func (f *fenceIndex) findLatestPosition(keyHash uint64) *uint64 {
-	return &f.latestPositions[keyHash%uint64(len(f.latestPositions))]
-}
-
-// prefetchKeys overlaps the cache misses of isFenced.
-func (f *fenceIndex) prefetchKeys(requests []protocol.CommitRequest) {
-	var checksum uint64
-	for index := range requests {
-		checksum += *f.findLatestPosition(requests[index].Key.Low)
-	}
-	runtime.KeepAlive(checksum)
-}
-
-func (f *fenceIndex) indexFence(added fence, group *fenceGroup) {
-	if previous, exists := f.latest[added.keyHash]; exists && !previous.belongsTo(added.callID) {
-		f.otherGroups[added.keyHash] = previous.group
-	}
-	f.latest[added.keyHash], *f.findLatestPosition(added.keyHash) = latestFence{group, added.callID}, group.token.Position
-}
-
-// addFence takes the token of the open command.
-func (f *fenceIndex) addFence(added fence, token dcb.FenceToken, now time.Duration) {
-	if f.open == nil {
-		f.open = &fenceGroup{token: token, isTimeExact: true}
-	}
-	f.open.fences, f.open.knownAt = append(f.open.fences, added), now
-	f.indexFence(added, f.open)
-}
-
-// closeGroup returns the fences of the open command.
-func (f *fenceIndex) closeGroup() (fences []fence) {
-	if f.open == nil {
-		return nil
-	}
-	for _, group := range f.addGroup(f.open) {
-		for _, dropped := range group.fences {
-			if f.latest[dropped.keyHash].group == group {
-				delete(f.latest, dropped.keyHash)
-			}
-			if f.otherGroups[dropped.keyHash] == group {
-				delete(f.otherGroups, dropped.keyHash)
-			}
-		}
-	}
-	fences, f.open = f.open.fences, nil
-	return fences
-}
-
-// isFenced reports whether token precedes the latest fence of a key.
-func (f *fenceIndex) isFenced(keyHash uint64, token dcb.FenceToken) bool {
-	if token.IsZero() || token.Position > max(f.floor.token.Position, *f.findLatestPosition(keyHash)) {
-		return false
-	}
-	return token.Precedes(cmp.Or(f.latest[keyHash].group, &f.floor).token)
-}
-
-// findOtherFence returns the latest fence of a key that may belong to another call than id.
-func (f *fenceIndex) findOtherFence(keyHash uint64, id callID) *fenceGroup {
-	latest := f.latest[keyHash]
-	if latest.belongsTo(id) {
-		latest.group = f.otherGroups[keyHash]
-	}
-	return cmp.Or(latest.group, &f.floor)
 }
 
 // fenceKey requires that the key of request is unused.
@@ -229,8 +195,8 @@ func (l *leader) fenceKey(request *protocol.CommitRequest) {
 func (l *leader) refuseAsFenced(request *protocol.CommitRequest) protocol.Verdict {
 	l.env.Probe("sequencer_key_fenced")
 	verdict := protocol.Verdict{Code: protocol.VerdictKeyFenced, Position: l.open.head, LogIndex: l.nextIndex - 1, FenceAge: ownFenceAge}
-	verdict.IsFenceAssumed, verdict.HasEqualCallID = true, request.CallScope == 0 && l.fences.latest[request.Key.Low].belongsTo(getCallID(request))
-	if other := l.fences.findOtherFence(request.Key.Low, getCallID(request)); request.FenceToken.Precedes(other.token) {
+	other, hasSkipped := l.fences.findFence(request.Key.Low, request.FenceToken, getCallID(request))
+	if verdict.IsFenceAssumed, verdict.HasEqualCallID = true, request.CallScope == 0 && hasSkipped; other != nil {
 		verdict.FenceAge, verdict.IsFenceAssumed = -other.knownAt, !other.isTimeExact
 	}
 	return verdict

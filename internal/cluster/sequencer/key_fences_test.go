@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,26 +37,83 @@ func TestKeyFenceOutlastsItsLeader(t *testing.T) {
 	decide(protocol.CommitRequest{Key: protocol.Fingerprint{Low: 1}, FenceToken: dcb.NewFenceToken(0)}, protocol.VerdictCommitted)
 }
 
-func TestDroppedKeyFencesRaiseTheFloor(t *testing.T) {
-	const fenceCount, groupSize = 3*minFenceCount + 100, 100
-	getToken := func(keyHash uint64) dcb.FenceToken { return dcb.NewFenceToken(keyHash / groupSize) }
-	index := newFenceIndex(keyFences{})
-	for keyHash := range uint64(fenceCount) {
-		if index.addFence(fence{keyHash: keyHash}, getToken(keyHash+groupSize), 0); (keyHash+1)%groupSize == 0 || keyHash == fenceCount-1 {
-			index.closeGroup()
+// fenceLog fences the keys of consecutive numbers in entries of fenceLogEntryLength, as a leader and its state do.
+type fenceLog struct {
+	applied keyFences
+	index   *fenceIndex
+	count   uint64
+}
+
+const fenceLogEntryLength = 1000
+
+func newFenceLog() *fenceLog {
+	l := new(fenceLog)
+	l.index = newFenceIndex(&l.applied)
+	return l
+}
+
+// getTokenBefore returns the latest token that precedes the fence of number.
+func getTokenBefore(number uint64) dcb.FenceToken {
+	return dcb.NewFenceToken(number / fenceLogEntryLength)
+}
+
+func (l *fenceLog) addFences(count uint64, getKeyHash func(number uint64) uint64) {
+	for range count / fenceLogEntryLength {
+		token := getTokenBefore(l.count + fenceLogEntryLength)
+		for range fenceLogEntryLength {
+			l.index.addFence(fence{keyHash: getKeyHash(l.count)}, token, 0)
+			l.count++
 		}
+		l.applied.addGroup(&fenceGroup{token: token, fences: l.index.closeGroup()}, 0)
+		l.applied.forgetSummaries(0)
 	}
-	var snapshot keyFences
-	require.NoError(t, protocol.Decode(protocol.Encode(nil, &index.keyFences), &snapshot))
-	for _, fences := range []*fenceIndex{index, newFenceIndex(snapshot)} {
-		for keyHash := range uint64(fenceCount) {
-			if !fences.isFenced(keyHash, getToken(keyHash)) {
-				t.Fatalf("key %d admits token %v, which precedes its fence", keyHash, getToken(keyHash))
+}
+
+func hashNumber(number uint64) uint64 { return buildFingerprint(number).Low }
+
+func TestKeyFencesOutlastTenSecondsOfASoldOutShow(t *testing.T) {
+	const rememberedCount, forgottenCount, maxSnapshotBytes = 10 * 200_000, 600_000, 16 << 20
+	log := newFenceLog()
+	log.addFences(forgottenCount+rememberedCount, hashNumber)
+	frozen, expected := log.applied.cloneFences(), protocol.Encode(nil, &log.applied)
+	require.Less(t, len(expected), maxSnapshotBytes)
+	var restored keyFences
+	require.NoError(t, protocol.Decode(expected, &restored))
+	for _, fences := range []*fenceIndex{log.index, newFenceIndex(&restored)} {
+		for number := uint64(0); number < log.count; number += 7 {
+			if !fences.isFenced(hashNumber(number), getTokenBefore(number)) {
+				t.Fatalf("key %d admits a token that precedes its fence", number)
+			}
+			if number%100 == 0 && fences.isFenced(hashNumber(log.count+number), getTokenBefore(forgottenCount)) {
+				t.Fatalf("key %d is fenced without a refusal", log.count+number)
 			}
 		}
-		require.Less(t, len(fences.latest), 2*minFenceCount)
-		require.False(t, fences.isFenced(fenceCount, getToken(fenceCount-minFenceCount)), "recent tokens must pass for other keys")
+		require.True(t, fences.isFenced(hashNumber(log.count), getTokenBefore(0)), "the floor fences every key")
+		require.False(t, fences.isFenced(hashNumber(forgottenCount), getTokenBefore(forgottenCount+summaryKeyCount+fenceLogEntryLength)), "a later token passes")
+		require.LessOrEqual(t, len(fences.groups), minFenceCount/fenceLogEntryLength+2)
 	}
+	log.addFences(2*summaryKeyCount, hashNumber)
+	require.True(t, bytes.Equal(expected, protocol.Encode(nil, &frozen)), "later fences must not change the state that a snapshot encodes")
+}
+
+func TestExpiredSummariesRaiseTheFloor(t *testing.T) {
+	log := newFenceLog()
+	log.addFences(2*minFenceCount, hashNumber)
+	log.applied.forgetSummaries(summaryLifetime.Microseconds())
+	require.False(t, log.index.isFenced(hashNumber(log.count), getTokenBefore(0)))
+	log.applied.forgetSummaries(summaryLifetime.Microseconds() + 1)
+	require.Empty(t, log.applied.summaries)
+	require.True(t, log.index.isFenced(hashNumber(0), getTokenBefore(0)))
+	require.False(t, log.index.isFenced(hashNumber(log.count), getTokenBefore(log.count-minFenceCount)))
+}
+
+func TestRepeatedFencesHideNoOtherKeyOfTheirBucket(t *testing.T) {
+	const hiddenKey, repeatedKey = 1, 1 + fenceBucketCount
+	log := newFenceLog()
+	log.addFences(fenceLogEntryLength, func(uint64) uint64 { return hiddenKey })
+	log.addFences(2*maxFenceChainLength, func(uint64) uint64 { return repeatedKey })
+	require.True(t, log.index.isFenced(hiddenKey, getTokenBefore(0)))
+	require.False(t, log.index.isFenced(hiddenKey, getTokenBefore(log.count-1)))
 }
 
 func TestFenceAgeDisregardsOnlyTheFencesOfTheSameCall(t *testing.T) {

@@ -97,7 +97,7 @@ func newLeader(m *member, routes *gatewayRoutes) *leader {
 	l := &leader{
 		env: m.env, member: m, routes: routes, state: s, term: s.applied.Term,
 		window:     window.New(s.head, config.WindowCapacity),
-		fences:     newFenceIndex(s.keyFences),
+		fences:     newFenceIndex(&s.keyFences),
 		leases:     map[protocol.LeaseID]*leaderLease{},
 		leaseIDs:   map[uint64]protocol.LeaseID{},
 		clusterMap: s.clusterMap,

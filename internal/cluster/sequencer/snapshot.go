@@ -68,9 +68,9 @@ func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
 // same time. Each acknowledges nothing meanwhile, which stalls commits only if a majority does.
 func (m *member) drawCompactionPercent() { m.compactionPercent = 51 + m.env.Random().IntN(50) }
 
-// lacksReserve reports whether snapshot is from a release that reserved no space for snapshots. The next one reserves it.
+// lacksReserve reports whether snapshot is from a release that reserved less space for snapshots. The next one reserves it.
 func lacksReserve(snapshot raftlog.Snapshot) bool {
-	const firstReservingVersion = 4
+	const firstReservingVersion = 5
 	return len(snapshot.Data) > 0 && snapshot.Data[0] < firstReservingVersion
 }
 

@@ -9,14 +9,16 @@ import (
 )
 
 func TestOnlyASnapshotOfAnEarlierReleaseIsReplacedAtTheStart(t *testing.T) {
-	for version, isReplaced := range map[byte]bool{3: true, snapshotVersion: false} {
+	for version, isReplaced := range map[byte]bool{3: true, 4: true, snapshotVersion: false} {
 		c := startCluster(t, 1, Config{})
 		node := c.nodes[0]
 		c.registerClient()
 		c.commitEvents(3)
-		// The bootstrap snapshot has no term starts, so only its first byte depends on these versions.
+		// The bootstrap snapshot has no term starts, and ends with zeros, of which the earlier versions lack one: the count of summaries.
 		data := slices.Clone(node.log.GetSnapshot().Data)
-		data[0] = version
+		if data[0] = version; isReplaced {
+			data = data[:len(data)-1]
+		}
 		node.log.StartCompaction(bootstrapEntry, func() []byte { return data })
 		c.runFor(time.Second)
 

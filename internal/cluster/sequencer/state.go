@@ -119,8 +119,9 @@ func (s *state) applyCommand(c *command) error {
 	s.timestamp = max(s.timestamp, c.timestamp)
 	s.recordTermStart(c.leaderNonce)
 	if len(c.fences) > 0 {
-		s.keyFences.addGroup(&fenceGroup{token: dcb.FenceToken{Position: s.head, LogIndex: s.applied.Index}, fences: c.fences, knownAt: s.getTime()})
+		s.keyFences.addGroup(&fenceGroup{token: dcb.FenceToken{Position: s.head, LogIndex: s.applied.Index}, fences: c.fences, knownAt: s.getTime()}, s.timestamp)
 	}
+	s.keyFences.forgetSummaries(s.timestamp)
 	for index := range c.batches {
 		if err := s.applyBatch(&c.batches[index]); err != nil {
 			return err
@@ -227,7 +228,7 @@ func (s *state) buildConfState() *raftpb.ConfState {
 // shares the stored commits and verdicts, which are immutable.
 func (s *state) cloneState() *state {
 	frozen := *s
-	frozen.leases, frozen.feeds = slices.Clone(s.leases), slices.Clone(s.feeds)
+	frozen.leases, frozen.feeds, frozen.keyFences = slices.Clone(s.leases), slices.Clone(s.feeds), s.keyFences.cloneFences()
 	for index := range frozen.leases {
 		frozen.leases[index].batches = slices.Clone(s.leases[index].batches)
 	}
@@ -238,7 +239,7 @@ func (s *state) cloneState() *state {
 }
 
 // snapshotVersion starts every snapshot. Version 2 added termStarts, version 3 the map's history and keyFences,
-// version 4 the nonces of termStarts, and version 5 the list of histories.
+// version 4 the nonces of termStarts, and version 5 the list of histories and the summaries of fences.
 const snapshotVersion = 5
 
 func (s *state) Code(c *protocol.Codec) {
@@ -255,10 +256,11 @@ func (s *state) Code(c *protocol.Codec) {
 	}
 	if version >= 3 && s.clusterMap != nil {
 		s.clusterMap.History.Code(c)
-		s.keyFences.Code(c)
 		if version >= 5 {
+			s.keyFences.Code(c)
 			s.clusterMap.Restore.Code(c)
 		} else {
+			s.keyFences.codeGroups(c)
 			s.clusterMap.DecodeReleasedRestore(c)
 		}
 	}

@@ -23,7 +23,7 @@ const alternateSuffix = ".2" + temporarySuffix
 // reservedBytes is keyed by file name. The log's share exceeds the default size
 // at which it is compacted. Refused appends extend the log on a full disk too, so
 // snapshots must continue. They then consist mainly of the key fences.
-var reservedBytes = map[string]int64{logFileName: 40 << 20, snapshotFileName: 8 << 20, endFileName: 4 << 10}
+var reservedBytes = map[string]int64{logFileName: 40 << 20, snapshotFileName: 20 << 20, endFileName: 4 << 10}
 
 // replacement is one replacement of the file called name in parent. Its temporary file and the next one alternate between two names.
 type replacement struct {

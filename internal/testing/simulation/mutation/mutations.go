@@ -93,8 +93,8 @@ var clusterMutations = []mutation{
 	disableCondition("lock: failed handoff fails its dependents", "cluster/gateway/handoffs.go", "h.position == 0"),
 	forceCondition("lock: notices of earlier leaders are ignored", "cluster/gateway/locks.go", "generation == g.locks.generation"),
 	{"lock: note of a failed member is dropped", "cluster/gateway/claims.go", "c.operation.Position = a.lastPosition", ""},
-	disableCondition("fence stops earlier tokens", "cluster/sequencer/key_fences.go", "token.Precedes(cmp.Or(f.latest[keyHash].group, &f.floor).token)"),
-	{"new leader knows the fences", "cluster/sequencer/leader.go", "newFenceIndex(s.keyFences)", "newFenceIndex(keyFences{})"},
+	disableCondition("fence stops earlier tokens", "cluster/sequencer/key_fence_index.go", "found != nil"),
+	{"new leader knows the fences", "cluster/sequencer/leader.go", "newFenceIndex(&s.keyFences)", "newFenceIndex(new(keyFences))"},
 	{"failed guard fences its key", "cluster/sequencer/decide.go", "&& request.FencesRefusal", "&& false"},
 
 	forceCondition("acknowledgment waits for fsync", "cluster/replica/log_writer.go", "w.prepares[count].logEnd <= durableEnd"),
