@@ -3,6 +3,7 @@ package blockstore
 import (
 	"bytes"
 	"fmt"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -50,8 +51,8 @@ type modelEpoch struct {
 	request *protocol.EpochRequest
 	lease   protocol.LeaseID
 	appends []*modelAppend
-	// acknowledgers is indexed by node.
-	acknowledgers [3]bool
+	// acknowledgers has a bit for each node.
+	acknowledgers uint
 }
 
 type testNode struct {
@@ -114,7 +115,7 @@ func (c *testCluster) startNode(index int) {
 	next.Nodes, next.Version = slices.Clone(next.Nodes), next.Version+1
 	next.Nodes[index].StartPosition, next.Nodes[index].Incarnation, c.clusterMap = c.head, next.Version, &next
 	for _, epoch := range c.epochs {
-		epoch.acknowledgers[index] = false
+		epoch.acknowledgers &^= 1 << index
 	}
 	n.hasCrashed, n.mount = false, n.disk.Mount(func(bool) {
 		if n.changesUntilCrash--; n.changesUntilCrash == 0 {
@@ -198,7 +199,7 @@ func (c *testCluster) deliverMessage(next testMessage) {
 	case *protocol.EpochReply:
 		for _, epoch := range c.epochs {
 			if epoch.request.ID == message.ID && message.Ready.Contains(0) && message.Incarnation == c.clusterMap.Nodes[sender].Incarnation {
-				epoch.acknowledgers[sender] = true
+				epoch.acknowledgers |= 1 << sender
 			}
 		}
 		if message.HasResults {
@@ -319,7 +320,7 @@ func (c *testCluster) startEpoch() {
 // advanceEpochs commits most appends of each epoch with a quorum, not always in their order, and resends the other epochs.
 func (c *testCluster) advanceEpochs() {
 	c.epochs = slices.DeleteFunc(c.epochs, func(epoch *modelEpoch) bool {
-		if has := epoch.acknowledgers; !(has[0] && has[1] || has[2] && (has[0] || has[1])) {
+		if bits.OnesCount(epoch.acknowledgers) < 2 {
 			if c.random.IntN(8) == 0 {
 				c.sendToNode(c.random.IntN(len(c.nodes)), laneAddress, epoch.request)
 			}

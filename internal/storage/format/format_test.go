@@ -146,7 +146,7 @@ func FuzzColumns(f *testing.F) {
 	f.Add([]byte(block[BlockHeaderBytes:chunksStart]))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		header := binary.LittleEndian.AppendUint32([]byte{BlockVersion}, uint32(len(encoded)))
-		mutated := Block(slices.Concat(binary.LittleEndian.AppendUint32(header, crc32.Checksum(encoded, castagnoliTable)), encoded, block[chunksStart:]))
+		mutated := slices.Concat[Block](binary.LittleEndian.AppendUint32(header, crc32.Checksum(encoded, castagnoliTable)), encoded, block[chunksStart:])
 		var columns Columns
 		if mutated.Decode(&columns) != nil {
 			return
