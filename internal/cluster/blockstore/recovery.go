@@ -31,7 +31,7 @@ func (s *Store) openFiles() error {
 	// The salt names the node, so that a segment of a peer is not taken for its own.
 	salt := uint32(s.view.Map.Hasher.HashType("").Low ^ xxhash.Sum64String(string(s.env.Address().Node)))
 	s.log, err = recordlog.Open(recordlog.Config{
-		FS: s.config.FS, Directory: s.getPath("log"), Salt: salt,
+		FS: s.config.FS, Directory: s.getPath("log"), Salt: salt, HasCompressedEntries: true,
 		SegmentBytes: s.config.SegmentBytes, TailBytes: int(s.config.MemoryBytes / 2), CacheableBytes: s.config.CacheableLogBytes,
 	}, stored.logEnd)
 	if err != nil {

@@ -38,13 +38,18 @@ type frameCodec struct {
 func (c frameCodec) getSeed(offset uint32) uint64 { return c.base + uint64(offset) + 1<<63 }
 
 // encodeWrite returns the frames of data, in buffer if they fit. The write starts
-// at the last of offsets, to which it adds the end of each frame.
-func (c frameCodec) encodeWrite(buffer, data []byte, offsets []uint32) ([]byte, []uint32) {
+// at the last of offsets, to which it adds the end of each frame. With isCompressed it compresses only the padding.
+func (c frameCodec) encodeWrite(buffer, data []byte, offsets []uint32, isCompressed bool) ([]byte, []uint32) {
 	buffer = reserveAligned(buffer, len(data)+len(data)/blockBytes*frameHeaderBytes+maxEncodedBlockBytes)
 	start := offsets[len(offsets)-1]
 	for block := range slices.Chunk(data, blockBytes) {
 		header, body := buffer[len(buffer):][:frameHeaderBytes], buffer[len(buffer)+frameHeaderBytes:cap(buffer)]
-		length := compressBlock(body, block)
+		var length int
+		if isCompressed && binary.LittleEndian.Uint64(block[len(block)-8:]) != 0 {
+			length = copy(body, block)
+		} else {
+			length = compressBlock(body, block)
+		}
 		binary.LittleEndian.PutUint32(header[frameIndexOffset:], uint32(len(offsets)-1))
 		binary.LittleEndian.PutUint16(header[frameLengthOffset:], uint16(length))
 		binary.LittleEndian.PutUint32(header, c.entries.computeChecksum(c.getSeed(offsets[len(offsets)-1]), header))

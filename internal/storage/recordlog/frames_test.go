@@ -15,7 +15,7 @@ func TestOneDamagedByteLosesAtMostOneFrame(t *testing.T) {
 		offsets := []uint32{0}
 		for _, pattern := range rapid.SliceOfN(rapid.SliceOfN(rapid.Byte(), 1, 40), 1, 6).Draw(t, "patterns") {
 			data := padBuffer(bytes.Repeat(pattern, 300), 0)
-			write, offsets = codec.encodeWrite(write, data, offsets)
+			write, offsets = codec.encodeWrite(write, data, offsets, false)
 			expected, file = append(expected, data...), append(file, write...)
 		}
 		if rapid.Bool().Draw(t, "hasFooter") {

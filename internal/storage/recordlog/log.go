@@ -38,6 +38,8 @@ type Config struct {
 	TailBytes int
 	// CacheableBytes is the length of the end of the log that is worth keeping in the page cache.
 	CacheableBytes int64
+	// HasCompressedEntries spares writes the attempt to compress them again.
+	HasCompressedEntries bool
 	// ConfirmDeviceFailure calls read until it ends without a device error, or until that error counts as permanent,
 	// and returns the last result. Replay skips a permanently unreadable block. If it is nil, Replay fails instead.
 	ConfirmDeviceFailure func(read func() error) (isPermanent bool, err error)
@@ -89,7 +91,7 @@ func Open(config Config, minimumEnd uint64) (*Log, error) {
 	end = alignToBlock(max(end, minimumEnd) + skippedSegmentCount*uint64(config.SegmentBytes))
 	return &Log{
 		config: config, Reader: Reader{codec: segments.codec, segments: segments, startAddress: end},
-		writer: &segmentWriter{segments: segments}, activeSegment: end, durable: end, end: end,
+		writer: &segmentWriter{segments: segments, hasCompressedEntries: config.HasCompressedEntries}, activeSegment: end, durable: end, end: end,
 	}, nil
 }
 

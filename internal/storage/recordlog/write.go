@@ -72,8 +72,9 @@ func (l *Log) FinishWrite(write *Write) error {
 
 // segmentWriter holds the file of the segment that was last written.
 type segmentWriter struct {
-	segments *segmentSet
-	file     vfs.File
+	segments             *segmentSet
+	hasCompressedEntries bool
+	file                 vfs.File
 	writtenSegment
 	// allocatedEnd is the file offset up to which preallocation was requested.
 	allocatedEnd int64
@@ -102,7 +103,7 @@ func (w *segmentWriter) writeChunk(part chunk) error {
 	// A repeated write replaces the offsets of the failed one.
 	offsets := (*w.offsets.Load())[:(part.address-part.segment)/blockBytes+1]
 	start := int64(offsets[len(offsets)-1])
-	w.buffer, offsets = frameCodec{w.segments.codec, w.base}.encodeWrite(w.buffer, part.data, offsets)
+	w.buffer, offsets = frameCodec{w.segments.codec, w.base}.encodeWrite(w.buffer, part.data, offsets, w.hasCompressedEntries)
 	w.offsets.Store(&offsets)
 	if end := start + int64(len(w.buffer)); end > w.allocatedEnd {
 		w.allocatedEnd = max(end, start+int64(min(cap(part.data), preallocationBytes)))
