@@ -63,7 +63,7 @@ func (t *Table) MustWait(lease protocol.LeaseID, request *protocol.CommitRequest
 			t.host.Probe("lock_ignored")
 			return false
 		}
-		t.joinGroup(m.lock, chain, request.Sequence)
+		t.joinGroup(m.lock, chain, request)
 		return true
 	}
 	return false
@@ -84,13 +84,16 @@ func (l *lock) blocksEvent(chain chainID, request *protocol.CommitRequest, event
 	}
 }
 
-func (t *Table) joinGroup(l *lock, chain chainID, sequence uint64) {
+func (t *Table) joinGroup(l *lock, chain chainID, request *protocol.CommitRequest) {
 	t.host.Probe("lock_append_waited")
 	c := l.findQueuedClaim(ClaimAppends)
 	if c == nil {
 		c = t.enqueueClaim(l, ClaimAppends, chain, false)
 	}
-	attempt := protocol.AttemptID{Lease: chain.lease, Sequence: sequence}
+	if hasPriority(request) {
+		l.prioritizeGroup(c, t.host.Now())
+	}
+	attempt := protocol.AttemptID{Lease: chain.lease, Sequence: request.Sequence}
 	wait := t.waits[attempt]
 	if wait == nil {
 		wait = &appendWait{chain: chain}
@@ -108,7 +111,7 @@ func (t *Table) joinGroup(l *lock, chain chainID, sequence uint64) {
 	if group := (appendGroup{l, c}); !slices.Contains(wait.groups, group) {
 		wait.groups = append(wait.groups, group)
 		c.pendingCount++
-		t.addMember(c, chain.lease, sequence)
+		t.addMember(c, chain.lease, request.Sequence)
 	}
 	t.advanceLock(l)
 }

@@ -46,8 +46,9 @@ type lock struct {
 	demotedToken uint64
 	demotedUntil time.Duration
 	// lateChain lost the lock before its appends were decided. They do not wait for it until lateUntil.
-	lateChain chainID
-	lateUntil time.Duration
+	lateChain  chainID
+	lateUntil  time.Duration
+	preemption preemption
 }
 
 // ClaimKind is the kind of writer that waits for a lock or holds it.
@@ -96,6 +97,9 @@ type claim struct {
 	chain chainRequest
 	// pendingCount counts the members of a ClaimAppends that are undecided.
 	pendingCount int
+	// hasPriority is set for a ClaimAppends from prioritizedAt on; see totals.go.
+	hasPriority   bool
+	prioritizedAt time.Duration
 	// admitted is the latest attempt that a ClaimRetry was found to be for.
 	admitted protocol.AttemptID
 	// firstCommit is the position of the first append that used a ClaimRetry, or 0.
@@ -242,6 +246,7 @@ func (t *Table) endHold(l *lock) {
 
 func (t *Table) expireHolders(now time.Duration) {
 	for _, l := range t.watched {
+		t.preemptChain(l, now)
 		switch c := l.holder; {
 		case c == nil:
 			t.advanceLock(l)

@@ -128,12 +128,18 @@ func (t *Table) sendRetryGrant(l *lock, committedHead uint64) bool {
 	return true
 }
 
+// protectsGuard reports whether the retry claim c blocks some events that fail guard, which has the name of its lock.
+func (c *claim) protectsGuard(guard *protocol.Guard) bool {
+	types := guard.Item.Types
+	return !guard.IsLimit && (len(types) == 0 || slices.ContainsFunc(types, func(eventType protocol.Fingerprint) bool { return matchesType(c.types, eventType) }))
+}
+
 // admitsRetry reports whether request is a plain append with a condition that l protects. It
 // requires that a retry claim holds l, and searches the guards once for all events of a request.
 func (l *lock) admitsRetry(lease protocol.LeaseID, request *protocol.CommitRequest) bool {
 	attempt := protocol.AttemptID{Lease: lease, Sequence: request.Sequence}
 	for index := 0; index < len(request.Guards) && request.Writer.Chain == 0 && l.holder.admitted != attempt; index++ {
-		if guard := &request.Guards[index]; !guard.IsLimit && slices.Contains(getLockNames(&guard.Item), l.name) {
+		if guard := &request.Guards[index]; slices.Contains(getLockNames(&guard.Item), l.name) && l.holder.protectsGuard(guard) {
 			l.holder.admitted = attempt
 		}
 	}
@@ -148,7 +154,7 @@ func (t *Table) endRetryHolds(request *protocol.CommitRequest, position uint64) 
 	for index := range request.Guards {
 		guard := &request.Guards[index]
 		for _, name := range getLockNames(&guard.Item) {
-			if l := t.locks.findLock(name); l != nil && !guard.IsLimit && l.holder != nil && l.holder.kind == ClaimRetry {
+			if l := t.locks.findLock(name); l != nil && l.holder != nil && l.holder.kind == ClaimRetry && l.holder.protectsGuard(guard) {
 				t.recordRetryCommit(l, position)
 			}
 		}

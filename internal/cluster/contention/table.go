@@ -4,7 +4,7 @@
 // A lock is named by a tag or a type. It has one queue for three kinds of claims:
 //
 //   - A chain acquires it explicitly, and keeps it until somebody else waits (chains.go).
-//   - Appends that met a held lock wait as one group, and are resubmitted together (appends.go).
+//   - Appends that met a held lock wait as one group, and are resubmitted together (appends.go, totals.go).
 //   - Plain writers whose condition failed share one claim, during which they
 //     read and retry undisturbed. Beside chains, each hold serves the oldest of them (retries.go).
 //
