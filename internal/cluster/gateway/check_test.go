@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -73,5 +75,44 @@ func requireSharedScan(t *testing.T, expected protocol.Total, buildRequest func(
 	for _, request := range requests {
 		require.Equal(t, expected, request.Guards[0].Base)
 		require.Equal(t, uint64(initialHead), request.Guards[0].Checked)
+	}
+}
+
+func TestEqualConditionsOfAnEpochShareAScan(t *testing.T) {
+	items := map[string]dcb.QueryItem{"tag": {Tags: []string{"x"}}, "two tags": {Tags: []string{"x", "y"}}, "type": {Types: []string{"Priced"}}}
+	for name, item := range items {
+		for _, conflictPosition := range []uint64{0, 7} {
+			t.Run(fmt.Sprint(name, ",", conflictPosition), func(t *testing.T) {
+				h := newHarness(t)
+				h.gateway.windowStart = initialHead
+				calls, outcomes := make([]backend.AppendCall, 5), make([]outcome[dcb.AppendResult], 5)
+				for index := range calls {
+					calls[index] = backend.AppendCall{Request: newConditionalRequest("z", 3), Done: outcomes[index].recordResult}
+					calls[index].Request.Condition.FailIfEventsMatch.Items[0] = item
+				}
+				h.backend.SubmitAppends(calls)
+				h.gateway.Flush()
+				h.acknowledgePrepares("a", "b")
+				require.Equal(t, 2, h.answerLookups(func(lookup protocol.Lookup) protocol.LookupResult {
+					require.EqualValues(t, 1, lookup.MaxEvents)
+					if conflictPosition == 0 {
+						return protocol.LookupResult{Covered: initialHead}
+					}
+					return protocol.LookupResult{Status: protocol.LookupPartial, Covered: conflictPosition, Position: conflictPosition, Total: protocol.NewTotal(1)}
+				}))
+				for _, sent := range h.takeCommitBatches() {
+					batch := decodeBatch(sent.Message)
+					require.EqualValues(t, initialHead, batch.Requests[len(batch.Requests)-1].Guards[0].Checked)
+					h.decideBatch(batch, slices.Repeat([]protocol.Verdict{{Position: initialHead + 1}}, len(batch.Requests))...)
+				}
+				for _, answered := range outcomes {
+					if require.True(t, answered.done); conflictPosition != 0 {
+						requireConflict(t, answered.err, conflictPosition)
+					} else {
+						require.NoError(t, answered.err)
+					}
+				}
+			})
+		}
 	}
 }

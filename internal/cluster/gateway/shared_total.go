@@ -10,10 +10,12 @@ import (
 type totalRange struct {
 	item  protocol.Fingerprint
 	after uint64
+	// isPlain is set for a plain condition, whose scan may end at its first match.
+	isPlain bool
 }
 
-// sharedTotal is one scan for the limits and chain members of one epoch that need the same total. Without it, one
-// replica would sum a hot tag once for each of that tag's appends: always for limits, and for a chain after a change of leader.
+// sharedTotal is one scan for the guards of one epoch that need the same total. Without it, one replica would sum a hot tag once
+// for each of that tag's appends: always for limits and for a fold that rarely changes, and for a chain after a change of leader.
 type sharedTotal struct {
 	operation
 	waiters []totalWaiter
@@ -27,11 +29,13 @@ type totalWaiter struct {
 // shareTotal reports whether the guard of a at guardIndex receives the result of a shared scan.
 // The first request of an epoch for an item is not shared, since most items have no second.
 func (g *Gateway) shareTotal(a *appendOperation, guardIndex int, request protocol.Lookup) bool {
-	// The scan of a plain condition ends at its first match.
-	if guard := &a.commit.Guards[guardIndex]; !guard.IsLimit && guard.MaxCount == 0 || len(request.Item.Tags) != 1 || a.requiredCheckEnd != 0 {
+	guard := &a.commit.Guards[guardIndex]
+	// A limit with several tags usually belongs to one customer.
+	isPlain := !guard.IsLimit && guard.MaxCount == 0
+	if len(request.Item.Tags) > 1 && !isPlain || a.requiredCheckEnd != 0 {
 		return false
 	}
-	name := totalRange{translate.SumNames(request.Item), request.After}
+	name := totalRange{translate.SumNames(request.Item), request.After, isPlain}
 	shared, isRepeated := g.lookups.sharedTotals[name]
 	if !isRepeated {
 		g.lookups.sharedTotals[name] = nil
@@ -39,7 +43,9 @@ func (g *Gateway) shareTotal(a *appendOperation, guardIndex int, request protoco
 	}
 	if shared == nil {
 		g.env.Probe("gateway.total_shared")
-		shared, request.MaxEvents = &sharedTotal{}, 0
+		if shared = new(sharedTotal); !isPlain {
+			request.MaxEvents = 0
+		}
 		g.lookups.sharedTotals[name] = shared
 		g.lookups.startLookup(g.lookups.newItemScan(shared, 0, request))
 	}
@@ -48,23 +54,27 @@ func (g *Gateway) shareTotal(a *appendOperation, guardIndex int, request protoco
 	return true
 }
 
+// handleScanResult runs for each part of each partition's scan.
 func (t *sharedTotal) handleScanResult(g *Gateway, s *scan, result *protocol.LookupResult) {
-	isPartial, hasWaiter := result.Status == protocol.LookupPartial, false
+	isNeeded := false
 	for _, waiter := range t.waiters {
-		a := waiter.append
-		if a.finished {
-			continue
+		if a := waiter.append; !a.finished {
+			a.addGuardResult(waiter.guardIndex, result)
+			isNeeded, a.answeredAt = isNeeded || !a.isRefusalCertain(), g.now
 		}
-		hasWaiter, a.answeredAt = true, g.now
-		a.addGuardResult(waiter.guardIndex, result)
-		if !isPartial {
+	}
+	if result.Status == protocol.LookupPartial && isNeeded {
+		s.skipCovered(result)
+		g.lookups.startLookup(s)
+	}
+	if t.pendingScans > 0 {
+		return
+	}
+	for _, waiter := range t.waiters {
+		if a := waiter.append; !a.finished {
 			a.pendingScans--
 			g.scheduleAppend(a)
 		}
-	}
-	if isPartial && hasWaiter {
-		s.skipCovered(result)
-		g.lookups.startLookup(s)
 	}
 }
 

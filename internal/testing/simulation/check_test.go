@@ -71,3 +71,29 @@ func TestOnlyTheCheckEndsACallAcrossChangesOfLeader(t *testing.T) {
 		s.Equal(dcb.CheckResult{Key: dcb.KeyStatus{Committed: true, FirstPosition: 73, LastPosition: 73}}, result)
 	})
 }
+
+func TestSharedLookupsFindAChangeInAnyPartitionAcrossAChangeOfLeader(t *testing.T) {
+	runScenario(t, append(repeatRoles(allRoles, 3), protocol.RoleGateway), func(s scenario) {
+		for _, tags := range [][]string{nil, {"show"}, {"show", "venue"}} {
+			change := s.buildAppend("show", "venue")
+			change.Events[0].Type = "Priced"
+			changed, err := s.executeAppend(change)
+			s.NoError(err)
+			s.requireCommit(s.buildTaggedAppend(100, 1)) // The change leaves the conflict window.
+			query, sharedCount := dcb.Query{Items: []dcb.QueryItem{{Types: []string{"Priced"}, Tags: tags}}}, s.counters["gateway.total_shared"]
+			var answers []*outcome[dcb.AppendResult]
+			for index := range uint64(8) {
+				request := s.buildAppend("show")
+				request.Condition = &dcb.AppendCondition{FailIfEventsMatch: query, After: changed.LastPosition - index%2}
+				answers = append(answers, s.submitAppend(s.getGateway().lanes[0], request))
+			}
+			s.replaceLeaderBeforeVerdict()
+			for index, answer := range answers {
+				_, err := waitForAnswer(s.cluster, answer)
+				s.Equal([]dcb.Code{"", dcb.CodeConflict}[index%2], dcb.GetCode(err), "tags %v", tags)
+			}
+			s.Greater(s.counters["gateway.total_shared"], sharedCount)
+			s.waitUntilConverged()
+		}
+	})
+}

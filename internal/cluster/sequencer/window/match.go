@@ -58,6 +58,17 @@ func (w *Window) hasShortChain(guard *protocol.Guard) bool {
 	return isSmall && w.postings.isChainShort(w.postings.findChain(guard.Item.Tags[0]), w.findPostingAfter(guard.Checked), count)
 }
 
+// lacksTypes reports whether a plain condition holds because no recent event has one of its types.
+// The tag of a fold that rarely changes, such as the prices of a show, is often busy with other types.
+func (w *Window) lacksTypes(guard *protocol.Guard) bool {
+	types := guard.Item.Types
+	if guard.IsLimit || guard.Base.Count > guard.MaxCount || len(types) == 0 || len(types) > maxUncachedCount {
+		return false
+	}
+	first := w.findPostingAfter(guard.Checked)
+	return !slices.ContainsFunc(types, func(eventType protocol.Fingerprint) bool { return w.postings.findChain(eventType) >= first })
+}
+
 // matchItem returns the events in (after, head] that match item. after must be
 // in [Start, Head]. The result is incomplete if scanCost then exceeds ScanLimit.
 func (w *Window) matchItem(item *protocol.Item, after uint64) matches {

@@ -165,7 +165,7 @@ func (w *Window) checkGuards(request *protocol.CommitRequest, refusal *protocol.
 	w.resetScanCost()
 	for index := range request.Guards {
 		guard := &request.Guards[index]
-		if guard.IsLimit && w.hasRoomForAllEvents(guard) || w.hasShortChain(guard) {
+		if guard.IsLimit && w.hasRoomForAllEvents(guard) || w.hasShortChain(guard) || w.lacksTypes(guard) {
 			continue
 		}
 		recent := w.matchItem(&guard.Item, guard.Checked)
