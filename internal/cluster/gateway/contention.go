@@ -17,6 +17,10 @@ const (
 	// unfinished append on the item, so that the contenders do not return together.
 	retryDelayPerContender = time.Millisecond
 	maxRetryDelay          = 250 * time.Millisecond
+	// The writers of an item also get retry times that are retryInterval apart, so those that wait count
+	// too. Beyond maxRetryBacklog the time is random, because writers that never wait fill any backlog.
+	retryInterval   = 2 * time.Millisecond
+	maxRetryBacklog = 8 * time.Second
 )
 
 // contentionTable is indexed by getContentionKey.
@@ -29,6 +33,8 @@ type contendedItem struct {
 	refusedAt time.Duration
 	// lastMatch is the latest known committed event that matches the item.
 	lastMatch uint64
+	// lastRetryAt is the latest retry time that a conflict has suggested to a writer of the item.
+	lastRetryAt time.Duration
 	// refusedTotal is the total with which a limit on the item last failed.
 	refusedTotal protocol.Total
 	// candidate is an append in flight whose commit would fail the deferred ones, which
@@ -99,16 +105,16 @@ func (g *Gateway) beginAttempt(a *appendOperation) {
 			item.deferred = append(item.deferred, a)
 			return
 		}
-		if a.findOwnMatch() >= 0 {
+		if a.findOwnMatch(a.admittedGuard) >= 0 {
 			item.candidate = a
 		}
 	}
 	g.startChecks(a)
 }
 
-// findOwnMatch returns the index of an event of a that matches the item that admitted it, or -1.
-func (a *appendOperation) findOwnMatch() int {
-	item := &a.commit.Guards[a.admittedGuard].Item
+// findOwnMatch returns the index of an event of a that matches the item of its guard at guardIndex, or -1.
+func (a *appendOperation) findOwnMatch(guardIndex int) int {
+	item := &a.commit.Guards[guardIndex].Item
 	return slices.IndexFunc(a.commit.Events, func(event protocol.EventSummary) bool { return translate.MatchesEvent(item, &event) })
 }
 
@@ -117,9 +123,9 @@ func (g *Gateway) leaveContendedItem(a *appendOperation, firstPosition uint64) {
 	if item := a.admittedBy; item != nil {
 		item.appendCount--
 		item.dropEndedWaits()
-		if firstPosition != 0 && a.findOwnMatch() >= 0 {
+		if firstPosition != 0 && a.findOwnMatch(a.admittedGuard) >= 0 {
 			item.hasGrant, item.hasUnusedGrant, item.awaitsWinner = false, false, item.hasGrant
-			g.recordMatch(item, firstPosition+uint64(a.findOwnMatch()))
+			g.recordMatch(item, firstPosition+uint64(a.findOwnMatch(a.admittedGuard)))
 		}
 		if item.candidate == a && firstPosition == 0 && item.lastMatch <= a.commit.Guards[a.admittedGuard].Checked {
 			// It failed for a reason that the deferred ones may share. One at a time, they would time out.
@@ -191,11 +197,20 @@ func (g *Gateway) recordConflict(a *appendOperation, guardIndex int, position ui
 	item := g.markContended(a, guardIndex)
 	g.recordMatch(item, position)
 	spread := min(retryDelayPerContender*time.Duration(item.appendCount+1), maxRetryDelay)
-	return retryDelayPerContender + time.Duration(g.env.Random().Int64N(int64(spread)))
+	delay := retryDelayPerContender + time.Duration(g.env.Random().Int64N(int64(spread)))
+	// Appends that only read the item do not refuse each other, and a chain queues for the lock instead.
+	if a.getChainLink() != nil || a.findOwnMatch(guardIndex) < 0 {
+		return delay
+	}
+	if item.lastRetryAt-g.now >= maxRetryBacklog {
+		return delay + time.Duration(g.env.Random().Int64N(int64(maxRetryBacklog)))
+	}
+	item.lastRetryAt = max(item.lastRetryAt+retryInterval, g.now)
+	return max(delay, item.lastRetryAt-g.now)
 }
 
 func (g *Gateway) expireContendedItems() {
 	maps.DeleteFunc(g.contended, func(_ protocol.Fingerprint, item *contendedItem) bool {
-		return g.now-item.refusedAt >= contentionTimeout && len(item.retryClaims) == 0
+		return g.now-max(item.refusedAt, item.lastRetryAt) >= contentionTimeout && len(item.retryClaims) == 0
 	})
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -106,4 +107,26 @@ func TestAppendSkipsItsWriteOnlyIfTheRefusedTotalFailsItsLimit(t *testing.T) {
 	h.decideBatch(h.takeCommitBatch(), protocol.Verdict{Code: protocol.VerdictGuardFailed, Total: protocol.Total{Count: 6}})
 	require.Equal(t, 3, submitLimit(dcb.Limit{MinCount: new(uint64(6))}))
 	require.Zero(t, submitLimit(dcb.Limit{MaxCount: new(uint64(5))}))
+}
+
+func TestRetryDelayFollowsTheWritersThatWait(t *testing.T) {
+	const writerCount = 1000
+	h := newContendedHarness(t)
+	getDelay := func(eventTag string) time.Duration {
+		request := newConditionalRequest("hot", 900)
+		request.Events[0].Tags = []string{eventTag}
+		refused := h.submitAppend(request)
+		requireConflict(t, refused.err, 950)
+		return dcb.ConvertError(refused.err).RetryAfter
+	}
+	for range writerCount - 2 { // The harness has refused the first.
+		getDelay("hot")
+	}
+	require.Equal(t, writerCount*retryInterval, getDelay("hot"))
+	require.Less(t, getDelay("other"), 2*retryInterval, "an append that only reads the item")
+	h.advanceTime(contentionTimeout + time.Second/2)
+	require.Equal(t, (writerCount+1)*retryInterval-contentionTimeout-time.Second/2, getDelay("hot"), "the item outlasts its timeout")
+	for range 2 * maxRetryBacklog / retryInterval {
+		require.Less(t, getDelay("hot"), maxRetryBacklog+2*retryInterval)
+	}
 }

@@ -55,7 +55,13 @@ func (m *model) decideRequest(request *protocol.CommitRequest, dependenciesCommi
 	}
 	for index, guard := range request.Guards {
 		if total, position, holds := m.evaluateGuard(guard); !holds {
-			return protocol.Verdict{Code: protocol.VerdictGuardFailed, Position: position, GuardIndex: uint32(index), Total: total}
+			verdict := protocol.Verdict{Code: protocol.VerdictGuardFailed, Position: position, GuardIndex: uint32(index), Total: total}
+			for _, limit := range request.Guards {
+				if total, _, _ := m.evaluateGuard(limit); limit.IsLimit && guard.IsLimit && request.IsProvisional {
+					verdict.Position, verdict.Totals = m.getHead(), append(verdict.Totals, total)
+				}
+			}
+			return verdict
 		}
 	}
 	if len(request.Partitions) == 0 {
@@ -84,7 +90,8 @@ func (m *model) evaluateGuard(guard protocol.Guard) (total protocol.Total, posit
 		return total, position, total.Count <= guard.MaxCount
 	}
 	narrow, fits := total.Narrow()
-	return total, position, fits && narrow.Count <= guard.MaxCount && narrow.Quantity >= guard.MinQuantity && narrow.Quantity <= guard.MaxQuantity
+	return total, position, fits && narrow.Count <= guard.MaxCount && narrow.Count >= guard.MinCount &&
+		narrow.Quantity >= guard.MinQuantity && narrow.Quantity <= guard.MaxQuantity
 }
 
 // workload generates requests of every shape.
@@ -135,7 +142,7 @@ func (g workload) generateBase() (base protocol.Total) {
 
 func (g workload) generateRequest(m *model) *protocol.CommitRequest {
 	request := &protocol.CommitRequest{Key: g.generateNames(hasher.HashKey, 5000, 1)[0], Digest: g.Uint64N(2) << 63, KeyChecked: g.generatePosition(m)}
-	if g.IntN(20) > 0 {
+	if request.IsProvisional = g.IntN(2) == 0; g.IntN(20) > 0 {
 		request.Partitions = []protocol.PartitionID{0}
 	}
 	for range 1 + g.IntN(4) {
@@ -153,7 +160,7 @@ func (g workload) generateRequest(m *model) *protocol.CommitRequest {
 			Item:    protocol.Item{Types: g.generateNames(hasher.HashType, 3, g.IntN(3)), Tags: g.generateNames(hasher.HashTag, g.tagCount, g.IntN(4))},
 			Base:    g.generateBase(),
 			Checked: g.generatePosition(m), MaxCount: []uint64{0, 2, math.MaxUint64}[g.IntN(3)],
-			IsLimit: g.IntN(2) == 0, MinQuantity: -g.Int64N(4), MaxQuantity: g.Int64N(4),
+			IsLimit: g.IntN(2) == 0, MinQuantity: -g.Int64N(4), MaxQuantity: g.Int64N(4), MinCount: []uint64{0, 0, 1, 2}[g.IntN(4)],
 		})
 	}
 	return request
