@@ -37,6 +37,9 @@ func sumLengths(names []string) (size int) {
 }
 
 func getMetadataSize(metadata map[string]string) (size int) {
+	if len(metadata) == 0 {
+		return 0 // Even an empty iteration has a setup cost, and most events have no metadata.
+	}
 	for key, value := range metadata {
 		size += len(key) + len(value)
 	}

@@ -1,8 +1,10 @@
 package dcb
 
 import (
+	"encoding/binary"
 	"fmt"
 	"unicode/utf8"
+	"unsafe"
 )
 
 // A validation message starts with the path of the invalid field. Each level
@@ -128,10 +130,24 @@ func validateName(name string) *Error {
 		return newInvalidError(` is ""; it must not be empty`)
 	case len(name) > MaxNameBytes:
 		return newInvalidError(" (%.40q...) has %d bytes; the maximum is %d", name, len(name), MaxNameBytes)
-	case !utf8.ValidString(name):
+	case !hasOnlyASCIIWords(name) && !utf8.ValidString(name):
 		return newInvalidError(" (%q) is not valid UTF-8", name)
 	}
 	return nil
+}
+
+// hasOnlyASCIIWords recognizes ASCII names of 8 bytes or more. Unlike utf8.ValidString, it tests the last bytes as a word too.
+func hasOnlyASCIIWords(name string) bool {
+	const wordBytes, highBits = 8, 0x8080808080808080
+	if len(name) < wordBytes {
+		return false
+	}
+	encoded := unsafe.Slice(unsafe.StringData(name), len(name))
+	union := binary.LittleEndian.Uint64(encoded[len(encoded)-wordBytes:])
+	for ; len(encoded) > wordBytes; encoded = encoded[wordBytes:] {
+		union |= binary.LittleEndian.Uint64(encoded)
+	}
+	return union&highBits == 0
 }
 
 func validateNames(names []string, maxCount int) *Error {
@@ -191,6 +207,9 @@ func validateEvent(event *Event) (int, *Error) {
 }
 
 func validateMetadata(metadata map[string]string) *Error {
+	if len(metadata) == 0 {
+		return nil
+	}
 	if err := validateCount(len(metadata), MaxMetadataEntries); err != nil {
 		return err
 	}

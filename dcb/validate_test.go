@@ -91,3 +91,13 @@ func TestInvalidLockCallsNameTheField(t *testing.T) {
 		require.ErrorContains(t, call.Validate(), expected)
 	}
 }
+
+func TestNameWithAnInvalidByteAtAnyOffsetIsRefused(t *testing.T) {
+	for length := 1; length <= 33; length++ {
+		for offset := range length {
+			name := []byte(strings.Repeat("a", length))
+			name[offset] = 0x80
+			require.ErrorContains(t, (&KeyRequest{IdempotencyKey: string(name)}).Validate(), "is not valid UTF-8")
+		}
+	}
+}

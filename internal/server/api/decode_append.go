@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"encoding/binary"
 	"unsafe"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -29,8 +30,9 @@ type smallAppend struct {
 
 // appendDecoder reads the fields of event_store.proto by their numbers, all below 16.
 type appendDecoder struct {
-	// rest is the unread part of the current message. Decoded values alias it.
-	rest []byte
+	// data[offset:end] is the unread part of the current message. Decoded values alias it.
+	data        []byte
+	offset, end int
 	// hasFailed is set if a message had a field that was not read.
 	hasFailed bool
 	// The decoded lists and quantities are consecutive parts of these slices.
@@ -47,13 +49,13 @@ type smallCall struct {
 }
 
 func splitSmallCall(encoded []byte) (call smallCall) {
-	d := appendDecoder{rest: encoded}
+	d := appendDecoder{data: encoded, end: len(encoded)}
 	call.id, _ = d.readVarint(1)
 	call.content, call.isAppend = d.readBytes(2)
 	if call.deadlineMilliseconds, _ = d.readVarint(9); !call.isAppend {
 		call.content, call.isCheck = d.readBytes(10)
 	}
-	if len(d.rest) > 0 || len(encoded) > maxUncountedBytes {
+	if !d.isComplete() || len(encoded) > maxUncountedBytes {
 		return smallCall{}
 	}
 	return call
@@ -71,7 +73,7 @@ func decodeSmallAppend(encoded []byte, call *pipelineCall) (request *dcb.AppendR
 }
 
 func (memory *smallAppend) newDecoder(content []byte) appendDecoder {
-	return appendDecoder{rest: content, names: memory.names[:0], integers: memory.integers[:0], quantities: memory.quantities[:0]}
+	return appendDecoder{data: content, end: len(content), names: memory.names[:0], integers: memory.integers[:0], quantities: memory.quantities[:0]}
 }
 
 // decodeCheck is decodeAppend for a CheckRequest.
@@ -84,7 +86,7 @@ func (memory *smallAppend) decodeCheck(content []byte, request *dcb.CheckRequest
 	requestCallID, _ := d.readVarint(4)
 	request.CallID = uint32(requestCallID)
 	request.CallScope, _ = d.readVarint(5)
-	return !d.hasFailed && len(d.rest) == 0
+	return d.isComplete()
 }
 
 // decodeAppend replaces memory.request, which then aliases content.
@@ -113,7 +115,7 @@ func (memory *smallAppend) decodeAppend(content []byte) (isDecoded bool) {
 	request.IsProvisional = isProvisional != 0
 	requestCallID, _ := d.readVarint(15)
 	request.CallID = uint32(requestCallID)
-	return !d.hasFailed && len(d.rest) == 0
+	return d.isComplete()
 }
 
 func (d *appendDecoder) readEvent() (event dcb.Event) {
@@ -129,18 +131,19 @@ func (d *appendDecoder) readItem() dcb.QueryItem {
 }
 
 func (d *appendDecoder) readLimits(number protowire.Number, memory *smallAppend) (limits []dcb.Limit) {
+	if !d.hasField(number, protowire.BytesType) {
+		return nil
+	}
+	limits = memory.limits[:0]
 	readLimit := func() {
-		if limits == nil {
-			limits = memory.limits[:0]
-		}
-		var limit dcb.Limit
-		hasItem := d.readMessage(1, func() { limit.Item = d.readItem() })
+		limits = append(limits, dcb.Limit{})
+		limit := &limits[len(limits)-1]
+		hasItem := d.readMessage(1, func() { limit.Item.Types, limit.Item.Tags = d.readStrings(1), d.readStrings(2) })
 		d.hasFailed = d.hasFailed || !hasItem
 		limit.After, _ = d.readVarint(2)
 		limit.MaxCount, limit.MaxQuantity, limit.MinQuantity = d.readCount(3), d.readQuantity(4), d.readQuantity(5)
 		limit.ClusterID, _ = d.readString(6)
 		limit.MinCount = d.readCount(7)
-		limits = append(limits, limit)
 	}
 	for d.readMessage(number, readLimit) {
 		continue
@@ -190,33 +193,59 @@ func (d *appendDecoder) readCondition(memory *smallAppend) *dcb.AppendCondition 
 	return condition
 }
 
-// readField consumes the next field if it has number and wireType and is well-formed.
-func readField[Value any](d *appendDecoder, number protowire.Number, wireType protowire.Type,
-	consume func([]byte) (Value, int),
-) (zero Value, found bool) {
-	if len(d.rest) == 0 || d.rest[0] != byte(protowire.EncodeTag(number, wireType)) {
-		return zero, false
-	}
-	value, length := consume(d.rest[1:])
-	if length < 0 {
-		return zero, false
-	}
-	d.rest = d.rest[1+length:]
-	return value, true
+// isComplete reports whether all fields of the current message, and of those in it, were read.
+func (d *appendDecoder) isComplete() bool { return !d.hasFailed && d.offset == d.end }
+
+// hasField reports whether the next field has number and wireType, and at least one further byte.
+func (d *appendDecoder) hasField(number protowire.Number, wireType protowire.Type) bool {
+	return d.offset+1 < d.end && d.data[d.offset] == byte(number)<<3|byte(wireType)
 }
 
-func (d *appendDecoder) readVarint(number protowire.Number) (uint64, bool) {
-	return readField(d, number, protowire.VarintType, protowire.ConsumeVarint)
-}
-
-func (d *appendDecoder) readFixed64(number protowire.Number) uint64 {
-	value, _ := readField(d, number, protowire.Fixed64Type, protowire.ConsumeFixed64)
+// consumeVarint consumes the tag for which hasField holds, and the varint after it.
+func (d *appendDecoder) consumeVarint() uint64 {
+	value, length := uint64(d.data[d.offset+1]), 1
+	if value >= 0x80 {
+		if value, length = protowire.ConsumeVarint(d.data[d.offset+1 : d.end]); length < 0 {
+			d.hasFailed, d.offset = true, d.end
+			return 0
+		}
+	}
+	d.offset += 1 + length
 	return value
 }
 
+// consumeLength is consumeVarint for the length of a field's content.
+func (d *appendDecoder) consumeLength() int {
+	length := d.consumeVarint()
+	if length > uint64(d.end-d.offset) {
+		d.hasFailed, d.offset = true, d.end
+		return 0
+	}
+	return int(length)
+}
+
+func (d *appendDecoder) readVarint(number protowire.Number) (uint64, bool) {
+	if d.hasField(number, protowire.VarintType) {
+		return d.consumeVarint(), true
+	}
+	return 0, false
+}
+
+func (d *appendDecoder) readFixed64(number protowire.Number) uint64 {
+	if !d.hasField(number, protowire.Fixed64Type) || d.end-d.offset <= protowire.SizeFixed64() {
+		return 0
+	}
+	d.offset += 1 + protowire.SizeFixed64()
+	return binary.LittleEndian.Uint64(d.data[d.offset-protowire.SizeFixed64():])
+}
+
 func (d *appendDecoder) readBytes(number protowire.Number) ([]byte, bool) {
-	content, found := readField(d, number, protowire.BytesType, protowire.ConsumeBytes)
-	return content[:len(content):len(content)], found
+	if !d.hasField(number, protowire.BytesType) {
+		return nil, false
+	}
+	length := d.consumeLength()
+	d.offset += length
+	return d.data[d.offset-length : d.offset : d.offset], true
 }
 
 func (d *appendDecoder) readString(number protowire.Number) (string, bool) {
@@ -225,23 +254,27 @@ func (d *appendDecoder) readString(number protowire.Number) (string, bool) {
 }
 
 func (d *appendDecoder) readMessage(number protowire.Number, readFields func()) bool {
-	content, found := d.readBytes(number)
-	if found {
-		rest := d.rest
-		d.rest = content
-		readFields()
-		d.rest, d.hasFailed = rest, d.hasFailed || len(d.rest) > 0
+	if !d.hasField(number, protowire.BytesType) {
+		return false
 	}
-	return found
+	length, end := d.consumeLength(), d.end
+	d.end = d.offset + length
+	readFields()
+	d.hasFailed, d.offset, d.end = !d.isComplete(), d.end, end
+	return true
 }
 
-func (d *appendDecoder) readStrings(number protowire.Number) (values []string) {
+func (d *appendDecoder) readStrings(number protowire.Number) []string {
 	start := len(d.names)
-	for name, found := d.readString(number); found; name, found = d.readString(number) {
-		d.names = append(d.names, name)
-		values = d.names[start:len(d.names):len(d.names)]
+	for d.hasField(number, protowire.BytesType) {
+		length := d.consumeLength()
+		d.names = append(d.names, unsafe.String(unsafe.SliceData(d.data[d.offset:]), length))
+		d.offset += length
 	}
-	return values
+	if start == len(d.names) {
+		return nil
+	}
+	return d.names[start:len(d.names):len(d.names)]
 }
 
 func (d *appendDecoder) readPackedVarints(number protowire.Number) (values []uint64) {

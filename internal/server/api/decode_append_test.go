@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/backend"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -63,4 +64,48 @@ func TestSmallAppendDecoderMatchesGeneratedDecoder(t *testing.T) {
 func FuzzSmallAppendDecoder(f *testing.F) {
 	f.Add(encodeChainedAppend(f))
 	f.Fuzz(func(t *testing.T, encoded []byte) { compareDecoders(t, encoded) })
+}
+
+func TestSmallCheckDecoderMatchesGeneratedDecoder(t *testing.T) {
+	var appended tagstorev1.PipelineCall
+	require.NoError(t, appended.UnmarshalVT(encodeChainedAppend(t)))
+	encoded, err := (&tagstorev1.CheckRequest{Condition: appended.Append.Condition, Limits: appended.Append.Limits, IdempotencyKey: "key", CallId: 8, CallScope: 9}).MarshalVT()
+	require.NoError(t, err)
+	// The memory is reused, so nothing of one call may remain for the next.
+	var memory smallAppend
+	var actual dcb.CheckRequest
+	require.True(t, memory.decodeCheck(encoded, &actual))
+	for offset := range encoded {
+		mutated := bytes.Clone(encoded)
+		for range 256 {
+			if mutated[offset]++; memory.decodeCheck(mutated, &actual) {
+				var message tagstorev1.CheckRequest
+				require.NoError(t, message.UnmarshalVT(mutated))
+				expected, err := message.ToDCB()
+				require.NoError(t, err)
+				require.Equal(t, expected, &actual)
+			}
+		}
+	}
+}
+
+// BenchmarkAdmitBatchedCall times the decoding and the validation of a purchase.
+func BenchmarkAdmitBatchedCall(b *testing.B) {
+	types, show, customer := []string{"TicketsPurchased"}, "show:12wy7z-123456", "customer:12wy7z-12345678"
+	encoded, err := (&tagstorev1.PipelineCall{Id: 1 << 20, Append: tagstorev1.FromAppendRequest(&dcb.AppendRequest{
+		IdempotencyKey: "12wy7z000000123456", FenceToken: dcb.FenceToken{Position: 1 << 20, LogIndex: 1 << 15}, CallID: 1 << 20, CallScope: 1 << 30,
+		Events: []dcb.Event{{Type: types[0], Tags: []string{show, customer}, Data: make([]byte, 200), Quantity: new(int64(2))}},
+		Limits: []dcb.Limit{
+			{Item: dcb.QueryItem{Types: types, Tags: []string{show}}, MaxQuantity: new(int64(1 << 30))},
+			{Item: dcb.QueryItem{Types: types, Tags: []string{customer, show}}, MaxQuantity: new(int64(6))},
+		},
+	})}).MarshalVT()
+	require.NoError(b, err)
+	server := New(Config{Lanes: make([]backend.Backend, 1), GetClusterID: func() string { return "cluster" }})
+	p := &pipeline{server: server, caller: &Token{Rights: RightAppend}, namedClusterID: "cluster"}
+	for b.Loop() {
+		if _, _, isAdmitted := p.admitBatchedCall(encoded); !isAdmitted {
+			b.Fatal("the call is not admitted")
+		}
+	}
 }
