@@ -25,7 +25,8 @@ type BatchSource struct {
 type Batch interface {
 	// AddAppend copies request, which must be valid and no chain member. Without events it is a check.
 	AddAppend(request *dcb.AppendRequest, call BatchedCall)
-	// Submit starts the appends, and ends the use of the batch. It has waited for credit during delay, which counts toward each Timeout.
+	// Submit starts the appends, and ends the use of the batch. startTime is the current time, or
+	// zero if it does not matter. The batch has waited for credit during delay, which counts toward each Timeout.
 	Submit(startTime time.Time, delay time.Duration, isLight bool)
 }
 

@@ -1,6 +1,8 @@
 package lane
 
 import (
+	"time"
+
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/translate"
@@ -14,13 +16,6 @@ type entry struct {
 
 // NewBackend returns the entry point of l. post must run its argument as a step of the machine, in the order of the calls.
 func NewBackend(l *Lane, post func(func())) backend.Backend { return entry{lane: l, post: post} }
-
-func (e entry) postStep(step func(*Lane)) {
-	e.post(func() {
-		e.lane.now = e.lane.env.Now()
-		step(e.lane)
-	})
-}
 
 func (e entry) openBatch(source backend.BatchSource) *batch {
 	known := e.lane.identity.Load()
@@ -60,7 +55,7 @@ func submitRow[Request, Result any](e entry, call backend.Call[Request, Result],
 		return
 	}
 	b.AddAppend(request, backend.BatchedCall{Timeout: call.Timeout, BarePosition: call.BarePosition})
-	b.Submit(call.ReceivedAt, 0, call.IsLight)
+	b.Submit(time.Time{}, 0, call.IsLight)
 }
 
 func (e entry) SubmitAppends(calls []backend.AppendCall) {
@@ -95,7 +90,10 @@ func submitQuery[Request, Result any](e entry, call backend.Call[Request, Result
 		return
 	}
 	built := buildQuery(&fingerprinter{hasher: known.hasher}, call)
-	e.postStep(func(l *Lane) { built.startQuery(&l.reader) })
+	e.post(func() {
+		e.lane.now = e.lane.env.Now()
+		built.startQuery(&e.lane.reader)
+	})
 }
 
 func (e entry) SubmitReads(calls []backend.ReadCall) {

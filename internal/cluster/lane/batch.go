@@ -72,7 +72,7 @@ type batch struct {
 	identity  *identity
 	isLight   bool
 	startTime time.Time
-	// startedAt is the time of the arrival in the lane. The timeouts of the calls had started delay earlier.
+	// startedAt is startTime on the lane's clock. The timeouts of the calls had started delay earlier.
 	startedAt, delay time.Duration
 	unfinishedCount  int
 
@@ -103,8 +103,14 @@ func (b *batch) recycleMemory() {
 // Submit implements backend.Batch.
 func (b *batch) Submit(startTime time.Time, delay time.Duration, isLight bool) {
 	b.startTime, b.delay, b.isLight = startTime, delay, isLight
-	b.entry.postStep(func(l *Lane) { l.intake.acceptBatch(b) })
+	// The lane may reuse b as soon as it is queued.
+	if target := b.entry; target.lane.intake.arrivals.addBatch(b) {
+		target.post(wakeLane)
+	}
 }
+
+// wakeLane is an empty step, which a flush follows.
+func wakeLane() {}
 
 func (b *batch) addRow(call backend.BatchedCall) *row {
 	b.rows = append(b.rows, row{})

@@ -2,6 +2,7 @@ package lane
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -14,15 +15,63 @@ import (
 // The credit of the callers bounds both. No stage may refer to a row once it has finished.
 type intake struct {
 	*laneContext
-	waiting []*row
+	arrivals arrivalQueue
+	// accepted is the memory of the latest arrivals.
+	accepted []*batch
+	waiting  []*row
 	// answered has the batches with undelivered results.
 	answered        []*batch
 	unfinishedCount int
 	usedAt          time.Duration
 }
 
+// arrivalQueue takes batches from any goroutine. Only the first after each epoch wakes
+// the lane, which then schedules the next one, so the others cost no thread switch.
+type arrivalQueue struct {
+	mutex   sync.Mutex
+	batches []*batch
+}
+
+func (q *arrivalQueue) addBatch(b *batch) (isFirst bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.batches = append(q.batches, b)
+	return len(q.batches) == 1
+}
+
+func (q *arrivalQueue) isEmpty() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.batches) == 0
+}
+
+// swapBatches exchanges the queued batches for the memory of buffer.
+func (q *arrivalQueue) swapBatches(buffer []*batch) (batches []*batch) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	batches, q.batches = q.batches, buffer[:0]
+	return batches
+}
+
+func (n *intake) hasRows() bool { return len(n.waiting) > 0 || !n.arrivals.isEmpty() }
+
+// acceptArrivals appends the rows of the queued batches to waiting.
+func (n *intake) acceptArrivals() {
+	if n.accepted = n.arrivals.swapBatches(n.accepted); len(n.accepted) == 0 {
+		return
+	}
+	wallTime := n.env.WallTime()
+	for _, b := range n.accepted {
+		if b.startedAt = n.now; !b.startTime.IsZero() {
+			b.startedAt -= max(wallTime.Sub(b.startTime), 0)
+		}
+		n.acceptBatch(b)
+	}
+	clear(n.accepted)
+}
+
 func (n *intake) acceptBatch(b *batch) {
-	b.startedAt, b.unfinishedCount, n.usedAt = n.now, len(b.rows), n.now
+	b.unfinishedCount, n.usedAt = len(b.rows), n.now
 	n.unfinishedCount += len(b.rows)
 	var startToken dcb.FenceToken
 	for index := range b.rows {

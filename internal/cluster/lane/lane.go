@@ -167,6 +167,9 @@ func (l *Lane) Flush() {
 	l.lookups.hedgeLookups()
 	l.preparer.releaseReadyRows()
 	isDue := l.preparer.isEpochDue(len(l.committer.batches) > 0)
+	if isDue {
+		l.intake.acceptArrivals()
+	}
 	hasCommitted := l.committer.flushSession()
 	// A busy lane lets head requests and reads share the frames of its appends.
 	l.reader.heads.flushRequests(hasCommitted || isDue, l.committer.needsLeader())

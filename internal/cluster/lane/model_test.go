@@ -72,7 +72,9 @@ type workload struct {
 	head    uint64
 }
 
-func drawName(random *rand.Rand, prefix string, count int) string { return fmt.Sprint(prefix, random.IntN(count)) }
+func drawName(random *rand.Rand, prefix string, count int) string {
+	return fmt.Sprint(prefix, random.IntN(count))
+}
 
 func drawItem(random *rand.Rand) (item dcb.QueryItem) {
 	item.Tags = []string{drawName(random, "show:", 5)}
@@ -146,14 +148,16 @@ func (w *workload) AcceptResults(results []backend.BatchedResult) {
 }
 
 func (w *workload) submitBatch() {
-	batch := w.gateways[w.random.IntN(len(w.gateways))].backend.(backend.Batcher).OpenBatch(backend.BatchSource{Sink: w})
+	node := w.gateways[w.random.IntN(len(w.gateways))]
+	wallTime := node.lane.env.WallTime()
+	batch := node.backend.(backend.Batcher).OpenBatch(backend.BatchSource{ReceivedAt: wallTime, Sink: w})
 	for range 1 + w.random.IntN(6) {
 		call := &recordedAppend{request: w.drawRequest(), minHead: w.head}
 		call.startedAt = w.now
 		batch.AddAppend(call.request, backend.BatchedCall{Label: backend.CallLabel{ID: uint64(len(w.appends))}})
 		w.appends = append(w.appends, call)
 	}
-	batch.Submit(time.Time{}, 0, false)
+	batch.Submit(wallTime, 0, false)
 }
 
 func (w *workload) runLoad(duration time.Duration) {

@@ -65,7 +65,7 @@ func (p *preparer) isEpochDue(hasOpenCommit bool) bool {
 	if p.now >= startAt || !hasOpenCommit && len(p.incomplete)+len(p.ready)+p.lookups.openCount == 0 {
 		return true
 	}
-	if len(p.intake.waiting)+len(p.lookups.unsent)+len(p.reader.heads.waiters) > 0 {
+	if p.intake.hasRows() || len(p.lookups.unsent)+len(p.reader.heads.waiters) > 0 {
 		p.env.ScheduleFlush(startAt)
 	}
 	return false
