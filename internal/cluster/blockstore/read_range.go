@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -22,7 +23,9 @@ type homeRead struct {
 	visitedBytes int
 	// lastStart is the first position of the latest append that was visited, or 0.
 	lastStart uint64
-	err       error
+	// filter is nil unless the request has a group.
+	filter *groupFilter
+	err    error
 }
 
 func (r *rangeReader) readHomeEvents(request *protocol.EventRequest) (*protocol.EventReply, error) {
@@ -32,6 +35,10 @@ func (r *rangeReader) readHomeEvents(request *protocol.EventRequest) (*protocol.
 			index, _ := slices.BinarySearch(request.Positions, next.getFirstPosition())
 			return index == len(request.Positions) || request.Positions[index] > next.lastPosition
 		}
+	}
+	if request.Group != nil {
+		read.filter = groupFilters.Get().(*groupFilter)
+		defer read.filter.finishReply(read.reply)
 	}
 	if err := r.visitRuns(read.visitRun); err != nil {
 		return nil, err
@@ -82,6 +89,12 @@ func (h *homeRead) addEvents(block *loadedBlock, row *format.Row, firstPosition 
 		if event.Payload == 0 {
 			h.err = fmt.Errorf("home of position %d has no payload: %w", position, format.ErrCorrupt)
 			return
+		}
+		if h.filter != nil {
+			byteCount, err := h.filter.addIfIncluded(h.reply, request.Group, block.encoded.GetChunk(block.Chunks[event.Payload.GetChunkIndex()]),
+				protocol.EventLocation{Position: position, Timestamp: timestamp, Item: event.Payload.GetOrdinal()})
+			h.limit.byteCount, h.err = h.limit.byteCount+byteCount, cmp.Or(h.err, err)
+			continue
 		}
 		chunkNumber := &h.chunkNumbers[event.Payload.GetChunkIndex()]
 		if *chunkNumber == 0 {

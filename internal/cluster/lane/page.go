@@ -172,7 +172,7 @@ func (d *pageDraft) decodeEvents(matches []match) (events []dcb.SequencedEvent, 
 	for index, reply := range d.replies {
 		readers[index] = newItemReader(reply)
 	}
-	events = make([]dcb.SequencedEvent, 0, len(matches)/d.request.Group.GetMemberCount())
+	events = make([]dcb.SequencedEvent, 0, len(matches))
 	var decoder protocol.EventDecoder
 	// The latest append starts at events[appendIndex] and appendPosition. Its first match in read order is at firstMatch.
 	var appendPosition, firstMatch uint64

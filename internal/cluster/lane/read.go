@@ -90,7 +90,7 @@ func (q *pageQuery) requestMatches() {
 			d.sources = append(d.sources, source{selection, q.topology.findSet(item.Tags[0])})
 		default:
 			for _, set := range q.topology.sets {
-				selection.Homes = set.partitions
+				selection.Homes, selection.Group = set.partitions, request.Group
 				d.sources = append(d.sources, source{selection, set})
 			}
 		}

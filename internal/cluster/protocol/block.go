@@ -1,6 +1,9 @@
 package protocol
 
-import "github.com/wildgate/tagstore/internal/storage/format"
+import (
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/storage/format"
+)
 
 // This file holds the messages of the columnar write path.
 
@@ -71,6 +74,8 @@ type EventRequest struct {
 	Homes PartitionSet
 	// Positions, unless empty, restricts a read without Tags to these. It is in ascending order.
 	Positions []uint64
+	// Group, if set, restricts a read without Tags and Positions to the events of one member.
+	Group *dcb.Group
 	// Key, if set, replaces all selections: the reply names the row with that key, and its only event is that row's header item, if it has one.
 	Key *format.Fingerprint
 }

@@ -67,6 +67,7 @@ func (m *EventRequest) Code(c *Codec) {
 	codeFingerprintColumn(c, &m.Tags)
 	m.Homes.Code(c)
 	CodeSlice(c, &m.Positions, func(position *uint64, c *Codec) { c.Position(position) })
+	CodeOptional(c, &m.Group, codeGroup)
 	CodeOptional(c, &m.Key, func(key *format.Fingerprint, c *Codec) { (*Fingerprint)(key).Code(c) })
 }
 
