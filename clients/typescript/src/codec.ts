@@ -24,6 +24,8 @@ export function encodeJSON(request: unknown): string {
     return (numberMarker ??= crypto.randomUUID()) + value;
   };
   try {
+    // A replacer makes JSON.stringify several times slower.
+    if (isJSONValue(request, Number.MAX_SAFE_INTEGER)) return JSON.stringify(request);
     const text = JSON.stringify(request, replaceValue);
     return hasMarkers ? text.replace(new RegExp(`"${numberMarker}(-?\\d+)"`, "g"), "$1.0") : text;
   } catch (cause) {

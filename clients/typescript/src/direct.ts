@@ -69,7 +69,7 @@ class DirectCall {
   readonly #folds: CachedFold[] = [];
   /** One for each item of the query. */
   readonly #inputs: (TotalInput | CachedFold)[];
-  readonly #commandHash: string;
+  #hash?: string;
   /** Those of the states in the current execution. */
   #foldPositions: number[] = [];
   #executionCount = 0;
@@ -82,7 +82,6 @@ class DirectCall {
     private readonly runner: DirectRunner,
     private readonly command: PreparedCommand,
   ) {
-    this.#commandHash = runner.hashCommand(command.value);
     this.#inputs = command.items.map((item) => {
       if ("fold" in item) {
         const rules = runner.rules.getStateRules(item.fold);
@@ -227,6 +226,11 @@ class DirectCall {
     for (const { estimate, guard, own } of this.#totals)
       if (guard.isBounded && own.count > 0) estimate?.trackAppend(own, append);
     return append;
+  }
+
+  /** A refusal needs none. */
+  get #commandHash(): string {
+    return (this.#hash ??= this.runner.hashCommand(this.command.value));
   }
 
   /** True if no other call has the key, and no send of this one may commit. */

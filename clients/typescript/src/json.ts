@@ -1,23 +1,26 @@
 /** Ends the walk through a cycle. */
 const MAX_DEPTH = 1000;
+/** Recursion is faster than replaceValues, but a deep value would exhaust the stack. */
+const MAX_RECURSION_DEPTH = 64;
 /** The estimated memory of a value, apart from its characters and bytes. */
 const VALUE_BYTES = 24;
 /** V8 searches for this form nine times as fast as for `\d{16}`. */
 const SIXTEEN_DIGITS = new RegExp("\\d".repeat(16));
 
 /** Reports whether `value` consists of plain objects, arrays and JSON's primitives. A field may be undefined. */
-export function isJSONValue(value: any, depth = 0): boolean {
-  if (typeof value === "number") return Number.isFinite(value);
+export function isJSONValue(value: any, maxMagnitude = Number.MAX_VALUE, depth = 0): boolean {
+  if (typeof value === "number") return Math.abs(value) <= maxMagnitude;
   if (typeof value !== "object" || value === null)
     return typeof value === "string" || typeof value === "boolean" || value === null;
   if (depth > MAX_DEPTH) return false;
   const prototype = Object.getPrototypeOf(value);
   if (prototype === Array.prototype) {
-    for (const element of value) if (!isJSONValue(element, depth + 1)) return false;
+    for (const element of value) if (!isJSONValue(element, maxMagnitude, depth + 1)) return false;
     return true;
   }
   if (prototype !== null && prototype !== Object.prototype) return false;
-  for (const name in value) if (value[name] !== undefined && !isJSONValue(value[name], depth + 1)) return false;
+  for (const name in value)
+    if (value[name] !== undefined && !isJSONValue(value[name], maxMagnitude, depth + 1)) return false;
   return true;
 }
 
@@ -37,8 +40,14 @@ export function estimateByteCount(event: unknown): number {
   return byteCount;
 }
 
-export function copyJSON<Value>(value: Value): Value {
+export function copyJSON<Value>(value: Value, depth = 0): Value {
   if (typeof value !== "object" || value === null) return value;
+  if (depth < MAX_RECURSION_DEPTH) {
+    if (Array.isArray(value)) return value.map((element) => copyJSON(element, depth + 1)) as Value;
+    const copy: any = { ...value };
+    for (const name in copy) if (typeof copy[name] === "object") copy[name] = copyJSON(copy[name], depth + 1);
+    return copy;
+  }
   return replaceValues(value, (field) =>
     Array.isArray(field) ? field.slice() : typeof field === "object" && field !== null ? { ...field } : field,
   );

@@ -57,6 +57,8 @@ interface Report {
   purchaseCount: number;
   overloadedCount: number;
   executionCount: number;
+  /** The answers and the processor time during the measured time. */
+  answerCount: number;
   cpuSeconds: number;
 }
 
@@ -96,6 +98,7 @@ async function runBuyers(endpoints: string[], show: string): Promise<Report> {
     purchaseCount: 0,
     overloadedCount: 0,
     executionCount: 0,
+    answerCount: 0,
     cpuSeconds: 0,
   };
   const buyWithDecider = async (purchase: Purchase): Promise<Partial<Answer>> => {
@@ -138,8 +141,15 @@ async function runBuyers(endpoints: string[], show: string): Promise<Report> {
     const now = performance.now();
     if (answer) report.answers.push(Object.assign(buyer, answer));
     if (arrivalTime >= startTime) report.latenciesMs.push(answer ? now - arrivalTime : NO_ANSWER_MS);
-    if (answer?.position && now >= startTime && now < endTime) report.purchaseCount++;
+    if (!answer || now < startTime || now >= endTime) return;
+    report.answerCount++;
+    if (answer.position) report.purchaseCount++;
   };
+  const cpuUsage = setTimeout(1000 * warmupSeconds).then(async () => {
+    const usage = process.cpuUsage();
+    await setTimeout(endTime - performance.now());
+    return process.cpuUsage(usage);
+  });
   for (let arrivalTime = performance.now(); arrivalTime < endTime || unansweredCount > 0; await setTimeout(1)) {
     for (const now = Math.min(performance.now(), endTime); arrivalTime < now;) {
       void buyTickets(arrivalTime); // Any failure but overloaded ends the process, and with it the run.
@@ -147,7 +157,7 @@ async function runBuyers(endpoints: string[], show: string): Promise<Report> {
     }
   }
   await shop?.close();
-  const { user, system } = process.cpuUsage();
+  const { user, system } = await cpuUsage;
   return { ...report, cpuSeconds: (user + system) / 1e6 };
 }
 
@@ -181,7 +191,7 @@ async function runBenchmark(endpoints: string[]): Promise<void> {
   const [p50Ms, p99Ms, p999Ms] = [0.5, 0.99, 0.999].map((rank) =>
     Number(latenciesMs[Math.floor(rank * latenciesMs.length)]?.toFixed(1)),
   );
-  const sumField = (name: "purchaseCount" | "overloadedCount" | "executionCount" | "cpuSeconds") =>
+  const sumField = (name: "purchaseCount" | "answerCount" | "overloadedCount" | "executionCount" | "cpuSeconds") =>
     reports.reduce((total, report) => total + report[name], 0);
   const summary = {
     trustsPeers: flags["trust-peers"],
@@ -191,10 +201,8 @@ async function runBenchmark(endpoints: string[]): Promise<void> {
     ...{ p50Ms, p99Ms, p999Ms, isWithinLimits: p99Ms! <= MAX_P99_MS && p999Ms! <= MAX_P999_MS },
     overloadedCount: sumField("overloadedCount"),
     executionsPerCommand: Number((sumField("executionCount") / answers.length).toFixed(3)),
-    clientCpuMicrosecondsPerCall: Math.round((1e6 * sumField("cpuSeconds")) / answers.length),
-    clientCpuMicrosecondsPerPurchase: Math.round(
-      (1e6 * sumField("cpuSeconds")) / answers.filter(({ position }) => position).length,
-    ),
+    clientCpuMicrosecondsPerCall: Math.round((1e6 * sumField("cpuSeconds")) / sumField("answerCount")),
+    clientCpuMicrosecondsPerPurchase: Math.round((1e6 * sumField("cpuSeconds")) / sumField("purchaseCount")),
   };
   console.log(JSON.stringify(summary));
 }
