@@ -28,7 +28,7 @@ export async function appendEvents(
 
 /** Sends the append with the JSON `fields` until it has an answer. The caller passes a failure to convertFailure. */
 export async function sendAppend(transport: Transport, call: FencedCall, fields: string): Promise<AppendResult> {
-  const { signal } = call;
+  const { signal, waitForResend } = call;
   const onFailure = (error: unknown) => (call.isInDoubt ||= hasCode(error, "outcome_unknown"));
   const result = await transport.fenceTokens.runCall(call, (fenceFields) => {
     const body = `{${fields},${fenceFields}}`;
@@ -39,6 +39,7 @@ export async function sendAppend(transport: Transport, call: FencedCall, fields:
       signal,
       isAppend: true,
       onFailure,
+      waitForResend,
     });
   });
   transport.fenceTokens.recordPosition(result.lastPosition);
@@ -46,8 +47,12 @@ export async function sendAppend(transport: Transport, call: FencedCall, fields:
 }
 
 /** A check writes no events, so its outcome is never unknown. */
-export function sendCheck(transport: Transport, body: string, signal?: AbortSignal): Promise<CheckResult> {
-  return transport.executeCall({ path: "/v1/check", operation: "check", body, signal });
+export function sendCheck(
+  transport: Transport,
+  body: string,
+  { signal, waitForResend }: Partial<FencedCall>,
+): Promise<CheckResult> {
+  return transport.executeCall({ path: "/v1/check", operation: "check", body, signal, waitForResend });
 }
 
 /** Returns the request that `text` encodes. The caller may have changed its own objects since. */

@@ -65,7 +65,7 @@ export class Client<E extends Event = Event> {
   async check(request: CheckRequest, options: CallOptions = {}): Promise<CheckResult> {
     request = copyAppendRequest(request as AppendRequest);
     for (const bounds of [request.condition, ...(request.limits ?? [])]) this.#transport.nameHistory(bounds);
-    return sendCheck(this.#transport, encodeJSON(request), getSignal(options));
+    return sendCheck(this.#transport, encodeJSON(request), { signal: getSignal(options) });
   }
 
   /** Returns whether an append with the key has committed, where, and its `result`. One in flight may still commit. */

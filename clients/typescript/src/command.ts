@@ -26,34 +26,33 @@ export interface PreparedCommand {
   queryError?: unknown;
 }
 
-export function prepareCommand(
+/** Copies `command` and starts its call. The result runs the query, so that a waiting call costs little time and memory. */
+export function captureCommand(
   transport: Transport,
   rules: Rules,
   command: unknown,
   options: CommandOptions,
-): PreparedCommand {
+): () => PreparedCommand {
   checkFields("the options", options, { idempotencyKey: true, signal: true });
   const text = encodeCommand(command);
-  const { idempotencyKey, signal } = options;
-  const prepared: PreparedCommand = {
-    text,
-    value: parseJSON(text),
-    idempotencyKey: idempotencyKey || transport.fenceTokens.generateKey(transport.clusterId),
-    call: transport.fenceTokens.startCall(!idempotencyKey, signal),
-    items: [],
+  const isAmbiguous = (!isPrimitive(command) || Object.is(command, -0)) && !definedDeciders.has(rules.decider);
+  const call = transport.fenceTokens.startCall(!options.idempotencyKey, options.signal);
+  const idempotencyKey = options.idempotencyKey || transport.fenceTokens.generateKey(transport.clusterId);
+  return () => {
+    const value = parseJSON(text);
+    try {
+      if (isAmbiguous)
+        throw new TagstoreError(
+          "invalid_argument",
+          "the rules get a copy of this command from its JSON, without the identity of its objects, undefined fields and -0. " +
+            `If they depend on none of those, use the result of Client.defineDecider; see "Upgrade" in CHANGELOG.md`,
+        );
+      return { text, value, idempotencyKey, call, items: rules.selectItems(value) };
+    } catch (cause) {
+      const queryError = hasCode(cause, "invalid_argument") ? cause : convertRuleError("query", cause);
+      return { text, value, idempotencyKey, call, items: [], queryError };
+    }
   };
-  try {
-    if ((!isPrimitive(command) || Object.is(command, -0)) && !definedDeciders.has(rules.decider))
-      throw new TagstoreError(
-        "invalid_argument",
-        "the rules get a copy of this command from its JSON, without the identity of its objects, undefined fields and -0. " +
-          `If they depend on none of those, use the result of Client.defineDecider; see "Upgrade" in CHANGELOG.md`,
-      );
-    prepared.items = rules.selectItems(prepared.value);
-  } catch (cause) {
-    prepared.queryError = hasCode(cause, "invalid_argument") ? cause : convertRuleError("query", cause);
-  }
-  return prepared;
 }
 
 /** Returns the error of a command for what the application's function has thrown. */

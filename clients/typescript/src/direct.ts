@@ -260,7 +260,7 @@ class DirectCall {
     const keyFields = this.#isKeyUnused
       ? ""
       : `,"idempotencyKey":${JSON.stringify(idempotencyKey)},${transport.fenceTokens.nameCall(call)}`;
-    return sendCheck(transport, `{${guardFields}${keyFields}}`, call.signal);
+    return sendCheck(transport, `{${guardFields}${keyFields}}`, call);
   }
 
   async #fenceKey(): Promise<void> {

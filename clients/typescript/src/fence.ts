@@ -3,6 +3,7 @@
 // end it, or came before and was unknown to the process. So a call continues only if it is younger than the fence.
 
 import { isAbortReason } from "./abort.js";
+import type { ResendWaiter } from "./call_limiter.js";
 import { formatCause, hasCode, isTransient, TagstoreError, type ErrorCode } from "./error.js";
 import type { AppendRequest } from "./types.js";
 
@@ -21,6 +22,8 @@ export interface FencedCall {
   nameFields: string | undefined;
   /** True while a send may have committed, or may still commit. */
   isInDoubt: boolean;
+  /** That of a command's limiter. */
+  waitForResend: ResendWaiter | undefined;
 }
 
 /** Returns the error of a call that ends with `cause`. `finalCodes` are the refusals that also apply to a delayed send. */
@@ -83,6 +86,7 @@ export class FenceTokens {
       startTime: performance.now(),
       isInDoubt: false,
       nameFields: undefined,
+      waitForResend: undefined,
     };
   }
 

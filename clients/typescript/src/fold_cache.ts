@@ -10,6 +10,9 @@ import type { FoldItem } from "./fold.js";
 import { BASE_STATE_BYTES, FoldedState, type StateRules } from "./state.js";
 import type { QueryItem } from "./types.js";
 
+/** Calls beyond this number do not wait for a write, since they would take all of a decider's permits from other items. */
+const MAX_WAITER_COUNT = 1024;
+
 /** Continues a call, or fails it with the error of a read. */
 type Waiter = (ended: { isWrite?: true; error?: unknown }) => void;
 
@@ -20,7 +23,7 @@ export class CachedFold {
   position = -1;
   /** The next decision needs a state at or beyond this position. */
   minPosition = 0;
-  isChanging = false;
+  change?: "read" | "write";
   readonly waiters = new Set<Waiter>();
 
   constructor(
@@ -33,14 +36,14 @@ export class CachedFold {
 
   /** Starts a read, unless the state is ready for `takeCount` calls of takeState or is changing already. */
   refreshState(client: Client, takeCount: number): void {
-    if (this.isChanging) return;
+    if (this.change) return;
     if (this.state.estimateRefoldMs(takeCount) === Infinity) {
       this.state.reportRefoldFromLog();
       this.#resetState();
       this.state.addSpares(takeCount);
     }
     if (this.position >= this.minPosition) return;
-    this.isChanging = true;
+    this.change = "read";
     this.#readEvents(client).then(
       () => this.#endChange({}),
       (error) => this.#endChange({ error }),
@@ -60,7 +63,7 @@ export class CachedFold {
       discardNext();
       throw error;
     }
-    this.isChanging = true;
+    this.change = "write";
     return (lastPosition) => {
       if (lastPosition) [this.state, this.position] = [next, lastPosition];
       else discardNext();
@@ -87,10 +90,10 @@ export class CachedFold {
   }
 
   #endChange(ended: Parameters<Waiter>[0]): void {
-    this.isChanging = false;
+    this.change = undefined;
     this.updateSize();
     for (const waiter of this.waiters) {
-      if (this.isChanging) return;
+      if (this.change) return;
       this.waiters.delete(waiter);
       waiter(ended);
     }
@@ -128,15 +131,14 @@ export class FoldCache {
     return new Promise<Result>((resolve, reject) => {
       const continueCall: Waiter = (ended) => {
         if ("error" in ended) return reject(ended.error);
-        if (ended.isWrite && performance.now() > deadline) {
-          const message = `the command waited ${this.timeoutMs} ms for others that write the item ${JSON.stringify(changing!.item)}`;
-          return reject(new TagstoreError("overloaded", `${message}; compare a total, or register the decider`));
-        }
+        if (ended.isWrite && performance.now() > deadline) return reject(buildOverloadedError(changing!));
         try {
           for (const fold of folds) fold.refreshState(this.client, folds.filter((other) => other === fold).length);
-          changing = folds.find(({ isChanging }) => isChanging);
-          if (changing) changing.waiters.add(continueCall);
-          else resolve(execute());
+          changing = folds.find(({ change }) => change);
+          if (!changing) resolve(execute());
+          else if (changing.change === "write" && changing.waiters.size >= MAX_WAITER_COUNT)
+            reject(buildOverloadedError(changing));
+          else changing.waiters.add(continueCall);
         } catch (error) {
           reject(error);
         }
@@ -146,4 +148,9 @@ export class FoldCache {
       continueCall({});
     }).finally(() => removeAbortListener(signal, abortWait));
   }
+}
+
+function buildOverloadedError({ item }: CachedFold): TagstoreError {
+  const message = `too many commands wait to write the folded item ${JSON.stringify(item)}`;
+  return new TagstoreError("overloaded", `${message}; compare a total instead, or register the decider with its folds`);
 }

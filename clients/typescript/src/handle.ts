@@ -1,8 +1,15 @@
-import { prepareCommand, type CommandOptions } from "./command.js";
+import { CallLimiter } from "./call_limiter.js";
+import { captureCommand, type CommandOptions } from "./command.js";
 import type { Outcome } from "./decide.js";
 import type { DirectRunner } from "./direct.js";
 import { TagstoreError } from "./error.js";
 import type { Worker } from "./worker.js";
+
+/**
+ * Further commands wait in the process. Otherwise the refusals and resends of an overload would
+ * use up the thread that also runs the decider, and the overload would sustain itself.
+ */
+const MAX_RUNNING_COMMAND_COUNT = 2048;
 
 /** The options of Client.register. */
 export interface RegisterOptions {
@@ -25,6 +32,7 @@ export interface RegisterOptions {
 
 /** Runs the commands of one decider. With a worker, it keeps the process alive until it is closed. */
 export class DeciderHandle<Command, Result> {
+  readonly #calls: CallLimiter;
   #runningCount = 0;
   #onIdle?: () => void;
   #closed?: Promise<void>;
@@ -32,7 +40,9 @@ export class DeciderHandle<Command, Result> {
   constructor(
     private readonly direct: DirectRunner,
     private readonly worker?: Worker,
-  ) {}
+  ) {
+    this.#calls = new CallLimiter(MAX_RUNNING_COMMAND_COUNT, direct.transport.options);
+  }
 
   /**
    * Runs `command` until it commits or is refused. It commits at most once, and any error except
@@ -40,11 +50,15 @@ export class DeciderHandle<Command, Result> {
    */
   async decide(command: Command, options: CommandOptions = {}): Promise<Outcome<Result>> {
     if (this.#closed) throw new TagstoreError("invalid_argument", "the decider is closed");
-    const prepared = prepareCommand(this.direct.transport, this.direct.rules, command, options);
-    const isForWorker = this.worker && !prepared.queryError && prepared.items.every((item) => "fold" in item);
+    const prepareCommand = captureCommand(this.direct.transport, this.direct.rules, command, options);
     this.#runningCount++;
     try {
-      return await (isForWorker ? this.worker : this.direct).runCommand(prepared);
+      return await this.#calls.runCall(options.signal, 1, (waitForResend) => {
+        const prepared = prepareCommand();
+        prepared.call.waitForResend = waitForResend;
+        const isForWorker = this.worker && !prepared.queryError && prepared.items.every((item) => "fold" in item);
+        return (isForWorker ? this.worker : this.direct).runCommand(prepared);
+      });
     } finally {
       if (--this.#runningCount === 0) this.#onIdle?.();
     }

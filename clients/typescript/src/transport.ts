@@ -33,6 +33,8 @@ export interface Call extends CallOptions {
   isAppend?: boolean;
   /** Receives the error of every failed send. */
   onFailure?: (error: unknown) => void;
+  /** Is set if the call has the permit of a command, and so needs no other. */
+  waitForResend?: ResendWaiter;
 }
 
 /** Sends calls with timeouts, resends and failover. */
@@ -73,9 +75,10 @@ export class Transport {
 
   /** Resends `call` until a result, an error that is not transient, an abort, or the retry timeout. */
   executeCall<Result>(call: Call): Promise<Result> {
+    const send = (index: number) => this.#sendCall(index, call) as Promise<Result>;
+    if (call.waitForResend) return this.repeatSend(call, send, call.waitForResend);
     const calls = call.isAppend ? this.#appends : this.#reads;
     const permitCount = Math.ceil((call.body?.length ?? 1) / PERMIT_LENGTH);
-    const send = (index: number) => this.#sendCall(index, call) as Promise<Result>;
     return calls.runCall(call.signal, permitCount, (waitForResend) => this.repeatSend(call, send, waitForResend));
   }
 

@@ -1,5 +1,4 @@
 import { waitForRetry } from "./backoff.js";
-import { CallLimiter } from "./call_limiter.js";
 import { computeCodeId, findVariantIndex } from "./code_id.js";
 import { encodeJSON } from "./codec.js";
 import type { PreparedCommand } from "./command.js";
@@ -12,12 +11,6 @@ import { Session } from "./session.js";
 import type { TaskRunner } from "./task.js";
 import type { Transport } from "./transport.js";
 
-/**
- * Further commands wait in the process. Otherwise the refusals and resends of an overload would
- * use up the thread that also runs the decider, and the overload would sustain itself.
- */
-const MAX_RUNNING_COMMAND_COUNT = 2048;
-
 /** Separates the registrations that a gateway refuses for a lasting reason, such as a removed token. */
 const REFUSED_REGISTRATION_DELAY_MS = 1000;
 
@@ -25,15 +18,12 @@ const REFUSED_REGISTRATION_DELAY_MS = 1000;
 export class Worker {
   #session!: Session;
   readonly #closing = new AbortController();
-  readonly #calls: CallLimiter;
 
   private constructor(
     private readonly transport: Transport,
     private readonly runner: TaskRunner,
     private readonly registration: string,
-  ) {
-    this.#calls = new CallLimiter(MAX_RUNNING_COMMAND_COUNT, transport.options);
-  }
+  ) {}
 
   static async register(transport: Transport, runner: TaskRunner, options: RegisterOptions): Promise<Worker> {
     const { name, version, folds = {}, query, decide } = runner.rules.decider;
@@ -65,7 +55,7 @@ export class Worker {
 
   /** The query of `command` has only folds. */
   async runCommand({ text, items, idempotencyKey, call }: PreparedCommand): Promise<Outcome<any>> {
-    const { signal, isNewKey } = call;
+    const { signal, isNewKey, waitForResend } = call;
     const fields = `"command":${text},${encodeJSON({ items: this.runner.rules.nameItems(items), idempotencyKey, isNewKey }).slice(1, -1)}`;
     const onFailure = (error: unknown) => (call.isInDoubt ||= hasCode(error, "outcome_unknown"));
     const sendCommand = async (fence: string) => {
@@ -78,10 +68,8 @@ export class Worker {
     };
     const { transport } = this;
     try {
-      return await this.#calls.runCall(signal, 1, (waitForResend) =>
-        transport.fenceTokens.runCall(call, (fence) =>
-          transport.repeatSend({ signal, onFailure }, () => sendCommand(fence), waitForResend),
-        ),
+      return await transport.fenceTokens.runCall(call, (fence) =>
+        transport.repeatSend({ signal, onFailure }, () => sendCommand(fence), waitForResend),
       );
     } catch (cause) {
       // The gateway answers a resend with these codes only once no earlier send can commit.

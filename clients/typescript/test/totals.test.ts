@@ -388,6 +388,33 @@ test("the commands of a client share the reads of a fold, and take turns to writ
   assert.deepEqual(takeOperations(), ["append", "read", "append"]);
 });
 
+test("the excess of a hot fold gets overloaded at once, and other items go on", async () => {
+  const signals = new EventEmitter();
+  const controller = new AbortController();
+  let isHeld = false;
+  const client = createClient<Event>(0, {
+    fetch: async (url, init) => (
+      isHeld && String(init?.body).includes('"hot"') && (await once(signals, "send")),
+      fetch(url, init)
+    ),
+  });
+  const counter = client.defineFold({ initialState: 0, evolve: (count) => count + 1 });
+  const decider = client.defineDecider({
+    name: "hot fold",
+    query: (tag: string) => [counter.select(tag)],
+    decide: (tag, [count]) => ({ events: [{ type: "Sold", tags: [tag] }], result: count }),
+  });
+  await client.decide(decider, "hot");
+  isHeld = true;
+  const { signal } = controller;
+  const codes = Array.from({ length: 2500 }, () => client.decide(decider, "hot", { signal }).catch(({ code }) => code));
+  assert.deepEqual(new Set(await Promise.all(codes.slice(1025))), new Set(["overloaded"]));
+  assert.equal((await client.decide(decider, "cold")).result, 0);
+  controller.abort({ code: "aborted" });
+  signals.emit("send");
+  assert.deepEqual(new Set(await Promise.all(codes.slice(1, 1025))), new Set(["aborted"]));
+});
+
 test("an abort ends the wait for a fold, and a fold that fails on the log fails its commands", async () => {
   const { client, held, sendRequest } = holdFirstRequest(false);
   const total = client.defineTotal({});

@@ -48,3 +48,10 @@ test("a command does not wait for the resends of unavailable ones", async (conte
   const handle = await closeAfter(context, client.register(client.defineDecider(decider)));
   await assertLastCallSucceedsFirst((idempotencyKey, signal) => handle.decide({}, { idempotencyKey, signal }));
 });
+
+test("a command on totals does not wait for the resends of unavailable ones", async () => {
+  const client = createClient<Event>(0, { fetch: refuseKeys });
+  const query = () => [client.defineTotal({}).select("available")];
+  const decider = client.defineDecider({ name: "sell", query, decide: () => ({ events, result: 0 }) });
+  await assertLastCallSucceedsFirst((idempotencyKey, signal) => client.decide(decider, {}, { idempotencyKey, signal }));
+});
