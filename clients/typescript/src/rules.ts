@@ -2,7 +2,7 @@ import { encodeEvent, encodeJSON, type WireEvent } from "./codec.js";
 import { checkDecision, type Decision } from "./decide.js";
 import { TagstoreError } from "./error.js";
 import { checkFold, createFoldRules, type Fold, type FoldItem } from "./fold.js";
-import { copyJSON, isJSONValue } from "./json.js";
+import { copyJSON, isJSONValue, parseJSON } from "./json.js";
 import { copyEvent, copyLimit } from "./request.js";
 import type { StateRules } from "./state.js";
 import type { ComparedTotal, TotalItem } from "./total.js";
@@ -11,6 +11,8 @@ import { checkDefinition, refusePromise } from "./validation.js";
 
 /** Keeps the UTF-8 of a reply within the gateway's limit of 24 MiB. */
 const MAX_LINE_LENGTH = 6 << 20;
+
+const isString = (value: unknown) => typeof value === "string";
 
 /** An item of a command's query. */
 export type Item = FoldItem | TotalItem;
@@ -106,6 +108,8 @@ export class Rules {
   selectItems(command: unknown): Item[] {
     return refusePromise("query", this.decider.query(copyJSON(command))).map((item, index) => {
       const { fold, total, tags } = item as FoldItem & TotalItem;
+      if (!tags.every(isString))
+        throw new TagstoreError("invalid_argument", `a tag of item ${index} of the query is no string`);
       if (total) return { total, tags: [...tags] };
       if (this.decider.folds && !this.#foldNames.has(fold))
         throw new TagstoreError("invalid_argument", `the fold of item ${index} of the query is not in folds`);
@@ -133,6 +137,10 @@ export class Rules {
     const length = limits.reduce((sum, limit) => sum + limit.length, fields.length);
     if (length > MAX_LINE_LENGTH)
       throw new RangeError(`the decision has ${length} characters; the maximum is ${MAX_LINE_LENGTH}`);
-    return { events, eventsText, resultText, fields, limits };
+    // The store matches the JSON of a type or tag, which an object with toJSON differs from.
+    const hasPlainNames = events.every(
+      ({ type, tags = [] }) => isString(type) && Array.isArray(tags) && tags.every(isString),
+    );
+    return { events: hasPlainNames ? events : parseJSON(eventsText), eventsText, resultText, fields, limits };
   }
 }

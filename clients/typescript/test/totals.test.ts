@@ -151,6 +151,19 @@ test("a refusal, an exception and an invalid event on a wrong estimate are no an
   }
 });
 
+test("a guard includes the own events that match as JSON, also for a total without types", async () => {
+  const client = createClient<Event>();
+  const tag = { toJSON: () => "serialized" } as any;
+  const decider = client.defineDecider({
+    name: "serialized",
+    query: (isString: boolean) => [client.defineTotal({}).select(isString ? "serialized" : tag)],
+    decide: (_isString, [sold]) => ({ events: sold.exceeds(0) ? [] : [{ type: "Sold", tags: [tag] }], result: 0 }),
+  });
+  assert.ok((await client.decide(decider, true)).commit);
+  assert.ok(!(await client.decide(decider, true)).commit);
+  await assert.rejects(client.decide(decider, false), { code: "invalid_argument", message: /no string/ });
+});
+
 test("a limit of the decision fails a command only on confirmed totals", async () => {
   const { decider, addQuantity, tag } = defineRule((sold, _quantity, sell): Decision<Event, string> => ({
     ...sell,
