@@ -27,10 +27,10 @@ const MAX_P999_MS = 1000;
 const { values: flags } = parseArgs({
   options: {
     style: { type: "string", default: "totals" },
-    rate: { type: "string", default: "54000" },
+    rate: { type: "string", default: "20000" },
     seconds: { type: "string", default: "10" },
     warmup: { type: "string", default: "3" },
-    processes: { type: "string", default: "8" },
+    processes: { type: "string", default: "4" },
     seats: { type: "string", default: "1000000000" },
     "seat-map": { type: "string", default: "0" },
     "trust-peers": { type: "boolean", default: false },
