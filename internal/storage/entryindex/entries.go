@@ -5,6 +5,9 @@ import "github.com/wildgate/tagstore/internal/storage/format"
 // Fingerprint names a key, a tag or a type. The partition of a key or a tag is High modulo the partition count.
 type Fingerprint = format.Fingerprint
 
+// MaxEventTags bounds Event.Tags.
+const MaxEventTags = 256
+
 // Key is the entry of a committed idempotency key.
 type Key struct {
 	Key Fingerprint
@@ -23,7 +26,7 @@ type Event struct {
 	Match
 	Type     Fingerprint
 	Quantity int64
-	// Tags are all tags of the event, also those of other partitions. They are distinct.
+	// Tags are all tags of the event, also those of other partitions. They are distinct, and at most MaxEventTags.
 	Tags []Fingerprint
 }
 
@@ -47,6 +50,14 @@ type TotalResult struct {
 	Total format.Total
 	// Position is that of the latest event, or 0.
 	Position uint64
+}
+
+func (t *TotalResult) addEvent(position uint64, quantity int64) {
+	t.addResult(TotalResult{format.NewTotal(quantity), position})
+}
+
+func (t *TotalResult) addResult(other TotalResult) {
+	t.Total, t.Position = t.Total.Add(other.Total), max(t.Position, other.Position)
 }
 
 // ScanQuery asks for the first MaxCount events of Query at or below Through, or for the last ones if IsBackward is set.

@@ -2,148 +2,251 @@
 // and locations in the log. It has no write-ahead log: after a restart, the caller applies again all
 // that follows GetFlushedPosition.
 //
+// Each partition is a shard with files of its own. Entries go to its memtable, and from there to immutable
+// sorted runs. A constant number of routing tables say which runs hold a name, so an absent one costs the
+// same in a store of any size. journal/entry-index.md has the reasons and the measurements.
+//
 // An Index has a single owner and starts no goroutines. Disk writes happen in a Job, which the owner
-// starts, runs on any goroutine, and finishes.
+// starts, runs on any goroutine, and finishes. The same calls always give the same files and results.
 package entryindex
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/wildgate/tagstore/internal/storage/format"
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
 )
 
-// Config describes the index of one node.
+// Defaults of the Config fields of the same names.
+const (
+	DefaultMemoryBytes      = 256 << 20
+	DefaultBlockBytes       = 2048
+	DefaultMergeFanIn       = 16
+	DefaultMaxRoutingTables = 3
+	DefaultMaxScanPostings  = 16384
+)
+
+const (
+	// maxBlockBytes keeps the length of a record within 16 bits.
+	maxBlockBytes       = 32 << 10
+	sharedDirectoryName = "tags"
+)
+
+// Config describes the index of one node. A size of 0 selects its default. Sizes may differ
+// from those under which existing files were written.
 type Config struct {
 	FS vfs.FS
-	// Directory belongs to this index alone.
+	// Directory belongs to this index alone. The first flush creates it, so that Open succeeds on a full disk.
 	Directory      string
 	PartitionCount int
 	// Owner identifies the cluster. A file with another owner is damage.
 	Owner uint64
-	// MemoryBytes bounds the memtables, caches and mappings of all partitions together.
+	// MemoryBytes bounds the memtables and caches of all partitions together.
 	MemoryBytes int64
+	// StaggerOffset differs between nodes, so that the replicas of a partition merge at different times.
+	StaggerOffset int
+	// BlockBytes is the size from which a block of a run ends.
+	BlockBytes int
+	// MergeFanIn is the least number of runs of one level that start a merge. Each partition
+	// uses a fixed number in [MergeFanIn, 2×MergeFanIn).
+	MergeFanIn int
+	// MaxRoutingTables is the number of routing tables that a partition keeps, and that a lookup probes.
+	MaxRoutingTables int
+	// MaxScanPostings bounds the postings that a scan visits for each type.
+	MaxScanPostings int
+}
+
+func (c *Config) applyDefaults() error {
+	c.MemoryBytes, c.BlockBytes = cmp.Or(c.MemoryBytes, DefaultMemoryBytes), cmp.Or(c.BlockBytes, DefaultBlockBytes)
+	c.MergeFanIn, c.MaxRoutingTables = cmp.Or(c.MergeFanIn, DefaultMergeFanIn), cmp.Or(c.MaxRoutingTables, DefaultMaxRoutingTables)
+	c.MaxScanPostings = cmp.Or(c.MaxScanPostings, DefaultMaxScanPostings)
+	switch {
+	case c.PartitionCount < 1:
+		return fmt.Errorf("index PartitionCount is %d, expected at least 1", c.PartitionCount)
+	case c.MergeFanIn < 2:
+		return fmt.Errorf("index MergeFanIn is %d, expected at least 2", c.MergeFanIn)
+	case c.BlockBytes < 1 || c.BlockBytes > maxBlockBytes:
+		return fmt.Errorf("index BlockBytes is %d, expected 1 to %d", c.BlockBytes, maxBlockBytes)
+	case min(int(c.MemoryBytes), c.StaggerOffset, c.MaxRoutingTables, c.MaxScanPostings) < 0:
+		return fmt.Errorf("index MemoryBytes %d, StaggerOffset %d, MaxRoutingTables %d and MaxScanPostings %d must not be negative",
+			c.MemoryBytes, c.StaggerOffset, c.MaxRoutingTables, c.MaxScanPostings)
+	}
+	return nil
 }
 
 // Index holds the entries of a node's partitions. It is not safe for concurrent use.
 type Index struct {
-	applied  []uint64
-	keys     map[Fingerprint]KeyResult
-	postings map[Fingerprint][]Event
+	config Config
+	budget memoryBudget
+	// shards has one element for each partition, and then the shared one.
+	shards []*shard
+	chunks chunkPool
+	cache  pageCache
+	// entryReader reads tag lists while termReader is in a block of postings.
+	termReader, entryReader blockReader
+
+	activeBytes, frozenBytes, metadataBytes int
+	frozenCount, usedShardCount             int
+	// appliedBytes estimates the entries of all partitions that were passed to Apply.
+	appliedBytes uint64
+	statistics   Statistics
+
+	pendingCounts [jobKindCount]int
+	freeBuffers   [jobKindCount][]*jobBuffers
+	// mayNeedMaintenance is clear while no merge or removal can start.
+	mayNeedMaintenance, isClosed bool
+	scrubShard                   int
+
+	scratch scratch
 }
 
-// Open loads the index in config.Directory. A partition without files is empty at position 0.
+// scratch holds the buffers of one call.
+type scratch struct {
+	targets             []applyTarget
+	links               []pendingLink
+	words               []*uint64
+	octets              []*byte
+	pages               []int32
+	addresses           []address
+	list                matchList
+	termRuns, entryRuns runSelection
+	query               Query
+	scan                scan
+	// work counts the postings that the current lookup has visited.
+	work int
+	// loadedSum keeps the compiler from removing loads that only fill the processor's cache.
+	loadedSum uint64
+}
+
+// Open loads the metadata of the files in config.Directory. A partition without files is empty at position 0.
+// Damage does not fail Open: see GetDamage.
 func Open(config Config) (*Index, error) {
-	if config.PartitionCount < 1 {
-		return nil, fmt.Errorf("index PartitionCount is %d, expected at least 1", config.PartitionCount)
+	if err := config.applyDefaults(); err != nil {
+		return nil, err
 	}
-	return &Index{make([]uint64, config.PartitionCount), map[Fingerprint]KeyResult{}, map[Fingerprint][]Event{}}, nil
+	x := &Index{config: config, budget: newMemoryBudget(int(config.MemoryBytes)), mayNeedMaintenance: true}
+	x.termReader.cache, x.entryReader.cache, x.scratch.targets = &x.cache, &x.cache, make([]applyTarget, config.PartitionCount)
+	addShard := func(name string, partition int) {
+		x.shards = append(x.shards, newShard(&shardDirectory{config.FS, config.FS.PathJoin(config.Directory, name), config.Owner, partition}))
+	}
+	for partition := range config.PartitionCount {
+		addShard(strconv.Itoa(partition), partition)
+	}
+	addShard(sharedDirectoryName, AllPartitions)
+	if err := x.recoverShards(); err != nil {
+		x.Close()
+		return nil, fmt.Errorf("open index %s: %w", config.Directory, err)
+	}
+	x.measureMemtables()
+	x.measureFiles()
+	return x, nil
 }
 
-// Close releases the index without flushing it.
-func (x *Index) Close() {}
+func (x *Index) recoverShards() error {
+	fs := x.config.FS
+	names, err := fs.List(x.config.Directory)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	// A process that crashed may have created or renamed a directory without syncing its parent.
+	if err := errors.Join(durablefs.SyncParentDirectory(fs, x.config.Directory), durablefs.SyncDirectory(fs, x.config.Directory)); err != nil {
+		return err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		if strings.HasSuffix(name, droppedSuffix) {
+			if err := fs.RemoveAll(fs.PathJoin(x.config.Directory, name)); err != nil {
+				return err
+			}
+		}
+	}
+	for _, s := range x.shards {
+		if _, isFound := slices.BinarySearch(names, fs.PathBase(s.directory.path)); !isFound {
+			continue
+		}
+		if err := s.recordDamage(s.recoverFiles()); s.damage != nil {
+			closeFiles(s.takeFiles())
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Close releases the index without flushing it. Jobs may still be running; afterwards only FinishJob may be called.
+func (x *Index) Close() {
+	x.isClosed = true
+	for _, s := range x.shards {
+		s.isCanceled.Store(true)
+	}
+	x.releaseFiles()
+}
+
+// releaseFiles closes the files of a closed index that no job may read.
+func (x *Index) releaseFiles() {
+	for _, current := range x.shards {
+		for _, s := range append([]*shard{current}, current.dropped...) {
+			if !s.hasPendingJob() {
+				closeFiles(s.takeFiles())
+			}
+		}
+	}
+}
+
+func (x *Index) getSharedShard() *shard { return x.shards[x.config.PartitionCount] }
+
+func (x *Index) findShard(name Fingerprint) *shard {
+	return x.shards[name.High%uint64(x.config.PartitionCount)]
+}
 
 // GetFlushedPosition returns the position through which the entries of partition are durable.
-func (x *Index) GetFlushedPosition(partition int) uint64 { return 0 }
+func (x *Index) GetFlushedPosition(partition int) uint64 {
+	return x.shards[partition].getFlushedPosition()
+}
 
 // GetAppliedPosition returns the position at which lookups in partition are answered.
-func (x *Index) GetAppliedPosition(partition int) uint64 { return x.applied[partition] }
+func (x *Index) GetAppliedPosition(partition int) uint64 { return x.shards[partition].active.through }
 
-// Apply advances the partitions in the bitmap to through. keys and events are in ascending order of
-// position, and hold all entries of those partitions above their applied positions. Entries of other
-// partitions, and those already applied, are ignored. A key occurs at most once in a partition's history.
-// Apply does not retain its arguments.
-func (x *Index) Apply(partitions []uint64, keys []Key, events []Event, through uint64) {
-	contains := func(partition int) bool {
-		return partition/64 < len(partitions) && partitions[partition/64]>>(partition%64)&1 != 0
-	}
-	isNew := func(name Fingerprint, position uint64) bool {
-		partition := int(name.High % uint64(len(x.applied)))
-		return contains(partition) && position > x.applied[partition]
-	}
-	for _, key := range keys {
-		if isNew(key.Key, key.Position) {
-			x.keys[key.Key] = key.KeyResult
-		}
-	}
-	for _, event := range events {
-		event.Tags = slices.Clone(event.Tags)
-		for _, tag := range event.Tags {
-			if isNew(tag, event.Position) {
-				x.postings[tag] = append(x.postings[tag], event)
-			}
-		}
-	}
-	for partition := range x.applied {
-		if contains(partition) {
-			x.applied[partition] = max(x.applied[partition], through)
-		}
-	}
+// GetDamage returns the DamageError that Open, a lookup or a job has found in partition or in the shared tag lists, or nil.
+func (x *Index) GetDamage(partition int) error {
+	return cmp.Or(x.getSharedShard().damage, x.shards[partition].damage)
 }
 
-// LookupKeys sets results[i] to the entry of keys[i]. After an error, no result is valid.
-func (x *Index) LookupKeys(keys []Fingerprint, results []KeyResult) error {
-	for index, key := range keys {
-		results[index] = x.keys[key]
-	}
-	return nil
-}
-
-// LookupTotals sets results[i] to the exact total of queries[i]. After an error, no result is valid.
-func (x *Index) LookupTotals(queries []Query, results []TotalResult) error {
-	for index, query := range queries {
-		results[index] = TotalResult{}
-		for _, event := range x.postings[query.Tags[0]] {
-			if query.matchesEvent(&event) {
-				results[index] = TotalResult{results[index].Total.Add(format.NewTotal(event.Quantity)), event.Position}
-			}
+// DropPartition empties partition, which may be AllPartitions, and sets it to position 0. It may be applied again at
+// once. A job removes its files; until IsDropPending is false, a restart can find them again.
+func (x *Index) DropPartition(partition int) {
+	for index, old := range x.shards {
+		if partition != index && partition != AllPartitions {
+			continue
 		}
-	}
-	return nil
-}
-
-func (q *Query) matchesEvent(event *Event) bool {
-	return event.Position > q.After && (len(q.Types) == 0 || slices.Contains(q.Types, event.Type)) &&
-		!slices.ContainsFunc(q.Tags, func(tag Fingerprint) bool { return !slices.Contains(event.Tags, tag) })
-}
-
-// Scan appends the matches of query to buffer, in the order of the scan. It may stop before MaxCount to bound
-// its work. The rest of a forward scan is (resume, Through], and that of a backward scan is (After, resume].
-// Through must not exceed the applied position.
-func (x *Index) Scan(query ScanQuery, buffer []Match) (matches []Match, resume uint64, err error) {
-	events, end := x.postings[query.Tags[0]], len(buffer)+query.MaxCount
-	for index := range events {
-		if query.IsBackward {
-			index = len(events) - 1 - index
+		old.isCanceled.Store(true)
+		for _, r := range old.runs {
+			x.cache.evictPages(r.pages)
 		}
-		if event := &events[index]; event.Position <= query.Through && query.matchesEvent(event) {
-			if buffer = append(buffer, event.Match); len(buffer) == end && query.IsBackward {
-				return buffer, event.Position - 1, nil
-			} else if len(buffer) == end {
-				return buffer, event.Position, nil
-			}
+		for _, t := range old.tables {
+			x.cache.evictPages(t.pages)
 		}
+		x.shards[index] = newShard(old.directory)
+		x.shards[index].dropped = append(slices.Clone(old.dropped), old)
 	}
-	if query.IsBackward {
-		return buffer, query.After, nil
-	}
-	return buffer, query.Through, nil
+	x.mayNeedMaintenance = true
+	x.measureMemtables()
+	x.measureFiles()
 }
 
-// Job is a flush or a merge.
-type Job struct{}
-
-// StartJob returns a job that is due, or nil. Several may be pending at once. A flush covers no position above durablePosition.
-func (x *Index) StartJob(durablePosition uint64) *Job { return nil }
-
-// Run does the job's I/O. It may be called on any goroutine, concurrently with the index and its other jobs.
-func (j *Job) Run() {}
-
-// FinishJob publishes the outcome of job, and must be called once for each started job.
-func (x *Index) FinishJob(job *Job) error { return errors.New("index has no pending job") }
-
-// IsBacklogged reports that the memtables exceed their budget, because flushes are late or fail.
-func (x *Index) IsBacklogged() bool { return false }
+// IsDropPending reports that the files of a dropped partition, or of any for AllPartitions, are not durably removed yet.
+func (x *Index) IsDropPending(partition int) bool {
+	if partition == AllPartitions {
+		return slices.ContainsFunc(x.shards, (*shard).hasDroppedFiles)
+	}
+	return x.shards[partition].hasDroppedFiles()
+}

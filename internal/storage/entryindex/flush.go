@@ -1,0 +1,184 @@
+package entryindex
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
+)
+
+// flushLookahead entries are loaded together, so that their cache misses overlap.
+const flushLookahead = 64
+
+// jobBuffers are reused by consecutive jobs.
+type jobBuffers struct {
+	output []byte
+	// An element of order is an entry's hash << 32 | its address.
+	order, spare []uint64
+	routes       []route
+	loadedSum    uint64
+}
+
+// flush writes a frozen memtable as a run and its routing table.
+type flush struct {
+	*jobBuffers
+	memtable *memtable
+	// entries is the memtable's arena, followed by the saved totals.
+	entries arena
+	kinds   []kind
+}
+
+// writeFlush advances totals, and saves those that are due in the run.
+func (d *shardDirectory) writeFlush(m *memtable, totals []cachedTotal, blockBytes int, buffers *jobBuffers) (*run, *routingTable, error) {
+	if m.after == 0 {
+		if err := durablefs.CreateDirectory(d.fs, d.path); err != nil {
+			return nil, nil, err
+		}
+	}
+	f := &flush{jobBuffers: buffers, memtable: m, entries: m.arena.forkArena()}
+	advanceTotals(totals, m, &f.entries)
+	header := runHeader{base: m.base, types: slices.SortedFunc(slices.Values(m.types), compareNames)}
+	f.kinds = header.mapKinds(m.types)
+	f.sortEntries()
+	output, err := d.writeRun(m.positionRange, header, blockBytes, &f.output, f.writeTerms)
+	if err != nil {
+		return nil, nil, err
+	}
+	// The table is written last, and so commits the flush.
+	table, err := d.writeRoutingTable(m.after, []uint64{m.through}, blockBytes, &f.output, func(w *routingWriter) error {
+		w.addRoutes(f.routes)
+		return nil
+	})
+	if err != nil {
+		output.closeFile()
+		return nil, nil, err
+	}
+	return output, table, nil
+}
+
+// sortEntries fills order by a stable radix sort on the hashes.
+func (f *flush) sortEntries() {
+	const digitBits, digitCount = 11, 3
+	var offsets [digitCount][1 << digitBits]uint32
+	order := f.order[:0]
+	for index, data := range f.entries.chunks {
+		for start, end := address(index*chunkBytes+firstEntryOffset), f.entries.getChunkEnd(index); start < end; {
+			e := entry(data[start%chunkBytes:])
+			hash := getHash(e.getName())
+			offsets[0][hash%(1<<digitBits)]++
+			offsets[1][hash>>digitBits%(1<<digitBits)]++
+			offsets[2][hash>>(2*digitBits)]++
+			order = append(order, uint64(hash)<<32|uint64(start))
+			start += address(e.getSize())
+		}
+	}
+	spare := slices.Grow(f.spare[:0], len(order))[:len(order)]
+	for digit := range offsets {
+		counts, sum := &offsets[digit], uint32(0)
+		for value, count := range counts {
+			counts[value], sum = sum, sum+count
+		}
+		for _, element := range order {
+			value := element >> ((32 + digit*digitBits) & 63) % (1 << digitBits)
+			spare[counts[value]] = element
+			counts[value]++
+		}
+		order, spare = spare, order
+	}
+	f.order, f.spare = order, spare
+}
+
+func (f *flush) getTerm(element uint64) sortKey {
+	e := f.entries.getEntry(address(element))
+	return sortKey{name: e.getName(), kind: f.kinds[e.getKind()]}
+}
+
+func (f *flush) writeTerms(w *runWriter) error {
+	f.routes = f.routes[:0]
+	order, loaded := f.order, 0
+	for start := 0; start < len(order) && w.err == nil; {
+		end := start + 1
+		for end < len(order) && order[end]>>32 == order[start]>>32 {
+			end++
+		}
+		if end > loaded {
+			next := min(end+flushLookahead, len(order))
+			f.loadEntries(order[loaded:next])
+			loaded = next
+		}
+		f.writeHashGroup(w, order[start:end])
+		start = end
+	}
+	return nil
+}
+
+func (f *flush) loadEntries(elements []uint64) {
+	var sum byte
+	for _, element := range elements {
+		data := f.entries.chunks[address(element)/chunkBytes]
+		sum += data[element%chunkBytes] + data[(element+entryDetail)%chunkBytes]
+	}
+	f.loadedSum += uint64(sum)
+}
+
+// writeHashGroup writes the entries of one hash. They are nearly always one term.
+func (f *flush) writeHashGroup(w *runWriter, group []uint64) {
+	if len(group) == 1 {
+		term := f.getTerm(group[0])
+		w.startShortTerm(term.name, term.kind)
+		f.writePostings(w, group)
+		return
+	}
+	for isSorted := false; len(group) > 0; {
+		term, count := f.getTerm(group[0]), 0
+		var sum TotalResult
+		for ; count < len(group) && f.getTerm(group[count]) == term; count++ {
+			e := f.entries.getEntry(address(group[count]))
+			sum.addEvent(e.getPosition(), e.getQuantity())
+		}
+		if count < len(group) && !isSorted {
+			slices.SortFunc(group, func(left, right uint64) int {
+				leftTerm, rightTerm := f.getTerm(left), f.getTerm(right)
+				return cmp.Or(compareTerms(&leftTerm, &rightTerm), cmp.Compare(left, right))
+			})
+			isSorted = true
+			continue
+		}
+		if term.kind < firstTypeKind {
+			// Only the newest of these entries counts.
+			w.startShortTerm(term.name, term.kind)
+			f.writePostings(w, group[count-1:count])
+		} else {
+			w.startTerm(term.name, term.kind, sum)
+			f.writePostings(w, group[:count])
+		}
+		group = group[count:]
+	}
+}
+
+// writePostings writes the postings of the started term, and collects their routes.
+func (f *flush) writePostings(w *runWriter, elements []uint64) {
+	prefix, routes := getPrefix(w.term.name)<<prefixShift, f.routes
+	isFrequent := len(elements) > maxPrefixRoutes
+	if isFrequent {
+		routes = append(routes, prefix|anyCheck)
+	}
+	var p posting
+	for _, element := range elements {
+		f.entries.getEntry(address(element)).loadPosting(&p)
+		w.addPosting(&p)
+		switch {
+		case isFrequent:
+		case w.term.kind < firstTypeKind || len(p.detail) == 0:
+			routes = append(routes, prefix|route(getCheck(byte(w.term.name.Low))))
+		case otherTags(p.detail).isSignature():
+			routes = append(routes, prefix|anyCheck)
+		default:
+			for offset := 0; offset < len(p.detail); offset += shortTagBytes {
+				routes = append(routes, prefix|route(getCheck(p.detail[offset])))
+			}
+		}
+	}
+	f.routes = routes
+	w.finishTerm()
+}

@@ -1,0 +1,296 @@
+package entryindex
+
+import (
+	"errors"
+	"slices"
+)
+
+type jobKind int
+
+// A shard has at most one pending job of each kind.
+const (
+	jobFlush jobKind = iota
+	jobTableMerge
+	jobRunMerge
+	// jobRemoval closes and removes files, which can take long for large ones.
+	jobRemoval
+	jobScrub
+	jobKindCount
+)
+
+// maxPendingJobs bounds the cores, the disk bandwidth and the buffers that the jobs of a node take.
+var maxPendingJobs = [jobKindCount]int{jobFlush: 2, jobTableMerge: 2, jobRunMerge: 1, jobRemoval: 1, jobScrub: 1}
+
+// maxMemtableAge is the applied data, in memtable budgets, after which a memtable is flushed however small it is.
+// It bounds the replay after a restart.
+const maxMemtableAge = 3
+
+// Job is disk work: a flush, a merge, a removal or a step of the scrub.
+type Job struct {
+	kind  jobKind
+	shard *shard
+	// work reads only state that is immutable while the job is pending, and commit publishes its success.
+	work    func(*jobBuffers) error
+	commit  func()
+	buffers *jobBuffers
+	err     error
+}
+
+// Run does the job's I/O. It may be called on any goroutine, concurrently with the index and its other jobs.
+func (j *Job) Run() { j.err = j.work(j.buffers) }
+
+func (x *Index) newJob(kind jobKind, s *shard, work func(*jobBuffers) error, commit func()) *Job {
+	job := &Job{kind: kind, shard: s, work: work, commit: commit, buffers: new(jobBuffers), err: errJobNotRun}
+	if free := x.freeBuffers[kind]; len(free) > 0 {
+		job.buffers, x.freeBuffers[kind] = free[len(free)-1], free[:len(free)-1]
+	}
+	s.isPending[kind] = true
+	x.pendingCounts[kind]++
+	return job
+}
+
+// StartJob returns a job that is due, or nil. Several may be pending at once. A flush covers no position above durablePosition.
+func (x *Index) StartJob(durablePosition uint64) *Job {
+	if x.isClosed {
+		return nil
+	}
+	if job := x.startFlush(durablePosition); job != nil || !x.mayNeedMaintenance {
+		return job
+	}
+	job := x.startMaintenance()
+	x.mayNeedMaintenance = job != nil
+	return job
+}
+
+// FinishJob publishes the outcome of job, and must be called once for each started job, also after Close. A job that
+// failed leaves the index unchanged, and is due again at once unless it found damage.
+func (x *Index) FinishJob(job *Job) error {
+	s := job.shard
+	s.isPending[job.kind] = false
+	x.pendingCounts[job.kind]--
+	x.freeBuffers[job.kind] = append(x.freeBuffers[job.kind], job.buffers)
+	if job.err == nil {
+		job.commit()
+	}
+	x.mayNeedMaintenance = true
+	x.measureMemtables()
+	x.measureFiles()
+	if x.isClosed {
+		x.releaseFiles()
+	}
+	if errors.Is(job.err, errJobCanceled) || s.isCanceled.Load() {
+		return nil
+	}
+	return s.recordDamage(job.err)
+}
+
+func (x *Index) canStartJob(kind jobKind, s *shard) bool {
+	return x.pendingCounts[kind] < maxPendingJobs[kind] && !s.isPending[kind] && s.damage == nil && len(s.dropped) == 0
+}
+
+// RequestFlush makes flushes due for all that has been applied.
+func (x *Index) RequestFlush() {
+	for _, s := range x.shards {
+		s.flushThrough = s.active.through
+	}
+}
+
+// startFlush freezes the largest memtable whenever all together exceed their budget. Partitions that fill at the
+// same rate therefore flush in turn, each at twice its share of the budget.
+func (x *Index) startFlush(durablePosition uint64) *Job {
+	var largest *shard
+	for _, s := range x.shards {
+		if m := s.active; s.frozen == nil && m.through > m.after && s.damage == nil && len(s.dropped) == 0 {
+			if x.isFlushDue(s) {
+				x.freezeMemtable(s)
+			} else if x.activeBytes > x.budget.memtableBytes && (largest == nil || m.getByteCount() > largest.active.getByteCount()) {
+				largest = s
+			}
+		}
+	}
+	if largest != nil && x.activeBytes > x.budget.memtableBytes && x.frozenCount < maxPendingJobs[jobFlush] {
+		x.freezeMemtable(largest)
+	}
+	if x.frozenCount == 0 {
+		return nil
+	}
+	// The memtable that starts at the lowest position goes first, so that none waits forever.
+	var next *shard
+	shared := x.getSharedShard()
+	for _, s := range x.shards {
+		if s.frozen == nil || !x.canStartJob(jobFlush, s) || s != shared && s.frozen.through > durablePosition {
+			continue
+		}
+		if s.frozen.lastTagList > shared.getFlushedPosition() {
+			// The tag lists of wide events must be durable before their postings.
+			if shared.flushThrough = max(shared.flushThrough, s.frozen.lastTagList); shared.frozen == nil {
+				x.freezeMemtable(shared)
+			}
+		} else if next == nil || s.frozen.after < next.frozen.after {
+			next = s
+		}
+	}
+	if next == nil {
+		return nil
+	}
+	return x.newFlushJob(next)
+}
+
+func (x *Index) isFlushDue(s *shard) bool {
+	m := s.active
+	return m.after < s.flushThrough || m.getByteCount() >= maxMemtableBytes ||
+		x.appliedBytes-m.startBytes > maxMemtableAge*uint64(x.budget.memtableBytes)
+}
+
+func (x *Index) freezeMemtable(s *shard) {
+	s.setMemtables(s.active, newMemtable(s.active.through, len(s.active.slots)/4))
+	s.frozenTotals = slices.Clone(s.totals.totals)
+	x.measureMemtables()
+}
+
+func (x *Index) newFlushJob(s *shard) *Job {
+	var output *run
+	var table *routingTable
+	m, totals, blockBytes := s.frozen, s.frozenTotals, x.config.BlockBytes
+	return x.newJob(jobFlush, s, func(buffers *jobBuffers) (err error) {
+		output, table, err = s.directory.writeFlush(m, totals, blockBytes, buffers)
+		return err
+	}, func() {
+		s.runs, s.tables, s.frozenTotals = append(s.runs, output), append(s.tables, table), nil
+		s.setMemtables(nil, s.active)
+		s.totals.installTotals(totals)
+		x.chunks.returnChunks(m.chunks, min(2*maxMemtableBytes, x.budget.memtableBytes/4))
+		x.statistics.FlushedBytes += uint64(output.size + table.size)
+	})
+}
+
+func (x *Index) startMaintenance() *Job {
+	var tableShard, runShard *shard
+	var runInputs []*run
+	for _, s := range x.shards {
+		if job := x.startRemoval(s); job != nil {
+			return job
+		}
+		if x.canStartJob(jobTableMerge, s) && len(s.tables) > x.config.MaxRoutingTables && (tableShard == nil || len(s.tables) > len(tableShard.tables)) {
+			tableShard = s
+		}
+		if x.canStartJob(jobRunMerge, s) {
+			if inputs := x.selectMergeInputs(s); len(inputs) > len(runInputs) {
+				runShard, runInputs = s, inputs
+			}
+		}
+	}
+	if tableShard != nil {
+		return x.newTableMergeJob(tableShard)
+	} else if runShard != nil {
+		return x.newRunMergeJob(runShard, slices.Clone(runInputs))
+	}
+	return nil
+}
+
+// selectMergeInputs returns the oldest runs of the lowest level that is due. A merge that has waited takes more
+// runs, so a backlog makes merging cheaper per byte. The thresholds of partitions differ, so they do not merge at once.
+func (x *Index) selectMergeInputs(s *shard) []*run {
+	fanIn := x.config.MergeFanIn
+	fanIn += (s.directory.partition + 1 + x.config.StaggerOffset) * 7 % fanIn
+	for end := len(s.runs); end > 0; {
+		start := end - 1
+		for start > 0 && s.runs[start-1].level == s.runs[start].level {
+			start--
+		}
+		inputs, byteCount := s.runs[start:min(end, start+maxMergeInputs)], 0
+		for index, r := range inputs {
+			if byteCount += r.size; byteCount > maxMergeBytes {
+				inputs = inputs[:index]
+				break
+			}
+		}
+		// Runs that are too large to merge at least fanIn/4 of them stay as they are.
+		if end-start >= fanIn && len(inputs) >= max(2, fanIn/4) {
+			return inputs
+		}
+		end = start
+	}
+	return nil
+}
+
+func (x *Index) newRunMergeJob(s *shard, inputs []*run) *Job {
+	var output *run
+	blockBytes := x.config.BlockBytes
+	return x.newJob(jobRunMerge, s, func(buffers *jobBuffers) (err error) {
+		output, err = s.directory.writeMerge(inputs, blockBytes, &buffers.output, &s.isCanceled)
+		return err
+	}, func() {
+		start := slices.Index(s.runs, inputs[0])
+		s.runs = slices.Replace(s.runs, start, start+len(inputs), output)
+		for _, r := range inputs {
+			x.cache.evictPages(r.pages)
+			s.retired = append(s.retired, &r.sealedFile)
+		}
+		x.statistics.MergedBytes += uint64(output.size)
+	})
+}
+
+// newTableMergeJob merges the newest tables, so that MaxRoutingTables remain. It includes an older table
+// once the merges above that table have written as many routes as it has.
+func (x *Index) newTableMergeJob(s *shard) *Job {
+	start, routeCount := x.config.MaxRoutingTables-1, 0
+	for _, t := range s.tables[start:] {
+		routeCount += t.routeCount
+	}
+	for index := start - 1; index >= 0; index-- {
+		if t := s.tables[index]; t.mergedAbove+routeCount >= t.routeCount {
+			start = index
+		}
+	}
+	var output *routingTable
+	inputs, blockBytes := slices.Clone(s.tables[start:]), x.config.BlockBytes
+	runEnds := selectRunEnds(inputs, s.runs)
+	return x.newJob(jobTableMerge, s, func(buffers *jobBuffers) (err error) {
+		output, err = s.directory.writeRoutingTable(inputs[0].after, runEnds, blockBytes, &buffers.output, func(w *routingWriter) error {
+			return mergeRoutingTables(w, inputs, runEnds, &s.isCanceled)
+		})
+		return err
+	}, func() {
+		s.tables = slices.Replace(s.tables, start, start+len(inputs), output)
+		for _, t := range s.tables[:start] {
+			t.mergedAbove += output.routeCount
+		}
+		for _, t := range inputs {
+			x.cache.evictPages(t.pages)
+			s.retired = append(s.retired, &t.sealedFile)
+		}
+		x.statistics.MergedBytes += uint64(output.size)
+	})
+}
+
+func (x *Index) startRemoval(s *shard) *Job {
+	if x.pendingCounts[jobRemoval] >= maxPendingJobs[jobRemoval] || slices.ContainsFunc(s.dropped, (*shard).hasPendingJob) {
+		return nil
+	}
+	var files []*sealedFile
+	if droppedCount := len(s.dropped); droppedCount > 0 {
+		// The tag lists go last, so that a restart finds no posting without its list.
+		if s == x.getSharedShard() && slices.ContainsFunc(x.shards[:x.config.PartitionCount], (*shard).hasDroppedFiles) {
+			return nil
+		}
+		for _, old := range s.dropped {
+			files = append(files, old.takeFiles()...)
+		}
+		return x.newJob(jobRemoval, s, func(*jobBuffers) error {
+			closeFiles(files)
+			return s.directory.removeDirectory()
+		}, func() { s.dropped = s.dropped[droppedCount:] })
+	}
+	if len(s.retired) == 0 || s.isPending[jobScrub] {
+		return nil
+	}
+	files, s.retired = s.retired, nil
+	return x.newJob(jobRemoval, s, func(*jobBuffers) error {
+		closeFiles(files)
+		for _, file := range files {
+			_ = s.directory.fs.Remove(file.path) // It is never read, and the next Open removes it.
+		}
+		return nil
+	}, func() {})
+}

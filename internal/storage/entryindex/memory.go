@@ -1,0 +1,95 @@
+package entryindex
+
+const (
+	// maxMemtableBytes bounds the duration and the buffers of a flush.
+	maxMemtableBytes = 16 << 20
+	// maxMemtableBudget bounds the replay after a restart.
+	maxMemtableBudget = 256 << 20
+	// maxMergeBytes bounds the summed inputs of a merge of runs, and with it the merge's duration and spare disk space.
+	maxMergeBytes = 1 << 30
+)
+
+// memoryBudget divides Config.MemoryBytes.
+type memoryBudget struct {
+	// memtableBytes bounds the active memtables. Frozen ones, unused chunks and the buffers of jobs take half as much again.
+	memtableBytes int
+	totalBytes    int
+	// fileBytes holds the metadata of the files. The page cache gets what that leaves, but at least an eighth.
+	fileBytes int
+}
+
+func newMemoryBudget(byteCount int) memoryBudget {
+	memtableBytes := min(byteCount/4, maxMemtableBudget)
+	totalBytes := memtableBytes / 2
+	return memoryBudget{memtableBytes, totalBytes, byteCount - memtableBytes*3/2 - totalBytes}
+}
+
+// IsBacklogged reports that the memtables exceed their budget, because flushes are late or fail.
+// The caller must then stop the inflow of entries.
+func (x *Index) IsBacklogged() bool {
+	return x.activeBytes+x.frozenBytes > x.budget.memtableBytes+max(x.budget.memtableBytes/2, min(x.budget.memtableBytes, maxMemtableBytes))
+}
+
+func (x *Index) measureMemtables() {
+	x.activeBytes, x.frozenBytes, x.frozenCount, x.usedShardCount = 0, 0, 0, 0
+	for _, s := range x.shards {
+		if s.active.through > 0 {
+			x.usedShardCount++
+		}
+		// A damaged shard does not grow, and must not stop the others.
+		if s.damage != nil {
+			continue
+		}
+		if s.active.through > s.active.after {
+			x.activeBytes += s.active.getByteCount()
+		}
+		if s.frozen != nil {
+			x.frozenBytes += s.frozen.getByteCount()
+			x.frozenCount++
+		}
+	}
+}
+
+func (x *Index) measureFiles() {
+	statistics := &x.statistics
+	statistics.RunCount, statistics.RoutingTableCount, statistics.RunBytes, statistics.RoutingBytes = 0, 0, 0, 0
+	x.metadataBytes = 0
+	for _, s := range x.shards {
+		statistics.RunCount += len(s.runs)
+		statistics.RoutingTableCount += len(s.tables)
+		for _, r := range s.runs {
+			statistics.RunBytes += uint64(r.size)
+			x.metadataBytes += r.getMetadataBytes()
+		}
+		for _, t := range s.tables {
+			statistics.RoutingBytes += uint64(t.size)
+			x.metadataBytes += t.getMetadataBytes()
+		}
+	}
+	x.cache.setCapacity(max(x.budget.fileBytes-x.metadataBytes, x.budget.fileBytes/8))
+}
+
+// Statistics describes the resources of an index.
+type Statistics struct {
+	RunCount, RoutingTableCount int
+	// RunBytes and RoutingBytes are on the disk.
+	RunBytes, RoutingBytes uint64
+	// MemoryBytes counts the memtables, the caches and the metadata of the files.
+	MemoryBytes uint64
+	// The remaining fields count since Open. Only lookups and scans count as reads.
+	FlushedBytes, MergedBytes     uint64
+	PageReadCount, BlockReadCount uint64
+	ScrubPassCount                uint64
+}
+
+// GetStatistics returns the current statistics.
+func (x *Index) GetStatistics() Statistics {
+	byteCount := x.activeBytes + x.frozenBytes + len(x.chunks.free)*chunkBytes + x.metadataBytes + len(x.cache.owners)*pageBytes
+	for _, s := range x.shards {
+		byteCount += len(s.totals.totals) * cachedTotalBytes
+	}
+	statistics := x.statistics
+	statistics.MemoryBytes = uint64(byteCount)
+	statistics.PageReadCount, statistics.BlockReadCount = x.cache.readCount, x.termReader.readCount+x.entryReader.readCount
+	return statistics
+}

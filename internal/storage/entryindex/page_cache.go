@@ -1,0 +1,136 @@
+package entryindex
+
+// pageBytes is the size of a unit of a routing table or of a run's directory, with its checksum.
+const pageBytes = 2048
+
+type page [pageBytes]byte
+
+// pageReference is what stays in memory of a page.
+type pageReference struct {
+	// fence orders the pages of a file.
+	fence uint64
+	// frame is 1 + the index of the frame that holds the verified page, or 0.
+	frame uint32
+	// entryCount and entryBits copy the header of a cached page.
+	entryCount   uint16
+	entryBits    uint8
+	isReferenced bool
+}
+
+// A page starts with its entry count(2) and the bits of each entry(1).
+const pageHeaderBytes = 3
+
+const slabFrameCount = 1024
+
+// pageCache holds verified pages, and evicts them with the CLOCK algorithm.
+type pageCache struct {
+	slabs [][]page
+	// owners has an element for each allocated frame, which is nil for those in free.
+	owners []*pageReference
+	free   []uint32
+	hand   int
+	// maxFrameCount is at least 1.
+	maxFrameCount int
+	readCount     uint64
+}
+
+func (c *pageCache) getFrame(frame uint32) *page {
+	return &c.slabs[(frame-1)/slabFrameCount][(frame-1)%slabFrameCount]
+}
+
+// getPage returns the page of reference, which is at offset in file. It is valid until the next call.
+func (c *pageCache) getPage(file *sealedFile, reference *pageReference, offset int) (*page, error) {
+	if reference.frame == 0 {
+		return c.loadPage(file, reference, offset)
+	}
+	reference.isReferenced = true
+	return c.getFrame(reference.frame), nil
+}
+
+func (c *pageCache) loadPage(file *sealedFile, reference *pageReference, offset int) (*page, error) {
+	frame := c.takeFrame()
+	data := c.getFrame(frame)
+	c.readCount++
+	err := file.fillBuffer(data[:], offset)
+	if err == nil {
+		_, err = file.verifyUnit(data[:], offset)
+	}
+	if err != nil {
+		c.free = append(c.free, frame)
+		return nil, err
+	}
+	c.owners[frame-1], reference.frame, reference.isReferenced = reference, frame, false
+	reference.entryCount, reference.entryBits = data.parseHeader()
+	return data, nil
+}
+
+func (p *page) parseHeader() (entryCount uint16, entryBits uint8) {
+	return uint16(p[0]) | uint16(p[1])<<8, p[2]
+}
+
+// takeFrame returns a frame without an owner.
+func (c *pageCache) takeFrame() uint32 {
+	if count := len(c.free); count > 0 {
+		frame := c.free[count-1]
+		c.free = c.free[:count-1]
+		return frame
+	}
+	count := len(c.owners)
+	if count < c.maxFrameCount && count%slabFrameCount == 0 {
+		c.slabs = append(c.slabs, make([]page, min(slabFrameCount, c.maxFrameCount-count)))
+	}
+	if count/slabFrameCount < len(c.slabs) && count%slabFrameCount < len(c.slabs[count/slabFrameCount]) {
+		c.owners = append(c.owners, nil)
+		return uint32(count + 1)
+	}
+	for {
+		c.hand = (c.hand + 1) % count
+		if owner := c.owners[c.hand]; owner.isReferenced {
+			owner.isReferenced = false
+		} else {
+			owner.frame, c.owners[c.hand] = 0, nil
+			return uint32(c.hand + 1)
+		}
+	}
+}
+
+// evictPages frees the frames of a file.
+func (c *pageCache) evictPages(references []pageReference) {
+	for index := range references {
+		if frame := references[index].frame; frame != 0 {
+			c.free = append(c.free, frame)
+			references[index].frame, c.owners[frame-1] = 0, nil
+		}
+	}
+}
+
+// setCapacity releases the slabs that start beyond byteCount.
+func (c *pageCache) setCapacity(byteCount int) {
+	c.maxFrameCount = max(1, byteCount/(pageBytes+8))
+	slabCount := (c.maxFrameCount + slabFrameCount - 1) / slabFrameCount
+	if slabCount >= len(c.slabs) {
+		return
+	}
+	frameCount := slabCount * slabFrameCount
+	for _, owner := range c.owners[frameCount:] {
+		if owner != nil {
+			owner.frame = 0
+		}
+	}
+	clear(c.owners[frameCount:])
+	clear(c.slabs[slabCount:])
+	c.slabs, c.owners, c.free = c.slabs[:slabCount], c.owners[:frameCount], c.free[:0]
+	for index, owner := range c.owners {
+		if owner == nil {
+			c.free = append(c.free, uint32(index+1))
+		}
+	}
+}
+
+// startPage appends a page with that header and otherwise zeros, for the caller to fill before finishUnit.
+func (w *fileWriter) startPage(entryCount int, entryBits uint) []byte {
+	start := len(w.buffer)
+	w.buffer = append(w.buffer, make([]byte, pageBytes-checksumBytes)...)
+	w.buffer[start], w.buffer[start+1], w.buffer[start+2] = byte(entryCount), byte(entryCount>>8), byte(entryBits)
+	return w.buffer[start+pageHeaderBytes:]
+}

@@ -1,0 +1,195 @@
+package entryindex
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"sort"
+)
+
+// A routing table is a filter that also says which runs to read. It is a sealed file with the routes of
+// consecutive runs, sorted by prefix and run:
+//
+//	table    = page... metadata footer
+//	page     = header route...
+//	route    = prefix minus the page's fence, run ordinal, check(8 bits); packed in the bits that the header names
+//	metadata = route count, run count, through of each run..., fence of each page...
+//
+// The prefix is the first 36 bits of an entry's name. A posting has a route for each of its other tags, with 8 bits of
+// that tag as the check, so a query with two tags reads no run in which they do not occur together.
+// Routes are a tenth of the size of their entries. They can therefore be merged often enough to keep
+// the number of tables constant, while runs are merged rarely.
+const (
+	prefixBits  = 36
+	ordinalBits = 20
+	checkBits   = 8
+	// anyCheck matches every check. It stands for the routes of a wide event or of a frequent tag.
+	anyCheck = 0
+	// maxRouteBits is the widest route that one 8-byte load holds at any bit offset.
+	maxRouteBits = 56
+)
+
+// route is the form of a route in memory.
+type route = uint64
+
+const prefixShift = ordinalBits + checkBits
+
+func getPrefix(name Fingerprint) uint64 { return name.Low >> prefixShift }
+
+// getCheck takes the first byte of a name or of a short tag.
+func getCheck(firstByte byte) uint8 { return max(firstByte, 1) }
+
+// routingTable is an open table. Only the frames of pages and mergedAbove change, and belong to the index's owner.
+type routingTable struct {
+	sealedFile
+	routeCount int
+	// runEnds has the through of the run of each ordinal. Runs may have been merged since.
+	runEnds []uint64
+	// valueBits is the size of a packed route without its prefix.
+	valueBits uint
+	// The fence of a page is its first prefix. The last element is no page, and has a fence above all prefixes.
+	pages []pageReference
+	// mergedAbove counts the routes that merges of newer tables have written since this one was opened.
+	mergedAbove int
+}
+
+func getValueBits(runCount int) uint { return uint(bits.Len(uint(runCount-1))) + checkBits }
+
+func (d *shardDirectory) openRoutingTable(positions positionRange) (*routingTable, error) {
+	t := &routingTable{sealedFile: d.describeFile(positions, routingFileType)}
+	words, err := t.openFile(d.fs)
+	if err != nil {
+		return nil, err
+	}
+	t.routeCount, t.runEnds, t.valueBits = int(words[0]), append(t.runEnds, words[2:2+words[1]]...), getValueBits(int(words[1]))
+	fences := append(words[2+words[1]:], 1<<prefixBits)
+	t.pages = make([]pageReference, len(fences))
+	for index, fence := range fences {
+		t.pages[index].fence = fence
+	}
+	return t, nil
+}
+
+func (t *routingTable) getPageCount() int { return len(t.pages) - 1 }
+
+func (t *routingTable) getMetadataBytes() int { return 8*len(t.runEnds) + 16*len(t.pages) }
+
+// estimatePage interpolates, because prefixes are uniform.
+func (t *routingTable) estimatePage(prefix uint64) int {
+	return int(prefix * uint64(t.getPageCount()) >> prefixBits)
+}
+
+// findPage returns the first page that can hold prefix.
+func (t *routingTable) findPage(prefix uint64) int {
+	index := t.estimatePage(prefix)
+	for t.pages[index].fence < prefix {
+		index++
+	}
+	for index > 0 && t.pages[index].fence >= prefix {
+		index--
+	}
+	return index
+}
+
+// estimateRoute returns the likely index of prefix in a cached page, whose fence is at most prefix.
+func (t *routingTable) estimateRoute(pageIndex int, prefix uint64) uint {
+	reference := &t.pages[pageIndex]
+	return uint((prefix - reference.fence) * uint64(reference.entryCount) / (t.pages[pageIndex+1].fence - reference.fence + 1))
+}
+
+func getRouteOffset(index, routeBits uint) uint {
+	return (pageHeaderBytes + index*routeBits/8) % pageBytes
+}
+
+func (p *page) loadRoute(index, routeBits uint) uint64 {
+	return binary.LittleEndian.Uint64(p[getRouteOffset(index, routeBits):]) >> (index * routeBits % 8) & (1<<(routeBits&63) - 1)
+}
+
+// routeQuery selects the runs that may hold a name above a position.
+type routeQuery struct {
+	prefix, after uint64
+	check         uint8
+	// pages, if not nil, has the result of findPage for each table of the shard that ends above after.
+	pages []int32
+}
+
+// runSelection is the result of a routeQuery.
+type runSelection struct {
+	// runs is in ascending order.
+	runs []*run
+	// hasAnyCheck reports that a route had anyCheck.
+	hasAnyCheck bool
+}
+
+func (c *pageCache) selectRuns(s *shard, query routeQuery, selection *runSelection) error {
+	selection.runs, selection.hasAnyCheck = selection.runs[:0], false
+	for index, t := range s.tables {
+		if t.through <= query.after {
+			continue
+		}
+		var pageIndex int
+		if query.pages != nil {
+			pageIndex = int(query.pages[index])
+		} else {
+			pageIndex = t.findPage(query.prefix)
+		}
+		for ; t.pages[pageIndex].fence <= query.prefix; pageIndex++ {
+			data, err := c.getPage(&t.sealedFile, &t.pages[pageIndex], pageIndex*pageBytes)
+			if err != nil {
+				return err
+			}
+			t.searchPage(data, pageIndex, &query, s.runs, selection)
+		}
+	}
+	return nil
+}
+
+func (t *routingTable) searchPage(data *page, pageIndex int, query *routeQuery, runs []*run, selection *runSelection) {
+	reference := &t.pages[pageIndex]
+	count, routeBits, valueBits := uint(reference.entryCount), uint(reference.entryBits), t.valueBits&63
+	low := (query.prefix - reference.fence) << valueBits
+	index := t.estimateRoute(pageIndex, query.prefix)
+	for index > 0 && data.loadRoute(index-1, routeBits) >= low {
+		index--
+	}
+	for ; index < count; index++ {
+		packed := data.loadRoute(index, routeBits)
+		if packed < low {
+			continue
+		}
+		if packed -= low; packed>>valueBits != 0 {
+			return
+		}
+		if check := uint8(packed); check == query.check || check == anyCheck || query.check == anyCheck {
+			selection.hasAnyCheck = selection.hasAnyCheck || check == anyCheck
+			selection.addRuns(runs, t.getRunRange(int(packed>>checkBits)), query.after)
+		}
+	}
+}
+
+func (t *routingTable) getRunRange(ordinal int) positionRange {
+	if ordinal == 0 {
+		return positionRange{t.after, t.runEnds[0]}
+	}
+	return positionRange{t.runEnds[ordinal-1], t.runEnds[ordinal]}
+}
+
+// addRuns adds the runs that overlap positions above after, and follow those that are already selected.
+func (s *runSelection) addRuns(runs []*run, positions positionRange, after uint64) {
+	if positions.after = max(positions.after, after); len(s.runs) > 0 {
+		positions.after = max(positions.after, s.runs[len(s.runs)-1].through)
+	}
+	if positions.after >= positions.through {
+		return
+	}
+	for _, r := range runs[findRunAbove(runs, positions.after):] {
+		if r.after >= positions.through {
+			break
+		}
+		s.runs = append(s.runs, r)
+	}
+}
+
+// findRunAbove returns the index of the first run that ends above position.
+func findRunAbove(runs []*run, position uint64) int {
+	return sort.Search(len(runs), func(index int) bool { return runs[index].through > position })
+}

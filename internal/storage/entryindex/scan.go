@@ -1,0 +1,201 @@
+package entryindex
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+)
+
+type scanMatch struct {
+	Match
+	quantity int64
+}
+
+// scan collects all matches of query in its range. Whenever a limit stops it, it narrows that range to what it has visited.
+type scan struct {
+	index *Index
+	query *Query
+	positionRange
+	maxCount   int
+	isBackward bool
+	// matches is in the order of the scan.
+	matches []scanMatch
+	// postings holds the postings of one record.
+	postings []posting
+}
+
+// startScan returns a scan that is valid until the next call.
+func (x *Index) startScan(query *Query, positions positionRange, maxCount int, isBackward bool) *scan {
+	c := &x.scratch.scan
+	*c = scan{x, query, positions, maxCount, isBackward, c.matches[:0], c.postings[:0]}
+	return c
+}
+
+// Scan appends the matches of query to buffer, in the order of the scan. It may stop before MaxCount to bound
+// its work. The rest of a forward scan is (resume, Through], and that of a backward scan is (After, resume].
+// Through must not exceed the applied position, and MaxCount must be positive.
+func (x *Index) Scan(query ScanQuery, buffer []Match) (matches []Match, resume uint64, err error) {
+	s := x.findShard(query.Tags[0])
+	if s.damage != nil {
+		return buffer, 0, s.damage
+	}
+	if query.Through > s.active.through || query.MaxCount < 1 {
+		return buffer, 0, fmt.Errorf("index scan has Through %d and MaxCount %d, expected at most %d and at least 1", query.Through, query.MaxCount, s.active.through)
+	}
+	x.scratch.query, x.scratch.work = query.Query, 0
+	c := x.startScan(&x.scratch.query, positionRange{query.After, query.Through}, query.MaxCount, query.IsBackward)
+	if err := c.scanShard(s); err != nil {
+		return buffer, 0, s.recordDamage(err)
+	}
+	for _, match := range c.matches {
+		buffer = append(buffer, match.Match)
+	}
+	if query.IsBackward {
+		return buffer, c.after, nil
+	}
+	return buffer, c.through, nil
+}
+
+func (c *scan) scanShard(s *shard) error {
+	memtables := s.getMemtables()
+	if !c.isBackward {
+		return c.scanSegments(s, memtables)
+	}
+	for _, m := range slices.Backward(memtables) {
+		if err := c.scanMemtable(m); err != nil {
+			return err
+		}
+	}
+	return c.scanSegments(s, nil)
+}
+
+// scanSegments scans the runs of s, and then memtables.
+func (c *scan) scanSegments(s *shard, memtables []*memtable) error {
+	selection, err := c.index.selectTermRuns(s, c.query, c.after, nil)
+	if err != nil {
+		return err
+	}
+	if c.isBackward {
+		slices.Reverse(selection.runs)
+	}
+	for _, r := range selection.runs {
+		if err := c.scanRun(r); err != nil {
+			return err
+		}
+		if c.index.scratch.work >= c.index.config.MaxScanPostings && c.isBackward {
+			c.narrowRange(r.after + 1)
+		} else if c.index.scratch.work >= c.index.config.MaxScanPostings {
+			c.narrowRange(r.through)
+		}
+	}
+	for _, m := range memtables {
+		if err := c.scanMemtable(m); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// narrowRange makes position the last one of the scan.
+func (c *scan) narrowRange(position uint64) {
+	if c.isBackward {
+		c.after = max(c.after, position-1)
+	} else {
+		c.through = min(c.through, position)
+	}
+}
+
+func (c *scan) scanMemtable(m *memtable) error {
+	if !c.overlapsRange(m.positionRange) {
+		return nil
+	}
+	list, err := c.index.listMatches(m, c.query, c.after, maxChainSteps)
+	if err != nil {
+		return err
+	}
+	items := list.items[list.findAbove(c.after):list.findAbove(c.through)]
+	var p posting
+	for index := range items {
+		if c.isBackward {
+			index = len(items) - 1 - index
+		}
+		m.getEntry(items[index].address).loadPosting(&p)
+		if c.matches = append(c.matches, scanMatch{p.Match, p.quantity}); len(c.matches) == c.maxCount {
+			c.narrowRange(p.Position)
+			break
+		}
+	}
+	return nil
+}
+
+func (c *scan) scanRun(r *run) error {
+	if !c.overlapsRange(r.positionRange) {
+		return nil
+	}
+	start, position := len(c.matches), c.after+1
+	if c.isBackward {
+		position = c.through
+	}
+	return c.index.termReader.visitTerms(r, c.query, position, func(source record) error {
+		merged := len(c.matches)
+		if err := c.scanTerm(r, source, c.maxCount-start); err != nil || merged == start {
+			return err
+		}
+		c.mergeMatches(start)
+		return nil
+	})
+}
+
+// mergeMatches sorts the matches from start on, which come from several terms, and applies the range and maxCount to them.
+func (c *scan) mergeMatches(start int) {
+	added := slices.DeleteFunc(c.matches[start:], func(match scanMatch) bool { return match.Position <= c.after || match.Position > c.through })
+	slices.SortFunc(added, func(left, right scanMatch) int {
+		if c.isBackward {
+			left, right = right, left
+		}
+		return cmp.Compare(left.Position, right.Position)
+	})
+	if c.matches = c.matches[:min(start+len(added), c.maxCount)]; len(c.matches) == c.maxCount {
+		c.narrowRange(c.matches[c.maxCount-1].Position)
+	}
+}
+
+// scanTerm adds at most maxCount matches of the term of source, which is the first record in the direction of the scan.
+func (c *scan) scanTerm(r *run, source record, maxCount int) error {
+	x := c.index
+	for budget := x.config.MaxScanPostings; ; {
+		var reader postingReader
+		summary := r.openRecord(&source, &reader)
+		for c.postings = c.postings[:0]; reader.readPosting() && reader.Position <= c.through; {
+			if reader.Position > c.after {
+				c.postings = append(c.postings, reader.posting)
+			}
+		}
+		if x.scratch.work += len(c.postings); c.isBackward {
+			slices.Reverse(c.postings)
+		}
+		for index := range c.postings {
+			p := &c.postings[index]
+			if isMatch, err := x.matchesOtherTags(c.query, p); err != nil {
+				return err
+			} else if isMatch {
+				c.matches, maxCount = append(c.matches, scanMatch{p.Match, p.quantity}), maxCount-1
+			}
+			if budget--; budget == 0 || maxCount == 0 {
+				c.narrowRange(p.Position)
+				return nil
+			}
+		}
+		// The summary of a short term is 0, and so ends the scan in both directions.
+		next, hasMore := source.key, reader.Position < min(summary.rest.Position, c.through)
+		if next.position = reader.Position + 1; c.isBackward {
+			next.position, hasMore = summary.previous, summary.previous > c.after
+		}
+		if !hasMore {
+			return nil
+		}
+		if _, err := x.termReader.seekRecord(r, next, &source); err != nil {
+			return err
+		}
+	}
+}
