@@ -11,8 +11,8 @@ import (
 const (
 	// A write with its fsync costs more than the rows of one block. A write therefore waits for the blocks of one in
 	// groupLaneDivisor active lanes, until groupProcessorTime, divided by the core count, after the previous one.
-	groupProcessorTime = 6 * time.Millisecond
-	groupLaneDivisor   = 4
+	groupProcessorTime = 16 * time.Millisecond
+	groupLaneDivisor   = 2
 	// maxUnsyncedBytes is the write backlog at which blocks are refused.
 	maxUnsyncedBytes = 64 << 20
 	// writeRetryDelay is the pause after a write that found no space or no file descriptor.
