@@ -26,6 +26,8 @@ type frameEnd struct {
 	position uint64
 	history  historyPoint
 	fences   *protocol.Fences
+	// partitions holds the commits up to position.
+	partitions []protocol.PartitionFeed
 }
 
 // feedFollower polls the sequencer, and queues the commits of the hosted partitions.
@@ -125,9 +127,9 @@ func (f *feedFollower) handleFrame(from protocol.NodeID, frame *protocol.FeedFra
 	if frame.Fences != nil {
 		f.fencesDueAt = f.env.Now() + fenceInterval
 	}
-	end := frameEnd{frame.To, f.history, frame.Fences}
+	end := frameEnd{frame.To, f.history, frame.Fences, frame.Partitions}
 	if last := len(f.ends) - 1; last >= 0 && f.ends[last].position == end.position {
-		f.ends, end.fences = f.ends[:last], cmp.Or(end.fences, f.ends[last].fences)
+		f.ends, end.fences, end.partitions = f.ends[:last], cmp.Or(end.fences, f.ends[last].fences), f.ends[last].partitions
 	}
 	f.ends = append(f.ends, end)
 }
@@ -169,6 +171,17 @@ func (f *feedFollower) mergeCommits(frame *protocol.FeedFrame) {
 			f.pending = append(f.pending, f.slots[index*64+bits.TrailingZeros64(word)])
 		}
 	}
+}
+
+// listStoringPartitions returns the hosted partitions that store the pending commit at position.
+func (f *feedFollower) listStoringPartitions(position uint64) (partitions []protocol.PartitionID) {
+	end := f.ends[slices.IndexFunc(f.ends, func(end frameEnd) bool { return end.position >= position })]
+	for _, part := range end.partitions {
+		if slices.ContainsFunc(part.Commits.Decode(), func(commit protocol.Commit) bool { return commit.Position == position }) {
+			partitions = append(partitions, part.Partition)
+		}
+	}
+	return partitions
 }
 
 // dropPending removes the commits through position.

@@ -21,7 +21,7 @@ type Config struct {
 	FS vfs.FS
 	// Directory belongs to the store alone. New creates it.
 	Directory string
-	// MemoryBytes is split evenly between the log's tail and the index.
+	// A third of MemoryBytes holds the log's tail, and the rest belongs to the index.
 	MemoryBytes int64
 	// CacheableLogBytes bounds the part of the log that is written through the page cache for the sake of its reads.
 	CacheableLogBytes int64

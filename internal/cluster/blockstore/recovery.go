@@ -32,7 +32,7 @@ func (s *Store) openFiles() error {
 	salt := uint32(s.view.Map.Hasher.HashType("").Low ^ xxhash.Sum64String(string(s.env.Address().Node)))
 	s.log, err = recordlog.Open(recordlog.Config{
 		FS: s.config.FS, Directory: s.getPath("log"), Salt: salt, HasCompressedEntries: true,
-		SegmentBytes: s.config.SegmentBytes, TailBytes: int(s.config.MemoryBytes / 2), CacheableBytes: s.config.CacheableLogBytes,
+		SegmentBytes: s.config.SegmentBytes, TailBytes: int(s.config.MemoryBytes / 3), CacheableBytes: s.config.CacheableLogBytes,
 	}, stored.logEnd)
 	if err != nil {
 		return err
@@ -116,7 +116,7 @@ func (s *Store) replayLog(stored *checkpoint) error {
 // openIndex applies the directory after the index's runs. Runs beyond the directory refer to a lost part of the log, so the index is then rebuilt.
 func (s *Store) openIndex() error {
 	config := entryindex.Config{
-		FS: s.config.FS, Directory: s.getPath("index"), PartitionCount: len(s.view.Map.Partitions), Owner: s.view.Map.ClusterID, MemoryBytes: s.config.MemoryBytes / 2,
+		FS: s.config.FS, Directory: s.getPath("index"), PartitionCount: len(s.view.Map.Partitions), Owner: s.view.Map.ClusterID, MemoryBytes: s.config.MemoryBytes * 2 / 3,
 	}
 	index, err := entryindex.Open(config)
 	if err != nil {
