@@ -381,9 +381,9 @@ func (h *historyChecker) checkQueries() {
 }
 
 // runScenario returns the counts of the answers' codes and of the probes.
-func runScenario(t *testing.T, seed uint64) (map[dcb.Code]int, map[string]int) {
+func runScenario(t *testing.T, seed uint64, storageCounts []int) (map[dcb.Code]int, map[string]int) {
 	config := Config{StoresPayloadOnce: seed%2 == 1, FrameInterval: time.Duration(seed%3) * time.Millisecond}
-	w := &workload{testCluster: startCluster(t, seed, []int{3, 6}[seed/2%2], config)}
+	w := &workload{testCluster: startCluster(t, seed, storageCounts[seed/2%2], config)}
 	w.lossRate, w.duplicationRate, w.delayRate = 0.005, 0.02, 0.02
 	w.runLoad(500 * time.Millisecond)
 	for _, kind := range w.random.Perm(5)[:3] {
@@ -418,21 +418,22 @@ func (w *workload) checkHistory() map[dcb.Code]int {
 	return h.codes
 }
 
-// A store cannot yet fetch a lost block if no peer hosts all of its partitions, so this test loses no message.
 func TestAnswersEqualASerialModelWithOverlappingReplicaSets(t *testing.T) {
-	for seed := range uint64(2) {
-		w := &workload{testCluster: startCluster(t, seed, 4, Config{StoresPayloadOnce: seed == 1})}
-		w.duplicationRate = 0.02
-		w.runLoad(3 * time.Second)
-		w.checkHistory()
+	probeCount := 0
+	for seed := *firstSeed; seed < *firstSeed+*seedCount/2; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			_, probes := runScenario(t, seed, []int{4, 5})
+			probeCount += probes["blockstore.span_requested"]
+		})
 	}
+	require.Positive(t, probeCount)
 }
 
 func TestAnswersEqualASerialModelUnderFaults(t *testing.T) {
 	codes, probes := map[dcb.Code]int{}, map[string]int{}
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			seedCodes, seedProbes := runScenario(t, seed)
+			seedCodes, seedProbes := runScenario(t, seed, []int{3, 6})
 			for code, count := range seedCodes {
 				codes[code] += count
 			}
