@@ -13,12 +13,14 @@ type Batcher interface {
 	OpenBatch(source BatchSource) Batch
 }
 
-// BatchSource is what the appends of a batch share. Its fields are as in Call.
+// BatchSource is what the appends of a batch share. The first fields are as in Call.
 type BatchSource struct {
 	Context    context.Context
 	ReceivedAt time.Time
 	Caller     Caller
 	Sink       ResultSink
+	// ExpectedBytes estimates the encoding of all requests of the batch.
+	ExpectedBytes int
 }
 
 // Batch collects appends on the goroutine that has opened it.

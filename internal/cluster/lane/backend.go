@@ -22,7 +22,7 @@ func (e entry) openBatch(source backend.BatchSource) *batch {
 	if known == nil {
 		return nil
 	}
-	b := freeBatches.Get().(*batch)
+	b := takeBatch(source.ExpectedBytes)
 	b.BatchSource, b.entry, b.identity = source, e, known
 	b.names.startColumn(known.hasher)
 	return b

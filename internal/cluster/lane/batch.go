@@ -2,7 +2,6 @@ package lane
 
 import (
 	"slices"
-	"sync"
 	"time"
 	"unsafe"
 
@@ -17,9 +16,6 @@ import (
 // This file translates requests into rows. It runs on the caller's goroutine, which keeps that work off the state machine.
 
 const (
-	// maxPooledRows and maxPooledBytes bound the memory of a batch that is reused.
-	maxPooledRows  = 1024
-	maxPooledBytes = 256 << 10
 	// commitEntryBytes bounds the encoding of a commit request, event or guard without its names.
 	commitEntryBytes = 96
 	nameBytes        = 17
@@ -75,6 +71,7 @@ type batch struct {
 	// startedAt is startTime on the lane's clock. The timeouts of the calls had started delay earlier.
 	startedAt, delay time.Duration
 	unfinishedCount  int
+	sizeClass        int
 
 	// A column may move when it grows. The earlier rows then keep its former memory.
 	rows       []row
@@ -86,18 +83,6 @@ type batch struct {
 	partitions []protocol.PartitionID
 	names      fingerprinter
 	results    []backend.BatchedResult
-}
-
-var freeBatches = sync.Pool{New: func() any { return new(batch) }}
-
-func (b *batch) recycleMemory() {
-	if cap(b.rows) > maxPooledRows || cap(b.payload)+nameBytes*cap(b.names.column)+commitEntryBytes*cap(b.guards) > maxPooledBytes {
-		return
-	}
-	b.BatchSource, b.entry = backend.BatchSource{}, entry{}
-	b.rows, b.payload, b.events, b.guards, b.matches, b.partitions = b.rows[:0], b.payload[:0], b.events[:0], b.guards[:0], b.matches[:0], b.partitions[:0]
-	b.ownTotals = b.ownTotals[:0]
-	freeBatches.Put(b)
 }
 
 // Submit implements backend.Batch.

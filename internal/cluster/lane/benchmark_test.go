@@ -93,7 +93,7 @@ func BenchmarkPurchase(b *testing.B) {
 			b.ReportAllocs()
 			for submittedCount < b.N {
 				for range 16 {
-					batch := batcher.OpenBatch(backend.BatchSource{Sink: sink})
+					batch := batcher.OpenBatch(backend.BatchSource{Sink: sink, ExpectedBytes: 16 * 440})
 					for range 16 {
 						batch.AddAppend(requests[submittedCount%len(requests)], backend.BatchedCall{})
 						submittedCount++

@@ -45,7 +45,9 @@ func hasMessageType[Message any](sent *packet) bool {
 func TestAcknowledgmentOfARestartedReplicaDoesNotCommit(t *testing.T) {
 	c := startCluster(t, 1, 3, Config{})
 	c.runAppend(c.newRequestOn(0))
-	release := c.holdPackets(func(sent *packet) bool { return hasMessageType[protocol.EpochReply](sent) && sent.from.Node != c.stores[0].info.ID })
+	release := c.holdPackets(func(sent *packet) bool {
+		return hasMessageType[protocol.EpochReply](sent) && sent.from.Node != c.stores[0].info.ID
+	})
 	call := c.startAppend(&dcb.AppendRequest{Events: []dcb.Event{{Type: "Type"}}})
 	c.runFor(10 * roundDuration)
 	c.restartStores(c.stores[0])

@@ -40,8 +40,8 @@ type batchCollector struct {
 	check  dcb.CheckRequest
 }
 
-// addToBatch reports whether it has taken the encoded PipelineCall.
-func (p *pipeline) addToBatch(encoded []byte) bool {
+// addToBatch reports whether it has taken the encoded PipelineCall, after which its message has restBytes.
+func (p *pipeline) addToBatch(encoded []byte, restBytes int) bool {
 	c := &p.collector
 	if c.batcher == nil {
 		return false
@@ -52,7 +52,11 @@ func (p *pipeline) addToBatch(encoded []byte) bool {
 	}
 	if c.batch == nil {
 		c.openedAt = p.now
-		if c.batch = c.batcher.OpenBatch(backend.BatchSource{Context: p.ctx, ReceivedAt: p.receivedAt, Caller: p.lockClient.Caller, Sink: p}); c.batch == nil {
+		c.batch = c.batcher.OpenBatch(backend.BatchSource{
+			Context: p.ctx, ReceivedAt: p.receivedAt, Caller: p.lockClient.Caller, Sink: p,
+			ExpectedBytes: min(len(encoded)+restBytes, maxBatchCost*len(encoded)/int(call.Label.Cost)+len(encoded)),
+		})
+		if c.batch == nil {
 			return false
 		}
 	}

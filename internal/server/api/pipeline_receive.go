@@ -72,7 +72,7 @@ func (p *pipeline) startCalls(ctx context.Context, batch []byte) error {
 		if malformed != nil {
 			return status.Error(codes.InvalidArgument, malformed.Message)
 		}
-		if number != callsFieldNumber || p.addToBatch(encoded) {
+		if number != callsFieldNumber || p.addToBatch(encoded, len(batch)) {
 			continue
 		}
 		call := p.newCall()
