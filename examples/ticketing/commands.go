@@ -24,6 +24,7 @@ const (
 	showExists         answer = "the show is already scheduled"
 	showUnknown        answer = "the show is not scheduled"
 	invalidCapacity    answer = "the capacity must lie between the taken seats and all seats"
+	invalidPrice       answer = "the price must not be negative"
 	invalidSeats       answer = "the seats must exist and be distinct"
 	seatTaken          answer = "a seat is taken"
 	soldOut            answer = "sold out"
@@ -43,8 +44,8 @@ var refusalsByLatestType = map[string]answer{
 }
 
 type scheduleShow struct {
-	Show      string
-	SeatCount int
+	Show                      string
+	SeatCount, SeatPriceCents int
 }
 
 var scheduleShowDecider = decide.Decider[scheduleShow, answer]{
@@ -56,8 +57,10 @@ var scheduleShowDecider = decide.Decider[scheduleShow, answer]{
 			return nil, showExists, nil
 		case c.SeatCount < 1:
 			return nil, invalidSeats, nil
+		case c.SeatPriceCents < 0:
+			return nil, invalidPrice, nil
 		}
-		return venue{SeatCount: c.SeatCount, Capacity: c.SeatCount}.buildEvents(showScheduled, c.Show), accepted, nil
+		return venue{SeatCount: c.SeatCount, Capacity: c.SeatCount, SeatPriceCents: c.SeatPriceCents}.buildEvents(showScheduled, c.Show), accepted, nil
 	},
 }
 
@@ -72,14 +75,37 @@ var changeCapacityDecider = decide.Decider[changeCapacity, answer]{
 		return []decide.Item{venues.Select(formatShowTag(c.Show)), takenSeats.Select(formatShowTag(c.Show))}
 	},
 	Decide: func(c changeCapacity, states []decide.State) ([]dcb.Event, answer, error) {
-		seatCount := venues.Get(states[0]).SeatCount
+		venue := venues.Get(states[0])
 		switch {
-		case seatCount == 0:
+		case venue.SeatCount == 0:
 			return nil, showUnknown, nil
-		case c.Capacity < takenSeats.Get(states[1]) || c.Capacity > seatCount:
+		case c.Capacity > venue.SeatCount || takenSeats.Exceeds(states[1], int64(c.Capacity)):
 			return nil, invalidCapacity, nil
 		}
-		return venue{SeatCount: seatCount, Capacity: c.Capacity}.buildEvents(capacityChanged, c.Show), accepted, nil
+		venue.Capacity = c.Capacity
+		return venue.buildEvents(capacityChanged, c.Show), accepted, nil
+	},
+}
+
+// changePrice may run during the sale. Each hold has the price that is valid at its position.
+type changePrice struct {
+	Show           string
+	SeatPriceCents int
+}
+
+var changePriceDecider = decide.Decider[changePrice, answer]{
+	Name: "changePrice", Version: "1",
+	Query: func(c changePrice) []decide.Item { return []decide.Item{venues.Select(formatShowTag(c.Show))} },
+	Decide: func(c changePrice, states []decide.State) ([]dcb.Event, answer, error) {
+		venue := venues.Get(states[0])
+		switch {
+		case venue.SeatCount == 0:
+			return nil, showUnknown, nil
+		case c.SeatPriceCents < 0:
+			return nil, invalidPrice, nil
+		}
+		venue.SeatPriceCents = c.SeatPriceCents
+		return venue.buildEvents(priceChanged, c.Show), accepted, nil
 	},
 }
 
@@ -95,43 +121,42 @@ var holdSeatsDecider = decide.Decider[holdSeats, answer]{
 	Query: func(c holdSeats) []decide.Item {
 		show := formatShowTag(c.Show)
 		items := []decide.Item{
-			takenSeats.Select(show), takenSeats.Select(formatCustomerTag(c.Customer), show), venues.Select(show), selectHold(c.Show, c.HoldID),
+			takenSeats.Select(show), takenSeats.Select(formatCustomerTag(c.Customer), show), venues.Select(show),
+			takenSeats.Select(formatHoldTag(c.HoldID), show),
 		}
 		// A request for more seats is refused whatever their states are.
 		for _, seat := range c.Seats[:min(len(c.Seats), maxSeatsPerCustomer)] {
-			items = append(items, isSeatTaken.Select(formatSeatTag(c.Show, seat), show))
+			items = append(items, takenSeats.Select(formatSeatTag(c.Show, seat), show))
 		}
 		return items
 	},
 	Decide: func(c holdSeats, states []decide.State) ([]dcb.Event, answer, error) {
 		venue, seats := venues.Get(states[2]), slices.Compact(slices.Sorted(slices.Values(c.Seats)))
+		isSeatTaken := func(seat decide.State) bool { return takenSeats.Exceeds(seat, 0) }
 		switch {
 		case venue.SeatCount == 0:
 			return nil, showUnknown, nil
-		case holds.Get(states[3]).LatestType != "":
+		case takenSeats.CountExceeds(states[3], 0):
 			return nil, holdExists, nil
 		case len(seats) == 0 || len(seats) < len(c.Seats) || seats[0] < 1 || seats[len(seats)-1] > venue.SeatCount:
 			return nil, invalidSeats, nil
-		case takenSeats.Get(states[1])+len(seats) > maxSeatsPerCustomer:
+		case takenSeats.Exceeds(states[1], int64(maxSeatsPerCustomer-len(seats))):
 			return nil, customerLimit, nil
-		case takenSeats.Get(states[0])+len(seats) > venue.Capacity:
+		case takenSeats.Exceeds(states[0], int64(venue.Capacity-len(seats))):
 			return nil, soldOut, nil
-		case slices.ContainsFunc(states[4:], isSeatTaken.Get):
+		case slices.ContainsFunc(states[4:], isSeatTaken):
 			return nil, seatTaken, nil
 		}
-		created := hold{ID: c.HoldID, Show: c.Show, Customer: c.Customer, Seats: seats, ExpiresAt: c.Now.Add(holdDuration)}
+		created := hold{
+			ID: c.HoldID, Show: c.Show, Customer: c.Customer, Seats: seats,
+			PriceCents: len(seats) * venue.SeatPriceCents, ExpiresAt: c.Now.Add(holdDuration),
+		}
 		return created.buildEvents(seatsHeld, len(seats)), accepted, nil
 	},
 }
 
-func selectHold(show, holdID string) decide.Item {
-	return holds.Select(formatHoldTag(holdID), formatShowTag(show))
-}
-
-// selectHoldAndShow is the query of a command that releases seats. Its rule ignores the
-// show's total, but its event changes it, and so it has to queue with the show's other writers.
-func selectHoldAndShow(show, holdID string) []decide.Item {
-	return []decide.Item{selectHold(show, holdID), takenSeats.Select(formatShowTag(show))}
+func selectHold(show, holdID string) []decide.Item {
+	return []decide.Item{holds.Select(formatHoldTag(holdID), formatShowTag(show))}
 }
 
 // confirmHold turns a hold into a purchase, once the customer has paid.
@@ -142,7 +167,7 @@ type confirmHold struct {
 
 var confirmHoldDecider = decide.Decider[confirmHold, answer]{
 	Name: "confirmHold", Version: "1",
-	Query: func(c confirmHold) []decide.Item { return []decide.Item{selectHold(c.Show, c.HoldID)} },
+	Query: func(c confirmHold) []decide.Item { return selectHold(c.Show, c.HoldID) },
 	Decide: func(c confirmHold, states []decide.State) ([]dcb.Event, answer, error) {
 		state := holds.Get(states[0])
 		switch {
@@ -164,7 +189,7 @@ type expireHold struct {
 
 var expireHoldDecider = decide.Decider[expireHold, answer]{
 	Name: "expireHold", Version: "1",
-	Query: func(c expireHold) []decide.Item { return selectHoldAndShow(c.Show, c.HoldID) },
+	Query: func(c expireHold) []decide.Item { return selectHold(c.Show, c.HoldID) },
 	Decide: func(c expireHold, states []decide.State) ([]dcb.Event, answer, error) {
 		state := holds.Get(states[0])
 		switch {
@@ -181,7 +206,7 @@ type refundPurchase struct{ Show, HoldID string }
 
 var refundPurchaseDecider = decide.Decider[refundPurchase, answer]{
 	Name: "refundPurchase", Version: "1",
-	Query: func(c refundPurchase) []decide.Item { return selectHoldAndShow(c.Show, c.HoldID) },
+	Query: func(c refundPurchase) []decide.Item { return selectHold(c.Show, c.HoldID) },
 	Decide: func(c refundPurchase, states []decide.State) ([]dcb.Event, answer, error) {
 		state := holds.Get(states[0])
 		if state.LatestType != holdConfirmed {

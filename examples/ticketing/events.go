@@ -14,35 +14,36 @@ import (
 const (
 	showScheduled    = "ShowScheduled"
 	capacityChanged  = "CapacityChanged"
+	priceChanged     = "PriceChanged"
 	seatsHeld        = "SeatsHeld"
 	holdConfirmed    = "HoldConfirmed"
 	holdExpired      = "HoldExpired"
 	purchaseRefunded = "PurchaseRefunded"
 )
 
-// seatEventTypes are the events that take seats or release them.
-var seatEventTypes = []string{seatsHeld, holdExpired, purchaseRefunded}
-
 func formatShowTag(show string) string           { return "show:" + show }
 func formatCustomerTag(customer string) string   { return "customer:" + customer }
 func formatHoldTag(holdID string) string         { return "hold:" + holdID }
 func formatSeatTag(show string, seat int) string { return fmt.Sprintf("seat:%s/%d", show, seat) }
 
-// venue is the data of ShowScheduled and CapacityChanged.
+// venue is the data of ShowScheduled, CapacityChanged and PriceChanged.
 type venue struct {
 	// Seats are numbered from 1 to SeatCount, which is 0 before the show is scheduled.
 	SeatCount int `json:"seatCount"`
 	// Capacity bounds the seats that are held or sold.
 	Capacity int `json:"capacity"`
+	// SeatPriceCents applies to the holds that are created from now on.
+	SeatPriceCents int `json:"seatPriceCents"`
 }
 
 // hold is the data of all other events.
 type hold struct {
-	ID        string    `json:"id"`
-	Show      string    `json:"show"`
-	Customer  string    `json:"customer"`
-	Seats     []int     `json:"seats"`
-	ExpiresAt time.Time `json:"expiresAt"`
+	ID         string    `json:"id"`
+	Show       string    `json:"show"`
+	Customer   string    `json:"customer"`
+	Seats      []int     `json:"seats"`
+	PriceCents int       `json:"priceCents"`
+	ExpiresAt  time.Time `json:"expiresAt"`
 }
 
 func (v venue) buildEvents(eventType, show string) []dcb.Event {
@@ -80,11 +81,10 @@ type holdState struct {
 }
 
 var (
-	venues = decide.NewFold(func(_ venue, event *dcb.Event) venue { return decodeData[venue](event) }, showScheduled, capacityChanged)
-	// takenSeats serves a show, and a customer within a show.
-	takenSeats = decide.NewFold(func(count int, event *dcb.Event) int { return count + int(event.GetQuantity()) }, seatEventTypes...)
-	// isSeatTaken serves one seat.
-	isSeatTaken = decide.NewFold(func(_ bool, event *dcb.Event) bool { return event.Type == seatsHeld }, seatEventTypes...)
+	venues = decide.NewFold(func(_ venue, event *dcb.Event) venue { return decodeData[venue](event) }, showScheduled, capacityChanged, priceChanged)
+	// takenSeats serves a show, and a customer within a show. For one seat it is positive while a hold has that seat.
+	// Rules only compare it, so buyers of one show do not conflict, in any number of processes.
+	takenSeats = decide.NewTotal(seatsHeld, holdExpired, purchaseRefunded)
 	// A holdState has a slice, so an assignment does not copy it. Without the clone function, each decision would fold the events again.
 	holds = decide.NewFold(func(_ holdState, event *dcb.Event) holdState {
 		return holdState{Hold: decodeData[hold](event), LatestType: event.Type}

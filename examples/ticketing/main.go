@@ -1,11 +1,12 @@
 // Command ticketing is a ticket shop with numbered seats, holds that expire,
-// refunds and a capacity that can change. events.go has the events and folds,
+// refunds, and a capacity and price that can change. events.go has the events, totals and folds,
 // commands.go has one decider per command, and this file runs one on-sale.
 package main
 
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -18,7 +19,10 @@ import (
 	"github.com/wildgate/tagstore/examples/internal/example"
 )
 
-const seatCount, firstCapacity, buyerCount = 100, 80, 300
+const (
+	seatCount, firstCapacity, buyerCount = 100, 80, 300
+	firstPriceCents, laterPriceCents     = 4000, 5500
+)
 
 // runAll runs commands at once, and returns those that were accepted.
 func runAll[Command any](ctx context.Context, handle *decide.Handle[Command, answer], commands ...Command) (committed []Command, _ error) {
@@ -59,14 +63,19 @@ func runSale(ctx context.Context, store *client.Client, output io.Writer) error 
 	defer s.Close()
 
 	show, now := rand.Text(), time.Now()
-	if _, err := s.scheduleShow.Decide(ctx, scheduleShow{Show: show, SeatCount: seatCount}); err != nil {
+	if _, err := s.scheduleShow.Decide(ctx, scheduleShow{Show: show, SeatCount: seatCount, SeatPriceCents: firstPriceCents}); err != nil {
 		return err
 	}
 	if _, err := s.changeCapacity.Decide(ctx, changeCapacity{Show: show, Capacity: firstCapacity}); err != nil {
 		return err
 	}
+	var priceChange errgroup.Group
+	priceChange.Go(func() error {
+		_, err := s.changePrice.Decide(ctx, changePrice{Show: show, SeatPriceCents: laterPriceCents})
+		return err
+	})
 	held, err := sellSeats(ctx, s, show, now, output)
-	if err != nil {
+	if err := errors.Join(err, priceChange.Wait()); err != nil {
 		return err
 	}
 

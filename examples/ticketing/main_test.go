@@ -49,7 +49,7 @@ func requireValidLog(t *testing.T, store *client.Client) map[string]int {
 	counts, latestTypes, holdsBySeat, seatsByCustomer := map[string]int{}, map[string]string{}, map[int]string{}, map[string]int{}
 	for _, event := range page.Events {
 		counts[event.Type]++
-		if event.Type == showScheduled || event.Type == capacityChanged {
+		if event.Type == showScheduled || event.Type == capacityChanged || event.Type == priceChanged {
 			current = decodeData[venue](&event.Event)
 		} else {
 			h := decodeData[hold](&event.Event)
@@ -59,6 +59,7 @@ func requireValidLog(t *testing.T, store *client.Client) map[string]int {
 				switch event.Type {
 				case seatsHeld:
 					require.Empty(t, holdsBySeat[seat], "position %d, seat %d", event.Position, seat)
+					require.Equal(t, len(h.Seats)*current.SeatPriceCents, h.PriceCents, "position %d", event.Position)
 					holdsBySeat[seat] = h.ID
 					seatsByCustomer[h.Customer]++
 				case holdExpired, purchaseRefunded:
@@ -89,9 +90,12 @@ func TestSeatAndCapacityRules(t *testing.T) {
 	s := openTestShop(t, tagstoretest.Start(t).Client)
 	requireAnswer(t, showUnknown, s.holdSeats, newHold("a", "ann", 1))
 	requireAnswer(t, showUnknown, s.changeCapacity, changeCapacity{testShow, 5})
-	requireAnswer(t, invalidSeats, s.scheduleShow, scheduleShow{testShow, 0})
-	requireAnswer(t, accepted, s.scheduleShow, scheduleShow{testShow, 10})
-	requireAnswer(t, showExists, s.scheduleShow, scheduleShow{testShow, 20})
+	requireAnswer(t, showUnknown, s.changePrice, changePrice{testShow, 1})
+	requireAnswer(t, invalidPrice, s.scheduleShow, scheduleShow{testShow, 10, -1})
+	requireAnswer(t, invalidSeats, s.scheduleShow, scheduleShow{testShow, 0, firstPriceCents})
+	requireAnswer(t, accepted, s.scheduleShow, scheduleShow{testShow, 10, firstPriceCents})
+	requireAnswer(t, showExists, s.scheduleShow, scheduleShow{testShow, 20, firstPriceCents})
+	requireAnswer(t, invalidPrice, s.changePrice, changePrice{testShow, -1})
 	for _, seats := range [][]int{nil, {0}, {11}, {3, 3}} {
 		requireAnswer(t, invalidSeats, s.holdSeats, newHold("a", "ann", seats...))
 	}
@@ -111,7 +115,7 @@ func TestHoldLifecycle(t *testing.T) {
 	s := openTestShop(t, tagstoretest.Start(t).Client)
 	expiry := saleStart.Add(holdDuration)
 	justInTime := expiry.Add(-time.Nanosecond)
-	requireAnswer(t, accepted, s.scheduleShow, scheduleShow{testShow, 6})
+	requireAnswer(t, accepted, s.scheduleShow, scheduleShow{testShow, 6, firstPriceCents})
 	requireAnswer(t, holdUnknown, s.confirmHold, confirmHold{testShow, "unpaid", saleStart})
 
 	requireAnswer(t, accepted, s.holdSeats, newHold("unpaid", "ann", 1, 2, 3, 4, 5, 6))
@@ -162,7 +166,7 @@ func runCustomer(t *testing.T, s *shop, random *rand.Rand, holdID string) error 
 func TestConcurrentCommandsOfTwoShopsKeepAllRules(t *testing.T) {
 	store := tagstoretest.Start(t).Client
 	shops := []*shop{openTestShop(t, store), openTestShop(t, store)}
-	requireAnswer(t, accepted, shops[0].scheduleShow, scheduleShow{testShow, 40})
+	requireAnswer(t, accepted, shops[0].scheduleShow, scheduleShow{testShow, 40, firstPriceCents})
 	var customers errgroup.Group
 	for index := range uint64(12) {
 		customers.Go(func() error {
@@ -174,12 +178,15 @@ func TestConcurrentCommandsOfTwoShopsKeepAllRules(t *testing.T) {
 				if _, err := s.changeCapacity.Decide(t.Context(), changeCapacity{testShow, 8 + random.IntN(30)}); err != nil {
 					return err
 				}
+				if _, err := s.changePrice.Decide(t.Context(), changePrice{testShow, random.IntN(10_000)}); err != nil {
+					return err
+				}
 			}
 			return nil
 		})
 	}
 	require.NoError(t, customers.Wait())
-	require.Len(t, requireValidLog(t, store), 6, "every event type occurs")
+	require.Len(t, requireValidLog(t, store), 7, "every event type occurs")
 }
 
 // The check needs no store. The commands are accepted first and refused later, so that they reach both kinds of answers.

@@ -20,6 +20,7 @@ type shop struct {
 	store          *client.Client
 	scheduleShow   *decide.Handle[scheduleShow, answer]
 	changeCapacity *decide.Handle[changeCapacity, answer]
+	changePrice    *decide.Handle[changePrice, answer]
 	holdSeats      *decide.Handle[holdSeats, answer]
 	confirmHold    *decide.Handle[confirmHold, answer]
 	expireHold     *decide.Handle[expireHold, answer]
@@ -31,6 +32,7 @@ func openShop(store *client.Client) (*shop, error) {
 	s := &shop{store: store}
 	err := errors.Join(
 		registerDecider(s, &s.scheduleShow, scheduleShowDecider), registerDecider(s, &s.changeCapacity, changeCapacityDecider),
+		registerDecider(s, &s.changePrice, changePriceDecider),
 		registerDecider(s, &s.holdSeats, holdSeatsDecider), registerDecider(s, &s.confirmHold, confirmHoldDecider),
 		registerDecider(s, &s.expireHold, expireHoldDecider), registerDecider(s, &s.refundPurchase, refundPurchaseDecider),
 	)
