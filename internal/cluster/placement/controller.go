@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
 )
@@ -243,6 +244,9 @@ func (c *Controller) planNodeChanges(now time.Duration) []protocol.NodeChange {
 	return changes
 }
 
+// ListWarnings describes the moves that the cluster needs, and for which no disk has room.
+func (c *Controller) ListWarnings() []dcb.Problem { return c.planner.listWarnings() }
+
 // GetDurablePosition returns the position up to which a majority of the
 // replicas of partition, in their current incarnations, has durably applied
 // it. The position decreases when a replica restarts or is replaced.
@@ -255,7 +259,7 @@ func (c *Controller) GetDurablePosition(partition protocol.PartitionID) uint64 {
 func (c *Controller) GetLowestDurablePosition(partition protocol.PartitionID) uint64 {
 	lowest := uint64(math.MaxUint64)
 	for _, id := range c.clusterMap.Partitions[partition].Replicas {
-		lowest = min(lowest, c.planner.progress[id].durable[partition])
+		lowest = min(lowest, c.planner.progress[id].partitions[partition].Durable)
 	}
 	return lowest
 }

@@ -26,6 +26,9 @@ type fixture struct {
 	stopped, stalled map[protocol.NodeID]bool
 	// fullNode reports a full disk.
 	fullNode protocol.NodeID
+	// partitionBytes is nil if the partitions are empty. A learner takes its whole size at once.
+	partitionBytes []int64
+	diskBytes      map[protocol.NodeID]int64
 }
 
 func newFixture(t require.TestingT, m *protocol.ClusterMap) *fixture {
@@ -64,10 +67,14 @@ func (f *fixture) applyChange(change protocol.MapChange) {
 }
 
 func (f *fixture) reportProgress(node protocol.Node, durable uint64) {
-	report := &protocol.ProgressReport{Incarnation: node.Incarnation, MapVersion: f.clusterMap.Version, DiskFull: node.ID == f.fullNode}
+	report := &protocol.ProgressReport{Incarnation: node.Incarnation, MapVersion: f.clusterMap.Version, DiskFull: node.ID == f.fullNode, SpareBytes: f.diskBytes[node.ID]}
 	for index, partition := range f.clusterMap.Partitions {
-		if partition.Learner == node.ID || slices.Contains(partition.Replicas, node.ID) {
-			report.Partitions = append(report.Partitions, protocol.PartitionProgress{Partition: protocol.PartitionID(index), Durable: durable})
+		if partition.Learner == node.ID || partition.Outgoing == node.ID || slices.Contains(partition.Replicas, node.ID) {
+			progress := protocol.PartitionProgress{Partition: protocol.PartitionID(index), Durable: durable}
+			if f.partitionBytes != nil {
+				progress.Bytes = f.partitionBytes[index]
+			}
+			report.Partitions, report.SpareBytes = append(report.Partitions, progress), report.SpareBytes-progress.Bytes
 		}
 	}
 	f.controller.Step(protocol.Address{Node: "relay"}, &protocol.Heartbeat{MapVersion: f.clusterMap.Version, Progress: []protocol.NodeProgress{{Node: node.ID, Report: *report}}})
@@ -290,7 +297,7 @@ func TestPlacementConvergesAfterRandomOperations(t *testing.T) {
 	const maxNodeIndex = 11
 	rapid.Check(t, func(t *rapid.T) {
 		machineCount, zoneCount := rapid.IntRange(1, 12).Draw(t, "machineCount"), rapid.IntRange(1, 4).Draw(t, "zoneCount")
-		partitionCount := rapid.SampledFrom([]int{1, 8, rebalanceScanLength + 6}).Draw(t, "partitionCount")
+		partitionCount := rapid.SampledFrom([]int{1, 8, 70}).Draw(t, "partitionCount")
 		f := newFixture(t, newTestMap(t, partitionCount, rapid.IntRange(1, 8).Draw(t, "nodeCount"), machineCount, zoneCount))
 		drawNode := func(t *rapid.T) protocol.NodeInfo {
 			return newNodeInfo(rapid.IntRange(0, maxNodeIndex).Draw(t, "node"), machineCount, zoneCount)

@@ -7,62 +7,12 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
+// This file decides which nodes store, and how many replicas each should have.
+
 const (
 	minHostLimit       = 48
 	minReplicasPerHost = 4
 )
-
-// host is a node with its storage load.
-type host struct {
-	node   *protocol.Node
-	domain failureDomain
-	// replicaCount assumes that every move in progress completes.
-	replicaCount int
-	learnerCount int
-	// machineReplicaCount is the sum of replicaCount over the nodes of the machine that keep their replicas.
-	machineReplicaCount *int
-	// isReserved marks a node that takes a replica only to improve its spread.
-	isReserved bool
-	// isAvoided marks a node whose machine, if it has no replica, should stay so.
-	isAvoided bool
-}
-
-// hostTable chooses nodes for replicas.
-type hostTable struct {
-	byID map[protocol.NodeID]*host
-	// eligible can take replicas, and is sorted by ID.
-	eligible     []*host
-	learnerCount int
-	// vacancyCount is the number of further nodes that may take replicas.
-	vacancyCount int
-	// machineVacancyCount is the same for machines.
-	machineVacancyCount int
-}
-
-func (t *hostTable) addReplicas(h *host, count int) {
-	if !h.node.Dead {
-		t.vacancyCount += min(h.replicaCount, 1) - min(h.replicaCount+count, 1)
-	}
-	if !h.node.Dead && !isRetiring(h.node, protocol.RoleStorage) {
-		t.machineVacancyCount += min(*h.machineReplicaCount, 1) - min(*h.machineReplicaCount+count, 1)
-		*h.machineReplicaCount += count
-	}
-	h.replicaCount += count
-}
-
-// getLoad ranks the nodes that should hold no replicas after all others.
-func (t *hostTable) getLoad(h *host) int {
-	switch {
-	case h.isReserved:
-		return h.replicaCount + 2*protocol.MaxPartitionCount
-	case *h.machineReplicaCount == 0 && h.isAvoided:
-		return protocol.MaxPartitionCount + 1
-	case h.replicaCount == 0 && t.vacancyCount <= 0, *h.machineReplicaCount == 0 && t.machineVacancyCount <= 0:
-		return protocol.MaxPartitionCount
-	default:
-		return h.replicaCount
-	}
-}
 
 // getMaxHostCount bounds the nodes that hold replicas. A gateway sends a frame
 // to each of them per round, so further ones would only shrink its batches.
@@ -70,104 +20,155 @@ func getMaxHostCount(m *protocol.ClusterMap) int {
 	return max(minHostLimit, len(m.Partitions)*ReplicaCount/minReplicasPerHost)
 }
 
-func newHostTable(m *protocol.ClusterMap) *hostTable {
-	table := &hostTable{byID: make(map[protocol.NodeID]*host, len(m.Nodes)), vacancyCount: getMaxHostCount(m), machineVacancyCount: MaxNodeCount}
-	var avoided machineSet
-	if maxCount, isLimited := getMaxStorageMachineCount(m); isLimited {
-		table.machineVacancyCount, avoided = maxCount, findVoterMachines(m)
+// hostLimits bounds the nodes and the machines of a layout.
+type hostLimits struct{ nodeCount, machineCount int }
+
+// getHostLimits allows as many machines as previous has, so growth never lowers the capacity.
+// previous should be no layout between two goals, since that has the machines of both.
+func getHostLimits(m *protocol.ClusterMap, previous layout) hostLimits {
+	machineCount := findMachinesWithoutStorage(m).countOthers(m, protocol.RoleStorage, MaxNodeCount)
+	if limit, isLimited := getMaxStorageMachineCount(m); isLimited {
+		machines := machineSet{}
+		for id := range previous.countReplicas() {
+			machines.addNode(m, id)
+		}
+		machineCount = min(machineCount, max(limit, len(machines)))
 	}
-	reserved, machineReplicaCounts := findMachinesWithoutStorage(m), map[failureDomain]*int{}
+	return hostLimits{getMaxHostCount(m), machineCount}
+}
+
+// domain is a zone, a machine or a node.
+type domain struct {
+	// maxShare is the number of one partition's replicas that the domain may hold.
+	maxShare int
+	// quota is the number of all replicas that it should hold.
+	quota int
+	// share is its number of replicas in the set that is being built.
+	share int
+	// childCount is the number of its machines or nodes that are ranked.
+	childCount int
+	// rank is the index among the children of its parent.
+	rank int
+}
+
+// The indexes of host.domains.
+const (
+	levelNode = iota
+	levelMachine
+	levelZone
+	levelCount
+)
+
+// host is a node that may hold replicas.
+type host struct {
+	id            protocol.NodeID
+	failureDomain failureDomain
+	domains       [levelCount]*domain
+	// replicaCount is that of the layout from which the plan starts.
+	replicaCount int
+	isDown       bool
+}
+
+func (h *host) getQuota() int { return h.domains[levelNode].quota }
+
+func compareBools(left, right bool) int {
+	switch {
+	case left == right:
+		return 0
+	case left:
+		return 1
+	default:
+		return -1
+	}
+}
+
+// rankCandidates returns the nodes that may hold replicas, so that every prefix spans the zones and then the machines evenly.
+// Within a zone, those that hold the most of current come first. A node that is merely down stays a candidate, so that a restart moves nothing.
+func rankCandidates(m *protocol.ClusterMap, current layout) (candidates []*host) {
+	replicaCounts, machineReplicaCounts := current.countReplicas(), map[failureDomain]int{}
+	reserved, avoided := findMachinesWithoutStorage(m), machineSet{}
+	if _, isLimited := getMaxStorageMachineCount(m); isLimited {
+		avoided = findVoterMachines(m)
+	}
 	for index := range m.Nodes {
 		node := &m.Nodes[index]
-		domain := getFailureDomain(node)
-		if machineReplicaCounts[domain] == nil {
-			machineReplicaCounts[domain] = new(int)
+		machine := getFailureDomain(node)
+		if replicaCounts[node.ID] > 0 {
+			machineReplicaCounts[machine] += replicaCounts[node.ID]
 		}
-		entry := &host{node: node, domain: domain, machineReplicaCount: machineReplicaCounts[domain], isReserved: reserved[domain], isAvoided: avoided[domain]}
-		table.byID[node.ID] = entry
-		if isEligible(node, protocol.RoleStorage) {
-			table.eligible = append(table.eligible, entry)
+		if !needsReplacement(node) {
+			candidates = append(candidates, &host{id: node.ID, failureDomain: machine, replicaCount: replicaCounts[node.ID], isDown: node.Down})
 		}
 	}
-	for index := range m.Partitions {
-		partition := &m.Partitions[index]
-		for _, id := range partition.Replicas {
-			table.addReplicas(table.byID[id], 1)
-		}
-		if partition.Learner != "" {
-			table.countMove(partition.Source, table.byID[partition.Learner])
-		}
+	slices.SortStableFunc(candidates, func(a, b *host) int {
+		return cmp.Or(compareBools(reserved[a.failureDomain], reserved[b.failureDomain]),
+			machineReplicaCounts[b.failureDomain]-machineReplicaCounts[a.failureDomain], b.replicaCount-a.replicaCount,
+			compareBools(a.isDown, b.isDown), compareBools(avoided[a.failureDomain], avoided[b.failureDomain]))
+	})
+	zones, machines := map[uint64]*domain{}, map[failureDomain]*domain{}
+	addChild := func(parent *domain) *domain {
+		parent.childCount++
+		return &domain{rank: parent.childCount - 1}
 	}
-	return table
+	for _, h := range candidates {
+		zone, machine := zones[h.failureDomain.zone], machines[h.failureDomain]
+		if zone == nil {
+			zone = new(domain)
+		}
+		if machine == nil {
+			machine = addChild(zone)
+		}
+		zones[h.failureDomain.zone], machines[h.failureDomain], h.domains = zone, machine, [levelCount]*domain{addChild(machine), machine, zone}
+	}
+	slices.SortStableFunc(candidates, func(a, b *host) int {
+		return cmp.Or(a.domains[levelNode].rank-b.domains[levelNode].rank, a.domains[levelMachine].rank-b.domains[levelMachine].rank)
+	})
+	return candidates
 }
 
-func (t *hostTable) countMove(source protocol.NodeID, learner *host) {
-	if source != "" {
-		t.addReplicas(t.byID[source], -1)
-	}
-	t.addReplicas(learner, 1)
-	learner.learnerCount++
-	t.learnerCount++
+// needsReplacement reports whether the replicas of node must move to others.
+func needsReplacement(node *protocol.Node) bool {
+	return node.Dead || isRetiring(node, protocol.RoleStorage)
 }
 
-// getDomains returns the failure domains of replicas other than excluded.
-func (t *hostTable) getDomains(replicas []protocol.NodeID, excluded protocol.NodeID) []failureDomain {
-	domains := make([]failureDomain, 0, ReplicaCount)
-	for _, id := range replicas {
-		if id != excluded {
-			domains = append(domains, t.byID[id].domain)
+// chooseHosts returns the nodes that should hold replicas, with their quotas.
+func chooseHosts(m *protocol.ClusterMap, current layout, limits hostLimits) (hosts []*host) {
+	machines := machineSet{}
+	for _, h := range rankCandidates(m, current) {
+		if len(hosts) < limits.nodeCount && (machines[h.failureDomain] || len(machines) < limits.machineCount) {
+			hosts, machines[h.failureDomain] = append(hosts, h), true
 		}
 	}
-	return domains
+	slices.SortStableFunc(hosts, func(a, b *host) int { return b.replicaCount - a.replicaCount })
+	assignQuotas(hosts, len(current))
+	return hosts
 }
 
-// chooseTarget returns the best node to replace source among replicas, or to
-// join them if source is empty; nil if there is none. It minimizes the overlap
-// with the remaining replicas, then the node's load, then its machine's. Breaking
-// ties by ID makes the same groups recur, so the number of distinct replica sets stays small.
-func (t *hostTable) chooseTarget(replicas []protocol.NodeID, source protocol.NodeID) (best *host, bestOverlap int) {
-	remaining := t.getDomains(replicas, source)
-	for _, candidate := range t.eligible {
-		overlap := candidate.domain.measureOverlap(remaining)
-		isBetter := best == nil ||
-			cmp.Or(overlap-bestOverlap, t.getLoad(candidate)-t.getLoad(best), *candidate.machineReplicaCount-*best.machineReplicaCount) < 0
-		if isBetter && !slices.Contains(replicas, candidate.node.ID) {
-			best, bestOverlap = candidate, overlap
+// assignQuotas gives hosts one replica each in turn, as far as the spread of each partition allows.
+func assignQuotas(hosts []*host, partitionCount int) {
+	replicaCount := min(ReplicaCount, len(hosts))
+	for level := range levelCount {
+		domains := map[*domain]bool{}
+		for _, h := range hosts {
+			domains[h.domains[level]] = true
+		}
+		for _, h := range hosts {
+			h.domains[level].maxShare = max(1, replicaCount+1-len(domains))
 		}
 	}
-	return best, bestOverlap
+	isFull := func(d *domain) bool { return d.quota == d.maxShare*partitionCount }
+	for remainingCount := replicaCount * partitionCount; remainingCount > 0; {
+		for _, h := range hosts {
+			if remainingCount > 0 && !slices.ContainsFunc(h.domains[:], isFull) {
+				h.addQuota(1)
+				remainingCount--
+			}
+		}
+	}
 }
 
-// chooseRepair returns a move that replaces a dead or retiring replica, or
-// that adds a missing one. target is nil if none is needed or possible.
-func (t *hostTable) chooseRepair(replicas []protocol.NodeID) (source protocol.NodeID, target *host) {
-	for _, id := range replicas {
-		if node := t.byID[id].node; node.Dead || source == "" && isRetiring(node, protocol.RoleStorage) {
-			source = id
-		}
+func (h *host) addQuota(count int) {
+	for _, d := range h.domains {
+		d.quota += count
 	}
-	if source != "" || len(replicas) < ReplicaCount {
-		target, _ = t.chooseTarget(replicas, source)
-	}
-	return source, target
-}
-
-// chooseRebalance returns a move that lowers the overlap of replicas, or that
-// keeps it and narrows a load difference. Each such move lowers the pair (total
-// overlap, sum of squared loads), so rebalancing terminates.
-func (t *hostTable) chooseRebalance(replicas []protocol.NodeID) (source protocol.NodeID, target *host) {
-	bestOverlapGain, bestLoadGain := 0, 1
-	for _, id := range replicas {
-		current := t.byID[id]
-		candidate, overlap := t.chooseTarget(replicas, id)
-		if candidate == nil || !isEligible(current.node, protocol.RoleStorage) {
-			return "", nil
-		}
-		overlapGain := current.domain.measureOverlap(t.getDomains(replicas, id)) - overlap
-		loadGain := t.getLoad(current) - t.getLoad(candidate)
-		if overlapGain > bestOverlapGain || overlapGain == bestOverlapGain && loadGain > bestLoadGain {
-			source, target, bestOverlapGain, bestLoadGain = id, candidate, overlapGain, loadGain
-		}
-	}
-	return source, target
 }

@@ -52,14 +52,8 @@ func NewInitialMap(clusterID uint64, hasher protocol.Hasher, nodes []protocol.No
 		m.Voters = append(m.Voters, protocol.Voter{Node: id, MemberID: uint64(index + 1)})
 	}
 	m.Partitions = make([]protocol.Partition, hasher.PartitionCount)
-	hosts := newHostTable(m)
-	for index := range m.Partitions {
-		partition := &m.Partitions[index]
-		for range min(ReplicaCount, len(hosts.eligible)) {
-			target, _ := hosts.chooseTarget(partition.Replicas, "")
-			hosts.addReplicas(target, 1)
-			partition.Replicas = append(partition.Replicas, target.node.ID)
-		}
+	for index, replicas := range planLayout(m, getHostLimits(m, nil)) {
+		m.Partitions[index].Replicas = replicas
 	}
 	return m, nil
 }

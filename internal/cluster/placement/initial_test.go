@@ -54,11 +54,16 @@ func countDomains(m *protocol.ClusterMap, ids []protocol.NodeID) (machineCount, 
 // requireMaximalSpread checks that each replica set and the desired voters use
 // as many machines and zones as the healthy nodes allow.
 func requireMaximalSpread(t require.TestingT, m *protocol.ClusterMap) {
+	requireSpreadGroups(t, m, ChooseVoters(m))
+	requireSpreadReplicas(t, m)
+}
+
+func requireSpreadReplicas(t require.TestingT, m *protocol.ClusterMap) {
+	requireSpreadGroups(t, m, getLayout(m)...)
+}
+
+func requireSpreadGroups(t require.TestingT, m *protocol.ClusterMap, groups ...[]protocol.NodeID) {
 	availableMachines, availableZones := countDomains(m, listNodeIDs(m, isHealthy))
-	groups := [][]protocol.NodeID{ChooseVoters(m)}
-	for _, partition := range m.Partitions {
-		groups = append(groups, partition.Replicas)
-	}
 	for _, group := range groups {
 		machineCount, zoneCount := countDomains(m, group)
 		require.GreaterOrEqual(t, machineCount, min(len(group), availableMachines), "machines of %v", group)
@@ -100,12 +105,11 @@ func TestInitialMap(t *testing.T) {
 		{64, 5, 5, 1, 5, 5},
 		{64, 12, 1, 1, 3, 4},
 		{64, 12, 6, 3, 5, 4},
-		{64, 16, 16, 1, 5, 16},
-		{64, 32, 32, 1, 5, 9},
-		{64, 48, 48, 1, 5, 43},
-		{1024, 3003, 1001, 3, 5, 1000},
-		// Machines and zones differ in size here, so no replica set recurs.
-		{1024, 3000, 999, 3, 5, 1024},
+		{64, 16, 16, 1, 5, 2},
+		{64, 32, 32, 1, 5, 5},
+		{64, 48, 48, 1, 5, 8},
+		{1024, 3003, 1001, 3, 5, 256},
+		{1024, 3000, 999, 3, 5, 256},
 	} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			m := newTestMap(t, test.partitionCount, test.nodeCount, test.machineCount, test.zoneCount)

@@ -42,7 +42,7 @@ func TestReleaseSkipsOnlyDrainedDownReplicasBesideARunningSuccessor(t *testing.T
 		successor.Down, partition.SwapPosition = c.isSuccessorDown, 10
 		planner := newMovePlanner(m)
 		progress := planner.progress[successor.ID]
-		progress.durable = map[protocol.PartitionID]uint64{0: partition.SwapPosition}
+		progress.partitions = map[protocol.PartitionID]protocol.PartitionProgress{0: {Durable: partition.SwapPosition}}
 		planner.progress[successor.ID] = progress
 		if c.isSuccessorBehind {
 			partition.SwapPosition++
@@ -67,7 +67,7 @@ func TestReleaseSkipsADrainedDownSuccessorOnlyBesideAMajority(t *testing.T) {
 		successor.Down, successor.Draining, partition.SwapPosition = c.isDown, c.isDraining, 10
 		planner := newMovePlanner(m)
 		for _, id := range partition.Replicas[:c.reachedCount] {
-			planner.progress[id] = nodeProgress{durable: map[protocol.PartitionID]uint64{0: partition.SwapPosition}}
+			planner.progress[id] = nodeProgress{partitions: map[protocol.PartitionID]protocol.PartitionProgress{0: {Durable: partition.SwapPosition}}}
 		}
 		require.Equal(t, c.expected, planner.canRelease(m, 0), name)
 	}

@@ -12,14 +12,13 @@ const (
 	// its own copies, and receives a record once for all partitions that it copies together.
 	maxLearnersPerNode = 64
 	maxLearnerCount    = 128
-	// rebalanceScanLength is the number of partitions that one round examines.
-	// Each costs a pass over all nodes, on the leader's commit path.
-	rebalanceScanLength = 64
+	// reviewInterval is the time after which an unchanged map is examined again, since the free space may have changed.
+	reviewInterval = 2 * time.Second
 	// catchUpTimeout is how soon a learner must reach a position after the
 	// replicas did. It bounds the lag with which a learner is swapped in.
 	catchUpTimeout = 5 * time.Second
 	// diskFullTimeout is how long a node is no learner after it reported a full
-	// disk. A node without partitions sends no reports, so it must be tried again.
+	// disk. It exceeds the time between two reports of a node without partitions.
 	diskFullTimeout = 10 * time.Second
 )
 
@@ -41,11 +40,13 @@ type movePlanner struct {
 	diskFullUntil map[protocol.NodeID]time.Duration
 	// targets is indexed by partition.
 	targets []catchUpTarget
-	// scanIndex is the next partition to examine for rebalancing.
-	scanIndex int
-	// balancedCount is the number of consecutive partitions for which no move
-	// could start under the current map. Once it covers all, the scan pauses.
-	balancedCount int
+	// goal is the layout that the moves lead to. It is nil until the first review, and valid for the map goalVersion.
+	goal        layout
+	goalVersion uint64
+	reviewDueAt time.Duration
+	// withheld lists the partitions that need a repair or a wider spread, and fit on no node. They need up to withheldBytes each.
+	withheld      []int
+	withheldBytes int64
 }
 
 func newMovePlanner(m *protocol.ClusterMap) movePlanner {
@@ -56,7 +57,7 @@ func newMovePlanner(m *protocol.ClusterMap) movePlanner {
 
 func (p *movePlanner) observeMap(m *protocol.ClusterMap) {
 	p.progress.dropOutdatedReports(m)
-	p.balancedCount = 0
+	p.reviewDueAt = 0
 	for index := range m.Partitions {
 		if learner := m.Partitions[index].Learner; learner != p.targets[index].learner {
 			p.targets[index] = catchUpTarget{learner: learner, mapVersion: m.Version}
@@ -65,7 +66,14 @@ func (p *movePlanner) observeMap(m *protocol.ClusterMap) {
 }
 
 func (p *movePlanner) observeProgress(m *protocol.ClusterMap, progress *protocol.NodeProgress, now time.Duration) {
-	if p.progress.recordReport(m, progress.Node, &progress.Report) && progress.Report.DiskFull {
+	_, hadReported := p.progress[progress.Node]
+	if !p.progress.recordReport(m, progress.Node, &progress.Report) {
+		return
+	}
+	if !hadReported {
+		p.reviewDueAt = 0
+	}
+	if progress.Report.DiskFull {
 		p.recordFullDisk(progress.Node, now)
 	}
 }
@@ -78,18 +86,20 @@ func (p *movePlanner) expireFullDisks(now time.Duration) {
 	for id, until := range p.diskFullUntil {
 		if now >= until {
 			delete(p.diskFullUntil, id)
-			p.balancedCount = 0
 		}
 	}
 }
 
 func (p *movePlanner) canLearn(node *protocol.Node) bool {
-	return isEligible(node, protocol.RoleStorage) && p.diskFullUntil[node.ID] == 0
+	return isEligible(node, protocol.RoleStorage) && p.diskFullUntil[node.ID] == 0 && !p.progress.lacksHeadroom(node.ID)
 }
 
 func (p *movePlanner) planMoves(m *protocol.ClusterMap, now time.Duration) []protocol.Move {
 	p.expireFullDisks(now)
 	var moves []protocol.Move
+	if now >= p.reviewDueAt {
+		moves, p.reviewDueAt = p.reviewLayout(m), now+reviewInterval
+	}
 	for index := range m.Partitions {
 		partition, id := &m.Partitions[index], protocol.PartitionID(index)
 		move := protocol.Move{Partition: id, Learner: partition.Learner, Source: partition.Source, ChangedVersion: partition.ChangedVersion}
@@ -98,7 +108,7 @@ func (p *movePlanner) planMoves(m *protocol.ClusterMap, now time.Duration) []pro
 			move.Kind = protocol.MoveRelease
 		case partition.Learner == "":
 			continue
-		case !p.canLearn(m.FindNode(partition.Learner)) || isBlockingRepair(m, partition):
+		case !p.canLearn(m.FindNode(partition.Learner)) || isBlockingRepair(m, partition) || p.isObsolete(m, id):
 			move.Kind = protocol.MoveCancel
 		case p.checkLearnerCaughtUp(partition, id, now):
 			move.Kind = protocol.MoveSwap
@@ -107,7 +117,13 @@ func (p *movePlanner) planMoves(m *protocol.ClusterMap, now time.Duration) []pro
 		}
 		moves = append(moves, move)
 	}
-	return append(moves, p.startMoves(m)...)
+	return moves
+}
+
+// isObsolete reports whether a move leads away from the goal, and neither repairs nor spreads its partition.
+func (p *movePlanner) isObsolete(m *protocol.ClusterMap, id protocol.PartitionID) bool {
+	partition := &m.Partitions[id]
+	return !slices.Contains(p.goal[id], partition.Learner) && !p.newStep(m, int(id), partition.Source, m.FindNode(partition.Learner)).isNeeded()
 }
 
 // isBlockingRepair reports whether the move replaces a live replica while a
@@ -171,41 +187,4 @@ func (p *movePlanner) checkLearnerCaughtUp(partition *protocol.Partition, id pro
 		}
 	}
 	return false
-}
-
-// startMoves starts repairs first, then rebalances with the remaining budget.
-func (p *movePlanner) startMoves(m *protocol.ClusterMap) []protocol.Move {
-	if p.balancedCount >= len(m.Partitions) {
-		return nil
-	}
-	var moves []protocol.Move
-	hosts := newHostTable(m)
-	hosts.eligible = slices.DeleteFunc(hosts.eligible, func(candidate *host) bool { return !p.canLearn(candidate.node) })
-	started := make([]bool, len(m.Partitions))
-	tryMove := func(index int, chooseMove func([]protocol.NodeID) (protocol.NodeID, *host)) {
-		partition := &m.Partitions[index]
-		if started[index] || isMoving(partition) || hosts.learnerCount >= maxLearnerCount {
-			return
-		}
-		if source, target := chooseMove(partition.Replicas); target != nil && target.learnerCount < maxLearnersPerNode {
-			hosts.countMove(source, target)
-			started[index] = true
-			moves = append(moves, protocol.Move{
-				Kind: protocol.MoveStart, Partition: protocol.PartitionID(index),
-				Learner: target.node.ID, Source: source, ChangedVersion: partition.ChangedVersion,
-			})
-		}
-	}
-	for index := range m.Partitions {
-		tryMove(index, hosts.chooseRepair)
-	}
-	for range min(rebalanceScanLength, len(m.Partitions)) {
-		tryMove(p.scanIndex, hosts.chooseRebalance)
-		p.scanIndex = (p.scanIndex + 1) % len(m.Partitions)
-		p.balancedCount++
-	}
-	if len(moves) > 0 {
-		p.balancedCount = 0
-	}
-	return moves
 }

@@ -14,7 +14,9 @@ type progressTable map[protocol.NodeID]nodeProgress
 type nodeProgress struct {
 	incarnation uint64
 	mapVersion  uint64
-	durable     map[protocol.PartitionID]uint64
+	partitions  map[protocol.PartitionID]protocol.PartitionProgress
+	// storedBytes is the sum over partitions.
+	spareBytes, storedBytes int64
 }
 
 func hasIncarnation(m *protocol.ClusterMap, id protocol.NodeID, incarnation uint64) bool {
@@ -26,11 +28,14 @@ func (t progressTable) recordReport(m *protocol.ClusterMap, id protocol.NodeID, 
 	if !hasIncarnation(m, id, report.Incarnation) || report.MapVersion < t[id].mapVersion {
 		return false
 	}
-	durable := make(map[protocol.PartitionID]uint64, len(report.Partitions))
-	for _, progress := range report.Partitions {
-		durable[progress.Partition] = progress.Durable
+	recorded := nodeProgress{
+		incarnation: report.Incarnation, mapVersion: report.MapVersion, spareBytes: report.SpareBytes,
+		partitions: make(map[protocol.PartitionID]protocol.PartitionProgress, len(report.Partitions)),
 	}
-	t[id] = nodeProgress{incarnation: report.Incarnation, mapVersion: report.MapVersion, durable: durable}
+	for _, progress := range report.Partitions {
+		recorded.partitions[progress.Partition], recorded.storedBytes = progress, recorded.storedBytes+progress.Bytes
+	}
+	t[id] = recorded
 	return true
 }
 
@@ -42,8 +47,8 @@ func (t progressTable) dropOutdatedReports(m *protocol.ClusterMap) {
 
 // hasReached reports whether node id has reported partition as durable up to position.
 func (t progressTable) hasReached(id protocol.NodeID, partition protocol.PartitionID, position uint64) bool {
-	durable, reported := t[id].durable[partition]
-	return reported && durable >= position
+	progress, reported := t[id].partitions[partition]
+	return reported && progress.Durable >= position
 }
 
 // getPositions returns the position that is durable on a majority of replicas,
@@ -54,7 +59,7 @@ func (t progressTable) getPositions(replicas []protocol.NodeID, partition protoc
 	}
 	positions := make([]uint64, 0, ReplicaCount)
 	for _, id := range replicas {
-		positions = append(positions, t[id].durable[partition])
+		positions = append(positions, t[id].partitions[partition].Durable)
 	}
 	slices.Sort(positions)
 	return positions[(len(positions)-1)/2], positions[len(positions)-1]

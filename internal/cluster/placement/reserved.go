@@ -60,9 +60,8 @@ func (s machineSet) canReserve(m *protocol.ClusterMap, role protocol.Roles, spar
 	return s.countOthers(m, role, spareCount) == spareCount
 }
 
-// getMaxStorageMachineCount returns the number of machines beyond which none gets
-// its first replica. Machines that already store keep their share, so growth never
-// lowers the capacity. There is no limit if the operator has divided the roles.
+// getMaxStorageMachineCount returns the number of machines that should store.
+// There is no limit if the operator has divided the roles.
 func getMaxStorageMachineCount(m *protocol.ClusterMap) (maxCount int, isLimited bool) {
 	const bothRoles = protocol.RoleGateway | protocol.RoleStorage
 	machineRoles := map[failureDomain]protocol.Roles{}

@@ -25,9 +25,10 @@ func TestRolesSeparateAsMachinesAreAdded(t *testing.T) {
 			for _, id := range partition.Replicas {
 				storage.addNode(m, id)
 			}
-			_, target := newHostTable(m).chooseRebalance(partition.Replicas)
-			require.Nil(t, target, "the initial placement must be stable")
 		}
+		f := newFixture(t, m)
+		f.runFor(time.Second)
+		require.Zero(t, f.countMoves(protocol.MoveStart), "the initial placement must be stable")
 		preferred := ChoosePreferredGateways(m, m.Voters[0].Node)
 		require.Len(t, preferred, test.gatewayCount)
 		require.LessOrEqual(t, measureImbalance(m), 1)

@@ -99,12 +99,14 @@ type LeaseFence struct {
 
 // ProgressReport tells the leader what a node has durably applied. It drives
 // feed trimming and replica moves. A replica sends it about twice a second to
-// its own membership agent, whose next heartbeat carries it.
+// its own membership agent, whose next heartbeat carries it. Without partitions it sends one every 5 s.
 type ProgressReport struct {
 	Incarnation uint64
 	// MapVersion is the version of the map under which the node hosts Partitions.
 	MapVersion uint64
 	DiskFull   bool
+	// SpareBytes is the free disk space that learners may use. It is negative while they are paused.
+	SpareBytes int64
 	Partitions []PartitionProgress
 }
 
@@ -112,4 +114,6 @@ type ProgressReport struct {
 type PartitionProgress struct {
 	Partition PartitionID
 	Durable   uint64
+	// Bytes estimates the partition's share of the node's files.
+	Bytes int64
 }

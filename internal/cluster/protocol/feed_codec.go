@@ -72,6 +72,7 @@ func (m *ProgressReport) Code(c *Codec) {
 	c.Uvarint(&m.Incarnation)
 	c.Uvarint(&m.MapVersion)
 	c.Bool(&m.DiskFull)
+	c.Varint(&m.SpareBytes)
 	CodeSlice(c, &m.Partitions, (*PartitionProgress).Code)
 }
 
@@ -79,4 +80,5 @@ func (m *ProgressReport) Code(c *Codec) {
 func (p *PartitionProgress) Code(c *Codec) {
 	p.Partition.Code(c)
 	c.Position(&p.Durable)
+	c.Varint(&p.Bytes)
 }

@@ -187,7 +187,7 @@ func (k *copier) updateCopyCursors() {
 }
 
 func (k *copier) needsCopyRange(p *partition) bool {
-	return p.copy.cursor < p.getCopyEnd() && k.now >= p.copy.retryAt && k.canExtendCopy(p)
+	return p.copy.cursor < p.getCopyEnd() && k.now >= p.copy.retryAt && k.canExtendCopy(p) && (p.isReplica || k.writes.getSpareBytes() >= 0)
 }
 
 // requestIsolatedRange tests whether the next peer of a failing partition can supply it.

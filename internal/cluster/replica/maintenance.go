@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	progressInterval  = 500 * time.Millisecond
-	diskUsageInterval = 200 * time.Millisecond
+	progressInterval = 500 * time.Millisecond
+	// spaceReportInterval replaces progressInterval on a node without partitions.
+	spaceReportInterval = 5 * time.Second
+	diskUsageInterval   = 200 * time.Millisecond
 	// maxUnflushedAge flushes the index of a quiet partition, so that the
 	// checkpoint advances and garbage in the log is reclaimed.
 	maxUnflushedAge = time.Minute
@@ -24,7 +26,7 @@ const (
 
 // maintenanceState schedules the work that no request waits for.
 type maintenanceState struct {
-	dueAt, progressDueAt time.Duration
+	dueAt, progressDueAt, spaceReportDueAt time.Duration
 	// jobCursor rotates the partition that is first offered a job slot.
 	jobCursor    int
 	isDestroying bool
@@ -57,14 +59,14 @@ func (r *Replica) runMaintenance() {
 	r.scrub.startScrubStep()
 	r.replayScrub.startReplayScrub()
 	r.segments.advanceSegmentChecks()
-	if r.isDue(&state.progressDueAt, progressInterval) {
-		r.reportProgress()
-	}
 	if r.isDue(&r.writes.diskUsageDueAt, diskUsageInterval) {
 		// Without a measurement, a failed write still reveals a full disk.
 		if usage, err := r.config.FS.GetDiskUsage(r.directory); err == nil {
 			r.writes.recordFreeSpace(usage.AvailBytes)
 		}
+	}
+	if r.isDue(&state.progressDueAt, progressInterval) && (len(r.hosted) > 0 || r.isDue(&state.spaceReportDueAt, spaceReportInterval)) {
+		r.reportProgress()
 	}
 }
 
@@ -78,13 +80,19 @@ func (r *Replica) recordFileSpace() {
 	r.writes.lacksFileSpace = isOutOfSpace
 }
 
+// reportProgress divides the log among the partitions in proportion to their indexes.
 func (r *Replica) reportProgress() {
-	if len(r.hosted) == 0 {
-		return
+	var logBytes, indexBytes int64
+	for _, segment := range r.log.ListSegmentSizes() {
+		logBytes += segment.FileBytes
 	}
-	report := &protocol.ProgressReport{Incarnation: r.view.Incarnation, MapVersion: r.view.Map.Version, DiskFull: r.writes.isDiskFull()}
 	for _, p := range r.hosted {
-		progress := protocol.PartitionProgress{Partition: p.id}
+		indexBytes += p.indexBytes
+	}
+	bytesPerIndexByte := 1 + float64(max(logBytes, 0))/float64(max(indexBytes, 1))
+	report := &protocol.ProgressReport{Incarnation: r.view.Incarnation, MapVersion: r.view.Map.Version, DiskFull: r.writes.isDiskFull(), SpareBytes: r.writes.getSpareBytes()}
+	for _, p := range r.hosted {
+		progress := protocol.PartitionProgress{Partition: p.id, Bytes: int64(float64(p.indexBytes) * bytesPerIndexByte)}
 		if p.damage == nil && !p.isComparing() {
 			progress.Durable = p.durable
 		}
@@ -112,6 +120,8 @@ func (r *Replica) startPartitionJobs(p *partition) {
 		return
 	}
 	p.flushUrgency, p.mergeUrgency = p.index.GetFlushUrgency(), p.index.GetMergeUrgency()
+	statistics := p.index.GetStatistics()
+	p.indexBytes = int64(statistics.DiskBytes + statistics.MemtableBytes)
 	if flushes.runningCount < maxFlushCount && r.now >= flushes.pausedUntil {
 		r.startIndexJob(p, p.index.PlanFlush(r.isHoldingCheckpoint(p), r.budget.pauseFlush), flushes)
 	}

@@ -34,6 +34,12 @@ func (w *logWriter) releaseReserve() {
 	w.hasReserve, w.diskUsageDueAt = false, 0
 }
 
+// getSpareBytes returns the space that learners may use. They leave half of Config.MinFreeBytes, one segment, to appends.
+func (w *logWriter) getSpareBytes() int64 {
+	const maxFreeBytes = 1 << 56
+	return int64(min(w.freeBytes, maxFreeBytes)) - int64(w.config.MinFreeBytes+w.config.MinFreeBytes/2)
+}
+
 func (w *logWriter) hasSpaceForTransfers() bool {
 	return w.freeBytes >= w.config.MinFreeBytes/2 && !w.outOfSpace && !w.lacksFileSpace
 }

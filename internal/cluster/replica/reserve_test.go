@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/machine/machinetest"
 )
 
 // measuredFS reports a fixed amount of free space.
@@ -65,4 +66,36 @@ func TestFullReplicasFetchTheRecordsThatEachMissed(t *testing.T) {
 			node.injectFault = nil
 		}
 	}
+}
+
+func TestLearnerLeavesSpaceForAppendsAndReportsIt(t *testing.T) {
+	const minFreeBytes = 1 << 20
+	c := startCluster(t, Config{MinFreeBytes: minFreeBytes})
+	setFreeBytes := func(freeBytes uint64) {
+		c.d.replica.config.FS = measuredFS{c.d.replica.config.FS, freeBytes}
+		c.runFor(2 * spaceReportInterval)
+	}
+	takeLatestReport := func() *protocol.ProgressReport {
+		reports := machinetest.TakeMessages[*protocol.ProgressReport](c.d.env)
+		require.NotEmpty(t, reports)
+		return reports[len(reports)-1].Message
+	}
+	c.commitRecords(10, c.a, c.b, c.c)
+	for range 20 {
+		c.commitAttempt(c.newAttempt(0), c.a, c.b, c.c)
+	}
+	c.trimFeed(c.head)
+	setFreeBytes(minFreeBytes + 1)
+	require.EqualValues(t, 1-minFreeBytes/2, takeLatestReport().SpareBytes, "a node without partitions")
+
+	c.changeMap(func(next *protocol.ClusterMap) { next.Partitions[0].Learner, next.Partitions[1].Learner = "d", "d" })
+	c.runFor(settleDuration)
+	require.Zero(t, c.d.replica.partitions[0].lastPosition)
+	require.False(t, c.d.replica.GetHealth().DiskFull)
+
+	setFreeBytes(2 * minFreeBytes)
+	c.requireCaughtUp(c.d)
+	sizes := takeLatestReport().Partitions
+	require.Greater(t, sizes[0].Bytes, sizes[1].Bytes)
+	require.Greater(t, sizes[0].Bytes+sizes[1].Bytes, int64(30*len(c.commits[0].record)))
 }

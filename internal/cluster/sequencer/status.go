@@ -72,6 +72,7 @@ func (s *Sequencer) Status() Status {
 	status.Warnings = append(status.Warnings, s.listSeedWarnings()...)
 	if s.leader != nil {
 		status.Locks, status.TimestampSkew = s.leader.locks.GetStatistics(), s.member.getTimestampSkew()
+		status.Warnings = append(status.Warnings, s.leader.controller.ListWarnings()...)
 	}
 	for index := range s.state.feeds {
 		status.FeedCommitCount += int(s.state.feeds[index].count - s.state.feeds[index].trimmedCount)

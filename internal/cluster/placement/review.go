@@ -1,0 +1,136 @@
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// This file starts the moves that lead from the map to the goal.
+
+// step replaces source, or adds a replica if that is empty.
+type step struct {
+	source, learner protocol.NodeID
+	// overlapChange is negative if the step spreads the partition further. That of a repair is the learner's overlap.
+	overlapChange      int
+	isRepair, isInGoal bool
+}
+
+// isNeeded reports whether the step lets the partition survive more faults. It may then use a node outside the goal.
+func (s step) isNeeded() bool { return s.isRepair || s.overlapChange < 0 }
+
+func (p *movePlanner) newStep(m *protocol.ClusterMap, index int, source protocol.NodeID, learner *protocol.Node) step {
+	remaining := make([]failureDomain, 0, ReplicaCount)
+	for _, id := range m.Partitions[index].Replicas {
+		if node := m.FindNode(id); id != source && !needsReplacement(node) {
+			remaining = append(remaining, getFailureDomain(node))
+		}
+	}
+	next := step{
+		source: source, learner: learner.ID, overlapChange: getFailureDomain(learner).measureOverlap(remaining),
+		isRepair: source == "" || needsReplacement(m.FindNode(source)), isInGoal: slices.Contains(p.goal[index], learner.ID),
+	}
+	if !next.isRepair {
+		next.overlapChange -= getFailureDomain(m.FindNode(source)).measureOverlap(remaining)
+	}
+	return next
+}
+
+// reviewLayout replaces the goal if the nodes have changed, and returns the moves to start. Each one repairs a partition, or spreads it further, or
+// brings it nearer to the goal without narrowing its spread, so the moves end. Repairs come first, and while one lacks space no move merely balances.
+func (p *movePlanner) reviewLayout(m *protocol.ClusterMap) (moves []protocol.Move) {
+	if p.goal == nil {
+		p.goal = planLayout(m, getHostLimits(m, getLayout(m)))
+	} else if p.goalVersion != m.Version {
+		if limits := getHostLimits(m, p.goal); !p.goal.isValid(m, limits) {
+			p.goal = planLayout(m, limits)
+		}
+	}
+	p.goalVersion = m.Version
+	space, isRepairWithheld := newSpaceTable(m, p.progress), false
+	p.withheld, p.withheldBytes = nil, 0
+	for _, isRepairPass := range []bool{true, false} {
+		for index := range m.Partitions {
+			partition := &m.Partitions[index]
+			if _, isRepair := findRepair(m, partition.Replicas); isRepair != isRepairPass || isMoving(partition) || space.learnerCount >= maxLearnerCount || space.copyBytes[index] < 0 {
+				continue
+			}
+			switch next, isWithheld := p.chooseStep(m, index, space); {
+			case isWithheld:
+				p.withheld, p.withheldBytes = append(p.withheld, index), max(p.withheldBytes, space.copyBytes[index])
+				isRepairWithheld = isRepairWithheld || isRepairPass
+			case next != nil && (next.isNeeded() || !isRepairWithheld):
+				space.addLearner(next.learner, index)
+				moves = append(moves, protocol.Move{
+					Kind: protocol.MoveStart, Partition: protocol.PartitionID(index), Learner: next.learner, Source: next.source, ChangedVersion: partition.ChangedVersion,
+				})
+			}
+		}
+	}
+	return moves
+}
+
+// chooseStep returns the best step whose learner has room, or nil. It waits for a better learner
+// that has other copies to finish, since their sizes are upper estimates. isWithheld is set if a needed step fits nowhere.
+func (p *movePlanner) chooseStep(m *protocol.ClusterMap, index int, space *spaceTable) (next *step, isWithheld bool) {
+	steps := p.listSteps(m, index, space)
+	slices.SortStableFunc(steps, func(a, b step) int {
+		return cmp.Or(a.overlapChange-b.overlapChange, compareBools(b.isInGoal, a.isInGoal))
+	})
+	for _, candidate := range steps {
+		learnerCount := len(space.learners[candidate.learner])
+		if p.canLearn(m.FindNode(candidate.learner)) && space.hasRoom(candidate.learner, index) && learnerCount < maxLearnersPerNode {
+			return &candidate, false
+		} else if learnerCount > 0 {
+			return nil, false
+		}
+	}
+	return nil, slices.ContainsFunc(steps, step.isNeeded)
+}
+
+// findRepair returns a dead or else a retiring replica. If one is only missing, source is empty.
+func findRepair(m *protocol.ClusterMap, replicas []protocol.NodeID) (source protocol.NodeID, isRepair bool) {
+	for _, id := range replicas {
+		if node := m.FindNode(id); node.Dead || source == "" && needsReplacement(node) {
+			source = id
+		}
+	}
+	return source, source != "" || len(replicas) < ReplicaCount
+}
+
+// listSteps returns the allowed moves of a partition to running nodes. While a replica is down, only a repair is allowed.
+func (p *movePlanner) listSteps(m *protocol.ClusterMap, index int, space *spaceTable) (steps []step) {
+	replicas, goal := m.Partitions[index].Replicas, p.goal[index]
+	sources := slices.DeleteFunc(slices.Clone(replicas), func(id protocol.NodeID) bool { return slices.Contains(goal, id) })
+	if source, isRepair := findRepair(m, replicas); isRepair {
+		sources = []protocol.NodeID{source}
+	} else if slices.ContainsFunc(replicas, func(id protocol.NodeID) bool { return m.FindNode(id).Down }) {
+		return nil
+	}
+	for _, source := range sources {
+		for _, id := range slices.Concat(goal, space.listRoomiestNodes()) {
+			if learner := m.FindNode(id); isEligible(learner, protocol.RoleStorage) && !slices.Contains(replicas, learner.ID) {
+				if next := p.newStep(m, index, source, learner); next.isNeeded() || next.isInGoal && next.overlapChange == 0 {
+					steps = append(steps, next)
+				}
+			}
+		}
+	}
+	return steps
+}
+
+func (p *movePlanner) listWarnings() []dcb.Problem {
+	if len(p.withheld) == 0 {
+		return nil
+	}
+	return []dcb.Problem{{
+		Description: fmt.Sprintf("as the leader, it withholds the repair or spread of partitions %v: no suitable node has disk space for a further replica of up to %s, and for appends",
+			p.withheld, humanize.IBytes(uint64(p.withheldBytes))),
+		Action: "start the nodes that are down, add a storage node in each zone that lacks space, or enlarge the disks. A move leaves free a quarter of the node's data, plus 192 MiB",
+	}}
+}
