@@ -52,8 +52,15 @@ func NewInitialMap(clusterID uint64, hasher protocol.Hasher, nodes []protocol.No
 		m.Voters = append(m.Voters, protocol.Voter{Node: id, MemberID: uint64(index + 1)})
 	}
 	m.Partitions = make([]protocol.Partition, hasher.PartitionCount)
-	for index, replicas := range planLayout(m, getHostLimits(m, nil)) {
-		m.Partitions[index].Replicas = replicas
+	// Consecutive partitions take the replica sets in turn.
+	planned := planLayout(m, getHostLimits(m, nil))
+	m.Partitions = m.Partitions[:0]
+	for sets, round := planned.listSets(nil), 0; len(m.Partitions) < len(planned); round++ {
+		for _, set := range sets {
+			if round < len(set.partitions) {
+				m.Partitions = append(m.Partitions, protocol.Partition{Replicas: planned[set.partitions[round]]})
+			}
+		}
 	}
 	return m, nil
 }

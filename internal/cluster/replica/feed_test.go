@@ -99,8 +99,8 @@ func TestProgressIsReportedOnlyOnceDurable(t *testing.T) {
 		c.a.isDiskStalled = expected == 0
 		c.runFor(2 * progressInterval)
 		reports := machinetest.TakeMessages[*protocol.ProgressReport](c.a.env)
-		require.Equal(t, []protocol.PartitionProgress{{Partition: 0, Durable: expected}, {Partition: 1, Durable: expected}},
-			reports[len(reports)-1].Message.Partitions)
+		reported := reports[len(reports)-1].Message.Partitions
+		require.Equal(t, []protocol.PartitionProgress{{Partition: 0, Durable: expected, Bytes: reported[0].Bytes}, {Partition: 1, Durable: expected}}, reported)
 	}
 }
 

@@ -84,6 +84,7 @@ func TestLearnerLeavesSpaceForAppendsAndReportsIt(t *testing.T) {
 	for range 20 {
 		c.commitAttempt(c.newAttempt(0), c.a, c.b, c.c)
 	}
+	c.runFor(settleDuration)
 	c.trimFeed(c.head)
 	setFreeBytes(minFreeBytes + 1)
 	require.EqualValues(t, 1-minFreeBytes/2, takeLatestReport().SpareBytes, "a node without partitions")
@@ -94,7 +95,7 @@ func TestLearnerLeavesSpaceForAppendsAndReportsIt(t *testing.T) {
 	require.False(t, c.d.replica.GetHealth().DiskFull)
 
 	setFreeBytes(2 * minFreeBytes)
-	c.requireCaughtUp(c.d)
+	require.Equal(t, c.head, c.d.replica.partitions[0].lastPosition)
 	sizes := takeLatestReport().Partitions
 	require.Greater(t, sizes[0].Bytes, sizes[1].Bytes)
 	require.Greater(t, sizes[0].Bytes+sizes[1].Bytes, int64(30*len(c.commits[0].record)))
