@@ -63,7 +63,7 @@ marked no running node as down.
 
 ## Replica placement
 
-One greedy rule serves the first map, repairs and rebalancing: least overlap of machines and zones,
+[A planned layout](replica-placement.md) has since replaced this rule. One greedy rule served the first map, repairs and rebalancing: least overlap of machines and zones,
 then least load, then lowest ID. On 12 initial nodes it yields 4 distinct replica sets. Later moves
 do not preserve that grouping. Rendezvous hashing was rejected because 64 partitions are too few to
 balance by chance. Growing from 3 to 12 nodes takes 144 moves, the minimum.

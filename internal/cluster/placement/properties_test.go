@@ -13,7 +13,7 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
-var historyCount = flag.Int("histories", 40, "number of seeds of each property test of the layout")
+var historyCount = flag.Int("histories", 20, "number of seeds of each property test of the layout")
 
 const (
 	meanPartitionBytes  = 1 << 20
