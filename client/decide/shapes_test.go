@@ -37,6 +37,8 @@ type transferFunction func(ctx context.Context, accounts []string) error
 
 var postedBalance = decide.NewFold(func(sum int64, event *dcb.Event) int64 { return sum + event.GetQuantity() }, "Posted")
 
+var postedTotal = decide.NewTotal("Posted")
+
 // buildPostings moves 1 from the first account to each other one.
 func buildPostings(accounts []string) (events []dcb.Event) {
 	for _, account := range accounts {
@@ -51,21 +53,33 @@ func selectPostings(account string) dcb.QueryItem {
 }
 
 func newDecideTransfer(b *testing.B, c *client.Client, release int) transferFunction {
+	isOverdrawn := func(state decide.State) bool { return postedBalance.Get(state) < minBalance }
+	return registerTransfer(b, c, release, postedBalance.Select, isOverdrawn, trustingOptions)
+}
+
+func newTotalsTransfer(b *testing.B, c *client.Client, release int) transferFunction {
+	isOverdrawn := func(state decide.State) bool { return postedTotal.IsBelow(state, minBalance) }
+	return registerTransfer(b, c, release, postedTotal.Select, isOverdrawn, decide.Options{})
+}
+
+func registerTransfer(
+	b *testing.B, c *client.Client, release int, selectAccount func(...string) decide.Item, isOverdrawn func(decide.State) bool, options decide.Options,
+) transferFunction {
 	handle, err := decide.Register(c, decide.Decider[[]string, bool]{
 		Name: "transfer", Version: fmt.Sprint(release),
 		Query: func(accounts []string) (items []decide.Item) {
 			for _, account := range accounts {
-				items = append(items, postedBalance.Select(account))
+				items = append(items, selectAccount(account))
 			}
 			return items
 		},
 		Decide: func(accounts []string, states []decide.State) ([]dcb.Event, bool, error) {
-			if postedBalance.Get(states[0]) < minBalance {
+			if isOverdrawn(states[0]) {
 				return nil, false, nil
 			}
 			return buildPostings(accounts), true, nil
 		},
-	}, trustingOptions)
+	}, options)
 	require.NoError(b, err)
 	b.Cleanup(func() { handle.Close() })
 	return func(ctx context.Context, accounts []string) error {
@@ -187,6 +201,22 @@ func measureShape(b *testing.B, s shape, newTransfer func(*testing.B, *client.Cl
 	b.ReportMetric(0, "ns/op")
 }
 
+// BenchmarkTransfers has default options and 10,000 transfers/s from 8 processes.
+func BenchmarkTransfers(b *testing.B) {
+	newFoldTransfer := func(b *testing.B, c *client.Client, release int) transferFunction {
+		isOverdrawn := func(state decide.State) bool { return postedBalance.Get(state) < minBalance }
+		return registerTransfer(b, c, release, postedBalance.Select, isOverdrawn, decide.Options{})
+	}
+	for _, accountCount := range []int{8, 200, 20_000} {
+		s := shape{accountCount: accountCount, itemCount: 2, processCount: 8, releaseCount: 1, rate: 10_000}
+		b.Run(fmt.Sprintf("accounts=%d", accountCount), func(b *testing.B) {
+			b.Run("totals", func(b *testing.B) { measureShape(b, s, newTotalsTransfer) })
+			b.Run("folds", func(b *testing.B) { measureShape(b, s, newFoldTransfer) })
+			b.Run("retry", func(b *testing.B) { measureShape(b, s, newRetryTransfer) })
+		})
+	}
+}
+
 // BenchmarkShapes varies one parameter of a load of transfers at a time. docs/decision-engine.md has its results.
 func BenchmarkShapes(b *testing.B) {
 	var s shape
@@ -206,6 +236,7 @@ func BenchmarkShapes(b *testing.B) {
 			s = shape{accountCount: 200, itemCount: 2, processCount: 8, releaseCount: 1, rate: 5000}
 			*axis.parameter = value
 			b.Run(fmt.Sprintf("%s=%d", axis.name, value), func(b *testing.B) {
+				b.Run("totals", func(b *testing.B) { measureShape(b, s, newTotalsTransfer) })
 				b.Run("decide", func(b *testing.B) { measureShape(b, s, newDecideTransfer) })
 				b.Run("limit", func(b *testing.B) { measureShape(b, s, newLimitTransfer) })
 				b.Run("retry", func(b *testing.B) { measureShape(b, s, newRetryTransfer) })
