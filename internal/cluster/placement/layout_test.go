@@ -83,7 +83,7 @@ func TestRepairThatWouldFillTheDisksIsWithheldUntilANodeIsAdded(t *testing.T) {
 	require.Zero(t, f.countMoves(protocol.MoveStart))
 	warnings := f.controller.ListWarnings()
 	require.Len(t, warnings, 1)
-	require.Contains(t, warnings[0].Description, "no suitable node has disk space for a further replica of up to 3.0 MiB")
+	require.Contains(t, warnings[0].Description, "48 partitions: no suitable node has disk space for a further replica of up to 3.0 MiB")
 	require.Contains(t, warnings[0].Action, "add a storage node")
 
 	f.diskBytes[getNodeID(4)] = 70 << 20

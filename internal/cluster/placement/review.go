@@ -129,8 +129,8 @@ func (p *movePlanner) listWarnings() []dcb.Problem {
 		return nil
 	}
 	return []dcb.Problem{{
-		Description: fmt.Sprintf("as the leader, it withholds the repair or spread of partitions %v: no suitable node has disk space for a further replica of up to %s, and for appends",
-			p.withheld, humanize.IBytes(uint64(p.withheldBytes))),
+		Description: fmt.Sprintf("as the leader, it withholds the repair or spread of %d partitions: no suitable node has disk space for a further replica of up to %s, and for appends",
+			len(p.withheld), humanize.IBytes(uint64(p.withheldBytes))),
 		Action: "start the nodes that are down, add a storage node in each zone that lacks space, or enlarge the disks. A move leaves free a quarter of the node's data, plus 192 MiB",
 	}}
 }
