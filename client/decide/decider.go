@@ -81,7 +81,7 @@ type Options struct {
 	DisableTurns bool
 	// DisableHandoffs takes a lock only once the previous holder's appends have committed.
 	DisableHandoffs bool
-	// Logger gets a warning when commands, results or states first leave the fast path. The default is slog.Default().
+	// Logger gets a warning when commands, results or states first leave the fast path, and when a hot item is first overloaded. The default is slog.Default().
 	Logger *slog.Logger
 	// OnConflict, if set, observes each conflict of an append of this process:
 	// its condition, with the items in Query order, and the position of the

@@ -93,7 +93,7 @@ func startDriver(c *client.Client, r *rules, options Options) *driver.Driver {
 		Executor: core.Config{
 			CodeHash: r.hashIdentity(), StateCodec: r, CacheItemCount: cmp.Or(options.CacheItemCount, defaultCacheItemCount),
 			DisableChains: options.DisableChains, DisableLocks: options.DisableTurns, DisableHandoffs: options.DisableHandoffs,
-			OnConflict: options.OnConflict, Probe: r.counters.recordProbe,
+			OnConflict: options.OnConflict, OnExcess: r.counters.excess.recordUse, Probe: r.counters.recordProbe,
 		},
 		Router: router.Config{
 			OwnerCount: options.OwnerCount, DisableForwarding: options.DisableForwarding,

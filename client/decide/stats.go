@@ -25,8 +25,8 @@ type Stats struct {
 }
 
 type counters struct {
-	commands, results, states, slowRefolds slowPath
-	conflictCount, refoldCount             atomic.Uint64
+	commands, results, states, slowRefolds, excess slowPath
+	conflictCount, refoldCount                     atomic.Uint64
 }
 
 // slowPath counts its uses, and logs the first.
@@ -47,6 +47,7 @@ func (c *counters) initialize(logger *slog.Logger, deciderName string) {
 	c.commands.logger, c.commands.message = logger, "tagstore: a command cannot be serialized, so it runs in this process and may wait for locks"
 	c.results.logger, c.results.message = logger, "tagstore: a result cannot be serialized, so other processes and repeated keys must compute it again"
 	c.states.logger, c.states.message = logger, "tagstore: the state of a contended item cannot be shared, so each process reads the item's events"
+	c.excess.logger, c.excess.message = logger, "tagstore: commands on a hot item are refused as overloaded; compare a decide.Total instead of folding the item, or set Options.TrustsPeers"
 	c.slowRefolds.logger, c.slowRefolds.message = logger, "tagstore: folding a state anew limits the rate of decisions; "+
 		"give its fold a clone function with Fold.WithClone, or set Options.TrustsDecide"
 }

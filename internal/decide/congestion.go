@@ -5,7 +5,7 @@ import "time"
 // Without notes, each turn of a lock takes a grant, a read and a commit in sequence. So a pass through its queue multiplies
 // the store's latency by three times the number of writers. Full windows make a pass take many seconds, and the resulting
 // conflicts and backlogs keep the windows full. An executor whose lock request has waited for maxQueueDelay is therefore
-// congested: it keeps its backlog out of the store's queues, and prefers reservations to sets (reservation.go).
+// congested: it keeps its backlog out of the store's queues. The bound on waits alone does not (journal/bounded-waits.md).
 
 const (
 	// A congestion ends congestionDuration after the last late lock request.
@@ -35,13 +35,5 @@ func (e *Executor) isCongested() bool { return e.scheduler.window.congestion.isA
 func (e *Executor) recordLockWait(a *Acquisition) {
 	if wait := e.now - a.sentAt; e.config.StateCodec == nil && e.hasPeers && (wait > maxQueueDelay || isLate(wait) && e.isCongested()) {
 		e.scheduler.window.congestion = &congestion{&e.environment, e.now + congestionDuration}
-	}
-}
-
-// shedDecision spares a burst, whose arrivals have ended.
-func (e *Executor) shedDecision(d *decision) {
-	s, load := &e.scheduler, d.route.load
-	if s.window.total.arrivalCount > 0 && (s.isOverloaded(e.now) || load != nil && e.now < load.enforcedUntil) {
-		e.failDecision(d, ErrOverloaded)
 	}
 }

@@ -43,6 +43,9 @@ type decision struct {
 	index             int
 	arrivedAt         uint64
 	queuedAt, retryAt time.Duration
+	// The wait before exemptUntil is not bounded. lateRoute is nil until its lateCount includes the decision.
+	exemptUntil time.Duration
+	lateRoute   *entry
 
 	// inputs has one element per item, from the first attempt on.
 	inputs       []input
@@ -146,6 +149,10 @@ func (e *Executor) startAttempt(d *decision) {
 	}
 	if d.inputs == nil {
 		e.items.pinInputs(d)
+	}
+	if d.joinsLateQueue() {
+		e.refuseExcess(d)
+		return
 	}
 	if d.exceedsRouteLimit(e.now) || d.isRouteOverloaded(e.now) {
 		e.failDecision(d, ErrOverloaded)
@@ -329,10 +336,12 @@ func (e *Executor) retryAfterError(d *decision, err error) {
 	e.scheduler.delayDecision(d, e.now+max(backoff.GetDelay(minRetryDelay, maxRetryDelay), storeError.RetryAfter))
 }
 
-func (e *Executor) failAbandonedDecisions() {
+func (e *Executor) sweepDecisions() {
 	for _, d := range slices.Backward(e.scheduler.takeSweep()) {
 		if err := d.command.Call.Err(); err != nil {
 			e.failDecision(d, err)
+		} else {
+			e.boundWait(d)
 		}
 	}
 }
@@ -377,7 +386,9 @@ func (e *Executor) finishDecision(d *decision, answer Answer) {
 	if d.state = stateFinished; !isAppending {
 		e.releaseDecision(d)
 	}
-	e.scheduler.removeDecision(d)
+	if e.scheduler.removeDecision(d); d.lateRoute != nil {
+		d.lateRoute.lateCount--
+	}
 	answer.ExecutionCount = d.executionCount
 	d.command.Answer = answer
 	e.output.Answered = append(e.output.Answered, d.command)

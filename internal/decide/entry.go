@@ -55,6 +55,8 @@ type entry struct {
 	// admittedCount counts the admitted decisions with this route, and starvingCount those that starve. backlog is nil unless others wait.
 	admittedCount, starvingCount int32
 	backlog                      *routeBacklog
+	// lateCount counts the unfinished decisions that have waited long for a turn of this route (wait_bound.go).
+	lateCount int32
 	// load is nil unless the route has had minRouteLimit decisions.
 	load *routeLoad
 	// lastCheckIndex is not 0 if the first chain's last member with this route is a check.

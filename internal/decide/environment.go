@@ -29,8 +29,6 @@ func (e *environment) exchangesStates(fold *Fold) bool {
 	return e.config.StateCodec != nil && fold.IsPortable
 }
 
-func (e *environment) getTime() time.Duration { return e.now }
-
 func (e *environment) takeStamp() uint64 {
 	e.clock++
 	return e.clock

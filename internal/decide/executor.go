@@ -78,6 +78,8 @@ type Config struct {
 	DisableChains, DisableLocks, DisableHandoffs bool
 	// OnConflict, if set, observes each conflict, with the condition's items in query order.
 	OnConflict func(command any, condition *dcb.AppendCondition, position uint64)
+	// OnExcess, if set, gets the error of the commands that the turns of an item's lock cannot serve. It may miss repetitions.
+	OnExcess func(err error)
 	// Probe, if set, counts one execution of the rare branch called name.
 	Probe func(name string)
 }
@@ -104,6 +106,9 @@ type Executor struct {
 	errorToken dcb.FenceToken
 	hasPeers   bool
 	screening  screening
+	// excessError is the last error of refuseExcess, for the route with excessTags.
+	excessError *dcb.Error
+	excessTags  []string
 
 	scheduler      scheduler
 	keys           keyQueues
@@ -182,7 +187,7 @@ func (e *Executor) Flush(now time.Duration) *Output {
 	e.completeBatch()
 	if now >= e.maintenanceAt {
 		e.maintenanceAt = now + maintenanceInterval
-		e.failAbandonedDecisions()
+		e.sweepDecisions()
 		e.startLateCatchUps()
 		for i := range e.chains {
 			e.chains[i].locker.expireLocks()

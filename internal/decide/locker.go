@@ -18,7 +18,6 @@ import (
 //     merges all such decisions into one set of locks, which the sequencer enters in all their queues
 //     at once. It keeps those locks until the last is granted. Any two sets have the same order in every
 //     queue, so they form no cycle. One set is in flight at a time, so sets grow with the backlog.
-//   - During a congestion, a reservation with a timeout precedes most sets (reservation.go).
 //   - Neither a release nor a user of a lock waits for the reply to an append, which may itself
 //     be waiting for a lock. The sequencer orders the release behind the last append.
 
@@ -49,8 +48,6 @@ type lock struct {
 	state lockState
 	// interestCount counts the decisions that have the lock among theirs, and userCount those that use it.
 	interestCount, userCount int
-	// reservationCount counts the active reservations, each of which delays the release as a user does.
-	reservationCount int
 	// waiters are examined at the next grant. They may include finished decisions.
 	waiters []*decision
 	// entries are the items for which decisions have needed the lock. retainedEntryCount of them were in use at the last removal of the others.
@@ -83,10 +80,6 @@ type lock struct {
 // lockHost is what a locker needs from its executor.
 type lockHost interface {
 	takeStamp() uint64
-	getTime() time.Duration
-	isCongested() bool
-	// shedDecision fails d, which waits for a lock, if the executor is refusing new commands.
-	shedDecision(d *decision)
 	sendAcquisition(l *lock, continuesSet bool)
 	sendRelease(l *lock)
 	// resumeLockUser ends the wait of d, which now uses all its locks.
@@ -110,15 +103,12 @@ type locker struct {
 	ungrantedCount int
 	// deferred are the decisions that wait for the next set. They may include finished ones.
 	deferred []*decision
-	// reservations has those of the current attempts. activeReservations may include some that have ended.
-	reservations       map[*decision]*reservation
-	activeReservations []*reservation
 	// setWaitCount counts the decisions that have used several contended locks.
 	setWaitCount uint64
 }
 
 func newLocker(host lockHost, c *chain) *locker {
-	return &locker{host: host, chain: c, locks: map[dcb.LockName]*lock{}, reservations: map[*decision]*reservation{}}
+	return &locker{host: host, chain: c, locks: map[dcb.LockName]*lock{}}
 }
 
 func (k *locker) openLock(name dcb.LockName) *lock {
@@ -168,8 +158,6 @@ func (k *locker) enterLocks(d *decision) {
 
 // leaveLocks ends the interest of d in its locks.
 func (k *locker) leaveLocks(d *decision) {
-	k.endReservation(k.reservations[d])
-	delete(k.reservations, d)
 	for i, l := range d.locks {
 		if l.interestCount--; i < d.usedLockCount {
 			l.userCount--
@@ -190,7 +178,7 @@ func (k *locker) isUsable(l *lock, d *decision) bool {
 func (k *locker) admitRun(d *decision, now time.Duration) bool {
 	for _, l := range d.locks {
 		switch {
-		case l.state != lockYielding || k.awaitsSet(l) || k.reservations[d].keepsLock(l):
+		case l.state != lockYielding || k.awaitsSet(l):
 		case l.servesUntil == 0:
 			l.servesUntil = now + maxServiceDuration
 		case now > l.servesUntil:
@@ -213,9 +201,6 @@ func (k *locker) useLocks(d *decision) bool {
 			contendedCount++
 		}
 		isCoveredBySet = isCoveredBySet && l.isInSet
-	}
-	if missing != nil && k.waitWithReservation(d, missing) {
-		return false
 	}
 	switch {
 	case missing == nil:
@@ -362,7 +347,6 @@ func (k *locker) endSet() {
 
 // updateLocks runs at the end of a Flush, so that a release follows the appends that used the lock.
 func (k *locker) updateLocks() {
-	k.expireReservations(k.host.getTime())
 	if len(k.set) == 0 {
 		k.startSet()
 	}
@@ -380,7 +364,7 @@ func (k *locker) updateLocks() {
 
 func (k *locker) updateLock(l *lock) {
 	assert(0 <= l.userCount && l.userCount <= l.interestCount, "a lock has more users than interested decisions")
-	if l.isChanged = false; l.userCount+l.reservationCount > 0 || k.awaitsSet(l) {
+	if l.isChanged = false; l.userCount > 0 || k.awaitsSet(l) {
 		return
 	}
 	isUnneeded := l.interestCount == 0 && !l.isKept

@@ -11,7 +11,6 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/decide"
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 // See journal/bug-decide-repeated-refused-key-starves.md.
@@ -81,7 +80,7 @@ func TestBurstOfCallsWithOneRefusedKeyHasBoundedLatency(t *testing.T) {
 // Each purchase writes the items of both folds, and selects one of them.
 func TestBurstThatWritesUnselectedItemsHasBoundedLatency(t *testing.T) {
 	runScenario(t, repeatRoles(allRoles, 3), func(s scenario) {
-		knownbug.Expect(t, "exceeds maxBurstLatency", s.checkBurstLatency(func(a *application, _ bool) {
+		s.NoError(s.checkBurstLatency(func(a *application, _ bool) {
 			cmd := s.newCustomerPurchase()
 			for index := range cmd.items {
 				if s.drawOneIn(4) {

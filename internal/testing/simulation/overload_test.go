@@ -5,13 +5,11 @@
 package simulation
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/decide"
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 const (
@@ -56,11 +54,8 @@ func TestSaleAboveItsCapacityBoundsItsLatencyWithEightProcesses(t *testing.T) {
 			}
 			longest = max(longest, endedAt-call.startedAt)
 		}
-		var err error
-		if longest > maxOverloadLatency {
-			err = fmt.Errorf("a wait of %v exceeds maxOverloadLatency %v", longest, maxOverloadLatency)
-		}
-		knownbug.Expect(t, "exceeds maxOverloadLatency", err)
+		t.Log("longest wait:", longest)
+		s.LessOrEqual(longest, maxOverloadLatency)
 	})
 }
 

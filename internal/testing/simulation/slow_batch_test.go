@@ -5,13 +5,11 @@
 package simulation
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/decide"
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 // The bursts take 2.8 s to decide, and the steady load 30% of the time. See journal/bug-worker-batch-outlasts-lock.md.
@@ -54,11 +52,7 @@ func TestBurstToSlowWorkersHasBoundedLatency(t *testing.T) {
 		for _, a := range s.applications.running {
 			a.runCost, a.eventCost = 0, 0
 		}
-		var err error
-		if longest > maxLatency {
-			err = fmt.Errorf("a wait of %v exceeds maxLatency %v", longest, maxLatency)
-		}
 		t.Log("longest wait:", longest)
-		knownbug.Expect(t, "exceeds maxLatency", err)
+		s.LessOrEqual(longest, maxLatency)
 	}, 0, 1)
 }

@@ -1,0 +1,71 @@
+package decide
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/dcb"
+)
+
+// newContendedHarness returns an executor that needs the lock of "show", and does not trust its peers.
+func newContendedHarness(t *testing.T) *harness {
+	h := newHarness(t)
+	h.config.StateCodec = nil
+	h.loadShow()
+	h.items.cache.findEntry(newItem("show")).contendedUntil = Never
+	return h
+}
+
+func TestLateRouteRefusesNewCommandsAtOnceAndNamesItsItem(t *testing.T) {
+	h := newContendedHarness(t)
+	var reported []error
+	h.config.OnExcess = func(err error) { reported = append(reported, err) }
+	for range maxLateCount - 1 {
+		h.submitSale(unlimited, "show")
+	}
+	h.advanceClock(maxQueueDelay * 3 / 4)
+	require.NoError(t, h.submitSale(unlimited, "show").Answer.Err)
+	h.advanceClock(maxQueueDelay * 3 / 4)
+	for range 2 {
+		err := h.submitSale(unlimited, "show").Answer.Err
+		require.Equal(t, dcb.CodeOverloaded, dcb.GetCode(err))
+		require.Regexp(t, `"show".*compare a total.*trust their peers`, err.Error())
+		require.Equal(t, []error{err}, reported)
+	}
+	require.NoError(t, h.submitSale(unlimited, "other").Answer.Err)
+
+	h.grantContended(h.takeLockRequests("show")...)
+	for reads := takeRequests[*Read](h); len(reads) > 0; reads = takeRequests[*Read](h) {
+		for _, read := range reads {
+			read.Page = dcb.ReadPage{Head: 10, Position: 10}
+			h.completeRequest(read)
+		}
+	}
+	for _, m := range takeRequests[*Append](h) {
+		h.commitAppend(m, h.GetPosition()+1)
+	}
+	require.NoError(t, h.submitSale(unlimited, "show").Answer.Err)
+}
+
+func TestWaitForALockIsBoundedOnlyAmongIsolatedPeers(t *testing.T) {
+	for name, test := range map[string]struct {
+		configure func(h *harness)
+		expected  dcb.Code
+	}{
+		"Isolated": {func(*harness) {}, dcb.CodeOverloaded},
+		"Trusting": {func(h *harness) { h.config.StateCodec = h }, ""},
+		"Alone":    {func(h *harness) { h.SetPeerCount(0) }, ""},
+		"LongHistory": {func(h *harness) {
+			h.items.cache.findEntry(newItem("show")).incompleteReadCount = maxLockedPageCount + 1
+		}, ""},
+	} {
+		h := newContendedHarness(t)
+		command := h.submitSale(unlimited, "show")
+		test.configure(h)
+		h.advanceClock(maxTurnWait)
+		require.NoError(t, command.Answer.Err, name)
+		h.advanceClock(maintenanceInterval)
+		require.Equal(t, test.expected, dcb.GetCode(command.Answer.Err), name)
+	}
+}
