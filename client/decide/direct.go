@@ -69,6 +69,14 @@ func (c *callContext) Err() error {
 	return c.driver.GetCloseError()
 }
 
+// detach returns the context of a request that other calls of the handle may share.
+func (c *callContext) detach() *callContext {
+	if c.driver == nil {
+		return c
+	}
+	return &callContext{context.WithoutCancel(c.Context), c.driver}
+}
+
 // directCall is the core.Call of its command. It is recycled, unless an executor has seen it.
 type directCall struct {
 	*callContext

@@ -14,7 +14,9 @@ func init() {
 	}
 }
 
-func (d Decider[Command, Result]) eraseTypes() (*rules, error) { return eraseDecider(d, Options{}) }
+func (d Decider[Command, Result]) eraseTypes() (*rules, error) {
+	return eraseDecider(d, Options{}, newCounters(nil, d.Name))
+}
 
 // erasedRules implements erased.Rules.
 type erasedRules struct{ rules *rules }

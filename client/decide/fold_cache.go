@@ -111,20 +111,20 @@ func (c *foldCache) isContended(inputs []foldInput, now time.Duration) bool {
 }
 
 // loadInputs gives each input a version that includes minPosition, or with before the one that precedes that position.
-func (c *foldCache) loadInputs(ctx context.Context, inputs []foldInput, minPosition, before uint64) error {
+func (c *foldCache) loadInputs(ctx *callContext, inputs []foldInput, minPosition, before uint64) error {
 	var reads []<-chan singleflight.Result
 	for i := range inputs {
-		input, isCached := &inputs[i], false
-		if input.seen, isCached = c.findVersion(input.item); isCached && input.seen.position >= minPosition && before == 0 {
+		item := inputs[i].item
+		if version, isCached := c.findVersion(item); isCached && version.position >= minPosition && before == 0 {
+			inputs[i].seen = version
 			continue
 		}
 		if reads == nil {
 			reads = make([]<-chan singleflight.Result, len(inputs))
 		}
-		// Calls share a read only if it began after their conflict had committed. It outlasts its first caller.
-		item := input.item
+		// Calls share a read only if it began after their conflict had committed.
 		reads[i] = c.reads.DoChan(fmt.Sprintf("%p %q %d %d", item.Fold, item.Tags, minPosition, before), func() (any, error) {
-			return c.readItem(context.WithoutCancel(ctx), item, before)
+			return c.readItem(ctx.detach(), item, before)
 		})
 	}
 	for i, read := range reads {

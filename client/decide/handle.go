@@ -45,7 +45,7 @@ type Handle[Command, Result any] struct {
 // Register starts decider on c. With Options.TrustsPeers, the process may also
 // run commands that other processes received, until Close.
 func Register[Command, Result any](c *client.Client, decider Decider[Command, Result], options Options) (*Handle[Command, Result], error) {
-	r, err := eraseDecider(decider, options)
+	r, err := eraseDecider(decider, options, newCounters(options.Logger, decider.Name))
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +70,7 @@ func newHandle[Command, Result any](c *client.Client, decider *Decider[Command, 
 	return &Handle[Command, Result]{
 		host: host{
 			client: c, rules: r, estimates: totals.NewEstimates(itemCount), onConflict: options.OnConflict,
-			foldCache: newFoldCache(c, &r.counters, itemCount, cmp.Or(options.CacheEventBytes, defaultCacheEventBytes)),
+			foldCache: newFoldCache(c, r.counters, itemCount, cmp.Or(options.CacheEventBytes, defaultCacheEventBytes)),
 		},
 		commands: compileTypedCoder[Command](decider.CopiesPointers), keyPrefix: rand.Text()[:keyPrefixLength],
 	}
@@ -80,7 +80,7 @@ func newHandle[Command, Result any](c *client.Client, decider *Decider[Command, 
 // It keeps nothing between calls: it estimates each total as 0, and reads each fold. A command on totals that the estimates
 // let commit takes one request. Without an executor, repeated conflicts of a fold end in dcb.CodeOverloaded.
 func RunCommand[Command, Result any](ctx context.Context, c *client.Client, decider Decider[Command, Result], key string, command Command) (Outcome[Result], error) {
-	r, err := eraseDecider(decider, Options{})
+	r, err := eraseDecider(decider, Options{}, findUnregisteredCounters(decider.Name))
 	if err != nil {
 		return Outcome[Result]{}, err
 	}

@@ -23,7 +23,7 @@ type rules struct {
 	query         func(command any) ([]core.Item, error)
 	decide        func(command any, run *core.Run, states []State)
 	codecs
-	counters counters
+	counters *counters
 	stateKeeper
 	// states is the reused argument of decide.
 	states []State
@@ -32,7 +32,7 @@ type rules struct {
 	batchStartedAt time.Time
 }
 
-func eraseDecider[Command, Result any](decider Decider[Command, Result], options Options) (*rules, error) {
+func eraseDecider[Command, Result any](decider Decider[Command, Result], options Options, stats *counters) (*rules, error) {
 	switch {
 	case decider.Name == "" || max(len(decider.Name), len(decider.Version)) > dcb.MaxNameBytes:
 		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "Decider.Name has %d bytes and Version has %d; expected 1 to %d and 0 to %[3]d",
@@ -50,7 +50,7 @@ func eraseDecider[Command, Result any](decider Decider[Command, Result], options
 		return nil, newValueError[Result](results.typeErr)
 	}
 	r := &rules{
-		name: decider.Name, version: decider.Version,
+		name: decider.Name, version: decider.Version, counters: stats,
 		query: func(command any) (items []core.Item, err error) {
 			defer recoverPanic(&err)
 			return unwrapItems(decider.Query(*command.(*Command)))
@@ -70,9 +70,8 @@ func eraseDecider[Command, Result any](decider Decider[Command, Result], options
 			}
 		},
 	}
-	r.stateKeeper = stateKeeper{trustsDecide: options.TrustsDecide, events: eventCache{maxByteCount: options.CacheEventBytes}, stats: &r.counters}
-	r.counters.initialize(options.Logger, decider.Name)
-	r.codecs = newCodecs(&decider, commands, results, &r.counters)
+	r.stateKeeper = stateKeeper{trustsDecide: options.TrustsDecide, events: eventCache{maxByteCount: options.CacheEventBytes}, stats: stats}
+	r.codecs = newCodecs(&decider, commands, results, stats)
 	return r, nil
 }
 

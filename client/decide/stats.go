@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 
 	core "github.com/wildgate/tagstore/internal/decide"
@@ -42,7 +43,19 @@ func (p *slowPath) recordUse(cause error) {
 	}
 }
 
-func (c *counters) initialize(logger *slog.Logger, deciderName string) {
+// unregisteredCounters has the *counters of RunCommand by decider name, so that a process logs each warning once.
+var unregisteredCounters sync.Map
+
+func findUnregisteredCounters(deciderName string) *counters {
+	found, exists := unregisteredCounters.Load(deciderName)
+	if !exists {
+		found, _ = unregisteredCounters.LoadOrStore(deciderName, newCounters(nil, deciderName))
+	}
+	return found.(*counters)
+}
+
+func newCounters(logger *slog.Logger, deciderName string) *counters {
+	c := new(counters)
 	logger = cmp.Or(logger, slog.Default()).With("decider", deciderName)
 	c.commands.logger, c.commands.message = logger, "tagstore: a command cannot be serialized, so it runs in this process and may wait for locks"
 	c.results.logger, c.results.message = logger, "tagstore: a result cannot be serialized, so other processes and repeated keys must compute it again"
@@ -50,6 +63,7 @@ func (c *counters) initialize(logger *slog.Logger, deciderName string) {
 	c.excess.logger, c.excess.message = logger, "tagstore: commands on a hot item are refused as overloaded; compare a decide.Total instead of folding the item, or set Options.TrustsPeers"
 	c.slowRefolds.logger, c.slowRefolds.message = logger, "tagstore: folding a state anew limits the rate of decisions; "+
 		"give its fold a clone function with Fold.WithClone, or set Options.TrustsDecide"
+	return c
 }
 
 var (
@@ -73,6 +87,6 @@ func (c *counters) recordProbe(name string) {
 
 // Stats returns the counts since Register.
 func (h *Handle[Command, Result]) Stats() Stats {
-	c := &h.rules.counters
+	c := h.rules.counters
 	return Stats{c.commands.count.Load(), c.results.count.Load(), c.states.count.Load(), c.conflictCount.Load(), c.refoldCount.Load()}
 }

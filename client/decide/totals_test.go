@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -18,6 +19,8 @@ import (
 	"github.com/wildgate/tagstore/client/decide"
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/decidetest"
+	"github.com/wildgate/tagstore/internal/testing/localcluster"
+	"github.com/wildgate/tagstore/internal/testing/localcluster/clustertest"
 	"github.com/wildgate/tagstore/tagstoretest"
 )
 
@@ -290,6 +293,26 @@ func TestCloseWaitsForAsynchronousDecisionsOnTotals(t *testing.T) {
 	require.EqualValues(t, 50, answerCount.Load())
 	_, err := handle.Decide(t.Context(), ticketOrder{"ann", 1})
 	require.ErrorIs(t, err, decide.ErrClosed)
+}
+
+func TestCloseEndsDecisionsOnTotalsDuringAnOutage(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Config{NodeCount: 1})
+	c, err := client.Connect(t.Context(), client.Config{Endpoints: cluster.GRPCEndpoints(), RetryTimeout: time.Hour})
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = c.Close() })
+	require.NoError(t, cluster.KillNode(0))
+	var closings sync.WaitGroup
+	errs := make([]error, 2)
+	for i, fold := range []*decide.Fold[seatCounts]{nil, decide.NewFold(countSeat)} {
+		handle := registerDecider(t, c, newOrderDecider(fold), decide.Options{})
+		handle.DecideAsync(t.Context(), "", ticketOrder{"ann", 1}, func(_ decide.Outcome[string], err error) { errs[i] = err })
+		closings.Go(handle.Close)
+	}
+	closings.Wait()
+	for _, err := range errs {
+		require.ErrorIs(t, err, decide.ErrClosed)
+	}
 }
 
 func TestCanceledDecisionOnTotalsWritesNothing(t *testing.T) {

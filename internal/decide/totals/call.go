@@ -228,7 +228,7 @@ func (c *Call) CompleteCheck(result dcb.CheckResult, err error) Step {
 }
 
 func (c *Call) isConfirmedByReport() bool {
-	return !slices.ContainsFunc(c.Totals, func(t Total) bool { return t.isGuarded() && !(t.isInLastReport && t.allows(t.report.total)) })
+	return !slices.ContainsFunc(c.Totals, func(t Total) bool { return t.isGuarded() && (!t.isInLastReport || !t.allows(t.report.total)) })
 }
 
 // CompleteAppend takes the reply to Append.

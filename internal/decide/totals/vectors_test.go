@@ -55,7 +55,7 @@ type vectorStep struct {
 	Call, Wake string
 	Start      *struct{ Key string }
 	Reply      vectorReply
-	AgeMs      time.Duration
+	AgeMs      int64
 	Expect     vectorOutput
 }
 
@@ -66,7 +66,7 @@ type vectorReply struct {
 	Result, CommandHash string
 	Error               *struct {
 		dcb.Error
-		FenceAgeMs time.Duration
+		FenceAgeMs int64
 	}
 }
 
@@ -155,11 +155,11 @@ func (c *vectorCall) applyInput(input *vectorStep) {
 	reply := &input.Reply
 	var err error
 	if reply.Error != nil {
-		reply.Error.FenceAge, err = reply.Error.FenceAgeMs*time.Millisecond, &reply.Error.Error
+		reply.Error.FenceAge, err = time.Duration(reply.Error.FenceAgeMs)*time.Millisecond, &reply.Error.Error
 	}
 	switch c.step {
 	case StepAppend:
-		c.step = c.CompleteAppend(reply.AppendResult, err, input.AgeMs*time.Millisecond)
+		c.step = c.CompleteAppend(reply.AppendResult, err, time.Duration(input.AgeMs)*time.Millisecond)
 	case StepCheck:
 		receipt := dcb.Receipt{Result: []byte(reply.Result), CommandHash: map[string]uint64{"same": commandHash, "other": commandHash<<8 | 1}[reply.CommandHash]}
 		status := dcb.KeyStatus{Committed: reply.Committed, FirstPosition: reply.FirstPosition, LastPosition: reply.LastPosition, Receipt: receipt}
