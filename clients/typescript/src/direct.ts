@@ -13,7 +13,7 @@ import { hasCode, TagstoreError } from "./error.js";
 import type { Estimate, Estimates } from "./estimates.js";
 import { convertFailure } from "./fence.js";
 import { selectEvents, type FoldItem } from "./fold.js";
-import { FoldCache, type CachedFold } from "./fold_cache.js";
+import { buildOverloadedError, FoldCache, type CachedFold } from "./fold_cache.js";
 import { parseJSON } from "./json.js";
 import { toQueryItem, type EncodedDecision, type Rules } from "./rules.js";
 import { Guard, GuardedTotal, ZERO_TOTAL, type TotalItem } from "./total.js";
@@ -278,15 +278,7 @@ class DirectCall {
     const { signal } = this.command.call;
     if (isAbortReason(error, signal)) throw error;
     if (hasCode(error, "idempotency_key_reused")) throw new UsedKey();
-    if (hasCode(error, "conflict")) {
-      // The first conflict may only mean that one cached state was old.
-      const isFirst = this.#conflictCount++ === 0;
-      for (const [index, fold] of this.#folds.entries())
-        if (!isFirst || index === (error.itemIndex ?? 0))
-          fold.minPosition = Math.max(fold.minPosition, error.position!);
-      if (!isFirst) await waitForRetry(this.#conflictCount - 2, error.retryAfterMs, signal);
-      return;
-    }
+    if (hasCode(error, "conflict")) return this.#handleConflict(error);
     if (!hasCode(error, "limit_exceeded") || !error.totals) throw error;
     this.#reportedAt = error.position ?? 0;
     const totals = error.totals.splice(
@@ -299,6 +291,19 @@ class DirectCall {
     }
     // The rule on the exact log then gives these events, and they exceed a limit of the decision.
     if (this.#totals.every(isConfirmed)) await this.#throwUnlessCommitted(error);
+  }
+
+  async #handleConflict({ position, itemIndex = 0, retryAfterMs = 0 }: TagstoreError): Promise<undefined> {
+    const { signal, startTime } = this.command.call;
+    const conflicting = this.#folds[itemIndex]!;
+    // The first conflict may only mean that one cached state was old.
+    const isFirst = this.#conflictCount++ === 0;
+    for (const fold of isFirst ? [conflicting] : this.#folds) fold.minPosition = Math.max(fold.minPosition, position!);
+    if (isFirst) return;
+    if (performance.now() + retryAfterMs > startTime + this.runner.folds.timeoutMs)
+      throw buildOverloadedError(conflicting, retryAfterMs);
+    await waitForRetry(this.#conflictCount - 2, retryAfterMs, signal);
+    conflicting.isOutdated = true;
   }
 
   /** Returns the stored outcome if the key has committed this command, or another one with the same events. */

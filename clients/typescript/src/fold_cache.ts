@@ -23,6 +23,8 @@ export class CachedFold {
   position = -1;
   /** The next decision needs a state at or beyond this position. */
   minPosition = 0;
+  /** Asks for a read at any position, since other writers have had time to commit. */
+  isOutdated = false;
   change?: "read" | "write";
   readonly waiters = new Set<Waiter>();
 
@@ -42,7 +44,8 @@ export class CachedFold {
       this.#resetState();
       this.state.addSpares(takeCount);
     }
-    if (this.position >= this.minPosition) return;
+    if (this.position >= this.minPosition && !this.isOutdated) return;
+    this.isOutdated = false;
     this.change = "read";
     this.#readEvents(client).then(
       () => this.#endChange({}),
@@ -106,7 +109,7 @@ export class FoldCache {
 
   constructor(
     private readonly client: Client,
-    private readonly timeoutMs: number,
+    readonly timeoutMs: number,
     maxByteCount: number,
   ) {
     this.#folds = new Cache(maxByteCount);
@@ -150,7 +153,11 @@ export class FoldCache {
   }
 }
 
-function buildOverloadedError({ item }: CachedFold): TagstoreError {
+export function buildOverloadedError({ item }: CachedFold, retryAfterMs?: number): TagstoreError {
   const message = `too many commands wait to write the folded item ${JSON.stringify(item)}`;
-  return new TagstoreError("overloaded", `${message}; compare a total instead, or register the decider with its folds`);
+  return new TagstoreError(
+    "overloaded",
+    `${message}; compare a total instead, or register the decider with its folds`,
+    { retryAfterMs },
+  );
 }

@@ -20,10 +20,12 @@ before(() => {
 });
 after(() => rmSync(projectDirectory, { recursive: true }));
 
-function readExample(index: number): string {
+function readDocumentedExample(): string {
   const readme = readFileSync(join(projectDirectory, "node_modules/@wildgate/tagstore/README.md"), "utf8");
-  return [...readme.matchAll(/```ts\n(.*?)```/gs)][index]![1]!;
+  return /```ts\n(.*?)```/s.exec(readme)![1]!;
 }
+
+const readExample = (name: string) => readFileSync(resolvePath(`../../examples/${name}.ts`), "utf8");
 
 /** Compiles `example` in that project for `cluster`, and returns a function that runs it. */
 function compileExample(cluster: Cluster, example: string): () => string {
@@ -37,11 +39,11 @@ function compileExample(cluster: Cluster, example: string): () => string {
   return () => execFileSync(process.execPath, [join(projectDirectory, "example.js")], { encoding: "utf8" });
 }
 
-test("the documented example ignores other event types with the same tags", async (context) => {
+test("the plain loop example ignores other event types with the same tags", async (context) => {
   const cluster = new Cluster();
   context.after(() => cluster.stop());
   await cluster.start();
-  const runExample = compileExample(cluster, readExample(1));
+  const runExample = compileExample(cluster, readExample("plain_loop"));
   const store = new Client({ endpoints: cluster.endpoints, token: TOKENS.admin });
   const tags = ["show:1", "seat:A1"];
 
@@ -57,7 +59,7 @@ test("the documented decider commits once, and lets its process end", async (con
   const cluster = new Cluster();
   context.after(() => cluster.stop());
   await cluster.start(1);
-  const runExample = compileExample(cluster, readExample(0));
+  const runExample = compileExample(cluster, readDocumentedExample());
   assert.deepEqual([runExample(), runExample()], ["bought false\n", "bought true\n"]);
 });
 
@@ -65,7 +67,7 @@ test("the purchase example sells, refuses and repeats an order", async (context)
   const cluster = new Cluster();
   context.after(() => cluster.stop());
   await cluster.start(1);
-  const runExample = compileExample(cluster, readFileSync(resolvePath("../../examples/purchase.ts"), "utf8"));
+  const runExample = compileExample(cluster, readExample("purchase"));
   assert.deepEqual(runExample().trim().split("\n"), [
     "order-1: bought for 40, invoice 1",
     "order-2: seat taken",

@@ -401,6 +401,20 @@ test("the commands of a client share the reads of a fold, and take turns to writ
   assert.deepEqual(takeOperations(), ["append", "read", "append"]);
 });
 
+test("a command reads a contended fold after its backoff, and does not wait beyond the timeouts", async () => {
+  const tags = ["contended"];
+  const delaysMs = [0, 0, 120_000];
+  const { client, takeOperations } = createRecordingClient(async (url, init) => {
+    if (!String(url).endsWith("/append")) return fetch(url, init);
+    return Response.json({ error: { code: "conflict", position: 0, retryAfterMs: delaysMs.shift() } }, { status: 409 });
+  });
+  const counter = client.defineFold({ initialState: 0, evolve: (count) => count + 1 });
+  const decide = () => ({ events: [{ type: "Sold", tags }], result: 0 });
+  const decider = client.defineDecider({ name: "contended", query: () => [counter.select(...tags)], decide });
+  await assert.rejects(client.decide(decider, null), { code: "overloaded", retryAfterMs: 120_000 });
+  assert.deepEqual(takeOperations(), ["read", "append", "append", "read", "append"]);
+});
+
 test("the excess of a hot fold gets overloaded at once, and other items go on", async () => {
   const signals = new EventEmitter();
   const controller = new AbortController();
