@@ -20,6 +20,8 @@ The call still fails needlessly. A call can be delayed without bound while refus
 | Keep fences for the 30 s of a call | Deadlines are the caller's choice. At 50,000 refusals a second that is also 1.5 million fences on every voter, whatever its memory setting |
 | Delay refusals while the table is full | It limits a sold-out show to about 4,400 answers a second |
 
+Voters have since got [summaries](lasting-fences.md), with which a call outlasts over 2 million refusals.
+
 **Test.** `sequencer.TestKeyThatWasNeverRefusedIsNotFenced`, `resend.TestUnprovenFenceEndsACallInDoubtAsUnavailable`, `decide.TestCommandIsFencedOnlyByAKnownRefusal`, and one in `resend.test.ts`.
 
 **Cost.** A call whose key was refused, and which outlasts that many further refusals, is `unavailable` instead of `fenced`. A client of an earlier release still reports `fenced`.

@@ -62,3 +62,22 @@ the lone writer's, and the bystanders' p99 over its calm value. Reading the whol
 
 HTTP appends to one node of three held 7,000 to 11,000/s with 12,000 to 50,000/s offered, from a client with at most 8,000 calls in flight. A client without that
 bound and with a 2 s timeout fell to 900/s on a shared machine, without one `overloaded`: its calls probably expired in its own queue, and each timeout closes a connection.
+
+## Clients that obey the retry delay
+
+The delay was 1 ms per unfinished append of the lane, at most 250 ms. It did not count the writers that slept, so it settled at about 70 ms, where the servers were saturated.
+Each writer of an item now gets the next free time of a schedule with 2 ms between times. The length of that schedule is the number of sleepers, without any estimate.
+Writers that never wait would fill it without bound, so beyond 8 s the delay is random. An append that only reads the item gets no time: a price change refuses thousands that do not contend.
+
+Three nodes on one shared machine. Each HTTP client has its own connection, reads the tag's new events, appends with a key, and sleeps for `retryAfterMs`. Four alternating runs of 6 s:
+
+| 3,000 clients | Before | After |
+|---|---|---|
+| Commits/s | 106, 88, 114, 101 | 338, 246, 165, 259 |
+| Share of a lone writer's rate | 25, 31, 34, 45% | 107, 84, 90, 84% |
+| Attempts/s | 25,000 to 29,000 | 1,700 to 1,800 |
+| Bystanders' p99 in ms | 79, 80, 95, 75 | 35, 13, 22, 30 |
+| The same beside the lone writer | 6, 9, 7, 20 | 6, 8, 47, 5 |
+
+The bystanders still suffer, probably because every client reads every event, at any delay. When the clients read only the latest one, their p99 was 10 ms in one run.
+The cost falls on a client that obeys beside a storm of others that do not: it sleeps for 4 s on average.
