@@ -28,7 +28,7 @@ const (
 
 var maxEntriesByField = map[string]int{
 	"events": MaxAppendEvents, "tags": MaxEventTags, "metadata": MaxMetadataEntries,
-	"items": MaxQueryItems, "limits": MaxQueryItems, "types": MaxItemTypes,
+	"items": MaxQueryItems, "itemAfter": MaxQueryItems, "limits": MaxQueryItems, "types": MaxItemTypes,
 }
 
 // GetMaxEntries returns the limit of the list or map with the JSON name field,

@@ -22,9 +22,9 @@ func encodeChainedAppend(t testing.TB) []byte {
 		},
 		Limits: []dcb.Limit{
 			{Item: dcb.QueryItem{Tags: tags[:1]}, MinQuantity: new(int64(-1)), MaxQuantity: new(int64(9))},
-			{Item: dcb.QueryItem{Types: types[:1]}, After: 3, ClusterID: "earlier", MaxCount: new(uint64(0))},
+			{Item: dcb.QueryItem{Types: types[:1]}, After: 3, ClusterID: "earlier", MaxCount: new(uint64(0)), MinCount: new(uint64(2))},
 		},
-		IdempotencyKey: "key", ReturnMissedEvents: true, CallID: 8, CallScope: 1 << 40,
+		IdempotencyKey: "key", ReturnMissedEvents: true, CallID: 8, CallScope: 1 << 40, IsProvisional: true,
 	})}).MarshalVT()
 	require.NoError(t, err)
 	return encoded

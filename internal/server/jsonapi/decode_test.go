@@ -28,3 +28,8 @@ func TestNullIsValidAsAFieldAndInData(t *testing.T) {
 	require.Empty(t, request.Events[0].Metadata)
 	require.Equal(t, `{"metadata":{"a":null},"b":[null]}`, string(request.Events[0].Data))
 }
+
+func TestDecodingStopsAtTheLimitOfItemAfter(t *testing.T) {
+	_, err := DecodeCheckRequest([]byte(`{"condition":{"itemAfter":[` + strings.Repeat("0,", maxUncountedBytes) + `0]}}`))
+	require.ErrorContains(t, err, "condition.itemAfter has at least 1025 entries")
+}
