@@ -72,6 +72,7 @@ func (d *delayedCall) refuseOtherKeys(keyCount int) (firstKeyHash uint64) {
 }
 
 func TestSummarizedFencesOutlastALeaderAndARestart(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3, Config{SnapshotInterval: 20})
 	call := &delayedCall{testCluster: c, lease: c.grantLease(), fence: resend.Fence{Token: dcb.NewFenceToken(0)}}
 	refusedKey := call.refuseOtherKeys(3 * minFenceCount)
@@ -97,6 +98,7 @@ func TestSummarizedFencesOutlastALeaderAndARestart(t *testing.T) {
 }
 
 func TestKeyThatWasNeverRefusedIsNotFenced(t *testing.T) {
+	t.Parallel()
 	call := startDelayedCall(t)
 	call.refuseOtherKeys(2 * minFenceCount)
 	call.runFor(summaryLifetime + time.Second)

@@ -72,6 +72,7 @@ func (l *fenceLog) addFences(count uint64, getKeyHash func(number uint64) uint64
 func hashNumber(number uint64) uint64 { return buildFingerprint(number).Low }
 
 func TestKeyFencesOutlastTenSecondsOfASoldOutShow(t *testing.T) {
+	t.Parallel()
 	const rememberedCount, forgottenCount, maxSnapshotBytes = 10 * 200_000, 600_000, 16 << 20
 	log := newFenceLog()
 	log.addFences(forgottenCount+rememberedCount, hashNumber)
