@@ -12,7 +12,7 @@ const linkBatchSize = 128
 // pendingLink is an entry that is in its arena, and not yet in the hash table.
 type pendingLink struct {
 	memtable *memtable
-	previous *[4]byte
+	previous []byte
 	hash     uint32
 	start    address
 }
@@ -68,7 +68,7 @@ func (x *Index) addEntry(m *memtable, name Fingerprint, size int) entry {
 		x.linkEntries()
 	}
 	start, e := m.allocateEntry(size, &x.chunks)
-	x.scratch.links = append(x.scratch.links, pendingLink{m, (*[4]byte)(e[entryPrevious:]), getHash(name), start})
+	x.scratch.links = append(x.scratch.links, pendingLink{m, e[entryPrevious:], getHash(name), start})
 	return e
 }
 
@@ -133,7 +133,7 @@ func (x *Index) linkEntries() {
 	x.scratch.loadedSum += sum
 	for index := range links {
 		link := &links[index]
-		link.memtable.linkEntry(link.hash, link.start, link.previous)
+		binary.LittleEndian.PutUint32(link.previous, link.memtable.swapValue(link.hash, uint32(link.start)))
 	}
 	x.scratch.links = links[:0]
 }

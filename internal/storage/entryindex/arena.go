@@ -44,14 +44,12 @@ func (p *chunkPool) returnChunks(chunks []*chunk, maxBytes int) {
 
 // allocateEntry returns size bytes, of which it has set only the size field.
 func (a *arena) allocateEntry(size int, pool *chunkPool) (address, entry) {
-	offset := int(a.end % chunkBytes)
-	if offset == 0 || offset+size >= chunkBytes {
+	if a.end == 0 || int(a.end%chunkBytes)+size >= chunkBytes {
 		a.addChunk(pool)
-		offset = firstEntryOffset
 	}
 	start := a.end
 	a.end += address(size)
-	data := a.chunks[start/chunkBytes][offset : offset+size]
+	data := a.getEntry(start)[:size]
 	binary.LittleEndian.PutUint16(data[entrySize:], uint16(size))
 	return start, data
 }
@@ -75,7 +73,13 @@ func (a *arena) forkArena() arena {
 }
 
 // getEntry returns the entry at start, followed by the rest of its chunk.
-func (a *arena) getEntry(start address) entry { return a.chunks[start/chunkBytes][start%chunkBytes:] }
+func (a *arena) getEntry(start address) entry {
+	// Without this test, the compiler checks for nil by loading the chunk's first byte, which is a cache miss.
+	if data := a.chunks[start/chunkBytes]; data != nil {
+		return data[start%chunkBytes:]
+	}
+	return nil
+}
 
 // getChunkEnd returns the address behind the last entry of the chunk with that index.
 func (a *arena) getChunkEnd(index int) address {

@@ -115,8 +115,8 @@ func (f *flush) writeTerms(w *runWriter) error {
 func (f *flush) loadEntries(elements []uint64) {
 	var sum byte
 	for _, element := range elements {
-		data := f.entries.chunks[address(element)/chunkBytes]
-		sum += data[element%chunkBytes] + data[(element+entryDetail)%chunkBytes]
+		e := f.entries.getEntry(address(element))
+		sum += e[0] + e[min(entryDetail+shortTagBytes, len(e))-1]
 	}
 	f.loadedSum += uint64(sum)
 }

@@ -111,9 +111,12 @@ type Index struct {
 type scratch struct {
 	targets             []applyTarget
 	links               []pendingLink
+	lookups             [lookupBatchSize]lookup
+	totals              [lookupBatchSize]totalLookup
 	words               []*uint64
 	octets              []*byte
 	pages               []int32
+	chains              []chainCursor
 	addresses           []address
 	list                matchList
 	termRuns, entryRuns runSelection

@@ -1,7 +1,7 @@
 package entryindex
 
 // lookupBatchSize lookups are prefetched together.
-const lookupBatchSize = 32
+const lookupBatchSize = 64
 
 // lookup is a lookup whose memory is loaded ahead.
 type lookup struct {
@@ -17,7 +17,7 @@ type lookup struct {
 // run in a loop of their own, so their cache misses overlap.
 func (x *Index) prefetchLookups(lookups []lookup) {
 	scratch := &x.scratch
-	words, octets, pages := scratch.words[:0], scratch.octets[:0], scratch.pages[:0]
+	words, octets, pages, chains := scratch.words[:0], scratch.octets[:0], scratch.pages[:0], scratch.chains[:0]
 	for index := range lookups {
 		l := &lookups[index]
 		for _, m := range l.shard.getMemtables() {
@@ -37,7 +37,7 @@ func (x *Index) prefetchLookups(lookups []lookup) {
 		for _, m := range l.shard.getMemtables() {
 			if m.through > l.after {
 				if newest := m.findNewest(l.name); newest != 0 {
-					octets = append(octets, &m.getEntry(newest)[0], &m.getEntry(newest)[keyEntryBytes-1])
+					chains = append(chains, chainCursor{m, m.getEntry(newest), l.after})
 				}
 			}
 		}
@@ -56,7 +56,35 @@ func (x *Index) prefetchLookups(lookups []lookup) {
 		l.pages = pages[start:]
 	}
 	scratch.loadedSum += uint64(loadAll(octets))
-	scratch.words, scratch.octets, scratch.pages = words, octets, pages
+	scratch.words, scratch.octets, scratch.pages, scratch.chains = words, octets, pages, chains
+	x.prefetchChains(chains)
+}
+
+// chainCursor is an entry of a memtable, whose predecessors a lookup needs down to after.
+type chainCursor struct {
+	memtable *memtable
+	entry    entry
+	after    uint64
+}
+
+// prefetchChains follows chains in lockstep, for as long as there are several.
+func (x *Index) prefetchChains(chains []chainCursor) {
+	for step := 0; len(chains) > 1 && step < maxChainSteps; step++ {
+		var sum byte
+		for index := range chains {
+			e := chains[index].entry
+			sum += e[0] + e[min(entryDetail+shortTagBytes, len(e))-1]
+		}
+		x.scratch.loadedSum += uint64(sum)
+		count := 0
+		for _, chain := range chains {
+			if previous := chain.entry.getPrevious(); previous != 0 && chain.entry.getPosition() > chain.after {
+				chains[count] = chainCursor{chain.memtable, chain.memtable.getEntry(previous), chain.after}
+				count++
+			}
+		}
+		chains = chains[:count]
+	}
 }
 
 //go:noinline
@@ -69,9 +97,8 @@ func loadAll[T uint64 | byte](pointers []*T) (sum T) {
 
 // LookupKeys sets results[i] to the entry of keys[i]. After an error, no result is valid.
 func (x *Index) LookupKeys(keys []Fingerprint, results []KeyResult) error {
-	var batch [lookupBatchSize]lookup
 	for len(keys) > 0 {
-		lookups := batch[:min(len(keys), len(batch))]
+		lookups := x.scratch.lookups[:min(len(keys), lookupBatchSize)]
 		for index := range lookups {
 			lookups[index] = lookup{shard: x.findShard(keys[index]), name: keys[index]}
 		}

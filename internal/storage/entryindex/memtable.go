@@ -1,9 +1,6 @@
 package entryindex
 
-import (
-	"encoding/binary"
-	"slices"
-)
+import "slices"
 
 // positionRange is the positions (after, through].
 type positionRange struct{ after, through uint64 }
@@ -17,9 +14,8 @@ func (r positionRange) overlapsRange(other positionRange) bool {
 type memtable struct {
 	positionRange
 	arena
-	// A slot is hash << 32 | address of the newest entry, or 0. Collisions probe linearly.
-	slots                 []uint64
-	slotCount, entryCount int
+	// The value of a hash is the address of its newest entry.
+	slotTable
 	// types and base are set by postings, in the order of their arrival.
 	types    []Fingerprint
 	kinds    map[Fingerprint]kind
@@ -33,58 +29,14 @@ type memtable struct {
 	lists matchLists
 }
 
-const minSlotCount = 16
-
 func newMemtable(after uint64, slotCount int) *memtable {
-	return &memtable{positionRange: positionRange{after, after}, slots: make([]uint64, max(slotCount, minSlotCount))}
+	return &memtable{positionRange: positionRange{after, after}, slotTable: newSlotTable(slotCount)}
 }
 
 func (m *memtable) getByteCount() int { return int(m.end) + 8*len(m.slots) + m.lists.byteCount }
 
-func getHash(name Fingerprint) uint32 { return uint32(name.Low >> 32) }
-
-// getHomeSlot grows with hash, so that doubling the table moves the slots sequentially.
-func (m *memtable) getHomeSlot(hash uint32) int {
-	return int(uint64(hash) * uint64(len(m.slots)) >> 32)
-}
-
-// findSlot returns the slot of hash, or the empty one that it would take.
-func (m *memtable) findSlot(hash uint32) *uint64 {
-	for index := m.getHomeSlot(hash); ; index++ {
-		if index == len(m.slots) {
-			index = 0
-		}
-		if slot := &m.slots[index]; *slot == 0 || uint32(*slot>>32) == hash {
-			return slot
-		}
-	}
-}
-
 // findNewest returns the newest entry with the hash of name, or 0.
-func (m *memtable) findNewest(name Fingerprint) address { return address(*m.findSlot(getHash(name))) }
-
-// linkEntry makes the entry at start, whose previous field is given, the newest of hash.
-func (m *memtable) linkEntry(hash uint32, start address, previous *[4]byte) {
-	slot := m.findSlot(hash)
-	old := uint32(*slot)
-	binary.LittleEndian.PutUint32(previous[:], old)
-	*slot = uint64(hash)<<32 | uint64(start)
-	m.entryCount++
-	// This adds 1 if old is 0, without an unpredictable branch.
-	if m.slotCount += int((uint64(old) - 1) >> 63); 8*m.slotCount > 5*len(m.slots) {
-		m.growSlots()
-	}
-}
-
-func (m *memtable) growSlots() {
-	old := m.slots
-	m.slots = make([]uint64, 2*len(old))
-	for _, slot := range old {
-		if slot != 0 {
-			*m.findSlot(uint32(slot >> 32)) = slot
-		}
-	}
-}
+func (m *memtable) findNewest(name Fingerprint) address { return address(m.getValue(getHash(name))) }
 
 // getKind returns the kind of the postings of event.
 func (m *memtable) getKind(event *Event) kind {

@@ -32,7 +32,7 @@ func (c *runCursor) readRecord() error {
 	return nil
 }
 
-func (c *runCursor) getDirectory() *page { return (*page)(c.buffer[len(c.buffer)-pageBytes:]) }
+func (c *runCursor) getDirectory() page { return c.buffer[len(c.buffer)-pageBytes:] }
 
 func (c *runCursor) getBlockCount() int {
 	count, _ := c.getDirectory().parseHeader()
@@ -64,7 +64,7 @@ func (c *runCursor) readSection() (err error) {
 		return err
 	}
 	c.nextPage, c.nextBlock = c.nextPage+1, 0
-	_, err = c.run.verifyUnit(c.getDirectory()[:], pageOffset)
+	_, err = c.run.verifyUnit(c.getDirectory(), pageOffset)
 	return err
 }
 

@@ -3,7 +3,8 @@ package entryindex
 // pageBytes is the size of a unit of a routing table or of a run's directory, with its checksum.
 const pageBytes = 2048
 
-type page [pageBytes]byte
+// page has pageBytes. A pointer to an array would cost a cache miss for its nil check.
+type page []byte
 
 // pageReference is what stays in memory of a page.
 type pageReference struct {
@@ -24,7 +25,7 @@ const slabFrameCount = 1024
 
 // pageCache holds verified pages, and evicts them with the CLOCK algorithm.
 type pageCache struct {
-	slabs [][]page
+	slabs [][]byte
 	// owners has an element for each allocated frame, which is nil for those in free.
 	owners []*pageReference
 	free   []uint32
@@ -34,12 +35,12 @@ type pageCache struct {
 	readCount     uint64
 }
 
-func (c *pageCache) getFrame(frame uint32) *page {
-	return &c.slabs[(frame-1)/slabFrameCount][(frame-1)%slabFrameCount]
+func (c *pageCache) getFrame(frame uint32) page {
+	return c.slabs[(frame-1)/slabFrameCount][(frame-1)%slabFrameCount*pageBytes:][:pageBytes]
 }
 
 // getPage returns the page of reference, which is at offset in file. It is valid until the next call.
-func (c *pageCache) getPage(file *sealedFile, reference *pageReference, offset int) (*page, error) {
+func (c *pageCache) getPage(file *sealedFile, reference *pageReference, offset int) (page, error) {
 	if reference.frame == 0 {
 		return c.loadPage(file, reference, offset)
 	}
@@ -47,13 +48,13 @@ func (c *pageCache) getPage(file *sealedFile, reference *pageReference, offset i
 	return c.getFrame(reference.frame), nil
 }
 
-func (c *pageCache) loadPage(file *sealedFile, reference *pageReference, offset int) (*page, error) {
+func (c *pageCache) loadPage(file *sealedFile, reference *pageReference, offset int) (page, error) {
 	frame := c.takeFrame()
 	data := c.getFrame(frame)
 	c.readCount++
-	err := file.fillBuffer(data[:], offset)
+	err := file.fillBuffer(data, offset)
 	if err == nil {
-		_, err = file.verifyUnit(data[:], offset)
+		_, err = file.verifyUnit(data, offset)
 	}
 	if err != nil {
 		c.free = append(c.free, frame)
@@ -64,7 +65,7 @@ func (c *pageCache) loadPage(file *sealedFile, reference *pageReference, offset 
 	return data, nil
 }
 
-func (p *page) parseHeader() (entryCount uint16, entryBits uint8) {
+func (p page) parseHeader() (entryCount uint16, entryBits uint8) {
 	return uint16(p[0]) | uint16(p[1])<<8, p[2]
 }
 
@@ -77,9 +78,9 @@ func (c *pageCache) takeFrame() uint32 {
 	}
 	count := len(c.owners)
 	if count < c.maxFrameCount && count%slabFrameCount == 0 {
-		c.slabs = append(c.slabs, make([]page, min(slabFrameCount, c.maxFrameCount-count)))
+		c.slabs = append(c.slabs, make([]byte, min(slabFrameCount, c.maxFrameCount-count)*pageBytes))
 	}
-	if count/slabFrameCount < len(c.slabs) && count%slabFrameCount < len(c.slabs[count/slabFrameCount]) {
+	if count/slabFrameCount < len(c.slabs) && count%slabFrameCount*pageBytes < len(c.slabs[count/slabFrameCount]) {
 		c.owners = append(c.owners, nil)
 		return uint32(count + 1)
 	}

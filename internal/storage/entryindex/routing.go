@@ -100,7 +100,7 @@ func getRouteOffset(index, routeBits uint) uint {
 	return (pageHeaderBytes + index*routeBits/8) % pageBytes
 }
 
-func (p *page) loadRoute(index, routeBits uint) uint64 {
+func (p page) loadRoute(index, routeBits uint) uint64 {
 	return binary.LittleEndian.Uint64(p[getRouteOffset(index, routeBits):]) >> (index * routeBits % 8) & (1<<(routeBits&63) - 1)
 }
 
@@ -143,7 +143,7 @@ func (c *pageCache) selectRuns(s *shard, query routeQuery, selection *runSelecti
 	return nil
 }
 
-func (t *routingTable) searchPage(data *page, pageIndex int, query *routeQuery, runs []*run, selection *runSelection) {
+func (t *routingTable) searchPage(data page, pageIndex int, query *routeQuery, runs []*run, selection *runSelection) {
 	reference := &t.pages[pageIndex]
 	count, routeBits, valueBits := uint(reference.entryCount), uint(reference.entryBits), t.valueBits&63
 	low := (query.prefix - reference.fence) << valueBits

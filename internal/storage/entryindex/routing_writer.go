@@ -132,14 +132,14 @@ func (c *routeCursor) readRoutes(limit uint64) ([]route, error) {
 		if _, err := t.verifyUnit(c.unread[:pageBytes], c.nextPage*pageBytes); err != nil {
 			return nil, err
 		}
-		c.unpackRoutes((*page)(c.unread), t.pages[c.nextPage].fence)
+		c.unpackRoutes(c.unread[:pageBytes], t.pages[c.nextPage].fence)
 		c.unread = c.unread[pageBytes:]
 	}
 	c.consumed = sort.Search(len(c.routes), func(index int) bool { return c.routes[index]>>prefixShift >= limit })
 	return c.routes[:c.consumed], nil
 }
 
-func (c *routeCursor) unpackRoutes(data *page, fence uint64) {
+func (c *routeCursor) unpackRoutes(data page, fence uint64) {
 	count, routeBits := data.parseHeader()
 	start, valueBits, ordinals := len(c.routes), c.table.valueBits&63, c.ordinals
 	c.routes = slices.Grow(c.routes, int(count))[:start+int(count)]

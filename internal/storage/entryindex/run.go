@@ -48,7 +48,7 @@ type directoryEntry struct {
 	offset, length int
 }
 
-func (p *page) loadDirectoryEntry(index int) directoryEntry {
+func (p page) loadDirectoryEntry(index int) directoryEntry {
 	data := (*[directoryEntryBytes]byte)(p[pageHeaderBytes+index*directoryEntryBytes:])
 	return directoryEntry{
 		sortKey{loadName(data[:]), binary.LittleEndian.Uint64(data[16:]), kind(binary.LittleEndian.Uint32(data[24:]))},

@@ -34,7 +34,7 @@ type shard struct {
 }
 
 func newShard(directory *shardDirectory) *shard {
-	s := &shard{directory: directory}
+	s := &shard{directory: directory, totals: totalCache{slotTable: newSlotTable(0)}}
 	s.setMemtables(nil, newMemtable(0, 0))
 	return s
 }

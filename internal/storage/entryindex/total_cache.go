@@ -13,7 +13,7 @@ import (
 // bounded number of reads, however many runs have the tag.
 const (
 	minSavedCost = 4
-	// cachedTotalBytes include the map's element, and the copy that a flush takes.
+	// cachedTotalBytes include its slots, and the copy that a flush takes.
 	cachedTotalBytes = 160
 	savedTotalBytes  = 32
 )
@@ -35,17 +35,25 @@ type cachedTotal struct {
 	tag, eventType         [1]Fingerprint
 }
 
-// totalCache evicts with the CLOCK algorithm.
-type totalCache struct {
-	totals  []cachedTotal
-	indexes map[Fingerprint]int32
-	hand    int
+// updateTotal takes the result of a lookup. The cost of a simple query is counted by the flushes instead.
+func (t *cachedTotal) updateTotal(total prefixTotal, cost uint32) {
+	if t.prefixTotal, t.isReferenced = total, true; !t.isSimple {
+		t.cost = min(t.cost+cost, minSavedCost)
+	}
 }
 
-// findTotal returns the cached total of name, or nil. It is valid until the next addTotal.
-func (c *totalCache) findTotal(name Fingerprint) *cachedTotal {
-	if index, isFound := c.indexes[name]; isFound {
-		return &c.totals[index]
+// totalCache evicts with the CLOCK algorithm.
+type totalCache struct {
+	totals []cachedTotal
+	// The value of a name's hash is 1 + an index into totals. Of two names with one hash, only one is cached.
+	slotTable
+	hand int
+}
+
+// findCandidate returns the total with the hash of name, or nil. It is valid until the next addTotal.
+func (c *totalCache) findCandidate(name Fingerprint) *cachedTotal {
+	if value := c.getValue(getHash(name)); value != 0 {
+		return &c.totals[value-1]
 	}
 	return nil
 }
@@ -55,18 +63,24 @@ func isSimpleQuery(query *Query) bool { return len(query.Tags) == 1 && len(query
 func (c *totalCache) addTotal(name Fingerprint, query *Query, total prefixTotal, cost uint32, maxCount int) {
 	added := cachedTotal{name: name, prefixTotal: total, cost: cost, isSimple: isSimpleQuery(query), tag: [1]Fingerprint(query.Tags)}
 	added.typeCount = uint8(copy(added.eventType[:], query.Types))
-	if c.indexes == nil || len(c.totals) > 2*maxCount {
-		*c = totalCache{indexes: map[Fingerprint]int32{}}
+	if len(c.totals) > 2*maxCount {
+		*c = totalCache{slotTable: newSlotTable(0)}
+	}
+	if candidate := c.findCandidate(name); candidate != nil {
+		*candidate = added
+		return
 	}
 	if len(c.totals) < maxCount {
-		c.indexes[name], c.totals = int32(len(c.totals)), append(c.totals, added)
+		c.totals = append(c.totals, added)
+		c.swapValue(getHash(name), uint32(len(c.totals)))
 		return
 	}
 	for c.hand = (c.hand + 1) % len(c.totals); c.totals[c.hand].isReferenced; c.hand = (c.hand + 1) % len(c.totals) {
 		c.totals[c.hand].isReferenced = false
 	}
-	delete(c.indexes, c.totals[c.hand].name)
-	c.indexes[name], c.totals[c.hand] = int32(c.hand), added
+	c.removeHash(getHash(c.totals[c.hand].name))
+	c.totals[c.hand] = added
+	c.swapValue(getHash(name), uint32(c.hand+1))
 }
 
 // advanceTotals adds m to totals, which were copied when m was frozen, and adds those that are due to saved.

@@ -5,69 +5,96 @@ import "math"
 // postingsPerRead converts visited postings into the cost of a cached total.
 const postingsPerRead = 32
 
+// totalLookup is the state of one query of a batch.
+type totalLookup struct {
+	prefixTotal
+	query *Query
+	name  Fingerprint
+	// cached is nil if the query starts from nothing.
+	cached *cachedTotal
+}
+
 // LookupTotals sets results[i] to the exact total of queries[i]. After an error, no result is valid.
 func (x *Index) LookupTotals(queries []Query, results []TotalResult) error {
-	var batch [lookupBatchSize]lookup
-	var names [lookupBatchSize]Fingerprint
-	var totals [lookupBatchSize]prefixTotal
-	var isCached [lookupBatchSize]bool
 	for len(queries) > 0 {
-		lookups := batch[:min(len(queries), len(batch))]
-		for index := range lookups {
-			query := &queries[index]
-			lookups[index], names[index] = lookup{shard: x.findShard(query.Tags[0]), name: query.Tags[0]}, computeQueryName(query, query.After)
+		count := min(len(queries), lookupBatchSize)
+		if err := x.lookupTotalBatch(queries[:count], results); err != nil {
+			return err
 		}
-		for index := range lookups {
-			cached := lookups[index].shard.totals.findTotal(names[index])
-			if totals[index], isCached[index] = (prefixTotal{through: queries[index].After}), cached != nil; cached != nil {
-				totals[index] = cached.prefixTotal
-			}
-			lookups[index].after = totals[index].through
-		}
-		x.prefetchLookups(lookups)
-		for index := range lookups {
-			l, query, total := &lookups[index], &queries[index], &totals[index]
-			cost, err := x.completeTotal(l, query, names[index], total, isCached[index])
-			if err != nil {
-				return l.shard.recordDamage(err)
-			}
-			results[index] = total.TotalResult
-			// Other queries than these are rarely repeated, unless they are costly.
-			if isCached[index] || cost > 1 || total.Total.Count > 0 && query.After == 0 && len(query.Tags) == 1 {
-				x.storeTotal(l.shard, query, names[index], *total, cost)
-			}
-		}
-		queries, results = queries[len(lookups):], results[len(lookups):]
+		queries, results = queries[count:], results[count:]
 	}
 	return nil
 }
 
-func (x *Index) storeTotal(s *shard, query *Query, name Fingerprint, total prefixTotal, cost uint32) {
-	cached := s.totals.findTotal(name)
-	if cached == nil {
-		s.totals.addTotal(name, query, total, cost, max(1, x.budget.totalBytes/cachedTotalBytes/x.usedShardCount))
-		return
+func (x *Index) lookupTotalBatch(queries []Query, results []TotalResult) error {
+	lookups, totals := x.scratch.lookups[:len(queries)], x.scratch.totals[:len(queries)]
+	x.findCachedTotals(queries, lookups, totals)
+	x.prefetchLookups(lookups)
+	var costs [lookupBatchSize]uint32
+	for index := range lookups {
+		l, total := &lookups[index], &totals[index]
+		cost, err := x.completeTotal(l, total)
+		if err != nil {
+			return l.shard.recordDamage(err)
+		}
+		if results[index], costs[index] = total.TotalResult, cost; total.cached != nil {
+			total.cached.updateTotal(total.prefixTotal, cost)
+		}
 	}
-	// A flush counts the cost of a simple query.
-	if cached.prefixTotal, cached.isReferenced = total, true; !cached.isSimple {
-		cached.cost = min(cached.cost+cost, minSavedCost)
+	// Additions come last, because they invalidate the batch's cached totals.
+	for index := range totals {
+		// Other queries than these are rarely repeated.
+		if total := &totals[index]; total.cached == nil && (costs[index] > 1 || total.Total.Count > 0 && total.query.After == 0 && len(total.query.Tags) == 1) {
+			maxCount := max(1, x.budget.totalBytes/cachedTotalBytes/x.usedShardCount)
+			lookups[index].shard.totals.addTotal(total.name, total.query, total.prefixTotal, costs[index], maxCount)
+		}
+	}
+	return nil
+}
+
+// findCachedTotals fills lookups and totals, in stages like those of prefetchLookups.
+func (x *Index) findCachedTotals(queries []Query, lookups []lookup, totals []totalLookup) {
+	words := x.scratch.words[:0]
+	for index := range queries {
+		query := &queries[index]
+		s, name := x.findShard(query.Tags[0]), computeQueryName(query, query.After)
+		lookups[index], totals[index] = lookup{shard: s, name: query.Tags[0]}, totalLookup{prefixTotal: prefixTotal{through: query.After}, query: query, name: name}
+		words = append(words, &s.totals.slots[s.totals.getHomeSlot(getHash(name))])
+	}
+	x.scratch.loadedSum += loadAll(words)
+	words = words[:0]
+	for index := range totals {
+		if cached := lookups[index].shard.totals.findCandidate(totals[index].name); cached != nil {
+			totals[index].cached, words = cached, append(words, &cached.name.High, &cached.through)
+		}
+	}
+	x.scratch.loadedSum += loadAll(words)
+	x.scratch.words = words
+	for index := range totals {
+		total := &totals[index]
+		if total.cached != nil && total.cached.name == total.name {
+			total.prefixTotal = total.cached.prefixTotal
+		} else {
+			total.cached = nil
+		}
+		lookups[index].after = total.through
 	}
 }
 
 // completeTotal advances total to the applied position, and returns the reads that this took.
-func (x *Index) completeTotal(l *lookup, query *Query, name Fingerprint, total *prefixTotal, isCached bool) (cost uint32, err error) {
-	s := l.shard
+func (x *Index) completeTotal(l *lookup, total *totalLookup) (cost uint32, err error) {
+	s, query := l.shard, total.query
 	if s.damage != nil {
 		return 0, s.damage
 	}
 	x.scratch.work = 0
 	if total.through < s.getFlushedPosition() {
-		if cost, err = x.addRuns(l, query, name, total, isCached); err != nil {
+		if cost, err = x.addRuns(l, total); err != nil {
 			return 0, err
 		}
 	}
 	maxSteps := maxChainSteps
-	if isCached {
+	if total.cached != nil {
 		// A cached total visits each posting once.
 		maxSteps = math.MaxInt
 	}
@@ -87,17 +114,18 @@ func (x *Index) completeTotal(l *lookup, query *Query, name Fingerprint, total *
 }
 
 // addRuns adds the matches in the runs to total, and returns the number of runs that it read.
-func (x *Index) addRuns(l *lookup, query *Query, name Fingerprint, total *prefixTotal, isCached bool) (cost uint32, err error) {
+func (x *Index) addRuns(l *lookup, total *totalLookup) (cost uint32, err error) {
+	query := total.query
 	selection, err := x.selectTermRuns(l.shard, query, total.through, l.pages)
 	if err != nil {
 		return 0, err
 	}
-	if !isCached && (len(selection.runs) >= minSavedCost || selection.hasAnyCheck && len(query.Tags) > 1) {
-		saved, isFound, err := x.findEntry(l.shard, name, kindSavedTotal, nil)
+	if total.cached == nil && (len(selection.runs) >= minSavedCost || selection.hasAnyCheck && len(query.Tags) > 1) {
+		saved, isFound, err := x.findEntry(l.shard, total.name, kindSavedTotal, nil)
 		if err != nil {
 			return 0, err
 		} else if isFound {
-			*total, cost = decodeSavedTotal(&saved), 1
+			total.prefixTotal, cost = decodeSavedTotal(&saved), 1
 		}
 	}
 	for _, r := range selection.runs {
@@ -106,7 +134,7 @@ func (x *Index) addRuns(l *lookup, query *Query, name Fingerprint, total *prefix
 		}
 		cost++
 		if len(query.Tags) > 1 {
-			err = x.addMatches(r, query, total)
+			err = x.addMatches(r, query, &total.prefixTotal)
 		} else {
 			err = x.termReader.visitTerms(r, query, total.through+1, func(source record) error {
 				total.addResult(r.sumRecord(&source, total.through))
