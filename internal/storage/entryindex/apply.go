@@ -6,7 +6,7 @@ import (
 	"math"
 )
 
-// linkBatchSize entries are linked together, so that the cache misses of their slots overlap.
+// linkBatchSize entries are linked together, after their slots have been prefetched.
 const linkBatchSize = 128
 
 // pendingLink is an entry that is in its arena, and not yet in the hash table.
@@ -68,6 +68,9 @@ func (x *Index) addEntry(m *memtable, name Fingerprint, size int) entry {
 		x.linkEntries()
 	}
 	start, e := m.allocateEntry(size, &x.chunks)
+	// The processor's own prefetcher does not follow as many arenas as a node has partitions.
+	prefetchSpan(e, size+cacheLineBytes)
+	m.prefetchSlot(getHash(name))
 	x.scratch.links = append(x.scratch.links, pendingLink{m, e[entryPrevious:], getHash(name), start})
 	return e
 }
@@ -125,12 +128,6 @@ func (x *Index) addWideEvent(event *Event) {
 
 func (x *Index) linkEntries() {
 	links := x.scratch.links
-	var sum uint64
-	for index := range links {
-		m := links[index].memtable
-		sum += m.slots[m.getHomeSlot(links[index].hash)]
-	}
-	x.scratch.loadedSum += sum
 	for index := range links {
 		link := &links[index]
 		binary.LittleEndian.PutUint32(link.previous, link.memtable.swapValue(link.hash, uint32(link.start)))

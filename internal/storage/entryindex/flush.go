@@ -7,8 +7,11 @@ import (
 	"github.com/wildgate/tagstore/internal/storage/durablefs"
 )
 
-// flushLookahead entries are loaded together, so that their cache misses overlap.
-const flushLookahead = 64
+// A flush prefetches flushLookahead entries ahead, or scanLookaheadBytes in the order of the arena.
+const (
+	flushLookahead     = 24
+	scanLookaheadBytes = 1024
+)
 
 // jobBuffers are reused by consecutive jobs.
 type jobBuffers struct {
@@ -16,7 +19,6 @@ type jobBuffers struct {
 	// An element of order is an entry's hash << 32 | its address.
 	order, spare []uint64
 	routes       []route
-	loadedSum    uint64
 }
 
 // flush writes a frozen memtable as a run and its routing table.
@@ -64,6 +66,9 @@ func (f *flush) sortEntries() {
 	for index, data := range f.entries.chunks {
 		for start, end := address(index*chunkBytes+firstEntryOffset), f.entries.getChunkEnd(index); start < end; {
 			e := entry(data[start%chunkBytes:])
+			if ahead := start + scanLookaheadBytes; ahead < f.entries.end {
+				prefetchSpan(f.entries.getEntry(ahead), 0)
+			}
 			hash := getHash(e.getName())
 			offsets[0][hash%(1<<digitBits)]++
 			offsets[1][hash>>digitBits%(1<<digitBits)]++
@@ -95,30 +100,17 @@ func (f *flush) getTerm(element uint64) sortKey {
 
 func (f *flush) writeTerms(w *runWriter) error {
 	f.routes = f.routes[:0]
-	order, loaded := f.order, 0
-	for start := 0; start < len(order) && w.err == nil; {
-		end := start + 1
-		for end < len(order) && order[end]>>32 == order[start]>>32 {
-			end++
+	order, start := f.order, 0
+	for index, element := range order {
+		if index+flushLookahead < len(order) {
+			prefetchSpan(f.entries.getEntry(address(order[index+flushLookahead])), 0)
 		}
-		if end > loaded {
-			next := min(end+flushLookahead, len(order))
-			f.loadEntries(order[loaded:next])
-			loaded = next
+		if index+1 == len(order) || order[index+1]>>32 != element>>32 {
+			f.writeHashGroup(w, order[start:index+1])
+			start = index + 1
 		}
-		f.writeHashGroup(w, order[start:end])
-		start = end
 	}
 	return nil
-}
-
-func (f *flush) loadEntries(elements []uint64) {
-	var sum byte
-	for _, element := range elements {
-		e := f.entries.getEntry(address(element))
-		sum += e[0] + e[min(entryDetail+shortTagBytes, len(e))-1]
-	}
-	f.loadedSum += uint64(sum)
 }
 
 // writeHashGroup writes the entries of one hash. They are nearly always one term.

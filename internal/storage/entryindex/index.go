@@ -113,8 +113,6 @@ type scratch struct {
 	links               []pendingLink
 	lookups             [lookupBatchSize]lookup
 	totals              [lookupBatchSize]totalLookup
-	words               []*uint64
-	octets              []*byte
 	pages               []int32
 	chains              []chainCursor
 	addresses           []address
@@ -124,8 +122,6 @@ type scratch struct {
 	scan                scan
 	// work counts the postings that the current lookup has visited.
 	work int
-	// loadedSum keeps the compiler from removing loads that only fill the processor's cache.
-	loadedSum uint64
 }
 
 // Open loads the metadata of the files in config.Directory. A partition without files is empty at position 0.

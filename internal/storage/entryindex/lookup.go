@@ -13,32 +13,30 @@ type lookup struct {
 	pages []int32
 }
 
-// prefetchLookups loads what lookups will read, in stages. The loads of a stage depend only on the stage before, and
-// run in a loop of their own, so their cache misses overlap.
+// prefetchLookups loads what lookups will read, in stages. The loads of a stage depend only on the stage before, so
+// their cache misses overlap.
 func (x *Index) prefetchLookups(lookups []lookup) {
-	scratch := &x.scratch
-	words, octets, pages, chains := scratch.words[:0], scratch.octets[:0], scratch.pages[:0], scratch.chains[:0]
 	for index := range lookups {
 		l := &lookups[index]
 		for _, m := range l.shard.getMemtables() {
 			if m.through > l.after {
-				words = append(words, &m.slots[m.getHomeSlot(getHash(l.name))])
+				m.prefetchSlot(getHash(l.name))
 			}
 		}
 		for _, t := range l.shard.tables {
 			if t.through > l.after {
-				words = append(words, &t.pages[t.estimatePage(getPrefix(l.name))].fence)
+				reference := &t.pages[t.estimatePage(getPrefix(l.name))]
+				prefetchValue(reference, -cacheLineBytes/2)
+				prefetchValue(reference, cacheLineBytes/2)
 			}
 		}
 	}
-	scratch.loadedSum += loadAll(words)
+	pages, chains := x.scratch.pages[:0], x.scratch.chains[:0]
 	for index := range lookups {
 		l := &lookups[index]
 		for _, m := range l.shard.getMemtables() {
 			if m.through > l.after {
-				if newest := m.findNewest(l.name); newest != 0 {
-					chains = append(chains, chainCursor{m, m.getEntry(newest), l.after})
-				}
+				chains = appendChain(chains, m, m.findNewest(l.name), l.after)
 			}
 		}
 		prefix, start := getPrefix(l.name), len(pages)
@@ -47,17 +45,16 @@ func (x *Index) prefetchLookups(lookups []lookup) {
 			if t.through > l.after {
 				pageIndex = t.findPage(prefix)
 				if reference := &t.pages[pageIndex]; reference.frame != 0 && reference.fence <= prefix {
-					data, offset := x.cache.getFrame(reference.frame), getRouteOffset(t.estimateRoute(pageIndex, prefix), uint(reference.entryBits))
-					octets = append(octets, &data[(offset-32)%pageBytes], &data[(offset+32)%pageBytes])
+					offset := int(getRouteOffset(t.estimateRoute(pageIndex, prefix), uint(reference.entryBits)))
+					prefetchSpan(x.cache.getFrame(reference.frame), offset-cacheLineBytes/2)
 				}
 			}
 			pages = append(pages, int32(pageIndex))
 		}
 		l.pages = pages[start:]
 	}
-	scratch.loadedSum += uint64(loadAll(octets))
-	scratch.words, scratch.octets, scratch.pages, scratch.chains = words, octets, pages, chains
-	x.prefetchChains(chains)
+	x.scratch.pages, x.scratch.chains = pages, chains
+	prefetchChains(chains)
 }
 
 // chainCursor is an entry of a memtable, whose predecessors a lookup needs down to after.
@@ -67,32 +64,27 @@ type chainCursor struct {
 	after    uint64
 }
 
-// prefetchChains follows chains in lockstep, for as long as there are several.
-func (x *Index) prefetchChains(chains []chainCursor) {
-	for step := 0; len(chains) > 1 && step < maxChainSteps; step++ {
-		var sum byte
-		for index := range chains {
-			e := chains[index].entry
-			sum += e[0] + e[min(entryDetail+shortTagBytes, len(e))-1]
-		}
-		x.scratch.loadedSum += uint64(sum)
-		count := 0
-		for _, chain := range chains {
-			if previous := chain.entry.getPrevious(); previous != 0 && chain.entry.getPosition() > chain.after {
-				chains[count] = chainCursor{chain.memtable, chain.memtable.getEntry(previous), chain.after}
-				count++
-			}
-		}
-		chains = chains[:count]
+// appendChain prefetches and appends the entry at start, if that is not 0.
+func appendChain(chains []chainCursor, m *memtable, start address, after uint64) []chainCursor {
+	if start == 0 {
+		return chains
 	}
+	e := m.getEntry(start)
+	prefetchSpan(e, 0)
+	return append(chains, chainCursor{m, e, after})
 }
 
-//go:noinline
-func loadAll[T uint64 | byte](pointers []*T) (sum T) {
-	for _, pointer := range pointers {
-		sum += *pointer
+// prefetchChains follows chains in lockstep, for as long as there are several.
+func prefetchChains(chains []chainCursor) {
+	for step := 0; len(chains) > 1 && step < maxChainSteps; step++ {
+		remaining := chains[:0]
+		for _, chain := range chains {
+			if chain.entry.getPosition() > chain.after {
+				remaining = appendChain(remaining, chain.memtable, chain.entry.getPrevious(), chain.after)
+			}
+		}
+		chains = remaining
 	}
-	return sum
 }
 
 // LookupKeys sets results[i] to the entry of keys[i]. After an error, no result is valid.

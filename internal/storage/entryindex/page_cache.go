@@ -1,5 +1,7 @@
 package entryindex
 
+import "encoding/binary"
+
 // pageBytes is the size of a unit of a routing table or of a run's directory, with its checksum.
 const pageBytes = 2048
 
@@ -12,14 +14,19 @@ type pageReference struct {
 	fence uint64
 	// frame is 1 + the index of the frame that holds the verified page, or 0.
 	frame uint32
-	// entryCount and entryBits copy the header of a cached page.
+	// entryCount, entryBits and octiles copy the header of a cached page.
 	entryCount   uint16
 	entryBits    uint8
 	isReferenced bool
+	octiles      uint64
 }
 
-// A page starts with its entry count(2) and the bits of each entry(1).
-const pageHeaderBytes = 3
+const (
+	pageReferenceBytes = 24
+	// A page starts with its entry count(2), and in a routing table the bits of each entry(1) and its octiles(8).
+	pageHeaderBytes = 11
+	octilesOffset   = 3
+)
 
 const slabFrameCount = 1024
 
@@ -62,6 +69,7 @@ func (c *pageCache) loadPage(file *sealedFile, reference *pageReference, offset 
 	}
 	c.owners[frame-1], reference.frame, reference.isReferenced = reference, frame, false
 	reference.entryCount, reference.entryBits = data.parseHeader()
+	reference.octiles = binary.LittleEndian.Uint64(data[octilesOffset:])
 	return data, nil
 }
 
@@ -129,9 +137,10 @@ func (c *pageCache) setCapacity(byteCount int) {
 }
 
 // startPage appends a page with that header and otherwise zeros, for the caller to fill before finishUnit.
-func (w *fileWriter) startPage(entryCount int, entryBits uint) []byte {
+func (w *fileWriter) startPage(entryCount int, entryBits uint, octiles uint64) []byte {
 	start := len(w.buffer)
 	w.buffer = append(w.buffer, make([]byte, pageBytes-checksumBytes)...)
 	w.buffer[start], w.buffer[start+1], w.buffer[start+2] = byte(entryCount), byte(entryCount>>8), byte(entryBits)
+	binary.LittleEndian.PutUint64(w.buffer[start+octilesOffset:], octiles)
 	return w.buffer[start+pageHeaderBytes:]
 }

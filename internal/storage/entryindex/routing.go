@@ -71,7 +71,9 @@ func (d *shardDirectory) openRoutingTable(positions positionRange) (*routingTabl
 
 func (t *routingTable) getPageCount() int { return len(t.pages) - 1 }
 
-func (t *routingTable) getMetadataBytes() int { return 8*len(t.runEnds) + 16*len(t.pages) }
+func (t *routingTable) getMetadataBytes() int {
+	return 8*len(t.runEnds) + pageReferenceBytes*len(t.pages)
+}
 
 // estimatePage interpolates, because prefixes are uniform.
 func (t *routingTable) estimatePage(prefix uint64) int {
@@ -90,10 +92,25 @@ func (t *routingTable) findPage(prefix uint64) int {
 	return index
 }
 
+// The routes of frequent tags make a page too uneven for plain interpolation. Its header therefore has a byte for each
+// eighth of the prefixes up to the next fence: the share of the page's routes through that eighth, from 0 to 255.
+const (
+	octileCount  = 8
+	fractionBits = 13
+)
+
+// getOctile returns the eighth of (fence, nextFence) that has prefix, with fractionBits.
+func getOctile(prefix, fence, nextFence uint64) uint64 {
+	return (prefix - fence) * octileCount << fractionBits / (nextFence - fence + 1)
+}
+
 // estimateRoute returns the likely index of prefix in a cached page, whose fence is at most prefix.
 func (t *routingTable) estimateRoute(pageIndex int, prefix uint64) uint {
 	reference := &t.pages[pageIndex]
-	return uint((prefix - reference.fence) * uint64(reference.entryCount) / (t.pages[pageIndex+1].fence - reference.fence + 1))
+	octile := getOctile(prefix, reference.fence, t.pages[pageIndex+1].fence)
+	shift := octile >> fractionBits * 8 & 63
+	low, high := reference.octiles<<8>>shift&255, reference.octiles>>shift&255
+	return uint((low<<fractionBits + (high-low)*(octile%(1<<fractionBits))) * uint64(reference.entryCount) >> (8 + fractionBits))
 }
 
 func getRouteOffset(index, routeBits uint) uint {

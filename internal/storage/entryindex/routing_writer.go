@@ -66,11 +66,25 @@ func (w *routingWriter) writePages(keptCount int) {
 		count := sort.Search(len(routes), func(last int) bool {
 			return getRouteBits(last) > maxRouteBits || uint(last+1)*getRouteBits(last) > w.capacityBits
 		})
-		packRoutes(w.startPage(count, getRouteBits(count-1)), routes[:count], getRouteBits(count-1), w.valueBits)
+		packRoutes(w.startPage(count, getRouteBits(count-1), computeOctiles(routes, count)), routes[:count], getRouteBits(count-1), w.valueBits)
 		w.finishUnit()
 		w.fences, w.routeCount, routes = append(w.fences, fence), w.routeCount+count, routes[count:]
 	}
 	w.pending = w.pending[:copy(w.pending, routes)]
+}
+
+// computeOctiles describes a page of the first count routes. If others exist, the next page starts with them.
+func computeOctiles(routes []route, count int) (octiles uint64) {
+	fence, nextFence := routes[0]>>prefixShift, uint64(1<<prefixBits)
+	if count < len(routes) {
+		nextFence = routes[count] >> prefixShift
+	}
+	for octile := range uint64(octileCount) {
+		limit := fence + (nextFence-fence+1)*(octile+1)/octileCount
+		end, _ := slices.BinarySearch(routes[:count], min(limit, 1<<prefixBits-1)<<prefixShift)
+		octiles |= uint64(min(end*256/count, 255)) << (8 * octile)
+	}
+	return octiles
 }
 
 //go:noinline

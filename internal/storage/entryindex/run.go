@@ -126,7 +126,7 @@ func (d *shardDirectory) openRun(positions positionRange) (*run, error) {
 	return r, nil
 }
 
-func (r *run) getMetadataBytes() int { return 16*len(r.types) + 64*len(r.pages) }
+func (r *run) getMetadataBytes() int { return 16*len(r.types) + (48+pageReferenceBytes)*len(r.pages) }
 
 // record aliases its block.
 type record struct {

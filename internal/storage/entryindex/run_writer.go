@@ -108,7 +108,7 @@ func getPageCapacity(blockBytes int) int {
 }
 
 func (w *runWriter) finishDirectoryPage() {
-	data := w.startPage(len(w.directory), 0)
+	data := w.startPage(len(w.directory), 0, 0)
 	for index := range w.directory {
 		w.directory[index].storeEntry(data[index*directoryEntryBytes:])
 	}

@@ -19,6 +19,8 @@ func (t *slotTable) getHomeSlot(hash uint32) int {
 	return int(uint64(hash) * uint64(len(t.slots)) >> 32)
 }
 
+func (t *slotTable) prefetchSlot(hash uint32) { prefetchValue(&t.slots[t.getHomeSlot(hash)], 0) }
+
 // findSlot returns the index of the slot of hash, or of the empty one that it would take.
 func (t *slotTable) findSlot(hash uint32) int {
 	for index := t.getHomeSlot(hash); ; index++ {

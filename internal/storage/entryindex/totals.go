@@ -54,22 +54,19 @@ func (x *Index) lookupTotalBatch(queries []Query, results []TotalResult) error {
 
 // findCachedTotals fills lookups and totals, in stages like those of prefetchLookups.
 func (x *Index) findCachedTotals(queries []Query, lookups []lookup, totals []totalLookup) {
-	words := x.scratch.words[:0]
 	for index := range queries {
 		query := &queries[index]
 		s, name := x.findShard(query.Tags[0]), computeQueryName(query, query.After)
 		lookups[index], totals[index] = lookup{shard: s, name: query.Tags[0]}, totalLookup{prefixTotal: prefixTotal{through: query.After}, query: query, name: name}
-		words = append(words, &s.totals.slots[s.totals.getHomeSlot(getHash(name))])
+		s.totals.prefetchSlot(getHash(name))
 	}
-	x.scratch.loadedSum += loadAll(words)
-	words = words[:0]
 	for index := range totals {
 		if cached := lookups[index].shard.totals.findCandidate(totals[index].name); cached != nil {
-			totals[index].cached, words = cached, append(words, &cached.name.High, &cached.through)
+			totals[index].cached = cached
+			prefetchValue(cached, 0)
+			prefetchValue(cached, cacheLineBytes-1)
 		}
 	}
-	x.scratch.loadedSum += loadAll(words)
-	x.scratch.words = words
 	for index := range totals {
 		total := &totals[index]
 		if total.cached != nil && total.cached.name == total.name {

@@ -1,0 +1,7 @@
+//go:build !amd64 && !arm64
+
+package entryindex
+
+func prefetchLine(uintptr) {}
+
+func prefetchLinePair(uintptr) {}
