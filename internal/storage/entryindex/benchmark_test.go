@@ -14,6 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/wildgate/tagstore/internal/runtime/prefault"
 )
 
 var (
@@ -72,6 +74,8 @@ type benchmarkNode struct {
 }
 
 func newBenchmarkNode(b *testing.B) *benchmarkNode {
+	// A node does this by default, and so gets huge pages.
+	prefault.MapHeap(2 * int(*benchmarkMemory) << 20)
 	runtime.LockOSThread()
 	b.Cleanup(runtime.UnlockOSThread)
 	n := &benchmarkNode{b: b, hosted: []uint64{1<<*hostedCount - 1}, times: map[string]time.Duration{}, config: Config{

@@ -71,8 +71,9 @@ func (s *shard) recoverFiles() error {
 	}
 	runRanges, tableRanges := listRanges(names, runFileType), listRanges(names, routingFileType)
 	var flushed uint64
-	if len(tableRanges) > 0 {
-		flushed = tableRanges[len(tableRanges)-1].through
+	if len(runRanges) > 0 && len(tableRanges) > 0 {
+		// An interrupted flush can leave either of its two files.
+		flushed = min(runRanges[len(runRanges)-1].through, tableRanges[len(tableRanges)-1].through)
 	}
 	runCover, hasRuns := findCover(runRanges, flushed)
 	tableCover, hasTables := findCover(tableRanges, flushed)
@@ -108,6 +109,15 @@ func appendObsoleteNames(names []string, ranges, live []positionRange, typeName 
 		}
 	}
 	return names
+}
+
+// syncName makes the names of file and of all earlier ones durable. If that fails, it closes file.
+func (d *shardDirectory) syncName(file *sealedFile) error {
+	err := durablefs.SyncDirectory(d.fs, d.path)
+	if err != nil {
+		file.closeFile()
+	}
+	return err
 }
 
 func (d *shardDirectory) removeFiles(names []string) error {

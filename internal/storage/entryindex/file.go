@@ -72,6 +72,8 @@ type sealedFile struct {
 	seed     uint32
 	size     int
 	reader   vfs.File
+	// isOversized marks a file that the page cache has no room for. It belongs to the index's owner.
+	isOversized bool
 }
 
 func (d *shardDirectory) describeFile(positions positionRange, typeName fileType) sealedFile {
@@ -207,8 +209,8 @@ func (w *fileWriter) finishFile(metadata []uint64) {
 	w.writeBuffer()
 }
 
-// writeFile durably creates the file of positions. writeContent writes the content units and returns the metadata.
-// The file gets its name only once it is complete.
+// writeFile creates the file of positions. writeContent writes the content units and returns the metadata.
+// The file gets its name only once its content is durable. The caller then syncs the directory.
 func (d *shardDirectory) writeFile(positions positionRange, typeName fileType, buffer *[]byte, writeContent func(*fileWriter) ([]uint64, error)) error {
 	w := &fileWriter{sealedFile: d.describeFile(positions, typeName), buffer: (*buffer)[:0]}
 	temporaryPath := w.path + temporarySuffix
@@ -216,9 +218,6 @@ func (d *shardDirectory) writeFile(positions positionRange, typeName fileType, b
 	*buffer = w.buffer
 	if err == nil {
 		err = d.fs.Rename(temporaryPath, w.path)
-	}
-	if err == nil {
-		err = durablefs.SyncDirectory(d.fs, d.path)
 	}
 	if err == nil {
 		return nil

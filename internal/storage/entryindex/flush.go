@@ -46,11 +46,13 @@ func (d *shardDirectory) writeFlush(m *memtable, totals []cachedTotal, blockByte
 	if err != nil {
 		return nil, nil, err
 	}
-	// The table is written last, and so commits the flush.
 	table, err := d.writeRoutingTable(m.after, []uint64{m.through}, blockBytes, &f.output, func(w *routingWriter) error {
 		w.addRoutes(f.routes)
 		return nil
 	})
+	if err == nil {
+		err = d.syncName(&table.sealedFile)
+	}
 	if err != nil {
 		output.closeFile()
 		return nil, nil, err

@@ -115,6 +115,7 @@ type scratch struct {
 	totals              [lookupBatchSize]totalLookup
 	pages               []int32
 	chains              []chainCursor
+	tables              []*routingTable
 	addresses           []address
 	list                matchList
 	termRuns, entryRuns runSelection
@@ -130,7 +131,7 @@ func Open(config Config) (*Index, error) {
 	if err := config.applyDefaults(); err != nil {
 		return nil, err
 	}
-	x := &Index{config: config, budget: newMemoryBudget(int(config.MemoryBytes)), mayNeedMaintenance: true}
+	x := &Index{config: config, mayNeedMaintenance: true}
 	x.termReader.cache, x.entryReader.cache, x.scratch.targets = &x.cache, &x.cache, make([]applyTarget, config.PartitionCount)
 	addShard := func(name string, partition int) {
 		x.shards = append(x.shards, newShard(&shardDirectory{config.FS, config.FS.PathJoin(config.Directory, name), config.Owner, partition}))

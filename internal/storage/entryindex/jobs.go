@@ -19,7 +19,10 @@ const (
 )
 
 // maxPendingJobs bounds the cores, the disk bandwidth and the buffers that the jobs of a node take.
-var maxPendingJobs = [jobKindCount]int{jobFlush: 2, jobTableMerge: 2, jobRunMerge: 1, jobRemoval: 1, jobScrub: 1}
+var maxPendingJobs = [jobKindCount]int{jobFlush: 8, jobTableMerge: 4, jobRunMerge: 1, jobRemoval: 1, jobScrub: 1}
+
+// maxFreeBuffers are kept for each kind of job.
+const maxFreeBuffers = 2
 
 // maxMemtableAge is the applied data, in memtable budgets, after which a memtable is flushed however small it is.
 // It bounds the replay after a restart.
@@ -68,7 +71,9 @@ func (x *Index) FinishJob(job *Job) error {
 	s := job.shard
 	s.isPending[job.kind] = false
 	x.pendingCounts[job.kind]--
-	x.freeBuffers[job.kind] = append(x.freeBuffers[job.kind], job.buffers)
+	if len(x.freeBuffers[job.kind]) < maxFreeBuffers {
+		x.freeBuffers[job.kind] = append(x.freeBuffers[job.kind], job.buffers)
+	}
 	if job.err == nil {
 		job.commit()
 	}
@@ -108,7 +113,9 @@ func (x *Index) startFlush(durablePosition uint64) *Job {
 			}
 		}
 	}
-	if largest != nil && x.activeBytes > x.budget.memtableBytes && x.frozenCount < maxPendingJobs[jobFlush] {
+	// Small flushes mostly wait for the disk, so several run at once. Large ones would take several cores.
+	hasRoom := x.frozenCount < 2 || x.frozenCount < maxPendingJobs[jobFlush] && x.frozenBytes < maxMemtableBytes
+	if largest != nil && x.activeBytes > x.budget.memtableBytes && hasRoom {
 		x.freezeMemtable(largest)
 	}
 	if x.frozenCount == 0 {
@@ -159,7 +166,7 @@ func (x *Index) newFlushJob(s *shard) *Job {
 		s.runs, s.tables, s.frozenTotals = append(s.runs, output), append(s.tables, table), nil
 		s.setMemtables(nil, s.active)
 		s.totals.installTotals(totals)
-		x.chunks.returnChunks(m.chunks, min(2*maxMemtableBytes, x.budget.memtableBytes/4))
+		x.chunks.returnChunks(m.chunks, min(2*maxMemtableBytes, x.budget.memtableBytes/8))
 		x.statistics.FlushedBytes += uint64(output.size + table.size)
 	})
 }
@@ -218,8 +225,10 @@ func (x *Index) newRunMergeJob(s *shard, inputs []*run) *Job {
 	var output *run
 	blockBytes := x.config.BlockBytes
 	return x.newJob(jobRunMerge, s, func(buffers *jobBuffers) (err error) {
-		output, err = s.directory.writeMerge(inputs, blockBytes, &buffers.output, &s.isCanceled)
-		return err
+		if output, err = s.directory.writeMerge(inputs, blockBytes, &buffers.output, &s.isCanceled); err != nil {
+			return err
+		}
+		return s.directory.syncName(&output.sealedFile)
 	}, func() {
 		start := slices.Index(s.runs, inputs[0])
 		s.runs = slices.Replace(s.runs, start, start+len(inputs), output)
@@ -250,7 +259,10 @@ func (x *Index) newTableMergeJob(s *shard) *Job {
 		output, err = s.directory.writeRoutingTable(inputs[0].after, runEnds, blockBytes, &buffers.output, func(w *routingWriter) error {
 			return mergeRoutingTables(w, inputs, runEnds, &s.isCanceled)
 		})
-		return err
+		if err != nil {
+			return err
+		}
+		return s.directory.syncName(&output.sealedFile)
 	}, func() {
 		s.tables = slices.Replace(s.tables, start, start+len(inputs), output)
 		for _, t := range s.tables[:start] {

@@ -1,10 +1,17 @@
 package entryindex
 
+import (
+	"cmp"
+	"slices"
+)
+
 const (
 	// maxMemtableBytes bounds the duration and the buffers of a flush.
 	maxMemtableBytes = 16 << 20
 	// maxMemtableBudget bounds the replay after a restart.
 	maxMemtableBudget = 256 << 20
+	// A quarter of the memory caches totals up to smallTotalBudget, and a sixteenth beyond that.
+	smallTotalBudget = 48 << 20
 	// maxMergeBytes bounds the summed inputs of a merge of runs, and with it the merge's duration and spare disk space.
 	maxMergeBytes = 1 << 30
 )
@@ -18,17 +25,18 @@ type memoryBudget struct {
 	fileBytes int
 }
 
-func newMemoryBudget(byteCount int) memoryBudget {
-	memtableBytes := min(byteCount/4, maxMemtableBudget)
-	totalBytes := memtableBytes / 2
+// newMemoryBudget favors the memtables and the totals of a small node, because its page cache holds little of a
+// large store either way. Memtables that flush in turn are half full on average.
+func newMemoryBudget(byteCount, shardCount int) memoryBudget {
+	memtableBytes := min(byteCount/3, maxMemtableBudget, max(2, shardCount)*maxMemtableBytes*3/4)
+	// Each flush advances the cached totals, so they must not outnumber its entries.
+	totalBytes := min(byteCount/4, max(smallTotalBudget, byteCount/16), memtableBytes)
 	return memoryBudget{memtableBytes, totalBytes, byteCount - memtableBytes*3/2 - totalBytes}
 }
 
 // IsBacklogged reports that the memtables exceed their budget, because flushes are late or fail.
 // The caller must then stop the inflow of entries.
-func (x *Index) IsBacklogged() bool {
-	return x.activeBytes+x.frozenBytes > x.budget.memtableBytes+max(x.budget.memtableBytes/2, min(x.budget.memtableBytes, maxMemtableBytes))
-}
+func (x *Index) IsBacklogged() bool { return x.activeBytes+x.frozenBytes > x.budget.memtableBytes*3/2 }
 
 func (x *Index) measureMemtables() {
 	x.activeBytes, x.frozenBytes, x.frozenCount, x.usedShardCount = 0, 0, 0, 0
@@ -48,6 +56,7 @@ func (x *Index) measureMemtables() {
 			x.frozenCount++
 		}
 	}
+	x.budget = newMemoryBudget(int(x.config.MemoryBytes), x.usedShardCount)
 }
 
 func (x *Index) measureFiles() {
@@ -66,7 +75,24 @@ func (x *Index) measureFiles() {
 			x.metadataBytes += t.getMetadataBytes()
 		}
 	}
-	x.cache.setCapacity(max(x.budget.fileBytes-x.metadataBytes, x.budget.fileBytes/8))
+	capacity := max(x.budget.fileBytes-x.metadataBytes, x.budget.fileBytes/8)
+	x.cache.setCapacity(capacity)
+	x.markOversizedTables(capacity * 7 / 8)
+}
+
+// markOversizedTables marks all routing tables but the smallest ones that fit into byteCount.
+func (x *Index) markOversizedTables(byteCount int) {
+	tables := x.scratch.tables[:0]
+	for _, s := range x.shards {
+		tables = append(tables, s.tables...)
+	}
+	slices.SortStableFunc(tables, func(left, right *routingTable) int { return cmp.Compare(left.size, right.size) })
+	for _, t := range tables {
+		byteCount -= t.size
+		t.isOversized = byteCount < 0
+	}
+	clear(tables)
+	x.scratch.tables = tables
 }
 
 // Statistics describes the resources of an index.

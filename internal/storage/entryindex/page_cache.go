@@ -14,7 +14,7 @@ type pageReference struct {
 	fence uint64
 	// frame is 1 + the index of the frame that holds the verified page, or 0.
 	frame uint32
-	// entryCount, entryBits and octiles copy the header of a cached page.
+	// entryCount, entryBits and octiles copy the header once the page has been read.
 	entryCount   uint16
 	entryBits    uint8
 	isReferenced bool
@@ -28,7 +28,12 @@ const (
 	octilesOffset   = 3
 )
 
-const slabFrameCount = 1024
+const (
+	slabFrameCount = 1024
+	// Every table gets the same number of probes, so a page of a small one is worth more. Of the pages that are
+	// read from oversized files, only one in oversizedAdmissionInterval is cached, which suffices for a hot name.
+	oversizedAdmissionInterval = 32
+)
 
 // pageCache holds verified pages, and evicts them with the CLOCK algorithm.
 type pageCache struct {
@@ -40,6 +45,7 @@ type pageCache struct {
 	// maxFrameCount is at least 1.
 	maxFrameCount int
 	readCount     uint64
+	uncached      [pageBytes]byte
 }
 
 func (c *pageCache) getFrame(frame uint32) page {
@@ -48,26 +54,29 @@ func (c *pageCache) getFrame(frame uint32) page {
 
 // getPage returns the page of reference, which is at offset in file. It is valid until the next call.
 func (c *pageCache) getPage(file *sealedFile, reference *pageReference, offset int) (page, error) {
-	if reference.frame == 0 {
-		return c.loadPage(file, reference, offset)
+	if reference.frame != 0 {
+		reference.isReferenced = true
+		return c.getFrame(reference.frame), nil
 	}
-	reference.isReferenced = true
-	return c.getFrame(reference.frame), nil
-}
-
-func (c *pageCache) loadPage(file *sealedFile, reference *pageReference, offset int) (page, error) {
-	frame := c.takeFrame()
-	data := c.getFrame(frame)
 	c.readCount++
+	data, frame := page(c.uncached[:]), uint32(0)
+	if !file.isOversized || c.readCount%oversizedAdmissionInterval == 0 {
+		frame = c.takeFrame()
+		data = c.getFrame(frame)
+	}
 	err := file.fillBuffer(data, offset)
 	if err == nil {
 		_, err = file.verifyUnit(data, offset)
 	}
 	if err != nil {
-		c.free = append(c.free, frame)
+		if frame != 0 {
+			c.free = append(c.free, frame)
+		}
 		return nil, err
 	}
-	c.owners[frame-1], reference.frame, reference.isReferenced = reference, frame, false
+	if frame != 0 {
+		c.owners[frame-1], reference.frame, reference.isReferenced = reference, frame, true
+	}
 	reference.entryCount, reference.entryBits = data.parseHeader()
 	reference.octiles = binary.LittleEndian.Uint64(data[octilesOffset:])
 	return data, nil

@@ -101,7 +101,7 @@ func packRoutes(output []byte, routes []route, routeBits, valueBits uint) {
 	}
 }
 
-// writeRoutingTable durably creates and opens the table of the runs that start above after and end at runEnds.
+// writeRoutingTable creates and opens the table of the runs that start above after and end at runEnds.
 func (d *shardDirectory) writeRoutingTable(after uint64, runEnds []uint64, blockBytes int, buffer *[]byte, writeRoutes func(*routingWriter) error) (*routingTable, error) {
 	positions := positionRange{after, runEnds[len(runEnds)-1]}
 	err := d.writeFile(positions, routingFileType, buffer, func(output *fileWriter) ([]uint64, error) {

@@ -118,7 +118,7 @@ func (w *runWriter) finishDirectoryPage() {
 	w.directory = w.directory[:0]
 }
 
-// writeRun durably creates and opens the run of positions, whose terms writeTerms writes.
+// writeRun creates and opens the run of positions, whose terms writeTerms writes.
 func (d *shardDirectory) writeRun(positions positionRange, header runHeader, blockBytes int, buffer *[]byte, writeTerms func(*runWriter) error) (*run, error) {
 	header.base.Position = positions.after
 	err := d.writeFile(positions, runFileType, buffer, func(output *fileWriter) ([]uint64, error) {

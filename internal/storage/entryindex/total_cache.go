@@ -88,6 +88,12 @@ func advanceTotals(totals []cachedTotal, m *memtable, saved *arena) {
 	var addresses []address
 	var pool chunkPool
 	for index := range totals {
+		if index+2*flushLookahead < len(totals) {
+			m.prefetchSlot(getHash(totals[index+2*flushLookahead].tag[0]))
+			if newest := m.findNewest(totals[index+flushLookahead].tag[0]); newest != 0 {
+				prefetchSpan(m.getEntry(newest), 0)
+			}
+		}
 		total := &totals[index]
 		if total.isSimple && total.through >= m.after {
 			query := Query{Tags: total.tag[:], Types: total.eventType[:total.typeCount]}
