@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -55,6 +56,30 @@ func sellSeatsWithOptions[S any](b *testing.B, seatCount int, fold *decide.Fold[
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
 	b.ReportMetric(float64(memory.HeapSys>>20), "peak-heap-MiB")
+}
+
+func BenchmarkTotals(b *testing.B) {
+	handle := registerDecider(b, tagstoretest.Start(b).Client, decide.Decider[ticketOrder, string]{
+		Name:  "totals",
+		Query: newOrderDecider(nil).Query,
+		Decide: func(o ticketOrder, states []decide.State) ([]dcb.Event, string, error) {
+			if soldTotal.Exceeds(states[0], unlimited) || soldTotal.Exceeds(states[1], customerCapacity-o.Quantity) {
+				return nil, "refused", nil
+			}
+			return o.toEvents(), "bought", nil
+		},
+	}, decide.Options{})
+	var lastID atomic.Int64
+	b.ReportAllocs()
+	b.SetParallelism(32)
+	b.RunParallel(func(pb *testing.PB) {
+		for pb.Next() {
+			id := strconv.FormatInt(lastID.Add(1), 10)
+			if _, err := handle.DecideWithKey(b.Context(), id, ticketOrder{id, 1}); err != nil {
+				b.Error(err)
+			}
+		}
+	})
 }
 
 func BenchmarkCounter(b *testing.B) {

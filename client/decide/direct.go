@@ -16,8 +16,9 @@ import (
 // A direct call runs on its caller's goroutine, and performs the steps of a totals.Call.
 
 const (
-	// After maxDirectConflictCount conflicts of its folds, a command runs in the executor.
+	// After maxDirectConflictCount conflicts of its folds, or one whose retry delay exceeds maxDirectRetryDelay, a command runs in the executor.
 	maxDirectConflictCount = 3
+	maxDirectRetryDelay    = 10 * time.Millisecond
 	// So do all commands with the item of the last conflict, for contentionDuration.
 	contentionDuration = time.Second
 )
@@ -89,6 +90,7 @@ type directCall struct {
 	folds  []foldInput
 	// executed is sent with each answer of the executor, which has the call's memory until then.
 	executed     await.Signal
+	isContended  bool
 	inlineTotals [3]totals.Total
 	inlineStates [3]State
 }
@@ -114,17 +116,18 @@ func (h *host) newDirectCall(ctx context.Context, command *core.Command) *direct
 }
 
 // runDirectCall returns the answer of command. The caller must pass that to endDirectCall.
-func (h *host) runDirectCall(ctx context.Context, command *core.Command) *core.Answer {
+// isShared is set if the executor has seen command, and may still refer to it.
+func (h *host) runDirectCall(ctx context.Context, command *core.Command) (answer *core.Answer, isShared bool) {
 	c := h.newDirectCall(ctx, command)
 	if err := c.performSteps(); err != nil {
-		return &core.Answer{Err: err}
+		return &core.Answer{Err: err}, true
 	}
-	if c.executed == nil {
+	if isShared = c.executed != nil; !isShared {
 		*c = directCall{}
 		freeDirectCalls.Put(c)
 	}
 	h.rules.decodeStoredAnswer(command.Key, &command.Answer)
-	return &command.Answer
+	return &command.Answer, isShared
 }
 
 func (h *host) endDirectCall(command *core.Command, answer *core.Answer) {
@@ -189,6 +192,9 @@ func (c *directCall) sendCount() totals.Step {
 }
 
 func (c *directCall) waitForTurn() totals.Step {
+	if c.machine.Ready == nil && c.needsExecutor() {
+		return c.machine.CompleteWait(false)
+	}
 	select {
 	case <-c.machine.Ready:
 		return c.machine.CompleteWait(false)
@@ -203,7 +209,7 @@ func (c *directCall) needsExecutor() bool {
 	if len(c.folds) == 0 || c.host.driver == nil || c.machine.GetBefore() != 0 {
 		return false
 	}
-	return c.machine.ConflictCount >= maxDirectConflictCount || c.foldCache.isContended(c.folds, c.getTime())
+	return c.isContended || c.foldCache.isContended(c.folds, c.getTime())
 }
 
 // observeFailure follows each request with the condition of the folds.
@@ -215,7 +221,8 @@ func (c *directCall) observeFailure(condition *dcb.AppendCondition, err error) {
 	if c.rules.counters.conflictCount.Add(1); c.onConflict != nil {
 		c.onConflict(c.machine.Command.Value, condition, failure.Position)
 	}
-	if c.machine.ConflictCount+1 >= maxDirectConflictCount {
+	if c.machine.ConflictCount+1 >= maxDirectConflictCount || failure.RetryAfter > maxDirectRetryDelay {
+		c.isContended = true
 		c.foldCache.markContended(c.folds[failure.ItemIndex].item, c.getTime()+contentionDuration)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 
 	"github.com/wildgate/tagstore/client"
@@ -39,7 +40,9 @@ type Handle[Command, Result any] struct {
 	commands   typedCoder[Command]
 	unregister func()
 	keyPrefix  string
-	keyCount   atomic.Uint64
+	// freeCalls has blocking direct calls that have ended.
+	freeCalls sync.Pool
+	keyCount  atomic.Uint64
 }
 
 // Register starts decider on c. With Options.TrustsPeers, the process may also
@@ -119,14 +122,20 @@ func (h *Handle[Command, Result]) Decide(ctx context.Context, command Command) (
 // a deploy. If that run had another command and other events, the error then has
 // dcb.CodeIdempotencyKeyReused. After a refusal, no earlier call with the key can commit.
 func (h *Handle[Command, Result]) DecideWithKey(ctx context.Context, key string, command Command) (Outcome[Result], error) {
-	c := new(call[Command, Result])
+	c, isRecycled := h.freeCalls.Get().(*call[Command, Result])
+	if !isRecycled {
+		c = new(call[Command, Result])
+	}
 	c.Context, c.value = ctx, command
 	isDirect, err := h.prepareCall(c, key)
 	answer := &c.command.Answer
 	switch {
 	case err != nil:
 	case isDirect:
-		answer = h.runDirectCall(ctx, &c.command)
+		var isShared bool
+		if answer, isShared = h.runDirectCall(ctx, &c.command); !isShared {
+			defer h.freeCalls.Put(c)
+		}
 		h.endDirectCall(&c.command, answer)
 	default:
 		c.answered = await.NewSignal()
@@ -148,7 +157,7 @@ func (h *Handle[Command, Result]) DecideAsync(ctx context.Context, key string, c
 	isDirect, err := h.prepareCall(c, key)
 	if err == nil && isDirect {
 		go func() {
-			answer := h.runDirectCall(ctx, &c.command)
+			answer, _ := h.runDirectCall(ctx, &c.command)
 			// Close waits for done.
 			defer h.endDirectCall(&c.command, answer)
 			c.receiveAnswer(answer)

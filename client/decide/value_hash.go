@@ -41,10 +41,11 @@ type contentField struct {
 // contentFields caches listContentFields by type.
 var contentFields sync.Map
 
-func listContentFields(t reflect.Type) (fields []contentField) {
+func listContentFields(t reflect.Type) []contentField {
 	if cached, found := contentFields.Load(t); found {
 		return castValue[[]contentField](cached)
 	}
+	var fields []contentField
 	for field := range t.Fields() {
 		if !isProtobufCache(t, field) {
 			fields = append(fields, contentField{field.Index[0], xxhash.Sum64String(field.Name)})

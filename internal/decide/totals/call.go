@@ -28,6 +28,8 @@ const (
 	// A call waits up to maxWaitCount times for the appends of other calls, and no more after a wait has reached waitTimeout.
 	maxWaitCount = 4
 	waitTimeout  = 250 * time.Millisecond
+	// maxConflictDelay bounds the sum of the retry delays of a call's conflicts.
+	maxConflictDelay = 10 * time.Second
 )
 
 var errTooManyAttempts = &dcb.Error{
@@ -92,6 +94,7 @@ type Call struct {
 	original *dcb.KeyStatus
 
 	attemptCount, resendCount, waitCount int
+	conflictDelay                        time.Duration
 	inlineLimits                         [3]dcb.Limit
 }
 
@@ -266,7 +269,10 @@ func (c *Call) handleFailure(err error) Step {
 		return c.takeReport(failure)
 	case dcb.CodeConflict:
 		c.ConflictCount++
-		if c.ConflictPosition, c.Ready, c.Delay = max(c.ConflictPosition, failure.Position), nil, failure.RetryAfter; c.Delay > 0 {
+		c.ConflictPosition, c.Ready, c.Delay = max(c.ConflictPosition, failure.Position), nil, failure.RetryAfter
+		if c.conflictDelay += c.Delay; c.conflictDelay > maxConflictDelay {
+			return c.Fail(&dcb.Error{Code: dcb.CodeOverloaded, RetryAfter: c.Delay, Message: "a fold of the command has too many writers; compare a total instead, or register the decider"})
+		} else if c.Delay > 0 {
 			return StepWait
 		}
 		return c.startRun()

@@ -255,3 +255,17 @@ func TestVectors(t *testing.T) {
 		})
 	}
 }
+
+func TestRetryDelaysOfConflictsAreBounded(t *testing.T) {
+	v := &vector{HasFold: true, Rule: ruleNode{Events: []dcb.Event{{Type: "Sold"}}}}
+	c := startVectorCall(t, v, NewEstimates(1), "order")
+	for _, expected := range []Step{StepWait, StepWait, StepDone} {
+		c.runRule()
+		require.Equal(t, expected, c.CompleteAppend(dcb.AppendResult{}, &dcb.Error{Code: dcb.CodeConflict, RetryAfter: 4 * time.Second}, 0))
+		if expected == StepWait {
+			require.Equal(t, 4*time.Second, c.Delay)
+			require.Equal(t, StepRun, c.CompleteWait(true))
+		}
+	}
+	require.Equal(t, dcb.CodeOverloaded, dcb.GetCode(c.Command.Answer.Err))
+}
