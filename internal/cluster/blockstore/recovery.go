@@ -117,6 +117,7 @@ func (s *Store) replayLog(stored *checkpoint) error {
 func (s *Store) openIndex() error {
 	config := entryindex.Config{
 		FS: s.config.FS, Directory: s.getPath("index"), PartitionCount: len(s.view.Map.Partitions), Owner: s.view.Map.ClusterID, MemoryBytes: s.config.MemoryBytes * 2 / 3,
+		StaggerOffset: int(uint16(xxhash.Sum64String(string(s.env.Address().Node)))),
 	}
 	index, err := entryindex.Open(config)
 	if err != nil {
