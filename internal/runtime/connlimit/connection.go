@@ -21,6 +21,8 @@ var ErrTooManyConnections = errors.New("this node has reached its limit of clien
 // Limiter, so the methods that are not part of net.Conn accept a nil receiver.
 type Connection struct {
 	net.Conn
+	// stream reads and writes Conn.
+	stream  net.Conn
 	limiter *Limiter
 	// isTrusted is set once reads are no longer charged.
 	isTrusted    atomic.Bool
@@ -63,7 +65,7 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 	if !c.isTrusted.Load() {
 		buffer = buffer[:min(len(buffer), anonymousReadBytes)]
 	}
-	byteCount, err := c.Conn.Read(buffer)
+	byteCount, err := c.stream.Read(buffer)
 	c.recordRead()
 	// The server sees the bytes only after they are charged.
 	for byteCount > 0 && !c.isTrusted.Load() {
@@ -80,6 +82,8 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 }
 
 func (c *Connection) recordRead() { c.lastReadTime.Store(int64(c.limiter.getTime())) }
+
+func (c *Connection) Write(buffer []byte) (int, error) { return c.stream.Write(buffer) }
 
 // CloseWrite lets package http deliver a refusal while the client is still sending.
 func (c *Connection) CloseWrite() error {

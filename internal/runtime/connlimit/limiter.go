@@ -57,6 +57,8 @@ type Config struct {
 	AuthenticatedBytes int64
 	// UsesTLS is set if a TLS server wraps the connections.
 	UsesTLS bool
+	// UsesRawSyscalls selects tcp.UseRawSyscalls for reads and writes.
+	UsesRawSyscalls bool
 }
 
 // Statistics is a snapshot of a Limiter.
@@ -124,7 +126,10 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	accepted := &Connection{Conn: socket, limiter: l.limiter, credentials: map[context.Context]func() bool{}}
+	accepted := &Connection{Conn: socket, stream: socket, limiter: l.limiter, credentials: map[context.Context]func() bool{}}
+	if l.limiter.config.UsesRawSyscalls {
+		accepted.stream = tcp.UseRawSyscalls(socket)
+	}
 	for !l.limiter.admitConnection(accepted) {
 		time.Sleep(pollInterval)
 	}

@@ -70,5 +70,5 @@ func convertErrno(syscallName string, errno syscall.Errno) error {
 	if errno == 0 {
 		return nil
 	}
-	return os.NewSyscallError(syscallName, errno)
+	return &net.OpError{Op: syscallName, Net: "tcp", Err: os.NewSyscallError(syscallName, errno)}
 }

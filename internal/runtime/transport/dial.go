@@ -37,6 +37,9 @@ func (t *Transport) dialPeer(ctx context.Context, key linkKey) (*connection, err
 			return nil, ctx.Err()
 		}
 		defer addressesInHandshake.Delete(address)
+		if t.config.UsesRawSyscalls {
+			socket = tcp.UseRawSyscalls(socket)
+		}
 		return t.openConnection(ctx, socket, key)
 	}
 	return dialWithOverlap(ctx, func(ctx context.Context) (*connection, error) {

@@ -51,6 +51,8 @@ type Config struct {
 	Nonce uint64
 	// Seeds are the names at which any node may answer a Discover message.
 	Seeds []string
+	// UsesRawSyscalls selects tcp.UseRawSyscalls for dialed connections.
+	UsesRawSyscalls bool
 	// Resolve returns at least one IP address with port for a "host:port". It defaults to tcp.Resolve.
 	Resolve func(ctx context.Context, name string) ([]string, error)
 	// TLS, if set, returns the current configuration for both dialing and

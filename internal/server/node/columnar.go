@@ -15,6 +15,9 @@ import (
 )
 
 func init() {
+	// One lane carries several hundred thousand appends a second, and each further one adds frames and syncs.
+	// The threads of a node are then often idle, which is when raw system calls gain.
+	coresPerLane, usesRawSyscalls = 24, true
 	openStorage = func(env machine.Environment, config replica.Config) (storageMachine, error) {
 		store, err := blockstore.New(env, blockstore.Config{
 			FS: config.FS, Directory: config.Directory, MemoryBytes: config.MemoryBytes, CacheableLogBytes: config.CacheableLogBytes, CoreCount: config.CoreCount,

@@ -22,9 +22,14 @@ import (
 
 const (
 	minMemoryBytes      = 128 << 20
-	coresPerLane        = 8
 	maxDefaultLaneCount = 3
 	maxLaneCount        = 64
+)
+
+// A build with the tag columnar changes these.
+var (
+	coresPerLane    = 8
+	usesRawSyscalls = false
 )
 
 var hostNamePattern = regexp.MustCompile(`^[\w.-]*$`)

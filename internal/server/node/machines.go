@@ -74,6 +74,7 @@ func (n *Node) startMachines() error {
 		Logger:    n.config.Logger,
 		Deliver:   n.deliverMessage,
 
+		UsesRawSyscalls:     usesRawSyscalls,
 		OnLaterRegistration: n.reportLaterRegistration,
 	})
 	n.addCleanup(n.transport.Close)
