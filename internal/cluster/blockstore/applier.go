@@ -90,7 +90,10 @@ func (a *applier) applyRun(block *preparedBlock, rowIndex int, commits []protoco
 	last := rows[len(rows)-1]
 	lastPosition := last.position + uint64(max(1, block.Rows[last.index].EventCount)) - 1
 	a.directory.open.addRun(run{lastPosition: lastPosition, block: block.extent, timestamp: first.Timestamp}, rows)
-	a.indexer.addRows(&block.Columns, block.extent, first.Timestamp, rows)
+	if a.indexer.batch.getLength() >= maxBatchEntries {
+		a.indexer.applyEntries(first.Position - 1)
+	}
+	a.indexer.batch.addRows(&block.Columns, block.extent, first.Timestamp, rows)
 	a.rows = rows
 	return len(rows)
 }

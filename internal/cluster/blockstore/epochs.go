@@ -170,7 +170,7 @@ func (q *epochQueue) getSendTime(epoch *waitingEpoch) time.Duration {
 
 func (q *epochQueue) executeLookups(epoch *waitingEpoch) {
 	request := epoch.request
-	if !q.listQueries(request) || slices.ContainsFunc(request.Keys, func(key format.Fingerprint) bool { return !q.hostsName(key) }) {
+	if !q.indexer.canLookUp() || !q.listQueries(request) || slices.ContainsFunc(request.Keys, func(key format.Fingerprint) bool { return !q.hostsName(key) }) {
 		epoch.refuseLookups()
 		return
 	}
@@ -181,7 +181,7 @@ func (q *epochQueue) executeLookups(epoch *waitingEpoch) {
 		err = q.indexer.index.LookupTotals(q.queries, q.totalResults)
 	}
 	if err != nil {
-		q.env.Logger().Error("a lookup in the index has failed", "error", err)
+		q.indexer.recordFailure(err)
 		epoch.refuseLookups()
 		return
 	}

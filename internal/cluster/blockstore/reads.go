@@ -128,6 +128,11 @@ func (q *readQueue) startRead(read waitingRead) {
 		}
 		q.env.Send(read.from, reply)
 	}
+	if err != nil {
+		q.indexer.recordFailure(err)
+		q.refuseRead(read)
+		return
+	}
 	if job == nil {
 		sendReply()
 		return
@@ -152,6 +157,8 @@ func (q *readQueue) planRead(read waitingRead) (protocol.Message, readJob, error
 	case request == nil:
 		through := min(read.spans.Through, q.directory.applied)
 		return nil, func(reader *rangeReader) (protocol.Message, error) { return reader.readSpans(read.spans, through) }, nil
+	case (request.Key != nil || len(request.Tags) > 0) && !q.indexer.canLookUp():
+		return read.buildRefusal(), nil, nil
 	case request.Key != nil:
 		return q.planKeyRead(request)
 	case len(request.Tags) > 0:

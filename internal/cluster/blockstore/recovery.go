@@ -113,7 +113,7 @@ func (s *Store) replayLog(stored *checkpoint) error {
 	})
 }
 
-// openIndex applies the directory after the index's runs. Runs beyond the directory refer to a lost part of the log, so the index is then rebuilt.
+// openIndex starts with an empty index if runs lie beyond the directory, since those refer to a lost part of the log.
 func (s *Store) openIndex() error {
 	config := entryindex.Config{
 		FS: s.config.FS, Directory: s.getPath("index"), PartitionCount: len(s.view.Map.Partitions), Owner: s.view.Map.ClusterID, MemoryBytes: s.config.MemoryBytes * 2 / 3,
@@ -123,31 +123,15 @@ func (s *Store) openIndex() error {
 	if err != nil {
 		return err
 	}
-	applied, flushed := s.directory.applied, s.directory.applied
-	for _, id := range s.listHosted() {
-		position := index.GetFlushedPosition(int(id))
-		if flushed = min(flushed, position); position > applied {
-			index.Close()
-			if err := errors.Join(s.config.FS.RemoveAll(config.Directory), durablefs.SyncParentDirectory(s.config.FS, config.Directory)); err != nil {
-				return err
-			}
-			return s.openIndex()
+	if slices.ContainsFunc(s.listHosted(), func(id protocol.PartitionID) bool { return index.GetFlushedPosition(int(id)) > s.directory.applied }) {
+		// These runs must be gone before the directory passes them, with other addresses.
+		index.Close()
+		if err := errors.Join(s.config.FS.RemoveAll(config.Directory), durablefs.SyncParentDirectory(s.config.FS, config.Directory)); err != nil {
+			return err
 		}
+		return s.openIndex()
 	}
 	s.indexer.index = index
-	reader := rangeReader{directoryState: s.directory.directoryState, log: s.log.NewSnapshot(), after: flushed, through: applied}
-	err = reader.visitRuns(func(block *loadedBlock, timestamp int64, rows []committedRow) bool {
-		last := rows[len(rows)-1]
-		s.indexer.addRows(&block.Columns, block.extent, timestamp, rows)
-		through := last.position + uint64(max(1, block.Rows[last.index].EventCount)) - 1
-		s.indexer.applyEntries(through)
-		// Without its flushes, the rebuild of a large index would exhaust the memory.
-		for job := index.StartJob(through); job != nil && !s.hasFailed; job = index.StartJob(through) {
-			job.Run()
-			s.indexer.finishJob(job)
-		}
-		return !s.hasFailed
-	})
-	s.indexer.applyEntries(applied)
-	return err
+	s.reindexer.findLaggingPartitions()
+	return nil
 }

@@ -25,6 +25,7 @@ type Store struct {
 	prepared    preparedTable
 	directory   directory
 	indexer     indexer
+	reindexer   reindexer
 	feed        feedFollower
 	applier     applier
 	fetcher     spanFetcher
@@ -47,6 +48,7 @@ func New(env machine.Environment, config Config) (*Store, error) {
 	s.prepared = preparedTable{node: shared, leases: map[protocol.LeaseID]*leaseBlocks{}}
 	s.directory = directory{node: shared, prepared: &s.prepared}
 	s.indexer = indexer{node: shared}
+	s.reindexer = reindexer{node: shared, directory: &s.directory, indexer: &s.indexer}
 	s.feed = feedFollower{node: shared}
 	s.applier = applier{node: shared, prepared: &s.prepared, directory: &s.directory, indexer: &s.indexer, feed: &s.feed}
 	s.fetcher = spanFetcher{node: shared, writer: &s.writer, prepared: &s.prepared, feed: &s.feed, applier: &s.applier}
@@ -123,6 +125,7 @@ func (s *Store) Flush() {
 	s.fetcher.fetchMissing()
 	s.epochs.answerRequests()
 	s.reads.startReads()
+	s.reindexer.advanceReindexing()
 	s.indexer.startJobs(s.directory.getDurablePosition())
 	if s.isDue(&s.progressDueAt, progressInterval) {
 		s.writer.maintainFiles()
@@ -142,7 +145,7 @@ func (s *Store) reportProgress() {
 
 // Status is a snapshot of a store for operators.
 type Status struct {
-	// IsCurrent is set while the node's acknowledgments count for Partitions.
+	// IsCurrent is set while the node's acknowledgments count for Partitions, and it answers their lookups.
 	IsCurrent, IsDiskFull bool
 	Partitions            []protocol.PartitionID
 	Applied, Durable      uint64
@@ -158,7 +161,7 @@ func (s *Store) GetStatus() Status {
 		return Status{}
 	}
 	return Status{
-		IsCurrent: len(s.hosted) == 0 || s.applier.isCurrent(), IsDiskFull: s.writer.isDiskFull(), Partitions: s.listHosted(),
+		IsCurrent: len(s.hosted) == 0 || s.applier.isCurrent() && s.indexer.canLookUp(), IsDiskFull: s.writer.isDiskFull(), Partitions: s.listHosted(),
 		Applied: s.directory.applied, Durable: s.directory.getDurablePosition(),
 		LogEnd: s.log.GetEnd(), DurableLogEnd: s.log.GetDurableEnd(), TransferredBytes: s.fetcher.transferredBytes,
 	}

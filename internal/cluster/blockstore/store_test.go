@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -88,6 +89,24 @@ func TestRestartNeedsNoPeerWithOrWithoutItsDerivedFiles(t *testing.T) {
 		require.Equal(t, c.head, n.store.GetStatus().Durable, removed)
 		c.requireWholeHistory()
 	}
+}
+
+func TestDamagedIndexIsRebuiltFromTheLogUnderLoad(t *testing.T) {
+	runSeeds(t, func(c *testCluster) {
+		c.runLoad(400, func() {})
+		n := c.nodes[0]
+		c.waitUntilCurrent()
+		c.runUntil("the index has jobs", func() bool { return len(n.env.Tasks) == 0 })
+		require.NotEmpty(c.t, n.disk.FlipBit(n.store.getPath("index")))
+		c.restartAfterPowerLoss(0)
+		for c.probes["blockstore.index_damaged"] == 0 {
+			require.Less(c.t, c.now, 5*time.Minute, "neither a lookup nor the scrub has found the damage")
+			c.now += scrubInterval / 4
+			c.runLoad(2, func() {})
+		}
+		c.runLoad(100, func() {})
+		c.requireWholeHistory()
+	})
 }
 
 func TestFullDiskRefusesBlocksAndResumes(t *testing.T) {
