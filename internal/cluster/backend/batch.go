@@ -25,7 +25,7 @@ type BatchSource struct {
 
 // Batch collects appends on the goroutine that has opened it.
 type Batch interface {
-	// AddAppend copies request, which must be valid and no chain member. Without events it is a check.
+	// AddAppend copies request, which must be valid. Without events it is a check.
 	AddAppend(request *dcb.AppendRequest, call BatchedCall)
 	// Submit starts the appends, and ends the use of the batch. startTime is the current time, or
 	// zero if it does not matter. The batch has waited for credit during delay, which counts toward each Timeout.

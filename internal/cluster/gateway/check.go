@@ -2,9 +2,9 @@ package gateway
 
 import (
 	"math"
-	"slices"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/translate"
 )
 
 // maxWindowScan bounds the positions over which the sequencer, rather than a
@@ -54,7 +54,7 @@ func (a *appendOperation) isRefusalCertain() bool {
 func (g *Gateway) checkGuard(a *appendOperation, index int, recent uint64) {
 	guard := &a.commit.Guards[index]
 	if len(guard.Item.Tags) > 1 {
-		if isGuardImplied(guard, a.commit.Guards) {
+		if translate.IsGuardImplied(guard, a.commit.Guards) {
 			guard.Checked = max(guard.Checked, g.head)
 		}
 		recent = max(recent, g.head-min(g.head, maxWindowScan))
@@ -73,25 +73,6 @@ func (g *Gateway) checkGuard(a *appendOperation, index int, recent uint64) {
 	if !g.shareTotal(a, index, request) {
 		g.lookups.startLookup(g.lookups.newItemScan(a, index, request))
 	}
-}
-
-// isGuardImplied reports whether every event that would fail the condition item
-// guard fails a guard with fewer tags too, as "customer AND show" does "show".
-// It tries only the first guards, so that a request's cost stays linear.
-func isGuardImplied(guard *protocol.Guard, guards []protocol.Guard) bool {
-	const maxCandidateCount = 4
-	for index := range min(len(guards), maxCandidateCount) {
-		wider := &guards[index]
-		if !guard.IsLimit && !wider.IsLimit && wider.MaxCount == 0 && wider.Checked <= guard.Checked && isNarrowerItem(guard.Item, wider.Item) {
-			return true
-		}
-	}
-	return false
-}
-
-// isNarrowerItem recognizes the case that wider has one of the tags of item, and its types or none.
-func isNarrowerItem(item, wider protocol.Item) bool {
-	return len(wider.Tags) == 1 && slices.Contains(item.Tags, wider.Tags[0]) && (len(wider.Types) == 0 || slices.Equal(wider.Types, item.Types))
 }
 
 func (a *appendOperation) handleScanResult(g *Gateway, s *scan, result *protocol.LookupResult) {

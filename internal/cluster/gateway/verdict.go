@@ -107,9 +107,7 @@ func (g *Gateway) handleDependencyVerdict(a *appendOperation) {
 }
 
 func (g *Gateway) refuseDependent(a *appendOperation) {
-	g.finishAppend(a, dcb.AppendResult{}, &dcb.Error{
-		Code: dcb.CodeDependencyFailed, Message: "a chain member that this append depends on did not commit",
-	})
+	g.finishAppend(a, dcb.AppendResult{}, translate.NewDependencyFailedError())
 }
 
 func (g *Gateway) refuseConflict(a *appendOperation, guardIndex int, position uint64) {

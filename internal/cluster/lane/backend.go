@@ -8,6 +8,9 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/translate"
 )
 
+// maxCallbackRows bounds a batch of calls with callbacks.
+const maxCallbackRows = 1 << (sizeClassCount - 1)
+
 // entry is the way into a lane from other goroutines. It implements backend.Backend and backend.Batcher.
 type entry struct {
 	lane *Lane
@@ -35,51 +38,72 @@ func (e entry) OpenBatch(source backend.BatchSource) backend.Batch {
 	return nil
 }
 
-// callbackSink passes the result of a batch of one row to a function.
-type callbackSink func(*backend.BatchedResult)
+// callbackSink passes each result to the function whose index is the ID of its call.
+type callbackSink[Result any] struct {
+	callbacks     []func(Result, error)
+	convertResult func(*backend.BatchedResult) Result
+}
 
-func (s callbackSink) AcceptResults(results []backend.BatchedResult) { s(&results[0]) }
-
-// submitRow submits request, which stands for that of call, as a batch of its own.
-func submitRow[Request, Result any](e entry, call backend.Call[Request, Result], request *dcb.AppendRequest, convertResult func(*backend.BatchedResult) Result) {
-	done := call.Done
-	b := e.openBatch(backend.BatchSource{Context: call.Context, ReceivedAt: call.ReceivedAt, Caller: call.Caller, Sink: callbackSink(func(result *backend.BatchedResult) {
-		if result.Err != nil {
-			done(*new(Result), result.Err)
+func (s *callbackSink[Result]) AcceptResults(results []backend.BatchedResult) {
+	for index := range results {
+		if result := &results[index]; result.Err != nil {
+			s.callbacks[result.Label.ID](*new(Result), result.Err)
 		} else {
-			done(convertResult(result), nil)
+			s.callbacks[result.Label.ID](s.convertResult(result), nil)
 		}
-	})})
-	if b == nil {
-		done(*new(Result), translate.NewNotJoinedError())
-		return
 	}
-	b.AddAppend(request, backend.BatchedCall{Timeout: call.Timeout, BarePosition: call.BarePosition})
-	b.Submit(time.Time{}, 0, call.IsLight)
+}
+
+// submitRows submits calls as rows. Consecutive ones from one source share a batch.
+func submitRows[Request, Result any](
+	e entry, calls []backend.Call[Request, Result], convertRequest func(Request) *dcb.AppendRequest, convertResult func(*backend.BatchedResult) Result,
+) {
+	for len(calls) > 0 {
+		first, count := &calls[0], 1
+		for count < min(len(calls), maxCallbackRows) && calls[count].Context == first.Context && calls[count].Caller == first.Caller &&
+			calls[count].ReceivedAt.Equal(first.ReceivedAt) && calls[count].IsLight == first.IsLight {
+			count++
+		}
+		sink := &callbackSink[Result]{make([]func(Result, error), count), convertResult}
+		b := e.openBatch(backend.BatchSource{Context: first.Context, ReceivedAt: first.ReceivedAt, Caller: first.Caller, Sink: sink, ExpectedBytes: count * minClassBytes})
+		for index, call := range calls[:count] {
+			if sink.callbacks[index] = call.Done; b == nil {
+				call.Done(*new(Result), translate.NewNotJoinedError())
+			} else {
+				b.AddAppend(convertRequest(call.Request), backend.BatchedCall{Label: backend.CallLabel{ID: uint64(index)}, Timeout: call.Timeout, BarePosition: call.BarePosition})
+			}
+		}
+		if calls = calls[count:]; b != nil {
+			b.Submit(time.Time{}, 0, first.IsLight)
+		}
+	}
 }
 
 func (e entry) SubmitAppends(calls []backend.AppendCall) {
-	for _, call := range calls {
-		if condition := call.Request.Condition; condition != nil && condition.Chain != nil {
-			call.Done(dcb.AppendResult{}, newUnsupportedError("chains"))
-		} else {
-			submitRow(e, call, call.Request, func(result *backend.BatchedResult) dcb.AppendResult { return result.Result })
-		}
-	}
+	submitRows(e, calls, func(request *dcb.AppendRequest) *dcb.AppendRequest { return request }, func(result *backend.BatchedResult) dcb.AppendResult { return result.Result })
 }
 
 func (e entry) SubmitChecks(calls []backend.CheckCall) {
-	for _, call := range calls {
-		submitRow(e, call, call.Request.ToAppend(), (*backend.BatchedResult).GetCheckResult)
-	}
+	submitRows(e, calls, (*dcb.CheckRequest).ToAppend, (*backend.BatchedResult).GetCheckResult)
 }
 
 func (e entry) SubmitLocks(calls []backend.LockCall) {
+	known, steps := e.lane.identity.Load(), make([]lockStep, 0, len(calls))
 	for _, call := range calls {
-		if call.Request != nil {
-			call.Done(dcb.LockGrant{}, newUnsupportedError("locks"))
+		if known != nil {
+			steps = append(steps, newLockStep(known.hasher, call))
+		} else if call.Request != nil {
+			call.Done(dcb.LockGrant{}, translate.NewNotJoinedError())
 		}
 	}
+	e.post(func() {
+		e.lane.now = e.lane.env.Now()
+		// A release names an append that was submitted before it.
+		e.lane.intake.acceptArrivals()
+		for index := range steps {
+			e.lane.locks.runStep(&steps[index])
+		}
+	})
 }
 
 // submitQuery starts what buildQuery returns as a step of the machine.
@@ -109,13 +133,14 @@ func (e entry) SubmitCounts(calls []backend.CountCall) {
 }
 
 func (e entry) SubmitKeyLookups(calls []backend.KeyCall) {
-	for _, call := range calls {
-		if request := call.Request; request.Fence {
-			check := dcb.CheckRequest{IdempotencyKey: request.IdempotencyKey, CallID: request.CallID, CallScope: request.CallScope}
-			submitRow(e, call, check.ToAppend(), func(result *backend.BatchedResult) dcb.KeyStatus { return result.GetCheckResult().Key })
-		} else {
+	for index, call := range calls {
+		if !call.Request.Fence {
 			submitQuery(e, call, newKeyQuery)
+			continue
 		}
+		submitRows(e, calls[index:index+1], func(request *dcb.KeyRequest) *dcb.AppendRequest {
+			return (&dcb.CheckRequest{IdempotencyKey: request.IdempotencyKey, CallID: request.CallID, CallScope: request.CallScope}).ToAppend()
+		}, func(result *backend.BatchedResult) dcb.KeyStatus { return result.GetCheckResult().Key })
 	}
 }
 

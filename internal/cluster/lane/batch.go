@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 	"unsafe"
@@ -27,6 +28,8 @@ type row struct {
 	commit protocol.CommitRequest
 	batch  *batch
 	call   backend.BatchedCall
+	// member is nil on the common path.
+	member *member
 	// header is as in header.go, and events as in protocol.AppendEvents. The key starts at header[summaryBytes].
 	header, events []byte
 	contentDigest  uint64
@@ -109,12 +112,16 @@ func (b *batch) addRow(call backend.BatchedCall) *row {
 func (b *batch) AddAppend(request *dcb.AppendRequest, call backend.BatchedCall) {
 	r, key := b.addRow(call), request.IdempotencyKey
 	commit := &r.commit
+	if condition := request.Condition; condition != nil && condition.Chain != nil {
+		r.member, commit.Writer.Chain = newChainMember(condition.Chain), condition.Chain.ID
+		r.commitBytes = int32(binary.MaxVarintLen64 * len(r.member.link.DependsOn))
+	}
 	if r.hasGeneratedKey = key == ""; r.hasGeneratedKey {
 		key = b.entry.lane.keys.GenerateKey()
 	} else {
 		// The position may exceed the head that this gateway knows. The sequencer validates it.
 		position, isGenerated := resend.ParseGeneratedKey(key, b.identity.historyID)
-		commit.KeyChecked, commit.FencesRefusal = position, request.NeedsFence() || !isGenerated && !request.IsProvisional
+		commit.KeyChecked, commit.FencesRefusal = position, request.NeedsFence() || !isGenerated && r.member == nil && !request.IsProvisional
 	}
 	commit.Key, commit.FenceToken, commit.CallID, commit.CallScope = b.identity.hasher.HashKey(key), request.FenceToken, request.CallID, request.CallScope
 	commit.IsProvisional, commit.IsFence = request.IsProvisional, len(request.Events) == 0 && !r.hasGeneratedKey
@@ -140,7 +147,10 @@ func (b *batch) addGuards(r *row, condition *dcb.AppendCondition, limits []dcb.L
 	start := len(b.guards)
 	if condition != nil {
 		for index, item := range translate.GetQueryItems(condition.FailIfEventsMatch) {
-			b.addGuard(r, item, translate.GetItemAfter(condition.After, condition.ItemAfter, index))
+			guard := b.addGuard(r, item, translate.GetItemAfter(condition.After, condition.ItemAfter, index))
+			if condition.Chain != nil && index < len(condition.Chain.SeenCounts) {
+				guard.MaxCount = condition.Chain.SeenCounts[index]
+			}
 		}
 	}
 	r.conditionCount = uint16(len(b.guards) - start)

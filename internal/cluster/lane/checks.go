@@ -88,9 +88,12 @@ func (w *checkWriter) addRow(r *row, rowIndex int32) {
 		checks.request.MinApplied = max(checks.request.MinApplied, recent)
 		r.pendingCheckCount++
 	}
-	for index := range r.commit.Guards {
+	for index := 0; index < len(r.commit.Guards) && !r.isRefusalCertain(); index++ {
 		guard, required := &r.commit.Guards[index], max(recent, r.requiredCheckEnd)
 		if len(guard.Item.Tags) > 1 {
+			if !guard.IsLimit && translate.IsGuardImplied(guard, r.commit.Guards) {
+				guard.Checked = max(guard.Checked, head)
+			}
 			required = max(required, head-min(head, maxWindowScan))
 		}
 		if guard.Checked < required {

@@ -30,10 +30,11 @@ const (
 
 // testCluster runs real lanes, sequencers, stores and membership agents in lockstep rounds of simulated time.
 type testCluster struct {
-	t      testing.TB
-	config Config
-	random *rand.Rand
-	now    time.Duration
+	t              testing.TB
+	config         Config
+	windowCapacity int
+	random         *rand.Rand
+	now            time.Duration
 
 	nodes, voters, stores, gateways []*testNode
 	inTransit                       []packet
@@ -41,7 +42,9 @@ type testCluster struct {
 	lossRate, duplicationRate, delayRate float64
 	// filterPacket, if set, may change a packet, and drops it by returning false.
 	filterPacket func(*packet) bool
-	probes       map[string]int
+	// afterRound, if set, runs at the end of each round.
+	afterRound func()
+	probes     map[string]int
 }
 
 type packet struct {
@@ -69,7 +72,11 @@ type testActor struct {
 }
 
 func startCluster(t testing.TB, seed uint64, storeCount int, config Config) *testCluster {
-	c := &testCluster{t: t, config: config, random: rand.New(rand.NewPCG(seed, 1)), probes: map[string]int{}}
+	return startClusterWithWindow(t, seed, storeCount, config, testWindowCapacity)
+}
+
+func startClusterWithWindow(t testing.TB, seed uint64, storeCount int, config Config, windowCapacity int) *testCluster {
+	c := &testCluster{t: t, config: config, windowCapacity: windowCapacity, random: rand.New(rand.NewPCG(seed, 1)), probes: map[string]int{}}
 	c.config.MaxEpochWait = 5 * roundDuration
 	c.voters, c.stores, c.gateways = c.addNodes(3, protocol.RoleSequencer), c.addNodes(storeCount, protocol.RoleStorage), c.addNodes(2, protocol.RoleGateway)
 	for _, node := range c.nodes {
@@ -106,7 +113,7 @@ func (c *testCluster) startNode(node *testNode) {
 	case protocol.RoleSequencer:
 		role.env = newEnvironment(protocol.ActorSequencer)
 		role.Machine, err = sequencer.New(role.env, sequencer.Config{
-			FS: node.fs, Directory: "/sequencer", Seeds: seeds, WindowCapacity: testWindowCapacity, LeaseTimeout: 600 * time.Millisecond,
+			FS: node.fs, Directory: "/sequencer", Seeds: seeds, WindowCapacity: c.windowCapacity, LeaseTimeout: 600 * time.Millisecond,
 		})
 	case protocol.RoleStorage:
 		role.env = newEnvironment(protocol.ActorReplica)
@@ -164,6 +171,9 @@ func (c *testCluster) runRound() {
 			}
 			actor.env.Sent = nil
 		}
+	}
+	if c.afterRound != nil {
+		c.afterRound()
 	}
 }
 

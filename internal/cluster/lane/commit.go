@@ -39,6 +39,8 @@ type committer struct {
 	preparer *preparer
 	reader   *reader
 	leader   *leaderLink
+	chains   *chainTable
+	locks    *lockTable
 
 	// lease is 0 while the lane has none; nonce is not 0 while it asks for one.
 	lease protocol.LeaseID
@@ -46,8 +48,8 @@ type committer struct {
 	// batches has the unanswered batches, oldest first.
 	batches    []*commitBatch
 	lastNumber uint64
-	// generation is that of the latest known leader.
-	generation uint64
+	// sentGeneration is that of the latest batch. A new leader grants no lock until it has one.
+	sentGeneration uint64
 	// What is unanswered is resent at resendAt, or once the leader's path is not that with pathNumber.
 	sentAt, resendAt time.Duration
 	pathNumber       uint64
@@ -57,7 +59,9 @@ type committer struct {
 	callScopes *translate.CallScopes
 }
 
-func (c *committer) needsLeader() bool { return c.lease != 0 || c.intake.unfinishedCount > 0 }
+func (c *committer) needsLeader() bool {
+	return c.lease != 0 || c.intake.unfinishedCount > 0 || c.locks.needsLease()
+}
 
 // flushSession maintains the lease, and submits the ready attempts. It reports whether there were any.
 func (c *committer) flushSession() (hasSubmitted bool) {
@@ -65,14 +69,15 @@ func (c *committer) flushSession() (hasSubmitted bool) {
 	c.pathNumber = c.leader.pathNumber
 	switch {
 	case c.lease == 0:
-		if len(c.intake.waiting) > 0 && (c.nonce == 0 || isResendDue) {
+		if (len(c.intake.waiting) > 0 || c.locks.needsLease()) && (c.nonce == 0 || isResendDue) {
 			c.requestLease()
 		}
 		return false
-	case c.intake.unfinishedCount == 0 && c.now-c.intake.usedAt >= leaseIdleTimeout:
+	case c.intake.unfinishedCount == 0 && !c.locks.needsLease() && c.now-c.intake.usedAt >= leaseIdleTimeout:
 		c.changeLease(0)
 		return false
 	}
+	previousNumber := c.lastNumber
 	if isResendDue || len(c.batches) == 0 {
 		c.resendAt = c.now + sessionResendDelay
 		for _, b := range c.batches {
@@ -80,15 +85,14 @@ func (c *committer) flushSession() (hasSubmitted bool) {
 			c.sendBatch(b)
 		}
 	}
-	ready := c.preparer.ready
-	for rest := ready; len(rest) > 0; {
-		rest = c.submitBatch(rest)
+	for next := 0; next < len(c.preparer.ready); {
+		next = c.submitBatch(next)
 	}
-	clear(ready)
-	if c.preparer.ready = ready[:0]; c.now-c.sentAt >= heartbeatInterval {
+	clear(c.preparer.ready)
+	if c.preparer.ready = c.preparer.ready[:0]; c.now-c.sentAt >= heartbeatInterval || c.sentGeneration != c.locks.generation {
 		c.sendBatch(&commitBatch{mapVersion: c.topology.clusterMap.Version})
 	}
-	return len(ready) > 0
+	return c.lastNumber > previousNumber
 }
 
 func (c *committer) requestLease() {
@@ -101,7 +105,10 @@ func (c *committer) requestLease() {
 
 func (c *committer) changeLease(lease protocol.LeaseID) {
 	c.lease, c.nonce, c.batches, c.lastNumber, c.sentAt = lease, 0, nil, 0, c.now
-	c.preparer.changeLease(lease)
+	c.chains.retryBarrier = 0
+	if c.preparer.changeLease(lease); lease != 0 {
+		c.locks.resetLocks()
+	}
 }
 
 func (c *committer) handleLeaseGrant(from protocol.NodeID, grant *protocol.LeaseGrant) {
@@ -121,38 +128,51 @@ func (c *committer) handleLeaseExpired(lease protocol.LeaseID) {
 	}
 }
 
-// submitBatch takes the first of ready, and returns the rest. The batch names the
-// oldest map under which one of them counted its quorums, which can only cause a retry.
-func (c *committer) submitBatch(ready []attempt) []attempt {
+// submitBatch takes ready attempts from the index next on, and returns the index of the first that it leaves. Submitting one may
+// add others. The batch names the oldest map under which one of them counted its quorums, which can only cause a retry.
+func (c *committer) submitBatch(next int) int {
 	b := &commitBatch{
-		mapVersion: c.topology.clusterMap.Version, oldestAt: c.now, sentAt: c.now,
-		attempts: make([]attempt, 0, min(len(ready), maxCommitBatchBytes/commitEntryBytes)),
+		number: c.lastNumber + 1, mapVersion: c.topology.clusterMap.Version, oldestAt: c.now, sentAt: c.now,
+		attempts: make([]attempt, 0, min(len(c.preparer.ready)-next, maxCommitBatchBytes/commitEntryBytes)),
 	}
-	for byteCount := 0; len(ready) > 0 && byteCount < maxCommitBatchBytes; ready = ready[1:] {
-		a := ready[0]
+	for byteCount := 0; next < len(c.preparer.ready) && byteCount < maxCommitBatchBytes; next++ {
+		a := c.preparer.ready[next]
 		r := a.getRow()
-		if r == nil {
+		if r == nil || !c.admitAttempt(a, r) {
 			continue
 		}
-		err := c.history.checkBarePosition(r.call.BarePosition)
-		if c.intake.hasCallEnded(r) {
-			err = backend.ErrCallEnded
+		if r.isSubmitted, byteCount = true, byteCount+int(r.commitBytes); r.member == nil {
+			c.writer.AddRequest(&r.commit)
+		} else {
+			c.writer.AddRequest(new(c.chains.buildRequest(r.member, b.number)))
 		}
-		if err != nil {
-			a.endAttempt()
-			c.intake.failRow(r, err)
-			continue
-		}
-		r.isSubmitted, byteCount = true, byteCount+int(r.commitBytes)
-		c.writer.AddRequest(&r.commit)
 		b.attempts, b.oldestAt, b.mapVersion = append(b.attempts, a), min(b.oldestAt, a.epoch.oldestAt), min(b.mapVersion, a.epoch.topology.clusterMap.Version)
 	}
 	if len(b.attempts) > 0 {
-		c.lastNumber++
-		b.number, b.requests, c.batches = c.lastNumber, c.writer.TakeList(), append(c.batches, b)
+		c.lastNumber, b.requests, c.batches = b.number, c.writer.TakeList(), append(c.batches, b)
 		c.sendBatch(b)
 	}
-	return ready
+	return next
+}
+
+// admitAttempt reports whether a may be submitted now. Otherwise it has failed its row r, or parked it.
+func (c *committer) admitAttempt(a attempt, r *row) bool {
+	err := c.history.checkBarePosition(r.call.BarePosition)
+	if c.intake.hasCallEnded(r) {
+		err = backend.ErrCallEnded
+	} else if r.member != nil && c.intake.isLate(r) {
+		err = translate.NewCheckTimeoutError(r.participants)
+	}
+	if err != nil {
+		a.endAttempt()
+		c.intake.failRow(r, err)
+		return false
+	}
+	if c.now-r.batch.startedAt >= protocol.LockWaitTimeout {
+		// It has spent that time behind a lock, or behind a dependency that may have waited for the same one.
+		r.commit.WaitCount = protocol.MaxWaitCount
+	}
+	return r.member == nil || !c.chains.parkIfBlocked(r.member)
 }
 
 func (c *committer) sendBatch(b *commitBatch) {
@@ -160,10 +180,11 @@ func (c *committer) sendBatch(b *commitBatch) {
 	if len(c.batches) > 0 {
 		batchWatermark = c.batches[0].number
 	}
-	c.sentAt = c.now
+	c.sentAt, c.sentGeneration = c.now, c.locks.generation
+	c.locks.sendOperations()
 	c.leader.sendToLeader(&protocol.CommitBatch{
 		Lease: c.lease, Number: b.number, MapVersion: b.mapVersion, Requests: b.requests,
-		BatchWatermark: batchWatermark, Watermark: c.preparer.getWatermark(), Generation: c.generation,
+		BatchWatermark: batchWatermark, Watermark: c.preparer.getWatermark(), Generation: c.sentGeneration,
 	})
 }
 
@@ -174,7 +195,8 @@ func (c *committer) handleVerdicts(from protocol.NodeID, reply *protocol.Verdict
 	if from == c.leader.node {
 		c.leader.recordReply(from)
 	}
-	c.generation = max(c.generation, reply.Generation)
+	c.locks.observeGeneration(reply.Generation)
+	c.locks.maySendOften = reply.AcceptsFrequentFrames
 	// A call that follows one of these refusals must find the token.
 	c.history.recordToken(dcb.FenceToken{Position: reply.Head, LogIndex: reply.LogIndex}.Max(dcb.NewFenceToken(reply.Head)), c.env.WallTime())
 	// The window also holds undecided appends, so it may start beyond the head.
@@ -194,9 +216,11 @@ func (c *committer) handleVerdicts(from protocol.NodeID, reply *protocol.Verdict
 	c.recordStages(b)
 	for index, a := range b.attempts {
 		if r := a.getRow(); r != nil {
-			a.endAttempt()
 			verdict := reply.Verdicts.Get(index)
-			c.applyVerdict(r, &verdict)
+			if r.isSubmitted = false; verdict.Code == protocol.VerdictCommitted || !c.resubmitAttempt(a, &verdict) {
+				a.endAttempt()
+				c.applyVerdict(r, &verdict)
+			}
 		}
 	}
 }

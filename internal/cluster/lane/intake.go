@@ -7,7 +7,6 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
-	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/cluster/translate"
 )
 
@@ -15,6 +14,7 @@ import (
 // The credit of the callers bounds both. No stage may refer to a row once it has finished.
 type intake struct {
 	*laneContext
+	locks    *lockTable
 	arrivals arrivalQueue
 	// accepted is the memory of the latest arrivals.
 	accepted []*batch
@@ -82,12 +82,28 @@ func (n *intake) acceptBatch(b *batch) {
 			}
 			n.markCallStart(r, startToken)
 		}
-		if slices.ContainsFunc(r.commit.Guards, func(guard protocol.Guard) bool { return len(guard.Item.Tags) == 0 }) {
-			n.failRow(r, newUnsupportedError("conditions and limits on items without tags"))
+		if err := n.admitRow(r); err != nil {
+			n.failRow(r, err)
 		} else {
 			n.waiting = append(n.waiting, r)
 		}
 	}
+}
+
+func (n *intake) admitRow(r *row) *dcb.Error {
+	if m := r.member; m != nil {
+		m.row = r
+		if err := n.locks.chains.joinChain(m); err != nil {
+			return err
+		}
+		n.locks.joinHandoffs(m)
+	}
+	for index := range r.commit.Guards {
+		if len(r.commit.Guards[index].Item.Tags) == 0 {
+			return newUnsupportedError("conditions and limits on items without tags")
+		}
+	}
+	return nil
 }
 
 // needsStartToken reports whether r has no fence token, although another call or a lookup can fence its key.
@@ -120,6 +136,9 @@ func (n *intake) getCallAge(r *row) time.Duration {
 
 // retryRow queues r for a new attempt. Its previous one must have ended, and must be unable to commit from now on.
 func (n *intake) retryRow(r *row) {
+	if r.member != nil {
+		n.locks.abandonAttempt(r.member)
+	}
 	r.isSubmitted, r.isRetried, n.waiting = false, true, append(n.waiting, r)
 }
 
@@ -162,6 +181,11 @@ func (n *intake) acknowledgeRow(r *row, position uint64, keyExisted bool) {
 
 // finishRow returns the undelivered result, which is valid until the next call.
 func (n *intake) finishRow(r *row, result dcb.AppendResult, err *dcb.Error) *backend.BatchedResult {
+	if r.member != nil && result.Duplicate {
+		n.locks.finishMember(r.member, 0)
+	} else if r.member != nil {
+		n.locks.finishMember(r.member, result.LastPosition)
+	}
 	b := r.batch
 	if len(b.results) == 0 {
 		n.answered = append(n.answered, b)

@@ -7,6 +7,8 @@
 //	preparer   makes the waiting rows an epoch, stores its blocks on a majority of each partition,
 //	           and checks keys and guards against committed history (prepare.go)
 //	committer  holds the lease, and has the sequencer decide the prepared rows (commit.go)
+//	chains     holds a prepared row back until those on which it depends are submitted (chains.go)
+//	locks      holds the claims of chains, and the rows that wait for another writer's lock (locks.go)
 //	reader     answers reads, counts and key lookups at a linearizable head (reader.go)
 //
 // An attempt is one row in one epoch, and has one sequence number. A row that must be tried again returns
@@ -64,13 +66,15 @@ type Lane struct {
 	keys     *translate.KeyGenerator
 	translate.CallScopes
 
-	leader    leaderLink
-	lookups   lookupTable
-	intake    intake
-	preparer  preparer
-	committer committer
-	reader    reader
-	sweptAt   time.Duration
+	leader             leaderLink
+	lookups            lookupTable
+	intake             intake
+	preparer           preparer
+	committer          committer
+	chains             chainTable
+	locks              lockTable
+	reader             reader
+	sweptAt, expiredAt time.Duration
 }
 
 // identity is what a request needs of the cluster before it enters the lane.
@@ -88,10 +92,15 @@ func New(env machine.Environment, config Config) *Lane {
 	firstID := env.Random().Uint64()>>2 + 1
 	l.leader = leaderLink{laneContext: shared}
 	l.lookups = lookupTable{laneContext: shared, lastID: firstID, byID: map[uint64]*lookup{}}
-	l.intake = intake{laneContext: shared}
+	l.intake = intake{laneContext: shared, locks: &l.locks}
+	l.chains = chainTable{laneContext: shared, chains: map[protocol.Writer]*chain{}, ready: &l.preparer.ready}
+	l.locks = lockTable{laneContext: shared, leader: &l.leader, chains: &l.chains, preparer: &l.preparer}
+	l.locks.initializeTables(firstID)
 	l.reader = reader{laneContext: shared, lookups: &l.lookups, heads: headQueue{laneContext: shared, leader: &l.leader, sentID: firstID, answeredID: firstID}}
-	l.preparer = preparer{laneContext: shared, intake: &l.intake, lookups: &l.lookups, reader: &l.reader, deliveries: map[uint64]*delivery{}}
-	l.committer = committer{laneContext: shared, intake: &l.intake, preparer: &l.preparer, reader: &l.reader, leader: &l.leader, callScopes: &l.CallScopes}
+	l.preparer = preparer{laneContext: shared, intake: &l.intake, lookups: &l.lookups, reader: &l.reader, locks: &l.locks, deliveries: map[uint64]*delivery{}}
+	l.committer = committer{
+		laneContext: shared, intake: &l.intake, preparer: &l.preparer, reader: &l.reader, leader: &l.leader, chains: &l.chains, locks: &l.locks, callScopes: &l.CallScopes,
+	}
 	return l
 }
 
@@ -124,6 +133,8 @@ func (l *Lane) Step(from protocol.Address, message protocol.Message) {
 			l.installMap(message.Map)
 		}
 		l.committer.handleVerdicts(from.Node, message)
+	case *protocol.LockNotices:
+		l.locks.handleNotices(message)
 	case *protocol.HeadReply:
 		l.reader.heads.handleReply(from.Node, message)
 	case *protocol.EpochReply:
@@ -163,10 +174,16 @@ func (l *Lane) Flush() {
 		l.intake.sweepRows()
 		l.preparer.sweepEpochs()
 		l.committer.sweepBatches()
+		l.locks.sweepLocks()
+	}
+	if l.now-l.expiredAt >= machine.MaxIdleDuration {
+		l.expiredAt = l.now
+		l.chains.expireChains()
 	}
 	l.lookups.hedgeLookups()
 	l.preparer.releaseReadyRows()
-	isDue := l.preparer.isEpochDue(len(l.committer.batches) > 0)
+	isIdle := len(l.committer.batches)+len(l.preparer.incomplete)+len(l.preparer.ready)+l.lookups.openCount == 0
+	isDue := l.preparer.isEpochDue(isIdle)
 	if isDue {
 		l.intake.acceptArrivals()
 	}
@@ -175,6 +192,9 @@ func (l *Lane) Flush() {
 	l.reader.heads.flushRequests(hasCommitted || isDue, l.committer.needsLeader())
 	if isDue {
 		l.preparer.startEpochs()
+	}
+	if l.locks.flushOperations(isIdle); len(l.preparer.ready) > 0 {
+		l.env.ScheduleFlush(l.now)
 	}
 	l.intake.deliverResults()
 }

@@ -170,9 +170,8 @@ func TestEndedAndUnsupportedCallsCommitNothing(t *testing.T) {
 	c := startCluster(t, 1, 3, Config{})
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	untagged, chained := c.newRequestOn(0), c.newRequestOn(0)
+	untagged := c.newRequestOn(0)
 	untagged.Condition = &dcb.AppendCondition{}
-	chained.Condition = &dcb.AppendCondition{FailIfEventsMatch: dcb.Query{Items: []dcb.QueryItem{{Tags: []string{"a"}}}}, Chain: &dcb.ChainLink{ID: 1, Index: 1}}
 	for _, next := range []struct {
 		call     backend.AppendCall
 		expected string
@@ -180,7 +179,6 @@ func TestEndedAndUnsupportedCallsCommitNothing(t *testing.T) {
 		{backend.AppendCall{Request: c.newRequestOn(0), Context: ctx}, backend.ErrCallEnded.Message},
 		{backend.AppendCall{Request: c.newRequestOn(0), Timeout: roundDuration}, backend.ErrCallEnded.Message},
 		{backend.AppendCall{Request: untagged}, "does not support conditions and limits on items without tags"},
-		{backend.AppendCall{Request: chained}, "does not support chains"},
 	} {
 		_, err := startCall(c, c.gateways[0].backend.SubmitAppends, next.call).awaitAnswer(c)
 		require.ErrorContains(t, err, next.expected)

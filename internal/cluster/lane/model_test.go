@@ -174,6 +174,16 @@ func (w *workload) awaitAnswers() {
 	})
 }
 
+// injectFaults runs load on an unreliable network, with three faults in a row.
+func (w *workload) injectFaults() {
+	w.lossRate, w.duplicationRate, w.delayRate = 0.005, 0.02, 0.02
+	w.runLoad(500 * time.Millisecond)
+	for _, kind := range w.random.Perm(5)[:3] {
+		w.waitUntil(func() bool { return w.gateways[0].view.Leader != "" })
+		w.injectFault(kind)
+	}
+}
+
 // injectFault runs load while one kind of fault lasts, and for a while afterwards.
 func (w *workload) injectFault(kind int) {
 	leader := w.findNode(w.gateways[0].view.Leader)
@@ -384,12 +394,7 @@ func (h *historyChecker) checkQueries() {
 func runScenario(t *testing.T, seed uint64, storageCounts []int) (map[dcb.Code]int, map[string]int) {
 	config := Config{StoresPayloadOnce: seed%2 == 1, FrameInterval: time.Duration(seed%3) * time.Millisecond}
 	w := &workload{testCluster: startCluster(t, seed, storageCounts[seed/2%2], config)}
-	w.lossRate, w.duplicationRate, w.delayRate = 0.005, 0.02, 0.02
-	w.runLoad(500 * time.Millisecond)
-	for _, kind := range w.random.Perm(5)[:3] {
-		w.waitUntil(func() bool { return w.gateways[0].view.Leader != "" })
-		w.injectFault(kind)
-	}
+	w.injectFaults()
 	return w.checkHistory(), w.probes
 }
 

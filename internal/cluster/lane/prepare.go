@@ -35,6 +35,7 @@ type preparer struct {
 	intake  *intake
 	lookups *lookupTable
 	reader  *reader
+	locks   *lockTable
 
 	// lease is 0 while the lane has none.
 	lease        protocol.LeaseID
@@ -46,23 +47,23 @@ type preparer struct {
 	// ready is the output, which the committer takes.
 	ready []attempt
 
-	// frameNumber counts the groups of frames. The next may follow the latest at nextAt.
-	frameNumber uint64
-	frameCount  int
-	nextAt      time.Duration
+	// frameNumber counts the groups of frames. The next may follow the latest at nextAt, after interval.
+	frameNumber      uint64
+	frameCount       int
+	nextAt, interval time.Duration
 
 	blocks   blockWriter
 	checks   checkWriter
 	refusals refusalCache
 }
 
-// isEpochDue reports whether the next epoch may start. hasOpenCommit is set while a commit batch is unanswered.
-func (p *preparer) isEpochDue(hasOpenCommit bool) bool {
+// isEpochDue reports whether the next epoch may start. isIdle is set if nothing that the lane has sent is unanswered.
+func (p *preparer) isEpochDue(isIdle bool) bool {
 	startAt := p.nextAt
 	if count := len(p.incomplete); count > 0 && p.incomplete[count-1] == p.epochs[len(p.epochs)-1] {
 		startAt += p.config.MaxEpochWait
 	}
-	if p.now >= startAt || !hasOpenCommit && len(p.incomplete)+len(p.ready)+p.lookups.openCount == 0 {
+	if p.now >= startAt || isIdle {
 		return true
 	}
 	if p.intake.hasRows() || len(p.lookups.unsent)+len(p.reader.heads.waiters) > 0 {
@@ -88,7 +89,8 @@ func (p *preparer) startEpochs() {
 	}
 	clear(p.lookups.unsent)
 	if p.lookups.unsent = p.lookups.unsent[:0]; hasWork {
-		p.nextAt = p.now + time.Duration(p.frameCount)*p.config.FrameInterval
+		p.interval = time.Duration(p.frameCount) * p.config.FrameInterval
+		p.nextAt = p.now + p.interval
 	}
 	for _, e := range p.incomplete[firstNew:] {
 		// Rows that need no answer are ready at once.
@@ -121,7 +123,7 @@ func (p *preparer) startEpoch(rows []*row) []*row {
 	hasBlockedSet := slices.ContainsFunc(t.sets, func(set *replicaSet) bool { return set.window.IsFull() || set.isDown() })
 	for byteCount := 0; len(rows) > 0 && byteCount < maxEpochBytes; rows = rows[1:] {
 		r := rows[0]
-		r.skipsWrite = len(r.commit.Events) == 0 || !r.isRetried && p.refusals.expectsRefusal(r, p.now)
+		r.skipsWrite = len(r.commit.Events) == 0 || r.isRefusalCertain() || !r.isRetried && r.member == nil && p.refusals.expectsRefusal(r, p.now)
 		if err := p.admitRow(r, hasBlockedSet); err != nil {
 			p.intake.failRow(r, err)
 			continue
@@ -157,7 +159,8 @@ func (p *preparer) admitRow(r *row, hasBlockedSet bool) *dcb.Error {
 	for _, partition := range r.participants {
 		if set := p.topology.locations[partition].set; set.isDown() && !r.skipsWrite {
 			return translate.NewNoQuorumError(partition, "are down")
-		} else if set.window.IsFull() && !r.batch.isLight && !r.isRetried {
+		} else if set.window.IsFull() && !r.batch.isLight && !r.isRetried && r.member == nil {
+			// The refusal of a chain member would fail all behind it, and its writer has its own window.
 			p.env.Probe("gateway.partition_overloaded")
 			return translate.ErrPartitionOverloaded
 		}
@@ -169,6 +172,9 @@ func (p *preparer) addRow(e *epoch, r *row) {
 	index := int32(len(e.rows))
 	e.rows, e.oldestAt, e.meanWait = append(e.rows, r), min(e.oldestAt, r.batch.startedAt), e.meanWait+p.now-r.batch.startedAt
 	r.commit.Sequence, r.commit.Partitions = e.firstSequence+uint64(index), nil
+	if r.member != nil {
+		p.locks.startAttempt(r.member, attempt{e, index})
+	}
 	p.checks.addRow(r, index)
 	if r.skipsWrite {
 		return

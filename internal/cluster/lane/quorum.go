@@ -3,6 +3,7 @@ package lane
 import (
 	"math/bits"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -210,9 +211,27 @@ func (p *preparer) getWatermark() uint64 {
 	return p.epochs[0].firstSequence
 }
 
+// findAttempt returns the attempt with sequence, if it has not ended.
+func (p *preparer) findAttempt(sequence uint64) (a attempt, isLive bool) {
+	index := sort.Search(len(p.epochs), func(index int) bool { return p.epochs[index].firstSequence > sequence }) - 1
+	if index < 0 || sequence-p.epochs[index].firstSequence >= uint64(len(p.epochs[index].rows)) {
+		return attempt{}, false
+	}
+	a = attempt{p.epochs[index], int32(sequence - p.epochs[index].firstSequence)}
+	return a, a.getRow() != nil
+}
+
+// isStillPrepared reports whether a new attempt would store and check nothing that a has not.
+func (p *preparer) isStillPrepared(a attempt) bool {
+	r, version, recent := a.getRow(), a.epoch.topology.clusterMap.Version, p.history.getRecentPosition()
+	return (!r.skipsWrite || len(r.commit.Events) == 0 || r.isRefusalCertain()) && version >= p.history.restore.Version && !p.topology.hasChangedSince(r.participants, version) &&
+		r.commit.KeyChecked >= recent && !slices.ContainsFunc(r.commit.Guards, func(guard protocol.Guard) bool { return guard.Checked < max(recent, r.requiredCheckEnd) })
+}
+
 // changeLease takes a new lease, or 0. No attempt of the previous one may be able to commit any more, so
 // the idempotency key tells whether an unanswered one did.
 func (p *preparer) changeLease(lease protocol.LeaseID) {
+	p.lease = lease
 	for _, e := range p.incomplete {
 		p.closeEpoch(e)
 	}
@@ -225,7 +244,7 @@ func (p *preparer) changeLease(lease protocol.LeaseID) {
 			}
 		}
 	}
-	p.lease, p.nextSequence, p.epochs, p.incomplete, p.ready = lease, 1, nil, nil, nil
+	p.nextSequence, p.epochs, p.incomplete, p.ready = 1, nil, nil, nil
 }
 
 // sweepEpochs adjusts the windows, and handles the epochs that are very late.

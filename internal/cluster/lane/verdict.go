@@ -13,9 +13,38 @@ import (
 // conflictRetryDelay and up to as much again are suggested after a conflict.
 const conflictRetryDelay = time.Millisecond
 
+// resubmitAttempt reports whether it has kept the live attempt a for another commit request.
+// Locks and dependents know a member by its sequence, so it gets a new attempt only if it must.
+func (c *committer) resubmitAttempt(a attempt, verdict *protocol.Verdict) bool {
+	r := a.getRow()
+	switch verdict.Code {
+	case protocol.VerdictWait:
+		c.locks.startWait(a.ensureMember(), verdict.LogIndex)
+	case protocol.VerdictRetry:
+		c.env.Probe("gateway.append_retried")
+		r.requiredCheckEnd = min(verdict.Position, c.history.head)
+	case protocol.VerdictDependencyFailed:
+		// Unless a dependency has failed, it is itself being retried, or its batch was overtaken.
+		if r.member.recordFailedDependencies(); r.member.hasFailedDependency {
+			return false
+		}
+	default:
+		return false
+	}
+	m := r.member
+	if m != nil && m.link.ID != 0 && m.batchNumber >= c.chains.retryBarrier {
+		c.chains.retryBarrier = c.lastNumber + 1
+	}
+	if m == nil || verdict.Code == protocol.VerdictRetry && !c.preparer.isStillPrepared(a) {
+		return false
+	}
+	c.locks.sendReleases(m)
+	c.preparer.ready = append(c.preparer.ready, a)
+	return true
+}
+
 // applyVerdict finishes r or queues its next attempt. Its attempt has ended.
 func (c *committer) applyVerdict(r *row, verdict *protocol.Verdict) {
-	r.isSubmitted = false
 	switch verdict.Code {
 	case protocol.VerdictCommitted:
 		c.intake.acknowledgeRow(r, verdict.Position, false)
@@ -24,13 +53,9 @@ func (c *committer) applyVerdict(r *row, verdict *protocol.Verdict) {
 	case protocol.VerdictKeyFenced:
 		c.handleFence(r, verdict)
 	case protocol.VerdictRetry:
-		c.env.Probe("gateway.append_retried")
-		r.requiredCheckEnd = min(verdict.Position, c.history.head)
 		c.intake.retryRow(r)
-	case protocol.VerdictWait:
-		// Locks are advisory, and this lane takes no part in them.
-		r.commit.WaitCount = protocol.MaxWaitCount
-		c.intake.retryRow(r)
+	case protocol.VerdictDependencyFailed, protocol.VerdictLeaderChanged:
+		c.intake.finishRow(r, dcb.AppendResult{}, translate.NewDependencyFailedError())
 	case protocol.VerdictGuardFailed:
 		c.intake.finishRow(r, dcb.AppendResult{}, c.explainFailedGuard(r, verdict))
 	case protocol.VerdictRestoreMismatch:
@@ -38,7 +63,7 @@ func (c *committer) applyVerdict(r *row, verdict *protocol.Verdict) {
 	case protocol.VerdictBeyondHead:
 		c.intake.finishRow(r, dcb.AppendResult{}, translate.ExplainBeyondHead(&r.commit, verdict))
 	default:
-		// The watermark never passes a live attempt, and no row has dependencies.
+		// The watermark never passes a live attempt, so none is fenced.
 		c.env.Fail(fmt.Errorf("unexpected verdict code %d for an unfinished append", verdict.Code))
 	}
 }
@@ -48,6 +73,10 @@ func (c *committer) explainFailedGuard(r *row, verdict *protocol.Verdict) *dcb.E
 	if guard := &r.commit.Guards[index]; guard.IsLimit {
 		c.preparer.refusals.recordRefusal(guard, verdict.Total, c.now)
 		return translate.ExplainFailedLimit(&r.commit, verdict, index-int(r.conditionCount), r.ownTotals, token)
+	}
+	if r.commit.Generation != 0 && r.commit.Generation != c.locks.generation {
+		// The position of the handoff may never have committed.
+		return translate.NewDependencyFailedError()
 	}
 	conflict := translate.NewConflictError(index, max(verdict.Position, r.matches[index]), token)
 	conflict.RetryAfter = conflictRetryDelay + time.Duration(c.env.Random().Int64N(int64(conflictRetryDelay)))

@@ -86,6 +86,11 @@ func ExplainBeyondHead(request *protocol.CommitRequest, verdict *protocol.Verdic
 	return dcb.Errorf(dcb.CodeInvalidArgument, "fenceToken is %v, which this cluster has not reached; its head is %d", request.FenceToken, verdict.Position)
 }
 
+// NewDependencyFailedError refuses a chain member.
+func NewDependencyFailedError() *dcb.Error {
+	return &dcb.Error{Code: dcb.CodeDependencyFailed, Message: "a chain member that this append depends on did not commit"}
+}
+
 // NewConflictError names the committed event at position, which matches the condition's item at itemIndex.
 func NewConflictError(itemIndex int, position uint64, token dcb.FenceToken) *dcb.Error {
 	return &dcb.Error{

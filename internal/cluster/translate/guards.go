@@ -4,6 +4,7 @@ package translate
 
 import (
 	"math"
+	"slices"
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -63,4 +64,23 @@ func BuildCountResult(totals []protocol.Total, position uint64) (dcb.CountResult
 		}
 	}
 	return result, nil
+}
+
+// IsGuardImplied reports whether every event that would fail the condition item
+// guard fails a guard with fewer tags too, as "customer AND show" does "show".
+// It tries only the first guards, so that a request's cost stays linear.
+func IsGuardImplied(guard *protocol.Guard, guards []protocol.Guard) bool {
+	const maxCandidateCount = 4
+	for index := range min(len(guards), maxCandidateCount) {
+		wider := &guards[index]
+		if !guard.IsLimit && !wider.IsLimit && wider.MaxCount == 0 && wider.Checked <= guard.Checked && isNarrowerItem(guard.Item, wider.Item) {
+			return true
+		}
+	}
+	return false
+}
+
+// isNarrowerItem recognizes the case that wider has one of the tags of item, and its types or none.
+func isNarrowerItem(item, wider protocol.Item) bool {
+	return len(wider.Tags) == 1 && slices.Contains(item.Tags, wider.Tags[0]) && (len(wider.Types) == 0 || slices.Equal(wider.Types, item.Types))
 }

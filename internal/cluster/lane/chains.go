@@ -1,0 +1,246 @@
+package lane
+
+import (
+	"maps"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/credit"
+)
+
+// This file orders the rows that depend on others. They are stored and checked like any row. Only their
+// commit requests wait: the sequencer must receive that of a dependency first, and so must know its sequence.
+
+const (
+	maxChainCount    = 1 << 14
+	chainIdleTimeout = 10 * time.Second
+	// maxChainSlotCount bounds the members that all chains remember, at 16 bytes each.
+	maxChainSlotCount = 1 << 22
+	// maxChainGap bounds the skipped indexes that are recorded as failed. After a larger gap the chain forgets all earlier members.
+	maxChainGap = 1024
+)
+
+// neverCommitted names sequence 0, which no attempt has.
+var neverCommitted = []uint64{0}
+
+// member is the state of a row that belongs to a chain, or has met a lock. It outlives the row.
+type member struct {
+	// row is nil once it has finished. lastPosition is then that of its last event if this call has committed it, and otherwise 0.
+	row          *row
+	lastPosition uint64
+	// link is a copy without SeenCounts. Its ID is 0 outside a chain.
+	link dcb.ChainLink
+	// attempt has no epoch while the row waits for one.
+	attempt attempt
+	// batchNumber is that of the latest commit request.
+	batchNumber uint64
+	// isParked is set while the attempt is prepared, and waits outside the committer's input.
+	isParked bool
+
+	// dependencies must commit first, and dependents wait for this member's commit request.
+	dependencies, dependents []*member
+	// predecessor is the member that link.Follows names, if it was unfinished.
+	predecessor           *member
+	hasFailedDependency   bool
+	undecidedHandoffCount int
+
+	// releases are sent when the row has an attempt of which the leader has no commit request; see claims.go.
+	releases []*lockClaim
+	// isWaiting is set from a VerdictWait to its notice, and mayResubmit if the notice came first.
+	isWaiting, mayResubmit bool
+}
+
+func newChainMember(link *dcb.ChainLink) *member {
+	return &member{link: dcb.ChainLink{
+		ID: link.ID, Index: link.Index, Follows: link.Follows, HandoffIDs: slices.Clone(link.HandoffIDs), DependsOn: slices.Compact(slices.Sorted(slices.Values(link.DependsOn))),
+	}}
+}
+
+// ensureMember returns the member of the live attempt a, and creates it if necessary.
+func (a attempt) ensureMember() *member {
+	r := a.getRow()
+	if r.member == nil {
+		r.member = &member{row: r, attempt: a}
+	}
+	return r.member
+}
+
+func (m *member) hasFailed() bool { return m.row == nil && m.lastPosition == 0 }
+
+// isRefusalCertain reports whether only an existing key can still change the outcome of r.
+func (r *row) isRefusalCertain() bool { return r.member != nil && r.member.hasFailedDependency }
+
+// chain remembers the outcomes of the recent members of a dcb.ChainLink chain. Forgetting a member only fails its dependents.
+type chain struct {
+	// slots starts at firstIndex.
+	slots      []chainSlot
+	firstIndex uint64
+	usedAt     time.Duration
+}
+
+// chainSlot is the zero value for a member that failed or never arrived.
+type chainSlot struct {
+	unfinished   *member
+	lastPosition uint64
+}
+
+// findSlot returns nil if c, which may be nil, does not remember index.
+func (c *chain) findSlot(index uint64) *chainSlot {
+	if c == nil || index-c.firstIndex >= uint64(len(c.slots)) {
+		return nil
+	}
+	return &c.slots[index-c.firstIndex]
+}
+
+func (c *chain) getSlot(index uint64) (slot chainSlot) {
+	if found := c.findSlot(index); found != nil {
+		slot = *found
+	}
+	return slot
+}
+
+func (c *chain) forgetSlots(capacity int) {
+	excess := max(len(c.slots)-capacity, 0)
+	c.slots, c.firstIndex = c.slots[excess:], c.firstIndex+uint64(excess)
+}
+
+func (c *chain) addMember(m *member, capacity int) {
+	if index, end := m.link.Index, c.firstIndex+uint64(len(c.slots)); index >= end {
+		if index-end > maxChainGap {
+			c.slots, c.firstIndex, end = nil, index, index
+		}
+		c.slots = append(c.slots, make([]chainSlot, index+1-end)...)
+		c.forgetSlots(capacity)
+	}
+	// A resend takes the slot only if the earlier send failed.
+	if slot := c.findSlot(m.link.Index); slot != nil && *slot == (chainSlot{}) {
+		slot.unfinished = m
+	}
+}
+
+// chainTable owns the chains of a lane, and the parked attempts.
+type chainTable struct {
+	*laneContext
+	chains map[protocol.Writer]*chain
+	// ready is the committer's input.
+	ready *[]attempt
+	// retryBarrier is the first batch after a member was last retried for a reason of its own. Members in earlier batches may be retried because of it.
+	retryBarrier uint64
+	// dependsOn is the memory of the latest commit request.
+	dependsOn []uint64
+}
+
+// getChainCapacity returns each chain's share of maxChainSlotCount.
+func (t *chainTable) getChainCapacity() int {
+	return min(dcb.MaxChainDistance, maxChainSlotCount>>bits.Len(uint(max(len(t.chains), 1)-1)))
+}
+
+func (t *chainTable) createChain(writer protocol.Writer, firstIndex uint64) *chain {
+	previousCapacity := t.getChainCapacity()
+	t.chains[writer] = &chain{firstIndex: firstIndex}
+	if capacity := t.getChainCapacity(); capacity < previousCapacity {
+		for _, c := range t.chains {
+			c.forgetSlots(capacity)
+			c.slots = slices.Clone(c.slots)
+		}
+	}
+	return t.chains[writer]
+}
+
+// joinChain resolves the dependencies of m. Members must join in the order of their arrival.
+func (t *chainTable) joinChain(m *member) *dcb.Error {
+	c := t.chains[m.row.commit.Writer]
+	if c == nil {
+		if len(t.chains) >= maxChainCount {
+			return credit.NewRefusal("the gateway tracks %d chains", maxChainCount)
+		}
+		c = t.createChain(m.row.commit.Writer, m.link.Index)
+	}
+	c.usedAt = t.now
+	for _, index := range m.link.DependsOn {
+		if slot := c.getSlot(index); slot.unfinished != nil {
+			m.dependencies = append(m.dependencies, slot.unfinished)
+		} else if slot.lastPosition == 0 {
+			m.hasFailedDependency = true
+		}
+	}
+	m.predecessor = c.getSlot(m.link.Follows).unfinished
+	c.addMember(m, t.getChainCapacity())
+	return nil
+}
+
+// parkIfBlocked reports whether the prepared attempt of m must wait for another member, a handoff or a lock.
+func (t *chainTable) parkIfBlocked(m *member) bool {
+	m.recordFailedDependencies()
+	isAwaited := func(earlier *member) bool { return t.awaitSubmission(m, earlier) }
+	m.isParked = m.isWaiting || !m.hasFailedDependency &&
+		(m.undecidedHandoffCount > 0 || slices.ContainsFunc(m.dependencies, isAwaited) || m.predecessor != nil && isAwaited(m.predecessor))
+	return m.isParked
+}
+
+func (m *member) recordFailedDependencies() {
+	m.hasFailedDependency = m.hasFailedDependency || slices.ContainsFunc(m.dependencies, (*member).hasFailed)
+}
+
+// awaitSubmission reports whether m must wait for earlier. A request behind the retry
+// barrier does not count, or in a dense chain one retry would cause others for ever.
+func (t *chainTable) awaitSubmission(m, earlier *member) bool {
+	if earlier.row == nil || earlier.row.isSubmitted && earlier.batchNumber >= t.retryBarrier {
+		return false
+	}
+	earlier.dependents = append(earlier.dependents, m)
+	return true
+}
+
+// wakeMember returns m to the committer if it is parked.
+func (t *chainTable) wakeMember(m *member) {
+	if m.isParked {
+		m.isParked, *t.ready = false, append(*t.ready, m.attempt)
+	}
+}
+
+func (t *chainTable) wakeDependents(m *member) {
+	for _, dependent := range m.dependents {
+		t.wakeMember(dependent)
+	}
+	m.dependents = nil
+}
+
+// buildRequest returns the commit request of m for the batch with batchNumber. It is valid until the next call.
+func (t *chainTable) buildRequest(m *member, batchNumber uint64) protocol.CommitRequest {
+	request := m.row.commit
+	m.batchNumber, request.HasGeneratedKey = batchNumber, m.row.hasGeneratedKey && m.link.ID != 0
+	if t.wakeDependents(m); m.hasFailedDependency {
+		// The sequencer tests the key first, and then refuses the request.
+		request.Partitions, request.Guards, request.DependsOn = nil, nil, neverCommitted
+		return request
+	}
+	if m.predecessor != nil && m.predecessor.row != nil {
+		request.Follows = m.predecessor.row.commit.Sequence
+	}
+	t.dependsOn = t.dependsOn[:0]
+	for _, dependency := range m.dependencies {
+		if dependency.row != nil {
+			t.dependsOn = append(t.dependsOn, dependency.row.commit.Sequence)
+		}
+	}
+	request.DependsOn = t.dependsOn
+	return request
+}
+
+// leaveChain records the outcome of m, whose row is about to finish.
+func (t *chainTable) leaveChain(m *member) {
+	if slot := t.chains[m.row.commit.Writer].findSlot(m.link.Index); slot != nil && slot.unfinished == m {
+		*slot = chainSlot{lastPosition: m.lastPosition}
+	}
+	// A remaining pointer would keep all earlier members, or an epoch, in memory.
+	m.row, m.attempt, m.isParked, m.dependencies, m.predecessor = nil, attempt{}, false, nil, nil
+	t.wakeDependents(m)
+}
+
+func (t *chainTable) expireChains() {
+	maps.DeleteFunc(t.chains, func(_ protocol.Writer, c *chain) bool { return t.now-c.usedAt >= chainIdleTimeout })
+}
