@@ -270,14 +270,18 @@ def measure_separate_roles(exit_stack, options):
 
 
 def run_bench_by_role(cluster, options):
-    """Also print each role's processor time per commit, from the first line of progress to the start of the checks."""
+    """Also print each role's processor time per commit, up to the start of the checks. breadth prints its own table."""
+    if options.arguments[0] == "breadth":
+        print(cluster.run_client("bench", *options.arguments), end="")
+        return
     samples = []
 
-    def sample_nodes(line, _):
-        if line.startswith("Checking") or not samples:
-            samples.append([node.get_processor_seconds() for node in cluster.nodes])
+    def sample_nodes():
+        samples.append([node.get_processor_seconds() for node in cluster.nodes])
 
-    report = run_bench(options.binary, options.arguments + cluster.client_flags, sample_nodes)
+    sample_nodes()
+    report = run_bench(options.binary, options.arguments + cluster.client_flags, lambda line, _: line.startswith("Checking") and sample_nodes())
+    sample_nodes()
     seconds = collections.Counter()
     for node, start, end in zip(cluster.nodes, samples[0], samples[1]):
         seconds[node.roles] += end - start
