@@ -28,32 +28,33 @@ type intake struct {
 // arrivalQueue takes batches from any goroutine. Only the first after each epoch wakes
 // the lane, which then schedules the next one, so the others cost no thread switch.
 type arrivalQueue struct {
-	mutex   sync.Mutex
-	batches []*batch
+	mutex    sync.Mutex
+	batches  []*batch
+	rowCount int
 }
 
 func (q *arrivalQueue) addBatch(b *batch) (isFirst bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.batches = append(q.batches, b)
+	q.batches, q.rowCount = append(q.batches, b), q.rowCount+len(b.rows)
 	return len(q.batches) == 1
 }
 
-func (q *arrivalQueue) isEmpty() bool {
+func (q *arrivalQueue) getRowCount() int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return len(q.batches) == 0
+	return q.rowCount
 }
 
 // swapBatches exchanges the queued batches for the memory of buffer.
 func (q *arrivalQueue) swapBatches(buffer []*batch) (batches []*batch) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	batches, q.batches = q.batches, buffer[:0]
+	batches, q.batches, q.rowCount = q.batches, buffer[:0], 0
 	return batches
 }
 
-func (n *intake) hasRows() bool { return len(n.waiting) > 0 || !n.arrivals.isEmpty() }
+func (n *intake) countWaitingRows() int { return len(n.waiting) + n.arrivals.getRowCount() }
 
 // acceptArrivals appends the rows of the queued batches to waiting.
 func (n *intake) acceptArrivals() {

@@ -119,6 +119,32 @@ func TestLoneCallerDoesNotWaitForTheNextEpoch(t *testing.T) {
 	require.Less(t, c.now-startedAt, time.Second)
 }
 
+func TestIdleLaneCollectsRowsOnlyWhileTheyKeepArriving(t *testing.T) {
+	const interval = 120 * roundDuration
+	for name, next := range map[string]struct {
+		arrivalDuration time.Duration
+		isFullInterval  bool
+	}{"Continuing": {interval, true}, "Stopped": {4 * roundDuration, false}} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 1, 3, Config{FrameInterval: interval / 3})
+			c.runAppend(c.newRequestOn(0))
+			c.runFor(time.Second)
+			first := c.startAppend(c.newRequestOn(0))
+			c.runRound()
+			second := c.startAppend(c.newRequestOn(0))
+			for c.now < first.startedAt+next.arrivalDuration {
+				for range minCollectedRows {
+					c.startAppend(c.newRequestOn(0))
+				}
+				c.runRound()
+			}
+			_, err := second.awaitAnswer(c)
+			require.NoError(t, err)
+			require.Equal(t, next.isFullInterval, second.endedAt-first.startedAt > interval)
+		})
+	}
+}
+
 func TestEpochSharesTheLookupsOfOneItem(t *testing.T) {
 	c := startCluster(t, 1, 3, Config{})
 	events := []dcb.Event{{Type: "Type", Tags: []string{"hot"}}}

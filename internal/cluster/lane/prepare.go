@@ -10,16 +10,7 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/translate"
 )
 
-// This file starts epochs. A frame costs far more than a row in it, so work is batched once, here.
-//
-// An epoch starts with one frame to each storage node that the waiting work needs. It is complete
-// when each of its partitions has a quorum and all checks are answered. The next epoch starts
-//
-//   - at once, if nothing that was sent is still unanswered, so a lone caller never waits;
-//   - otherwise when this one is complete, but not before Config.FrameInterval has passed for each of its frames;
-//   - and at the latest Config.MaxEpochWait after that, so a partition without a quorum delays no others.
-//
-// No safety property depends on any of this.
+// This file starts epochs. One is complete when each of its partitions has a quorum, and all checks are answered.
 
 const (
 	// maxEpochBytes of payloads and commit requests end an epoch. Further rows start another at the same time.
@@ -47,10 +38,10 @@ type preparer struct {
 	// ready is the output, which the committer takes.
 	ready []attempt
 
-	// frameNumber counts the groups of frames. The next may follow the latest at nextAt, after interval.
-	frameNumber      uint64
-	frameCount       int
-	nextAt, interval time.Duration
+	// frameNumber counts the groups of frames, and frameCount those of the latest.
+	frameNumber uint64
+	frameCount  int
+	pacer
 
 	blocks   blockWriter
 	checks   checkWriter
@@ -59,17 +50,16 @@ type preparer struct {
 
 // isEpochDue reports whether the next epoch may start. isIdle is set if nothing that the lane has sent is unanswered.
 func (p *preparer) isEpochDue(isIdle bool) bool {
-	startAt := p.nextAt
+	var extraWait time.Duration
 	if count := len(p.incomplete); count > 0 && p.incomplete[count-1] == p.epochs[len(p.epochs)-1] {
-		startAt += p.config.MaxEpochWait
+		extraWait = p.config.MaxEpochWait
 	}
-	if p.now >= startAt || isIdle {
-		return true
-	}
-	if p.intake.hasRows() || len(p.lookups.unsent)+len(p.reader.heads.waiters) > 0 {
+	rowCount := p.intake.countWaitingRows()
+	startAt := p.getStartTime(p.now, extraWait, isIdle, rowCount)
+	if p.now < startAt && rowCount+len(p.lookups.unsent)+len(p.reader.heads.waiters) > 0 {
 		p.env.ScheduleFlush(startAt)
 	}
-	return false
+	return p.now >= startAt
 }
 
 // startEpochs sends all waiting rows and lookups.
@@ -89,8 +79,7 @@ func (p *preparer) startEpochs() {
 	}
 	clear(p.lookups.unsent)
 	if p.lookups.unsent = p.lookups.unsent[:0]; hasWork {
-		p.interval = time.Duration(p.frameCount) * p.config.FrameInterval
-		p.nextAt = p.now + p.interval
+		p.recordFrames(p.now, time.Duration(p.frameCount)*p.config.FrameInterval)
 	}
 	for _, e := range p.incomplete[firstNew:] {
 		// Rows that need no answer are ready at once.

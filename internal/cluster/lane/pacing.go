@@ -1,0 +1,46 @@
+package lane
+
+import "time"
+
+// This file decides when the next epoch starts. A frame costs far more than a row in it, so work is batched once, here.
+// An epoch starts with one frame to each storage node that the waiting work needs. The next one starts
+//
+//   - when this one is complete, but not before Config.FrameInterval has passed for each of its frames;
+//   - at the latest Config.MaxEpochWait after that, so a partition without a quorum delays no others;
+//   - at once, if nothing that was sent is unanswered, so a lone caller never waits. But if many rows have
+//     arrived meanwhile, only when no further ones do: callers that wait for their answers stop, and others do not.
+//
+// No safety property depends on any of this.
+
+const (
+	// minCollectedRows are waiting when a lane becomes idle that has more than a few callers.
+	minCollectedRows = 8
+	// Rows have stopped arriving if none has come for the interval of an epoch, divided by quietDivisor.
+	quietDivisor = 4
+)
+
+// pacer holds the timing of the latest group of frames.
+type pacer struct {
+	// The next group may start at nextAt, after interval.
+	nextAt, interval time.Duration
+	wasIdle          bool
+	// While an idle lane collects rows, it had collectedCount of them when it chose quietAt. Otherwise that is 0.
+	collectedCount int
+	quietAt        time.Duration
+}
+
+func (p *pacer) recordFrames(now, interval time.Duration) {
+	*p = pacer{nextAt: now + interval, interval: interval}
+}
+
+// getStartTime returns the earliest start of the next epoch, for which rowCount rows wait. extraWait is for an incomplete epoch.
+func (p *pacer) getStartTime(now, extraWait time.Duration, isIdle bool, rowCount int) time.Duration {
+	hasBecomeIdle := isIdle && !p.wasIdle
+	if p.wasIdle = isIdle; !isIdle {
+		return p.nextAt + extraWait
+	}
+	if hasBecomeIdle && rowCount >= minCollectedRows || p.collectedCount > 0 && now >= p.quietAt && rowCount > p.collectedCount {
+		p.collectedCount, p.quietAt = rowCount, now+p.interval/quietDivisor
+	}
+	return min(p.nextAt, p.quietAt)
+}
