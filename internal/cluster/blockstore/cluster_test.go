@@ -65,6 +65,8 @@ type testNode struct {
 	durable           uint64
 	changesUntilCrash int
 	hasCrashed        bool
+	// isDiskStalled keeps all background work from running.
+	isDiskStalled bool
 }
 
 type testMessage struct {
@@ -160,7 +162,7 @@ func (c *testCluster) runRound() {
 		tasks := n.env.Tasks
 		n.env.Time, n.env.Tasks = c.now, nil
 		for _, task := range tasks {
-			if n.hasCrashed || c.random.IntN(4) == 0 {
+			if n.hasCrashed || n.isDiskStalled || c.random.IntN(4) == 0 {
 				n.env.Tasks = append(n.env.Tasks, task)
 			} else if task.Work(); !n.hasCrashed {
 				task.Done()

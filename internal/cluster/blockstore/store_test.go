@@ -87,6 +87,37 @@ func TestRestartNeedsNoPeerWithOrWithoutItsDerivedFiles(t *testing.T) {
 		n.mount.Detach()
 		c.startNode(0)
 		require.Equal(t, c.head, n.store.GetStatus().Durable, removed)
+		// The index stays behind the directory, and must not answer.
+		n.isDiskStalled = true
+		c.runLoad(100, func() {})
+		n.isDiskStalled = false
+		c.requireWholeHistory()
+	}
+}
+
+func TestNoBlockCommitsBeforeAMajorityHasSyncedIt(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.waitUntilCurrent()
+	c.nodes[0].isDiskStalled, c.nodes[1].isDiskStalled = true, true
+	c.runLoad(100, func() {})
+	require.NotEmpty(t, c.epochs)
+	require.Zero(t, c.head)
+	c.nodes[0].isDiskStalled, c.nodes[1].isDiskStalled = false, false
+	c.requireWholeHistory()
+	require.Positive(t, c.head)
+}
+
+func TestDamagedBlockInTheReplayedLogComesFromAPeer(t *testing.T) {
+	for seed := range 4 * *seedCount {
+		c := newTestCluster(t, seed)
+		c.waitUntilCurrent()
+		c.runLoad(8, c.startEpoch)
+		c.waitUntilCurrent()
+		n := c.nodes[0]
+		require.NoError(t, n.mount.RemoveAll(n.store.getPath(checkpointName)))
+		require.NotEmpty(t, n.disk.FlipBit(n.store.getPath("log")))
+		n.mount.Detach()
+		c.startNode(0)
 		c.requireWholeHistory()
 	}
 }
