@@ -114,10 +114,8 @@ func TestDamagedBlockInTheReplayedLogComesFromAPeer(t *testing.T) {
 		c.runLoad(8, c.startEpoch)
 		c.waitUntilCurrent()
 		n := c.nodes[0]
-		require.NoError(t, n.mount.RemoveAll(n.store.getPath(checkpointName)))
 		require.NotEmpty(t, n.disk.FlipBit(n.store.getPath("log")))
-		n.mount.Detach()
-		c.startNode(0)
+		c.restartAfterPowerLoss(0)
 		c.requireWholeHistory()
 	}
 }
