@@ -9,10 +9,17 @@ import (
 // checkAppend verifies the answer to call. Whether its events may be in the log
 // is the subject of checkCommit.
 func (c *checker) checkAppend(call *appendCall) {
-	c.report.OperationCounts["append."+call.describeOutcome()]++
+	c.report.OperationCounts[call.describeOutcome()]++
 	switch call.Code {
 	case "":
-		c.checkAcknowledgment(call)
+		switch {
+		case call.isPassedCheck():
+			c.checkPassedCheck(call)
+		case call.IsCheck:
+			c.checkReportedCommit(call)
+		default:
+			c.checkAcknowledgment(call)
+		}
 	case dcb.CodeConflict:
 		c.checkConflict(call)
 	case dcb.CodeLimitExceeded:
@@ -28,13 +35,21 @@ func (c *checker) checkAppend(call *appendCall) {
 }
 
 func (a *appendCall) describeOutcome() string {
+	prefix := "append."
+	if a.IsCheck {
+		prefix = "check."
+	} else if a.IsProvisional {
+		prefix = "provisional."
+	}
 	switch {
 	case a.Code != "":
-		return string(a.Code)
+		return prefix + string(a.Code)
 	case a.Result.Duplicate:
-		return "duplicate"
+		return prefix + "duplicate"
+	case a.IsCheck:
+		return prefix + "passed"
 	}
-	return "committed"
+	return prefix + "committed"
 }
 
 func (c *checker) checkAcknowledgment(call *appendCall) {
@@ -71,6 +86,10 @@ func (c *checker) checkConflict(call *appendCall) {
 func (c *checker) checkLimitRefusal(call *appendCall) {
 	if call.LimitIndex < 0 || call.LimitIndex >= len(call.Limits) || isWithinLimit(call.Total, call.Limits[call.LimitIndex]) {
 		c.addViolation(KindFalseRefusal, call, "total %+v does not exceed limits[%d]", call.Total, call.LimitIndex)
+		return
+	}
+	if call.IsProvisional {
+		c.checkReportedTotals(call)
 		return
 	}
 	limit := call.Limits[call.LimitIndex]

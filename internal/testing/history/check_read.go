@@ -69,10 +69,17 @@ func (r *readCall) getRange() (after, through uint64) {
 func (c *checker) checkCount(call *countCall) {
 	c.report.OperationCounts["count"]++
 	head, totals := call.Result.Position, call.Result.Totals
-	if !c.checkHead(head, call) {
+	switch bound := call.Request.Before - 1; { // Before 0 wraps around to no bound.
+	case head > bound:
+		c.addViolation(KindCount, call, "position %d is not below before", head)
+		return
+	case head == bound && head <= c.head:
+		c.addObservation(call, call.span, c.roundUpToBoundary(head), noBound)
+	case c.checkHead(head, call):
+		c.addObservation(call, call.span, head, head)
+	default:
 		return
 	}
-	c.addObservation(call, call.span, head, head)
 	if len(totals) != len(call.Request.Items) {
 		c.addViolation(KindCount, call, "%d totals were returned for %d items", len(totals), len(call.Request.Items))
 		return

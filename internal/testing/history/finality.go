@@ -31,7 +31,8 @@ func (h *History) RecordSubmission(start, now time.Duration, key string) {
 func (h *History) findStoppedCalls() map[callID]bool {
 	latestRefusals, stopped := map[string]time.Duration{}, map[callID]bool{}
 	for _, call := range h.appends {
-		if (call.Code == dcb.CodeConflict || call.Code == dcb.CodeLimitExceeded) && call.getChainLink() == nil {
+		hasFailedGuard := call.Code == dcb.CodeConflict || call.Code == dcb.CodeLimitExceeded
+		if hasFailedGuard && call.getChainLink() == nil && !call.IsProvisional || call.isPassedCheck() {
 			latestRefusals[call.Key] = max(latestRefusals[call.Key], call.Start)
 		}
 	}

@@ -46,13 +46,24 @@ type appendCall struct {
 	Condition *dcb.AppendCondition `json:",omitempty"`
 	Limits    []dcb.Limit          `json:",omitempty"`
 	Malformed bool                 `json:",omitempty"`
+	// A check is a provisional append without events. Its Result is the commit of its key, or else it has passed at Position.
+	IsProvisional, IsCheck bool `json:",omitempty"`
 
 	Result dcb.AppendResult `json:",omitzero"`
 	// Code is empty after a success. The fields below it are those of dcb.Error.
-	Code       dcb.Code  `json:",omitempty"`
-	Position   uint64    `json:",omitempty"`
-	LimitIndex int       `json:",omitempty"`
-	Total      dcb.Total `json:",omitzero"`
+	Code       dcb.Code    `json:",omitempty"`
+	Position   uint64      `json:",omitempty"`
+	LimitIndex int         `json:",omitempty"`
+	Total      dcb.Total   `json:",omitzero"`
+	Totals     []dcb.Total `json:",omitempty"`
+}
+
+func (a *appendCall) recordAnswer(end time.Duration, result dcb.AppendResult, err error) {
+	a.End, a.Result, a.Code = end, result, dcb.GetCode(err)
+	if err != nil {
+		refusal := dcb.ConvertError(err)
+		a.Position, a.LimitIndex, a.Total, a.Totals = refusal.Position, refusal.LimitIndex, refusal.Total, refusal.Totals
+	}
 }
 
 type readCall struct {
@@ -96,17 +107,13 @@ func (h *History) BeginAppend(start time.Duration, request *dcb.AppendRequest) f
 	call := &appendCall{
 		span: span{Start: start}, Key: request.IdempotencyKey, Events: convertEvents(request.Events),
 		Condition: request.Condition, Limits: request.Limits, Malformed: request.Validate() != nil,
-		Code: dcb.CodeOutcomeUnknown,
+		IsProvisional: request.IsProvisional, Code: dcb.CodeOutcomeUnknown,
 	}
 	addOperation(h, &h.appends, call)
 	return func(end time.Duration, result dcb.AppendResult, err error) {
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
-		call.End, call.Result, call.Code = end, result, dcb.GetCode(err)
-		if err != nil {
-			refusal := dcb.ConvertError(err)
-			call.Position, call.LimitIndex, call.Total = refusal.Position, refusal.LimitIndex, refusal.Total
-		}
+		call.recordAnswer(end, result, err)
 	}
 }
 

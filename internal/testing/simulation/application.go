@@ -12,6 +12,7 @@ import (
 	"github.com/wildgate/tagstore/internal/decide"
 	"github.com/wildgate/tagstore/internal/decide/driver"
 	"github.com/wildgate/tagstore/internal/decide/router"
+	"github.com/wildgate/tagstore/internal/decide/totals"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -42,6 +43,9 @@ type application struct {
 	// calls are the unanswered ones.
 	calls         []*decisionCall
 	subscriptions []*clientSubscription
+	// estimates and foldVersions belong to the direct calls.
+	estimates    *totals.Estimates
+	foldVersions map[string]foldVersion
 }
 
 func (c *cluster) startApplication(rules *decider) *application {
@@ -53,6 +57,7 @@ func (c *cluster) startApplication(rules *decider) *application {
 		evaluationDelay: drawElement(c.random, 0, 0, all.evaluationDelay),
 		client:          pipelineClient{retryTimeout: all.retryTimeout, caller: backend.Caller{ID: drawElement[uint64](c.random, 0, 0, 0, 0, 0, 0, 0, 1), MayRead: true}},
 	}
+	a.estimates, a.foldVersions = totals.NewEstimates(all.estimateCount), map[string]foldVersion{}
 	if all.isUniform {
 		a.client.caller.ID = 0
 		for kind := range rules.folds {
@@ -73,7 +78,7 @@ func (c *cluster) startApplication(rules *decider) *application {
 	if all.isIsolated {
 		driver.IsolateMember(&config, &routing)
 	}
-	a.machine = driver.NewMachine(driver.Host{SendRequests: a.sendRequests, ApplyRouting: a.applyRouting, DeliverAnswer: a.recordAnswer}, config, routing)
+	a.machine = driver.NewMachine(driver.Host{SendRequests: a.sendRequests, ApplyRouting: a.applyRouting, DeliverAnswer: a.deliverAnswer}, config, routing)
 	a.executor, a.router = a.machine.Executor, a.machine.Router
 	a.decoder = router.Decoder{DecodeResult: decodeResult, DecodeCommand: func(data []byte) (any, []decide.Item, error) {
 		c.counters["decision.forwarded"]++
@@ -148,8 +153,9 @@ func (a *application) runLoopIteration() {
 	batch, flushAt := a.machine.Flush(a.getTime())
 	switch {
 	case a.machine.IsStopped():
-		if len(a.calls) > 0 {
-			a.reportViolation("%s has closed without answering %v", a.name, a.calls[0])
+		// The driver, not its machine, waits for the direct calls. Here they end with their process.
+		if index := slices.IndexFunc(a.calls, func(call *decisionCall) bool { return call.direct == nil }); index >= 0 {
+			a.reportViolation("%s has closed without answering %v", a.name, a.calls[index])
 		}
 		a.endApplication(true)
 	case batch != nil && a.evaluationDelay == 0:
@@ -203,9 +209,7 @@ func (a *application) applyRouting(output *router.Output) {
 		}
 	}
 	if output.NeedsProbe {
-		startCall(a, &pipelineCall{}, func(s *pipelineSession, reply func(dcb.CountResult, error)) {
-			submitCall(a.cluster, s.lane, s.lane.SubmitCounts, &dcb.CountRequest{}, reply)
-		}, func(_ dcb.CountResult, err error) { a.router.CompleteProbe(err) })
+		a.startCount(&dcb.CountRequest{}, func(_ dcb.CountResult, err error) { a.router.CompleteProbe(err) })
 	}
 }
 
@@ -238,6 +242,7 @@ func (a *application) sendRequest(request decide.Request) {
 	switch r := request.(type) {
 	case *decide.Append:
 		sent := r.BuildRequest(new(decide.AppendBuffer))
+		sent.Limits = copyLimits(sent.Limits)
 		var original dcb.Query
 		if sent.Condition != nil {
 			original = sent.Condition.FailIfEventsMatch

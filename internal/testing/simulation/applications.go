@@ -51,6 +51,10 @@ type applicationSettings struct {
 	// shapePercents has one element per element of commandShapes.
 	shapePercents                                                          []int
 	unroutedPercent, appendPercent, repetitionPercent, cancellationPercent int
+	// totalsPercent of the commands compare totals, of which a process estimates estimateCount.
+	totalsPercent, estimateCount int
+	// totalsShapePercents has one element per element of totalsShapes.
+	totalsShapePercents []int
 
 	// runCost and eventCost are the processor time of one run and of one folded event.
 	runCost, eventCost time.Duration

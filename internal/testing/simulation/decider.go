@@ -92,8 +92,10 @@ func newState(fold *decide.Fold, hash uint64) any {
 
 // command is the input of a decider.
 type command struct {
-	key   string
-	items []commandItem
+	key string
+	// items are folded, and totals compared.
+	items, totals []commandItem
+	comparisons   []comparison
 	// events lack their data. Their tags are sorted.
 	events []dcb.Event
 	limits []dcb.Limit
@@ -117,8 +119,10 @@ type decisionResult struct {
 	isLocal bool
 }
 
-func (d *decider) listItems(cmd *command) (items []decide.Item) {
-	for _, item := range cmd.items {
+func (d *decider) listItems(cmd *command) []decide.Item { return d.convertItems(cmd.items) }
+
+func (d *decider) convertItems(sources []commandItem) (items []decide.Item) {
+	for _, item := range sources {
 		items = append(items, decide.NewItem(&d.folds[item.kind], item.tags))
 	}
 	return items
@@ -134,12 +138,16 @@ func foldEvent(state uint64, event *dcb.Event) uint64 {
 }
 
 // applyRule returns no events for a refusal.
-func (call *decisionCall) applyRule(states []uint64) (events []dcb.Event, result decisionResult, err error) {
+func (call *decisionCall) applyRule(states []uint64, totals []comparedTotal) (events []dcb.Event, result decisionResult, err error) {
 	result = decisionResult{xxhash.Sum64String(call.key), call.hasLocalResult}
 	for _, state := range states {
 		result.hash = combineHashes(result.hash, state)
 	}
-	if call.refusalRarity != 0 && result.hash%call.refusalRarity == 0 {
+	results, isRefused := call.compareTotals(totals)
+	if len(totals) > 0 {
+		result.hash = combineHashes(result.hash, results)
+	}
+	if isRefused || call.refusalRarity != 0 && result.hash%call.refusalRarity == 0 {
 		if call.refusesWithError {
 			err = errRejected
 		}
@@ -153,6 +161,14 @@ func (call *decisionCall) applyRule(states []uint64) (events []dcb.Event, result
 		events = append(events, event)
 	}
 	return events, result, nil
+}
+
+// fillRun sets the results of run.
+func (call *decisionCall) fillRun(run *decide.Run, states []uint64, totals []comparedTotal) {
+	if run.Events, run.Result, run.Err = call.applyRule(states, totals); len(run.Events) > 0 {
+		run.Limits, run.ResultHash = call.limits, run.Result.(decisionResult).hash
+		run.EncodedResult, _ = encodeResult(run.Result) // The receipt then has no result.
+	}
 }
 
 // CopyState implements decide.Rules. One state in five has no exact copy.
@@ -175,9 +191,12 @@ func (*decider) Decide(run *decide.Run) {
 	for index, input := range run.Inputs {
 		states[index] = getStateHash(input.State)
 	}
-	if run.Events, run.Result, run.Err = call.applyRule(states); len(run.Events) > 0 {
-		run.Limits, run.ResultHash = call.limits, run.Result.(decisionResult).hash
-		run.EncodedResult, _ = encodeResult(run.Result) // The receipt then has no result.
+	if run.GuardedCall == nil {
+		call.fillRun(run, states, nil)
+	} else {
+		call.fillRun(run, states, call.direct.beginRun())
+		call.direct.plan.GuardRun(run)
+		run.CheckGuards = call.direct.plan.BuildCheckGuards()
 	}
 	if input, hash := &run.Inputs[0], run.Result.(decisionResult).hash; isMutableState(input.State) && hash%31 == 0 && hash != call.discardedHash {
 		*input.State.(*uint64), input.State, call.discardedHash = 0, decide.NoState, hash

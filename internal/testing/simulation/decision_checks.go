@@ -29,7 +29,7 @@ func (a *application) recordAnswer(answered *decide.Command) {
 	a.calls = slices.DeleteFunc(a.calls, func(other *decisionCall) bool { return other == call })
 	a.writeTrace("%s answers %v", a.name, call)
 	a.counters["decision."+verdictNames[answer.Verdict]]++
-	if code := dcb.GetCode(answer.Err); answer.Verdict == decide.Refused && code != dcb.CodeLimitExceeded {
+	if code := dcb.GetCode(answer.Err); answer.Verdict == decide.Refused && (code != dcb.CodeLimitExceeded || call.direct != nil) {
 		// The history checks that this position was the head during the call.
 		a.clients.history.RecordCount(call.startedAt, a.now, &dcb.CountRequest{}, dcb.CountResult{Position: answer.DecidedAt})
 	} else if _, isStoreError := errors.AsType[*dcb.Error](answer.Err); isStoreError {
@@ -44,14 +44,14 @@ func (a *application) recordDecisionAppend(request *dcb.AppendRequest) func(dcb.
 		a.applications.recordFence(request.IdempotencyKey, request.CallID)
 		return func(_ dcb.AppendResult, err error) { a.countCheck(request.Condition.Chain, err) }
 	}
-	finish := a.clients.history.BeginAppend(a.now, &dcb.AppendRequest{Events: request.Events, Limits: request.Limits, IdempotencyKey: request.IdempotencyKey})
+	finish := a.clients.history.BeginAppend(a.now, &dcb.AppendRequest{Events: request.Events, Limits: request.Limits, IdempotencyKey: request.IdempotencyKey, IsProvisional: request.IsProvisional})
 	return func(result dcb.AppendResult, err error) {
 		switch code := dcb.GetCode(err); {
 		case result.Duplicate || code == dcb.CodeIdempotencyKeyReused:
 			// The history tells events apart by their metadata, and the store does not.
 		case code == dcb.CodeConflict || code == dcb.CodeDependencyFailed:
 			finish(a.now, result, errUnsent)
-		case code == dcb.CodeLimitExceeded:
+		case code == dcb.CodeLimitExceeded && !request.IsProvisional:
 			finish(a.now, result, err)
 			a.applications.limitRefusals = append(a.applications.limitRefusals, limitRefusal{request, dcb.ConvertError(err)})
 		default:
@@ -87,7 +87,10 @@ type decisionLog struct {
 	hasClockJumped bool
 }
 
-type loggedState struct{ position, state uint64 }
+type loggedState struct {
+	position, state uint64
+	total           dcb.Total
+}
 
 // decisionCommit is the run of call whose events directly follow decidedAt.
 type decisionCommit struct {
@@ -96,28 +99,48 @@ type decisionCommit struct {
 	result    decisionResult
 }
 
-func (l *decisionLog) getState(item decide.Item, head uint64) uint64 {
-	name := fmt.Sprint(item.Fold.Initial, item.Tags)
+func (l *decisionLog) getState(item decide.Item, head uint64) loggedState {
+	name := formatItemName(item)
 	states := l.states[name]
 	if states == nil {
-		states = []loggedState{{0, item.Fold.Initial.(uint64)}}
+		states = []loggedState{{state: item.Fold.Initial.(uint64)}}
 		for index := range l.events {
 			if event := &l.events[index]; item.Matches(&event.Event) {
-				states = append(states, loggedState{event.Position, foldEvent(states[len(states)-1].state, &event.Event)})
+				last := states[len(states)-1]
+				states = append(states, loggedState{event.Position, foldEvent(last.state, &event.Event), addToTotal(last.total, &event.Event)})
 			}
 		}
 		l.states[name] = states
 	}
-	return states[sort.Search(len(states), func(index int) bool { return states[index].position > head })-1].state
+	return states[sort.Search(len(states), func(index int) bool { return states[index].position > head })-1]
+}
+
+func addToTotal(total dcb.Total, event *dcb.Event) dcb.Total {
+	return dcb.Total{Count: total.Count + 1, Quantity: total.Quantity + event.GetQuantity()}
+}
+
+// sumLimit returns the total of a limit of call, which is on the sales of a show, if events commit after head.
+func (l *decisionLog) sumLimit(call *decisionCall, limit dcb.Limit, head uint64, events []dcb.Event) dcb.Total {
+	total := l.getState(decide.NewItem(&call.decider.folds[salesFold], limit.Item.Tags), head).total
+	for index := range events {
+		if limit.Item.Matches(&events[index]) {
+			total = addToTotal(total, &events[index])
+		}
+	}
+	return total
 }
 
 // applyRule runs the command of call on the log through head.
 func (l *decisionLog) applyRule(call *decisionCall, head uint64) ([]dcb.Event, decisionResult, error) {
 	var states []uint64
 	for _, item := range call.decider.listItems(call.command) {
-		states = append(states, l.getState(item, head))
+		states = append(states, l.getState(item, head).state)
 	}
-	return call.applyRule(states)
+	var totals []comparedTotal
+	for _, item := range call.decider.convertItems(call.totals) {
+		totals = append(totals, exactTotal(l.getState(item, head).total))
+	}
+	return call.applyRule(states, totals)
 }
 
 // hasEventsAfter compares as the store does for a repeated key, which ignores metadata.
@@ -139,6 +162,9 @@ func (c *cluster) checkDecisions(events []dcb.SequencedEvent) error {
 		expected, result, _ := l.applyRule(call, head)
 		if !l.hasEventsAfter(head, expected) || !maps.Equal(events[head].Metadata, expected[0].Metadata) {
 			return fmt.Errorf("%v committed %v at position %d, but its rule gives the result %x there", call, events[head].Metadata, head+1, result.hash)
+		}
+		if call.direct != nil && slices.ContainsFunc(call.limits, func(limit dcb.Limit) bool { return !limit.Admits(l.sumLimit(call, limit, head, expected)) }) {
+			return fmt.Errorf("%v committed at position %d, and exceeded its limit", call, head+1)
 		}
 		if earlier, exists := l.commits[call.key]; exists {
 			return fmt.Errorf("key %q committed at positions %d and %d", call.key, earlier.decidedAt+1, head+1)
@@ -242,12 +268,27 @@ func (l *decisionLog) checkRefusal(call *decisionCall, commit decisionCommit) er
 	if commit.call != nil && (commit.call == call || l.isEarlierCall(commit.call, call) || commit.decidedAt < answer.DecidedAt) {
 		return fmt.Errorf("the command was refused, but %v committed at position %d", commit.call, commit.decidedAt+1)
 	}
-	// The append that exceeded the limit is checked by itself.
 	if dcb.GetCode(answer.Err) == dcb.CodeLimitExceeded {
-		return nil
+		return l.checkExceededLimit(call, dcb.ConvertError(answer.Err))
 	}
 	if events, result, err := l.applyRule(call, answer.DecidedAt); len(events) > 0 || answer.Result != result || !errors.Is(answer.Err, err) {
 		return fmt.Errorf("the rule gives %d events, the result %+v and the error %w there", len(events), result, err)
+	}
+	return nil
+}
+
+// checkExceededLimit requires that no guard of a total is reported as a limit of the command.
+func (l *decisionLog) checkExceededLimit(call *decisionCall, refusal *dcb.Error) error {
+	if call.direct == nil {
+		return nil // The append that exceeded the limit is checked by itself.
+	}
+	events, _, _ := l.applyRule(call, call.answer.DecidedAt)
+	if len(events) == 0 || refusal.LimitIndex >= len(call.limits) {
+		return fmt.Errorf("limits[%d] was exceeded, but the rule gives %d events and %d limits there", refusal.LimitIndex, len(events), len(call.limits))
+	}
+	limit := call.limits[refusal.LimitIndex]
+	if total := l.sumLimit(call, limit, call.answer.DecidedAt, events); total != refusal.Total || limit.Admits(total) {
+		return fmt.Errorf("limits[%d] has the total %+v there", refusal.LimitIndex, total)
 	}
 	return nil
 }

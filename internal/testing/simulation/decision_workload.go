@@ -41,13 +41,15 @@ type decisionCall struct {
 	answer             *decide.Answer
 	// discardedHash is the result of the last run that discarded its state.
 	discardedHash uint64
+	// direct is nil unless the command has totals.
+	direct *directCall
 }
 
 // Err implements decide.Call.
 func (call *decisionCall) Err() error { return call.cancellation }
 
 func (call *decisionCall) String() string {
-	return fmt.Sprintf("call %d with key %q and items %v from %v, with the answer %+v", call.id, call.key, call.items, call.startedAt, call.answer)
+	return fmt.Sprintf("call %d with key %q, items %v and totals %v from %v, with the answer %+v", call.id, call.key, call.items, call.totals, call.startedAt, call.answer)
 }
 
 // useApplication runs step in a random application that accepts calls, if the clients are running.
@@ -170,6 +172,9 @@ var commandShapes = []func(c *cluster, cmd *command, show string){
 }
 
 func (c *cluster) drawCommand() *command {
+	if percent := c.applications.totalsPercent; percent > 0 && c.drawPercent(percent) {
+		return c.drawTotalsCommand()
+	}
 	show := c.drawShowTag()
 	cmd := &command{
 		key: c.clients.generator.GenerateKey(), items: []commandItem{{salesFold, []string{show}}}, events: []dcb.Event{c.drawSale(show)},
@@ -195,6 +200,9 @@ func (a *application) submitWithRepetitions(cmd *command, hasCallerKey bool) {
 			if call.endedAt = min(call.endedAt, a.now); !call.isRemote {
 				call.cancellation = context.Canceled
 			}
+			if call.direct != nil && call.direct.request != nil {
+				a.abortCall(call.direct.request)
+			}
 		})
 	}
 	if !hasCallerKey || !isCanceled && !a.drawPercent(a.applications.repetitionPercent) {
@@ -218,13 +226,18 @@ func (a *application) submitCommand(cmd *command, hasCallerKey bool) *decisionCa
 	if hasCallerKey {
 		call.hash |= xxhash.Sum64String(fmt.Sprint(a.applications.getCommandID(cmd), a.drawOneIn(6)))
 	}
-	if submitted.Hash = call.hash; hasCallerKey && a.drawOneIn(8) {
+	submitted.Hash = call.hash
+	a.applications.calls, a.calls = append(a.applications.calls, call), append(a.calls, call)
+	a.writeTrace("%s submits %v", a.name, call)
+	if len(cmd.totals) > 0 {
+		a.startDirectCall(call, submitted)
+		return call
+	}
+	if hasCallerKey && a.drawOneIn(8) {
 		call.isRemote, submitted.FenceToken = true, a.executor.GetFenceToken()
 	} else if hasCallerKey {
 		submitted.BeginCall(a.executor.GetFenceToken(), 1, uint32(call.id+1), a.getTime())
 	}
-	a.applications.calls, a.calls = append(a.applications.calls, call), append(a.calls, call)
-	a.writeTrace("%s submits %v", a.name, call)
 	a.machine.Submit(submitted)
 	return call
 }

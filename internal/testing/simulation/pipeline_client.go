@@ -92,6 +92,10 @@ func serveCall[Result any](s *pipelineSession, call *pipelineCall, submit func(*
 	switch fault := a.random.IntN(5); {
 	case fault == 0:
 		reply(zero, dcb.Errorf(dcb.CodeOverloaded, "the gateway has refused the call"))
+	case fault == 1 && (call.IsProvisional || call.IsCheck) && !call.IsChained && a.drawOneIn(2):
+		// The send arrives after the later runs of its command, or after its answer.
+		s.gateway.scheduleWork(drawElement(a.random, 4*delay, a.drawDuration(time.Millisecond, time.Second)), func() { submit(s, func(Result, error) {}) })
+		reply(zero, call.BuildUnansweredError("a proxy has given up"))
 	case fault == 1:
 		submit(s, func(Result, error) {})
 		s.gateway.scheduleWork(drawElement(a.random, 0, delay), func() { reply(zero, call.BuildUnansweredError("the gateway has given up")) })
@@ -208,7 +212,7 @@ func (a *application) checkSessions() {
 }
 
 func (a *application) startAppend(request *dcb.AppendRequest, done func(dcb.AppendResult, error)) *pipelineCall {
-	call := &pipelineCall{startedAt: a.now, Call: resend.Call{IsAppend: true, IsChained: request.Condition != nil && request.Condition.Chain != nil}}
+	call := &pipelineCall{startedAt: a.now, Call: resend.Call{IsAppend: true, IsProvisional: request.IsProvisional, IsChained: request.Condition != nil && request.Condition.Chain != nil}}
 	if request.FenceToken.IsZero() && request.NeedsFence() {
 		request = new(*request)
 		call.Fence.Token, request.CallID = dcb.NewFenceToken(a.client.seenPosition), a.random.Uint32()
@@ -249,6 +253,23 @@ func (a *application) startRead(request *dcb.ReadRequest, done func(dcb.ReadPage
 	startCall(a, &pipelineCall{}, func(s *pipelineSession, reply func(dcb.ReadPage, error)) {
 		a.submitBoundedRead(s.lane, request, a.applications.maxPageBytes, reply)
 	}, done)
+}
+
+func (a *application) startCount(request *dcb.CountRequest, done func(dcb.CountResult, error)) {
+	startCall(a, &pipelineCall{}, func(s *pipelineSession, reply func(dcb.CountResult, error)) {
+		submitCall(a.cluster, s.lane, s.lane.SubmitCounts, request, reply)
+	}, done)
+}
+
+func (a *application) startCheck(request *dcb.CheckRequest, done func(dcb.CheckResult, error)) *pipelineCall {
+	call := &pipelineCall{Call: resend.Call{IsCheck: true}}
+	startCall(a, call, func(s *pipelineSession, reply func(dcb.CheckResult, error)) {
+		submitCall(a.cluster, s.lane, func(calls []backend.CheckCall) {
+			calls[0].Caller = a.client.caller
+			s.lane.SubmitChecks(calls)
+		}, request, reply)
+	}, done)
+	return call
 }
 
 func (a *application) startKeyLookup(request *dcb.KeyRequest, done func(dcb.KeyStatus, error)) {

@@ -15,6 +15,8 @@ const (
 	faultPhaseDuration = 8 * time.Second
 	// A multiple of applicationSeedStep runs applications on a simple cluster, and the next seed on any cluster.
 	applicationSeedStep = 4
+	// The applications of a multiple of totalsSeedStep, and of the next seed, also compare totals.
+	totalsSeedStep = 2 * applicationSeedStep
 )
 
 // Result describes one simulation.
@@ -46,7 +48,11 @@ func Run(seed uint64, trace io.Writer) Result {
 		}
 		c.startClients()
 		if seed%applicationSeedStep <= 1 && len(c.nodes) < largeClusterNodeCount {
-			c.startApplications(drawApplicationSettings(&c.scheduler))
+			settings := drawApplicationSettings(&c.scheduler)
+			if seed%totalsSeedStep < applicationSeedStep {
+				settings.enableTotals(&c.scheduler)
+			}
+			c.startApplications(settings)
 			c.injectApplicationFaults(c.now + faultPhaseDuration)
 		}
 		c.requestHealthReports(nil)
