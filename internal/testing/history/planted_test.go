@@ -158,7 +158,7 @@ func (c plantedCase) buildHistory(isFaulty bool) *History {
 
 // Each case is accepted without its fault, so the fault is what the checker rejects.
 func TestPlantedViolationsAreDetected(t *testing.T) {
-	for _, planted := range slices.Concat(commitCases, guardCases, readCases, decisionCases) {
+	for _, planted := range slices.Concat(commitCases, guardCases, checkCases, readCases, decisionCases) {
 		t.Run(planted.name, func(t *testing.T) {
 			if err := planted.buildHistory(false).Check(capacityRule{}).Err(); err != nil {
 				t.Errorf("the correct history was rejected: %v", err)

@@ -146,7 +146,7 @@ func (l *decisionLog) applyRule(call *decisionCall, head uint64) ([]dcb.Event, d
 // hasEventsAfter compares as the store does for a repeated key, which ignores metadata.
 func (l *decisionLog) hasEventsAfter(head uint64, expected []dcb.Event) bool {
 	return len(expected) > 0 && slices.EqualFunc(l.events[head:min(int(head)+len(expected), len(l.events))], expected, func(stored dcb.SequencedEvent, event dcb.Event) bool {
-		return stored.Type == event.Type && slices.Equal(stored.Tags, event.Tags) && bytes.Equal(stored.Data, event.Data)
+		return stored.Type == event.Type && slices.Equal(stored.Tags, event.Tags) && bytes.Equal(stored.Data, event.Data) && stored.GetQuantity() == event.GetQuantity()
 	})
 }
 

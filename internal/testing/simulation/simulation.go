@@ -15,7 +15,7 @@ const (
 	faultPhaseDuration = 8 * time.Second
 	// A multiple of applicationSeedStep runs applications on a simple cluster, and the next seed on any cluster.
 	applicationSeedStep = 4
-	// The applications of a multiple of totalsSeedStep, and of the next seed, also compare totals.
+	// A multiple of totalsSeedStep and the next three seeds send checks, and their applications also compare totals.
 	totalsSeedStep = 2 * applicationSeedStep
 )
 
@@ -47,9 +47,13 @@ func Run(seed uint64, trace io.Writer) Result {
 			c.waitUntilReady()
 		}
 		c.startClients()
+		hasTotals := seed%totalsSeedStep < applicationSeedStep
+		if hasTotals {
+			c.submitChecks()
+		}
 		if seed%applicationSeedStep <= 1 && len(c.nodes) < largeClusterNodeCount {
 			settings := drawApplicationSettings(&c.scheduler)
-			if seed%totalsSeedStep < applicationSeedStep {
+			if hasTotals {
 				settings.enableTotals(&c.scheduler)
 			}
 			c.startApplications(settings)

@@ -71,7 +71,7 @@ func (l *load) connectClients(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		decider, err := registerDecider(store, decide.Options{TrustsPeers: !l.config.IsolatesDeciders})
+		decider, err := decide.Register(store, newTransferDecider(), decide.Options{TrustsPeers: !l.config.IsolatesDeciders})
 		if err != nil {
 			return errors.Join(err, store.Close())
 		}
@@ -87,23 +87,6 @@ func (l *load) connectClients(ctx context.Context) error {
 		return fmt.Errorf("the store holds %d events; verify writes random events and requires an empty store", head)
 	}
 	return err
-}
-
-func registerDecider(store *client.Client, options decide.Options) (*decide.Handle[string, string], error) {
-	rule, fold := workload.TransferRule{}, decide.NewFold(history.State.ApplyEvent)
-	return decide.Register(store, decide.Decider[string, string]{
-		Name: "verify-transfer", Version: "1",
-		Query: func(command string) (items []decide.Item) {
-			for _, item := range rule.ListItems(command) {
-				items = append(items, fold.Select(item.Tags...))
-			}
-			return items
-		},
-		Decide: func(command string, states []decide.State) ([]dcb.Event, string, error) {
-			events, result := rule.Decide(command, []history.State{fold.Get(states[0]), fold.Get(states[1])})
-			return events, result, nil
-		},
-	}, options)
 }
 
 func (l *load) addGateway(ctx context.Context, endpoint string) error {

@@ -77,9 +77,11 @@ func (l *load) waitForApplications(ctx context.Context) error {
 			if position := app.followedPosition.Load(); position < head {
 				return fmt.Errorf("its subscription is at position %d; expected at least %d", position, head)
 			}
-			key, command := l.probes.GenerateCommand(l.head.Load())
-			if err := l.sendCommand(ctx, app, key, key, command); err != nil {
-				return fmt.Errorf("decide: %w", err)
+			for _, generateCommand := range []func(uint64) (string, string){l.probes.GenerateCommand, l.probes.GenerateTotalsCommand} {
+				key, command := generateCommand(l.head.Load())
+				if err := l.sendCommand(ctx, app, key, key, command); err != nil {
+					return fmt.Errorf("decide %q: %w", command, err)
+				}
 			}
 			return l.probeStore(ctx, app.client)
 		})

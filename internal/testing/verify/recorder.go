@@ -44,7 +44,7 @@ func (r *recorder) sendAppends(ctx context.Context, store *client.Client, reques
 				r.recordMissedEvents(start, request.Condition, dcb.ConvertError(err).Missed)
 			}
 		})
-		if request.NeedsFence() {
+		if request.NeedsFence() || request.IsProvisional {
 			r.history.RecordSubmission(start, r.getTime(), request.IdempotencyKey)
 		}
 	}
@@ -79,16 +79,39 @@ func (r *recorder) sendCount(ctx context.Context, store *client.Client, request 
 	return err
 }
 
-// sendCommand runs command with idempotencyKey, which is key or, to have the
-// client generate one, empty.
-func (r *recorder) sendCommand(ctx context.Context, app *application, key, idempotencyKey, command string) error {
-	start, answered := r.getTime(), make(chan error, 1)
+func (r *recorder) sendCheck(ctx context.Context, store *client.Client, request *dcb.CheckRequest) error {
+	finish := r.history.BeginCheck(r.getTime(), request)
+	result, err := store.Check(ctx, *request)
+	finish(r.getTime(), result, err)
+	return err
+}
+
+// beginDecision returns the function that records the answer.
+func (r *recorder) beginDecision(start time.Duration, key, command string) func(decide.Outcome[string], error) {
 	finish := r.history.BeginDecision(start, key, command)
-	app.decider.DecideAsync(ctx, idempotencyKey, command, func(outcome decide.Outcome[string], err error) {
+	return func(outcome decide.Outcome[string], err error) {
 		finish(r.getTime(), history.Outcome{
 			Result: outcome.Result, Committed: outcome.Committed,
 			FirstPosition: outcome.FirstPosition, LastPosition: outcome.LastPosition, DecidedAt: outcome.DecidedAt,
 		}, err)
+	}
+}
+
+// sendUnregisteredCommand is sendCommand for a handler that lives for one request.
+func (r *recorder) sendUnregisteredCommand(ctx context.Context, app *application, key, idempotencyKey, command string) error {
+	finish := r.beginDecision(r.getTime(), key, command)
+	outcome, err := decide.RunCommand(ctx, app.client, newTransferDecider(), idempotencyKey, command)
+	finish(outcome, err)
+	return err
+}
+
+// sendCommand runs command with idempotencyKey, which is key or, to have the
+// client generate one, empty.
+func (r *recorder) sendCommand(ctx context.Context, app *application, key, idempotencyKey, command string) error {
+	start, answered := r.getTime(), make(chan error, 1)
+	finish := r.beginDecision(start, key, command)
+	app.decider.DecideAsync(ctx, idempotencyKey, command, func(outcome decide.Outcome[string], err error) {
+		finish(outcome, err)
 		answered <- err
 	})
 	r.history.RecordSubmission(start, r.getTime(), idempotencyKey)

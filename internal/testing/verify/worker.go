@@ -22,6 +22,7 @@ const (
 	maxSubscriptionDuration = 500 * time.Millisecond
 	// maxRetainedAppends bounds the earlier appends that a worker may repeat.
 	maxRetainedAppends = 32
+	totalWeight        = 120
 )
 
 // worker runs one operation at a time. Even workers use a failover client, and
@@ -33,7 +34,7 @@ type worker struct {
 	retained []*dcb.AppendRequest
 }
 
-// operations is the traffic mix. The weights sum to 100.
+// operations is the traffic mix. The weights sum to totalWeight.
 var operations = []struct {
 	weight int
 	run    func(*worker, context.Context, *client.Client) error
@@ -43,7 +44,10 @@ var operations = []struct {
 	{8, (*worker).repeatAppend},
 	{4, (*worker).raceAppends},
 	{5, (*worker).runChain},
-	{15, (*worker).runCommand},
+	{15, (*worker).runFoldsCommand},
+	{14, (*worker).runTotalsCommand},
+	{4, (*worker).raceCheck},
+	{2, (*worker).runBoundedCount},
 	{17, (*worker).runRead},
 	{8, (*worker).runCount},
 	{1, (*worker).runSubscription},
@@ -65,7 +69,7 @@ func (w *worker) runOperation(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	draw := w.IntN(100)
+	draw := w.IntN(totalWeight)
 	for _, operation := range operations {
 		if draw -= operation.weight; draw < 0 {
 			_ = operation.run(w, ctx, w.getClient(w.index)) // The history holds the outcome.
@@ -166,18 +170,41 @@ func (w *worker) runChain(ctx context.Context, store *client.Client) error {
 	return errors.Join(w.sendAppends(ctx, store, w.GenerateChain(w.head.Load())...)...)
 }
 
-// runCommand sometimes repeats the command in another application, at once or afterward.
-func (w *worker) runCommand(ctx context.Context, _ *client.Client) error {
+// raceCheck sends a provisional append, and through any client a check of its key and guards, at once or afterward.
+func (w *worker) raceCheck(ctx context.Context, store *client.Client) error {
+	request := w.GenerateProvisionalAppend(w.head.Load())
+	var group sync.WaitGroup
+	defer group.Wait()
+	if group.Go(func() { w.sendAppends(ctx, store, request) }); w.DrawOneIn(3) {
+		group.Wait()
+	}
+	return w.sendCheck(ctx, w.getClient(w.Int()), w.GenerateCheck(request))
+}
+
+func (w *worker) runFoldsCommand(ctx context.Context, _ *client.Client) error {
 	key, command := w.GenerateCommand(w.head.Load())
+	return w.runCommand(ctx, key, command, w.sendCommand)
+}
+
+func (w *worker) runTotalsCommand(ctx context.Context, _ *client.Client) error {
+	key, command := w.GenerateTotalsCommand(w.head.Load())
+	if w.DrawOneIn(4) {
+		return w.runCommand(ctx, key, command, w.sendUnregisteredCommand)
+	}
+	return w.runCommand(ctx, key, command, w.sendCommand)
+}
+
+// runCommand sometimes repeats the command in another application, at once or afterward.
+func (w *worker) runCommand(ctx context.Context, key, command string, send func(ctx context.Context, app *application, key, idempotencyKey, command string) error) error {
 	app, other := w.applications[w.index%len(w.applications)], w.applications[w.IntN(len(w.applications))]
 	var group sync.WaitGroup
 	defer group.Wait()
 	if w.DrawOneIn(2) {
-		return w.sendCommand(ctx, app, key, "", command)
+		return send(ctx, app, key, "", command)
 	} else if w.DrawOneIn(8) {
 		group.Go(func() { _ = w.sendCommand(ctx, other, key, key, command) })
 	}
-	err := w.sendCommand(ctx, app, key, key, command)
+	err := send(ctx, app, key, key, command)
 	if (err != nil || w.DrawOneIn(8)) && ctx.Err() == nil {
 		return w.sendCommand(ctx, other, key, key, command)
 	}
@@ -191,6 +218,10 @@ func (w *worker) runRead(ctx context.Context, store *client.Client) error {
 
 func (w *worker) runCount(ctx context.Context, store *client.Client) error {
 	return w.sendCount(ctx, store, w.GenerateCount(w.head.Load()))
+}
+
+func (w *worker) runBoundedCount(ctx context.Context, store *client.Client) error {
+	return w.sendCount(ctx, store, w.GenerateBoundedCount(w.head.Load()))
 }
 
 func (w *worker) runSubscription(ctx context.Context, store *client.Client) error {
