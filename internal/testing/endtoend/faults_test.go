@@ -77,7 +77,7 @@ func printNodeLogs(t *testing.T, directory string) {
 // requireCoverage rejects a run that is clean because it did nothing.
 func requireCoverage(t *testing.T, report verify.Report) {
 	t.Helper()
-	for _, name := range []string{"append.committed", "append.conflict", "decision.committed", "read", "count", "subscription.update"} {
+	for _, name := range []string{"append.committed", "append.conflict", "decision.committed", "provisional.limit_exceeded", "check.passed", "read", "count", "subscription.update"} {
 		if report.OperationCounts[name] == 0 {
 			t.Errorf("the history has no %s operation: %v", name, report.OperationCounts)
 		}

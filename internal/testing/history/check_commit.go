@@ -55,7 +55,9 @@ func (c *checker) attributeWrite(group *write, first uint64) uint64 {
 		c.addViolation(KindIdempotency, call, "the events are at positions %d and %d", group.firstPosition, first)
 	} else {
 		group.firstPosition = first
-		c.claimKey(call.Key, first, call)
+		// The executor's probe of a limit has the events of its command, but no key.
+		keyed := group.calls[max(slices.IndexFunc(group.calls, func(other *appendCall) bool { return other.Key != "" }), 0)]
+		c.claimKey(keyed.Key, first, keyed)
 		c.checkCommit(group)
 	}
 	return uint64(len(call.Events))

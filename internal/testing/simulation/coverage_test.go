@@ -36,6 +36,10 @@ var requiredCounters = map[uint64][]string{
 		"check.tentative_state.dependency_failed", "check.tentative_state.passed",
 		"decision.committed", "decision.forwarded", "decision.key_reused", "decision.limit_exceeded", "decision.outcome_unknown",
 		"decision.refused", "decision.repeated", "decision.token_outdated", "decision.unavailable",
+		"check.conflict", "check.duplicate", "check.limit_exceeded", "check.passed", "check.committed_state.limit_exceeded", "check.tentative_state.limit_exceeded",
+		"provisional.committed", "provisional.conflict", "provisional.fenced", "provisional.limit_exceeded",
+		"totals.append.conflict", "totals.append.fenced", "totals.append.idempotency_key_reused", "totals.append.limit_exceeded", "totals.append.outcome_unknown",
+		"totals.committed", "totals.execution", "totals.key_reused", "totals.refused", "totals.repeated", "totals.replay", "totals.token_outdated", "totals.wait_for_claims",
 		"subscription.detached", "subscription.group_update", "subscription.resumed", "subscription.shared_update",
 	},
 	5_000: {

@@ -12,7 +12,7 @@ func forceCondition(guard, file, condition string) mutation {
 	return mutation{guard, file, condition, "(true || " + condition + ")"}
 }
 
-var mutations = slices.Concat(clusterMutations, applicationMutations)
+var mutations = slices.Concat(clusterMutations, applicationMutations, totalsMutations)
 
 var clusterMutations = []mutation{
 	disableCondition("dialer checks the peer's ID", "runtime/transport/handshake/handshake.go", "h.Node != string(expected)"),
