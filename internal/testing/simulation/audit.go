@@ -49,6 +49,10 @@ func (c *cluster) auditCluster() {
 	c.waitUntil(answerTimeout, func() error { return c.checkProcesses((*process).checkNoLockWaiters) })
 	c.waitUntil(recoveryTimeout, c.checkReplicaContents)
 	c.waitUntil(recoveryTimeout, c.checkHealthRestored)
+	if c.clients.history.HasClockJumped {
+		c.synchronizeClocks()
+		c.waitUntil(answerTimeout, c.checkHealthRestored)
+	}
 	c.waitUntil(recoveryTimeout, c.recordFinalLog)
 	if c.err != nil {
 		return

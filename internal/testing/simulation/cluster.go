@@ -43,6 +43,8 @@ type cluster struct {
 	hasStoppedInitializing bool
 	// mayReplaceAwaitedNodes enables replaceAwaitedNodes. Scripted faults must end without that step.
 	mayReplaceAwaitedNodes bool
+	// maxWallClockOffset is the highest offset that any node has had.
+	maxWallClockOffset time.Duration
 
 	// counters counts probes, faults and the outcomes of operations.
 	counters map[string]int

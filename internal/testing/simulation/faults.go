@@ -176,6 +176,7 @@ func (c *cluster) crashDuringRecovery(target *node) {
 // shiftClocks sets the wall clock anywhere, and advances the monotonic clock.
 func (c *cluster) shiftClocks(p *process) {
 	p.node.wallClockOffset = c.drawDuration(time.Millisecond, 1000*time.Hour) * drawElement[time.Duration](c.random, -1, 1)
+	c.maxWallClockOffset = max(c.maxWallClockOffset, p.node.wallClockOffset)
 	p.hasClockJumped, c.clients.history.HasClockJumped = true, true
 	p.clockOffset += c.drawDuration(50*time.Millisecond, 5*time.Minute)
 }

@@ -224,17 +224,33 @@ func (c *cluster) checkHealthRestored() error {
 	return nil
 }
 
-// isTrueClockProblem reports whether problem names a clock that disagrees with at least half of those of the running nodes,
-// or a timestamp that is ahead after a clock has jumped.
+// isTrueClockProblem reports whether problem names a clock that is ahead of or behind at least half of those of the
+// running nodes, or a timestamp that is ahead while a voter's clock is behind the highest that any node has had.
 func (c *cluster) isTrueClockProblem(problem dcb.Problem) bool {
+	if strings.Contains(problem.Description, "the last timestamp is") {
+		return slices.ContainsFunc(c.observer.latestMap.Voters, func(voter protocol.Voter) bool {
+			return c.maxWallClockOffset-c.findNode(voter.Node).wallClockOffset > 2*protocol.MaxClockSkew
+		})
+	}
 	if !strings.Contains(problem.Description, "its clock is") {
-		return c.clients.history.HasClockJumped && strings.Contains(problem.Description, "the last timestamp is")
+		return false
 	}
 	offset, processes, disagreeingCount := c.findNode(protocol.NodeID(problem.Node)).wallClockOffset, c.listProcesses(), 0
 	for _, p := range processes {
-		if (p.node.wallClockOffset - offset).Abs() > protocol.MaxClockSkew {
+		skew := offset - p.node.wallClockOffset
+		if strings.Contains(problem.Description, "behind the median") {
+			skew = -skew
+		}
+		if skew > protocol.MaxClockSkew {
 			disagreeingCount++
 		}
 	}
 	return 2*disagreeingCount >= len(processes)
+}
+
+// synchronizeClocks sets all wall clocks to one that no timestamp is ahead of. No clock problem is true afterward.
+func (c *cluster) synchronizeClocks() {
+	for _, n := range c.nodes {
+		n.wallClockOffset = c.maxWallClockOffset
+	}
 }
