@@ -81,6 +81,8 @@ type Cluster struct {
 	members   []*member
 	resources []io.Closer // released by Stop
 	stopped   bool
+	// droppedSeeds are the peer addresses that no later start has in its join.
+	droppedSeeds []string
 }
 
 // Start starts the nodes, initializes the cluster if it is new, waits until it
@@ -166,10 +168,19 @@ func (c *Cluster) startAddedNode() (int, error) {
 	return index, errors.Join(c.writeLayout(), c.startProcess(index), c.writeManifest())
 }
 
+// DropSeed removes a node from the join of all later starts.
+func (c *Cluster) DropSeed(index int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.droppedSeeds = append(c.droppedSeeds, c.members[index].PeerAddress)
+}
+
 // listSeeds returns the first nodes, and a running one in case those have all been removed.
 func (c *Cluster) listSeeds() []string {
-	seeds := slices.Clone(c.layout.PeerAddresses[:min(len(c.layout.PeerAddresses), maxSeedCount)])
-	if index := slices.IndexFunc(c.members, func(m *member) bool { return m.process != nil && m.process.isRunning() }); index >= len(seeds) {
+	seeds := slices.DeleteFunc(slices.Clone(c.layout.PeerAddresses), func(address string) bool { return slices.Contains(c.droppedSeeds, address) })
+	seeds = seeds[:min(len(seeds), maxSeedCount)]
+	index := slices.IndexFunc(c.members, func(m *member) bool { return m.process != nil && m.process.isRunning() })
+	if index >= 0 && !slices.Contains(seeds, c.members[index].PeerAddress) {
 		seeds = append(seeds, c.members[index].PeerAddress)
 	}
 	return seeds

@@ -12,8 +12,12 @@ import (
 
 // This file takes the place of client/decide/direct.go: it performs the steps of a totals.Call.
 
-// maxDirectConflictCount conflicts lead to the executor, as in package client/decide.
-const maxDirectConflictCount = 3
+const (
+	// maxDirectConflictCount conflicts lead to the executor, as in package client/decide.
+	maxDirectConflictCount = 3
+	// One total in collisionRarity shares its estimate with other items, so that a count can be estimated too high.
+	collisionRarity = 12
+)
 
 // directCall is the state of a decisionCall with totals.
 type directCall struct {
@@ -42,6 +46,9 @@ func (a *application) startDirectCall(call *decisionCall, command *decide.Comman
 		token = drawElement(a.random, token, dcb.NewFenceToken(0))
 	}
 	for _, item := range a.decider.convertItems(call.totals) {
+		if a.clients.isRunning && a.drawOneIn(collisionRarity) {
+			item.Key = 0
+		}
 		d.plan.Totals = append(d.plan.Totals, totals.NewTotal(item))
 	}
 	if command.BeginCall(token, 1, uint32(call.id+1), a.getTime()); !call.hasCallerKey {

@@ -39,8 +39,14 @@ func (i *injector) wipeNode(ctx context.Context, node int, duration time.Duratio
 	return i.restartWithChangedData(ctx, node, duration, os.RemoveAll)
 }
 
-// killAllAndWipe loses the data of node while no node is running.
+// killAllAndWipe loses the data of node while no node is running. Voters that restart beside an empty one await
+// every seed, so the removed nodes leave join first, as docs/deployment.md requires. The other faults keep them there.
 func (i *injector) killAllAndWipe(ctx context.Context, node int, duration time.Duration) error {
+	for index := range i.cluster.Nodes() {
+		if !slices.Contains(i.members, index) {
+			i.cluster.DropSeed(index)
+		}
+	}
 	nodes := slices.Insert(i.shuffleOthers(node), i.random.IntN(len(i.members)), node)
 	return errors.Join(i.killNodes(nodes), os.RemoveAll(i.getDataDirectory(node)), i.healInTurn(ctx, nodes, duration, i.cluster.RestartNode))
 }
