@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
 	"github.com/wildgate/tagstore/internal/storage/format"
 	"github.com/wildgate/tagstore/internal/testing/simulation/disk"
 )
@@ -114,6 +115,9 @@ func TestDamagedBlockInTheReplayedLogComesFromAPeer(t *testing.T) {
 		c.runLoad(8, c.startEpoch)
 		c.waitUntilCurrent()
 		n := c.nodes[0]
+		// Without a checkpoint the whole log is replayed. A block before one is not repaired yet.
+		require.NoError(t, n.mount.RemoveAll(n.store.getPath(checkpointName)))
+		require.NoError(t, durablefs.SyncDirectory(n.mount, n.store.getPath("")))
 		require.NotEmpty(t, n.disk.FlipBit(n.store.getPath("log")))
 		c.restartAfterPowerLoss(0)
 		c.requireWholeHistory()
