@@ -123,6 +123,8 @@ type scratch struct {
 	scan                scan
 	// work counts the postings that the current lookup has visited.
 	work int
+	// postingBudget is what remains of the maxPostings of LookupTotalsWithin.
+	postingBudget int
 }
 
 // Open loads the metadata of the files in config.Directory. A partition without files is empty at position 0.

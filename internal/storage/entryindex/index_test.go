@@ -119,6 +119,21 @@ func TestReadsDoNotGrowWithTheRunsOrBeyondTheMemory(t *testing.T) {
 	require.LessOrEqual(t, pageCount, uint64(DefaultMaxRoutingTables*len(absent)))
 }
 
+func TestLimitedTotalsContinueWhereTheyStopped(t *testing.T) {
+	t.Parallel()
+	f := newUniformFixture(t, 0)
+	f.config.MaxScanPostings = 100
+	f.reopenIndex()
+	f.applyEvents(1000, func(uint64) Event { return Event{Tags: f.tags[:2]} })
+	f.flushAll()
+	queries, results := []Query{{Tags: f.tags[:2]}}, make([]TotalResult, 1)
+	for range 9 {
+		require.ErrorIs(t, f.index.LookupTotalsWithin(queries, results, 50), ErrPostingLimit)
+	}
+	require.NoError(t, f.index.LookupTotalsWithin(queries, results, 50))
+	require.Equal(t, TotalResult{format.Total{Count: 1000, QuantityLow: 2000}, 1000}, results[0])
+}
+
 func TestBytesAreLinearInTheTagsOfAnEvent(t *testing.T) {
 	t.Parallel()
 	for _, tagCount := range []int{4, 24, MaxEventTags} {

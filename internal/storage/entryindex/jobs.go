@@ -150,7 +150,8 @@ func (x *Index) isFlushDue(s *shard) bool {
 }
 
 func (x *Index) freezeMemtable(s *shard) {
-	s.setMemtables(s.active, newMemtable(s.active.through, len(s.active.slots)/4))
+	// The next memtable probably gets as many names, and then never grows its table.
+	s.setMemtables(s.active, newMemtable(s.active.through, s.active.usedCount*9/4))
 	s.frozenTotals = slices.Clone(s.totals.totals)
 	x.measureMemtables()
 }

@@ -1,6 +1,7 @@
 package entryindex
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -200,7 +201,12 @@ func (f *fixture) checkTotals(queries []Query) error {
 			expected[index] = TotalResult{expected[index].Total.Add(format.NewTotal(event.Quantity)), event.Position}
 		}
 	}
-	if err := f.index.LookupTotals(queries, actual); err != nil {
+	// The limit doubles, because the smallest caches cannot keep the progress of all queries.
+	err := ErrPostingLimit
+	for limit := drawElement(f.random, 1, math.MaxInt); errors.Is(err, ErrPostingLimit); limit *= 2 {
+		err = f.index.LookupTotalsWithin(queries, actual, limit)
+	}
+	if err != nil {
 		return err
 	}
 	requireEqualSlices(f.t, expected, actual, queries)

@@ -1,6 +1,9 @@
 package entryindex
 
-import "math"
+import (
+	"errors"
+	"math"
+)
 
 // postingsPerRead converts visited postings into the cost of a cached total.
 const postingsPerRead = 32
@@ -12,11 +15,20 @@ type totalLookup struct {
 	name  Fingerprint
 	// cached is nil if the query starts from nothing.
 	cached *cachedTotal
+	// cost counts the reads of this lookup.
+	cost uint32
 }
 
-// LookupTotals sets results[i] to the exact total of queries[i]. After an error, no result is valid.
+// LookupTotals sets results[i] to the exact total of queries[i]. After an error, no result is valid. The first
+// total of several tags visits every posting of Tags[0] in the runs that may hold a match.
 func (x *Index) LookupTotals(queries []Query, results []TotalResult) error {
-	for len(queries) > 0 {
+	return x.LookupTotalsWithin(queries, results, math.MaxInt)
+}
+
+// LookupTotalsWithin is LookupTotals, but returns ErrPostingLimit once its queries with several tags have visited more than
+// maxPostings in runs. Their progress is cached, so the caller can serve others and then repeat the call.
+func (x *Index) LookupTotalsWithin(queries []Query, results []TotalResult, maxPostings int) error {
+	for x.scratch.postingBudget = maxPostings; len(queries) > 0; {
 		count := min(len(queries), lookupBatchSize)
 		if err := x.lookupTotalBatch(queries[:count], results); err != nil {
 			return err
@@ -26,30 +38,33 @@ func (x *Index) LookupTotals(queries []Query, results []TotalResult) error {
 	return nil
 }
 
-func (x *Index) lookupTotalBatch(queries []Query, results []TotalResult) error {
+func (x *Index) lookupTotalBatch(queries []Query, results []TotalResult) (err error) {
 	lookups, totals := x.scratch.lookups[:len(queries)], x.scratch.totals[:len(queries)]
 	x.findCachedTotals(queries, lookups, totals)
 	x.prefetchLookups(lookups)
-	var costs [lookupBatchSize]uint32
-	for index := range lookups {
-		l, total := &lookups[index], &totals[index]
-		cost, err := x.completeTotal(l, total)
-		if err != nil {
+	count := 0
+	for ; count < len(totals) && err == nil; count++ {
+		l, total := &lookups[count], &totals[count]
+		if err = x.completeTotal(l, total); err != nil && !errors.Is(err, ErrPostingLimit) {
 			return l.shard.recordDamage(err)
 		}
-		if results[index], costs[index] = total.TotalResult, cost; total.cached != nil {
-			total.cached.updateTotal(total.prefixTotal, cost)
+		if results[count] = total.TotalResult; total.cached != nil {
+			total.cached.updateTotal(total.prefixTotal, total.cost)
 		}
 	}
 	// Additions come last, because they invalidate the batch's cached totals.
-	for index := range totals {
-		// Other queries than these are rarely repeated.
-		if total := &totals[index]; total.cached == nil && (costs[index] > 1 || total.Total.Count > 0 && total.query.After == 0 && len(total.query.Tags) == 1) {
+	for index := range count {
+		if total := &totals[index]; total.cached == nil && total.isWorthCaching() {
 			maxCount := max(1, x.budget.totalBytes/cachedTotalBytes/x.usedShardCount)
-			lookups[index].shard.totals.addTotal(total.name, total.query, total.prefixTotal, costs[index], maxCount)
+			lookups[index].shard.totals.addTotal(total.name, total.query, total.prefixTotal, total.cost, maxCount)
 		}
 	}
-	return nil
+	return err
+}
+
+// isWorthCaching leaves out the cheap queries that are rarely repeated.
+func (t *totalLookup) isWorthCaching() bool {
+	return t.cost > 1 || t.Total.Count > 0 && t.query.After == 0 && len(t.query.Tags) == 1
 }
 
 // findCachedTotals fills lookups and totals, in stages like those of prefetchLookups.
@@ -78,16 +93,16 @@ func (x *Index) findCachedTotals(queries []Query, lookups []lookup, totals []tot
 	}
 }
 
-// completeTotal advances total to the applied position, and returns the reads that this took.
-func (x *Index) completeTotal(l *lookup, total *totalLookup) (cost uint32, err error) {
+// completeTotal advances total to the applied position.
+func (x *Index) completeTotal(l *lookup, total *totalLookup) error {
 	s, query := l.shard, total.query
 	if s.damage != nil {
-		return 0, s.damage
+		return s.damage
 	}
 	x.scratch.work = 0
 	if total.through < s.getFlushedPosition() {
-		if cost, err = x.addRuns(l, total); err != nil {
-			return 0, err
+		if err := x.addRuns(l, total); err != nil {
+			return err
 		}
 	}
 	maxSteps := maxChainSteps
@@ -99,39 +114,38 @@ func (x *Index) completeTotal(l *lookup, total *totalLookup) (cost uint32, err e
 		if m.through > total.through && m.findNewest(l.name) != 0 {
 			list, err := x.listMatches(m, query, total.through, maxSteps)
 			if err != nil {
-				return 0, err
+				return err
 			}
 			total.addResult(list.sumAbove(total.through))
 		}
 	}
 	if total.through = max(total.through, s.active.through); len(query.Tags) > 1 {
-		cost += uint32(min(x.scratch.work/postingsPerRead, minSavedCost))
+		total.cost += uint32(min(x.scratch.work/postingsPerRead, minSavedCost))
 	}
-	return cost, nil
+	return nil
 }
 
-// addRuns adds the matches in the runs to total, and returns the number of runs that it read.
-func (x *Index) addRuns(l *lookup, total *totalLookup) (cost uint32, err error) {
+// addRuns adds the matches in the runs to total.
+func (x *Index) addRuns(l *lookup, total *totalLookup) error {
 	query := total.query
 	selection, err := x.selectTermRuns(l.shard, query, total.through, l.pages)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	if total.cached == nil && (len(selection.runs) >= minSavedCost || selection.hasAnyCheck && len(query.Tags) > 1) {
 		saved, isFound, err := x.findEntry(l.shard, total.name, kindSavedTotal, nil)
 		if err != nil {
-			return 0, err
+			return err
 		} else if isFound {
-			total.prefixTotal, cost = decodeSavedTotal(&saved), 1
+			total.prefixTotal, total.cost = decodeSavedTotal(&saved), 1
 		}
 	}
 	for _, r := range selection.runs {
 		if r.through <= total.through {
 			continue
 		}
-		cost++
-		if len(query.Tags) > 1 {
-			err = x.addMatches(r, query, &total.prefixTotal)
+		if total.cost++; len(query.Tags) > 1 {
+			err = x.addMatches(r, total)
 		} else {
 			err = x.termReader.visitTerms(r, query, total.through+1, func(source record) error {
 				total.addResult(r.sumRecord(&source, total.through))
@@ -139,16 +153,20 @@ func (x *Index) addRuns(l *lookup, total *totalLookup) (cost uint32, err error) 
 			})
 		}
 		if err != nil {
-			return 0, err
+			return err
 		}
 	}
-	return cost, nil
+	return nil
 }
 
 // addMatches adds the matches in r of a query with several tags to total.
-func (x *Index) addMatches(r *run, query *Query, total *prefixTotal) error {
+func (x *Index) addMatches(r *run, total *totalLookup) error {
 	for total.through < r.through {
-		c := x.startScan(query, positionRange{total.through, r.through}, math.MaxInt, false)
+		if x.scratch.postingBudget < 0 {
+			total.cost += minSavedCost
+			return ErrPostingLimit
+		}
+		c, earlierWork := x.startScan(total.query, positionRange{total.through, r.through}, math.MaxInt, false), x.scratch.work
 		if err := c.scanRun(r); err != nil {
 			return err
 		}
@@ -156,6 +174,7 @@ func (x *Index) addMatches(r *run, query *Query, total *prefixTotal) error {
 			total.addEvent(match.Position, match.quantity)
 		}
 		total.through = c.through
+		x.scratch.postingBudget -= x.scratch.work - earlierWork
 	}
 	return nil
 }
