@@ -12,7 +12,6 @@ const linkBatchSize = 128
 // pendingLink is an entry that is in its arena, and not yet in the hash table.
 type pendingLink struct {
 	memtable *memtable
-	previous []byte
 	hash     uint32
 	start    address
 }
@@ -64,14 +63,16 @@ func (x *Index) advanceMemtable(m *memtable, through uint64) {
 
 // addEntry returns a new entry of m for the caller to fill.
 func (x *Index) addEntry(m *memtable, name Fingerprint, size int) entry {
-	if len(x.scratch.links) == linkBatchSize {
+	if x.scratch.linkCount == linkBatchSize {
 		x.linkEntries()
 	}
 	start, e := m.allocateEntry(size, &x.chunks)
 	// The processor's own prefetcher does not follow as many arenas as a node has partitions.
 	prefetchSpan(e, size+cacheLineBytes)
 	m.prefetchSlot(getHash(name))
-	x.scratch.links = append(x.scratch.links, pendingLink{m, e[entryPrevious:], getHash(name), start})
+	link := &x.scratch.links[x.scratch.linkCount%linkBatchSize]
+	link.memtable, link.hash, link.start = m, getHash(name), start
+	x.scratch.linkCount++
 	return e
 }
 
@@ -127,10 +128,10 @@ func (x *Index) addWideEvent(event *Event) {
 }
 
 func (x *Index) linkEntries() {
-	links := x.scratch.links
-	for index := range links {
-		link := &links[index]
-		binary.LittleEndian.PutUint32(link.previous, link.memtable.swapValue(link.hash, uint32(link.start)))
+	for index := range x.scratch.linkCount {
+		link := &x.scratch.links[index]
+		previous := link.memtable.swapValue(link.hash, uint32(link.start))
+		binary.LittleEndian.PutUint32(link.memtable.getEntry(link.start)[entryPrevious:], previous)
 	}
-	x.scratch.links = links[:0]
+	x.scratch.linkCount = 0
 }

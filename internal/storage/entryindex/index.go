@@ -110,7 +110,8 @@ type Index struct {
 // scratch holds the buffers of one call.
 type scratch struct {
 	targets             []applyTarget
-	links               []pendingLink
+	links               [linkBatchSize]pendingLink
+	linkCount           uint
 	lookups             [lookupBatchSize]lookup
 	totals              [lookupBatchSize]totalLookup
 	pages               []int32
