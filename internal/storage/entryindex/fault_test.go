@@ -316,3 +316,111 @@ func TestFullDiskCausesABacklogAndNoWrongAnswer(t *testing.T) {
 	require.NoError(t, f.checkAll())
 	require.Nil(t, f.index.StartJob(math.MaxUint64))
 }
+
+func TestOpenMakesWhatItFindsDurable(t *testing.T) {
+	t.Parallel()
+	// The process is killed at each operation of its first flushes in turn. The power fails after the restart.
+	for operationCount, isKilled := 0, true; isKilled; operationCount++ {
+		fs, remaining := vfs.NewCrashableMem(), operationCount
+		var intercept func(errorfs.Op) error
+		f := newInterceptedFixture(t, fs, &intercept)
+		intercept = func(errorfs.Op) error {
+			if remaining--; remaining < 0 {
+				return syscall.EIO
+			}
+			return nil
+		}
+		f.appendEvents(5)
+		f.index.RequestFlush()
+		isKilled = f.runJobs() != nil
+		f.index.Close()
+		intercept = nil
+		f.openIndex()
+		f.requireNoObsoleteFiles()
+		durable := fs.CrashClone(vfs.CrashCloneCfg{})
+		require.Equal(t, readFiles(t, fs, f.config.Directory), readFiles(t, durable, f.config.Directory))
+	}
+}
+
+func TestDropWaitsForPendingJobsAndRemovesTheTagListsLast(t *testing.T) {
+	t.Parallel()
+	fs := vfs.NewCrashableMem()
+	f := newFlushedFixture(t, fs)
+	f.head++
+	f.index.Apply([]uint64{1}, nil, nil, f.head)
+	f.index.RequestFlush()
+	late := f.index.StartJob(f.head)
+	f.index.DropPartition(AllPartitions)
+	require.NoError(t, f.runJobs())
+	require.True(t, f.index.IsDropPending(0))
+	require.False(t, f.index.IsDropPending(1))
+	require.Contains(t, readFiles(t, fs, "node/index/tags"), f.index.getSharedShard().dropped[0].runs[0].path)
+
+	f.jobs = append(f.jobs, late)
+	require.NoError(t, f.runJobs())
+	require.False(t, f.index.IsDropPending(AllPartitions))
+	require.Empty(t, readFiles(t, f.openAfterCrash(fs, 0).config.FS, f.config.Directory))
+}
+
+func TestScrubIsNotDisturbedByAMerge(t *testing.T) {
+	t.Parallel()
+	f := newFlushedFixture(t, vfs.NewMem())
+	f.config.MergeFanIn = 2
+	f.reopenIndex()
+	scrub := f.index.StartScrubJob()
+	require.NoError(t, f.runJobs())
+	require.Len(t, f.index.shards[0].runs, 1)
+	f.jobs = append(f.jobs, scrub)
+	require.NoError(t, f.runJobs())
+	f.requireNoObsoleteFiles()
+}
+
+func TestIntactPageFromAnotherOffsetOrFileIsDamage(t *testing.T) {
+	t.Parallel()
+	for source := range 2 {
+		f := newUniformFixture(t, 0)
+		f.applyEvents(5000, func(uint64) Event { return Event{} })
+		f.flushAll()
+		files, path := readFiles(t, f.config.FS, f.config.Directory), f.index.shards[0].tables[0].path
+		overwriteFile(t, f.config.FS, path, pageBytes, files[f.index.shards[source].tables[0].path][source*pageBytes:][:pageBytes])
+		require.True(t, isDamage(f.checkKeys(f.keys)))
+	}
+}
+
+func TestDamagedBlockDoesNotReplaceTheOneReadBefore(t *testing.T) {
+	t.Parallel()
+	f := newUniformFixture(t, 0)
+	f.applyEvents(30, func(uint64) Event { return Event{} })
+	f.flushAll()
+	keys := slices.SortedFunc(slices.Values(f.keys), func(left, right Key) int {
+		return int(left.Key.High%testPartitionCount) - int(right.Key.High%testPartitionCount)
+	})
+	// checkKeys also looks up the first tag.
+	f.tags[0].High = 0
+	overwriteFile(t, f.config.FS, f.index.shards[2].runs[0].path, 0, make([]byte, 100))
+	require.NoError(t, f.checkKeys(keys[:1]))
+	require.Error(t, f.checkKeys(keys[len(keys)-1:]))
+	require.NoError(t, f.checkKeys(keys[:1]))
+}
+
+func TestFailedReadOfATagListLosesAndRepeatsNoMatch(t *testing.T) {
+	t.Parallel()
+	var intercept func(errorfs.Op) error
+	f := newInterceptedFixture(t, vfs.NewMem(), &intercept)
+	f.config.MemoryBytes = 0
+	f.reopenIndex()
+	f.applyEvents(2*maxChainSteps, func(uint64) Event { return Event{Tags: f.tags[:maxNarrowTags+1]} })
+	// Only the tag lists are flushed, because no position is durable.
+	f.index.RequestFlush()
+	f.jobs = append(f.jobs, f.index.StartJob(0))
+	require.NoError(t, f.finishJob(0))
+	readCount := 0
+	intercept = func(errorfs.Op) error {
+		if readCount++; readCount == maxChainSteps {
+			return syscall.EIO
+		}
+		return nil
+	}
+	require.ErrorIs(t, f.checkTotals([]Query{{Tags: f.tags[:2]}}), durablefs.ErrReadFailed)
+	require.NoError(t, f.checkTotals([]Query{{Tags: f.tags[:2]}}))
+}

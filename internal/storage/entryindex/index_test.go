@@ -119,6 +119,62 @@ func TestReadsDoNotGrowWithTheRunsOrBeyondTheMemory(t *testing.T) {
 	require.LessOrEqual(t, pageCount, uint64(DefaultMaxRoutingTables*len(absent)))
 }
 
+func TestMergesKeepTheNewestSavedTotal(t *testing.T) {
+	t.Parallel()
+	f := newUniformFixture(t, 0)
+	f.config.MergeFanIn = 1000
+	f.reopenIndex()
+	query := Query{Tags: f.tags[:1]}
+	for range 4 * minSavedCost {
+		f.applyEvents(1, func(uint64) Event { return Event{Tags: query.Tags} })
+		require.NoError(t, f.checkTotals([]Query{query}))
+		f.flushAll()
+	}
+	f.config.MergeFanIn = 2
+	f.reopenIndex()
+	f.flushAll()
+	s := f.index.findShard(query.Tags[0])
+	require.Len(t, s.runs, 1)
+	saved, _, err := f.index.findEntry(s, computeQueryName(&query, 0), kindSavedTotal, nil)
+	require.NoError(t, err)
+	require.Equal(t, f.head, decodeSavedTotal(&saved).through)
+}
+
+func TestQueriesWithOneHashDoNotShareATotal(t *testing.T) {
+	t.Parallel()
+	f := newUniformFixture(t, 0)
+	queries, byHash := make([]Query, 2), map[uint32]Query{}
+	for number := uint64(0); queries[0].Tags == nil; number++ {
+		queries[1] = Query{Tags: f.tags[:1], Types: []Fingerprint{newName(number)}}
+		hash := getHash(computeQueryName(&queries[1], 0))
+		queries[0], byHash[hash] = byHash[hash], queries[1]
+	}
+	f.applyEvents(5, func(position uint64) Event { return Event{Type: queries[position%2].Types[0], Tags: f.tags[:1]} })
+	for index := range 4 {
+		require.NoError(t, f.checkTotals(queries[index%2:][:1]))
+	}
+}
+
+func TestSparseRoutesOfManyRunsFitTheirPages(t *testing.T) {
+	t.Parallel()
+	const runCount = 1 << 15
+	directory, runEnds, routes := &shardDirectory{fs: vfs.NewMem()}, make([]uint64, runCount), make([]route, 100)
+	for index := range runEnds {
+		runEnds[index] = uint64(index + 1)
+	}
+	for index := range uint64(len(routes)) {
+		routes[index] = (index<<prefixBits/uint64(len(routes)))<<prefixShift | (runCount-1-index)<<checkBits | 0xff
+	}
+	table, err := directory.writeRoutingTable(0, runEnds, DefaultBlockBytes, new([]byte), func(w *routingWriter) error {
+		w.addRoutes(slices.Clone(routes))
+		return nil
+	})
+	require.NoError(t, err)
+	actual, err := newRouteCursor(table, runEnds).readRoutes(1 << prefixBits)
+	require.NoError(t, err)
+	require.Equal(t, routes, actual)
+}
+
 func TestLimitedTotalsContinueWhereTheyStopped(t *testing.T) {
 	t.Parallel()
 	f := newUniformFixture(t, 0)

@@ -82,8 +82,18 @@ func (f *fixture) runRandomOperation() {
 func (f *fixture) openAfterCrash(fs *vfs.MemFS, unsyncedPercent int) *fixture {
 	recovered := *f
 	recovered.config.FS, recovered.jobs = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedPercent, RNG: f.random}), nil
+	// The simulated power loss never keeps an unsynced removal, so the inputs of a merge would hide an output that is not durable.
+	for _, s := range f.index.shards {
+		for _, file := range s.listLiveFiles() {
+			_, err := recovered.config.FS.Stat(file.path)
+			require.NoError(f.t, err)
+		}
+	}
 	recovered.openIndex()
 	for partition := range testPartitionCount {
+		if !f.index.IsDropPending(partition) {
+			require.LessOrEqual(f.t, recovered.index.GetFlushedPosition(partition), f.index.GetAppliedPosition(partition))
+		}
 		require.NoError(f.t, recovered.index.GetDamage(partition))
 		require.GreaterOrEqual(f.t, recovered.index.GetFlushedPosition(partition), f.index.GetFlushedPosition(partition))
 	}

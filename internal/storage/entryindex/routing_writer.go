@@ -131,6 +131,16 @@ type routeCursor struct {
 	consumed int
 }
 
+// newRouteCursor returns a cursor whose routes have ordinals into runEnds.
+func newRouteCursor(table *routingTable, runEnds []uint64) *routeCursor {
+	c := &routeCursor{table: table}
+	for _, end := range table.runEnds {
+		ordinal, _ := slices.BinarySearch(runEnds, end)
+		c.ordinals = append(c.ordinals, uint64(ordinal)<<checkBits)
+	}
+	return c
+}
+
 // readRoutes returns the next routes, up to prefix limit. They are valid until the next call.
 func (c *routeCursor) readRoutes(limit uint64) ([]route, error) {
 	t := c.table
@@ -197,13 +207,9 @@ func selectRunEnds(tables []*routingTable, runs []*run) (runEnds []uint64) {
 
 // mergeRoutingTables writes the routes of consecutive tables with ordinals into runEnds.
 func mergeRoutingTables(w *routingWriter, tables []*routingTable, runEnds []uint64, isCanceled *atomic.Bool) error {
-	cursors, stepCount := make([]routeCursor, len(tables)), uint64(1)
+	cursors, stepCount := make([]*routeCursor, len(tables)), uint64(1)
 	for index, t := range tables {
-		cursors[index].table = t
-		for _, end := range t.runEnds {
-			ordinal, _ := slices.BinarySearch(runEnds, end)
-			cursors[index].ordinals = append(cursors[index].ordinals, uint64(ordinal)<<checkBits)
-		}
+		cursors[index] = newRouteCursor(t, runEnds)
 		stepCount += uint64(t.routeCount / mergeStepRoutes)
 	}
 	var merged, spare []route

@@ -68,15 +68,19 @@ func (s *shard) hasPendingJob() bool { return slices.Contains(s.isPending[:], tr
 
 func (s *shard) hasDroppedFiles() bool { return len(s.dropped) > 0 }
 
-// takeFiles returns all open files of s, which no job may be reading. Their pages must have been evicted.
-func (s *shard) takeFiles() []*sealedFile {
-	files := s.retired
+func (s *shard) listLiveFiles() (files []*sealedFile) {
 	for _, r := range s.runs {
 		files = append(files, &r.sealedFile)
 	}
 	for _, t := range s.tables {
 		files = append(files, &t.sealedFile)
 	}
+	return files
+}
+
+// takeFiles returns all open files of s, which no job may be reading.
+func (s *shard) takeFiles() []*sealedFile {
+	files := append(s.listLiveFiles(), s.retired...)
 	s.runs, s.tables, s.retired = nil, nil, nil
 	return files
 }
