@@ -74,9 +74,10 @@ func TestCrashAtEveryFileOperationKeepsFlushedEntries(t *testing.T) {
 		return nil
 	}
 	for step := range 9 {
-		if step == 5 {
+		switch step {
+		case 5:
 			f.index.DropPartition(1)
-		} else if step == 8 {
+		case 8:
 			require.Positive(t, f.index.shards[0].runs[0].level)
 			f.index.DropPartition(AllPartitions)
 		}
@@ -317,28 +318,52 @@ func TestFullDiskCausesABacklogAndNoWrongAnswer(t *testing.T) {
 	require.Nil(t, f.index.StartJob(math.MaxUint64))
 }
 
-func TestOpenMakesWhatItFindsDurable(t *testing.T) {
-	t.Parallel()
-	// The process is killed at each operation of its first flushes in turn. The power fails after the restart.
-	for operationCount, isKilled := 0, true; isKilled; operationCount++ {
+// failEachOperation calls check with a new fixture for each file operation of prepare's jobs. That operation and all later ones have failed.
+func failEachOperation(t *testing.T, prepare func(*fixture), check func(*fixture, *vfs.MemFS)) {
+	for operationCount, hasFailed := 0, true; hasFailed; operationCount++ {
 		fs, remaining := vfs.NewCrashableMem(), operationCount
 		var intercept func(errorfs.Op) error
 		f := newInterceptedFixture(t, fs, &intercept)
+		prepare(f)
 		intercept = func(errorfs.Op) error {
 			if remaining--; remaining < 0 {
 				return syscall.EIO
 			}
 			return nil
 		}
-		f.appendEvents(5)
-		f.index.RequestFlush()
-		isKilled = f.runJobs() != nil
-		f.index.Close()
-		intercept = nil
-		f.openIndex()
-		f.requireNoObsoleteFiles()
-		durable := fs.CrashClone(vfs.CrashCloneCfg{})
-		require.Equal(t, readFiles(t, fs, f.config.Directory), readFiles(t, durable, f.config.Directory))
+		hasFailed, intercept = f.runJobs() != nil, nil
+		check(f, fs)
+	}
+}
+
+func prepareFirstFlush(f *fixture) {
+	f.appendEvents(5)
+	f.index.RequestFlush()
+}
+
+func TestRepeatedFirstFlushIsDurable(t *testing.T) {
+	t.Parallel()
+	failEachOperation(t, prepareFirstFlush, func(f *fixture, fs *vfs.MemFS) {
+		f.flushAll()
+		require.NoError(t, f.openAfterCrash(fs, 0).checkAll())
+	})
+}
+
+func TestOpenAfterAKilledProcessMakesWhatItFindsDurable(t *testing.T) {
+	t.Parallel()
+	prepareDrop := func(f *fixture) {
+		prepareFirstFlush(f)
+		f.flushAll()
+		f.index.DropPartition(0)
+	}
+	for _, prepare := range []func(*fixture){prepareFirstFlush, prepareDrop} {
+		failEachOperation(t, prepare, func(f *fixture, fs *vfs.MemFS) {
+			f.reopenIndex()
+			f.requireNoObsoleteFiles()
+			durable := readFiles(t, fs.CrashClone(vfs.CrashCloneCfg{}), f.config.Directory)
+			maps.DeleteFunc(durable, func(path string, _ []byte) bool { return strings.Contains(path, droppedSuffix) })
+			require.Equal(t, readFiles(t, fs, f.config.Directory), durable)
+		})
 	}
 }
 

@@ -33,11 +33,12 @@ type flush struct {
 // writeFlush advances totals, and saves those that are due in the run.
 func (d *shardDirectory) writeFlush(m *memtable, totals []cachedTotal, blockBytes int, buffers *jobBuffers) (*run, *routingTable, error) {
 	if m.after == 0 {
-		if err := durablefs.CreateDirectory(d.fs, d.path); err != nil {
+		// A failed or a concurrent flush may have created the parent without syncing it.
+		if err := durablefs.CreateRootDirectory(d.fs, d.path); err != nil {
 			return nil, nil, err
 		}
 	}
-	f := &flush{jobBuffers: buffers, memtable: m, entries: m.arena.forkArena()}
+	f := &flush{jobBuffers: buffers, memtable: m, entries: m.forkArena()}
 	advanceTotals(totals, m, &f.entries)
 	header := runHeader{base: m.base, types: slices.SortedFunc(slices.Values(m.types), compareNames)}
 	f.kinds = header.mapKinds(m.types)

@@ -160,8 +160,8 @@ func (x *Index) recoverShards() error {
 	} else if err != nil {
 		return err
 	}
-	// A process that crashed may have created or renamed a directory without syncing its parent.
-	if err := errors.Join(durablefs.SyncParentDirectory(fs, x.config.Directory), durablefs.SyncDirectory(fs, x.config.Directory)); err != nil {
+	// A process that crashed may have renamed a dropped partition without syncing the directory.
+	if err := durablefs.SyncDirectory(fs, x.config.Directory); err != nil {
 		return err
 	}
 	slices.Sort(names)
