@@ -38,6 +38,19 @@ The first version spent 12% in `runtime.newstack`. A goroutine starts with the a
 Two frames below the rule had 1.5 KB together, and their set-up now runs in functions that have returned by then. I had expected the reflective hash of the command to lead the profile; it takes 2.7%.
 The two changes were measured together. The profile is now flat.
 
+On a machine without other work (32 AMD EPYC cores; `--rate 310000 --duration 8s`, 16 processes; three alternating runs, every answer checked):
+
+| Build and style | Purchases/s | Client µs | p99 of other shows, ms |
+|---|---|---|---|
+| `ac152c54`, `totals` | 287,000; 300,000; 279,000 | 31.0; 29.5; 32.3 | 803; 193; 2,507 |
+| `eb03b48d`, which also recycles a blocking call's command; `totals` | 297,000; 304,000; 302,000 | 29.2; 28.4; 28.8 | 1,004; 232; 125 |
+| `eb03b48d`, `limit` | 304,000; 303,000; 305,000 | 23.7; 21.8; 23.9 | 46; 149; 38 |
+
+So the rate is 98 to 100% of that of hand-written limits, and each purchase ran its rule once. The target of 25 µs is missed: `limit` alone takes 22 to 24, and the rest is spread over
+the query, the command's hash, the stored result and cache misses after the wait. The latency is clearly worse than that of `limit`, and the cause is not established.
+At 100,000/s on a busy machine, the storage and sequencer loops were busy for about 3 µs per purchase, so 310,000/s is near their capacity, and `totals` kept them about 8% busier (one run each).
+A purchase stores a result, and a refusal takes a second request.
+
 Recycling would have let a `State` that outlives its run change another call's ranges. So a state refers to its totals through one small object per run, and panics afterwards.
 
 The benchmark reports twice the bytes between clients and nodes for `totals` in short runs. That is each process reading its executable once for the code hash, since the figure counts all reads.
