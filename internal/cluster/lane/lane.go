@@ -25,6 +25,7 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/translate"
 	"github.com/wildgate/tagstore/internal/runtime/credit"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
+	"github.com/wildgate/tagstore/internal/runtime/peerhealth"
 )
 
 const (
@@ -42,6 +43,8 @@ type Config struct {
 	FrameInterval time.Duration
 	// MaxEpochWait bounds how long an incomplete epoch delays the next one, and its own complete rows.
 	MaxEpochWait time.Duration
+	// KeepaliveInterval, unless 0, is the period of the messages that keep the connections of an idle node open.
+	KeepaliveInterval time.Duration
 	// StoresPayloadOnce keeps a payload only on the replicas of its key, instead of those of each tag. That saves disk
 	// and network, but a read of a tag then takes a second round trip and depends on other replica sets, so it is off.
 	// Turn it on only to measure. See journal/columnar-lane.md.
@@ -56,6 +59,8 @@ type laneContext struct {
 	// topology is nil until the first view.
 	topology *topology
 	history  knownHistory
+	// otherNodes treats all other nodes as one peer.
+	otherNodes peerhealth.Health
 }
 
 // Lane is one gateway lane. It implements machine.Machine.
@@ -67,6 +72,7 @@ type Lane struct {
 	translate.CallScopes
 
 	leader             leaderLink
+	prober             prober
 	lookups            lookupTable
 	intake             intake
 	preparer           preparer
@@ -90,7 +96,7 @@ func New(env machine.Environment, config Config) *Lane {
 	l.keys = translate.NewKeyGenerator(env.Random())
 	// Request IDs start at a random number, so that a reply to an earlier process matches nothing.
 	firstID := env.Random().Uint64()>>2 + 1
-	l.leader = leaderLink{laneContext: shared}
+	l.leader, l.prober = leaderLink{laneContext: shared}, prober{laneContext: shared}
 	l.lookups = lookupTable{laneContext: shared, lastID: firstID, byID: map[uint64]*lookup{}}
 	l.intake = intake{laneContext: shared, locks: &l.locks}
 	l.chains = chainTable{laneContext: shared, chains: map[protocol.Writer]*chain{}, ready: &l.preparer.ready}
@@ -107,6 +113,9 @@ func New(env machine.Environment, config Config) *Lane {
 // Step implements machine.Machine.
 func (l *Lane) Step(from protocol.Address, message protocol.Message) {
 	l.now = l.env.Now()
+	if from.Node != l.env.Address().Node {
+		l.otherNodes.RecordReply()
+	}
 	if view, isView := message.(*protocol.View); isView {
 		l.installMap(view.Map)
 		l.leader.handleView(view)
@@ -175,10 +184,12 @@ func (l *Lane) Flush() {
 		l.preparer.sweepEpochs()
 		l.committer.sweepBatches()
 		l.locks.sweepLocks()
+		l.prober.probeIfSilent()
 	}
 	if l.now-l.expiredAt >= machine.MaxIdleDuration {
 		l.expiredAt = l.now
 		l.chains.expireChains()
+		l.prober.keepLinksOpen(l.leader.announced)
 	}
 	l.lookups.hedgeLookups()
 	l.preparer.releaseReadyRows()
@@ -217,5 +228,5 @@ func (l *Lane) GetFenceToken() (token dcb.FenceToken) {
 
 // Status must be called as a step of the machine.
 func (l *Lane) Status() gateway.Status {
-	return gateway.Status{Ready: l.topology != nil, Stages: l.committer.stages}
+	return gateway.Status{Ready: l.topology != nil, IsIsolated: l.prober.isIsolated(), Stages: l.committer.stages}
 }

@@ -99,6 +99,9 @@ func (l *leaderLink) sendToOtherVoters(message protocol.Message) {
 }
 
 func (l *leaderLink) sendToVoter(node protocol.NodeID, message protocol.Message) {
+	if node != l.env.Address().Node {
+		l.otherNodes.RecordRequest(l.now)
+	}
 	to := protocol.Address{Node: node, Actor: protocol.ActorSequencer}
 	if relay := l.chooseRelay(); relay != "" {
 		message = &protocol.RelayRequests{Sequencer: node, Messages: []protocol.RelayedMessage{{Gateway: l.env.Address(), Message: message}}}

@@ -93,6 +93,7 @@ func (p *preparer) sendRequest(target *peer, request protocol.Message) {
 	if target.framedEpoch != p.frameNumber && !target.isLocal {
 		target.framedEpoch = p.frameNumber
 		p.frameCount++
+		p.otherNodes.RecordRequest(p.now)
 	}
 	target.recordRequest(p.now)
 	p.env.Send(target.address, request)

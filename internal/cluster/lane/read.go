@@ -146,7 +146,7 @@ func (q *pageQuery) advanceRead() {
 	if d.pendingCount > 0 {
 		return
 	}
-	if q.config.StoresPayloadOnce && !d.hasRequestedPayloads {
+	if !d.hasRequestedPayloads {
 		d.hasRequestedPayloads = true
 		if q.requestPayloads(); d.pendingCount > 0 {
 			return

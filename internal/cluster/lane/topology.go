@@ -23,6 +23,8 @@ type peer struct {
 	address protocol.Address
 	peerhealth.Health
 	isLocal, isDown bool
+	// hasAnswered is set by each reply, and cleared by ProbeStorage.
+	hasAnswered bool
 	// rank orders replicas for lookups, lowest first.
 	rank        uint64
 	requestedAt time.Duration
@@ -175,6 +177,7 @@ func (t *topology) rankPeers(random *rand.Rand) {
 func (t *topology) recordReply(node protocol.NodeID) {
 	if p := t.peers[node]; p != nil {
 		p.RecordReply()
+		p.hasAnswered = true
 	}
 }
 

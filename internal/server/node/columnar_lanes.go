@@ -16,17 +16,16 @@ var payloadPlacement string
 func init() {
 	newLane = func(env machine.Environment, config gateway.Config) laneMachine {
 		return columnarLane{lane.New(env, lane.Config{
-			FrameInterval: config.FrameInterval, MaxEpochWait: config.MaxEpochWait, StoresPayloadOnce: payloadPlacement == "once",
+			FrameInterval: config.FrameInterval, MaxEpochWait: config.MaxEpochWait, KeepaliveInterval: config.KeepaliveInterval,
+			StoresPayloadOnce: payloadPlacement == "once",
 		})}
 	}
 }
 
-// columnarLane neither forwards epochs nor probes for isolation yet.
+// columnarLane does not forward epochs yet, so it ignores the loads of gateways.
 type columnarLane struct{ *lane.Lane }
 
 func (columnarLane) SetLoads(bool, []protocol.NodeID) {}
-
-func (columnarLane) ProbeStorage() (isCutOff bool) { return false }
 
 func (l columnarLane) NewBackend(post func(func())) backend.Backend {
 	return lane.NewBackend(l.Lane, post)

@@ -1,0 +1,62 @@
+package lane
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+func TestLaneIsIsolatedOnlyWhileNoNodeAnswers(t *testing.T) {
+	c := startCluster(t, 1, 3, Config{})
+	c.runAppend(c.newRequestOn(0))
+	node := c.gateways[0]
+	c.holdPackets(func(sent *packet) bool {
+		return sent.to.Node == node.info.ID && sent.from.Actor == protocol.ActorSequencer
+	})
+	c.afterRound = func() { require.False(t, node.lane.Status().IsIsolated) }
+	c.runFor(time.Second)
+	c.afterRound, c.filterPacket = nil, nil
+	for _, node.isIsolated = range []bool{true, false} {
+		c.runFor(600 * time.Millisecond)
+		require.Equal(t, node.isIsolated, node.lane.Status().IsIsolated)
+	}
+}
+
+func TestStorageProbeReportsACutFromAllReplicaSets(t *testing.T) {
+	c := startCluster(t, 1, 6, Config{})
+	node := c.gateways[0]
+	for _, reachedSetCount := range []int{1, 0, 2} {
+		c.holdPackets(func(sent *packet) bool {
+			for _, set := range node.lane.topology.sets[:2-reachedSetCount] {
+				for _, member := range set.peers {
+					if sent.to == member.address && sent.from.Node == node.info.ID {
+						return true
+					}
+				}
+			}
+			return false
+		})
+		var isCutOff bool
+		for range storageRoundCount + 3 {
+			isCutOff = node.lane.ProbeStorage()
+			c.runFor(storageRoundInterval)
+		}
+		require.Equal(t, reachedSetCount == 0, isCutOff)
+	}
+}
+
+func TestIdleLaneKeepsItsLinksOpen(t *testing.T) {
+	c := startCluster(t, 1, 3, Config{KeepaliveInterval: time.Second})
+	probed := map[protocol.NodeID]bool{}
+	c.filterPacket = func(sent *packet) bool {
+		if hasMessageType[protocol.EpochRequest](sent) && sent.from.Node == c.gateways[0].info.ID {
+			probed[sent.to.Node] = true
+		}
+		return true
+	}
+	c.runFor(2 * time.Second)
+	require.Len(t, probed, len(c.stores))
+}
