@@ -40,6 +40,8 @@ type applicationSettings struct {
 	// callFaultPercent of the calls are refused, abandoned or delayed by their gateway.
 	callFaultPercent int
 	foldErrorPercent int
+	// lateSendPercent of the provisional appends and checks fail at once, and reach their gateway after later runs or after the answer.
+	lateSendPercent int
 	// bulkAppendCount large appends give the shows a long history.
 	bulkAppendCount int
 	// subscriptionCount is the number of subscriptions of each application.

@@ -83,19 +83,20 @@ func startCall[Result any](
 // a call, gives up on one that continues, or lets later calls and results overtake it.
 func serveCall[Result any](s *pipelineSession, call *pipelineCall, submit func(*pipelineSession, func(Result, error)), reply func(Result, error)) {
 	a := s.application
+	var zero Result
+	if percent := a.applications.lateSendPercent; percent > 0 && a.clients.isRunning && (call.IsProvisional || call.IsCheck) && !call.IsChained && a.drawPercent(percent) {
+		s.gateway.scheduleWork(a.drawDuration(a.getAppendLatency(), 64*a.getAppendLatency()), func() { submit(s, func(Result, error) {}) })
+		reply(zero, call.BuildUnansweredError("a proxy has given up"))
+		return
+	}
 	if !a.clients.isRunning || !a.drawPercent(a.applications.callFaultPercent) {
 		submit(s, reply)
 		return
 	}
-	var zero Result
 	delay := a.addJitter(drawElement[time.Duration](a.random, 1, 1, 4) * a.getAppendLatency())
 	switch fault := a.random.IntN(5); {
 	case fault == 0:
 		reply(zero, dcb.Errorf(dcb.CodeOverloaded, "the gateway has refused the call"))
-	case fault == 1 && (call.IsProvisional || call.IsCheck) && !call.IsChained && a.drawOneIn(2):
-		// The send arrives after the later runs of its command, or after its answer.
-		s.gateway.scheduleWork(drawElement(a.random, 4*delay, a.drawDuration(time.Millisecond, time.Second)), func() { submit(s, func(Result, error) {}) })
-		reply(zero, call.BuildUnansweredError("a proxy has given up"))
 	case fault == 1:
 		submit(s, func(Result, error) {})
 		s.gateway.scheduleWork(drawElement(a.random, 0, delay), func() { reply(zero, call.BuildUnansweredError("the gateway has given up")) })

@@ -43,15 +43,20 @@ type comparison struct {
 	threshold  int64
 	// With refuses, a true result ends the rule, which leaves the later totals without a guard.
 	refuses bool
+	// With skipsNext, a true result skips the next step.
+	skipsNext bool
 }
 
 // compareTotals returns one bit for each comparison that was made, below a leading 1.
 func (cmd *command) compareTotals(totals []comparedTotal) (results uint64, isRefused bool) {
 	results = 1
-	for _, step := range cmd.comparisons {
+	for index := 0; index < len(cmd.comparisons); index++ {
+		step := cmd.comparisons[index]
 		if results <<= 1; step.compare(totals[step.totalIndex], step.threshold) {
 			if results++; step.refuses {
 				return results, true
+			} else if step.skipsNext {
+				index++
 			}
 		}
 	}
@@ -63,7 +68,7 @@ func (cmd *command) addTotal(kind foldKind, tags ...string) func(compare compara
 	index := len(cmd.totals)
 	cmd.totals = append(cmd.totals, commandItem{kind, tags})
 	return func(compare comparator, threshold int64, refuses bool) {
-		cmd.comparisons = append(cmd.comparisons, comparison{index, compare, threshold, refuses})
+		cmd.comparisons = append(cmd.comparisons, comparison{totalIndex: index, compare: compare, threshold: threshold, refuses: refuses})
 	}
 }
 
@@ -105,6 +110,12 @@ var totalsShapes = []func(c *cluster, cmd *command, show string){
 			cmd.events = append(cmd.events, c.drawSale(other))
 		}
 	},
+	// A comparison that depends on another, so that the runs of one command guard different totals.
+	func(c *cluster, cmd *command, show string) {
+		cmd.addTotal(salesFold, show)(comparedTotal.Exceeds, c.random.Int64N(showCapacity), false)
+		cmd.comparisons[len(cmd.comparisons)-1].skipsNext = true
+		cmd.addTotal(salesFold, c.drawShowTag())(comparedTotal.Exceeds, c.random.Int64N(showCapacity), true)
+	},
 	// A total without tags, which the rule may leave uncompared.
 	func(c *cluster, cmd *command, _ string) {
 		if addComparison := cmd.addTotal(auditsFold); c.drawOneIn(2) {
@@ -128,7 +139,7 @@ var totalsShapes = []func(c *cluster, cmd *command, show string){
 // enableTotals makes some of the commands compare totals. The others fold and lock the same shows.
 func (settings *applicationSettings) enableTotals(s *scheduler) {
 	settings.totalsPercent, settings.estimateCount = drawElement(s.random, 30, 70, 100), drawElement(s.random, 1, 1000, 1000)
-	settings.repetitionPercent = drawElement(s.random, 5, 40, 60)
+	settings.repetitionPercent, settings.lateSendPercent = drawElement(s.random, 5, 40, 60), drawElement(s.random, 0, 5, 25)
 	for range totalsShapes {
 		settings.totalsShapePercents = append(settings.totalsShapePercents, drawElement(s.random, 0, 0, 10, 30, 100))
 	}
