@@ -193,7 +193,8 @@ func (a *readAhead) yieldPages(yield func(dcb.ReadPage, error) bool) {
 			return
 		}
 		aligned := a.alignPage(page, position)
-		continues := yield(aligned, nil)
+		// A consumer that starts a new read after each page would never pass a page that holds back its only append.
+		continues := len(a.held) > 0 && aligned.Position == position || yield(aligned, nil)
 		if a.source.ReleasePage(&page); !continues || !page.HasMore {
 			return
 		}

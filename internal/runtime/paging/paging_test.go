@@ -153,3 +153,19 @@ func TestRangesAreJoinedAtTheEndsOfAppends(t *testing.T) {
 	}
 	require.Equal(t, store.GetEvents(), events)
 }
+
+// A consumer that takes one page at a time, as for pagination, starts a new read after each.
+func TestEveryPageAdvancesWhenARangeHasOnlyOneAppend(t *testing.T) {
+	store := apitest.Store{TracksAppends: true}
+	for range 6 {
+		_, err := store.Append(apitest.NewAppend(dcb.MaxAppendEvents - 1))
+		require.NoError(t, err)
+	}
+	var position uint64
+	for page, err := range new(paging.Reader).IteratePages(dcb.ReadRequest{Head: uint64(len(store.GetEvents()))}, paging.Source{ReadPage: store.Read}) {
+		require.NoError(t, err)
+		require.True(t, page.Position > position || !page.HasMore, "a page stays at position %d", position)
+		position = page.Position
+	}
+	require.Len(t, store.GetEvents(), int(position))
+}
