@@ -69,7 +69,7 @@ func (m *memtable) findEntry(name Fingerprint, entryKind kind) entry {
 }
 
 // collectPostings appends the postings above after that have the first tag and one of the types of query, newest
-// first. It returns false if that takes more than maxSteps.
+// first. It stops, and returns false, instead of following more than maxSteps links.
 func (m *memtable) collectPostings(buffer []address, query *Query, after uint64, maxSteps int) ([]address, bool) {
 	if after >= m.through {
 		return buffer, true

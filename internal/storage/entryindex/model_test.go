@@ -258,7 +258,7 @@ func (f *fixture) checkRandomLookups() error {
 	}
 	query := drawElement(f.random, f.drawQuery(), drawElement(f.random, f.queries...))
 	applied := f.getAppliedPosition(query.Tags[0])
-	return f.checkScan(ScanQuery{query, drawElement(f.random, applied, f.random.Uint64N(applied+1)), drawElement(f.random, 3, 17, 1000), f.random.IntN(2) == 0})
+	return f.checkScan(ScanQuery{query, drawElement(f.random, applied, f.random.Uint64N(applied+1)), drawElement(f.random, 1, 3, 17, 1000), f.random.IntN(2) == 0})
 }
 
 // checkAll reads every key and every posting.

@@ -109,6 +109,9 @@ func (c *scan) scanMemtable(m *memtable) error {
 	if !c.overlapsRange(m.positionRange) {
 		return nil
 	}
+	if c.isBackward && c.through >= m.through && len(c.query.Tags) == 1 && c.scanNewest(m) {
+		return nil
+	}
 	list, err := c.index.listMatches(m, c.query, c.after, maxChainSteps)
 	if err != nil {
 		return err
@@ -126,6 +129,24 @@ func (c *scan) scanMemtable(m *memtable) error {
 		}
 	}
 	return nil
+}
+
+// scanNewest reports whether the first links of the tag's chain complete the scan, which then needs no list.
+func (c *scan) scanNewest(m *memtable) bool {
+	count, addresses := c.maxCount-len(c.matches), &c.index.scratch.addresses
+	if count > maxChainSteps {
+		return false
+	}
+	if *addresses, _ = m.collectPostings((*addresses)[:0], c.query, c.after, count-1); len(*addresses) < count {
+		return false
+	}
+	var p posting
+	for _, start := range *addresses {
+		m.getEntry(start).loadPosting(&p)
+		c.matches = append(c.matches, scanMatch{p.Match, p.quantity})
+	}
+	c.narrowRange(p.Position)
+	return true
 }
 
 func (c *scan) scanRun(r *run) error {
