@@ -29,11 +29,14 @@ type applyTarget struct {
 func (x *Index) Apply(partitions []uint64, keys []Key, events []Event, through uint64) {
 	targets := x.scratch.targets
 	for partition := range targets {
-		s := x.shards[partition]
-		targets[partition] = applyTarget{after: math.MaxUint64}
-		if m := s.active; partition/64 < len(partitions) && partitions[partition/64]>>(partition%64)&1 != 0 && s.damage == nil && through > m.through {
-			targets[partition] = applyTarget{m, m.through}
-			x.advanceMemtable(m, through)
+		targets[partition].after = math.MaxUint64
+		// The shards of other partitions are not touched, because a small batch would pay a cache miss for each.
+		if partition/64 >= len(partitions) || partitions[partition/64]>>(partition%64)&1 == 0 {
+			continue
+		}
+		if s := x.shards[partition]; s.damage == nil && through > s.active.through {
+			targets[partition] = applyTarget{s.active, s.active.through}
+			x.advanceMemtable(s.active, through)
 		}
 	}
 	partitionCount := uint64(len(targets))
@@ -58,7 +61,10 @@ func (x *Index) advanceMemtable(m *memtable, through uint64) {
 	if m.through == m.after {
 		m.startBytes = x.appliedBytes
 	}
-	m.through = through
+	isFirst := m.through == 0
+	if m.through = through; isFirst {
+		x.listUsedShards()
+	}
 }
 
 // addEntry returns a new entry of m for the caller to fill.

@@ -303,6 +303,16 @@ func BenchmarkOnSale(b *testing.B) {
 	w.measureTotals(b, "ShowTotalAfterOpen", w.types, func() []Fingerprint { return []Fingerprint{w.drawShow()} })
 }
 
+// BenchmarkEmptyBatch measures the fixed cost of a batch.
+func BenchmarkEmptyBatch(b *testing.B) {
+	n := newBenchmarkNode(b)
+	for b.Loop() {
+		n.head++
+		n.index.Apply(n.hosted, nil, nil, n.head)
+		n.index.StartJob(n.head)
+	}
+}
+
 // BenchmarkTagsPerEvent shows that costs are linear in the tags of an event. Each tag has 100,000 values.
 func BenchmarkTagsPerEvent(b *testing.B) {
 	for _, shape := range []struct {

@@ -87,13 +87,16 @@ type Index struct {
 	budget memoryBudget
 	// shards has one element for each partition, and then the shared one.
 	shards []*shard
-	chunks chunkPool
-	cache  pageCache
+	// usedShards keeps that order.
+	usedShards []*shard
+	chunks     chunkPool
+	cache      pageCache
 	// entryReader reads tag lists while termReader is in a block of postings.
 	termReader, entryReader blockReader
 
 	activeBytes, frozenBytes, metadataBytes int
-	frozenCount, usedShardCount             int
+	frozenCount                             int
+	hasDueFlush                             bool
 	// appliedBytes estimates the entries of all partitions that were passed to Apply.
 	appliedBytes uint64
 	statistics   Statistics
@@ -147,6 +150,7 @@ func Open(config Config) (*Index, error) {
 		x.Close()
 		return nil, fmt.Errorf("open index %s: %w", config.Directory, err)
 	}
+	x.listUsedShards()
 	x.measureMemtables()
 	x.measureFiles()
 	return x, nil
@@ -242,6 +246,7 @@ func (x *Index) DropPartition(partition int) {
 		x.shards[index].dropped = append(slices.Clone(old.dropped), old)
 	}
 	x.mayNeedMaintenance = true
+	x.listUsedShards()
 	x.measureMemtables()
 	x.measureFiles()
 }

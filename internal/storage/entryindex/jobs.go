@@ -98,13 +98,17 @@ func (x *Index) RequestFlush() {
 	for _, s := range x.shards {
 		s.flushThrough = s.active.through
 	}
+	x.measureMemtables()
 }
 
 // startFlush freezes the largest memtable whenever all together exceed their budget. Partitions that fill at the
 // same rate therefore flush in turn, each at twice its share of the budget.
 func (x *Index) startFlush(durablePosition uint64) *Job {
+	if !x.hasDueFlush && x.frozenCount == 0 && x.activeBytes <= x.budget.memtableBytes {
+		return nil
+	}
 	var largest *shard
-	for _, s := range x.shards {
+	for _, s := range x.usedShards {
 		if m := s.active; s.frozen == nil && m.through > m.after && s.damage == nil && len(s.dropped) == 0 {
 			if x.isFlushDue(s) {
 				x.freezeMemtable(s)
@@ -124,7 +128,7 @@ func (x *Index) startFlush(durablePosition uint64) *Job {
 	// The memtable that starts at the lowest position goes first, so that none waits forever.
 	var next *shard
 	shared := x.getSharedShard()
-	for _, s := range x.shards {
+	for _, s := range x.usedShards {
 		if s.frozen == nil || !x.canStartJob(jobFlush, s) || s != shared && s.frozen.through > durablePosition {
 			continue
 		}

@@ -38,25 +38,28 @@ func newMemoryBudget(byteCount, shardCount int) memoryBudget {
 // The caller must then stop the inflow of entries.
 func (x *Index) IsBacklogged() bool { return x.activeBytes+x.frozenBytes > x.budget.memtableBytes*3/2 }
 
+// listUsedShards divides the memory among the shards that are above position 0.
+func (x *Index) listUsedShards() {
+	x.usedShards = slices.DeleteFunc(slices.Clone(x.shards), func(s *shard) bool { return s.active.through == 0 })
+	x.budget = newMemoryBudget(int(x.config.MemoryBytes), len(x.usedShards))
+}
+
 func (x *Index) measureMemtables() {
-	x.activeBytes, x.frozenBytes, x.frozenCount, x.usedShardCount = 0, 0, 0, 0
-	for _, s := range x.shards {
-		if s.active.through > 0 {
-			x.usedShardCount++
-		}
+	x.activeBytes, x.frozenBytes, x.frozenCount, x.hasDueFlush = 0, 0, 0, false
+	for _, s := range x.usedShards {
 		// A damaged shard does not grow, and must not stop the others.
 		if s.damage != nil {
 			continue
 		}
 		if s.active.through > s.active.after {
 			x.activeBytes += s.active.getByteCount()
+			x.hasDueFlush = x.hasDueFlush || x.isFlushDue(s)
 		}
 		if s.frozen != nil {
 			x.frozenBytes += s.frozen.getByteCount()
 			x.frozenCount++
 		}
 	}
-	x.budget = newMemoryBudget(int(x.config.MemoryBytes), x.usedShardCount)
 }
 
 func (x *Index) measureFiles() {

@@ -55,7 +55,7 @@ func (x *Index) lookupTotalBatch(queries []Query, results []TotalResult) (err er
 	// Additions come last, because they invalidate the batch's cached totals.
 	for index := range count {
 		if total := &totals[index]; total.cached == nil && total.isWorthCaching() {
-			maxCount := max(1, x.budget.totalBytes/cachedTotalBytes/x.usedShardCount)
+			maxCount := max(1, x.budget.totalBytes/cachedTotalBytes/len(x.usedShards))
 			lookups[index].shard.totals.addTotal(total.name, total.query, total.prefixTotal, total.cost, maxCount)
 		}
 	}
