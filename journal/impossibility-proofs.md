@@ -150,3 +150,24 @@ And the address family is fixed beforehand: "all addresses of either family" wou
 **A replica that first returns after the upgrade can be checked.** Proof 3 needs X to have resumed under the earlier release. If it has not, the voters dropped the commit at p on the word of Y and Z,
 so every majority with X contains a replica that has applied it. X can compare its records through the dropped position with that peer, and the rest with the feed, before it serves. That keeps the requirement.
 That check [has since been built](bug-old-copy-of-only-voter.md#the-comparison), and the line now names only a node that has run under an earlier release.
+
+### A reused attempt ID
+
+By a second model, which wrote neither proof 3 nor the comparison. A replica X that first returns after the upgrade can still serve a lost record r, if its replacement s has the same position, timestamp and attempt ID.
+X was down when s was prepared, so both Y and Z acknowledged s. There are two cases.
+
+**Y stores s, and has not applied it: not a limit.** Every majority with X then holds the evidence. Y abstains if it has applied nothing of the range, and when it first needs an older record from X, X accepts r.
+An exact comparison has Y answer for the feed's commits from its prepared records.
+
+**Y stores r under that attempt ID: impossible.** The assumption and the requirement are those of [proof 3](#3-an-earlier-release-has-assigned-positions-twice). In addition, an earlier release acknowledges a prepare whose attempt ID
+it already stores without comparing the bytes, and its voters keep no event data. Let r and s have no key, and differ only in their data. Z is down from the upgrade on.
+
+| Execution | Steps under the earlier release |
+|---|---|
+| Right | X and Y store r as the attempt a, and Y is cut off. r commits at p with the timestamp t. X applies it, and stops until after the upgrade. The voters restart. Y is connected again, receives a resend of a, and applies r. |
+| Wrong | The same until X stops. The voters return on copies from before a's lease, and grant that lease ID again. s gets the attempt ID a. Z stores it, and Y acknowledges it as a resend. s commits at p with the timestamp t. Y applies r. |
+
+Once the voters have compacted their logs, only Z's disk has a trace of s. X and Y must serve r at p in the first execution, so they do in the second, where s was acknowledged at p. ∎
+
+So a lost record can remain on a node that never ran again under an earlier release, if a peer that did holds it too. When Z returns, it differs from both others and stops, although it has the only copy of s.
+Its directory stays intact, but the node that stops is the minority, not necessarily the one with the lost history. Both cases were run in the replica's test cluster, not with an earlier release's processes.

@@ -78,3 +78,19 @@ So this stays a known issue. A fourth node with only the `sequencer` role ends i
 | `TestRandomFaultsWhileVotesLeaveDownNodesLoseNoCommit`: faults and one old or empty disk during the moves | 3,000 seeds pass. |
 | The whole simulation, seeds 1 to 3,000 | One failed, without a loss: a start of the record log did not find a temporary file that it had listed. |
 | 4, 5 and 9 processes on a busy host, under eight writers. Zone a is killed or paused, each other node restarts, the zone returns while a voter starts on an old copy, and then zone b is killed | The last vote moved 3.7 to 4.8 s after the loss. In six runs, none of 35,722 acknowledged appends was missing. |
+
+## Review
+
+By a model that wrote neither the argument nor the code.
+
+**"Three nodes" holds, given (a) and (b).** B and the first process of C have equal inputs, and `TestPeerThatSawTheFinalStateOfAVoterCannotConfirmItsDisk` passes.
+
+- It also covers the case that matters, in which A is down before B stops, so that B can name C as its only witness. A then returns while C hangs.
+- That case needs all of (a). Without the replacement, nothing commits behind C's back. Without the resumption, C's confirmation could end with its process, and would be exact.
+- The replacement follows from the fault model: B restarts while C loses its disk. The resumption is a choice. An operator could be required to end a process before its address is reused,
+  and the [fault model](../docs/guarantees.md#fault-model) does not say that two processes of one node are tolerated.
+
+So this is impossible for a system that tolerates a replaced process and an old copy together, not for every system. A known issue is the right place for it.
+
+On real processes under six writers, no acknowledged append was lost and no seat sold twice in these cases: five voters became three, and the two former ones then met an old or an empty disk;
+of four nodes, a second voter restarted 3.0 to 4.2 s after the first was killed; twelve nodes lost two zones in turn, and a voter started on an old copy during each return. A restart up to 3.3 s after the loss waited for the lost voter, as documented.
