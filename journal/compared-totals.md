@@ -25,6 +25,15 @@ A refusal that the process has not predicted takes two requests, the append and 
 
 Commands with a total are never forwarded. A rule that needs both a total and a hot exact state thus gets turns, not an owner.
 
+## What a tester found
+
+An independent tester (a model) found two faults in the first version, in both clients.
+
+- **A wrong answer.** A generated key was not fenced unless a send had an unknown outcome. Behind a proxy that duplicates requests, the copy of a failed append committed after "sold out":
+  10 of 53,289 calls over HTTP. I had counted only the client's own resends. A refusal now fences any key of which an append was sent.
+- **"The first free seat of 60" never committed** from 32 taken seats on. A failure reports only the guarded totals, so each run learned one. After two failures, every total now gets a guard that always holds.
+  Guarding all from the start would cost a lookup per uncompared total, and a count before the run one more round trip.
+
 ## Processor time
 
 `bench onsale --rate 100000 --processes 5 --duration 5s` (6 s in the first row), on 32 cores with a load average of 40, one run each, every answer checked:

@@ -24,6 +24,12 @@ const MAX_EXECUTION_COUNT = 32;
 /** Bound the waits of a call for the client's own appends, such as those of the other buyers that a refund has woken. */
 const MAX_WAIT_COUNT = 4;
 const MAX_WAIT_MS = 250;
+/**
+ * A failure reports only guarded totals, so a rule that compares them in sequence learns one per execution.
+ * After this many failures every total has a guard, at least that of UNREACHABLE_COUNT.
+ */
+const MAX_PARTIAL_REPORT_COUNT = 2;
+const UNREACHABLE_COUNT = 2 ** 52;
 const NO_GUARDS = '"limits":[]';
 
 /** A total of a call's query. */
@@ -75,6 +81,9 @@ class DirectCall {
   #executionCount = 0;
   #conflictCount = 0;
   #waitCount = 0;
+  #reportCount = 0;
+  /** A failure of an append fences nothing, and a duplicate of its request may commit later. */
+  #hasSentAppend = false;
   /** The position of the last failure that has reported totals. */
   #reportedAt?: number;
 
@@ -133,6 +142,7 @@ class DirectCall {
     for (const input of this.#totals) {
       input.estimate = estimates.findValue(input.key) ?? input.estimate;
       input.guard = new Guard(input.estimate?.total ?? ZERO_TOTAL);
+      if (this.#reportCount >= MAX_PARTIAL_REPORT_COUNT) input.guard.compareCount(UNREACHABLE_COUNT);
     }
     this.#foldPositions = this.#folds.map(({ position }) => position);
     const endWrites: ((lastPosition?: number) => void)[] = [];
@@ -222,6 +232,7 @@ class DirectCall {
     const fields =
       `${decision.fields},${this.#encodeGuards(decision)},"commandHash":"${this.#commandHash}","isProvisional":true,` +
       `"idempotencyKey":${JSON.stringify(idempotencyKey)}${this.#isKeyUnused ? ',"isNewKey":true' : ""}`;
+    this.#hasSentAppend = true;
     const append = sendAppend(this.runner.transport, call, fields);
     for (const { estimate, guard, own } of this.#totals)
       if (guard.isBounded && own.count > 0) estimate?.trackAppend(own, append);
@@ -235,7 +246,7 @@ class DirectCall {
 
   /** True if no other call has the key, and no send of this one may commit. */
   get #isKeyUnused(): boolean {
-    return this.command.call.isNewKey && !this.command.call.isInDoubt;
+    return this.command.call.isNewKey && !this.#hasSentAppend && !this.command.call.isInDoubt;
   }
 
   /** Returns a position at which the guards of the execution held, and fences the key. */
@@ -281,6 +292,7 @@ class DirectCall {
     if (hasCode(error, "conflict")) return this.#handleConflict(error);
     if (!hasCode(error, "limit_exceeded") || !error.totals) throw error;
     this.#reportedAt = error.position ?? 0;
+    this.#reportCount++;
     const totals = error.totals.splice(
       error.totals.length - this.#totals.filter(({ guard }) => guard.isBounded).length,
     );

@@ -118,9 +118,9 @@ test("a new client sells in one request, and a registration needs none", async (
 
   const { client, takeOperations } = createRecordingClient();
   const handle = await client.register(decider);
-  for (const operation of ["append", "check"]) {
+  for (const operations of [["append", "check"], ["check"]]) {
     assert.equal((await handle.decide(2)).result, "sold out");
-    assert.deepEqual(takeOperations(), [operation]);
+    assert.deepEqual(takeOperations(), operations);
   }
   const pending = handle.decide(1);
   await handle.close();

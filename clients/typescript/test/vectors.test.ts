@@ -76,6 +76,7 @@ async function prepareClient(context: TestContext, { items, estimates = [] }: an
       ? { error: { code: "limit_exceeded", position: 1, totals } }
       : { firstPosition: 1, lastPosition: 1 },
   );
+  if (totals.length > 0) (await takeOutput()).respond({ position: 1, committed: false });
   await pending;
   return { client, selected, script, takeOutput };
 }

@@ -28,6 +28,9 @@ const (
 	// A call waits up to maxWaitCount times for the appends of other calls, and no more after a wait has reached waitTimeout.
 	maxWaitCount = 4
 	waitTimeout  = 250 * time.Millisecond
+	// A failure reports only guarded totals, so a rule that compares them in sequence learns one per run.
+	// After maxPartialReportCount failures every total has a guard, at least that of unreachableCount.
+	maxPartialReportCount, unreachableCount = 2, 1 << 52
 	// maxConflictDelay bounds the sum of the retry delays of a call's conflicts.
 	maxConflictDelay = 10 * time.Second
 )
@@ -86,9 +89,9 @@ type Call struct {
 	// outcome is the answer that the current request confirms.
 	outcome core.Answer
 	purpose checkPurpose
-	// reportPosition is that of the last failure, if hasReport is set.
+	// reportPosition is that of the last failure, of which there were reportCount.
 	reportPosition uint64
-	hasReport      bool
+	reportCount    int
 	// lastRun is the last one that was sent, or else the replay. original is set from the start of a replay.
 	lastRun  core.RecordedRun
 	original *dcb.KeyStatus
@@ -125,6 +128,9 @@ func (c *Call) startRun() Step {
 func (c *Call) BeginRun() {
 	if c.original == nil {
 		c.Estimates.beginRun(c.Totals)
+	}
+	for i := 0; i < len(c.Totals) && c.reportCount >= maxPartialReportCount; i++ {
+		c.Totals[i].CountExceeds(unreachableCount)
 	}
 }
 
@@ -186,6 +192,8 @@ func (c *Call) CompleteRun(run *core.Run, condition *dcb.AppendCondition) Step {
 		Events: run.Events, Condition: condition, Limits: run.Limits, Receipt: c.lastRun.Receipt, IsProvisional: true,
 		IdempotencyKey: command.Key, IsNewKey: !command.KeyMayBeUsed, FenceToken: command.FenceToken, CallScope: command.CallScope, CallID: command.CallID,
 	}
+	// A failure of this append fences nothing, and a lost or duplicated send of it may commit later.
+	command.KeyMayBeUsed = true
 	return StepAppend
 }
 
@@ -200,7 +208,7 @@ func (c *Call) CompleteWait(hasTimedOut bool) Step {
 // confirmRefusal needs only the fence if the last failure has shown all guards of the run to hold.
 func (c *Call) confirmRefusal(condition *dcb.AppendCondition) Step {
 	c.outcome.Verdict = core.Refused
-	if c.hasReport && condition == nil && c.isConfirmedByReport() {
+	if c.reportCount > 0 && condition == nil && c.isConfirmedByReport() {
 		c.outcome.DecidedAt = c.reportPosition
 		return c.fenceKey()
 	}
@@ -283,7 +291,7 @@ func (c *Call) handleFailure(err error) Step {
 // resendAppend settles a request before the rule runs again. Its lost send may still commit after a later failure, which fences nothing.
 func (c *Call) resendAppend(err error, now time.Duration) Step {
 	command := c.Command
-	command.KeyMayBeUsed, command.MayHaveCommitted = true, true
+	command.MayHaveCommitted = true
 	if c.resendCount++; c.resendCount > maxResendCount || command.GetAge(now) >= maxResendAge || command.Call.Err() != nil {
 		return c.Fail(err)
 	}
@@ -315,7 +323,7 @@ func (c *Call) takeReport(failure *dcb.Error) Step {
 			t.report, reported = report{reported[0], failure.Position}, reported[1:]
 		}
 	}
-	c.reportPosition, c.hasReport = failure.Position, true
+	c.reportPosition, c.reportCount = failure.Position, c.reportCount+1
 	c.Estimates.shareReports(c.Totals)
 	if failure.LimitIndex < len(failure.Totals)-guardCount && c.isConfirmedByReport() {
 		// The rule on the exact log gives these events, and they exceed a limit of the application.
