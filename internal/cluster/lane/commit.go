@@ -128,8 +128,7 @@ func (c *committer) handleLeaseExpired(lease protocol.LeaseID) {
 	}
 }
 
-// submitBatch takes ready attempts from the index next on, and returns the index of the first that it leaves. Submitting one may
-// add others. The batch names the oldest map under which one of them counted its quorums, which can only cause a retry.
+// submitBatch takes ready attempts from the index next on, and returns the index of the first that it leaves. Submitting one may add others.
 func (c *committer) submitBatch(next int) int {
 	b := &commitBatch{
 		number: c.lastNumber + 1, mapVersion: c.topology.clusterMap.Version, oldestAt: c.now, sentAt: c.now,
@@ -146,7 +145,7 @@ func (c *committer) submitBatch(next int) int {
 		} else {
 			c.writer.AddRequest(new(c.chains.buildRequest(r.member, b.number)))
 		}
-		b.attempts, b.oldestAt, b.mapVersion = append(b.attempts, a), min(b.oldestAt, a.epoch.oldestAt), min(b.mapVersion, a.epoch.topology.clusterMap.Version)
+		b.attempts, b.oldestAt = append(b.attempts, a), min(b.oldestAt, a.epoch.oldestAt)
 	}
 	if len(b.attempts) > 0 {
 		c.lastNumber, b.requests, c.batches = b.number, c.writer.TakeList(), append(c.batches, b)
@@ -155,7 +154,7 @@ func (c *committer) submitBatch(next int) int {
 	return next
 }
 
-// admitAttempt reports whether a may be submitted now. Otherwise it has failed its row r, or parked it.
+// admitAttempt reports whether a may be submitted now. Otherwise it has failed, retried or parked its row r.
 func (c *committer) admitAttempt(a attempt, r *row) bool {
 	err := c.history.checkBarePosition(r.call.BarePosition)
 	if c.intake.hasCallEnded(r) {
@@ -166,6 +165,13 @@ func (c *committer) admitAttempt(a attempt, r *row) bool {
 	if err != nil {
 		a.endAttempt()
 		c.intake.failRow(r, err)
+		return false
+	}
+	// The batch names the current map, so the sequencer cannot detect a change between that and the map of the epoch.
+	if c.topology.hasChangedSince(r.commit.Partitions, a.epoch.topology.clusterMap.Version) {
+		c.env.Probe("gateway.quorum_voided")
+		a.endAttempt()
+		c.intake.retryRow(r)
 		return false
 	}
 	if c.now-r.batch.startedAt >= protocol.LockWaitTimeout {

@@ -165,7 +165,11 @@ func (l *Lane) installMap(clusterMap *protocol.ClusterMap) {
 	if l.topology != nil && clusterMap.Version <= l.topology.clusterMap.Version {
 		return
 	}
-	l.topology = newTopology(clusterMap, l.topology, l.env.Address().Node)
+	previous := l.topology
+	if l.topology = newTopology(clusterMap, previous, l.env.Address().Node); previous != nil && l.topology.layoutVersion != previous.layoutVersion {
+		// The parked members whose quorums are void must be stored again together, not each after its dependency.
+		l.preparer.visitMembers(l.chains.wakeMember)
+	}
 	l.topology.rankPeers(l.env.Random())
 	l.history.recordRestore(&clusterMap.Restore)
 	l.identity.Store(&identity{clusterMap.Hasher, l.topology.historyID})

@@ -105,14 +105,10 @@ func (l *lockTable) resetLocks() {
 	for _, h := range l.handoffQueue {
 		l.decideHandoff(h, 0)
 	}
-	for _, e := range l.preparer.epochs {
-		for _, r := range e.rows {
-			if r != nil && r.member != nil {
-				l.reclaimReleases(r.member)
-				l.endWait(r.member)
-			}
-		}
-	}
+	l.preparer.visitMembers(func(m *member) {
+		l.reclaimReleases(m)
+		l.endWait(m)
+	})
 }
 
 // listClaims returns the claims in an order that a simulation can repeat.

@@ -221,11 +221,15 @@ func (p *preparer) findAttempt(sequence uint64) (a attempt, isLive bool) {
 	return a, a.getRow() != nil
 }
 
-// isStillPrepared reports whether a new attempt would store and check nothing that a has not.
-func (p *preparer) isStillPrepared(a attempt) bool {
-	r, version, recent := a.getRow(), a.epoch.topology.clusterMap.Version, p.history.getRecentPosition()
-	return (!r.skipsWrite || len(r.commit.Events) == 0 || r.isRefusalCertain()) && version >= p.history.restore.Version && !p.topology.hasChangedSince(r.participants, version) &&
-		r.commit.KeyChecked >= recent && !slices.ContainsFunc(r.commit.Guards, func(guard protocol.Guard) bool { return guard.Checked < max(recent, r.requiredCheckEnd) })
+// visitMembers calls visit with the member of each live attempt that has one, oldest first.
+func (p *preparer) visitMembers(visit func(*member)) {
+	for _, e := range p.epochs {
+		for _, r := range e.rows {
+			if r != nil && r.member != nil {
+				visit(r.member)
+			}
+		}
+	}
 }
 
 // changeLease takes a new lease, or 0. No attempt of the previous one may be able to commit any more, so

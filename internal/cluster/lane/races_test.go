@@ -55,7 +55,7 @@ func TestAcknowledgmentOfARestartedReplicaDoesNotCommit(t *testing.T) {
 	release()
 	_, err := call.awaitAnswer(c)
 	require.NoError(t, err)
-	require.Positive(t, c.probes["sequencer_map_outdated"])
+	require.Positive(t, c.probes["gateway.quorum_voided"])
 }
 
 func TestAppendOutlastsTheRestartOfMostReplicas(t *testing.T) {
@@ -135,4 +135,33 @@ func TestUnionDoesNotEndInsideAnAppend(t *testing.T) {
 	for _, isBackward := range []bool{false, true} {
 		checkRead(c, log, dcb.ReadRequest{Query: dcb.Query{Items: []dcb.QueryItem{{Tags: []string{"a"}}, {Tags: []string{"b"}}}}, Limit: 1, Backwards: isBackward}, 0)
 	}
+}
+
+// A member without events has no quorum that could become void, and so keeps its attempt from the earlier map.
+func TestLongChainWithChecksRecoversAtOnceFromAReplicaRestart(t *testing.T) {
+	const memberCount = 200
+	c := startCluster(t, 1, 3, Config{})
+	c.runAppend(c.newRequestOn(0))
+	release := c.holdPackets(func(sent *packet) bool {
+		return hasMessageType[protocol.EpochReply](sent) && sent.from.Node != c.stores[0].info.ID
+	})
+	var last *outcome[dcb.AppendResult]
+	for index := uint64(1); index <= memberCount; index++ {
+		link := &dcb.ChainLink{ID: 1, Index: index, DependsOn: []uint64{index - 1}[:min(index-1, 1)]}
+		request := &dcb.AppendRequest{Condition: &dcb.AppendCondition{FailIfEventsMatch: dcb.Query{Items: []dcb.QueryItem{counterItem}}, Chain: link}}
+		if index%2 == 1 {
+			request.Events = []dcb.Event{{Type: "Type"}}
+		}
+		// The later members are prepared, and parked behind the first.
+		if last = c.startAppend(request); index == 1 {
+			c.runFor(5 * roundDuration)
+			c.filterPacket = nil
+		}
+	}
+	c.runFor(20 * roundDuration)
+	c.restartStores(c.stores[0])
+	release()
+	_, err := last.awaitAnswer(c)
+	require.NoError(t, err)
+	require.Less(t, last.endedAt-last.startedAt, 2*prepareResendDelay)
 }

@@ -2,6 +2,7 @@ package lane
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -35,12 +36,18 @@ func (c *committer) resubmitAttempt(a attempt, verdict *protocol.Verdict) bool {
 	if m != nil && m.link.ID != 0 && m.batchNumber >= c.chains.retryBarrier {
 		c.chains.retryBarrier = c.lastNumber + 1
 	}
-	if m == nil || verdict.Code == protocol.VerdictRetry && !c.preparer.isStillPrepared(a) {
+	if m == nil || verdict.Code == protocol.VerdictRetry && r.needsNewAttempt(c.history.getRecentPosition()) {
 		return false
 	}
 	c.locks.sendReleases(m)
 	c.preparer.ready = append(c.preparer.ready, a)
 	return true
+}
+
+// needsNewAttempt reports whether r must still be stored, or has a check that ends before the position recent.
+func (r *row) needsNewAttempt(recent uint64) bool {
+	return r.skipsWrite && len(r.commit.Events) > 0 && !r.isRefusalCertain() || r.commit.KeyChecked < recent ||
+		slices.ContainsFunc(r.commit.Guards, func(guard protocol.Guard) bool { return guard.Checked < max(recent, r.requiredCheckEnd) })
 }
 
 // applyVerdict finishes r or queues its next attempt. Its attempt has ended.
