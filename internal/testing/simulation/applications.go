@@ -55,6 +55,8 @@ type applicationSettings struct {
 	unroutedPercent, appendPercent, repetitionPercent, cancellationPercent int
 	// totalsPercent of the commands compare totals, of which a process estimates estimateCount.
 	totalsPercent, estimateCount int
+	// collisionPercent of the totals share their estimate with other items, so that a count can be estimated too high.
+	collisionPercent int
 	// totalsShapePercents has one element per element of totalsShapes.
 	totalsShapePercents []int
 

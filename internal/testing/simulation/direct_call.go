@@ -12,12 +12,8 @@ import (
 
 // This file takes the place of client/decide/direct.go: it performs the steps of a totals.Call.
 
-const (
-	// maxDirectConflictCount conflicts lead to the executor, as in package client/decide.
-	maxDirectConflictCount = 3
-	// One total in collisionRarity shares its estimate with other items, so that a count can be estimated too high.
-	collisionRarity = 12
-)
+// maxDirectConflictCount conflicts lead to the executor, as in package client/decide.
+const maxDirectConflictCount = 3
 
 // directCall is the state of a decisionCall with totals.
 type directCall struct {
@@ -46,7 +42,7 @@ func (a *application) startDirectCall(call *decisionCall, command *decide.Comman
 		token = drawElement(a.random, token, dcb.NewFenceToken(0))
 	}
 	for _, item := range a.decider.convertItems(call.totals) {
-		if a.clients.isRunning && a.drawOneIn(collisionRarity) {
+		if a.clients.isRunning && a.drawPercent(a.applications.collisionPercent) {
 			item.Key = 0
 		}
 		d.plan.Totals = append(d.plan.Totals, totals.NewTotal(item))

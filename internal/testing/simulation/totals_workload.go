@@ -140,6 +140,7 @@ var totalsShapes = []func(c *cluster, cmd *command, show string){
 func (settings *applicationSettings) enableTotals(s *scheduler) {
 	settings.totalsPercent, settings.estimateCount = drawElement(s.random, 30, 70, 100), drawElement(s.random, 1, 1000, 1000)
 	settings.repetitionPercent, settings.lateSendPercent = drawElement(s.random, 5, 40, 60), drawElement(s.random, 0, 5, 25)
+	settings.collisionPercent = drawElement(s.random, 0, 10, 30)
 	for range totalsShapes {
 		settings.totalsShapePercents = append(settings.totalsShapePercents, drawElement(s.random, 0, 0, 10, 30, 100))
 	}
