@@ -41,6 +41,7 @@ type applicationSettings struct {
 	callFaultPercent int
 	foldErrorPercent int
 	// lateSendPercent of the provisional appends and checks fail at once, and reach their gateway after later runs or after the answer.
+	// As many of the appends that exceed a limit are duplicated.
 	lateSendPercent int
 	// bulkAppendCount large appends give the shows a long history.
 	bulkAppendCount int

@@ -27,6 +27,8 @@ type directCall struct {
 	seenVersions []foldVersion
 	// request is the last one, which a cancellation aborts.
 	request *pipelineCall
+	// hasDuplicate is set if the network has duplicated an append. Only a refusal stops that copy, and no error does.
+	hasDuplicate bool
 }
 
 // foldVersion is the state of an item through position.
@@ -211,7 +213,21 @@ func (d *directCall) sendAppend() {
 		if err != nil {
 			d.counters["totals.append."+string(dcb.GetCode(err))]++
 		}
+		if dcb.GetCode(err) == dcb.CodeLimitExceeded && d.drawPercent(d.applications.lateSendPercent) {
+			d.duplicateAppend(sent)
+		}
 		d.performStep(d.plan.CompleteAppend(result, err, d.getTime()))
+	})
+}
+
+// duplicateAppend delivers a copy of request later, of which the application learns nothing.
+func (d *directCall) duplicateAppend(request *dcb.AppendRequest) {
+	d.hasDuplicate = true
+	d.clients.history.BeginAppend(d.now, request)
+	d.scheduleAction(d.drawLateDelay(), func() {
+		d.useLane(func(lane *gatewayLane) {
+			submitCall(d.cluster, lane, lane.SubmitAppends, request, func(dcb.AppendResult, error) {})
+		})
 	})
 }
 

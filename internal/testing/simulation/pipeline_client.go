@@ -79,13 +79,18 @@ func startCall[Result any](
 	a.sendCall(call)
 }
 
+// drawLateDelay returns the delay of a send that later runs of its command, or its answer, can overtake.
+func (c *cluster) drawLateDelay() time.Duration {
+	return c.drawDuration(c.getAppendLatency(), 64*c.getAppendLatency())
+}
+
 // serveCall sometimes does what a gateway may do at any time, but rarely does: it refuses
 // a call, gives up on one that continues, or lets later calls and results overtake it.
 func serveCall[Result any](s *pipelineSession, call *pipelineCall, submit func(*pipelineSession, func(Result, error)), reply func(Result, error)) {
 	a := s.application
 	var zero Result
 	if percent := a.applications.lateSendPercent; percent > 0 && a.clients.isRunning && (call.IsProvisional || call.IsCheck) && !call.IsChained && a.drawPercent(percent) {
-		s.gateway.scheduleWork(a.drawDuration(a.getAppendLatency(), 64*a.getAppendLatency()), func() { submit(s, func(Result, error) {}) })
+		s.gateway.scheduleWork(a.drawLateDelay(), func() { submit(s, func(Result, error) {}) })
 		reply(zero, call.BuildUnansweredError("a proxy has given up"))
 		return
 	}

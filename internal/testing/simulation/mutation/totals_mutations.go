@@ -25,6 +25,10 @@ var totalsMutations = []mutation{
 	{"totals: reported refusal fences its key", keyFile, "if !c.Command.KeyMayBeUsed {", "if true {"},
 	{"totals: checked refusal fences its key", callFile, "; c.Command.KeyMayBeUsed {", "; c.Command.KeyMayBeUsed && purpose != confirmsRun {"},
 	{"totals: sent append marks the key", callFile, "command.KeyMayBeUsed = true", ""},
+	{
+		"totals: failed append marks the key", callFile,
+		"defer c.Estimates.releaseTotals(c.Totals, 0)", "defer c.Estimates.releaseTotals(c.Totals, 0)\n\tc.Command.KeyMayBeUsed = !c.Append.IsNewKey || c.Command.MayHaveCommitted",
+	},
 	{"totals: unknown outcome forbids a definite error", callFile, "command.MayHaveCommitted = true", ""},
 	{"totals: append has the token of its call", callFile, "FenceToken: command.FenceToken, ", ""},
 	{"totals: duplicate is no commit", callFile, "err == nil && !result.Duplicate", "err == nil"},
