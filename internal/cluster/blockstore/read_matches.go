@@ -14,7 +14,7 @@ import (
 // matchBounds tells how far the index was scanned.
 type matchBounds struct {
 	// Unless isComplete is set, the scan has stopped after the position resume, or if it is backward, before it. The
-	// matches then go on for the length of the longest append, so they include the rest of the append at resume.
+	// matches then go on, so that they include the rest of the append of the last one before that.
 	resume     uint64
 	isComplete bool
 }

@@ -1,7 +1,6 @@
 package blockstore
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -20,7 +19,9 @@ const (
 	maxReplyBytes  = 4 << 20
 	maxReplyEvents = 64 << 10
 	// maxTagMatches bounds the matches that one read takes from the index, apart from those of its last append.
-	maxTagMatches = 4096
+	maxTagMatches = 16 << 10
+	// minEventBytes estimates how many matches can fit into a reply.
+	minEventBytes = 128
 )
 
 // rangeReaders keeps the buffers of reads.
@@ -181,20 +182,22 @@ func (q *readQueue) planKeyRead(request *protocol.EventRequest) (protocol.Messag
 }
 
 func (q *readQueue) planTagRead(request *protocol.EventRequest) (protocol.Message, readJob, error) {
+	limit := newReplyLimit(request)
 	query := entryindex.ScanQuery{
 		Query: entryindex.Query{Tags: request.Tags, Types: request.Types, After: request.After}, Through: request.Through,
-		MaxCount: int(min(cmp.Or(request.MaxEvents, maxTagMatches), maxTagMatches)), IsBackward: request.IsBackward,
+		MaxCount: min(limit.maxEvents, limit.maxBytes/minEventBytes+1, maxTagMatches), IsBackward: request.IsBackward,
 	}
 	matches, resume, err := q.indexer.index.Scan(query, nil)
 	reply := &protocol.EventReply{ID: request.ID, Covered: request.Through}
-	// The last append may continue beyond resume, for fewer than dcb.MaxAppendEvents positions.
-	if query.MaxCount = dcb.MaxAppendEvents; request.IsBackward {
+	// The last append may continue beyond resume, for fewer than dcb.MaxAppendEvents positions, and with the same timestamp.
+	if request.IsBackward {
 		query.After, query.Through = max(request.After, resume-min(resume, dcb.MaxAppendEvents)), resume
 	} else {
 		query.After, query.Through = resume, min(request.Through, resume+dcb.MaxAppendEvents)
 	}
 	bounds := matchBounds{resume: resume, isComplete: query.After >= query.Through}
-	for err == nil && query.After < query.Through {
+	last := len(matches) - 1
+	for query.MaxCount = 4; err == nil && last >= 0 && query.After < query.Through && matches[len(matches)-1].Timestamp == matches[last].Timestamp; query.MaxCount *= 4 {
 		if matches, resume, err = q.indexer.index.Scan(query, matches); request.IsBackward {
 			query.Through = resume
 		} else {
