@@ -10,7 +10,7 @@ import (
 	"github.com/wildgate/tagstore/internal/runtime/peerhealth"
 )
 
-// A few storage nodes poll the leader continuously, which gives the lowest latency. Many
+// A few storage nodes poll the leader, which gives the lowest latency. Many
 // poll followers instead, at intervals proportional to their number, which bounds the voters' load.
 const (
 	maxLeaderPollerCount = 12
@@ -19,6 +19,9 @@ const (
 	pollIntervalPerHost       = 100 * time.Microsecond
 	urgentPollIntervalPerHost = 40 * time.Microsecond
 	minPollInterval           = 20 * time.Millisecond
+	// A frame costs each partition a list. Few hosts therefore also pause after one with minBusyFramePositions, unless a request waits.
+	busyPollInterval      = 10 * time.Millisecond
+	minBusyFramePositions = 16
 	// idlePollInterval applies after a frame that did not advance.
 	idlePollInterval = 500 * time.Millisecond
 	// feedTimeout exceeds the time for which a voter holds an idle poll. With many hosts it doubles up to maxFeedTimeoutShift times.
@@ -82,7 +85,7 @@ func (s *feedSource) getTimeout() time.Duration {
 
 // admitPoll reports whether a poll may be sent now, and if so counts it.
 func (s *feedSource) admitPoll(now time.Duration, isBehindHead, isAwaited bool) bool {
-	if !s.isPaced() || now >= s.dueAt || isBehindHead {
+	if now >= s.dueAt || isBehindHead || isAwaited && !s.isPaced() {
 		return true
 	}
 	if !isAwaited || now < s.urgentAt {
@@ -108,8 +111,10 @@ func (s *feedSource) handleTimeout(view *protocol.View, now time.Duration) {
 // that has nothing new, because a follower that is cut off from the leader looks idle.
 func (s *feedSource) recordFrame(view *protocol.View, sender protocol.NodeID, frame *protocol.FeedFrame, now time.Duration) {
 	isIdle, preferred := frame.To == frame.From, s.choosePreferredVoter(view, frame.Leader)
-	if s.timeoutCount, s.expectsResend, s.dueAt = 0, false, now+s.getInterval(); isIdle {
+	if s.timeoutCount, s.expectsResend, s.dueAt = 0, false, now+s.getInterval(); isIdle && s.isPaced() {
 		s.dueAt = now + idlePollInterval
+	} else if frame.To-frame.From >= minBusyFramePositions {
+		s.dueAt = now + max(s.getInterval(), busyPollInterval)
 	}
 	switch isAvoided := preferred == s.avoided && now < s.avoidedUntil; {
 	case preferred == sender || preferred != "" && !isAvoided:
