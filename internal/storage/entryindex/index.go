@@ -95,7 +95,7 @@ type Index struct {
 	termReader, entryReader blockReader
 
 	activeBytes, frozenBytes, metadataBytes int
-	frozenCount                             int
+	frozenCount, addedTotalCount            int
 	hasDueFlush                             bool
 	// appliedBytes estimates the entries of all partitions that were passed to Apply.
 	appliedBytes uint64

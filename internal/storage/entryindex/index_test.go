@@ -260,14 +260,14 @@ func TestTotalsDoNotOverflow(t *testing.T) {
 	require.Equal(t, TotalResult{format.Total{Count: 6, QuantityHigh: -3}, 8}, results[0])
 }
 
-func TestPageCacheShrinks(t *testing.T) {
+func TestPageCacheFollowsItsCapacity(t *testing.T) {
 	t.Parallel()
 	f := newUniformFixture(t, 0)
 	f.applyEvents(10, func(uint64) Event { return Event{} })
 	f.flushAll()
 	table, references := f.index.shards[0].tables[0], make([]pageReference, 3*slabFrameCount)
 	var cache pageCache
-	for _, frameCount := range []int{3 * slabFrameCount, slabFrameCount, 2 * slabFrameCount} {
+	for _, frameCount := range []int{200, 3 * slabFrameCount, slabFrameCount, 2*slabFrameCount + 1} {
 		cache.setCapacity(frameCount * (pageBytes + 8))
 		for index := range references {
 			_, err := cache.getPage(&table.sealedFile, &references[index], 0)
@@ -277,6 +277,7 @@ func TestPageCacheShrinks(t *testing.T) {
 		for index := range references {
 			if frame := references[index].frame; frame != 0 {
 				require.Same(t, &references[index], cache.owners[frame-1])
+				require.Equal(t, cache.getFrame(1), cache.getFrame(frame))
 				frames = append(frames, frame)
 			}
 		}

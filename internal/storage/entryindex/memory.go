@@ -12,6 +12,8 @@ const (
 	maxMemtableBudget = 256 << 20
 	// A quarter of the memory caches totals up to smallTotalBudget, and a sixteenth beyond that.
 	smallTotalBudget = 48 << 20
+	// The page cache is resized whenever the cached totals have grown by maxAddedTotals.
+	maxAddedTotals = 1024
 	// maxMergeBytes bounds the summed inputs of a merge of runs, and with it the merge's duration and spare disk space.
 	maxMergeBytes = 1 << 30
 )
@@ -21,8 +23,8 @@ type memoryBudget struct {
 	// memtableBytes bounds the active memtables. Frozen ones, unused chunks and the buffers of jobs take half as much again.
 	memtableBytes int
 	totalBytes    int
-	// fileBytes holds the metadata of the files. The page cache gets what that leaves, but at least an eighth.
-	fileBytes int
+	// cacheBytes holds the totals and the metadata of the files. The page cache gets what they leave, but at least a sixteenth.
+	cacheBytes int
 }
 
 // newMemoryBudget favors the memtables and the totals of a small node, because its page cache holds little of a
@@ -31,7 +33,7 @@ func newMemoryBudget(byteCount, shardCount int) memoryBudget {
 	memtableBytes := min(byteCount/3, maxMemtableBudget, max(2, shardCount)*maxMemtableBytes*3/4)
 	// Each flush advances the cached totals, so they must not outnumber its entries.
 	totalBytes := min(byteCount/4, max(smallTotalBudget, byteCount/16), memtableBytes)
-	return memoryBudget{memtableBytes, totalBytes, byteCount - memtableBytes*3/2 - totalBytes}
+	return memoryBudget{memtableBytes, totalBytes, byteCount - memtableBytes*3/2}
 }
 
 // IsBacklogged reports that the memtables exceed their budget, because flushes are late or fail.
@@ -65,8 +67,8 @@ func (x *Index) measureMemtables() {
 func (x *Index) measureFiles() {
 	statistics := &x.statistics
 	statistics.RunCount, statistics.RoutingTableCount, statistics.RunBytes, statistics.RoutingBytes = 0, 0, 0, 0
-	x.metadataBytes = 0
-	for _, s := range x.shards {
+	x.metadataBytes, x.addedTotalCount = 0, 0
+	for _, s := range x.usedShards {
 		statistics.RunCount += len(s.runs)
 		statistics.RoutingTableCount += len(s.tables)
 		for _, r := range s.runs {
@@ -78,9 +80,16 @@ func (x *Index) measureFiles() {
 			x.metadataBytes += t.getMetadataBytes()
 		}
 	}
-	capacity := max(x.budget.fileBytes-x.metadataBytes, x.budget.fileBytes/8)
+	capacity := max(x.budget.cacheBytes-x.metadataBytes-x.measureTotals()-maxAddedTotals*cachedTotalBytes, x.budget.cacheBytes/16)
 	x.cache.setCapacity(capacity)
 	x.markOversizedTables(capacity * 7 / 8)
+}
+
+func (x *Index) measureTotals() (byteCount int) {
+	for _, s := range x.usedShards {
+		byteCount += len(s.totals.totals) * cachedTotalBytes
+	}
+	return byteCount
 }
 
 // markOversizedTables marks all routing tables but the smallest ones that fit into byteCount.
@@ -114,11 +123,8 @@ type Statistics struct {
 // GetStatistics returns the current statistics.
 func (x *Index) GetStatistics() Statistics {
 	byteCount := x.activeBytes + x.frozenBytes + len(x.chunks.free)*chunkBytes + x.metadataBytes + len(x.cache.owners)*pageBytes
-	for _, s := range x.shards {
-		byteCount += len(s.totals.totals) * cachedTotalBytes
-	}
 	statistics := x.statistics
-	statistics.MemoryBytes = uint64(byteCount)
+	statistics.MemoryBytes = uint64(byteCount + x.measureTotals())
 	statistics.PageReadCount, statistics.BlockReadCount = x.cache.readCount, x.termReader.readCount+x.entryReader.readCount
 	return statistics
 }

@@ -94,10 +94,16 @@ func (c *pageCache) takeFrame() uint32 {
 		return frame
 	}
 	count := len(c.owners)
-	if count < c.maxFrameCount && count%slabFrameCount == 0 {
-		c.slabs = append(c.slabs, make([]byte, min(slabFrameCount, c.maxFrameCount-count)*pageBytes))
-	}
-	if count/slabFrameCount < len(c.slabs) && count%slabFrameCount*pageBytes < len(c.slabs[count/slabFrameCount]) {
+	if count < c.maxFrameCount {
+		if count%slabFrameCount == 0 {
+			c.slabs = append(c.slabs, nil)
+		}
+		// The last slab is only as large as the capacity allowed at the time.
+		if slab := &c.slabs[count/slabFrameCount]; len(*slab) == count%slabFrameCount*pageBytes {
+			grown := make([]byte, min(slabFrameCount, c.maxFrameCount-count/slabFrameCount*slabFrameCount)*pageBytes)
+			copy(grown, *slab)
+			*slab = grown
+		}
 		c.owners = append(c.owners, nil)
 		return uint32(count + 1)
 	}

@@ -56,8 +56,15 @@ func (x *Index) lookupTotalBatch(queries []Query, results []TotalResult) (err er
 	for index := range count {
 		if total := &totals[index]; total.cached == nil && total.isWorthCaching() {
 			maxCount := max(1, x.budget.totalBytes/cachedTotalBytes/len(x.usedShards))
-			lookups[index].shard.totals.addTotal(total.name, total.query, total.prefixTotal, total.cost, maxCount)
+			cache := &lookups[index].shard.totals
+			if len(cache.totals) < maxCount {
+				x.addedTotalCount++
+			}
+			cache.addTotal(total.name, total.query, total.prefixTotal, total.cost, maxCount)
 		}
+	}
+	if x.addedTotalCount >= maxAddedTotals {
+		x.measureFiles()
 	}
 	return err
 }
