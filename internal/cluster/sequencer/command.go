@@ -102,6 +102,12 @@ func codeEncodingVersion(c *protocol.Codec) {
 
 func codeLeaseID(id *protocol.LeaseID, c *protocol.Codec) { protocol.CodeUint(c, id) }
 
+// codeTrim omits Bytes, which the entries of data formats 1 to 5 lack.
+func codeTrim(trim *protocol.PartitionProgress, c *protocol.Codec) {
+	trim.Partition.Code(c)
+	c.Position(&trim.Durable)
+}
+
 func (m *command) Code(c *protocol.Codec) {
 	codeEncodingVersion(c)
 	c.Uvarint(&m.head)
@@ -110,7 +116,7 @@ func (m *command) Code(c *protocol.Codec) {
 	protocol.CodeSlice(c, &m.expired, codeLeaseID)
 	protocol.CodeOptional(c, &m.grantNonce, func(nonce *uint64, c *protocol.Codec) { c.Fixed64(nonce) })
 	protocol.CodeOptional(c, &m.mapChange, (*protocol.MapChange).Code)
-	protocol.CodeSlice(c, &m.trims, (*protocol.PartitionProgress).Code)
+	protocol.CodeSlice(c, &m.trims, codeTrim)
 	if !c.IsExhausted() {
 		m.recoveries.Code(c)
 		codeFences(&m.fences, c)
