@@ -211,18 +211,18 @@ func (a *readAhead) alignPage(page dcb.ReadPage, position uint64) dcb.ReadPage {
 		return page
 	}
 	if last := &page.Events[len(page.Events)-1]; page.Position+1 < last.GetAppendPosition()+dcb.MaxAppendEvents {
-		a.held = slices.Clone(CutLastAppend(&page))
-		page.Position = max(page.Position, position)
+		a.held = slices.Clone(CutLastAppend(&page, position))
 	}
 	return page
 }
 
-// CutLastAppend ends page, which has events of a forward read, before its last append. It returns the removed events.
-func CutLastAppend(page *dcb.ReadPage) []dcb.SequencedEvent {
+// CutLastAppend ends page, which has events of a forward read, before its last append, but not
+// before the read's position after, which may lie inside that append. It returns the removed events.
+func CutLastAppend(page *dcb.ReadPage, after uint64) []dcb.SequencedEvent {
 	events := page.Events
 	start := events[len(events)-1].GetAppendPosition()
 	count := sort.Search(len(events), func(index int) bool { return events[index].Position >= start })
-	page.Events, page.Position = events[:count:count], start-1
+	page.Events, page.Position = events[:count:count], max(start-1, after)
 	return events[count:]
 }
 

@@ -35,13 +35,13 @@ func (e *eventStoreService) Append(ctx context.Context, message *tagstorev1.Appe
 	})
 	if account != nil {
 		defer account.Close()
-		truncateMissedEvents(dcb.ConvertError(err).Missed)
+		truncateMissedEvents(dcb.ConvertError(err).Missed, request.Condition.After)
 	}
 	return tagstorev1.FromAppendResult(result), tagstorev1.ToGRPCError(err)
 }
 
-// truncateMissedEvents shortens page, which may be nil, to maxStatusEventBytes.
-func truncateMissedEvents(page *dcb.ReadPage) {
+// truncateMissedEvents shortens page, which follows the position after and may be nil, to maxStatusEventBytes.
+func truncateMissedEvents(page *dcb.ReadPage, after uint64) {
 	if page == nil {
 		return
 	}
@@ -49,7 +49,7 @@ func truncateMissedEvents(page *dcb.ReadPage) {
 	for index, event := range tagstorev1.FromSequencedEvents(page.Events) {
 		if size += event.SizeVT(); size > maxStatusEventBytes {
 			page.Events, page.Position, page.HasMore = page.Events[:index+1], event.Position, true
-			paging.CutLastAppend(page)
+			paging.CutLastAppend(page, after)
 			return
 		}
 	}

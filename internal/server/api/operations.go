@@ -67,14 +67,14 @@ func getMissedRead(caller *Token, request *dcb.AppendRequest, err error) *dcb.Re
 	return &dcb.ReadRequest{Query: condition.FailIfEventsMatch, After: condition.After, ItemAfter: condition.ItemAfter, Limit: maxMissedEvents}
 }
 
-// attachMissedEvents returns a copy of conflict with page, unless the read failed.
-func attachMissedEvents(conflict error, page dcb.ReadPage, readError error) error {
+// attachMissedEvents returns a copy of conflict with the page of read, unless that failed.
+func attachMissedEvents(conflict error, read *dcb.ReadRequest, page dcb.ReadPage, readError error) error {
 	if readError != nil {
 		return conflict
 	}
 	extended := *dcb.ConvertError(conflict)
 	if page.PartialEventCount > 0 {
-		paging.CutLastAppend(&page)
+		paging.CutLastAppend(&page, read.After)
 	}
 	page.HasMore, page.PartialEventCount = page.Position < page.Head, 0 // Also when maxMissedEvents cut the page.
 	extended.Missed = &page
@@ -97,7 +97,7 @@ func (s *Server) appendEvents(ctx context.Context, request *dcb.AppendRequest, o
 	result, err = runCall(ctx, s.pools.selectAppendPool(cost), cost, lane.SubmitAppends, request, dcb.CodeOutcomeUnknown)
 	if missed := getMissedRead(caller, request, err); missed != nil {
 		page, readError := runCall(ctx, s.pools.reads, estimateReadCost(missed), openPageAccount().BindLane(lane), missed, dcb.CodeUnavailable)
-		err = attachMissedEvents(err, page, readError)
+		err = attachMissedEvents(err, missed, page, readError)
 	}
 	return result, err
 }

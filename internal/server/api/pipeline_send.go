@@ -19,7 +19,7 @@ func (c *pipelineCall) finishAppend(result dcb.AppendResult, err error) {
 		// A lane's callback must not wait for that lane's input queue.
 		go p.submitReads([]backend.ReadCall{{Request: missed, BarePosition: c.barePosition, Done: func(page dcb.ReadPage, readError error) {
 			c.page = &page
-			c.enqueueResult(attachMissedEvents(err, page, readError))
+			c.enqueueResult(attachMissedEvents(err, missed, page, readError))
 		}}})
 		return
 	}
