@@ -52,6 +52,8 @@ func splitSmallCall(encoded []byte) (call smallCall) {
 	d := appendDecoder{data: encoded, end: len(encoded)}
 	call.id, _ = d.readVarint(1)
 	call.content, call.isAppend = d.readBytes(2)
+	// Released clients set this reserved field in every call.
+	d.readVarint(8)
 	if call.deadlineMilliseconds, _ = d.readVarint(9); !call.isAppend {
 		call.content, call.isCheck = d.readBytes(10)
 	}

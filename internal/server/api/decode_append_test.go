@@ -51,6 +51,7 @@ func compareDecoders(t *testing.T, encoded []byte) bool {
 func TestSmallAppendDecoderMatchesGeneratedDecoder(t *testing.T) {
 	encoded := encodeChainedAppend(t)
 	require.True(t, compareDecoders(t, encoded))
+	require.True(t, compareDecoders(t, appendVarintField(bytes.Clone(encoded), 8, 2)), "the reserved field of released clients")
 	for offset := range encoded {
 		compareDecoders(t, encoded[:offset])
 		mutated := bytes.Clone(encoded)
