@@ -67,7 +67,7 @@ whose replies hold a hash of each record. A marker file repeats the comparison a
 | One peer has the same records | Accepted |
 | Both peers have other records | The node stops. Its directory stays as it is |
 | One peer has other records | Both wait for the third, and status says so |
-| Each running peer is damaged or has not applied the range | Accepted, since the peer may need this node to catch up |
+| Each running peer is damaged or has not applied the range, and has prepared no other record for a commit of the feed | Accepted, since the peer may need this node to catch up |
 | No peer runs | The partition waits, unless they are drained |
 
 **Other options.**
@@ -79,7 +79,9 @@ whose replies hold a hash of each record. A marker file repeats the comparison a
 | Compare only the indexes, or only the last record | Their runs have no content hash, and a frozen clock gives both histories equal timestamps |
 | Compare the untrimmed part only with the feed | A wrong guess of mine. Lease IDs are log indexes, so the new history reuses attempt IDs too |
 
-The last row leaves a remainder: a lost commit with the position, timestamp and attempt ID of its replacement passes if no running peer has applied the replacement yet.
+The last row first left a remainder: a lost commit with the position, timestamp and attempt ID of its replacement passed if no running peer had applied the replacement yet.
+A peer that abstains is now sent a fetch for the feed's commits of the range, and answers with the hashes of those that it stores. A different hash counts as other records. Equal ones remain an abstention,
+since they cover only a part of the range. What is left [cannot be detected](impossibility-proofs.md#a-reused-attempt-id).
 
 **Test.** `TestReplicaWithReusedPositionsStopsIfItReturnsAfterTheUpgrade`, `TestDisputeOfTwoReplicasAwaitsTheThirdAcrossRestarts` and `TestFeedContradictsTwoReplicasWithTheSameLostCommit` fail without it.
 `TestUpgradeWithoutLostCommitsNeedsNoThirdReplica` has a peer that is current, lagging, empty, damaged or drained. The loss itself was not staged on real processes.

@@ -156,8 +156,8 @@ That check [has since been built](bug-old-copy-of-only-voter.md#the-comparison),
 By a second model, which wrote neither proof 3 nor the comparison. A replica X that first returns after the upgrade can still serve a lost record r, if its replacement s has the same position, timestamp and attempt ID.
 X was down when s was prepared, so both Y and Z acknowledged s. There are two cases.
 
-**Y stores s, and has not applied it: not a limit.** Every majority with X then holds the evidence. Y abstains if it has applied nothing of the range, and when it first needs an older record from X, X accepts r.
-An exact comparison has Y answer for the feed's commits from its prepared records.
+**Y stores s, and has not applied it: not a limit.** Every majority with X then holds the evidence. Y abstained if it had applied nothing of the range, and when it first needed an older record from X, X accepted r.
+Y now answers for the feed's commits from its prepared records (`replica.TestPeerThatOnlyPreparedTheReplacementContradictsTheLostCommit`).
 
 **Y stores r under that attempt ID: impossible.** The assumption and the requirement are those of [proof 3](#3-an-earlier-release-has-assigned-positions-twice). In addition, an earlier release acknowledges a prepare whose attempt ID
 it already stores without comparing the bytes, and its voters keep no event data. Let r and s have no key, and differ only in their data. Z is down from the upgrade on.
@@ -171,3 +171,13 @@ Once the voters have compacted their logs, only Z's disk has a trace of s. X and
 
 So a lost record can remain on a node that never ran again under an earlier release, if a peer that did holds it too. When Z returns, it differs from both others and stops, although it has the only copy of s.
 Its directory stays intact, but the node that stops is the minority, not necessarily the one with the lost history. Both cases were run in the replica's test cluster, not with an earlier release's processes.
+
+**Review of that proof,** by a third model, which wrote neither it nor proof 3, but then closed the first case. **It holds, with three additions.**
+
+- The assumption is true: `replica/prepare.go` stores a record only if its attempt's slot is empty, and acknowledges it either way.
+- The right execution must match the voters' state too. Their next lease IDs and Raft indexes can be made equal with idle entries. The lease of a must also have ended in both, since its holder and watermark may differ. Both take finite time.
+- Y's disk is equal in both, because a resend writes nothing. Z's progress reports name only positions, so Z can make the same ones in the right execution by applying r.
+
+It needs a peer that stores r and has run under an earlier release since the loss, and a replacement with the same position, timestamp and attempt ID. The fault model's line now names exactly those.
+It does not prove that Z must stop: Z, X and Y cannot tell this execution from one in which Z alone holds the lost record, so stopping the minority is a choice. The alternative stops the partition whenever one replica has a lost commit.
+`replica.TestMinorityStopsIfTwoReplicasStoreTheLostRecordOfAReusedAttemptID` runs the wrong execution.

@@ -13,6 +13,8 @@ type FetchRequest struct {
 	MaxRecordBytes uint32
 	// ConfirmationCount is the number of deferred fetches that the sender has repeated to this peer. The reply returns it.
 	ConfirmationCount uint64
+	// IsComparison asks for a hash in place of each record. The reply then has all of Commits that the peer stores.
+	IsComparison bool
 }
 
 // CopyRequest asks for the applied records of Partitions whose first position is in (After, Through].
@@ -76,6 +78,7 @@ func (m *FetchRequest) Code(c *Codec) {
 	c.Fixed64(&m.ID)
 	m.Partition.Code(c)
 	CodeSlice(c, &m.Commits, (*Commit).Code)
+	c.Bool(&m.IsComparison)
 	CodeUint(c, &m.MaxRecordBytes)
 	c.Uvarint(&m.ConfirmationCount)
 }

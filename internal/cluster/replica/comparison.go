@@ -33,6 +33,10 @@ type comparison struct {
 	frame *protocol.FeedFrame
 	// replies includes this node's own.
 	replies map[protocol.NodeID]*protocol.TransferReply
+	// fetch asks the abstaining peers for their prepared records of the feed's commits up to fetchThrough.
+	fetch        *protocol.FetchRequest
+	fetchThrough uint64
+	fetchReplies map[protocol.NodeID]*protocol.TransferReply
 	// isDisputed is set while a peer has other records, and no peer has the same.
 	isDisputed bool
 }
@@ -123,8 +127,8 @@ func (k *comparer) recordAnswer(id uint64, record func(*comparison)) {
 		return
 	}
 	for _, p := range k.hosted {
-		if p.isComparing() && p.comparison.id == id {
-			record(p.comparison)
+		if c := p.comparison; c != nil && (c.id == id || c.fetch != nil && c.fetch.ID == id) {
+			record(c)
 			k.compareAnswers(p)
 		}
 	}
@@ -137,7 +141,9 @@ func (k *comparer) handleFeedFrame(frame *protocol.FeedFrame) {
 }
 
 func (k *comparer) handleTransferReply(sender protocol.NodeID, reply *protocol.TransferReply) {
-	if reply.Copy != nil && len(reply.Copy.Refused) == 0 {
+	if reply.Copy == nil {
+		k.recordAnswer(reply.ID, func(c *comparison) { c.fetchReplies[sender] = reply })
+	} else if len(reply.Copy.Refused) == 0 {
 		k.recordAnswer(reply.ID, func(c *comparison) { c.replies[sender] = reply })
 	}
 }
@@ -154,6 +160,7 @@ func (k *comparer) compareAnswers(p *partition) {
 		feed = c.frame.Partitions[0]
 	}
 	through := min(own.Copy.Covered, max(c.frame.To, feed.Trimmed))
+	commits := selectCommits(feed.Commits.Decode(), max(c.after, feed.Trimmed), through)
 	switch {
 	case len(peers) == 0 && p.hasDamage():
 		// Nothing can repair the damage, and the other records are the only copy.
@@ -161,9 +168,13 @@ func (k *comparer) compareAnswers(p *partition) {
 	case len(peers) == 0 && feed.Trimmed > c.after:
 		k.acceptRange(p, feed.Trimmed)
 	case through <= c.after:
-	case !matchesFeed(own.Records, feed.Commits.Decode(), max(c.after, feed.Trimmed), through):
+	case !slices.Equal(commits, selectCommits(listRecordCommits(own.Records), max(c.after, feed.Trimmed), through)):
 		k.stopDivergentNode("in partition %d, this node has other commits than the sequencer between positions %d and %d", p.id, c.after+1, through)
 	default:
+		if c.fetchThrough != through {
+			c.fetch = &protocol.FetchRequest{ID: k.newRequestID(), Partition: p.id, Commits: commits, IsComparison: true}
+			c.fetchThrough, c.fetchReplies = through, map[protocol.NodeID]*protocol.TransferReply{}
+		}
 		k.compareWithPeers(p, peers, own.Records, through)
 	}
 }
@@ -172,14 +183,21 @@ func (k *comparer) compareWithPeers(p *partition, peers []protocol.NodeID, recor
 	c := p.comparison
 	differingCount, awaitedCount, abstainingCount := 0, 0, 0
 	for _, id := range peers {
-		switch reply := c.replies[id]; {
+		reply := c.replies[id]
+		if reply != nil && reply.Copy.Covered == c.after {
+			// The peer may have acknowledged a record that it cannot apply yet.
+			if reply = c.fetchReplies[id]; reply == nil {
+				k.env.Send(protocol.Address{Node: id, Actor: protocol.ActorReplica}, c.fetch)
+			}
+		}
+		switch {
 		case reply == nil:
 			if !k.view.Map.FindNode(id).Down {
 				awaitedCount++
 			}
-		case reply.Copy.Covered == c.after:
+		case reply.Copy == nil && containsRecords(records, reply.Records):
 			abstainingCount++
-		case matchesRecords(records, reply.Records, min(through, reply.Copy.Covered)):
+		case reply.Copy != nil && matchesRecords(records, reply.Records, min(through, reply.Copy.Covered)):
 			k.acceptRange(p, min(through, reply.Copy.Covered))
 			return
 		default:
@@ -190,7 +208,7 @@ func (k *comparer) compareWithPeers(p *partition, peers []protocol.NodeID, recor
 	case differingCount > 1:
 		k.stopDivergentNode("in partition %d, this node has other records than %v between positions %d and %d", p.id, peers, c.after+1, through)
 	case len(peers) == 0 || !c.isDisputed && abstainingCount > 0 && awaitedCount == 0:
-		// A majority has applied each trimmed commit. If the abstaining peer has not, this node is in that majority.
+		// A majority has applied each trimmed commit, and has prepared each other one. If the abstaining peer has not, this node is in that majority.
 		k.acceptRange(p, through)
 	}
 }
@@ -203,23 +221,38 @@ func (k *comparer) acceptRange(p *partition, through uint64) {
 	}
 }
 
-// matchesFeed reports whether records and commits are equal in (after, through].
-func matchesFeed(records []protocol.CommittedRecord, commits []protocol.Commit, after, through uint64) bool {
-	isOutside := func(commit protocol.Commit) bool { return commit.Position <= after || commit.Position > through }
-	applied := make([]protocol.Commit, len(records))
+// selectCommits keeps the commits in (after, through].
+func selectCommits(commits []protocol.Commit, after, through uint64) []protocol.Commit {
+	return slices.DeleteFunc(commits, func(commit protocol.Commit) bool { return commit.Position <= after || commit.Position > through })
+}
+
+func listRecordCommits(records []protocol.CommittedRecord) []protocol.Commit {
+	commits := make([]protocol.Commit, len(records))
 	for index, record := range records {
-		applied[index] = record.Commit
+		commits[index] = record.Commit
 	}
-	return slices.Equal(slices.DeleteFunc(applied, isOutside), slices.DeleteFunc(commits, isOutside))
+	return commits
+}
+
+func isEqualRecord(left, right protocol.CommittedRecord) bool {
+	return left.Commit == right.Commit && slices.Equal(left.Record, right.Record)
+}
+
+// containsRecords reports whether subset is a subsequence of records.
+func containsRecords(records, subset []protocol.CommittedRecord) bool {
+	for _, record := range records {
+		if len(subset) > 0 && isEqualRecord(record, subset[0]) {
+			subset = subset[1:]
+		}
+	}
+	return len(subset) == 0
 }
 
 func matchesRecords(left, right []protocol.CommittedRecord, through uint64) bool {
 	truncateRecords := func(records []protocol.CommittedRecord) []protocol.CommittedRecord {
 		return slices.DeleteFunc(slices.Clone(records), func(record protocol.CommittedRecord) bool { return record.Commit.Position > through })
 	}
-	return slices.EqualFunc(truncateRecords(left), truncateRecords(right), func(left, right protocol.CommittedRecord) bool {
-		return left.Commit == right.Commit && slices.Equal(left.Record, right.Record)
-	})
+	return slices.EqualFunc(truncateRecords(left), truncateRecords(right), isEqualRecord)
 }
 
 // replaceWithHashes prepares records for the reply to a comparison.

@@ -38,23 +38,32 @@ func (c *testCluster) reuseLostPosition(holders, others []*testNode) {
 	c.commitRecords(8, c.a, c.b, c.c)
 	c.runFor(settleDuration)
 	c.crashNodes(append(others, c.d)...)
-	lost := c.commitAttempt(c.newAttempt(0), holders...)
+	replacement := c.loseCommit(c.newAttempt(0), holders...)
+	c.startWithoutComparison(others...)
+	c.commitAttempt(replacement, others...)
+	c.runFor(settleDuration)
+	c.crashNodes(others...)
+}
+
+// loseCommit lets holders apply lost, stops them, and removes lost from the feed. It returns another attempt with the same ID.
+func (c *testCluster) loseCommit(lost *testAttempt, holders ...*testNode) (replacement *testAttempt) {
+	c.commitAttempt(lost, holders...)
 	c.runFor(settleDuration)
 	c.crashNodes(holders...)
 	c.head, c.maxHead, c.commits = c.head-2, c.head-2, c.commits[:len(c.commits)-1]
+	replacement = c.newAttempt(0)
+	replacement.commit.Attempt = lost.commit.Attempt
+	return replacement
+}
 
-	c.startNodes(others...)
-	// The earlier release compares nothing.
-	for _, node := range others {
+// startWithoutComparison starts nodes as an earlier release does.
+func (c *testCluster) startWithoutComparison(nodes ...*testNode) {
+	c.startNodes(nodes...)
+	for _, node := range nodes {
 		for _, p := range node.replica.hosted {
 			p.comparison = nil
 		}
 	}
-	replacement := c.newAttempt(0)
-	replacement.commit.Attempt = lost.commit.Attempt
-	c.commitAttempt(replacement, others...)
-	c.runFor(settleDuration)
-	c.crashNodes(others...)
 }
 
 // runUntilStopped returns the error that stops node. Until then, the node must not serve partition 0 or report progress in it.
@@ -102,7 +111,7 @@ func TestDisputeOfTwoReplicasAwaitsTheThirdAcrossRestarts(t *testing.T) {
 	require.Equal(t, protocol.LookupComplete, c.readPartition(c.a, 1))
 	require.Contains(t, c.b.replica.Status().Problems, dcb.Problem{
 		Description: "partitions [0] have other records than another replica, because the voters lost commits under an earlier release",
-		Action:      "start their third replica, so that the wrong one stops",
+		Action:      "start their third replica, so that the replica in the minority stops",
 	})
 
 	c.a.mayFail = true
@@ -110,6 +119,60 @@ func TestDisputeOfTwoReplicasAwaitsTheThirdAcrossRestarts(t *testing.T) {
 	require.ErrorContains(t, c.runUntilStopped(c.a), "other records than [b c]")
 	c.crashNodes(c.a)
 	c.requireCaughtUp(c.b, c.c)
+}
+
+// If isStuck is set, node b lacks an earlier record that only a and c store, so it cannot apply the replacement.
+func TestPeerThatOnlyPreparedTheReplacementContradictsTheLostCommit(t *testing.T) {
+	for _, isStuck := range []bool{false, true} {
+		t.Run(fmt.Sprint("isStuck=", isStuck), func(t *testing.T) {
+			c := startClusterWithoutNonces(t)
+			c.commitRecords(8, c.a, c.b, c.c)
+			c.runFor(settleDuration)
+			c.crashNodes(c.b, c.d)
+			if isStuck {
+				c.commitRecords(1, c.a, c.c)
+				c.runFor(settleDuration)
+			}
+			c.crashNodes(c.c)
+			replacement := c.loseCommit(c.newAttempt(0), c.a)
+			for _, node := range []*testNode{c.b, c.c} {
+				c.startWithoutComparison(node)
+				c.prepareOnNodes(replacement, node)
+				c.crashNodes(node)
+			}
+			c.commitAttempt(replacement)
+			c.upgradeNodes(c.a, c.b)
+			require.NoError(t, c.runUntilStopped(c.a))
+
+			c.a.mayFail = true
+			c.upgradeNodes(c.c)
+			require.ErrorContains(t, c.runUntilStopped(c.a), "other records than [b c]")
+			c.crashNodes(c.a)
+			c.requireCaughtUp(c.b, c.c)
+		})
+	}
+}
+
+// Node b acknowledges the replacement as a resend of the lost record, so only c stores it. See journal/impossibility-proofs.md.
+func TestMinorityStopsIfTwoReplicasStoreTheLostRecordOfAReusedAttemptID(t *testing.T) {
+	c := startClusterWithoutNonces(t)
+	c.commitRecords(8, c.a, c.b, c.c)
+	c.runFor(settleDuration)
+	c.crashNodes(c.c, c.d)
+	lost := c.newAttempt(0)
+	c.prepareOnNodes(lost, c.b)
+	c.crashNodes(c.b)
+	replacement := c.loseCommit(lost, c.a)
+	c.startWithoutComparison(c.b, c.c)
+	c.commitAttempt(replacement, c.b, c.c)
+	c.runFor(settleDuration)
+	c.crashNodes(c.b, c.c)
+	c.upgradeNodes(c.a, c.b)
+	c.runFor(settleDuration)
+	require.True(t, c.a.replica.partitions[0].canServe())
+	c.c.mayFail = true
+	c.upgradeNodes(c.c)
+	require.ErrorContains(t, c.runUntilStopped(c.c), "other records than [a b]")
 }
 
 func TestFeedContradictsTwoReplicasWithTheSameLostCommit(t *testing.T) {
@@ -123,15 +186,23 @@ func TestFeedContradictsTwoReplicasWithTheSameLostCommit(t *testing.T) {
 
 // In each case node c stays absent, and the feed is trimmed beyond the first commits.
 func TestUpgradeWithoutLostCommitsNeedsNoThirdReplica(t *testing.T) {
-	for _, peerState := range []string{"current", "lagging", "empty", "damaged", "drained"} {
+	for _, peerState := range []string{"current", "lagging", "stuck", "empty", "damaged", "drained"} {
 		t.Run(peerState, func(t *testing.T) {
 			c := startClusterWithoutNonces(t)
 			c.commitRecords(8, c.a, c.b, c.c)
-			if peerState == "lagging" {
+			last := c.newAttempt(0)
+			if peerState == "stuck" {
+				// Node b stores the last record, behind a gap that only node a can fill.
+				c.prepareOnNodes(last, c.b)
+			}
+			if peerState == "lagging" || peerState == "stuck" {
 				c.crashNodes(c.b)
 			}
 			c.commitRecords(8, c.a, c.c)
 			c.trimFeed(c.head - 4)
+			if peerState == "stuck" {
+				c.commitAttempt(last, c.a, c.c)
+			}
 			c.runFor(settleDuration)
 			c.crashNodes(c.nodes...)
 			running := []*testNode{c.a, c.b}

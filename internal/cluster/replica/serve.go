@@ -46,7 +46,10 @@ func newLocatedCommits(records []index.RecordLocation) []locatedCommit {
 func (s *fetchServer) serveFetch(peer protocol.Address, request *protocol.FetchRequest) {
 	p, reply := s.findPartition(request.Partition), &protocol.TransferReply{ID: request.ID, Partition: request.Partition, ConfirmationCount: request.ConfirmationCount}
 	switch {
-	case p == nil || !p.isConfirmed():
+	case p == nil && request.IsComparison:
+		// An empty reply would state that this node stores none of the records.
+		return
+	case p == nil || !p.isConfirmed() && !request.IsComparison:
 		s.env.Send(peer, reply)
 		return
 	case s.servingCount >= maxServingCount:
@@ -60,6 +63,14 @@ func (s *fetchServer) serveFetch(peer protocol.Address, request *protocol.FetchR
 		if found := s.locateForPeer(p, commit, &applied); !found.isMissing() {
 			commits = append(commits, locatedCommit{commit, found})
 		}
+	}
+	if request.IsComparison {
+		s.readRecords(p, commits, func(records []protocol.CommittedRecord) {
+			reply.Records = slices.DeleteFunc(records, isUnreadable)
+			replaceWithHashes(reply.Records)
+			s.env.Send(peer, reply)
+		})
+		return
 	}
 	commits = limitCommits(commits, maxFetchRecords, s.config.MaxTransferBytes)
 	if reply.DeferredBytes = getDeferredBytes(commits, request.MaxRecordBytes); reply.DeferredBytes > 0 {

@@ -142,7 +142,7 @@ func (r *Replica) listProblems() []dcb.Problem {
 	addProblem("are comparing the records of an earlier data format with their other replicas", "wait, and start those replicas or drain the lost ones",
 		func(p *partition) bool { return p.isComparing() && !p.comparison.isDisputed })
 	addProblem("have other records than another replica, because the voters lost commits under an earlier release",
-		"start their third replica, so that the wrong one stops", func(p *partition) bool { return p.isComparing() && p.comparison.isDisputed })
+		"start their third replica, so that the replica in the minority stops", func(p *partition) bool { return p.isComparing() && p.comparison.isDisputed })
 	addProblem("are catching up", "wait, and keep their other replicas running",
 		func(p *partition) bool { return p.damage == nil && !p.isComparing() && r.isCatchingUp(p) })
 	if r.checkpoints.needsRepair() {
