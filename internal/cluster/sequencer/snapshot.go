@@ -85,7 +85,12 @@ func (m *member) compactIfDue() {
 	m.snapshotRequested = false
 	m.drawCompactionPercent()
 	frozen := m.state.cloneState()
-	m.log.StartCompaction(frozen.applied, func() []byte { return protocol.Encode(make([]byte, 0, len(previous.Data)), frozen) })
+	// Without the entries that follow its snapshot, a follower would need another after each slow transfer.
+	retainedAfter := previous.Index
+	for _, upload := range m.uploads {
+		retainedAfter = min(retainedAfter, upload.snapshot.Index)
+	}
+	m.log.StartCompaction(frozen.applied, retainedAfter, func() []byte { return protocol.Encode(make([]byte, 0, len(previous.Data)), frozen) })
 }
 
 func (m *member) installSnapshot(received *raftpb.Snapshot) error {

@@ -19,7 +19,7 @@ func TestOnlyASnapshotOfAnEarlierReleaseIsReplacedAtTheStart(t *testing.T) {
 		if data[0] = version; isReplaced {
 			data = data[:len(data)-1]
 		}
-		node.log.StartCompaction(bootstrapEntry, func() []byte { return data })
+		node.log.StartCompaction(bootstrapEntry, bootstrapEntry.Index, func() []byte { return data })
 		c.runFor(time.Second)
 
 		c.startNode(node, node.copyDisk())

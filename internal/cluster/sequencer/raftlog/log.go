@@ -313,8 +313,8 @@ func (l *Log) CanCompact() bool {
 }
 
 // StartCompaction stores a snapshot at the committed entry id, and then
-// truncates the log. It calls encodeState in the background.
-func (l *Log) StartCompaction(id EntryID, encodeState func() []byte) {
+// truncates the log. It calls encodeState in the background. Memory keeps the entries after retainedAfter.
+func (l *Log) StartCompaction(id EntryID, retainedAfter uint64, encodeState func() []byte) {
 	l.writingSnapshot = true
 	snapshot := Snapshot{Index: id.Index, Term: id.Term}
 	var err error
@@ -328,7 +328,7 @@ func (l *Log) StartCompaction(id EntryID, encodeState func() []byte) {
 		} else if snapshot.Index > l.snapshot.Index {
 			// Memory keeps one more interval, so that a slightly lagging follower
 			// needs no snapshot. The only possible error is ErrCompacted.
-			_ = l.Compact(l.snapshot.Index)
+			_ = l.Compact(min(l.snapshot.Index, retainedAfter))
 			l.snapshot, l.appendedBytes, l.needsRewrite = snapshot, 0, true
 		}
 	})

@@ -165,7 +165,7 @@ func TestCompactionTruncatesLogFile(t *testing.T) {
 	log := openLog(t, fs)
 	log.saveEntries(1, 1, 1, 1, 2)
 	log.completeWrite()
-	log.StartCompaction(EntryID{Term: 1, Index: 3}, func() []byte { return []byte("state") })
+	log.StartCompaction(EntryID{Term: 1, Index: 3}, 3, func() []byte { return []byte("state") })
 	log.env.CompleteTasks()
 	beforeRewrite := openLog(t, fs.CrashClone(vfs.CrashCloneCfg{}))
 	require.Equal(t, []uint64{2}, beforeRewrite.listTerms())

@@ -20,7 +20,7 @@ func TestSnapshotWithoutSpaceDelaysNoEntry(t *testing.T) {
 	})))
 	log.saveEntries(1, 1, 1)
 	log.completeWrite()
-	log.StartCompaction(EntryID{Term: 1, Index: 2}, func() []byte { return []byte("state") })
+	log.StartCompaction(EntryID{Term: 1, Index: 2}, 2, func() []byte { return []byte("state") })
 	log.env.CompleteTasks()
 	require.Equal(t, 1, log.env.Probes["sequencer_disk_full"])
 
