@@ -139,6 +139,7 @@ func runCounterWriters(w *workload, runLoad func()) (writers []*counterWriter) {
 }
 
 func TestLocksLetChainsCommitWithoutConflicts(t *testing.T) {
+	skipUnderRaceDetector(t)
 	// A member whose check ends before the window needs a new attempt, which fails its handoff.
 	w := &workload{testCluster: startClusterWithWindow(t, 1, 6, Config{FrameInterval: time.Millisecond}, 1<<12)}
 	writers := runCounterWriters(w, func() { w.runLoad(3 * time.Second) })
@@ -153,6 +154,7 @@ func TestLocksLetChainsCommitWithoutConflicts(t *testing.T) {
 }
 
 func TestChainsKeepTheirOrderUnderFaults(t *testing.T) {
+	skipUnderRaceDetector(t)
 	for seed := *firstSeed; seed < *firstSeed+*seedCount/2; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			w := &workload{testCluster: startCluster(t, seed, []int{3, 6}[seed%2], Config{FrameInterval: time.Duration(seed%3) * time.Millisecond})}

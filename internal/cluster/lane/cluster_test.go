@@ -18,6 +18,7 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/sequencer"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
 	"github.com/wildgate/tagstore/internal/runtime/machine/machinetest"
+	"github.com/wildgate/tagstore/internal/testing/race"
 )
 
 const (
@@ -69,6 +70,12 @@ type testNode struct {
 type testActor struct {
 	machine.Machine
 	env *machinetest.Environment
+}
+
+func skipUnderRaceDetector(t *testing.T) {
+	if race.IsEnabled {
+		t.Skip("a long scenario on one goroutine takes ten times as long with the race detector, which can find nothing in it")
+	}
 }
 
 func startCluster(t testing.TB, seed uint64, storeCount int, config Config) *testCluster {

@@ -424,6 +424,7 @@ func (w *workload) checkHistory() map[dcb.Code]int {
 }
 
 func TestAnswersEqualASerialModelWithOverlappingReplicaSets(t *testing.T) {
+	skipUnderRaceDetector(t)
 	probeCount := 0
 	for seed := *firstSeed; seed < *firstSeed+*seedCount/2; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -435,6 +436,7 @@ func TestAnswersEqualASerialModelWithOverlappingReplicaSets(t *testing.T) {
 }
 
 func TestAnswersEqualASerialModelUnderFaults(t *testing.T) {
+	skipUnderRaceDetector(t)
 	codes, probes := map[dcb.Code]int{}, map[string]int{}
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
