@@ -41,3 +41,15 @@ Three expected failures became ordinary tests. In the bursts of two of them the 
 
 **Cost.** More than 64 fixed callers of one item in one process can now get `overloaded`, if they wait 0.5 s for turns. So can the end of a burst that takes over 4 s.
 A wait for a refold is exempt, so slow workers with resident states still reached 8.7 s.
+
+## Review of the tests
+
+By a model that wrote neither the bound nor the tests. The three new assertions counted `overloaded` as an answer, so an executor that refused everything would have passed. Two seeds each:
+
+| Scenario | Calls refused as `overloaded` | Added |
+|---|---|---|
+| Eight processes at twice the capacity | 54 and 59% | At least 7,000 commits, where the capacity allows 10,000 |
+| Burst that writes unselected items | 18 and 27% | No call of the last second fails |
+| Burst to slow workers | 65 and 59% | A least number of commits, and an expected failure |
+
+The slow workers need 2.8 s for the burst. In six seeds they refused 78 to 89% of that second's calls, and then every new command for over 3 s. One seed still refused a call after 10 s. That is a known issue again.

@@ -60,6 +60,23 @@ func (s scenario) checkBurstLatency(submit func(a *application, isBurst bool)) e
 	if longest > maxBurstLatency {
 		return fmt.Errorf("a wait of %v exceeds maxBurstLatency %v", longest, maxBurstLatency)
 	}
+	return s.checkRecoveryFromBurst(time.Second)
+}
+
+// checkRecoveryFromBurst keeps refusals from passing as a bounded latency: no call of the last duration may have failed.
+func (s scenario) checkRecoveryFromBurst(duration time.Duration) error {
+	var callCount, failedCount int
+	for _, call := range s.applications.calls {
+		if call.startedAt < s.now-duration || call.answer == nil {
+			continue
+		}
+		if callCount++; call.answer.Verdict == decide.Failed {
+			failedCount++
+		}
+	}
+	if failedCount > 0 || callCount == 0 {
+		return fmt.Errorf("%d of the %d answered calls of the last %v have failed", failedCount, callCount, duration)
+	}
 	return nil
 }
 

@@ -46,16 +46,18 @@ func TestIsolatedSaleAboveItsCapacityRefusesTheExcessAtOnce(t *testing.T) {
 func TestSaleAboveItsCapacityBoundsItsLatencyWithEightProcesses(t *testing.T) {
 	runScenario(t, repeatRoles(allRoles, 3), func(s scenario) {
 		s.runSaleAboveCapacity(8)
-		var longest time.Duration
+		commitCount, longest := 0, time.Duration(0)
 		for _, call := range s.applications.calls {
 			endedAt := s.now
 			if call.answer != nil {
 				endedAt = call.endedAt
+				commitCount += min(call.answer.EventCount, 1)
 			}
 			longest = max(longest, endedAt-call.startedAt)
 		}
-		t.Log("longest wait:", longest)
+		t.Log("commits:", commitCount, "longest wait:", longest)
 		s.LessOrEqual(longest, maxOverloadLatency)
+		s.GreaterOrEqual(commitCount, minCommitRate*int(overloadDuration/time.Second))
 	})
 }
 

@@ -10,11 +10,13 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/decide"
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 // The bursts take 2.8 s to decide, and the steady load 30% of the time. See journal/bug-worker-batch-outlasts-lock.md.
 func TestBurstToSlowWorkersHasBoundedLatency(t *testing.T) {
 	const workerCount, burstSize, arrivalInterval, maxLatency = 4, 700, time.Second / 300, 10 * time.Second
+	const recoveryTimeout = 3 * time.Second
 	runScenarioSeeds(t, func(t *testing.T, s scenario) {
 		s.clients.isRunning = true
 		defer func() { s.clients.isRunning = false }()
@@ -44,9 +46,12 @@ func TestBurstToSlowWorkersHasBoundedLatency(t *testing.T) {
 			}
 		}
 		offerSteadyLoad(maxLatency + time.Second)
-		var longest time.Duration
+		commitCount, longest := 0, time.Duration(0)
 		for _, call := range s.applications.calls {
 			longest = max(longest, min(call.endedAt, s.now)-call.startedAt)
+			if call.answer != nil && call.answer.Verdict == decide.Committed {
+				commitCount++
+			}
 		}
 		// The final checks of the scenario need the answers to the backlog.
 		for _, a := range s.applications.running {
@@ -54,5 +59,7 @@ func TestBurstToSlowWorkersHasBoundedLatency(t *testing.T) {
 		}
 		t.Log("longest wait:", longest)
 		s.LessOrEqual(longest, maxLatency)
+		s.Greater(commitCount, int(maxLatency/arrivalInterval)/2, "refusals alone must not bound the latency")
+		knownbug.Expect(t, "have failed", s.checkRecoveryFromBurst(maxLatency+time.Second-recoveryTimeout))
 	}, 0, 1)
 }
