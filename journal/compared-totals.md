@@ -31,6 +31,8 @@ An independent tester (a model) found two faults in the first version, in both c
 
 - **A wrong answer.** A generated key was not fenced unless a send had an unknown outcome. Behind a proxy that duplicates requests, the copy of a failed append committed after "sold out":
   10 of 53,289 calls over HTTP. I had counted only the client's own resends. A refusal now fences any key of which an append was sent.
+  A remainder showed once in 142,412 calls: the fence got no answer, the call ended as `unavailable`, and the copy committed. After a failed append every error without a fence is now `outcome_unknown`.
+  The caller's own bounds fence first, so that `overloaded` stays definite. A proxy that resends a request which was answered `unavailable` remains excluded, as for a plain append.
 - **"The first free seat of 60" never committed** from 32 taken seats on. A failure reports only the guarded totals, so each run learned one. After two failures, every total now gets a guard that always holds.
   Guarding all from the start would cost a lookup per uncompared total, and a count before the run one more round trip.
 

@@ -111,11 +111,10 @@ class DirectCall {
         const outcome = await (this.#folds.length > 0 ? this.#executeOnFolds() : this.#execute());
         if (outcome) return outcome;
       }
-      throw new TagstoreError(
-        "overloaded",
+      const message =
         `decider "${this.runner.rules.decider.name}" has run ${MAX_EXECUTION_COUNT} times, and each time a total or fold had changed its outcome; ` +
-          "compare totals with fewer bounds, or register a decider of folds",
-      );
+        "compare totals with fewer bounds, or register a decider of folds";
+      return await this.#refuseOverload(new TagstoreError("overloaded", message));
     } catch (error) {
       if (error instanceof UsedKey) return this.#answerFromKey(error.status);
       throw convertFailure(call, error, ["fenced"], idempotencyKey);
@@ -128,6 +127,8 @@ class DirectCall {
     try {
       return await this.runner.folds.runWhenReady(this.#folds, signal, () => ((isExecuted = true), this.#execute()));
     } catch (error) {
+      if (!isExecuted && hasCode(error, "overloaded") && !isAbortReason(error, signal))
+        return this.#refuseOverload(error);
       const isLasting = !(error instanceof TagstoreError) || hasCode(error, "invalid_argument");
       if (isExecuted || !isLasting || isAbortReason(error, signal)) throw error;
       return this.#throwUnlessCommitted(convertRuleError("a fold", error));
@@ -168,6 +169,8 @@ class DirectCall {
       try {
         if (decision?.events.length) commit = await this.#appendEvents(decision);
       } catch (cause) {
+        // A duplicate of that request may commit until the key is fenced.
+        call.isInDoubt ||= hasCode(cause, "conflict", "limit_exceeded");
         if (!hasCode(cause, "invalid_argument") || isAbortReason(cause, call.signal)) throw cause;
         // An invalid event follows from the estimates, as an exception does.
         failure = convertRuleError("decide", cause);
@@ -284,6 +287,12 @@ class DirectCall {
     throw error;
   }
 
+  /** Ends the call at a bound of this process. A fence keeps `error` definite. */
+  async #refuseOverload(error: unknown): Promise<never> {
+    if (this.command.call.isInDoubt) await this.#fenceKey();
+    throw error;
+  }
+
   /** Prepares the next execution after a failed guard, and throws for any other error. */
   async #handleFailure(error: unknown): Promise<undefined> {
     const { signal } = this.command.call;
@@ -313,7 +322,7 @@ class DirectCall {
     for (const fold of isFirst ? [conflicting] : this.#folds) fold.minPosition = Math.max(fold.minPosition, position!);
     if (isFirst) return;
     if (performance.now() + retryAfterMs > startTime + this.runner.folds.timeoutMs)
-      throw buildOverloadedError(conflicting, retryAfterMs);
+      return this.#refuseOverload(buildOverloadedError(conflicting, retryAfterMs));
     await waitForRetry(this.#conflictCount - 2, retryAfterMs, signal);
     conflicting.isOutdated = true;
   }

@@ -225,6 +225,8 @@ test("a rule that depends on the exact value of a changing total gets overloaded
   });
   const { client, calls } = createRecordingClient(async (url, init) => (await addQuantity(1), fetch(url, init)));
   await assert.rejects(client.decide(decider, 1), { code: "overloaded", message: /has run 32 times/ });
+  const [, fence] = calls.pop()!;
+  assert.deepEqual([fence.limits, fence.idempotencyKey], [[], calls[0]![1].idempotencyKey]);
   assert.equal(calls.length, 32);
   assert.equal(
     new Set(calls.map(([, { fenceToken, callId, callScope }]) => `${fenceToken} ${callId} ${callScope}`)).size,
@@ -320,7 +322,7 @@ test("only the answer of a call ends a concurrent call with its key", async () =
         ({ result }) => result,
         ({ code }) => code,
       ),
-      isRefused ? "sold out" : "permission_denied",
+      isRefused ? "sold out" : "outcome_unknown",
     );
     await addQuantity(-1);
     await sendRequest();
@@ -412,7 +414,7 @@ test("a command reads a contended fold after its backoff, and does not wait beyo
   const decide = () => ({ events: [{ type: "Sold", tags }], result: 0 });
   const decider = client.defineDecider({ name: "contended", query: () => [counter.select(...tags)], decide });
   await assert.rejects(client.decide(decider, null), { code: "overloaded", retryAfterMs: 120_000 });
-  assert.deepEqual(takeOperations(), ["read", "append", "append", "read", "append"]);
+  assert.deepEqual(takeOperations(), ["read", "append", "append", "read", "append", "check"]);
 });
 
 test("the excess of a hot fold gets overloaded at once, and other items go on", async () => {

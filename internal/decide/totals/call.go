@@ -92,6 +92,8 @@ type Call struct {
 	// reportPosition is that of the last failure, of which there were reportCount.
 	reportPosition uint64
 	reportCount    int
+	// hasFailedAppend is set once a guard of an append has failed. A duplicate of that request may commit until the key is fenced.
+	hasFailedAppend bool
 	// lastRun is the last one that was sent, or else the replay. original is set from the start of a replay.
 	lastRun  core.RecordedRun
 	original *dcb.KeyStatus
@@ -119,7 +121,7 @@ func (c *Call) GetBefore() uint64 {
 
 func (c *Call) startRun() Step {
 	if c.attemptCount++; c.attemptCount > MaxAttemptCount {
-		return c.Fail(errTooManyAttempts)
+		return c.refuseOverload(errTooManyAttempts)
 	}
 	return StepRun
 }
@@ -266,6 +268,8 @@ func (c *Call) CompleteAppend(result dcb.AppendResult, err error, now time.Durat
 		// Invalid events follow from the estimates as an error of the rule does.
 		c.outcome = core.Answer{Err: err}
 		return c.confirmRefusal(c.Append.Condition)
+	case dcb.CodeLimitExceeded, dcb.CodeConflict:
+		c.hasFailedAppend = true
 	}
 	return c.handleFailure(err)
 }
@@ -279,7 +283,7 @@ func (c *Call) handleFailure(err error) Step {
 		c.ConflictCount++
 		c.ConflictPosition, c.Ready, c.Delay = max(c.ConflictPosition, failure.Position), nil, failure.RetryAfter
 		if c.conflictDelay += c.Delay; c.conflictDelay > maxConflictDelay {
-			return c.Fail(&dcb.Error{Code: dcb.CodeOverloaded, RetryAfter: c.Delay, Message: "a fold of the command has too many writers; compare a total instead, or register the decider"})
+			return c.refuseOverload(&dcb.Error{Code: dcb.CodeOverloaded, RetryAfter: c.Delay, Message: "a fold of the command has too many writers; compare a total instead, or register the decider"})
 		} else if c.Delay > 0 {
 			return StepWait
 		}
@@ -304,8 +308,9 @@ func (c *Call) renewFenceToken(err error, now time.Duration) Step {
 		command.ConvertFencedAnswer()
 		return c.finish(command.Answer)
 	}
-	if c.Append.FenceToken = command.FenceToken; c.startRun() == StepDone {
-		return StepDone
+	c.Append.FenceToken = command.FenceToken
+	if step := c.startRun(); step != StepRun {
+		return step
 	}
 	return StepAppend
 }
@@ -336,10 +341,16 @@ func (c *Call) takeReport(failure *dcb.Error) Step {
 
 // CompleteExecution takes the answer of an executor, whose runs have had BeginRun and GuardRun.
 func (c *Call) CompleteExecution() Step {
-	switch answer := c.Command.Answer; {
+	answer := c.Command.Answer
+	switch code := dcb.GetCode(answer.Err); {
+	case answer.Verdict == core.Failed && c.hasFailedAppend && code == dcb.CodeOverloaded:
+		return c.refuseOverload(answer.Err)
+	case answer.Verdict == core.Failed && c.hasFailedAppend && code == dcb.CodeUnavailable:
+		return c.Fail(answer.Err)
 	case answer.Verdict != core.Returned:
 		return StepDone
-	case dcb.GetCode(answer.Err) == dcb.CodeLimitExceeded:
+	case code == dcb.CodeLimitExceeded:
+		c.hasFailedAppend = true
 		return c.takeReport(dcb.ConvertError(answer.Err))
 	default:
 		return c.lookUpCommit()
@@ -347,7 +358,24 @@ func (c *Call) CompleteExecution() Step {
 }
 
 // Fail ends the call, at any step, with an error that is no verdict of the rule.
-func (c *Call) Fail(err error) Step { return c.finish(c.Command.BuildFailure(c.original, err)) }
+func (c *Call) Fail(err error) Step {
+	c.markPossibleCommit()
+	return c.finish(c.Command.BuildFailure(c.original, err))
+}
+
+// markPossibleCommit makes an error without a fence outcome_unknown if an append has failed.
+func (c *Call) markPossibleCommit() {
+	c.Command.MayHaveCommitted = c.Command.MayHaveCommitted || c.hasFailedAppend
+}
+
+// refuseOverload ends the call at a bound of this process. A fence keeps err definite.
+func (c *Call) refuseOverload(err error) Step {
+	if !c.hasFailedAppend {
+		return c.Fail(err)
+	}
+	c.outcome = core.Answer{Err: err}
+	return c.fenceKey()
+}
 
 func (c *Call) finish(answer core.Answer) Step {
 	c.Estimates.releaseTotals(c.Totals, 0)

@@ -9,6 +9,7 @@ import (
 
 // FailRun takes an error of the query, of a fold or of its read. That is the answer unless the key has committed.
 func (c *Call) FailRun(err error) Step {
+	c.markPossibleCommit()
 	answer, needsFence := c.Command.BuildRejection(c.original, err)
 	if !needsFence {
 		return c.finish(answer)

@@ -252,7 +252,7 @@ func checkFailure(call *decisionCall, commit decisionCommit) error {
 		return nil
 	case !dcb.GetCode(err).IsTransient() && !errors.Is(err, errFoldFailed):
 		return errors.New("a valid command may fail only transiently")
-	case commit.call == call && (call.direct == nil || !call.direct.hasDuplicate):
+	case commit.call == call:
 		return fmt.Errorf("the error is definite, but a run committed at position %d", commit.decidedAt+1)
 	}
 	return nil

@@ -27,8 +27,6 @@ type directCall struct {
 	seenVersions []foldVersion
 	// request is the last one, which a cancellation aborts.
 	request *pipelineCall
-	// hasDuplicate is set if the network has duplicated an append. Only a refusal stops that copy, and no error does.
-	hasDuplicate bool
 }
 
 // foldVersion is the state of an item through position.
@@ -222,7 +220,6 @@ func (d *directCall) sendAppend() {
 
 // duplicateAppend delivers a copy of request later, of which the application learns nothing.
 func (d *directCall) duplicateAppend(request *dcb.AppendRequest) {
-	d.hasDuplicate = true
 	d.clients.history.BeginAppend(d.now, request)
 	d.scheduleAction(d.drawLateDelay(), func() {
 		d.useLane(func(lane *gatewayLane) {
