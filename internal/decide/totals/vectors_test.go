@@ -259,7 +259,7 @@ func TestVectors(t *testing.T) {
 func TestRetryDelaysOfConflictsAreBounded(t *testing.T) {
 	v := &vector{HasFold: true, Rule: ruleNode{Events: []dcb.Event{{Type: "Sold"}}}}
 	c := startVectorCall(t, v, NewEstimates(1), "order")
-	for _, expected := range []Step{StepWait, StepWait, StepDone} {
+	for _, expected := range []Step{StepWait, StepWait, StepCheck} {
 		c.runRule()
 		require.Equal(t, expected, c.CompleteAppend(dcb.AppendResult{}, &dcb.Error{Code: dcb.CodeConflict, RetryAfter: 4 * time.Second}, 0))
 		if expected == StepWait {
@@ -267,5 +267,7 @@ func TestRetryDelaysOfConflictsAreBounded(t *testing.T) {
 			require.Equal(t, StepRun, c.CompleteWait(true))
 		}
 	}
+	require.Equal(t, "order", c.Check.IdempotencyKey)
+	require.Equal(t, StepDone, c.CompleteCheck(dcb.CheckResult{}, nil))
 	require.Equal(t, dcb.CodeOverloaded, dcb.GetCode(c.Command.Answer.Err))
 }
