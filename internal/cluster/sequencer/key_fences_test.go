@@ -71,6 +71,19 @@ func (l *fenceLog) addFences(count uint64, getKeyHash func(number uint64) uint64
 
 func hashNumber(number uint64) uint64 { return buildFingerprint(number).Low }
 
+// requireAllFenced tests every key, in the index and after a snapshot.
+func (l *fenceLog) requireAllFenced(t *testing.T) {
+	var restored keyFences
+	require.NoError(t, protocol.Decode(protocol.Encode(nil, &l.applied), &restored))
+	for _, fences := range []*fenceIndex{l.index, newFenceIndex(&restored)} {
+		for number := range l.count {
+			if !fences.isFenced(hashNumber(number), getTokenBefore(number)) {
+				t.Fatalf("key %d admits a token that precedes its fence", number)
+			}
+		}
+	}
+}
+
 func TestKeyFencesOutlastTenSecondsOfASoldOutShow(t *testing.T) {
 	t.Parallel()
 	const rememberedCount, forgottenCount, maxSnapshotBytes = 10 * 200_000, 600_000, 16 << 20
@@ -99,12 +112,13 @@ func TestKeyFencesOutlastTenSecondsOfASoldOutShow(t *testing.T) {
 
 func TestExpiredSummariesRaiseTheFloor(t *testing.T) {
 	log := newFenceLog()
-	log.addFences(2*minFenceCount, hashNumber)
+	log.addFences(3*minFenceCount, hashNumber)
 	log.applied.forgetSummaries(summaryLifetime.Microseconds())
+	log.requireAllFenced(t)
 	require.False(t, log.index.isFenced(hashNumber(log.count), getTokenBefore(0)))
 	log.applied.forgetSummaries(summaryLifetime.Microseconds() + 1)
 	require.Empty(t, log.applied.summaries)
-	require.True(t, log.index.isFenced(hashNumber(0), getTokenBefore(0)))
+	log.requireAllFenced(t)
 	require.False(t, log.index.isFenced(hashNumber(log.count), getTokenBefore(log.count-minFenceCount)))
 }
 
