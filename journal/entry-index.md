@@ -56,8 +56,10 @@ One of 24 storage nodes (`-hosted 8`), one run each, in µs per purchase for the
 |--:|--:|--:|--:|--:|--:|
 | 36 million | 426 MiB | 2.6 | 1.7 | 0.05 | 0.03 |
 | 360 million | 426 MiB | 5.5 | 6.6 | 1.24 | 0.26 |
+| 360 million | 810 MiB | 5.2 | 3.9 | 0.16 | 0.26 |
 
-**So the index still drifts**, by up to 7.7 µs; the second run's apply, which does not grow, was 26% slower from other load.
+**So the index still drifts**: by 7.7 µs, or by 4.8 if it also gets the memory that a node reserves for mappings. The first row has no merge of runs yet,
+and merges add 2.1 µs. Some of the rest is other load, since apply, which does not grow, was 18 to 26% slower in the later rows.
 
 With 85 MiB, the share of a 512 MiB node, 10 million purchases cost 1.6 µs to write and 5.0 to look up. A fifth of a flush is then the creation of its two files.
 In whole clusters of such nodes, the index took 31% of the processor time of 3 nodes, and 12% of that of 24 storage nodes.
