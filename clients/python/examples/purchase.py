@@ -1,0 +1,94 @@
+"""A ticket purchase with named seats, a limit per customer, a promo code and a price that changes during the sale.
+
+Start a cluster with `tagstore dev`, and run this file. TAGSTORE_URL names another HTTP endpoint.
+"""
+
+import os
+from collections.abc import Sequence
+from typing import Any, TypedDict
+
+from tagstore import Client, Decider, Decision, Event, Fold, FoldItem, QueryItem, Total, TotalItem
+
+MAX_CUSTOMER_TICKETS = 6
+MAX_PROMO_USES = 1000
+SHOW = "show:1"
+
+
+class Purchase(TypedDict):
+    show: str
+    customer: str
+    promo: str
+    seats: list[str]
+
+
+settings = Fold[dict[str, int]](
+    types=["ShowConfigured"],
+    initial_state=lambda: {"capacity": 0, "price": 0},
+    evolve=lambda _settings, event: event.data,
+    clone=dict,
+)
+tickets = Total("TicketsPurchased", "TicketsRefunded")
+purchases = Total("TicketsPurchased")
+
+
+def select_items(command: Purchase) -> list[TotalItem | FoldItem]:
+    show = command["show"]
+    return [
+        settings.select(show),
+        tickets.select(show),
+        tickets.select(show, command["customer"]),
+        purchases.select(command["promo"]),
+        *(tickets.select(show, seat) for seat in command["seats"]),
+    ]
+
+
+def decide_purchase(command: Purchase, states: Sequence[Any]) -> Decision[str]:
+    show_settings, sold, owned, promo_uses, *seat_sales = states
+    quantity = len(set(command["seats"]))
+    if sold.exceeds(show_settings["capacity"] - quantity):
+        return Decision("sold out")
+    if owned.exceeds(MAX_CUSTOMER_TICKETS - quantity):
+        return Decision("too many tickets")
+    if any(sales.exceeds(0) for sales in seat_sales):
+        return Decision("seat taken")
+    price = quantity * show_settings["price"]
+    tags = [command["show"], command["customer"], *command["seats"]]
+    if promo_uses.count_is_below(MAX_PROMO_USES):
+        price //= 2
+        tags.append(command["promo"])
+    return Decision(f"bought for {price}", [Event("TicketsPurchased", tags, {"price": price}, quantity)])
+
+
+purchase = Decider("purchase", select_items, decide_purchase)
+
+
+def buy_tickets(store: Client, order: str, customer: str, *seats: str) -> None:
+    command = Purchase(show=SHOW, customer=customer, promo="promo:early", seats=list(seats))
+    outcome = store.decide(purchase, command, idempotency_key=order)
+    if not outcome.commit:
+        print(f"{order}: {outcome.result}")
+        return
+    # The count before the commit is a gapless number, for which no buyer has waited.
+    items = [QueryItem(["TicketsPurchased"], [SHOW])]
+    earlier = store.count(items, before=outcome.commit.first_position, cluster_id=outcome.commit.cluster_id)
+    print(f"{order}: {outcome.result}, invoice {earlier.totals[0].count + 1}")
+
+
+def main() -> None:
+    with Client([os.environ.get("TAGSTORE_URL", "http://127.0.0.1:7400")]) as store:
+        store.append([Event("ShowConfigured", [SHOW], {"capacity": 3, "price": 40})])
+        buy_tickets(store, "order-1", "customer:1", "seat:A1", "seat:A2")
+        buy_tickets(store, "order-2", "customer:2", "seat:A2")
+        buy_tickets(store, "order-3", "customer:2", "seat:B1", "seat:B2")
+        store.append(
+            [
+                Event("TicketsRefunded", [SHOW, "customer:1", "seat:A1", "seat:A2"], quantity=-2),
+                Event("ShowConfigured", [SHOW], {"capacity": 3, "price": 60}),
+            ]
+        )
+        buy_tickets(store, "order-4", "customer:2", "seat:A2")
+        buy_tickets(store, "order-1", "customer:1", "seat:A1", "seat:A2")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,53 @@
+"""The Python client of tagstore. docs/python-client.md is its manual."""
+
+from ._async_client import AsyncClient
+from ._core.errors import ErrorCode, TagstoreError
+from ._core.folds import Fold, FoldItem
+from ._core.model import (
+    AppendResult,
+    CheckResult,
+    Condition,
+    CountResult,
+    Decision,
+    Event,
+    Group,
+    Limit,
+    Outcome,
+    Page,
+    QueryItem,
+    Receipt,
+    SequencedEvent,
+    TotalValue,
+    Update,
+)
+from ._core.rules import Decider
+from ._core.totals import ComparedTotal, Total, TotalItem
+from ._sync_client import Client
+
+__all__ = [
+    "AppendResult",
+    "AsyncClient",
+    "CheckResult",
+    "Client",
+    "ComparedTotal",
+    "Condition",
+    "CountResult",
+    "Decider",
+    "Decision",
+    "ErrorCode",
+    "Event",
+    "Fold",
+    "FoldItem",
+    "Group",
+    "Limit",
+    "Outcome",
+    "Page",
+    "QueryItem",
+    "Receipt",
+    "SequencedEvent",
+    "TagstoreError",
+    "Total",
+    "TotalItem",
+    "TotalValue",
+    "Update",
+]

@@ -1,0 +1,143 @@
+"""Cached states. A rule gets what the plain loop would give it: a new initial state with all events folded."""
+
+import asyncio
+import json
+import logging
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from typing import Any, Generic, TypeVar
+
+from .codec import Fields, build_item, decode_event
+from .errors import wrap_rule_error
+from .model import QueryItem, SequencedEvent
+from .reads import DEFAULT_PAGE_SIZE, read_whole_appends
+from .session import Session
+
+StateT = TypeVar("StateT")
+
+_PRIMITIVE_TYPES = frozenset((type(None), bool, int, float, str, bytes))
+_SLOW_REFOLD_EVENT_COUNT = 1000
+
+
+class Fold(Generic[StateT]):
+    """Reduces the events with one of `types`, or of any type without them, to a state.
+
+    `initial_state` is a function or a primitive. `evolve` may change its state. Any state but a primitive reaches
+    a rule as a copy from `clone`, or else is folded anew. `trusts_decide` declares that no rule changes it.
+    """
+
+    def __init__(
+        self,
+        *,
+        types: Sequence[str] = (),
+        initial_state: Callable[[], StateT] | StateT,
+        evolve: Callable[[StateT, SequencedEvent], StateT],
+        clone: Callable[[StateT], StateT] | None = None,
+        trusts_decide: bool = False,
+    ) -> None:
+        if isinstance(types, str):
+            raise TypeError(f"types is the str {types!r}; expected a list")
+        if not callable(initial_state) and type(initial_state) not in _PRIMITIVE_TYPES:
+            raise TypeError(
+                f"initial_state has the type {type(initial_state).__name__}; expected a function that returns a new "
+                "state, or None, bool, int, float, str or bytes"
+            )
+        self.types = tuple(types)
+        self.initial_state = initial_state
+        self.evolve = evolve
+        self.clone = clone
+        self.trusts_decide = trusts_decide
+        self._has_logged_refold = False
+
+    def select(self, *tags: str) -> "FoldItem":
+        """Returns the item of the fold's events that have all of `tags`."""
+        return FoldItem(self, build_item(self.types, tags))
+
+    def _log_slow_refold(self, event_count: int) -> None:
+        if event_count >= _SLOW_REFOLD_EVENT_COUNT and not self._has_logged_refold:
+            self._has_logged_refold = True
+            message = "each decision folds %d events of the types %s anew; give the fold clone or trusts_decide"
+            logging.getLogger("tagstore").warning(message, event_count, self.types)
+
+
+@dataclass(frozen=True, slots=True)
+class FoldItem:
+    """A query item whose state is that of `fold`."""
+
+    fold: Fold[Any]
+    item: QueryItem
+
+
+def _create_state(origin: Any) -> Any:
+    return origin() if callable(origin) else origin
+
+
+class CachedFold:
+    """The state of an item at `position`. It has only committed events, so a failed append needs no undo."""
+
+    def __init__(self, fold_item: FoldItem) -> None:
+        self._fold = fold_item.fold
+        self.item = fold_item.item
+        # The state is old if its position is lower.
+        self.min_position = 0
+        self.read_lock = asyncio.Lock()
+        # Orders the client's own appends to the item, which would otherwise conflict with each other.
+        self.write_lock = asyncio.Lock()
+        self._reset_state()
+
+    def _reset_state(self) -> None:
+        self.position = 0
+        self.is_outdated = True
+        # The state is `_origin`, an initial state or the latest primitive one, with `_later_events` folded.
+        self._origin: Any = self._fold.initial_state
+        self._later_events: list[str] = []
+        # Has that state, unless it is empty. No rule can change it.
+        self._current: list[Any] = []
+
+    def has_reached(self, position: int) -> bool:
+        return not self.is_outdated and self.position >= position
+
+    async def read_events(self, session: Session, before: int = 0) -> None:
+        """Advances the state to the head, or to `before` - 1. The caller excludes concurrent reads."""
+        cluster_id = session.cluster.cluster_id
+        pages = read_whole_appends(session, [self.item], self.position, before, cluster_id, DEFAULT_PAGE_SIZE)
+        async for events, position in pages:
+            try:
+                for fields in events:
+                    self._apply_event(fields)
+            except BaseException as cause:
+                self._reset_state()
+                if not isinstance(cause, Exception):
+                    raise
+                raise wrap_rule_error(f"the fold of {self.item}", cause) from cause
+            # A confirmed condition may have advanced the position meanwhile, but not past a matching event.
+            self.position = max(self.position, position)
+        self.is_outdated = False
+
+    def _apply_event(self, fields: Fields) -> None:
+        fold = self._fold
+        if not fold.clone and not fold.trusts_decide:
+            self._later_events.append(json.dumps(fields))
+        state = fold.evolve(self._get_current_state(), decode_event(fields))
+        self._current = [state]
+        if type(state) in _PRIMITIVE_TYPES:
+            self._origin = state
+            self._later_events.clear()
+
+    def _get_current_state(self) -> Any:
+        if not self._current:
+            self._current = [_create_state(self._origin)]
+        return self._current[0]
+
+    def build_rule_state(self) -> Any:
+        """Returns the state for one execution of a rule."""
+        fold, state = self._fold, self._get_current_state()
+        if fold.trusts_decide or type(state) in _PRIMITIVE_TYPES:
+            return state
+        if fold.clone:
+            return fold.clone(state)
+        fold._log_slow_refold(len(self._later_events))
+        state = _create_state(self._origin)
+        for text in self._later_events:
+            state = fold.evolve(state, decode_event(json.loads(text)))
+        return state

@@ -1,0 +1,137 @@
+"""What a client knows of its cluster, and how it resends a request."""
+
+import asyncio
+import random
+from collections.abc import AsyncGenerator, Mapping
+from dataclasses import dataclass
+from typing import Literal, Protocol
+
+from .codec import Fields
+from .errors import TagstoreError
+
+Operation = Literal["append", "check", "read", "count", "key", "head"]
+
+MAX_CALL_ID = 2**32 - 1
+# The rest of a burst waits in the process. Sent at once, it would time out with unknown outcomes.
+_MAX_RUNNING_CALL_COUNT = 1024
+_INITIAL_DELAY = 0.005
+_MAX_DELAY = 0.5
+
+
+class Driver(Protocol):
+    """The network and the clock. Times are in seconds, and every failure is a TagstoreError."""
+
+    def get_time(self) -> float: ...
+
+    async def wait_for_event(self, event: asyncio.Event, timeout: float) -> bool:
+        """Reports whether `event` was set within `timeout`."""
+
+    async def sleep(self, duration: float) -> None: ...
+
+    async def send_request(self, endpoint_index: int, operation: Operation, body: bytes | None) -> Fields:
+        """Sends the request once. A failure after which an append may commit is `outcome_unknown`."""
+
+    def stream_subscription(
+        self, endpoint_index: int, parameters: Mapping[str, str]
+    ) -> AsyncGenerator[list[bytes], None]:
+        """Yields the lines of one response of /v1/subscribe."""
+
+
+class ClusterState:
+    """The cluster ID, the latest fence token and the call scope, as the responses have reported them."""
+
+    def __init__(self, cluster_id: str) -> None:
+        self.configured_cluster_id = cluster_id
+        self.cluster_id = cluster_id
+        self.fence_token = (0, 1)
+        self._call_scope = ""
+        self._last_call_id = 0
+
+    @property
+    def _needs_call_scope(self) -> bool:
+        return not self._call_scope or self._last_call_id == MAX_CALL_ID
+
+    def build_headers(self, is_post: bool) -> dict[str, str]:
+        headers = {"Tagstore-Cluster-Id": self.cluster_id} if self.cluster_id else {}
+        # A cache could give the response to a GET to several clients.
+        if is_post and self._needs_call_scope:
+            headers["Tagstore-Call-Scope"] = "new"
+        return headers
+
+    def record_headers(self, headers: Mapping[str, str]) -> bool:
+        """Returns false, and records nothing, for the response of another cluster."""
+        actual_id = headers.get("Tagstore-Cluster-Id", "")
+        self.cluster_id = self.cluster_id or actual_id
+        if actual_id != self.cluster_id:
+            return not actual_id
+        self.record_token(headers.get("Tagstore-Fence-Token"))
+        scope = headers.get("Tagstore-Call-Scope", "0")
+        if self._needs_call_scope and scope != "0":
+            self._call_scope, self._last_call_id = scope, 0
+        return True
+
+    def record_token(self, token: str | None) -> None:
+        if token:
+            self.fence_token = max(self.fence_token, parse_token(token))
+
+    def record_position(self, position: int) -> None:
+        self.fence_token = max(self.fence_token, (position, 1))
+
+    def allocate_call_id(self) -> Fields:
+        """Returns the fields that name a call. Without a scope, another call may have the same ID."""
+        if self._needs_call_scope:
+            # The application may have seeded the module's generator.
+            return {"callId": random.SystemRandom().randint(1, MAX_CALL_ID)}
+        self._last_call_id += 1
+        return {"callScope": self._call_scope, "callId": self._last_call_id}
+
+
+def parse_token(token: str) -> tuple[int, int]:
+    position, index = token.split(".")
+    return int(position), int(index)
+
+
+@dataclass(slots=True)
+class Doubt:
+    """`is_set` while a send of a call may have committed, or may still commit."""
+
+    is_set: bool = False
+
+
+class Session:
+    """Sends requests with resends and failover."""
+
+    def __init__(self, driver: Driver, cluster: ClusterState, endpoint_count: int, retry_timeout: float) -> None:
+        self.driver = driver
+        self.cluster = cluster
+        self.endpoint_count = endpoint_count
+        self.retry_timeout = retry_timeout
+        self.endpoint_index = 0
+        self._permits = asyncio.Semaphore(_MAX_RUNNING_CALL_COUNT)
+        self._jitter = random.Random()
+
+    async def execute_request(self, operation: Operation, body: bytes | None, doubt: Doubt | None = None) -> Fields:
+        """Resends `body` until a result, an error that is not transient, or the retry timeout."""
+        async with self._permits:
+            deadline = self.driver.get_time() + self.retry_timeout
+            failure_count = 0
+            while True:
+                index = self.endpoint_index
+                try:
+                    return await self.driver.send_request(index, operation, body)
+                except TagstoreError as error:
+                    if doubt and error.code == "outcome_unknown":
+                        doubt.is_set = True
+                    if not error.is_transient:
+                        raise
+                    # Concurrent failures of one endpoint advance the index once.
+                    if self.endpoint_index == index:
+                        self.endpoint_index = (index + 1) % self.endpoint_count
+                    if self.driver.get_time() + error.retry_after >= deadline:
+                        raise
+                    await self.wait_for_retry(failure_count, error.retry_after)
+                failure_count += 1
+
+    async def wait_for_retry(self, failure_count: int, min_delay: float) -> None:
+        max_jitter = min(_MAX_DELAY, _INITIAL_DELAY * 2 ** min(failure_count, 16))
+        await self.driver.sleep(min_delay + self._jitter.random() * max_jitter)

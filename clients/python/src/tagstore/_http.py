@@ -1,0 +1,166 @@
+"""The core's driver on aiohttp."""
+
+import asyncio
+import json
+import ssl
+import time
+from collections.abc import AsyncGenerator, Mapping, Sequence
+from contextlib import aclosing, suppress
+from functools import partial
+from io import BytesIO
+
+import aiohttp
+
+from ._batcher import MAX_BATCHED_BODY_BYTES, Batcher
+from ._core.codec import Fields
+from ._core.errors import TagstoreError, decode_error
+from ._core.session import ClusterState, Operation
+
+# An idle subscription has a heartbeat every 2 to 3 s.
+_SUBSCRIPTION_IDLE_TIMEOUT = 10.0
+_MAX_QUOTED_BODY_BYTES = 200
+
+
+class HttpDriver:
+    """Sends each request once. It belongs to the event loop of its first request."""
+
+    def __init__(
+        self,
+        endpoints: Sequence[str],
+        cluster: ClusterState,
+        token: str,
+        ssl_context: ssl.SSLContext | None,
+        attempt_timeout: float,
+    ) -> None:
+        self._endpoints = endpoints
+        self._cluster = cluster
+        self._headers = {"Authorization": f"Bearer {token}"} if token else {}
+        self._ssl_context = ssl_context
+        self._attempt_timeout = attempt_timeout
+        self._batchers = [Batcher(partial(self._send_batch, index)) for index in range(len(endpoints))]
+        self._http: aiohttp.ClientSession | None = None
+        self._responses: set[aiohttp.ClientResponse] = set()
+        self._is_closed = False
+
+    def get_time(self) -> float:
+        return time.monotonic()
+
+    async def sleep(self, duration: float) -> None:
+        await asyncio.sleep(duration)
+
+    async def wait_for_event(self, event: asyncio.Event, timeout: float) -> bool:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout):
+                await event.wait()
+        return event.is_set()
+
+    async def close(self) -> None:
+        self._is_closed = True
+        for response in list(self._responses):
+            response.close()
+        if self._http:
+            await self._http.close()
+        await asyncio.gather(*(request for batcher in self._batchers for request in batcher.requests))
+
+    async def send_request(self, endpoint_index: int, operation: Operation, body: bytes | None) -> Fields:
+        if body is not None and operation != "key" and len(body) <= MAX_BATCHED_BODY_BYTES:
+            result = await self._batchers[endpoint_index].enqueue_call(operation, body)
+            if result is not None:
+                return result
+        may_commit = operation == "append"
+        stream = self._stream_response(endpoint_index, operation, body, {}, may_commit, self._attempt_timeout)
+        text = b"".join([chunk async for chunk in stream])
+        try:
+            return dict(json.loads(text))
+        except (ValueError, TypeError) as cause:
+            raise self._build_send_error(
+                endpoint_index, may_commit, f"the response is no JSON object: {cause}"
+            ) from cause
+
+    def stream_subscription(
+        self, endpoint_index: int, parameters: Mapping[str, str]
+    ) -> AsyncGenerator[list[bytes], None]:
+        timeout = max(_SUBSCRIPTION_IDLE_TIMEOUT, self._attempt_timeout)
+        return _split_lines(self._stream_response(endpoint_index, "subscribe", None, parameters, False, timeout))
+
+    def _send_batch(self, endpoint_index: int, body: bytes) -> AsyncGenerator[list[bytes], None]:
+        return _split_lines(self._stream_response(endpoint_index, "batch", body, {}, True, self._attempt_timeout))
+
+    async def _stream_response(
+        self,
+        index: int,
+        route: str,
+        body: bytes | None,
+        parameters: Mapping[str, str],
+        may_commit: bool,
+        timeout: float,
+    ) -> AsyncGenerator[bytes, None]:
+        """Yields the body of a successful response. `timeout` bounds each wait for the network, not their sum."""
+        try:
+            async with asyncio.timeout(timeout):
+                response = await self._open_session().request(
+                    "GET" if body is None else "POST",
+                    f"{self._endpoints[index]}/v1/{route}",
+                    params=parameters,
+                    # aiohttp warns of a bytes object above 1 MiB.
+                    data=BytesIO(body) if body and len(body) > 1 << 20 else body,
+                    headers=self._cluster.build_headers(body is not None),
+                    allow_redirects=False,
+                )
+            self._responses.add(response)
+            try:
+                is_own_cluster = self._cluster.record_headers(response.headers)
+                if response.status != 200:
+                    async with asyncio.timeout(timeout):
+                        raise self._parse_refusal(index, may_commit, response.status, await response.read())
+                if not is_own_cluster:
+                    reason = f"another cluster than {self._cluster.cluster_id!r} has executed the request"
+                    raise self._build_send_error(index, may_commit, reason)
+                while True:
+                    async with asyncio.timeout(timeout):
+                        chunk = await response.content.readany()
+                    if not chunk:
+                        return
+                    yield chunk
+            finally:
+                self._responses.discard(response)
+                response.release()
+        except aiohttp.ClientConnectorError as cause:
+            # No byte of the request was sent.
+            raise self._build_send_error(index, False, str(cause)) from cause
+        except TimeoutError as cause:
+            raise self._build_send_error(index, may_commit, f"no response within {timeout} s") from cause
+        except (aiohttp.ClientError, OSError) as cause:
+            raise self._build_send_error(index, may_commit, f"{type(cause).__name__}: {cause}") from cause
+
+    def _open_session(self) -> aiohttp.ClientSession:
+        if self._is_closed:
+            raise TagstoreError("invalid_argument", "the client is closed")
+        if not self._http:
+            # Each subscription holds a connection, so a limit on their number would block other calls.
+            connector = aiohttp.TCPConnector(limit=0, ssl=self._ssl_context or True)
+            self._http = aiohttp.ClientSession(
+                connector=connector, headers=self._headers, timeout=aiohttp.ClientTimeout(total=None)
+            )
+        return self._http
+
+    def _parse_refusal(self, index: int, may_commit: bool, status: int, body: bytes) -> TagstoreError:
+        with suppress(ValueError, LookupError, TypeError):
+            if error := decode_error(json.loads(body)["error"]):
+                return error
+        return self._build_send_error(index, may_commit, f"HTTP status {status}: {body[:_MAX_QUOTED_BODY_BYTES]!r}")
+
+    def _build_send_error(self, index: int, may_commit: bool, reason: str) -> TagstoreError:
+        return TagstoreError("outcome_unknown" if may_commit else "unavailable", f"{self._endpoints[index]}: {reason}")
+
+
+async def _split_lines(chunks: AsyncGenerator[bytes, None]) -> AsyncGenerator[list[bytes], None]:
+    """Yields the lines that each chunk completes. aiohttp's own line reader refuses lines of the size of an event."""
+    parts: list[bytes] = []
+    async with aclosing(chunks):
+        async for chunk in chunks:
+            parts.append(chunk)
+            if b"\n" in chunk:
+                *lines, rest = b"".join(parts).split(b"\n")
+                parts = [rest]
+                yield lines

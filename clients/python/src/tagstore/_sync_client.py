@@ -1,0 +1,131 @@
+"""The synchronous interface: an AsyncClient on an event loop thread, so that all threads share its batches."""
+
+import asyncio
+import os
+import ssl
+import threading
+from collections.abc import AsyncGenerator, Awaitable, Callable, Coroutine, Generator, Sequence
+from contextlib import suppress
+from functools import wraps
+from typing import Any, Concatenate, ParamSpec, Self, TypedDict, TypeVar, Unpack
+
+from ._async_client import AsyncClient
+from ._core.errors import TagstoreError
+from ._core.model import Outcome, ResultT
+from ._core.rules import CommandT, Decider
+
+Parameters = ParamSpec("Parameters")
+ValueT = TypeVar("ValueT")
+
+
+class _Options(TypedDict, total=False):
+    token: str
+    ssl_context: ssl.SSLContext | None
+    cluster_id: str
+    attempt_timeout: float
+    retry_timeout: float
+
+
+def _wrap_call(
+    method: Callable[Concatenate[AsyncClient, Parameters], Coroutine[Any, Any, ValueT]],
+) -> Callable[Concatenate["Client", Parameters], ValueT]:
+    @wraps(method)
+    def call_method(self: "Client", /, *args: Parameters.args, **kwargs: Parameters.kwargs) -> ValueT:
+        return self._run_call(lambda: method(self._client, *args, **kwargs))
+
+    return call_method
+
+
+def _wrap_generator(
+    method: Callable[Concatenate[AsyncClient, Parameters], AsyncGenerator[ValueT, None]],
+) -> Callable[Concatenate["Client", Parameters], Generator[ValueT, None, None]]:
+    @wraps(method)
+    def iterate_values(
+        self: "Client", /, *args: Parameters.args, **kwargs: Parameters.kwargs
+    ) -> Generator[ValueT, None, None]:
+        # The event loop closes `values` when its last reference is gone.
+        values = method(self._client, *args, **kwargs)
+        with suppress(StopAsyncIteration):
+            while True:
+                yield self._run_call(values.__anext__)
+
+    return iterate_values
+
+
+class Client:
+    """Has the arguments and methods of AsyncClient, which block. It is thread-safe. Rules run on its own thread."""
+
+    def __init__(self, endpoints: Sequence[str], **options: Unpack[_Options]) -> None:
+        self._client = AsyncClient(endpoints, **options)
+        self._lock = threading.Lock()
+        # The first call starts the thread, so a process may fork before it.
+        self._runtime: tuple[asyncio.AbstractEventLoop, threading.Thread, int] | None = None
+        self._is_closed = False
+
+    append = _wrap_call(AsyncClient.append)
+    check = _wrap_call(AsyncClient.check)
+    lookup_key = _wrap_call(AsyncClient.lookup_key)
+    read = _wrap_call(AsyncClient.read)
+    count = _wrap_call(AsyncClient.count)
+    read_pages = _wrap_generator(AsyncClient.read_pages)
+    subscribe = _wrap_generator(AsyncClient.subscribe)
+
+    def decide(
+        self, decider: Decider[CommandT, ResultT], command: CommandT, *, idempotency_key: str | None = None
+    ) -> Outcome[ResultT]:
+        """See AsyncClient.decide."""
+        return self._run_call(lambda: self._client.decide(decider, command, idempotency_key=idempotency_key))
+
+    @property
+    def cluster_id(self) -> str:
+        """See AsyncClient.cluster_id."""
+        return self._client.cluster_id
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Closes all connections and ends the thread. Running calls and subscriptions fail."""
+        with self._lock:
+            runtime, self._runtime, self._is_closed = self._runtime, None, True
+        if runtime and runtime[2] == os.getpid():
+            loop, thread, _ = runtime
+            asyncio.run_coroutine_threadsafe(self._end_tasks(), loop).result()
+            loop.call_soon_threadsafe(loop.stop)
+            thread.join()
+            loop.close()
+
+    async def _end_tasks(self) -> None:
+        await self._client.close()
+        while tasks := asyncio.all_tasks() - {asyncio.current_task()}:
+            await asyncio.wait(tasks)
+        await asyncio.get_running_loop().shutdown_asyncgens()
+
+    def _run_call(self, start_call: Callable[[], Awaitable[ValueT]]) -> ValueT:
+        async def await_call() -> ValueT:
+            return await start_call()
+
+        with self._lock:
+            loop = self._open_loop()
+            future = asyncio.run_coroutine_threadsafe(await_call(), loop)
+        try:
+            return future.result()
+        finally:
+            future.cancel()  # Ends the call after a KeyboardInterrupt.
+
+    def _open_loop(self) -> asyncio.AbstractEventLoop:
+        if self._is_closed:
+            raise TagstoreError("invalid_argument", "the client is closed")
+        if not self._runtime:
+            loop = asyncio.new_event_loop()
+            self._runtime = loop, threading.Thread(target=loop.run_forever, name="tagstore", daemon=True), os.getpid()
+            self._runtime[1].start()
+        loop, thread, process_id = self._runtime
+        if process_id != os.getpid():
+            raise RuntimeError("the client was used before a fork; create one client in each process")
+        if thread is threading.current_thread():
+            raise RuntimeError("a rule has called its client; give it the data through its query or command")
+        return loop
