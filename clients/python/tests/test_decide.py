@@ -1,6 +1,7 @@
 """Decisions against a node."""
 
 import asyncio
+import threading
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -167,3 +168,32 @@ def test_burst_beyond_the_running_commands_is_answered(url: str, tag: str) -> No
             return [outcome.result for outcome in await asyncio.gather(*calls)]
 
     assert sorted(asyncio.run(buy_concurrently())) == ["sold"] * CAPACITY + ["sold out"] * (2500 - CAPACITY)
+
+
+def test_call_that_waits_for_the_event_loop_is_fenced(
+    store: Client, url: str, tag: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    is_blocking, is_queued, may_continue = threading.Event(), threading.Event(), threading.Event()
+
+    def block_event_loop(_command: None) -> list[Any]:
+        is_blocking.set()
+        may_continue.wait()
+        return []
+
+    def queue_call(*arguments: Any, original: Any = asyncio.run_coroutine_threadsafe) -> Any:
+        future = original(*arguments)
+        is_queued.set()
+        return future
+
+    with ThreadPoolExecutor() as threads, Client([url], **LONG_TIMEOUTS) as other:
+        threads.submit(store.decide, Decider("block", block_event_loop, lambda _command, _states: Decision(0)), None)
+        is_blocking.wait()
+        monkeypatch.setattr(asyncio, "run_coroutine_threadsafe", queue_call)
+        try:
+            waiting = threads.submit(store.decide, sale, {"show": tag, "quantity": 1}, idempotency_key=tag)
+            is_queued.wait()
+            other.check(idempotency_key=tag)
+        finally:
+            may_continue.set()
+        with pytest.raises(TagstoreError, match=r"^fenced"):
+            waiting.result()

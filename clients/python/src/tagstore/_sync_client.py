@@ -10,6 +10,7 @@ from functools import wraps
 from typing import Any, Concatenate, ParamSpec, Self, TypedDict, TypeVar, Unpack
 
 from ._async_client import AsyncClient
+from ._core.call import capture_call_start
 from ._core.errors import TagstoreError
 from ._core.model import Outcome, ResultT
 from ._core.rules import CommandT, Decider
@@ -108,9 +109,10 @@ class Client:
         async def await_call() -> ValueT:
             return await start_call()
 
+        context = capture_call_start(self._client._session)
         with self._lock:
             loop = self._open_loop()
-            future = asyncio.run_coroutine_threadsafe(await_call(), loop)
+            future = context.run(asyncio.run_coroutine_threadsafe, await_call(), loop)
         try:
             return future.result()
         finally:

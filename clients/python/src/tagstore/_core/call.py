@@ -6,6 +6,7 @@ and was unknown to the client. So a call continues only if it is younger than th
 """
 
 import secrets
+from contextvars import Context, ContextVar, copy_context
 
 from .codec import Fields, encode_json, merge_objects
 from .errors import ErrorCode, TagstoreError
@@ -14,6 +15,15 @@ from .session import Doubt, Session, parse_token
 
 # A delayed response makes a call seem older, so one comparison does not end it.
 _MAX_FENCED_COUNT = 3
+
+_call_start: ContextVar[tuple[tuple[int, int], float]] = ContextVar("call_start")
+
+
+def capture_call_start(session: Session) -> Context:
+    """Returns a context in which a Call has started now, however long it waits for the event loop."""
+    context = copy_context()
+    context.run(_call_start.set, (session.cluster.fence_token, session.driver.get_time()))
+    return context
 
 
 class Call:
@@ -24,8 +34,7 @@ class Call:
             raise TagstoreError("invalid_argument", "idempotency_key is empty; pass None for a generated key")
         cluster = session.cluster
         self._session = session
-        self._token = cluster.fence_token
-        self.start_time = session.driver.get_time()
+        self._token, self.start_time = _call_start.get((cluster.fence_token, session.driver.get_time()))
         self.is_key_generated = idempotency_key is None
         if idempotency_key is None:
             # The cluster need not search for this key before the position in its suffix.
