@@ -50,6 +50,7 @@ The two commits alternate. A range covers three runs, and a single figure is one
 
 At equal rates the slice passes the gate of 1.5, and misses 2. Each near its own saturation, it takes half the time: 58 against 23 to 26 µs, and 102 against 50.
 It misses 20 µs. **On 24 nodes it does not hold 330,000/s for 25 s, and the cause is not known.** That run writes 500 MB/s to the one disk, and occupies 24 of the 32 threads.
+On another machine, 6 storage nodes answered all of 110,000/s for 28 s, which is more per node on average. That points to a shared resource, or to the hot show's replica set.
 No run is long enough for large merges, or for an index beyond the memory.
 
 ### Where the payload lives
