@@ -29,11 +29,13 @@ type fixture struct {
 	// partitionBytes is nil if the partitions are empty. A learner takes its whole size at once.
 	partitionBytes []int64
 	diskBytes      map[protocol.NodeID]int64
+	// sharingFactor is the reported size of a copy, as a multiple of partitionBytes.
+	sharingFactor int64
 }
 
 func newFixture(t require.TestingT, m *protocol.ClusterMap) *fixture {
 	env := machinetest.NewEnvironment(protocol.Address{Node: getNodeID(0), Actor: protocol.ActorSequencer}, 1)
-	f := &fixture{t: t, env: env, clusterMap: m, stopped: map[protocol.NodeID]bool{}, stalled: map[protocol.NodeID]bool{}}
+	f := &fixture{t: t, env: env, clusterMap: m, sharingFactor: 3, stopped: map[protocol.NodeID]bool{}, stalled: map[protocol.NodeID]bool{}}
 	f.changeLeader()
 	return f
 }
@@ -72,7 +74,7 @@ func (f *fixture) reportProgress(node protocol.Node, durable uint64) {
 		if partition.Learner == node.ID || partition.Outgoing == node.ID || slices.Contains(partition.Replicas, node.ID) {
 			progress := protocol.PartitionProgress{Partition: protocol.PartitionID(index), Durable: durable}
 			if f.partitionBytes != nil {
-				progress.Bytes = f.partitionBytes[index]
+				progress.Bytes, progress.CopyBytes = f.partitionBytes[index], f.sharingFactor*f.partitionBytes[index]
 			}
 			report.Partitions, report.SpareBytes = append(report.Partitions, progress), report.SpareBytes-progress.Bytes
 		}

@@ -105,3 +105,18 @@ func TestLearnersAreCanceledWhenTheirDiskFills(t *testing.T) {
 	f.runFor(5 * time.Second)
 	require.Zero(t, f.getStoredBytes(added))
 }
+
+func TestRepairOfPartitionsThatShareMostRecordsStartsOnlyWhereItFits(t *testing.T) {
+	// A survivor has room for 6.4 MiB, and each copy takes a third of a node's 48 MiB.
+	f := newFixtureWithData(t, 20<<20)
+	f.sharingFactor, f.stopped[getNodeID(3)] = 16, true
+	f.runFor(3 * testDeadTimeout)
+	require.Zero(t, f.countMoves(protocol.MoveStart))
+
+	// Copies that start together store a record once, so the 48 need much less than 48 times 16 MiB.
+	added := getNodeID(4)
+	f.diskBytes[added], f.stalled[added] = 200<<20, true
+	f.startNode(newNodeInfo(4, 5, 1))
+	f.runFor(5 * time.Second)
+	require.GreaterOrEqual(t, f.getStoredBytes(added), int64(48<<20))
+}

@@ -261,7 +261,7 @@ func TestMovesOverfillNoDiskAndWithheldRepairsAreReported(t *testing.T) {
 					continue
 				}
 				for _, id := range listNodeIDs(h.clusterMap, func(node protocol.Node) bool { return isHealthy(node) && !slices.Contains(partition.Replicas, node.ID) }) {
-					neededBytes := h.getStoredBytes(id) + sharingFactor*h.partitionBytes[index]
+					neededBytes := h.getStoredBytes(id) + h.sharingFactor*h.partitionBytes[index]
 					require.Greater(t, neededBytes+neededBytes/headroomDivisor+headroomDivisor, h.diskBytes[id], "%s has room for partition %d", id, index)
 					require.Contains(t, h.controller.planner.withheld, index)
 				}

@@ -65,7 +65,7 @@ func (p *movePlanner) reviewLayout(m *protocol.ClusterMap) (moves []protocol.Mov
 				p.withheld, p.withheldBytes = append(p.withheld, index), max(p.withheldBytes, space.copyBytes[index])
 				isRepairWithheld = isRepairWithheld || isRepairPass
 			case next != nil && (next.isNeeded() || !isRepairWithheld):
-				space.addLearner(next.learner, index)
+				space.startLearner(next.learner, index)
 				moves = append(moves, protocol.Move{
 					Kind: protocol.MoveStart, Partition: protocol.PartitionID(index), Learner: next.learner, Source: next.source, ChangedVersion: partition.ChangedVersion,
 				})

@@ -12,9 +12,6 @@ const (
 	// A move leaves a node at least its stored bytes divided by headroomDivisor, for appends and index
 	// merges. A learner is canceled once less than half of that is left.
 	headroomDivisor = 4
-	// A node stores a record once for all its partitions, so a partition may take
-	// sharingFactor times its reported bytes on a node that lacks the others.
-	sharingFactor = 3
 	// A review runs on the leader's commit path, so it considers only this many nodes outside the goal.
 	maxRoomiestCount        = 32
 	maxRoomiestCountPerZone = 8
@@ -23,25 +20,42 @@ const (
 // spaceTable estimates from the progress reports which moves fit on which disks.
 type spaceTable struct {
 	progress progressTable
-	// copyBytes is an upper estimate of a new replica's size, by partition. It is -1 if no replica has reported.
+	// copyBytes bounds a new replica's size, by partition. It is -1 if no replica has reported.
 	copyBytes    []int64
 	learners     map[protocol.NodeID][]int
 	learnerCount int
+	// batches holds the learners that this review starts, and reservedBytes sums the copyBytes of the earlier ones.
+	batches       map[protocol.NodeID]copyBatch
+	reservedBytes map[protocol.NodeID]int64
+	partitions    []protocol.Partition
 	// listRoomiestNodes returns the running nodes with the most room, in descending order.
 	listRoomiestNodes func() []protocol.NodeID
 }
 
+// copyBatch is the learners that start together on one node. They copy each record once, so they
+// need neither more than sumBytes, nor more than the whole data of sources, which have all their records.
+type copyBatch struct {
+	sumBytes, sourceBytes int64
+	sources               []protocol.NodeID
+}
+
+func (b copyBatch) getBytes() int64 { return min(b.sumBytes, b.sourceBytes) }
+
 func newSpaceTable(m *protocol.ClusterMap, progress progressTable) *spaceTable {
-	t := &spaceTable{progress: progress, learners: map[protocol.NodeID][]int{}}
+	t := &spaceTable{
+		progress: progress, partitions: m.Partitions,
+		learners: map[protocol.NodeID][]int{}, batches: map[protocol.NodeID]copyBatch{}, reservedBytes: map[protocol.NodeID]int64{},
+	}
 	for index, partition := range m.Partitions {
 		copyBytes := int64(-1)
 		for _, id := range partition.Replicas {
 			if reported, isReported := progress[id].partitions[protocol.PartitionID(index)]; isReported {
-				copyBytes = max(copyBytes, min(sharingFactor*reported.Bytes, progress[id].storedBytes))
+				copyBytes = max(copyBytes, reported.CopyBytes)
 			}
 		}
 		if t.copyBytes = append(t.copyBytes, copyBytes); partition.Learner != "" {
 			t.addLearner(partition.Learner, index)
+			t.reservedBytes[partition.Learner] += max(copyBytes, 0)
 		}
 	}
 	t.listRoomiestNodes = sync.OnceValue(func() []protocol.NodeID { return t.findRoomiestNodes(m) })
@@ -56,7 +70,7 @@ func (t *spaceTable) findRoomiestNodes(m *protocol.ClusterMap) (roomiest []proto
 	var candidates []candidate
 	for index := range m.Nodes {
 		if node := &m.Nodes[index]; isEligible(node, protocol.RoleStorage) {
-			candidates = append(candidates, candidate{node, t.getRoom(node.ID)})
+			candidates = append(candidates, candidate{node, t.getRoom(node.ID) - t.batches[node.ID].getBytes()})
 		}
 	}
 	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.room, a.room) })
@@ -73,14 +87,28 @@ func (t *spaceTable) addLearner(id protocol.NodeID, partition int) {
 	t.learners[id], t.learnerCount = append(t.learners[id], partition), t.learnerCount+1
 }
 
-// getRoom returns the bytes that node id can receive beside its learners, as if those had copied nothing yet.
+func (t *spaceTable) startLearner(id protocol.NodeID, partition int) {
+	t.addLearner(id, partition)
+	t.batches[id] = t.extendBatch(t.batches[id], partition)
+}
+
+// extendBatch returns batch with partition. Unless that has a source in batch, its replica with the most data becomes one.
+func (t *spaceTable) extendBatch(batch copyBatch, partition int) copyBatch {
+	batch.sumBytes += t.copyBytes[partition]
+	replicas := t.partitions[partition].Replicas
+	if !slices.ContainsFunc(replicas, func(id protocol.NodeID) bool { return slices.Contains(batch.sources, id) }) {
+		source := slices.MaxFunc(replicas, func(a, b protocol.NodeID) int {
+			return cmp.Compare(t.progress[a].storedBytes, t.progress[b].storedBytes)
+		})
+		batch.sources, batch.sourceBytes = append(slices.Clip(batch.sources), source), batch.sourceBytes+t.progress[source].storedBytes
+	}
+	return batch
+}
+
+// getRoom returns the bytes that node id can receive beside the learners of earlier reviews, as if those had copied nothing yet.
 func (t *spaceTable) getRoom(id protocol.NodeID) int64 {
 	report := t.progress[id]
-	room := (headroomDivisor*report.spareBytes - report.storedBytes) / (headroomDivisor + 1)
-	for _, index := range t.learners[id] {
-		room -= t.copyBytes[index]
-	}
-	return room
+	return (headroomDivisor*report.spareBytes-report.storedBytes)/(headroomDivisor+1) - t.reservedBytes[id]
 }
 
 // hasRoom admits one learner on a node that has not reported yet, which makes it report.
@@ -88,7 +116,7 @@ func (t *spaceTable) hasRoom(id protocol.NodeID, partition int) bool {
 	if _, hasReported := t.progress[id]; !hasReported {
 		return len(t.learners[id]) == 0
 	}
-	return t.copyBytes[partition] <= t.getRoom(id)
+	return t.extendBatch(t.batches[id], partition).getBytes() <= t.getRoom(id)
 }
 
 // lacksHeadroom reports whether the learners of node id must stop.

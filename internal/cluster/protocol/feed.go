@@ -116,4 +116,6 @@ type PartitionProgress struct {
 	Durable   uint64
 	// Bytes estimates the partition's share of the node's files.
 	Bytes int64
+	// CopyBytes bounds the space that a new replica needs, on a node that has none of its records.
+	CopyBytes int64
 }

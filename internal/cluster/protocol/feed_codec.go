@@ -81,4 +81,5 @@ func (p *PartitionProgress) Code(c *Codec) {
 	p.Partition.Code(c)
 	c.Position(&p.Durable)
 	c.Varint(&p.Bytes)
+	c.Varint(&p.CopyBytes)
 }

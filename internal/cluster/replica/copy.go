@@ -145,7 +145,9 @@ func (k *copier) advanceCopy() {
 	if index := slices.IndexFunc(k.ranges, k.canStoreRange); index >= 0 {
 		stored := k.ranges[index]
 		k.ranges = slices.Delete(k.ranges, index, index+1)
-		k.storeRange(stored)
+		if k.admitRange(stored) {
+			k.storeRange(stored)
+		}
 		k.updateCopyCursors()
 		k.requestFlush()
 	}
@@ -187,7 +189,7 @@ func (k *copier) updateCopyCursors() {
 }
 
 func (k *copier) needsCopyRange(p *partition) bool {
-	return p.copy.cursor < p.getCopyEnd() && k.now >= p.copy.retryAt && k.canExtendCopy(p) && (p.isReplica || k.writes.getSpareBytes() >= 0)
+	return p.copy.cursor < p.getCopyEnd() && k.now >= p.copy.retryAt && k.canExtendCopy(p) && k.writes.canLogFor(p, 0)
 }
 
 // requestIsolatedRange tests whether the next peer of a failing partition can supply it.

@@ -99,6 +99,25 @@ func (k *copier) canMembersAccept(c *copyRange) bool {
 	})
 }
 
+// admitRange reports whether the answered range c fits on the disk. If not, its
+// learners pause, so that its replicas request the positions again without them.
+func (k *copier) admitRange(c *copyRange) (isAdmitted bool) {
+	var byteCount int64
+	for _, request := range c.requests {
+		byteCount += getLoggedBytes(request.reply.Records)
+		for _, positions := range request.reply.Copy.Positions {
+			byteCount += int64(len(positions)) * maxAppliedRecordBytes
+		}
+	}
+	isAdmitted = true
+	for _, p := range c.members {
+		if !k.writes.canLogFor(p, byteCount) {
+			p.copy.retryAt, isAdmitted = k.now+noSpaceRetryDelay, false
+		}
+	}
+	return isAdmitted
+}
+
 // storeRange logs the records of the answered range c in position order, and queues them
 // like commits from the feed. Nothing is replaced, so the prepares that this node acknowledged stay.
 func (k *copier) storeRange(c *copyRange) {

@@ -100,7 +100,7 @@ func TestProgressIsReportedOnlyOnceDurable(t *testing.T) {
 		c.runFor(2 * progressInterval)
 		reports := machinetest.TakeMessages[*protocol.ProgressReport](c.a.env)
 		reported := reports[len(reports)-1].Message.Partitions
-		require.Equal(t, []protocol.PartitionProgress{{Partition: 0, Durable: expected, Bytes: reported[0].Bytes}, {Partition: 1, Durable: expected}}, reported)
+		require.Equal(t, []protocol.PartitionProgress{{Partition: 0, Durable: expected, Bytes: reported[0].Bytes, CopyBytes: reported[0].CopyBytes}, {Partition: 1, Durable: expected}}, reported)
 	}
 }
 

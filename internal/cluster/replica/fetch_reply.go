@@ -34,8 +34,12 @@ func (f *fetcher) handleFetchReply(peer protocol.NodeID, reply *protocol.Transfe
 	if p.damage != nil {
 		p.canRebuild = reply.Durable >= p.index.GetLastPosition()
 		progressed = p.canRebuild
-	} else {
+	} else if f.writes.canLogFor(p, getLoggedBytes(reply.Records)) {
 		progressed = f.storeFetched(p, reply.Records)
+	} else {
+		f.endFetch(p)
+		transfer.dueAt = f.now + noSpaceRetryDelay
+		return
 	}
 	f.endFetch(p)
 	if progressed {

@@ -28,7 +28,9 @@ type logWriter struct {
 	lacksFileSpace bool
 	// freeBytes is the free disk space that was last measured.
 	freeBytes uint64
-	retryAt   time.Duration
+	// measuredLogEnd is the durable end of the log at that measurement.
+	measuredLogEnd uint64
+	retryAt        time.Duration
 	// hasReserve is set once this process start has created the reserve file.
 	hasReserve bool
 	// transferEnd is the log address at which transfers stop while space is short.

@@ -60,10 +60,7 @@ func (r *Replica) runMaintenance() {
 	r.replayScrub.startReplayScrub()
 	r.segments.advanceSegmentChecks()
 	if r.isDue(&r.writes.diskUsageDueAt, diskUsageInterval) {
-		// Without a measurement, a failed write still reveals a full disk.
-		if usage, err := r.config.FS.GetDiskUsage(r.directory); err == nil {
-			r.writes.recordFreeSpace(usage.AvailBytes)
-		}
+		r.writes.measureFreeSpace()
 	}
 	if r.isDue(&state.progressDueAt, progressInterval) && (len(r.hosted) > 0 || r.isDue(&state.spaceReportDueAt, spaceReportInterval)) {
 		r.reportProgress()
@@ -87,12 +84,12 @@ func (r *Replica) reportProgress() {
 		logBytes += segment.FileBytes
 	}
 	for _, p := range r.hosted {
-		indexBytes += p.indexBytes
+		indexBytes += p.size.indexBytes
 	}
 	bytesPerIndexByte := 1 + float64(max(logBytes, 0))/float64(max(indexBytes, 1))
 	report := &protocol.ProgressReport{Incarnation: r.view.Incarnation, MapVersion: r.view.Map.Version, DiskFull: r.writes.isDiskFull(), SpareBytes: r.writes.getSpareBytes()}
 	for _, p := range r.hosted {
-		progress := protocol.PartitionProgress{Partition: p.id, Bytes: int64(float64(p.indexBytes) * bytesPerIndexByte)}
+		progress := protocol.PartitionProgress{Partition: p.id, Bytes: int64(float64(p.size.indexBytes) * bytesPerIndexByte), CopyBytes: p.size.getCopyBytes(max(logBytes, 0))}
 		if p.damage == nil && !p.isComparing() {
 			progress.Durable = p.durable
 		}
@@ -120,16 +117,21 @@ func (r *Replica) startPartitionJobs(p *partition) {
 		return
 	}
 	p.flushUrgency, p.mergeUrgency = p.index.GetFlushUrgency(), p.index.GetMergeUrgency()
-	statistics := p.index.GetStatistics()
-	p.indexBytes = int64(statistics.DiskBytes + statistics.MemtableBytes)
+	p.size = measurePartition(p.index)
+	// A release needs no free space, and does not wait for other partitions' merges.
+	r.startIndexJob(p, p.index.PlanRelease(), merges)
+	if r.isLearner(p) && r.writes.getSpareBytes() < 0 {
+		return
+	}
 	if flushes.runningCount < maxFlushCount && r.now >= flushes.pausedUntil {
 		r.startIndexJob(p, p.index.PlanFlush(r.isHoldingCheckpoint(p), r.budget.pauseFlush), flushes)
 	}
-	// A release needs no free space, and does not wait for other partitions' merges.
-	r.startIndexJob(p, p.index.PlanRelease(), merges)
 	// A partition that fills fast must not wait for the long merge of another.
 	if merges.runningCount < min(1+p.mergeUrgency, maxMergeCount) && r.now >= merges.pausedUntil && p.damage == nil && !r.writes.isDiskFull() {
 		r.startIndexJob(p, p.index.PlanMerge(r.budget.pauseMerge), merges)
+	}
+	if merges.runningCount == 0 && r.now >= merges.pausedUntil && p.canServe() {
+		r.startIndexJob(p, p.index.PlanMeasurement(r.budget.pauseMerge), merges)
 	}
 }
 
@@ -160,7 +162,10 @@ func (r *Replica) finishIndexJob(p *partition, job *index.Job, group *jobGroup) 
 	if group == &r.budget.flushes {
 		p.isFlushFailing = err != nil
 	}
-	r.recordFileSpace()
+	if r.recordFileSpace(); r.isLearner(p) {
+		// getSpareBytes stops counting the output of job.
+		r.writes.measureFreeSpace()
+	}
 	switch {
 	case durablefs.IsOutOfSpace(err):
 		r.env.Probe("replica.index_out_of_space")

@@ -32,9 +32,9 @@ type partition struct {
 	isFlushOutOfSpace bool
 	// isFlushFailing is set from a flush that failed until one succeeds.
 	isFlushFailing bool
-	// flushUrgency, mergeUrgency and indexBytes are those of index when it was last idle.
+	// flushUrgency, mergeUrgency and size are those of index when it was last idle.
 	flushUrgency, mergeUrgency int
-	indexBytes                 int64
+	size                       partitionSize
 
 	// isReplica is false for a learner and for an outgoing replica.
 	isReplica bool

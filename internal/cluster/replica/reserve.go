@@ -15,9 +15,13 @@ func (n *nodeState) getReservePath() string {
 
 func (w *logWriter) getReserveBytes() uint64 { return w.config.MinFreeBytes / 8 }
 
-// recordFreeSpace takes a measurement, and renews the reserve once there is space.
-func (w *logWriter) recordFreeSpace(freeBytes uint64) {
-	w.freeBytes = freeBytes
+// measureFreeSpace also renews the reserve once there is space.
+func (w *logWriter) measureFreeSpace() {
+	usage, err := w.config.FS.GetDiskUsage(w.directory)
+	if err != nil {
+		return // Without a measurement, a failed write still reveals a full disk.
+	}
+	w.freeBytes, w.measuredLogEnd = usage.AvailBytes, w.log.GetDurableEnd()
 	if w.hasReserve || w.isDiskFull() {
 		return
 	}
@@ -32,12 +36,6 @@ func (w *logWriter) recordFreeSpace(freeBytes uint64) {
 func (w *logWriter) releaseReserve() {
 	_ = w.config.FS.Remove(w.getReservePath()) // An earlier call may have removed it.
 	w.hasReserve, w.diskUsageDueAt = false, 0
-}
-
-// getSpareBytes returns the space that learners may use. They leave half of Config.MinFreeBytes, one segment, to appends.
-func (w *logWriter) getSpareBytes() int64 {
-	const maxFreeBytes = 1 << 56
-	return int64(min(w.freeBytes, maxFreeBytes)) - int64(w.config.MinFreeBytes+w.config.MinFreeBytes/2)
 }
 
 func (w *logWriter) hasSpaceForTransfers() bool {

@@ -29,6 +29,7 @@ func (x *Index) applyParsed(location RecordLocation, parsed *parsedRecord, tags 
 	active, isHome := x.active, parsed.home == x.config.Partition
 	location.Hash = parsed.hash
 	active.records, active.logEnd = append(active.records, location), max(active.logEnd, location.Address+uint64(location.Length))
+	active.volume.addVolume(RecordVolume{RecordCount: 1, ByteCount: uint64(location.Length)})
 	if len(tags) >= minReservedPostings {
 		active.reservePostings(len(tags))
 	}

@@ -35,6 +35,7 @@ func (x *Index) PlanFlush(force bool, throttle func()) *Job {
 		return frozen.writeRows(writer)
 	}}
 	return x.newWriteJob(&x.flushing, plan, nil, func(output *run) {
+		output.volume, output.isMeasured = frozen.volume, true
 		x.runs, x.frozen = append(x.runs, output), nil
 		advancePrefixSums(prefixes, increments, frozen.positionRange)
 		// The arrays of a memtable that one record has overfilled would stay allocated.

@@ -25,6 +25,7 @@ type memtable struct {
 	positionRange
 	// logEnd is the address behind the highest of records.
 	logEnd uint64
+	volume RecordVolume
 	// records is the list of recordsTag, and homePostings that of homeTag.
 	records      []RecordLocation
 	homePostings []memtablePosting
@@ -100,7 +101,7 @@ var freeMemtables = make(freeList[memtable], freeListCapacity)
 
 func newMemtable(after uint64) *memtable {
 	m := freeMemtables.takeObject()
-	m.positionRange, m.logEnd = positionRange{after: after, through: after}, 0
+	m.positionRange, m.logEnd, m.volume = positionRange{after: after, through: after}, 0, RecordVolume{}
 	m.records, m.homePostings, m.postings = m.records[:0], m.homePostings[:0], m.postings[:0]
 	m.references, m.terms, m.keys = m.references[:0], m.terms[:0], m.keys[:0]
 	m.termTable.clearSlots()

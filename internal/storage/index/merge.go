@@ -52,6 +52,7 @@ func (x *Index) PlanMerge(throttle func()) *Job {
 	}
 	// Flushes only append to runs, so start and end stay valid.
 	return x.newWriteJob(&x.maintaining, plan, inputs, func(output *run) {
+		output.volume, output.isMeasured = sumRecordVolumes(inputs)
 		x.runs, x.retired = slices.Replace(x.runs, start, end, output), inputs
 	})
 }

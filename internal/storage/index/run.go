@@ -58,6 +58,9 @@ type run struct {
 	positionRange
 	// logEnd is above every log address in the run that logEndVersion or a later one has indexed.
 	logEnd uint64
+	// volume is set if isMeasured. The file does not hold it.
+	volume     RecordVolume
+	isMeasured bool
 	// hasSignatures reports whether the term filter holds signatures.
 	hasSignatures bool
 	// filters and the readers belong to the index's owner. A merge creates its own readers.
