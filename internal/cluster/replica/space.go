@@ -18,6 +18,8 @@ const (
 	maxAppliedRecordBytes = 35
 	// entryOverheadBytes precede each record in the log.
 	entryOverheadBytes = recordlog.HeaderBytes + attemptBytes
+	// transferPaddingBytes covers the padding of a transfer's log write and of its applied batch, and the checkpoint.
+	transferPaddingBytes = 16 << 10
 	// noSpaceRetryDelay follows a transfer that did not fit.
 	noSpaceRetryDelay = time.Second
 )
@@ -71,7 +73,7 @@ func (w *logWriter) getSpareBytes() int64 {
 
 // canLogFor reports whether p may log byteCount bytes of transferred records.
 func (w *logWriter) canLogFor(p *partition, byteCount int64) bool {
-	return p.isReplica || byteCount <= w.getSpareBytes()
+	return p.isReplica || byteCount+transferPaddingBytes <= w.getSpareBytes()
 }
 
 // getLoggedBytes bounds what records add to the log.

@@ -2,11 +2,15 @@ package replica
 
 import (
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
 	"github.com/wildgate/tagstore/internal/runtime/machine/machinetest"
@@ -39,19 +43,30 @@ func (c *testCluster) sumFileBytes(node *testNode, directory string) (byteCount 
 	return byteCount
 }
 
-func (c *testCluster) commitSharedRecords(count int) {
+// commitSharedRecords commits count records of both partitions, with two events of dataBytes incompressible bytes.
+func (c *testCluster) commitSharedRecords(count, dataBytes int) {
+	source := rand.NewChaCha8([32]byte{})
 	for range count {
-		c.commitAttempt(c.newAttempt(0, 1), c.a, c.b, c.c)
+		attempt, events := c.newAttempt(0, 1), make([]dcb.Event, 2)
+		for index := range events {
+			events[index] = dcb.Event{Type: "Tested", Tags: []string{getTag(0), getTag(1)}, Data: make([]byte, dataBytes)}
+			_, _ = source.Read(events[index].Data)
+		}
+		attempt.record = protocol.EncodeRecord(findName(fmt.Sprint("key", c.sequence), testHasher.HashKey, 0), events)
+		c.commitAttempt(attempt, c.a, c.b, c.c)
 	}
 	c.runFor(settleDuration)
 }
 
 func TestLearnerStopsBeforeTheSpaceForAppends(t *testing.T) {
-	for name, isTrimmed := range map[string]bool{"copies": true, "fetches": false} {
+	for name, scenario := range map[string]struct {
+		recordCount, dataBytes int
+		isTrimmed              bool
+	}{"copies with a large index": {1500, 10, true}, "copies of large records": {30, 8000, true}, "fetches of large records": {30, 8000, false}} {
 		t.Run(name, func(t *testing.T) {
-			const keptBytes, spareBytes = 96 << 10, 64 << 10
+			const keptBytes, spareBytes = 96 << 10, 256 << 10
 			c := startCluster(t, Config{MinFreeBytes: 64 << 10, MaxTransferBytes: 4000})
-			if c.commitSharedRecords(1000); isTrimmed {
+			if c.commitSharedRecords(scenario.recordCount, scenario.dataBytes); scenario.isTrimmed {
 				c.trimFeed(c.head)
 			}
 			diskBytes := c.sumFileBytes(c.d, "/data") + keptBytes + spareBytes
@@ -74,8 +89,8 @@ func TestLearnerStopsBeforeTheSpaceForAppends(t *testing.T) {
 
 func TestReportedCopySizeBoundsTheCopyAlsoAfterARestart(t *testing.T) {
 	c := startCluster(t, Config{})
-	c.commitSharedRecords(300)
-	for range 3000 {
+	c.commitSharedRecords(200, 100)
+	for range 1000 {
 		c.commitAttempt(c.newAttempt(1), c.a, c.b, c.c)
 	}
 	c.runFor(settleDuration)
@@ -83,7 +98,7 @@ func TestReportedCopySizeBoundsTheCopyAlsoAfterARestart(t *testing.T) {
 	c.changeMap(func(next *protocol.ClusterMap) { next.Partitions[0].Learner = "d" })
 	c.crashNodes(c.a)
 	c.startNodes(c.a)
-	c.runFor(2 * settleDuration)
+	c.runFor(settleDuration)
 	require.Equal(t, c.head, c.d.replica.partitions[0].durable)
 	copiedBytes := c.sumFileBytes(c.d, "/data")
 	for _, node := range []*testNode{c.a, c.b} {
@@ -95,9 +110,9 @@ func TestReportedCopySizeBoundsTheCopyAlsoAfterARestart(t *testing.T) {
 }
 
 func TestCanceledCopyOfRecordsThatAnotherPartitionStoresIsReclaimed(t *testing.T) {
-	c := startCluster(t, Config{ScrubInterval: machine.TickInterval})
+	c := startCluster(t, Config{ScrubInterval: 50 * time.Millisecond})
 	c.changeMap(func(next *protocol.ClusterMap) { next.Partitions[0].Replicas = []protocol.NodeID{"a", "b", "d"} })
-	for range 200 {
+	for range 100 {
 		c.commitAttempt(c.newAttempt(0, 1), c.nodes...)
 	}
 	c.fenceAttempts()
@@ -108,8 +123,8 @@ func TestCanceledCopyOfRecordsThatAnotherPartitionStoresIsReclaimed(t *testing.T
 	require.Equal(t, 2, c.countCopies(c.d, c.commits[50])/c.countCopies(c.a, c.commits[50]))
 
 	c.changeMap(func(next *protocol.ClusterMap) { next.Partitions[1].Learner = "" })
-	c.commitRecords(200, c.nodes...)
-	c.runFor(maxUnflushedAge + settleDuration)
+	c.commitRecords(100, c.nodes...)
+	c.runFor(settleDuration)
 	require.Positive(t, c.d.env.Probes["replica.sweep_finished"])
 	var checkError error
 	if c.countCopies(c.d, c.commits[50]) > c.countCopies(c.a, c.commits[50]) {
