@@ -118,16 +118,14 @@ func (r *Replica) startPartitionJobs(p *partition) {
 	}
 	p.flushUrgency, p.mergeUrgency = p.index.GetFlushUrgency(), p.index.GetMergeUrgency()
 	p.size = measurePartition(p.index)
-	// A release needs no free space, and does not wait for other partitions' merges.
-	r.startIndexJob(p, p.index.PlanRelease(), merges)
-	if r.isLearner(p) && r.writes.getSpareBytes() < 0 {
-		return
-	}
-	if flushes.runningCount < maxFlushCount && r.now >= flushes.pausedUntil {
+	hasSpace := !r.isLearner(p) || r.writes.getSpareBytes() >= 0
+	if hasSpace && flushes.runningCount < maxFlushCount && r.now >= flushes.pausedUntil {
 		r.startIndexJob(p, p.index.PlanFlush(r.isHoldingCheckpoint(p), r.budget.pauseFlush), flushes)
 	}
+	// A release needs no free space, and does not wait for other partitions' merges.
+	r.startIndexJob(p, p.index.PlanRelease(), merges)
 	// A partition that fills fast must not wait for the long merge of another.
-	if merges.runningCount < min(1+p.mergeUrgency, maxMergeCount) && r.now >= merges.pausedUntil && p.damage == nil && !r.writes.isDiskFull() {
+	if hasSpace && merges.runningCount < min(1+p.mergeUrgency, maxMergeCount) && r.now >= merges.pausedUntil && p.damage == nil && !r.writes.isDiskFull() {
 		r.startIndexJob(p, p.index.PlanMerge(r.budget.pauseMerge), merges)
 	}
 	if merges.runningCount == 0 && r.now >= merges.pausedUntil && p.canServe() {
