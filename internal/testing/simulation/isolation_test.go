@@ -5,6 +5,7 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -104,9 +105,12 @@ func TestIsolatedSaleRecoversFromAnOutageAtTheLoadOfTrustingPeers(t *testing.T) 
 
 // Each process folds every event into two copies of such a state. See journal/bug-decide-turns-wait-for-reads.md.
 func TestIsolatedSaleWithMutableStatesRecoversAtTheLoadOfTrustingPeers(t *testing.T) {
+	// Every seed must recover, and about one in five does.
+	var checkError error
 	runScenario(t, repeatRoles(allRoles, 3), func(s scenario) {
-		knownbug.Expect(t, "no recovery", measureRecoveryOnSlowProcessors(s, isMutableState))
+		checkError = errors.Join(checkError, measureRecoveryOnSlowProcessors(s, isMutableState))
 	})
+	knownbug.Expect(t, "no recovery", checkError)
 }
 
 // Trusting processes pass this load in DeployWithBaskets. See journal/bug-decide-turns-wait-for-reads.md.
