@@ -18,8 +18,31 @@
 Each set exhausts a host or makes a zone, machine or node mandatory for all later sets, so there are about as many sets as hosts at most. Equal zones give a third of that, and each node is in one.
 The goal is soft state, and the map's format is unchanged. The limit of 48 hosts is one argument of the plan: `TestLayoutCanGiveEachReplicaItsOwnMachine` passes 192.
 
-A node stores a record once for all its partitions, so a partition has no exact size. A replica divides its log in proportion to its indexes, and the leader reserves three times that, or at most the reporter's whole data.
-The excess costs little, because each finished move reveals the real space. A node without partitions now reports every 5 s.
+A node without partitions now reports every 5 s.
+
+## The size of a copy
+
+A node stores a record once for all its partitions. The first version divided the log in proportion to the indexes, and reserved three times a partition's share.
+A tester (a model) filled a disk again with 24 tags per append: a partition then holds a third of all records, 15 times its share. The learner also paused on a measurement up to 200 ms old,
+and still stored its outstanding ranges. It passed its limit by 67 MiB, and 75% of appends were refused.
+
+- **The plan.** A replica reports the sum of its records' lengths and headers, at most its whole log, plus its index and the outputs of one flush and one merge.
+  Learners that start together on a node copy each record once, so they count as at most the whole data of nodes that hold their partitions. Without that rule, a test started 9 of 48 copies that all fitted.
+- **The sum** is kept in memory for each run. Flushes and merges carry it over, and after a start a paced job reads each run's list of records. Until then the whole log is the bound.
+  Storing it in the run would save that read, but the runs of earlier releases would still need the job.
+- **The learner** (`replica/space.go`) subtracts from the measurement what it has logged since, and what its records will still cause. It drops a copied range or a fetched reply that does not fit, and starts no flush or merge without room.
+  Fetches had no such limit before. Predicting a record's index was the other option: a tag of 2 bytes can cause 60 times as many, so the bound would stop copies of large payloads. A memtable's size is known instead.
+
+Four nodes on real processes, one killed, one run each. Every append succeeded.
+
+| Tags | Data | Free space | Replicas of the three others | Free space after the repair |
+|--:|--:|--:|---|--:|
+| 1 | 405 MiB | 400 MiB | 58, 57, 58 | 314 MiB |
+| 1 | 405 MiB | 700 MiB | 64, 64, 64 | 571 MiB |
+| 24 or 30 | 536 MiB | 400 MiB | 48, 48, 48: withheld | 397 MiB |
+| 24 | 536 MiB | 700 MiB | 49, 49, 49 | 536 MiB |
+| 24 | 536 MiB | 1,000 MiB | 64, 64, 64 | 490 MiB |
+| 24, with a plan that reserves only the share and never cancels | 536 MiB | 400 MiB | 48, 48, 48: paused | 192 MiB |
 
 ## Results
 
@@ -36,7 +59,7 @@ It has 1 to 5 zones, 1 to 3 nodes per machine and 7 to 100 partitions. The figur
 The worst node was the only machine of its zone, which must share a set with each host of the others. The tests assert no more sets than hosts, and for one node at most 12 more than the ratio of the highest load to the lowest.
 Those two bounds are measured, not proved. Growing from 3 to 12 nodes still takes the least number of moves, 144.
 
-On real processes, four nodes held about 640 MiB each, and one was killed (one run each). Every append succeeded, before and after its return.
+With the first estimate of sizes, four real nodes held about 640 MiB each, and one was killed (one run each). Every append succeeded, before and after its return.
 
 | Free space | Replicas of the three others | Free space after the repair |
 |--:|---|--:|
@@ -60,3 +83,5 @@ A review runs on the leader's commit path after each change of the map, and ever
 
 - The goal counts partitions, not bytes, and never moves a replica off a disk that appends are filling.
 - A node that returns after its repair counts its old records as data until its sweep has removed them, which delays moves back to it.
+- A learner logs a record again even if another partition of its node has it. The sweep judges a record by its tags, so it keeps both copies, also after a cancellation. Reclaiming one needs a test of its address against the indexes.
+- The bound ignores the log's compression, so a repair of compressible records can be withheld although it would fit.
