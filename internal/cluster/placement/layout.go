@@ -67,8 +67,14 @@ func (l layout) listSets(hosts []*host) (sets []*replicaSet) {
 	return sets
 }
 
-// isValid reports whether l has the quotas and the spread that the nodes of m require.
+// isValid reports whether l names only nodes of m, and has the quotas and the spread that they require.
 func (l layout) isValid(m *protocol.ClusterMap, limits hostLimits) bool {
+	// With fewer hosts than replicas, the quotas hold whichever other nodes l names.
+	for id := range l.countReplicas() {
+		if m.FindNode(id) == nil {
+			return false
+		}
+	}
 	hosts := chooseHosts(m, l, limits)
 	return meetsQuotas(hosts, l.listSets(hosts))
 }

@@ -120,3 +120,15 @@ func TestRepairOfPartitionsThatShareMostRecordsStartsOnlyWhereItFits(t *testing.
 	f.runFor(5 * time.Second)
 	require.GreaterOrEqual(t, f.getStoredBytes(added), int64(48<<20))
 }
+
+func TestGoalThatNamesARemovedNodeIsReplaced(t *testing.T) {
+	f := newFixture(t, newTestMap(t, 8, 2, 1, 1))
+	f.runFor(time.Second)
+	planner := &f.controller.planner
+	for index, replicas := range planner.goal {
+		planner.goal[index] = append(slices.Clone(replicas), "removed:1")
+	}
+	planner.goalVersion--
+	require.Empty(t, planner.reviewLayout(f.clusterMap))
+	require.NotContains(t, planner.goal.countReplicas(), protocol.NodeID("removed:1"))
+}
