@@ -126,6 +126,25 @@ A clock that counts suspensions would make the first column rarer, but a hypervi
 
 **Test.** `sequencer.TestCallIsFencedOnlyIfItsClockDatesItBeforeTheRefusal`. `gateway.TestEveryAppendWithACallersKeyHasAToken` covers the start of a call without a token.
 
+## 6. A refusal without a log entry cannot stop a copy of its request
+
+**Requirements.** (a) A gateway that reaches no other node may still tell a caller that its request has no effect, as `unavailable` and `overloaded` do. (b) A valid append commits if it arrives at a gateway that reaches all majorities, whichever other gateway is cut off.
+
+G is cut off from all other nodes, and H is not. R is one request.
+
+| Execution | Steps |
+|---|---|
+| Right | The caller sends R to H, and nothing to G. |
+| Wrong | The caller sends R to a proxy, which passes it to G. G refuses it by (a). The proxy passes a copy to H, and then gives the caller G's answer, or loses H's answer and gives it one of its own kind. |
+
+H and all nodes that it reaches have the same inputs in both executions. By (b) R commits in the first, so it does in the second, whose caller has been refused. ∎
+
+The fault model's network cannot do this, because a copy of a packet belongs to the same TCP connection, which delivers it once. Only a program that ends the caller's connection and opens another can.
+With an idempotency key the append still commits at most once, and its condition holds. A final refusal has a log entry, and stops the copy.
+
+**Other designs.** Without (a), every call through a cut-off or overloaded gateway would end as `outcome_unknown`, or would need a log entry when the cluster can least afford one.
+A request could name the one gateway that may accept it, which drops (b) for every caller behind a load balancer.
+
 ## Review
 
 By a model that wrote neither the proofs nor the code. It asked whether the executions are indistinguishable, whether the product needs the requirement, and whether the fault model excludes more than is proved.
