@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -188,45 +187,6 @@ func (c *cluster) checkReplicaContents() error {
 		}
 	}
 	return nil
-}
-
-func (c *cluster) checkReplicaContent(n *node, partition protocol.PartitionID, expected []*attempt) error {
-	for after := uint64(0); len(expected) > 0; {
-		reply := c.requestCopy(n, &protocol.CopyRequest{ID: c.random.Uint64(), Partitions: []protocol.PartitionID{partition}, After: after, Through: expected[len(expected)-1].position})
-		if reply.Copy == nil || reply.Copy.Covered <= after {
-			return fmt.Errorf("position %d is not served", expected[0].position)
-		}
-		for _, served := range reply.Records {
-			if served.Commit.Position != expected[0].position || !bytes.Equal(served.Record, expected[0].getRecord(partition)) {
-				c.reportViolation("%s served %+v for partition %d, expected %+v", n.info.ID, served, partition, expected[0])
-				return c.err
-			}
-			// The reply may come from memory, so only the scrub finds this damage.
-			if n.hasFlippedBits && !c.holdsDurably(n, served.Record) {
-				return fmt.Errorf("position %d is damaged on disk", served.Commit.Position)
-			}
-			expected = expected[1:]
-		}
-		after = reply.Copy.Covered
-	}
-	return nil
-}
-
-// requestCopy returns the reply of n, or an empty reply if there is none.
-func (c *cluster) requestCopy(n *node, request *protocol.CopyRequest) protocol.TransferReply {
-	answer := &outcome[protocol.TransferReply]{err: errUnanswered}
-	// After a forced recovery a replica answers only registered nodes. It never sends itself a request.
-	address := protocol.Address{Node: n.info.ID, Actor: protocol.ActorReplica}
-	c.network.intercept = func(sent envelope) bool {
-		reply, isReply := sent.message.(*protocol.TransferReply)
-		if isReply && reply.ID == request.ID {
-			answer.result, answer.err = *reply, nil
-		}
-		return isReply && sent.from == address && sent.to == address
-	}
-	c.deliverMessage(envelope{address, address, request})
-	reply, _ := waitForAnswer(c, answer)
-	return reply
 }
 
 // recordFinalLog adds all events to the history, or none if a page fails.

@@ -10,7 +10,7 @@ var requiredCounters = map[uint64][]string{
 		"connection to a stale address",
 		"count", "crash at a file operation", "disk rolled back", "disk wiped", "gateway.append_retried",
 		"gateway.commit_batch_resent", "gateway.lease_expired", "gateway.lookup_hedged", "gateway.outcome_unknown",
-		"gateway.prepare_resent", "record split", "membership_delta_gap", "node destroyed", "node drained", "read", "read continued",
+		"gateway.prepare_resent", "row without events", "membership_delta_gap", "node destroyed", "node drained", "read", "read continued",
 		"replica.checkpoint_damaged", "replica.copy_requested", "replica.feed_catch_up", "replica.feed_source_switched",
 		"replica.fence_dropped_records", "replica.fetch_requested", "replica.index_damaged", "replica.index_out_of_space",
 		"replica.lookup_abandoned", "replica.partition_rebuilt", "replica.partition_retired", "replica.prepare_after_fence",

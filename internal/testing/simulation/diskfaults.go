@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -66,7 +67,7 @@ func (a damageAuditor) Probe(name string) {
 	a.environment.Probe(name)
 	// A jump of the clock can make a brief EIO look permanent.
 	isExcused := a.hasEnded || a.node.hasFlippedBits || a.hasClockJumped && a.mount.HasTransientError
-	if !isExcused && slices.Contains(damageProbes, name) {
+	if !isExcused && (slices.Contains(damageProbes, name) || strings.HasPrefix(name, "blockstore.") && strings.Contains(name, "_damaged")) {
 		a.cluster.reportViolation("%s reached %s, but its disk is intact", a.node.info.ID, name)
 	}
 }
@@ -83,7 +84,7 @@ func (c *cluster) checkReportedDurability(n *node, report *protocol.ProgressRepo
 			return a.position > progress.Durable || !slices.Contains(a.partitions, progress.Partition)
 		})
 		for _, committed := range durable[max(0, len(durable)-maxAuditedCommitCount):] {
-			if !c.holdsDurably(n, committed.getRecord(progress.Partition)) {
+			if !c.holdsDurably(n, committed, progress.Partition) {
 				c.reportViolation("%s reports position %d of partition %d as durable, but its device lacks the record at position %d",
 					n.info.ID, progress.Durable, progress.Partition, committed.position)
 			}

@@ -1,3 +1,5 @@
+//go:build !columnar
+
 package simulation
 
 import (

@@ -202,7 +202,7 @@ func (c *cluster) checkReadyClaim(n *node, start *truth) error {
 			if !slices.Contains(committed.partitions, protocol.PartitionID(index)) {
 				continue
 			}
-			if !n.mayHaveLostDataSince(start.time) && !c.holdsDurably(n, committed.getRecord(protocol.PartitionID(index))) {
+			if !n.mayHaveLostDataSince(start.time) && !c.holdsDurably(n, committed, protocol.PartitionID(index)) {
 				return fmt.Errorf("%s lacks position %d of partition %d", id, committed.position, index)
 			}
 			break

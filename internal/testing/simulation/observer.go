@@ -17,7 +17,7 @@ type observer struct {
 	// latestMap is empty until a node has registered.
 	latestMap *protocol.ClusterMap
 	attempts  map[protocol.AttemptID]*attempt
-	prepares  map[prepareID][]preparedRecord
+	prepares  map[prepareID][]preparedPart
 	batches   map[batchID]*observedBatch
 	// commits holds each committed attempt by its first position.
 	commits map[uint64]*attempt
@@ -25,31 +25,17 @@ type observer struct {
 
 type attempt struct {
 	id protocol.AttemptID
-	// keyEntry is nil unless record is split. keyPartition is set with partitions.
-	record, keyEntry protocol.Record
-	keyPartition     protocol.PartitionID
-	preparedAt       time.Duration
-	acknowledgments  []acknowledgment
+	attemptContent
+	// keyPartition is set with partitions.
+	keyPartition    protocol.PartitionID
+	preparedAt      time.Duration
+	acknowledgments []acknowledgment
 	// partitions is set by the first commit request that may commit.
 	partitions []protocol.PartitionID
 	// position is 0 until the attempt is known to have committed.
 	position uint64
 	// mapVersion is that of the batch that committed it, or 0 if no verdict was sent.
 	mapVersion uint64
-}
-
-// getRecord returns the bytes that partition must store.
-func (a *attempt) getRecord(partition protocol.PartitionID) protocol.Record {
-	if a.record.GetKind() != protocol.WholeRecord && partition == a.keyPartition {
-		return a.keyEntry
-	}
-	return a.record
-}
-
-// preparedRecord is one element of a prepare batch.
-type preparedRecord struct {
-	attempt *attempt
-	record  protocol.Record
 }
 
 type batchID struct {
@@ -65,17 +51,13 @@ type observedBatch struct {
 
 func newObserver() observer {
 	return observer{
-		maps: map[uint64]*protocol.ClusterMap{}, attempts: map[protocol.AttemptID]*attempt{}, prepares: map[prepareID][]preparedRecord{},
+		maps: map[uint64]*protocol.ClusterMap{}, attempts: map[protocol.AttemptID]*attempt{}, prepares: map[prepareID][]preparedPart{},
 		batches: map[batchID]*observedBatch{}, commits: map[uint64]*attempt{}, latestMap: &protocol.ClusterMap{},
 	}
 }
 
 func (c *cluster) observeMessage(sent envelope) {
 	switch message := sent.message.(type) {
-	case *protocol.PrepareBatch:
-		c.observePrepares(sent.from, message)
-	case *protocol.PrepareReply:
-		c.observeAcknowledgments(sent, message)
 	case *protocol.ProgressReport:
 		c.checkReportedDurability(c.findNode(sent.from.Node), message)
 	case *protocol.CommitBatch:
@@ -93,6 +75,8 @@ func (c *cluster) observeMessage(sent envelope) {
 				c.observeCommit(commit.Attempt, commit.Position)
 			}
 		}
+	default:
+		c.observeStorageMessage(sent)
 	}
 }
 
@@ -123,26 +107,12 @@ func (c *cluster) observeMap(clusterMap *protocol.ClusterMap) {
 	}
 }
 
-// observePrepares checks that an attempt ID identifies one record and one key entry.
-func (c *cluster) observePrepares(gateway protocol.Address, batch *protocol.PrepareBatch) {
-	var records []preparedRecord
-	for _, prepared := range batch.Records {
-		id := protocol.AttemptID{Lease: batch.Lease, Sequence: prepared.Sequence}
-		known := c.observer.attempts[id]
-		if known == nil {
-			known = &attempt{id: id, preparedAt: c.now}
-			c.observer.attempts[id] = known
-		}
-		expected := &known.record
-		if prepared.Record.GetKind() == protocol.KeyEntry {
-			expected = &known.keyEntry
-		}
-		if *expected != nil && !bytes.Equal(*expected, prepared.Record) {
-			c.reportViolation("attempt %v has two different records", id)
-		}
-		*expected, records = prepared.Record, append(records, preparedRecord{known, prepared.Record})
+// observeAttempt returns the attempt with id, whose content a gateway is sending.
+func (c *cluster) observeAttempt(id protocol.AttemptID) *attempt {
+	if c.observer.attempts[id] == nil {
+		c.observer.attempts[id] = &attempt{id: id, preparedAt: c.now}
 	}
-	c.observer.prepares[prepareID{gateway, batch.ID}] = records
+	return c.observer.attempts[id]
 }
 
 func (c *cluster) observeCommitBatch(batch *protocol.CommitBatch) {
@@ -156,27 +126,6 @@ func (c *cluster) observeCommitBatch(batch *protocol.CommitBatch) {
 			known.partitions, known.keyPartition = request.Partitions, c.observer.latestMap.Hasher.GetPartition(request.Key)
 			c.checkLayout(known, &request)
 		}
-	}
-}
-
-// checkLayout verifies that a split record has its home on a tag's partition, no tag
-// on the key's partition, and a key entry that answers like the whole record.
-func (c *cluster) checkLayout(known *attempt, request *protocol.CommitRequest) {
-	if known.record.GetKind() == protocol.WholeRecord && known.keyEntry == nil {
-		return
-	}
-	c.counters["record split"]++
-	hasher := c.observer.latestMap.Hasher
-	var tagPartitions protocol.PartitionSet
-	for _, event := range request.Events {
-		for _, tag := range event.Tags {
-			tagPartitions.Add(hasher.GetPartition(tag))
-		}
-	}
-	summary, err := known.record.Summarize(hasher)
-	if err != nil || known.record.GetKind() != protocol.SplitRecord || tagPartitions.Contains(known.keyPartition) || !tagPartitions.Contains(known.record.GetHome()) ||
-		!bytes.Equal(known.keyEntry, (&protocol.KeyEntryFields{Key: request.Key, Digest: request.Digest, RecordSummary: *summary}).Encode()) {
-		c.reportViolation("attempt %v has an invalid layout: record %x, key entry %x", known.id, known.record, known.keyEntry)
 	}
 }
 

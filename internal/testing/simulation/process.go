@@ -7,11 +7,9 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/balance"
-	"github.com/wildgate/tagstore/internal/cluster/gateway"
 	"github.com/wildgate/tagstore/internal/cluster/health"
 	"github.com/wildgate/tagstore/internal/cluster/membership"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/cluster/replica"
 	"github.com/wildgate/tagstore/internal/cluster/sequencer"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
 	"github.com/wildgate/tagstore/internal/testing/simulation/disk"
@@ -38,7 +36,7 @@ type process struct {
 	environments []*environment
 	agent        *membership.Agent
 	sequencer    *sequencer.Sequencer
-	replica      *replica.Replica
+	replica      *storageMachine
 	checker      *health.Checker
 	lanes        []*gatewayLane
 	clients      balance.Registry
@@ -97,15 +95,15 @@ func (p *process) createMachines() (err error) {
 	if roles&protocol.RoleStorage != 0 {
 		env, config := p.addEnvironment(protocol.ActorReplica), settings.replica
 		config.FS, config.Directory = p.mount, replicaDirectory
-		if p.replica, err = replica.New(damageAuditor{env}, config); err != nil {
+		if p.replica, err = newStorage(damageAuditor{env}, config); err != nil {
 			return err
 		}
 		env.machine = p.replica
 	}
 	for lane := 0; lane < settings.laneCount && roles&protocol.RoleGateway != 0; lane++ {
 		env := p.addEnvironment(protocol.ActorGateway + protocol.Actor(lane))
-		created := gateway.New(env, settings.gateway)
-		env.machine, p.lanes = created, append(p.lanes, &gatewayLane{Backend: gateway.NewBackend(created, env.postStep)})
+		created, entry := newLane(env, settings.gateway)
+		env.machine, p.lanes = created, append(p.lanes, &gatewayLane{Backend: entry})
 	}
 	env := p.addEnvironment(protocol.ActorMembership)
 	p.agent = membership.New(env, membership.Config{Info: p.node.info, Seeds: p.cluster.listSeeds(), IdentifySeed: p.identifySeed, OnView: p.publishView, BenchmarkTime: p.node.benchmarkTime})

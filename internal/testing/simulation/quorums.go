@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/cluster/replica"
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
 )
 
@@ -16,45 +15,45 @@ import (
 
 type prepareID struct {
 	gateway protocol.Address
+	replica protocol.NodeID
 	id      uint64
 }
 
-// acknowledgment is a replica's claim that it counts toward the quorum of partition.
+// preparedPart is what one request asks a replica to store of an attempt.
+type preparedPart struct {
+	attempt *attempt
+	part    attemptPart
+}
+
+// acknowledgment is a replica's claim that it has stored part, and counts toward the quorums of ready.
 type acknowledgment struct {
 	node        protocol.NodeID
 	incarnation uint64
-	partition   protocol.PartitionID
-	kind        protocol.RecordKind
+	ready       protocol.PartitionSet
+	part        attemptPart
 }
 
-// observeAcknowledgments records reply for each record of its batch.
-func (c *cluster) observeAcknowledgments(sent envelope, reply *protocol.PrepareReply) {
-	for partition := range protocol.PartitionID(c.settings.partitionCount) {
-		if reply.Status != protocol.PrepareStored || !reply.Ready.Contains(partition) {
-			continue
-		}
-		for _, prepared := range c.observer.prepares[prepareID{sent.to, reply.ID}] {
-			prepared.attempt.acknowledgments = append(prepared.attempt.acknowledgments, acknowledgment{sent.from.Node, reply.Incarnation, partition, prepared.record.GetKind()})
-		}
+// observeAcknowledgments records the reply sent for each attempt of the request with id.
+func (c *cluster) observeAcknowledgments(sent envelope, id, incarnation uint64, ready protocol.PartitionSet) {
+	for _, prepared := range c.observer.prepares[prepareID{sent.to, sent.from.Node, id}] {
+		prepared.attempt.acknowledgments = append(prepared.attempt.acknowledgments, acknowledgment{sent.from.Node, incarnation, slices.Clone(ready), prepared.part})
 	}
 }
 
 // checkMajorityDurability requires, for each partition, a majority of replicas
-// that acknowledged its record or key entry in their current incarnation and have it in the
+// that acknowledged its part of committed in their current incarnation and have it in the
 // synced bytes of their disk. Only an injected loss of data excuses the latter.
 func (c *cluster) checkMajorityDurability(committed *attempt) {
-	// isHolder saves searches of the disks.
-	clusterMap, isHolder := c.observer.maps[committed.mapVersion], map[acknowledgment]bool{}
+	clusterMap := c.observer.maps[committed.mapVersion]
 	for _, partition := range committed.partitions {
-		replicas, record := clusterMap.Partitions[partition].Replicas, committed.getRecord(partition)
+		replicas := clusterMap.Partitions[partition].Replicas
 		missingCount := len(replicas)/2 + 1
 		for _, id := range replicas {
-			if missingCount == 0 || !slices.Contains(committed.acknowledgments, acknowledgment{id, clusterMap.FindNode(id).Incarnation, partition, record.GetKind()}) {
-				continue
+			isValid := func(a acknowledgment) bool {
+				return a.node == id && a.incarnation == clusterMap.FindNode(id).Incarnation && a.ready.Contains(partition) && committed.isStoredBy(a.part, partition)
 			}
-			holder := acknowledgment{node: id, kind: record.GetKind()}
-			if n := c.findNode(id); isHolder[holder] || n.mayHaveLostDataSince(committed.preparedAt) || c.holdsDurably(n, record) {
-				isHolder[holder] = true
+			if n := c.findNode(id); missingCount > 0 && slices.ContainsFunc(committed.acknowledgments, isValid) &&
+				(n.mayHaveLostDataSince(committed.preparedAt) || c.holdsDurably(n, committed, partition)) {
 				missingCount--
 			}
 		}
@@ -65,34 +64,35 @@ func (c *cluster) checkMajorityDurability(committed *attempt) {
 	}
 }
 
-// holdsDurably reports whether the synced bytes of n's disk contain record, compressed or not.
-func (c *cluster) holdsDurably(n *node, record protocol.Record) bool {
-	hasRecord := func(name string, stored []byte) bool {
-		if bytes.Contains(stored, record) {
-			return true
-		}
-		if cached := n.decodedFiles[name]; !bytes.Equal(cached.stored, stored) {
-			// A copy keeps the disk's faults out of the check. MemFS does not fail.
-			config := recordlog.Config{FS: vfs.NewMem(), Salt: replica.GetLogSalt(c.observer.latestMap.Hasher)}
-			file, _ := config.FS.Create(name, vfs.WriteCategoryUnspecified)
-			_, _ = file.WriteAt(stored, 0)
-			segment, _ := recordlog.ReadSegmentFile(config, name)
-			if n.decodedFiles == nil {
-				n.decodedFiles = map[string]decodedFile{}
-			}
-			n.decodedFiles[name] = decodedFile{bytes.Clone(stored), segment}
-		}
-		return bytes.Contains(n.decodedFiles[name].segment, record)
-	}
-	return n.disk.HasDurableFile(func(name string, stored []byte) bool { return name == n.lastRecordFile && hasRecord(name, stored) }) ||
+// hasDurableFile reports whether isMatch holds for the synced bytes of a file. It starts with the file of the previous match.
+func (n *node) hasDurableFile(isMatch func(name string, stored []byte) bool) bool {
+	return n.disk.HasDurableFile(func(name string, stored []byte) bool { return name == n.lastRecordFile && isMatch(name, stored) }) ||
 		n.disk.HasDurableFile(func(name string, stored []byte) bool {
 			n.lastRecordFile = name
-			return hasRecord(name, stored)
+			return isMatch(name, stored)
 		})
 }
 
-// decodedFile caches the segment that a file with the bytes stored holds.
-type decodedFile struct{ stored, segment []byte }
+// decodedFile caches the log segment, if any, that a file with the bytes stored holds.
+type decodedFile struct {
+	stored, segment []byte
+	content         segmentContent
+}
+
+func (c *cluster) decodeFile(n *node, name string, stored []byte) decodedFile {
+	if cached := n.decodedFiles[name]; !bytes.Equal(cached.stored, stored) {
+		// A copy keeps the disk's faults out of the check. MemFS does not fail.
+		config := recordlog.Config{FS: vfs.NewMem(), Salt: c.getLogSalt(n)}
+		file, _ := config.FS.Create(name, vfs.WriteCategoryUnspecified)
+		_, _ = file.WriteAt(stored, 0)
+		segment, _ := recordlog.ReadSegmentFile(config, name)
+		if n.decodedFiles == nil {
+			n.decodedFiles = map[string]decodedFile{}
+		}
+		n.decodedFiles[name] = decodedFile{bytes.Clone(stored), segment, parseSegment(segment)}
+	}
+	return n.decodedFiles[name]
+}
 
 // checkQuorumValidity verifies that no commit counted acknowledgments that an
 // earlier restart or replica move had voided.

@@ -55,8 +55,8 @@ func TestPartitionsThatAnswerAtDifferentPositionsMissNoConflict(t *testing.T) {
 		for range 2 * s.settings.sequencer.WindowCapacity {
 			s.requireCommit(s.buildAppend())
 		}
-		interceptMessages(s, func(to protocol.NodeID, _ *protocol.LookupBatch) bool {
-			return slices.Contains(s.listReplicas(1), s.findNode(to))
+		interceptMessages(s, func(to protocol.NodeID, message protocol.Message) bool {
+			return hasLookups(message) && slices.Contains(s.listReplicas(1), s.findNode(to))
 		})
 		request, contender := s.buildAppendTo(0), s.buildAppendTo(0)
 		contender.Events[0].Type = "Rare"
@@ -74,9 +74,7 @@ func TestIncompleteReplicasRepairEachOtherAfterTotalPowerLoss(t *testing.T) {
 	runScenario(t, repeatRoles(allRoles, 3), func(s scenario) {
 		for _, skipped := range s.nodes {
 			interceptMessages(s, func(to protocol.NodeID, message protocol.Message) bool {
-				_, isPrepare := message.(*protocol.PrepareBatch)
-				_, isTransfer := message.(*protocol.TransferReply)
-				return isPrepare && to == skipped.info.ID || isTransfer
+				return isPrepare(message) && to == skipped.info.ID || isTransfer(message)
 			})
 			s.requireCommit(s.buildAppend("a"))
 		}
@@ -209,8 +207,8 @@ func (s scenario) startMove() (source, successor *node, others []*node) {
 func TestDelayedEmptyPrepareDoesNotCountForAPartitionThatMovedThere(t *testing.T) {
 	runScenario(t, listSeparateRoles(3, 4, 1), func(s scenario) {
 		_, successor, others := s.startMove()
-		delayed := interceptMessages(s, func(to protocol.NodeID, batch *protocol.PrepareBatch) bool {
-			return to == successor.info.ID || to != others[0].info.ID && len(batch.Records) > 0
+		delayed := interceptMessages(s, func(to protocol.NodeID, message protocol.Message) bool {
+			return isPrepare(message) && (to == successor.info.ID || to != others[0].info.ID && hasRecords(message))
 		})
 		// The successor receives an empty prepare, for the partition of the condition.
 		hasher, request := s.observer.latestMap.Hasher, s.buildAppendTo(0)
@@ -236,13 +234,10 @@ func TestWipedOutgoingReplicaIsReadyOnlyWithItsRecords(t *testing.T) {
 		source, successor, others := s.startMove()
 		// Without progress reports from the two holders, the empty learner counts as caught up.
 		s.network.intercept = func(sent envelope) bool {
-			switch sent.message.(type) {
-			case *protocol.PrepareBatch, *protocol.TransferReply:
+			if isPrepare(sent.message) || isTransfer(sent.message) {
 				return sent.to.Node == successor.info.ID || sent.to.Node == others[1].info.ID || source.isRecovering
-			case *protocol.ProgressReport:
-				return sent.from.Node == source.info.ID || sent.from.Node == others[0].info.ID
 			}
-			return false
+			return hasType[*protocol.ProgressReport](sent.message) && (sent.from.Node == source.info.ID || sent.from.Node == others[0].info.ID)
 		}
 		s.requireCommit(s.buildAppendTo(0))
 		s.waitForCondition("the learner is swapped in", func() bool { return s.observer.latestMap.Partitions[0].Outgoing != "" })

@@ -107,13 +107,18 @@ func (s scenario) countEvents(tag string) int {
 func interceptMessages[M protocol.Message](s scenario, isSelected func(to protocol.NodeID, message M) bool) (withheld *[]envelope) {
 	withheld = new([]envelope)
 	s.network.intercept = func(sent envelope) bool {
-		if message, hasType := sent.message.(M); !hasType || !isSelected(sent.to.Node, message) {
+		if message, isM := sent.message.(M); !isM || !isSelected(sent.to.Node, message) {
 			return false
 		}
 		*withheld = append(*withheld, sent)
 		return true
 	}
 	return withheld
+}
+
+func hasType[M protocol.Message](message protocol.Message) bool {
+	_, isM := message.(M)
+	return isM
 }
 
 // buildAppendTo returns an append whose only participant is partition.

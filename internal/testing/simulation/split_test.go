@@ -27,9 +27,9 @@ func TestKeyEntryAnswersWithoutThePartitionOfTheEvents(t *testing.T) {
 		}
 		original, err := s.executeAppend(request)
 		s.NoError(err)
-		s.Positive(s.counters["record split"])
+		s.Positive(s.counters["row without events"])
 		s.advanceTime(time.Second)
-		s.False(s.holdsDurably(keyReplicas[0], s.observer.commits[original.FirstPosition].record.GetWhole()))
+		s.False(s.holdsEvents(keyReplicas[0], s.observer.commits[original.FirstPosition]))
 
 		endIsolation := s.isolateNodes(tagReplicas...)
 		lane := s.getGateway().lanes[0]

@@ -1,0 +1,52 @@
+//go:build columnar
+
+package simulation
+
+import (
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/cluster/blockstore"
+	"github.com/wildgate/tagstore/internal/cluster/gateway"
+	"github.com/wildgate/tagstore/internal/cluster/lane"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/replica"
+	"github.com/wildgate/tagstore/internal/runtime/machine"
+)
+
+// This file translates the settings, which both write paths share, for the columnar one.
+
+type storageMachine struct{ *blockstore.Store }
+
+func newStorage(env machine.Environment, config replica.Config) (*storageMachine, error) {
+	store, err := blockstore.New(env, blockstore.Config{
+		FS: config.FS, Directory: config.Directory, MemoryBytes: config.MemoryBytes, SegmentBytes: config.SegmentBytes,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &storageMachine{store}, nil
+}
+
+func (s *storageMachine) GetHealth() replica.Health { return s.Status().Health }
+
+func (s *storageMachine) Status() replica.Status {
+	stored := s.GetStatus()
+	status := replica.Status{Health: replica.Health{
+		Ready: stored.IsCurrent, DiskFull: stored.IsDiskFull, AppliedPosition: stored.Applied, LogEnd: stored.LogEnd, DurableLogEnd: stored.DurableLogEnd,
+		Partitions: map[protocol.PartitionID]replica.PartitionHealth{},
+	}}
+	for _, id := range stored.Partitions {
+		status.Partitions[id] = replica.PartitionHealth{Durable: stored.Durable, IsAcknowledging: stored.IsCurrent}
+	}
+	return status
+}
+
+func newLane(env *environment, config gateway.Config) (machine.Machine, backend.Backend) {
+	created := lane.New(env, lane.Config{FrameInterval: config.FrameInterval, MaxEpochWait: config.MaxEpochWait})
+	return created, lane.NewBackend(created, env.postStep)
+}
+
+func (c *cluster) getLogSalt(n *node) uint32 {
+	return uint32(c.observer.latestMap.Hasher.HashType("").Low ^ xxhash.Sum64String(string(n.info.ID)))
+}
