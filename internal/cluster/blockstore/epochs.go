@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/storage/entryindex"
-	"github.com/wildgate/tagstore/internal/storage/format"
 )
 
 const (
@@ -63,9 +61,7 @@ type epochQueue struct {
 	// awaitedPosition is the highest position for which a request waits.
 	awaitedPosition uint64
 
-	queries      []entryindex.Query
-	keyResults   []entryindex.KeyResult
-	totalResults []entryindex.TotalResult
+	lookups lookupBuffers
 }
 
 func (q *epochQueue) addRequest(lane protocol.Address, request *protocol.EpochRequest) {
@@ -166,48 +162,4 @@ func (q *epochQueue) getSendTime(epoch *waitingEpoch) time.Duration {
 		return 0
 	}
 	return epoch.receivedAt + q.writer.getGroupInterval() + maxReplyDelay
-}
-
-func (q *epochQueue) executeLookups(epoch *waitingEpoch) {
-	request := epoch.request
-	if !q.indexer.canLookUp() || !q.listQueries(request) || slices.ContainsFunc(request.Keys, func(key format.Fingerprint) bool { return !q.hostsName(key) }) {
-		epoch.refuseLookups()
-		return
-	}
-	q.keyResults = slices.Grow(q.keyResults[:0], len(request.Keys))[:len(request.Keys)]
-	q.totalResults = slices.Grow(q.totalResults[:0], len(q.queries))[:len(q.queries)]
-	err := q.indexer.index.LookupKeys(request.Keys, q.keyResults)
-	if err == nil {
-		err = q.indexer.index.LookupTotals(q.queries, q.totalResults)
-	}
-	if err != nil {
-		q.indexer.recordFailure(err)
-		epoch.refuseLookups()
-		return
-	}
-	reply := epoch.openReply()
-	epoch.needsResults, reply.HasResults, reply.Covered = false, true, q.applier.directory.applied
-	for index := range q.keyResults {
-		if result := &q.keyResults[index]; result.Position != 0 {
-			reply.UsedKeys = append(reply.UsedKeys, protocol.UsedKey{Index: uint32(index), Position: result.Position, Digest: result.Digest})
-		}
-	}
-	reply.Totals = make([]protocol.TotalResult, len(q.totalResults))
-	for index, result := range q.totalResults {
-		reply.Totals[index] = protocol.TotalResult(result)
-	}
-}
-
-// listQueries fills q.queries, and reports whether all totals of request are well formed and hosted.
-func (q *epochQueue) listQueries(request *protocol.EpochRequest) bool {
-	names := request.Names
-	q.queries = q.queries[:0]
-	for _, total := range request.Totals {
-		tagEnd, end := int(total.TagCount), int(total.TagCount)+int(total.TypeCount)
-		if tagEnd == 0 || end > len(names) || !q.hostsName(names[0]) {
-			return false
-		}
-		q.queries, names = append(q.queries, entryindex.Query{Tags: names[:tagEnd], Types: names[tagEnd:end], After: total.After}), names[end:]
-	}
-	return true
 }

@@ -72,7 +72,7 @@ func (b *entryBatch) addRows(columns *format.Columns, block logExtent, timestamp
 			}
 			b.events = append(b.events, entryindex.Event{
 				Match: entryindex.Match{Position: committed.position + uint64(number), Timestamp: timestamp, Locator: uint64(payload)},
-				Type:  columns.Types[event.TypeIndex], Quantity: event.Quantity, Tags: columns.GetTags(event),
+				Home:  int(row.Home), Type: columns.Types[event.TypeIndex], Quantity: event.Quantity, Tags: columns.GetTags(event),
 			})
 		}
 	}

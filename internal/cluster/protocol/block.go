@@ -14,14 +14,18 @@ type EpochRequest struct {
 	Block format.Block
 	// MinApplied delays the lookups until the node has applied that position.
 	MinApplied uint64
-	// Keys and the first tag of each total belong to partitions that the node hosts.
+	// Through, unless 0, is the position at which all totals end. It must not exceed MinApplied.
+	Through uint64
+	// Homes selects the events of the totals without tags.
+	Homes PartitionSet
+	// Homes, Keys and the first tag of each total belong to partitions that the node hosts.
 	Keys   []format.Fingerprint
 	Totals []TotalLookup
 	// Names holds the tags, and then the types, of each of Totals.
 	Names []format.Fingerprint
 }
 
-// TotalLookup sums the events after After that match an item with at least one tag. Its cost follows the first tag.
+// TotalLookup sums the events after After that match an item. Its cost follows the first tag.
 type TotalLookup struct {
 	After               uint64
 	TagCount, TypeCount uint16
@@ -56,6 +60,8 @@ type UsedKey struct {
 type TotalResult struct {
 	Total    format.Total
 	Position uint64
+	// Resume, unless 0, is the position above After at which a long total has stopped. A further request may continue there.
+	Resume uint64
 }
 
 // EventRequest reads committed events in (After, Through]. It waits until the node has applied Through.

@@ -18,6 +18,8 @@ func (m *EpochRequest) Code(c *Codec) {
 	c.Uvarint(&m.ID)
 	CodeBytes(c, &m.Block)
 	c.Uvarint(&m.MinApplied)
+	c.Uvarint(&m.Through)
+	m.Homes.Code(c)
 	codeFingerprintColumn(c, &m.Keys)
 	CodeSlice(c, &m.Totals, (*TotalLookup).Code)
 	codeFingerprintColumn(c, &m.Names)
@@ -53,6 +55,7 @@ func (k *UsedKey) Code(c *Codec) {
 func (r *TotalResult) Code(c *Codec) {
 	(*Total)(&r.Total).Code(c)
 	c.Uvarint(&r.Position)
+	c.Uvarint(&r.Resume)
 }
 
 // Code implements Codable.

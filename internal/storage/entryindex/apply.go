@@ -46,7 +46,11 @@ func (x *Index) Apply(partitions []uint64, keys []Key, events []Event, through u
 		}
 	}
 	for index := range events {
-		if event := &events[index]; len(event.Tags) <= maxNarrowTags {
+		event := &events[index]
+		if target := &targets[uint64(event.Home)%partitionCount]; event.Position > target.after {
+			x.addPosting(target.memtable, GetHomeTag(event.Home), event, 0)
+		}
+		if len(event.Tags) <= maxNarrowTags {
 			x.addNarrowEvent(event)
 		} else {
 			x.addWideEvent(event)

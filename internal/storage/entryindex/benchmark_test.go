@@ -179,7 +179,7 @@ func (w *onSale) drawBatch() {
 		}
 		// The locator and the timestamp grow as those of a log with 300 bytes per purchase, at 300,000 purchases a second.
 		match := Match{w.head, int64(w.head / 300 * 1000), w.head/16*4800<<9 | w.head%16<<1}
-		w.events = append(w.events, Event{match, w.types[0], 1 + w.random.Int64N(4), tags})
+		w.events = append(w.events, Event{match, int(tags[int(w.head)%len(tags)].High % 64), w.types[0], 1 + w.random.Int64N(4), tags})
 		if key := newName(spaceKey + w.head); isHosted(key) {
 			w.keys, w.names = append(w.keys, Key{key, KeyResult{Position: w.head, Digest: w.random.Uint64()}}), append(w.names, key)
 		}

@@ -21,13 +21,23 @@ type KeyResult struct {
 	Locator uint64
 }
 
-// Event is a committed event. It gets one posting in the partition of each of its tags.
+// Event is a committed event. It gets one posting in the partition of each of its tags, and one in Home.
 type Event struct {
 	Match
+	// Home is the partition that lists the event under its GetHomeTag.
+	Home     int
 	Type     Fingerprint
 	Quantity int64
 	// Tags are all tags of the event, also those of other partitions. They are distinct, and at most MaxEventTags.
 	Tags []Fingerprint
+}
+
+// homeTagLow is arbitrary. Fingerprints are keyed hashes, so no caller can choose a tag that has it.
+const homeTagLow = 0x486f6d6554616731
+
+// GetHomeTag returns the name under which partition lists the events whose Home it is. A query with it has no other tag.
+func GetHomeTag(partition int) Fingerprint {
+	return Fingerprint{High: uint64(partition), Low: homeTagLow}
 }
 
 // Match locates an event.

@@ -27,7 +27,7 @@ type history struct {
 
 func (h *history) selectEvents(query Query, through uint64) (selected []Event) {
 	for _, event := range h.events {
-		hasTags := !slices.ContainsFunc(query.Tags, func(tag Fingerprint) bool { return !slices.Contains(event.Tags, tag) })
+		hasTags := !slices.ContainsFunc(query.Tags, func(tag Fingerprint) bool { return !slices.Contains(event.Tags, tag) && tag != GetHomeTag(event.Home) })
 		if event.Position > query.After && event.Position <= through && hasTags && (len(query.Types) == 0 || slices.Contains(query.Types, event.Type)) {
 			selected = append(selected, event)
 		}
@@ -94,8 +94,12 @@ func (f *fixture) drawSubset(names []Fingerprint, count int) (subset []Fingerpri
 }
 
 func (f *fixture) drawQuery() Query {
+	tags := f.drawSubset(f.tags, drawElement(f.random, 0, 1, 1, 1, 2, 2, 3))
+	if len(tags) == 0 {
+		tags = append(tags, GetHomeTag(f.random.IntN(testPartitionCount)))
+	}
 	return Query{
-		Tags: f.drawSubset(f.tags, drawElement(f.random, 1, 1, 1, 2, 2, 3)), Types: f.drawSubset(f.types, f.random.IntN(3)),
+		Tags: tags, Types: f.drawSubset(f.types, f.random.IntN(3)),
 		After: drawElement(f.random, 0, f.random.Uint64N(f.head+2)),
 	}
 }
@@ -116,7 +120,7 @@ func (f *fixture) appendEvents(count int) {
 	for range count {
 		f.head += drawElement[uint64](f.random, 1, 1, 1, 2, 300)
 		tags := f.drawSubset(f.tags, drawElement(f.random, 0, 1, 2, 2, 2, 3, 4, 5, 9))
-		f.events = append(f.events, Event{Match{f.head, int64(f.drawNumber()), f.drawNumber()}, f.drawSubset(f.types, 1)[0], int64(f.drawNumber()), tags})
+		f.events = append(f.events, Event{Match{f.head, int64(f.drawNumber()), f.drawNumber()}, int(f.head % testPartitionCount), f.drawSubset(f.types, 1)[0], int64(f.drawNumber()), tags})
 		if f.random.IntN(2) == 0 {
 			// Some keys collide with a tag.
 			key := Fingerprint{High: f.random.Uint64(), Low: drawElement(f.random, f.random.Uint64(), f.random.Uint64(), drawElement(f.random, f.tags...).Low)}
