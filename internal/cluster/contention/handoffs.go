@@ -42,6 +42,20 @@ func (t *Table) startHandoff(l *lock, chain chainID, sequence uint64) *handoff {
 	return h
 }
 
+// moveHandoff makes the locks that drain for the attempt with sequence do so for the one with newSequence.
+func (t *Table) moveHandoff(lease protocol.LeaseID, sequence, newSequence uint64) {
+	link := t.handoffs.findLink(lease, sequence)
+	switch h := *link; {
+	case h == nil:
+	case *t.handoffs.findLink(lease, newSequence) != nil || t.host.IsSettled(protocol.AttemptID{Lease: lease, Sequence: newSequence}):
+		// A release or the attempt has overtaken the operation.
+		t.finishHandoff(h, 0)
+	default:
+		*link, h.next, h.sequence = h.next, nil, newSequence
+		*t.handoffs.findLink(lease, newSequence) = h
+	}
+}
+
 // findBlockingLock returns the lock for which members of chain have waited for longer than a holder needs to yield, or nil.
 func (t *Table) findBlockingLock(chain chainID) *lock {
 	if wait := t.waitingChains[chain]; wait != nil && t.host.Now()-wait.startedAt >= deadlockTimeout {

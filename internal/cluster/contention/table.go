@@ -152,6 +152,9 @@ func (t *Table) applyOperation(lease protocol.LeaseID, operation *protocol.LockO
 		attempt := protocol.AttemptID{Lease: lease, Sequence: operation.Sequence}
 		t.leaveGroups(attempt)
 		t.EndDrain(attempt)
+	case protocol.LockMoveAttempt:
+		t.leaveGroups(protocol.AttemptID{Lease: lease, Sequence: operation.Sequence})
+		t.moveHandoff(lease, operation.Sequence, operation.Position)
 	}
 }
 

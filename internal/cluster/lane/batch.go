@@ -30,13 +30,15 @@ type row struct {
 	call   backend.BatchedCall
 	// member is nil on the common path.
 	member *member
+	// contender is nil unless the row has a contended item.
+	contender *contender
 	// header is as in header.go, and events as in protocol.AppendEvents. The key starts at header[summaryBytes].
 	header, events []byte
 	contentDigest  uint64
 	// participants has the storingCount partitions that store the row, sorted, and then those that only guards need.
 	participants []protocol.PartitionID
-	// matches has, for each guard, the latest matching position that a lookup has found.
-	matches []uint64
+	// ranges is parallel to commit.Guards.
+	ranges []guardRange
 	// ownTotals has, for a provisional row, the total of its own events for each limit.
 	ownTotals []protocol.Total
 	// requiredCheckEnd is the position up to which partitions must check the guards, because the sequencer found them too expensive.
@@ -51,6 +53,9 @@ type row struct {
 	// conditionCount guards precede those of the limits.
 	conditionCount uint16
 	keyPartition   protocol.PartitionID
+	// With hasConflict, a committed event fails the guard at conflictGuard. That is never set in a chain.
+	conflictGuard uint16
+	hasConflict   bool
 
 	hasGeneratedKey      bool
 	hasTagOnKeyPartition bool
@@ -61,6 +66,26 @@ type row struct {
 	// skipsWrite is set while the attempt stores nothing. isRetried is set from the second attempt on.
 	skipsWrite, isRetried bool
 }
+
+// guardRange has the position after which a guard applies, and its latest committed match that the lane knows.
+type guardRange struct{ after, lastMatch uint64 }
+
+// markConflict records that the committed event at position fails the guard at guardIndex.
+func (r *row) markConflict(guardIndex int, position uint64) {
+	r.hasConflict, r.skipsWrite, r.conflictGuard, r.ranges[guardIndex].lastMatch = true, true, uint16(guardIndex), position
+}
+
+// readEvent returns the event at offset in r.events, and the offset of the next one.
+func (r *row) readEvent(offset int) (event []byte, nextOffset int) {
+	length, prefixBytes := binary.Uvarint(r.events[offset:])
+	return r.events[offset+prefixBytes:][:length], offset + prefixBytes + int(length)
+}
+
+// getWindowCost returns what r counts in the window of a replica set or an item.
+func (r *row) getWindowCost() int32 { return int32(1 + len(r.events)/windowUnitBytes) }
+
+// getDeadline requires a call with a timeout.
+func (r *row) getDeadline() time.Duration { return r.batch.startedAt - r.batch.delay + r.call.Timeout }
 
 func (r *row) getKey() string { return string(r.header[r.summaryBytes:]) }
 
@@ -81,7 +106,7 @@ type batch struct {
 	payload    []byte
 	events     []protocol.EventSummary
 	guards     []protocol.Guard
-	matches    []uint64
+	ranges     []guardRange
 	ownTotals  []protocol.Total
 	partitions []protocol.PartitionID
 	names      fingerprinter
@@ -157,7 +182,7 @@ func (b *batch) addGuards(r *row, condition *dcb.AppendCondition, limits []dcb.L
 	for index := range limits {
 		translate.SetLimit(b.addGuard(r, limits[index].Item, 0), &limits[index])
 	}
-	r.commit.Guards, r.matches = b.guards[start:], b.matches[start:]
+	r.commit.Guards, r.ranges = b.guards[start:], b.ranges[start:]
 	// The cost is events times limits, which no state machine may spend.
 	limitGuards := r.commit.Guards[r.conditionCount:]
 	if translate.SumOwnEvents(limitGuards, r.commit.Events); r.commit.IsProvisional {
@@ -170,7 +195,7 @@ func (b *batch) addGuards(r *row, condition *dcb.AppendCondition, limits []dcb.L
 }
 
 func (b *batch) addGuard(r *row, item dcb.QueryItem, after uint64) *protocol.Guard {
-	b.guards, b.matches = append(b.guards, protocol.Guard{}), append(b.matches, 0)
+	b.guards, b.ranges = append(b.guards, protocol.Guard{}), append(b.ranges, guardRange{after: after})
 	guard := &b.guards[len(b.guards)-1]
 	guard.Item, guard.Checked = b.names.hashItem(item), after
 	r.commitBytes += int32(commitEntryBytes + nameBytes*(len(item.Types)+len(item.Tags)))

@@ -33,7 +33,7 @@ func takeBatch(expectedBytes int) *batch {
 	guardCount := rowCount*9/4 + 1
 	return &batch{
 		sizeClass: class, rows: make([]row, 0, rowCount), payload: make([]byte, 0, minClassBytes<<class),
-		events: make([]protocol.EventSummary, 0, rowCount), guards: make([]protocol.Guard, 0, guardCount), matches: make([]uint64, 0, guardCount),
+		events: make([]protocol.EventSummary, 0, rowCount), guards: make([]protocol.Guard, 0, guardCount), ranges: make([]guardRange, 0, guardCount),
 		partitions: make([]protocol.PartitionID, 0, 4*rowCount), names: fingerprinter{column: make([]protocol.Fingerprint, 0, 6*rowCount+1)},
 		results: make([]backend.BatchedResult, 0, rowCount),
 	}
@@ -48,6 +48,6 @@ func (b *batch) recycleMemory() {
 	}
 	b.BatchSource, b.entry = backend.BatchSource{}, entry{}
 	b.rows, b.payload, b.events, b.guards = b.rows[:0], b.payload[:0], b.events[:0], b.guards[:0]
-	b.matches, b.ownTotals, b.partitions = b.matches[:0], b.ownTotals[:0], b.partitions[:0]
+	b.ranges, b.ownTotals, b.partitions = b.ranges[:0], b.ownTotals[:0], b.partitions[:0]
 	freeBatches[b.sizeClass].Put(b)
 }

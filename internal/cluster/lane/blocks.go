@@ -12,8 +12,7 @@ import (
 
 // blockWriter builds the blocks of one epoch at a time.
 type blockWriter struct {
-	topology          *topology
-	storesPayloadOnce bool
+	topology *topology
 	// groups is parallel to topology.groups, and homeCounts to topology.sets.
 	groups     []groupWriter
 	homeCounts []int
@@ -37,7 +36,6 @@ func resizeSlice[T any](slice []T, count int) []T {
 
 func (w *blockWriter) startBlocks(t *topology, lease protocol.LeaseID) {
 	w.topology, w.groups, w.homeCounts = t, resizeSlice(w.groups, len(t.groups)), resizeSlice(w.homeCounts, len(t.sets))
-	clear(w.homeCounts)
 	for index := range w.groups {
 		group := &w.groups[index]
 		group.Reset(uint64(lease), t.groups[index].partitions)
@@ -45,10 +43,10 @@ func (w *blockWriter) startBlocks(t *topology, lease protocol.LeaseID) {
 	}
 }
 
-// chooseHome returns the partition that serves r in reads without tags. It has the payload in either placement.
+// chooseHome returns the partition that serves r in reads without tags. It prefers the replica set that has recently been a home least often.
 func (w *blockWriter) chooseHome(r *row) protocol.PartitionID {
 	home, leastCount := r.keyPartition, -1
-	if w.storesPayloadOnce || len(w.homeCounts) == 1 {
+	if len(w.homeCounts) == 1 {
 		return home
 	}
 	for _, partition := range r.commit.Partitions {
@@ -75,15 +73,14 @@ func (w *blockWriter) addRow(r *row) {
 		}
 	}
 	for _, index := range w.touched {
-		group := &w.groups[index]
-		group.writeRow(r, home, group.hasEvents && (!w.storesPayloadOnce || w.topology.groups[index].partitions.Contains(home)))
+		w.groups[index].writeRow(r, home)
 	}
 }
 
-func (g *groupWriter) writeRow(r *row, home protocol.PartitionID, hasPayload bool) {
+func (g *groupWriter) writeRow(r *row, home protocol.PartitionID) {
 	fields := format.RowHeader{Sequence: g.sequence, HasKey: g.hasKey, Key: format.Fingerprint(r.commit.Key), Digest: r.commit.Digest, Home: uint16(home)}
 	header := r.header
-	if !hasPayload {
+	if !g.hasEvents {
 		if header = header[:r.summaryBytes]; !g.hasKey || header[0] == 0 {
 			header = nil
 		}
@@ -95,10 +92,7 @@ func (g *groupWriter) writeRow(r *row, home protocol.PartitionID, hasPayload boo
 	_, offset := binary.Uvarint(r.events)
 	for index := range fields.EventCount {
 		var payload []byte
-		if hasPayload {
-			length, prefixBytes := binary.Uvarint(r.events[offset:])
-			payload, offset = r.events[offset+prefixBytes:][:length], offset+prefixBytes+int(length)
-		}
+		payload, offset = r.readEvent(offset)
 		event := &r.commit.Events[index]
 		g.AddEvent(format.Fingerprint(event.Type), event.Quantity, convertNames(event.Tags), payload)
 	}

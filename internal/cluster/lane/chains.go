@@ -49,6 +49,8 @@ type member struct {
 
 	// releases are sent when the row has an attempt of which the leader has no commit request; see claims.go.
 	releases []*lockClaim
+	// resetCount is that of the lock table when the row had its latest attempt.
+	resetCount uint32
 	// isWaiting is set from a VerdictWait to its notice, and mayResubmit if the notice came first.
 	isWaiting, mayResubmit bool
 }
@@ -71,7 +73,11 @@ func (a attempt) ensureMember() *member {
 func (m *member) hasFailed() bool { return m.row == nil && m.lastPosition == 0 }
 
 // isRefusalCertain reports whether only an existing key can still change the outcome of r.
-func (r *row) isRefusalCertain() bool { return r.member != nil && r.member.hasFailedDependency }
+func (r *row) isRefusalCertain() bool {
+	return r.hasConflict || r.member != nil && r.member.hasFailedDependency
+}
+
+func (r *row) isInChain() bool { return r.commit.Writer.Chain != 0 }
 
 // chain remembers the outcomes of the recent members of a dcb.ChainLink chain. Forgetting a member only fails its dependents.
 type chain struct {

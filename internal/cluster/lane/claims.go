@@ -98,11 +98,10 @@ func (l *lockTable) acquireLock(step *lockStep) {
 		step.call.Done(dcb.LockGrant{}, credit.NewRefusal("the gateway tracks %d locks, %d of them for this token", len(l.claims), l.claimCounts[token]))
 		return
 	}
-	l.lastID++
 	c := &lockClaim{
 		client: step.call.Client, name: request.Name, done: step.call.Done, requestedAt: l.now, sentAt: l.now,
 		operation: protocol.LockOperation{
-			Kind: protocol.LockAcquire, ID: l.lastID, Name: step.name.lock, Item: protocol.Item{Types: step.types}, Writer: step.name.writer,
+			Kind: protocol.LockAcquire, ID: l.takeClaimID(), Name: step.name.lock, Item: protocol.Item{Types: step.types}, Writer: step.name.writer,
 			Position: request.After, NoteFormat: request.NoteFormat, AcceptsHandoff: request.AcceptsHandoff, AwaitsVerdict: request.AwaitsVerdict,
 		},
 	}
@@ -215,6 +214,7 @@ func (l *lockTable) reclaimReleases(m *member) {
 			l.sendReclaim(c, m.row.commit.Sequence)
 		}
 	}
+	m.resetCount = l.resetCount
 }
 
 func (l *lockTable) sendReclaim(c *lockClaim, sequence uint64) {
@@ -234,7 +234,7 @@ func (l *lockTable) sendRelease(c *lockClaim) {
 }
 
 func (l *lockTable) releaseClientLocks(client *backend.LockClient) {
-	for _, c := range l.listClaims() {
+	for _, c := range listByID(l.claims) {
 		if c.client == client && c.operation.Kind == protocol.LockAcquire {
 			l.releaseLock(c, &dcb.LockRelease{})
 		}

@@ -2,13 +2,11 @@ package lane
 
 import (
 	"fmt"
-	"math/bits"
 	"slices"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
-	"github.com/wildgate/tagstore/internal/cluster/gateway"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/cluster/translate"
 )
@@ -55,7 +53,8 @@ type committer struct {
 	pathNumber       uint64
 
 	writer     protocol.RequestWriter
-	stages     [gateway.StageCommit + 1]gateway.StageHistogram
+	stages     StageHistograms
+	hotTags    hotTagSampler
 	callScopes *translate.CallScopes
 }
 
@@ -140,7 +139,9 @@ func (c *committer) submitBatch(next int) int {
 		if r == nil || !c.admitAttempt(a, r) {
 			continue
 		}
-		if r.isSubmitted, byteCount = true, byteCount+int(r.commitBytes); r.member == nil {
+		if r.isSubmitted, byteCount = true, byteCount+int(r.commitBytes); r.hasConflict {
+			c.writer.AddRequest(c.buildRefusal(r))
+		} else if r.member == nil {
 			c.writer.AddRequest(&r.commit)
 		} else {
 			c.writer.AddRequest(new(c.chains.buildRequest(r.member, b.number)))
@@ -152,6 +153,14 @@ func (c *committer) submitBatch(next int) int {
 		c.sendBatch(b)
 	}
 	return next
+}
+
+// buildRefusal returns the commit request of a row with a known conflict. The sequencer tests its key, refuses it, and fences the key if necessary.
+func (c *committer) buildRefusal(r *row) *protocol.CommitRequest {
+	request := r.commit
+	request.Partitions, request.Events = nil, nil
+	request.Guards = []protocol.Guard{{Item: r.commit.Guards[r.conflictGuard].Item, Base: protocol.Total{Count: 1}, Checked: c.history.head}}
+	return &request
 }
 
 // admitAttempt reports whether a may be submitted now. Otherwise it has failed, retried or parked its row r.
@@ -168,7 +177,7 @@ func (c *committer) admitAttempt(a attempt, r *row) bool {
 		return false
 	}
 	// The batch names the current map, so the sequencer cannot detect a change between that and the map of the epoch.
-	if c.topology.hasChangedSince(r.commit.Partitions, a.epoch.topology.clusterMap.Version) {
+	if !r.skipsWrite && c.topology.hasChangedSince(r.commit.Partitions, a.epoch.topology.clusterMap.Version) {
 		c.env.Probe("gateway.quorum_voided")
 		a.endAttempt()
 		c.intake.retryRow(r)
@@ -219,29 +228,26 @@ func (c *committer) handleVerdicts(from protocol.NodeID, reply *protocol.Verdict
 	if c.batches = slices.Delete(c.batches, index, index+1); index == 0 && c.resendAt > c.now {
 		c.resendAt = c.now + sessionResendDelay
 	}
-	c.recordStages(b)
+	var run stageRun
 	for index, a := range b.attempts {
 		if r := a.getRow(); r != nil {
 			verdict := reply.Verdicts.Get(index)
+			if verdict.Code == protocol.VerdictCommitted && len(r.commit.Events) > 0 {
+				if run.epoch != a.epoch || run.startedAt != r.batch.startedAt {
+					c.stages.recordRun(run, b.sentAt, c.now)
+					run = stageRun{epoch: a.epoch, startedAt: r.batch.startedAt}
+					c.contended.commits.RecordLatency(c.now - run.startedAt)
+				}
+				run.rowCount++
+				c.hotTags.recordCommit(r)
+			}
 			if r.isSubmitted = false; verdict.Code == protocol.VerdictCommitted || !c.resubmitAttempt(a, &verdict) {
 				a.endAttempt()
 				c.applyVerdict(r, &verdict)
 			}
 		}
 	}
-}
-
-// recordStages counts all rows of b with the times of its first epoch.
-func (c *committer) recordStages(b *commitBatch) {
-	e, rowCount := b.attempts[0].epoch, len(b.attempts)
-	checkedAt := min(e.checkedAt, b.sentAt)
-	for stage, duration := range [len(c.stages)]time.Duration{
-		gateway.StageEpoch: e.meanWait, gateway.StageCheck: checkedAt - e.startedAt, gateway.StageQuorum: b.sentAt - checkedAt, gateway.StageCommit: c.now - b.sentAt,
-	} {
-		histogram := &c.stages[stage]
-		histogram.Counts[min(bits.Len64(uint64(duration/gateway.StageBucketUnit)), len(histogram.Counts)-1)] += uint64(rowCount)
-		histogram.Sum += duration * time.Duration(rowCount)
-	}
+	c.stages.recordRun(run, b.sentAt, c.now)
 }
 
 // sweepBatches fails the rows whose verdicts are late. A batch that nobody waits for falls below the batch watermark, and is not resent.

@@ -27,8 +27,8 @@ type epoch struct {
 
 	// hasProgressed is set if rows may have become ready since the last search for them, which is allowed from searchAt on.
 	hasProgressed bool
-	// oldestAt is the earliest arrival of a row, and meanWait the mean time from an arrival to startedAt.
-	oldestAt, meanWait                       time.Duration
+	// oldestAt is the earliest arrival of a row, and releasedAt the latest time at which rows became ready.
+	oldestAt, releasedAt                     time.Duration
 	startedAt, checkedAt, searchAt, resendAt time.Duration
 }
 

@@ -86,7 +86,7 @@ func (n *intake) acceptBatch(b *batch) {
 		if err := n.admitRow(r); err != nil {
 			n.failRow(r, err)
 		} else {
-			n.waiting = append(n.waiting, r)
+			n.contended.admitRow(r)
 		}
 	}
 }
@@ -138,30 +138,37 @@ func (n *intake) getCallAge(r *row) time.Duration {
 // retryRow queues r for a new attempt. Its previous one must have ended, and must be unable to commit from now on.
 func (n *intake) retryRow(r *row) {
 	if r.member != nil {
-		n.locks.abandonAttempt(r.member)
+		n.locks.suspendMember(r.member)
 	}
 	r.isSubmitted, r.isRetried, n.waiting = false, true, append(n.waiting, r)
 }
 
 // hasCallEnded reports whether nobody waits for r.
 func (n *intake) hasCallEnded(r *row) bool {
-	b := r.batch
-	return r.call.Timeout != 0 && n.now-b.startedAt+b.delay >= r.call.Timeout || b.Context != nil && b.Context.Err() != nil
+	hasEnded := r.call.Timeout != 0 && n.now >= r.getDeadline() || r.batch.Context != nil && r.batch.Context.Err() != nil
+	if hasEnded {
+		n.env.Probe("gateway.call_ended")
+	}
+	return hasEnded
 }
 
 func (n *intake) isLate(r *row) bool { return n.now-r.batch.startedAt >= replicaTimeout }
 
-// sweepRows fails the rows that have waited too long, as they do without a lease.
+// sweepRows fails the rows that have waited too long for a lease.
 func (n *intake) sweepRows() {
-	if len(n.waiting) == 0 || !n.isLate(n.waiting[0]) {
+	if n.locks.preparer.lease != 0 {
 		return
 	}
 	n.waiting = slices.DeleteFunc(n.waiting, func(r *row) bool {
-		isLate := n.isLate(r)
-		if isLate {
+		switch {
+		case n.hasCallEnded(r):
+			n.failRow(r, backend.ErrCallEnded)
+		case n.isLate(r):
 			n.failRow(r, translate.NewSequencerUnavailableError())
+		default:
+			return false
 		}
-		return isLate
+		return true
 	})
 }
 
@@ -182,11 +189,23 @@ func (n *intake) acknowledgeRow(r *row, position uint64, keyExisted bool) {
 
 // finishRow returns the undelivered result, which is valid until the next call.
 func (n *intake) finishRow(r *row, result dcb.AppendResult, err *dcb.Error) *backend.BatchedResult {
+	n.releaseRow(r, result)
+	return n.addResult(r, result, err)
+}
+
+// releaseRow takes r out of its item, its chain and its locks. Only addResult may follow.
+func (n *intake) releaseRow(r *row, result dcb.AppendResult) {
+	if r.contender != nil {
+		n.contended.leaveItem(r.contender, result.FirstPosition)
+	}
 	if r.member != nil && result.Duplicate {
 		n.locks.finishMember(r.member, 0)
 	} else if r.member != nil {
 		n.locks.finishMember(r.member, result.LastPosition)
 	}
+}
+
+func (n *intake) addResult(r *row, result dcb.AppendResult, err *dcb.Error) *backend.BatchedResult {
 	b := r.batch
 	if len(b.results) == 0 {
 		n.answered = append(n.answered, b)

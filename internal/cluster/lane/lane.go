@@ -4,6 +4,7 @@
 // goroutine has encoded and hashed (batch.go). The stages own their state, and pass rows on:
 //
 //	intake     queues the rows, and delivers their results (intake.go)
+//	contended  defers or refuses the rows that compete for a recently contended item (contention.go)
 //	preparer   makes the waiting rows an epoch, stores its blocks on a majority of each partition,
 //	           and checks keys and guards against committed history (prepare.go)
 //	committer  holds the lease, and has the sequencer decide the prepared rows (commit.go)
@@ -20,7 +21,6 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/cluster/gateway"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/cluster/translate"
 	"github.com/wildgate/tagstore/internal/runtime/credit"
@@ -45,10 +45,6 @@ type Config struct {
 	MaxEpochWait time.Duration
 	// KeepaliveInterval, unless 0, is the period of the messages that keep the connections of an idle node open.
 	KeepaliveInterval time.Duration
-	// StoresPayloadOnce keeps a payload only on the replicas of its key, instead of those of each tag. That saves disk
-	// and network, but a read of a tag then takes a second round trip and depends on other replica sets, so it is off.
-	// Turn it on only to measure. See journal/columnar-lane.md.
-	StoresPayloadOnce bool
 }
 
 // laneContext is all that the stages share.
@@ -61,6 +57,7 @@ type laneContext struct {
 	history  knownHistory
 	// otherNodes treats all other nodes as one peer.
 	otherNodes peerhealth.Health
+	contended  contentionTable
 }
 
 // Lane is one gateway lane. It implements machine.Machine.
@@ -93,6 +90,7 @@ type identity struct {
 func New(env machine.Environment, config Config) *Lane {
 	l := &Lane{laneContext: laneContext{env: env, config: config, now: env.Now()}}
 	shared := &l.laneContext
+	l.expiredAt = l.now - machine.MaxIdleDuration
 	l.keys = translate.NewKeyGenerator(env.Random())
 	// Request IDs start at a random number, so that a reply to an earlier process matches nothing.
 	firstID := env.Random().Uint64()>>2 + 1
@@ -102,6 +100,7 @@ func New(env machine.Environment, config Config) *Lane {
 	l.chains = chainTable{laneContext: shared, chains: map[protocol.Writer]*chain{}, ready: &l.preparer.ready}
 	l.locks = lockTable{laneContext: shared, leader: &l.leader, chains: &l.chains, preparer: &l.preparer}
 	l.locks.initializeTables(firstID)
+	l.contended = contentionTable{laneContext: shared, intake: &l.intake, locks: &l.locks, items: map[protocol.Fingerprint]*contendedItem{}, retryClaims: map[uint64]*retryClaim{}}
 	l.reader = reader{laneContext: shared, lookups: &l.lookups, heads: headQueue{laneContext: shared, leader: &l.leader, sentID: firstID, answeredID: firstID}}
 	l.preparer = preparer{laneContext: shared, intake: &l.intake, lookups: &l.lookups, reader: &l.reader, locks: &l.locks, deliveries: map[uint64]*delivery{}}
 	l.committer = committer{
@@ -188,14 +187,20 @@ func (l *Lane) Flush() {
 		l.preparer.sweepEpochs()
 		l.committer.sweepBatches()
 		l.locks.sweepLocks()
+		l.contended.sweepItems()
 		l.prober.probeIfSilent()
 	}
-	if l.now-l.expiredAt >= machine.MaxIdleDuration {
+	if elapsed := l.now - l.expiredAt; elapsed >= machine.MaxIdleDuration {
 		l.expiredAt = l.now
 		l.chains.expireChains()
+		l.contended.expireItems()
+		l.committer.hotTags.publishRates(elapsed)
+		clear(l.preparer.blocks.homeCounts)
 		l.prober.keepLinksOpen(l.leader.announced)
 	}
 	l.lookups.hedgeLookups()
+	l.contended.sendOverdueReplies()
+	l.contended.resumeRows()
 	l.preparer.releaseReadyRows()
 	isIdle := len(l.committer.batches)+len(l.preparer.incomplete)+len(l.preparer.ready)+l.lookups.openCount == 0
 	isDue := l.preparer.isEpochDue(isIdle)
@@ -208,7 +213,7 @@ func (l *Lane) Flush() {
 	if isDue {
 		l.preparer.startEpochs()
 	}
-	if l.locks.flushOperations(isIdle); len(l.preparer.ready) > 0 {
+	if l.locks.flushOperations(isIdle); len(l.preparer.ready)+len(l.contended.resumed) > 0 {
 		l.env.ScheduleFlush(l.now)
 	}
 	l.intake.deliverResults()
@@ -228,9 +233,4 @@ func (l *Lane) GetFenceToken() (token dcb.FenceToken) {
 		token = *published
 	}
 	return token
-}
-
-// Status must be called as a step of the machine.
-func (l *Lane) Status() gateway.Status {
-	return gateway.Status{Ready: l.topology != nil, IsIsolated: l.prober.isIsolated(), Stages: l.committer.stages}
 }

@@ -168,27 +168,25 @@ func TestEpochSharesTheLookupsOfOneItem(t *testing.T) {
 }
 
 func TestLargeAppendsAreReadWhole(t *testing.T) {
-	for _, storesPayloadOnce := range []bool{false, true} {
-		c := startCluster(t, 1, 6, Config{StoresPayloadOnce: storesPayloadOnce})
-		var tags []string
-		for index := range 24 {
-			tags = append(tags, fmt.Sprintf("tag%02d", index))
-		}
-		for _, events := range [][]dcb.Event{
-			slices.Repeat([]dcb.Event{{Type: "Wide", Tags: tags}, {Type: "Narrow", Tags: tags[:1]}}, 500),
-			slices.Repeat([]dcb.Event{{Type: "Large", Tags: tags[1:3], Data: bytes.Repeat([]byte("data"), 64<<10)}}, 10),
-			{{Type: "Untagged"}},
-		} {
-			c.runAppend(&dcb.AppendRequest{Events: events})
-		}
-		log := c.readLog()
-		require.Len(t, log, 1011)
-		require.Equal(t, tags, log[998].Tags)
-		require.Len(t, log[1009].Data, 256<<10)
-		for _, isBackward := range []bool{false, true} {
-			items := []dcb.QueryItem{{Tags: tags[:1]}, {Tags: tags[1:3]}, {Types: []string{"Untagged"}}}
-			checkRead(c, log, dcb.ReadRequest{Query: dcb.Query{Items: items}, Backwards: isBackward}, 0)
-		}
+	c := startCluster(t, 1, 6, Config{})
+	var tags []string
+	for index := range 24 {
+		tags = append(tags, fmt.Sprintf("tag%02d", index))
+	}
+	for _, events := range [][]dcb.Event{
+		slices.Repeat([]dcb.Event{{Type: "Wide", Tags: tags}, {Type: "Narrow", Tags: tags[:1]}}, 500),
+		slices.Repeat([]dcb.Event{{Type: "Large", Tags: tags[1:3], Data: bytes.Repeat([]byte("data"), 64<<10)}}, 10),
+		{{Type: "Untagged"}},
+	} {
+		c.runAppend(&dcb.AppendRequest{Events: events})
+	}
+	log := c.readLog()
+	require.Len(t, log, 1011)
+	require.Equal(t, tags, log[998].Tags)
+	require.Len(t, log[1009].Data, 256<<10)
+	for _, isBackward := range []bool{false, true} {
+		items := []dcb.QueryItem{{Tags: tags[:1]}, {Tags: tags[1:3]}, {Types: []string{"Untagged"}}}
+		checkRead(c, log, dcb.ReadRequest{Query: dcb.Query{Items: items}, Backwards: isBackward}, 0)
 	}
 }
 

@@ -28,8 +28,10 @@ type lockTable struct {
 	sentAt      time.Duration
 	// maySendOften is the latest VerdictBatch.AcceptsFrequentFrames.
 	maySendOften bool
-	// lastID is that of the latest claim.
+	// lastID is that of the latest claim of any kind.
 	lastID uint64
+	// resetCount counts the calls of resetLocks.
+	resetCount uint32
 
 	claims       map[uint64]*lockClaim
 	claimsByName map[claimName]*lockClaim
@@ -53,7 +55,12 @@ func (l *lockTable) initializeTables(firstID uint64) {
 }
 
 // needsLease reports whether the leader holds or must receive a claim of this lane.
-func (l *lockTable) needsLease() bool { return len(l.claims) > 0 }
+func (l *lockTable) needsLease() bool { return len(l.claims)+len(l.contended.retryClaims) > 0 }
+
+func (l *lockTable) takeClaimID() uint64 {
+	l.lastID++
+	return l.lastID
+}
 
 func (l *lockTable) queueOperation(operation protocol.LockOperation) {
 	if l.preparer.lease != 0 {
@@ -99,7 +106,9 @@ func (l *lockTable) observeGeneration(generation uint64) bool {
 // resetLocks follows a change of the lease or of the leader, after which the leader knows no claim of this lane.
 func (l *lockTable) resetLocks() {
 	l.unsent, l.unsentBytes = nil, 0
-	for _, c := range l.listClaims() {
+	l.resetCount++
+	l.contended.resetRetryClaims()
+	for _, c := range listByID(l.claims) {
 		l.resetClaim(c)
 	}
 	for _, h := range l.handoffQueue {
@@ -111,12 +120,12 @@ func (l *lockTable) resetLocks() {
 	})
 }
 
-// listClaims returns the claims in an order that a simulation can repeat.
-func (l *lockTable) listClaims() (claims []*lockClaim) {
-	for _, id := range slices.Sorted(maps.Keys(l.claims)) {
-		claims = append(claims, l.claims[id])
+// listByID returns the values of byID in an order that a simulation can repeat.
+func listByID[Value any](byID map[uint64]Value) (values []Value) {
+	for _, id := range slices.Sorted(maps.Keys(byID)) {
+		values = append(values, byID[id])
 	}
-	return claims
+	return values
 }
 
 func (l *lockTable) handleNotices(message *protocol.LockNotices) {
@@ -135,15 +144,18 @@ func (l *lockTable) handleNotices(message *protocol.LockNotices) {
 				m.mayResubmit = !m.isWaiting
 				l.endWait(m)
 			}
-		default:
-			// This lane requests no locks for plain writers.
+		case protocol.NoticeRetryGranted, protocol.NoticeRetryQueued:
+			l.contended.handleRetryNotice(notice)
 		}
 	}
 }
 
 // startWait takes a VerdictWait of the leader with generation. Its notice does not wait for the log, and so can come first.
 func (l *lockTable) startWait(m *member, generation uint64) {
-	m.row.commit.WaitCount++
+	r := m.row
+	if r.commit.WaitCount, r.commit.IsOutOfTurn = r.commit.WaitCount+1, false; r.contender != nil && l.contended.recordWait(r.contender) {
+		m.mayResubmit = true
+	}
 	if m.isWaiting, m.mayResubmit = !m.mayResubmit && generation == l.generation, false; m.isWaiting {
 		l.waiting = append(l.waiting, m)
 	}
@@ -156,26 +168,33 @@ func (l *lockTable) endWait(m *member) {
 	}
 }
 
-// startAttempt records that the row of m has become a.
-func (l *lockTable) startAttempt(m *member, a attempt) {
-	m.attempt = a
+// startAttempt makes the row of m the attempt a, which has sequence. The locks that drain for an earlier attempt now do so for a.
+func (l *lockTable) startAttempt(m *member, a attempt, sequence uint64) {
+	commit := &m.row.commit
+	previous := commit.Sequence
+	if m.attempt, commit.Sequence = a, sequence; commit.EndsHold && m.resetCount == l.resetCount {
+		l.env.Probe("gateway.handoff_moved")
+		l.queueOperation(protocol.LockOperation{Kind: protocol.LockMoveAttempt, Sequence: previous, Position: sequence})
+	} else {
+		l.reclaimReleases(m)
+	}
 	l.sendReleases(m)
 }
 
-// abandonAttempt tells the locks that drain or wait for the attempt of m, if it has one, that it will not commit.
-func (l *lockTable) abandonAttempt(m *member) {
-	commit := &m.row.commit
-	if m.attempt.epoch != nil && (commit.EndsHold || commit.WaitCount > 0) {
+// suspendMember follows the end of the attempt of m, if it has one. Its row gets another.
+func (l *lockTable) suspendMember(m *member) {
+	if commit := &m.row.commit; m.attempt.epoch != nil && !commit.EndsHold && commit.WaitCount > 0 {
 		l.queueOperation(protocol.LockOperation{Kind: protocol.LockAbandon, Sequence: commit.Sequence})
 	}
-	m.attempt, m.isParked, m.isWaiting, m.mayResubmit, commit.EndsHold = attempt{}, false, false, false, false
-	m.releases = slices.DeleteFunc(m.releases, func(c *lockClaim) bool { return c.isReleased })
+	m.attempt, m.isParked, m.isWaiting, m.mayResubmit = attempt{}, false, false, false
 }
 
 // finishMember takes the position of the last event that the row of m has committed, or 0.
 func (l *lockTable) finishMember(m *member, lastPosition uint64) {
-	if m.lastPosition = lastPosition; lastPosition == 0 {
-		l.abandonAttempt(m)
+	commit := &m.row.commit
+	isKnownToLeader := commit.EndsHold && m.resetCount == l.resetCount || commit.WaitCount > 0 && m.attempt.epoch != nil
+	if m.lastPosition = lastPosition; lastPosition == 0 && isKnownToLeader {
+		l.queueOperation(protocol.LockOperation{Kind: protocol.LockAbandon, Sequence: commit.Sequence})
 	}
 	l.chains.leaveChain(m)
 	l.sendReleases(m)

@@ -392,7 +392,7 @@ func (h *historyChecker) checkQueries() {
 
 // runScenario returns the counts of the answers' codes and of the probes.
 func runScenario(t *testing.T, seed uint64, storageCounts []int) (map[dcb.Code]int, map[string]int) {
-	config := Config{StoresPayloadOnce: seed%2 == 1, FrameInterval: time.Duration(seed%3) * time.Millisecond}
+	config := Config{FrameInterval: time.Duration(seed%3) * time.Millisecond}
 	w := &workload{testCluster: startCluster(t, seed, storageCounts[seed/2%2], config)}
 	w.injectFaults()
 	return w.checkHistory(), w.probes

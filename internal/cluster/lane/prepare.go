@@ -15,6 +15,8 @@ import (
 const (
 	// maxEpochBytes of payloads and commit requests end an epoch. Further rows start another at the same time.
 	maxEpochBytes = 2 << 20
+	// Rows of minLargeRowBytes have separate epochs. Small rows then neither wait for their transfer nor share their refusal.
+	minLargeRowBytes = 64 << 10
 	// refusalSlots sizes the direct-mapped cache of limits that have refused a row within refusalLifetime.
 	refusalSlots    = 1 << 10
 	refusalLifetime = time.Second
@@ -67,8 +69,18 @@ func (p *preparer) startEpochs() {
 	p.frameNumber, p.frameCount = p.frameNumber+1, 0
 	firstNew, hasWork := len(p.incomplete), len(p.lookups.unsent) > 0
 	if waiting := p.intake.waiting; p.lease != 0 && len(waiting) > 0 {
-		for rest := waiting; len(rest) > 0; {
-			rest = p.startEpoch(rest)
+		var large []*row
+		small := slices.DeleteFunc(waiting, func(r *row) bool {
+			isLarge := len(r.events)+int(r.commitBytes) >= minLargeRowBytes
+			if isLarge {
+				large = append(large, r)
+			}
+			return isLarge
+		})
+		for _, rest := range [][]*row{small, large} {
+			for len(rest) > 0 {
+				rest = p.startEpoch(rest)
+			}
 		}
 		clear(waiting)
 		p.intake.waiting, hasWork = waiting[:0], true
@@ -107,7 +119,6 @@ func (p *preparer) startEpoch(rows []*row) []*row {
 		missingCounts: make([]uint8, len(t.locations)), sets: make([]setProgress, len(t.sets)),
 		oldestAt: p.now, startedAt: p.now, checkedAt: p.now, resendAt: p.now + prepareResendDelay, sendCount: 1, hasProgressed: true,
 	}
-	p.blocks.storesPayloadOnce = p.config.StoresPayloadOnce
 	p.blocks.startBlocks(t, p.lease)
 	p.checks.startChecks(t, &p.history)
 	hasBlockedSet := slices.ContainsFunc(t.sets, func(set *replicaSet) bool { return set.window.IsFull() || set.isDown() })
@@ -123,7 +134,7 @@ func (p *preparer) startEpoch(rows []*row) []*row {
 	}
 	if e.liveCount = len(e.rows); e.liveCount > 0 {
 		p.nextSequence += uint64(e.liveCount)
-		e.meanWait, e.preparing = e.meanWait/time.Duration(e.liveCount), make([]int32, e.liveCount)
+		e.preparing = make([]int32, e.liveCount)
 		for index := range e.preparing {
 			e.preparing[index] = int32(index)
 		}
@@ -160,11 +171,12 @@ func (p *preparer) admitRow(r *row, hasBlockedSet bool) *dcb.Error {
 
 func (p *preparer) addRow(e *epoch, r *row) {
 	index := int32(len(e.rows))
-	e.rows, e.oldestAt, e.meanWait = append(e.rows, r), min(e.oldestAt, r.batch.startedAt), e.meanWait+p.now-r.batch.startedAt
-	r.commit.Sequence, r.commit.Partitions = e.firstSequence+uint64(index), nil
+	e.rows, e.oldestAt = append(e.rows, r), min(e.oldestAt, r.batch.startedAt)
+	sequence := e.firstSequence + uint64(index)
 	if r.member != nil {
-		p.locks.startAttempt(r.member, attempt{e, index})
+		p.locks.startAttempt(r.member, attempt{e, index}, sequence)
 	}
+	r.commit.Sequence, r.commit.Partitions = sequence, nil
 	p.checks.addRow(r, index)
 	if r.skipsWrite {
 		return
@@ -174,7 +186,7 @@ func (p *preparer) addRow(e *epoch, r *row) {
 	for _, partition := range r.participants {
 		found := &e.topology.locations[partition]
 		progress := &e.sets[found.set.index]
-		if progress.rowCount++; e.missingCounts[partition] == 0 {
+		if progress.rowCount += r.getWindowCost(); e.missingCounts[partition] == 0 {
 			e.missingCounts[partition] = uint8(len(found.set.peers)/2 + 1)
 			progress.pendingCount++
 			for _, groupIndex := range found.groups {

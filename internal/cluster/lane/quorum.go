@@ -117,7 +117,10 @@ func (p *preparer) finishChecks(e *epoch, set *replicaSet, checks *setChecks, me
 		if r := e.rows[waiter.rowIndex]; r != nil {
 			guard, result := &r.commit.Guards[waiter.guardIndex], &reply.Totals[waiter.totalIndex]
 			guard.Base, guard.Checked = guard.Base.Add(protocol.Total(result.Total)), max(guard.Checked, reply.Covered)
-			r.matches[waiter.guardIndex] = max(r.matches[waiter.guardIndex], result.Position)
+			lastMatch := &r.ranges[waiter.guardIndex].lastMatch
+			if *lastMatch = max(*lastMatch, result.Position); !guard.IsLimit && guard.Base.Count > 0 && !r.isInChain() && !r.hasConflict {
+				r.markConflict(int(waiter.guardIndex), *lastMatch)
+			}
 			if r.pendingCheckCount--; len(guard.Item.Tags) == 1 {
 				p.checks.frequencies.recordCount(guard.Item.Tags[0], result.Total.Count)
 			}
@@ -159,12 +162,12 @@ func (p *preparer) releaseReadyRows() {
 			for _, index := range e.preparing {
 				p.ready = append(p.ready, attempt{e, index})
 			}
-			e.preparing = nil
+			e.preparing, e.releasedAt = nil, p.now
 		case !e.hasProgressed:
 		case p.now < e.searchAt:
 			p.env.ScheduleFlush(e.searchAt)
 		default:
-			e.hasProgressed = false
+			e.hasProgressed, e.releasedAt = false, p.now
 			e.removePreparing(func(a attempt, r *row) bool {
 				_, isMissing := e.findMissingQuorum(r)
 				if isMissing || r.pendingCheckCount > 0 {

@@ -12,10 +12,12 @@ import (
 	"github.com/wildgate/tagstore/internal/runtime/peerhealth"
 )
 
-// The window of a replica set counts rows.
+// The window of a replica set counts rows, each once more per windowUnitBytes of its events.
+// So the smallest window holds more than the largest append, but less than the node's credit.
 const (
-	minSetWindow = 256
-	maxSetWindow = 1 << 17
+	windowUnitBytes = 48 << 10
+	minSetWindow    = 256
+	maxSetWindow    = 1 << 17
 )
 
 // peer is what the lane knows about a storage node. It outlives maps.

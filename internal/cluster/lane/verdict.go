@@ -3,16 +3,12 @@ package lane
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/cluster/translate"
 )
-
-// conflictRetryDelay and up to as much again are suggested after a conflict.
-const conflictRetryDelay = time.Millisecond
 
 // resubmitAttempt reports whether it has kept the live attempt a for another commit request.
 // Locks and dependents know a member by its sequence, so it gets a new attempt only if it must.
@@ -64,7 +60,7 @@ func (c *committer) applyVerdict(r *row, verdict *protocol.Verdict) {
 	case protocol.VerdictDependencyFailed, protocol.VerdictLeaderChanged:
 		c.intake.finishRow(r, dcb.AppendResult{}, translate.NewDependencyFailedError())
 	case protocol.VerdictGuardFailed:
-		c.intake.finishRow(r, dcb.AppendResult{}, c.explainFailedGuard(r, verdict))
+		c.handleFailedGuard(r, verdict)
 	case protocol.VerdictRestoreMismatch:
 		c.intake.failRow(r, backend.NewRestoreInProgressError())
 	case protocol.VerdictBeyondHead:
@@ -75,19 +71,22 @@ func (c *committer) applyVerdict(r *row, verdict *protocol.Verdict) {
 	}
 }
 
-func (c *committer) explainFailedGuard(r *row, verdict *protocol.Verdict) *dcb.Error {
-	index, token := int(verdict.GuardIndex), c.history.getToken()
-	if guard := &r.commit.Guards[index]; guard.IsLimit {
+func (c *committer) handleFailedGuard(r *row, verdict *protocol.Verdict) {
+	index := int(verdict.GuardIndex)
+	if r.hasConflict {
+		index = int(r.conflictGuard)
+	}
+	switch guard := &r.commit.Guards[index]; {
+	case guard.IsLimit:
 		c.preparer.refusals.recordRefusal(guard, verdict.Total, c.now)
-		return translate.ExplainFailedLimit(&r.commit, verdict, index-int(r.conditionCount), r.ownTotals, token)
-	}
-	if r.commit.Generation != 0 && r.commit.Generation != c.locks.generation {
+		c.intake.finishRow(r, dcb.AppendResult{}, translate.ExplainFailedLimit(&r.commit, verdict, index-int(r.conditionCount), r.ownTotals, c.history.getToken()))
+	case r.commit.Generation != 0 && r.commit.Generation != c.locks.generation:
 		// The position of the handoff may never have committed.
-		return translate.NewDependencyFailedError()
+		c.intake.finishRow(r, dcb.AppendResult{}, translate.NewDependencyFailedError())
+	default:
+		r.ranges[index].lastMatch = max(r.ranges[index].lastMatch, verdict.Position)
+		c.contended.refuseConflict(r, index)
 	}
-	conflict := translate.NewConflictError(index, max(verdict.Position, r.matches[index]), token)
-	conflict.RetryAfter = conflictRetryDelay + time.Duration(c.env.Random().Int64N(int64(conflictRetryDelay)))
-	return conflict
 }
 
 func (c *committer) handleFence(r *row, verdict *protocol.Verdict) {

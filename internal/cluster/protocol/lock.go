@@ -58,6 +58,8 @@ const (
 	// LockReportConflict states that the writer of retry claim ID has conflicted on Item after Position.
 	// If it has lost the last exclusive hold to another writer, it gets the next one.
 	LockReportConflict
+	// LockMoveAttempt states that the append of the attempt with Sequence, which a release or a reclaim named, now has the sequence Position.
+	LockMoveAttempt
 )
 
 // LockOperation has the fields that its kind defines.

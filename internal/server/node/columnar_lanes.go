@@ -4,21 +4,14 @@ package node
 
 import (
 	"github.com/wildgate/tagstore/internal/cluster/backend"
-	"github.com/wildgate/tagstore/internal/cluster/gateway"
 	"github.com/wildgate/tagstore/internal/cluster/lane"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
 )
 
-// payloadPlacement becomes "once" with -ldflags=-X, to measure lane.Config.StoresPayloadOnce.
-var payloadPlacement string
-
 func init() {
-	newLane = func(env machine.Environment, config gateway.Config) laneMachine {
-		return columnarLane{lane.New(env, lane.Config{
-			FrameInterval: config.FrameInterval, MaxEpochWait: config.MaxEpochWait, KeepaliveInterval: config.KeepaliveInterval,
-			StoresPayloadOnce: payloadPlacement == "once",
-		})}
+	newLane = func(env machine.Environment, config lane.Config) laneMachine {
+		return columnarLane{lane.New(env, config)}
 	}
 }
 

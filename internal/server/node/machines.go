@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wildgate/tagstore/internal/cluster/balance"
-	"github.com/wildgate/tagstore/internal/cluster/gateway"
+	"github.com/wildgate/tagstore/internal/cluster/lane"
 	"github.com/wildgate/tagstore/internal/cluster/membership"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/cluster/replica"
@@ -84,7 +84,7 @@ func (n *Node) startMachines() error {
 	if err := n.startReplica(n.loops[protocol.ActorReplica]); err != nil {
 		return fmt.Errorf("open the replica: %w", err)
 	}
-	laneConfig := gateway.Config{
+	laneConfig := lane.Config{
 		FrameInterval:     frameProcessorTime * time.Duration(n.config.LaneCount) / time.Duration(runtime.GOMAXPROCS(0)),
 		MaxEpochWait:      maxEpochWait,
 		KeepaliveInterval: transport.IdleTimeout * 2 / 3,

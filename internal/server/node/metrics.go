@@ -12,8 +12,8 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/contention"
-	"github.com/wildgate/tagstore/internal/cluster/gateway"
 	"github.com/wildgate/tagstore/internal/cluster/health"
+	"github.com/wildgate/tagstore/internal/cluster/lane"
 	"github.com/wildgate/tagstore/internal/cluster/sequencer"
 )
 
@@ -102,7 +102,7 @@ func (n *Node) collectHealthMetrics(sink metricSink) {
 func (n *Node) collectRoleMetrics(sink metricSink) {
 	// The health metrics report the machines that do not answer.
 	ignored := &health.Snapshot{}
-	var lanes []gateway.Status
+	var lanes []lane.Status
 	for _, lane := range n.lanes {
 		lanes = append(lanes, queryActor(ignored, lane, laneMachine.Status))
 	}

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/cluster/gateway"
 	"github.com/wildgate/tagstore/internal/cluster/health"
+	"github.com/wildgate/tagstore/internal/cluster/lane"
 	"github.com/wildgate/tagstore/internal/cluster/membership"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/cluster/sequencer"
@@ -145,7 +145,7 @@ func (n *Node) addLocalFigures(status *dcb.Status) {
 	// A survey reports the machines that do not answer.
 	ignored := &health.Snapshot{}
 	stored := queryActor(ignored, n.replica, storageMachine.Status)
-	lanes := make([]gateway.Status, len(n.lanes))
+	lanes := make([]lane.Status, len(n.lanes))
 	for index, lane := range n.lanes {
 		lanes[index] = queryActor(ignored, lane, laneMachine.Status)
 	}
@@ -153,7 +153,7 @@ func (n *Node) addLocalFigures(status *dcb.Status) {
 	status.InDoubtCount, status.OldestInDoubtSeconds = stored.InDoubtCount, stored.OldestInDoubt.Seconds()
 }
 
-func mergeHotTags(lanes []gateway.Status) []dcb.HotTag {
+func mergeHotTags(lanes []lane.Status) []dcb.HotTag {
 	rates := map[string]float64{}
 	for _, lane := range lanes {
 		for _, hotTag := range lane.HotTags {
