@@ -41,4 +41,15 @@ The log had four such steps, and each now looks at the content (`recordlog/remov
 
 **Cost.** A compaction reads its source twice more. A crash between its two steps leaves that segment's garbage until a sweep. The wait of the first fix stays, because it spares the operator a restart.
 
-**Limit.** POSIX has no conditional rename. A `.compact` file that is moved into place during the last comparison of a compaction of the same segment is still replaced.
+## Third fix: never rename onto a name that another file can have
+
+POSIX has no conditional rename, so a `.compact` file that was moved into place between the last comparison and the rename was still replaced.
+A compacted file is now named `<address>.<generation>-<hash of its content>.compact`. A file with that name has the same content, so the comparison is gone. A start uses the highest generation,
+and the previous one is removed like an original: under a private name.
+
+| Rejected | Reason |
+|---|---|
+| `link`, which fails if the name exists | A second compaction must replace the first one's file, and between its two steps readers would find none |
+| `RENAME_EXCHANGE` | Only some file systems of Linux have it, and the others would need the inexact way |
+
+**Test.** `TestCompactedFileThatIsMovedInBeforeAnyRenameSurvives` moves the file in from within the rename call.

@@ -63,10 +63,16 @@ type Compaction struct {
 	sourceSuffix string
 	// sourceHash is that of the source's file before the job read it.
 	sourceHash uint64
-	// garbage is given, or a sweep finds it with isGarbage.
-	garbage     []span
-	isGarbage   func(Entry) bool
-	isRewritten bool
+	// garbage is given, or found with rewrite.Edit.
+	garbage []span
+	rewrite Rewrite
+	// isRewrite is set by StartRewrite, and isComplete is the result of rewrite.IsComplete.
+	isRewrite, isComplete bool
+	// outputSuffix is empty unless the job has written a file, of outputBytes.
+	outputSuffix string
+	outputBytes  int64
+	// lossCount is that of target before the job read it.
+	lossCount int64
 	// replaced is the reader of the original file, if it had one.
 	replaced *segmentFile
 	err      error
@@ -90,13 +96,15 @@ func (l *Log) StartCompaction(limit uint64) *Compaction {
 	return nil
 }
 
-// Run writes the compacted file beside the original, or replaces a compacted
-// one. An open reader keeps the replaced file, together with its omissions.
+// Run writes the compacted file beside its source.
 func (c *Compaction) Run() { c.err = c.rewriteSegment() }
 
 func (c *Compaction) rewriteSegment() (err error) {
-	if c.sourceHash, err = hashFile(c.segments.fs, c.segments.getPath(c.target.base, c.sourceSuffix)); err != nil {
-		return err
+	c.segments.updateSegment(c.target.base, func(target *segment) { c.lossCount = target.lossCount })
+	if !c.isRewrite {
+		if c.sourceHash, err = hashFile(c.segments.fs, c.segments.getPath(c.target.base, c.sourceSuffix)); err != nil {
+			return err
+		}
 	}
 	// Read-ahead would queue megabytes before the log's writes.
 	source, err := c.segments.openFile(c.target.base, c.sourceSuffix, vfs.RandomReadsOption)
@@ -105,36 +113,41 @@ func (c *Compaction) rewriteSegment() (err error) {
 	}
 	buffer := segmentBuffers.Get().(*[]byte)
 	defer segmentBuffers.Put(buffer)
-	*buffer, err = source.readSegment(*buffer)
+	readable, skipper := source.skipUnreadableBlocks()
+	*buffer, err = readable.readSegment(*buffer)
 	if err = errors.Join(err, source.file.Close()); err != nil {
 		return err
 	}
-	if c.isGarbage != nil && !c.sweepSegment(*buffer, source.omissions) {
-		return nil
+	// The compacted file would hide an unreadable block, and the truncation of its source.
+	loss := cmp.Or(skipper.cause, c.verifySourceSize())
+	if source.unlocated != nil {
+		loss = source.unlocated.cause
+	}
+	if c.rewrite.Edit != nil {
+		if !c.editSegment(*buffer, source.omissions) && (loss == nil || !c.isRewrite) {
+			return nil
+		}
+		if c.isComplete {
+			loss = nil
+		}
+	}
+	if loss != nil {
+		return loss
 	}
 	content, omissions, err := removeGarbage(*buffer, c.garbage)
 	if err != nil {
 		return err
 	}
-	// The compacted file would hide the truncation of its source.
+	c.outputSuffix, c.outputBytes, err = c.segments.writeCompactedFile(c.target.base, parseGeneration(c.sourceSuffix)+1, omissions, content)
+	return err
+}
+
+func (c *Compaction) verifySourceSize() error {
 	if fileBytes, isComplete, err := c.segments.measureFile(c.target.base); !isComplete {
 		return cmp.Or(err, fmt.Errorf("%w: the file of the segment at address %d has only %d bytes", ErrDamaged, c.target.base, max(fileBytes, 0)))
 	}
 	if c.target.isAdopted || c.segments.isInSuspectSegment(c.target.base) {
 		return fmt.Errorf("%w: the segment at address %d may be incomplete", ErrDamaged, c.target.base)
-	}
-	c.isRewritten = true
-	return c.segments.writeCompactedFile(c.target, omissions, content, c.verifyDestination)
-}
-
-// verifyDestination requires that the compacted file will replace nothing but the source that the job has read.
-func (c *Compaction) verifyDestination() error {
-	path := c.segments.getPath(c.target.base, compactSuffix)
-	if c.sourceSuffix == compactSuffix {
-		return verifyFileHash(c.segments.fs, path, c.sourceHash)
-	}
-	if isUnused, err := isAbsent(c.segments.fs, path); !isUnused {
-		return cmp.Or(err, fmt.Errorf("%s: %w", path, errFileChanged))
 	}
 	return nil
 }
@@ -162,18 +175,29 @@ func removeGarbage(data []byte, garbage []span) (content []byte, omissions []omi
 // FinishCompaction switches reads to the compacted file. If it succeeds, the
 // caller runs RemoveOriginal. Any error but a failed fsync leaves the log intact.
 func (l *Log) FinishCompaction(compaction *Compaction) error {
-	if compaction.err != nil || !compaction.isRewritten {
+	if compaction.err != nil || compaction.outputSuffix == "" {
 		return compaction.err
 	}
-	l.segments.updateSegment(compaction.target.base, func(target *segment) { target.fileBytes = target.compactedBytes })
-	compaction.replaced = l.segments.detachReader(compaction.target, compactSuffix)
+	l.segments.updateSegment(compaction.target.base, func(target *segment) {
+		target.suffix, target.fileBytes = compaction.outputSuffix, compaction.outputBytes
+		target.isAdopted, target.wasIncomplete, target.predatesOpen = false, false, false
+		target.checkedLossCount = max(target.checkedLossCount, compaction.lossCount)
+		compaction.replaced = l.segments.removeReader(target)
+	})
+	if compaction.isRewrite {
+		l.evictSegment(compaction.target.base)
+	}
 	return nil
 }
 
-// RemoveOriginal frees the space of the replaced file.
+// RemoveOriginal frees the space of the replaced file. After StartRewrite it leaves no other file of the segment, or fails.
 func (c *Compaction) RemoveOriginal() error {
-	if c.replaced.releaseFile(); c.sourceSuffix == compactSuffix || !c.isRewritten {
+	switch c.replaced.releaseFile(); {
+	case c.isRewrite:
+		return c.segments.removeSupersededFiles(c.target.base, cmp.Or(c.outputSuffix, c.sourceSuffix), c.isComplete)
+	case c.outputSuffix != "":
+		return removeUnchangedFile(c.segments.fs, c.segments.getPath(c.target.base, c.sourceSuffix), c.sourceHash)
+	default:
 		return nil
 	}
-	return removeUnchangedFile(c.segments.fs, c.segments.getPath(c.target.base, c.sourceSuffix), c.sourceHash)
 }

@@ -32,7 +32,7 @@ func TestFailedCachedReadOfACompactedSegmentIsRepeatedOnTheDevice(t *testing.T) 
 	require.NoError(t, writeLog(log))
 	compactLog(t, log, log.GetEnd())
 
-	fs.path = log.segments.getPath(kept.Address, compactSuffix)
+	fs.path = log.segments.getPath(kept.Address, log.segments.list[0].suffix)
 	requireReadable(t, log, []Entry{kept})
 	require.Empty(t, fs.path, "the compacted file was not opened")
 }

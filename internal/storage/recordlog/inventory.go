@@ -102,7 +102,7 @@ func (s *segmentSet) measureFile(base uint64) (fileBytes int64, isComplete bool,
 	s.mutex.Unlock()
 	info, err := s.fs.Stat(s.getPath(base, suffix))
 	s.mutex.Lock()
-	isReplaced, compactedBytes := target.suffix != suffix, target.compactedBytes
+	isReplaced := target.suffix != suffix
 	s.mutex.Unlock()
 	switch {
 	case isReplaced:
@@ -112,8 +112,7 @@ func (s *segmentSet) measureFile(base uint64) (fileBytes int64, isComplete bool,
 	case err != nil:
 		return 0, false, err
 	}
-	isSwept := suffix == compactSuffix && compactedBytes > 0 && info.Size() == compactedBytes
-	return info.Size(), info.Size() >= expectedBytes || isSwept, nil
+	return info.Size(), info.Size() >= expectedBytes, nil
 }
 
 // updateSegment calls update with the segment base, under mutex. It is safe on any goroutine.

@@ -37,7 +37,7 @@ func TestSweptSegmentIsCompleteUntilItIsTruncated(t *testing.T) {
 	swept := log.ListSegmentSizes()[0]
 	require.Less(t, swept.FileBytes, sizes[0].FileBytes)
 	swept.FileBytes--
-	require.NoError(t, os.Truncate(log.segments.getPath(swept.Base, compactSuffix), swept.FileBytes))
+	require.NoError(t, os.Truncate(log.segments.getPath(swept.Base, log.segments.list[0].suffix), swept.FileBytes))
 	require.Equal(t, []SegmentSize{swept}, listIncompleteSegments(t, log))
 	require.True(t, isLostAfterRestart())
 	reader := log.NewDiskReader()

@@ -76,7 +76,7 @@ type Log struct {
 	restoredFileCount int
 	// isRestoreRequested makes the next Write start even without entries.
 	isRestoreRequested bool
-	// abandonedSegment is the base of the latest active segment in which a Repair failed. It receives no further appends.
+	// abandonedSegment is the base of the latest active segment that receives no further appends.
 	abandonedSegment uint64
 }
 

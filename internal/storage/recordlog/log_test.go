@@ -272,7 +272,7 @@ func TestDamageInCompressedBlocksIsDetectedAndRepairable(t *testing.T) {
 		}
 		requireReadable(t, log, entries)
 
-		file, err := disk.OpenReadWrite(log.segments.getPath(entries[0].Address, suffix), vfs.WriteCategoryUnspecified)
+		file, err := disk.OpenReadWrite(log.segments.getPath(entries[0].Address, log.segments.list[0].suffix), vfs.WriteCategoryUnspecified)
 		require.NoError(t, err)
 		info, err := file.Stat()
 		require.NoError(t, err)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -55,7 +56,7 @@ func (l *truncatedLog) reopenLog(t *testing.T) {
 }
 
 func (l *truncatedLog) getCompactedPath() string {
-	return l.segments.getPath(l.segments.list[0].base, compactSuffix)
+	return l.segments.getPath(l.segments.list[0].base, l.segments.list[0].suffix)
 }
 
 func TestIntactFileSurvivesEachStepOfTheCompactionOfATruncatedOne(t *testing.T) {
@@ -108,13 +109,44 @@ func TestOriginalWithOtherIntactEntriesRemovesNoCompactedFile(t *testing.T) {
 	require.Equal(t, []string{filepath.Base(l.path)}, l.ListUnusedFiles())
 }
 
-func TestCompactionReplacesNoCompactedFileThatItHasNotRead(t *testing.T) {
-	l, returned := openTruncatedLog(t), []byte("another compacted file")
-	writeFile(t, l.getCompactedPath(), returned)
-	compaction := l.StartCompaction(l.GetEnd())
-	compaction.Run()
-	require.ErrorIs(t, l.FinishCompaction(compaction), errFileChanged)
-	require.Equal(t, returned, readFile(t, l.getCompactedPath()))
+// renameObserver calls beforeRename, which stands for an operator who wins every race.
+type renameObserver struct {
+	vfs.FS
+	beforeRename func()
+}
+
+func (o renameObserver) Rename(oldPath, newPath string) error {
+	o.beforeRename()
+	return o.FS.Rename(oldPath, newPath)
+}
+
+func requireFileWithContent(t *testing.T, directory string, content []byte) {
+	paths, err := filepath.Glob(filepath.Join(directory, "*"))
+	require.NoError(t, err)
+	require.True(t, slices.ContainsFunc(paths, func(path string) bool { return bytes.Equal(content, readFile(t, path)) }), "no file has the content")
+}
+
+func TestCompactedFileThatIsMovedInBeforeAnyRenameSurvives(t *testing.T) {
+	for _, isSweep := range []bool{false, true} {
+		for renameIndex := range 2 {
+			l, returned := openTruncatedLog(t), []byte("another compacted file")
+			path, compaction := l.segments.getPath(l.segments.list[0].base, compactSuffix), l.StartCompaction(l.GetEnd())
+			if isSweep {
+				runCompaction(t, l.Log, compaction)
+				path = l.getCompactedPath()
+				compaction, _ = l.StartSweep(0, l.GetEnd(), func(Entry) bool { return true })
+			}
+			l.segments.fs = renameObserver{vfs.Default, func() {
+				if renameIndex--; renameIndex == -1 {
+					writeFile(t, path, returned)
+				}
+			}}
+			if compaction.Run(); l.FinishCompaction(compaction) == nil {
+				_ = compaction.RemoveOriginal()
+			}
+			requireFileWithContent(t, l.directory, returned)
+		}
+	}
 }
 
 func TestSweepReplacesNoFileThatIsPutBackMeanwhile(t *testing.T) {
@@ -126,8 +158,9 @@ func TestSweepReplacesNoFileThatIsPutBackMeanwhile(t *testing.T) {
 		return true
 	})
 	sweep.Run()
-	require.ErrorIs(t, l.FinishCompaction(sweep), errFileChanged)
-	require.Equal(t, returned, readFile(t, l.getCompactedPath()))
+	require.NoError(t, l.FinishCompaction(sweep))
+	require.ErrorIs(t, sweep.RemoveOriginal(), errFileChanged)
+	requireFileWithContent(t, l.directory, returned)
 }
 
 func TestFileThatReplacesTheActiveSegmentIsKept(t *testing.T) {

@@ -139,11 +139,14 @@ func (r *Reader) ScanSegment(base uint64, visit func(Entry)) error {
 		return classifyReadError(err)
 	}
 	defer acquired.releaseFile()
-	content := newImmediateSkippingReader(acquired.content)
-	file := &segmentFile{content: content, omissions: acquired.omissions, patches: acquired.patches}
-	scanner := fileScanner{codec: r.codec, file: file, base: base, windowBytes: maxExtentBytes}
-	size, start := uint32(acquired.getSegmentBytes()), uint32(0)
-	for _, omitted := range append(slices.Clip(acquired.omissions), omission{Start: size, End: size}) {
+	return r.codec.scanFile(acquired.segmentFile, base, visit)
+}
+
+func (c entryCodec) scanFile(source *segmentFile, base uint64, visit func(Entry)) error {
+	file, content := source.skipUnreadableBlocks()
+	scanner := fileScanner{codec: c, file: file, base: base, windowBytes: maxExtentBytes}
+	size, start := uint32(file.getSegmentBytes()), uint32(0)
+	for _, omitted := range append(slices.Clip(file.omissions), omission{Start: size, End: size}) {
 		for entry := range scanner.scanRange(base+uint64(start), base+uint64(omitted.Start)) {
 			visit(entry)
 		}

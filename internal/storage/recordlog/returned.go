@@ -13,7 +13,7 @@ func (l *Log) AdoptSegments(names []string) {
 	s := l.segments
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, name := range slices.Sorted(slices.Values(names)) {
+	for _, name := range slices.SortedFunc(slices.Values(names), compareFileNames) {
 		base, suffix, err := parseFileName(name)
 		previous := s.findIndex(base)
 		if err != nil || !isSegmentSuffix(suffix) || base >= l.startAddress || previous >= 0 && s.list[previous].base == base {
@@ -30,9 +30,8 @@ func (l *Log) AdoptSegments(names []string) {
 func (s *segmentSet) recordMeasurement(base uint64, fileBytes int64, isComplete bool) (lossCount int64) {
 	var stale *segmentFile
 	s.updateSegment(base, func(target *segment) {
-		// No checkpoint reveals the truncation of later writes. After a compaction, fileBytes may be that of the replaced file.
-		mayBeTruncated := target.isAdopted || target.predatesOpen && target.compactedBytes == 0
-		hasGrown := mayBeTruncated && fileBytes > target.fileBytes
+		// No checkpoint reveals the truncation of later writes.
+		hasGrown := (target.isAdopted || target.predatesOpen) && fileBytes > target.fileBytes
 		if hasGrown {
 			target.fileBytes = fileBytes
 		}

@@ -1,6 +1,7 @@
 package recordlog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -23,7 +24,8 @@ const (
 	framedSuffix = "frames"
 	// plainSuffix marks an uncompressed file, as data format 1 wrote it. Its offsets are addresses minus the base.
 	plainSuffix = "log"
-	// compactSuffix marks a file that starts with a table of omitted ranges.
+	// compactSuffix ends the name of a file that starts with a table of omitted ranges. Since data format 6 the
+	// generation of the file and the hash of its content precede it, so a rename to that name replaces nothing else.
 	compactSuffix = "compact"
 	// patchSuffix marks the repaired entries of a segment of any format.
 	patchSuffix     = "patch"
@@ -32,7 +34,33 @@ const (
 
 func isOriginalSuffix(suffix string) bool { return suffix == framedSuffix || suffix == plainSuffix }
 
-func isSegmentSuffix(suffix string) bool { return isOriginalSuffix(suffix) || suffix == compactSuffix }
+func isCompactedSuffix(suffix string) bool { return strings.HasSuffix(suffix, compactSuffix) }
+
+func isSegmentSuffix(suffix string) bool {
+	return isOriginalSuffix(suffix) || isCompactedSuffix(suffix)
+}
+
+func formatCompactedSuffix(generation, contentHash uint64) string {
+	return fmt.Sprintf("%d-%016x.%s", generation, contentHash, compactSuffix)
+}
+
+// parseGeneration orders the files of one segment. The highest is used.
+func parseGeneration(suffix string) uint64 {
+	digits, _, _ := strings.Cut(suffix, "-")
+	if generation, err := strconv.ParseUint(digits, 10, 64); err == nil {
+		return generation
+	} else if isCompactedSuffix(suffix) {
+		return 1
+	}
+	return 0
+}
+
+// compareFileNames sorts by base, and then by descending generation.
+func compareFileNames(a, b string) int {
+	baseA, suffixA, _ := parseFileName(a)
+	baseB, suffixB, _ := parseFileName(b)
+	return cmp.Or(cmp.Compare(baseA, baseB), cmp.Compare(parseGeneration(suffixB), parseGeneration(suffixA)), cmp.Compare(a, b))
+}
 
 // segment is one file of the log.
 type segment struct {
@@ -40,16 +68,15 @@ type segment struct {
 	// end is known only if this process wrote or replayed the segment.
 	end    uint64
 	suffix string
-	// fileBytes is the durable size of the file, which a footer may exceed. compactedBytes
-	// is the size of the latest compaction's file, and is set before that file gets its name.
-	fileBytes, compactedBytes int64
+	// fileBytes is the durable size of the file, which a footer may exceed.
+	fileBytes int64
 	// patchBytes and nonzeroEnd are those of SegmentSize.
 	patchBytes, nonzeroEnd int64
 	// lossCount counts the losses since Open, and checkedLossCount those that ClearLosses has covered.
 	lossCount, checkedLossCount int64
 	// isAdopted is set if the file was absent or truncated at Open, and may still be growing. wasIncomplete is the result of the latest listing.
 	isAdopted, wasIncomplete bool
-	// predatesOpen is set if Open found the file, so that no append extends it.
+	// predatesOpen is set if Open found the present file, so that no append extends it.
 	predatesOpen bool
 	// garbage lists the ranges that a compaction would omit, in any order.
 	garbage      []span
@@ -61,7 +88,7 @@ type segment struct {
 	openMutex sync.Mutex
 }
 
-func (s *segment) isCompacted() bool { return s.suffix == compactSuffix }
+func (s *segment) isCompacted() bool { return isCompactedSuffix(s.suffix) }
 
 // segmentSet is the files of a log. Only the log's owner modifies list.
 type segmentSet struct {
@@ -101,7 +128,7 @@ func openSegmentSet(fs vfs.FS, directory string, codec entryCodec) (set *segment
 	if err = errors.Join(err, durablefs.SyncDirectory(set.fs, set.directory)); err != nil {
 		return nil, 0, err
 	}
-	slices.Sort(names)
+	slices.SortFunc(names, compareFileNames)
 	if names, err = set.removeRedundantCompactedFiles(names); err != nil {
 		return nil, 0, err
 	}
@@ -114,7 +141,7 @@ func openSegmentSet(fs vfs.FS, directory string, codec entryCodec) (set *segment
 			if removeError := fs.Remove(fs.PathJoin(directory, name)); !errors.Is(removeError, os.ErrNotExist) {
 				err = errors.Join(err, removeError)
 			}
-		case isOriginalSuffix(suffix) && isReplaced || strings.Contains(suffix, detachedInfix):
+		case isSegmentSuffix(suffix) && isReplaced || strings.Contains(suffix, detachedInfix):
 			set.unusedNames = append(set.unusedNames, name)
 		case isSegmentSuffix(suffix):
 			info, statError := fs.Stat(fs.PathJoin(directory, name))

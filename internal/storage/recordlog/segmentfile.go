@@ -7,8 +7,10 @@ import (
 	"io"
 	"slices"
 	"sort"
+	"strings"
 	"sync/atomic"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wildgate/tagstore/internal/storage/durablefs"
@@ -104,10 +106,9 @@ func (s *segmentSet) openUnpatchedFile(fs vfs.FS, base uint64, suffix string, fr
 	}
 	opened := &segmentFile{file: file, suffix: suffix, content: file, storedBytes: info.Size(), contentBytes: info.Size()}
 	opened.referenceCount.Store(1)
-	switch suffix {
-	case compactSuffix:
+	if attachedSuffix, _, _ := strings.Cut(suffix, detachedInfix); isCompactedSuffix(attachedSuffix) {
 		err = opened.readTable()
-	case framedSuffix:
+	} else if attachedSuffix == framedSuffix {
 		err = opened.locateFrames(frameCodec{s.codec, base}, frameOffsets, unlocated)
 	}
 	if err != nil {
@@ -168,25 +169,26 @@ func decodeFields(encoded []byte, fields ...any) error {
 }
 
 // writeCompactedFile overwrites content.
-func (s *segmentSet) writeCompactedFile(target *segment, omissions []omission, content []byte, verifyDestination func() error) (err error) {
+func (s *segmentSet) writeCompactedFile(base, generation uint64, omissions []omission, content []byte) (suffix string, fileBytes int64, err error) {
 	header := tableHeader{OmissionCount: uint32(len(omissions)), ContentBytes: uint32(len(content))}
 	stored, ends := compressInPlace(content)
 	var table []byte
 	for _, field := range []any{header, omissions, ends} {
 		if table, err = binary.Append(table, binary.LittleEndian, field); err != nil {
-			return err
+			return "", 0, err
 		}
 	}
 	table = encodeLeadingEntry(compressedVersion, table)
-	s.mutex.Lock()
-	target.compactedBytes = int64(len(table) + len(stored))
-	s.mutex.Unlock()
-	return replaceFileWith(s.fs, s.getPath(target.base, compactSuffix), func(file vfs.File) error {
-		if err := writeAndSync(file, table, stored); err != nil {
-			return err
-		}
-		return verifyDestination()
-	})
+	digest := xxhash.NewWithSeed(xxhash.Sum64(table))
+	_, _ = digest.Write(stored) // It cannot fail.
+	suffix = formatCompactedSuffix(generation, digest.Sum64())
+	return suffix, int64(len(table) + len(stored)), replaceFile(s.fs, s.getPath(base, suffix), table, stored)
+}
+
+// skipUnreadableBlocks returns a view of f that reads damagedByte for them, and the reader that records their error.
+func (f *segmentFile) skipUnreadableBlocks() (*segmentFile, *skippingReader) {
+	content := newImmediateSkippingReader(f.content)
+	return &segmentFile{content: content, contentBytes: f.contentBytes, omissions: f.omissions, patches: f.patches}, content
 }
 
 // translateOffset returns where the content holds length bytes at offset from the segment's base.

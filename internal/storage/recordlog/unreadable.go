@@ -23,7 +23,7 @@ type fallbackReader struct {
 	vfs.File
 	fs   vfs.FS
 	path string
-	// minFileBytes excludes the shorter file, with other offsets, that a sweep may have put at path.
+	// minFileBytes excludes a shorter file that has replaced this one.
 	minFileBytes int64
 }
 

@@ -1,0 +1,115 @@
+package recordlog
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+)
+
+// EditFunc decides about an intact entry, whose Payload it must neither change nor retain. A payload
+// other than nil replaces that of a kept entry, and must have the same length. Its zeros take no space.
+type EditFunc func(Entry) (payload []byte, isKept bool)
+
+// Rewrite describes the new content of a segment. Its functions run in the background.
+type Rewrite struct {
+	// Edit gets the entries in order.
+	Edit EditFunc
+	// IsComplete, if set, follows the last Edit, and reports whether the owner needs no further entry of the segment.
+	// Its damaged and unreadable bytes are then dropped. Otherwise damaged bytes stay, and a truncation or an unreadable block fails the job.
+	IsComplete func() bool
+}
+
+// AddressRange is the addresses [Start, End).
+type AddressRange struct{ Start, End uint64 }
+
+// EndActiveSegment makes the next Append start a segment. Once that entry is durable, all earlier segments are sealed.
+func (l *Log) EndActiveSegment() { l.abandonedSegment = l.activeSegment }
+
+// ListSegments returns the ranges of the segments in order. Each ends where the next one starts, and the last at GetEnd.
+func (l *Log) ListSegments() []AddressRange {
+	ranges := make([]AddressRange, len(l.segments.list))
+	for index := range ranges {
+		ranges[index] = l.getSegmentRange(index)
+	}
+	return ranges
+}
+
+// FindSegment returns the element of ListSegments that holds address, or the addresses before the first.
+func (l *Log) FindSegment(address uint64) AddressRange {
+	return l.getSegmentRange(l.segments.findIndex(address))
+}
+
+func (l *Log) getSegmentRange(index int) AddressRange {
+	found := AddressRange{End: l.end}
+	if index >= 0 {
+		found.Start = l.segments.list[index].base
+	}
+	if index+1 < len(l.segments.list) {
+		found.End = l.segments.list[index+1].base
+	}
+	return found
+}
+
+// IsSealed reports whether no write will change the file of the segment with address.
+func (l *Log) IsSealed(address uint64) bool {
+	return address < l.startAddress || address < l.activeSegment && l.FindSegment(address).End < l.durable
+}
+
+// StartRewrite returns a job for the segment with address, which must be sealed, or nil if there is no such segment. The job writes a file
+// if an entry changes, damage is dropped, or a quarter is padding. The caller runs it, then calls FinishCompaction, and runs RemoveOriginal before the next job.
+// A crash leaves the old or the new content of the whole segment, and perhaps the old file, which the next rewrite removes.
+func (l *Log) StartRewrite(address uint64, rewrite Rewrite) *Compaction {
+	if !l.IsSealed(address) {
+		panic(fmt.Sprintf("the segment of address %d is not sealed", address))
+	}
+	index := l.segments.findIndex(address)
+	if index < 0 {
+		return nil
+	}
+	target := l.segments.list[index]
+	return &Compaction{segments: l.segments, target: target, sourceSuffix: target.suffix, rewrite: rewrite, isRewrite: true}
+}
+
+// editSegment applies c.rewrite to data, fills c.garbage, and reports whether the result needs a file.
+func (c *Compaction) editSegment(data []byte, omissions []omission) (isChanged bool) {
+	base, size := c.target.base, uint32(len(data))
+	var damaged []span
+	var previousEnd, omittedBytes, garbageBytes uint32
+	addGarbage := func(found span) {
+		c.garbage, garbageBytes = append(c.garbage, found), garbageBytes+found.end-found.start
+	}
+	skipTo := func(next uint32) {
+		if next > previousEnd && isPadding(base+uint64(previousEnd), data[previousEnd:next]) {
+			addGarbage(span{previousEnd, next})
+		} else if next > previousEnd {
+			damaged = append(damaged, span{previousEnd, next})
+		}
+	}
+	for _, omitted := range append(slices.Clip(omissions), omission{Start: size, End: size}) {
+		for entry := range c.segments.codec.scanEntries(base+uint64(previousEnd), data[previousEnd:omitted.Start]) {
+			offset := uint32(entry.Address - base)
+			skipTo(offset)
+			previousEnd = offset + uint32(HeaderBytes+len(entry.Payload))
+			switch payload, isKept := c.rewrite.Edit(entry); {
+			case !isKept:
+				addGarbage(span{offset, previousEnd})
+				isChanged = true
+			case payload == nil || bytes.Equal(payload, entry.Payload):
+			case len(payload) != len(entry.Payload):
+				panic(fmt.Sprintf("the edit of address %d returned %d bytes, expected %d", entry.Address, len(payload), len(entry.Payload)))
+			default:
+				c.segments.codec.appendEntry(data[offset:offset], entry.Address, entry.Kind, nil, payload)
+				isChanged = true
+			}
+		}
+		if skipTo(omitted.Start); omitted.End > omitted.Start {
+			c.garbage = append(c.garbage, span{omitted.Start, omitted.End})
+		}
+		previousEnd, omittedBytes = omitted.End, omittedBytes+omitted.End-omitted.Start
+	}
+	if c.isComplete = c.rewrite.IsComplete != nil && c.rewrite.IsComplete(); c.isComplete {
+		c.garbage, isChanged = append(c.garbage, damaged...), isChanged || len(damaged) > 0
+	}
+	isWorthwhile := garbageBytes > 0 && garbageBytes*garbageDivisor >= size-omittedBytes
+	return isWorthwhile || isChanged && c.isRewrite
+}
