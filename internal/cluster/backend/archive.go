@@ -17,10 +17,20 @@ func (r RecordRange) Validate() error {
 }
 
 // RecordPage holds, in position order, the selected appends that start at or
-// before Covered. Their commits name no attempt.
+// before Covered.
 type RecordPage struct {
-	Records []protocol.CommittedRecord
+	Appends []StoredAppend
 	Covered uint64
+}
+
+// StoredAppend is all that a backup keeps of a committed append.
+type StoredAppend struct {
+	// Position is that of the first event. Timestamp is in microseconds since the Unix epoch.
+	Position  uint64
+	Timestamp int64
+	Key       string
+	Receipt   dcb.Receipt
+	Events    []dcb.Event
 }
 
 // RestoreRequest is one append of an ordered bulk write.

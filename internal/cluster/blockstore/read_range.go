@@ -73,6 +73,10 @@ func (h *homeRead) visitRun(block *loadedBlock, timestamp int64, rows []committe
 
 func (h *homeRead) addEvents(block *loadedBlock, row *format.Row, firstPosition uint64, timestamp int64) {
 	request, events := h.request, block.GetEvents(row)
+	if request.SelectsAppends {
+		h.addAppend(block, row, firstPosition, timestamp)
+		return
+	}
 	for number := range events {
 		if request.IsBackward {
 			number = len(events) - 1 - number
@@ -96,14 +100,34 @@ func (h *homeRead) addEvents(block *loadedBlock, row *format.Row, firstPosition 
 			h.limit.byteCount, h.err = h.limit.byteCount+byteCount, cmp.Or(h.err, err)
 			continue
 		}
-		chunkNumber := &h.chunkNumbers[event.Payload.GetChunkIndex()]
-		if *chunkNumber == 0 {
-			chunk := block.encoded.GetChunk(block.Chunks[event.Payload.GetChunkIndex()])
-			h.reply.Chunks, h.limit.byteCount = append(h.reply.Chunks, chunk), h.limit.byteCount+len(chunk)
-			*chunkNumber = uint32(len(h.reply.Chunks))
-		}
-		h.reply.Events = append(h.reply.Events, protocol.EventLocation{Position: position, Timestamp: timestamp, Chunk: *chunkNumber - 1, Item: event.Payload.GetOrdinal()})
+		h.addItem(block, event.Payload, position, timestamp)
 	}
+}
+
+// addAppend adds the header and all events of row, unless it starts before the range.
+func (h *homeRead) addAppend(block *loadedBlock, row *format.Row, firstPosition uint64, timestamp int64) {
+	if firstPosition <= h.request.After {
+		return
+	}
+	h.addItem(block, row.Header, firstPosition, timestamp)
+	for number, event := range block.GetEvents(row) {
+		h.addItem(block, event.Payload, firstPosition+uint64(number), timestamp)
+	}
+}
+
+// addItem ships the chunk of item as it is.
+func (h *homeRead) addItem(block *loadedBlock, item format.ItemLocation, position uint64, timestamp int64) {
+	if item == 0 {
+		h.err = fmt.Errorf("home of position %d has no payload: %w", position, format.ErrCorrupt)
+		return
+	}
+	chunkNumber := &h.chunkNumbers[item.GetChunkIndex()]
+	if *chunkNumber == 0 {
+		chunk := block.encoded.GetChunk(block.Chunks[item.GetChunkIndex()])
+		h.reply.Chunks, h.limit.byteCount = append(h.reply.Chunks, chunk), h.limit.byteCount+len(chunk)
+		*chunkNumber = uint32(len(h.reply.Chunks))
+	}
+	h.reply.Events = append(h.reply.Events, protocol.EventLocation{Position: position, Timestamp: timestamp, Chunk: *chunkNumber - 1, Item: item.GetOrdinal()})
 }
 
 // readSpans lists the appends after request.After, up to through or the size of a reply.

@@ -26,16 +26,29 @@ func newRecordReadOperation(hasher protocol.Hasher, call backend.RecordReadCall)
 	r := newReadOperation(hasher, backend.ReadCall{
 		Request: &dcb.ReadRequest{After: call.Request.After, Head: call.Request.Through},
 		Done: func(page dcb.ReadPage, err error) {
-			records := make([]protocol.CommittedRecord, len(stored))
-			for index, entry := range stored {
-				records[index].Commit = protocol.Commit{Position: entry.Position, Timestamp: entry.Timestamp}
-				records[index].Record = protocol.Record(entry.Event).GetWhole()
+			appends := make([]backend.StoredAppend, len(stored))
+			for index := 0; index < len(stored) && err == nil; index++ {
+				if appends[index], err = decodeRecord(stored[index]); err != nil {
+					err = dcb.Errorf(dcb.CodeUnavailable, "append at position %d: %v", stored[index].Position, err)
+				}
 			}
-			call.Done(backend.RecordPage{Records: records, Covered: page.Position}, err)
+			call.Done(backend.RecordPage{Appends: appends, Covered: page.Position}, err)
 		},
 	})
 	r.records, r.runsDuringRestore = &stored, true
 	return r
+}
+
+func decodeRecord(stored protocol.StoredEvent) (backend.StoredAppend, error) {
+	reader, err := protocol.Record(stored.Event).Open()
+	events := make([]dcb.Event, reader.EventCount)
+	for index := 0; index < len(events) && err == nil; index++ {
+		var encoded protocol.EncodedEvent
+		if encoded, _, err = reader.ReadEvent(); err == nil {
+			events[index], err = encoded.Decode()
+		}
+	}
+	return backend.StoredAppend{Position: stored.Position, Timestamp: stored.Timestamp, Key: reader.Key, Receipt: reader.Receipt, Events: events}, err
 }
 
 // newRestoreOperation returns a chain member with at most one guard. A

@@ -302,7 +302,7 @@ func TestPageOfRecordsFetchesFewLargeRecords(t *testing.T) {
 		}))
 	}
 	require.NoError(t, page.err)
-	require.Len(t, page.result.Records, 2)
+	require.Len(t, page.result.Appends, 2)
 	require.EqualValues(t, 2, page.result.Covered)
 	require.Equal(t, 2, fetchedCount)
 }

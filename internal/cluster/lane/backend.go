@@ -143,26 +143,3 @@ func (e entry) SubmitKeyLookups(calls []backend.KeyCall) {
 		}, func(result *backend.BatchedResult) dcb.KeyStatus { return result.GetCheckResult().Key })
 	}
 }
-
-// RefusingArchive is a backend.Archive for a node with these lanes, which serve no backups and restores yet.
-type RefusingArchive struct{}
-
-func refuseArchiveCalls[Request, Result any](calls []backend.Call[Request, Result]) {
-	for _, call := range calls {
-		call.Done(*new(Result), newUnsupportedError("backups, restores and imports"))
-	}
-}
-
-// SubmitRecordReads refuses calls.
-func (RefusingArchive) SubmitRecordReads(calls []backend.RecordReadCall) { refuseArchiveCalls(calls) }
-
-// SubmitRestores refuses calls.
-func (RefusingArchive) SubmitRestores(calls []backend.RestoreCall) { refuseArchiveCalls(calls) }
-
-// SubmitKeyUses refuses calls.
-func (RefusingArchive) SubmitKeyUses(calls []backend.KeyUseCall) { refuseArchiveCalls(calls) }
-
-// SubmitRestoreChanges refuses calls.
-func (RefusingArchive) SubmitRestoreChanges(calls []backend.RestoreChangeCall) {
-	refuseArchiveCalls(calls)
-}

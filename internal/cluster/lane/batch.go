@@ -32,7 +32,7 @@ type row struct {
 	member *member
 	// contender is nil unless the row has a contended item.
 	contender *contender
-	// header is as in header.go, and events as in protocol.AppendEvents. The key starts at header[summaryBytes].
+	// header is as in protocol/row_header.go, and events as in protocol.AppendEvents. The key starts at header[summaryBytes].
 	header, events []byte
 	contentDigest  uint64
 	// participants has the storingCount partitions that store the row, sorted, and then those that only guards need.
@@ -211,7 +211,7 @@ func (b *batch) addPayload(r *row, key string, request *dcb.AppendRequest) {
 		r.contentDigest = protocol.ComputeContentDigest(hasher, request.Events)
 	}
 	summary := protocol.RecordSummary{EventCount: uint32(len(request.Events)), ContentDigest: r.contentDigest, Receipt: request.Receipt}
-	b.payload = appendSummary(b.payload, &summary, r.commit.Digest)
+	b.payload = protocol.AppendRowSummary(b.payload, &summary, r.commit.Digest)
 	r.summaryBytes, b.payload = int32(len(b.payload)-start), append(b.payload, key...)
 	r.header = b.payload[start:]
 }

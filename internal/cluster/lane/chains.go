@@ -35,6 +35,8 @@ type member struct {
 	link dcb.ChainLink
 	// attempt has no epoch while the row waits for one.
 	attempt attempt
+	// restored is set in a restore or an import.
+	restored *restoredRow
 	// batchNumber is that of the latest commit request.
 	batchNumber uint64
 	// isParked is set while the attempt is prepared, and waits outside the committer's input.

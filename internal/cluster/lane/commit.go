@@ -25,6 +25,7 @@ const (
 type commitBatch struct {
 	number, mapVersion uint64
 	requests           protocol.RequestList
+	restored           []protocol.RestoredAppend
 	attempts           []attempt
 	// oldestAt is at most the arrival of any of its rows.
 	oldestAt, sentAt time.Duration
@@ -144,7 +145,11 @@ func (c *committer) submitBatch(next int) int {
 		} else if r.member == nil {
 			c.writer.AddRequest(&r.commit)
 		} else {
-			c.writer.AddRequest(new(c.chains.buildRequest(r.member, b.number)))
+			request := c.chains.buildRequest(r.member, b.number)
+			if r.member.restored != nil {
+				r.member.restored.extendRequest(b, &request)
+			}
+			c.writer.AddRequest(&request)
 		}
 		b.attempts, b.oldestAt = append(b.attempts, a), min(b.oldestAt, a.epoch.oldestAt)
 	}
@@ -198,7 +203,7 @@ func (c *committer) sendBatch(b *commitBatch) {
 	c.sentAt, c.sentGeneration = c.now, c.locks.generation
 	c.locks.sendOperations()
 	c.leader.sendToLeader(&protocol.CommitBatch{
-		Lease: c.lease, Number: b.number, MapVersion: b.mapVersion, Requests: b.requests,
+		Lease: c.lease, Number: b.number, MapVersion: b.mapVersion, Requests: b.requests, Restored: b.restored,
 		BatchWatermark: batchWatermark, Watermark: c.preparer.getWatermark(), Generation: c.sentGeneration,
 	})
 }
@@ -241,7 +246,7 @@ func (c *committer) handleVerdicts(from protocol.NodeID, reply *protocol.Verdict
 				run.rowCount++
 				c.hotTags.recordCommit(r)
 			}
-			if r.isSubmitted = false; verdict.Code == protocol.VerdictCommitted || !c.resubmitAttempt(a, &verdict) {
+			if r.isSubmitted = false; verdict.Code == protocol.VerdictCommitted || !c.failRestoredRow(a, &verdict) && !c.resubmitAttempt(a, &verdict) {
 				a.endAttempt()
 				c.applyVerdict(r, &verdict)
 			}

@@ -13,6 +13,9 @@ import (
 // headResendInterval separates head requests while none is answered.
 const headResendInterval = 40 * time.Millisecond
 
+// errRestoreInProgress is the only error that comes with a valid head.
+var errRestoreInProgress = backend.NewRestoreInProgressError()
+
 type headWaiter struct {
 	// done gets a head or an error.
 	done      func(head uint64, err *dcb.Error)
@@ -27,6 +30,8 @@ type headQueue struct {
 	leader             *leaderLink
 	waiters            []headWaiter
 	sentID, answeredID uint64
+	// restore is the state at the latest head.
+	restore protocol.Restore
 	// The latest request may be repeated at resendAt, or once the leader's path is not that with pathNumber.
 	resendAt   time.Duration
 	pathNumber uint64
@@ -67,13 +72,13 @@ func (q *headQueue) handleReply(from protocol.NodeID, reply *protocol.HeadReply)
 	if reply.ID <= q.answeredID || reply.ID > q.sentID {
 		return
 	}
-	q.answeredID = reply.ID
+	q.answeredID, q.restore = reply.ID, reply.Restore
 	q.leader.recordReply(from)
 	q.history.recordRestore(&reply.Restore)
 	q.history.recordToken(dcb.NewFenceToken(reply.Head), q.env.WallTime())
 	var err *dcb.Error
 	if reply.Restore.IsInProgress() {
-		err = backend.NewRestoreInProgressError()
+		err = errRestoreInProgress
 	}
 	q.answerWaiters(reply.Head, err, func(waiter *headWaiter) bool { return waiter.minimumID <= reply.ID })
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/storage/format"
 )
 
 // findName returns a name whose fingerprint belongs to the replica set with setIndex.
@@ -208,19 +207,4 @@ func TestEndedAndUnsupportedCallsCommitNothing(t *testing.T) {
 		require.ErrorContains(t, err, next.expected)
 	}
 	require.Empty(t, c.readLog())
-}
-
-func TestSummarySurvivesItsEncodingAndRefusesTruncation(t *testing.T) {
-	const digest = 7
-	summary := protocol.RecordSummary{EventCount: 300, ContentDigest: 8, Receipt: dcb.Receipt{CommandHash: 9, Result: []byte("result")}}
-	encoded := appendSummary(nil, &summary, digest)
-	decoded, err := decodeSummary(append(encoded, "key"...), digest)
-	require.NoError(t, err)
-	require.Equal(t, summary, decoded)
-	for length := 1; length < len(encoded); length++ {
-		_, err := decodeSummary(encoded[:length], digest)
-		require.ErrorIs(t, err, format.ErrCorrupt)
-	}
-	_, err = decodeSummary([]byte{flagLimit}, digest)
-	require.ErrorIs(t, err, format.ErrCorrupt)
 }

@@ -101,7 +101,7 @@ func (p *preparer) finishChecks(e *epoch, set *replicaSet, checks *setChecks, me
 		return
 	}
 	for _, used := range reply.UsedKeys {
-		if a := (attempt{e, checks.keyRows[used.Index]}); a.getRow() != nil {
+		if a := (attempt{e, checks.keyRows[used.Index]}); a.getRow() != nil && !a.getRow().ignoresKeyUse(used.Position) {
 			r := a.getRow()
 			a.endAttempt()
 			answerUsedKey(p.intake, p.reader, r, used.Position, used.Digest == r.commit.Digest)

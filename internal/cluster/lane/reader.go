@@ -105,7 +105,7 @@ func decodeKeyUse(reply *protocol.EventReply) (keyUse, *dcb.Error) {
 		header, err = newItemReader(reply).readItem(&reply.Events[0])
 	}
 	if err == nil {
-		summary, err = decodeSummary(header.Data, reply.KeyDigest)
+		summary, _, err = protocol.DecodeRowHeader(header.Data, reply.KeyDigest)
 	}
 	if err != nil {
 		return keyUse{}, dcb.Errorf(dcb.CodeUnavailable, "append at position %d: %v", reply.KeyPosition, err)

@@ -82,6 +82,9 @@ type EventRequest struct {
 	Positions []uint64
 	// Group, if set, restricts a read without Tags and Positions to the events of one member.
 	Group *dcb.Group
+	// SelectsAppends makes a read with only Homes return the appends whose first position is in the range. Each is whole, and
+	// starts with its header item, at that position.
+	SelectsAppends bool
 	// Key, if set, replaces all selections: the reply names the row with that key, and its only event is that row's header item, if it has one.
 	Key *format.Fingerprint
 }

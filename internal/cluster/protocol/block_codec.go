@@ -63,7 +63,7 @@ func (m *EventRequest) Code(c *Codec) {
 	c.Uvarint(&m.ID)
 	c.Position(&m.Through)
 	c.Position(&m.After)
-	c.Bool(&m.IsBackward)
+	c.Bool(&m.IsBackward, &m.SelectsAppends)
 	CodeUint(c, &m.MaxEvents)
 	CodeUint(c, &m.MaxBytes)
 	codeFingerprintColumn(c, &m.Types)

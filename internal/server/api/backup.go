@@ -69,35 +69,14 @@ func (b *backupService) readPage(ctx context.Context, selected backend.RecordRan
 	if err != nil {
 		return nil, err
 	}
-	appends := make([]*tagstorev1.StoredAppend, len(page.Records))
-	for index, record := range page.Records {
-		if appends[index], err = decodeRecord(record); err != nil {
-			return nil, dcb.Errorf(dcb.CodeUnavailable, "append at position %d: %v", record.Commit.Position, err)
+	appends := make([]*tagstorev1.StoredAppend, len(page.Appends))
+	for index, stored := range page.Appends {
+		appends[index] = &tagstorev1.StoredAppend{
+			IdempotencyKey: stored.Key, Events: tagstorev1.FromEvents(stored.Events), Position: stored.Position, TimestampUnixMicros: stored.Timestamp,
+			Result: stored.Receipt.Result, CommandHash: stored.Receipt.CommandHash,
 		}
 	}
 	return &tagstorev1.ReadAppendsResponse{Appends: appends, Covered: page.Covered}, nil
-}
-
-func decodeRecord(record protocol.CommittedRecord) (*tagstorev1.StoredAppend, error) {
-	reader, err := record.Record.Open()
-	if err != nil {
-		return nil, err
-	}
-	events := make([]dcb.Event, reader.EventCount)
-	for index := range events {
-		encoded, _, err := reader.ReadEvent()
-		if err == nil {
-			events[index], err = encoded.Decode()
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	return &tagstorev1.StoredAppend{
-		IdempotencyKey: reader.Key, Events: tagstorev1.FromEvents(events),
-		Position: record.Commit.Position, TimestampUnixMicros: record.Commit.Timestamp,
-		Result: reader.Receipt.Result, CommandHash: reader.Receipt.CommandHash,
-	}, nil
 }
 
 func (b *backupService) GetRestoreState(ctx context.Context, _ *tagstorev1.GetRestoreStateRequest) (*tagstorev1.RestoreState, error) {

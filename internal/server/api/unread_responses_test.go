@@ -18,7 +18,6 @@ import (
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
-	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/runtime/compression"
 	"github.com/wildgate/tagstore/internal/server/api"
 	"github.com/wildgate/tagstore/internal/server/api/apitest"
@@ -59,8 +58,7 @@ func (s *pageServer) SubmitReads(calls []backend.ReadCall) {
 
 func (s *pageServer) SubmitRecordReads(calls []backend.RecordReadCall) {
 	for _, call := range calls {
-		record := protocol.CommittedRecord{Commit: protocol.Commit{Position: 1}, Record: protocol.EncodeRecord("key", s.events)}
-		call.Done(backend.RecordPage{Records: []protocol.CommittedRecord{record}, Covered: 1}, nil)
+		call.Done(backend.RecordPage{Appends: []backend.StoredAppend{{Position: 1, Key: "key", Events: s.events}}, Covered: 1}, nil)
 		s.pageReads <- struct{}{}
 	}
 }

@@ -24,4 +24,6 @@ func (l columnarLane) NewBackend(post func(func())) backend.Backend {
 	return lane.NewBackend(l.Lane, post)
 }
 
-func (columnarLane) NewArchive(func(func())) backend.Archive { return lane.RefusingArchive{} }
+func (l columnarLane) NewArchive(post func(func())) backend.Archive {
+	return lane.NewArchive(l.Lane, post)
+}

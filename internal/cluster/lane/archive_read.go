@@ -1,0 +1,137 @@
+package lane
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/translate"
+	"github.com/wildgate/tagstore/internal/runtime/bulk"
+	"github.com/wildgate/tagstore/internal/storage/format"
+)
+
+func (e entry) SubmitRecordReads(calls []backend.RecordReadCall) {
+	for _, call := range calls {
+		submitQuery(e, call, func(_ *fingerprinter, call backend.RecordReadCall) query {
+			q := new(appendsQuery)
+			q.call = call
+			return q
+		})
+	}
+}
+
+// appendsQuery reads one page of whole appends from their homes, with one request for each replica set.
+type appendsQuery struct {
+	queryCall[backend.RecordRange, backend.RecordPage]
+	// startCount voids the requests of an earlier map.
+	startCount int
+}
+
+func (q *appendsQuery) startQuery(r *reader) {
+	if q.openCall(r); q.call.Request.Through <= q.history.head {
+		q.requestAppends()
+		return
+	}
+	q.awaitArchiveHead(func(head uint64) {
+		if q.continueCall(translate.CheckReadPositions(&dcb.ReadRequest{After: q.call.Request.After, Head: q.call.Request.Through}, head)) {
+			q.requestAppends()
+		}
+	})
+}
+
+func (q *appendsQuery) requestAppends() {
+	q.startCount++
+	selected, sets, startCount, class := q.call.Request, q.topology.sets, q.startCount, readClass
+	if selected.Through-selected.After > maxShortSpan {
+		class = longClass
+	}
+	var replies []*protocol.EventReply
+	maxBytes := max(1, pageBytes/len(sets))
+	for _, set := range sets {
+		request := &protocol.EventRequest{
+			After: selected.After, Through: selected.Through, Homes: set.partitions, SelectsAppends: true,
+			MaxBytes: uint32(maxBytes), MaxEvents: uint32(maxBytes/minEventBytes + 1),
+		}
+		q.requestEvents(request, set, class, func(reply *protocol.EventReply, err *dcb.Error) {
+			switch {
+			case q.startCount != startCount || q.isFinished:
+			case err == errMapChanged && q.now-q.startedAt < replicaTimeout:
+				q.requestAppends()
+			case q.continueCall(err):
+				if replies = append(replies, reply); len(replies) == len(sets) {
+					q.answerWithPage(replies)
+				}
+			}
+		})
+	}
+}
+
+func (q *appendsQuery) answerWithPage(replies []*protocol.EventReply) {
+	var page backend.RecordPage
+	var err *dcb.Error
+	through := q.call.Request.Through
+	q.env.RunInBackground(func() { bulk.Run(func() { page, err = mergeAppends(replies, through) }) }, func() { q.finishCall(page, err) })
+}
+
+// listedAppend is one append of a reply.
+type listedAppend struct {
+	items *itemReader
+	// locations has the header, and then the events.
+	locations []protocol.EventLocation
+}
+
+// mergeAppends returns the appends up to through, or up to where the first reply has stopped or the page is full.
+func mergeAppends(replies []*protocol.EventReply, through uint64) (backend.RecordPage, *dcb.Error) {
+	var listed []listedAppend
+	for _, reply := range replies {
+		if reply.Status == protocol.LookupPartial {
+			through = min(through, reply.Covered)
+		}
+		items, start := newItemReader(reply), 0
+		for end := 1; end <= len(reply.Events); end++ {
+			// Only a header has the position of the next location.
+			if end == len(reply.Events) || end+1 < len(reply.Events) && reply.Events[end].Position == reply.Events[end+1].Position {
+				listed, start = append(listed, listedAppend{items, reply.Events[start:end]}), end
+			}
+		}
+	}
+	slices.SortFunc(listed, func(a, b listedAppend) int { return cmp.Compare(a.locations[0].Position, b.locations[0].Position) })
+	page, byteCount := backend.RecordPage{Appends: make([]backend.StoredAppend, 0, len(listed)), Covered: through}, 0
+	var decoder protocol.EventDecoder
+	for _, next := range listed {
+		position := next.locations[0].Position
+		if position > through || byteCount >= pageBytes {
+			page.Covered = min(through, position-1)
+			break
+		}
+		decoded, appendBytes, err := next.decodeAppend(&decoder)
+		if err != nil {
+			return backend.RecordPage{}, dcb.Errorf(dcb.CodeUnavailable, "append at position %d: %v", position, err)
+		}
+		page.Appends, byteCount = append(page.Appends, decoded), byteCount+appendBytes
+	}
+	return page, nil
+}
+
+func (a listedAppend) decodeAppend(decoder *protocol.EventDecoder) (decoded backend.StoredAppend, byteCount int, _ error) {
+	item, err := a.items.readItem(&a.locations[0])
+	if err != nil {
+		return decoded, 0, err
+	}
+	summary, key, err := protocol.DecodeRowHeader(item.Data, 0)
+	if err != nil || int(summary.EventCount) != len(a.locations)-1 {
+		return decoded, 0, format.ErrCorrupt
+	}
+	byteCount, decoded = len(item.Data), backend.StoredAppend{
+		Position: a.locations[0].Position, Timestamp: a.locations[0].Timestamp, Key: string(key), Receipt: summary.Receipt, Events: make([]dcb.Event, summary.EventCount),
+	}
+	for index := 0; index < len(decoded.Events) && err == nil; index++ {
+		if item, err = a.items.readItem(&a.locations[1+index]); err == nil {
+			decoded.Events[index], err = decoder.DecodeEvent(item.Data)
+		}
+		byteCount += max(len(item.Data), minEventBytes)
+	}
+	return decoded, byteCount, err
+}

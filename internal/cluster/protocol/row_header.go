@@ -1,0 +1,66 @@
+package protocol
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/wildgate/tagstore/internal/storage/format"
+)
+
+// The header item of a row is stored in blocks. Its summary answers a repeated key:
+//
+//	header  = summary key
+//	summary = flags:1 [uvarint(event count)] [fixed64(content digest)] [fixed64(command hash) uvarint(length) result]
+//
+// A block that has the row only for its key stores the summary, or no item if that has no flag.
+// An unknown flag marks a later version.
+
+// The flags name the fields that differ from one event, no metadata, and no receipt.
+const (
+	rowFlagEventCount = 1 << iota
+	rowFlagContentDigest
+	rowFlagReceipt
+	rowFlagLimit
+)
+
+// AppendRowSummary takes the digest of the row's events, which is the default content digest.
+func AppendRowSummary(buffer []byte, summary *RecordSummary, digest uint64) []byte {
+	start := len(buffer)
+	buffer = append(buffer, 0)
+	if summary.EventCount != 1 {
+		buffer[start] |= rowFlagEventCount
+		buffer = binary.AppendUvarint(buffer, uint64(summary.EventCount))
+	}
+	if summary.ContentDigest != digest {
+		buffer[start] |= rowFlagContentDigest
+		buffer = binary.LittleEndian.AppendUint64(buffer, summary.ContentDigest)
+	}
+	if !summary.Receipt.IsZero() {
+		buffer[start] |= rowFlagReceipt
+		buffer = appendReceipt(buffer, summary.Receipt)
+	}
+	return buffer
+}
+
+// DecodeRowHeader takes a header, a summary or nothing. Only key aliases header.
+func DecodeRowHeader(header []byte, digest uint64) (summary RecordSummary, key []byte, _ error) {
+	summary = RecordSummary{EventCount: 1, ContentDigest: digest}
+	if len(header) == 0 {
+		return summary, nil, nil
+	}
+	flags, fields := header[0], fieldReader{data: header, offset: 1}
+	if flags&rowFlagEventCount != 0 {
+		summary.EventCount = uint32(fields.readUvarint())
+	}
+	if flags&rowFlagContentDigest != 0 {
+		summary.ContentDigest = fields.readFixed64()
+	}
+	if flags&rowFlagReceipt != 0 {
+		summary.Receipt = fields.readReceipt()
+		summary.Receipt.Result = bytes.Clone(summary.Receipt.Result)
+	}
+	if fields.failed || flags >= rowFlagLimit {
+		return RecordSummary{}, nil, format.ErrCorrupt
+	}
+	return summary, fields.getRest(), nil
+}
