@@ -28,6 +28,8 @@ const (
 // Status describes the cluster as one node found it during the request.
 type Status struct {
 	ClusterID string `json:"clusterId"`
+	// ClusterVersion selects the encodings that the nodes use. It is 0 if the answering node has not joined.
+	ClusterVersion int `json:"clusterVersion"`
 	// Histories are the earlier ones that the cluster continues.
 	Histories Histories `json:"histories,omitempty"`
 	// Node is the peer address of the node that answered.
@@ -65,6 +67,10 @@ type NodeStatus struct {
 	Machine     string    `json:"machine"`
 	Roles       []string  `json:"roles"`
 	State       NodeState `json:"state"`
+	// Version is the release with which the node last registered. It supports MinClusterVersion to MaxClusterVersion.
+	Version           string `json:"version"`
+	MinClusterVersion int    `json:"minClusterVersion"`
+	MaxClusterVersion int    `json:"maxClusterVersion"`
 	// Lag is the number of positions by which a node that is not ready is behind the head.
 	Lag uint64 `json:"lag"`
 	// Alive is true if the node answered.

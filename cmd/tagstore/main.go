@@ -32,7 +32,7 @@ func newRootCommand() *cobra.Command {
 	}
 	addCommandGroup(root, "Events", newAppendCommand(), newReadCommand(), newSubscribeCommand(), newCountCommand(), newKeyCommand())
 	addCommandGroup(root, "Cluster", newDevCommand(), newServeCommand(), newInitCommand(), newStatusCommand(),
-		newDrainCommand(), newRecoverSequencerCommand(), newCertsCommand())
+		newDrainCommand(), newRaiseVersionCommand(), newRecoverSequencerCommand(), newCertsCommand())
 	addCommandGroup(root, "Backup", newBackupCommand(), newCheckBackupCommand(), newRestoreCommand(), newCancelRestoreCommand(), newExportCommand(), newImportCommand())
 	addCommandGroup(root, "Testing", newBenchCommand(), newVerifyCommand())
 	root.AddCommand(newVersionCommand())

@@ -46,6 +46,9 @@ func printStatus(output io.Writer, status dcb.Status) error {
 	for _, history := range status.Histories {
 		fmt.Fprintf(table, "Continues\t%s through position %d\n", cmp.Or(history.ClusterID, "an unrecorded cluster"), history.ForkPosition)
 	}
+	if status.ClusterVersion != 0 {
+		fmt.Fprintf(table, "Cluster version\t%d\n", status.ClusterVersion)
+	}
 	fmt.Fprintf(table, "Health\t%s\n", status.Health)
 	fmt.Fprintf(table, "Answered by\t%s (version %s, ready: %t)\n", status.Node, status.Version, status.Ready)
 	fmt.Fprintf(table, "Leader\t%s\n", cmp.Or(status.Leader, "none"))
@@ -104,7 +107,7 @@ func printNodeTable(table io.Writer, status dcb.Status) {
 			replicaCounts[replica]++
 		}
 	}
-	fmt.Fprintln(table, "\nNODE\tSTATE\tROLES\tREPLICAS\tGRPC\tHTTP\tZONE\tLAG")
+	fmt.Fprintln(table, "\nNODE\tSTATE\tROLES\tREPLICAS\tGRPC\tHTTP\tZONE\tLAG\tVERSION\tSUPPORTS")
 	for _, node := range status.Nodes {
 		state := string(node.State)
 		if node.State == dcb.NodeReady {
@@ -120,7 +123,7 @@ func printNodeTable(table io.Writer, status dcb.Status) {
 		if node.Alive {
 			lag = fmt.Sprint(node.Lag)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s\t%s\t%s\t%s\n", node.PeerAddress, state, strings.Join(node.Roles, ","),
-			replicaCounts[node.PeerAddress], node.GRPCAddress, node.HTTPAddress, cmp.Or(node.Zone, "-"), lag)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s\t%s\t%s\t%s\t%s\t%d-%d\n", node.PeerAddress, state, strings.Join(node.Roles, ","),
+			replicaCounts[node.PeerAddress], node.GRPCAddress, node.HTTPAddress, cmp.Or(node.Zone, "-"), lag, cmp.Or(node.Version, "-"), node.MinClusterVersion, node.MaxClusterVersion)
 	}
 }

@@ -29,6 +29,7 @@ func BuildStatus(self protocol.NodeID, view *protocol.View, reports map[protocol
 		return status
 	}
 	status.ClusterID, status.Histories, status.Nodes = FormatClusterID(view), view.Map.Restore.Histories, DescribeNodes(view)
+	status.ClusterVersion = int(view.Map.GetClusterVersion())
 	// usable omits the report of a process that a later start has replaced.
 	usable, reporters := reportTable{self: reports[self]}, []protocol.NodeID{self}
 	for index := range view.Map.Nodes {
@@ -64,18 +65,22 @@ func DescribeNodes(view *protocol.View) []dcb.NodeStatus {
 	preferred := placement.ChoosePreferredGateways(view.Map, view.Leader)
 	nodes := make([]dcb.NodeStatus, len(view.Map.Nodes))
 	for index, node := range view.Map.Nodes {
+		versions := node.Versions.Normalize()
 		nodes[index] = dcb.NodeStatus{
-			PeerAddress:      string(node.ID),
-			GRPCAddress:      node.GRPCAddress,
-			HTTPAddress:      node.HTTPAddress,
-			Zone:             node.Zone,
-			Machine:          node.Machine,
-			Roles:            node.Roles.ListNames(),
-			State:            dcb.NodeUnknown,
-			Alive:            !node.Down,
-			Voter:            isVoter(view.Map, node.ID),
-			Draining:         node.Draining,
-			PreferredGateway: slices.Contains(preferred, node.ID),
+			PeerAddress:       string(node.ID),
+			GRPCAddress:       node.GRPCAddress,
+			HTTPAddress:       node.HTTPAddress,
+			Zone:              node.Zone,
+			Machine:           node.Machine,
+			Roles:             node.Roles.ListNames(),
+			Version:           node.Release,
+			MinClusterVersion: int(versions.Min),
+			MaxClusterVersion: int(versions.Max),
+			State:             dcb.NodeUnknown,
+			Alive:             !node.Down,
+			Voter:             isVoter(view.Map, node.ID),
+			Draining:          node.Draining,
+			PreferredGateway:  slices.Contains(preferred, node.ID),
 		}
 	}
 	return nodes

@@ -85,7 +85,7 @@ type Agent struct {
 	relay          relay
 	requestRelay   *requestrelay.Relay
 	initialization *initialization
-	drains         []pendingDrain
+	operations     []pendingOperation
 	attached       attachedMachines
 }
 
@@ -173,7 +173,7 @@ func (a *Agent) sendRoster(to protocol.Address, request *protocol.RecoveryReques
 func (a *Agent) Flush() {
 	a.attached.Flush()
 	a.requestRelay.ForwardIfDue()
-	a.flushDrains()
+	a.flushOperations()
 	a.flushInitialization()
 	if !a.removed {
 		a.expireInitialMap()
@@ -185,7 +185,7 @@ func (a *Agent) Flush() {
 
 // GetIdleDuration implements machine.Idler.
 func (a *Agent) GetIdleDuration() time.Duration {
-	if a.upstream.urgent || a.initialization != nil || len(a.drains) > 0 {
+	if a.upstream.urgent || a.initialization != nil || len(a.operations) > 0 {
 		return 0
 	}
 	dueAt := a.discovery.dueAt

@@ -18,13 +18,20 @@ func Apply(m *protocol.ClusterMap, change protocol.MapChange, index, head uint64
 	for _, nodeChange := range change.Nodes {
 		changed = applyNodeChange(next, nodeChange) || changed
 	}
-	if applyRegistrations(next, change.Registrations, head) || changed {
+	changed = applyRegistrations(next, change.Registrations, head) || changed
+	if raise := change.Raise; raise != nil && raise.MapVersion == m.Version && raise.Version > m.GetClusterVersion() && next.CheckRaise(raise.Version) == nil {
+		next.ClusterVersion, changed = raise.Version, true
+	}
+	if changed {
 		return next
 	}
 	return m
 }
 
 func isRegistrationValid(m *protocol.ClusterMap, registration *protocol.Register) bool {
+	if !registration.Info.Versions.Contains(m.GetClusterVersion()) {
+		return false
+	}
 	node := m.FindNode(registration.Info.ID)
 	if node == nil {
 		return registration.Info.ID != "" && len(m.Nodes) < MaxNodeCount

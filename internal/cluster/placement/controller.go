@@ -54,10 +54,11 @@ type Controller struct {
 	// tree belongs to clusterMap. relayedSince holds the nodes that should report directly, and since when they do so only through others.
 	tree         RelayTree
 	relayedSince map[protocol.NodeID]time.Duration
-	// registrations and drains wait for the next change. Their senders repeat
+	// registrations, drains and raise wait for the next change. Their senders repeat
 	// them until the map shows the outcome.
 	registrations map[protocol.NodeID]protocol.Register
 	drains        map[protocol.NodeID]bool
+	raise         *protocol.VersionRaise
 
 	// removalVersion is at least the version of the latest map that removed a node.
 	removalVersion uint64
@@ -103,7 +104,7 @@ func NewController(env machine.Environment, config ControllerConfig, m *protocol
 	return c
 }
 
-// Step handles Register, Heartbeat and Drain, and ignores other messages.
+// Step handles Register, Heartbeat, Drain and VersionRaise, and ignores other messages.
 func (c *Controller) Step(from protocol.Address, message protocol.Message) {
 	switch message := message.(type) {
 	case *protocol.Register:
@@ -122,6 +123,11 @@ func (c *Controller) Step(from protocol.Address, message protocol.Message) {
 			c.planner.observeProgress(c.clusterMap, &progress, c.env.Now())
 		}
 		c.publisher.AnswerHeartbeat(from.Node, message.MapVersion)
+	case *protocol.VersionRaise:
+		// The leader's own process may have been rolled back, and not have registered yet.
+		if message.MapVersion == c.clusterMap.Version && protocol.SupportedVersions.Contains(message.Version) {
+			c.raise = message
+		}
 	case *protocol.Drain:
 		if node := c.clusterMap.FindNode(message.Node); node != nil && (message.MapVersion == 0 || node.Incarnation <= message.MapVersion) {
 			c.drains[node.ID] = true
@@ -185,7 +191,7 @@ func (c *Controller) Flush(m *protocol.ClusterMap) []protocol.MapChange {
 		// This process was suspended, so missing heartbeats prove nothing.
 		clear(c.liveness)
 	}
-	change := protocol.MapChange{Nodes: c.planNodeChanges(now), Moves: c.planner.planMoves(m, now)}
+	change := protocol.MapChange{Nodes: c.planNodeChanges(now), Moves: c.planner.planMoves(m, now), Raise: c.raise}
 	for _, id := range slices.Sorted(maps.Keys(c.registrations)) {
 		if registration := c.registrations[id]; c.isRegistrationCurrent(&registration) {
 			change.Registrations = append(change.Registrations, registration)
@@ -193,8 +199,8 @@ func (c *Controller) Flush(m *protocol.ClusterMap) []protocol.MapChange {
 	}
 	clear(c.registrations)
 	clear(c.drains)
-	c.plannedAt = now
-	c.awaitingProposal = len(change.Nodes)+len(change.Moves)+len(change.Registrations) > 0
+	c.plannedAt, c.raise = now, nil
+	c.awaitingProposal = len(change.Nodes)+len(change.Moves)+len(change.Registrations) > 0 || change.Raise != nil
 	if !c.awaitingProposal {
 		return nil
 	}

@@ -44,6 +44,11 @@ func NewInitialMap(clusterID uint64, hasher protocol.Hasher, nodes []protocol.No
 	if roles&protocol.RoleSequencer == 0 || roles&protocol.RoleStorage == 0 {
 		return nil, errors.New("a cluster needs a node with the sequencer role and a node with the storage role")
 	}
+	// A new cluster has no release to return to, so it starts at the highest version that all nodes support.
+	m.ClusterVersion = slices.MinFunc(nodes, func(a, b protocol.NodeInfo) int { return cmp.Compare(a.Versions.Max, b.Versions.Max) }).Versions.Max
+	if err := m.CheckRaise(m.GetClusterVersion()); err != nil {
+		return nil, err
+	}
 	preferred := *m
 	for _, id := range preferredVoters {
 		preferred.Voters = append(preferred.Voters, protocol.Voter{Node: id})

@@ -36,6 +36,9 @@ type NodeInfo struct {
 	Zone        string
 	Machine     string
 	Roles       Roles
+	// Release names the binary, which supports Versions.
+	Release  string
+	Versions VersionRange
 }
 
 // Node is a registered member of the cluster.
@@ -87,6 +90,8 @@ type ClusterMap struct {
 	Hasher    Hasher
 	// Version is the index of the log entry that produced this map.
 	Version uint64
+	// ClusterVersion is 0 in data formats 1 to 5. Use GetClusterVersion.
+	ClusterVersion ClusterVersion
 	// Nodes is sorted by ID.
 	Nodes      []Node
 	Partitions []Partition

@@ -21,6 +21,7 @@ type Codable interface {
 // After a malformed field every later field decodes as zero.
 type Codec struct {
 	decoding bool
+	version  ClusterVersion
 	output   []byte
 	input    fieldReader
 	previous deltaBases
@@ -43,21 +44,26 @@ const fingerprintSlotCount = 255
 
 var codecPool = sync.Pool{New: func() any { return new(Codec) }}
 
-// Encode appends the encoding of value to buffer.
-func Encode(buffer []byte, value Codable) []byte {
+// Encode is EncodeAt for FirstClusterVersion, so a later field never enters a stored value that does not state its version.
+func Encode(buffer []byte, value Codable) []byte { return EncodeAt(buffer, FirstClusterVersion, value) }
+
+// EncodeAt appends the encoding that value has at version to buffer.
+func EncodeAt(buffer []byte, version ClusterVersion, value Codable) []byte {
 	codec := codecPool.Get().(*Codec)
 	defer codec.releaseCodec()
-	codec.output = buffer
+	codec.output, codec.version = buffer, version
 	value.Code(codec)
 	return codec.output
 }
 
 // Decode fills value, which must be zero, from all of data. Byte slices in
 // value alias data; strings are copies.
-func Decode(data []byte, value Codable) error {
+func Decode(data []byte, value Codable) error { return decodeAt(data, FirstClusterVersion, value) }
+
+func decodeAt(data []byte, version ClusterVersion, value Codable) error {
 	codec := codecPool.Get().(*Codec)
 	defer codec.releaseCodec()
-	codec.decoding, codec.input = true, fieldReader{data: data}
+	codec.decoding, codec.input, codec.version = true, fieldReader{data: data}, version
 	value.Code(codec)
 	if codec.input.failed || len(codec.input.getRest()) > 0 {
 		return ErrMalformedEncoding

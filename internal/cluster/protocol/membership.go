@@ -49,8 +49,9 @@ type MapUpdate struct {
 
 // MapDelta is the difference between the maps BaseVersion and Version.
 type MapDelta struct {
-	BaseVersion uint64
-	Version     uint64
+	BaseVersion    uint64
+	Version        uint64
+	ClusterVersion ClusterVersion
 	// Nodes were added or changed. Nodes and Removed are sorted by ID.
 	Nodes      []Node
 	Removed    []NodeID
@@ -138,6 +139,8 @@ type MapChange struct {
 	Registrations []Register
 	Nodes         []NodeChange
 	Moves         []Move
+	// Raise is checked after the other parts.
+	Raise *VersionRaise
 }
 
 // NodeChangeKind is a transition of a node's state.

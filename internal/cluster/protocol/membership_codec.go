@@ -30,6 +30,11 @@ func (n *NodeInfo) Code(c *Codec) {
 	CodeString(c, &n.Zone)
 	CodeString(c, &n.Machine)
 	CodeUint(c, &n.Roles)
+	if c.version >= FirstClusterVersion {
+		CodeString(c, &n.Release)
+		CodeUint(c, &n.Versions.Min)
+		CodeUint(c, &n.Versions.Max)
+	}
 }
 
 // Code implements Codable.
@@ -75,6 +80,9 @@ func (m *ClusterMap) CodePlacement(c *Codec) {
 	CodeSlice(c, &m.Nodes, (*Node).Code)
 	CodeSlice(c, &m.Partitions, (*Partition).Code)
 	CodeSlice(c, &m.Voters, (*Voter).Code)
+	if c.version >= FirstClusterVersion {
+		CodeUint(c, &m.ClusterVersion)
+	}
 }
 
 // Code implements Codable.
@@ -112,6 +120,7 @@ func (m *MapUpdate) Code(c *Codec) {
 func (d *MapDelta) Code(c *Codec) {
 	c.Uvarint(&d.BaseVersion)
 	c.Uvarint(&d.Version)
+	CodeUint(c, &d.ClusterVersion)
 	CodeSlice(c, &d.Nodes, (*Node).Code)
 	CodeSlice(c, &d.Removed, (*NodeID).Code)
 	CodeSlice(c, &d.Partitions, (*ChangedPartition).Code)
@@ -177,6 +186,9 @@ func (m *MapChange) Code(c *Codec) {
 	CodeSlice(c, &m.Registrations, (*Register).Code)
 	CodeSlice(c, &m.Nodes, (*NodeChange).Code)
 	CodeSlice(c, &m.Moves, (*Move).Code)
+	if c.version >= FirstClusterVersion {
+		CodeOptional(c, &m.Raise, (*VersionRaise).Code)
+	}
 }
 
 // Code implements Codable.

@@ -5,10 +5,6 @@ import (
 	"reflect"
 )
 
-// WireVersion identifies the encoding of messages. Peers exchange it in their
-// handshake. Increase it when the encoding of an existing kind changes.
-const WireVersion = 11
-
 // maxRelayedKind is the last kind that a RelayedMessage may contain.
 const maxRelayedKind = 10
 
@@ -65,6 +61,7 @@ var messageConstructors = [256]func() Codable{
 	58: newMessage[LoadReport],
 	59: newMessage[ClientMoves],
 	60: newMessage[RestoreChange],
+	63: newMessage[VersionRaise],
 
 	// Kinds 64 to 79 are for messages between sequencers.
 	64: newMessage[RaftMessage],
@@ -98,10 +95,15 @@ var messageKinds = func() map[reflect.Type]byte {
 	return kinds
 }()
 
-// AppendMessage appends the kind and the encoding of message to buffer. It
-// panics if the type of message is not registered.
+// AppendMessage is AppendMessageAt for the highest supported version.
 func AppendMessage(buffer []byte, message Message) []byte {
-	return Encode(append(buffer, getMessageKind(message)), message.(Codable))
+	return AppendMessageAt(buffer, SupportedVersions.Max, message)
+}
+
+// AppendMessageAt appends the kind of message and its encoding at version to
+// buffer. It panics if the type of message is not registered.
+func AppendMessageAt(buffer []byte, version ClusterVersion, message Message) []byte {
+	return EncodeAt(append(buffer, getMessageKind(message)), version, message.(Codable))
 }
 
 func getMessageKind(message Message) byte {
@@ -112,9 +114,12 @@ func getMessageKind(message Message) byte {
 	return kind
 }
 
-// DecodeMessage decodes exactly one message. The message aliases data, which
+// DecodeMessage is DecodeMessageAt for the highest supported version.
+func DecodeMessage(data []byte) (Message, error) { return DecodeMessageAt(data, SupportedVersions.Max) }
+
+// DecodeMessageAt decodes exactly one message. The message aliases data, which
 // must not be modified or reused afterwards.
-func DecodeMessage(data []byte) (Message, error) {
+func DecodeMessageAt(data []byte, version ClusterVersion) (Message, error) {
 	if len(data) == 0 {
 		return nil, fmt.Errorf("decode empty message: %w", ErrMalformedEncoding)
 	}
@@ -123,7 +128,7 @@ func DecodeMessage(data []byte) (Message, error) {
 		return nil, fmt.Errorf("decode unknown message kind %d: %w", data[0], ErrMalformedEncoding)
 	}
 	message := constructor()
-	if err := Decode(data[1:], message); err != nil {
+	if err := decodeAt(data[1:], version, message); err != nil {
 		return nil, fmt.Errorf("decode %T: %w", message, err)
 	}
 	return message, nil

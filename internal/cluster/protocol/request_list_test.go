@@ -74,7 +74,7 @@ func readAllGroups(reader *RequestReader, list RequestList) (requestCount int) {
 	return requestCount
 }
 
-// A change needs a new WireVersion. The sequencer's log uses the same integer and slice encodings.
+// A change needs a new ClusterVersion. The sequencer's log uses the same integer and slice encodings.
 func TestEncodingIsStable(t *testing.T) {
 	tag := Fingerprint{High: 1, Low: 2}
 	batch := &CommitBatch{Lease: 3, Number: 4, Watermark: 5, Requests: EncodeRequests(CommitRequest{

@@ -38,8 +38,12 @@ func (s *Sequencer) storeInitialMap(clusterMap *protocol.ClusterMap, isFirstStar
 	if !isEmpty || findMemberID(clusterMap.Voters, s.env.Address().Node) == 0 || !s.mayJoin(&protocol.Roster{ClusterID: clusterMap.ClusterID}) {
 		return
 	}
+	if err := s.config.AdoptVersion(clusterMap.GetClusterVersion()); err != nil {
+		s.env.Fail(err)
+		return
+	}
 	*s.state = state{getTime: s.env.Now, applied: bootstrapEntry, clusterMap: clusterMap, feeds: make([]partitionFeed, len(clusterMap.Partitions))}
-	snapshot := raftlog.Snapshot{Index: bootstrapEntry.Index, Term: bootstrapEntry.Term, Data: protocol.Encode(nil, s.state)}
+	snapshot := raftlog.Snapshot{Index: bootstrapEntry.Index, Term: bootstrapEntry.Term, Data: s.state.encodeValue(nil, s.state)}
 	if err := s.log.InstallSnapshot(snapshot); err != nil {
 		s.env.Fail(err)
 		return

@@ -7,9 +7,6 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
-// encodingVersion starts every command.
-const encodingVersion = 1
-
 // command is the content of a normal log entry. Its parts apply in field order.
 type command struct {
 	// head is the head that the leader assumed before this entry. A member
@@ -94,12 +91,6 @@ func (w *watermarks) advanceWatermarks(other watermarks) bool {
 	return *w != previous
 }
 
-func codeEncodingVersion(c *protocol.Codec) {
-	version := uint64(encodingVersion)
-	c.Uvarint(&version)
-	c.Require(version == encodingVersion)
-}
-
 func codeLeaseID(id *protocol.LeaseID, c *protocol.Codec) { protocol.CodeUint(c, id) }
 
 // codeTrim omits Bytes, which the entries of data formats 1 to 5 lack.
@@ -109,7 +100,7 @@ func codeTrim(trim *protocol.PartitionProgress, c *protocol.Codec) {
 }
 
 func (m *command) Code(c *protocol.Codec) {
-	codeEncodingVersion(c)
+	c.CodeVersion() // It is 1 in data formats 1 to 5.
 	c.Uvarint(&m.head)
 	c.Varint(&m.timestamp)
 	protocol.CodeSlice(c, &m.batches, (*decidedBatch).Code)

@@ -16,7 +16,9 @@ const DefaultMaxDirectGateways = placement.MaxPreferredGatewayCount + 16
 
 // Config configures a Sequencer. A zero limit or timeout selects its default.
 type Config struct {
-	FS vfs.FS
+	// AdoptVersion is called with the applied cluster version before anything is encoded at it. An error stops the node.
+	AdoptVersion func(protocol.ClusterVersion) error
+	FS           vfs.FS
 	// Directory holds the Raft log and its snapshot.
 	Directory string
 	// ClusterID, unless 0, is the cluster of the node's other data. New refuses the directory of another one.
@@ -62,6 +64,9 @@ type Config struct {
 }
 
 func (c Config) applyDefaults() Config {
+	if c.AdoptVersion == nil {
+		c.AdoptVersion = protocol.SupportedVersions.CheckVersion
+	}
 	c.WindowCapacity = cmp.Or(c.WindowCapacity, 1<<19)
 	c.ScanLimit = cmp.Or(c.ScanLimit, window.DefaultScanLimit)
 	c.SnapshotInterval = cmp.Or(c.SnapshotInterval, 1<<16)

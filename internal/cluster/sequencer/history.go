@@ -88,7 +88,7 @@ func (s *Sequencer) proposeHistory() {
 		start.expired = append(start.expired, s.state.leases[index].id)
 	}
 	// The next flush repeats a dropped proposal.
-	if s.member.node.Propose(protocol.Encode(nil, &start)) == nil {
+	if s.member.node.Propose(s.state.encodeValue(nil, &start)) == nil {
 		s.env.Logger().Warn("starting a new history after a forced recovery; positions beyond the head are assigned again", "head", s.state.head)
 	}
 }

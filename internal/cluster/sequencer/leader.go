@@ -228,7 +228,7 @@ func (l *leader) proposeCommand() {
 		}
 	}
 	// Raft copies the data, so the buffer is reusable.
-	l.buffer = protocol.Encode(l.buffer[:0], &l.open)
+	l.buffer = l.state.encodeValue(l.buffer[:0], &l.open)
 	l.proposeEntry(func() error { return l.member.node.Propose(l.buffer) })
 	l.open, l.openBytes = command{head: l.window.Head(), batches: l.open.batches[:0]}, 0
 	l.openCommits = l.openCommits[:0]

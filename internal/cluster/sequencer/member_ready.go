@@ -89,6 +89,9 @@ func (m *member) applyEntries(request *raftpb.Message) error {
 		} else if err != nil {
 			return err
 		}
+		if err := m.config.AdoptVersion(m.state.clusterMap.GetClusterVersion()); err != nil {
+			return err
+		}
 		if change != nil {
 			m.node.ApplyConfChange(change)
 			// A restart with the previous roster of four or six voters would need one more report, possibly of a removed voter.

@@ -114,6 +114,11 @@ func New(env machine.Environment, config Config) (*Sequencer, error) {
 	if err = s.loadPeers(); err != nil {
 		return nil, fmt.Errorf("load the processes of the voters from %s: %w", config.Directory, err)
 	}
+	if s.state.clusterMap != nil {
+		if err := config.AdoptVersion(s.state.clusterMap.GetClusterVersion()); err != nil {
+			return nil, err
+		}
+	}
 	s.adoptMap(s.state.clusterMap)
 	if hasFormed(&s.stored.roster) {
 		s.adoptRoster(s.stored.roster)
@@ -154,7 +159,7 @@ func (s *Sequencer) Step(from protocol.Address, message protocol.Message) {
 			s.routes.recordRelayedRequest(relayed.Gateway, from.Node)
 			s.routeToLeader(relayed.Gateway, relayed.Message)
 		}
-	case *protocol.Register, *protocol.Heartbeat, *protocol.Drain, *protocol.BarrierRequest, *protocol.RestoreChange:
+	case *protocol.Register, *protocol.Heartbeat, *protocol.Drain, *protocol.VersionRaise, *protocol.BarrierRequest, *protocol.RestoreChange:
 		s.routeToLeader(from, message)
 	case *protocol.FeedRequest:
 		s.handleFeedRequest(from, message)

@@ -90,13 +90,16 @@ func (m *member) compactIfDue() {
 	for _, upload := range m.uploads {
 		retainedAfter = min(retainedAfter, upload.snapshot.Index)
 	}
-	m.log.StartCompaction(frozen.applied, retainedAfter, func() []byte { return protocol.Encode(make([]byte, 0, len(previous.Data)), frozen) })
+	m.log.StartCompaction(frozen.applied, retainedAfter, func() []byte { return frozen.encodeValue(make([]byte, 0, len(previous.Data)), frozen) })
 }
 
 func (m *member) installSnapshot(received *raftpb.Snapshot) error {
 	m.env.Probe("sequencer_snapshot_installed")
 	snapshot := raftlog.Snapshot{Index: received.GetMetadata().GetIndex(), Term: received.GetMetadata().GetTerm(), Data: received.GetData()}
 	if err := m.state.restoreSnapshot(snapshot); err != nil {
+		return err
+	}
+	if err := m.config.AdoptVersion(m.state.clusterMap.GetClusterVersion()); err != nil {
 		return err
 	}
 	return m.log.InstallSnapshot(snapshot)

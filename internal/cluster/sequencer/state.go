@@ -238,14 +238,15 @@ func (s *state) cloneState() *state {
 	return &frozen
 }
 
-// snapshotVersion starts every snapshot. Version 2 added termStarts, version 3 the map's history and keyFences,
-// version 4 the nonces of termStarts, and version 5 the list of histories and the summaries of fences.
-const snapshotVersion = 5
+// encodeValue appends a command or a snapshot at the applied cluster version. A proposed one may never commit.
+func (s *state) encodeValue(buffer []byte, value protocol.Codable) []byte {
+	return protocol.EncodeAt(buffer, s.clusterMap.GetClusterVersion(), value)
+}
 
+// Code codes a snapshot. Version 2 added termStarts, version 3 the map's history and keyFences,
+// version 4 the nonces of termStarts, and version 5 the list of histories and the summaries of fences. Later ones are cluster versions.
 func (s *state) Code(c *protocol.Codec) {
-	version := uint64(snapshotVersion)
-	c.Uvarint(&version)
-	c.Require(1 <= version && version <= snapshotVersion)
+	version := c.CodeVersion()
 	c.Uvarint(&s.head)
 	c.Varint(&s.timestamp)
 	protocol.CodeOptional(c, &s.clusterMap, (*protocol.ClusterMap).CodePlacement)

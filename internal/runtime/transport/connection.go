@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"io"
 	"net"
@@ -35,6 +36,8 @@ type connection struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
+	// versions are those that its frames may have.
+	versions     protocol.VersionRange
 	isCompressed bool
 	// received is signalled by the bytes of every frame that has messages.
 	received chan struct{}
@@ -98,18 +101,25 @@ func (c *connection) receiveFrames() error {
 	t := c.transport
 	defer c.cancel()
 	t.goroutines.Go(c.sendKeepalives)
-	deliver := func(received envelope, size int) {
+	var label frameLabel
+	deliver := func(received envelope, size int) error {
+		if err := t.adoptFrameVersion(label, received); err != nil {
+			return err
+		}
 		t.config.Deliver(protocol.Address{Node: c.peer, Actor: received.from}, received.to, received.message, size)
+		return nil
 	}
 	reader := bufio.NewReaderSize(c, readBufferBytes)
 	bodyReader := &notifyingReader{Reader: reader, received: c.received}
 	for {
-		clusterID, body, frameBytes, err := readFrame(reader, bodyReader)
+		nextLabel, body, frameBytes, err := readFrame(reader, bodyReader)
 		if err != nil {
 			return err
 		}
 		t.Statistics.ReceivedBytes.Add(uint64(frameBytes))
-		if err := t.checkClusterID(clusterID); err != nil {
+		label = nextLabel
+		// After a raise, the frames of a peer that cannot follow still have a version of the connection.
+		if err := cmp.Or(t.checkClusterID(label.clusterID), c.versions.CheckVersion(max(label.version, t.config.VersionStore.GetVersion()))); err != nil {
 			return err
 		}
 		t.processes.supersedeEarlierProcesses(c)
@@ -117,7 +127,7 @@ func (c *connection) receiveFrames() error {
 		if !c.isAlive() {
 			return io.EOF
 		}
-		if err := decodeMessages(body, deliver); err != nil {
+		if err := decodeMessages(body, label.version, deliver); err != nil {
 			return err
 		}
 	}
@@ -151,7 +161,8 @@ func (c *connection) sendKeepalives() {
 		if !c.transport.sleepUnlessClosed(keepaliveInterval) {
 			return
 		}
-		if frame, _ := encodeFrame(nil, c.transport.clusterID.Load(), nil); !c.hasWritten.Load() && c.writeFrame(frame) != nil {
+		label, err := c.getFrameLabel()
+		if frame, _ := encodeFrame(nil, label, nil); err != nil || !c.hasWritten.Load() && c.writeFrame(frame) != nil {
 			c.cancel()
 		}
 	}

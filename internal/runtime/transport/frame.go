@@ -14,14 +14,14 @@ import (
 
 // A frame has this layout, with little-endian integers:
 //
-//	frame   = crc32c(rest):uint32 length:uint32 cluster:uint64 message...
+//	frame   = crc32c(rest):uint32 length:uint32 cluster:uint64 version:uint16 message...
 //	message = from:uint8 to:uint8 length:uint32 encoding
 //
 // Every frame repeats the cluster ID, because either end may have learned its
 // own after the handshake. With compressedFlag in its length, a frame holds its
 // messages as one S2 block.
 const (
-	frameHeaderBytes   = 16
+	frameHeaderBytes   = 18
 	messageHeaderBytes = 6
 	// targetFrameBytes ends a frame after the message that reaches it.
 	targetFrameBytes = 256 << 10
@@ -39,6 +39,12 @@ var (
 	checksumTable   = crc32.MakeTable(crc32.Castagnoli)
 )
 
+// frameLabel names the cluster of a frame, and the version of its encodings.
+type frameLabel struct {
+	clusterID uint64
+	version   protocol.ClusterVersion
+}
+
 // envelope is a message with the actors at its two ends.
 type envelope struct {
 	from, to protocol.Actor
@@ -46,16 +52,17 @@ type envelope struct {
 }
 
 // encodeFrame overwrites buffer with a frame of the first messageCount of pending.
-func encodeFrame(buffer []byte, clusterID uint64, pending []envelope) (frame []byte, messageCount int) {
+func encodeFrame(buffer []byte, label frameLabel, pending []envelope) (frame []byte, messageCount int) {
 	frame = append(buffer[:0], make([]byte, frameHeaderBytes)...)
 	for ; messageCount < len(pending) && len(frame) < targetFrameBytes; messageCount++ {
 		next := pending[messageCount]
 		frame = append(frame, byte(next.from), byte(next.to), 0, 0, 0, 0)
 		start := len(frame)
-		frame = protocol.AppendMessage(frame, next.message)
+		frame = protocol.AppendMessageAt(frame, label.version, next.message)
 		binary.LittleEndian.PutUint32(frame[start-4:], uint32(len(frame)-start))
 	}
-	binary.LittleEndian.PutUint64(frame[8:], clusterID)
+	binary.LittleEndian.PutUint64(frame[8:], label.clusterID)
+	binary.LittleEndian.PutUint16(frame[16:], uint16(label.version))
 	sealFrame(frame, 0)
 	return frame, messageCount
 }
@@ -89,30 +96,31 @@ func decompressBody(block []byte) ([]byte, error) {
 
 // readFrame reads a header from reader and its body from bodyReader. It allocates each body, because decoded messages alias it.
 // frameBytes is the size of the frame as it was sent.
-func readFrame(reader, bodyReader io.Reader) (clusterID uint64, body []byte, frameBytes int, err error) {
+func readFrame(reader, bodyReader io.Reader) (label frameLabel, body []byte, frameBytes int, err error) {
 	var header [frameHeaderBytes]byte
 	if _, err := io.ReadFull(reader, header[:]); err != nil {
-		return 0, nil, 0, err
+		return label, nil, 0, err
 	}
 	flaggedLength := binary.LittleEndian.Uint32(header[4:])
 	length := flaggedLength &^ compressedFlag
 	if length > maxFrameBytes {
-		return 0, nil, 0, fmt.Errorf("%w: length %d exceeds %d", errCorruptFrame, length, maxFrameBytes)
+		return label, nil, 0, fmt.Errorf("%w: length %d exceeds %d", errCorruptFrame, length, maxFrameBytes)
 	}
 	body = make([]byte, length)
 	if _, err := io.ReadFull(bodyReader, body); err != nil {
-		return 0, nil, 0, err
+		return label, nil, 0, err
 	}
 	if crc32.Update(crc32.Checksum(header[4:], checksumTable), checksumTable, body) != binary.LittleEndian.Uint32(header[:]) {
-		return 0, nil, 0, errCorruptFrame
+		return label, nil, 0, errCorruptFrame
 	}
 	if flaggedLength&compressedFlag != 0 {
 		body, err = decompressBody(body)
 	}
-	return binary.LittleEndian.Uint64(header[8:]), body, frameHeaderBytes + int(length), err
+	label = frameLabel{clusterID: binary.LittleEndian.Uint64(header[8:]), version: protocol.ClusterVersion(binary.LittleEndian.Uint16(header[16:]))}
+	return label, body, frameHeaderBytes + int(length), err
 }
 
-func decodeMessages(body []byte, deliver func(received envelope, size int)) error {
+func decodeMessages(body []byte, version protocol.ClusterVersion, deliver func(received envelope, size int) error) error {
 	for len(body) > 0 {
 		if len(body) < messageHeaderBytes {
 			return errCorruptFrame
@@ -121,11 +129,13 @@ func decodeMessages(body []byte, deliver func(received envelope, size int)) erro
 		if end > uint64(len(body)) {
 			return errCorruptFrame
 		}
-		message, err := protocol.DecodeMessage(body[messageHeaderBytes:end:end])
+		message, err := protocol.DecodeMessageAt(body[messageHeaderBytes:end:end], version)
+		if err == nil {
+			err = deliver(envelope{from: protocol.Actor(body[0]), to: protocol.Actor(body[1]), message: message}, int(end))
+		}
 		if err != nil {
 			return err
 		}
-		deliver(envelope{from: protocol.Actor(body[0]), to: protocol.Actor(body[1]), message: message}, int(end))
 		body = body[end:]
 	}
 	return nil

@@ -23,7 +23,7 @@ func TestFrameIsCompressedOnlyIfItShrinks(t *testing.T) {
 		"random":     {random, false},
 		"short":      {make([]byte, 100), false},
 	} {
-		frame, _ := encodeFrame(nil, 7, []envelope{{message: &protocol.PrepareBatch{Records: []protocol.PreparedRecord{{Record: test.record}}}}})
+		frame, _ := encodeFrame(nil, frameLabel{7, protocol.FirstClusterVersion}, []envelope{{message: &protocol.PrepareBatch{Records: []protocol.PreparedRecord{{Record: test.record}}}}})
 		sent := compressFrame(bytes.Clone(frame), &scratch)
 		require.Equal(t, test.isCompressed, len(sent) < len(frame), name)
 		clusterID, body, err := parseFrame(sent)
@@ -42,8 +42,8 @@ func TestCompressedFrameAboveTheSizeLimitIsRefused(t *testing.T) {
 
 func parseFrame(frame []byte) (clusterID uint64, body []byte, err error) {
 	reader := bytes.NewReader(frame)
-	clusterID, body, _, err = readFrame(reader, reader)
-	return clusterID, body, err
+	label, body, _, err := readFrame(reader, reader)
+	return label.clusterID, body, err
 }
 
 func TestTransferOnOneHostIsCompressedAndCountedAsSent(t *testing.T) {

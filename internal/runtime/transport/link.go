@@ -99,8 +99,13 @@ func (l *link) sendMessages(pending []envelope) {
 		if c == nil {
 			break
 		}
+		label, err := c.getFrameLabel()
+		if err != nil {
+			c.cancel()
+			break
+		}
 		var messageCount int
-		l.buffer, messageCount = encodeFrame(l.buffer, l.transport.clusterID.Load(), pending)
+		l.buffer, messageCount = encodeFrame(l.buffer, label, pending)
 		// A copy is then about as large as the compressed log that it fills, on one host too.
 		if c.isCompressed || l.class == classBulk && l.transport.config.TLS == nil {
 			l.buffer = compressFrame(l.buffer, &l.scratch)

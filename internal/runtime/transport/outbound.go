@@ -21,7 +21,7 @@ func (t *Transport) openConnection(dialContext context.Context, socket net.Conn,
 		}
 		c.Conn = tls.Client(c.socket, config)
 	}
-	hello, err := t.exchangeHello(c.Conn, key.peer, key.class == classControl)
+	hello, err := t.exchangeHello(c, key.peer, key.class == classControl)
 	if err == nil && key.class != classSeed {
 		err = hello.CheckNode(key.peer)
 	}

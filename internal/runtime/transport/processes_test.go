@@ -32,7 +32,7 @@ func (n *testNode) registerProcess(nonce, incarnation uint64) {
 }
 
 func (n *testNode) requireConnected(t *testing.T, socket net.Conn) {
-	frame, _ := encodeFrame(nil, 0, []envelope{{message: &protocol.HeadRequest{ID: 7}}})
+	frame, _ := encodeFrame(nil, frameLabel{0, protocol.FirstClusterVersion}, []envelope{{message: &protocol.HeadRequest{ID: 7}}})
 	_, err := socket.Write(frame)
 	require.NoError(t, err)
 	require.Equal(t, &protocol.HeadRequest{ID: 7}, n.receiveDelivery(t).message)

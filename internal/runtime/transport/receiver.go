@@ -31,7 +31,7 @@ func (t *Transport) serveConnection(socket net.Conn) {
 	if t.config.TLS != nil {
 		c.Conn = tls.Server(c.socket, t.getTLSConfig(c.ctx, c.cancel))
 	}
-	hello, err := t.exchangeHello(c.Conn, "", false)
+	hello, err := t.exchangeHello(c, "", false)
 	if c.peer = protocol.NodeID(hello.Node); err == nil {
 		t.reportLaterRegistration(&hello)
 		err = t.processes.addConnection(c, hello.Process)

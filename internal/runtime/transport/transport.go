@@ -49,6 +49,9 @@ type Config struct {
 	ClusterID uint64
 	// Nonce is that of the process's registration. With 0, peers do not tell it from other processes of Node.
 	Nonce uint64
+	// Versions are those that the binary supports. VersionStore may be nil.
+	Versions     protocol.VersionRange
+	VersionStore VersionStore
 	// Seeds are the names at which any node may answer a Discover message.
 	Seeds []string
 	// UsesRawSyscalls selects tcp.UseRawSyscalls for dialed connections.
@@ -76,13 +79,14 @@ type Statistics struct {
 type Transport struct {
 	Statistics Statistics
 
-	config      Config
-	clusterID   atomic.Uint64
-	foreignPeer atomic.Pointer[handshake.Hello]
-	warnings    rate.Sometimes
-	ctx         context.Context
-	cancel      context.CancelFunc
-	goroutines  sync.WaitGroup
+	config         Config
+	clusterID      atomic.Uint64
+	foreignPeer    atomic.Pointer[handshake.Hello]
+	versionRefusal atomic.Pointer[error]
+	warnings       rate.Sometimes
+	ctx            context.Context
+	cancel         context.CancelFunc
+	goroutines     sync.WaitGroup
 
 	// accepted maps a protocol.NodeID to the latest control *connection that it dialed.
 	accepted  sync.Map
@@ -96,6 +100,9 @@ type Transport struct {
 func Start(config Config) *Transport {
 	if config.Resolve == nil {
 		config.Resolve = tcp.Resolve
+	}
+	if config.VersionStore == nil {
+		config.VersionStore = unstoredVersion{}
 	}
 	t := &Transport{
 		config:   config,
@@ -171,20 +178,24 @@ func (t *Transport) Close() {
 }
 
 // exchangeHello runs the handshake, which is the same at both ends. dialed is empty at the accepting one.
-func (t *Transport) exchangeHello(connection net.Conn, dialed protocol.NodeID, isShared bool) (hello handshake.Hello, err error) {
+func (t *Transport) exchangeHello(connection *connection, dialed protocol.NodeID, isShared bool) (hello handshake.Hello, err error) {
 	if err := connection.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return hello, err
 	}
 	own := handshake.Hello{ClusterID: t.clusterID.Load(), Node: string(t.config.Node), IsShared: isShared, Process: t.processes.getOwnProcess()}
 	own.DialedNode, own.DialedIncarnation = string(dialed), t.processes.getIncarnation(dialed, own.Process.HistoryID)
+	own.Versions, own.ClusterVersion = t.config.Versions, t.config.VersionStore.GetVersion()
 	if err := handshake.Write(connection, own); err != nil {
 		return hello, err
 	}
-	if hello, err = handshake.Read(connection); err != nil {
+	if hello, err = handshake.Read(connection.Conn); err != nil {
 		return hello, err
 	}
 	if err := t.checkClusterID(hello.ClusterID); err != nil {
 		t.foreignPeer.Store(new(hello))
+		return hello, err
+	}
+	if connection.versions, err = t.negotiateVersions(own, hello); err != nil {
 		return hello, err
 	}
 	return hello, connection.SetDeadline(time.Time{})

@@ -83,7 +83,7 @@ func readFirstMessage(t *testing.T, connection net.Conn) protocol.Message {
 	_, body, _, err := readFrame(connection, connection)
 	require.NoError(t, err)
 	var messages []protocol.Message
-	require.NoError(t, decodeMessages(body, func(received envelope, _ int) { messages = append(messages, received.message) }))
+	require.NoError(t, decodeMessages(body, protocol.FirstClusterVersion, func(received envelope, _ int) error { messages = append(messages, received.message); return nil }))
 	return messages[0]
 }
 
@@ -120,7 +120,7 @@ func TestFrameOfClusterJoinedAfterHandshakeIsRefused(t *testing.T) {
 	connection, err := net.Dial("tcp", string(receiver.address.Node))
 	require.NoError(t, err)
 	completeHandshake(t, connection, 0)
-	frame, _ := encodeFrame(nil, 2, []envelope{{message: &protocol.HeadRequest{}}})
+	frame, _ := encodeFrame(nil, frameLabel{2, protocol.FirstClusterVersion}, []envelope{{message: &protocol.HeadRequest{}}})
 	_, err = connection.Write(frame)
 	require.NoError(t, err)
 	_, err = io.ReadAll(connection)
@@ -153,7 +153,7 @@ func TestStalledBulkLinkDropsOverflowAndDoesNotBlockControlMessages(t *testing.T
 }
 
 func TestEveryFlippedByteOfFrameIsDetected(t *testing.T) {
-	frame, messageCount := encodeFrame(nil, 9, []envelope{{message: &protocol.HeadRequest{ID: 1}}, {message: &protocol.HeadReply{Head: 2}}})
+	frame, messageCount := encodeFrame(nil, frameLabel{9, protocol.FirstClusterVersion}, []envelope{{message: &protocol.HeadRequest{ID: 1}}, {message: &protocol.HeadReply{Head: 2}}})
 	require.Equal(t, 2, messageCount)
 	for index := range frame {
 		damaged := bytes.Clone(frame)
@@ -174,14 +174,14 @@ func TestHandshakeNamesWrongVersionAndWrongProtocol(t *testing.T) {
 }
 
 func FuzzDecodeStream(f *testing.F) {
-	frame, _ := encodeFrame(nil, 1, []envelope{{message: &protocol.RaftMessage{Payload: []byte("payload")}}})
+	frame, _ := encodeFrame(nil, frameLabel{1, protocol.FirstClusterVersion}, []envelope{{message: &protocol.RaftMessage{Payload: []byte("payload")}}})
 	f.Add(frame[frameHeaderBytes:])
 	var buffer bytes.Buffer
 	require.NoError(f, handshake.Write(&buffer, handshake.Hello{ClusterID: 1, Node: "mock"}))
 	f.Add(buffer.Bytes())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		decodedBytes := 0
-		if decodeMessages(data, func(_ envelope, size int) { decodedBytes += size }) == nil {
+		if decodeMessages(data, protocol.FirstClusterVersion, func(_ envelope, size int) error { decodedBytes += size; return nil }) == nil {
 			require.Len(t, data, decodedBytes)
 		}
 		if hello, err := handshake.Read(bytes.NewReader(data)); err == nil {

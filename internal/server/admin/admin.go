@@ -5,9 +5,10 @@ import "errors"
 
 // The paths of the operator requests. Each takes a POST with a JSON body.
 const (
-	InitPath    = "/v1/admin/init"
-	DrainPath   = "/v1/admin/drain"
-	RecoverPath = "/v1/admin/recover-sequencer"
+	InitPath         = "/v1/admin/init"
+	DrainPath        = "/v1/admin/drain"
+	RaiseVersionPath = "/v1/admin/raise-version"
+	RecoverPath      = "/v1/admin/recover-sequencer"
 )
 
 // DefaultPartitionCount is the partition count of a new cluster.
@@ -22,6 +23,11 @@ type InitRequest struct {
 	// partitions are placed.
 	NodeCount      int `json:"nodeCount"`
 	PartitionCount int `json:"partitionCount"`
+}
+
+// RaiseVersionRequest raises the cluster version. It succeeds if the cluster already has Version.
+type RaiseVersionRequest struct {
+	Version uint16 `json:"version"`
 }
 
 // DrainRequest moves every replica and the vote off a node.

@@ -41,6 +41,11 @@ func (c *Client) Drain(ctx context.Context, request DrainRequest) error {
 	return c.postJSON(ctx, DrainPath, request)
 }
 
+// RaiseVersion raises the cluster version, which cannot be undone.
+func (c *Client) RaiseVersion(ctx context.Context, request RaiseVersionRequest) error {
+	return c.postJSON(ctx, RaiseVersionPath, request)
+}
+
 // RecoverSequencer lets the node's voter vote without verifying its log.
 func (c *Client) RecoverSequencer(ctx context.Context) error {
 	return c.postJSON(ctx, RecoverPath, struct{}{})

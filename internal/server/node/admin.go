@@ -42,6 +42,12 @@ func (n *Node) drainNode(ctx context.Context, request admin.DrainRequest) error 
 	return n.runMembershipOperation(ctx, func(done func(error)) { n.membership.machine.Drain(protocol.NodeID(request.Node), done) })
 }
 
+func (n *Node) raiseVersion(ctx context.Context, request admin.RaiseVersionRequest) error {
+	return n.runMembershipOperation(ctx, func(done func(error)) {
+		n.membership.machine.RaiseVersion(protocol.ClusterVersion(request.Version), done)
+	})
+}
+
 func (n *Node) runMembershipOperation(ctx context.Context, start func(done func(error))) error {
 	results := make(chan error, 1)
 	n.membership.loop.Post(func() { start(func(err error) { results <- err }) })
@@ -67,6 +73,7 @@ func (n *Node) recoverSequencer(ctx context.Context, _ struct{}) error {
 func (n *Node) registerAdminHandlers(server *api.Server) {
 	handleAdminRequest(server, admin.InitPath, n.Initialize)
 	handleAdminRequest(server, admin.DrainPath, n.drainNode)
+	handleAdminRequest(server, admin.RaiseVersionPath, n.raiseVersion)
 	handleAdminRequest(server, admin.RecoverPath, n.recoverSequencer)
 }
 

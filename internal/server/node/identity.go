@@ -22,6 +22,7 @@ const (
 	// It also added content hashes and the log's end to the index runs.
 	// Version 6 replaced the forks in the sequencer's entries and snapshot by the list of histories.
 	// It also added the bounds of appends to the index runs.
+	// It is the last: later encodings follow the cluster version, which versionMarker stores.
 	formatVersion       = 6
 	oldestFormatVersion = 1
 	// maxKnownPeerCount bounds the remembered peers, besides the voters.
@@ -61,6 +62,10 @@ func (n *Node) openDataDirectory() error {
 	}
 	n.closers = append(n.closers, lock.Close)
 
+	n.versionMarker = &versionMarker{fileSystem: vfs.Default, directory: directory, supported: protocol.SupportedVersions, onFailure: n.reportFailure}
+	if err := n.versionMarker.loadVersion(); err != nil {
+		return fmt.Errorf("data-dir: %s: %w", directory, err)
+	}
 	// The replica checks this only after the node has registered, which would disturb the cluster at each restart.
 	if err := divergence.Check(vfs.Default, n.getPath("replica")); err != nil {
 		return fmt.Errorf("data-dir: %w", err)
@@ -77,6 +82,8 @@ func (n *Node) openDataDirectory() error {
 			directory, n.identity.FormatVersion, oldestFormatVersion, formatVersion)
 	case n.identity.Node != n.info.ID:
 		return fmt.Errorf("data-dir: %s belongs to node %s, not %s; restore advertise-address or use an empty directory", directory, n.identity.Node, n.info.ID)
+	case n.identity.FormatVersion < formatVersion && !protocol.SupportedVersions.Contains(protocol.FirstClusterVersion):
+		return fmt.Errorf("data-dir: %s: %w", directory, protocol.SupportedVersions.CheckVersion(protocol.FirstClusterVersion))
 	case needsWrite || n.identity.FormatVersion < formatVersion:
 		return n.rewriteIdentity()
 	}

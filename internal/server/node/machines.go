@@ -74,6 +74,8 @@ func (n *Node) startMachines() error {
 		Logger:    n.config.Logger,
 		Deliver:   n.deliverMessage,
 
+		Versions:            n.info.Versions,
+		VersionStore:        n.versionMarker,
 		UsesRawSyscalls:     usesRawSyscalls,
 		OnLaterRegistration: n.reportLaterRegistration,
 	})
@@ -171,6 +173,7 @@ func (n *Node) startSequencer(loop *eventloop.Loop) error {
 		KnownVersion:   n.getKnownVersion(),
 		IdentifySeed:   n.newSeedIdentifier(loop),
 
+		AdoptVersion:            n.versionMarker.AdoptVersion,
 		GetPeerProcesses:        n.transport.GetPeerProcesses,
 		HasSeveralInitialVoters: n.identity.HasSeveralInitialVoters,
 	})
@@ -223,6 +226,9 @@ func (n *Node) reportLaterRegistration(peer protocol.NodeID, incarnation uint64)
 
 // publishView runs as a step of the membership machine.
 func (n *Node) publishView(view *protocol.View) {
+	if n.versionMarker.AdoptVersion(view.Map.GetClusterVersion()) != nil {
+		return // The node is stopping.
+	}
 	n.transport.SetClusterID(view.Map.ClusterID)
 	// The API must know the cluster ID before any lane answers a call.
 	n.view.Store(view)

@@ -35,6 +35,7 @@ type nodeCollector struct{ node *Node }
 func (nodeCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c nodeCollector) Collect(sink chan<- prometheus.Metric) {
+	c.node.collectVersionMetrics(sink)
 	c.node.collectRoleMetrics(sink)
 	c.node.collectDeciderMetrics(sink)
 	c.node.collectTrafficMetrics(sink)
@@ -96,6 +97,15 @@ func (n *Node) collectHealthMetrics(sink metricSink) {
 	}
 	if n.sequencer.loop != nil {
 		sink.addFlag("sequencer_leader", "1 on a sequencer leader that commits.", report.Leader == n.info.ID)
+	}
+}
+
+func (n *Node) collectVersionMetrics(sink metricSink) {
+	sink.addMetric(prometheus.GaugeValue, "build_info", "1, with the release of the binary.", prometheus.Labels{"version": n.info.Release}, 1)
+	sink.addGauge("min_cluster_version", "Lowest cluster version that the binary supports.", float64(n.info.Versions.Min))
+	sink.addGauge("max_cluster_version", "Highest cluster version that the binary supports.", float64(n.info.Versions.Max))
+	if view := n.view.Load(); view != nil {
+		sink.addGauge("cluster_version", "Version of the encodings that the cluster uses.", float64(view.Map.GetClusterVersion()))
 	}
 }
 

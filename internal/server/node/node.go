@@ -39,6 +39,8 @@ type Node struct {
 	// view is nil until the node has registered.
 	view atomic.Pointer[protocol.View]
 
+	versionMarker *versionMarker
+
 	// identity and isWritingIdentity belong to the membership loop once it runs.
 	identity          identity
 	isWritingIdentity bool
@@ -61,7 +63,7 @@ func Start(config Config) (*Node, error) {
 	}
 	n := &Node{
 		config:         config,
-		info:           protocol.NodeInfo{Zone: config.Zone, Machine: config.Machine, Roles: roles},
+		info:           protocol.NodeInfo{Zone: config.Zone, Machine: config.Machine, Roles: roles, Release: config.Version, Versions: protocol.SupportedVersions},
 		probes:         newProbeCounter(),
 		deciders:       monitoring.NewRegistry(),
 		failures:       make(chan error, 1),

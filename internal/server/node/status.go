@@ -46,6 +46,9 @@ func (n *Node) takeSnapshot() *health.Snapshot {
 			Action:      "correct data-dir or join on whichever of the two nodes is wrong",
 		}}
 	}
+	if refusal := n.transport.GetVersionRefusal(); refusal != nil && !s.Membership.Registered && !s.Membership.Connected {
+		s.Membership.Problems = append([]dcb.Problem{{Description: refusal.Error(), Action: "restart the node with a release that supports the cluster version"}}, s.Membership.Problems...)
+	}
 	for _, lane := range n.lanes {
 		if !queryActor(s, lane, laneMachine.Status).Ready && s.Membership.Registered && len(s.Faults) == 0 {
 			s.Faults = append(s.Faults, dcb.Problem{Description: "its gateway does not have the cluster map yet", Action: "wait"})
