@@ -40,7 +40,7 @@ type BatchedCall struct {
 	BarePosition uint64
 }
 
-// CallLabel is opaque to the lane, which returns it with the result.
+// CallLabel returns with the result. The lane reads only IsCheck: a used key answers a check, but fails an append without events.
 type CallLabel struct {
 	ID      uint64
 	Cost    int32

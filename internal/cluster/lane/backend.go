@@ -56,7 +56,7 @@ func (s *callbackSink[Result]) AcceptResults(results []backend.BatchedResult) {
 
 // submitRows submits calls as rows. Consecutive ones from one source share a batch.
 func submitRows[Request, Result any](
-	e entry, calls []backend.Call[Request, Result], convertRequest func(Request) *dcb.AppendRequest, convertResult func(*backend.BatchedResult) Result,
+	e entry, calls []backend.Call[Request, Result], isCheck bool, convertRequest func(Request) *dcb.AppendRequest, convertResult func(*backend.BatchedResult) Result,
 ) {
 	for len(calls) > 0 {
 		first, count := &calls[0], 1
@@ -70,7 +70,7 @@ func submitRows[Request, Result any](
 			if sink.callbacks[index] = call.Done; b == nil {
 				call.Done(*new(Result), translate.NewNotJoinedError())
 			} else {
-				b.AddAppend(convertRequest(call.Request), backend.BatchedCall{Label: backend.CallLabel{ID: uint64(index)}, Timeout: call.Timeout, BarePosition: call.BarePosition})
+				b.AddAppend(convertRequest(call.Request), backend.BatchedCall{Label: backend.CallLabel{ID: uint64(index), IsCheck: isCheck}, Timeout: call.Timeout, BarePosition: call.BarePosition})
 			}
 		}
 		if calls = calls[count:]; b != nil {
@@ -80,11 +80,11 @@ func submitRows[Request, Result any](
 }
 
 func (e entry) SubmitAppends(calls []backend.AppendCall) {
-	submitRows(e, calls, func(request *dcb.AppendRequest) *dcb.AppendRequest { return request }, func(result *backend.BatchedResult) dcb.AppendResult { return result.Result })
+	submitRows(e, calls, false, func(request *dcb.AppendRequest) *dcb.AppendRequest { return request }, func(result *backend.BatchedResult) dcb.AppendResult { return result.Result })
 }
 
 func (e entry) SubmitChecks(calls []backend.CheckCall) {
-	submitRows(e, calls, (*dcb.CheckRequest).ToAppend, (*backend.BatchedResult).GetCheckResult)
+	submitRows(e, calls, true, (*dcb.CheckRequest).ToAppend, (*backend.BatchedResult).GetCheckResult)
 }
 
 func (e entry) SubmitLocks(calls []backend.LockCall) {
@@ -138,7 +138,7 @@ func (e entry) SubmitKeyLookups(calls []backend.KeyCall) {
 			submitQuery(e, call, newKeyQuery)
 			continue
 		}
-		submitRows(e, calls[index:index+1], func(request *dcb.KeyRequest) *dcb.AppendRequest {
+		submitRows(e, calls[index:index+1], true, func(request *dcb.KeyRequest) *dcb.AppendRequest {
 			return (&dcb.CheckRequest{IdempotencyKey: request.IdempotencyKey, CallID: request.CallID, CallScope: request.CallScope}).ToAppend()
 		}, func(result *backend.BatchedResult) dcb.KeyStatus { return result.GetCheckResult().Key })
 	}

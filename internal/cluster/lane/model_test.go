@@ -154,7 +154,7 @@ func (w *workload) submitBatch() {
 	for range 1 + w.random.IntN(6) {
 		call := &recordedAppend{request: w.drawRequest(), minHead: w.head}
 		call.startedAt = w.now
-		batch.AddAppend(call.request, backend.BatchedCall{Label: backend.CallLabel{ID: uint64(len(w.appends))}})
+		batch.AddAppend(call.request, backend.BatchedCall{Label: backend.CallLabel{ID: uint64(len(w.appends)), IsCheck: len(call.request.Events) == 0}})
 		w.appends = append(w.appends, call)
 	}
 	batch.Submit(wallTime, 0, false)

@@ -121,7 +121,7 @@ func answerUsedKey(n *intake, keys *reader, r *row, position uint64, hasEqualDig
 			n.failRow(r, err)
 		case use.status.FirstPosition != position:
 			n.failRow(r, translate.NewMissingAppendError(r.keyPartition, position))
-		case len(r.commit.Events) == 0:
+		case r.call.Label.IsCheck:
 			n.finishRow(r, dcb.AppendResult{}, nil).Key = &use.status
 		case r.contentDigest == use.contentDigest:
 			n.acknowledgeRow(r, position, true)
