@@ -26,7 +26,7 @@ func (e entry) openBatch(source backend.BatchSource) *batch {
 		return nil
 	}
 	b := takeBatch(source.ExpectedBytes)
-	b.BatchSource, b.entry, b.identity = source, e, known
+	b.BatchSource, b.entry, b.identity, b.isPipelined = source, e, known, true
 	b.names.startColumn(known.hasher)
 	return b
 }
@@ -61,7 +61,7 @@ func submitRows[Request, Result any](
 	for len(calls) > 0 {
 		first, count := &calls[0], 1
 		for count < min(len(calls), maxCallbackRows) && calls[count].Context == first.Context && calls[count].Caller == first.Caller &&
-			calls[count].ReceivedAt.Equal(first.ReceivedAt) && calls[count].IsLight == first.IsLight {
+			calls[count].ReceivedAt.Equal(first.ReceivedAt) && calls[count].IsLight == first.IsLight && calls[count].IsPipelined == first.IsPipelined {
 			count++
 		}
 		sink := &callbackSink[Result]{make([]func(Result, error), count), convertResult}
@@ -74,6 +74,7 @@ func submitRows[Request, Result any](
 			}
 		}
 		if calls = calls[count:]; b != nil {
+			b.isPipelined = first.IsPipelined
 			b.Submit(time.Time{}, 0, first.IsLight)
 		}
 	}

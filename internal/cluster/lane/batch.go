@@ -32,6 +32,9 @@ type row struct {
 	member *member
 	// contender is nil unless the row has a contended item.
 	contender *contender
+	// longCheck is set while a guard is being summed apart from an epoch. The timeouts of the row exclude checkDuration.
+	longCheck     *longCheck
+	checkDuration time.Duration
 	// header is as in protocol/row_header.go, and events as in protocol.AppendEvents. The key starts at header[summaryBytes].
 	header, events []byte
 	contentDigest  uint64
@@ -73,6 +76,26 @@ type guardRange struct{ after, lastMatch uint64 }
 // markConflict records that the committed event at position fails the guard at guardIndex.
 func (r *row) markConflict(guardIndex int, position uint64) {
 	r.hasConflict, r.skipsWrite, r.conflictGuard, r.ranges[guardIndex].lastMatch = true, true, uint16(guardIndex), position
+	r.endLongCheck()
+}
+
+// isPlainCondition reports whether any match fails the guard at guardIndex.
+func (r *row) isPlainCondition(guardIndex int32) bool {
+	return guardIndex < int32(r.conditionCount) && !r.isInChain()
+}
+
+// addTotal takes the matches of the guard at guardIndex from its checked position through the position covered.
+func (r *row) addTotal(guardIndex int32, result *protocol.TotalResult, covered uint64) {
+	guard, lastMatch := &r.commit.Guards[guardIndex], &r.ranges[guardIndex].lastMatch
+	guard.Base, guard.Checked, *lastMatch = guard.Base.Add(protocol.Total(result.Total)), max(guard.Checked, covered), max(*lastMatch, result.Position)
+	if guard.Base.Count > 0 && r.isPlainCondition(guardIndex) && !r.hasConflict {
+		r.markConflict(int(guardIndex), *lastMatch)
+	}
+}
+
+// getAge returns the time that counts toward the lane's own timeouts of r.
+func (r *row) getAge(now time.Duration) time.Duration {
+	return now - r.batch.startedAt - r.checkDuration
 }
 
 // readEvent returns the event at offset in r.events, and the offset of the next one.
@@ -92,10 +115,11 @@ func (r *row) getKey() string { return string(r.header[r.summaryBytes:]) }
 // batch implements backend.Batch. After Submit it belongs to the lane, which reuses it when it has delivered all results.
 type batch struct {
 	backend.BatchSource
-	entry     entry
-	identity  *identity
-	isLight   bool
-	startTime time.Time
+	entry    entry
+	identity *identity
+	// isLight and isPipelined are as in backend.Call.
+	isLight, isPipelined bool
+	startTime            time.Time
 	// startedAt is startTime on the lane's clock. The timeouts of the calls had started delay earlier.
 	startedAt, delay time.Duration
 	unfinishedCount  int
@@ -239,7 +263,12 @@ func (b *batch) addParticipants(r *row) {
 	for index := range r.commit.Guards {
 		if tags := r.commit.Guards[index].Item.Tags; len(tags) > 0 {
 			addPartition(hasher.GetPartition(tags[0]))
+			continue
 		}
+		for partition := range protocol.PartitionID(hasher.PartitionCount) {
+			addPartition(partition)
+		}
+		break
 	}
 	r.participants = b.partitions[start:]
 }

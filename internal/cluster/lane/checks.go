@@ -41,9 +41,10 @@ type sharedTotal struct {
 
 // checkWriter builds the checks of one epoch at a time.
 type checkWriter struct {
-	topology *topology
-	history  *knownHistory
-	number   uint64
+	topology       *topology
+	history        *knownHistory
+	number         uint64
+	hasSharedTotal bool
 	// sets is parallel to topology.sets.
 	sets        []setChecks
 	shared      [sharedTotalSlots]sharedTotal
@@ -52,7 +53,7 @@ type checkWriter struct {
 
 func (w *checkWriter) startChecks(t *topology, history *knownHistory) {
 	w.topology, w.history, w.sets = t, history, resizeSlice(w.sets, len(t.sets))
-	w.number++
+	w.number, w.hasSharedTotal = w.number+1, false
 }
 
 // takeChecks returns a copy of the checks of a set, or nil if there are none.
@@ -77,7 +78,8 @@ func takeElements[T any](buffer *[]T) []T {
 	return elements
 }
 
-func (w *checkWriter) addRow(r *row, rowIndex int32) {
+func (w *checkWriter) addRow(a attempt, longChecks *longChecker) {
+	r, rowIndex := a.getRow(), a.index
 	head, recent := w.history.head, w.history.getRecentPosition()
 	r.pendingCheckCount = 0
 	if r.hasGeneratedKey && !r.isUncertain {
@@ -96,7 +98,9 @@ func (w *checkWriter) addRow(r *row, rowIndex int32) {
 			}
 			required = max(required, head-min(head, maxWindowScan))
 		}
-		if guard.Checked < required {
+		if guard.Checked < required && len(guard.Item.Tags) == 0 {
+			longChecks.addGuard(a, int32(index))
+		} else if guard.Checked < required {
 			total := w.findOrAddTotal(guard)
 			checks := &w.sets[total.setIndex]
 			checks.waiters = append(checks.waiters, totalWaiter{rowIndex, int32(index), total.totalIndex})
@@ -115,6 +119,8 @@ func (w *checkWriter) findOrAddTotal(guard *protocol.Guard) *sharedTotal {
 		request := &w.sets[set.index].request
 		*total = sharedTotal{item: item, after: guard.Checked, number: w.number, setIndex: int32(set.index), totalIndex: int32(len(request.Totals))}
 		addTotalLookup(request, &guard.Item, rarest, guard.Checked)
+	} else {
+		w.hasSharedTotal = true
 	}
 	return total
 }

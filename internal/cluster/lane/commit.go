@@ -173,7 +173,7 @@ func (c *committer) admitAttempt(a attempt, r *row) bool {
 	err := c.history.checkBarePosition(r.call.BarePosition)
 	if c.intake.hasCallEnded(r) {
 		err = backend.ErrCallEnded
-	} else if r.member != nil && c.intake.isLate(r) {
+	} else if r.member != nil && r.longCheck == nil && c.intake.isLate(r) {
 		err = translate.NewCheckTimeoutError(r.participants)
 	}
 	if err != nil {
@@ -188,7 +188,11 @@ func (c *committer) admitAttempt(a attempt, r *row) bool {
 		c.intake.retryRow(r)
 		return false
 	}
-	if c.now-r.batch.startedAt >= protocol.LockWaitTimeout {
+	if r.longCheck != nil {
+		c.preparer.longChecks.parkAttempt(r.longCheck)
+		return false
+	}
+	if r.getAge(c.now) >= protocol.LockWaitTimeout {
 		// It has spent that time behind a lock, or behind a dependency that may have waited for the same one.
 		r.commit.WaitCount = protocol.MaxWaitCount
 	}
@@ -263,7 +267,7 @@ func (c *committer) sweepBatches() {
 		}
 		isAbandoned = true
 		for _, a := range b.attempts {
-			if r := a.getRow(); r != nil && c.now-r.batch.startedAt >= verdictTimeout {
+			if r := a.getRow(); r != nil && r.getAge(c.now) >= verdictTimeout {
 				a.endAttempt()
 				c.intake.failRow(r, translate.NewSequencerUnavailableError())
 			}

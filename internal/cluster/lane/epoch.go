@@ -36,8 +36,9 @@ type epoch struct {
 type setProgress struct {
 	// pendingCount counts the partitions without a quorum, and 1 for unanswered checks.
 	pendingCount int32
-	// rowCount is charged to the set's window while pendingCount is not 0.
-	rowCount int32
+	// rowCount is charged to the set's window while pendingCount is not 0. It includes the row with lastSequence.
+	rowCount     int32
+	lastSequence uint64
 }
 
 // delivery is the request of one epoch to one node.

@@ -99,11 +99,6 @@ func (n *intake) admitRow(r *row) *dcb.Error {
 		}
 		n.locks.joinHandoffs(m)
 	}
-	for index := range r.commit.Guards {
-		if len(r.commit.Guards[index].Item.Tags) == 0 {
-			return newUnsupportedError("conditions and limits on items without tags")
-		}
-	}
 	return nil
 }
 
@@ -135,12 +130,16 @@ func (n *intake) getCallAge(r *row) time.Duration {
 	return n.env.WallTime().Sub(r.batch.ReceivedAt)
 }
 
-// retryRow queues r for a new attempt. Its previous one must have ended, and must be unable to commit from now on.
+// retryRow queues r for a new attempt, which follows its long check. Its previous one must have ended, and must be unable to commit from now on.
 func (n *intake) retryRow(r *row) {
 	if r.member != nil {
 		n.locks.suspendMember(r.member)
 	}
-	r.isSubmitted, r.isRetried, n.waiting = false, true, append(n.waiting, r)
+	if r.isSubmitted, r.isRetried = false, true; r.longCheck != nil {
+		r.longCheck.attempt = attempt{}
+	} else {
+		n.waiting = append(n.waiting, r)
+	}
 }
 
 // hasCallEnded reports whether nobody waits for r.
@@ -152,7 +151,7 @@ func (n *intake) hasCallEnded(r *row) bool {
 	return hasEnded
 }
 
-func (n *intake) isLate(r *row) bool { return n.now-r.batch.startedAt >= replicaTimeout }
+func (n *intake) isLate(r *row) bool { return r.getAge(n.now) >= replicaTimeout }
 
 // sweepRows fails the rows that have waited too long for a lease.
 func (n *intake) sweepRows() {
@@ -195,7 +194,7 @@ func (n *intake) finishRow(r *row, result dcb.AppendResult, err *dcb.Error) *bac
 
 // releaseRow takes r out of its item, its chain and its locks. Only addResult may follow.
 func (n *intake) releaseRow(r *row, result dcb.AppendResult) {
-	if r.contender != nil {
+	if r.endLongCheck(); r.contender != nil {
 		n.contended.leaveItem(r.contender, result.FirstPosition)
 	}
 	if r.member != nil && result.Duplicate {

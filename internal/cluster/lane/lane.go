@@ -103,6 +103,7 @@ func New(env machine.Environment, config Config) *Lane {
 	l.contended = contentionTable{laneContext: shared, intake: &l.intake, locks: &l.locks, items: map[protocol.Fingerprint]*contendedItem{}, retryClaims: map[uint64]*retryClaim{}}
 	l.reader = reader{laneContext: shared, lookups: &l.lookups, heads: headQueue{laneContext: shared, leader: &l.leader, sentID: firstID, answeredID: firstID}}
 	l.preparer = preparer{laneContext: shared, intake: &l.intake, lookups: &l.lookups, reader: &l.reader, locks: &l.locks, deliveries: map[uint64]*delivery{}}
+	l.preparer.longChecks = longChecker{laneContext: shared, intake: &l.intake, reader: &l.reader, ready: &l.preparer.ready}
 	l.committer = committer{
 		laneContext: shared, intake: &l.intake, preparer: &l.preparer, reader: &l.reader, leader: &l.leader, chains: &l.chains, locks: &l.locks, callScopes: &l.CallScopes,
 	}
@@ -185,6 +186,7 @@ func (l *Lane) Flush() {
 		l.topology.rankPeers(l.env.Random())
 		l.intake.sweepRows()
 		l.preparer.sweepEpochs()
+		l.preparer.longChecks.sweepChecks()
 		l.committer.sweepBatches()
 		l.locks.sweepLocks()
 		l.contended.sweepItems()

@@ -189,19 +189,16 @@ func TestLargeAppendsAreReadWhole(t *testing.T) {
 	}
 }
 
-func TestEndedAndUnsupportedCallsCommitNothing(t *testing.T) {
+func TestEndedCallsCommitNothing(t *testing.T) {
 	c := startCluster(t, 1, 3, Config{})
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	untagged := c.newRequestOn(0)
-	untagged.Condition = &dcb.AppendCondition{}
 	for _, next := range []struct {
 		call     backend.AppendCall
 		expected string
 	}{
 		{backend.AppendCall{Request: c.newRequestOn(0), Context: ctx}, backend.ErrCallEnded.Message},
 		{backend.AppendCall{Request: c.newRequestOn(0), Timeout: roundDuration}, backend.ErrCallEnded.Message},
-		{backend.AppendCall{Request: untagged}, "does not support conditions and limits on items without tags"},
 	} {
 		_, err := startCall(c, c.gateways[0].backend.SubmitAppends, next.call).awaitAnswer(c)
 		require.ErrorContains(t, err, next.expected)

@@ -206,7 +206,7 @@ func (l *lockTable) sweepLocks() {
 	l.sweepClaims()
 	l.sweepHandoffs()
 	l.waiting = slices.DeleteFunc(l.waiting, func(m *member) bool {
-		if m.isWaiting && l.now-m.row.batch.startedAt >= protocol.LockWaitTimeout {
+		if m.isWaiting && m.row.getAge(l.now) >= protocol.LockWaitTimeout {
 			l.env.Probe("gateway.lock_wait_timeout")
 			l.endWait(m)
 		}

@@ -45,9 +45,10 @@ type preparer struct {
 	frameCount  int
 	pacer
 
-	blocks   blockWriter
-	checks   checkWriter
-	refusals refusalCache
+	blocks     blockWriter
+	checks     checkWriter
+	longChecks longChecker
+	refusals   refusalCache
 }
 
 // isEpochDue reports whether the next epoch may start. isIdle is set if nothing that the lane has sent is unanswered.
@@ -84,6 +85,7 @@ func (p *preparer) startEpochs() {
 		}
 		clear(waiting)
 		p.intake.waiting, hasWork = waiting[:0], true
+		p.longChecks.startSums()
 	}
 	for _, l := range p.lookups.unsent {
 		p.lookups.openLookup(l)
@@ -139,7 +141,9 @@ func (p *preparer) startEpoch(rows []*row) []*row {
 			e.preparing[index] = int32(index)
 		}
 		p.epochs, p.incomplete = append(p.epochs, e), append(p.incomplete, e)
-		p.sendEpoch(e)
+		if p.sendEpoch(e); p.checks.hasSharedTotal {
+			p.env.Probe("gateway.total_shared")
+		}
 	}
 	return rows
 }
@@ -177,7 +181,7 @@ func (p *preparer) addRow(e *epoch, r *row) {
 		p.locks.startAttempt(r.member, attempt{e, index}, sequence)
 	}
 	r.commit.Sequence, r.commit.Partitions = sequence, nil
-	p.checks.addRow(r, index)
+	p.checks.addRow(attempt{e, index}, &p.longChecks)
 	if r.skipsWrite {
 		return
 	}
@@ -186,7 +190,10 @@ func (p *preparer) addRow(e *epoch, r *row) {
 	for _, partition := range r.participants {
 		found := &e.topology.locations[partition]
 		progress := &e.sets[found.set.index]
-		if progress.rowCount += r.getWindowCost(); e.missingCounts[partition] == 0 {
+		if progress.lastSequence != sequence {
+			progress.lastSequence, progress.rowCount = sequence, progress.rowCount+r.getWindowCost()
+		}
+		if e.missingCounts[partition] == 0 {
 			e.missingCounts[partition] = uint8(len(found.set.peers)/2 + 1)
 			progress.pendingCount++
 			for _, groupIndex := range found.groups {

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"sort"
@@ -116,16 +117,15 @@ func (p *preparer) finishChecks(e *epoch, set *replicaSet, checks *setChecks, me
 	for _, waiter := range checks.waiters {
 		if r := e.rows[waiter.rowIndex]; r != nil {
 			guard, result := &r.commit.Guards[waiter.guardIndex], &reply.Totals[waiter.totalIndex]
-			guard.Base, guard.Checked = guard.Base.Add(protocol.Total(result.Total)), max(guard.Checked, reply.Covered)
-			lastMatch := &r.ranges[waiter.guardIndex].lastMatch
-			if *lastMatch = max(*lastMatch, result.Position); !guard.IsLimit && guard.Base.Count > 0 && !r.isInChain() && !r.hasConflict {
-				r.markConflict(int(waiter.guardIndex), *lastMatch)
+			if r.addTotal(waiter.guardIndex, result, cmp.Or(result.Resume, reply.Covered)); result.Resume != 0 && !r.hasConflict {
+				p.longChecks.addGuard(attempt{e, waiter.rowIndex}, waiter.guardIndex)
 			}
 			if r.pendingCheckCount--; len(guard.Item.Tags) == 1 {
 				p.checks.frequencies.recordCount(guard.Item.Tags[0], result.Total.Count)
 			}
 		}
 	}
+	p.longChecks.startSums()
 }
 
 // checkReplyShape refuses a reply, possibly nil, that does not have one result for each lookup of request.

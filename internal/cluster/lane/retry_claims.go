@@ -89,10 +89,8 @@ func (t *contentionTable) claimForRetry(r *row, guardIndex int, item *contendedI
 	return true
 }
 
-// queueOperation copies the item, because the message outlives the batch of r.
 func (t *contentionTable) queueOperation(r *row, guardIndex int, operation protocol.LockOperation) {
-	item := &r.commit.Guards[guardIndex].Item
-	operation.Item, operation.Writer = protocol.Item{Types: slices.Clone(item.Types), Tags: slices.Clone(item.Tags)}, r.commit.Writer
+	operation.Item, operation.Writer = cloneItem(r.commit.Guards[guardIndex].Item), r.commit.Writer
 	t.locks.queueOperation(operation)
 }
 

@@ -107,6 +107,7 @@ func (c *committer) handleFence(r *row, verdict *protocol.Verdict) {
 // answerUsedKey finishes r, whose attempt has ended, and whose key the append at position holds. A digest includes
 // the metadata. If it differs, the header of that append tells whether anything else does, and where it ends.
 func answerUsedKey(n *intake, keys *reader, r *row, position uint64, hasEqualDigest bool) {
+	r.endLongCheck()
 	if restored := r.getRestored(); restored != nil {
 		restored.answerUsedKey(n, keys, r, position, hasEqualDigest)
 		return
