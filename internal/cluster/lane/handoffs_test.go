@@ -114,3 +114,13 @@ func TestDuplicateDoesNotSatisfyADependency(t *testing.T) {
 	}
 	c.requireFailedDependency(writer.startMember(dcb.AppendRequest{}, dcb.ChainLink{Index: 3, DependsOn: []uint64{2}, SeenCounts: []uint64{2}}))
 }
+
+func TestCheckOfAChainDoesNotPassWithACommittedKey(t *testing.T) {
+	c := startCluster(t, 1, 3, Config{})
+	request := c.newRequestOn(0)
+	c.runAppend(request)
+	_, err := c.startAppend(&dcb.AppendRequest{IdempotencyKey: request.IdempotencyKey, Condition: &dcb.AppendCondition{
+		FailIfEventsMatch: dcb.Query{Items: []dcb.QueryItem{counterItem}}, Chain: &dcb.ChainLink{ID: 1, Index: 1},
+	}}).awaitAnswer(c)
+	require.Equal(t, dcb.CodeIdempotencyKeyReused, dcb.GetCode(err), err)
+}
