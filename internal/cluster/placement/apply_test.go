@@ -48,3 +48,31 @@ func TestConcurrentDrainsKeepEnoughNodes(t *testing.T) {
 	require.False(t, m.Nodes[1].Draining)
 	require.ErrorContains(t, CheckDrain(m, getNodeID(1)), "would leave 2 storage nodes")
 }
+
+func TestRaiseNeedsTheLatestMapAndEveryRegistrationOfItsEntry(t *testing.T) {
+	const next = protocol.FirstClusterVersion + 1
+	m := newTestMap(t, 1, 3, 3, 1)
+	rollback := newRegistration(m, m.Nodes[0].NodeInfo, 11)
+	for index := range m.Nodes {
+		m.Nodes[index].Versions.Max = next
+	}
+	require.Same(t, m, Apply(m, protocol.MapChange{Raise: &protocol.VersionRaise{Version: next, MapVersion: m.Version - 1}}, 5, 0))
+	raise := &protocol.VersionRaise{Version: next, MapVersion: m.Version}
+	raised := Apply(m, protocol.MapChange{Raise: raise}, 5, 0)
+	require.Equal(t, next, raised.GetClusterVersion())
+	require.Equal(t, raised, ApplyDelta(m, computeDelta(m, raised)))
+	require.Same(t, raised, Apply(raised, rollback, 6, 0))
+	rollback.Raise = raise
+	require.Equal(t, protocol.FirstClusterVersion, Apply(m, rollback, 5, 0).GetClusterVersion())
+}
+
+func TestNewClusterStartsAtTheHighestCommonVersion(t *testing.T) {
+	nodes := []protocol.NodeInfo{newNodeInfo(0, 2, 1), newNodeInfo(1, 2, 1)}
+	nodes[0].Versions, nodes[1].Versions = protocol.VersionRange{Min: 7, Max: 8}, protocol.VersionRange{Min: 6, Max: 7}
+	m, err := NewInitialMap(7, protocol.Hasher{PartitionCount: 1}, nodes)
+	require.NoError(t, err)
+	require.EqualValues(t, 7, m.GetClusterVersion())
+	nodes[1].Versions.Max = 6
+	_, err = NewInitialMap(7, protocol.Hasher{PartitionCount: 1}, nodes)
+	require.ErrorContains(t, err, "supports cluster versions 7 to 8")
+}

@@ -18,6 +18,9 @@ interface NodeStatus {
   zone: string;
   machine: string;
   roles: string[];
+  version: string;
+  minClusterVersion: number;
+  maxClusterVersion: number;
   state: "ready" | "not_ready" | "unknown" | "down";
   lag: number;
   alive: boolean;
@@ -35,6 +38,7 @@ interface PartitionStatus {
 
 interface ClusterStatus {
   clusterId: string;
+  clusterVersion: number;
   histories?: { clusterId: string; forkPosition: number }[];
   node: string;
   version: string;

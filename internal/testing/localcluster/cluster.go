@@ -168,6 +168,13 @@ func (c *Cluster) startAddedNode() (int, error) {
 	return index, errors.Join(c.writeLayout(), c.startProcess(index), c.writeManifest())
 }
 
+// SetBinary selects the executable for all later starts of a node.
+func (c *Cluster) SetBinary(index int, binary string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.members[index].binary = binary
+}
+
 // DropSeed removes a node from the join of all later starts.
 func (c *Cluster) DropSeed(index int) {
 	c.mutex.Lock()
@@ -188,7 +195,7 @@ func (c *Cluster) listSeeds() []string {
 
 func (c *Cluster) buildCommand(target *member) []string {
 	command := []string{
-		c.config.Binary, "serve",
+		cmp.Or(target.binary, c.config.Binary), "serve",
 		"--data-dir", target.DataDirectory,
 		"--http-address", target.HTTPAddress,
 		"--grpc-address", target.GRPCAddress,

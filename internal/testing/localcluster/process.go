@@ -17,6 +17,8 @@ type member struct {
 	Node
 	peerListenAddress string
 	process           *process
+	// binary, unless empty, replaces Config.Binary.
+	binary string
 }
 
 type process struct {

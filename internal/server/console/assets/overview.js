@@ -49,7 +49,8 @@ function renderOverview(overview) {
     .sort((a, b) => Number(b.alive) - Number(a.alive))
     .slice(0, MAX_CONSOLE_LINK_COUNT)
     .map((node) => `${location.protocol}//${node.httpAddress}/`);
-  renderChildren("identity", [new Text(`cluster ${status.clusterId || "unknown"} · node ${status.node}`)]);
+  const cluster = status.clusterId ? `${status.clusterId} · cluster version ${status.clusterVersion}` : "unknown";
+  renderChildren("identity", [new Text(`cluster ${cluster} · node ${status.node}`)]);
   const histories = (status.histories ?? []).map(
     ({ clusterId, forkPosition }) =>
       `Continues ${clusterId || "an unrecorded cluster"} through position ${forkPosition}`,
@@ -178,6 +179,7 @@ function createNodeRow(overview, node, report) {
     createBadge(getNodeState(overview, node.peerAddress)),
     node.roles.map((role) => (role === "sequencer" ? `sequencer (${vote})` : role)).join(", "),
     [node.zone, node.machine].filter(Boolean).join(" / "),
+    `${node.version || NO_VALUE} (${node.minClusterVersion}–${node.maxClusterVersion})`,
   ];
   const figures = [
     formatCount(overview.status.partitions.filter(({ replicas }) => replicas.includes(node.peerAddress)).length),
