@@ -1,8 +1,12 @@
 package blockstore
 
-import "github.com/wildgate/tagstore/internal/cluster/protocol"
+import (
+	"slices"
 
-// maxAppliedCommits bounds the work of one Flush, and so the delay of acknowledgments.
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// maxAppliedCommits bounds the work of one group in one Flush, and so the delay of acknowledgments.
 const maxAppliedCommits = 8192
 
 // applier gives prepared rows their positions, in the directory and in the index.
@@ -11,70 +15,93 @@ type applier struct {
 	prepared  *preparedTable
 	directory *directory
 	indexer   *indexer
-	feed      *feedFollower
+	table     *groupTable
 
-	// isStalled is set while the next commit needs a block, or the feed a range, that the node lacks.
-	isStalled bool
-	rows      []committedRow
+	rows []committedRow
 }
 
-// hasGap reports whether the sequencer has trimmed commits that the node has not applied.
-func (a *applier) hasGap() bool { return a.directory.applied < a.feed.pendingAfter }
-
-// canAnswer reports whether a request for position is worth its wait.
-func (a *applier) canAnswer(position uint64) bool {
-	return a.view != nil && a.feed.isConfirmed && a.directory.getDurablePosition() >= a.getStartPosition() && (position <= a.directory.applied || !a.hasGap())
-}
-
-// isCurrent reports whether the node's acknowledgments count.
-func (a *applier) isCurrent() bool {
-	return a.canAnswer(a.feed.listed) && len(a.feed.pending) < maxPendingCommits
-}
-
-// applyPending applies the queued commits, up to the first whose block is missing.
+// applyPending applies each group's queued commits, up to the first whose block is missing.
 func (a *applier) applyPending() {
-	if a.isStalled = a.hasGap(); !a.isStalled && a.directory.applied < a.feed.listed {
-		commits, through := a.feed.pending, a.feed.listed
-		if len(commits) > maxAppliedCommits {
-			commits, through = commits[:maxAppliedCommits], commits[maxAppliedCommits].Position-1
-		}
-		if a.isStalled = !a.applyCommits(commits, through); !a.isStalled && through < a.feed.listed {
-			a.env.ScheduleFlush(a.env.Now())
-		}
+	for len(a.groups) > 1 && a.mergeTwoGroups() {
 	}
-	count := 0
-	for ; count < len(a.feed.ends) && a.feed.ends[count].position <= a.directory.applied; count++ {
-		end := &a.feed.ends[count]
-		if a.directory.open.history = end.history; end.fences != nil {
-			a.prepared.applyFences(end.fences)
+	for index := 0; index < len(a.groups); index++ {
+		g := a.groups[index]
+		if a.applyThrough(g, g.feed.listed); g.isStalled && !g.hasGap() {
+			// A block that was built under another map covers only some of the partitions.
+			if block, _ := a.prepared.findRow(g.feed.pending[0].Attempt, g.partitions, hasIntersection); block != nil && a.table.splitGroup(g, block.Partitions) {
+				index--
+				continue
+			}
 		}
-	}
-	if count > 0 {
-		a.feed.ends = a.feed.ends[:copy(a.feed.ends, a.feed.ends[count:])]
+		g.isCaughtUp = g.isCaughtUp || a.directory.getDurablePosition(g.partitions) >= g.required
 	}
 }
 
-// applyCommits takes all commits of the node after the applied position, through that position. It reports whether it had their blocks.
-func (a *applier) applyCommits(commits []protocol.Commit, through uint64) (isComplete bool) {
+// mergeTwoGroups reports whether it has found a group that could advance to exactly the position of another.
+func (a *applier) mergeTwoGroups() bool {
+	for _, ahead := range a.groups {
+		position := ahead.getApplied()
+		index := slices.IndexFunc(a.groups, func(g *group) bool {
+			return g != ahead && g.getApplied() <= position && position <= g.feed.listed && a.table.canMerge(ahead, g)
+		})
+		if index < 0 {
+			continue
+		}
+		if behind := a.groups[index]; a.applyThrough(behind, position) {
+			a.table.mergeGroups(ahead, behind)
+			return true
+		}
+	}
+	return false
+}
+
+// applyThrough reports whether g has reached position, which must be listed and end an append.
+func (a *applier) applyThrough(g *group, position uint64) bool {
+	if g.isStalled = g.hasGap(); g.isStalled {
+		return false
+	}
+	commits, through := g.feed.pending[:g.feed.countPending(position)], position
+	if len(commits) > maxAppliedCommits {
+		commits, through = commits[:maxAppliedCommits], commits[maxAppliedCommits].Position-1
+	}
+	if g.isStalled = !a.applyCommits(g, commits, through); g.isStalled {
+		return false
+	}
+	if g.progressedAt = a.env.Now(); through < position {
+		a.env.ScheduleFlush(a.env.Now())
+	}
+	return through == position
+}
+
+// applyCommits takes all commits of g after its applied position, through that position. It reports whether it had their blocks.
+func (a *applier) applyCommits(g *group, commits []protocol.Commit, through uint64) (isComplete bool) {
 	for len(commits) > 0 {
-		block, rowIndex := a.prepared.findRow(commits[0].Attempt)
+		block, rowIndex := a.prepared.findRow(commits[0].Attempt, g.partitions, isSubset)
 		if block == nil {
 			through = commits[0].Position - 1
 			break
 		}
-		commits = commits[a.applyRun(block, rowIndex, commits):]
+		rows := a.addRun(g.chain, block, rowIndex, commits)
+		if a.indexer.batch.getLength() >= maxBatchEntries {
+			a.indexer.applyEntries(g.partitions, commits[0].Position-1)
+		}
+		a.indexer.batch.addRows(&block.Columns, block.extent, commits[0].Timestamp, rows)
+		commits = commits[len(rows):]
 	}
-	isComplete = len(commits) == 0
-	if through > a.directory.applied {
-		a.indexer.applyEntries(through)
-		a.directory.advanceTo(through)
-		a.feed.dropPending(through)
+	if through > g.getApplied() {
+		a.indexer.applyEntries(g.partitions, through)
+		a.directory.advanceChain(g.chain, through)
+		g.progressedAt = a.env.Now()
 	}
-	return isComplete
+	if fences := g.feed.dropApplied(g.getApplied()); fences != nil && fences.Index >= g.fences.Index {
+		g.fences = *fences
+		a.prepared.applyFences(fences)
+	}
+	return len(commits) == 0
 }
 
-// applyRun applies the first of commits, which is that of rowIndex, and those after it that continue in block. It returns their number.
-func (a *applier) applyRun(block *preparedBlock, rowIndex int, commits []protocol.Commit) int {
+// addRun adds to target the first of commits, which is that of rowIndex, and those after it that continue in block. It returns their rows.
+func (a *applier) addRun(target *chain, block *preparedBlock, rowIndex int, commits []protocol.Commit) []committedRow {
 	rows, first := a.rows[:0], &commits[0]
 	for index := range commits {
 		commit := &commits[index]
@@ -89,11 +116,7 @@ func (a *applier) applyRun(block *preparedBlock, rowIndex int, commits []protoco
 	}
 	last := rows[len(rows)-1]
 	lastPosition := last.position + uint64(max(1, block.Rows[last.index].EventCount)) - 1
-	a.directory.open.addRun(run{lastPosition: lastPosition, block: block.extent, timestamp: first.Timestamp}, rows)
-	if a.indexer.batch.getLength() >= maxBatchEntries {
-		a.indexer.applyEntries(first.Position - 1)
-	}
-	a.indexer.batch.addRows(&block.Columns, block.extent, first.Timestamp, rows)
-	a.rows = rows
-	return len(rows)
+	target.open.addRun(run{lastPosition: lastPosition, block: block.extent, timestamp: first.Timestamp}, rows)
+	a.rows, block.appliedRowCount = rows, block.appliedRowCount+len(rows)
+	return rows
 }

@@ -12,20 +12,19 @@ const checkpointName = "checkpoint"
 
 // checkpoint bounds the log that a restart replays. It is derived data: without one, the whole log is replayed.
 type checkpoint struct {
-	// replayFrom is at or below every block that may still commit, and every span that follows pages and spans.
+	// replayFrom is at or below every block that may still commit, and every span that follows chains.
 	replayFrom uint64
 	// logEnd is above every address that the checkpoint refers to.
-	logEnd       uint64
-	pages, spans directoryPage
-	history      historyPoint
+	logEnd  uint64
+	chains  []chain
+	history historyPoint
 }
 
 // Code implements protocol.Codable.
 func (k *checkpoint) Code(c *protocol.Codec) {
 	c.Uvarint(&k.replayFrom)
 	c.Uvarint(&k.logEnd)
-	k.pages.Code(c)
-	k.spans.Code(c)
+	protocol.CodeSlice(c, &k.chains, (*chain).Code)
 	k.history.Code(c)
 }
 
@@ -46,7 +45,7 @@ type checkpointer struct {
 func (k *checkpointer) advanceCheckpoint(isSpanClosed bool) {
 	if isSpanClosed && k.next == nil && k.log.GetEnd() >= k.takenAt+uint64(k.config.SegmentBytes) {
 		k.takenAt = k.log.GetEnd()
-		k.next = &checkpoint{k.prepared.getFirstAddress(), k.takenAt, k.directory.pages, k.directory.spans, k.directory.open.history}
+		k.next = &checkpoint{k.prepared.getFirstAddress(), k.takenAt, k.directory.listChains(), k.history.point}
 	}
 	if k.next == nil || k.isWriting || k.log.GetDurableEnd() < k.next.logEnd {
 		return

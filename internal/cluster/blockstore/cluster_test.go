@@ -69,6 +69,10 @@ type testNode struct {
 	isDiskStalled bool
 }
 
+func (n *testNode) getDurablePosition() uint64 {
+	return n.store.directory.getDurablePosition(n.store.hosted)
+}
+
 type testMessage struct {
 	from, to protocol.Address
 	message  protocol.Message
@@ -128,7 +132,7 @@ func (c *testCluster) startNode(index int) {
 	n.env = machinetest.NewEnvironment(protocol.Address{Node: n.id, Actor: protocol.ActorReplica}, c.random.Uint64())
 	n.env.Time, n.env.Probes = c.now, c.probes
 	var err error
-	n.store, err = New(n.env, Config{FS: n.mount, Directory: "/replica", MemoryBytes: 128 << 10, SegmentBytes: 64 << 10, pageSpanCount: 4})
+	n.store, err = New(n.env, Config{FS: n.mount, Directory: "/replica", MemoryBytes: 128 << 10, SegmentBytes: 64 << 10, PageSpanCount: 4})
 	if n.hasCrashed {
 		return
 	}
@@ -357,7 +361,7 @@ func (c *testCluster) waitUntilCurrent() {
 	}
 	c.runUntil("a node is not current", func() bool {
 		return len(c.epochs) == 0 && !slices.ContainsFunc(c.nodes, func(n *testNode) bool {
-			return n.hasCrashed || !n.store.GetStatus().IsCurrent || n.store.GetStatus().Durable != c.head
+			return n.hasCrashed || !n.store.GetHealth().Ready || n.getDurablePosition() != c.head
 		})
 	})
 }

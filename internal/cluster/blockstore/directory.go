@@ -41,61 +41,98 @@ func (p directoryPage) selectRange(after, through uint64) directoryPage {
 	return p[:min(len(p), 1+sort.Search(len(p), func(index int) bool { return p[index].through >= through }))]
 }
 
-// directoryState maps every applied position to its block. Its slices are only appended to, so a copy is a snapshot.
+// directoryState maps the positions of one chain to their blocks. Its slices are only appended to, so a copy is a snapshot.
 type directoryState struct {
 	// pages precede spans, which precede open.
 	pages, spans directoryPage
 	open         span
 }
 
-// directory owns the applied position, and logs the spans.
+// partitionPositions has the position through which a partition's spans are in the log, and that through which they are durable.
+type partitionPositions struct{ logged, durable uint64 }
+
+// unsyncedSpan is durable from the address logEnd.
+type unsyncedSpan struct {
+	partitions      protocol.PartitionSet
+	through, logEnd uint64
+}
+
+// directory owns the chains, and logs their spans.
 type directory struct {
 	*node
 	prepared *preparedTable
-	directoryState
-	// applied equals open.through.
-	applied uint64
-	// openedAt is when open got its first position.
-	openedAt time.Duration
-	// unsynced lists the logged spans after the position durable.
-	unsynced directoryPage
-	durable  uint64
+	// chains is in order of creation. unlogged has those with an open span, in the order in which they got it, the first at openedAt.
+	chains, unlogged []*chain
+	openedAt         time.Duration
+	unsynced         []unsyncedSpan
+	// partitions is indexed by ID.
+	partitions []partitionPositions
 }
 
-func (d *directory) advanceTo(position uint64) {
-	if d.open.through == d.open.after {
+// advanceChain ends the open span of h at position.
+func (d *directory) advanceChain(h *chain, position uint64) {
+	if len(d.unlogged) == 0 {
 		d.openedAt = d.env.Now()
 	}
-	d.applied, d.open.through = position, position
+	if h.open.through == h.open.after {
+		d.unlogged = append(d.unlogged, h)
+	}
+	h.open.through = position
+	d.history.recordApplied(position)
 }
 
-// closeSpanIfDue reports whether it has logged a span, which then needs a write.
+// closeSpanIfDue reports whether it has logged the open spans, which then need a write.
 func (d *directory) closeSpanIfDue(isWriteDue bool) bool {
-	age := d.env.Now() - d.openedAt
-	if d.open.through == d.open.after || age < maxSpanAge && (!isWriteDue || age < maxSpanAge/2 && len(d.open.runs) < targetSpanBytes) {
+	if len(d.unlogged) == 0 {
 		return false
 	}
-	d.open.firstBlockAddress = d.prepared.getFirstAddress()
-	entry := directoryEntry{d.applied, d.appendEntry(kindSpan, protocol.Encode(nil, &d.open))}
-	d.unsynced = append(d.unsynced, entry)
-	if d.addSpan(entry, d.open.history); len(d.spans) >= d.config.pageSpanCount {
-		d.pages, d.spans = append(d.pages, directoryEntry{d.applied, d.appendEntry(kindDirectoryPage, protocol.Encode(nil, &d.spans))}), nil
+	isLarge := slices.ContainsFunc(d.unlogged, func(h *chain) bool { return len(h.open.runs) >= targetSpanBytes })
+	if age := d.env.Now() - d.openedAt; age < maxSpanAge && (!isWriteDue || age < maxSpanAge/2 && !isLarge) {
+		return false
 	}
+	// The other spans may refer to blocks that have left the prepared table.
+	d.unlogged[len(d.unlogged)-1].open.firstBlockAddress = d.prepared.getFirstAddress()
+	for _, h := range d.unlogged {
+		h.open.history = d.history.point
+		entry := directoryEntry{h.open.through, d.appendEntry(kindSpan, protocol.Encode(nil, &h.open))}
+		d.unsynced = append(d.unsynced, unsyncedSpan{h.open.partitions, entry.through, entry.extent.getEnd()})
+		if d.addSpan(h, entry); len(h.spans) >= d.config.PageSpanCount {
+			h.pages, h.spans = append(h.pages, directoryEntry{entry.through, d.appendEntry(kindDirectoryPage, protocol.Encode(nil, &h.spans))}), nil
+		}
+	}
+	d.unlogged = d.unlogged[:0]
 	return true
 }
 
-// addSpan continues the directory with the logged span at entry.
-func (d *directory) addSpan(entry directoryEntry, history historyPoint) {
-	d.spans, d.applied = append(d.spans, entry), entry.through
-	d.open = span{after: entry.through, through: entry.through, history: history, runs: make([]byte, 0, len(d.open.runs)*5/4)}
+// addSpan continues h with the logged span at entry.
+func (d *directory) addSpan(h *chain, entry directoryEntry) {
+	h.spans = append(h.spans, entry)
+	h.open = span{partitions: h.open.partitions, after: entry.through, through: entry.through, runs: make([]byte, 0, len(h.open.runs)*5/4)}
+	d.recordLoggedPosition(h.open.partitions, entry.through)
 }
 
-// getDurablePosition returns the position through which a restart would find the node complete.
-func (d *directory) getDurablePosition() uint64 {
-	for ; len(d.unsynced) > 0 && d.unsynced[0].extent.getEnd() <= d.log.GetDurableEnd(); d.unsynced = d.unsynced[1:] {
-		d.durable = d.unsynced[0].through
+func (d *directory) recordLoggedPosition(partitions protocol.PartitionSet, position uint64) {
+	for id := range iteratePartitions(partitions) {
+		d.partitions[id].logged = max(d.partitions[id].logged, position)
 	}
-	return d.durable
+}
+
+func (d *directory) updateDurablePositions() {
+	for ; len(d.unsynced) > 0 && d.unsynced[0].logEnd <= d.log.GetDurableEnd(); d.unsynced = d.unsynced[1:] {
+		for id := range iteratePartitions(d.unsynced[0].partitions) {
+			d.partitions[id].durable = max(d.partitions[id].durable, d.unsynced[0].through)
+		}
+	}
+}
+
+// getDurablePosition returns the position through which a restart would find all of partitions complete.
+func (d *directory) getDurablePosition(partitions protocol.PartitionSet) uint64 {
+	d.updateDurablePositions()
+	position := uint64(maxPosition)
+	for id := range iteratePartitions(partitions) {
+		position = min(position, d.partitions[id].durable)
+	}
+	return position
 }
 
 // rangeReader visits the applied appends of a range of positions. It may run on any goroutine.

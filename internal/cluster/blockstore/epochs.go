@@ -8,11 +8,8 @@ import (
 )
 
 const (
-	// maxWaitingEpochs bounds the unanswered requests, and maxPreparedRows the unfenced rows. Further ones are refused.
+	// maxWaitingEpochs bounds the unanswered requests. Further ones are refused.
 	maxWaitingEpochs = 8192
-	maxPreparedRows  = 2 << 20
-	// maxFeedLag is the distance from the head, in positions, at which blocks are refused.
-	maxFeedLag = 256 << 10
 	// lookupTimeout is how long a request waits for its position.
 	lookupTimeout = time.Second
 	// maxReplyDelay bounds the wait of an acknowledgment for the results, and their wait for it.
@@ -29,6 +26,8 @@ type waitingEpoch struct {
 	// logEnd is the address from which the block is durable.
 	logEnd                            uint64
 	needsAcknowledgment, needsResults bool
+	// partitions are those of the lookups. It is nil until they are needed.
+	partitions protocol.PartitionSet
 }
 
 func (e *waitingEpoch) openReply() *protocol.EpochReply {
@@ -55,7 +54,7 @@ type epochQueue struct {
 	writer   *logWriter
 	prepared *preparedTable
 	indexer  *indexer
-	applier  *applier
+	feed     *feedFollower
 
 	waiting []waitingEpoch
 	// awaitedPosition is the highest position for which a request waits.
@@ -72,7 +71,7 @@ func (q *epochQueue) addRequest(lane protocol.Address, request *protocol.EpochRe
 	if status := q.storeBlock(&epoch, isQueueFull); status != protocol.PrepareStored {
 		epoch.acknowledge(status)
 	}
-	if epoch.needsResults && (isQueueFull || !q.applier.canAnswer(request.MinApplied)) {
+	if epoch.needsResults && (isQueueFull || q.view == nil || !q.canAnswer(q.getLookupPartitions(&epoch), request.MinApplied)) {
 		epoch.refuseLookups()
 	}
 	// Refusals wait for nothing, so that the lane can ask another replica.
@@ -89,7 +88,7 @@ func (q *epochQueue) addRequest(lane protocol.Address, request *protocol.EpochRe
 }
 
 func (q *epochQueue) storeBlock(epoch *waitingEpoch, isQueueFull bool) protocol.PrepareStatus {
-	switch feed := q.applier.feed; {
+	switch {
 	case q.view == nil:
 		return protocol.PrepareNotReady
 	case isQueueFull:
@@ -98,11 +97,10 @@ func (q *epochQueue) storeBlock(epoch *waitingEpoch, isQueueFull bool) protocol.
 		return protocol.PrepareStored
 	case q.writer.isDiskFull():
 		return protocol.PrepareDiskFull
-	case q.applier.hasGap():
+	case !slices.ContainsFunc(q.groups, func(g *group) bool { return g.isReplica && !g.hasGap() }):
 		// The acknowledgment would not count, and a peer will supply the block.
 		return protocol.PrepareNotReady
-	case q.writer.isBacklogged() || q.indexer.index.IsBacklogged() || feed.head > feed.listed+maxFeedLag ||
-		len(feed.pending) >= maxPendingCommits || q.prepared.rowCount >= maxPreparedRows:
+	case q.writer.isBacklogged() || q.indexer.index.IsBacklogged() || q.prepared.rowCount >= q.config.MaxPreparedRows || !slices.ContainsFunc(q.groups, q.keepsUpWithFeed):
 		q.env.Probe("blockstore.block_refused_overloaded")
 		return protocol.PrepareOverloaded
 	}
@@ -117,9 +115,49 @@ func (q *epochQueue) storeBlock(epoch *waitingEpoch, isQueueFull bool) protocol.
 	return protocol.PrepareStored
 }
 
+func (q *epochQueue) keepsUpWithFeed(g *group) bool {
+	return g.isReplica && q.feed.head <= g.feed.listed+q.config.MaxFeedLag && len(g.feed.pending) < q.config.MaxPendingCommits
+}
+
+// getLookupPartitions returns a superset of those that the lookups of epoch need, unless one is not hosted.
+func (q *epochQueue) getLookupPartitions(epoch *waitingEpoch) protocol.PartitionSet {
+	if len(q.groups) == 1 && q.indexer.lagging == nil {
+		return q.hosted
+	}
+	if request := epoch.request; epoch.partitions == nil {
+		epoch.partitions = slices.Clone(request.Homes)
+		for _, key := range request.Keys {
+			epoch.partitions.Add(q.getPartition(key))
+		}
+		nameIndex := 0
+		for _, total := range request.Totals {
+			if total.TagCount > 0 && nameIndex < len(request.Names) {
+				epoch.partitions.Add(q.getPartition(request.Names[nameIndex]))
+			}
+			nameIndex += int(total.TagCount) + int(total.TypeCount)
+		}
+	}
+	return epoch.partitions
+}
+
+// advanceLookups executes or refuses those of epoch, unless they have to wait. One position covers all their totals.
+func (q *epochQueue) advanceLookups(epoch *waitingEpoch) {
+	request, partitions := epoch.request, q.getLookupPartitions(epoch)
+	switch {
+	case !q.canAnswer(partitions, request.MinApplied):
+		epoch.refuseLookups()
+	case request.MinApplied <= q.getApplied(partitions) && (request.Through != 0 || len(request.Totals) == 0 || q.isAligned(partitions)):
+		q.executeLookups(epoch, partitions)
+	case q.env.Now() >= epoch.receivedAt+lookupTimeout:
+		epoch.refuseLookups()
+	default:
+		q.awaitedPosition = max(q.awaitedPosition, request.MinApplied)
+	}
+}
+
 // answerRequests executes the lookups whose position is applied, and sends the replies that are complete or have waited long enough.
 func (q *epochQueue) answerRequests() {
-	now, applied := q.env.Now(), q.applier.directory.applied
+	now := q.env.Now()
 	q.awaitedPosition = 0
 	for index := range q.waiting {
 		epoch := &q.waiting[index]
@@ -127,20 +165,13 @@ func (q *epochQueue) answerRequests() {
 		case !epoch.needsAcknowledgment:
 		case epoch.logEnd <= q.log.GetDurableEnd():
 			reply := epoch.acknowledge(protocol.PrepareStored)
-			if reply.Incarnation = q.view.Incarnation; q.applier.isCurrent() {
-				reply.Ready = q.hosted
-			}
+			reply.Incarnation, reply.Ready = q.view.Incarnation, q.getAcknowledging()
+			q.recordRequestDelay(now - epoch.receivedAt - q.writer.getGroupInterval())
 		case q.writer.isOutOfSpace:
 			epoch.acknowledge(protocol.PrepareDiskFull)
 		}
-		switch {
-		case !epoch.needsResults:
-		case epoch.request.MinApplied <= applied:
-			q.executeLookups(epoch)
-		case now >= epoch.receivedAt+lookupTimeout || !q.applier.canAnswer(epoch.request.MinApplied):
-			epoch.refuseLookups()
-		default:
-			q.awaitedPosition = max(q.awaitedPosition, epoch.request.MinApplied)
+		if epoch.needsResults {
+			q.advanceLookups(epoch)
 		}
 		if epoch.reply == nil {
 			continue

@@ -37,13 +37,11 @@ type feedSource struct {
 	hostCount int
 	// nodeHash spreads the hosts over the followers.
 	nodeHash uint64
-	// dueAt is the earliest time of the next poll, and urgentAt that of an urgent one.
-	dueAt, urgentAt time.Duration
-	timeoutCount    peerhealth.Backoff
-	// expectsResend is set if the outstanding poll went to the source for an earlier leader.
-	expectsResend bool
-	avoided       protocol.NodeID
-	avoidedUntil  time.Duration
+	// urgentAt is the earliest time of the next urgent poll.
+	urgentAt     time.Duration
+	timeoutCount peerhealth.Backoff
+	avoided      protocol.NodeID
+	avoidedUntil time.Duration
 }
 
 // adoptView reports whether view has changed the voter.
@@ -83,12 +81,9 @@ func (s *feedSource) getTimeout() time.Duration {
 	return s.timeoutCount.GetDelay(timeout, timeout<<maxFeedTimeoutShift)
 }
 
-// admitPoll reports whether a poll may be sent now, and if so counts it.
-func (s *feedSource) admitPoll(now time.Duration, isBehindHead, isAwaited bool) bool {
-	if now >= s.dueAt || isBehindHead || isAwaited && !s.isPaced() {
-		return true
-	}
-	if !isAwaited || now < s.urgentAt {
+// admitUrgentPoll reports whether a poll for a waiting request may be sent now, and if so counts it.
+func (s *feedSource) admitUrgentPoll(now time.Duration) bool {
+	if s.isPaced() && now < s.urgentAt {
 		return false
 	}
 	s.urgentAt = now + time.Duration(s.hostCount)*urgentPollIntervalPerHost
@@ -96,10 +91,6 @@ func (s *feedSource) admitPoll(now time.Duration, isBehindHead, isAwaited bool) 
 }
 
 func (s *feedSource) handleTimeout(view *protocol.View, now time.Duration) {
-	if s.expectsResend {
-		s.expectsResend = false
-		return
-	}
 	if now >= s.avoidedUntil {
 		s.avoided, s.avoidedUntil = s.voter, now+avoidDuration
 	}
@@ -108,13 +99,13 @@ func (s *feedSource) handleTimeout(view *protocol.View, now time.Duration) {
 }
 
 // recordFrame chooses the preferred voter. If that is avoided, it leaves a sender
-// that has nothing new, because a follower that is cut off from the leader looks idle.
-func (s *feedSource) recordFrame(view *protocol.View, sender protocol.NodeID, frame *protocol.FeedFrame, now time.Duration) {
+// that has nothing new, because a follower that is cut off from the leader looks idle. It returns the pause before the next poll.
+func (s *feedSource) recordFrame(view *protocol.View, sender protocol.NodeID, frame *protocol.FeedFrame, now time.Duration) (pause time.Duration) {
 	isIdle, preferred := frame.To == frame.From, s.choosePreferredVoter(view, frame.Leader)
-	if s.timeoutCount, s.expectsResend, s.dueAt = 0, false, now+s.getInterval(); isIdle && s.isPaced() {
-		s.dueAt = now + idlePollInterval
+	if s.timeoutCount, pause = 0, s.getInterval(); isIdle && s.isPaced() {
+		pause = idlePollInterval
 	} else if frame.To-frame.From >= minBusyFramePositions {
-		s.dueAt = now + max(s.getInterval(), busyPollInterval)
+		pause = max(s.getInterval(), busyPollInterval)
 	}
 	switch isAvoided := preferred == s.avoided && now < s.avoidedUntil; {
 	case preferred == sender || preferred != "" && !isAvoided:
@@ -124,6 +115,7 @@ func (s *feedSource) recordFrame(view *protocol.View, sender protocol.NodeID, fr
 	default:
 		s.voter = sender
 	}
+	return pause
 }
 
 // choosePreferredVoter returns leader, or this node's share of its followers.

@@ -84,20 +84,38 @@ type indexer struct {
 	index *entryindex.Index
 	// batch is not applied yet.
 	batch entryBatch
-	// current has the hosted partitions that are at the applied position, and lagging the others, or is nil.
-	current, lagging protocol.PartitionSet
+	// lagging has the hosted partitions that are behind their applied positions.
+	lagging protocol.PartitionSet
+	// dropCount voids a step of the reindexer during which a partition was dropped.
+	dropCount int
 	// mayBeDamaged is set by a failure of the index.
 	mayBeDamaged bool
 	// No job starts before retryAt, and no step of the scrub before scrubDueAt.
 	retryAt, scrubDueAt time.Duration
 }
 
-// canLookUp reports whether the index is complete at the applied position.
-func (x *indexer) canLookUp() bool { return x.lagging == nil && !x.mayBeDamaged }
+// canLookUp reports whether the index of partitions is complete at their applied positions.
+func (x *indexer) canLookUp(partitions protocol.PartitionSet) bool {
+	return !hasIntersection(x.lagging, partitions) && !x.mayBeDamaged
+}
 
-// applyEntries makes the current partitions complete through that position.
-func (x *indexer) applyEntries(through uint64) {
-	x.index.Apply(x.current, x.batch.keys, x.batch.events, through)
+// dropUnhostedPartitions also makes a job remove their files.
+func (x *indexer) dropUnhostedPartitions() {
+	x.lagging = intersectSets(x.lagging, x.hosted)
+	for id := range x.view.Map.Partitions {
+		if !x.hosted.Contains(protocol.PartitionID(id)) && x.index.GetAppliedPosition(id) > 0 {
+			x.index.DropPartition(id)
+			x.dropCount++
+		}
+	}
+}
+
+// applyEntries makes those of partitions that do not lag complete through that position.
+func (x *indexer) applyEntries(partitions protocol.PartitionSet, through uint64) {
+	if x.lagging != nil {
+		partitions = subtractSets(partitions, x.lagging)
+	}
+	x.index.Apply(partitions, x.batch.keys, x.batch.events, through)
 	x.batch = entryBatch{x.batch.keys[:0], x.batch.events[:0]}
 }
 
@@ -113,11 +131,11 @@ func (x *indexer) recordFailure(err error) {
 }
 
 // startJobs starts the jobs that are due. A run must not refer to a part of the log that a crash could lose.
-func (x *indexer) startJobs(durablePosition uint64) {
+func (x *indexer) startJobs(getDurablePosition func(partition int) uint64) {
 	if x.env.Now() < x.retryAt {
 		return
 	}
-	for job := x.index.StartJob(durablePosition); job != nil; job = x.index.StartJob(durablePosition) {
+	for job := x.index.StartJobWithin(getDurablePosition); job != nil; job = x.index.StartJobWithin(getDurablePosition) {
 		x.runJob(job)
 	}
 	if x.isDue(&x.scrubDueAt, scrubInterval) {

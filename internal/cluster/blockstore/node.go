@@ -2,7 +2,6 @@ package blockstore
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"time"
 
@@ -13,8 +12,6 @@ import (
 	"github.com/wildgate/tagstore/internal/storage/format"
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
 )
-
-var errPartitionsChanged = errors.New("the map has changed the partitions of this node, and the columnar store cannot move partitions")
 
 // Config locates and sizes a store. A zero size selects its default.
 type Config struct {
@@ -27,17 +24,28 @@ type Config struct {
 	CacheableLogBytes int64
 	// SegmentBytes is the size of one log file, and the distance between two checkpoints.
 	SegmentBytes int
-	// CoreCount sizes the groups of writes.
+	// CoreCount sizes the groups of writes, and the budget of copies.
 	CoreCount int
-	// pageSpanCount spans are listed in one page of the directory, so that memory holds only an entry for each page.
-	pageSpanCount int
+	// MaxPendingCommits is the number of unapplied commits at which a group stops polling and acknowledging.
+	MaxPendingCommits int
+	// MaxFeedLag is the distance from the head, in positions, at which blocks are refused, and MaxPreparedRows the number of unfenced rows.
+	MaxFeedLag      uint64
+	MaxPreparedRows int
+	// MaxTransferBytes is the size of one piece of a copy.
+	MaxTransferBytes int
+	// PageSpanCount spans are listed in one page of the directory, so that memory holds only an entry for each page.
+	PageSpanCount int
 }
 
 func (c *Config) applyDefaults() {
 	c.MemoryBytes = cmp.Or(c.MemoryBytes, 1<<30)
 	c.SegmentBytes = cmp.Or(c.SegmentBytes, 64<<20)
 	c.CoreCount = cmp.Or(c.CoreCount, 8)
-	c.pageSpanCount = cmp.Or(c.pageSpanCount, 1024)
+	c.MaxPendingCommits = cmp.Or(c.MaxPendingCommits, 256<<10)
+	c.MaxFeedLag = cmp.Or(c.MaxFeedLag, 256<<10)
+	c.MaxPreparedRows = cmp.Or(c.MaxPreparedRows, 2<<20)
+	c.MaxTransferBytes = cmp.Or(c.MaxTransferBytes, min(c.CoreCount, 8)*256<<10)
+	c.PageSpanCount = cmp.Or(c.PageSpanCount, 1024)
 }
 
 // The kinds of log entries. The values are stored.
@@ -72,38 +80,26 @@ type node struct {
 	hasFailed bool
 	view      *protocol.View
 	log       *recordlog.Log
-	// hosted never changes after the first View.
-	hosted   protocol.PartitionSet
-	hostsAll bool
+	// hosted has the partitions of all groups, including learners and outgoing replicas.
+	hosted protocol.PartitionSet
+	groups []*group
+
+	history historyTracker
+	// isHistoryConfirmed is set once the sequencer has accepted the history that the start has replayed.
+	isHistoryConfirmed bool
+	busyUntil          time.Duration
 }
 
-func (n *node) setHosted(hosted protocol.PartitionSet) {
-	n.hosted = hosted
-	n.hostsAll = len(n.listHosted()) == len(n.view.Map.Partitions)
-}
+func (n *node) listHosted() []protocol.PartitionID { return listPartitions(n.hosted) }
 
-func (n *node) listHosted() (partitions []protocol.PartitionID) {
-	for id := range protocol.PartitionID(len(n.view.Map.Partitions)) {
-		if n.hosted.Contains(id) {
-			partitions = append(partitions, id)
-		}
-	}
-	return partitions
+// getPartition returns that of a tag or key.
+func (n *node) getPartition(name format.Fingerprint) protocol.PartitionID {
+	return n.view.Map.Hasher.GetPartition(protocol.Fingerprint(name))
 }
 
 // hostsName reports whether the node hosts the partition of a tag or key.
 func (n *node) hostsName(name format.Fingerprint) bool {
-	return n.hostsAll || n.hosted.Contains(n.view.Map.Hasher.GetPartition(protocol.Fingerprint(name)))
-}
-
-// isSubset reports whether superset contains every partition of subset.
-func isSubset(subset, superset protocol.PartitionSet) bool {
-	for index, word := range subset {
-		if word != 0 && (index >= len(superset) || word&^superset[index] != 0) {
-			return false
-		}
-	}
-	return true
+	return n.hosted.Contains(n.getPartition(name))
 }
 
 func (n *node) appendEntry(kind recordlog.Kind, payload []byte) logExtent {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/storage/format"
@@ -19,6 +20,9 @@ type preparedBlock struct {
 	extent logExtent
 	// isCopy is set for a block from a peer that the node has not acknowledged, and so may drop.
 	isCopy bool
+	// appliedRowCount counts a row once for each group.
+	appliedRowCount int
+	storedAt        time.Duration
 }
 
 func (b *preparedBlock) getFirstSequence() uint64 { return b.Rows[0].Sequence }
@@ -44,11 +48,13 @@ type leaseBlocks struct {
 type preparedTable struct {
 	*node
 	leases map[protocol.LeaseID]*leaseBlocks
-	// fences are those that were applied last. The node has applied every fenced attempt that committed.
-	fences           protocol.Fences
-	spares           []*preparedBlock
+	// fences are the latest that any group has applied.
+	fences protocol.Fences
+	spares []*preparedBlock
+	// rowCount omits the blocks that are fenced, which only a group that lags retains.
 	rowCount         int
 	activeLeaseCount int
+	leaseCountDueAt  time.Duration
 }
 
 // decodeBlock returns an entry for the table, which has no extent yet.
@@ -62,25 +68,27 @@ func (t *preparedTable) decodeBlock(encoded format.Block) (*preparedBlock, error
 	if err := encoded.Decode(&block.Columns); err != nil {
 		return nil, err
 	}
-	if len(block.Rows) == 0 || !isSubset(t.hosted, block.Partitions) {
-		return nil, fmt.Errorf("block of lease %d has %d rows for partitions %x, but the node hosts %x", block.Lease, len(block.Rows), block.Partitions, t.hosted)
+	if len(block.Rows) == 0 {
+		return nil, fmt.Errorf("block of lease %d has no rows", block.Lease)
 	}
+	block.appliedRowCount, block.storedAt = 0, t.env.Now()
 	return block, nil
 }
 
-// storeBlock logs encoded, unless it is fenced or logged already. It returns the log address from which the block is durable.
+// storeBlock logs encoded, unless it is logged already, or is fenced and no copy. It returns the log address from which the block is durable.
 func (t *preparedTable) storeBlock(encoded format.Block, isCopy bool) (logEnd uint64, err error) {
 	block, err := t.decodeBlock(encoded)
 	if err != nil {
 		return 0, err
 	}
-	if t.isFenced(block) {
+	if !isCopy && isFenced(block, &t.fences) {
 		t.env.Probe("blockstore.block_after_fence")
 		return 0, nil
 	}
 	if lease := t.leases[protocol.LeaseID(block.Lease)]; lease != nil {
 		for index := lease.countThrough(block.getFirstSequence()) - 1; index >= 0 && lease.blocks[index].getFirstSequence() == block.getFirstSequence(); index-- {
-			if stored := lease.blocks[index]; slices.EqualFunc(stored.Rows, block.Rows, func(a, b format.Row) bool { return a.Sequence == b.Sequence }) {
+			if stored := lease.blocks[index]; isSubset(block.Partitions, stored.Partitions) &&
+				slices.EqualFunc(stored.Rows, block.Rows, func(a, b format.Row) bool { return a.Sequence == b.Sequence }) {
 				t.env.Probe("blockstore.block_repeated")
 				stored.isCopy = stored.isCopy && isCopy
 				return stored.extent.getEnd(), nil
@@ -104,14 +112,21 @@ func (t *preparedTable) insertBlock(block *preparedBlock) {
 		t.leases[protocol.LeaseID(block.Lease)] = lease
 	}
 	lease.blocks, lease.isActive = slices.Insert(lease.blocks, lease.countThrough(block.getFirstSequence()), block), true
-	t.rowCount += len(block.Rows)
+	t.rowCount += t.countUnfencedRows(block)
 }
 
-// findRow returns nil if no block has attempt.
-func (t *preparedTable) findRow(attempt protocol.AttemptID) (block *preparedBlock, rowIndex int) {
+func (t *preparedTable) countUnfencedRows(block *preparedBlock) int {
+	if isFenced(block, &t.fences) {
+		return 0
+	}
+	return len(block.Rows)
+}
+
+// findRow returns a block with attempt, for which isMatch(partitions, block.Partitions) holds, or nil.
+func (t *preparedTable) findRow(attempt protocol.AttemptID, partitions protocol.PartitionSet, isMatch func(a, b protocol.PartitionSet) bool) (block *preparedBlock, rowIndex int) {
 	if lease := t.leases[attempt.Lease]; lease != nil {
 		for _, block := range slices.Backward(lease.blocks[:lease.countThrough(attempt.Sequence)]) {
-			if rowIndex, found := block.findRow(attempt.Sequence); found {
+			if rowIndex, found := block.findRow(attempt.Sequence); found && isMatch(partitions, block.Partitions) {
 				return block, rowIndex
 			}
 		}
@@ -119,48 +134,60 @@ func (t *preparedTable) findRow(attempt protocol.AttemptID) (block *preparedBloc
 	return nil, 0
 }
 
-// getWatermark returns the sequence below which the attempts of lease are fenced.
-func (t *preparedTable) getWatermark(lease protocol.LeaseID) uint64 {
-	index, found := slices.BinarySearchFunc(t.fences.Leases, lease, func(fence protocol.LeaseFence, lease protocol.LeaseID) int {
+// isFenced reports whether all attempts of block are below their watermark.
+func isFenced(block *preparedBlock, fences *protocol.Fences) bool {
+	index, found := slices.BinarySearchFunc(fences.Leases, protocol.LeaseID(block.Lease), func(fence protocol.LeaseFence, lease protocol.LeaseID) int {
 		return cmp.Compare(fence.Lease, lease)
 	})
-	switch {
-	case found:
-		return t.fences.Leases[index].Watermark
-	case uint64(lease) <= t.fences.Index:
-		return ^uint64(0)
-	default:
-		return 0
+	if found {
+		return block.getLastSequence() < fences.Leases[index].Watermark
 	}
+	return block.Lease <= fences.Index
 }
 
-// applyFences requires that the node has applied the position at which fences were taken.
+// applyFences takes those that a group has applied, and drops the blocks that no group needs any more.
 func (t *preparedTable) applyFences(fences *protocol.Fences) {
-	if fences.Index < t.fences.Index {
-		return
+	if fences.Index >= t.fences.Index {
+		t.fences = *fences
 	}
-	t.fences, t.activeLeaseCount = *fences, 0
-	for _, lease := range t.leases {
-		if lease.isActive {
-			t.activeLeaseCount++
+	if t.isDue(&t.leaseCountDueAt, fenceInterval*3/4) {
+		t.activeLeaseCount = 0
+		for _, lease := range t.leases {
+			if lease.isActive {
+				t.activeLeaseCount++
+			}
+			lease.isActive = false
 		}
-		lease.isActive = false
 	}
-	t.dropBlocks(t.isFenced)
+	t.dropBlocks(func(block *preparedBlock) bool {
+		return isFenced(block, &t.fences) && !slices.ContainsFunc(t.groups, func(g *group) bool {
+			return hasIntersection(g.partitions, block.Partitions) && !isFenced(block, &g.fences) && (block.isCopy || block.extent.address < g.retainedEnd || t.isRetaining(g))
+		})
+	})
 }
 
-func (t *preparedTable) isFenced(block *preparedBlock) bool {
-	return block.getLastSequence() < t.getWatermark(protocol.LeaseID(block.Lease))
+// countInDoubtRows counts those that are neither applied nor fenced, and returns the age of the oldest.
+func (t *preparedTable) countInDoubtRows() (count int, maxAge time.Duration) {
+	for _, lease := range t.leases {
+		for _, block := range lease.blocks {
+			if rowCount := t.countUnfencedRows(block) - block.appliedRowCount; rowCount > 0 && !block.isCopy {
+				count, maxAge = count+rowCount, max(maxAge, t.env.Now()-block.storedAt)
+			}
+		}
+	}
+	return count, maxAge
 }
 
 func (t *preparedTable) dropBlocks(shouldDrop func(*preparedBlock) bool) {
+	t.rowCount = 0
 	// The order of this loop decides only which memory is reused.
 	for id, lease := range t.leases {
 		lease.blocks = slices.DeleteFunc(lease.blocks, func(block *preparedBlock) bool {
 			if !shouldDrop(block) {
+				t.rowCount += t.countUnfencedRows(block)
 				return false
 			}
-			if t.rowCount -= len(block.Rows); len(t.spares) < maxSpareBlockCount {
+			if len(t.spares) < maxSpareBlockCount {
 				t.spares = append(t.spares, block)
 			}
 			return true

@@ -17,9 +17,9 @@ type lookupBuffers struct {
 	totalResults []entryindex.TotalResult
 }
 
-func (q *epochQueue) executeLookups(epoch *waitingEpoch) {
+func (q *epochQueue) executeLookups(epoch *waitingEpoch, partitions protocol.PartitionSet) {
 	request, b := epoch.request, &q.lookups
-	if !q.indexer.canLookUp() || !q.listQueries(request) || slices.ContainsFunc(request.Keys, func(key format.Fingerprint) bool { return !q.hostsName(key) }) {
+	if !q.indexer.canLookUp(partitions) || !q.listQueries(request) || slices.ContainsFunc(request.Keys, func(key format.Fingerprint) bool { return !q.hostsName(key) }) {
 		epoch.refuseLookups()
 		return
 	}
@@ -42,7 +42,7 @@ func (q *epochQueue) executeLookups(epoch *waitingEpoch) {
 		return
 	}
 	reply := epoch.openReply()
-	epoch.needsResults, reply.HasResults, reply.Covered = false, true, q.applier.directory.applied
+	epoch.needsResults, reply.HasResults, reply.Covered = false, true, q.getApplied(partitions)
 	for index := range b.keyResults {
 		if result := &b.keyResults[index]; result.Position != 0 {
 			reply.UsedKeys = append(reply.UsedKeys, protocol.UsedKey{Index: uint32(index), Position: result.Position, Digest: result.Digest})

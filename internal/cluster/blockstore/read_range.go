@@ -129,29 +129,3 @@ func (h *homeRead) addItem(block *loadedBlock, item format.ItemLocation, positio
 	}
 	h.reply.Events = append(h.reply.Events, protocol.EventLocation{Position: position, Timestamp: timestamp, Chunk: *chunkNumber - 1, Item: item.GetOrdinal()})
 }
-
-// readSpans lists the appends after request.After, up to through or the size of a reply.
-func (r *rangeReader) readSpans(request *protocol.SpanRequest, through uint64) (*protocol.SpanReply, error) {
-	reply := &protocol.SpanReply{ID: request.ID, After: request.After, Covered: through}
-	r.after, r.through = request.After, through
-	var previous protocol.ListedCommit
-	isSent, byteCount := map[logExtent]bool{}, 0
-	err := r.visitRuns(func(block *loadedBlock, timestamp int64, rows []committedRow) bool {
-		rows = slices.DeleteFunc(rows, func(row committedRow) bool { return row.position <= request.After || row.position > through })
-		if len(rows) > 0 && !isSent[block.extent] {
-			if byteCount >= maxReplyBytes {
-				reply.Covered = rows[0].position - 1
-				return false
-			}
-			isSent[block.extent], byteCount, reply.Blocks = true, byteCount+len(block.encoded), append(reply.Blocks, block.encoded)
-		}
-		for _, row := range rows {
-			attempt := protocol.AttemptID{Lease: protocol.LeaseID(block.Lease), Sequence: block.Rows[row.index].Sequence}
-			next := protocol.ListedCommit{Commit: protocol.Commit{Attempt: attempt, Position: row.position, Timestamp: timestamp}}
-			reply.Commits.Records = previous.AppendRecord(reply.Commits.Records, &next)
-			reply.Commits.Count++
-		}
-		return true
-	})
-	return reply, err
-}

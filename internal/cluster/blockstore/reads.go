@@ -27,26 +27,24 @@ const (
 // rangeReaders keeps the buffers of reads.
 var rangeReaders = sync.Pool{New: func() any { return new(rangeReader) }}
 
-// waitingRead has either events or spans.
 type waitingRead struct {
 	from       protocol.Address
 	events     *protocol.EventRequest
-	spans      *protocol.SpanRequest
+	partitions protocol.PartitionSet
 	receivedAt time.Duration
 }
 
-// readQueue serves the requests for events and those of peers. It consults the index on the machine, and reads the log in the background.
+// readQueue serves the requests for events. It consults the index on the machine, and reads the log in the background.
 type readQueue struct {
 	*node
 	directory *directory
 	indexer   *indexer
-	applier   *applier
 
 	// ahead waits for the feed, and ready for its turn.
 	ahead, ready []waitingRead
 	// awaitedPosition is the highest position for which a request waits.
 	awaitedPosition uint64
-	// ahead is visited when the node has applied more than checkedPosition, and at timeoutDueAt.
+	// ahead is visited when checkedPosition, the sum of the applied positions, has changed, and at timeoutDueAt.
 	checkedPosition uint64
 	timeoutDueAt    time.Duration
 	runningCount    int
@@ -54,41 +52,32 @@ type readQueue struct {
 
 func (q *readQueue) addEventRequest(from protocol.Address, request *protocol.EventRequest) {
 	read := waitingRead{from: from, events: request, receivedAt: q.env.Now()}
+	if q.view != nil {
+		read.partitions = q.findSelectedPartitions(request)
+	}
 	switch {
-	case !q.applier.canAnswer(request.Through) || !q.hostsSelection(request) || len(q.ahead)+len(q.ready) >= maxWaitingReads:
+	case !q.canAnswer(read.partitions, request.Through) || len(q.ahead)+len(q.ready) >= maxWaitingReads:
 		q.refuseRead(read)
-	case request.Through > q.directory.applied:
+	case request.Through > q.getApplied(read.partitions):
 		q.ahead, q.awaitedPosition = append(q.ahead, read), max(q.awaitedPosition, request.Through)
 	default:
 		q.ready = append(q.ready, read)
 	}
 }
 
-func (q *readQueue) hostsSelection(request *protocol.EventRequest) bool {
+func (n *node) findSelectedPartitions(request *protocol.EventRequest) (partitions protocol.PartitionSet) {
 	switch {
 	case request.Key != nil:
-		return q.hostsName(*request.Key)
+		partitions.Add(n.getPartition(*request.Key))
 	case len(request.Tags) > 0:
-		return q.hostsName(request.Tags[0])
+		partitions.Add(n.getPartition(request.Tags[0]))
 	default:
-		return isSubset(request.Homes, q.hosted)
+		partitions = request.Homes
 	}
-}
-
-// addSpanRequest serves a peer also while this node is behind, but only once the sequencer has accepted its history.
-func (q *readQueue) addSpanRequest(from protocol.Address, request *protocol.SpanRequest) {
-	read := waitingRead{from: from, spans: request, receivedAt: q.env.Now()}
-	if !q.applier.feed.isConfirmed || request.After >= q.directory.applied || !isSubset(request.Partitions, q.hosted) || len(q.ready) >= maxWaitingReads {
-		q.refuseRead(read)
-	} else {
-		q.ready = append(q.ready, read)
-	}
+	return partitions
 }
 
 func (read waitingRead) buildRefusal() protocol.Message {
-	if read.spans != nil {
-		return &protocol.SpanReply{ID: read.spans.ID, After: read.spans.After, Covered: read.spans.After}
-	}
 	return &protocol.EventReply{ID: read.events.ID, Status: protocol.LookupUnavailable}
 }
 
@@ -96,10 +85,14 @@ func (q *readQueue) refuseRead(read waitingRead) { q.env.Send(read.from, read.bu
 
 func (q *readQueue) startReads() {
 	now := q.env.Now()
-	if len(q.ahead) > 0 && (q.directory.applied > q.checkedPosition || q.isDue(&q.timeoutDueAt, lookupTimeout/4)) {
-		q.checkedPosition, q.awaitedPosition = q.directory.applied, 0
+	var positionSum uint64
+	for _, g := range q.groups {
+		positionSum += g.getApplied()
+	}
+	if len(q.ahead) > 0 && (positionSum != q.checkedPosition || q.isDue(&q.timeoutDueAt, lookupTimeout/4)) {
+		q.checkedPosition, q.awaitedPosition = positionSum, 0
 		q.ahead = slices.DeleteFunc(q.ahead, func(read waitingRead) bool {
-			if read.events.Through > q.directory.applied && now < read.receivedAt+lookupTimeout {
+			if read.events.Through > q.getApplied(read.partitions) && now < read.receivedAt+lookupTimeout {
 				q.awaitedPosition = max(q.awaitedPosition, read.events.Through)
 				return false
 			}
@@ -109,7 +102,8 @@ func (q *readQueue) startReads() {
 	}
 	for len(q.ready) > 0 && q.runningCount < maxRunningReads {
 		read := q.ready[0]
-		if q.ready[0], q.ready = (waitingRead{}), q.ready[1:]; now >= read.receivedAt+lookupTimeout {
+		if q.ready[0], q.ready = (waitingRead{}), q.ready[1:]; now >= read.receivedAt+lookupTimeout ||
+			!q.canAnswer(read.partitions, read.events.Through) || read.events.Through > q.getApplied(read.partitions) {
 			q.refuseRead(read)
 		} else {
 			q.startRead(read)
@@ -138,11 +132,11 @@ func (q *readQueue) startRead(read waitingRead) {
 		sendReply()
 		return
 	}
-	state, log := q.directory.directoryState, q.log.NewSnapshot()
+	log := q.log.NewSnapshot()
 	q.runningCount++
 	q.env.RunInBackground(func() {
 		reader := rangeReaders.Get().(*rangeReader)
-		reader.directoryState, reader.log = state, log
+		reader.log = log
 		reply, err = job(reader)
 		*reader = rangeReader{block: loadedBlock{Columns: reader.block.Columns}, rows: reader.rows}
 		rangeReaders.Put(reader)
@@ -155,24 +149,22 @@ func (q *readQueue) startRead(read waitingRead) {
 // planRead returns one of its results.
 func (q *readQueue) planRead(read waitingRead) (protocol.Message, readJob, error) {
 	switch request := read.events; {
-	case request == nil:
-		through := min(read.spans.Through, q.directory.applied)
-		return nil, func(reader *rangeReader) (protocol.Message, error) { return reader.readSpans(read.spans, through) }, nil
-	case (request.Key != nil || len(request.Tags) > 0) && !q.indexer.canLookUp():
+	case (request.Key != nil || len(request.Tags) > 0) && !q.indexer.canLookUp(read.partitions):
 		return read.buildRefusal(), nil, nil
 	case request.Key != nil:
-		return q.planKeyRead(request)
+		return q.planKeyRead(request, q.getApplied(read.partitions))
 	case len(request.Tags) > 0:
 		return q.planTagRead(request)
 	default:
-		return nil, func(reader *rangeReader) (protocol.Message, error) { return reader.readHomeEvents(request) }, nil
+		sections := q.directory.listSections(request.Homes, request.After, request.Through)
+		return nil, func(reader *rangeReader) (protocol.Message, error) { return reader.readSections(sections, request) }, nil
 	}
 }
 
-func (q *readQueue) planKeyRead(request *protocol.EventRequest) (protocol.Message, readJob, error) {
+func (q *readQueue) planKeyRead(request *protocol.EventRequest, applied uint64) (protocol.Message, readJob, error) {
 	var results [1]entryindex.KeyResult
 	err := q.indexer.index.LookupKeys([]format.Fingerprint{*request.Key}, results[:])
-	reply := &protocol.EventReply{ID: request.ID, Covered: q.directory.applied, KeyPosition: results[0].Position, KeyDigest: results[0].Digest}
+	reply := &protocol.EventReply{ID: request.ID, Covered: applied, KeyPosition: results[0].Position, KeyDigest: results[0].Digest}
 	if err != nil || results[0].Locator == 0 {
 		return reply, nil, err
 	}

@@ -40,12 +40,13 @@ func (s *Store) openFiles() error {
 	if err := s.replayLog(stored); err != nil {
 		return err
 	}
-	applied := s.directory.applied
-	if applied > s.getStartPosition() {
-		s.stopDivergentNode(applied, s.getStartPosition())
+	if s.resumeHistory(); s.hasFailed {
 		return nil
 	}
-	s.directory.durable, s.feed.listed, s.feed.history = applied, applied, s.directory.open.history
+	for id := range s.directory.partitions {
+		s.directory.partitions[id].durable = s.directory.partitions[id].logged
+	}
+	s.table.reconcileGroups()
 	s.checkpoints.takenAt = stored.logEnd
 	return s.openIndex()
 }
@@ -80,11 +81,8 @@ func (s *Store) readCheckpoint() (*checkpoint, error) {
 // replayLog restores the prepared table, and extends the directory by each span that continues it and whose blocks are intact.
 func (s *Store) replayLog(stored *checkpoint) error {
 	d := &s.directory
-	d.pages, d.spans = stored.pages, stored.spans
-	for _, entry := range slices.Concat(d.pages, d.spans) {
-		d.applied = entry.through
-	}
-	d.open = span{after: d.applied, through: d.applied, history: stored.history}
+	d.partitions, s.history.point = make([]partitionPositions, len(s.view.Map.Partitions)), stored.history
+	d.restoreChains(stored.chains)
 	isIntact := map[logExtent]bool{}
 	return s.log.ReplayWithCompacted(stored.replayFrom, func(entry recordlog.Entry) {
 		extent := logExtent{entry.Address, uint32(len(entry.Payload))}
@@ -96,12 +94,11 @@ func (s *Store) replayLog(stored *checkpoint) error {
 			}
 		case kindSpan:
 			var logged span
-			if protocol.Decode(entry.Payload, &logged) != nil || logged.after != d.applied {
+			if entry.Address < stored.logEnd || protocol.Decode(entry.Payload, &logged) != nil {
 				return
 			}
 			runs, err := logged.listRuns(nil, logged.after, logged.through)
-			if err == nil && !slices.ContainsFunc(runs, func(next run) bool { return !isIntact[next.block] }) {
-				d.addSpan(directoryEntry{logged.through, extent}, logged.history)
+			if err == nil && !slices.ContainsFunc(runs, func(next run) bool { return !isIntact[next.block] }) && d.restoreSpan(&logged, extent) {
 				s.prepared.dropBlocks(func(block *preparedBlock) bool {
 					if block.extent.address < logged.firstBlockAddress {
 						delete(isIntact, block.extent)
@@ -123,7 +120,9 @@ func (s *Store) openIndex() error {
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(s.listHosted(), func(id protocol.PartitionID) bool { return index.GetFlushedPosition(int(id)) > s.directory.applied }) {
+	if slices.ContainsFunc(s.listHosted(), func(id protocol.PartitionID) bool {
+		return index.GetFlushedPosition(int(id)) > s.directory.partitions[id].logged
+	}) {
 		// These runs must be gone before the directory passes them, with other addresses.
 		index.Close()
 		if err := errors.Join(s.config.FS.RemoveAll(config.Directory), durablefs.SyncParentDirectory(s.config.FS, config.Directory)); err != nil {
@@ -132,6 +131,7 @@ func (s *Store) openIndex() error {
 		return s.openIndex()
 	}
 	s.indexer.index = index
+	s.indexer.dropUnhostedPartitions()
 	s.reindexer.findLaggingPartitions()
 	return nil
 }

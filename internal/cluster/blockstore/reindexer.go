@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -24,37 +25,36 @@ type reindexer struct {
 
 	isRunning bool
 	retryAt   time.Duration
-	// dropCount voids a step during which a further partition was dropped.
-	dropCount int
 }
 
 // findLaggingPartitions drops the damaged partitions, and separates those that are behind from the others.
 func (r *reindexer) findLaggingPartitions() {
 	x := r.indexer
-	x.mayBeDamaged, x.current, x.lagging = false, nil, nil
+	x.mayBeDamaged, x.lagging = false, nil
 	for _, id := range r.listHosted() {
 		if damage, isDamaged := errors.AsType[*entryindex.DamageError](x.index.GetDamage(int(id))); isDamaged {
 			r.env.Probe("blockstore.index_damaged")
 			r.env.Logger().Error("the index is damaged, and will be rebuilt from the log", "error", damage)
 			x.index.DropPartition(damage.Partition)
-			r.dropCount++
+			x.dropCount++
 		}
 	}
-	for _, id := range r.listHosted() {
-		if x.index.GetAppliedPosition(int(id)) < r.directory.applied {
-			x.lagging.Add(id)
-		} else {
-			x.current.Add(id)
+	for _, g := range r.groups {
+		for id := range iteratePartitions(g.partitions) {
+			if x.index.GetAppliedPosition(int(id)) < g.getApplied() {
+				x.lagging.Add(id)
+			}
 		}
 	}
 }
 
-// reindexStep holds the entries of the positions (reader.after, through].
+// reindexStep holds the entries of partitions in the positions (reader.after, through].
 type reindexStep struct {
 	entryBatch
-	reader  rangeReader
-	through uint64
-	err     error
+	partitions protocol.PartitionSet
+	reader     rangeReader
+	through    uint64
+	err        error
 }
 
 func (r *reindexer) advanceReindexing() {
@@ -65,10 +65,10 @@ func (r *reindexer) advanceReindexing() {
 	if x.lagging == nil || r.isRunning || r.env.Now() < r.retryAt || x.index.IsBacklogged() {
 		return
 	}
-	step, dropCount := r.planStep(), r.dropCount
+	step, dropCount := r.planStep(), x.dropCount
 	r.isRunning = true
 	r.env.RunInBackground(step.readEntries, func() {
-		if r.isRunning = false; r.dropCount != dropCount {
+		if r.isRunning = false; x.dropCount != dropCount {
 			return
 		}
 		// The directory has advanced meanwhile, so only a step of the machine can reach it. That one reads the log's tail.
@@ -80,18 +80,25 @@ func (r *reindexer) advanceReindexing() {
 	})
 }
 
+// planStep continues the partition that is furthest behind, and the lagging ones that share its section.
 func (r *reindexer) planStep() *reindexStep {
-	reader := rangeReader{directoryState: r.directory.directoryState, log: r.log.NewSnapshot(), after: r.directory.applied, through: r.directory.applied}
-	for id := range r.view.Map.Partitions {
-		if r.indexer.lagging.Contains(protocol.PartitionID(id)) {
-			reader.after = min(reader.after, r.indexer.index.GetAppliedPosition(id))
-		}
-	}
-	return &reindexStep{reader: reader, through: reader.through}
+	x := r.indexer
+	last := slices.MinFunc(listPartitions(x.lagging), func(a, b protocol.PartitionID) int {
+		return cmp.Compare(x.index.GetAppliedPosition(int(a)), x.index.GetAppliedPosition(int(b)))
+	})
+	after := x.index.GetAppliedPosition(int(last))
+	sections := r.directory.listSections(x.lagging, after, maxPosition)
+	next := sections[slices.IndexFunc(sections, func(next section) bool { return next.after == after && next.partitions.Contains(last) })]
+	reader := rangeReader{directoryState: next.directoryState, log: r.log.NewSnapshot(), after: after, through: next.through}
+	return &reindexStep{partitions: next.partitions, reader: reader, through: next.through}
 }
 
 func (s *reindexStep) readEntries() {
 	s.err = s.reader.visitRuns(func(block *loadedBlock, timestamp int64, rows []committedRow) bool {
+		// The run may continue in a range for which another chain counts.
+		if rows = slices.DeleteFunc(rows, func(row committedRow) bool { return row.position > s.through }); len(rows) == 0 {
+			return false
+		}
 		if s.getLength() >= maxReindexedEntries {
 			s.through = rows[0].position - 1
 			return false
@@ -110,6 +117,6 @@ func (r *reindexer) applyStep(step *reindexStep) {
 		r.retryAt = r.env.Now() + reindexRetryDelay
 		return
 	}
-	r.indexer.index.Apply(r.indexer.lagging, step.keys, step.events, step.through)
+	r.indexer.index.Apply(step.partitions, step.keys, step.events, step.through)
 	r.findLaggingPartitions()
 }

@@ -8,11 +8,12 @@ import (
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
 )
 
-// span lists the appends that the node stores in the positions (after, through], in their order.
+// span lists the appends that partitions store in the positions (after, through], in their order.
 // It is all that reads without tags, peers and a restart need to find them.
 type span struct {
+	partitions     protocol.PartitionSet
 	after, through uint64
-	// history is the latest point of the feed that the node had applied.
+	// history is the point of the highest position that the node had applied.
 	history historyPoint
 	// firstBlockAddress is at or below every block that a later span refers to.
 	firstBlockAddress uint64
@@ -25,20 +26,9 @@ type span struct {
 	runs []byte
 }
 
-// historyPoint lets the sequencer detect that it has lost commits which the node has followed.
-type historyPoint struct {
-	reached protocol.HistoryPoint
-	leader  protocol.LeaderSpan
-}
-
-// Code implements protocol.Codable.
-func (p *historyPoint) Code(c *protocol.Codec) {
-	p.reached.Code(c)
-	p.leader.Code(c)
-}
-
 // Code implements protocol.Codable.
 func (s *span) Code(c *protocol.Codec) {
+	s.partitions.Code(c)
 	c.Position(&s.after)
 	c.Position(&s.through)
 	s.history.Code(c)

@@ -8,179 +8,193 @@ import (
 )
 
 const (
-	// fetchDelay lets a block arrive that the other two replicas have acknowledged first. It also follows an empty reply.
-	fetchDelay   = 10 * time.Millisecond
-	fetchTimeout = 500 * time.Millisecond
+	// A group is split once it has not advanced for splitDelay, and a request has failed splitFailureCount times.
+	splitDelay        = 250 * time.Millisecond
+	splitFailureCount = 2
 )
 
-// replicaSet is the hosted partitions that have the same replicas.
-type replicaSet struct {
-	peers      []protocol.NodeID
-	partitions protocol.PartitionSet
+// replacement fetches an applied range again.
+type replacement struct {
+	rangeFetch
+	done func()
 }
 
-// setFetch is the request for one replica set. reply is nil until one has made progress.
-type setFetch struct {
-	replicaSet
-	request  *protocol.SpanRequest
-	reply    *protocol.SpanReply
-	resendAt time.Duration
-}
-
-// spanFetcher requests what the node lacks from peers that have applied it: a missing block, or a range
-// that the sequencer has trimmed. It needs one peer of each replica set.
+// spanFetcher requests what a group lacks from peers that have applied it: a missing block, or a range that the sequencer has trimmed.
 //
-// No cycle of waits exists. Take the lowest position at which any node is stalled. Each set that stores
-// that append has a majority with its block, which therefore applies it. Other sets may be stalled there
-// entirely, so after a failure the node asks for that append alone, and only the sets that store it.
+// No cycle of waits exists. Take the lowest position at which any group is stalled. Each partition that stores that append
+// has a majority with its block. Those nodes apply it, because they split their groups from the partitions that still lack it.
 type spanFetcher struct {
-	*node
+	transferClient
 	writer   *logWriter
 	prepared *preparedTable
 	feed     *feedFollower
 	applier  *applier
+	space    *spaceMeter
 
-	// fetches is nil until startAt, while the node is stalled at the position stalledAt.
-	fetches    []setFetch
-	startAt    time.Duration
-	stalledAt  uint64
-	wasStalled bool
-	// isNarrow is set if fetches ask for one append.
-	isNarrow bool
-	// peerCursor advances with each failure.
-	peerCursor       int
-	transferredBytes uint64
-	// previousReplyAddress is where the blocks of the latest reply start. The next reply may repeat some of them.
-	previousReplyAddress uint64
+	replacements []*replacement
+}
+
+func (f *spanFetcher) handleSpanReply(from protocol.NodeID, reply *protocol.SpanReply) {
+	for _, g := range f.groups {
+		if g.fetch != nil {
+			f.handleReply(g.fetch, from, reply)
+		}
+	}
+	for _, r := range f.replacements {
+		f.handleReply(&r.rangeFetch, from, reply)
+	}
+}
+
+// restartRequests repeats those for which the map now names other peers than previous.
+func (f *spanFetcher) restartRequests(previous *protocol.ClusterMap) {
+	restart := func(fetch *rangeFetch) {
+		if fetch != nil && slices.ContainsFunc(listPartitions(fetch.partitions), func(id protocol.PartitionID) bool {
+			return !slices.Equal(listHosts(&previous.Partitions[id]), listHosts(&f.view.Map.Partitions[id]))
+		}) {
+			fetch.requests = nil
+		}
+	}
+	for _, g := range f.groups {
+		restart(g.fetch)
+	}
+	for _, r := range f.replacements {
+		restart(&r.rangeFetch)
+	}
 }
 
 func (f *spanFetcher) fetchMissing() {
-	now, applied := f.env.Now(), f.applier.directory.applied
-	if !f.applier.isStalled {
-		f.wasStalled, f.fetches = false, nil
+	for index := 0; index < len(f.groups); index++ {
+		if g := f.groups[index]; !g.isStalled {
+			g.fetch = nil
+		} else if f.advanceGroup(g); f.separateFailingPartitions(g) {
+			index--
+		}
+	}
+	f.advanceReplacements()
+}
+
+func (f *spanFetcher) canLog() bool { return !f.writer.isBacklogged() && !f.writer.isOutOfSpace }
+
+func (f *spanFetcher) advanceGroup(g *group) {
+	if g.fetch == nil || g.fetch.after != g.getApplied() {
+		g.fetch = &rangeFetch{positionRange: positionRange{g.partitions, g.getApplied(), g.getApplied()}, startAt: f.env.Now() + fetchDelay}
+	}
+	fetch := g.fetch
+	if !f.canLog() || f.applier.indexer.index.IsBacklogged() && g.hasGap() || !f.space.canCopy(g, fetch.piece) {
 		return
 	}
-	if !f.wasStalled || f.stalledAt != applied {
-		f.wasStalled, f.stalledAt, f.fetches, f.startAt = true, applied, nil, now+fetchDelay
+	piece := fetch.takePiece()
+	// The missing range grows while the first request is delayed, and a gap also afterwards.
+	if fetch.isCopy = g.hasGap(); fetch.isCopy {
+		fetch.through = max(fetch.through, g.feed.pendingAfter)
+	} else if fetch.through == g.getApplied() && f.env.Now() >= fetch.startAt {
+		fetch.through = f.findMissingEnd(g)
+	} else if fetch.through == g.getApplied() {
+		f.env.ScheduleFlush(fetch.startAt)
 	}
-	if now < f.startAt || f.writer.isBacklogged() || f.writer.isOutOfSpace {
-		f.env.ScheduleFlush(max(f.startAt, now+fetchDelay/2))
+	// The peers read the next piece while this node applies the previous one.
+	if f.advanceFetch(fetch, f.feed.head); piece == nil {
 		return
 	}
-	isLate := func(fetch setFetch) bool { return fetch.reply == nil && now >= fetch.resendAt }
-	if f.fetches == nil {
-		f.planFetches(f.listSets(), f.findMissingEnd(), false)
-	} else if slices.ContainsFunc(f.fetches, isLate) {
-		if f.peerCursor++; len(f.fetches) > 1 && !f.isNarrow && !f.applier.hasGap() {
-			f.planNarrowFetches()
-		}
-	}
-	for index := range f.fetches {
-		if fetch := &f.fetches[index]; isLate(*fetch) && len(fetch.peers) > 0 {
-			f.env.Probe("blockstore.span_requested")
-			fetch.resendAt = now + fetchTimeout
-			f.env.Send(protocol.Address{Node: f.choosePeer(fetch.peers), Actor: protocol.ActorReplica}, fetch.request)
-		}
-	}
-}
-
-func (f *spanFetcher) planFetches(sets []replicaSet, through uint64, isNarrow bool) {
-	f.fetches, f.isNarrow = nil, isNarrow
-	for _, set := range sets {
-		request := &protocol.SpanRequest{ID: f.newRequestID(), After: f.stalledAt, Through: through, Partitions: set.partitions}
-		f.fetches = append(f.fetches, setFetch{replicaSet: set, request: request})
-	}
-}
-
-func (f *spanFetcher) planNarrowFetches() {
-	f.env.Probe("blockstore.fetch_narrowed")
-	storing, through := f.feed.listStoringPartitions(f.feed.pending[0].Position), f.feed.listed
-	if len(f.feed.pending) > 1 {
-		through = f.feed.pending[1].Position - 1
-	}
-	f.planFetches(slices.DeleteFunc(f.listSets(), func(set replicaSet) bool { return !slices.ContainsFunc(storing, set.partitions.Contains) }), through, true)
-}
-
-// findMissingEnd returns the last position of the gap, or else the one before the next commit whose block is present.
-func (f *spanFetcher) findMissingEnd() uint64 {
-	if f.applier.hasGap() {
-		return f.feed.pendingAfter
-	}
-	for _, commit := range f.feed.pending {
-		if block, _ := f.prepared.findRow(commit.Attempt); block != nil {
-			return commit.Position - 1
-		}
-	}
-	return f.feed.listed
-}
-
-func (f *spanFetcher) listSets() (sets []replicaSet) {
-	for _, id := range f.listHosted() {
-		peers := slices.DeleteFunc(slices.Sorted(slices.Values(f.view.Map.Partitions[id].Replicas)), func(peer protocol.NodeID) bool { return peer == f.env.Address().Node })
-		index := slices.IndexFunc(sets, func(set replicaSet) bool { return slices.Equal(set.peers, peers) })
-		if index < 0 {
-			index, sets = len(sets), append(sets, replicaSet{peers: peers})
-		}
-		sets[index].partitions.Add(id)
-	}
-	return sets
-}
-
-// choosePeer returns one that is marked down only if all are.
-func (f *spanFetcher) choosePeer(peers []protocol.NodeID) protocol.NodeID {
-	for offset := range peers {
-		if node := f.view.Map.FindNode(peers[(f.peerCursor+offset)%len(peers)]); node != nil && !node.Down {
-			return node.ID
-		}
-	}
-	return peers[f.peerCursor%len(peers)]
-}
-
-func (f *spanFetcher) handleReply(reply *protocol.SpanReply) {
-	index := slices.IndexFunc(f.fetches, func(fetch setFetch) bool { return fetch.request.ID == reply.ID })
-	if index < 0 || reply.After != f.applier.directory.applied {
-		return
-	}
-	if reply.Covered <= reply.After {
-		f.fetches[index].resendAt = f.env.Now() + fetchDelay
-		return
-	}
-	f.fetches[index].reply = reply
-	var replies []*protocol.SpanReply
-	for _, fetch := range f.fetches {
-		if replies = append(replies, fetch.reply); fetch.reply == nil {
-			return
-		}
-	}
-	f.startAt = f.env.Now()
-	if err := f.applyReplies(replies); err != nil {
-		f.env.Logger().Error("a peer has sent an unusable block", "error", err)
-		f.peerCursor, f.startAt = f.peerCursor+1, f.env.Now()+fetchDelay
-	}
-	f.stalledAt, f.fetches = f.applier.directory.applied, nil
-}
-
-func (f *spanFetcher) applyReplies(replies []*protocol.SpanReply) error {
-	for _, reply := range replies {
-		for _, block := range reply.Blocks {
-			f.transferredBytes += uint64(len(block))
-		}
-	}
-	merged, err := f.mergeReplies(replies)
-	if err != nil {
-		return err
-	}
-	if f.applier.hasGap() {
+	if g.hasGap() {
 		// No fence takes effect during a gap.
-		f.prepared.dropBlocks(func(block *preparedBlock) bool { return block.isCopy && block.extent.address < f.previousReplyAddress })
+		f.prepared.dropBlocks(func(block *preparedBlock) bool {
+			return block.isCopy && block.extent.address < g.previousCopyAddress && hasIntersection(block.Partitions, g.partitions)
+		})
 	}
-	f.previousReplyAddress = f.log.GetEnd()
-	for _, block := range merged.Blocks {
+	g.previousCopyAddress = f.log.GetEnd()
+	f.storeBlocks(piece)
+	if f.applier.applyCommits(g, piece.Commits.Decode(), piece.Covered); fetch.after >= fetch.through && !g.hasGap() {
+		g.fetch = nil
+	}
+	f.env.ScheduleFlush(f.env.Now())
+}
+
+func (f *spanFetcher) storeBlocks(piece *protocol.SpanReply) {
+	for _, block := range piece.Blocks {
 		if _, err := f.prepared.storeBlock(block, true); err != nil {
-			return err
+			f.env.Logger().Error("a peer has sent an unusable block", "error", err)
 		}
 		f.writer.blockCount++
 	}
-	f.applier.applyCommits(merged.Commits.Decode(), merged.Covered)
-	return nil
+}
+
+// findMissingEnd returns the position before the next commit whose block is present.
+func (f *spanFetcher) findMissingEnd(g *group) uint64 {
+	for _, commit := range g.feed.pending {
+		if block, _ := f.prepared.findRow(commit.Attempt, g.partitions, isSubset); block != nil {
+			return commit.Position - 1
+		}
+	}
+	return g.feed.listed
+}
+
+// separateFailingPartitions reports whether it has split g, so that those which no peer supplies delay no others.
+func (f *spanFetcher) separateFailingPartitions(g *group) bool {
+	if g.fetch == nil || f.env.Now() < g.progressedAt+splitDelay {
+		return false
+	}
+	failing := g.fetch.findFailingPartitions(splitFailureCount)
+	if failing == nil {
+		return false
+	}
+	// The partitions that do not store the missing append need no peer for it.
+	if !g.hasGap() && f.applier.table.splitGroup(g, g.feed.findStoringPartitions()) {
+		return true
+	}
+	if f.applier.table.splitGroup(g, failing) {
+		return true
+	}
+	// A peer may have some of the partitions further than others.
+	return len(g.fetch.requests) > 1 && f.applier.table.splitGroup(g, g.fetch.requests[0].request.Partitions)
+}
+
+// replaceRange fetches the applied positions (after, through] of partitions again, for as long as it takes. Both must end an append.
+// The new spans supersede the old ones in the directory, and the index does not change. done is called when the last
+// one is in the directory, possibly before it is durable, or when all partitions have moved away.
+func (f *spanFetcher) replaceRange(partitions protocol.PartitionSet, after, through uint64, done func()) {
+	f.replacements = append(f.replacements, &replacement{rangeFetch{positionRange: positionRange{partitions, after, through}, isCopy: true}, done})
+}
+
+func (f *spanFetcher) advanceReplacements() {
+	for index := 0; index < len(f.replacements); index++ {
+		r := f.replacements[index]
+		if !isSubset(r.partitions, f.hosted) {
+			r = &replacement{rangeFetch{positionRange: positionRange{intersectSets(r.partitions, f.hosted), r.after, r.through}, isCopy: true}, r.done}
+			f.replacements[index] = r
+		}
+		if r.piece != nil && f.canLog() {
+			f.replacePiece(r.partitions, r.takePiece())
+		}
+		if r.partitions != nil && r.after < r.through {
+			f.advanceFetch(&r.rangeFetch, 0)
+			continue
+		}
+		f.replacements = slices.Delete(f.replacements, index, index+1)
+		index--
+		r.done()
+	}
+}
+
+// replacePiece logs the blocks of piece, and adds the runs that supersede the earlier ones of its range.
+func (f *spanFetcher) replacePiece(partitions protocol.PartitionSet, piece *protocol.SpanReply) {
+	// A partition that has left and returned meanwhile has not applied the range.
+	if f.getApplied(partitions) < piece.Covered {
+		return
+	}
+	// The prepared table may list the same rows at their old addresses.
+	copies := preparedTable{node: f.node, leases: map[protocol.LeaseID]*leaseBlocks{}}
+	for _, block := range piece.Blocks {
+		if _, err := copies.storeBlock(block, true); err != nil {
+			f.failNode(err)
+			return
+		}
+		f.writer.blockCount++
+	}
+	target := f.applier.directory.openChain(partitions, piece.After, piece.Covered)
+	for commits := piece.Commits.Decode(); len(commits) > 0; {
+		block, rowIndex := copies.findRow(commits[0].Attempt, partitions, isSubset)
+		commits = commits[len(f.applier.addRun(target, block, rowIndex, commits)):]
+	}
+	f.applier.directory.advanceChain(target, piece.Covered)
 }

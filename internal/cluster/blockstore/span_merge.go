@@ -3,151 +3,204 @@ package blockstore
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/storage/format"
 )
 
-// peerBlock is a decoded block of a reply. items is indexed by chunk.
+// maxMergedRows and maxMergedBytes end a rebuilt block, all of which a read without tags loads.
+const (
+	maxMergedRows  = 1024
+	maxMergedBytes = 1 << 20
+)
+
+// partitionFilter selects what a set of partitions stores. It is safe on any goroutine.
+type partitionFilter struct {
+	hasher     protocol.Hasher
+	partitions protocol.PartitionSet
+}
+
+func (f partitionFilter) selectsName(name format.Fingerprint) bool {
+	return f.partitions.Contains(f.hasher.GetPartition(protocol.Fingerprint(name)))
+}
+
+func (f partitionFilter) selectsKey(row *format.Row) bool {
+	return row.HasKey && f.selectsName(row.Key)
+}
+
+func (f partitionFilter) selectsEvents(block *format.Columns, row *format.Row) bool {
+	events := block.GetEvents(row)
+	return len(events) > 0 && (f.partitions.Contains(protocol.PartitionID(row.Home)) ||
+		slices.ContainsFunc(block.Tags[events[0].FirstTag:events[len(events)-1].TagEnd], f.selectsName))
+}
+
+func (f partitionFilter) selectsRow(block *format.Columns, row *format.Row) bool {
+	return f.selectsKey(row) || f.selectsEvents(block, row)
+}
+
+// peerBlock is a block of a reply. items is indexed by chunk, and nil until that is needed.
 type peerBlock struct {
-	format.Columns
-	items [][]format.Item
+	preparedBlock
+	encoded format.Block
+	items   [][]format.Item
 }
 
 // getItem returns nil for the location 0.
-func (b *peerBlock) getItem(location format.ItemLocation) ([]byte, error) {
+func (b *peerBlock) getItem(location format.ItemLocation) (data []byte, err error) {
 	if location == 0 {
 		return nil, nil
 	}
-	if items := b.items[location.GetChunkIndex()]; int(location.GetOrdinal()) < len(items) {
-		return items[location.GetOrdinal()].Data, nil
+	items := &b.items[location.GetChunkIndex()]
+	if *items == nil {
+		if _, *items, err = b.encoded.GetChunk(b.Chunks[location.GetChunkIndex()]).Decode(nil, nil); err != nil {
+			return nil, err
+		}
 	}
-	return nil, format.ErrCorrupt
+	if int(location.GetOrdinal()) >= len(*items) {
+		return nil, format.ErrCorrupt
+	}
+	return (*items)[location.GetOrdinal()].Data, nil
 }
 
-// peerRow is the part of an append that one peer stores.
+// peerRow is the part of an append that one block has.
 type peerRow struct {
+	protocol.Commit
 	block *peerBlock
 	row   *format.Row
 }
 
-// mergeReplies returns a reply with blocks for the hosted partitions. It verifies every chunk, so that no damage spreads.
-// Peers with other partitions store other parts of an append, and further appends, so their blocks are rebuilt.
-func (n *node) mergeReplies(replies []*protocol.SpanReply) (*protocol.SpanReply, error) {
-	merged, hasEqualPartitions := &protocol.SpanReply{Covered: replies[0].Covered}, len(replies) == 1
-	var blocks []*peerBlock
+// mergeReplies returns one reply whose blocks cover exactly the selected partitions, and have the row of each commit. It verifies every
+// chunk that it passes on, so that no damage spreads. Blocks for other sets have other parts of an append, and further appends, and are rebuilt.
+func (f partitionFilter) mergeReplies(replies []*protocol.SpanReply) (*protocol.SpanReply, error) {
+	merged := &protocol.SpanReply{After: replies[0].After, Covered: replies[0].Covered}
 	for _, reply := range replies {
 		merged.Covered = min(merged.Covered, reply.Covered)
-		for _, encoded := range reply.Blocks {
-			block := new(peerBlock)
-			err := encoded.Decode(&block.Columns)
-			for index := 0; err == nil && index < len(block.Chunks); index++ {
-				err = encoded.GetChunk(block.Chunks[index]).Verify()
-			}
-			if err != nil {
-				return nil, err
-			}
-			blocks, hasEqualPartitions = append(blocks, block), hasEqualPartitions && isSubset(n.hosted, block.Partitions) && isSubset(block.Partitions, n.hosted)
-		}
 	}
-	if hasEqualPartitions {
-		return replies[0], nil
-	}
-	parts, commits := map[protocol.AttemptID][]peerRow{}, map[protocol.AttemptID]protocol.Commit{}
+	var parts []peerRow
 	for _, reply := range replies {
-		for _, encoded := range reply.Blocks {
-			if err := n.addHostedParts(parts, encoded, blocks[0]); err != nil {
-				return nil, err
-			}
-			blocks = blocks[1:]
+		blocks, err := decodeBlocks(reply)
+		if err == nil {
+			parts, err = appendRows(parts, reply, blocks, merged.Covered)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if len(replies) == 1 && !slices.ContainsFunc(blocks, func(block *peerBlock) bool { return !areSetsEqual(block.Partitions, f.partitions) }) {
+			return reply, verifyChunks(blocks)
 		}
 	}
-	for _, reply := range replies {
-		for _, commit := range reply.Commits.Decode() {
-			if commit.Position <= merged.Covered && parts[commit.Attempt] != nil {
-				commits[commit.Attempt] = commit
-			}
-		}
+	parts = slices.DeleteFunc(parts, func(part peerRow) bool { return !f.selectsRow(&part.block.Columns, part.row) })
+	commits := make([]protocol.Commit, len(parts))
+	for index := range parts {
+		commits[index] = parts[index].Commit
 	}
-	merged.Commits = protocol.EncodeCommits(slices.SortedFunc(maps.Values(commits), func(a, b protocol.Commit) int { return cmp.Compare(a.Position, b.Position) })...)
-	attempts := slices.SortedFunc(maps.Keys(commits), func(a, b protocol.AttemptID) int {
-		return cmp.Or(cmp.Compare(a.Lease, b.Lease), cmp.Compare(a.Sequence, b.Sequence))
-	})
-	var builder format.Builder
-	for index, attempt := range attempts {
-		if index == 0 || attempts[index-1].Lease != attempt.Lease {
-			builder.Reset(uint64(attempt.Lease), n.hosted)
-		}
-		if err := n.addMergedRow(&builder, parts[attempt]); err != nil {
-			return nil, fmt.Errorf("row of position %d: %w", commits[attempt].Position, err)
-		}
-		if index+1 == len(attempts) || attempts[index+1].Lease != attempt.Lease || builder.GetRowCount() == maxMergedRows {
-			merged.Blocks = append(merged.Blocks, builder.Finish())
-			builder.Reset(uint64(attempt.Lease), n.hosted)
-		}
-	}
-	return merged, nil
+	slices.SortFunc(commits, func(a, b protocol.Commit) int { return cmp.Compare(a.Position, b.Position) })
+	merged.Commits = protocol.EncodeCommits(slices.Compact(commits)...)
+	var err error
+	merged.Blocks, err = f.buildBlocks(parts)
+	return merged, err
 }
 
-// maxMergedRows bounds a rebuilt block, all of which a read without tags loads.
-const maxMergedRows = 1024
-
-// addHostedParts decompresses block, and adds its rows that have something for the hosted partitions.
-func (n *node) addHostedParts(parts map[protocol.AttemptID][]peerRow, encoded format.Block, block *peerBlock) error {
-	for _, extent := range block.Chunks {
-		_, items, err := encoded.GetChunk(extent).Decode(nil, nil)
-		if block.items = append(block.items, items); err != nil {
-			return err
+func decodeBlocks(reply *protocol.SpanReply) (blocks []*peerBlock, err error) {
+	for _, encoded := range reply.Blocks {
+		block := &peerBlock{encoded: encoded}
+		if err := encoded.Decode(&block.Columns); err != nil || len(block.Rows) == 0 {
+			return nil, cmp.Or(err, format.ErrCorrupt)
 		}
+		block.items = make([][]format.Item, len(block.Chunks))
+		blocks = append(blocks, block)
 	}
-	for index := range block.Rows {
-		if part := (peerRow{block, &block.Rows[index]}); n.hostsKey(part) || n.hostsEvents(part) {
-			attempt := protocol.AttemptID{Lease: protocol.LeaseID(block.Lease), Sequence: part.row.Sequence}
-			parts[attempt] = append(parts[attempt], part)
+	return blocks, nil
+}
+
+func verifyChunks(blocks []*peerBlock) error {
+	for _, block := range blocks {
+		for _, extent := range block.Chunks {
+			if err := block.encoded.GetChunk(extent).Verify(); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-func (n *node) hostsKey(part peerRow) bool { return part.row.HasKey && n.hostsName(part.row.Key) }
-
-func (n *node) hostsEvents(part peerRow) bool {
-	return slices.ContainsFunc(part.block.GetEvents(part.row), func(event format.Event) bool {
-		return n.hosted.Contains(protocol.PartitionID(part.row.Home)) || slices.ContainsFunc(part.block.GetTags(&event), n.hostsName)
-	})
+// appendRows appends the row of each commit of reply through covered. Its blocks are about in the order of the commits.
+func appendRows(parts []peerRow, reply *protocol.SpanReply, blocks []*peerBlock, covered uint64) ([]peerRow, error) {
+	blockIndex := 0
+	for _, commit := range reply.Commits.Decode() {
+		if commit.Position > covered {
+			break
+		}
+		for count := 0; ; count, blockIndex = count+1, (blockIndex+1)%len(blocks) {
+			if count == len(blocks) {
+				return nil, fmt.Errorf("no block has the row of position %d: %w", commit.Position, format.ErrCorrupt)
+			}
+			if block := blocks[blockIndex]; block.Lease == uint64(commit.Attempt.Lease) {
+				if rowIndex, found := block.findRow(commit.Attempt.Sequence); found {
+					parts = append(parts, peerRow{commit, block, &block.Rows[rowIndex]})
+					break
+				}
+			}
+		}
+	}
+	return parts, nil
 }
 
-// addMergedRow takes the longest header, of which the others are prefixes, and prefers events with their payloads.
-func (n *node) addMergedRow(builder *format.Builder, parts []peerRow) error {
+func (f partitionFilter) buildBlocks(parts []peerRow) (blocks []format.Block, err error) {
+	slices.SortStableFunc(parts, func(a, b peerRow) int {
+		return cmp.Or(cmp.Compare(a.Attempt.Lease, b.Attempt.Lease), cmp.Compare(a.Attempt.Sequence, b.Attempt.Sequence))
+	})
+	var builder format.Builder
+	for len(parts) > 0 {
+		lease, blockBytes := parts[0].Attempt.Lease, 0
+		builder.Reset(uint64(lease), f.partitions)
+		for len(parts) > 0 && parts[0].Attempt.Lease == lease && builder.GetRowCount() < maxMergedRows && blockBytes < maxMergedBytes {
+			count := 1
+			for count < len(parts) && parts[count].Attempt == parts[0].Attempt {
+				count++
+			}
+			rowBytes, err := f.addMergedRow(&builder, parts[:count])
+			if err != nil {
+				return nil, fmt.Errorf("row of position %d: %w", parts[0].Position, err)
+			}
+			parts, blockBytes = parts[count:], blockBytes+rowBytes
+		}
+		blocks = append(blocks, builder.Finish())
+	}
+	return blocks, nil
+}
+
+// addMergedRow takes the longest header, of which the others are prefixes, and prefers events with their payloads. It returns the bytes of those.
+func (f partitionFilter) addMergedRow(builder *format.Builder, parts []peerRow) (byteCount int, err error) {
 	merged := format.RowHeader{Sequence: parts[0].row.Sequence}
 	var header []byte
 	var source peerRow
 	for _, part := range parts {
 		partHeader, err := part.block.getItem(part.row.Header)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		if len(partHeader) > len(header) {
 			header = partHeader
 		}
-		if n.hostsKey(part) {
+		if f.selectsKey(part.row) {
 			merged.HasKey, merged.Key, merged.Digest = true, part.row.Key, part.row.Digest
 		}
-		if n.hostsEvents(part) && (source.row == nil || part.block.GetEvents(part.row)[0].Payload != 0) {
+		if f.selectsEvents(&part.block.Columns, part.row) && (source.row == nil || part.block.GetEvents(part.row)[0].Payload != 0) {
 			source, merged.EventCount, merged.Home = part, part.row.EventCount, part.row.Home
 		}
 	}
 	if builder.AddRow(merged, header); source.row == nil {
-		return nil
+		return len(header), nil
 	}
 	for _, event := range source.block.GetEvents(source.row) {
 		payload, err := source.block.getItem(event.Payload)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		builder.AddEvent(source.block.Types[event.TypeIndex], event.Quantity, source.block.GetTags(&event), payload)
+		byteCount += len(payload)
 	}
-	return nil
+	return len(header) + byteCount, nil
 }

@@ -1,8 +1,6 @@
 // Package blockstore is the state machine of a storage node on the columnar write path. It logs
 // blocks as it receives them, applies the commit feed to them, and answers lookups and reads.
-// journal/columnar-epochs.md has the design, and lists what it does not do yet.
-//
-// All partitions of the node apply in lockstep, so the node has one applied position.
+// docs/replica.md describes it.
 package blockstore
 
 import (
@@ -15,9 +13,6 @@ import (
 	"github.com/wildgate/tagstore/internal/storage/durablefs"
 )
 
-// progressInterval separates two reports of the durable position.
-const progressInterval = 500 * time.Millisecond
-
 // Store implements machine.Machine. It passes messages to its stages, each of which refers only to those declared before it.
 type Store struct {
 	node
@@ -26,14 +21,17 @@ type Store struct {
 	directory   directory
 	indexer     indexer
 	reindexer   reindexer
+	table       groupTable
+	space       spaceMeter
 	feed        feedFollower
 	applier     applier
 	fetcher     spanFetcher
+	server      spanServer
 	epochs      epochQueue
 	reads       readQueue
 	checkpoints checkpointer
 
-	progressDueAt time.Duration
+	progressDueAt, spaceReportDueAt time.Duration
 }
 
 // New returns a store that opens its files when it receives its first View.
@@ -49,11 +47,15 @@ func New(env machine.Environment, config Config) (*Store, error) {
 	s.directory = directory{node: shared, prepared: &s.prepared}
 	s.indexer = indexer{node: shared}
 	s.reindexer = reindexer{node: shared, directory: &s.directory, indexer: &s.indexer}
+	s.table = groupTable{node: shared, directory: &s.directory, indexer: &s.indexer}
+	s.space = spaceMeter{node: shared, indexer: &s.indexer}
 	s.feed = feedFollower{node: shared}
-	s.applier = applier{node: shared, prepared: &s.prepared, directory: &s.directory, indexer: &s.indexer, feed: &s.feed}
-	s.fetcher = spanFetcher{node: shared, writer: &s.writer, prepared: &s.prepared, feed: &s.feed, applier: &s.applier}
-	s.epochs = epochQueue{node: shared, writer: &s.writer, prepared: &s.prepared, indexer: &s.indexer, applier: &s.applier}
-	s.reads = readQueue{node: shared, directory: &s.directory, indexer: &s.indexer, applier: &s.applier}
+	s.applier = applier{node: shared, prepared: &s.prepared, directory: &s.directory, indexer: &s.indexer, table: &s.table}
+	s.fetcher = spanFetcher{writer: &s.writer, prepared: &s.prepared, feed: &s.feed, applier: &s.applier, space: &s.space}
+	s.fetcher.transferClient = transferClient{node: shared, maxBytes: max(config.MaxTransferBytes/8, 1), avoidedUntil: map[protocol.NodeID]time.Duration{}}
+	s.server = spanServer{node: shared, directory: &s.directory, reportFailure: func(err error) { env.Logger().Error("a read for a peer has failed", "error", err) }}
+	s.epochs = epochQueue{node: shared, writer: &s.writer, prepared: &s.prepared, indexer: &s.indexer, feed: &s.feed}
+	s.reads = readQueue{node: shared, directory: &s.directory, indexer: &s.indexer}
 	s.checkpoints = checkpointer{node: shared, prepared: &s.prepared, directory: &s.directory}
 	return s, nil
 }
@@ -77,9 +79,9 @@ func (s *Store) Step(from protocol.Address, message protocol.Message) {
 	case *protocol.EventRequest:
 		s.reads.addEventRequest(from, message)
 	case *protocol.SpanRequest:
-		s.reads.addSpanRequest(from, message)
+		s.server.addRequest(from, message)
 	case *protocol.SpanReply:
-		s.fetcher.handleReply(message)
+		s.fetcher.handleSpanReply(from.Node, message)
 	case *protocol.FeedFrame:
 		s.feed.handleFrame(from.Node, message)
 	case *protocol.HeadReply:
@@ -91,21 +93,18 @@ func (s *Store) Step(from protocol.Address, message protocol.Message) {
 
 func (s *Store) handleView(view *protocol.View) {
 	previous := s.view
-	var hosted protocol.PartitionSet
-	for index, partition := range view.Map.Partitions {
-		if slices.Contains(partition.Replicas, s.env.Address().Node) {
-			hosted.Add(protocol.PartitionID(index))
-		}
+	if s.view = view; s.hasFailed {
+		return
 	}
-	s.view = view
-	switch {
-	case previous == nil:
-		s.setHosted(hosted)
+	if previous == nil {
 		if err := s.openFiles(); err != nil {
 			s.failNode(err)
 		}
-	case !slices.Equal(hosted, s.hosted):
-		s.failNode(errPartitionsChanged)
+	} else if view.Map.Version != previous.Map.Version {
+		if s.table.reconcileGroups(); s.hosted == nil {
+			s.prepared.dropBlocks(func(*preparedBlock) bool { return true })
+		}
+		s.fetcher.restartRequests(previous.Map)
 	}
 	s.feed.adoptView(previous)
 }
@@ -125,46 +124,27 @@ func (s *Store) Flush() {
 	s.fetcher.fetchMissing()
 	s.epochs.answerRequests()
 	s.reads.startReads()
+	s.server.startTransfers()
 	s.reindexer.advanceReindexing()
-	s.indexer.startJobs(s.directory.getDurablePosition())
+	s.directory.updateDurablePositions()
+	s.indexer.startJobs(func(partition int) uint64 { return s.directory.partitions[partition].durable })
 	if s.isDue(&s.progressDueAt, progressInterval) {
 		s.writer.maintainFiles()
 		s.reportProgress()
 	}
 }
 
-func (s *Store) reportProgress() {
-	report := &protocol.ProgressReport{Incarnation: s.view.Incarnation, MapVersion: s.view.Map.Version, DiskFull: s.writer.isDiskFull()}
-	for _, id := range s.listHosted() {
-		report.Partitions = append(report.Partitions, protocol.PartitionProgress{Partition: id, Durable: s.directory.getDurablePosition()})
-	}
-	if len(report.Partitions) > 0 {
-		s.env.Send(protocol.Address{Node: s.env.Address().Node, Actor: protocol.ActorMembership}, report)
-	}
-}
-
-// Status is a snapshot of a store for operators.
-type Status struct {
-	// IsCurrent is set while the node's acknowledgments count for Partitions, and it answers their lookups.
-	IsCurrent, IsDiskFull bool
-	Partitions            []protocol.PartitionID
-	Applied, Durable      uint64
-	// LogEnd and DurableLogEnd are addresses in the log.
-	LogEnd, DurableLogEnd uint64
-	// TransferredBytes sums the blocks that peers have sent since the start.
-	TransferredBytes uint64
-}
-
-// GetStatus must be called as a step of the machine.
-func (s *Store) GetStatus() Status {
+// GetIdleDuration implements machine.Idler.
+func (s *Store) GetIdleDuration() time.Duration {
 	if s.view == nil || s.hasFailed {
-		return Status{}
+		return machine.MaxIdleDuration
 	}
-	return Status{
-		IsCurrent: len(s.hosted) == 0 || s.applier.isCurrent() && s.indexer.canLookUp(), IsDiskFull: s.writer.isDiskFull(), Partitions: s.listHosted(),
-		Applied: s.directory.applied, Durable: s.directory.getDurablePosition(),
-		LogEnd: s.log.GetEnd(), DurableLogEnd: s.log.GetDurableEnd(), TransferredBytes: s.fetcher.transferredBytes,
+	waitingCount := len(s.epochs.waiting) + len(s.reads.ahead) + len(s.server.transfers) + len(s.fetcher.replacements) + len(s.directory.unlogged)
+	if waitingCount > 0 || s.log.GetDurableEnd() < s.log.GetEnd() || s.indexer.lagging != nil ||
+		len(s.groups) > 1 || slices.ContainsFunc(s.groups, func(g *group) bool { return g.isStalled || !g.isCaughtUp }) {
+		return 0
 	}
+	return min(s.feed.getIdleDuration(), s.progressDueAt-s.env.Now())
 }
 
 // Close releases the files. No background work may be running. It writes

@@ -9,9 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/storage/durablefs"
-	"github.com/wildgate/tagstore/internal/storage/format"
 	"github.com/wildgate/tagstore/internal/testing/simulation/disk"
 )
 
@@ -35,7 +33,7 @@ func TestAnswersMatchTheModelDespiteLostMessages(t *testing.T) {
 		for _, probe := range []string{"partial_reply", "blockstore.span_requested"} {
 			require.Positive(c.t, c.probes[probe], probe)
 		}
-		require.NotEmpty(c.t, c.nodes[0].store.directory.pages)
+		require.True(c.t, slices.ContainsFunc(c.nodes[0].store.directory.chains, func(h *chain) bool { return len(h.pages) > 0 }))
 	})
 }
 
@@ -68,11 +66,11 @@ func TestNodeWithAnOldOrEmptyDiskCatchesUpBeforeItCounts(t *testing.T) {
 			c.restartAfterPowerLoss(1)
 			startPosition := c.head
 			c.runLoad(100, func() {
-				status := c.nodes[1].store.GetStatus()
-				require.False(c.t, status.IsCurrent && status.Durable < startPosition)
+				status := c.nodes[1].store.GetHealth().Partitions[0]
+				require.False(c.t, status.IsAcknowledging && status.Durable < startPosition)
 			})
 			c.requireWholeHistory()
-			require.Positive(c.t, c.nodes[1].store.GetStatus().TransferredBytes)
+			require.Positive(c.t, c.nodes[1].store.Status().TransferredBytes)
 		}
 	})
 }
@@ -87,7 +85,7 @@ func TestRestartNeedsNoPeerWithOrWithoutItsDerivedFiles(t *testing.T) {
 		require.NoError(t, n.mount.RemoveAll(n.store.getPath(removed)))
 		n.mount.Detach()
 		c.startNode(0)
-		require.Equal(t, c.head, n.store.GetStatus().Durable, removed)
+		require.Equal(t, c.head, n.getDurablePosition(), removed)
 		// The index stays behind the directory, and must not answer.
 		n.isDiskStalled = true
 		c.runLoad(100, func() {})
@@ -147,29 +145,9 @@ func TestFullDiskRefusesBlocksAndResumes(t *testing.T) {
 	c.runLoad(50, func() {})
 	c.nodes[0].disk.Space = disk.SpaceExhausted
 	c.runLoad(200, func() {})
-	require.True(t, c.nodes[0].store.GetStatus().IsDiskFull)
+	require.True(t, c.nodes[0].store.GetHealth().DiskFull)
 	c.nodes[0].disk.Space = disk.SpaceAmple
 	c.requireWholeHistory()
-}
-
-func TestBlockThatOmitsAHostedPartitionIsRefused(t *testing.T) {
-	c := newTestCluster(t, 1)
-	c.waitUntilCurrent()
-	c.builder.Reset(1, []uint64{0b0011})
-	c.builder.AddRow(format.RowHeader{Sequence: 1, HasKey: true}, nil)
-	n := c.nodes[0]
-	n.store.Step(laneAddress, &protocol.EpochRequest{ID: 7, Block: c.builder.Finish()})
-	require.Len(t, n.env.Sent, 1)
-	require.Equal(t, &protocol.EpochReply{ID: 7, HasAcknowledgment: true, Status: protocol.PrepareNotReady}, n.env.Sent[0].Message)
-}
-
-func TestChangedPartitionsStopTheNode(t *testing.T) {
-	c := newTestCluster(t, 1)
-	changed := *c.clusterMap
-	changed.Partitions = slices.Clone(changed.Partitions)
-	changed.Partitions[3].Replicas = []protocol.NodeID{"a"}
-	c.nodes[0].store.Step(protocol.Address{}, &protocol.View{Map: &changed})
-	require.ErrorIs(t, c.nodes[0].env.Failure, errPartitionsChanged)
 }
 
 func TestNodeBeyondTheSequencersHeadStaysStopped(t *testing.T) {

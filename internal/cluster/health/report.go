@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/blockstore"
 	"github.com/wildgate/tagstore/internal/cluster/membership"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/cluster/replica"
 	"github.com/wildgate/tagstore/internal/cluster/sequencer"
 )
 
@@ -19,7 +19,7 @@ const RestoreProblem = "it refuses clients, because a restore or import has not 
 type Snapshot struct {
 	Membership membership.Status
 	Sequencer  sequencer.Status
-	Replica    replica.Health
+	Replica    blockstore.Health
 	// Faults and Warnings are the problems that no machine knows of. Like a
 	// problem of a machine, a fault makes the node not ready.
 	Faults, Warnings []dcb.Problem

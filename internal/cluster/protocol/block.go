@@ -117,18 +117,27 @@ type EventLocation struct {
 	Home     PartitionID
 }
 
-// SpanRequest asks a peer for the appends in (After, Through] that it has applied. It must host all of Partitions.
+// SpanRequest asks a peer for the appends of Partitions in (After, Through] that it has applied.
 type SpanRequest struct {
 	ID             uint64
 	After, Through uint64
-	Partitions     PartitionSet
+	// Limit, if it exceeds Through, allows a reply that ends with an append up to there. Otherwise Through must end one.
+	Limit      uint64
+	Partitions PartitionSet
+	// MaxBytes, unless it is 0, ends the reply after the block that reaches it.
+	MaxBytes uint32
+	// IsCopy marks a request for which no append waits.
+	IsCopy bool
 }
 
-// SpanReply lists every append in (After, Covered] that the peer stores. Covered equals After if it has none to offer.
+// SpanReply lists every append in (After, Covered] that the requested partitions store. Its blocks cover exactly those.
+// Covered equals After if it has none to offer.
 type SpanReply struct {
 	ID             uint64
 	After, Covered uint64
 	Blocks         []format.Block
 	// Commits is in order of position. One of Blocks has the row of each.
 	Commits CommitList
+	// IsBusy asks for a pause before the next request of a copy.
+	IsBusy bool
 }

@@ -100,7 +100,10 @@ func (m *SpanRequest) Code(c *Codec) {
 	c.Fixed64(&m.ID)
 	c.Position(&m.After)
 	c.Position(&m.Through)
+	c.Position(&m.Limit)
 	m.Partitions.Code(c)
+	CodeUint(c, &m.MaxBytes)
+	c.Bool(&m.IsCopy)
 }
 
 // Code implements Codable.
@@ -110,4 +113,5 @@ func (m *SpanReply) Code(c *Codec) {
 	c.Position(&m.Covered)
 	CodeSlice(c, &m.Blocks, func(block *format.Block, c *Codec) { CodeBytes(c, block) })
 	m.Commits.Code(c)
+	c.Bool(&m.IsBusy)
 }

@@ -3,9 +3,9 @@ package replica
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/blockstore"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
@@ -13,43 +13,12 @@ import (
 // a partition is reported as stuck.
 const stuckFailureCount = 8
 
-// Health is the part of Status whose cost does not depend on the load.
-type Health struct {
-	// Ready is true when the store is open and every partition, unless it is a learner, has caught up once.
-	// It is false until all known damage is repaired.
-	Ready bool
-	// Partitions holds the partitions in whose quorum the node is.
-	Partitions map[protocol.PartitionID]PartitionHealth
-	// AppliedPosition is the lowest applied position among those partitions.
-	AppliedPosition uint64
-	// LogEnd and DurableLogEnd are addresses in the record log.
-	LogEnd, DurableLogEnd uint64
-	DiskFull              bool
-	// Problems and Warnings do not name the node. Despite Warnings it serves reads.
-	Problems, Warnings []dcb.Problem
-}
-
-// PartitionHealth describes one replica.
-type PartitionHealth struct {
-	// Durable is the position through which the replica is complete on disk.
-	Durable uint64
-	// IsAcknowledging is true if the node's acknowledgments count for the partition.
-	IsAcknowledging bool
-	IsDamaged       bool
-}
-
-// Status is a snapshot of a replica for operators.
-type Status struct {
-	Health
-	// PartitionCount counts Partitions, and ReadyPartitionCount those that are acknowledging.
-	PartitionCount, ReadyPartitionCount int
-	// InDoubtCount counts the prepared records that are neither committed nor
-	// fenced. OldestInDoubt is the age of the oldest.
-	InDoubtCount  int
-	OldestInDoubt time.Duration
-	// TransferredBytes sums the records that peers have sent since the start.
-	TransferredBytes uint64
-}
+// The types of the status are those of the block store.
+type (
+	Health          = blockstore.Health
+	PartitionHealth = blockstore.PartitionHealth
+	Status          = blockstore.Status
+)
 
 // GetHealth must be called as a step of the machine.
 func (r *Replica) GetHealth() Health {

@@ -7,10 +7,7 @@
 package node
 
 import (
-	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/blockstore"
-	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/cluster/replica"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
 )
 
@@ -18,32 +15,7 @@ func init() {
 	// One lane carries several hundred thousand appends a second, and each further one adds frames and syncs.
 	// The threads of a node are then often idle, which is when raw system calls gain.
 	coresPerLane, usesRawSyscalls = 24, true
-	openStorage = func(env machine.Environment, config replica.Config) (storageMachine, error) {
-		store, err := blockstore.New(env, blockstore.Config{
-			FS: config.FS, Directory: config.Directory, MemoryBytes: config.MemoryBytes, CacheableLogBytes: config.CacheableLogBytes, CoreCount: config.CoreCount,
-		})
-		return blockStorage{store}, err
+	openStorage = func(_ *Node, env machine.Environment, config blockstore.Config) (storageMachine, error) {
+		return blockstore.New(env, config)
 	}
-}
-
-// blockStorage reports the status of a store as that of a replica.
-type blockStorage struct{ *blockstore.Store }
-
-func (b blockStorage) GetHealth() replica.Health { return b.Status().Health }
-
-func (b blockStorage) Status() replica.Status {
-	stored := b.GetStatus()
-	status := replica.Status{PartitionCount: len(stored.Partitions), TransferredBytes: stored.TransferredBytes, Health: replica.Health{
-		Ready: stored.IsCurrent, DiskFull: stored.IsDiskFull, AppliedPosition: stored.Applied, LogEnd: stored.LogEnd, DurableLogEnd: stored.DurableLogEnd,
-		Partitions: map[protocol.PartitionID]replica.PartitionHealth{},
-	}}
-	for _, id := range stored.Partitions {
-		status.Partitions[id] = replica.PartitionHealth{Durable: stored.Durable, IsAcknowledging: stored.IsCurrent}
-	}
-	if stored.IsCurrent {
-		status.ReadyPartitionCount = status.PartitionCount
-	} else {
-		status.Problems = []dcb.Problem{{Description: "its partitions are catching up", Action: "wait, and keep their other replicas running"}}
-	}
-	return status
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wildgate/tagstore/internal/cluster/balance"
+	"github.com/wildgate/tagstore/internal/cluster/blockstore"
 	"github.com/wildgate/tagstore/internal/cluster/lane"
 	"github.com/wildgate/tagstore/internal/cluster/membership"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -36,13 +37,15 @@ type actor[Machine machine.Machine] struct {
 // storageMachine is the machine of the storage role.
 type storageMachine interface {
 	machine.Machine
-	GetHealth() replica.Health
-	Status() replica.Status
+	GetHealth() blockstore.Health
+	Status() blockstore.Status
 	Close() error
 }
 
 // openStorage is replaced in a build with the tag columnar.
-var openStorage = func(env machine.Environment, config replica.Config) (storageMachine, error) {
+var openStorage = func(n *Node, env machine.Environment, shared blockstore.Config) (storageMachine, error) {
+	config := replica.Config{FS: shared.FS, Directory: shared.Directory, MemoryBytes: shared.MemoryBytes, CacheableLogBytes: shared.CacheableLogBytes, CoreCount: shared.CoreCount}
+	config.Sleep, config.MappedBytes, config.Index.MemtableBytes = time.Sleep, getMappedBytes(n.config.MemoryBytes), n.config.memtableBytes
 	return replica.New(env, config)
 }
 
@@ -193,11 +196,10 @@ func (n *Node) startReplica(loop *eventloop.Loop) error {
 	if loop == nil {
 		return nil
 	}
-	config := replica.Config{FS: vfs.Default, Directory: n.getPath("replica"), MemoryBytes: getReplicaBytes(n.config.MemoryBytes)}
-	config.Sleep, config.CoreCount = time.Sleep, runtime.GOMAXPROCS(0)
-	config.CacheableLogBytes = getCacheableLogBytes()
-	config.MappedBytes, config.Index.MemtableBytes = getMappedBytes(n.config.MemoryBytes), n.config.memtableBytes
-	opened, err := openStorage(loop, config)
+	opened, err := openStorage(n, loop, blockstore.Config{
+		FS: vfs.Default, Directory: n.getPath("replica"), MemoryBytes: getReplicaBytes(n.config.MemoryBytes),
+		CacheableLogBytes: getCacheableLogBytes(), CoreCount: runtime.GOMAXPROCS(0),
+	})
 	if err == nil {
 		n.closers = append(n.closers, opened.Close)
 		n.replica = startActor(n, loop, opened)

@@ -54,10 +54,15 @@ func (x *Index) newJob(kind jobKind, s *shard, work func(*jobBuffers) error, com
 
 // StartJob returns a job that is due, or nil. Several may be pending at once. A flush covers no position above durablePosition.
 func (x *Index) StartJob(durablePosition uint64) *Job {
+	return x.StartJobWithin(func(int) uint64 { return durablePosition })
+}
+
+// StartJobWithin is StartJob with a durable position for each partition.
+func (x *Index) StartJobWithin(getDurablePosition func(partition int) uint64) *Job {
 	if x.isClosed {
 		return nil
 	}
-	if job := x.startFlush(durablePosition); job != nil || !x.mayNeedMaintenance {
+	if job := x.startFlush(getDurablePosition); job != nil || !x.mayNeedMaintenance {
 		return job
 	}
 	job := x.startMaintenance()
@@ -103,7 +108,7 @@ func (x *Index) RequestFlush() {
 
 // startFlush freezes the largest memtable whenever all together exceed their budget. Partitions that fill at the
 // same rate therefore flush in turn, each at twice its share of the budget.
-func (x *Index) startFlush(durablePosition uint64) *Job {
+func (x *Index) startFlush(getDurablePosition func(partition int) uint64) *Job {
 	if !x.hasDueFlush && x.frozenCount == 0 && x.activeBytes <= x.budget.memtableBytes {
 		return nil
 	}
@@ -129,7 +134,7 @@ func (x *Index) startFlush(durablePosition uint64) *Job {
 	var next *shard
 	shared := x.getSharedShard()
 	for _, s := range x.usedShards {
-		if s.frozen == nil || !x.canStartJob(jobFlush, s) || s != shared && s.frozen.through > durablePosition {
+		if s.frozen == nil || !x.canStartJob(jobFlush, s) || s != shared && s.frozen.through > getDurablePosition(slices.Index(x.shards, s)) {
 			continue
 		}
 		if s.frozen.lastTagList > shared.getFlushedPosition() {

@@ -128,3 +128,20 @@ func (x *Index) GetStatistics() Statistics {
 	statistics.PageReadCount, statistics.BlockReadCount = x.cache.readCount, x.termReader.readCount+x.entryReader.readCount
 	return statistics
 }
+
+// GetPartitionBytes returns the size of the files and memtables of partition.
+func (x *Index) GetPartitionBytes(partition int) (byteCount uint64) {
+	s := x.shards[partition]
+	for _, r := range s.runs {
+		byteCount += uint64(r.size)
+	}
+	for _, t := range s.tables {
+		byteCount += uint64(t.size)
+	}
+	for _, m := range s.memtables {
+		if m != nil {
+			byteCount += uint64(m.end)
+		}
+	}
+	return byteCount
+}

@@ -9,7 +9,6 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/blockstore"
 	"github.com/wildgate/tagstore/internal/cluster/gateway"
 	"github.com/wildgate/tagstore/internal/cluster/lane"
-	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/cluster/replica"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
 )
@@ -21,25 +20,12 @@ type storageMachine struct{ *blockstore.Store }
 func newStorage(env machine.Environment, config replica.Config) (*storageMachine, error) {
 	store, err := blockstore.New(env, blockstore.Config{
 		FS: config.FS, Directory: config.Directory, MemoryBytes: config.MemoryBytes, SegmentBytes: config.SegmentBytes,
+		MaxPendingCommits: config.MaxPendingCommits, MaxFeedLag: config.MaxFeedLag, MaxPreparedRows: config.MaxPreparedRecords, MaxTransferBytes: config.MaxTransferBytes,
 	})
 	if err != nil {
 		return nil, err
 	}
 	return &storageMachine{store}, nil
-}
-
-func (s *storageMachine) GetHealth() replica.Health { return s.Status().Health }
-
-func (s *storageMachine) Status() replica.Status {
-	stored := s.GetStatus()
-	status := replica.Status{Health: replica.Health{
-		Ready: stored.IsCurrent, DiskFull: stored.IsDiskFull, AppliedPosition: stored.Applied, LogEnd: stored.LogEnd, DurableLogEnd: stored.DurableLogEnd,
-		Partitions: map[protocol.PartitionID]replica.PartitionHealth{},
-	}}
-	for _, id := range stored.Partitions {
-		status.Partitions[id] = replica.PartitionHealth{Durable: stored.Durable, IsAcknowledging: stored.IsCurrent}
-	}
-	return status
 }
 
 func newLane(env *environment, config gateway.Config) (machine.Machine, backend.Backend) {

@@ -1,0 +1,141 @@
+package blockstore
+
+import (
+	"math"
+	"slices"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+const maxPosition = math.MaxUint64
+
+// chain is the consecutive spans of the partitions open.partitions, for the positions (after, open.through].
+// Every block that it refers to covers those partitions. Where two chains overlap, the later one counts.
+type chain struct {
+	directoryState
+	after uint64
+}
+
+// Code implements protocol.Codable. It omits the open span, which must be empty.
+func (h *chain) Code(c *protocol.Codec) {
+	h.open.partitions.Code(c)
+	c.Position(&h.after)
+	c.Position(&h.open.after)
+	h.pages.Code(c)
+	h.spans.Code(c)
+	h.open.through = h.open.after
+}
+
+// positionRange is the positions (after, through] of partitions.
+type positionRange struct {
+	partitions     protocol.PartitionSet
+	after, through uint64
+}
+
+func (h *chain) intersects(other positionRange) bool {
+	return max(h.after, other.after) < min(h.open.through, other.through) && hasIntersection(h.open.partitions, other.partitions)
+}
+
+// section is a snapshot of the chain that counts for a range. Its blocks may also have rows of other partitions, and of other positions.
+type section struct {
+	directoryState
+	positionRange
+}
+
+// openChain returns the chain to which the spans of partitions in (after, through] are added.
+func (d *directory) openChain(partitions protocol.PartitionSet, after, through uint64) *chain {
+	for _, candidate := range slices.Backward(d.chains) {
+		if candidate.open.through == after && areSetsEqual(candidate.open.partitions, partitions) {
+			return candidate
+		}
+		if candidate.intersects(positionRange{partitions, after, through}) {
+			break
+		}
+	}
+	d.chains = append(d.chains, &chain{directoryState{open: span{partitions: partitions, after: after, through: after}}, after})
+	return d.chains[len(d.chains)-1]
+}
+
+// retainPartitions removes all other partitions from the directory.
+func (d *directory) retainPartitions(partitions protocol.PartitionSet) {
+	isRemoved := func(h *chain) bool {
+		h.open.partitions = intersectSets(h.open.partitions, partitions)
+		return h.open.partitions == nil
+	}
+	d.chains, d.unlogged = slices.DeleteFunc(d.chains, isRemoved), slices.DeleteFunc(d.unlogged, isRemoved)
+	for index := range d.unsynced {
+		d.unsynced[index].partitions = intersectSets(d.unsynced[index].partitions, partitions)
+	}
+	for id := range d.partitions {
+		if !partitions.Contains(protocol.PartitionID(id)) {
+			d.partitions[id] = partitionPositions{}
+		}
+	}
+}
+
+// listSections returns disjoint sections that cover all applied positions of partitions in (after, through], in no order.
+func (d *directory) listSections(partitions protocol.PartitionSet, after, through uint64) (sections []section) {
+	uncovered := []positionRange{{partitions, after, through}}
+	for chainIndex := len(d.chains) - 1; chainIndex >= 0 && len(uncovered) > 0; chainIndex-- {
+		h := d.chains[chainIndex]
+		if !slices.ContainsFunc(uncovered, h.intersects) {
+			continue
+		}
+		var remaining []positionRange
+		for _, next := range uncovered {
+			if !h.intersects(next) {
+				remaining = append(remaining, next)
+				continue
+			}
+			covered := positionRange{intersectSets(next.partitions, h.open.partitions), max(next.after, h.after), min(next.through, h.open.through)}
+			sections = append(sections, section{h.directoryState, covered})
+			for _, rest := range [...]positionRange{
+				{next.partitions, next.after, covered.after},
+				{subtractSets(next.partitions, covered.partitions), covered.after, covered.through},
+				{next.partitions, covered.through, next.through},
+			} {
+				if rest.partitions != nil && rest.after < rest.through {
+					remaining = append(remaining, rest)
+				}
+			}
+		}
+		uncovered = remaining
+	}
+	return sections
+}
+
+// listChains returns a snapshot of the chains that are not empty. No span may be open.
+func (d *directory) listChains() (chains []chain) {
+	for _, h := range d.chains {
+		if h.after < h.open.through {
+			chains = append(chains, *h)
+		}
+	}
+	return chains
+}
+
+// restoreChains takes a result of listChains from an earlier start.
+func (d *directory) restoreChains(chains []chain) {
+	for _, h := range chains {
+		d.chains = append(d.chains, &h)
+		d.recordLoggedPosition(h.open.partitions, h.open.through)
+	}
+}
+
+// restoreSpan adds a replayed span, whose blocks are intact, for those of its partitions that have reached its start.
+func (d *directory) restoreSpan(logged *span, extent logExtent) bool {
+	var continued protocol.PartitionSet
+	for id := range iteratePartitions(logged.partitions) {
+		if int(id) < len(d.partitions) && d.partitions[id].logged >= logged.after {
+			continued.Add(id)
+		}
+	}
+	if continued == nil {
+		return false
+	}
+	d.addSpan(d.openChain(continued, logged.after, logged.through), directoryEntry{logged.through, extent})
+	if logged.history.reached.Position >= d.history.point.reached.Position {
+		d.history.point = logged.history
+	}
+	return true
+}

@@ -1,0 +1,79 @@
+package blockstore
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// readSections answers a read without tags from the sections that cover it. Those of different partitions may overlap in their positions.
+func (r *rangeReader) readSections(sections []section, request *protocol.EventRequest) (*protocol.EventReply, error) {
+	if len(sections) == 1 {
+		r.directoryState = sections[0].directoryState
+		return r.readHomeEvents(request)
+	}
+	slices.SortStableFunc(sections, func(a, b section) int {
+		if request.IsBackward {
+			return cmp.Compare(b.through, a.through)
+		}
+		return cmp.Compare(a.after, b.after)
+	})
+	merged, limit := &protocol.EventReply{ID: request.ID, Covered: request.Through}, newReplyLimit(request)
+	// Each section that ends early shortens the range of all.
+	after, through := request.After, request.Through
+	for _, next := range sections {
+		if isFull := limit.isReached(merged); isFull && request.IsBackward && next.through < through {
+			after = max(after, next.through)
+		} else if isFull && !request.IsBackward && next.after > after {
+			through = min(through, next.after)
+		}
+		part := *request
+		if part.Homes, part.After, part.Through = next.partitions, max(after, next.after), min(through, next.through); part.After >= part.Through {
+			continue
+		}
+		r.directoryState = next.directoryState
+		reply, err := r.readHomeEvents(&part)
+		if err != nil {
+			return nil, err
+		}
+		if reply.Status == protocol.LookupPartial && request.IsBackward {
+			after = reply.Covered - 1
+		} else if reply.Status == protocol.LookupPartial {
+			through = reply.Covered
+		}
+		for _, event := range reply.Events {
+			event.Chunk += uint32(len(merged.Chunks))
+			merged.Events = append(merged.Events, event)
+		}
+		for _, chunk := range reply.Chunks {
+			merged.Chunks, limit.byteCount = append(merged.Chunks, chunk), limit.byteCount+len(chunk)
+		}
+	}
+	if after > request.After {
+		merged.Status, merged.Covered = protocol.LookupPartial, after+1
+	} else if through < request.Through {
+		merged.Status, merged.Covered = protocol.LookupPartial, through
+	}
+	merged.Events = slices.DeleteFunc(merged.Events, func(event protocol.EventLocation) bool { return event.Position <= after || event.Position > through })
+	slices.SortFunc(merged.Events, func(a, b protocol.EventLocation) int { return cmp.Compare(a.Position, b.Position) })
+	if request.IsBackward {
+		slices.Reverse(merged.Events)
+	}
+	dropUnusedChunks(merged)
+	return merged, nil
+}
+
+// dropUnusedChunks also puts the others in the order of their first events.
+func dropUnusedChunks(reply *protocol.EventReply) {
+	chunks, numbers := reply.Chunks, make([]uint32, len(reply.Chunks))
+	reply.Chunks = nil
+	for index := range reply.Events {
+		event := &reply.Events[index]
+		if numbers[event.Chunk] == 0 {
+			reply.Chunks = append(reply.Chunks, chunks[event.Chunk])
+			numbers[event.Chunk] = uint32(len(reply.Chunks))
+		}
+		event.Chunk = numbers[event.Chunk] - 1
+	}
+}

@@ -1,0 +1,150 @@
+package blockstore
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+const (
+	// maxWaitingTransfers bounds the queued requests of peers, and maxRunningFetches those running that are no copies.
+	maxWaitingTransfers = 1024
+	maxRunningFetches   = 4
+	// coresPerCopy cores allow one further copy to be read at a time.
+	coresPerCopy = 4
+	// maxTransferVisitedBytes of blocks end a reply that has few of their rows.
+	maxTransferVisitedBytes = 8 << 20
+)
+
+type servedTransfer struct {
+	from       protocol.Address
+	request    *protocol.SpanRequest
+	receivedAt time.Duration
+	isRunning  bool
+}
+
+// spanServer sends applied ranges to peers, also while this node is behind.
+type spanServer struct {
+	*node
+	directory *directory
+	// reportFailure takes the error of a read of the log.
+	reportFailure func(error)
+
+	transfers []*servedTransfer
+}
+
+func (s *spanServer) addRequest(from protocol.Address, request *protocol.SpanRequest) {
+	if slices.ContainsFunc(s.transfers, func(t *servedTransfer) bool { return t.request.ID == request.ID && t.from == from }) {
+		return
+	}
+	transfer := &servedTransfer{from: from, request: request, receivedAt: s.env.Now()}
+	if !s.isHistoryConfirmed || len(s.transfers) >= maxWaitingTransfers {
+		s.refuseTransfer(transfer)
+	} else {
+		s.transfers = append(s.transfers, transfer)
+	}
+}
+
+func (s *spanServer) refuseTransfer(t *servedTransfer) {
+	s.env.Send(t.from, &protocol.SpanReply{ID: t.request.ID, After: t.request.After, Covered: t.request.After})
+}
+
+func (s *spanServer) startTransfers() {
+	if len(s.transfers) == 0 {
+		return
+	}
+	freeCounts := map[bool]int{false: maxRunningFetches, true: max(1, s.config.CoreCount/coresPerCopy)}
+	for _, t := range s.transfers {
+		if t.isRunning {
+			freeCounts[t.request.IsCopy]--
+		}
+	}
+	s.transfers = slices.DeleteFunc(s.transfers, func(t *servedTransfer) bool {
+		switch {
+		case t.isRunning:
+		case t.request.After >= min(t.request.Through, s.getApplied(t.request.Partitions)) || s.env.Now() >= t.receivedAt+lookupTimeout:
+			s.refuseTransfer(t)
+			return true
+		case freeCounts[t.request.IsCopy] > 0:
+			freeCounts[t.request.IsCopy]--
+			s.startTransfer(t)
+		}
+		return false
+	})
+}
+
+func (s *spanServer) startTransfer(t *servedTransfer) {
+	request := *t.request
+	request.Limit = min(max(request.Limit, request.Through), s.getApplied(request.Partitions))
+	read := s.planSpanRead(s.directory, request)
+	var reply *protocol.SpanReply
+	var err error
+	t.isRunning = true
+	s.env.RunInBackground(func() { reply, err = read() }, func() {
+		if s.transfers = slices.DeleteFunc(s.transfers, func(other *servedTransfer) bool { return other == t }); err != nil {
+			s.reportFailure(err)
+			s.refuseTransfer(t)
+			return
+		}
+		reply.ID, reply.IsBusy = request.ID, s.isBusy()
+		s.env.Send(t.from, reply)
+	})
+}
+
+// planSpanRead returns the background work that answers request, whose Limit is applied.
+func (n *node) planSpanRead(d *directory, request protocol.SpanRequest) func() (*protocol.SpanReply, error) {
+	sections := slices.DeleteFunc(d.listSections(request.Partitions, request.After, request.Limit), func(next section) bool { return next.after > request.After })
+	for _, next := range sections {
+		request.Limit = min(request.Limit, next.through)
+	}
+	log, filter := n.log.NewSnapshot(), partitionFilter{n.view.Map.Hasher, request.Partitions}
+	maxBytes := int(min(cmp.Or(request.MaxBytes, maxReplyBytes), maxReplyBytes)) / max(len(sections), 1)
+	return func() (*protocol.SpanReply, error) {
+		replies := []*protocol.SpanReply{{After: request.After, Covered: request.After}}
+		for index, next := range sections {
+			reader := rangeReader{directoryState: next.directoryState, log: log, after: request.After, through: request.Limit}
+			reply, err := reader.readSpans(partitionFilter{filter.hasher, next.partitions}, request.Through, maxBytes)
+			if err != nil {
+				return nil, err
+			}
+			replies, request.Limit = append(replies[:index], reply), reply.Covered
+		}
+		return filter.mergeReplies(replies)
+	}
+}
+
+// readSpans lists the appends of the range that filter selects. It ends before the first one after target, or after about maxBytes of them.
+func (r *rangeReader) readSpans(filter partitionFilter, target uint64, maxBytes int) (*protocol.SpanReply, error) {
+	reply := &protocol.SpanReply{After: r.after, Covered: r.through}
+	var previous protocol.ListedCommit
+	isSent, byteCount, visitedBytes, hasProgressed := map[logExtent]bool{}, 0, 0, false
+	err := r.visitRuns(func(block *loadedBlock, timestamp int64, rows []committedRow) bool {
+		isWhole, rowBytes := isSubset(block.Partitions, filter.partitions), len(block.encoded)/len(block.Rows)+1
+		for _, row := range rows {
+			if row.position <= r.after || row.position > r.through {
+				continue
+			}
+			// A block that is sent as it is costs nothing further for its other rows.
+			isFull := (byteCount >= maxBytes || visitedBytes >= maxTransferVisitedBytes) && (!isWhole || !isSent[block.extent])
+			if row.position > target || isFull && hasProgressed {
+				reply.Covered = row.position - 1
+				return false
+			}
+			hasProgressed, visitedBytes = true, visitedBytes+rowBytes
+			if !isWhole && !filter.selectsRow(&block.Columns, &block.Rows[row.index]) {
+				continue
+			}
+			if byteCount += rowBytes; !isSent[block.extent] {
+				isSent[block.extent], reply.Blocks = true, append(reply.Blocks, block.encoded)
+			}
+			attempt := protocol.AttemptID{Lease: protocol.LeaseID(block.Lease), Sequence: block.Rows[row.index].Sequence}
+			next := protocol.ListedCommit{Commit: protocol.Commit{Attempt: attempt, Position: row.position, Timestamp: timestamp}}
+			reply.Commits.Records = previous.AppendRecord(reply.Commits.Records, &next)
+			reply.Commits.Count++
+		}
+		return true
+	})
+	return reply, err
+}

@@ -1,0 +1,128 @@
+package blockstore
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// stuckFailureCount consecutive failures of a transfer are reported as a problem.
+const stuckFailureCount = 6
+
+// Health is the part of Status whose cost does not depend on the load.
+type Health struct {
+	// Ready is true when the store is open and every partition, unless it is a learner, is current.
+	// It is false until all known damage is repaired.
+	Ready bool
+	// Partitions holds the partitions in whose quorum the node is.
+	Partitions map[protocol.PartitionID]PartitionHealth
+	// AppliedPosition is the lowest applied position among those partitions.
+	AppliedPosition uint64
+	// LogEnd and DurableLogEnd are addresses in the log.
+	LogEnd, DurableLogEnd uint64
+	DiskFull              bool
+	// Problems and Warnings do not name the node. Despite Warnings it serves reads.
+	Problems, Warnings []dcb.Problem
+}
+
+// PartitionHealth describes one replica.
+type PartitionHealth struct {
+	// Durable is the position through which the replica is complete on disk.
+	Durable uint64
+	// IsAcknowledging is true if the node's acknowledgments count for the partition.
+	IsAcknowledging bool
+	IsDamaged       bool
+}
+
+// Status is a snapshot of a store for operators.
+type Status struct {
+	Health
+	// PartitionCount counts Partitions, and ReadyPartitionCount those that are acknowledging.
+	PartitionCount, ReadyPartitionCount int
+	// InDoubtCount counts the prepared rows that are neither committed nor fenced. OldestInDoubt is the age of the oldest.
+	InDoubtCount  int
+	OldestInDoubt time.Duration
+	// TransferredBytes sums the blocks that peers have sent since the start.
+	TransferredBytes uint64
+}
+
+// GetHealth must be called as a step of the machine.
+func (s *Store) GetHealth() Health {
+	health := Health{Partitions: map[protocol.PartitionID]PartitionHealth{}}
+	if s.view == nil || s.hasFailed {
+		return health
+	}
+	health.Problems, health.DiskFull = s.listProblems(), s.writer.isDiskFull()
+	health.Ready, health.AppliedPosition = len(health.Problems) == 0, s.history.listed.reached.Position
+	health.LogEnd, health.DurableLogEnd = s.log.GetEnd(), s.log.GetDurableEnd()
+	if health.DiskFull {
+		health.Warnings = []dcb.Problem{{
+			Description: fmt.Sprintf("the disk of %s is full, so it refuses appends", s.config.Directory),
+			Action:      fmt.Sprintf("free more than %d MiB, and check the free inodes and the quota; the node resumes by itself", 2*s.config.SegmentBytes>>20),
+		}}
+	}
+	s.directory.updateDurablePositions()
+	damaged := s.findDamagedPartitions()
+	for _, g := range s.groups {
+		if !g.isReplica {
+			continue
+		}
+		health.AppliedPosition = min(health.AppliedPosition, g.getApplied())
+		for id := range iteratePartitions(g.partitions) {
+			health.Partitions[id] = PartitionHealth{Durable: s.directory.partitions[id].durable, IsAcknowledging: s.isCurrent(g), IsDamaged: damaged.Contains(id)}
+		}
+	}
+	return health
+}
+
+// Status must be called as a step of the machine.
+func (s *Store) Status() Status {
+	status := Status{Health: s.GetHealth(), TransferredBytes: s.fetcher.transferredBytes}
+	for _, partition := range status.Partitions {
+		if status.PartitionCount++; partition.IsAcknowledging {
+			status.ReadyPartitionCount++
+		}
+	}
+	status.InDoubtCount, status.OldestInDoubt = s.prepared.countInDoubtRows()
+	return status
+}
+
+// findDamagedPartitions returns those whose applied data is being fetched again.
+func (s *Store) findDamagedPartitions() (partitions protocol.PartitionSet) {
+	for _, r := range s.fetcher.replacements {
+		partitions = uniteSets(partitions, r.partitions)
+	}
+	return partitions
+}
+
+// listProblems returns all reasons for which the node is not ready.
+func (s *Store) listProblems() (problems []dcb.Problem) {
+	addProblem := func(partitions protocol.PartitionSet, description, action string) {
+		if partitions != nil {
+			problems = append(problems, dcb.Problem{Description: fmt.Sprintf("partitions %v %s", listPartitions(partitions), description), Action: action})
+		}
+	}
+	var stuck, catchingUp, learners protocol.PartitionSet
+	for _, g := range s.groups {
+		if g.fetch != nil {
+			stuck = uniteSets(stuck, g.fetch.findFailingPartitions(stuckFailureCount))
+		}
+		// An outgoing replica may have held one of only two copies of an append. Until it has that again, no other disk may be lost.
+		if !s.isCurrent(g) {
+			catchingUp = uniteSets(catchingUp, g.partitions)
+		}
+	}
+	for _, r := range s.fetcher.replacements {
+		stuck = uniteSets(stuck, r.findFailingPartitions(stuckFailureCount))
+	}
+	for _, id := range slices.DeleteFunc(listPartitions(s.hosted), func(id protocol.PartitionID) bool { return !s.isLearner(id) }) {
+		learners.Add(id)
+	}
+	addProblem(s.findDamagedPartitions(), "have damaged data", "keep their other replicas running until the repair ends, and check the disk")
+	addProblem(stuck, "need records that no reachable replica has", "start or reconnect their other replicas")
+	addProblem(subtractSets(uniteSets(catchingUp, s.indexer.lagging), learners), "are catching up", "wait, and keep their other replicas running")
+	return problems
+}
