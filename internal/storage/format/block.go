@@ -1,6 +1,7 @@
 package format
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -16,6 +17,7 @@ import (
 //	location = 0 | 1 + chunk index, item ordinal(1)
 //
 // A chunk's offset counts from the end of the columns. The events take their tags from the list in order.
+// A header with the location 0 marks a removed row. Zeros may follow the rows, and each chunk.
 const (
 	// BlockVersion is the first byte of a block.
 	BlockVersion = 1
@@ -55,6 +57,8 @@ type RowHeader struct {
 	// Home is the partition that serves the events in reads without tags. Its block has their payloads.
 	Home   uint16
 	HasKey bool
+	// IsRemoved marks a row that RemoveRows has emptied although the block's partitions may store it.
+	IsRemoved bool
 }
 
 // Row is a decoded row.
@@ -125,7 +129,7 @@ func (b Block) Decode(c *Columns) error {
 	}
 	c.Tags = fields.readFingerprints(c.Tags)
 	c.decodeRows(&fields)
-	if fields.failed || fields.offset != len(fields.data) {
+	if fields.failed || len(bytes.TrimLeft(fields.data[fields.offset:], "\x00")) > 0 {
 		return ErrCorrupt
 	}
 	return nil
@@ -149,6 +153,7 @@ func (c *Columns) decodeRows(fields *fieldReader) {
 		}
 		if flags&flagHeader != 0 {
 			row.Header = c.readLocation(fields)
+			row.IsRemoved = row.Header == 0
 		}
 		if row.EventCount > 0 {
 			row.Home = uint16(fields.readBelow(math.MaxUint16 + 1))

@@ -21,6 +21,8 @@ type Builder struct {
 	lastSequence               uint64
 	// A read without tags ships only the chunks of home rows, so those share none with other rows.
 	homeChunk, otherChunk openChunk
+	// takesLocations is set while each header and payload is the encoded location of an existing item.
+	takesLocations bool
 	// The remaining fields describe the latest row.
 	usesHomeChunk          bool
 	eventIndex, eventCount int
@@ -95,6 +97,9 @@ func (b *Builder) indexType(eventType Fingerprint) int {
 
 // addItem adds item to a chunk, and appends its location to rows.
 func (b *Builder) addItem(rows []byte, item Item) []byte {
+	if b.takesLocations {
+		return append(rows, item.Data...)
+	}
 	chunk := &b.otherChunk
 	if b.usesHomeChunk {
 		chunk = &b.homeChunk
@@ -136,9 +141,14 @@ func (b *Builder) Finish() Block {
 	b.tags = binary.AppendUvarint(b.tags, uint64(b.rowCount))
 	// Unlike slices.Concat, bytes.Join does not clear its result first.
 	block := bytes.Join([][]byte{b.prefix, b.tags, b.rows, b.chunks}, nil)
-	columns := block[BlockHeaderBytes : len(block)-len(b.chunks)]
+	putBlockHeader(block[:len(block)-len(b.chunks)])
+	return block
+}
+
+// putBlockHeader takes a block without its chunks.
+func putBlockHeader(block []byte) {
+	columns := block[BlockHeaderBytes:]
 	block[0] = BlockVersion
 	binary.LittleEndian.PutUint32(block[1:], uint32(len(columns)))
 	binary.LittleEndian.PutUint32(block[5:], crc32.Checksum(columns, castagnoliTable))
-	return block
 }

@@ -61,6 +61,7 @@ type Compaction struct {
 	segments     *segmentSet
 	target       *segment
 	sourceSuffix string
+	sourceBytes  int64
 	// sourceHash is that of the source's file before the job read it.
 	sourceHash uint64
 	// garbage is given, or found with rewrite.Edit.
@@ -124,7 +125,7 @@ func (c *Compaction) rewriteSegment() (err error) {
 		loss = source.unlocated.cause
 	}
 	if c.rewrite.Edit != nil {
-		if !c.editSegment(*buffer, source.omissions) && (loss == nil || !c.isRewrite) {
+		if !c.editSegment(*buffer, source.omissions) && (loss == nil || !c.isRewrite) || c.rewrite.IsOptional && !c.isComplete {
 			return nil
 		}
 		if c.isComplete {
@@ -193,7 +194,7 @@ func (l *Log) FinishCompaction(compaction *Compaction) error {
 // RemoveOriginal frees the space of the replaced file. After StartRewrite it leaves no other file of the segment, or fails.
 func (c *Compaction) RemoveOriginal() error {
 	switch c.replaced.releaseFile(); {
-	case c.isRewrite:
+	case c.isRewrite && (c.isComplete || !c.rewrite.IsOptional):
 		return c.segments.removeSupersededFiles(c.target.base, cmp.Or(c.outputSuffix, c.sourceSuffix), c.isComplete)
 	case c.outputSuffix != "":
 		return removeUnchangedFile(c.segments.fs, c.segments.getPath(c.target.base, c.sourceSuffix), c.sourceHash)

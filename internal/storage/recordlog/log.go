@@ -40,6 +40,11 @@ type Config struct {
 	CacheableBytes int64
 	// HasCompressedEntries spares writes the attempt to compress them again.
 	HasCompressedEntries bool
+	// ExtraSkippedBytes enlarges the range of addresses that Open leaves unused. If it is random, a directory
+	// that was rolled back does not assign the names of its lost segments again.
+	ExtraSkippedBytes uint64
+	// IsForeign, if set, reports the segments that belong to another history of the directory. Their files are neither used nor removed.
+	IsForeign func(base uint64) bool
 	// ConfirmDeviceFailure calls read until it ends without a device error, or until that error counts as permanent,
 	// and returns the last result. Replay skips a permanently unreadable block. If it is nil, Replay fails instead.
 	ConfirmDeviceFailure func(read func() error) (isPermanent bool, err error)
@@ -87,8 +92,15 @@ func Open(config Config, minimumEnd uint64) (*Log, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open record log %s: %w", config.Directory, err)
 	}
+	segments.list = slices.DeleteFunc(segments.list, func(listed *segment) bool {
+		if config.IsForeign == nil || !config.IsForeign(listed.base) {
+			return false
+		}
+		segments.unusedNames = append(segments.unusedNames, config.FS.PathBase(segments.getPath(listed.base, listed.suffix)))
+		return true
+	})
 	segments.recentSegmentCount = int(config.CacheableBytes / int64(config.SegmentBytes))
-	end = alignToBlock(max(end, minimumEnd) + skippedSegmentCount*uint64(config.SegmentBytes))
+	end = alignToBlock(max(end, minimumEnd) + skippedSegmentCount*uint64(config.SegmentBytes) + config.ExtraSkippedBytes)
 	return &Log{
 		config: config, Reader: Reader{codec: segments.codec, segments: segments, startAddress: end},
 		writer: &segmentWriter{segments: segments, hasCompressedEntries: config.HasCompressedEntries}, activeSegment: end, durable: end, end: end,

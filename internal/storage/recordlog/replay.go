@@ -7,6 +7,8 @@ import (
 	"math"
 	"slices"
 	"sort"
+
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
 )
 
 // Gap is a range [Start, End) of addresses that holds neither intact entries nor padding.
@@ -28,7 +30,7 @@ func (l *Log) Replay(from uint64, visit func(Entry)) error {
 	return nil
 }
 
-// ReplayWithCompacted is Replay, except that it does not skip the compacted segments.
+// ReplayWithCompacted is Replay, except that it does not skip the compacted segments. One that cannot be read entirely is a gap.
 func (l *Log) ReplayWithCompacted(from uint64, visit func(Entry)) (err error) {
 	for _, target := range l.segments.list[max(0, l.segments.findIndex(from)):] {
 		if !target.isCompacted() {
@@ -39,6 +41,9 @@ func (l *Log) ReplayWithCompacted(from uint64, visit func(Entry)) (err error) {
 					visit(entry)
 				}
 			})
+			if errors.Is(err, ErrDamaged) || durablefs.IsDeviceError(err) {
+				err, l.replayGaps = nil, append(l.replayGaps, Gap(l.FindSegment(target.base)))
+			}
 		}
 		if err != nil {
 			return fmt.Errorf("replay record log segment %d: %w", target.base, err)

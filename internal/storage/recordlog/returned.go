@@ -8,21 +8,32 @@ import "slices"
 // ListFileNames returns the argument of AdoptSegments. It is safe on any goroutine.
 func (r *Reader) ListFileNames() ([]string, error) { return r.segments.fs.List(r.segments.directory) }
 
-// AdoptSegments adds the segments among names whose files were absent at Open.
-func (l *Log) AdoptSegments(names []string) {
+// AdoptSegments adds the segments among names whose files were absent at Open, and returns their bases.
+func (l *Log) AdoptSegments(names []string) (bases []uint64) {
 	s := l.segments
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, name := range slices.SortedFunc(slices.Values(names), compareFileNames) {
 		base, suffix, err := parseFileName(name)
 		previous := s.findIndex(base)
-		if err != nil || !isSegmentSuffix(suffix) || base >= l.startAddress || previous >= 0 && s.list[previous].base == base {
+		if err != nil || !isSegmentSuffix(suffix) || base >= l.startAddress || previous >= 0 && s.list[previous].base == base ||
+			l.config.IsForeign != nil && l.config.IsForeign(base) {
 			continue
 		}
+		bases = append(bases, base)
 		s.list = slices.Insert(s.list, previous+1, &segment{base: base, suffix: suffix, isAdopted: true})
 		if previous+1 < l.compactionCursor {
 			l.compactionCursor++
 		}
+	}
+	return bases
+}
+
+// ForgetSegment makes the next read of the segment with address open its file again. That may have been replaced.
+func (l *Log) ForgetSegment(address uint64) {
+	if index := l.segments.findIndex(address); index >= 0 {
+		l.evictSegment(l.segments.list[index].base)
+		l.segments.closeReader(l.segments.list[index])
 	}
 }
 

@@ -17,10 +17,17 @@ type Rewrite struct {
 	// IsComplete, if set, follows the last Edit, and reports whether the owner needs no further entry of the segment.
 	// Its damaged and unreadable bytes are then dropped. Otherwise damaged bytes stay, and a truncation or an unreadable block fails the job.
 	IsComplete func() bool
+	// IsOptional spares the write unless IsComplete holds, and either damage goes or a quarter of the bytes.
+	IsOptional bool
 }
 
 // AddressRange is the addresses [Start, End).
 type AddressRange struct{ Start, End uint64 }
+
+// Overlaps reports whether r and other share an address.
+func (r AddressRange) Overlaps(other AddressRange) bool {
+	return max(r.Start, other.Start) < min(r.End, other.End)
+}
 
 // EndActiveSegment makes the next Append start a segment. Once that entry is durable, all earlier segments are sealed.
 func (l *Log) EndActiveSegment() { l.abandonedSegment = l.activeSegment }
@@ -50,6 +57,16 @@ func (l *Log) getSegmentRange(index int) AddressRange {
 	return found
 }
 
+// DescribeSegment returns the path and the durable size of the file of the segment with address, or "" if there is none.
+func (l *Log) DescribeSegment(address uint64) (path string, fileBytes int64, isCompacted bool) {
+	if l.segments.findIndex(address) >= 0 {
+		l.segments.updateSegment(address, func(found *segment) {
+			path, fileBytes, isCompacted = l.segments.getPath(found.base, found.suffix), found.fileBytes, found.isCompacted()
+		})
+	}
+	return path, fileBytes, isCompacted
+}
+
 // IsSealed reports whether no write will change the file of the segment with address.
 func (l *Log) IsSealed(address uint64) bool {
 	return address < l.startAddress || address < l.activeSegment && l.FindSegment(address).End < l.durable
@@ -67,13 +84,16 @@ func (l *Log) StartRewrite(address uint64, rewrite Rewrite) *Compaction {
 		return nil
 	}
 	target := l.segments.list[index]
-	return &Compaction{segments: l.segments, target: target, sourceSuffix: target.suffix, rewrite: rewrite, isRewrite: true}
+	l.segments.mutex.Lock()
+	defer l.segments.mutex.Unlock()
+	return &Compaction{segments: l.segments, target: target, sourceSuffix: target.suffix, sourceBytes: target.fileBytes, rewrite: rewrite, isRewrite: true}
 }
 
 // editSegment applies c.rewrite to data, fills c.garbage, and reports whether the result needs a file.
 func (c *Compaction) editSegment(data []byte, omissions []omission) (isChanged bool) {
 	base, size := c.target.base, uint32(len(data))
 	var damaged []span
+	var zeroedBytes int
 	var previousEnd, omittedBytes, garbageBytes uint32
 	addGarbage := func(found span) {
 		c.garbage, garbageBytes = append(c.garbage, found), garbageBytes+found.end-found.start
@@ -98,6 +118,7 @@ func (c *Compaction) editSegment(data []byte, omissions []omission) (isChanged b
 			case len(payload) != len(entry.Payload):
 				panic(fmt.Sprintf("the edit of address %d returned %d bytes, expected %d", entry.Address, len(payload), len(entry.Payload)))
 			default:
+				zeroedBytes += bytes.Count(payload, []byte{0}) - bytes.Count(entry.Payload, []byte{0})
 				c.segments.codec.appendEntry(data[offset:offset], entry.Address, entry.Kind, nil, payload)
 				isChanged = true
 			}
@@ -108,8 +129,13 @@ func (c *Compaction) editSegment(data []byte, omissions []omission) (isChanged b
 		previousEnd, omittedBytes = omitted.End, omittedBytes+omitted.End-omitted.Start
 	}
 	if c.isComplete = c.rewrite.IsComplete != nil && c.rewrite.IsComplete(); c.isComplete {
-		c.garbage, isChanged = append(c.garbage, damaged...), isChanged || len(damaged) > 0
+		c.garbage = append(c.garbage, damaged...)
 	}
-	isWorthwhile := garbageBytes > 0 && garbageBytes*garbageDivisor >= size-omittedBytes
-	return isWorthwhile || isChanged && c.isRewrite
+	// The zeros of an earlier rewrite take no space.
+	storedBytes, freedBytes := int(size-omittedBytes), int(garbageBytes)+zeroedBytes
+	if c.isRewrite && isCompactedSuffix(c.sourceSuffix) {
+		storedBytes = min(storedBytes, int(c.sourceBytes))
+	}
+	isWorthwhile := freedBytes > 0 && freedBytes*garbageDivisor >= storedBytes || c.isComplete && len(damaged) > 0
+	return isWorthwhile || isChanged && c.isRewrite && !c.rewrite.IsOptional
 }

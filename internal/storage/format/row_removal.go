@@ -1,0 +1,93 @@
+package format
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+)
+
+// ErrChunkGrows reports a chunk that is larger without some of its items, because others were compressed against those.
+var ErrChunkGrows = errors.New("a chunk does not fit its extent without the removed items")
+
+// RowFate is what RemoveRows does to a row.
+type RowFate uint8
+
+const (
+	// RowKept leaves the row as it is.
+	RowKept RowFate = iota
+	// RowUnstored empties a row that none of the remaining partitions stores.
+	RowUnstored
+	// RowRemoved empties a row, and sets its IsRemoved.
+	RowRemoved
+)
+
+// RemoveRows returns a block of the same length for partitions, a subset of c.Partitions, in which zeros replace the keys, events and
+// items of some rows. c holds the columns of b, and fates has an element for each row. All rows keep their indexes, and all chunks their offsets.
+// With ErrChunkGrows the result is valid too, but those chunks are unchanged.
+func (b Block) RemoveRows(c *Columns, partitions []uint64, fates []RowFate) (result Block, err error) {
+	builder := Builder{takesLocations: true}
+	builder.Reset(c.Lease, partitions)
+	for _, eventType := range c.Types {
+		builder.indexType(eventType)
+	}
+	isKept := make([][MaxChunkItems]bool, len(c.Chunks))
+	keepItem := func(location ItemLocation) []byte {
+		if location == 0 {
+			return nil
+		}
+		isKept[location.GetChunkIndex()][location.GetOrdinal()] = true
+		return append(binary.AppendUvarint(nil, uint64(location.GetChunkIndex()+1)), location.GetOrdinal())
+	}
+	for index := range c.Rows {
+		switch row := &c.Rows[index]; {
+		case row.IsRemoved || fates[index] == RowRemoved && (row.HasKey || row.EventCount > 0):
+			builder.AddRow(RowHeader{Sequence: row.Sequence}, []byte{0})
+		case fates[index] != RowKept:
+			builder.AddRow(RowHeader{Sequence: row.Sequence}, nil)
+		default:
+			builder.AddRow(row.RowHeader, keepItem(row.Header))
+			for _, event := range c.GetEvents(row) {
+				builder.AddEvent(c.Types[event.TypeIndex], event.Quantity, c.GetTags(&event), keepItem(event.Payload))
+			}
+		}
+	}
+	result, chunksStart := make(Block, len(b)), BlockHeaderBytes+binary.LittleEndian.Uint32(b[1:])
+	for index, extent := range c.Chunks {
+		chunk, chunkError := b.GetChunk(extent).keepItems(&isKept[index])
+		if chunkError != nil {
+			return nil, chunkError
+		}
+		if len(chunk) > int(extent.Length) {
+			chunk, err = b.GetChunk(extent), ErrChunkGrows
+		}
+		copy(result[extent.Offset:], chunk)
+		builder.extents = append(builder.extents, ChunkExtent{extent.Offset - chunksStart, uint32(len(chunk))})
+	}
+	// No field has grown, and the mark of a removed row is shorter than a key or an event.
+	columns := builder.Finish()
+	if len(columns) > int(chunksStart) {
+		return nil, ErrCorrupt
+	}
+	copy(result, columns)
+	putBlockHeader(result[:chunksStart])
+	return result, err
+}
+
+// keepItems returns a chunk in which all other items are empty.
+func (c Chunk) keepItems(isKept *[MaxChunkItems]bool) (Chunk, error) {
+	_, items, err := c.Decode(nil, nil)
+	var writer ChunkWriter
+	isChanged := false
+	for ordinal, item := range items {
+		if !isKept[ordinal] {
+			item, isChanged = Item{}, isChanged || len(item.Data) > 0
+		}
+		if slices.Contains(isKept[ordinal:], true) {
+			writer.AddItem(item)
+		}
+	}
+	if err != nil || !isChanged {
+		return c, err
+	}
+	return writer.AppendChunk(nil, true), nil
+}
