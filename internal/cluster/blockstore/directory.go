@@ -93,15 +93,20 @@ func (d *directory) closeSpanIfDue(isWriteDue bool) bool {
 	// The other spans may refer to blocks that have left the prepared table.
 	d.unlogged[len(d.unlogged)-1].open.firstBlockAddress = d.prepared.getFirstAddress()
 	for _, h := range d.unlogged {
-		h.open.history = d.history.point
-		entry := directoryEntry{h.open.through, d.appendEntry(kindSpan, protocol.Encode(nil, &h.open))}
-		d.unsynced = append(d.unsynced, unsyncedSpan{h.open.partitions, entry.through, entry.extent.getEnd()})
-		if d.addSpan(h, entry); len(h.spans) >= d.config.PageSpanCount {
-			h.pages, h.spans = append(h.pages, directoryEntry{entry.through, d.appendEntry(kindDirectoryPage, protocol.Encode(nil, &h.spans))}), nil
-		}
+		d.logSpan(h)
 	}
 	d.unlogged = d.unlogged[:0]
 	return true
+}
+
+// logSpan ends the open span of h.
+func (d *directory) logSpan(h *chain) {
+	h.open.history = d.history.point
+	entry := directoryEntry{h.open.through, d.appendEntry(kindSpan, protocol.Encode(nil, &h.open))}
+	d.unsynced = append(d.unsynced, unsyncedSpan{h.open.partitions, entry.through, entry.extent.getEnd()})
+	if d.addSpan(h, entry); len(h.spans) >= d.config.PageSpanCount {
+		h.pages, h.spans = append(h.pages, directoryEntry{entry.through, d.appendEntry(kindDirectoryPage, protocol.Encode(nil, &h.spans))}), nil
+	}
 }
 
 // addSpan continues h with the logged span at entry.

@@ -130,7 +130,14 @@ func (n *node) getStartPosition() uint64 {
 	return n.view.Map.FindNode(n.env.Address().Node).StartPosition
 }
 
-// getPath returns a path in the directory of the cluster, whose name also holds the version of the log's entries.
+// GetDirectoryName returns the name of the directory of a cluster in Config.Directory. It also holds the version of the log's entries.
+func GetDirectoryName(clusterID uint64) string {
+	return fmt.Sprintf("%s%016x-v1", directoryPrefix, clusterID)
+}
+
+const directoryPrefix = "blocks-"
+
+// getPath returns a path in the directory of the cluster.
 func (n *node) getPath(name string) string {
-	return n.config.FS.PathJoin(n.config.Directory, fmt.Sprintf("blocks-%016x-v1", n.view.Map.ClusterID), name)
+	return n.config.FS.PathJoin(n.config.Directory, GetDirectoryName(n.view.Map.ClusterID), name)
 }

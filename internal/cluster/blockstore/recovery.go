@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -28,10 +29,8 @@ func (s *Store) openFiles() error {
 	if err != nil {
 		return err
 	}
-	// The salt names the node, so that a segment of a peer is not taken for its own.
-	salt := uint32(s.view.Map.Hasher.HashType("").Low ^ xxhash.Sum64String(string(s.env.Address().Node)))
 	s.log, err = recordlog.Open(recordlog.Config{
-		FS: s.config.FS, Directory: s.getPath("log"), Salt: salt, HasCompressedEntries: true,
+		FS: s.config.FS, Directory: s.getPath("log"), Salt: GetLogSalt(s.view.Map.Hasher, s.env.Address().Node), HasCompressedEntries: true,
 		SegmentBytes: s.config.SegmentBytes, TailBytes: int(s.config.MemoryBytes / 3), CacheableBytes: s.config.CacheableLogBytes,
 	}, stored.logEnd)
 	if err != nil {
@@ -51,11 +50,18 @@ func (s *Store) openFiles() error {
 	return s.openIndex()
 }
 
+// GetLogSalt returns the recordlog.Config.Salt of a node. It names the node, so that a segment of a peer is not taken for its own.
+func GetLogSalt(hasher protocol.Hasher, node protocol.NodeID) uint32 {
+	return uint32(hasher.HashType("").Low ^ xxhash.Sum64String(string(node)))
+}
+
 // claimDirectory creates the directories of the store, unless another cluster or format has one.
 func (s *Store) claimDirectory() error {
 	expected := s.config.FS.PathBase(s.getPath(""))
 	names, err := s.config.FS.List(s.config.Directory)
-	if index := slices.IndexFunc(names, func(name string) bool { return name != expected }); index >= 0 {
+	if index := slices.IndexFunc(names, func(name string) bool {
+		return name != expected && (strings.HasPrefix(name, directoryPrefix) || strings.HasPrefix(name, "cluster-"))
+	}); index >= 0 {
 		return fmt.Errorf("%s belongs to another cluster or format version, expected %s: check the data directory and the seeds", names[index], expected)
 	}
 	for _, name := range []string{"", "log"} {

@@ -8,6 +8,7 @@ package node
 
 import (
 	"github.com/wildgate/tagstore/internal/cluster/blockstore"
+	"github.com/wildgate/tagstore/internal/cluster/conversion"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
 )
 
@@ -16,6 +17,7 @@ func init() {
 	// The threads of a node are then often idle, which is when raw system calls gain.
 	coresPerLane, usesRawSyscalls = 24, true
 	openStorage = func(_ *Node, env machine.Environment, config blockstore.Config) (storageMachine, error) {
-		return blockstore.New(env, config)
+		return conversion.NewStore(env, config)
 	}
+	checkUpgradeSpace = conversion.CheckSpace
 }

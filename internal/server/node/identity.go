@@ -50,6 +50,9 @@ type identity struct {
 	ChosenVoters [][]protocol.NodeID `json:"chosenVoters,omitempty"`
 }
 
+// checkUpgradeSpace is conversion.CheckSpace in a build with the tag columnar.
+var checkUpgradeSpace = func(vfs.FS, string) error { return nil }
+
 // openDataDirectory locks the directory and loads or creates its identity.
 func (n *Node) openDataDirectory() error {
 	directory := n.config.DataDirectory
@@ -68,6 +71,10 @@ func (n *Node) openDataDirectory() error {
 	}
 	// The replica checks this only after the node has registered, which would disturb the cluster at each restart.
 	if err := divergence.Check(vfs.Default, n.getPath("replica")); err != nil {
+		return fmt.Errorf("data-dir: %w", err)
+	}
+	// The previous release can still open a directory that this check refuses.
+	if err := checkUpgradeSpace(vfs.Default, n.getPath("replica")); err != nil {
 		return fmt.Errorf("data-dir: %w", err)
 	}
 	n.identity = identity{FormatVersion: formatVersion, Node: n.info.ID}

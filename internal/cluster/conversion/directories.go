@@ -1,0 +1,125 @@
+package conversion
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wildgate/tagstore/internal/cluster/blockstore"
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
+)
+
+// The names in the storage directory are the whole state of a conversion. Each step is durable before the next:
+//
+//  1. The new files are written to "converting". A start removes that directory while the old one has its name.
+//  2. The old directory is renamed to "converted", or to "converted-damaged" if it lacked anything. This decides the conversion.
+//  3. "converting" gets the name under which the store opens it.
+//  4. "converted" is removed at once, and "converted-damaged" when the store has all that it lacked.
+const (
+	oldNamePrefix = "cluster-"
+	oldNameFormat = oldNamePrefix + "%016x-v1"
+	newName       = "converting"
+	convertedName = "converted"
+	damagedName   = "converted-damaged"
+)
+
+// The new log and index may take spaceFactor times the size of the old ones. The store writes only while spareBytes are free.
+const (
+	spaceFactor = 1.25
+	spareBytes  = 3 * segmentBytes
+)
+
+// CheckSpace returns an error if the storage directory has data of an earlier format, and its disk lacks the space to convert that.
+func CheckSpace(fs vfs.FS, directory string) error {
+	names, err := fs.List(directory)
+	index := slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, oldNamePrefix) })
+	if errors.Is(err, os.ErrNotExist) || err == nil && index < 0 {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	oldBytes, oldError := measureTree(fs, fs.PathJoin(directory, names[index]))
+	unfinishedBytes, newError := measureTree(fs, fs.PathJoin(directory, newName))
+	usage, err := fs.GetDiskUsage(directory)
+	if err := errors.Join(oldError, newError, err); err != nil {
+		return err
+	}
+	if requiredBytes, freeBytes := uint64(spaceFactor*float64(oldBytes))+spareBytes, usage.AvailBytes+unfinishedBytes; freeBytes < requiredBytes {
+		return fmt.Errorf("converting the %d MiB in %s to the new data format needs %d MiB of free space, but %d MiB are free; free some space or enlarge the disk",
+			oldBytes>>20, directory, requiredBytes>>20+1, freeBytes>>20)
+	}
+	return nil
+}
+
+// measureTree returns 0 if path does not exist.
+func measureTree(fs vfs.FS, path string) (byteCount uint64, _ error) {
+	info, err := fs.Stat(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	} else if !info.IsDir() {
+		return uint64(info.Size()), nil
+	}
+	names, err := fs.List(path)
+	for _, name := range names {
+		childBytes, childError := measureTree(fs, fs.PathJoin(path, name))
+		byteCount, err = byteCount+childBytes, errors.Join(err, childError)
+	}
+	return byteCount, err
+}
+
+// storageDirectory is the directory of the store of one cluster.
+type storageDirectory struct {
+	blockstore.Config
+	clusterID uint64
+}
+
+func (d storageDirectory) getPath(name string) string { return d.FS.PathJoin(d.Directory, name) }
+
+func (d storageDirectory) getOldName() string { return fmt.Sprintf(oldNameFormat, d.clusterID) }
+
+// resumeSteps completes a decided conversion, and removes the files of an undecided one.
+func (d storageDirectory) resumeSteps() (needsConversion, keepsOldFiles bool, _ error) {
+	// A killed process may have left a rename unsynced.
+	err := durablefs.SyncDirectory(d.FS, d.Directory)
+	names, listError := d.FS.List(d.Directory)
+	if err = errors.Join(err, listError); err != nil {
+		return false, false, err
+	}
+	hasName := func(name string) bool { return slices.Contains(names, name) }
+	storeName := blockstore.GetDirectoryName(d.clusterID)
+	if hasName(d.getOldName()) {
+		if index := slices.IndexFunc(names, func(name string) bool { return name == storeName || name == convertedName || name == damagedName }); index >= 0 {
+			return false, false, fmt.Errorf("%s has the earlier data format, but %s exists too; move away the one that you do not need", d.getOldName(), names[index])
+		}
+		return true, false, d.removeDirectory(newName)
+	}
+	if hasName(newName) && (hasName(convertedName) || hasName(damagedName)) {
+		err = d.renameDirectory(newName, storeName)
+	} else if hasName(newName) {
+		err = d.removeDirectory(newName)
+	}
+	if err == nil && hasName(convertedName) {
+		err = d.removeDirectory(convertedName)
+	}
+	return false, hasName(damagedName), err
+}
+
+func (d storageDirectory) renameDirectory(from, to string) error {
+	if err := d.FS.Rename(d.getPath(from), d.getPath(to)); err != nil {
+		return err
+	}
+	return durablefs.SyncDirectory(d.FS, d.Directory)
+}
+
+func (d storageDirectory) removeDirectory(name string) error {
+	if err := d.FS.RemoveAll(d.getPath(name)); err != nil {
+		return err
+	}
+	return durablefs.SyncDirectory(d.FS, d.Directory)
+}

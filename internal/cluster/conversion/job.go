@@ -1,0 +1,223 @@
+package conversion
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wildgate/tagstore/internal/cluster/blockstore"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/format"
+)
+
+// maxBatchesPerStep bounds the memory of a step, to about 4 MiB for each.
+const maxBatchesPerStep = 16
+
+// job converts one directory in steps, each of which blocks for a short time. It needs closeFiles unless it has finished.
+type job struct {
+	storageDirectory
+	clusterMap *protocol.ClusterMap
+	node       protocol.NodeID
+	logger     *slog.Logger
+
+	// hosted has the node's partitions, and unreplicated those of them that no other node has.
+	hosted, unreplicated protocol.PartitionSet
+	lister               batchLister
+	importer             *blockstore.Importer
+	// listed waits for its conversion, and converted for its write.
+	listed, converted []*batch
+	// position is the highest one that is written, and endPosition the last one to write.
+	position, endPosition uint64
+	// keepsOldFiles is set if they are damaged.
+	keepsOldFiles, isFinished bool
+}
+
+// runTasks calls run for each index below count. With one core it starts no goroutine that runs beside another.
+func (j *job) runTasks(count int, run func(index int) error) error {
+	var group errgroup.Group
+	group.SetLimit(max(j.CoreCount, 1))
+	for index := range count {
+		group.Go(func() error { return run(index) })
+	}
+	return group.Wait()
+}
+
+func (j *job) runStep() error {
+	switch {
+	case j.lister.source == nil:
+		return j.openFiles()
+	case len(j.lister.boundaries)+len(j.listed)+len(j.converted) > 0:
+		return j.advanceBatches()
+	case len(j.lister.unapplied) > 0:
+		return j.writeUnapplied()
+	default:
+		return j.replaceDirectory()
+	}
+}
+
+func (j *job) openFiles() error {
+	needsConversion, keepsOldFiles, err := j.resumeSteps()
+	if j.keepsOldFiles, j.isFinished = keepsOldFiles, !needsConversion; err != nil || j.isFinished {
+		return err
+	}
+	if err := CheckSpace(j.FS, j.Directory); err != nil {
+		return err
+	}
+	for index, placement := range j.clusterMap.Partitions {
+		hosts := slices.DeleteFunc(append(slices.Clone(placement.Replicas), placement.Learner, placement.Outgoing), func(id protocol.NodeID) bool { return id == "" })
+		if slices.Contains(hosts, j.node) {
+			if j.hosted.Add(protocol.PartitionID(index)); len(hosts) == 1 {
+				j.unreplicated.Add(protocol.PartitionID(index))
+			}
+		}
+	}
+	old := &source{job: j}
+	j.lister.source = old
+	if err := old.openSource(j.getPath(j.getOldName())); err != nil {
+		return err
+	}
+	for _, p := range old.partitions {
+		if err := j.checkCompleteness(p); err != nil {
+			return err
+		}
+		j.endPosition = max(j.endPosition, p.listed.getEnd())
+	}
+	old.history.truncateTo(j.endPosition)
+	if j.importer, err = blockstore.NewImporter(j.Config, j.getPath(newName), j.clusterMap, j.node, old.history.reached, old.history.leader); err != nil {
+		return err
+	}
+	return j.lister.openLists()
+}
+
+func (j *job) checkCompleteness(p *partitionSource) error {
+	if !p.hasGap() {
+		return nil
+	}
+	if len(p.runs) == 0 && len(p.logged) == 0 {
+		// An ordinary copy then fills the partition.
+		p.listed = nil
+	}
+	var partitions protocol.PartitionSet
+	partitions.Add(p.id)
+	return j.recordDamage(partitions, fmt.Errorf("neither the index nor the log lists the records of partition %d that follow position %d", p.id, p.listed.getCompleteEnd()))
+}
+
+// recordDamage returns an error unless peers can supply what partitions lack.
+func (j *job) recordDamage(partitions protocol.PartitionSet, cause error) error {
+	for index := range min(len(partitions), len(j.unreplicated)) {
+		if partitions[index]&j.unreplicated[index] != 0 {
+			return fmt.Errorf("%w. No other node has that data, so nothing was converted; put intact files back into %s, or restore a backup", cause, j.getOldName())
+		}
+	}
+	j.keepsOldFiles = true
+	j.logger.Error("data of the earlier format is damaged, and will be copied from other nodes", "error", cause)
+	return nil
+}
+
+// advanceBatches lists, converts and writes three generations of batches at the same time.
+func (j *job) advanceBatches() error {
+	var listed []*batch
+	log := j.lister.log.NewSnapshot()
+	err := j.runTasks(2+len(j.listed), func(index int) (err error) {
+		switch index {
+		case 0:
+			return j.writeBatches(j.converted)
+		case 1:
+			listed, err = j.lister.listBatches(min(max(j.CoreCount, 1), maxBatchesPerStep))
+			return err
+		default:
+			return convertBatch(log, j.clusterMap.Hasher, j.listed[index-2])
+		}
+	})
+	j.listed, j.converted = listed, j.listed
+	j.lister.log.CloseIdleFiles()
+	return err
+}
+
+func (j *job) writeBatches(batches []*batch) error {
+	for _, b := range batches {
+		after := j.position
+		for _, next := range b.pieces {
+			if err := j.writePiece(b.partitions, &next); err != nil {
+				return err
+			}
+		}
+		if b.unlisted != nil && after < j.position {
+			j.importer.AddLostRange(b.unlisted, after, j.position)
+		}
+	}
+	return j.importer.WriteLog()
+}
+
+func (j *job) writePiece(partitions protocol.PartitionSet, written *piece) error {
+	// A partition may have stopped inside an append of another one. None of its own starts there.
+	after := j.position
+	j.position = max(after, written.through, written.lastPosition)
+	switch {
+	case j.position == after || partitions == nil:
+		return nil
+	case written.damage != nil:
+		j.importer.AddLostRange(partitions, after, j.position)
+		return j.recordDamage(partitions, fmt.Errorf("the record at position %d: %w", after+1, written.damage))
+	default:
+		return j.importer.AddRange(partitions, after, j.position, written.blocks, written.commits)
+	}
+}
+
+// writeUnapplied converts some of the records whose commit only the sequencer may know.
+func (j *job) writeUnapplied() error {
+	var parts [][]location
+	for rest := &j.lister.unapplied; len(*rest) > 0 && len(parts) < maxBatchesPerStep; {
+		count := 0
+		for byteCount := 0; count < min(len(*rest), maxBatchLocations) && byteCount < maxBatchBytes; count++ {
+			byteCount += int((*rest)[count].length)
+		}
+		parts, *rest = append(parts, (*rest)[:count]), (*rest)[count:]
+	}
+	blocks, damagedCounts, log := make([][]format.Block, len(parts)), make([]int, len(parts)), j.lister.log.NewSnapshot()
+	if err := j.runTasks(len(parts), func(index int) (err error) {
+		blocks[index], damagedCounts[index], err = convertUnapplied(log, j.clusterMap.Hasher, j.hosted, parts[index])
+		return err
+	}); err != nil {
+		return err
+	}
+	if slices.Max(damagedCounts) > 0 {
+		// If one has committed, the feed lists it, and the store waits for it.
+		j.keepsOldFiles = true
+		j.logger.Error("prepared records of the earlier format are damaged; those that have committed must come from other nodes")
+	}
+	for _, block := range slices.Concat(blocks...) {
+		j.importer.AddUnapplied(block)
+	}
+	return j.importer.WriteLog()
+}
+
+func (j *job) replaceDirectory() error {
+	name := convertedName
+	if j.keepsOldFiles {
+		name = damagedName
+	}
+	err := errors.Join(j.importer.Finish(), j.closeFiles())
+	if err == nil {
+		err = j.renameDirectory(j.getOldName(), name)
+	}
+	if err == nil {
+		_, _, err = j.resumeSteps()
+	}
+	j.isFinished = true
+	return err
+}
+
+func (j *job) closeFiles() (err error) {
+	if j.lister.source != nil {
+		err = errors.Join(j.lister.closeLists(), j.lister.closeSource())
+	}
+	if j.importer != nil {
+		err = errors.Join(err, j.importer.Close())
+	}
+	j.lister, j.importer = batchLister{}, nil
+	return err
+}
