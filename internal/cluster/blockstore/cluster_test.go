@@ -3,7 +3,6 @@ package blockstore
 import (
 	"bytes"
 	"fmt"
-	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -17,7 +16,7 @@ import (
 	"github.com/wildgate/tagstore/internal/testing/simulation/disk"
 )
 
-// The three nodes host partitions 0 to 2. Partition 3 is elsewhere.
+// Initially, three nodes host partitions 0 to 2. Partition 3 is elsewhere.
 const partitionCount = 4
 
 var (
@@ -48,11 +47,12 @@ func (a *modelAppend) isStoredIn(partition uint64) bool {
 }
 
 type modelEpoch struct {
-	request *protocol.EpochRequest
-	lease   protocol.LeaseID
-	appends []*modelAppend
-	// acknowledgers has a bit for each node.
-	acknowledgers uint
+	clusterMap *protocol.ClusterMap
+	lease      protocol.LeaseID
+	appends    []*modelAppend
+	// requests and acknowledged are indexed by node. A request is nil if the node stores nothing of the epoch.
+	requests     []*protocol.EpochRequest
+	acknowledged []protocol.PartitionSet
 }
 
 type testNode struct {
@@ -61,12 +61,15 @@ type testNode struct {
 	mount *disk.Mount
 	env   *machinetest.Environment
 	store *Store
-	// durable is the latest reported position. changesUntilCrash, if positive, counts down to a power loss.
-	durable           uint64
+	// report is the latest one, or nil.
+	report *protocol.ProgressReport
+	// changesUntilCrash, if positive, counts down to a power loss.
 	changesUntilCrash int
 	hasCrashed        bool
 	// isDiskStalled keeps all background work from running.
 	isDiskStalled bool
+	// isIsolated loses all its messages.
+	isIsolated bool
 }
 
 func (n *testNode) getDurablePosition() uint64 {
@@ -88,13 +91,21 @@ type testCluster struct {
 	network     []testMessage
 	lossPercent int
 	probes      map[string]int
+	config      Config
+	// filterMessage, if set, reports whether a message is delivered now. Otherwise it is lost.
+	filterMessage func(testMessage) bool
+	// writable, if set, has the partitions that new appends may use.
+	writable protocol.PartitionSet
+	// leaders are those of the history, and must include the first position.
+	leaders protocol.LeaderSpans
 
 	builder        format.Builder
 	nextID         uint64
 	sequences      [2]uint64
 	epochs         []*modelEpoch
 	committed      []*modelAppend
-	head, trimmed  uint64
+	head           uint64
+	trimmed        [partitionCount]uint64
 	timestamp      int64
 	expectations   map[uint64]func(protocol.Message)
 	answeredCount  int
@@ -104,25 +115,55 @@ type testCluster struct {
 func newTestCluster(t *testing.T, seed uint64) *testCluster {
 	c := &testCluster{t: t, random: rand.New(rand.NewPCG(seed, 1)), expectations: map[uint64]func(protocol.Message){}, probes: map[string]int{}}
 	c.clusterMap = &protocol.ClusterMap{ClusterID: 1, Hasher: protocol.Hasher{PartitionCount: partitionCount}, Voters: []protocol.Voter{{Node: "voter"}}}
+	c.config, c.leaders = Config{MemoryBytes: 128 << 10, SegmentBytes: 64 << 10, PageSpanCount: 4}, protocol.LeaderSpans{{Nonce: 1}}
 	ids := []protocol.NodeID{"a", "b", "c"}
 	c.clusterMap.Partitions = []protocol.Partition{{Replicas: ids}, {Replicas: ids}, {Replicas: ids}, {Replicas: []protocol.NodeID{"d"}}}
 	for _, id := range ids {
-		c.nodes = append(c.nodes, &testNode{id: id, disk: disk.New(c.random)})
-		c.clusterMap.Nodes = append(c.clusterMap.Nodes, protocol.Node{NodeInfo: protocol.NodeInfo{ID: id}})
-	}
-	for index := range c.nodes {
-		c.startNode(index)
+		c.addNode(id)
 	}
 	return c
 }
 
+// addNode starts a node with an empty disk.
+func (c *testCluster) addNode(id protocol.NodeID) *testNode {
+	c.changeMap(func(next *protocol.ClusterMap) {
+		next.Nodes = append(next.Nodes, protocol.Node{NodeInfo: protocol.NodeInfo{ID: id}})
+	})
+	c.nodes = append(c.nodes, &testNode{id: id, disk: disk.New(c.random)})
+	c.startNode(len(c.nodes) - 1)
+	return c.nodes[len(c.nodes)-1]
+}
+
+// changeMap publishes a map, which each node receives after a random delay.
+func (c *testCluster) changeMap(change func(*protocol.ClusterMap)) {
+	next := *c.clusterMap
+	next.Nodes, next.Partitions, next.Version = slices.Clone(next.Nodes), slices.Clone(next.Partitions), next.Version+1
+	change(&next)
+	c.clusterMap = &next
+}
+
+// setReplicas changes the quorum of partition, which voids the attempts that use it.
+func (c *testCluster) setReplicas(partition int, outgoing protocol.NodeID, replicas ...protocol.NodeID) {
+	c.changeMap(func(next *protocol.ClusterMap) {
+		next.Partitions[partition] = protocol.Partition{Replicas: replicas, Outgoing: outgoing, SwapPosition: c.head, ChangedVersion: next.Version}
+	})
+}
+
+func (c *testCluster) sendView(index int) {
+	c.nodes[index].store.Step(protocol.Address{Node: c.nodes[index].id}, &protocol.View{Map: c.clusterMap, Leader: "voter", Incarnation: c.clusterMap.Nodes[index].Incarnation})
+}
+
 func (c *testCluster) startNode(index int) {
-	n, next := c.nodes[index], *c.clusterMap
-	next.Nodes, next.Version = slices.Clone(next.Nodes), next.Version+1
-	next.Nodes[index].StartPosition, next.Nodes[index].Incarnation, c.clusterMap = c.head, next.Version, &next
+	n := c.nodes[index]
+	c.changeMap(func(next *protocol.ClusterMap) {
+		next.Nodes[index].StartPosition, next.Nodes[index].Incarnation = c.head, next.Version
+	})
 	for _, epoch := range c.epochs {
-		epoch.acknowledgers &^= 1 << index
+		if index < len(epoch.acknowledged) {
+			epoch.acknowledged[index] = nil
+		}
 	}
+	n.report = nil
 	n.hasCrashed, n.mount = false, n.disk.Mount(func(bool) {
 		if n.changesUntilCrash--; n.changesUntilCrash == 0 {
 			n.hasCrashed = true
@@ -132,12 +173,14 @@ func (c *testCluster) startNode(index int) {
 	n.env = machinetest.NewEnvironment(protocol.Address{Node: n.id, Actor: protocol.ActorReplica}, c.random.Uint64())
 	n.env.Time, n.env.Probes = c.now, c.probes
 	var err error
-	n.store, err = New(n.env, Config{FS: n.mount, Directory: "/replica", MemoryBytes: 128 << 10, SegmentBytes: 64 << 10, PageSpanCount: 4})
+	config := c.config
+	config.FS, config.Directory = n.mount, "/replica"
+	n.store, err = New(n.env, config)
 	if n.hasCrashed {
 		return
 	}
 	require.NoError(c.t, err)
-	n.store.Step(protocol.Address{Node: n.id}, &protocol.View{Map: c.clusterMap, Leader: "voter", Incarnation: next.Version})
+	c.sendView(index)
 }
 
 func (c *testCluster) restartAfterPowerLoss(index int) {
@@ -176,6 +219,9 @@ func (c *testCluster) runRound() {
 			c.restartAfterPowerLoss(index)
 			continue
 		}
+		if n.store.view.Map != c.clusterMap && c.random.IntN(4) == 0 {
+			c.sendView(index)
+		}
 		n.store.Flush()
 		require.NoError(c.t, n.env.Failure)
 		for _, sent := range n.env.Sent {
@@ -194,18 +240,28 @@ func (c *testCluster) deliverMessage(next testMessage) {
 	decoded, err := protocol.DecodeMessage(protocol.AppendMessage(nil, next.message))
 	require.NoError(c.t, err)
 	sender := c.findNodeIndex(next.from.Node)
+	if slices.ContainsFunc(c.nodes, func(n *testNode) bool { return n.isIsolated && (n.id == next.from.Node || n.id == next.to.Node) }) ||
+		c.filterMessage != nil && !c.filterMessage(next) {
+		return
+	}
 	switch message := decoded.(type) {
 	case *protocol.FeedRequest:
 		c.sendToNode(sender, next.to, c.buildFrame(message))
 	case *protocol.ProgressReport:
-		c.nodes[sender].durable = message.Partitions[0].Durable
-		positions := []uint64{c.nodes[0].durable, c.nodes[1].durable, c.nodes[2].durable}
-		slices.Sort(positions)
-		c.trimmed = max(c.trimmed, positions[1])
+		c.nodes[sender].report = message
+		for partition := range listPartitions(hostedPartitions) {
+			var positions []uint64
+			for _, id := range c.clusterMap.Partitions[partition].Replicas {
+				positions = append(positions, c.getReportedPosition(id, partition))
+			}
+			slices.Sort(positions)
+			c.trimmed[partition] = max(c.trimmed[partition], positions[(len(positions)-1)/2])
+		}
 	case *protocol.EpochReply:
 		for _, epoch := range c.epochs {
-			if epoch.request.ID == message.ID && message.Ready.Contains(0) && message.Incarnation == c.clusterMap.Nodes[sender].Incarnation {
-				epoch.acknowledgers |= 1 << sender
+			if sender < len(epoch.requests) && epoch.requests[sender] != nil && epoch.requests[sender].ID == message.ID &&
+				message.Incarnation == c.clusterMap.Nodes[sender].Incarnation {
+				epoch.acknowledged[sender] = uniteSets(epoch.acknowledged[sender], message.Ready)
 			}
 		}
 		if message.HasResults {
@@ -220,6 +276,25 @@ func (c *testCluster) deliverMessage(next testMessage) {
 	}
 }
 
+func (c *testCluster) getReportedPosition(id protocol.NodeID, partition int) uint64 {
+	if report := c.nodes[c.findNodeIndex(id)].report; report != nil {
+		for _, progress := range report.Partitions {
+			if int(progress.Partition) == partition {
+				return progress.Durable
+			}
+		}
+	}
+	return 0
+}
+
+// findLeader returns the index of the one that has committed position.
+func (c *testCluster) findLeader(position uint64) (index int) {
+	for index+1 < len(c.leaders) && c.leaders[index+1].Start < position {
+		index++
+	}
+	return index
+}
+
 func (c *testCluster) checkAnswer(id uint64, answer protocol.Message, isUnavailable bool) {
 	require.False(c.t, isUnavailable && c.hasOnlyAnswers, "request %d was refused", id)
 	if check := c.expectations[id]; check != nil && !isUnavailable {
@@ -230,15 +305,20 @@ func (c *testCluster) checkAnswer(id uint64, answer protocol.Message, isUnavaila
 }
 
 func (c *testCluster) buildFrame(request *protocol.FeedRequest) *protocol.FeedFrame {
-	frame := &protocol.FeedFrame{ID: request.ID, From: request.After, To: c.head, Head: c.head, Leader: "voter", Timestamp: c.timestamp}
-	for partition := range uint64(partitionCount - 1) {
-		feed := protocol.PartitionFeed{Partition: protocol.PartitionID(partition)}
+	frame := &protocol.FeedFrame{ID: request.ID, From: request.After, To: max(c.head, request.After), Head: c.head, Leader: "voter", Timestamp: c.timestamp}
+	first, last := c.findLeader(request.Reached.Position), c.findLeader(c.head)
+	if position := request.Reached.Position; 0 < position && position <= c.head && c.leaders[first] != request.ReachedSpan {
+		return &protocol.FeedFrame{ID: request.ID, Head: c.head, IsDivergent: true}
+	}
+	frame.Span, frame.EarlierSpans = c.leaders[last], c.leaders[min(first, last):last]
+	for id := range iteratePartitions(request.Partitions) {
+		feed, partition := protocol.PartitionFeed{Partition: id}, uint64(id)
 		var commits []protocol.Commit
 		for _, stored := range c.committed {
 			last := stored.commit.Position + uint64(max(1, len(stored.events))) - 1
 			switch {
 			case last <= request.After || !stored.isStoredIn(partition):
-			case last <= c.trimmed:
+			case last <= c.trimmed[partition]:
 				feed.Trimmed = last
 			default:
 				commits = append(commits, stored.commit)
@@ -300,42 +380,92 @@ func (c *testCluster) newID() uint64 {
 	return c.nextID
 }
 
-// startEpoch sends a block to each node, except that it sometimes omits one.
-func (c *testCluster) startEpoch() {
-	lane := c.random.IntN(len(c.sequences))
-	epoch := &modelEpoch{lease: protocol.LeaseID(lane + 1)}
-	c.builder.Reset(uint64(epoch.lease), hostedPartitions)
-	for range 1 + c.random.IntN(8) {
-		c.sequences[lane] += 1 + c.random.Uint64N(3)
-		added := c.drawAppend(c.sequences[lane])
-		c.builder.AddRow(added.RowHeader, added.header)
-		for _, event := range added.events {
+// isStoredInAny reports whether one of partitions stores a.
+func (a *modelAppend) isStoredInAny(partitions protocol.PartitionSet) bool {
+	return slices.ContainsFunc(listPartitions(partitions), func(id protocol.PartitionID) bool { return a.isStoredIn(uint64(id)) })
+}
+
+// buildBlock returns what partitions store of epoch, or nil.
+func (c *testCluster) buildBlock(epoch *modelEpoch, partitions protocol.PartitionSet) format.Block {
+	c.builder.Reset(uint64(epoch.lease), partitions)
+	for _, added := range epoch.appends {
+		row, events := added.RowHeader, added.events
+		row.HasKey = row.HasKey && partitions.Contains(protocol.PartitionID(row.Key.High%partitionCount))
+		if withoutKey := (modelAppend{RowHeader: format.RowHeader{Home: row.Home}, events: events}); !withoutKey.isStoredInAny(partitions) {
+			row.EventCount, events = 0, nil
+		}
+		if !row.HasKey && events == nil {
+			continue
+		}
+		c.builder.AddRow(row, added.header)
+		for _, event := range events {
 			c.builder.AddEvent(event.eventType, event.quantity, event.tags, event.payload)
 		}
-		epoch.appends = append(epoch.appends, added)
 	}
-	epoch.request, c.epochs = &protocol.EpochRequest{ID: c.newID(), Block: c.builder.Finish()}, append(c.epochs, epoch)
-	omitted := c.random.IntN(20)
-	for index := range c.nodes {
-		if index != omitted {
-			c.sendToNode(index, laneAddress, epoch.request)
+	return c.builder.Finish()
+}
+
+// startEpoch sends a block to each replica, except that it sometimes omits one.
+func (c *testCluster) startEpoch() {
+	lane := c.random.IntN(len(c.sequences))
+	epoch := &modelEpoch{clusterMap: c.clusterMap, lease: protocol.LeaseID(lane + 1), acknowledged: make([]protocol.PartitionSet, len(c.nodes))}
+	for count := 1 + c.random.IntN(8); len(epoch.appends) < count; {
+		c.sequences[lane] += 1 + c.random.Uint64N(3)
+		if added := c.drawAppend(c.sequences[lane]); c.writable == nil || !added.isStoredInAny(subtractSets(hostedPartitions, c.writable)) {
+			epoch.appends = append(epoch.appends, added)
 		}
 	}
+	c.epochs = append(c.epochs, epoch)
+	omitted := c.random.IntN(20)
+	for index, n := range c.nodes {
+		var partitions protocol.PartitionSet
+		for id := range iteratePartitions(hostedPartitions) {
+			if slices.Contains(c.clusterMap.Partitions[id].Replicas, n.id) {
+				partitions.Add(id)
+			}
+		}
+		var request *protocol.EpochRequest
+		if block := c.buildBlock(epoch, partitions); block != nil {
+			if request = (&protocol.EpochRequest{ID: c.newID(), Block: block}); index != omitted {
+				c.sendToNode(index, laneAddress, request)
+			}
+		}
+		epoch.requests = append(epoch.requests, request)
+	}
+}
+
+// checkQuorums returns the partitions whose replicas have changed since epoch started, and reports whether all others that it uses have a quorum.
+func (c *testCluster) checkQuorums(epoch *modelEpoch) (void protocol.PartitionSet, isComplete bool) {
+	for id := range iteratePartitions(hostedPartitions) {
+		placement, count := c.clusterMap.Partitions[id], 0
+		for index, acknowledged := range epoch.acknowledged {
+			if acknowledged.Contains(id) && slices.Contains(placement.Replicas, c.nodes[index].id) {
+				count++
+			}
+		}
+		if placement.ChangedVersion > epoch.clusterMap.Version {
+			void.Add(id)
+		} else if 2*count <= len(placement.Replicas) && slices.ContainsFunc(epoch.appends, func(a *modelAppend) bool { return a.isStoredIn(uint64(id)) }) {
+			return nil, false
+		}
+	}
+	return void, true
 }
 
 // advanceEpochs commits most appends of each epoch with a quorum, not always in their order, and resends the other epochs.
 func (c *testCluster) advanceEpochs() {
 	c.epochs = slices.DeleteFunc(c.epochs, func(epoch *modelEpoch) bool {
-		if bits.OnesCount(epoch.acknowledgers) < 2 {
-			if c.random.IntN(8) == 0 {
-				c.sendToNode(c.random.IntN(len(c.nodes)), laneAddress, epoch.request)
+		void, isComplete := c.checkQuorums(epoch)
+		if !isComplete {
+			if index := c.random.IntN(len(epoch.requests)); c.random.IntN(8) == 0 && epoch.requests[index] != nil {
+				c.sendToNode(index, laneAddress, epoch.requests[index])
 			}
 			return false
 		}
 		c.timestamp += c.random.Int64N(2)
 		first := max(0, c.random.IntN(3*len(epoch.appends))-2*len(epoch.appends))
 		for _, next := range slices.Concat(epoch.appends[first:], epoch.appends[:first]) {
-			if c.random.IntN(8) > 0 {
+			if c.random.IntN(8) > 0 && !next.isStoredInAny(void) {
 				// The skipped positions are those of the partition that is elsewhere.
 				c.head += []uint64{0, 0, 0, 1, 500}[c.random.IntN(5)]
 				next.commit = protocol.Commit{Attempt: protocol.AttemptID{Lease: epoch.lease, Sequence: next.Sequence}, Position: c.head + 1, Timestamp: c.timestamp}
@@ -361,7 +491,7 @@ func (c *testCluster) waitUntilCurrent() {
 	}
 	c.runUntil("a node is not current", func() bool {
 		return len(c.epochs) == 0 && !slices.ContainsFunc(c.nodes, func(n *testNode) bool {
-			return n.hasCrashed || !n.store.GetHealth().Ready || n.getDurablePosition() != c.head
+			return n.hasCrashed || n.store.view.Map != c.clusterMap || !n.store.GetHealth().Ready || n.getDurablePosition() < c.head
 		})
 	})
 }

@@ -62,7 +62,7 @@ func TestNodeWithAnOldOrEmptyDiskCatchesUpBeforeItCounts(t *testing.T) {
 			if c.runLoad(300, func() {}); isEmpty {
 				replacement = disk.New(c.random)
 			}
-			c.nodes[1].disk, c.nodes[1].durable = replacement, 0
+			c.nodes[1].disk = replacement
 			c.restartAfterPowerLoss(1)
 			startPosition := c.head
 			c.runLoad(100, func() {
