@@ -55,8 +55,8 @@ func (r *row) markRestored(request *backend.RestoreRequest, restored *restoredRo
 	if request.Position != 0 {
 		restored.KeyAfter, restored.positionGuard[0].Checked, r.commit.KeyChecked = request.Position-1, request.Position-1, request.Position-1
 	}
-	r.member, r.commit.Writer.Chain, r.commitBytes = newChainMember(&request.Link), request.Link.ID, r.commitBytes+2*commitEntryBytes
-	r.member.restored = restored
+	r.batch.addMember(r, &request.Link)
+	r.member.restored, r.commitBytes = restored, r.commitBytes+commitEntryBytes
 }
 
 // ignoresKeyUse reports whether r may take its key although the append at position has it. A history may have a key twice.

@@ -135,6 +135,9 @@ type batch struct {
 	partitions []protocol.PartitionID
 	names      fingerprinter
 	results    []backend.BatchedResult
+	members    memberColumns
+	// bareEvents is the memory of computeContentDigest.
+	bareEvents []dcb.Event
 }
 
 // Submit implements backend.Batch.
@@ -162,8 +165,7 @@ func (b *batch) AddAppend(request *dcb.AppendRequest, call backend.BatchedCall) 
 	r, key := b.addRow(call), request.IdempotencyKey
 	commit := &r.commit
 	if condition := request.Condition; condition != nil && condition.Chain != nil {
-		r.member, commit.Writer.Chain = newChainMember(condition.Chain), condition.Chain.ID
-		r.commitBytes = int32(binary.MaxVarintLen64 * len(r.member.link.DependsOn))
+		b.addMember(r, condition.Chain)
 	}
 	if r.hasGeneratedKey = key == ""; r.hasGeneratedKey {
 		key = b.entry.lane.keys.GenerateKey()
@@ -232,12 +234,23 @@ func (b *batch) addPayload(r *row, key string, request *dcb.AppendRequest) {
 	r.events, start = b.payload[start:], len(b.payload)
 	r.commit.Digest = hasher.HashEvents(r.events)
 	if r.contentDigest = r.commit.Digest; slices.ContainsFunc(request.Events, func(event dcb.Event) bool { return len(event.Metadata) > 0 }) {
-		r.contentDigest = protocol.ComputeContentDigest(hasher, request.Events)
+		r.contentDigest = b.computeContentDigest(request.Events)
 	}
 	summary := protocol.RecordSummary{EventCount: uint32(len(request.Events)), ContentDigest: r.contentDigest, Receipt: request.Receipt}
 	b.payload = protocol.AppendRowSummary(b.payload, &summary, r.commit.Digest)
 	r.summaryBytes, b.payload = int32(len(b.payload)-start), append(b.payload, key...)
 	r.header = b.payload[start:]
+}
+
+// computeContentDigest is protocol.ComputeContentDigest in the memory of b.
+func (b *batch) computeContentDigest(events []dcb.Event) uint64 {
+	b.bareEvents = append(b.bareEvents[:0], events...)
+	for index := range b.bareEvents {
+		b.bareEvents[index].Metadata = nil
+	}
+	digest := b.identity.hasher.HashEvents(protocol.AppendEvents(b.payload[len(b.payload):], b.bareEvents))
+	clear(b.bareEvents)
+	return digest
 }
 
 func (b *batch) addParticipants(r *row) {

@@ -42,12 +42,14 @@ func takeBatch(expectedBytes int) *batch {
 func measureColumn[T any](column []T) int { return cap(column) * int(unsafe.Sizeof(column[0])) }
 
 func (b *batch) recycleMemory() {
-	byteCount := measureColumn(b.rows) + measureColumn(b.payload) + measureColumn(b.events) + measureColumn(b.guards) + measureColumn(b.names.column)
+	byteCount := measureColumn(b.rows) + measureColumn(b.payload) + measureColumn(b.events) + measureColumn(b.guards) + measureColumn(b.names.column) +
+		measureColumn(b.members.integers) + measureColumn(b.members.dependencies)
 	if byteCount > maxMemoryFactor*minClassBytes<<b.sizeClass {
 		return
 	}
 	b.BatchSource, b.entry = backend.BatchSource{}, entry{}
 	b.rows, b.payload, b.events, b.guards = b.rows[:0], b.payload[:0], b.events[:0], b.guards[:0]
 	b.ranges, b.ownTotals, b.partitions = b.ranges[:0], b.ownTotals[:0], b.partitions[:0]
+	b.members.resetColumns()
 	freeBatches[b.sizeClass].Put(b)
 }

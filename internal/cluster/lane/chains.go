@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"encoding/binary"
 	"maps"
 	"math/bits"
 	"slices"
@@ -21,6 +22,8 @@ const (
 	maxChainSlotCount = 1 << 22
 	// maxChainGap bounds the skipped indexes that are recorded as failed. After a larger gap the chain forgets all earlier members.
 	maxChainGap = 1024
+	// maxMemberGroupLength members share an allocation.
+	maxMemberGroupLength = 16
 )
 
 // neverCommitted names sequence 0, which no attempt has.
@@ -31,8 +34,11 @@ type member struct {
 	// row is nil once it has finished. lastPosition is then that of its last event if this call has committed it, and otherwise 0.
 	row          *row
 	lastPosition uint64
-	// link is a copy without SeenCounts. Its ID is 0 outside a chain.
-	link dcb.ChainLink
+	// These fields are as in dcb.ChainLink. The slices belong to the batch.
+	index, follows        uint64
+	dependsOn, handoffIDs []uint64
+	// chain is nil outside a chain.
+	chain *chain
 	// attempt has no epoch while the row waits for one.
 	attempt attempt
 	// restored is set in a restore or an import.
@@ -44,7 +50,7 @@ type member struct {
 
 	// dependencies must commit first, and dependents wait for this member's commit request.
 	dependencies, dependents []*member
-	// predecessor is the member that link.Follows names, if it was unfinished.
+	// predecessor is the member that follows names, if it was unfinished.
 	predecessor           *member
 	hasFailedDependency   bool
 	undecidedHandoffCount int
@@ -57,10 +63,33 @@ type member struct {
 	isWaiting, mayResubmit bool
 }
 
-func newChainMember(link *dcb.ChainLink) *member {
-	return &member{link: dcb.ChainLink{
-		ID: link.ID, Index: link.Index, Follows: link.Follows, HandoffIDs: slices.Clone(link.HandoffIDs), DependsOn: slices.Compact(slices.Sorted(slices.Values(link.DependsOn))),
-	}}
+// memberColumns is the memory of the chain members of one batch.
+type memberColumns struct {
+	// unused is the rest of one allocation for many members. They outlive the batch, so it is not reused.
+	unused       []member
+	integers     []uint64
+	dependencies []*member
+}
+
+// addMember makes r, which is the latest row of b, the chain member that link describes.
+func (b *batch) addMember(r *row, link *dcb.ChainLink) {
+	c := &b.members
+	if len(c.unused) == 0 {
+		c.unused = make([]member, min(cap(b.rows)-len(b.rows)+1, maxMemberGroupLength))
+	}
+	m, start := &c.unused[0], len(c.integers)
+	c.unused, c.integers = c.unused[1:], append(append(c.integers, link.HandoffIDs...), link.DependsOn...)
+	m.index, m.follows, m.handoffIDs, m.dependsOn = link.Index, link.Follows, c.integers[start:][:len(link.HandoffIDs)], c.integers[start+len(link.HandoffIDs):]
+	slices.Sort(m.dependsOn)
+	m.dependsOn, start = slices.Compact(m.dependsOn), len(c.dependencies)
+	c.dependencies = append(c.dependencies, make([]*member, len(m.dependsOn))...)
+	m.dependencies = c.dependencies[start:start:len(c.dependencies)]
+	r.member, r.commit.Writer.Chain, r.commitBytes = m, link.ID, r.commitBytes+int32(binary.MaxVarintLen64*len(m.dependsOn))
+}
+
+func (c *memberColumns) resetColumns() {
+	clear(c.dependencies)
+	c.unused, c.integers, c.dependencies = nil, c.integers[:0], c.dependencies[:0]
 }
 
 // ensureMember returns the member of the live attempt a, and creates it if necessary.
@@ -116,7 +145,7 @@ func (c *chain) forgetSlots(capacity int) {
 }
 
 func (c *chain) addMember(m *member, capacity int) {
-	if index, end := m.link.Index, c.firstIndex+uint64(len(c.slots)); index >= end {
+	if index, end := m.index, c.firstIndex+uint64(len(c.slots)); index >= end {
 		if index-end > maxChainGap {
 			c.slots, c.firstIndex, end = nil, index, index
 		}
@@ -124,7 +153,7 @@ func (c *chain) addMember(m *member, capacity int) {
 		c.forgetSlots(capacity)
 	}
 	// A resend takes the slot only if the earlier send failed.
-	if slot := c.findSlot(m.link.Index); slot != nil && *slot == (chainSlot{}) {
+	if slot := c.findSlot(m.index); slot != nil && *slot == (chainSlot{}) {
 		slot.unfinished = m
 	}
 }
@@ -137,7 +166,8 @@ type chainTable struct {
 	ready *[]attempt
 	// retryBarrier is the first batch after a member was last retried for a reason of its own. Members in earlier batches may be retried because of it.
 	retryBarrier uint64
-	// dependsOn is the memory of the latest commit request.
+	// request and dependsOn are the memory of the latest commit request.
+	request   protocol.CommitRequest
 	dependsOn []uint64
 }
 
@@ -165,17 +195,17 @@ func (t *chainTable) joinChain(m *member) *dcb.Error {
 		if len(t.chains) >= maxChainCount {
 			return credit.NewRefusal("the gateway tracks %d chains", maxChainCount)
 		}
-		c = t.createChain(m.row.commit.Writer, m.link.Index)
+		c = t.createChain(m.row.commit.Writer, m.index)
 	}
-	c.usedAt = t.now
-	for _, index := range m.link.DependsOn {
+	c.usedAt, m.chain = t.now, c
+	for _, index := range m.dependsOn {
 		if slot := c.getSlot(index); slot.unfinished != nil {
 			m.dependencies = append(m.dependencies, slot.unfinished)
 		} else if slot.lastPosition == 0 {
 			m.hasFailedDependency = true
 		}
 	}
-	m.predecessor = c.getSlot(m.link.Follows).unfinished
+	m.predecessor = c.getSlot(m.follows).unfinished
 	c.addMember(m, t.getChainCapacity())
 	return nil
 }
@@ -218,9 +248,10 @@ func (t *chainTable) wakeDependents(m *member) {
 }
 
 // buildRequest returns the commit request of m for the batch with batchNumber. It is valid until the next call.
-func (t *chainTable) buildRequest(m *member, batchNumber uint64) protocol.CommitRequest {
-	request := m.row.commit
-	m.batchNumber, request.HasGeneratedKey = batchNumber, m.row.hasGeneratedKey && m.link.ID != 0
+func (t *chainTable) buildRequest(m *member, batchNumber uint64) *protocol.CommitRequest {
+	t.request = m.row.commit
+	request := &t.request
+	m.batchNumber, request.HasGeneratedKey = batchNumber, m.row.hasGeneratedKey && m.row.isInChain()
 	if t.wakeDependents(m); m.hasFailedDependency {
 		// The sequencer tests the key first, and then refuses the request.
 		request.Partitions, request.Guards, request.DependsOn = nil, nil, neverCommitted
@@ -241,11 +272,12 @@ func (t *chainTable) buildRequest(m *member, batchNumber uint64) protocol.Commit
 
 // leaveChain records the outcome of m, whose row is about to finish.
 func (t *chainTable) leaveChain(m *member) {
-	if slot := t.chains[m.row.commit.Writer].findSlot(m.link.Index); slot != nil && slot.unfinished == m {
+	if slot := m.chain.findSlot(m.index); slot != nil && slot.unfinished == m {
 		*slot = chainSlot{lastPosition: m.lastPosition}
 	}
 	// A remaining pointer would keep all earlier members, or an epoch, in memory.
 	m.row, m.attempt, m.isParked, m.dependencies, m.predecessor = nil, attempt{}, false, nil, nil
+	m.chain, m.dependsOn, m.handoffIDs = nil, nil, nil
 	t.wakeDependents(m)
 }
 

@@ -147,9 +147,9 @@ func (c *committer) submitBatch(next int) int {
 		} else {
 			request := c.chains.buildRequest(r.member, b.number)
 			if r.member.restored != nil {
-				r.member.restored.extendRequest(b, &request)
+				r.member.restored.extendRequest(b, request)
 			}
-			c.writer.AddRequest(&request)
+			c.writer.AddRequest(request)
 		}
 		b.attempts, b.oldestAt = append(b.attempts, a), min(b.oldestAt, a.epoch.oldestAt)
 	}

@@ -82,7 +82,7 @@ func (l *lockTable) decideHandoff(h *handoff, position uint64) {
 // joinHandoffs resolves the handoffs that the chain member m lists.
 func (l *lockTable) joinHandoffs(m *member) {
 	commit := &m.row.commit
-	for index, id := range m.link.HandoffIDs {
+	for index, id := range m.handoffIDs {
 		if id == 0 {
 			continue
 		}

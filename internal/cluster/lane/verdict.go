@@ -29,7 +29,7 @@ func (c *committer) resubmitAttempt(a attempt, verdict *protocol.Verdict) bool {
 		return false
 	}
 	m := r.member
-	if m != nil && m.link.ID != 0 && m.batchNumber >= c.chains.retryBarrier {
+	if r.isInChain() && m.batchNumber >= c.chains.retryBarrier {
 		c.chains.retryBarrier = c.lastNumber + 1
 	}
 	if m == nil || verdict.Code == protocol.VerdictRetry && r.needsNewAttempt(c.history.getRecentPosition()) {

@@ -107,8 +107,8 @@ func appendString(buffer []byte, value string) []byte {
 func appendEvent(buffer []byte, event *dcb.Event) []byte {
 	start := len(buffer)
 	buffer = appendString(append(buffer, 0, 0, 0, 0), event.Type)
-	var inlineTags [8]string
-	tags := append(inlineTags[:0], event.Tags...)
+	var inlineNames [8]string
+	tags := append(inlineNames[:0], event.Tags...)
 	slices.Sort(tags)
 	tags = slices.Compact(tags)
 	buffer = binary.AppendUvarint(buffer, uint64(len(tags)))
@@ -118,7 +118,9 @@ func appendEvent(buffer []byte, event *dcb.Event) []byte {
 	buffer = binary.AppendVarint(buffer, event.GetQuantity())
 	buffer = binary.AppendUvarint(buffer, uint64(len(event.Metadata)))
 	if len(event.Metadata) > 0 {
-		for _, name := range slices.Sorted(maps.Keys(event.Metadata)) {
+		names := slices.AppendSeq(inlineNames[:0], maps.Keys(event.Metadata))
+		slices.Sort(names)
+		for _, name := range names {
 			buffer = appendString(appendString(buffer, name), event.Metadata[name])
 		}
 	}

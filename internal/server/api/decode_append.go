@@ -25,7 +25,9 @@ type smallAppend struct {
 	events     [1]dcb.Event
 	items      [3]dcb.QueryItem
 	names      [10]string
-	integers   [6]uint64
+	integers   [10]uint64
+	// metadata has the maps of the first events, which are reused.
+	metadata [2]map[string]string
 }
 
 // appendDecoder reads the fields of event_store.proto by their numbers, all below 16.
@@ -64,7 +66,7 @@ func splitSmallCall(encoded []byte) (call smallCall) {
 }
 
 // decodeSmallAppend decodes a PipelineCall into call. It returns a nil request unless the
-// call is an append without metadata. It does not retain encoded.
+// call is an append. It does not retain encoded.
 func decodeSmallAppend(encoded []byte, call *pipelineCall) (request *dcb.AppendRequest) {
 	parts := splitSmallCall(encoded)
 	if !parts.isAppend || !call.appendMemory.decodeAppend(bytes.Clone(parts.content)) {
@@ -96,7 +98,7 @@ func (memory *smallAppend) decodeAppend(content []byte) (isDecoded bool) {
 	d, request := memory.newDecoder(content), &memory.request
 	*request = dcb.AppendRequest{}
 	events := memory.events[:0]
-	for d.readMessage(1, func() { events = append(events, d.readEvent()) }) {
+	for d.readMessage(1, func() { events = append(events, d.readEvent(memory, len(events))) }) {
 		request.Events = events
 	}
 	d.readMessage(2, func() { request.Condition = d.readCondition(memory) })
@@ -120,12 +122,32 @@ func (memory *smallAppend) decodeAppend(content []byte) (isDecoded bool) {
 	return d.isComplete()
 }
 
-func (d *appendDecoder) readEvent() (event dcb.Event) {
+func (d *appendDecoder) readEvent(memory *smallAppend, index int) (event dcb.Event) {
 	event.Type, _ = d.readString(1)
 	event.Tags = d.readStrings(2)
 	event.Data, _ = d.readBytes(3)
+	if d.hasField(4, protowire.BytesType) {
+		event.Metadata = memory.takeMetadata(index)
+		for d.readMessage(4, func() {
+			name, _ := d.readString(1)
+			event.Metadata[name], _ = d.readString(2)
+		}) {
+			continue
+		}
+	}
 	event.Quantity = d.readQuantity(5)
 	return event
+}
+
+// takeMetadata returns an empty map for the event at index.
+func (memory *smallAppend) takeMetadata(index int) map[string]string {
+	if index >= len(memory.metadata) {
+		return map[string]string{}
+	}
+	if clear(memory.metadata[index]); memory.metadata[index] == nil {
+		memory.metadata[index] = map[string]string{}
+	}
+	return memory.metadata[index]
 }
 
 func (d *appendDecoder) readItem() dcb.QueryItem {

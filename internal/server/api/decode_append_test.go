@@ -14,7 +14,7 @@ import (
 func encodeChainedAppend(t testing.TB) []byte {
 	types, tags := []string{"Sold", "Refunded"}, []string{"show:1", "customer:2"}
 	encoded, err := (&tagstorev1.PipelineCall{Id: 300, Append: tagstorev1.FromAppendRequest(&dcb.AppendRequest{
-		Events: []dcb.Event{{Type: "Sold", Tags: tags, Data: []byte("data"), Quantity: new(int64(-2))}, {Type: "Paid", Tags: tags}},
+		Events: []dcb.Event{{Type: "Sold", Tags: tags, Data: []byte("data"), Quantity: new(int64(-2))}, {Type: "Paid", Tags: tags, Metadata: map[string]string{"a": "1", "b": ""}}},
 		Condition: &dcb.AppendCondition{
 			FailIfEventsMatch: dcb.Query{Items: []dcb.QueryItem{{Types: types, Tags: tags[:1]}, {Types: types, Tags: tags}, {}}},
 			ClusterID:         "current", After: 7, ItemAfter: []uint64{1000, 0, 9},

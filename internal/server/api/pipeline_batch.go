@@ -33,6 +33,9 @@ type batchCollector struct {
 	batcher     backend.Batcher
 	batch       backend.Batch
 	count, cost int64
+	// With hasChainMember, only the first earlierLockCount lock calls may overtake the batch: a release follows the member that it names.
+	hasChainMember   bool
+	earlierLockCount int
 	// openedAt is the origin of the timeouts of the batch.
 	openedAt time.Time
 	// Each call is decoded into memory, and then aliases its message.
@@ -60,11 +63,18 @@ func (p *pipeline) addToBatch(encoded []byte, restBytes int) bool {
 			return false
 		}
 	}
+	if !c.hasChainMember && isChainMember(request) {
+		c.hasChainMember, c.earlierLockCount = true, len(p.locks)
+	}
 	c.batch.AddAppend(request, call)
 	if c.count, c.cost = c.count+1, c.cost+int64(call.Label.Cost); c.cost >= maxBatchCost {
 		p.submitCalls()
 	}
 	return true
+}
+
+func isChainMember(request *dcb.AppendRequest) bool {
+	return request != nil && request.Condition != nil && request.Condition.Chain != nil
 }
 
 func (p *pipeline) admitBatchedCall(encoded []byte) (request *dcb.AppendRequest, call backend.BatchedCall, isAdmitted bool) {
@@ -74,8 +84,8 @@ func (p *pipeline) admitBatchedCall(encoded []byte) (request *dcb.AppendRequest,
 	switch {
 	case parts.isAppend && c.memory.decodeAppend(parts.content):
 		request = &c.memory.request
-		// The read of the missed events and the order of a chain need a pipelineCall.
-		if condition := request.Condition; condition != nil && (request.ReturnMissedEvents || condition.Chain != nil) {
+		// The read of the missed events needs a pipelineCall.
+		if request.Condition != nil && request.ReturnMissedEvents {
 			return nil, call, false
 		}
 		cost = estimateAppendCost(request)
@@ -98,7 +108,7 @@ func (p *pipeline) admitBatchedCall(encoded []byte) (request *dcb.AppendRequest,
 func (p *pipeline) submitBatch() {
 	c := &p.collector
 	batch, count, cost := c.batch, c.count, c.cost
-	if c.batch, c.count, c.cost = nil, 0, 0; batch == nil {
+	if c.batch, c.count, c.cost, c.hasChainMember = nil, 0, 0, false; batch == nil {
 		return
 	}
 	mean := p.meanAppendCost.Load()

@@ -22,6 +22,30 @@ type batchingLane struct {
 	*apitest.Lane
 	store        *apitest.Store
 	batchedCount atomic.Int64
+	// submissions, if set, receives the keys of all appends and the tags of all lock releases.
+	submissions chan string
+}
+
+func (l *batchingLane) recordSubmission(name string) {
+	if l.submissions != nil {
+		l.submissions <- name
+	}
+}
+
+func (l *batchingLane) SubmitAppends(calls []backend.AppendCall) {
+	for _, call := range calls {
+		l.recordSubmission(call.Request.IdempotencyKey)
+	}
+	l.Lane.SubmitAppends(calls)
+}
+
+func (l *batchingLane) SubmitLocks(calls []backend.LockCall) {
+	for _, call := range calls {
+		if call.Release != nil {
+			l.recordSubmission(call.Release.Name.Tag)
+		}
+	}
+	l.Lane.SubmitLocks(calls)
 }
 
 type testBatch struct {
@@ -47,6 +71,7 @@ func (b *testBatch) Submit(startTime time.Time, _ time.Duration, _ bool) {
 	b.lane.batchedCount.Add(int64(len(b.calls)))
 	for index, request := range b.requests {
 		result := backend.BatchedResult{Label: b.calls[index].Label, StartTime: startTime}
+		b.lane.recordSubmission(request.IdempotencyKey)
 		var err error
 		if len(request.Events) > 0 {
 			result.Result, err = b.lane.store.Append(request)
@@ -91,7 +116,7 @@ func TestBatchedCallsGetTheResultsOfSingleOnes(t *testing.T) {
 	conflicting.Condition, withMissed.Condition, withMissed.ReturnMissedEvents = condition, condition, true
 	withMetadata.Events[0].Metadata = map[string]string{"name": "value"}
 	var messages [][]*tagstorev1.PipelineCall
-	// Four appends and three checks are batched, and so are all calls of the last message.
+	// Five appends and three checks are batched, and so are all calls of the last message.
 	for _, request := range []*dcb.AppendRequest{newAppend("a", 2), newAppend("a", 2), newAppend("a", 1), conflicting, withMetadata, newAppend("e", 0), newAppend("\x00"+string(make([]byte, 300)), 1)} {
 		messages = append(messages, []*tagstorev1.PipelineCall{{Append: tagstorev1.FromAppendRequest(request)}})
 	}
@@ -118,5 +143,29 @@ func TestBatchedCallsGetTheResultsOfSingleOnes(t *testing.T) {
 		}
 		require.True(t, proto.Equal(expected[index], actual[index]), "expected %v, got %v", expected[index], actual[index])
 	}
-	require.EqualValues(t, 7+manyCount, lane.batchedCount.Load())
+	require.EqualValues(t, 8+manyCount, lane.batchedCount.Load())
+}
+
+func TestBatchedChainMembersKeepTheirOrderWithOtherMembersAndReleases(t *testing.T) {
+	newMember := func(index uint64, isBatched bool) *tagstorev1.PipelineCall {
+		request := apitest.NewAppend(1, "tag")
+		request.IdempotencyKey, request.ReturnMissedEvents = fmt.Sprint(index), !isBatched
+		request.Condition = &dcb.AppendCondition{FailIfEventsMatch: dcb.Query{Items: []dcb.QueryItem{{Tags: []string{"other"}}}}, Chain: &dcb.ChainLink{ID: 1, Index: index}}
+		return &tagstorev1.PipelineCall{Id: index, Append: tagstorev1.FromAppendRequest(request)}
+	}
+	newRelease := func(tag string) *tagstorev1.PipelineCall {
+		return &tagstorev1.PipelineCall{ReleaseLock: tagstorev1.FromLockRelease(&dcb.LockRelease{ChainID: 1, Name: dcb.LockName{Tag: tag}})}
+	}
+	store := new(apitest.Store)
+	lane := &batchingLane{Lane: store.NewLane(), store: store, submissions: make(chan string, 8)}
+	stream, err := tagstorev1.NewEventStoreClient(dialLane(t, lane)).Pipeline(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, stream.Send(&tagstorev1.PipelineRequest{Calls: []*tagstorev1.PipelineCall{
+		{Id: 9, AcquireLock: tagstorev1.FromLockRequest(&dcb.LockRequest{ChainID: 1, Name: dcb.LockName{Tag: "early"}})},
+		newRelease("early"), newMember(1, true), newMember(2, false), newMember(3, true), newRelease("late"),
+	}}))
+	for _, expected := range []string{"early", "1", "2", "3", "late"} {
+		require.Equal(t, expected, <-lane.submissions)
+	}
+	require.EqualValues(t, 2, lane.batchedCount.Load())
 }

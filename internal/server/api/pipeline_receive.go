@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -77,6 +78,10 @@ func (p *pipeline) startCalls(ctx context.Context, batch []byte) error {
 		}
 		call := p.newCall()
 		decoded, err := p.decodeCall(call, encoded)
+		if p.collector.hasChainMember && isChainMember(decoded.append) {
+			// The members of a chain must reach the lane in order.
+			p.submitCalls()
+		}
 		if err := p.startCall(ctx, call, len(encoded), decoded, err); err != nil {
 			return err
 		}
@@ -264,12 +269,18 @@ func (p *pipeline) submitCalls() {
 	}
 	flushCalls(&p.appends, p.lane.SubmitAppends)
 	flushCalls(&p.checks, p.lane.SubmitChecks)
-	flushCalls(&p.locks, p.lane.SubmitLocks)
+	if c := &p.collector; !c.hasChainMember {
+		flushCalls(&p.locks, p.lane.SubmitLocks)
+	} else if c.earlierLockCount > 0 {
+		p.lane.SubmitLocks(p.locks[:c.earlierLockCount])
+		p.locks = slices.Delete(p.locks, 0, c.earlierLockCount)
+	}
 	flushCalls(&p.reads, p.submitReads)
 	flushCalls(&p.counts, p.lane.SubmitCounts)
 	flushCalls(&p.keyLookups, p.lane.SubmitKeyLookups)
 	// The batch may wait for credit, which the other calls hold.
 	p.submitBatch()
+	flushCalls(&p.locks, p.lane.SubmitLocks)
 }
 
 func flushCalls[Call any](calls *[]Call, submit func([]Call)) {
