@@ -117,7 +117,7 @@ func (b *backupService) submitRestoreChange(ctx context.Context, right Right, ch
 	}
 	return &tagstorev1.RestoreState{
 		Version: state.Version, SourceId: state.SourceID, ChangePosition: state.Position, Head: state.Head, ClusterId: b.server.config.GetClusterID(),
-		Histories: tagstorev1.FromHistories(state.Histories),
+		Histories: tagstorev1.FromHistories(state.Histories), ClusterVersion: uint32(b.server.config.GetClusterVersion()),
 	}, nil
 }
 

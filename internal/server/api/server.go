@@ -18,6 +18,7 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/balance"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/runtime/tcp"
 	"github.com/wildgate/tagstore/internal/server/readbudget"
 	"github.com/wildgate/tagstore/internal/server/subscription"
@@ -45,6 +46,8 @@ type Config struct {
 	MemoryBytes int64
 	// GetClusterID, if set, returns the ClusterID of the status without blocking.
 	GetClusterID func() string
+	// GetClusterVersion, if set, returns the highest cluster version of any message that the node has received.
+	GetClusterVersion func() protocol.ClusterVersion
 	// GetHistories, if set, returns the cluster's earlier histories without blocking.
 	// isFinal is false until the node has joined, and during a restore.
 	GetHistories func() (histories dcb.Histories, isFinal bool)
@@ -106,6 +109,9 @@ func New(config Config) *Server {
 	}
 	if config.IssueCallScope == nil {
 		config.IssueCallScope = func() uint64 { return 0 }
+	}
+	if config.GetClusterVersion == nil {
+		config.GetClusterVersion = func() protocol.ClusterVersion { return protocol.FirstClusterVersion }
 	}
 	if config.GetHistories == nil {
 		config.GetHistories = func() (dcb.Histories, bool) { return nil, config.GetClusterID() != "" }

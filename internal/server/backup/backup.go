@@ -55,7 +55,7 @@ func (s *Store) beginBackup(ctx context.Context, path string) (*directory, error
 		return nil, err
 	}
 	isSource := d.ClusterID == source.ClusterId
-	d.Position, d.origin = source.Head, newOrigin(source)
+	d.Position, d.origin, d.ClusterVersion = source.Head, newOrigin(source), max(d.ClusterVersion, source.ClusterVersion)
 	if d.Position < d.getEnd() {
 		return nil, fmt.Errorf("the store ends at position %d, before the backup's %d; use an empty directory", d.Position, d.getEnd())
 	}

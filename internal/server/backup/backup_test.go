@@ -134,6 +134,7 @@ func TestDamagedBackupIsRefused(t *testing.T) {
 		"no such file":       func(d *directory) error { return os.Remove(d.getSegmentPath(0)) },
 		"no manifest.json":   func(d *directory) error { return os.Remove(d.getManifestPath()) },
 		"format version 2":   func(d *directory) error { d.FormatVersion++; return jsonfile.Write(d.getManifestPath(), d) },
+		"use a release that": func(d *directory) error { d.ClusterVersion++; return d.writeManifest() },
 		"the segments reach": func(d *directory) error { d.Position--; return d.writeManifest() },
 		"does not continue":  func(d *directory) error { d.Segments[0].After++; return d.writeManifest() },
 	} {

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/storage/jsonfile"
 )
 
@@ -29,6 +30,8 @@ type directory struct {
 	path string
 
 	FormatVersion int `json:"formatVersion"`
+	// ClusterVersion is the highest of any source. It selects the encoding of new segments, so each release that may run in the source reads them.
+	ClusterVersion uint32 `json:"clusterVersion,omitempty"`
 	// Position is the head that the latest backup set out to reach. The backup
 	// is complete when Segments reach it.
 	Position uint64 `json:"position"`
@@ -44,6 +47,9 @@ func loadDirectory(path string) (d *directory, exists bool, err error) {
 	if exists, err = jsonfile.Read(d.getManifestPath(), d); err != nil || !exists {
 		return &directory{path: path, FormatVersion: formatVersion}, false, err
 	}
+	if err := checkClusterVersion(path, d.ClusterVersion); err != nil {
+		return nil, true, err
+	}
 	if d.FormatVersion != d.selectFormatVersion() {
 		return nil, true, fmt.Errorf("%s has format version %d, but this binary reads version 1, version 2 with a sharedPosition, and version 3 with histories", path, d.FormatVersion)
 	}
@@ -58,6 +64,14 @@ func loadDirectory(path string) (d *directory, exists bool, err error) {
 		return nil, true, fmt.Errorf("%s: position is %d, but the segments reach position %d", d.getManifestPath(), d.Position, position)
 	}
 	return d, true, nil
+}
+
+// checkClusterVersion refuses a source whose appends may have fields that this binary would drop.
+func checkClusterVersion(source string, version uint32) error {
+	if version > uint32(protocol.SupportedVersions.Max) {
+		return fmt.Errorf("%s has cluster version %d, but this binary supports %s: use a release that supports version %[2]d", source, version, protocol.SupportedVersions)
+	}
+	return nil
 }
 
 // openBackup loads a backup that reaches through, or a complete one if through is 0.

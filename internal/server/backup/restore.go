@@ -33,6 +33,9 @@ func (s *Store) RestoreBackup(ctx context.Context, path string, options RestoreO
 	if err != nil {
 		return Summary{}, err
 	}
+	if version := write.state.ClusterVersion; version < d.ClusterVersion {
+		return Summary{}, fmt.Errorf("the backup has cluster version %d, but the store only %d: upgrade the store, and run `tagstore raise-version %[1]d`", d.ClusterVersion, version)
+	}
 	write.isRestore = true
 	head := write.state.Head
 	if !write.needsRestore(d, through, options) {

@@ -133,6 +133,9 @@ func (s *Store) getSourceState(ctx context.Context) (state *tagstorev1.RestoreSt
 		state, err = service.GetSourceState(ctx, &tagstorev1.GetRestoreStateRequest{})
 		return err
 	})
+	if err == nil {
+		err = checkClusterVersion("the store", state.ClusterVersion)
+	}
 	return state, err
 }
 

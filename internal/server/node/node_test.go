@@ -112,7 +112,7 @@ func TestNodeIsReadyOnlyAfterItsSingleInitialization(t *testing.T) {
 	require.Len(t, status.Partitions, 4)
 	require.Empty(t, status.Problems)
 	_, metrics := fetchPath(t, node, "/metrics")
-	for _, expected := range []string{"tagstore_ready 1", "tagstore_in_doubt_records 0", `tagstore_loop_busy_seconds_total{loop="replica"}`} {
+	for _, expected := range []string{"tagstore_ready 1", fmt.Sprint("tagstore_cluster_version ", protocol.SupportedVersions.Max), "tagstore_build_info{version=", "tagstore_in_doubt_records 0", `tagstore_loop_busy_seconds_total{loop="replica"}`} {
 		require.Contains(t, metrics, expected)
 	}
 	statusCode, _ := fetchPath(t, node, "/debug/pprof/")

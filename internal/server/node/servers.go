@@ -27,17 +27,18 @@ func (n *Node) startServers() error {
 		return err
 	}
 	config := api.Config{
-		GetStatus:     n.GetStatus,
-		MemoryBytes:   n.config.MemoryBytes,
-		GetClusterID:  n.getClusterID,
-		GetHistories:  n.getHistories,
-		IsReady:       n.IsReady,
-		Tokens:        n.credentials.initialTokens,
-		TLS:           n.newClientTLS(),
-		Registry:      n.newRegistry(),
-		GetRouting:    n.getRouting,
-		HealthMetrics: n.newHealthRegistry(),
-		AllowedHosts:  []string{advertisedHost},
+		GetStatus:         n.GetStatus,
+		MemoryBytes:       n.config.MemoryBytes,
+		GetClusterID:      n.getClusterID,
+		GetClusterVersion: n.versionMarker.GetVersion,
+		GetHistories:      n.getHistories,
+		IsReady:           n.IsReady,
+		Tokens:            n.credentials.initialTokens,
+		TLS:               n.newClientTLS(),
+		Registry:          n.newRegistry(),
+		GetRouting:        n.getRouting,
+		HealthMetrics:     n.newHealthRegistry(),
+		AllowedHosts:      []string{advertisedHost},
 	}
 	for _, lane := range n.lanes {
 		config.Lanes = append(config.Lanes, lane.machine.NewBackend(lane.loop.Post))

@@ -182,6 +182,13 @@ func (c *upgradedCluster) requireAllAppends() {
 	}
 }
 
+func runCommand(t *testing.T, expectsSuccess bool, binary string, arguments ...string) string {
+	t.Helper()
+	output, err := exec.CommandContext(t.Context(), binary, arguments...).CombinedOutput()
+	require.Equal(t, expectsSuccess, err == nil, "%v: %s", arguments, output)
+	return string(output)
+}
+
 func TestRollingUpgrade(t *testing.T) {
 	t.Parallel()
 	current, next := clustertest.BuildBinary(t), buildNextRelease(t)
@@ -207,10 +214,17 @@ func TestRollingUpgrade(t *testing.T) {
 			require.False(t, c.hasStoredNextField(node))
 		}
 		require.Empty(t, c.listUsedFields())
+		// Until the raise, either release extends the other's backup.
+		backupDirectory, endpoints := t.TempDir(), "--endpoints="+c.GRPCEndpoints()[2]
+		runCommand(t, true, next, "backup", backupDirectory, endpoints)
+		runCommand(t, true, current, "backup", backupDirectory, endpoints)
 
-		output, err := exec.Command(next, "raise-version", fmt.Sprint(nextVersion), "--http-address", c.Nodes()[2].HTTPAddress).CombinedOutput()
-		require.NoError(t, err, string(output))
-		require.Equal(t, nextVersion, getStatus(t, c.Cluster, 2).ClusterVersion)
+		runCommand(t, true, next, "raise-version", fmt.Sprint(nextVersion), "--http-address", c.Nodes()[2].HTTPAddress)
+		require.Regexp(t, fmt.Sprintf(`(?s)Cluster version +%[2]d\n.* next +%[1]d-%[2]d\n`, currentVersion, nextVersion), runCommand(t, true, current, "status", endpoints))
+		require.Contains(t, runCommand(t, false, current, "backup", backupDirectory, endpoints), "the store has cluster version")
+		runCommand(t, true, next, "backup", backupDirectory, endpoints)
+		target := clustertest.Start(t, localcluster.Config{NodeCount: 1})
+		require.Contains(t, runCommand(t, false, next, "restore", backupDirectory, "--endpoints", target.GRPCEndpoints()[0]), "upgrade the store")
 		require.ErrorContains(t, c.raiseVersion(2, currentVersion), "cannot be lowered")
 		// A leader's own gateway sends it no encoded message.
 		for node := range c.Nodes() {

@@ -543,6 +543,8 @@ type RestoreState struct {
 	Head           uint64     `protobuf:"varint,4,opt,name=head,proto3" json:"head,omitempty"`
 	ClusterId      string     `protobuf:"bytes,6,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Histories      *Histories `protobuf:"bytes,7,opt,name=histories,proto3" json:"histories,omitempty"`
+	// At least the cluster version under which the events through head were written.
+	ClusterVersion uint32 `protobuf:"varint,8,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -617,6 +619,13 @@ func (x *RestoreState) GetHistories() *Histories {
 		return x.Histories
 	}
 	return nil
+}
+
+func (x *RestoreState) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 // Histories lists the earlier event sequences that a cluster continues, oldest first.
@@ -761,7 +770,7 @@ const file_tagstore_v1_backup_proto_rawDesc = "" +
 	"\x19ChangeRestoreStateRequest\x12)\n" +
 	"\x10expected_version\x18\x01 \x01(\x04R\x0fexpectedVersion\x12\x1b\n" +
 	"\tsource_id\x18\x02 \x01(\x06R\bsourceId\x124\n" +
-	"\thistories\x18\x05 \x01(\v2\x16.tagstore.v1.HistoriesR\thistoriesJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xdd\x01\n" +
+	"\thistories\x18\x05 \x01(\v2\x16.tagstore.v1.HistoriesR\thistoriesJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x86\x02\n" +
 	"\fRestoreState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tsource_id\x18\x02 \x01(\x06R\bsourceId\x12'\n" +
@@ -769,7 +778,8 @@ const file_tagstore_v1_backup_proto_rawDesc = "" +
 	"\x04head\x18\x04 \x01(\x04R\x04head\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x06 \x01(\tR\tclusterId\x124\n" +
-	"\thistories\x18\a \x01(\v2\x16.tagstore.v1.HistoriesR\thistoriesJ\x04\b\x05\x10\x06\"?\n" +
+	"\thistories\x18\a \x01(\v2\x16.tagstore.v1.HistoriesR\thistories\x12'\n" +
+	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersionJ\x04\b\x05\x10\x06\"?\n" +
 	"\tHistories\x122\n" +
 	"\thistories\x18\x01 \x03(\v2\x14.tagstore.v1.HistoryR\thistories\"n\n" +
 	"\aHistory\x12\x1d\n" +

@@ -270,6 +270,7 @@ test("node failures are shown with their actions", async () => {
   await waitForText("#problems", /no heartbeats.*Restart/);
   await waitForText("#health", "Degraded");
   await waitForText("#nodes", "down");
+  await waitForText("#identity", "cluster version");
   await waitForText("#partition-counts", "8 degraded");
   cluster.signalNode(1, "SIGKILL");
   await waitForText("#health", "Unavailable");
