@@ -72,6 +72,8 @@ type ClientUsage struct {
 	CPUSeconds float64 `json:"cpuSeconds"`
 	// DecideStages has the stage times of each worker's decider, by worker index.
 	DecideStages map[uint16]*decide.Stages `json:"decideStages,omitempty"`
+	// Latencies has one element per worker.
+	Latencies []measure.Latency `json:"latencies"`
 	// MergerCPUSeconds covers the follower and the merging of records.
 	MergerCPUSeconds float64 `json:"mergerCpuSeconds"`
 	// NetworkBytes is the traffic between the workers and the store, in both directions.
@@ -149,7 +151,7 @@ func (r *Report) fillScenarioFigures(records *collector) {
 func (r *Report) fillUsage(records *collector) {
 	clients := &r.Clients
 	clients.LostWorkerCount, clients.Errors = len(records.plan.Sources)-len(records.summaries), map[string]record.ErrorCount{}
-	clients.DecideStages = map[uint16]*decide.Stages{}
+	clients.DecideStages, clients.Latencies = map[uint16]*decide.Stages{}, records.timeline.SummarizeWorkers()
 	for _, summary := range records.summaries {
 		if summary.DecideStages != nil {
 			clients.DecideStages[summary.Worker] = summary.DecideStages

@@ -75,6 +75,16 @@ func TestNoAnswerIsInfinite(t *testing.T) {
 	require.Equal(t, Sample{Second: 11, CommitCount: 1100, HotCommitCount: 100, P99: 0.2, HotP99: 0.2}, timeline.GetSeries()[11])
 }
 
+func TestEachWorkerHasItsOwnLatencies(t *testing.T) {
+	timeline := NewTimeline(&workload.Plan{Sources: make([]workload.Source, 2)})
+	timeline.AddRecord(&record.Record{Worker: 0, Outcome: workload.Committed, Latency: 200})
+	timeline.AddRecord(&record.Record{Worker: 1, Outcome: workload.NoAnswer})
+	latencies := timeline.SummarizeWorkers()
+	require.Equal(t, Latency{Count: 1, P50: 0.2, P99: 0.2, P999: 0.2, Max: 0.2}, latencies[0])
+	require.EqualValues(t, 1, latencies[1].Count)
+	require.True(t, latencies[1].P50.IsInfinite())
+}
+
 func TestRateExcludesRefusalsAndLateCommits(t *testing.T) {
 	require.Equal(t, 90.0, buildTimeline(workload.StyleDecide, 300, workload.SoldOut, 0).GetCommitRate(HotPurchases))
 	require.Equal(t, 90.0, buildTimeline(workload.StyleDecide, 300, workload.Committed, 25*time.Second).GetCommitRate(HotPurchases))

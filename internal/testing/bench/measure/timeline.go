@@ -69,11 +69,12 @@ type Timeline struct {
 	// classes, and each element of seconds, have one element per class.
 	classes []classTotals
 	seconds [][]second
+	workers []Distribution
 }
 
 // NewTimeline returns an empty timeline for plan.
 func NewTimeline(plan *workload.Plan) *Timeline {
-	return &Timeline{plan: plan, classes: make([]classTotals, int(ClassCount)+len(plan.Writers))}
+	return &Timeline{plan: plan, classes: make([]classTotals, int(ClassCount)+len(plan.Writers)), workers: make([]Distribution, len(plan.Sources))}
 }
 
 func (t *Timeline) classifyRecord(answer *record.Record) Class {
@@ -117,9 +118,11 @@ func (t *Timeline) AddRecord(answer *record.Record) {
 	if answer.Outcome == workload.NoAnswer {
 		t.UnansweredCount++
 		latencies.AddUnanswered()
+		t.workers[answer.Worker].AddUnanswered()
 		return
 	}
 	latencies.AddLatency(answer.Latency.ToDuration())
+	t.workers[answer.Worker].AddLatency(answer.Latency.ToDuration())
 	timely := answer.GetAnswerOffset() < t.plan.Sources[answer.Worker].Until
 	if timely {
 		t.classes[class].timelyAnswers++
@@ -136,6 +139,15 @@ func (t *Timeline) AddRecord(answer *record.Record) {
 	if timely {
 		t.classes[class].timelyCommits++
 	}
+}
+
+// SummarizeWorkers returns the latencies of each worker, over all classes. They tell a slow client or gateway from a slow cluster.
+func (t *Timeline) SummarizeWorkers() []Latency {
+	latencies := make([]Latency, len(t.workers))
+	for index := range t.workers {
+		latencies[index] = t.workers[index].Summarize()
+	}
+	return latencies
 }
 
 func (t *Timeline) getPhaseSeconds(class Class) float64 {
