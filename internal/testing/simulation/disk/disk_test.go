@@ -59,6 +59,15 @@ func TestPowerLossKeepsSyncedDataAndAnyPartOfTheRest(t *testing.T) {
 	require.Equal(t, map[string]bool{"name a": true, "name b": true, "complete": true, "truncated": true, "hole": true}, outcomes)
 }
 
+func TestConcurrentCreationsOfADirectoryKeepItsEntries(t *testing.T) {
+	d := New(rand.New(rand.NewPCG(0, 0)))
+	other := d.Mount(func(bool) {})
+	interrupted := d.Mount(func(bool) { require.NoError(t, other.MkdirAll("/parent/child", 0)) })
+	require.NoError(t, interrupted.MkdirAll("/parent", 0))
+	_, err := other.Stat("/parent/child")
+	require.NoError(t, err)
+}
+
 func TestInjectedFaultsReachTheCaller(t *testing.T) {
 	d, mount, created := createSyncedFile(t, 1)
 	require.Equal(t, "/a", d.FlipBit("/"))

@@ -90,6 +90,8 @@ func (m *Mount) changeEntry(name string, change entryChange) error {
 		if change.target, err = m.findInode(name); err != nil {
 			return err
 		}
+	} else if change.target.entries != nil && parent.entries[change.addedName] != nil {
+		return nil // Another task has created the directory during beginChange.
 	} else if err := m.disk.getAllocationError("create", name); err != nil {
 		return err
 	}
