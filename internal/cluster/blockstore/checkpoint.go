@@ -2,6 +2,7 @@ package blockstore
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/storage/durablefs"
@@ -18,6 +19,7 @@ type checkpoint struct {
 	logEnd  uint64
 	chains  []chain
 	history historyPoint
+	sizes   partitionSizes
 }
 
 // Code implements protocol.Codable.
@@ -26,6 +28,7 @@ func (k *checkpoint) Code(c *protocol.Codec) {
 	c.Uvarint(&k.logEnd)
 	protocol.CodeSlice(c, &k.chains, (*chain).Code)
 	k.history.Code(c)
+	k.sizes.Code(c)
 }
 
 // checkpointer writes a checkpoint after each segment's worth of log, and compacts the segments before it.
@@ -45,7 +48,7 @@ type checkpointer struct {
 func (k *checkpointer) advanceCheckpoint(isSpanClosed bool) {
 	if isSpanClosed && k.next == nil && k.log.GetEnd() >= k.takenAt+uint64(k.config.SegmentBytes) {
 		k.takenAt = k.log.GetEnd()
-		k.next = &checkpoint{k.prepared.getFirstAddress(), k.takenAt, k.directory.listChains(), k.history.point}
+		k.next = &checkpoint{k.prepared.getFirstAddress(), k.takenAt, k.directory.listChains(), k.history.point, slices.Clone(k.sizeCounter.sizes)}
 	}
 	if k.next == nil || k.isWriting || k.log.GetDurableEnd() < k.next.logEnd {
 		return

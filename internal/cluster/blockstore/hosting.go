@@ -73,6 +73,7 @@ func (t *groupTable) reconcileGroups() {
 
 func (t *groupTable) removeUnhostedPartitions() {
 	t.directory.retainPartitions(t.hosted)
+	t.sizeCounter.retainPartitions(t.hosted)
 	t.groups = slices.DeleteFunc(t.groups, func(g *group) bool {
 		if !isSubset(g.partitions, t.hosted) {
 			t.env.Probe("blockstore.partition_retired")

@@ -18,6 +18,7 @@ var lostBlock = logExtent{address: 1, length: 1}
 type Importer struct {
 	node
 	path      string
+	hasher    protocol.Hasher
 	directory directory
 	applier   applier
 	// unappliedAddress is 0 until AddUnapplied is called.
@@ -28,7 +29,8 @@ type Importer struct {
 // reached is the point of the history that the store must have confirmed, and leader has committed it.
 func NewImporter(config Config, path string, clusterMap *protocol.ClusterMap, id protocol.NodeID, reached protocol.HistoryPoint, leader protocol.LeaderSpan) (*Importer, error) {
 	config.applyDefaults()
-	i := &Importer{node: node{config: config}, path: path}
+	i := &Importer{node: node{config: config}, path: path, hasher: clusterMap.Hasher}
+	i.sizeCounter.restoreSizes(nil, len(clusterMap.Partitions))
 	i.history.point, i.directory = historyPoint{reached, leader}, directory{node: &i.node, partitions: make([]partitionPositions, len(clusterMap.Partitions))}
 	logPath := config.FS.PathJoin(path, "log")
 	err := durablefs.CreateDirectory(config.FS, path)
@@ -56,6 +58,7 @@ func (i *Importer) AddRange(partitions protocol.PartitionSet, after, through uin
 			return err
 		}
 		block.extent = i.appendEntry(kindBlock, encoded)
+		i.sizeCounter.addBlock(encoded, &block.Columns, i.hasher)
 		for rest := commits[:min(len(block.Rows), len(commits))]; len(rest) > 0; {
 			rowIndex, found := block.findRow(rest[0].Attempt.Sequence)
 			if !found || block.Lease != uint64(rest[0].Attempt.Lease) {
@@ -102,7 +105,7 @@ func (i *Importer) Finish() error {
 		return err
 	}
 	end := i.log.GetEnd()
-	stored := &checkpoint{replayFrom: cmp.Or(i.unappliedAddress, end), logEnd: end, chains: i.directory.listChains(), history: i.history.point}
+	stored := &checkpoint{replayFrom: cmp.Or(i.unappliedAddress, end), logEnd: end, chains: i.directory.listChains(), history: i.history.point, sizes: i.sizeCounter.sizes}
 	return recordlog.WriteCheckpoint(i.config.FS, i.config.FS.PathJoin(i.path, checkpointName), protocol.Encode(nil, stored))
 }
 

@@ -84,6 +84,8 @@ type node struct {
 	hosted protocol.PartitionSet
 	groups []*group
 
+	sizeCounter sizeCounter
+
 	history historyTracker
 	// isHistoryConfirmed is set once the sequencer has accepted the history that the start has replayed.
 	isHistoryConfirmed bool

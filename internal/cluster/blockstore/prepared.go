@@ -97,6 +97,7 @@ func (t *preparedTable) storeBlock(encoded format.Block, isCopy bool) (logEnd ui
 	}
 	block.extent, block.isCopy = t.appendEntry(kindBlock, encoded), isCopy
 	t.insertBlock(block)
+	t.sizeCounter.addBlock(encoded, &block.Columns, t.view.Map.Hasher)
 	return block.extent.getEnd(), nil
 }
 

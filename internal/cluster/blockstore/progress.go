@@ -83,7 +83,7 @@ func (s *Store) reportProgress() {
 		ownBytes := int64(s.indexer.index.GetPartitionBytes(int(id)))
 		report.Partitions = append(report.Partitions, protocol.PartitionProgress{
 			Partition: id, Durable: s.directory.partitions[id].durable, Bytes: int64(float64(ownBytes) * (1 + logBytesPerIndexByte)),
-			CopyBytes: logBytes + indexGrowthFactor*ownBytes,
+			CopyBytes: min(logBytes, int64(s.sizeCounter.sizes[id])) + indexGrowthFactor*ownBytes,
 		})
 	}
 	s.env.Send(protocol.Address{Node: s.env.Address().Node, Actor: protocol.ActorMembership}, report)

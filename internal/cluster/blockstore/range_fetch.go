@@ -2,6 +2,7 @@ package blockstore
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -12,9 +13,9 @@ import (
 const (
 	// fetchDelay lets a block arrive that the other two replicas have acknowledged first. It also follows an empty reply.
 	fetchDelay = 10 * time.Millisecond
-	// A request times out after minFetchTimeout plus twice the latest round trip. Each failure doubles both delays, up to maxFetchDelay.
+	// A request times out after minFetchTimeout plus twice the latest round trip. Every second failure doubles both delays, up to maxFetchDelay.
 	minFetchTimeout = 100 * time.Millisecond
-	maxFetchDelay   = 2 * time.Second
+	maxFetchDelay   = time.Second
 	// A reply that takes longer than slowReplyLatency halves the size of the next one, down to minTransferBytes.
 	slowReplyLatency = 250 * time.Millisecond
 	minTransferBytes = 16 << 10
@@ -22,15 +23,29 @@ const (
 	initialRangePositions = 1024
 )
 
+// peerAttempt is the state of a request at one peer.
+type peerAttempt struct {
+	id protocol.NodeID
+	// isAwaited is set from sentAt until the peer answers.
+	isAwaited    bool
+	sentAt       time.Duration
+	failureCount int
+}
+
 // setRequest asks for the part of a range that belongs to the partitions with the same hosts.
 type setRequest struct {
-	peers   []protocol.NodeID
+	peers   []peerAttempt
 	request protocol.SpanRequest
-	// peer is empty unless its answer is awaited. reply is nil until one has made progress.
-	peer             protocol.NodeID
-	reply            *protocol.SpanReply
-	sentAt, resendAt time.Duration
-	failureCount     peerhealth.Backoff
+	// current, unless it is nil, times out at resendAt. reply is nil until one has made progress.
+	current      *peerAttempt
+	reply        *protocol.SpanReply
+	resendAt     time.Duration
+	failureCount peerhealth.Backoff
+}
+
+func (s *setRequest) recordFailure() {
+	s.current.failureCount++
+	s.current, s.failureCount = nil, s.failureCount+1
 }
 
 // rangeFetch obtains a range from one peer of each replica set, one piece after another. after advances with each.
@@ -38,9 +53,9 @@ type rangeFetch struct {
 	positionRange
 	// isCopy is set for a range that no request waits for, and that is therefore paced.
 	isCopy bool
-	// requests is nil between two pieces, and until startAt.
-	requests []*setRequest
-	startAt  time.Duration
+	// requests is nil between two pieces, and until startAt. They were planned at plannedAt.
+	requests           []*setRequest
+	startAt, plannedAt time.Duration
 	// piece is the next piece, with verified blocks that cover partitions. It is nil until all replies are merged.
 	piece     *protocol.SpanReply
 	isMerging bool
@@ -52,7 +67,7 @@ type rangeFetch struct {
 // findFailingPartitions returns those whose request has failed at least minCount times.
 func (f *rangeFetch) findFailingPartitions(minCount int) (partitions protocol.PartitionSet) {
 	for _, set := range f.requests {
-		if set.reply == nil && int(set.failureCount) >= minCount {
+		if set.reply == nil && (int(set.failureCount) >= minCount || len(set.peers) == 0) {
 			partitions = uniteSets(partitions, set.request.Partitions)
 		}
 	}
@@ -85,25 +100,40 @@ func (c *transferClient) advanceFetch(f *rangeFetch, head uint64) {
 		c.planRequests(f)
 	}
 	for _, set := range f.requests {
-		if set.reply != nil || now < set.resendAt {
-			continue
-		}
-		if set.peer != "" || len(set.peers) == 0 {
-			c.avoidedUntil[set.peer] = now + avoidDuration
-			set.failureCount++
-		}
-		timeout := minFetchTimeout + 2*c.roundTrip
-		if set.resendAt = now + set.failureCount.GetDelay(timeout, max(timeout, maxFetchDelay)); len(set.peers) > 0 {
-			c.env.Probe("blockstore.span_requested")
-			set.peer, set.sentAt = c.choosePeer(set), cmp.Or(set.sentAt, now)
-			c.env.Send(protocol.Address{Node: set.peer, Actor: protocol.ActorReplica}, &set.request)
+		if set.reply == nil && now >= set.resendAt && len(set.peers) > 0 {
+			c.sendRequest(set)
 		}
 	}
 }
 
+// sendRequest asks a peer whose answer is outstanding only for an empty range. That reply
+// arrives behind the awaited one, so resends do not fill a slow link with duplicates.
+func (c *transferClient) sendRequest(set *setRequest) {
+	now, request, timeout := c.env.Now(), set.request, minFetchTimeout+2*c.roundTrip
+	if set.current != nil {
+		c.avoidedUntil[set.current.id] = now + avoidDuration
+		set.recordFailure()
+	}
+	backoff := set.failureCount / 2
+	set.current, set.resendAt = c.choosePeer(set), now+backoff.GetDelay(timeout, max(timeout, maxFetchDelay))
+	if set.current.isAwaited {
+		request.Through = request.After
+	} else {
+		set.current.isAwaited, set.current.sentAt = true, now
+	}
+	c.env.Probe("blockstore.span_requested")
+	c.env.Send(protocol.Address{Node: set.current.id, Actor: protocol.ActorReplica}, &request)
+}
+
 func (c *transferClient) planRequests(f *rangeFetch) {
+	f.plannedAt = c.env.Now()
 	for id := range iteratePartitions(f.partitions) {
-		peers := slices.DeleteFunc(listHosts(&c.view.Map.Partitions[id]), func(peer protocol.NodeID) bool { return peer == c.env.Address().Node })
+		var peers []peerAttempt
+		for _, host := range listHosts(&c.view.Map.Partitions[id]) {
+			if host != c.env.Address().Node {
+				peers = append(peers, peerAttempt{id: host})
+			}
+		}
 		index := slices.IndexFunc(f.requests, func(set *setRequest) bool { return slices.Equal(set.peers, peers) })
 		if index < 0 {
 			index, f.requests = len(f.requests), append(f.requests, &setRequest{peers: peers})
@@ -122,20 +152,24 @@ func (c *transferClient) planRequests(f *rangeFetch) {
 	}
 }
 
-// choosePeer rotates among the peers. It skips learners, and those that are marked down or have timed out, until the request has failed twice.
-func (c *transferClient) choosePeer(set *setRequest) protocol.NodeID {
-	if set.failureCount >= 2 {
-		return set.peers[int(set.failureCount)%len(set.peers)]
-	}
+// choosePeer rotates among those with the fewest failures. It prefers one that has not timed out recently, is not marked down, and is no learner.
+func (c *transferClient) choosePeer(set *setRequest) (chosen *peerAttempt) {
 	c.peerCursor++
-	learner := c.view.Map.Partitions[listPartitions(set.request.Partitions)[0]].Learner
+	learner, minPenalty := c.view.Map.Partitions[listPartitions(set.request.Partitions)[0]].Learner, math.MaxInt
 	for offset := range set.peers {
-		node := c.view.Map.FindNode(set.peers[(c.peerCursor+offset)%len(set.peers)])
-		if node != nil && !node.Down && node.ID != learner && c.env.Now() >= c.avoidedUntil[node.ID] {
-			return node.ID
+		peer := &set.peers[(c.peerCursor+offset)%len(set.peers)]
+		penalty := 4 * peer.failureCount
+		if c.env.Now() < c.avoidedUntil[peer.id] {
+			penalty++
+		}
+		if node := c.view.Map.FindNode(peer.id); node == nil || node.Down || peer.id == learner {
+			penalty++
+		}
+		if penalty < minPenalty {
+			chosen, minPenalty = peer, penalty
 		}
 	}
-	return set.peers[c.peerCursor%len(set.peers)]
+	return chosen
 }
 
 // handleReply ignores a reply that does not belong to f. It accepts one after its timeout.
@@ -145,18 +179,24 @@ func (c *transferClient) handleReply(f *rangeFetch, from protocol.NodeID, reply 
 		return
 	}
 	now, set := c.env.Now(), f.requests[index]
-	if reply.Covered <= reply.After || reply.Covered > set.request.Limit {
-		if from == set.peer {
+	index = slices.IndexFunc(set.peers, func(peer peerAttempt) bool { return peer.id == from })
+	if index < 0 {
+		return
+	}
+	peer := &set.peers[index]
+	if peer.isAwaited = false; reply.Covered <= reply.After || reply.Covered > set.request.Limit {
+		if peer == set.current {
 			backoff := set.failureCount / 2
-			set.peer, set.sentAt, set.resendAt = "", 0, now+backoff.GetDelay(fetchDelay, maxFetchDelay/4)
-			set.failureCount++
+			set.resendAt = now + backoff.GetDelay(fetchDelay, maxFetchDelay/4)
+			set.recordFailure()
 		}
 		return
 	}
+	delete(c.avoidedUntil, from)
 	for _, block := range reply.Blocks {
 		c.transferredBytes += uint64(len(block))
 	}
-	if set.reply, c.roundTrip = reply, min(now-cmp.Or(set.sentAt, now), 4*maxFetchDelay); c.roundTrip > slowReplyLatency {
+	if set.reply, c.roundTrip = reply, min(now-peer.sentAt, maxFetchDelay); c.roundTrip > slowReplyLatency {
 		c.maxBytes = max(c.maxBytes/2, min(minTransferBytes, c.config.MaxTransferBytes))
 	} else if c.roundTrip < slowReplyLatency/2 {
 		c.maxBytes = min(2*c.maxBytes, c.config.MaxTransferBytes)

@@ -89,6 +89,7 @@ func (s *Store) replayLog(stored *checkpoint) error {
 	d := &s.directory
 	d.partitions, s.history.point = make([]partitionPositions, len(s.view.Map.Partitions)), stored.history
 	d.restoreChains(stored.chains)
+	s.sizeCounter.restoreSizes(stored.sizes, len(d.partitions))
 	isIntact := map[logExtent]bool{}
 	return s.log.ReplayWithCompacted(stored.replayFrom, func(entry recordlog.Entry) {
 		extent := logExtent{entry.Address, uint32(len(entry.Payload))}
@@ -96,7 +97,9 @@ func (s *Store) replayLog(stored *checkpoint) error {
 		case kindBlock:
 			if block, err := s.prepared.decodeBlock(entry.Payload); err == nil {
 				block.extent, block.isCopy, isIntact[extent] = extent, false, true
-				s.prepared.insertBlock(block)
+				if s.prepared.insertBlock(block); entry.Address >= stored.logEnd {
+					s.sizeCounter.addBlock(entry.Payload, &block.Columns, s.view.Map.Hasher)
+				}
 			}
 		case kindSpan:
 			var logged span

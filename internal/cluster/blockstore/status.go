@@ -9,8 +9,8 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
-// stuckFailureCount consecutive failures of a transfer are reported as a problem.
-const stuckFailureCount = 6
+// stuckDuration without a usable reply to a transfer is reported as a problem.
+const stuckDuration = 3 * time.Second
 
 // Health is the part of Status whose cost does not depend on the load.
 type Health struct {
@@ -106,17 +106,20 @@ func (s *Store) listProblems() (problems []dcb.Problem) {
 		}
 	}
 	var stuck, catchingUp, learners protocol.PartitionSet
-	for _, g := range s.groups {
-		if g.fetch != nil {
-			stuck = uniteSets(stuck, g.fetch.findFailingPartitions(stuckFailureCount))
+	addStuck := func(fetch *rangeFetch) {
+		if fetch != nil && s.env.Now() >= fetch.plannedAt+stuckDuration {
+			stuck = uniteSets(stuck, fetch.findFailingPartitions(splitFailureCount))
 		}
+	}
+	for _, g := range s.groups {
+		addStuck(g.fetch)
 		// An outgoing replica may have held one of only two copies of an append. Until it has that again, no other disk may be lost.
 		if !s.isCurrent(g) {
 			catchingUp = uniteSets(catchingUp, g.partitions)
 		}
 	}
 	for _, r := range s.fetcher.replacements {
-		stuck = uniteSets(stuck, r.findFailingPartitions(stuckFailureCount))
+		addStuck(&r.rangeFetch)
 	}
 	for _, id := range slices.DeleteFunc(listPartitions(s.hosted), func(id protocol.PartitionID) bool { return !s.isLearner(id) }) {
 		learners.Add(id)

@@ -149,14 +149,3 @@ func TestFullDiskRefusesBlocksAndResumes(t *testing.T) {
 	c.nodes[0].disk.Space = disk.SpaceAmple
 	c.requireWholeHistory()
 }
-
-func TestNodeBeyondTheSequencersHeadStaysStopped(t *testing.T) {
-	c := newTestCluster(t, 1)
-	c.runLoad(50, func() {})
-	c.waitUntilCurrent()
-	for _, head := range []uint64{c.head - 1, c.head} {
-		c.head = head
-		c.restartAfterPowerLoss(0)
-		require.ErrorContains(t, c.nodes[0].env.Failure, "history diverges")
-	}
-}

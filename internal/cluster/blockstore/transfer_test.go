@@ -1,0 +1,146 @@
+package blockstore
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/testing/simulation/disk"
+)
+
+const testTransferBytes = 16 << 10
+
+// startClusterWithEmptyNode has just replaced the disk of node a. It returns the size of the committed blocks.
+func startClusterWithEmptyNode(t *testing.T) (c *testCluster, blockBytes int) {
+	c = newTestCluster(t, 1)
+	counted := map[uint64]bool{}
+	c.filterMessage = func(next testMessage) bool {
+		if request, isRequest := next.message.(*protocol.EpochRequest); isRequest && next.to.Node == "b" && !counted[request.ID] {
+			counted[request.ID], blockBytes = true, blockBytes+len(request.Block)
+		}
+		return true
+	}
+	c.runLoad(400, func() {})
+	c.waitUntilCurrent()
+	c.runFor(2 * progressInterval)
+	c.filterMessage, c.config.MaxTransferBytes, c.nodes[0].disk = nil, testTransferBytes, disk.New(c.random)
+	c.restartAfterPowerLoss(0)
+	return c, blockBytes
+}
+
+func TestCatchUpTransfersEachBlockOnceInBoundedReplies(t *testing.T) {
+	c, blockBytes := startClusterWithEmptyNode(t)
+	senders := map[protocol.NodeID]bool{}
+	c.filterMessage = func(next testMessage) bool {
+		if reply, isReply := next.message.(*protocol.SpanReply); isReply && len(reply.Blocks) > 0 {
+			senders[next.from.Node] = true
+			require.Less(t, len(slices.Concat(reply.Blocks[:len(reply.Blocks)-1]...)), 2*testTransferBytes)
+		}
+		return true
+	}
+	c.requireWholeHistory()
+	require.InEpsilon(t, blockBytes, c.nodes[0].store.Status().TransferredBytes, 0.1)
+	require.Len(t, senders, 2)
+}
+
+func TestNodeWithAGapInAllPartitionsLogsNoBlocks(t *testing.T) {
+	c, _ := startClusterWithEmptyNode(t)
+	c.filterMessage = func(next testMessage) bool {
+		_, isTransfer := next.message.(*protocol.SpanReply)
+		return !isTransfer
+	}
+	c.runFor(100 * time.Millisecond)
+	logEnd := c.nodes[0].store.log.GetEnd()
+	c.runLoad(50, func() {})
+	require.Equal(t, logEnd, c.nodes[0].store.log.GetEnd())
+}
+
+func TestCopyOverASlowLinkAcceptsLateRepliesAndRepeatsFew(t *testing.T) {
+	const bytesPerSecond = 32 << 10
+	c, blockBytes := startClusterWithEmptyNode(t)
+	var queue []testMessage
+	var arrivals []time.Duration
+	var freeAt time.Duration
+	sendOverLink := func(next testMessage) bool {
+		if reply, isReply := next.message.(*protocol.SpanReply); isReply {
+			freeAt = max(freeAt, c.now) + time.Duration(len(slices.Concat(reply.Blocks...)))*time.Second/bytesPerSecond
+			queue, arrivals = append(queue, next), append(arrivals, freeAt+2*minFetchTimeout)
+			return false
+		}
+		return true
+	}
+	for deadline := c.now + 3*time.Duration(blockBytes)*time.Second/bytesPerSecond; !c.nodes[0].store.GetHealth().Ready; c.runRound() {
+		require.Less(t, c.now, deadline)
+		for c.filterMessage = nil; len(queue) > 0 && arrivals[0] <= c.now; queue, arrivals = queue[1:], arrivals[1:] {
+			c.deliverMessage(queue[0])
+		}
+		c.filterMessage = sendOverLink
+	}
+}
+
+func TestCopyPausesForBusyPeersButOvertakesTheHead(t *testing.T) {
+	for _, hasLoad := range []bool{false, true} {
+		c, _ := startClusterWithEmptyNode(t)
+		var requestTimes []time.Duration
+		c.filterMessage = func(next testMessage) bool {
+			if request, isRequest := next.message.(*protocol.SpanRequest); isRequest && request.IsCopy {
+				requestTimes = append(requestTimes, c.now)
+			}
+			return true
+		}
+		c.runUntil("the node has not caught up", func() bool {
+			for _, peer := range c.nodes[1:] {
+				peer.store.recordRequestDelay(2 * busyRequestDelay)
+			}
+			if hasLoad && len(c.epochs) < 4 && c.random.IntN(2) == 0 {
+				c.startEpoch()
+			}
+			return c.nodes[0].store.GetHealth().Ready
+		})
+		meanPause := (requestTimes[len(requestTimes)-1] - requestTimes[0]) / time.Duration(len(requestTimes)-1)
+		require.Equal(t, !hasLoad, meanPause >= busyCopyPause, "mean pause %v", meanPause)
+	}
+}
+
+func TestSlowAcknowledgmentsMakeANodeBusy(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.waitUntilCurrent()
+	n := c.nodes[0]
+	require.False(t, n.store.isBusy())
+	n.isDiskStalled = true
+	c.runLoad(20, func() {})
+	n.isDiskStalled = false
+	c.runUntil("the node is not busy", n.store.isBusy)
+}
+
+func TestPeersThatAreMarkedDownAreAskedIfNoOtherRemains(t *testing.T) {
+	c, _ := startClusterWithEmptyNode(t)
+	c.changeMap(func(next *protocol.ClusterMap) { next.Nodes[1].Down = true })
+	c.nodes[2].isIsolated = true
+	c.runUntil("the node has not caught up", func() bool { return c.nodes[0].store.GetHealth().Ready })
+}
+
+func TestReplacedRangeSupersedesTheOldSpansAlsoAfterARestart(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.runLoad(100, func() {})
+	c.waitUntilCurrent()
+	after := c.head
+	c.runLoad(100, func() {})
+	c.waitUntilCurrent()
+	n, through, isDone := c.nodes[0], c.head, false
+	logEnd := n.store.log.GetEnd()
+	n.store.fetcher.replaceRange(protocol.PartitionSet{0b011}, after, through, func() { isDone = true })
+	require.False(t, n.store.GetHealth().Ready)
+	c.runLoadUntil("the range is not replaced", func() bool { return isDone })
+	for range 2 {
+		c.runLoad(50, func() {})
+		c.requireWholeHistory()
+		for _, next := range n.store.directory.listSections(protocol.PartitionSet{0b011}, after, through) {
+			require.GreaterOrEqual(t, slices.Concat(next.pages, next.spans)[0].extent.address, logEnd)
+		}
+		c.restartAfterPowerLoss(0)
+	}
+}
