@@ -55,13 +55,27 @@ func (r *rangeReader) readSections(sections []section, request *protocol.EventRe
 	} else if through < request.Through {
 		merged.Status, merged.Covered = protocol.LookupPartial, through
 	}
+	// A header precedes the event with its position.
+	slices.SortStableFunc(merged.Events, func(a, b protocol.EventLocation) int { return cmp.Compare(a.Position, b.Position) })
+	if request.SelectsAppends {
+		through = findAppendsEnd(merged.Events, through)
+	}
 	merged.Events = slices.DeleteFunc(merged.Events, func(event protocol.EventLocation) bool { return event.Position <= after || event.Position > through })
-	slices.SortFunc(merged.Events, func(a, b protocol.EventLocation) int { return cmp.Compare(a.Position, b.Position) })
 	if request.IsBackward {
 		slices.Reverse(merged.Events)
 	}
 	dropUnusedChunks(merged)
 	return merged, nil
+}
+
+// findAppendsEnd returns the position before the first header after through. Only a header has the position of the next location.
+func findAppendsEnd(locations []protocol.EventLocation, through uint64) uint64 {
+	for index := 1; index < len(locations); index++ {
+		if position := locations[index].Position; position > through && position == locations[index-1].Position {
+			return position - 1
+		}
+	}
+	return maxPosition
 }
 
 // dropUnusedChunks also puts the others in the order of their first events.
