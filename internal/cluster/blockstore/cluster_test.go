@@ -70,6 +70,8 @@ type testNode struct {
 	isDiskStalled bool
 	// isIsolated loses all its messages.
 	isIsolated bool
+	// mayFail lets the store stop.
+	mayFail bool
 }
 
 func (n *testNode) getDurablePosition() uint64 {
@@ -223,7 +225,9 @@ func (c *testCluster) runRound() {
 			c.sendView(index)
 		}
 		n.store.Flush()
-		require.NoError(c.t, n.env.Failure)
+		if !n.mayFail {
+			require.NoError(c.t, n.env.Failure)
+		}
 		for _, sent := range n.env.Sent {
 			c.network = append(c.network, testMessage{n.env.Address(), sent.To, sent.Message})
 		}

@@ -76,7 +76,7 @@ func (n *node) canAnswer(partitions protocol.PartitionSet, position uint64) bool
 			return false
 		}
 	}
-	return n.isHistoryConfirmed && isSubset(partitions, n.hosted)
+	return n.isHistoryConfirmed && isSubset(partitions, n.hosted) && !hasIntersection(partitions, n.uncompared)
 }
 
 // isRetaining reports whether g keeps new blocks until it has applied their commits. The limits bound the memory of a stalled group.
@@ -100,6 +100,9 @@ func (n *node) getAcknowledging() (partitions protocol.PartitionSet) {
 		} else {
 			partitions = uniteSets(partitions, g.partitions)
 		}
+	}
+	if n.uncompared != nil {
+		return subtractSets(partitions, n.uncompared)
 	}
 	return partitions
 }

@@ -104,6 +104,11 @@ func (i *Importer) Finish() error {
 	if err := i.WriteLog(); err != nil {
 		return err
 	}
+	if point := i.history.point; point.reached.Position > 0 && point.leader.Nonce == 0 {
+		if err := recordlog.WriteCheckpoint(i.config.FS, i.config.FS.PathJoin(i.path, comparisonMarkerName), nil); err != nil {
+			return err
+		}
+	}
 	end := i.log.GetEnd()
 	stored := &checkpoint{replayFrom: cmp.Or(i.unappliedAddress, end), logEnd: end, chains: i.directory.listChains(), history: i.history.point, sizes: i.sizeCounter.sizes}
 	return recordlog.WriteCheckpoint(i.config.FS, i.config.FS.PathJoin(i.path, checkpointName), protocol.Encode(nil, stored))

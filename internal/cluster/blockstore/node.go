@@ -89,7 +89,9 @@ type node struct {
 	history historyTracker
 	// isHistoryConfirmed is set once the sequencer has accepted the history that the start has replayed.
 	isHistoryConfirmed bool
-	busyUntil          time.Duration
+	// uncompared has the partitions that serve nothing until their imported history is compared.
+	uncompared protocol.PartitionSet
+	busyUntil  time.Duration
 }
 
 func (n *node) listHosted() []protocol.PartitionID { return listPartitions(n.hosted) }

@@ -86,5 +86,10 @@ func (s *Store) reportProgress() {
 			CopyBytes: min(logBytes, int64(s.sizeCounter.sizes[id])) + indexGrowthFactor*ownBytes,
 		})
 	}
+	for index := range report.Partitions {
+		if progress := &report.Partitions[index]; s.uncompared.Contains(progress.Partition) {
+			progress.Durable = 0
+		}
+	}
 	s.env.Send(protocol.Address{Node: s.env.Address().Node, Actor: protocol.ActorMembership}, report)
 }

@@ -2,10 +2,12 @@ package blockstore
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
 )
 
 const (
@@ -29,6 +31,7 @@ type servedTransfer struct {
 type spanServer struct {
 	*node
 	directory *directory
+	comparer  *comparer
 	// reportFailure takes the error of a read of the log.
 	reportFailure func(error)
 
@@ -40,7 +43,7 @@ func (s *spanServer) addRequest(from protocol.Address, request *protocol.SpanReq
 		return
 	}
 	transfer := &servedTransfer{from: from, request: request, receivedAt: s.env.Now()}
-	if !s.isHistoryConfirmed || len(s.transfers) >= maxWaitingTransfers {
+	if !s.isHistoryConfirmed || !request.IsComparison && !s.comparer.hasCompared(request.Partitions, max(request.Through, request.Limit)) || len(s.transfers) >= maxWaitingTransfers {
 		s.refuseTransfer(transfer)
 	} else {
 		s.transfers = append(s.transfers, transfer)
@@ -64,6 +67,9 @@ func (s *spanServer) startTransfers() {
 	s.transfers = slices.DeleteFunc(s.transfers, func(t *servedTransfer) bool {
 		switch {
 		case t.isRunning:
+		case t.request.IsComparison && t.request.After >= s.getApplied(t.request.Partitions):
+			s.answerAsLacking(t)
+			return true
 		case t.request.After >= min(t.request.Through, s.getApplied(t.request.Partitions)) || s.env.Now() >= t.receivedAt+lookupTimeout:
 			s.refuseTransfer(t)
 			return true
@@ -85,7 +91,11 @@ func (s *spanServer) startTransfer(t *servedTransfer) {
 	s.env.RunInBackground(func() { reply, err = read() }, func() {
 		if s.transfers = slices.DeleteFunc(s.transfers, func(other *servedTransfer) bool { return other == t }); err != nil {
 			s.reportFailure(err)
-			s.refuseTransfer(t)
+			if request.IsComparison && !errors.Is(err, durablefs.ErrReadFailed) {
+				s.answerAsLacking(t)
+			} else {
+				s.refuseTransfer(t)
+			}
 			return
 		}
 		reply.ID, reply.IsBusy = request.ID, s.isBusy()

@@ -72,7 +72,7 @@ func (s *Store) GetHealth() Health {
 		}
 		health.AppliedPosition = min(health.AppliedPosition, g.getApplied())
 		for id := range iteratePartitions(g.partitions) {
-			health.Partitions[id] = PartitionHealth{Durable: s.directory.partitions[id].durable, IsAcknowledging: s.isCurrent(g), IsDamaged: damaged.Contains(id)}
+			health.Partitions[id] = PartitionHealth{Durable: s.directory.partitions[id].durable, IsAcknowledging: s.isCurrent(g) && !s.uncompared.Contains(id), IsDamaged: damaged.Contains(id)}
 		}
 	}
 	return health
@@ -125,6 +125,9 @@ func (s *Store) listProblems() (problems []dcb.Problem) {
 		learners.Add(id)
 	}
 	addProblem(s.findDamagedPartitions(), "have damaged data", "keep their other replicas running until the repair ends, and check the disk")
+	disputed := s.comparer.findDisputedPartitions()
+	addProblem(subtractSets(s.uncompared, disputed), "are comparing the records of an earlier data format with their other replicas", "wait, and start those replicas or drain the lost ones")
+	addProblem(disputed, "have other records than another replica, because the voters lost commits under an earlier release", "start their third replica, so that the replica in the minority stops")
 	addProblem(stuck, "need records that no reachable replica has", "start or reconnect their other replicas")
 	addProblem(subtractSets(uniteSets(catchingUp, s.indexer.lagging), learners), "are catching up", "wait, and keep their other replicas running")
 	return problems

@@ -26,6 +26,7 @@ type Store struct {
 	feed        feedFollower
 	applier     applier
 	fetcher     spanFetcher
+	comparer    comparer
 	server      spanServer
 	epochs      epochQueue
 	reads       readQueue
@@ -53,7 +54,8 @@ func New(env machine.Environment, config Config) (*Store, error) {
 	s.applier = applier{node: shared, prepared: &s.prepared, directory: &s.directory, indexer: &s.indexer, table: &s.table}
 	s.fetcher = spanFetcher{writer: &s.writer, prepared: &s.prepared, feed: &s.feed, applier: &s.applier, space: &s.space}
 	s.fetcher.transferClient = transferClient{node: shared, maxBytes: max(config.MaxTransferBytes/8, 1), avoidedUntil: map[protocol.NodeID]time.Duration{}}
-	s.server = spanServer{node: shared, directory: &s.directory, reportFailure: func(err error) { env.Logger().Error("a read for a peer has failed", "error", err) }}
+	s.comparer = comparer{node: shared, feed: &s.feed}
+	s.server = spanServer{node: shared, comparer: &s.comparer, directory: &s.directory, reportFailure: func(err error) { env.Logger().Error("a read for a peer has failed", "error", err) }}
 	s.epochs = epochQueue{node: shared, writer: &s.writer, prepared: &s.prepared, indexer: &s.indexer, feed: &s.feed}
 	s.reads = readQueue{node: shared, directory: &s.directory, indexer: &s.indexer}
 	s.checkpoints = checkpointer{node: shared, prepared: &s.prepared, directory: &s.directory}
@@ -82,8 +84,10 @@ func (s *Store) Step(from protocol.Address, message protocol.Message) {
 		s.server.addRequest(from, message)
 	case *protocol.SpanReply:
 		s.fetcher.handleSpanReply(from.Node, message)
+		s.comparer.handleSpanReply(from.Node, message)
 	case *protocol.FeedFrame:
 		s.feed.handleFrame(from.Node, message)
+		s.comparer.handleFrame(message)
 	case *protocol.HeadReply:
 		s.feed.handleHeadReply(message)
 	case *protocol.NotLeader:
@@ -98,6 +102,8 @@ func (s *Store) handleView(view *protocol.View) {
 	}
 	if previous == nil {
 		if err := s.openFiles(); err != nil {
+			s.failNode(err)
+		} else if err := s.comparer.startComparisons(); err != nil {
 			s.failNode(err)
 		}
 	} else if view.Map.Version != previous.Map.Version {
@@ -124,6 +130,7 @@ func (s *Store) Flush() {
 	s.fetcher.fetchMissing()
 	s.epochs.answerRequests()
 	s.reads.startReads()
+	s.comparer.advanceComparisons()
 	s.server.startTransfers()
 	s.reindexer.advanceReindexing()
 	s.directory.updateDurablePositions()
@@ -139,7 +146,7 @@ func (s *Store) GetIdleDuration() time.Duration {
 	if s.view == nil || s.hasFailed {
 		return machine.MaxIdleDuration
 	}
-	waitingCount := len(s.epochs.waiting) + len(s.reads.ahead) + len(s.server.transfers) + len(s.fetcher.replacements) + len(s.directory.unlogged)
+	waitingCount := len(s.comparer.comparisons) + len(s.epochs.waiting) + len(s.reads.ahead) + len(s.server.transfers) + len(s.fetcher.replacements) + len(s.directory.unlogged)
 	if waitingCount > 0 || s.log.GetDurableEnd() < s.log.GetEnd() || s.indexer.lagging != nil ||
 		len(s.groups) > 1 || slices.ContainsFunc(s.groups, func(g *group) bool { return g.isStalled || !g.isCaughtUp }) {
 		return 0

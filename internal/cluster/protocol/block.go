@@ -128,6 +128,9 @@ type SpanRequest struct {
 	MaxBytes uint32
 	// IsCopy marks a request for which no append waits.
 	IsCopy bool
+	// IsComparison asks also for rows that the peer has not compared yet. If it lacks the range, it sends the rows of Commits that it has prepared.
+	IsComparison bool
+	Commits      CommitList
 }
 
 // SpanReply lists every append in (After, Covered] that the requested partitions store. Its blocks cover exactly those.
@@ -140,4 +143,6 @@ type SpanReply struct {
 	Commits CommitList
 	// IsBusy asks for a pause before the next request of a copy.
 	IsBusy bool
+	// IsLacking answers a comparison whose range the peer has not applied, or cannot read.
+	IsLacking bool
 }

@@ -103,7 +103,8 @@ func (m *SpanRequest) Code(c *Codec) {
 	c.Position(&m.Limit)
 	m.Partitions.Code(c)
 	CodeUint(c, &m.MaxBytes)
-	c.Bool(&m.IsCopy)
+	c.Bool(&m.IsCopy, &m.IsComparison)
+	m.Commits.Code(c)
 }
 
 // Code implements Codable.
@@ -113,5 +114,5 @@ func (m *SpanReply) Code(c *Codec) {
 	c.Position(&m.Covered)
 	CodeSlice(c, &m.Blocks, func(block *format.Block, c *Codec) { CodeBytes(c, block) })
 	m.Commits.Code(c)
-	c.Bool(&m.IsBusy)
+	c.Bool(&m.IsBusy, &m.IsLacking)
 }

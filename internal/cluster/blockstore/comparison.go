@@ -1,0 +1,268 @@
+package blockstore
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/divergence"
+)
+
+// Commits from before data format 5 have no leader's nonce, so no voter can confirm an imported history that ends with them. The node
+// then compares its rows with the feed and with its peers, range by range. Until then a partition serves nothing and reports no
+// progress, so the voters trim only commits that the other replicas have applied. journal/bug-old-copy-of-only-voter.md has the argument.
+
+const (
+	// comparisonMarkerName is a file that makes each start compare, until one has finished.
+	comparisonMarkerName = "comparison-pending"
+	comparisonTimeout    = 250 * time.Millisecond
+)
+
+// comparison has partitions with the same replicas. They are compared through after, and the next range ends at most at through.
+type comparison struct {
+	positionRange
+	// positionCount, unless it is 0, bounds a range, so that damage of the node's own log stops the comparison no earlier than it must.
+	positionCount uint64
+	// id is 0 until the requests for the range are sent. A resend keeps it, so a slow answer still counts.
+	id       uint64
+	resendAt time.Duration
+	frame    *protocol.FeedFrame
+	// answers includes the node's own.
+	answers map[protocol.NodeID]*comparedRows
+	// peerRequest is nil until the feed has confirmed the node's own rows.
+	peerRequest *protocol.SpanRequest
+	// isDisputed is set while a peer has other rows, and no peer has the same.
+	isDisputed bool
+}
+
+// comparer runs all comparisons at the same time.
+type comparer struct {
+	*node
+	feed *feedFollower
+	// ends has, by partition, the position that the start had applied.
+	ends        []uint64
+	comparisons []*comparison
+	hasMarker   bool
+}
+
+// startComparisons follows the replay.
+func (k *comparer) startComparisons() error {
+	if _, err := k.config.FS.Stat(k.getPath(comparisonMarkerName)); errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	k.env.Logger().Info("comparing the data of an earlier format with the other replicas")
+	k.hasMarker, k.ends = true, make([]uint64, len(k.view.Map.Partitions))
+	for _, g := range k.groups {
+		for id := range iteratePartitions(g.partitions) {
+			index := slices.IndexFunc(k.comparisons, func(c *comparison) bool {
+				return slices.Equal(k.listPeers(listPartitions(c.partitions)[0]), k.listPeers(id))
+			})
+			if index < 0 {
+				index, k.comparisons = len(k.comparisons), append(k.comparisons, new(comparison))
+			}
+			k.ends[id] = g.getApplied()
+			k.comparisons[index].partitions.Add(id)
+		}
+	}
+	k.removeFinishedPartitions()
+	return nil
+}
+
+// listPeers returns the other replicas of a partition, except those that an operator has given up.
+func (k *comparer) listPeers(id protocol.PartitionID) []protocol.NodeID {
+	return slices.DeleteFunc(slices.Sorted(slices.Values(k.view.Map.Partitions[id].Replicas)), func(id protocol.NodeID) bool {
+		node := k.view.Map.FindNode(id)
+		return id == k.env.Address().Node || node == nil || node.Down && node.Draining
+	})
+}
+
+func (k *comparer) removeFinishedPartitions() {
+	k.uncompared = nil
+	k.comparisons = slices.DeleteFunc(k.comparisons, func(c *comparison) bool {
+		var remaining protocol.PartitionSet
+		for id := range iteratePartitions(c.partitions) {
+			if k.hosted.Contains(id) && c.after < k.ends[id] {
+				remaining.Add(id)
+			}
+		}
+		if k.uncompared = uniteSets(k.uncompared, remaining); !areSetsEqual(remaining, c.partitions) {
+			*c = comparison{positionRange: positionRange{partitions: remaining, after: c.after}}
+		}
+		return remaining == nil
+	})
+}
+
+// hasCompared reports whether the node may send its rows of a range to a peer that needs them.
+func (k *comparer) hasCompared(partitions protocol.PartitionSet, through uint64) bool {
+	return !slices.ContainsFunc(k.comparisons, func(c *comparison) bool { return c.after < through && hasIntersection(c.partitions, partitions) })
+}
+
+func (k *comparer) findDisputedPartitions() (partitions protocol.PartitionSet) {
+	for _, c := range k.comparisons {
+		if c.isDisputed {
+			partitions = uniteSets(partitions, c.partitions)
+		}
+	}
+	return partitions
+}
+
+func (k *comparer) advanceComparisons() {
+	if !k.hasMarker || !k.isHistoryConfirmed {
+		return
+	}
+	if k.removeFinishedPartitions(); len(k.comparisons) == 0 {
+		k.hasMarker = false
+		_ = k.config.FS.Remove(k.getPath(comparisonMarkerName)) // A remaining marker only repeats the comparison.
+	}
+	for _, c := range k.comparisons {
+		if c.id == 0 {
+			c.id, c.through, c.answers = k.newRequestID(), maxPosition, map[protocol.NodeID]*comparedRows{}
+			for id := range iteratePartitions(c.partitions) {
+				c.through = min(c.through, k.ends[id])
+			}
+			if c.positionCount != 0 {
+				c.through = min(c.through, c.after+c.positionCount)
+			}
+		}
+		if k.env.Now() >= c.resendAt {
+			k.sendRequests(c)
+		}
+	}
+}
+
+func (k *comparer) sendRequests(c *comparison) {
+	c.resendAt = k.env.Now() + comparisonTimeout
+	if c.peerRequest != nil {
+		for _, id := range k.listPeers(listPartitions(c.partitions)[0]) {
+			k.env.Send(protocol.Address{Node: id, Actor: protocol.ActorReplica}, c.peerRequest)
+		}
+		return
+	}
+	k.env.Send(protocol.Address{Node: k.feed.source.voter, Actor: protocol.ActorSequencer}, &protocol.FeedRequest{
+		ID: c.id, After: c.after, Partitions: c.partitions, Reached: k.history.listed.reached, ReachedSpan: k.history.listed.leader,
+	})
+	k.env.Send(k.env.Address(), &protocol.SpanRequest{ID: c.id, After: c.after, Through: c.through, Partitions: c.partitions, MaxBytes: uint32(k.config.MaxTransferBytes), IsComparison: true})
+}
+
+func (k *comparer) findComparison(id uint64) *comparison {
+	if index := slices.IndexFunc(k.comparisons, func(c *comparison) bool { return c.id == id }); index >= 0 {
+		return k.comparisons[index]
+	}
+	return nil
+}
+
+func (k *comparer) handleFrame(frame *protocol.FeedFrame) {
+	if c := k.findComparison(frame.ID); c != nil && !frame.IsDivergent && c.peerRequest == nil {
+		c.frame = frame
+		k.compareWithFeed(c)
+	}
+}
+
+func (k *comparer) handleSpanReply(from protocol.NodeID, reply *protocol.SpanReply) {
+	c, isOwn := k.findComparison(reply.ID), from == k.env.Address().Node
+	if c == nil || reply.Covered <= reply.After && !reply.IsLacking || isOwn == (c.peerRequest != nil) {
+		return
+	}
+	var answer *comparedRows
+	var err error
+	filter := partitionFilter{k.view.Map.Hasher, c.partitions}
+	k.env.RunInBackground(func() { answer, err = filter.summarizeRows(reply) }, func() {
+		switch {
+		case err != nil:
+			k.env.Logger().Error("a block for a comparison is unusable", "node", from, "error", err)
+		case k.findComparison(reply.ID) != c || isOwn == (c.peerRequest != nil):
+		case isOwn:
+			c.answers[from] = answer
+			k.compareWithFeed(c)
+		default:
+			c.answers[from] = answer
+			k.compareWithPeers(c)
+		}
+	})
+}
+
+// compareWithFeed asks the peers once the feed does not contradict the node's own rows.
+func (k *comparer) compareWithFeed(c *comparison) {
+	own, hasPeers := c.answers[k.env.Address().Node], len(k.listPeers(listPartitions(c.partitions)[0])) > 0
+	if own == nil || c.frame == nil {
+		return
+	}
+	trimmed := c.after
+	for _, part := range c.frame.Partitions {
+		trimmed = max(trimmed, part.Trimmed)
+	}
+	through := min(own.covered, max(c.frame.To, trimmed))
+	switch {
+	case !hasPeers && own.isLacking:
+		// Nothing can repair the damage, and the other rows are the only copy.
+		k.acceptRange(c, c.through)
+	case !hasPeers && trimmed > c.after:
+		k.acceptRange(c, trimmed)
+	case own.isLacking:
+		if c.id, c.frame, c.positionCount = 0, nil, (c.through-c.after+1)/2; c.positionCount > 1 {
+			c.resendAt = 0
+		}
+	case through > c.after:
+		var merger commitMerger
+		commits := merger.appendCommits(nil, c.frame.Partitions, c.after, through)
+		if !own.matchesFeed(commits, trimmed, through) {
+			k.stopComparedNode("in partitions %v, this node has other commits than the sequencer between positions %d and %d", listPartitions(c.partitions), c.after+1, through)
+		} else if !hasPeers {
+			k.acceptRange(c, through)
+		} else {
+			c.peerRequest = &protocol.SpanRequest{ID: c.id, After: c.after, Through: through, Partitions: c.partitions, IsComparison: true, Commits: protocol.EncodeCommits(commits...)}
+			k.sendRequests(c)
+		}
+	}
+}
+
+// compareWithPeers accepts a range once one peer has the same rows.
+func (k *comparer) compareWithPeers(c *comparison) {
+	own, peers := c.answers[k.env.Address().Node], k.listPeers(listPartitions(c.partitions)[0])
+	differingCount, awaitedCount := 0, 0
+	for _, id := range peers {
+		switch answer := c.answers[id]; {
+		case answer == nil:
+			if !k.view.Map.FindNode(id).Down {
+				awaitedCount++
+			}
+		case !own.matchesPeer(answer):
+			differingCount++
+		case !answer.isLacking:
+			k.acceptRange(c, answer.covered)
+			return
+		}
+	}
+	switch ids := listPartitions(c.partitions); {
+	case awaitedCount > 0 && differingCount == 0:
+	case len(ids) > 1:
+		// A peer may lack, or differ in, only some of the partitions.
+		k.comparisons = slices.DeleteFunc(k.comparisons, func(other *comparison) bool { return other == c })
+		for _, id := range ids {
+			single := &comparison{positionRange: positionRange{after: c.after}}
+			single.partitions.Add(id)
+			k.comparisons = append(k.comparisons, single)
+		}
+	case differingCount > 1:
+		k.stopComparedNode("in partition %d, this node has other records than %v between positions %d and %d", ids[0], peers, c.after+1, c.peerRequest.Through)
+	case differingCount == 1:
+		c.isDisputed = true
+	default:
+		// A majority has applied each trimmed commit, and has prepared each other one. If the lacking peer has not, this node is in that majority.
+		k.acceptRange(c, c.peerRequest.Through)
+	}
+}
+
+func (k *comparer) acceptRange(c *comparison, through uint64) {
+	*c = comparison{positionRange: positionRange{partitions: c.partitions, after: through}, positionCount: 2 * min(c.positionCount, through)}
+}
+
+func (k *comparer) stopComparedNode(format string, arguments ...any) {
+	k.env.Probe("blockstore.history_diverged")
+	k.failNode(divergence.Record(k.config.FS, k.config.Directory, fmt.Errorf("history diverges: "+format, arguments...)))
+}
