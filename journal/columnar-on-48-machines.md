@@ -10,3 +10,33 @@ so that machine cannot tell a shared resource from a fault of the design, and it
 3. Which role saturates first at 600,000/s?
 
 The target names 48 machines of 2 cores, so no smaller cluster answers the second question.
+
+## The slice (7eb12e69)
+
+48 virtual machines of 2 cores in three zones: 24 store, 19 are gateways and 5 vote. 16 client machines have 4 cores each. TLS, default settings, 310,000 arrivals/s, one run each.
+The round trip is at least 2 ms, and traffic passes through tunnels that use the machines' own cores. Processors differ by up to a factor of two between machines.
+
+| Style, length | Purchases/s | p50, p99 of other shows, ms | Failed calls | Server µs | Check |
+|---|--:|--:|--:|--:|---|
+| `totals`, 600 s | 300,700 | 52, 301 | 190,058 | 70 | 180 million events, no violation |
+| `decide --trust-peers`, 30 s | 304,300 | 75, 2,007 | 38,619, all in the first 6 s | 74 | No violation |
+
+**The stall was the shared machine.** The rate holds for ten minutes, where 51206d2 failed calls from second 213 on and fell to 262,000/s. **The latency limit is missed.** In the `totals` run:
+
+| Median machine, in cores | Second 70 | 320 | 580 | 51206d2, second 20 |
+|---|--:|--:|--:|--:|
+| Storage: whole machine | 0.70 | 0.76 | 0.78 | 1.3 |
+| Storage: the node's process | 0.46 | 0.52 | 0.53 | |
+| Gateway: whole machine | 0.78 | 0.75 | 0.76 | 1.1 |
+| The leader's loop | 0.50 | 0.46 | 0.62 | |
+| Mean epoch, check and commit stage, ms | 8, 14, 18 | 9, 14, 15 | 8, 14, 27 | |
+| Most time that the host took from a client machine | 1.9 | 2.4 | 2.6 | |
+
+- No server is near saturation. Each client process has a sixteenth of the arrivals, so one client machine that loses half its cores decides the p99. The report could not show that, and now has each process's latencies.
+- The failed calls fall into seconds 300 to 302, 383 to 384 and 393 to 394. Their cause is not known.
+- A purchase's mean is 40 ms in the servers, of which about 8 are round trips. The intervals were chosen for servers without slack.
+- Storage drifts by 15%, all in the index: lookups double, and merges of runs begin.
+- A seventh of the storage time serves the four followers. Each member of a group decodes the whole log, so that cost grows with the square of the rate.
+- The first 5 s of each run have a p99 of about 1 s.
+
+The trial at 620,000/s did not start, because the check of the one before it overran its slot.
