@@ -86,7 +86,7 @@ func (f *file) Sync() error {
 }
 
 func (f *file) Stat() (vfs.FileInfo, error) {
-	return fileInfo{name: path.Base(f.name), size: int64(len(f.inode.cached))}, nil
+	return fileInfo{name: path.Base(f.name), size: int64(len(f.inode.cached)), isDirectory: f.inode.entries != nil}, nil
 }
 
 func (f *file) SyncData() error              { return f.Sync() }
@@ -99,9 +99,11 @@ func (*file) Close() error                   { return nil }
 // fileInfo implements the methods of vfs.FileInfo that the product uses.
 type fileInfo struct {
 	vfs.FileInfo
-	name string
-	size int64
+	name        string
+	size        int64
+	isDirectory bool
 }
 
 func (i fileInfo) Name() string { return i.name }
+func (i fileInfo) IsDir() bool  { return i.isDirectory }
 func (i fileInfo) Size() int64  { return i.size }
