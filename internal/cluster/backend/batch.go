@@ -28,7 +28,7 @@ type Batch interface {
 	// AddAppend copies request, which must be valid. Without events it is a check.
 	AddAppend(request *dcb.AppendRequest, call BatchedCall)
 	// Submit starts the appends, and ends the use of the batch. startTime is the current time, or
-	// zero if it does not matter. The batch has waited for credit during delay, which counts toward each Timeout.
+	// zero for the time at which the lane takes them. The batch has waited for credit during delay, which counts toward each Timeout.
 	Submit(startTime time.Time, delay time.Duration, isLight bool)
 }
 

@@ -98,9 +98,8 @@ func (e entry) SubmitLocks(calls []backend.LockCall) {
 		}
 	}
 	e.post(func() {
-		e.lane.now = e.lane.env.Now()
 		// A release names an append that was submitted before it.
-		e.lane.intake.acceptArrivals()
+		e.lane.acceptArrivals()
 		for index := range steps {
 			e.lane.locks.runStep(&steps[index])
 		}

@@ -144,9 +144,19 @@ type batch struct {
 func (b *batch) Submit(startTime time.Time, delay time.Duration, isLight bool) {
 	b.startTime, b.delay, b.isLight = startTime, delay, isLight
 	// The lane may reuse b as soon as it is queued.
-	if target := b.entry; target.lane.intake.arrivals.addBatch(b) {
+	target := b.entry
+	if isFirst := target.lane.intake.arrivals.addBatch(b); startTime.IsZero() {
+		// Its calls start when the lane takes them, so it must not wait for the next epoch.
+		target.post(target.lane.acceptArrivals)
+	} else if isFirst {
 		target.post(wakeLane)
 	}
+}
+
+// acceptArrivals must be called as a step of the machine.
+func (l *Lane) acceptArrivals() {
+	l.now = l.env.Now()
+	l.intake.acceptArrivals()
 }
 
 // wakeLane is an empty step, which a flush follows.

@@ -13,9 +13,9 @@ import (
 // blockWriter builds the blocks of one epoch at a time.
 type blockWriter struct {
 	topology *topology
-	// groups is parallel to topology.groups, and homeCounts to topology.sets.
+	// groups is parallel to topology.groups, and loadCounts to topology.sets.
 	groups     []groupWriter
-	homeCounts []int
+	loadCounts []int
 	// touched has the groups of the current row.
 	touched []int
 }
@@ -35,7 +35,7 @@ func resizeSlice[T any](slice []T, count int) []T {
 }
 
 func (w *blockWriter) startBlocks(t *topology, lease protocol.LeaseID) {
-	w.topology, w.groups, w.homeCounts = t, resizeSlice(w.groups, len(t.groups)), resizeSlice(w.homeCounts, len(t.sets))
+	w.topology, w.groups, w.loadCounts = t, resizeSlice(w.groups, len(t.groups)), resizeSlice(w.loadCounts, len(t.sets))
 	for index := range w.groups {
 		group := &w.groups[index]
 		group.Reset(uint64(lease), t.groups[index].partitions)
@@ -43,19 +43,20 @@ func (w *blockWriter) startBlocks(t *topology, lease protocol.LeaseID) {
 	}
 }
 
-// chooseHome returns the partition that serves r in reads without tags. It prefers the replica set that has recently been a home least often.
+// chooseHome returns the partition that serves r in reads without tags. It prefers the replica set that has recently got the fewest rows and homes.
 func (w *blockWriter) chooseHome(r *row) protocol.PartitionID {
 	home, leastCount := r.keyPartition, -1
-	if len(w.homeCounts) == 1 {
+	if len(w.loadCounts) == 1 {
 		return home
 	}
 	for _, partition := range r.commit.Partitions {
-		count := w.homeCounts[w.topology.locations[partition].set.index]
-		if (partition != r.keyPartition || r.hasTagOnKeyPartition) && (leastCount < 0 || count < leastCount) {
-			home, leastCount = partition, count
+		count := &w.loadCounts[w.topology.locations[partition].set.index]
+		if (partition != r.keyPartition || r.hasTagOnKeyPartition) && (leastCount < 0 || *count < leastCount) {
+			home, leastCount = partition, *count
 		}
+		*count++
 	}
-	w.homeCounts[w.topology.locations[home].set.index]++
+	w.loadCounts[w.topology.locations[home].set.index]++
 	return home
 }
 

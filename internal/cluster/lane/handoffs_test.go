@@ -124,3 +124,19 @@ func TestCheckOfAChainDoesNotPassWithACommittedKey(t *testing.T) {
 	}}).awaitAnswer(c)
 	require.Equal(t, dcb.CodeIdempotencyKeyReused, dcb.GetCode(err), err)
 }
+
+func TestHandoffOutlastsANewAttemptOfItsMember(t *testing.T) {
+	c := startCluster(t, 1, 3, Config{})
+	first, second := c.newChain(0), c.newChain(1)
+	first.acquireLock()
+	release := c.holdPackets(hasMessageType[protocol.EpochReply])
+	first.startMember(dcb.AppendRequest{}, dcb.ChainLink{Index: 1})
+	first.releaseLock(1)
+	dependent := second.startMember(dcb.AppendRequest{}, dcb.ChainLink{Index: 1, HandoffIDs: []uint64{second.acquireLock().Note.HandoffID}})
+	c.restartStores(c.stores[0])
+	release()
+	result, err := dependent.awaitAnswer(c)
+	require.NoError(t, err)
+	require.EqualValues(t, 2, result.FirstPosition)
+	require.Positive(t, c.probes["gateway.handoff_moved"])
+}

@@ -197,7 +197,7 @@ func (l *Lane) Flush() {
 		l.chains.expireChains()
 		l.contended.expireItems()
 		l.committer.hotTags.publishRates(elapsed)
-		clear(l.preparer.blocks.homeCounts)
+		clear(l.preparer.blocks.loadCounts)
 		l.prober.keepLinksOpen(l.leader.announced)
 	}
 	l.lookups.hedgeLookups()

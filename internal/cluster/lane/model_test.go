@@ -84,6 +84,9 @@ func drawItem(random *rand.Rand) (item dcb.QueryItem) {
 	for range random.IntN(3) {
 		item.Types = append(item.Types, drawName(random, "Type", 3))
 	}
+	if len(item.Types) > 0 && random.IntN(8) == 0 {
+		item.Tags = nil
+	}
 	return item
 }
 
@@ -112,7 +115,7 @@ func (w *workload) drawRequest() *dcb.AppendRequest {
 	}
 	for range random.IntN(3) {
 		limit := dcb.Limit{Item: drawItem(random), After: random.Uint64N(2) * random.Uint64N(w.head+1)}
-		if bound := random.Uint64N(3 + w.head/uint64(len(limit.Item.Tags)*40-37)); random.IntN(2) == 0 {
+		if bound := random.Uint64N(3 + w.head/uint64(max(len(limit.Item.Tags)*40-37, 1))); random.IntN(2) == 0 {
 			limit.MaxQuantity = new(int64(bound))
 		} else {
 			limit.MinCount, limit.MaxCount = new(min(bound, random.Uint64N(2))), &bound
