@@ -44,9 +44,6 @@ func classifyReadError(partition int, path string, err error) error {
 	return durablefs.NewReadFailure(fmt.Errorf("%s: %w", path, err))
 }
 
-// ErrPostingLimit reports that LookupTotalsWithin has stopped at its limit.
-var ErrPostingLimit = errors.New("totals of several tags need more postings than maxPostings")
-
 var (
 	errJobCanceled = errors.New("index job was canceled")
 	errJobNotRun   = errors.New("index job was finished without having run")

@@ -72,7 +72,7 @@ type sealedFile struct {
 	seed     uint32
 	size     int
 	reader   vfs.File
-	// isOversized marks a file that the page cache has no room for. It belongs to the index's owner.
+	// isOversized marks a file that the page cache has no room for. The mutex of that cache guards it.
 	isOversized bool
 }
 
@@ -174,6 +174,8 @@ func (f *sealedFile) closeFile() { _ = f.reader.Close() }
 type fileWriter struct {
 	sealedFile
 	output io.Writer
+	// pause, if set, follows each full buffer.
+	pause func()
 	// buffer starts at the file offset written. The current unit starts at buffer[unitStart].
 	buffer             []byte
 	written, unitStart int
@@ -186,7 +188,9 @@ func (w *fileWriter) finishUnit() (offset, length int) {
 	w.buffer = binary.LittleEndian.AppendUint32(w.buffer, w.computeChecksum(w.buffer[w.unitStart:], offset))
 	length, w.unitStart = len(w.buffer)-w.unitStart, len(w.buffer)
 	if len(w.buffer) >= writeBufferBytes {
-		w.writeBuffer()
+		if w.writeBuffer(); w.pause != nil {
+			w.pause()
+		}
 	}
 	return offset, length
 }

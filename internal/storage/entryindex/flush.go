@@ -132,10 +132,7 @@ func (f *flush) writeHashGroup(w *runWriter, group []uint64) {
 			sum.addEvent(e.getPosition(), e.getQuantity())
 		}
 		if count < len(group) && !isSorted {
-			slices.SortFunc(group, func(left, right uint64) int {
-				leftTerm, rightTerm := f.getTerm(left), f.getTerm(right)
-				return cmp.Or(compareTerms(&leftTerm, &rightTerm), cmp.Compare(left, right))
-			})
+			f.sortByTerm(group)
 			isSorted = true
 			continue
 		}
@@ -149,6 +146,22 @@ func (f *flush) writeHashGroup(w *runWriter, group []uint64) {
 		}
 		group = group[count:]
 	}
+}
+
+// sortByTerm sorts the entries of one hash. Those of one name, such as a tag with several types, are read only once.
+func (f *flush) sortByTerm(group []uint64) {
+	name, hasOneName := f.getTerm(group[0]).name, true
+	for index, element := range group {
+		term := f.getTerm(element)
+		group[index], hasOneName = uint64(term.kind)<<32|uint64(address(element)), hasOneName && term.name == name
+	}
+	if hasOneName {
+		slices.Sort(group)
+		return
+	}
+	slices.SortFunc(group, func(left, right uint64) int {
+		return cmp.Or(compareNames(f.getTerm(left).name, f.getTerm(right).name), cmp.Compare(left, right))
+	})
 }
 
 // writePostings writes the postings of the started term, and collects their routes.

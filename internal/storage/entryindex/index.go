@@ -6,8 +6,8 @@
 // sorted runs. A constant number of routing tables say which runs hold a name, so an absent one costs the
 // same in a store of any size. journal/entry-index.md has the reasons and the measurements.
 //
-// An Index has a single owner and starts no goroutines. Disk writes happen in a Job, which the owner
-// starts, runs on any goroutine, and finishes. The same calls always give the same files and results.
+// An Index has a single owner and starts no goroutines. Disk writes happen in a Job, and reads in a Reader, which
+// the owner starts, runs on any goroutine, and finishes. The same calls always give the same files and results.
 package entryindex
 
 import (
@@ -50,8 +50,10 @@ type Config struct {
 	Owner uint64
 	// MemoryBytes bounds the memtables and caches of all partitions together.
 	MemoryBytes int64
-	// StaggerOffset differs between nodes, so that the replicas of a partition merge at different times.
+	// StaggerOffset differs between nodes, so that the replicas of a partition flush and merge at different times.
 	StaggerOffset int
+	// PauseMerge, if set, is called by a running merge after each writeBufferBytes, unless its partition has a backlog.
+	PauseMerge func()
 	// BlockBytes is the size from which a block of a run ends.
 	BlockBytes int
 	// MergeFanIn is the least number of runs of one level that start a merge. Each partition
@@ -91,12 +93,18 @@ type Index struct {
 	usedShards []*shard
 	chunks     chunkPool
 	cache      pageCache
-	// entryReader reads tag lists while termReader is in a block of postings.
-	termReader, entryReader blockReader
+	// searcher belongs to the owner. It reads a file only for the tag list of a wide event in a memtable.
+	searcher    searcher
+	freeReaders []*Reader
+	// readerCount is the number of the latest reader, and openReaders is in ascending order.
+	readerCount uint64
+	openReaders []uint64
+	// retiredAt is the highest of the shards.
+	retiredAt uint64
 
 	activeBytes, frozenBytes, metadataBytes int
 	frozenCount, addedTotalCount            int
-	hasDueFlush                             bool
+	hasDueFlush, isBusy                     bool
 	// appliedBytes estimates the entries of all partitions that were passed to Apply.
 	appliedBytes uint64
 	statistics   Statistics
@@ -112,23 +120,14 @@ type Index struct {
 
 // scratch holds the buffers of one call.
 type scratch struct {
-	targets             []applyTarget
-	links               [linkBatchSize]pendingLink
-	linkCount           uint
-	lookups             [lookupBatchSize]lookup
-	totals              [lookupBatchSize]totalLookup
-	pages               []int32
-	chains              []chainCursor
-	tables              []*routingTable
-	addresses           []address
-	list                matchList
-	termRuns, entryRuns runSelection
-	query               Query
-	scan                scan
-	// work counts the postings that the current lookup has visited.
-	work int
-	// postingBudget is what remains of the maxPostings of LookupTotalsWithin.
-	postingBudget int
+	targets   []applyTarget
+	links     [linkBatchSize]pendingLink
+	linkCount uint
+	lookups   [lookupBatchSize]lookup
+	totals    [lookupBatchSize]totalLookup
+	pages     []int32
+	chains    []chainCursor
+	tables    []*routingTable
 }
 
 // Open loads the metadata of the files in config.Directory. A partition without files is empty at position 0.
@@ -138,7 +137,8 @@ func Open(config Config) (*Index, error) {
 		return nil, err
 	}
 	x := &Index{config: config, mayNeedMaintenance: true}
-	x.termReader.cache, x.entryReader.cache, x.scratch.targets = &x.cache, &x.cache, make([]applyTarget, config.PartitionCount)
+	x.scratch.targets = make([]applyTarget, config.PartitionCount)
+	x.initializeSearcher(&x.searcher)
 	addShard := func(name string, partition int) {
 		x.shards = append(x.shards, newShard(&shardDirectory{config.FS, config.FS.PathJoin(config.Directory, name), config.Owner, partition}))
 	}
@@ -146,6 +146,7 @@ func Open(config Config) (*Index, error) {
 		addShard(strconv.Itoa(partition), partition)
 	}
 	addShard(sharedDirectoryName, AllPartitions)
+	x.searcher.shared = x.getSharedShard()
 	if err := x.recoverShards(); err != nil {
 		x.Close()
 		return nil, fmt.Errorf("open index %s: %w", config.Directory, err)
@@ -189,7 +190,7 @@ func (x *Index) recoverShards() error {
 	return nil
 }
 
-// Close releases the index without flushing it. Jobs may still be running; afterwards only FinishJob may be called.
+// Close releases the index without flushing it. Jobs may still be running, but no Reader; afterwards only FinishJob may be called.
 func (x *Index) Close() {
 	x.isClosed = true
 	for _, s := range x.shards {
@@ -244,7 +245,10 @@ func (x *Index) DropPartition(partition int) {
 		}
 		x.shards[index] = newShard(old.directory)
 		x.shards[index].dropped = append(slices.Clone(old.dropped), old)
+		x.shards[index].droppedAt = x.readerCount
+		x.retireFiles(x.shards[index])
 	}
+	x.searcher.shared = x.getSharedShard()
 	x.mayNeedMaintenance = true
 	x.listUsedShards()
 	x.measureMemtables()

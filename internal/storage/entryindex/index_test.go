@@ -1,6 +1,7 @@
 package entryindex
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -135,7 +136,7 @@ func TestMergesKeepTheNewestSavedTotal(t *testing.T) {
 	f.flushAll()
 	s := f.index.findShard(query.Tags[0])
 	require.Len(t, s.runs, 1)
-	saved, _, err := f.index.findEntry(s, computeQueryName(&query, 0), kindSavedTotal, nil)
+	saved, _, err := f.index.searcher.findEntry(s, computeQueryName(&query, 0), kindSavedTotal)
 	require.NoError(t, err)
 	require.Equal(t, f.head, decodeSavedTotal(&saved).through)
 }
@@ -178,16 +179,51 @@ func TestSparseRoutesOfManyRunsFitTheirPages(t *testing.T) {
 func TestLimitedTotalsContinueWhereTheyStopped(t *testing.T) {
 	t.Parallel()
 	f := newUniformFixture(t, 0)
-	f.config.MaxScanPostings = 100
+	f.config.MaxScanPostings, f.config.BlockBytes = 100, 1
 	f.reopenIndex()
 	f.applyEvents(1000, func(uint64) Event { return Event{Tags: f.tags[:2]} })
 	f.flushAll()
-	queries, results := []Query{{Tags: f.tags[:2]}}, make([]TotalResult, 1)
-	for range 9 {
-		require.ErrorIs(t, f.index.LookupTotalsWithin(queries, results, 50), ErrPostingLimit)
+	results := make([]PartialTotal, 1)
+	for _, expected := range []PartialTotal{
+		{TotalResult{format.Total{Count: 500, QuantityLow: 1000}, 500}, 500}, {TotalResult{format.Total{Count: 1000, QuantityLow: 2000}, 1000}, 0},
+	} {
+		r := f.index.OpenReader()
+		r.AddTotals([]Query{{Tags: f.tags[:2]}}, f.head, results)
+		require.NoError(t, errors.Join(r.Run(450), r.Close()))
+		require.Equal(t, expected, results[0])
 	}
-	require.NoError(t, f.index.LookupTotalsWithin(queries, results, 50))
-	require.Equal(t, TotalResult{format.Total{Count: 1000, QuantityLow: 2000}, 1000}, results[0])
+}
+
+func TestBusyIndexDefersAndPacesMerges(t *testing.T) {
+	t.Parallel()
+	pauseCount := 0
+	f := newUniformFixture(t, 0)
+	f.config.MergeFanIn, f.config.PauseMerge = 2, func() { pauseCount++ }
+	f.reopenIndex()
+	f.index.SetBusy(true)
+	for range 4 {
+		f.applyEvents(10_000, func(uint64) Event { return Event{Tags: f.tags[:1]} })
+		f.flushAll()
+	}
+	require.Equal(t, 4*testPartitionCount, f.index.GetStatistics().RunCount)
+	pauseCount = 0
+	f.index.SetBusy(false)
+	require.NoError(t, f.runJobs())
+	require.Equal(t, testPartitionCount, f.index.GetStatistics().RunCount)
+	require.Positive(t, pauseCount)
+}
+
+func TestReplicasFlushAtDifferentPositions(t *testing.T) {
+	t.Parallel()
+	findFirstFlush := func(staggerOffset int) uint64 {
+		f := newUniformFixture(t, 4<<20)
+		f.config.StaggerOffset = staggerOffset
+		for f.reopenIndex(); f.index.GetStatistics().FlushedBytes == 0; require.NoError(t, f.runJobs()) {
+			f.applyEvents(100, func(uint64) Event { return Event{} })
+		}
+		return f.head
+	}
+	require.Less(t, findFirstFlush(40), findFirstFlush(0))
 }
 
 func TestBytesAreLinearInTheTagsOfAnEvent(t *testing.T) {
@@ -270,8 +306,9 @@ func TestPageCacheFollowsItsCapacity(t *testing.T) {
 	for _, frameCount := range []int{200, 3 * slabFrameCount, slabFrameCount, 2*slabFrameCount + 1} {
 		cache.setCapacity(frameCount * (pageBytes + 8))
 		for index := range references {
-			_, err := cache.getPage(&table.sealedFile, &references[index], 0)
-			require.NoError(t, err)
+			reader := pageReader{cache: &cache}
+			require.NoError(t, reader.visitPage(&table.sealedFile, &references[index], 0, func(page, *pageReference) {}))
+			cache.admitPages(&reader)
 		}
 		var frames []uint32
 		for index := range references {

@@ -21,6 +21,8 @@ const (
 // maxPendingJobs bounds the cores, the disk bandwidth and the buffers that the jobs of a node take.
 var maxPendingJobs = [jobKindCount]int{jobFlush: 8, jobTableMerge: 4, jobRunMerge: 1, jobRemoval: 1, jobScrub: 1}
 
+const busyFanInFactor = 4
+
 // maxFreeBuffers are kept for each kind of job.
 const maxFreeBuffers = 2
 
@@ -81,6 +83,7 @@ func (x *Index) FinishJob(job *Job) error {
 	}
 	if job.err == nil {
 		job.commit()
+		s.snapshot = nil
 	}
 	x.mayNeedMaintenance = true
 	x.measureMemtables()
@@ -154,7 +157,7 @@ func (x *Index) startFlush(getDurablePosition func(partition int) uint64) *Job {
 
 func (x *Index) isFlushDue(s *shard) bool {
 	m := s.active
-	return m.after < s.flushThrough || m.getByteCount() >= maxMemtableBytes ||
+	return m.after < s.flushThrough || m.getByteCount() >= x.staggerBytes(maxMemtableBytes) ||
 		x.appliedBytes-m.startBytes > maxMemtableAge*uint64(x.budget.memtableBytes)
 }
 
@@ -205,11 +208,28 @@ func (x *Index) startMaintenance() *Job {
 	return nil
 }
 
+// SetBusy makes a merge of runs wait for busyFanInFactor times as many inputs. The lookups of
+// appends do not depend on the number of runs, so that work can wait for the end of a peak.
+func (x *Index) SetBusy(isBusy bool) {
+	x.isBusy, x.mayNeedMaintenance = isBusy, x.mayNeedMaintenance || x.isBusy != isBusy
+}
+
+func (x *Index) selectPause(hasBacklog bool) func() {
+	if hasBacklog {
+		return nil
+	}
+	return x.config.PauseMerge
+}
+
 // selectMergeInputs returns the oldest runs of the lowest level that is due. A merge that has waited takes more
 // runs, so a backlog makes merging cheaper per byte. The thresholds of partitions differ, so they do not merge at once.
 func (x *Index) selectMergeInputs(s *shard) []*run {
 	fanIn := x.config.MergeFanIn
 	fanIn += (s.directory.partition + 1 + x.config.StaggerOffset) * 7 % fanIn
+	dueCount := fanIn
+	if x.isBusy {
+		dueCount *= busyFanInFactor
+	}
 	for end := len(s.runs); end > 0; {
 		start := end - 1
 		for start > 0 && s.runs[start-1].level == s.runs[start].level {
@@ -223,7 +243,7 @@ func (x *Index) selectMergeInputs(s *shard) []*run {
 			}
 		}
 		// Runs that are too large to merge at least fanIn/4 of them stay as they are.
-		if end-start >= fanIn && len(inputs) >= max(2, fanIn/4) {
+		if end-start >= dueCount && len(inputs) >= max(2, fanIn/4) {
 			return inputs
 		}
 		end = start
@@ -233,9 +253,9 @@ func (x *Index) selectMergeInputs(s *shard) []*run {
 
 func (x *Index) newRunMergeJob(s *shard, inputs []*run) *Job {
 	var output *run
-	blockBytes := x.config.BlockBytes
+	blockBytes, pause := x.config.BlockBytes, x.selectPause(len(inputs) == maxMergeInputs)
 	return x.newJob(jobRunMerge, s, func(buffers *jobBuffers) (err error) {
-		if output, err = s.directory.writeMerge(inputs, blockBytes, &buffers.output, &s.isCanceled); err != nil {
+		if output, err = s.directory.writeMerge(inputs, blockBytes, &buffers.output, &s.isCanceled, pause); err != nil {
 			return err
 		}
 		return s.directory.syncName(&output.sealedFile)
@@ -244,7 +264,7 @@ func (x *Index) newRunMergeJob(s *shard, inputs []*run) *Job {
 		s.runs = slices.Replace(s.runs, start, start+len(inputs), output)
 		for _, r := range inputs {
 			x.cache.evictPages(r.pages)
-			s.retired = append(s.retired, &r.sealedFile)
+			x.retireFiles(s, &r.sealedFile)
 		}
 		x.statistics.MergedBytes += uint64(output.size)
 	})
@@ -264,9 +284,10 @@ func (x *Index) newTableMergeJob(s *shard) *Job {
 	}
 	var output *routingTable
 	inputs, blockBytes := slices.Clone(s.tables[start:]), x.config.BlockBytes
-	runEnds := selectRunEnds(inputs, s.runs)
+	runEnds, pause := selectRunEnds(inputs, s.runs), x.selectPause(len(s.tables) > 2*x.config.MaxRoutingTables)
 	return x.newJob(jobTableMerge, s, func(buffers *jobBuffers) (err error) {
 		output, err = s.directory.writeRoutingTable(inputs[0].after, runEnds, blockBytes, &buffers.output, func(w *routingWriter) error {
+			w.pause = pause
 			return mergeRoutingTables(w, inputs, runEnds, &s.isCanceled)
 		})
 		if err != nil {
@@ -280,14 +301,19 @@ func (x *Index) newTableMergeJob(s *shard) *Job {
 		}
 		for _, t := range inputs {
 			x.cache.evictPages(t.pages)
-			s.retired = append(s.retired, &t.sealedFile)
+			x.retireFiles(s, &t.sealedFile)
 		}
 		x.statistics.MergedBytes += uint64(output.size)
 	})
 }
 
+// retireFiles delays the removal of files, and of the dropped predecessors of s, until the open readers have ended.
+func (x *Index) retireFiles(s *shard, files ...*sealedFile) {
+	s.retired, s.retiredAt, x.retiredAt = append(s.retired, files...), x.readerCount, x.readerCount
+}
+
 func (x *Index) startRemoval(s *shard) *Job {
-	if x.pendingCounts[jobRemoval] >= maxPendingJobs[jobRemoval] || slices.ContainsFunc(s.dropped, (*shard).hasPendingJob) {
+	if x.pendingCounts[jobRemoval] >= maxPendingJobs[jobRemoval] || x.hasReaderSince(s.retiredAt) || slices.ContainsFunc(s.dropped, (*shard).hasPendingJob) {
 		return nil
 	}
 	var files []*sealedFile

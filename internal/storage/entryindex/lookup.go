@@ -1,5 +1,7 @@
 package entryindex
 
+import "slices"
+
 // lookupBatchSize lookups are prefetched together.
 const lookupBatchSize = 64
 
@@ -9,7 +11,7 @@ type lookup struct {
 	name  Fingerprint
 	// The lookup needs the entries above after.
 	after uint64
-	// pages is the result for routeQuery.pages.
+	// pages is the argument for excludesRuns.
 	pages []int32
 }
 
@@ -45,7 +47,7 @@ func (x *Index) prefetchLookups(lookups []lookup) {
 			if t.through > l.after {
 				pageIndex = t.findPage(prefix)
 				if reference := &t.pages[pageIndex]; reference.frame != 0 && reference.fence <= prefix {
-					offset := int(getRouteOffset(t.estimateRoute(pageIndex, prefix), uint(reference.entryBits)))
+					offset := int(getRouteOffset(t.estimateRoute(reference, pageIndex, prefix), uint(reference.entryBits)))
 					prefetchSpan(x.cache.getFrame(reference.frame), offset-cacheLineBytes/2)
 				}
 			}
@@ -87,9 +89,16 @@ func prefetchChains(chains []chainCursor) {
 	}
 }
 
-// LookupKeys sets results[i] to the entry of keys[i]. After an error, no result is valid.
-func (x *Index) LookupKeys(keys []Fingerprint, results []KeyResult) error {
-	for len(keys) > 0 {
+// coldKey is a key that no memtable has.
+type coldKey struct {
+	snapshot *shard
+	key      Fingerprint
+	result   *KeyResult
+}
+
+// AddKeys sets results[i] to the entry of keys[i].
+func (r *Reader) AddKeys(keys []Fingerprint, results []KeyResult) {
+	for x := r.index; len(keys) > 0 && r.err == nil; {
 		lookups := x.scratch.lookups[:min(len(keys), lookupBatchSize)]
 		for index := range lookups {
 			lookups[index] = lookup{shard: x.findShard(keys[index]), name: keys[index]}
@@ -97,31 +106,41 @@ func (x *Index) LookupKeys(keys []Fingerprint, results []KeyResult) error {
 		x.prefetchLookups(lookups)
 		for index := range lookups {
 			l := &lookups[index]
-			p, _, err := x.findEntry(l.shard, l.name, kindKey, l.pages)
-			if err != nil {
-				return l.shard.recordDamage(err)
+			var p posting
+			if l.shard.damage != nil {
+				r.err = l.shard.damage
+			} else if !l.shard.findInMemtables(l.name, kindKey, &p) && !x.excludesRuns(l.shard, newEntryRoutes(l.name), l.pages) {
+				r.coldKeys = append(r.coldKeys, coldKey{l.shard.getSnapshot(), l.name, &results[index]})
 			}
 			results[index] = KeyResult{p.Position, uint64(p.quantity), p.Locator}
 		}
 		keys, results = keys[len(lookups):], results[len(lookups):]
 	}
-	return nil
+}
+
+func (x *searcher) completeKey(cold *coldKey) error {
+	p, _, err := x.findEntry(cold.snapshot, cold.key, kindKey)
+	*cold.result = KeyResult{p.Position, uint64(p.quantity), p.Locator}
+	return err
+}
+
+func (s *shard) findInMemtables(name Fingerprint, entryKind kind, found *posting) bool {
+	for _, m := range slices.Backward(s.getMemtables()) {
+		if e := m.findEntry(name, entryKind); e != nil {
+			e.loadPosting(found)
+			return true
+		}
+	}
+	return false
 }
 
 // findEntry returns the newest entry of name and entryKind, which is no posting. It is valid until the next call.
-func (x *Index) findEntry(s *shard, name Fingerprint, entryKind kind, pages []int32) (found posting, isFound bool, err error) {
-	if s.damage != nil {
-		return found, false, s.damage
+func (x *searcher) findEntry(s *shard, name Fingerprint, entryKind kind) (found posting, isFound bool, err error) {
+	if s.damage != nil || s.findInMemtables(name, entryKind, &found) {
+		return found, s.damage == nil, s.damage
 	}
-	memtables := s.getMemtables()
-	for index := len(memtables) - 1; index >= 0; index-- {
-		if e := memtables[index].findEntry(name, entryKind); e != nil {
-			e.loadPosting(&found)
-			return found, true, nil
-		}
-	}
-	selection := &x.scratch.entryRuns
-	if err := x.cache.selectRuns(s, routeQuery{prefix: getPrefix(name), check: getCheck(byte(name.Low)), pages: pages}, selection); err != nil {
+	selection := &x.entryRuns
+	if err := x.selectRuns(s, newEntryRoutes(name), selection); err != nil {
 		return found, false, err
 	}
 	for index := len(selection.runs) - 1; index >= 0; index-- {
@@ -137,13 +156,4 @@ func (x *Index) findEntry(s *shard, name Fingerprint, entryKind kind, pages []in
 		}
 	}
 	return found, false, nil
-}
-
-// selectTermRuns returns the runs above after that may hold matches of query. They are valid until the next call.
-func (x *Index) selectTermRuns(s *shard, query *Query, after uint64, pages []int32) (*runSelection, error) {
-	routes := routeQuery{prefix: getPrefix(query.Tags[0]), after: after, pages: pages}
-	if len(query.Tags) > 1 {
-		routes.check = getCheck(byte(query.Tags[1].Low))
-	}
-	return &x.scratch.termRuns, x.cache.selectRuns(s, routes, &x.scratch.termRuns)
 }

@@ -49,8 +49,8 @@ func (l *matchList) sumAbove(position uint64) TotalResult {
 }
 
 // listMatches returns a list that has at least the matches of query above after. It is valid until the next call.
-func (x *Index) listMatches(m *memtable, query *Query, after uint64, maxSteps int) (*matchList, error) {
-	list := &x.scratch.list
+func (x *searcher) listMatches(m *memtable, query *Query, after uint64, maxSteps int) (*matchList, error) {
+	list := &x.list
 	*list = matchList{items: list.items[:0], through: after}
 	if isComplete, err := x.extendList(list, m, query, maxSteps); isComplete || err != nil {
 		return list, err
@@ -71,14 +71,14 @@ func (x *Index) listMatches(m *memtable, query *Query, after uint64, maxSteps in
 }
 
 // extendList adds the matches above list.through. If that takes more than maxSteps, it adds none and returns false.
-func (x *Index) extendList(list *matchList, m *memtable, query *Query, maxSteps int) (isComplete bool, err error) {
-	x.scratch.addresses, isComplete = m.collectPostings(x.scratch.addresses[:0], query, list.through, maxSteps)
+func (x *searcher) extendList(list *matchList, m *memtable, query *Query, maxSteps int) (isComplete bool, err error) {
+	x.addresses, isComplete = m.collectPostings(x.addresses[:0], query, list.through, maxSteps)
 	if !isComplete {
 		return false, nil
 	}
-	x.scratch.work += len(x.scratch.addresses)
+	x.work += len(x.addresses)
 	var p posting
-	for _, start := range slices.Backward(x.scratch.addresses) {
+	for _, start := range slices.Backward(x.addresses) {
 		m.getEntry(start).loadPosting(&p)
 		if isMatch, err := x.matchesOtherTags(query, &p); err != nil {
 			return false, err

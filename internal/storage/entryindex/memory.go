@@ -44,6 +44,12 @@ func (x *Index) IsBacklogged() bool { return x.activeBytes+x.frozenBytes > x.bud
 func (x *Index) listUsedShards() {
 	x.usedShards = slices.DeleteFunc(slices.Clone(x.shards), func(s *shard) bool { return s.active.through == 0 })
 	x.budget = newMemoryBudget(int(x.config.MemoryBytes), len(x.usedShards))
+	x.budget.memtableBytes = x.staggerBytes(x.budget.memtableBytes)
+}
+
+// staggerBytes lowers a threshold of flushes by up to an eighth. Replicas get the same entries, so with equal thresholds they would flush together.
+func (x *Index) staggerBytes(byteCount int) int {
+	return byteCount - byteCount*(x.config.StaggerOffset%64)/512
 }
 
 func (x *Index) measureMemtables() {
@@ -99,10 +105,12 @@ func (x *Index) markOversizedTables(byteCount int) {
 		tables = append(tables, s.tables...)
 	}
 	slices.SortStableFunc(tables, func(left, right *routingTable) int { return cmp.Compare(left.size, right.size) })
+	x.cache.mutex.Lock()
 	for _, t := range tables {
 		byteCount -= t.size
 		t.isOversized = byteCount < 0
 	}
+	x.cache.mutex.Unlock()
 	clear(tables)
 	x.scratch.tables = tables
 }
@@ -125,7 +133,6 @@ func (x *Index) GetStatistics() Statistics {
 	byteCount := x.activeBytes + x.frozenBytes + len(x.chunks.free)*chunkBytes + x.metadataBytes + len(x.cache.owners)*pageBytes
 	statistics := x.statistics
 	statistics.MemoryBytes = uint64(byteCount + x.measureTotals())
-	statistics.PageReadCount, statistics.BlockReadCount = x.cache.readCount, x.termReader.readCount+x.entryReader.readCount
 	return statistics
 }
 

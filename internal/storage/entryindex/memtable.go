@@ -2,6 +2,9 @@ package entryindex
 
 import "slices"
 
+// maxSearchedTypes bounds a linear search that only saves work.
+const maxSearchedTypes = 32
+
 // positionRange is the positions (after, through].
 type positionRange struct{ after, through uint64 }
 
@@ -38,6 +41,11 @@ func (m *memtable) getByteCount() int { return int(m.end) + 8*len(m.slots) + m.l
 // findNewest returns the newest entry with the hash of name, or 0.
 func (m *memtable) findNewest(name Fingerprint) address { return address(m.getValue(getHash(name))) }
 
+// hasType may also return true for a type without postings.
+func (m *memtable) hasType(eventType Fingerprint) bool {
+	return len(m.types) > maxSearchedTypes || slices.Contains(m.types, eventType)
+}
+
 // getKind returns the kind of the postings of event.
 func (m *memtable) getKind(event *Event) kind {
 	if m.lastKind == 0 || m.types[m.lastKind-firstTypeKind] != event.Type {
@@ -71,7 +79,7 @@ func (m *memtable) findEntry(name Fingerprint, entryKind kind) entry {
 // collectPostings appends the postings above after that have the first tag and one of the types of query, newest
 // first. It stops, and returns false, instead of following more than maxSteps links.
 func (m *memtable) collectPostings(buffer []address, query *Query, after uint64, maxSteps int) ([]address, bool) {
-	if after >= m.through {
+	if after >= m.through || len(query.Types) > 0 && !slices.ContainsFunc(query.Types, m.hasType) {
 		return buffer, true
 	}
 	tag := query.Tags[0]

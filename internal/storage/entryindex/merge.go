@@ -100,7 +100,7 @@ func (c *runCursor) getLeaf(index int) uint64 {
 }
 
 // writeMerge writes the run that replaces the consecutive inputs.
-func (d *shardDirectory) writeMerge(inputs []*run, blockBytes int, buffer *[]byte, isCanceled *atomic.Bool) (*run, error) {
+func (d *shardDirectory) writeMerge(inputs []*run, blockBytes int, buffer *[]byte, isCanceled *atomic.Bool, pause func()) (*run, error) {
 	header := runHeader{level: inputs[0].level + 1}
 	for _, input := range inputs {
 		if len(header.types) == 0 {
@@ -111,6 +111,7 @@ func (d *shardDirectory) writeMerge(inputs []*run, blockBytes int, buffer *[]byt
 	slices.SortFunc(header.types, compareNames)
 	header.types = slices.Compact(header.types)
 	return d.writeRun(positionRange{inputs[0].after, inputs[len(inputs)-1].through}, header, blockBytes, buffer, func(w *runWriter) error {
+		w.pause = pause
 		return mergeRuns(w, inputs, isCanceled)
 	})
 }

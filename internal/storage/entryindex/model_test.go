@@ -1,7 +1,6 @@
 package entryindex
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -46,6 +45,7 @@ type fixture struct {
 	// queries are repeated, so that totals are cached and saved.
 	queries []Query
 	jobs    []*Job
+	readers []*openReader
 }
 
 func newSmallConfig(fs vfs.FS) Config {
@@ -205,12 +205,7 @@ func (f *fixture) checkTotals(queries []Query) error {
 			expected[index] = TotalResult{expected[index].Total.Add(format.NewTotal(event.Quantity)), event.Position}
 		}
 	}
-	// The limit doubles, because the smallest caches cannot keep the progress of all queries.
-	err := ErrPostingLimit
-	for limit := drawElement(f.random, 1, math.MaxInt); errors.Is(err, ErrPostingLimit); limit *= 2 {
-		err = f.index.LookupTotalsWithin(queries, actual, limit)
-	}
-	if err != nil {
+	if err := f.index.LookupTotals(queries, actual); err != nil {
 		return err
 	}
 	requireEqualSlices(f.t, expected, actual, queries)

@@ -47,7 +47,7 @@ func (t otherTags) containsAll(tags []Fingerprint) bool {
 }
 
 // matchesOtherTags reports whether the event of p has all tags of query after the first.
-func (x *Index) matchesOtherTags(query *Query, p *posting) (bool, error) {
+func (x *searcher) matchesOtherTags(query *Query, p *posting) (bool, error) {
 	expected, stored := query.Tags[1:], otherTags(p.detail)
 	if len(expected) == 0 || !stored.isSignature() {
 		return stored.containsAll(expected), nil
@@ -55,10 +55,9 @@ func (x *Index) matchesOtherTags(query *Query, p *posting) (bool, error) {
 	if computeSignature(expected)&^binary.LittleEndian.Uint64(stored) != 0 {
 		return false, nil
 	}
-	shared := x.getSharedShard()
-	list, isFound, err := x.findEntry(shared, computePositionName(p.Position), kindTagList, nil)
+	list, isFound, err := x.findEntry(x.shared, computePositionName(p.Position), kindTagList)
 	if err == nil && !isFound {
 		err = newDamageError(AllPartitions, "the tag list of position %d is missing", p.Position)
 	}
-	return otherTags(list.detail).containsAll(expected), shared.recordDamage(err)
+	return otherTags(list.detail).containsAll(expected), err
 }

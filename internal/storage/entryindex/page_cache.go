@@ -1,6 +1,10 @@
 package entryindex
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"slices"
+	"sync"
+)
 
 // pageBytes is the size of a unit of a routing table or of a run's directory, with its checksum.
 const pageBytes = 2048
@@ -14,7 +18,7 @@ type pageReference struct {
 	fence uint64
 	// frame is 1 + the index of the frame that holds the verified page, or 0.
 	frame uint32
-	// entryCount, entryBits and octiles copy the header once the page has been read.
+	// entryCount, entryBits and octiles copy the header of a cached page.
 	entryCount   uint16
 	entryBits    uint8
 	isReferenced bool
@@ -33,10 +37,14 @@ const (
 	// Every table gets the same number of probes, so a page of a small one is worth more. Of the pages that are
 	// read from oversized files, only one in oversizedAdmissionInterval is cached, which suffices for a hot name.
 	oversizedAdmissionInterval = 32
+	// maxUsedPages bounds the pages that one reader offers to the cache.
+	maxUsedPages = 256
 )
 
-// pageCache holds verified pages, and evicts them with the CLOCK algorithm.
+// pageCache holds verified pages, and evicts them with the CLOCK algorithm. Only the index's owner changes
+// it and the references, under mutex. It reads them without, and isReferenced is its own.
 type pageCache struct {
+	mutex sync.RWMutex
 	slabs [][]byte
 	// owners has an element for each allocated frame, which is nil for those in free.
 	owners []*pageReference
@@ -44,42 +52,92 @@ type pageCache struct {
 	hand   int
 	// maxFrameCount is at least 1.
 	maxFrameCount int
-	readCount     uint64
-	uncached      [pageBytes]byte
 }
 
 func (c *pageCache) getFrame(frame uint32) page {
 	return c.slabs[(frame-1)/slabFrameCount][(frame-1)%slabFrameCount*pageBytes:][:pageBytes]
 }
 
-// getPage returns the page of reference, which is at offset in file. It is valid until the next call.
-func (c *pageCache) getPage(file *sealedFile, reference *pageReference, offset int) (page, error) {
-	if reference.frame != 0 {
-		reference.isReferenced = true
-		return c.getFrame(reference.frame), nil
+// pageReader reads pages through the cache on any goroutine, and collects them for pageCache.admitPages.
+type pageReader struct {
+	cache *pageCache
+	// hits were cached. buffer has the page of each of misses, and then room for one more.
+	hits, misses []*pageReference
+	buffer       []byte
+	readCount    uint64
+	// skippedCount counts the reads of oversized files since the last one in misses.
+	skippedCount int
+	// loaded describes the page that was read last.
+	loaded pageReference
+}
+
+// visitPage calls visit with the page of reference, which is at offset in file, and with a reference that has its header.
+func (r *pageReader) visitPage(file *sealedFile, reference *pageReference, offset int, visit func(page, *pageReference)) error {
+	r.cache.mutex.RLock()
+	isCached, isOversized := reference.frame != 0, file.isOversized
+	if isCached {
+		visit(r.cache.getFrame(reference.frame), reference)
 	}
-	c.readCount++
-	data, frame := page(c.uncached[:]), uint32(0)
-	if !file.isOversized || c.readCount%oversizedAdmissionInterval == 0 {
-		frame = c.takeFrame()
-		data = c.getFrame(frame)
-	}
-	err := file.fillBuffer(data, offset)
-	if err == nil {
-		_, err = file.verifyUnit(data, offset)
-	}
-	if err != nil {
-		if frame != 0 {
-			c.free = append(c.free, frame)
+	if r.cache.mutex.RUnlock(); isCached {
+		if len(r.hits) < maxUsedPages {
+			r.hits = append(r.hits, reference)
 		}
-		return nil, err
+		return nil
 	}
-	if frame != 0 {
-		c.owners[frame-1], reference.frame, reference.isReferenced = reference, frame, true
+	if index := slices.Index(r.misses, reference); index >= 0 {
+		r.visitLoaded(r.buffer[index*pageBytes:][:pageBytes], reference, visit)
+		return nil
 	}
-	reference.entryCount, reference.entryBits = data.parseHeader()
-	reference.octiles = binary.LittleEndian.Uint64(data[octilesOffset:])
-	return data, nil
+	start := len(r.misses) * pageBytes
+	r.buffer = slices.Grow(r.buffer[:start], pageBytes)[:start+pageBytes]
+	r.readCount++
+	data := r.buffer[start:]
+	if err := file.fillBuffer(data, offset); err != nil {
+		return err
+	}
+	if _, err := file.verifyUnit(data, offset); err != nil {
+		return err
+	}
+	if isOversized {
+		r.skippedCount = (r.skippedCount + 1) % oversizedAdmissionInterval
+	}
+	if len(r.misses) < maxUsedPages && (!isOversized || r.skippedCount == 0) {
+		r.misses = append(r.misses, reference)
+	}
+	r.visitLoaded(data, reference, visit)
+	return nil
+}
+
+func (r *pageReader) visitLoaded(data page, reference *pageReference, visit func(page, *pageReference)) {
+	r.loaded.fence = reference.fence
+	r.loaded.copyHeader(data)
+	visit(data, &r.loaded)
+}
+
+func (r *pageReference) copyHeader(data page) {
+	r.entryCount, r.entryBits = data.parseHeader()
+	r.octiles = binary.LittleEndian.Uint64(data[octilesOffset:])
+}
+
+// admitPages empties r.
+func (c *pageCache) admitPages(r *pageReader) {
+	for _, reference := range r.hits {
+		reference.isReferenced = true
+	}
+	if r.hits = r.hits[:0]; len(r.misses) == 0 {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index, reference := range r.misses {
+		if reference.frame == 0 {
+			frame, data := c.takeFrame(), r.buffer[index*pageBytes:][:pageBytes]
+			copy(c.getFrame(frame), data)
+			c.owners[frame-1], reference.frame, reference.isReferenced = reference, frame, true
+			reference.copyHeader(data)
+		}
+	}
+	r.misses = r.misses[:0]
 }
 
 func (p page) parseHeader() (entryCount uint16, entryBits uint8) {
@@ -120,6 +178,8 @@ func (c *pageCache) takeFrame() uint32 {
 
 // evictPages frees the frames of a file.
 func (c *pageCache) evictPages(references []pageReference) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	for index := range references {
 		if frame := references[index].frame; frame != 0 {
 			c.free = append(c.free, frame)
@@ -135,6 +195,8 @@ func (c *pageCache) setCapacity(byteCount int) {
 	if slabCount >= len(c.slabs) {
 		return
 	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	frameCount := slabCount * slabFrameCount
 	for _, owner := range c.owners[frameCount:] {
 		if owner != nil {

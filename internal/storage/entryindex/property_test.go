@@ -30,6 +30,9 @@ func TestRandomOperationsMatchTheModel(t *testing.T) {
 			for range 600 {
 				f.runRandomOperation()
 			}
+			for len(f.readers) > 0 {
+				f.finishReader(0)
+			}
 			f.applyHistory(allTestPartitions, f.head)
 			require.NoError(t, f.checkAll())
 			f.flushAll()
@@ -48,6 +51,10 @@ func (f *fixture) runRandomOperation() {
 	switch choice := f.random.IntN(200); {
 	case choice < 50:
 		f.appendEvents(drawElement(f.random, 0, 1, 2, 5, 10, f.random.IntN(40)))
+	case choice < 62:
+		f.readers = append(f.readers, f.openRandomReader())
+	case choice < 75 && len(f.readers) > 0:
+		f.finishReader(f.random.IntN(len(f.readers)))
 	case choice < 110:
 		require.NoError(f.t, f.checkRandomLookups())
 	case choice < 135:
@@ -101,6 +108,9 @@ func (f *fixture) openAfterCrash(fs *vfs.MemFS, unsyncedPercent int) *fixture {
 }
 
 func (f *fixture) crashAndReopen() {
+	for len(f.readers) > 0 {
+		f.finishReader(0)
+	}
 	drawSizes(f.random, &f.config)
 	recovered := f.openAfterCrash(f.config.FS.(*vfs.MemFS), drawElement(f.random, 0, 50, 100))
 	f.index.Close()
@@ -113,7 +123,7 @@ func (f *fixture) crashAndReopen() {
 }
 
 // The race detector is the second assertion of this test.
-func TestJobsRunConcurrentlyWithLookups(t *testing.T) {
+func TestJobsAndReadersRunConcurrentlyWithLookups(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, newSmallConfig(vfs.NewMem()), 1)
 	for range 100 {
@@ -127,9 +137,12 @@ func TestJobsRunConcurrentlyWithLookups(t *testing.T) {
 		for _, job := range f.jobs {
 			group.Go(job.Run)
 		}
+		f.readers = append(f.readers, f.openRandomReader())
+		group.Go(f.readers[0].runReader)
 		f.appendEvents(8)
 		require.NoError(t, f.checkRandomLookups())
 		group.Wait()
+		f.finishReader(0)
 		for len(f.jobs) > 0 {
 			require.NoError(t, f.finishJob(0))
 		}

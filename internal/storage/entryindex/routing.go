@@ -104,9 +104,8 @@ func getOctile(prefix, fence, nextFence uint64) uint64 {
 	return (prefix - fence) * octileCount << fractionBits / (nextFence - fence + 1)
 }
 
-// estimateRoute returns the likely index of prefix in a cached page, whose fence is at most prefix.
-func (t *routingTable) estimateRoute(pageIndex int, prefix uint64) uint {
-	reference := &t.pages[pageIndex]
+// estimateRoute returns the likely index of prefix in a page, whose header reference has, and whose fence is at most prefix.
+func (t *routingTable) estimateRoute(reference *pageReference, pageIndex int, prefix uint64) uint {
 	octile := getOctile(prefix, reference.fence, t.pages[pageIndex+1].fence)
 	shift := octile >> fractionBits * 8 & 63
 	low, high := reference.octiles<<8>>shift&255, reference.octiles>>shift&255
@@ -125,8 +124,18 @@ func (p page) loadRoute(index, routeBits uint) uint64 {
 type routeQuery struct {
 	prefix, after uint64
 	check         uint8
-	// pages, if not nil, has the result of findPage for each table of the shard that ends above after.
-	pages []int32
+}
+
+func newEntryRoutes(name Fingerprint) routeQuery {
+	return routeQuery{prefix: getPrefix(name), check: getCheck(byte(name.Low))}
+}
+
+func newTermRoutes(query *Query, after uint64) routeQuery {
+	routes := routeQuery{prefix: getPrefix(query.Tags[0]), after: after}
+	if len(query.Tags) > 1 {
+		routes.check = getCheck(byte(query.Tags[1].Low))
+	}
+	return routes
 }
 
 // runSelection is the result of a routeQuery.
@@ -137,34 +146,57 @@ type runSelection struct {
 	hasAnyCheck bool
 }
 
-func (c *pageCache) selectRuns(s *shard, query routeQuery, selection *runSelection) error {
+func (r *pageReader) selectRuns(s *shard, query routeQuery, selection *runSelection) error {
 	selection.runs, selection.hasAnyCheck = selection.runs[:0], false
-	for index, t := range s.tables {
+	for _, t := range s.tables {
 		if t.through <= query.after {
 			continue
 		}
-		var pageIndex int
-		if query.pages != nil {
-			pageIndex = int(query.pages[index])
-		} else {
-			pageIndex = t.findPage(query.prefix)
-		}
-		for ; t.pages[pageIndex].fence <= query.prefix; pageIndex++ {
-			data, err := c.getPage(&t.sealedFile, &t.pages[pageIndex], pageIndex*pageBytes)
+		for pageIndex := t.findPage(query.prefix); t.pages[pageIndex].fence <= query.prefix; pageIndex++ {
+			err := r.visitPage(&t.sealedFile, &t.pages[pageIndex], pageIndex*pageBytes, func(data page, reference *pageReference) {
+				t.searchPage(data, reference, pageIndex, &query, s.runs, selection)
+			})
 			if err != nil {
 				return err
 			}
-			t.searchPage(data, pageIndex, &query, s.runs, selection)
 		}
 	}
 	return nil
 }
 
-func (t *routingTable) searchPage(data page, pageIndex int, query *routeQuery, runs []*run, selection *runSelection) {
-	reference := &t.pages[pageIndex]
+// excludesRuns reports whether the cached pages show that query selects no run. Only the index's owner may
+// call it. pages, if not nil, has the result of findPage for each table of s that ends above query.after.
+func (x *Index) excludesRuns(s *shard, query routeQuery, pages []int32) bool {
+	selection := &x.searcher.termRuns
+	selection.runs = selection.runs[:0]
+	for index, t := range s.tables {
+		if t.through <= query.after {
+			continue
+		}
+		var pageIndex int
+		if pages != nil {
+			pageIndex = int(pages[index])
+		} else {
+			pageIndex = t.findPage(query.prefix)
+		}
+		for ; t.pages[pageIndex].fence <= query.prefix; pageIndex++ {
+			reference := &t.pages[pageIndex]
+			if reference.frame == 0 {
+				return false
+			}
+			reference.isReferenced = true
+			if t.searchPage(x.cache.getFrame(reference.frame), reference, pageIndex, &query, s.runs, selection); len(selection.runs) > 0 {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (t *routingTable) searchPage(data page, reference *pageReference, pageIndex int, query *routeQuery, runs []*run, selection *runSelection) {
 	count, routeBits, valueBits := uint(reference.entryCount), uint(reference.entryBits), t.valueBits&63
 	low := (query.prefix - reference.fence) << valueBits
-	index := t.estimateRoute(pageIndex, query.prefix)
+	index := t.estimateRoute(reference, pageIndex, query.prefix)
 	for index > 0 && data.loadRoute(index-1, routeBits) >= low {
 		index--
 	}

@@ -207,7 +207,7 @@ func (r *run) sumRecord(source *record, after uint64) TotalResult {
 
 // blockReader searches runs, and keeps the block that it read last.
 type blockReader struct {
-	cache *pageCache
+	pages *pageReader
 	// content is the verified block at offset in run.
 	run             *run
 	offset          int
@@ -226,15 +226,16 @@ func (b *blockReader) seekRecord(r *run, key sortKey, found *record) (isFound bo
 	if pageIndex == len(r.pages) {
 		return false, nil
 	}
-	reference := &r.pages[pageIndex]
-	directory, err := b.cache.getPage(&r.sealedFile, reference, r.pageEntries[pageIndex].offset)
+	var block directoryEntry
+	err = b.pages.visitPage(&r.sealedFile, &r.pages[pageIndex], r.pageEntries[pageIndex].offset, func(directory page, reference *pageReference) {
+		block = directory.loadDirectoryEntry(sort.Search(int(reference.entryCount), func(index int) bool {
+			last := directory.loadDirectoryEntry(index).last
+			return last.name.Low > key.name.Low || last.name.Low == key.name.Low && compareSortKeys(&last, &key) >= 0
+		}))
+	})
 	if err != nil {
 		return false, err
 	}
-	block := directory.loadDirectoryEntry(sort.Search(int(reference.entryCount), func(index int) bool {
-		last := directory.loadDirectoryEntry(index).last
-		return last.name.Low > key.name.Low || last.name.Low == key.name.Low && compareSortKeys(&last, &key) >= 0
-	}))
 	if err := b.loadBlock(r, block.offset, block.length); err != nil {
 		return false, err
 	}

@@ -2,7 +2,6 @@ package entryindex
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 )
 
@@ -13,11 +12,11 @@ type scanMatch struct {
 
 // scan collects all matches of query in its range. Whenever a limit stops it, it narrows that range to what it has visited.
 type scan struct {
-	index *Index
-	query *Query
+	searcher *searcher
+	query    *Query
 	positionRange
-	maxCount   int
-	isBackward bool
+	maxCount, maxPostings int
+	isBackward            bool
 	// matches is in the order of the scan.
 	matches []scanMatch
 	// postings holds the postings of one record.
@@ -25,54 +24,30 @@ type scan struct {
 }
 
 // startScan returns a scan that is valid until the next call.
-func (x *Index) startScan(query *Query, positions positionRange, maxCount int, isBackward bool) *scan {
-	c := &x.scratch.scan
-	*c = scan{x, query, positions, maxCount, isBackward, c.matches[:0], c.postings[:0]}
+func (x *searcher) startScan(query *Query, positions positionRange, maxCount int, isBackward bool) *scan {
+	c := &x.scan
+	*c = scan{x, query, positions, maxCount, x.maxScanPostings, isBackward, c.matches[:0], c.postings[:0]}
 	return c
 }
 
-// Scan appends the matches of query to buffer, in the order of the scan. It may stop before MaxCount to bound
-// its work. The rest of a forward scan is (resume, Through], and that of a backward scan is (After, resume].
-// Through must not exceed the applied position, and MaxCount must be positive.
-func (x *Index) Scan(query ScanQuery, buffer []Match) (matches []Match, resume uint64, err error) {
-	s := x.findShard(query.Tags[0])
-	if s.damage != nil {
-		return buffer, 0, s.damage
-	}
-	if query.Through > s.active.through || query.MaxCount < 1 {
-		return buffer, 0, fmt.Errorf("index scan has Through %d and MaxCount %d, expected at most %d and at least 1", query.Through, query.MaxCount, s.active.through)
-	}
-	x.scratch.query, x.scratch.work = query.Query, 0
-	c := x.startScan(&x.scratch.query, positionRange{query.After, query.Through}, query.MaxCount, query.IsBackward)
-	if err := c.scanShard(s); err != nil {
-		return buffer, 0, s.recordDamage(err)
-	}
-	for _, match := range c.matches {
-		buffer = append(buffer, match.Match)
-	}
-	if query.IsBackward {
-		return buffer, c.after, nil
-	}
-	return buffer, c.through, nil
-}
-
-func (c *scan) scanShard(s *shard) error {
+// scanMemtables takes a scan whose range no run of s has.
+func (c *scan) scanMemtables(s *shard) error {
 	memtables := s.getMemtables()
-	if !c.isBackward {
-		return c.scanSegments(s, memtables)
-	}
-	for _, m := range slices.Backward(memtables) {
-		if err := c.scanMemtable(m); err != nil {
+	for index := range memtables {
+		if c.isBackward {
+			index = len(memtables) - 1 - index
+		}
+		if err := c.scanMemtable(memtables[index]); err != nil {
 			return err
 		}
 	}
-	return c.scanSegments(s, nil)
+	return nil
 }
 
-// scanSegments scans the runs of s, and then memtables.
-func (c *scan) scanSegments(s *shard, memtables []*memtable) error {
-	selection, err := c.index.selectTermRuns(s, c.query, c.after, nil)
-	if err != nil {
+// scanRuns takes a scan whose range no memtable of s has.
+func (c *scan) scanRuns(s *shard) error {
+	selection := &c.searcher.termRuns
+	if err := c.searcher.selectRuns(s, newTermRoutes(c.query, c.after), selection); err != nil {
 		return err
 	}
 	if c.isBackward {
@@ -82,15 +57,10 @@ func (c *scan) scanSegments(s *shard, memtables []*memtable) error {
 		if err := c.scanRun(r); err != nil {
 			return err
 		}
-		if c.index.scratch.work >= c.index.config.MaxScanPostings && c.isBackward {
+		if c.searcher.work >= c.maxPostings && c.isBackward {
 			c.narrowRange(r.after + 1)
-		} else if c.index.scratch.work >= c.index.config.MaxScanPostings {
+		} else if c.searcher.work >= c.maxPostings {
 			c.narrowRange(r.through)
-		}
-	}
-	for _, m := range memtables {
-		if err := c.scanMemtable(m); err != nil {
-			return err
 		}
 	}
 	return nil
@@ -112,7 +82,7 @@ func (c *scan) scanMemtable(m *memtable) error {
 	if c.isBackward && c.through >= m.through && len(c.query.Tags) == 1 && c.scanNewest(m) {
 		return nil
 	}
-	list, err := c.index.listMatches(m, c.query, c.after, maxChainSteps)
+	list, err := c.searcher.listMatches(m, c.query, c.after, maxChainSteps)
 	if err != nil {
 		return err
 	}
@@ -133,7 +103,7 @@ func (c *scan) scanMemtable(m *memtable) error {
 
 // scanNewest reports whether the first links of the tag's chain complete the scan, which then needs no list.
 func (c *scan) scanNewest(m *memtable) bool {
-	count, addresses := c.maxCount-len(c.matches), &c.index.scratch.addresses
+	count, addresses := c.maxCount-len(c.matches), &c.searcher.addresses
 	if count > maxChainSteps {
 		return false
 	}
@@ -157,7 +127,7 @@ func (c *scan) scanRun(r *run) error {
 	if c.isBackward {
 		position = c.through
 	}
-	return c.index.termReader.visitTerms(r, c.query, position, func(source record) error {
+	return c.searcher.termReader.visitTerms(r, c.query, position, func(source record) error {
 		merged := len(c.matches)
 		if err := c.scanTerm(r, source, c.maxCount-start); err != nil || merged == start {
 			return err
@@ -183,8 +153,8 @@ func (c *scan) mergeMatches(start int) {
 
 // scanTerm adds at most maxCount matches of the term of source, which is the first record in the direction of the scan.
 func (c *scan) scanTerm(r *run, source record, maxCount int) error {
-	x := c.index
-	for budget := x.config.MaxScanPostings; ; {
+	x := c.searcher
+	for budget := c.maxPostings; ; {
 		var reader postingReader
 		summary := r.openRecord(&source, &reader)
 		for c.postings = c.postings[:0]; reader.readPosting() && reader.Position <= c.through; {
@@ -192,7 +162,7 @@ func (c *scan) scanTerm(r *run, source record, maxCount int) error {
 				c.postings = append(c.postings, reader.posting)
 			}
 		}
-		if x.scratch.work += len(c.postings); c.isBackward {
+		if x.work += len(c.postings); c.isBackward {
 			slices.Reverse(c.postings)
 		}
 		for index := range c.postings {

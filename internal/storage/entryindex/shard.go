@@ -24,7 +24,11 @@ type shard struct {
 	damage error
 
 	// retired files were replaced by a merge, and are still open.
-	retired   []*sealedFile
+	retired []*sealedFile
+	// retiredAt and droppedAt are Index.readerCount when the shard last retired a file, and when it replaced a dropped one.
+	retiredAt, droppedAt uint64
+	// snapshot is the result of getSnapshot, or nil.
+	snapshot  *shard
 	isPending [jobKindCount]bool
 	// isCanceled stops the merges of a shard that was dropped or closed.
 	isCanceled atomic.Bool
@@ -41,6 +45,15 @@ func newShard(directory *shardDirectory) *shard {
 
 func (s *shard) setMemtables(frozen, active *memtable) {
 	s.frozen, s.active, s.memtables = frozen, active, [2]*memtable{frozen, active}
+}
+
+// getSnapshot returns an immutable shard with the files of s, and an empty memtable.
+func (s *shard) getSnapshot() *shard {
+	if s.snapshot == nil {
+		s.snapshot = &shard{runs: slices.Clone(s.runs), tables: slices.Clone(s.tables)}
+		s.snapshot.setMemtables(nil, newMemtable(s.getFlushedPosition(), 0))
+	}
+	return s.snapshot
 }
 
 // getMemtables returns the memtables, oldest first.
