@@ -28,8 +28,7 @@ type modelEvent struct {
 	eventType format.Fingerprint
 	tags      []format.Fingerprint
 	quantity  int64
-	// payload is nil if only another partition has it.
-	payload []byte
+	payload   []byte
 }
 
 // modelAppend has no events in the block if its row holds only a key.
@@ -117,7 +116,7 @@ type testCluster struct {
 func newTestCluster(t *testing.T, seed uint64) *testCluster {
 	c := &testCluster{t: t, random: rand.New(rand.NewPCG(seed, 1)), expectations: map[uint64]func(protocol.Message){}, probes: map[string]int{}}
 	c.clusterMap = &protocol.ClusterMap{ClusterID: 1, Hasher: protocol.Hasher{PartitionCount: partitionCount}, Voters: []protocol.Voter{{Node: "voter"}}}
-	c.config, c.leaders = Config{MemoryBytes: 128 << 10, SegmentBytes: 64 << 10, PageSpanCount: 4}, protocol.LeaderSpans{{Nonce: 1}}
+	c.config, c.leaders = Config{MemoryBytes: 128 << 10, SegmentBytes: 64 << 10, PageSpanCount: 4, MaxShortRead: 8}, protocol.LeaderSpans{{Nonce: 1}}
 	ids := []protocol.NodeID{"a", "b", "c"}
 	c.clusterMap.Partitions = []protocol.Partition{{Replicas: ids}, {Replicas: ids}, {Replicas: ids}, {Replicas: []protocol.NodeID{"d"}}}
 	for _, id := range ids {
@@ -363,7 +362,6 @@ func (c *testCluster) drawAppend(sequence uint64) *modelAppend {
 		drawn.Digest, drawn.header = c.random.Uint64(), fmt.Appendf(nil, "header %d", sequence)[:c.random.IntN(2)*8]
 	}
 	drawn.Home = uint16(c.random.IntN(partitionCount))
-	hasPayload := drawn.Home < 3 || c.random.IntN(2) == 0
 	for range drawn.EventCount {
 		event := modelEvent{eventType: c.drawType(), quantity: c.random.Int64() - c.random.Int64(), tags: []format.Fingerprint{c.drawTag(3)}}
 		for range c.random.IntN(4) {
@@ -371,9 +369,7 @@ func (c *testCluster) drawAppend(sequence uint64) *modelAppend {
 				event.tags = append(event.tags, tag)
 			}
 		}
-		if hasPayload {
-			event.payload = bytes.Repeat(fmt.Append(nil, c.random.Uint64()), 1+c.random.IntN(1+c.random.IntN(40)))
-		}
+		event.payload = bytes.Repeat(fmt.Append(nil, c.random.Uint64()), 1+c.random.IntN(1+c.random.IntN(40)))
 		drawn.events = append(drawn.events, event)
 	}
 	return drawn

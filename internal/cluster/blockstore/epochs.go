@@ -26,6 +26,8 @@ type waitingEpoch struct {
 	// logEnd is the address from which the block is durable.
 	logEnd                            uint64
 	needsAcknowledgment, needsResults bool
+	// isReading is set while the lookups are in the pool.
+	isReading bool
 	// partitions are those of the lookups. It is nil until they are needed.
 	partitions protocol.PartitionSet
 }
@@ -56,22 +58,23 @@ type epochQueue struct {
 	indexer  *indexer
 	feed     *feedFollower
 
-	waiting []waitingEpoch
+	waiting []*waitingEpoch
 	// awaitedPosition is the highest position for which a request waits.
 	awaitedPosition uint64
 
-	lookups lookupBuffers
+	pool        *readPool
+	freeBatches []*lookupBatch
 }
 
 func (q *epochQueue) addRequest(lane protocol.Address, request *protocol.EpochRequest) {
-	epoch := waitingEpoch{
+	epoch := &waitingEpoch{
 		lane: lane, request: request, receivedAt: q.env.Now(), needsAcknowledgment: true, needsResults: len(request.Keys)+len(request.Totals) > 0,
 	}
 	isQueueFull := len(q.waiting) >= maxWaitingEpochs
-	if status := q.storeBlock(&epoch, isQueueFull); status != protocol.PrepareStored {
+	if status := q.storeBlock(epoch, isQueueFull); status != protocol.PrepareStored {
 		epoch.acknowledge(status)
 	}
-	if epoch.needsResults && (isQueueFull || q.view == nil || !q.canAnswer(q.getLookupPartitions(&epoch), request.MinApplied)) {
+	if epoch.needsResults && (isQueueFull || q.view == nil || !q.canAnswer(q.getLookupPartitions(epoch), request.MinApplied)) {
 		epoch.refuseLookups()
 	}
 	// Refusals wait for nothing, so that the lane can ask another replica.
@@ -159,8 +162,7 @@ func (q *epochQueue) advanceLookups(epoch *waitingEpoch) {
 func (q *epochQueue) answerRequests() {
 	now := q.env.Now()
 	q.awaitedPosition = 0
-	for index := range q.waiting {
-		epoch := &q.waiting[index]
+	for _, epoch := range q.waiting {
 		switch {
 		case !epoch.needsAcknowledgment:
 		case epoch.logEnd <= q.log.GetDurableEnd():
@@ -170,7 +172,7 @@ func (q *epochQueue) answerRequests() {
 		case q.writer.isOutOfSpace:
 			epoch.acknowledge(protocol.PrepareDiskFull)
 		}
-		if epoch.needsResults {
+		if epoch.needsResults && !epoch.isReading {
 			q.advanceLookups(epoch)
 		}
 		if epoch.reply == nil {
@@ -183,7 +185,7 @@ func (q *epochQueue) answerRequests() {
 			epoch.reply = nil
 		}
 	}
-	q.waiting = slices.DeleteFunc(q.waiting, func(epoch waitingEpoch) bool {
+	q.waiting = slices.DeleteFunc(q.waiting, func(epoch *waitingEpoch) bool {
 		return !epoch.needsAcknowledgment && !epoch.needsResults
 	})
 }

@@ -186,7 +186,8 @@ func TestPartitionThatNoPeerSuppliesStopsNoOther(t *testing.T) {
 			require.False(t, n.store.GetHealth().Partitions[0].IsAcknowledging)
 			blockCount := len(n.store.prepared.leases[1].blocks)
 			c.runLoad(300, func() {})
-			require.Less(t, len(n.store.prepared.leases[1].blocks), blockCount+20, "a stalled partition retains no new blocks")
+			// New blocks stay until the next fences arrive.
+			c.runUntil("a stalled partition retains new blocks", func() bool { return len(n.store.prepared.leases[1].blocks) <= blockCount })
 
 			for _, peer := range c.nodes {
 				peer.isIsolated = false

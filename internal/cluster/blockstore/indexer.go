@@ -1,8 +1,11 @@
 package blockstore
 
 import (
+	"cmp"
 	"errors"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/storage/durablefs"
@@ -16,37 +19,29 @@ const (
 	maxBatchEntries = 1024
 	// scrubInterval separates two steps of the index's scrub.
 	scrubInterval = time.Second
+	// The index is busy, and defers merges, in each busyInterval after one in which it got more than minBusyEntries per core.
+	busyInterval   = 10 * time.Second
+	minBusyEntries = 20_000
+	// mergeUnitTime, divided by the core count, is the pause after a unit of a merge, which takes about 1 ms.
+	mergeUnitTime = 6 * time.Millisecond
 )
 
-// locator is what the index stores to find an item. It has one of two forms, or is 0 for a missing item:
+// locator is what the index stores to find an item, or 0 for a missing one:
 //
-//	chunk address(55) ordinal(8) 0
-//	home(16) index in the append(12) 1
+//	chunk address(56) ordinal(8)
 type locator uint64
-
-const indexInAppendBits = 12
 
 func newLocator(columns *format.Columns, block logExtent, item format.ItemLocation) locator {
 	if item == 0 {
 		return 0
 	}
 	chunkAddress := block.address + recordlog.HeaderBytes + uint64(columns.Chunks[item.GetChunkIndex()].Offset)
-	return locator(chunkAddress<<9 | uint64(item.GetOrdinal())<<1)
+	return locator(chunkAddress<<8 | uint64(item.GetOrdinal()))
 }
 
-func newRemoteLocator(home uint16, indexInAppend int) locator {
-	return (locator(home)<<indexInAppendBits|locator(indexInAppend))<<1 | 1
-}
+func (l locator) getChunkAddress() uint64 { return uint64(l >> 8) }
 
-func (l locator) isRemote() bool { return l&1 != 0 }
-
-func (l locator) getChunkAddress() uint64 { return uint64(l >> 9) }
-
-func (l locator) getOrdinal() uint8 { return uint8(l >> 1) }
-
-func (l locator) getHome() uint16 { return uint16(l >> (indexInAppendBits + 1)) }
-
-func (l locator) getIndexInAppend() uint16 { return uint16(l>>1) & (1<<indexInAppendBits - 1) }
+func (l locator) getOrdinal() uint8 { return uint8(l) }
 
 // entryBatch collects the entries of committed rows. The events alias the tags of their blocks.
 type entryBatch struct {
@@ -67,9 +62,6 @@ func (b *entryBatch) addRows(columns *format.Columns, block logExtent, timestamp
 		for number := range row.EventCount {
 			event := &columns.Events[int(row.FirstEvent)+number]
 			payload := newLocator(columns, block, event.Payload)
-			if payload == 0 {
-				payload = newRemoteLocator(row.Home, number)
-			}
 			b.events = append(b.events, entryindex.Event{
 				Match: entryindex.Match{Position: committed.position + uint64(number), Timestamp: timestamp, Locator: uint64(payload)},
 				Home:  int(row.Home), Type: columns.Types[event.TypeIndex], Quantity: event.Quantity, Tags: columns.GetTags(event),
@@ -92,6 +84,21 @@ type indexer struct {
 	mayBeDamaged bool
 	// No job starts before retryAt, and no step of the scrub before scrubDueAt.
 	retryAt, scrubDueAt time.Duration
+	// entryCount is that of the interval which ends at busyDueAt.
+	entryCount int
+	busyDueAt  time.Duration
+}
+
+// newIndexConfig completes Config.Index.
+func (n *node) newIndexConfig() entryindex.Config {
+	config := n.config.Index
+	config.FS, config.Directory, config.PartitionCount, config.Owner = n.config.FS, n.getPath("index"), len(n.view.Map.Partitions), n.view.Map.ClusterID
+	config.MemoryBytes = cmp.Or(config.MemoryBytes, n.config.MemoryBytes*2/3)
+	config.StaggerOffset = int(uint16(xxhash.Sum64String(string(n.env.Address().Node))))
+	if pause := mergeUnitTime / time.Duration(n.config.CoreCount); n.config.Sleep != nil && pause >= time.Millisecond/2 {
+		config.PauseMerge = func() { n.config.Sleep(pause) }
+	}
+	return config
 }
 
 // canLookUp reports whether the index of partitions is complete at their applied positions.
@@ -116,7 +123,17 @@ func (x *indexer) applyEntries(partitions protocol.PartitionSet, through uint64)
 		partitions = subtractSets(partitions, x.lagging)
 	}
 	x.index.Apply(partitions, x.batch.keys, x.batch.events, through)
+	x.entryCount += x.batch.getLength()
 	x.batch = entryBatch{x.batch.keys[:0], x.batch.events[:0]}
+}
+
+// closeReader reports whether the results of reader are valid.
+func (x *indexer) closeReader(reader *entryindex.Reader, hasRun bool) bool {
+	err := reader.Close()
+	if err != nil {
+		x.recordFailure(err)
+	}
+	return hasRun && err == nil
 }
 
 // recordFailure takes the error of a lookup or a job.
@@ -132,6 +149,10 @@ func (x *indexer) recordFailure(err error) {
 
 // startJobs starts the jobs that are due. A run must not refer to a part of the log that a crash could lose.
 func (x *indexer) startJobs(getDurablePosition func(partition int) uint64) {
+	if x.isDue(&x.busyDueAt, busyInterval) {
+		x.index.SetBusy(x.entryCount > minBusyEntries*x.config.CoreCount)
+		x.entryCount = 0
+	}
 	if x.env.Now() < x.retryAt {
 		return
 	}

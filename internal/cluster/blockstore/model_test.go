@@ -14,8 +14,6 @@ type readEvent struct {
 	position  uint64
 	timestamp int64
 	item      format.Item
-	// remoteHome is 1 + the home of an event without a payload.
-	remoteHome int
 }
 
 // visitMatches visits the committed events that request selects, in ascending order.
@@ -25,7 +23,7 @@ func (c *testCluster) visitMatches(request *protocol.EventRequest, visit func(st
 			position := stored.commit.Position + uint64(number)
 			isSelected := !slices.ContainsFunc(request.Tags, func(tag format.Fingerprint) bool { return !slices.Contains(event.tags, tag) })
 			if len(request.Tags) == 0 {
-				isSelected = request.Homes.Contains(protocol.PartitionID(stored.Home)) && (request.Positions == nil || slices.Contains(request.Positions, position))
+				isSelected = request.Homes.Contains(protocol.PartitionID(stored.Home))
 			}
 			if isSelected && request.After < position && position <= request.Through && (request.Types == nil || slices.Contains(request.Types, event.eventType)) {
 				visit(stored, number)
@@ -36,11 +34,8 @@ func (c *testCluster) visitMatches(request *protocol.EventRequest, visit func(st
 
 func (c *testCluster) listExpectedEvents(request protocol.EventRequest) (events []readEvent) {
 	c.visitMatches(&request, func(stored *modelAppend, number int) {
-		event := readEvent{position: stored.commit.Position + uint64(number), timestamp: stored.commit.Timestamp, remoteHome: 1 + int(stored.Home)}
-		if payload := stored.events[number].payload; payload != nil {
-			event.remoteHome, event.item = 0, format.Item{Data: payload, IndexInAppend: uint16(number), EndsAppend: number == len(stored.events)-1}
-		}
-		events = append(events, event)
+		item := format.Item{Data: stored.events[number].payload, IndexInAppend: uint16(number), EndsAppend: number == len(stored.events)-1}
+		events = append(events, readEvent{stored.commit.Position + uint64(number), stored.commit.Timestamp, item})
 	})
 	if request.IsBackward {
 		slices.Reverse(events)
@@ -56,11 +51,7 @@ func (c *testCluster) decodeEvents(reply *protocol.EventReply) (events []readEve
 		require.NoError(c.t, err)
 	}
 	for _, location := range reply.Events {
-		event := readEvent{position: location.Position, timestamp: location.Timestamp, remoteHome: 1 + int(location.Home)}
-		if !location.IsRemote {
-			event.remoteHome, event.item = 0, chunks[location.Chunk][location.Item]
-		}
-		events = append(events, event)
+		events = append(events, readEvent{location.Position, location.Timestamp, chunks[location.Chunk][location.Item]})
 	}
 	return events
 }
@@ -119,10 +110,6 @@ func (c *testCluster) startRandomRead(index int) {
 	}
 	if request.Tags, request.Types = c.drawItem(); c.random.IntN(2) == 0 {
 		request.Tags, request.Homes = nil, protocol.PartitionSet{1 + c.random.Uint64N(hostedPartitions[0])}
-		for range c.random.IntN(2) * 40 {
-			request.Positions = append(request.Positions, c.drawPosition())
-		}
-		slices.Sort(request.Positions)
 	}
 	c.startRead(index, request)
 }
@@ -134,9 +121,13 @@ func (c *testCluster) startRandomLookups(index int) {
 	}
 	holder := c.committed[c.random.IntN(len(c.committed))]
 	tags, types := c.drawItem()
+	var homes protocol.PartitionSet
+	if c.random.IntN(3) == 0 {
+		tags, homes = nil, protocol.PartitionSet{1 + c.random.Uint64N(hostedPartitions[0])}
+	}
 	request := &protocol.EpochRequest{
-		ID: c.newID(), MinApplied: c.drawPosition(), Keys: []format.Fingerprint{{Low: 99}, holder.Key}, Names: slices.Concat(tags, types),
-		Totals: []protocol.TotalLookup{{After: c.drawPosition(), TagCount: uint16(len(tags)), TypeCount: uint16(len(types))}},
+		ID: c.newID(), MinApplied: c.drawPosition(), Keys: []format.Fingerprint{{Low: 99}, holder.Key}, Names: slices.Concat(tags, types), Homes: homes,
+		Totals: []protocol.TotalLookup{{After: c.drawPosition(), TagCount: uint16(len(tags)), TypeCount: uint16(len(types))}}, IsLong: c.random.IntN(4) == 0,
 	}
 	c.sendToNode(index, laneAddress, request)
 	c.expectations[request.ID] = func(answer protocol.Message) {
@@ -148,7 +139,7 @@ func (c *testCluster) startRandomLookups(index int) {
 		}
 		require.Equal(c.t, usedKeys, reply.UsedKeys)
 		var expected protocol.TotalResult
-		c.visitMatches(&protocol.EventRequest{Tags: tags, Types: types, After: request.Totals[0].After, Through: reply.Covered}, func(stored *modelAppend, number int) {
+		c.visitMatches(&protocol.EventRequest{Tags: tags, Types: types, Homes: homes, After: request.Totals[0].After, Through: reply.Covered}, func(stored *modelAppend, number int) {
 			expected.Total, expected.Position = expected.Total.Add(format.NewTotal(stored.events[number].quantity)), stored.commit.Position+uint64(number)
 		})
 		require.Equal(c.t, []protocol.TotalResult{expected}, reply.Totals)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
+	"github.com/wildgate/tagstore/internal/storage/entryindex"
 	"github.com/wildgate/tagstore/internal/storage/format"
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
 )
@@ -35,6 +36,12 @@ type Config struct {
 	MaxTransferBytes int
 	// PageSpanCount spans are listed in one page of the directory, so that memory holds only an entry for each page.
 	PageSpanCount int
+	// Index has the sizes of the index, and may replace its share of MemoryBytes. The store sets the other fields.
+	Index entryindex.Config
+	// MaxShortRead is the number of events from which a read waits behind others. A read by type uses the index from 8 times as many positions.
+	MaxShortRead int
+	// Sleep, if set, paces the merges of the index on a node with few cores.
+	Sleep func(time.Duration)
 }
 
 func (c *Config) applyDefaults() {
@@ -45,6 +52,7 @@ func (c *Config) applyDefaults() {
 	c.MaxFeedLag = cmp.Or(c.MaxFeedLag, 256<<10)
 	c.MaxPreparedRows = cmp.Or(c.MaxPreparedRows, 2<<20)
 	c.MaxTransferBytes = cmp.Or(c.MaxTransferBytes, min(c.CoreCount, 8)*256<<10)
+	c.MaxShortRead = cmp.Or(c.MaxShortRead, 128)
 	c.PageSpanCount = cmp.Or(c.PageSpanCount, 1024)
 }
 

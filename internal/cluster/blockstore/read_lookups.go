@@ -1,6 +1,8 @@
 package blockstore
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -8,67 +10,93 @@ import (
 	"github.com/wildgate/tagstore/internal/storage/format"
 )
 
-// lookupBuffers are reused by the lookups of consecutive requests.
-type lookupBuffers struct {
+// The postings that a lookup with several tags may visit if its first tag is presumed to be rare, if it is short, and if it is long.
+const (
+	maxRarePostings  = 256
+	maxShortPostings = 2048
+	maxLongPostings  = entryindex.DefaultMaxScanPostings
+)
+
+// maxFreeLookupBatches keep their buffers.
+const maxFreeLookupBatches = 16
+
+// lookupBatch holds the lookups of one request.
+type lookupBatch struct {
 	queries []entryindex.Query
 	// totalIndexes has, for each of queries, the total of the request to which it adds.
 	totalIndexes []int
 	keyResults   []entryindex.KeyResult
-	totalResults []entryindex.TotalResult
+	totalResults []entryindex.PartialTotal
 }
 
+// executeLookups answers from memory what it can. The results hold for the position that is applied now, also if they come later.
 func (q *epochQueue) executeLookups(epoch *waitingEpoch, partitions protocol.PartitionSet) {
-	request, b := epoch.request, &q.lookups
-	if !q.indexer.canLookUp(partitions) || !q.listQueries(request) || slices.ContainsFunc(request.Keys, func(key format.Fingerprint) bool { return !q.hostsName(key) }) {
+	request, b := epoch.request, new(lookupBatch)
+	if count := len(q.freeBatches); count > 0 {
+		b, q.freeBatches = q.freeBatches[count-1], q.freeBatches[:count-1]
+	}
+	if !q.indexer.canLookUp(partitions) || !q.listQueries(request, b) || slices.ContainsFunc(request.Keys, func(key format.Fingerprint) bool { return !q.hostsName(key) }) {
 		epoch.refuseLookups()
 		return
-	}
-	count := len(b.queries)
-	if request.Through != 0 {
-		for _, query := range b.queries {
-			query.After = max(query.After, request.Through)
-			b.queries = append(b.queries, query)
-		}
 	}
 	b.keyResults = slices.Grow(b.keyResults[:0], len(request.Keys))[:len(request.Keys)]
 	b.totalResults = slices.Grow(b.totalResults[:0], len(b.queries))[:len(b.queries)]
-	err := q.indexer.index.LookupKeys(request.Keys, b.keyResults)
-	if err == nil {
-		err = q.indexer.index.LookupTotals(b.queries, b.totalResults)
+	reader, covered := q.indexer.index.OpenReader(), q.getApplied(partitions)
+	reader.AddKeys(request.Keys, b.keyResults)
+	reader.AddTotals(b.queries, cmp.Or(request.Through, math.MaxUint64), b.totalResults)
+	finishLookups := func(hasRun bool) {
+		if epoch.isReading = false; q.indexer.closeReader(reader, hasRun) {
+			b.fillReply(epoch, covered)
+		} else {
+			epoch.refuseLookups()
+		}
+		if len(q.freeBatches) < maxFreeLookupBatches {
+			q.freeBatches = append(q.freeBatches, b)
+		}
 	}
-	if err != nil {
-		q.indexer.recordFailure(err)
-		epoch.refuseLookups()
+	if reader.IsComplete() {
+		finishLookups(true)
 		return
 	}
+	task, class := readTask{receivedAt: epoch.receivedAt, work: 1, run: reader.Run, finish: finishLookups}, checkClass
+	if epoch.isReading = true; request.IsLong {
+		task.work, class = maxTaskWork, longClass
+	}
+	q.env.Probe("blockstore.cold_lookup")
+	q.pool.addTask(class, task)
+}
+
+func (b *lookupBatch) fillReply(epoch *waitingEpoch, covered uint64) {
 	reply := epoch.openReply()
-	epoch.needsResults, reply.HasResults, reply.Covered = false, true, q.getApplied(partitions)
+	epoch.needsResults, reply.HasResults, reply.Covered = false, true, covered
 	for index := range b.keyResults {
 		if result := &b.keyResults[index]; result.Position != 0 {
 			reply.UsedKeys = append(reply.UsedKeys, protocol.UsedKey{Index: uint32(index), Position: result.Position, Digest: result.Digest})
 		}
 	}
-	reply.Totals = make([]protocol.TotalResult, len(request.Totals))
-	for index, result := range b.totalResults[:count] {
-		if request.Through != 0 {
-			result.Total = result.Total.Subtract(b.totalResults[count+index].Total)
-		}
-		if total := &reply.Totals[b.totalIndexes[index]]; result.Total.Count > 0 {
-			total.Total, total.Position = total.Total.Add(result.Total), max(total.Position, result.Position)
-		}
+	reply.Totals = make([]protocol.TotalResult, len(epoch.request.Totals))
+	for index := range b.totalResults {
+		// Only a total without tags has several parts, and those are complete.
+		total, part := &reply.Totals[b.totalIndexes[index]], &b.totalResults[index]
+		*total = protocol.TotalResult{Total: total.Total.Add(part.Total), Position: max(total.Position, part.Position), Resume: part.Resume, IsDeclined: part.IsDeclined}
 	}
 }
 
-// listQueries fills the queries, and reports whether all totals of request are well formed and hosted.
-func (q *epochQueue) listQueries(request *protocol.EpochRequest) bool {
-	names, homeTags, b := request.Names, q.listHomeTags(request.Homes), &q.lookups
+// listQueries fills the queries of b, and reports whether all totals of request are well formed and hosted.
+func (n *node) listQueries(request *protocol.EpochRequest, b *lookupBatch) bool {
+	names, homeTags := request.Names, listHomeTags(request.Homes)
 	b.queries, b.totalIndexes = b.queries[:0], b.totalIndexes[:0]
 	for totalIndex, total := range request.Totals {
 		tagEnd, end := int(total.TagCount), int(total.TagCount)+int(total.TypeCount)
-		if end > len(names) || tagEnd > 0 && !q.hostsName(names[0]) {
+		if end > len(names) || tagEnd > 0 && !n.hostsName(names[0]) {
 			return false
 		}
-		query := entryindex.Query{Tags: names[:tagEnd], Types: names[tagEnd:end], After: total.After}
+		query := entryindex.Query{Tags: names[:tagEnd], Types: names[tagEnd:end], After: total.After, MaxPostings: maxShortPostings, MayDecline: !request.IsLong}
+		if request.IsLong {
+			query.MaxPostings = maxLongPostings
+		} else if total.MayDecline {
+			query.MaxPostings = maxRarePostings
+		}
 		if names = names[end:]; tagEnd > 0 {
 			b.queries, b.totalIndexes = append(b.queries, query), append(b.totalIndexes, totalIndex)
 			continue
@@ -78,14 +106,12 @@ func (q *epochQueue) listQueries(request *protocol.EpochRequest) bool {
 			b.queries, b.totalIndexes = append(b.queries, query), append(b.totalIndexes, totalIndex)
 		}
 	}
-	return isSubset(request.Homes, q.hosted)
+	return isSubset(request.Homes, n.hosted)
 }
 
-func (n *node) listHomeTags(homes protocol.PartitionSet) (tags []format.Fingerprint) {
-	for partition := range min(64*len(homes), len(n.view.Map.Partitions)) {
-		if homes.Contains(protocol.PartitionID(partition)) {
-			tags = append(tags, entryindex.GetHomeTag(partition))
-		}
+func listHomeTags(homes protocol.PartitionSet) (tags []format.Fingerprint) {
+	for partition := range iteratePartitions(homes) {
+		tags = append(tags, entryindex.GetHomeTag(int(partition)))
 	}
 	return tags
 }

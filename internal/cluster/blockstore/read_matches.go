@@ -43,32 +43,35 @@ func readMatches(log *recordlog.Reader, request *protocol.EventRequest, reply *p
 	items, limit := itemReader{log: log}, newReplyLimit(request)
 	var writer format.ChunkWriter
 	finishChunk := func() { reply.Chunks = append(reply.Chunks, writer.AppendChunk(nil, false)) }
+	var header protocol.EventHeader
 	var appendStart uint64
+	reply.Events = make([]protocol.EventLocation, 0, min(len(matches), limit.maxEvents))
 	for _, match := range matches {
-		event, source := protocol.EventLocation{Position: match.Position, Timestamp: match.Timestamp}, locator(match.Locator)
-		item, err := items.readItem(source)
+		item, err := items.readItem(locator(match.Locator))
+		if err == nil && request.Group != nil {
+			err = protocol.EncodedEvent(item.Data).DecodeHeader(&header)
+		}
 		if err != nil {
 			return err
 		}
 		start := match.Position - uint64(item.IndexInAppend)
-		if start != appendStart && len(reply.Events) > 0 && limit.isReached(reply) {
+		if start != appendStart && bounds.isPassed(match.Position, request.IsBackward) {
+			break
+		}
+		if start != appendStart && appendStart != 0 && (limit.isReached(reply) || items.byteCount > maxVisitedBytes) {
 			if bounds = (matchBounds{resume: start - 1}); request.IsBackward {
 				bounds.resume = appendStart - 1
 			}
 			break
 		}
-		if start != appendStart && bounds.isPassed(match.Position, request.IsBackward) {
-			break
+		if appendStart = start; !request.Group.Includes(header.Tags) {
+			continue
 		}
-		if event.IsRemote = source.isRemote(); event.IsRemote {
-			event.Home = protocol.PartitionID(source.getHome())
-		} else {
-			if writer.IsFull(len(item.Data)) {
-				finishChunk()
-			}
-			event.Chunk, event.Item = uint32(len(reply.Chunks)), writer.AddItem(item)
+		if writer.IsFull(len(item.Data)) {
+			finishChunk()
 		}
-		appendStart, reply.Events, limit.byteCount = start, append(reply.Events, event), limit.byteCount+len(item.Data)
+		event := protocol.EventLocation{Position: match.Position, Timestamp: match.Timestamp, Chunk: uint32(len(reply.Chunks)), Item: writer.AddItem(item)}
+		reply.Events, limit.byteCount = append(reply.Events, event), limit.byteCount+len(item.Data)
 	}
 	if !writer.IsEmpty() {
 		finishChunk()
@@ -96,17 +99,16 @@ func (b matchBounds) coverReply(request *protocol.EventRequest, reply *protocol.
 
 // itemReader reads items by their locators, and keeps the latest chunk.
 type itemReader struct {
-	log             *recordlog.Reader
-	address         uint64
+	log     *recordlog.Reader
+	address uint64
+	// byteCount sums the chunks that were read.
+	byteCount       int
 	stored, decoded []byte
 	items           []format.Item
 }
 
-// readItem returns an item that is valid until the next call. A remote one has only IndexInAppend.
+// readItem returns an item that is valid until the next call.
 func (r *itemReader) readItem(source locator) (format.Item, error) {
-	if source.isRemote() {
-		return format.Item{IndexInAppend: source.getIndexInAppend()}, nil
-	}
 	if address := source.getChunkAddress(); address != r.address {
 		chunk, err := r.readChunk(address)
 		if err == nil {
@@ -115,7 +117,7 @@ func (r *itemReader) readItem(source locator) (format.Item, error) {
 		if err != nil {
 			return format.Item{}, fmt.Errorf("chunk at address %d: %w", address, err)
 		}
-		r.address = address
+		r.address, r.byteCount = address, r.byteCount+len(chunk)
 	}
 	if int(source.getOrdinal()) >= len(r.items) {
 		return format.Item{}, fmt.Errorf("chunk at address %d lacks item %d: %w", r.address, source.getOrdinal(), format.ErrCorrupt)

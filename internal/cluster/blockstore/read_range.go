@@ -30,12 +30,7 @@ type homeRead struct {
 
 func (r *rangeReader) readHomeEvents(request *protocol.EventRequest) (*protocol.EventReply, error) {
 	read := homeRead{request: request, reply: &protocol.EventReply{ID: request.ID, Covered: request.Through}, limit: newReplyLimit(request)}
-	if r.after, r.through, r.isBackward = request.After, request.Through, request.IsBackward; len(request.Positions) > 0 {
-		r.skipsRun = func(next *run) bool {
-			index, _ := slices.BinarySearch(request.Positions, next.getFirstPosition())
-			return index == len(request.Positions) || request.Positions[index] > next.lastPosition
-		}
-	}
+	r.after, r.through, r.isBackward = request.After, request.Through, request.IsBackward
 	if request.Group != nil {
 		read.filter = groupFilters.Get().(*groupFilter)
 		defer read.filter.finishReply(read.reply)
@@ -84,11 +79,6 @@ func (h *homeRead) addEvents(block *loadedBlock, row *format.Row, firstPosition 
 		event, position := &events[number], firstPosition+uint64(number)
 		if position <= request.After || position > request.Through || len(request.Types) > 0 && !slices.Contains(request.Types, block.Types[event.TypeIndex]) {
 			continue
-		}
-		if len(request.Positions) > 0 {
-			if _, isSelected := slices.BinarySearch(request.Positions, position); !isSelected {
-				continue
-			}
 		}
 		if event.Payload == 0 {
 			h.err = fmt.Errorf("home of position %d has no payload: %w", position, format.ErrCorrupt)

@@ -1,25 +1,23 @@
 package blockstore
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/storage/entryindex"
-	"github.com/wildgate/tagstore/internal/storage/format"
+	"github.com/wildgate/tagstore/internal/storage/recordlog"
 )
 
 const (
-	// maxWaitingReads bounds the queued requests, and maxRunningReads the disk's queue depth and the memory of replies.
+	// maxWaitingReads bounds the queued requests.
 	maxWaitingReads = 32 << 10
-	maxRunningReads = 32
+	// maxStartedReads bounds the work of one Flush.
+	maxStartedReads = 256
 	// maxReplyBytes and maxReplyEvents end a reply after the append that reaches them.
 	maxReplyBytes  = 4 << 20
 	maxReplyEvents = 64 << 10
-	// maxTagMatches bounds the matches that one read takes from the index, apart from those of its last append.
-	maxTagMatches = 16 << 10
 	// minEventBytes estimates how many matches can fit into a reply.
 	minEventBytes = 128
 )
@@ -34,11 +32,12 @@ type waitingRead struct {
 	receivedAt time.Duration
 }
 
-// readQueue serves the requests for events. It consults the index on the machine, and reads the log in the background.
+// readQueue serves the requests for events. It consults the memory of the index on the machine, and reads all files in the pool.
 type readQueue struct {
 	*node
 	directory *directory
 	indexer   *indexer
+	pool      *readPool
 
 	// ahead waits for the feed, and ready for its turn.
 	ahead, ready []waitingRead
@@ -47,7 +46,6 @@ type readQueue struct {
 	// ahead is visited when checkedPosition, the sum of the applied positions, has changed, and at timeoutDueAt.
 	checkedPosition uint64
 	timeoutDueAt    time.Duration
-	runningCount    int
 }
 
 func (q *readQueue) addEventRequest(from protocol.Address, request *protocol.EventRequest) {
@@ -77,11 +75,9 @@ func (n *node) findSelectedPartitions(request *protocol.EventRequest) (partition
 	return partitions
 }
 
-func (read waitingRead) buildRefusal() protocol.Message {
-	return &protocol.EventReply{ID: read.events.ID, Status: protocol.LookupUnavailable}
+func (q *readQueue) refuseRead(read waitingRead) {
+	q.env.Send(read.from, &protocol.EventReply{ID: read.events.ID, Status: protocol.LookupUnavailable})
 }
-
-func (q *readQueue) refuseRead(read waitingRead) { q.env.Send(read.from, read.buildRefusal()) }
 
 func (q *readQueue) startReads() {
 	now := q.env.Now()
@@ -100,7 +96,11 @@ func (q *readQueue) startReads() {
 			return true
 		})
 	}
-	for len(q.ready) > 0 && q.runningCount < maxRunningReads {
+	for count := 0; len(q.ready) > 0 && q.pool.hasRoom(shortClass); count++ {
+		if count == maxStartedReads {
+			q.env.ScheduleFlush(now)
+			break
+		}
 		read := q.ready[0]
 		if q.ready[0], q.ready = (waitingRead{}), q.ready[1:]; now >= read.receivedAt+lookupTimeout ||
 			!q.canAnswer(read.partitions, read.events.Through) || read.events.Through > q.getApplied(read.partitions) {
@@ -112,97 +112,94 @@ func (q *readQueue) startReads() {
 }
 
 // readJob builds a reply with a reader of the log.
-type readJob func(reader *rangeReader) (protocol.Message, error)
+type readJob func(reader *rangeReader) (*protocol.EventReply, error)
 
 func (q *readQueue) startRead(read waitingRead) {
-	reply, job, err := q.planRead(read)
-	sendReply := func() {
-		if err != nil {
-			q.env.Logger().Error("a read has failed", "error", err)
-			reply = read.buildRefusal()
+	request := read.events
+	span := int(min(request.Through-min(request.After, request.Through), math.MaxInt32))
+	switch canLookUp := q.indexer.canLookUp(read.partitions); {
+	case request.Key == nil && len(request.Tags) == 0 && (len(request.Types) == 0 || span <= 8*q.config.MaxShortRead || !canLookUp):
+		// The work follows the positions, of which the homes have only a share.
+		work := span * len(listPartitions(request.Homes)) / len(q.view.Map.Partitions)
+		if request.Group == nil && len(request.Types) == 0 {
+			work = min(work, newReplyLimit(request).maxEvents)
 		}
+		sections := q.directory.listSections(request.Homes, request.After, request.Through)
+		q.readLog(read, work, func(reader *rangeReader) (*protocol.EventReply, error) { return reader.readSections(sections, request) })
+	case !canLookUp:
+		q.refuseRead(read)
+	case request.Key != nil:
+		q.searchIndex(read, q.startKeySearch(read))
+	default:
+		q.searchIndex(read, q.startEventSearch(request))
+	}
+}
+
+// searchIndex completes s, and reads its items. That is one task if they are few.
+func (q *readQueue) searchIndex(read waitingRead, s *indexSearch) {
+	var log *recordlog.Reader
+	var reply *protocol.EventReply
+	var err error
+	finishSearch := func(hasRun bool) {
+		switch {
+		case !q.indexer.closeReader(s.reader, hasRun):
+			q.refuseRead(read)
+		case reply != nil || err != nil:
+			q.sendReply(read, reply, err)
+		case len(s.matches) == 0:
+			reply, err = s.readItems(new(rangeReader))
+			q.sendReply(read, reply, err)
+		default:
+			q.readLog(read, len(s.matches), s.readItems)
+		}
+	}
+	if s.reader.IsComplete() {
+		s.listMatches()
+		finishSearch(true)
+		return
+	}
+	log = q.log.NewSnapshot()
+	q.pool.addTask(shortClass, readTask{receivedAt: read.receivedAt, work: 1, finish: finishSearch, run: func() {
+		if s.reader.Run(); s.reader.GetError() == nil {
+			if s.listMatches(); len(s.matches) <= q.config.MaxShortRead {
+				reply, err = runReadJob(log, s.readItems)
+			}
+		}
+	}})
+}
+
+// readLog takes the number of events that job will visit.
+func (q *readQueue) readLog(read waitingRead, work int, job readJob) {
+	var reply *protocol.EventReply
+	var err error
+	class, log := shortClass, q.log.NewSnapshot()
+	if work > q.config.MaxShortRead {
+		class = longClass
+	}
+	q.pool.addTask(class, readTask{receivedAt: read.receivedAt, work: work, run: func() { reply, err = runReadJob(log, job) }, finish: func(hasRun bool) {
+		if hasRun {
+			q.sendReply(read, reply, err)
+		} else {
+			q.refuseRead(read)
+		}
+	}})
+}
+
+func runReadJob(log *recordlog.Reader, job readJob) (*protocol.EventReply, error) {
+	reader := rangeReaders.Get().(*rangeReader)
+	reader.log = log
+	reply, err := job(reader)
+	*reader = rangeReader{block: loadedBlock{Columns: reader.block.Columns}, rows: reader.rows}
+	rangeReaders.Put(reader)
+	return reply, err
+}
+
+// sendReply takes the outcome of every read that was not refused.
+func (q *readQueue) sendReply(read waitingRead, reply *protocol.EventReply, err error) {
+	if err != nil {
+		q.env.Logger().Error("a read has failed", "error", err)
+		q.refuseRead(read)
+	} else {
 		q.env.Send(read.from, reply)
 	}
-	if err != nil {
-		q.indexer.recordFailure(err)
-		q.refuseRead(read)
-		return
-	}
-	if job == nil {
-		sendReply()
-		return
-	}
-	log := q.log.NewSnapshot()
-	q.runningCount++
-	q.env.RunInBackground(func() {
-		reader := rangeReaders.Get().(*rangeReader)
-		reader.log = log
-		reply, err = job(reader)
-		*reader = rangeReader{block: loadedBlock{Columns: reader.block.Columns}, rows: reader.rows}
-		rangeReaders.Put(reader)
-	}, func() {
-		q.runningCount--
-		sendReply()
-	})
-}
-
-// planRead returns one of its results.
-func (q *readQueue) planRead(read waitingRead) (protocol.Message, readJob, error) {
-	switch request := read.events; {
-	case (request.Key != nil || len(request.Tags) > 0) && !q.indexer.canLookUp(read.partitions):
-		return read.buildRefusal(), nil, nil
-	case request.Key != nil:
-		return q.planKeyRead(request, q.getApplied(read.partitions))
-	case len(request.Tags) > 0:
-		return q.planTagRead(request)
-	default:
-		sections := q.directory.listSections(request.Homes, request.After, request.Through)
-		return nil, func(reader *rangeReader) (protocol.Message, error) { return reader.readSections(sections, request) }, nil
-	}
-}
-
-func (q *readQueue) planKeyRead(request *protocol.EventRequest, applied uint64) (protocol.Message, readJob, error) {
-	var results [1]entryindex.KeyResult
-	err := q.indexer.index.LookupKeys([]format.Fingerprint{*request.Key}, results[:])
-	reply := &protocol.EventReply{ID: request.ID, Covered: applied, KeyPosition: results[0].Position, KeyDigest: results[0].Digest}
-	if err != nil || results[0].Locator == 0 {
-		return reply, nil, err
-	}
-	return nil, func(reader *rangeReader) (protocol.Message, error) {
-		return reply, readMatches(reader.log, request, reply, []entryindex.Match{{Position: reply.KeyPosition, Locator: results[0].Locator}}, matchBounds{isComplete: true})
-	}, nil
-}
-
-func (q *readQueue) planTagRead(request *protocol.EventRequest) (protocol.Message, readJob, error) {
-	limit := newReplyLimit(request)
-	query := entryindex.ScanQuery{
-		Query: entryindex.Query{Tags: request.Tags, Types: request.Types, After: request.After}, Through: request.Through,
-		MaxCount: min(limit.maxEvents, limit.maxBytes/minEventBytes+1, maxTagMatches), IsBackward: request.IsBackward,
-	}
-	matches, resume, err := q.indexer.index.Scan(query, nil)
-	reply := &protocol.EventReply{ID: request.ID, Covered: request.Through}
-	// The last append may continue beyond resume, for fewer than dcb.MaxAppendEvents positions, and with the same timestamp.
-	if request.IsBackward {
-		query.After, query.Through = max(request.After, resume-min(resume, dcb.MaxAppendEvents)), resume
-	} else {
-		query.After, query.Through = resume, min(request.Through, resume+dcb.MaxAppendEvents)
-	}
-	bounds := matchBounds{resume: resume, isComplete: query.After >= query.Through}
-	last := len(matches) - 1
-	for query.MaxCount = 4; err == nil && last >= 0 && query.After < query.Through && matches[len(matches)-1].Timestamp == matches[last].Timestamp; query.MaxCount *= 4 {
-		if matches, resume, err = q.indexer.index.Scan(query, matches); request.IsBackward {
-			query.Through = resume
-		} else {
-			query.After = resume
-		}
-	}
-	switch {
-	case err != nil:
-		return nil, nil, err
-	case len(matches) == 0 && bounds.isComplete:
-		return reply, nil, nil
-	}
-	return nil, func(reader *rangeReader) (protocol.Message, error) {
-		return reply, readMatches(reader.log, request, reply, matches, bounds)
-	}, nil
 }

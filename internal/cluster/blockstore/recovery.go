@@ -121,10 +121,7 @@ func (s *Store) replayLog(stored *checkpoint) error {
 
 // openIndex starts with an empty index if runs lie beyond the directory, since those refer to a lost part of the log.
 func (s *Store) openIndex() error {
-	config := entryindex.Config{
-		FS: s.config.FS, Directory: s.getPath("index"), PartitionCount: len(s.view.Map.Partitions), Owner: s.view.Map.ClusterID, MemoryBytes: s.config.MemoryBytes * 2 / 3,
-		StaggerOffset: int(uint16(xxhash.Sum64String(string(s.env.Address().Node)))),
-	}
+	config := s.newIndexConfig()
 	index, err := entryindex.Open(config)
 	if err != nil {
 		return err

@@ -28,6 +28,7 @@ type Store struct {
 	fetcher     spanFetcher
 	comparer    comparer
 	server      spanServer
+	pool        readPool
 	epochs      epochQueue
 	reads       readQueue
 	checkpoints checkpointer
@@ -56,8 +57,9 @@ func New(env machine.Environment, config Config) (*Store, error) {
 	s.fetcher.transferClient = transferClient{node: shared, maxBytes: max(config.MaxTransferBytes/8, 1), avoidedUntil: map[protocol.NodeID]time.Duration{}}
 	s.comparer = comparer{node: shared, feed: &s.feed}
 	s.server = spanServer{node: shared, comparer: &s.comparer, directory: &s.directory, reportFailure: func(err error) { env.Logger().Error("a read for a peer has failed", "error", err) }}
-	s.epochs = epochQueue{node: shared, writer: &s.writer, prepared: &s.prepared, indexer: &s.indexer, feed: &s.feed}
-	s.reads = readQueue{node: shared, directory: &s.directory, indexer: &s.indexer}
+	s.pool = readPool{node: shared}
+	s.epochs = epochQueue{node: shared, pool: &s.pool, writer: &s.writer, prepared: &s.prepared, indexer: &s.indexer, feed: &s.feed}
+	s.reads = readQueue{node: shared, pool: &s.pool, directory: &s.directory, indexer: &s.indexer}
 	s.checkpoints = checkpointer{node: shared, prepared: &s.prepared, directory: &s.directory}
 	return s, nil
 }

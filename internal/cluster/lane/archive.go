@@ -125,7 +125,7 @@ func (q *keyUsesQuery) lookUpKeys(indexes []int) {
 			request.Keys = append(request.Keys, format.Fingerprint(q.keys[index]))
 		}
 		q.pendingCount++
-		q.lookups.queueLookup(&lookup{request: request, id: request.ID, set: q.topology.sets[setIndex], class: readClass, done: func(message protocol.Message, err *dcb.Error) {
+		q.lookups.queueLookup(&lookup{request: request, id: request.ID, set: q.topology.sets[setIndex], layoutVersion: q.topology.layoutVersion, class: readClass, done: func(message protocol.Message, err *dcb.Error) {
 			reply, _ := message.(*protocol.EpochReply)
 			if err == errMapChanged && q.now-q.startedAt < replicaTimeout {
 				q.lookUpKeys(indexes)

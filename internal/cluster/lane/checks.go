@@ -1,7 +1,6 @@
 package lane
 
 import (
-	"math/bits"
 	"slices"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -16,9 +15,8 @@ const (
 	// maxWindowScan bounds the positions over which the sequencer, rather than a
 	// partition, matches an item with several tags, which it does event by event.
 	maxWindowScan = 1 << 15
-	// sharedTotalSlots and tagFrequencySlots size two direct-mapped caches. A collision only costs a lookup more, or a slower one.
-	sharedTotalSlots  = 1 << 10
-	tagFrequencySlots = 1 << 13
+	// sharedTotalSlots sizes a direct-mapped cache. A collision only costs a lookup more.
+	sharedTotalSlots = 1 << 10
 )
 
 // setChecks is the lookups of one epoch in one replica set.
@@ -48,7 +46,7 @@ type checkWriter struct {
 	// sets is parallel to topology.sets.
 	sets        []setChecks
 	shared      [sharedTotalSlots]sharedTotal
-	frequencies tagFrequencies
+	frequencies *tagFrequencies
 }
 
 func (w *checkWriter) startChecks(t *topology, history *knownHistory) {
@@ -115,7 +113,7 @@ func (w *checkWriter) findOrAddTotal(guard *protocol.Guard) *sharedTotal {
 	total := &w.shared[(item.Low+guard.Checked)%sharedTotalSlots]
 	if total.number != w.number || total.item != item || total.after != guard.Checked {
 		rarest := w.frequencies.findRarestTag(guard.Item.Tags)
-		set := w.topology.findSet(guard.Item.Tags[rarest])
+		set := w.topology.findSet(guard.Item.Tags[rarest.index])
 		request := &w.sets[set.index].request
 		*total = sharedTotal{item: item, after: guard.Checked, number: w.number, setIndex: int32(set.index), totalIndex: int32(len(request.Totals))}
 		addTotalLookup(request, &guard.Item, rarest, guard.Checked)
@@ -123,48 +121,4 @@ func (w *checkWriter) findOrAddTotal(guard *protocol.Guard) *sharedTotal {
 		w.hasSharedTotal = true
 	}
 	return total
-}
-
-// addTotalLookup adds the total of item after the position after. The tag at servingIndex serves it.
-func addTotalLookup(request *protocol.EpochRequest, item *protocol.Item, servingIndex int, after uint64) {
-	request.Totals = append(request.Totals, protocol.TotalLookup{After: after, TagCount: uint16(len(item.Tags)), TypeCount: uint16(len(item.Types))})
-	start, names := len(request.Names), request.Names
-	for _, tag := range item.Tags {
-		names = append(names, format.Fingerprint(tag))
-	}
-	for _, eventType := range item.Types {
-		names = append(names, format.Fingerprint(eventType))
-	}
-	names[start], names[start+servingIndex] = names[start+servingIndex], names[start]
-	request.Names = names
-}
-
-// tagFrequencies caches the magnitudes of the totals of single tags. A slot has 24 bits of the fingerprint and the count's bit length.
-type tagFrequencies [tagFrequencySlots]uint32
-
-// minCommonCount is the count from which a tag is remembered.
-const minCommonCount = 16
-
-func (f *tagFrequencies) recordCount(tag protocol.Fingerprint, count uint64) {
-	if count >= minCommonCount {
-		f[tag.Low%tagFrequencySlots] = uint32(tag.Low>>40)<<8 | uint32(bits.Len64(count))
-	}
-}
-
-// findRarestTag returns an index of tags. It prefers the first of those that are not known to be common.
-func (f *tagFrequencies) findRarestTag(tags []protocol.Fingerprint) (rarest int) {
-	if len(tags) == 1 {
-		return 0
-	}
-	leastMagnitude := ^uint8(0)
-	for index, tag := range tags {
-		slot := f[tag.Low%tagFrequencySlots]
-		if slot>>8 != uint32(tag.Low>>40) {
-			return index
-		}
-		if uint8(slot) < leastMagnitude {
-			rarest, leastMagnitude = index, uint8(slot)
-		}
-	}
-	return rarest
 }

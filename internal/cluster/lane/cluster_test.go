@@ -18,6 +18,7 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/sequencer"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
 	"github.com/wildgate/tagstore/internal/runtime/machine/machinetest"
+	"github.com/wildgate/tagstore/internal/storage/entryindex"
 	"github.com/wildgate/tagstore/internal/testing/race"
 )
 
@@ -124,7 +125,8 @@ func (c *testCluster) startNode(node *testNode) {
 		})
 	case protocol.RoleStorage:
 		role.env = newEnvironment(protocol.ActorReplica)
-		role.Machine, err = blockstore.New(role.env, blockstore.Config{FS: node.fs, Directory: "/storage", MemoryBytes: 16 << 20, SegmentBytes: 1 << 20})
+		role.Machine, err = blockstore.New(role.env, blockstore.Config{FS: node.fs, Directory: "/storage", MemoryBytes: 16 << 20, SegmentBytes: 1 << 20, MaxShortRead: 16,
+			Index: entryindex.Config{MaxScanPostings: 40}})
 	default:
 		role.env = newEnvironment(protocol.ActorGateway)
 		node.lane = New(role.env, c.config)

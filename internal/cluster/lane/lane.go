@@ -104,6 +104,7 @@ func New(env machine.Environment, config Config) *Lane {
 	l.reader = reader{laneContext: shared, lookups: &l.lookups, heads: headQueue{laneContext: shared, leader: &l.leader, sentID: firstID, answeredID: firstID}}
 	l.preparer = preparer{laneContext: shared, intake: &l.intake, lookups: &l.lookups, reader: &l.reader, locks: &l.locks, deliveries: map[uint64]*delivery{}}
 	l.preparer.longChecks = longChecker{laneContext: shared, intake: &l.intake, reader: &l.reader, ready: &l.preparer.ready}
+	l.preparer.checks.frequencies = &l.reader.frequencies
 	l.committer = committer{
 		laneContext: shared, intake: &l.intake, preparer: &l.preparer, reader: &l.reader, leader: &l.leader, chains: &l.chains, locks: &l.locks, callScopes: &l.CallScopes,
 	}

@@ -84,10 +84,8 @@ func (t *lookupTable) getHedgeDelay(class lookupClass) time.Duration {
 	return t.latencies[class].GetTimeout(minHedgeDelays[class], maxHedgeDelays[class])
 }
 
-// queueLookup starts l with the next epoch. Its set belongs to the current topology.
-func (t *lookupTable) queueLookup(l *lookup) {
-	l.layoutVersion, t.unsent = t.topology.layoutVersion, append(t.unsent, l)
-}
+// queueLookup starts l with the next epoch. Its set belongs to the topology with l.layoutVersion.
+func (t *lookupTable) queueLookup(l *lookup) { t.unsent = append(t.unsent, l) }
 
 // openLookup chooses l.peer, to which the caller sends the first copy.
 func (t *lookupTable) openLookup(l *lookup) {

@@ -2,7 +2,6 @@ package lane
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"time"
 
@@ -12,8 +11,6 @@ import (
 )
 
 // This file merges and decodes the replies of a read. A large page is built outside the lane.
-
-var errPayloadMissing = errors.New("no replica has returned its payload")
 
 // pageDraft collects the replies for one page.
 type pageDraft struct {
@@ -30,7 +27,6 @@ type pageDraft struct {
 	maySplitAppend           bool
 	replies                  []*protocol.EventReply
 	pendingCount, eventCount int
-	hasRequestedPayloads     bool
 }
 
 func (d *pageDraft) getMaxBytes() int { return min(cmp.Or(d.strictBytes, pageBytes), pageBytes) }
@@ -103,7 +99,7 @@ func (d *pageDraft) mergeMatches() []match {
 			case !d.containsPosition(next.position):
 			case !isDense:
 				matches = append(matches, next)
-			case !event.IsRemote || matches[next.position-d.after-1].position == 0:
+			default:
 				matches[next.position-d.after-1] = next
 			}
 		}
@@ -114,24 +110,13 @@ func (d *pageDraft) mergeMatches() []match {
 	if isDense {
 		matches = slices.DeleteFunc(matches, func(m match) bool { return m.position == 0 })
 	} else {
-		slices.SortFunc(matches, func(a, b match) int { return cmp.Or(cmp.Compare(a.position, b.position), d.compareLocations(a, b)) })
+		slices.SortFunc(matches, func(a, b match) int { return cmp.Compare(a.position, b.position) })
 		matches = slices.CompactFunc(matches, func(a, b match) bool { return a.position == b.position })
 	}
 	if d.request.Backwards {
 		slices.Reverse(matches)
 	}
 	return matches
-}
-
-// compareLocations sorts a match that has its payload before one that names its home.
-func (d *pageDraft) compareLocations(a, b match) int {
-	switch isRemote := d.replies[a.replyIndex].Events[a.eventIndex].IsRemote; {
-	case isRemote == d.replies[b.replyIndex].Events[b.eventIndex].IsRemote:
-		return 0
-	case isRemote:
-		return 1
-	}
-	return -1
 }
 
 // buildPage returns whole appends, unless the request's limit cuts the last one. It
@@ -248,8 +233,8 @@ func newItemReader(reply *protocol.EventReply) *itemReader {
 }
 
 func (r *itemReader) readItem(location *protocol.EventLocation) (item format.Item, err error) {
-	if location.IsRemote || int(location.Chunk) >= len(r.chunks) {
-		return item, errPayloadMissing
+	if int(location.Chunk) >= len(r.chunks) {
+		return item, format.ErrCorrupt
 	}
 	found := &r.ranges[location.Chunk]
 	if found.end == 0 {

@@ -117,7 +117,10 @@ func (p *preparer) finishChecks(e *epoch, set *replicaSet, checks *setChecks, me
 	for _, waiter := range checks.waiters {
 		if r := e.rows[waiter.rowIndex]; r != nil {
 			guard, result := &r.commit.Guards[waiter.guardIndex], &reply.Totals[waiter.totalIndex]
-			if r.addTotal(waiter.guardIndex, result, cmp.Or(result.Resume, reply.Covered)); result.Resume != 0 && !r.hasConflict {
+			if !result.IsDeclined {
+				r.addTotal(waiter.guardIndex, result, cmp.Or(result.Resume, reply.Covered))
+			}
+			if (result.IsDeclined || result.Resume != 0) && !r.hasConflict {
 				p.longChecks.addGuard(attempt{e, waiter.rowIndex}, waiter.guardIndex)
 			}
 			if r.pendingCheckCount--; len(guard.Item.Tags) == 1 {

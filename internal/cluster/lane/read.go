@@ -107,7 +107,6 @@ func (q *pageQuery) continueSources() {
 			q.sendRequest(next.request, next.set, next.skipCovered)
 		}
 	}
-	d.hasRequestedPayloads = false
 	q.advanceRead()
 }
 
@@ -146,12 +145,6 @@ func (q *pageQuery) advanceRead() {
 	if d.pendingCount > 0 {
 		return
 	}
-	if !d.hasRequestedPayloads {
-		d.hasRequestedPayloads = true
-		if q.requestPayloads(); d.pendingCount > 0 {
-			return
-		}
-	}
 	var page *dcb.ReadPage
 	var err *dcb.Error
 	histories, historyID := q.history.restore.Histories, q.topology.historyID
@@ -168,33 +161,5 @@ func (q *pageQuery) advanceRead() {
 		answerPage()
 	} else {
 		q.env.RunInBackground(func() { bulk.Run(buildPage) }, answerPage)
-	}
-}
-
-// requestPayloads asks the homes for the matches whose payloads the first replies lack.
-func (q *pageQuery) requestPayloads() {
-	d, positions, requestCount := q.draft, make([][]uint64, len(q.topology.sets)), 0
-	covered := d.cutToSources()
-	for _, reply := range d.replies {
-		for _, event := range reply.Events {
-			if event.IsRemote && int(event.Home) < len(q.topology.locations) && covered.containsPosition(event.Position) {
-				index := q.topology.locations[event.Home].set.index
-				if positions[index] = append(positions[index], event.Position); len(positions[index]) == 1 {
-					requestCount++
-				}
-			}
-		}
-	}
-	for index, set := range q.topology.sets {
-		if len(positions[index]) > 0 {
-			slices.Sort(positions[index])
-			request := q.newRequest(requestCount)
-			request.Homes, request.Positions = set.partitions, slices.Compact(positions[index])
-			q.sendRequest(request, set, func(reply *protocol.EventReply) {
-				if reply.Status == protocol.LookupPartial {
-					d.truncateAt(reply.Covered)
-				}
-			})
-		}
 	}
 }

@@ -14,8 +14,9 @@ import (
 // reader owns the queries. They are few beside the appends, so each is an object.
 type reader struct {
 	*laneContext
-	lookups *lookupTable
-	heads   headQueue
+	lookups     *lookupTable
+	heads       headQueue
+	frequencies tagFrequencies
 }
 
 // query is a read, a count or a key lookup.
@@ -91,7 +92,7 @@ func (r *reader) findKeyUse(key protocol.Fingerprint, through uint64, timeoutAt 
 // requestEvents sets the ID of request, and sends it with the next epoch.
 func (r *reader) requestEvents(request *protocol.EventRequest, set *replicaSet, class lookupClass, done func(*protocol.EventReply, *dcb.Error)) {
 	request.ID = r.lookups.takeID()
-	r.lookups.queueLookup(&lookup{request: request, id: request.ID, set: set, class: class, done: func(message protocol.Message, err *dcb.Error) {
+	r.lookups.queueLookup(&lookup{request: request, id: request.ID, set: set, layoutVersion: r.topology.layoutVersion, class: class, done: func(message protocol.Message, err *dcb.Error) {
 		reply, _ := message.(*protocol.EventReply)
 		done(reply, err)
 	}})

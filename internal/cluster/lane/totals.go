@@ -10,8 +10,12 @@ import (
 // This file sums items over a fixed range of positions, for counts and for the guards that one reply cannot check.
 // An item without tags needs every replica set, and a long one several replies.
 
-// maxRequestQueries bounds what one request costs a replica, and its size. The unit is one name on one partition.
-const maxRequestQueries = 1024
+const (
+	// maxRequestQueries bounds what one request costs a replica, and its size. The unit is one name on one partition.
+	maxRequestQueries = 1024
+	// maxLongTotals share a request.
+	maxLongTotals = 2
+)
 
 // rangeTotal is the total of item in (after, totalQuery.through].
 type rangeTotal struct {
@@ -37,8 +41,11 @@ type totalQuery struct {
 
 // totalPart is what one replica set still has to add to totals[index].
 type totalPart struct {
-	index int
-	after uint64
+	index   int
+	after   uint64
+	serving tagChoice
+	// isCounted is set once the tags of the item were counted for this part.
+	isCounted bool
 }
 
 // sumTotals fills the results of q, and then calls q.done, at once if it needs no lookup.
@@ -48,73 +55,130 @@ func (r *reader) sumTotals(q *totalQuery) {
 }
 
 func (r *reader) startTotalRound(q *totalQuery) {
-	parts := make([][]totalPart, len(r.topology.sets))
+	var parts []totalPart
 	for index := range q.totals {
 		total := &q.totals[index]
-		total.result = protocol.TotalResult{}
-		for _, set := range r.topology.sets {
-			if total.after < q.through && (len(total.item.Tags) == 0 || set == r.topology.findSet(total.item.Tags[0])) {
-				parts[set.index] = append(parts[set.index], totalPart{index, total.after})
-			}
+		if total.result = (protocol.TotalResult{}); total.after < q.through {
+			parts = append(parts, totalPart{index: index, after: total.after, serving: r.frequencies.findRarestTag(total.item.Tags)})
 		}
 	}
-	q.round, q.pendingCount = q.round+1, 0
-	for _, set := range r.topology.sets {
-		r.requestTotals(q, set, parts[set.index], readClass)
-	}
-	if q.pendingCount == 0 {
+	q.round, q.pendingCount = q.round+1, 1
+	r.distributeParts(q, parts, false)
+	q.finishStep()
+}
+
+func (q *totalQuery) finishStep() {
+	if q.pendingCount--; q.pendingCount == 0 {
 		q.done(nil)
+	}
+}
+
+// distributeParts requests each of parts from the sets that have its events.
+func (r *reader) distributeParts(q *totalQuery, parts []totalPart, isLong bool) {
+	bySet := make([][]totalPart, len(r.topology.sets))
+	for _, part := range parts {
+		sets := r.topology.sets
+		if tags := q.totals[part.index].item.Tags; len(tags) > 0 {
+			sets = sets[r.topology.findSet(tags[part.serving.index]).index:][:1]
+		}
+		for _, set := range sets {
+			bySet[set.index] = append(bySet[set.index], part)
+		}
+	}
+	for _, set := range r.topology.sets {
+		r.requestTotals(q, r.topology, set, bySet[set.index], isLong)
 	}
 }
 
 // requestTotals has one request for parts outstanding at a time, so that a large query does not stand before the lookups of others.
-func (r *reader) requestTotals(q *totalQuery, set *replicaSet, parts []totalPart, class lookupClass) {
+func (r *reader) requestTotals(q *totalQuery, t *topology, set *replicaSet, parts []totalPart, isLong bool) {
 	if len(parts) == 0 {
 		return
 	}
-	request, round := &protocol.EpochRequest{ID: r.lookups.takeID(), MinApplied: q.through, Through: q.through}, q.round
-	for queryCount := 0; len(request.Totals) < len(parts) && queryCount < maxRequestQueries; {
+	request, round, class := &protocol.EpochRequest{ID: r.lookups.takeID(), MinApplied: q.through, Through: q.through, IsLong: isLong}, q.round, readClass
+	maxCount := len(parts)
+	if isLong {
+		maxCount, class = min(maxCount, maxLongTotals), longClass
+	}
+	for queryCount := 0; len(request.Totals) < maxCount && queryCount < maxRequestQueries; {
 		part := parts[len(request.Totals)]
 		item := &q.totals[part.index].item
 		if queryCount += len(item.Tags) + len(item.Types); len(item.Tags) == 0 {
-			request.Homes, queryCount = set.partitions, queryCount+max(1, len(item.Types))*len(r.topology.locations)/len(r.topology.sets)
+			request.Homes, queryCount = set.partitions, queryCount+max(1, len(item.Types))*len(t.locations)/len(t.sets)
 		}
-		request.Totals = append(request.Totals, protocol.TotalLookup{After: part.after, TagCount: uint16(len(item.Tags)), TypeCount: uint16(len(item.Types))})
-		request.Names = append(append(request.Names, convertNames(item.Tags)...), convertNames(item.Types)...)
+		addTotalLookup(request, item, part.serving, part.after)
 	}
 	q.pendingCount++
-	r.lookups.queueLookup(&lookup{request: request, id: request.ID, set: set, class: class, done: func(message protocol.Message, err *dcb.Error) {
+	r.lookups.queueLookup(&lookup{request: request, id: request.ID, set: set, layoutVersion: t.layoutVersion, class: class, done: func(message protocol.Message, err *dcb.Error) {
 		reply, _ := message.(*protocol.EpochReply)
 		if err == nil {
 			err = checkReplyShape(request, reply)
 		}
-		switch {
-		case q.round != round:
-		case !q.shouldContinue():
-			q.round++
-		case err == errMapChanged && r.now-q.progressedAt < replicaTimeout:
-			r.startTotalRound(q)
-		case err != nil:
-			q.round++
-			q.done(err)
-		default:
-			q.progressedAt = r.now
-			r.addTotals(q, set, parts, reply.Totals)
+		if r.continueRound(q, round, err) {
+			r.requestTotals(q, t, set, r.addTotals(q, parts, reply.Totals, isLong), isLong)
+			q.finishStep()
 		}
 	}})
 }
 
-// addTotals takes the results of the first of parts.
-func (r *reader) addTotals(q *totalQuery, set *replicaSet, parts []totalPart, results []protocol.TotalResult) {
-	rest, class := parts[len(results):], readClass
+// continueRound reports whether round goes on after a step that ended with err, which may be nil.
+func (r *reader) continueRound(q *totalQuery, round int, err *dcb.Error) bool {
+	switch {
+	case q.round != round:
+	case !q.shouldContinue():
+		q.round++
+	case err == errMapChanged && r.now-q.progressedAt < replicaTimeout:
+		r.startTotalRound(q)
+	case err != nil:
+		q.round++
+		q.done(err)
+	default:
+		q.progressedAt = r.now
+		return true
+	}
+	return false
+}
+
+// addTotals takes the results of the first of parts, and returns those that the same series of requests still has to sum.
+func (r *reader) addTotals(q *totalQuery, parts []totalPart, results []protocol.TotalResult, isLong bool) []totalPart {
+	rest := parts[len(results):]
+	var long, uncounted []totalPart
 	for index, result := range results {
-		sum := &q.totals[parts[index].index].result
-		if sum.Total, sum.Position = sum.Total.Add(result.Total), max(sum.Position, result.Position); result.Resume != 0 {
-			rest, class = append(rest, totalPart{parts[index].index, result.Resume}), longClass
+		part := parts[index]
+		sum := &q.totals[part.index].result
+		sum.Total, sum.Position, part.after = sum.Total.Add(result.Total), max(sum.Position, result.Position), max(part.after, result.Resume)
+		switch {
+		case !result.IsDeclined && result.Resume == 0:
+		case isLong:
+			rest = append(rest, part)
+		case part.isCounted:
+			long = append(long, part)
+		default:
+			uncounted = append(uncounted, part)
 		}
 	}
-	r.requestTotals(q, set, rest, class)
-	if q.pendingCount--; q.pendingCount == 0 {
-		q.done(nil)
+	if len(long) > 0 {
+		r.distributeParts(q, long, true)
 	}
+	if len(uncounted) > 0 {
+		r.chooseRarerTags(q, uncounted)
+	}
+	return rest
+}
+
+func (r *reader) chooseRarerTags(q *totalQuery, parts []totalPart) {
+	items, round := make([]protocol.Item, len(parts)), q.round
+	for index, part := range parts {
+		items[index] = q.totals[part.index].item
+	}
+	q.pendingCount++
+	r.countTags(items, q.through, func() bool { return r.continueRound(q, round, nil) }, func(choices []tagChoice, err *dcb.Error) {
+		if r.continueRound(q, round, err) {
+			for index := range parts {
+				parts[index].serving, parts[index].isCounted = choices[index], true
+			}
+			r.distributeParts(q, parts, false)
+			q.finishStep()
+		}
+	})
 }

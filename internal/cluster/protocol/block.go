@@ -16,6 +16,8 @@ type EpochRequest struct {
 	MinApplied uint64
 	// Through, unless 0, is the position at which all totals end. It must not exceed MinApplied.
 	Through uint64
+	// IsLong makes the lookups wait behind others, and lets a total of several tags go much further.
+	IsLong bool
 	// Homes selects the events of the totals without tags.
 	Homes PartitionSet
 	// Homes, Keys and the first tag of each total belong to partitions that the node hosts.
@@ -29,6 +31,8 @@ type EpochRequest struct {
 type TotalLookup struct {
 	After               uint64
 	TagCount, TypeCount uint16
+	// MayDecline says that the first of several tags is only presumed to be rare.
+	MayDecline bool
 }
 
 // EpochReply answers an EpochRequest. Every request gets an acknowledgment, and one with lookups also
@@ -62,6 +66,8 @@ type TotalResult struct {
 	Position uint64
 	// Resume, unless 0, is the position above After at which a long total has stopped. A further request may continue there.
 	Resume uint64
+	// IsDeclined replaces the other fields: the first of several tags has too many events for a request without IsLong.
+	IsDeclined bool
 }
 
 // EventRequest reads committed events in (After, Through]. It waits until the node has applied Through.
@@ -76,11 +82,11 @@ type EventRequest struct {
 	Types []format.Fingerprint
 	// Tags, unless empty, selects the events with all of them. The node hosts the partition of the first.
 	Tags []format.Fingerprint
+	// MayDecline allows LookupTooCommon if the first of several Tags is not rare.
+	MayDecline bool
 	// Without Tags, Homes selects the rows with one of these homes, all of which the node hosts.
 	Homes PartitionSet
-	// Positions, unless empty, restricts a read without Tags to these. It is in ascending order.
-	Positions []uint64
-	// Group, if set, restricts a read without Tags and Positions to the events of one member.
+	// Group, if set, restricts the read to the events of one member.
 	Group *dcb.Group
 	// SelectsAppends makes a read with only Homes return the appends whose first position is in the range. Each is whole, and
 	// starts with its header item, at that position.
@@ -112,9 +118,6 @@ type EventLocation struct {
 	// Chunk is an index into EventReply.Chunks, and Item the ordinal in that chunk.
 	Chunk uint32
 	Item  uint8
-	// IsRemote replaces Chunk and Item with Home: only that partition has the payload.
-	IsRemote bool
-	Home     PartitionID
 }
 
 // SpanRequest asks a peer for the appends of Partitions in (After, Through] that it has applied.

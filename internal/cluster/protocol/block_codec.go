@@ -19,6 +19,7 @@ func (m *EpochRequest) Code(c *Codec) {
 	CodeBytes(c, &m.Block)
 	c.Uvarint(&m.MinApplied)
 	c.Uvarint(&m.Through)
+	c.Bool(&m.IsLong)
 	m.Homes.Code(c)
 	codeFingerprintColumn(c, &m.Keys)
 	CodeSlice(c, &m.Totals, (*TotalLookup).Code)
@@ -30,6 +31,7 @@ func (l *TotalLookup) Code(c *Codec) {
 	c.Position(&l.After)
 	CodeUint(c, &l.TagCount)
 	CodeUint(c, &l.TypeCount)
+	c.Bool(&l.MayDecline)
 }
 
 // Code implements Codable.
@@ -56,6 +58,7 @@ func (r *TotalResult) Code(c *Codec) {
 	(*Total)(&r.Total).Code(c)
 	c.Uvarint(&r.Position)
 	c.Uvarint(&r.Resume)
+	c.Bool(&r.IsDeclined)
 }
 
 // Code implements Codable.
@@ -63,13 +66,12 @@ func (m *EventRequest) Code(c *Codec) {
 	c.Uvarint(&m.ID)
 	c.Position(&m.Through)
 	c.Position(&m.After)
-	c.Bool(&m.IsBackward, &m.SelectsAppends)
+	c.Bool(&m.IsBackward, &m.MayDecline, &m.SelectsAppends)
 	CodeUint(c, &m.MaxEvents)
 	CodeUint(c, &m.MaxBytes)
 	codeFingerprintColumn(c, &m.Types)
 	codeFingerprintColumn(c, &m.Tags)
 	m.Homes.Code(c)
-	CodeSlice(c, &m.Positions, func(position *uint64, c *Codec) { c.Position(position) })
 	CodeOptional(c, &m.Group, codeGroup)
 	CodeOptional(c, &m.Key, func(key *format.Fingerprint, c *Codec) { (*Fingerprint)(key).Code(c) })
 }
@@ -91,8 +93,6 @@ func (l *EventLocation) Code(c *Codec) {
 	c.Timestamp(&l.Timestamp)
 	CodeUint(c, &l.Chunk)
 	c.codeByte(&l.Item)
-	c.Bool(&l.IsRemote)
-	l.Home.Code(c)
 }
 
 // Code implements Codable.

@@ -7,6 +7,8 @@
 package node
 
 import (
+	"time"
+
 	"github.com/wildgate/tagstore/internal/cluster/blockstore"
 	"github.com/wildgate/tagstore/internal/cluster/conversion"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
@@ -16,8 +18,11 @@ func init() {
 	// One lane carries several hundred thousand appends a second, and each further one adds frames and syncs.
 	// The threads of a node are then often idle, which is when raw system calls gain.
 	coresPerLane, usesRawSyscalls = 24, true
-	openStorage = func(_ *Node, env machine.Environment, config blockstore.Config) (storageMachine, error) {
+	openStorage = func(n *Node, env machine.Environment, config blockstore.Config) (storageMachine, error) {
+		config.Index.MemoryBytes, config.Sleep = config.MemoryBytes*2/3+getMappedBytes(n.config.MemoryBytes), time.Sleep
 		return conversion.NewStore(env, config)
 	}
+	// The index maps no file, and has that share of the memory in the heap.
+	getUncountedBytes = func(int64) int64 { return 0 }
 	checkUpgradeSpace = conversion.CheckSpace
 }

@@ -59,10 +59,12 @@ func getCacheableLogBytes() int64 {
 	return min(prefault.GetAvailableBytes()/availableMemoryDivisor, maxBytes)
 }
 
-// getRuntimeBytes excludes what the Go runtime does not count. The kernel maps up
+// getUncountedBytes is the index's memory outside the Go runtime. The kernel maps up
 // to a quarter more of the index files than is read, around each page fault.
+var getUncountedBytes = func(memoryBytes int64) int64 { return getMappedBytes(memoryBytes) * 5 / 4 }
+
 func getRuntimeBytes(memoryBytes int64) int64 {
-	return memoryBytes - getMappedBytes(memoryBytes)*5/4 - executableBytes
+	return memoryBytes - getUncountedBytes(memoryBytes) - executableBytes
 }
 
 // getDefaultMemoryBytes leaves a quarter of a control group's limit to the page cache and the socket buffers, which that limit includes.

@@ -178,7 +178,7 @@ func (w *onSale) drawBatch() {
 			tags = append(tags, newName(spacePromo+w.promos.drawRank(w.random)))
 		}
 		// The locator and the timestamp grow as those of a log with 300 bytes per purchase, at 300,000 purchases a second.
-		match := Match{w.head, int64(w.head / 300 * 1000), w.head/16*4800<<9 | w.head%16<<1}
+		match := Match{w.head, int64(w.head / 300 * 1000), w.head/16*4800<<8 | w.head%16}
 		w.events = append(w.events, Event{match, int(tags[int(w.head)%len(tags)].High % 64), w.types[0], 1 + w.random.Int64N(4), tags})
 		if key := newName(spaceKey + w.head); isHosted(key) {
 			w.keys, w.names = append(w.keys, Key{key, KeyResult{Position: w.head, Digest: w.random.Uint64()}}), append(w.names, key)
@@ -268,7 +268,7 @@ func (w *onSale) measureScans(b *testing.B, name string, after uint64, isBackwar
 		batch, buffer := drawHosted(func() []Fingerprint { return []Fingerprint{w.drawShow()} }), make([]Match, 1)
 		return func() (err error) {
 			for index := 0; index < len(batch) && err == nil; index++ {
-				_, _, err = w.index.Scan(ScanQuery{Query{batch[index], w.types, after}, w.head, 1, isBackward}, buffer[:0])
+				_, _, err = w.index.Scan(ScanQuery{Query{Tags: batch[index], Types: w.types, After: after}, w.head, 1, isBackward}, buffer[:0])
 			}
 			return err
 		}

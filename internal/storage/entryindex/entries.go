@@ -53,6 +53,10 @@ type Match struct {
 type Query struct {
 	Tags, Types []Fingerprint
 	After       uint64
+	// MaxPostings, unless 0, bounds the work for several tags, after which a result is partial.
+	// With MayDecline it also applies to the memtables, and a scan that reaches it is declined, as is a total that does so there.
+	MaxPostings int32
+	MayDecline  bool
 }
 
 // TotalResult describes the events that a query selects.

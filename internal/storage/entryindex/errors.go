@@ -45,6 +45,7 @@ func classifyReadError(partition int, path string, err error) error {
 }
 
 var (
+	errDeclined    = errors.New("query needs more than its MaxPostings in a memtable")
 	errJobCanceled = errors.New("index job was canceled")
 	errJobNotRun   = errors.New("index job was finished without having run")
 )

@@ -30,7 +30,7 @@ const (
 	DefaultBlockBytes       = 2048
 	DefaultMergeFanIn       = 16
 	DefaultMaxRoutingTables = 3
-	DefaultMaxScanPostings  = 16384
+	DefaultMaxScanPostings  = 65536
 )
 
 const (
@@ -61,7 +61,7 @@ type Config struct {
 	MergeFanIn int
 	// MaxRoutingTables is the number of routing tables that a partition keeps, and that a lookup probes.
 	MaxRoutingTables int
-	// MaxScanPostings bounds the postings that a scan visits for each type.
+	// MaxScanPostings bounds the postings that a scan visits for each type, and Query.MaxPostings.
 	MaxScanPostings int
 }
 

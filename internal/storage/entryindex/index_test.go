@@ -1,7 +1,6 @@
 package entryindex
 
 import (
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -179,17 +178,18 @@ func TestSparseRoutesOfManyRunsFitTheirPages(t *testing.T) {
 func TestLimitedTotalsContinueWhereTheyStopped(t *testing.T) {
 	t.Parallel()
 	f := newUniformFixture(t, 0)
-	f.config.MaxScanPostings, f.config.BlockBytes = 100, 1
+	f.config.BlockBytes = 1
 	f.reopenIndex()
 	f.applyEvents(1000, func(uint64) Event { return Event{Tags: f.tags[:2]} })
 	f.flushAll()
 	results := make([]PartialTotal, 1)
 	for _, expected := range []PartialTotal{
-		{TotalResult{format.Total{Count: 500, QuantityLow: 1000}, 500}, 500}, {TotalResult{format.Total{Count: 1000, QuantityLow: 2000}, 1000}, 0},
+		{TotalResult{format.Total{Count: 500, QuantityLow: 1000}, 500}, 500, false}, {TotalResult{format.Total{Count: 1000, QuantityLow: 2000}, 1000}, 0, false},
 	} {
 		r := f.index.OpenReader()
-		r.AddTotals([]Query{{Tags: f.tags[:2]}}, f.head, results)
-		require.NoError(t, errors.Join(r.Run(450), r.Close()))
+		r.AddTotals([]Query{{Tags: f.tags[:2], MaxPostings: 500}}, f.head, results)
+		r.Run()
+		require.NoError(t, r.Close())
 		require.Equal(t, expected, results[0])
 	}
 }

@@ -52,8 +52,15 @@ func (l *matchList) sumAbove(position uint64) TotalResult {
 func (x *searcher) listMatches(m *memtable, query *Query, after uint64, maxSteps int) (*matchList, error) {
 	list := &x.list
 	*list = matchList{items: list.items[:0], through: after}
+	mayDecline := query.MayDecline && len(query.Tags) > 1
+	if mayDecline {
+		maxSteps = x.getMaxPostings(query)
+	}
 	if isComplete, err := x.extendList(list, m, query, maxSteps); isComplete || err != nil {
 		return list, err
+	}
+	if mayDecline && m.lists.byName[computeQueryName(query, 0)] == nil {
+		return nil, errDeclined
 	}
 	if m.lists.byName == nil || m.lists.byteCount > int(m.end) {
 		m.lists = matchLists{byName: map[Fingerprint]*matchList{}}

@@ -32,6 +32,14 @@ func (x *Index) initializeSearcher(s *searcher) {
 	s.termReader.pages, s.entryReader.pages = &s.pageReader, &s.pageReader
 }
 
+// getMaxPostings returns the bound of one step of query.
+func (x *searcher) getMaxPostings(query *Query) int {
+	if query.MaxPostings == 0 || len(query.Tags) == 1 {
+		return x.maxScanPostings
+	}
+	return min(x.maxScanPostings, int(query.MaxPostings))
+}
+
 // Reader splits lookups between the index's owner and another goroutine. The Add methods answer from memory, and leave
 // what needs a file to Run. All results hold for the positions that were applied at their Add, whatever the index does
 // until Close. They follow OpenReader directly, and their arguments must not change until Close. After an error, no result is valid.
@@ -43,6 +51,7 @@ type Reader struct {
 	coldKeys   []coldKey
 	coldTotals []coldTotal
 	coldScans  []coldScan
+	hasRun     bool
 	err        error
 }
 
@@ -64,25 +73,28 @@ func (r *Reader) IsComplete() bool {
 	return r.err != nil || len(r.coldKeys)+len(r.coldTotals)+len(r.coldScans) == 0
 }
 
-// Run completes the results, and may be called on any goroutine. A total of several tags stops after about maxPostings.
-func (r *Reader) Run(maxPostings int) error {
+// Run completes the results, and may be called on any goroutine.
+func (r *Reader) Run() {
 	for index := 0; index < len(r.coldKeys) && r.err == nil; index++ {
 		r.err = r.completeKey(&r.coldKeys[index])
 	}
 	for index := 0; index < len(r.coldTotals) && r.err == nil; index++ {
-		r.err = r.completeTotal(&r.coldTotals[index], maxPostings)
+		r.err = r.completeTotal(&r.coldTotals[index])
 	}
 	for index := 0; index < len(r.coldScans) && r.err == nil; index++ {
 		r.err = r.completeScan(&r.coldScans[index])
 	}
-	return r.err
+	r.hasRun = true
 }
 
-// Close caches what r has read, and returns its first error.
+// GetError returns the first error. It may be called where Run may be.
+func (r *Reader) GetError() error { return r.err }
+
+// Close caches what r has read, and returns its first error. It may replace Run, if nobody needs the results.
 func (r *Reader) Close() error {
 	x, err := r.index, r.err
 	for index := range r.coldTotals {
-		if total := &r.coldTotals[index]; total.isCacheable && err == nil {
+		if total := &r.coldTotals[index]; total.isCacheable && r.hasRun && err == nil {
 			x.cacheTotal(total.shard, &total.totalLookup)
 		}
 	}
@@ -97,7 +109,7 @@ func (r *Reader) Close() error {
 	x.openReaders = slices.DeleteFunc(x.openReaders, func(number uint64) bool { return number == r.number })
 	x.mayNeedMaintenance = x.mayNeedMaintenance || r.number <= x.retiredAt
 	if clear(r.coldScans); len(x.freeReaders) < maxFreeReaders {
-		r.coldKeys, r.coldTotals, r.coldScans, r.err = r.coldKeys[:0], r.coldTotals[:0], r.coldScans[:0], nil
+		r.coldKeys, r.coldTotals, r.coldScans, r.hasRun, r.err = r.coldKeys[:0], r.coldTotals[:0], r.coldScans[:0], false, nil
 		x.freeReaders = append(x.freeReaders, r)
 	}
 	return err
@@ -120,7 +132,7 @@ func (x *Index) hasReaderSince(number uint64) bool {
 func (x *Index) runReader(addLookups func(*Reader)) error {
 	r := x.OpenReader()
 	addLookups(r)
-	_ = r.Run(math.MaxInt) // Close returns the error.
+	r.Run()
 	return r.Close()
 }
 

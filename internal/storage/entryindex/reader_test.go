@@ -1,7 +1,6 @@
 package entryindex
 
 import (
-	"math"
 	"slices"
 	"syscall"
 	"testing"
@@ -16,19 +15,19 @@ import (
 // openReader has one total and one scan.
 type openReader struct {
 	*Reader
-	query       ScanQuery
-	overrun     uint64
-	maxPostings int
-	hasRun      bool
-	totals      [1]PartialTotal
-	scan        ScanResult
+	query   ScanQuery
+	overrun uint64
+	hasRun  bool
+	totals  [1]PartialTotal
+	scan    ScanResult
 }
 
 func (f *fixture) openRandomReader() *openReader {
 	query := drawElement(f.random, f.drawQuery(), drawElement(f.random, f.queries...))
+	query.MaxPostings, query.MayDecline = drawElement[int32](f.random, 1, 30, 0), f.random.IntN(3) == 0
 	applied := f.getAppliedPosition(query.Tags[0])
 	r := &openReader{
-		Reader: f.index.OpenReader(), maxPostings: drawElement(f.random, 1, 30, math.MaxInt), overrun: drawElement[uint64](f.random, 0, 5),
+		Reader: f.index.OpenReader(), overrun: drawElement[uint64](f.random, 0, 5),
 		query: ScanQuery{query, drawElement(f.random, applied, f.random.Uint64N(applied+1)), drawElement(f.random, 1, 3, 1000), f.random.IntN(2) == 0},
 	}
 	r.AddTotals([]Query{query}, r.query.Through, r.totals[:])
@@ -38,7 +37,7 @@ func (f *fixture) openRandomReader() *openReader {
 
 func (r *openReader) runReader() {
 	if !r.hasRun && !r.IsComplete() {
-		_ = r.Run(r.maxPostings) // Close returns the error.
+		r.Run()
 	}
 	r.hasRun = true
 }
@@ -49,6 +48,10 @@ func (f *fixture) finishReader(index int) {
 	r.runReader()
 	require.NoError(f.t, r.Close())
 	query, total, end := r.query, r.totals[0], r.query.Through
+	if total.IsDeclined || r.scan.IsDeclined {
+		require.True(f.t, query.MayDecline && len(query.Tags) > 1)
+		return
+	}
 	if total.Resume != 0 {
 		require.True(f.t, query.After < total.Resume && total.Resume <= end)
 		end = total.Resume
@@ -90,7 +93,7 @@ func TestOwnerReadsNoFileForLookups(t *testing.T) {
 	r.AddScan(ScanQuery{Query: Query{Tags: f.tags[:1]}, Through: f.head, MaxCount: 10}, 0, &scan)
 	require.False(t, r.IsComplete())
 	intercept = nil
-	require.NoError(t, r.Run(math.MaxInt))
+	r.Run()
 	require.NoError(t, r.Close())
 	require.Equal(t, []uint64{1, 100, 100, 10}, []uint64{keys[0].Position, totals[0].Total.Count, totals[1].Total.Count, uint64(len(scan.Matches))})
 

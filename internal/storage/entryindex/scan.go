@@ -26,7 +26,7 @@ type scan struct {
 // startScan returns a scan that is valid until the next call.
 func (x *searcher) startScan(query *Query, positions positionRange, maxCount int, isBackward bool) *scan {
 	c := &x.scan
-	*c = scan{x, query, positions, maxCount, x.maxScanPostings, isBackward, c.matches[:0], c.postings[:0]}
+	*c = scan{x, query, positions, maxCount, x.getMaxPostings(query), isBackward, c.matches[:0], c.postings[:0]}
 	return c
 }
 

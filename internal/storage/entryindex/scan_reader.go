@@ -1,6 +1,7 @@
 package entryindex
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 )
@@ -13,6 +14,8 @@ const maxEarlyMatches = 1024
 type ScanResult struct {
 	Matches []Match
 	Resume  uint64
+	// IsDeclined replaces the other fields. See Query.MayDecline.
+	IsDeclined bool
 }
 
 // coldScan is the part of a scan that lies in runs.
@@ -62,7 +65,10 @@ func (r *Reader) AddScan(query ScanQuery, overrun uint64, result *ScanResult) {
 	}
 	if recent.After < recent.Through {
 		*result, r.err = x.searcher.scanPart(s, &recent, overrun, (*scan).scanMemtables)
-		if x.collectReads(&x.searcher); result.Resume == recent.getEnd() {
+		if x.collectReads(&x.searcher); errors.Is(r.err, errDeclined) {
+			*result, r.err = ScanResult{IsDeclined: true}, nil
+			return
+		} else if result.Resume == recent.getEnd() {
 			result.Resume = query.getEnd()
 		}
 	}
@@ -80,12 +86,14 @@ func (x *searcher) completeScan(cold *coldScan) error {
 	query, result := &cold.query, cold.result
 	found, err := x.scanPart(cold.snapshot, query, cold.overrun, (*scan).scanRuns)
 	switch room := query.MaxCount - len(found.Matches); {
+	case query.MayDecline && len(query.Tags) > 1 && room > 0 && found.Resume != query.getEnd():
+		*result = ScanResult{IsDeclined: true}
 	case query.IsBackward:
-		*result = ScanResult{append(result.Matches, found.Matches...), found.Resume}
+		*result = ScanResult{Matches: append(result.Matches, found.Matches...), Resume: found.Resume}
 	case found.Resume != query.Through || room <= 0 && result.Resume != query.Through:
 		*result = found
 	case cold.overrun == 0 && len(result.Matches) > max(room, 0):
-		*result = ScanResult{append(found.Matches, result.Matches[:room]...), result.Matches[room-1].Position}
+		*result = ScanResult{Matches: append(found.Matches, result.Matches[:room]...), Resume: result.Matches[room-1].Position}
 	default:
 		result.Matches = append(found.Matches, result.Matches...)
 	}

@@ -1,6 +1,7 @@
 package entryindex
 
 import (
+	"errors"
 	"math"
 
 	"github.com/wildgate/tagstore/internal/storage/format"
@@ -14,6 +15,8 @@ type PartialTotal struct {
 	TotalResult
 	// Resume, unless 0, is the position above After at which the total has stopped.
 	Resume uint64
+	// IsDeclined replaces the other fields. See Query.MayDecline.
+	IsDeclined bool
 }
 
 // totalLookup is the state of one query of a batch.
@@ -81,7 +84,9 @@ func (r *Reader) addTotal(l *lookup, total *totalLookup, through uint64, result 
 		return nil
 	}
 	recent, err := x.searcher.sumMemtables(s, total, through)
-	if total.through < flushed && !x.excludesRuns(s, newTermRoutes(query, total.through), l.pages) {
+	if errors.Is(err, errDeclined) {
+		*result, total.query, err = PartialTotal{IsDeclined: true}, nil, nil
+	} else if total.through < flushed && !x.excludesRuns(s, newTermRoutes(query, total.through), l.pages) {
 		r.coldTotals = append(r.coldTotals, coldTotal{*total, s, s.getSnapshot(), flushed, recent, true, result})
 		total.query = nil
 	} else if *result = total.addRecent(&recent); total.cached != nil && err == nil {
@@ -177,19 +182,19 @@ func (x *Index) findCachedTotals(queries []Query, lookups []lookup, totals []tot
 	}
 }
 
-func (x *searcher) completeTotal(total *coldTotal, maxPostings int) error {
+func (x *searcher) completeTotal(total *coldTotal) error {
 	x.work = 0
-	isComplete, err := x.addRuns(total, maxPostings)
+	isComplete, err := x.addRuns(total)
 	if total.addWork(x.work); isComplete {
 		*total.result = total.addRecent(&total.recentTotal)
 	} else {
-		*total.result, total.cost = PartialTotal{total.TotalResult, total.through}, total.cost+minSavedCost
+		*total.result, total.cost = PartialTotal{TotalResult: total.TotalResult, Resume: total.through}, total.cost+minSavedCost
 	}
 	return err
 }
 
 // addRuns adds the matches in the runs to total. If it stops early, it has advanced total.through.
-func (x *searcher) addRuns(total *coldTotal, maxPostings int) (isComplete bool, err error) {
+func (x *searcher) addRuns(total *coldTotal) (isComplete bool, err error) {
 	query, selection := total.query, &x.termRuns
 	if err := x.selectRuns(total.snapshot, newTermRoutes(query, total.through), selection); err != nil {
 		return false, err
@@ -211,11 +216,10 @@ func (x *searcher) addRuns(total *coldTotal, maxPostings int) (isComplete bool, 
 			err = x.addTerms(r, total, end)
 		}
 		for len(query.Tags) > 1 && total.through < end && err == nil {
-			if x.work >= maxPostings {
+			if query.MaxPostings != 0 && x.work >= x.getMaxPostings(query) {
 				return false, nil
 			}
 			c := x.startScan(query, positionRange{total.through, end}, math.MaxInt, false)
-			c.maxPostings = min(c.maxPostings, maxPostings)
 			err = c.scanRun(r)
 			for _, match := range c.matches {
 				total.addEvent(match.Position, match.quantity)

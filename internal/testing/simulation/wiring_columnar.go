@@ -11,6 +11,7 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/lane"
 	"github.com/wildgate/tagstore/internal/cluster/replica"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
+	"github.com/wildgate/tagstore/internal/storage/entryindex"
 )
 
 // This file translates the settings, which both write paths share, for the columnar one.
@@ -21,6 +22,8 @@ func newStorage(env machine.Environment, config replica.Config) (*storageMachine
 	store, err := blockstore.New(env, blockstore.Config{
 		FS: config.FS, Directory: config.Directory, MemoryBytes: config.MemoryBytes, SegmentBytes: config.SegmentBytes,
 		MaxPendingCommits: config.MaxPendingCommits, MaxFeedLag: config.MaxFeedLag, MaxPreparedRows: config.MaxPreparedRecords, MaxTransferBytes: config.MaxTransferBytes,
+		MaxShortRead: config.MinBackgroundWork,
+		Index:        entryindex.Config{MergeFanIn: config.Index.MergeFanIn, BlockBytes: 30 * config.Index.BlockRows, MaxScanPostings: config.Index.MaxScanPostings},
 	})
 	if err != nil {
 		return nil, err

@@ -1,0 +1,96 @@
+package blockstore
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/runtime/bulk"
+)
+
+// readClass separates background reads, so that none waits behind a slower kind. See journal/columnar-reads.md.
+type readClass int
+
+const (
+	// checkClass has the lookups of appends and counts, shortClass the index and a few items, and longClass all else.
+	checkClass readClass = iota
+	shortClass
+	longClass
+	readClassCount
+)
+
+const (
+	// maxRunningReads of a class bound the disk's queue depth.
+	maxRunningReads = 32
+	// maxTaskWork is the work of the longest task, in events. maxWaitingWork bounds that of a class, and so the matches in memory.
+	maxTaskWork    = 16 << 10
+	maxWaitingWork = 128 * maxTaskWork
+)
+
+// readTask is background work for a request.
+type readTask struct {
+	receivedAt time.Duration
+	work       int
+	run        func()
+	// finish is a step of the machine. A task has not run if it has timed out or found no room.
+	finish func(hasRun bool)
+}
+
+// getDueTime lets a small task pass large ones, for up to half of their timeout.
+func (t *readTask) getDueTime() time.Duration {
+	return t.receivedAt + time.Duration(t.work)*lookupTimeout/2/maxTaskWork
+}
+
+type taskQueue struct {
+	// waiting is in order of getDueTime.
+	waiting                   []readTask
+	waitingWork, runningCount int
+}
+
+// readPool runs all reads of files that requests need.
+type readPool struct {
+	*node
+	queues [readClassCount]taskQueue
+}
+
+// hasRoom reports whether a task of class would start at once.
+func (p *readPool) hasRoom(class readClass) bool {
+	// Each running read may hold a reply, and its buffers.
+	maxCount := min(max(int(p.config.MemoryBytes/(4*maxReplyBytes)), 4), maxRunningReads)
+	if class == longClass {
+		maxCount = min(maxCount, p.config.CoreCount)
+	}
+	return p.queues[class].runningCount < maxCount
+}
+
+func (p *readPool) addTask(class readClass, task readTask) {
+	q := &p.queues[class]
+	if task.work = min(task.work, maxTaskWork); q.waitingWork+task.work > maxWaitingWork {
+		p.env.Probe("blockstore.read_refused_overloaded")
+		task.finish(false)
+		return
+	}
+	index := sort.Search(len(q.waiting), func(index int) bool { return q.waiting[index].getDueTime() > task.getDueTime() })
+	q.waiting, q.waitingWork = slices.Insert(q.waiting, index, task), q.waitingWork+task.work
+	p.startTasks(class)
+}
+
+func (p *readPool) startTasks(class readClass) {
+	for q := &p.queues[class]; len(q.waiting) > 0 && p.hasRoom(class); {
+		task := q.waiting[0]
+		if q.waiting[0], q.waiting, q.waitingWork = (readTask{}), q.waiting[1:], q.waitingWork-task.work; p.env.Now() >= task.receivedAt+lookupTimeout {
+			task.finish(false)
+			continue
+		}
+		run := task.run
+		if q.runningCount++; class == longClass {
+			p.env.Probe("blockstore.long_read")
+			run = func() { bulk.Run(task.run) }
+		}
+		p.env.RunInBackground(run, func() {
+			q.runningCount--
+			task.finish(true)
+			p.startTasks(class)
+		})
+	}
+}
