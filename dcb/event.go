@@ -13,6 +13,8 @@ type Event struct {
 	Metadata map[string]string
 	// Quantity is the amount that limits and counts sum. Nil means 1.
 	Quantity *int64
+	// Erased is set in a stored event whose Data and Metadata an erasure has removed. An append must not set it.
+	Erased bool `json:",omitzero"`
 }
 
 // GetQuantity returns Quantity, or 1 when it is nil.

@@ -15,6 +15,8 @@ type Receipt struct {
 	Result []byte
 	// CommandHash identifies the command that caused the append, or is 0.
 	CommandHash uint64
+	// IsErased is set in the result of a lookup if an erasure has removed the other fields. An append ignores it.
+	IsErased bool `json:",omitzero"`
 }
 
 // IsZero reports whether r has nothing to store.

@@ -49,6 +49,8 @@ type LockRequest struct {
 	AwaitsVerdict bool
 	// ReturnMissedEvents asks for LockGrant.Missed.
 	ReturnMissedEvents bool
+	// IncludesErasures is as in Query, for the missed events.
+	IncludesErasures bool `json:",omitzero"`
 	// ContinuesSet puts the chain's next request into one set with this one. A set enters all its queues
 	// at once, so chains that keep its locks only while they wait for the rest of it cannot deadlock.
 	ContinuesSet bool

@@ -9,8 +9,11 @@ type QueryItem struct {
 	Tags  []string `json:"tags,omitempty"`
 }
 
-// Matches reports whether event matches the item.
+// Matches reports whether event matches the item. No types or tags match a tombstone.
 func (item QueryItem) Matches(event *Event) bool {
+	if event.Type == ErasureType {
+		return len(item.Types)+len(item.Tags) == 0
+	}
 	if len(item.Types) > 0 && !slices.Contains(item.Types, event.Type) {
 		return false
 	}
@@ -25,9 +28,13 @@ func (item QueryItem) Matches(event *Event) bool {
 // Query is a disjunction of items. A query without items matches every event.
 type Query struct {
 	Items []QueryItem `json:"items"`
+	// IncludesErasures makes the query also match the tombstones of the events that its items match.
+	IncludesErasures bool `json:"includesErasures,omitzero"`
 }
 
 // Matches reports whether event matches the query.
 func (q Query) Matches(event *Event) bool {
-	return len(q.Items) == 0 || slices.ContainsFunc(q.Items, func(item QueryItem) bool { return item.Matches(event) })
+	return len(q.Items) == 0 || slices.ContainsFunc(q.Items, func(item QueryItem) bool {
+		return item.Matches(event) || q.IncludesErasures && item.MatchesErasure(event)
+	})
 }

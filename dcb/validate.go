@@ -3,6 +3,7 @@ package dcb
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"unicode/utf8"
 	"unsafe"
 )
@@ -197,6 +198,12 @@ func validateEvent(event *Event) (int, *Error) {
 	if err := validateName(event.Type); err != nil {
 		return 0, prependPath(err, ".type")
 	}
+	if event.Type == ErasureType {
+		return 0, newInvalidError(".type is %q, which only an erasure writes", ErasureType)
+	}
+	if event.Erased {
+		return 0, newInvalidError(".erased is true; only an erasure sets it")
+	}
 	if err := validateNames(event.Tags, MaxEventTags); err != nil {
 		return 0, prependPath(err, ".tags")
 	}
@@ -234,6 +241,9 @@ func validateItem(item *QueryItem) (int, *Error) {
 	}
 	if err := validateNames(item.Types, MaxItemTypes); err != nil {
 		return 0, prependPath(err, ".types")
+	}
+	if slices.Contains(item.Types, ErasureType) {
+		return 0, newInvalidError(".types has %q; set includesErasures in a query for the erased events instead", ErasureType)
 	}
 	return sumLengths(item.Types) + sumLengths(item.Tags), prependPath(validateNames(item.Tags, MaxEventTags), ".tags")
 }

@@ -30,7 +30,7 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	addCommandGroup(root, "Events", newAppendCommand(), newReadCommand(), newSubscribeCommand(), newCountCommand(), newKeyCommand())
+	addCommandGroup(root, "Events", newAppendCommand(), newReadCommand(), newSubscribeCommand(), newCountCommand(), newKeyCommand(), newEraseCommand())
 	addCommandGroup(root, "Cluster", newDevCommand(), newServeCommand(), newInitCommand(), newStatusCommand(),
 		newDrainCommand(), newRaiseVersionCommand(), newRecoverSequencerCommand(), newCertsCommand())
 	addCommandGroup(root, "Backup", newBackupCommand(), newCheckBackupCommand(), newRestoreCommand(), newCancelRestoreCommand(), newExportCommand(), newImportCommand())

@@ -18,6 +18,7 @@ import (
 
 func newSubscribeCommand() *cobra.Command {
 	var request client.SubscribeRequest
+	var includesErasures bool
 	command := &cobra.Command{
 		Use:   "subscribe",
 		Short: "Print stored and then live events as JSON Lines, until interrupted",
@@ -28,6 +29,7 @@ func newSubscribeCommand() *cobra.Command {
 	}
 	getGroup := registerGroupFlags(command)
 	configureQueryCommand(command, func(ctx context.Context, store *client.Client, query dcb.Query) error {
+		query.IncludesErasures = query.IncludesErasures || includesErasures
 		request.Query, request.Group = query, getGroup()
 		if position, isBare := cursor.ParsePosition(request.Cursor); isBare {
 			request.After, request.Cursor = position, ""
@@ -50,6 +52,7 @@ func newSubscribeCommand() *cobra.Command {
 	})
 	command.Flags().StringVar(&request.Cursor, "after", "", "start after this `cursor` or position")
 	command.Flags().BoolVar(&request.FromNow, "from-now", false, "start at the current head")
+	command.Flags().BoolVar(&includesErasures, "include-erasures", false, "also print the tombstones of the selected events")
 	command.MarkFlagsMutuallyExclusive("after", "from-now")
 	return command
 }

@@ -76,7 +76,7 @@ func (r *RestoreRequest) Validate() error {
 	case r.Timestamp < 0 || (r.Timestamp == 0) != (r.Position == 0):
 		return dcb.Errorf(dcb.CodeInvalidArgument, "position is %d and timestamp is %d; expected both 0 or both positive", r.Position, r.Timestamp)
 	}
-	return r.Append.Validate()
+	return r.Append.ValidateCopy()
 }
 
 // The calls of an Archive.

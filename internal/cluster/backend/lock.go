@@ -34,5 +34,5 @@ func GetMissedRead(request *dcb.LockRequest, grant *dcb.LockGrant) *dcb.ReadRequ
 	if after >= grant.ChangedAt {
 		return nil
 	}
-	return &dcb.ReadRequest{Query: dcb.Query{Items: []dcb.QueryItem{request.GetItem()}}, After: after, Head: grant.Position}
+	return &dcb.ReadRequest{Query: dcb.Query{Items: []dcb.QueryItem{request.GetItem()}, IncludesErasures: request.IncludesErasures}, After: after, Head: grant.Position}
 }

@@ -86,6 +86,7 @@ func (a *applier) applyCommits(g *group, commits []protocol.Commit, through uint
 			a.indexer.applyEntries(g.partitions, commits[0].Position-1)
 		}
 		a.indexer.batch.addRows(&block.Columns, block.extent, commits[0].Timestamp, rows)
+		a.erasures.addTombstones(&block.Columns, rows)
 		commits = commits[len(rows):]
 	}
 	if through > g.getApplied() {

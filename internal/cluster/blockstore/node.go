@@ -93,6 +93,7 @@ type node struct {
 	groups []*group
 
 	sizeCounter sizeCounter
+	erasures    erasureState
 
 	history historyTracker
 	// isHistoryConfirmed is set once the sequencer has accepted the history that the start has replayed.

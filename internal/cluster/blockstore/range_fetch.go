@@ -53,6 +53,8 @@ type rangeFetch struct {
 	positionRange
 	// isCopy is set for a range that no request waits for, and that is therefore paced.
 	isCopy bool
+	// minApplied is as in protocol.SpanRequest.
+	minApplied uint64
 	// requests is nil between two pieces, and until startAt. They were planned at plannedAt.
 	requests           []*setRequest
 	startAt, plannedAt time.Duration
@@ -147,7 +149,7 @@ func (c *transferClient) planRequests(f *rangeFetch) {
 	for _, set := range f.requests {
 		set.request = protocol.SpanRequest{
 			ID: c.newRequestID(), After: f.after, Through: through, Limit: f.through, Partitions: set.request.Partitions,
-			MaxBytes: uint32(max(c.maxBytes/len(f.requests), 1)), IsCopy: f.isCopy,
+			MaxBytes: uint32(max(c.maxBytes/len(f.requests), 1)), IsCopy: f.isCopy, MinApplied: f.minApplied,
 		}
 	}
 }

@@ -153,14 +153,14 @@ func (f *spanFetcher) separateFailingPartitions(g *group) bool {
 // The new spans supersede the old ones in the directory, and the index does not change. done is called when the last
 // one is in the directory, possibly before it is durable, or when all partitions have moved away.
 func (f *spanFetcher) replaceRange(partitions protocol.PartitionSet, after, through uint64, done func()) {
-	f.replacements = append(f.replacements, &replacement{rangeFetch{positionRange: positionRange{partitions, after, through}, isCopy: true}, done})
+	f.replacements = append(f.replacements, &replacement{rangeFetch{positionRange: positionRange{partitions, after, through}, isCopy: true, minApplied: f.erasures.lastTombstone}, done})
 }
 
 func (f *spanFetcher) advanceReplacements() {
 	for index := 0; index < len(f.replacements); index++ {
 		r := f.replacements[index]
 		if !isSubset(r.partitions, f.hosted) {
-			r = &replacement{rangeFetch{positionRange: positionRange{intersectSets(r.partitions, f.hosted), r.after, r.through}, isCopy: true}, r.done}
+			r = &replacement{rangeFetch{positionRange: positionRange{intersectSets(r.partitions, f.hosted), r.after, r.through}, isCopy: true, minApplied: r.minApplied}, r.done}
 			f.replacements[index] = r
 		}
 		if r.piece != nil && f.canLog() {

@@ -31,7 +31,7 @@ func (f partitionFilter) selectsKey(row *format.Row) bool {
 
 func (f partitionFilter) selectsEvents(block *format.Columns, row *format.Row) bool {
 	events := block.GetEvents(row)
-	return len(events) > 0 && (f.partitions.Contains(protocol.PartitionID(row.Home)) ||
+	return len(events) > 0 && (f.partitions.Contains(protocol.PartitionID(row.Home)) || block.Types[events[0].TypeIndex].IsErasureType() ||
 		slices.ContainsFunc(block.Tags[events[0].FirstTag:events[len(events)-1].TagEnd], f.selectsName))
 }
 
@@ -171,18 +171,21 @@ func (f partitionFilter) buildBlocks(parts []peerRow) (blocks []format.Block, er
 	return blocks, nil
 }
 
-// addMergedRow takes the longest header, of which the others are prefixes, and prefers events with their payloads. It returns the bytes of those.
+// addMergedRow prefers the header and the events of a part with payloads, since only that has the key. It returns their bytes.
 func (f partitionFilter) addMergedRow(builder *format.Builder, parts []peerRow) (byteCount int, err error) {
 	merged := format.RowHeader{Sequence: parts[0].row.Sequence}
 	var header []byte
 	var source peerRow
+	hasWholeHeader := false
 	for _, part := range parts {
 		partHeader, err := part.block.getItem(part.row.Header)
 		if err != nil {
 			return 0, err
 		}
-		if len(partHeader) > len(header) {
-			header = partHeader
+		// The parts may differ in whether their receipts are erased.
+		isWhole := part.row.EventCount > 0 && part.block.GetEvents(part.row)[0].Payload != 0
+		if isWhole && !hasWholeHeader || isWhole == hasWholeHeader && len(partHeader) > len(header) {
+			header, hasWholeHeader = partHeader, isWhole
 		}
 		if f.selectsKey(part.row) {
 			merged.HasKey, merged.Key, merged.Digest = true, part.row.Key, part.row.Digest

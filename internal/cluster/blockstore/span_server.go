@@ -70,7 +70,7 @@ func (s *spanServer) startTransfers() {
 		case t.request.IsComparison && t.request.After >= s.getApplied(t.request.Partitions):
 			s.answerAsLacking(t)
 			return true
-		case t.request.After >= min(t.request.Through, s.getApplied(t.request.Partitions)) || s.env.Now() >= t.receivedAt+lookupTimeout:
+		case t.request.After >= min(t.request.Through, s.getApplied(t.request.Partitions)) || s.mayLackTombstones(t.request) || s.env.Now() >= t.receivedAt+lookupTimeout:
 			s.refuseTransfer(t)
 			return true
 		case freeCounts[t.request.IsCopy] > 0:
@@ -79,6 +79,12 @@ func (s *spanServer) startTransfers() {
 		}
 		return false
 	})
+}
+
+// mayLackTombstones keeps an old disk from spreading what has been erased since. An append that waits for a block cannot wait for that too.
+func (s *spanServer) mayLackTombstones(request *protocol.SpanRequest) bool {
+	applied := s.getApplied(request.Partitions)
+	return applied < request.MinApplied || request.IsCopy && applied < s.getStartPosition()
 }
 
 func (s *spanServer) startTransfer(t *servedTransfer) {
@@ -110,6 +116,7 @@ func (n *node) planSpanRead(d *directory, request protocol.SpanRequest) func() (
 		request.Limit = min(request.Limit, next.through)
 	}
 	log, filter := n.log.NewSnapshot(), partitionFilter{n.view.Map.Hasher, request.Partitions}
+	mask := n.erasures.getMask()
 	maxBytes := int(min(cmp.Or(request.MaxBytes, maxReplyBytes), maxReplyBytes)) / max(len(sections), 1)
 	return func() (*protocol.SpanReply, error) {
 		replies := []*protocol.SpanReply{{After: request.After, Covered: request.After}}
@@ -121,7 +128,11 @@ func (n *node) planSpanRead(d *directory, request protocol.SpanRequest) func() (
 			}
 			replies, request.Limit = append(replies[:index], reply), reply.Covered
 		}
-		return filter.mergeReplies(replies)
+		merged, err := filter.mergeReplies(replies)
+		if err != nil {
+			return nil, err
+		}
+		return merged, mask.maskSpans(filter, merged)
 	}
 }
 

@@ -154,6 +154,9 @@ func (t *Table) removeWait(attempt protocol.AttemptID, wait *appendWait) {
 // RecordVerdict must follow every verdict. A commit must be the subject of the latest
 // call of MustWait, and the host's decided head must include it.
 func (t *Table) RecordVerdict(lease protocol.LeaseID, request *protocol.CommitRequest, verdict *protocol.Verdict) {
+	if verdict.Code == protocol.VerdictCommitted && len(request.Events) > 0 && request.Events[0].Type.IsErasureType() {
+		t.tombstonePosition = verdict.Position + uint64(len(request.Events)) - 1
+	}
 	if t.locks.count == 0 {
 		return
 	}

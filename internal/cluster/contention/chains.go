@@ -104,6 +104,10 @@ func (t *Table) startChainHold(l *lock, c *claim) {
 	if !slices.Equal(l.types, c.types) {
 		l.types, l.changedAt = c.types, l.touchedAt
 	}
+	// A lock cannot tell whether a tombstone concerns it. Its note may have the erased data.
+	if l.changedAt = max(l.changedAt, t.tombstonePosition); l.note.handoff == nil && l.note.position < t.tombstonePosition {
+		t.setNote(l, note{})
+	}
 	committedHead, decidedHead := t.host.GetHeads()
 	c.chain.changedAt, c.chain.decidedHead, c.chain.isGranted = l.changedAt, decidedHead, false
 	switch {

@@ -81,6 +81,8 @@ type Table struct {
 	setProgressTimes map[chainID]time.Duration
 	// retryHoldCount counts the locks that a retry claim holds.
 	retryHoldCount int
+	// tombstonePosition is that of the latest tombstone that this leader has accepted.
+	tombstonePosition uint64
 
 	handoffs handoffIndex
 	// handoffQueue holds the handoffs by age, also finished ones behind an unfinished one.

@@ -55,7 +55,9 @@ type row struct {
 	storingCount      uint16
 	// conditionCount guards precede those of the limits.
 	conditionCount uint16
-	keyPartition   protocol.PartitionID
+	// erasureGuardCount is 0, or half of conditionCount (erasure.go).
+	erasureGuardCount uint16
+	keyPartition      protocol.PartitionID
 	// With hasConflict, a committed event fails the guard at conflictGuard. That is never set in a chain.
 	conflictGuard uint16
 	hasConflict   bool
@@ -197,6 +199,9 @@ func (b *batch) addEvents(r *row, events []dcb.Event) {
 	for index := range events {
 		event := &events[index]
 		summary := protocol.EventSummary{Type: b.names.hashType(event.Type)[0], Tags: b.names.hashTags(event.Tags), Quantity: event.GetQuantity()}
+		if event.Type == dcb.ErasureType {
+			b.summarizeTombstone(event, &summary)
+		}
 		b.events, nameCount = append(b.events, summary), nameCount+len(summary.Tags)
 	}
 	r.commit.Events = b.events[start:]
@@ -212,6 +217,9 @@ func (b *batch) addGuards(r *row, condition *dcb.AppendCondition, limits []dcb.L
 			if condition.Chain != nil && index < len(condition.Chain.SeenCounts) {
 				guard.MaxCount = condition.Chain.SeenCounts[index]
 			}
+		}
+		if query := &condition.FailIfEventsMatch; query.IncludesErasures && len(query.Items) > 0 {
+			b.addErasureGuards(r, start)
 		}
 	}
 	r.conditionCount = uint16(len(b.guards) - start)
@@ -247,6 +255,9 @@ func (b *batch) addPayload(r *row, key string, request *dcb.AppendRequest) {
 		r.contentDigest = b.computeContentDigest(request.Events)
 	}
 	summary := protocol.RecordSummary{EventCount: uint32(len(request.Events)), ContentDigest: r.contentDigest, Receipt: request.Receipt}
+	if summary.Receipt.IsErased = slices.ContainsFunc(request.Events, func(event dcb.Event) bool { return event.Erased }); summary.Receipt.IsErased {
+		summary.ContentDigest, summary.Receipt = protocol.LostContentDigest, dcb.Receipt{IsErased: true}
+	}
 	b.payload = protocol.AppendRowSummary(b.payload, &summary, r.commit.Digest)
 	r.summaryBytes, b.payload = int32(len(b.payload)-start), append(b.payload, key...)
 	r.header = b.payload[start:]
@@ -277,6 +288,11 @@ func (b *batch) addParticipants(r *row) {
 	for index := range r.commit.Events {
 		for _, tag := range r.commit.Events[index].Tags {
 			addPartition(hasher.GetPartition(tag))
+		}
+	}
+	if r.hasTombstones() {
+		for partition := range hasher.PartitionCount {
+			addPartition(protocol.PartitionID(partition))
 		}
 	}
 	r.keyPartition = hasher.GetPartition(r.commit.Key)

@@ -243,7 +243,7 @@ func (t *contentionTable) refuseConflict(r *row, guardIndex int) {
 	}
 	item.refusedAt = t.now
 	t.recordMatch(item, position)
-	conflict := translate.NewConflictError(guardIndex, position, t.history.getToken())
+	conflict := translate.NewConflictError(r.getItemIndex(guardIndex), position, t.history.getToken())
 	// Rows that only read the item do not refuse each other, and a chain queues for the lock instead.
 	conflict.RetryAfter = t.chooseRetryDelay(item, !r.isInChain() && r.findOwnMatch(guardIndex) >= 0)
 	isDelayed := known != nil && r.batch.Caller.MayRead && t.claimForRetry(r, guardIndex, item, conflict)

@@ -134,6 +134,8 @@ type SpanRequest struct {
 	// IsComparison asks also for rows that the peer has not compared yet. If it lacks the range, it sends the rows of Commits that it has prepared.
 	IsComparison bool
 	Commits      CommitList
+	// MinApplied is a position that the peer must have applied, so that it has erased what the sender has.
+	MinApplied uint64
 }
 
 // SpanReply lists every append in (After, Covered] that the requested partitions store. Its blocks cover exactly those.

@@ -105,6 +105,7 @@ func (m *SpanRequest) Code(c *Codec) {
 	CodeUint(c, &m.MaxBytes)
 	c.Bool(&m.IsCopy, &m.IsComparison)
 	m.Commits.Code(c)
+	c.Position(&m.MinApplied)
 }
 
 // Code implements Codable.

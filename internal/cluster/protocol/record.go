@@ -28,7 +28,7 @@ type Record []byte
 //	event = crc32c(rest) bytes(type) uvarint(tag count) bytes(tag)... varint(quantity)
 //	        uvarint(metadata count) (bytes(name) bytes(value))... data
 //
-// Tags and metadata names are sorted and distinct.
+// Tags and metadata names are sorted and distinct. An erased event has the complement of its checksum, so the mark takes no space.
 type EncodedEvent []byte
 
 // ErrCorruptRecord reports a malformed encoding or a checksum mismatch.
@@ -125,7 +125,11 @@ func appendEvent(buffer []byte, event *dcb.Event) []byte {
 		}
 	}
 	buffer = append(buffer, event.Data...)
-	binary.LittleEndian.PutUint32(buffer[start:], crc32.Checksum(buffer[start+checksumBytes:], castagnoliTable))
+	checksum := crc32.Checksum(buffer[start+checksumBytes:], castagnoliTable)
+	if event.Erased {
+		checksum = ^checksum
+	}
+	binary.LittleEndian.PutUint32(buffer[start:], checksum)
 	return buffer
 }
 
@@ -178,14 +182,23 @@ type EventHeader struct {
 	Type     string
 	Tags     []string
 	Quantity int64
+	IsErased bool
 }
 
 // VerifyChecksum returns ErrCorruptRecord unless the event is intact.
 func (e EncodedEvent) VerifyChecksum() error {
-	if len(e) <= checksumBytes || binary.LittleEndian.Uint32(e) != crc32.Checksum(e[checksumBytes:], castagnoliTable) {
+	if isIntact, _ := e.compareChecksum(); !isIntact {
 		return ErrCorruptRecord
 	}
 	return nil
+}
+
+func (e EncodedEvent) compareChecksum() (isIntact, isErased bool) {
+	if len(e) <= checksumBytes {
+		return false, false
+	}
+	stored, computed := binary.LittleEndian.Uint32(e), crc32.Checksum(e[checksumBytes:], castagnoliTable)
+	return stored == computed || stored == ^computed, stored != computed
 }
 
 // DecodeHeader verifies the event and fills header, reusing header.Tags.
@@ -197,7 +210,8 @@ func (e EncodedEvent) DecodeHeader(header *EventHeader) error {
 }
 
 func (e EncodedEvent) readHeader(header *EventHeader) fieldReader {
-	if e.VerifyChecksum() != nil {
+	var isIntact bool
+	if isIntact, header.IsErased = e.compareChecksum(); !isIntact {
 		return fieldReader{failed: true}
 	}
 	fields := fieldReader{data: e[checksumBytes:]}
@@ -237,7 +251,7 @@ func copyToSlab[Value any](slab *[]Value, values ...Value) []Value {
 // DecodeEvent verifies and decodes encoded. The result aliases the encoding.
 func (d *EventDecoder) DecodeEvent(encoded EncodedEvent) (dcb.Event, error) {
 	fields := encoded.readHeader(&d.header)
-	event := dcb.Event{Type: d.header.Type}
+	event := dcb.Event{Type: d.header.Type, Erased: d.header.IsErased}
 	if len(d.header.Tags) > 0 {
 		event.Tags = copyToSlab(&d.tags, d.header.Tags...)
 	}

@@ -64,4 +64,5 @@ func (s *RecordSummary) Code(c *Codec) {
 	c.Fixed64(&s.ContentDigest)
 	c.Fixed64(&s.Receipt.CommandHash)
 	CodeBytes(c, &s.Receipt.Result)
+	c.Bool(&s.Receipt.IsErased)
 }

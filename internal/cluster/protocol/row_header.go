@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 
+	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/storage/format"
 )
 
@@ -20,8 +21,12 @@ const (
 	rowFlagEventCount = 1 << iota
 	rowFlagContentDigest
 	rowFlagReceipt
+	rowFlagErasedReceipt
 	rowFlagLimit
 )
+
+// LostContentDigest is that of an append that was restored after an erasure. Any events of its length repeat it.
+const LostContentDigest = 0
 
 // AppendRowSummary takes the digest of the row's events, which is the default content digest.
 func AppendRowSummary(buffer []byte, summary *RecordSummary, digest uint64) []byte {
@@ -38,6 +43,8 @@ func AppendRowSummary(buffer []byte, summary *RecordSummary, digest uint64) []by
 	if !summary.Receipt.IsZero() {
 		buffer[start] |= rowFlagReceipt
 		buffer = appendReceipt(buffer, summary.Receipt)
+	} else if summary.Receipt.IsErased {
+		buffer[start] |= rowFlagErasedReceipt
 	}
 	return buffer
 }
@@ -59,8 +66,22 @@ func DecodeRowHeader(header []byte, digest uint64) (summary RecordSummary, key [
 		summary.Receipt = fields.readReceipt()
 		summary.Receipt.Result = bytes.Clone(summary.Receipt.Result)
 	}
+	summary.Receipt.IsErased = flags&rowFlagErasedReceipt != 0
 	if fields.failed || flags >= rowFlagLimit {
 		return RecordSummary{}, nil, format.ErrCorrupt
 	}
 	return summary, fields.getRest(), nil
+}
+
+// EraseRowReceipt returns header, or a summary, with a flag in place of its receipt. It returns header if that has none.
+// The digests stay. They are keyed, so they confirm no guess without the cluster's secret.
+func EraseRowReceipt(header []byte) ([]byte, error) {
+	// Any default serves, since the result omits the same one.
+	const digest = LostContentDigest + 1
+	summary, key, err := DecodeRowHeader(header, digest)
+	if err != nil || summary.Receipt.IsZero() {
+		return header, err
+	}
+	summary.Receipt = dcb.Receipt{IsErased: true}
+	return append(AppendRowSummary(nil, &summary, digest), key...), nil
 }

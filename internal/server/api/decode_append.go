@@ -200,6 +200,8 @@ func (d *appendDecoder) readCondition(memory *smallAppend) *dcb.AppendCondition 
 		for d.readMessage(1, func() { items = append(items, d.readItem()) }) {
 			condition.FailIfEventsMatch.Items = items
 		}
+		includesErasures, _ := d.readVarint(2)
+		condition.FailIfEventsMatch.IncludesErasures = includesErasures != 0
 	})
 	d.hasFailed = d.hasFailed || !hasQuery
 	condition.After, _ = d.readVarint(2)

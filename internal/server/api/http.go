@@ -39,6 +39,7 @@ func (s *Server) registerRoutes() {
 	s.Handle("POST /v1/check", RightRead, s.limitBody(newJSONHandler(jsonapi.DecodeCheckRequest, s.runCheckAsJSON)))
 	s.Handle("POST /v1/count", RightRead, s.limitBody(newJSONHandler(jsonapi.DecodeCountRequest, s.countEvents)))
 	s.Handle("POST /v1/key", RightRead, s.limitBody(newJSONHandler(jsonapi.DecodeKeyRequest, s.lookupKeyAsJSON)))
+	s.Handle("POST /v1/erase", RightAdmin, s.limitBody(newJSONHandler(jsonapi.DecodeEraseRequest, s.eraseEvents)))
 	s.Handle("POST /v1/read", RightRead, s.limitBody(s.handleRead))
 	s.HandleBody("POST /v1/batch", rightConnect, s.handleBatch) // Each call is checked.
 	s.Handle("GET /v1/head", RightRead, FallibleHandler(s.handleHead))

@@ -57,6 +57,8 @@ type Config struct {
 	GetFenceToken func() dcb.FenceToken
 	// Archive serves the Backup service. It is set whenever Lanes is not empty.
 	Archive backend.Archive
+	// CanErase is set if Lanes apply tombstones.
+	CanErase bool
 	// Tokens are the accepted credentials. Without any, every caller has all rights.
 	Tokens []Token
 	// TLS secures the gRPC server, and is the TLSConfig of NewHTTPServer.
@@ -130,6 +132,7 @@ func New(config Config) *Server {
 		mux:           http.NewServeMux(),
 		grpcRights: map[string]Right{
 			tagstorev1.EventStore_Append_FullMethodName:     RightAppend,
+			tagstorev1.EventStore_Erase_FullMethodName:      RightAdmin,
 			tagstorev1.EventStore_Status_FullMethodName:     RightMonitor,
 			tagstorev1.Backup_ReadAppends_FullMethodName:    RightBackup,
 			tagstorev1.Backup_GetSourceState_FullMethodName: RightBackup,

@@ -24,11 +24,12 @@ type Event struct {
 	DataBase64 []byte            `json:"dataBase64,omitempty"`
 	Metadata   map[string]string `json:"metadata,omitempty"`
 	Quantity   *int64            `json:"quantity,omitzero"`
+	Erased     bool              `json:"erased,omitzero"`
 }
 
 // ToDCB converts the event. The stored bytes are the text of Data, unchanged.
 func (e *Event) ToDCB() (dcb.Event, error) {
-	event := dcb.Event{Type: e.Type, Tags: e.Tags, Data: e.Data, Metadata: e.Metadata, Quantity: e.Quantity}
+	event := dcb.Event{Type: e.Type, Tags: e.Tags, Data: e.Data, Metadata: e.Metadata, Quantity: e.Quantity, Erased: e.Erased}
 	if e.DataBase64 != nil {
 		if e.Data != nil {
 			return event, errors.New("both data and dataBase64 are set; expected at most one")
@@ -48,7 +49,7 @@ type SequencedEvent struct {
 
 // FromSequencedEvent converts event to its JSON form.
 func FromSequencedEvent(event *dcb.SequencedEvent) *SequencedEvent {
-	converted := Event{Type: event.Type, Tags: event.Tags, Metadata: event.Metadata, Quantity: event.Quantity}
+	converted := Event{Type: event.Type, Tags: event.Tags, Metadata: event.Metadata, Quantity: event.Quantity, Erased: event.Erased}
 	if isEmbeddable(event.Data) {
 		converted.Data = event.Data
 	} else {
@@ -118,6 +119,9 @@ func AppendEventFields(buffer []byte, event *dcb.Event) []byte {
 	}
 	if event.Quantity != nil {
 		buffer = strconv.AppendInt(append(buffer, `,"quantity":`...), *event.Quantity, 10)
+	}
+	if event.Erased {
+		buffer = append(buffer, `,"erased":true`...)
 	}
 	return buffer
 }

@@ -59,11 +59,12 @@ type KeyStatus struct {
 	FirstPosition uint64 `json:"firstPosition,omitzero"`
 	LastPosition  uint64 `json:"lastPosition,omitzero"`
 	Receipt
+	Erased bool `json:"erased,omitzero"`
 }
 
 // FromKeyStatus converts status to its JSON form.
 func FromKeyStatus(status dcb.KeyStatus) KeyStatus {
-	return KeyStatus{Committed: status.Committed, FirstPosition: status.FirstPosition, LastPosition: status.LastPosition, Receipt: FromReceipt(status.Receipt)}
+	return KeyStatus{Committed: status.Committed, FirstPosition: status.FirstPosition, LastPosition: status.LastPosition, Receipt: FromReceipt(status.Receipt), Erased: status.Receipt.IsErased}
 }
 
 // CheckResult is the JSON form of dcb.CheckResult.

@@ -136,3 +136,9 @@ func DecodeCountRequest(document []byte) (*dcb.CountRequest, error) {
 	request := new(dcb.CountRequest)
 	return request, Decode(document, request)
 }
+
+// DecodeEraseRequest parses the body of POST /v1/erase. The caller validates the result.
+func DecodeEraseRequest(document []byte) (*dcb.EraseRequest, error) {
+	request := new(dcb.EraseRequest)
+	return request, Decode(document, request)
+}

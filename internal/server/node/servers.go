@@ -21,6 +21,9 @@ import (
 // shutdownTimeout bounds the wait for calls in flight.
 const shutdownTimeout = 5 * time.Second
 
+// canErase is set on the columnar write path.
+var canErase bool
+
 func (n *Node) startServers() error {
 	advertisedHost, _, err := net.SplitHostPort(n.info.HTTPAddress)
 	if err != nil {
@@ -40,6 +43,7 @@ func (n *Node) startServers() error {
 		HealthMetrics:     n.newHealthRegistry(),
 		AllowedHosts:      []string{advertisedHost},
 	}
+	config.CanErase = canErase
 	for _, lane := range n.lanes {
 		config.Lanes = append(config.Lanes, lane.machine.NewBackend(lane.loop.Post))
 	}

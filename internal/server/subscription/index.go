@@ -97,14 +97,18 @@ func (x queryIndex) visitMatches(event *dcb.SequencedEvent, visit func(*Follower
 				member.MemberIndex = member.FindMember(event.Tags)
 			}
 			for s, items := range x.items[key.withGroup(&member)] {
-				if (dcb.Query{Items: items}).Matches(&event.Event) {
+				if (dcb.Query{Items: items, IncludesErasures: s.query.IncludesErasures}).Matches(&event.Event) {
 					visit(s, event)
 				}
 			}
 		}
 	}
 	visitKey(indexKey{})
-	visitKey(indexKey{eventType: event.Type})
+	if erasure, isTombstone := event.GetErasure(); isTombstone {
+		visitKey(indexKey{eventType: erasure.Type})
+	} else {
+		visitKey(indexKey{eventType: event.Type})
+	}
 	for _, tag := range event.Tags {
 		visitKey(indexKey{tag: tag})
 	}

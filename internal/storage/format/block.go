@@ -102,9 +102,13 @@ func (c *Columns) GetTags(event *Event) []Fingerprint {
 	return c.Tags[event.FirstTag:event.TagEnd:event.TagEnd]
 }
 
-// GetChunk returns the unverified chunk at extent.
+// GetChunk returns the unverified chunk at extent, which it no longer fills after an erasure.
 func (b Block) GetChunk(extent ChunkExtent) Chunk {
-	return Chunk(b[extent.Offset:][:extent.Length:extent.Length])
+	chunk := Chunk(b[extent.Offset:][:extent.Length:extent.Length])
+	if length, err := MeasureChunk(chunk); err == nil && length < len(chunk) {
+		return chunk[:length:length]
+	}
+	return chunk
 }
 
 // Decode verifies and decodes the columns of b, reusing the memory of c. It verifies no chunk.

@@ -78,11 +78,14 @@ func (w *ChunkWriter) AppendChunk(buffer []byte, shouldCompress bool) []byte {
 	} else {
 		buffer = append(buffer, w.body...)
 	}
-	chunk := buffer[start:]
-	binary.LittleEndian.PutUint32(chunk[4:], uint32(len(chunk)-ChunkHeaderBytes))
-	binary.LittleEndian.PutUint32(chunk, crc32.Checksum(chunk[4:], castagnoliTable))
+	putChunkHeader(buffer[start:])
 	w.body, w.itemCount = w.body[:0], 0
 	return buffer
+}
+
+func putChunkHeader(chunk []byte) {
+	binary.LittleEndian.PutUint32(chunk[4:], uint32(len(chunk)-ChunkHeaderBytes))
+	binary.LittleEndian.PutUint32(chunk, crc32.Checksum(chunk[4:], castagnoliTable))
 }
 
 // MeasureChunk returns the unverified length of the chunk whose first ChunkHeaderBytes are in header.

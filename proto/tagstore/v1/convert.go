@@ -44,7 +44,7 @@ func buildValues[Message, Value any](messages []*Message, convert func(*Message)
 }
 
 func fillEvent(m *Event, event *dcb.Event) {
-	m.Type, m.Tags, m.Data, m.Metadata, m.Quantity = event.Type, event.Tags, event.Data, event.Metadata, event.Quantity
+	m.Type, m.Tags, m.Data, m.Metadata, m.Quantity, m.Erased = event.Type, event.Tags, event.Data, event.Metadata, event.Quantity, event.Erased
 }
 
 // ToDCB converts the message.
@@ -52,7 +52,7 @@ func (m *Event) ToDCB() dcb.Event {
 	if m == nil {
 		return dcb.Event{}
 	}
-	return dcb.Event{Type: m.Type, Tags: m.Tags, Data: m.Data, Metadata: m.Metadata, Quantity: m.Quantity}
+	return dcb.Event{Type: m.Type, Tags: m.Tags, Data: m.Data, Metadata: m.Metadata, Quantity: m.Quantity, Erased: m.Erased}
 }
 
 // FromSequencedEvents converts events to messages.
@@ -86,12 +86,12 @@ func (m *QueryItem) ToDCB() dcb.QueryItem {
 
 // FromQuery converts query to a message.
 func FromQuery(query dcb.Query) *Query {
-	return &Query{Items: buildMessages(query.Items, fillQueryItem)}
+	return &Query{Items: buildMessages(query.Items, fillQueryItem), IncludesErasures: query.IncludesErasures}
 }
 
 // ToDCB converts the message. A nil message matches every event.
 func (m *Query) ToDCB() dcb.Query {
-	return dcb.Query{Items: buildValues(m.GetItems(), (*QueryItem).ToDCB)}
+	return dcb.Query{Items: buildValues(m.GetItems(), (*QueryItem).ToDCB), IncludesErasures: m.GetIncludesErasures()}
 }
 
 func fillLimit(m *Limit, limit *dcb.Limit) {
@@ -143,7 +143,7 @@ func (b *AppendBuffer) Convert(request *dcb.AppendRequest) *AppendRequest {
 		IsProvisional:      request.IsProvisional,
 	}
 	if condition := request.Condition; condition != nil {
-		b.query.Items = fillMessages(&b.items, condition.FailIfEventsMatch.Items, fillQueryItem)
+		b.query.Items, b.query.IncludesErasures = fillMessages(&b.items, condition.FailIfEventsMatch.Items, fillQueryItem), condition.FailIfEventsMatch.IncludesErasures
 		b.condition = AppendCondition{FailIfEventsMatch: &b.query, After: condition.After, ItemAfter: condition.ItemAfter, ClusterId: condition.ClusterID}
 		b.message.Condition = &b.condition
 		if chain := condition.Chain; chain != nil {

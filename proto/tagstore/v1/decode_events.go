@@ -32,6 +32,7 @@ const (
 	timestampTag     = 3<<3 | byte(protowire.Fixed64Type)
 	indexInAppendTag = 4<<3 | byte(protowire.VarintType)
 	quantityTag      = 5<<3 | byte(protowire.VarintType)
+	erasedTag        = 6<<3 | byte(protowire.VarintType)
 )
 
 type unmarshaler interface{ UnmarshalVT([]byte) error }

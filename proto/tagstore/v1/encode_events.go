@@ -59,6 +59,9 @@ func computeEventSize(event *dcb.Event) int {
 	if event.Quantity != nil {
 		size += 1 + protowire.SizeVarint(protowire.EncodeZigZag(*event.Quantity))
 	}
+	if event.Erased {
+		size += 2
+	}
 	return size
 }
 
@@ -78,6 +81,9 @@ func appendEventFields(buffer []byte, event *dcb.Event) []byte {
 	}
 	if event.Quantity != nil {
 		buffer = protowire.AppendVarint(append(buffer, quantityTag), protowire.EncodeZigZag(*event.Quantity))
+	}
+	if event.Erased {
+		buffer = append(buffer, erasedTag, 1)
 	}
 	return buffer
 }

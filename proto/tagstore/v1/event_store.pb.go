@@ -29,7 +29,9 @@ type Event struct {
 	Data     []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
 	Metadata map[string]string      `protobuf:"bytes,4,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The amount that limits and counts sum; 1 when absent.
-	Quantity      *int64 `protobuf:"zigzag64,5,opt,name=quantity,proto3,oneof" json:"quantity,omitempty"`
+	Quantity *int64 `protobuf:"zigzag64,5,opt,name=quantity,proto3,oneof" json:"quantity,omitempty"`
+	// An erasure has removed data and metadata. An append must not set it.
+	Erased        bool `protobuf:"varint,6,opt,name=erased,proto3" json:"erased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -97,6 +99,13 @@ func (x *Event) GetQuantity() int64 {
 		return *x.Quantity
 	}
 	return 0
+}
+
+func (x *Event) GetErased() bool {
+	if x != nil {
+		return x.Erased
+	}
+	return false
 }
 
 // SequencedEvent is a committed event. Positions are dense from 1.
@@ -235,10 +244,13 @@ func (x *QueryItem) GetTags() []string {
 
 // Query is a disjunction of items. Without items it matches every event.
 type Query struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Items         []*QueryItem           `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Items []*QueryItem           `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	// Also matches the tombstones of the events that the items match. A tombstone has the type "tagstore:Erasure",
+	// the tags of the erased event, and the JSON data {"position": POSITION, "type": TYPE}.
+	IncludesErasures bool `protobuf:"varint,2,opt,name=includes_erasures,json=includesErasures,proto3" json:"includes_erasures,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Query) Reset() {
@@ -278,6 +290,129 @@ func (x *Query) GetItems() []*QueryItem {
 	return nil
 }
 
+func (x *Query) GetIncludesErasures() bool {
+	if x != nil {
+		return x.IncludesErasures
+	}
+	return false
+}
+
+type EraseRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It must have an item.
+	Query *Query `protobuf:"bytes,1,opt,name=query,proto3" json:"query,omitempty"`
+	// Without it, the response only reports what would be erased.
+	Confirm       bool `protobuf:"varint,2,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EraseRequest) Reset() {
+	*x = EraseRequest{}
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EraseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EraseRequest) ProtoMessage() {}
+
+func (x *EraseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EraseRequest.ProtoReflect.Descriptor instead.
+func (*EraseRequest) Descriptor() ([]byte, []int) {
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *EraseRequest) GetQuery() *Query {
+	if x != nil {
+		return x.Query
+	}
+	return nil
+}
+
+func (x *EraseRequest) GetConfirm() bool {
+	if x != nil {
+		return x.Confirm
+	}
+	return false
+}
+
+// EraseResponse describes the matching events at or before position. After a confirmed call, all of them are erased.
+type EraseResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	// Those that the call has erased, or would erase.
+	EventCount         uint64 `protobuf:"varint,2,opt,name=event_count,json=eventCount,proto3" json:"event_count,omitempty"`
+	AlreadyErasedCount uint64 `protobuf:"varint,3,opt,name=already_erased_count,json=alreadyErasedCount,proto3" json:"already_erased_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *EraseResponse) Reset() {
+	*x = EraseResponse{}
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EraseResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EraseResponse) ProtoMessage() {}
+
+func (x *EraseResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EraseResponse.ProtoReflect.Descriptor instead.
+func (*EraseResponse) Descriptor() ([]byte, []int) {
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *EraseResponse) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *EraseResponse) GetEventCount() uint64 {
+	if x != nil {
+		return x.EventCount
+	}
+	return 0
+}
+
+func (x *EraseResponse) GetAlreadyErasedCount() uint64 {
+	if x != nil {
+		return x.AlreadyErasedCount
+	}
+	return 0
+}
+
 // AppendCondition refuses an append if a matching event follows after.
 type AppendCondition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -297,7 +432,7 @@ type AppendCondition struct {
 
 func (x *AppendCondition) Reset() {
 	*x = AppendCondition{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[4]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -309,7 +444,7 @@ func (x *AppendCondition) String() string {
 func (*AppendCondition) ProtoMessage() {}
 
 func (x *AppendCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[4]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -322,7 +457,7 @@ func (x *AppendCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendCondition.ProtoReflect.Descriptor instead.
 func (*AppendCondition) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{4}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AppendCondition) GetFailIfEventsMatch() *Query {
@@ -382,7 +517,7 @@ type ChainLink struct {
 
 func (x *ChainLink) Reset() {
 	*x = ChainLink{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[5]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +529,7 @@ func (x *ChainLink) String() string {
 func (*ChainLink) ProtoMessage() {}
 
 func (x *ChainLink) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[5]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +542,7 @@ func (x *ChainLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChainLink.ProtoReflect.Descriptor instead.
 func (*ChainLink) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{5}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ChainLink) GetId() uint64 {
@@ -470,7 +605,7 @@ type Limit struct {
 
 func (x *Limit) Reset() {
 	*x = Limit{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[6]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +617,7 @@ func (x *Limit) String() string {
 func (*Limit) ProtoMessage() {}
 
 func (x *Limit) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[6]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +630,7 @@ func (x *Limit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limit.ProtoReflect.Descriptor instead.
 func (*Limit) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{6}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Limit) GetItem() *QueryItem {
@@ -558,7 +693,7 @@ type Total struct {
 
 func (x *Total) Reset() {
 	*x = Total{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[7]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +705,7 @@ func (x *Total) String() string {
 func (*Total) ProtoMessage() {}
 
 func (x *Total) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[7]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +718,7 @@ func (x *Total) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Total.ProtoReflect.Descriptor instead.
 func (*Total) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{7}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Total) GetCount() uint64 {
@@ -632,7 +767,7 @@ type AppendRequest struct {
 
 func (x *AppendRequest) Reset() {
 	*x = AppendRequest{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[8]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +779,7 @@ func (x *AppendRequest) String() string {
 func (*AppendRequest) ProtoMessage() {}
 
 func (x *AppendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[8]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +792,7 @@ func (x *AppendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendRequest.ProtoReflect.Descriptor instead.
 func (*AppendRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{8}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AppendRequest) GetEvents() []*Event {
@@ -762,7 +897,7 @@ type CheckRequest struct {
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[9]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +909,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[9]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +922,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{9}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CheckRequest) GetCondition() *AppendCondition {
@@ -837,7 +972,7 @@ type CheckResponse struct {
 
 func (x *CheckResponse) Reset() {
 	*x = CheckResponse{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[10]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +984,7 @@ func (x *CheckResponse) String() string {
 func (*CheckResponse) ProtoMessage() {}
 
 func (x *CheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[10]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +997,7 @@ func (x *CheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
 func (*CheckResponse) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{10}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CheckResponse) GetPosition() uint64 {
@@ -892,7 +1027,7 @@ type FenceToken struct {
 
 func (x *FenceToken) Reset() {
 	*x = FenceToken{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[11]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +1039,7 @@ func (x *FenceToken) String() string {
 func (*FenceToken) ProtoMessage() {}
 
 func (x *FenceToken) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[11]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +1052,7 @@ func (x *FenceToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceToken.ProtoReflect.Descriptor instead.
 func (*FenceToken) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{11}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FenceToken) GetPosition() uint64 {
@@ -953,7 +1088,7 @@ type LookupKeyRequest struct {
 
 func (x *LookupKeyRequest) Reset() {
 	*x = LookupKeyRequest{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[12]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1100,7 @@ func (x *LookupKeyRequest) String() string {
 func (*LookupKeyRequest) ProtoMessage() {}
 
 func (x *LookupKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[12]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1113,7 @@ func (x *LookupKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupKeyRequest.ProtoReflect.Descriptor instead.
 func (*LookupKeyRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{12}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LookupKeyRequest) GetIdempotencyKey() string {
@@ -1024,13 +1159,15 @@ type LookupKeyResponse struct {
 	LastPosition  uint64                 `protobuf:"varint,3,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
 	Result        []byte                 `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`
 	CommandHash   uint64                 `protobuf:"fixed64,5,opt,name=command_hash,json=commandHash,proto3" json:"command_hash,omitempty"`
+	// An erasure has removed result and command_hash.
+	Erased        bool `protobuf:"varint,6,opt,name=erased,proto3" json:"erased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookupKeyResponse) Reset() {
 	*x = LookupKeyResponse{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[13]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1179,7 @@ func (x *LookupKeyResponse) String() string {
 func (*LookupKeyResponse) ProtoMessage() {}
 
 func (x *LookupKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[13]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1192,7 @@ func (x *LookupKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupKeyResponse.ProtoReflect.Descriptor instead.
 func (*LookupKeyResponse) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{13}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LookupKeyResponse) GetCommitted() bool {
@@ -1093,6 +1230,13 @@ func (x *LookupKeyResponse) GetCommandHash() uint64 {
 	return 0
 }
 
+func (x *LookupKeyResponse) GetErased() bool {
+	if x != nil {
+		return x.Erased
+	}
+	return false
+}
+
 type AppendResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FirstPosition uint64                 `protobuf:"varint,1,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
@@ -1105,7 +1249,7 @@ type AppendResponse struct {
 
 func (x *AppendResponse) Reset() {
 	*x = AppendResponse{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[14]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1261,7 @@ func (x *AppendResponse) String() string {
 func (*AppendResponse) ProtoMessage() {}
 
 func (x *AppendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[14]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1274,7 @@ func (x *AppendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResponse.ProtoReflect.Descriptor instead.
 func (*AppendResponse) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{14}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AppendResponse) GetFirstPosition() uint64 {
@@ -1170,7 +1314,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[15]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1326,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[15]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1339,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{15}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Group) GetTagPrefix() string {
@@ -1243,7 +1387,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[16]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1399,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[16]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1412,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{16}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadRequest) GetQuery() *Query {
@@ -1345,7 +1489,7 @@ type ReadPageRequest struct {
 
 func (x *ReadPageRequest) Reset() {
 	*x = ReadPageRequest{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[17]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1501,7 @@ func (x *ReadPageRequest) String() string {
 func (*ReadPageRequest) ProtoMessage() {}
 
 func (x *ReadPageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[17]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1514,7 @@ func (x *ReadPageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadPageRequest.ProtoReflect.Descriptor instead.
 func (*ReadPageRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{17}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadPageRequest) GetRead() *ReadRequest {
@@ -1406,7 +1550,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[18]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1562,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[18]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1575,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{18}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadResponse) GetEvents() []*SequencedEvent {
@@ -1477,7 +1621,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[19]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1633,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[19]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1646,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{19}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{21}
 }
 
 type HeadResponse struct {
@@ -1514,7 +1658,7 @@ type HeadResponse struct {
 
 func (x *HeadResponse) Reset() {
 	*x = HeadResponse{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[20]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1670,7 @@ func (x *HeadResponse) String() string {
 func (*HeadResponse) ProtoMessage() {}
 
 func (x *HeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[20]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +1683,7 @@ func (x *HeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadResponse.ProtoReflect.Descriptor instead.
 func (*HeadResponse) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{20}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HeadResponse) GetPosition() uint64 {
@@ -1563,7 +1707,7 @@ type CountRequest struct {
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[21]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1719,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[21]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1732,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{21}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CountRequest) GetItems() []*QueryItem {
@@ -1630,7 +1774,7 @@ type CountResponse struct {
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[22]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1786,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[22]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1799,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{22}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CountResponse) GetTotals() []*Total {
@@ -1691,7 +1835,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[23]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +1847,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[23]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +1860,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{23}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SubscribeRequest) GetQuery() *Query {
@@ -1772,7 +1916,7 @@ type SubscribeResponse struct {
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[24]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1928,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[24]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1941,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{24}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SubscribeResponse) GetEvents() []*SequencedEvent {
@@ -1866,7 +2010,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[25]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1878,7 +2022,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[25]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1891,7 +2035,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{25}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Error) GetCode() string {
@@ -2012,7 +2156,7 @@ type PipelineRequest struct {
 
 func (x *PipelineRequest) Reset() {
 	*x = PipelineRequest{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[26]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2024,7 +2168,7 @@ func (x *PipelineRequest) String() string {
 func (*PipelineRequest) ProtoMessage() {}
 
 func (x *PipelineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[26]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2037,7 +2181,7 @@ func (x *PipelineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineRequest.ProtoReflect.Descriptor instead.
 func (*PipelineRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{26}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PipelineRequest) GetCalls() []*PipelineCall {
@@ -2084,7 +2228,7 @@ type PipelineCall struct {
 
 func (x *PipelineCall) Reset() {
 	*x = PipelineCall{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[27]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2096,7 +2240,7 @@ func (x *PipelineCall) String() string {
 func (*PipelineCall) ProtoMessage() {}
 
 func (x *PipelineCall) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[27]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2109,7 +2253,7 @@ func (x *PipelineCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineCall.ProtoReflect.Descriptor instead.
 func (*PipelineCall) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{27}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PipelineCall) GetId() uint64 {
@@ -2198,14 +2342,16 @@ type AcquireLockRequest struct {
 	// Delays a grant with a handoff_id until the sequencer has accepted that append.
 	AwaitsVerdict bool `protobuf:"varint,10,opt,name=awaits_verdict,json=awaitsVerdict,proto3" json:"awaits_verdict,omitempty"`
 	// As in AppendCondition.
-	ClusterId     string `protobuf:"bytes,11,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClusterId string `protobuf:"bytes,11,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// As in Query, for the missed events.
+	IncludesErasures bool `protobuf:"varint,12,opt,name=includes_erasures,json=includesErasures,proto3" json:"includes_erasures,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AcquireLockRequest) Reset() {
 	*x = AcquireLockRequest{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[28]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2217,7 +2363,7 @@ func (x *AcquireLockRequest) String() string {
 func (*AcquireLockRequest) ProtoMessage() {}
 
 func (x *AcquireLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[28]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2230,7 +2376,7 @@ func (x *AcquireLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireLockRequest.ProtoReflect.Descriptor instead.
 func (*AcquireLockRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{28}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AcquireLockRequest) GetChainId() uint64 {
@@ -2310,6 +2456,13 @@ func (x *AcquireLockRequest) GetClusterId() string {
 	return ""
 }
 
+func (x *AcquireLockRequest) GetIncludesErasures() bool {
+	if x != nil {
+		return x.IncludesErasures
+	}
+	return false
+}
+
 type AcquireLockResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// No matching event lies in (changed_at, position]. Both have committed.
@@ -2328,7 +2481,7 @@ type AcquireLockResponse struct {
 
 func (x *AcquireLockResponse) Reset() {
 	*x = AcquireLockResponse{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[29]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2340,7 +2493,7 @@ func (x *AcquireLockResponse) String() string {
 func (*AcquireLockResponse) ProtoMessage() {}
 
 func (x *AcquireLockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[29]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2353,7 +2506,7 @@ func (x *AcquireLockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireLockResponse.ProtoReflect.Descriptor instead.
 func (*AcquireLockResponse) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{29}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AcquireLockResponse) GetChangedAt() uint64 {
@@ -2415,7 +2568,7 @@ type ReleaseLockRequest struct {
 
 func (x *ReleaseLockRequest) Reset() {
 	*x = ReleaseLockRequest{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[30]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2427,7 +2580,7 @@ func (x *ReleaseLockRequest) String() string {
 func (*ReleaseLockRequest) ProtoMessage() {}
 
 func (x *ReleaseLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[30]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2440,7 +2593,7 @@ func (x *ReleaseLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseLockRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseLockRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{30}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReleaseLockRequest) GetChainId() uint64 {
@@ -2497,7 +2650,7 @@ type YieldNotice struct {
 
 func (x *YieldNotice) Reset() {
 	*x = YieldNotice{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[31]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2509,7 +2662,7 @@ func (x *YieldNotice) String() string {
 func (*YieldNotice) ProtoMessage() {}
 
 func (x *YieldNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[31]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2522,7 +2675,7 @@ func (x *YieldNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use YieldNotice.ProtoReflect.Descriptor instead.
 func (*YieldNotice) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{31}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *YieldNotice) GetChainId() uint64 {
@@ -2569,7 +2722,7 @@ type PipelineResponse struct {
 
 func (x *PipelineResponse) Reset() {
 	*x = PipelineResponse{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[32]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2581,7 +2734,7 @@ func (x *PipelineResponse) String() string {
 func (*PipelineResponse) ProtoMessage() {}
 
 func (x *PipelineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[32]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2594,7 +2747,7 @@ func (x *PipelineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineResponse.ProtoReflect.Descriptor instead.
 func (*PipelineResponse) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{32}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PipelineResponse) GetAppendWindow() uint32 {
@@ -2670,7 +2823,7 @@ type PipelineResult struct {
 
 func (x *PipelineResult) Reset() {
 	*x = PipelineResult{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[33]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2682,7 +2835,7 @@ func (x *PipelineResult) String() string {
 func (*PipelineResult) ProtoMessage() {}
 
 func (x *PipelineResult) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[33]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2695,7 +2848,7 @@ func (x *PipelineResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineResult.ProtoReflect.Descriptor instead.
 func (*PipelineResult) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{33}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PipelineResult) GetId() uint64 {
@@ -2768,7 +2921,7 @@ type GatewayInfo struct {
 
 func (x *GatewayInfo) Reset() {
 	*x = GatewayInfo{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[34]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2780,7 +2933,7 @@ func (x *GatewayInfo) String() string {
 func (*GatewayInfo) ProtoMessage() {}
 
 func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[34]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2793,7 +2946,7 @@ func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayInfo.ProtoReflect.Descriptor instead.
 func (*GatewayInfo) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{34}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GatewayInfo) GetClusterId() string {
@@ -2821,13 +2974,14 @@ var File_tagstore_v1_event_store_proto protoreflect.FileDescriptor
 
 const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtagstore/v1/event_store.proto\x12\vtagstore.v1\x1a\x18tagstore/v1/status.proto\"\xec\x01\n" +
+	"\x1dtagstore/v1/event_store.proto\x12\vtagstore.v1\x1a\x18tagstore/v1/status.proto\"\x84\x02\n" +
 	"\x05Event\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x12\n" +
 	"\x04tags\x18\x02 \x03(\tR\x04tags\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12<\n" +
 	"\bmetadata\x18\x04 \x03(\v2 .tagstore.v1.Event.MetadataEntryR\bmetadata\x12\x1f\n" +
-	"\bquantity\x18\x05 \x01(\x12H\x00R\bquantity\x88\x01\x01\x1a;\n" +
+	"\bquantity\x18\x05 \x01(\x12H\x00R\bquantity\x88\x01\x01\x12\x16\n" +
+	"\x06erased\x18\x06 \x01(\bR\x06erased\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\v\n" +
@@ -2841,9 +2995,18 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"history_id\x18\x05 \x01(\tR\thistoryId\"5\n" +
 	"\tQueryItem\x12\x14\n" +
 	"\x05types\x18\x01 \x03(\tR\x05types\x12\x12\n" +
-	"\x04tags\x18\x02 \x03(\tR\x04tags\"5\n" +
+	"\x04tags\x18\x02 \x03(\tR\x04tags\"b\n" +
 	"\x05Query\x12,\n" +
-	"\x05items\x18\x01 \x03(\v2\x16.tagstore.v1.QueryItemR\x05items\"\xd8\x01\n" +
+	"\x05items\x18\x01 \x03(\v2\x16.tagstore.v1.QueryItemR\x05items\x12+\n" +
+	"\x11includes_erasures\x18\x02 \x01(\bR\x10includesErasures\"R\n" +
+	"\fEraseRequest\x12(\n" +
+	"\x05query\x18\x01 \x01(\v2\x12.tagstore.v1.QueryR\x05query\x12\x18\n" +
+	"\aconfirm\x18\x02 \x01(\bR\aconfirm\"~\n" +
+	"\rEraseResponse\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1f\n" +
+	"\vevent_count\x18\x02 \x01(\x04R\n" +
+	"eventCount\x120\n" +
+	"\x14already_erased_count\x18\x03 \x01(\x04R\x12alreadyErasedCount\"\xd8\x01\n" +
 	"\x0fAppendCondition\x12C\n" +
 	"\x14fail_if_events_match\x18\x01 \x01(\v2\x12.tagstore.v1.QueryR\x11failIfEventsMatch\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x1d\n" +
@@ -2917,13 +3080,14 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\rrequired_tags\x18\x03 \x03(\tR\frequiredTags\x12\x17\n" +
 	"\acall_id\x18\x0f \x01(\rR\x06callId\x12\x1d\n" +
 	"\n" +
-	"call_scope\x18\v \x01(\x04R\tcallScope\"\xb8\x01\n" +
+	"call_scope\x18\v \x01(\x04R\tcallScope\"\xd0\x01\n" +
 	"\x11LookupKeyResponse\x12\x1c\n" +
 	"\tcommitted\x18\x01 \x01(\bR\tcommitted\x12%\n" +
 	"\x0efirst_position\x18\x02 \x01(\x04R\rfirstPosition\x12#\n" +
 	"\rlast_position\x18\x03 \x01(\x04R\flastPosition\x12\x16\n" +
 	"\x06result\x18\x04 \x01(\fR\x06result\x12!\n" +
-	"\fcommand_hash\x18\x05 \x01(\x06R\vcommandHash\"z\n" +
+	"\fcommand_hash\x18\x05 \x01(\x06R\vcommandHash\x12\x16\n" +
+	"\x06erased\x18\x06 \x01(\bR\x06erased\"z\n" +
 	"\x0eAppendResponse\x12%\n" +
 	"\x0efirst_position\x18\x01 \x01(\x04R\rfirstPosition\x12#\n" +
 	"\rlast_position\x18\x02 \x01(\x04R\flastPosition\x12\x1c\n" +
@@ -3015,7 +3179,7 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\vdeadline_ms\x18\t \x01(\x04R\n" +
 	"deadlineMs\x12/\n" +
 	"\x05check\x18\n" +
-	" \x01(\v2\x19.tagstore.v1.CheckRequestR\x05checkJ\x04\b\b\x10\t\"\xe8\x02\n" +
+	" \x01(\v2\x19.tagstore.v1.CheckRequestR\x05checkJ\x04\b\b\x10\t\"\x95\x03\n" +
 	"\x12AcquireLockRequest\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\x06R\achainId\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\tR\x03tag\x12\x12\n" +
@@ -3030,7 +3194,8 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\x0eawaits_verdict\x18\n" +
 	" \x01(\bR\rawaitsVerdict\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\v \x01(\tR\tclusterId\"\xc7\x01\n" +
+	"cluster_id\x18\v \x01(\tR\tclusterId\x12+\n" +
+	"\x11includes_erasures\x18\f \x01(\bR\x10includesErasures\"\xc7\x01\n" +
 	"\x13AcquireLockResponse\x12\x1d\n" +
 	"\n" +
 	"changed_at\x18\x01 \x01(\x04R\tchangedAt\x12\x1a\n" +
@@ -3078,7 +3243,7 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x1a\n" +
-	"\bgateways\x18\x03 \x03(\tR\bgatewaysJ\x04\b\x04\x10\x052\xbc\x05\n" +
+	"\bgateways\x18\x03 \x03(\tR\bgatewaysJ\x04\b\x04\x10\x052\xfc\x05\n" +
 	"\n" +
 	"EventStore\x12A\n" +
 	"\x06Append\x12\x1a.tagstore.v1.AppendRequest\x1a\x1b.tagstore.v1.AppendResponse\x12>\n" +
@@ -3087,7 +3252,8 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\bReadPage\x12\x1c.tagstore.v1.ReadPageRequest\x1a\x19.tagstore.v1.ReadResponse0\x01\x12;\n" +
 	"\x04Head\x12\x18.tagstore.v1.HeadRequest\x1a\x19.tagstore.v1.HeadResponse\x12>\n" +
 	"\x05Count\x12\x19.tagstore.v1.CountRequest\x1a\x1a.tagstore.v1.CountResponse\x12J\n" +
-	"\tLookupKey\x12\x1d.tagstore.v1.LookupKeyRequest\x1a\x1e.tagstore.v1.LookupKeyResponse\x12L\n" +
+	"\tLookupKey\x12\x1d.tagstore.v1.LookupKeyRequest\x1a\x1e.tagstore.v1.LookupKeyResponse\x12>\n" +
+	"\x05Erase\x12\x19.tagstore.v1.EraseRequest\x1a\x1a.tagstore.v1.EraseResponse\x12L\n" +
 	"\tSubscribe\x12\x1d.tagstore.v1.SubscribeRequest\x1a\x1e.tagstore.v1.SubscribeResponse0\x01\x12A\n" +
 	"\x06Status\x12\x1a.tagstore.v1.StatusRequest\x1a\x1b.tagstore.v1.StatusResponse\x12K\n" +
 	"\bPipeline\x12\x1c.tagstore.v1.PipelineRequest\x1a\x1d.tagstore.v1.PipelineResponse(\x010\x01B;Z9github.com/wildgate/tagstore/proto/tagstore/v1;tagstorev1b\x06proto3"
@@ -3104,118 +3270,123 @@ func file_tagstore_v1_event_store_proto_rawDescGZIP() []byte {
 	return file_tagstore_v1_event_store_proto_rawDescData
 }
 
-var file_tagstore_v1_event_store_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_tagstore_v1_event_store_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_tagstore_v1_event_store_proto_goTypes = []any{
 	(*Event)(nil),               // 0: tagstore.v1.Event
 	(*SequencedEvent)(nil),      // 1: tagstore.v1.SequencedEvent
 	(*QueryItem)(nil),           // 2: tagstore.v1.QueryItem
 	(*Query)(nil),               // 3: tagstore.v1.Query
-	(*AppendCondition)(nil),     // 4: tagstore.v1.AppendCondition
-	(*ChainLink)(nil),           // 5: tagstore.v1.ChainLink
-	(*Limit)(nil),               // 6: tagstore.v1.Limit
-	(*Total)(nil),               // 7: tagstore.v1.Total
-	(*AppendRequest)(nil),       // 8: tagstore.v1.AppendRequest
-	(*CheckRequest)(nil),        // 9: tagstore.v1.CheckRequest
-	(*CheckResponse)(nil),       // 10: tagstore.v1.CheckResponse
-	(*FenceToken)(nil),          // 11: tagstore.v1.FenceToken
-	(*LookupKeyRequest)(nil),    // 12: tagstore.v1.LookupKeyRequest
-	(*LookupKeyResponse)(nil),   // 13: tagstore.v1.LookupKeyResponse
-	(*AppendResponse)(nil),      // 14: tagstore.v1.AppendResponse
-	(*Group)(nil),               // 15: tagstore.v1.Group
-	(*ReadRequest)(nil),         // 16: tagstore.v1.ReadRequest
-	(*ReadPageRequest)(nil),     // 17: tagstore.v1.ReadPageRequest
-	(*ReadResponse)(nil),        // 18: tagstore.v1.ReadResponse
-	(*HeadRequest)(nil),         // 19: tagstore.v1.HeadRequest
-	(*HeadResponse)(nil),        // 20: tagstore.v1.HeadResponse
-	(*CountRequest)(nil),        // 21: tagstore.v1.CountRequest
-	(*CountResponse)(nil),       // 22: tagstore.v1.CountResponse
-	(*SubscribeRequest)(nil),    // 23: tagstore.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),   // 24: tagstore.v1.SubscribeResponse
-	(*Error)(nil),               // 25: tagstore.v1.Error
-	(*PipelineRequest)(nil),     // 26: tagstore.v1.PipelineRequest
-	(*PipelineCall)(nil),        // 27: tagstore.v1.PipelineCall
-	(*AcquireLockRequest)(nil),  // 28: tagstore.v1.AcquireLockRequest
-	(*AcquireLockResponse)(nil), // 29: tagstore.v1.AcquireLockResponse
-	(*ReleaseLockRequest)(nil),  // 30: tagstore.v1.ReleaseLockRequest
-	(*YieldNotice)(nil),         // 31: tagstore.v1.YieldNotice
-	(*PipelineResponse)(nil),    // 32: tagstore.v1.PipelineResponse
-	(*PipelineResult)(nil),      // 33: tagstore.v1.PipelineResult
-	(*GatewayInfo)(nil),         // 34: tagstore.v1.GatewayInfo
-	nil,                         // 35: tagstore.v1.Event.MetadataEntry
-	(*StatusRequest)(nil),       // 36: tagstore.v1.StatusRequest
-	(*StatusResponse)(nil),      // 37: tagstore.v1.StatusResponse
+	(*EraseRequest)(nil),        // 4: tagstore.v1.EraseRequest
+	(*EraseResponse)(nil),       // 5: tagstore.v1.EraseResponse
+	(*AppendCondition)(nil),     // 6: tagstore.v1.AppendCondition
+	(*ChainLink)(nil),           // 7: tagstore.v1.ChainLink
+	(*Limit)(nil),               // 8: tagstore.v1.Limit
+	(*Total)(nil),               // 9: tagstore.v1.Total
+	(*AppendRequest)(nil),       // 10: tagstore.v1.AppendRequest
+	(*CheckRequest)(nil),        // 11: tagstore.v1.CheckRequest
+	(*CheckResponse)(nil),       // 12: tagstore.v1.CheckResponse
+	(*FenceToken)(nil),          // 13: tagstore.v1.FenceToken
+	(*LookupKeyRequest)(nil),    // 14: tagstore.v1.LookupKeyRequest
+	(*LookupKeyResponse)(nil),   // 15: tagstore.v1.LookupKeyResponse
+	(*AppendResponse)(nil),      // 16: tagstore.v1.AppendResponse
+	(*Group)(nil),               // 17: tagstore.v1.Group
+	(*ReadRequest)(nil),         // 18: tagstore.v1.ReadRequest
+	(*ReadPageRequest)(nil),     // 19: tagstore.v1.ReadPageRequest
+	(*ReadResponse)(nil),        // 20: tagstore.v1.ReadResponse
+	(*HeadRequest)(nil),         // 21: tagstore.v1.HeadRequest
+	(*HeadResponse)(nil),        // 22: tagstore.v1.HeadResponse
+	(*CountRequest)(nil),        // 23: tagstore.v1.CountRequest
+	(*CountResponse)(nil),       // 24: tagstore.v1.CountResponse
+	(*SubscribeRequest)(nil),    // 25: tagstore.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),   // 26: tagstore.v1.SubscribeResponse
+	(*Error)(nil),               // 27: tagstore.v1.Error
+	(*PipelineRequest)(nil),     // 28: tagstore.v1.PipelineRequest
+	(*PipelineCall)(nil),        // 29: tagstore.v1.PipelineCall
+	(*AcquireLockRequest)(nil),  // 30: tagstore.v1.AcquireLockRequest
+	(*AcquireLockResponse)(nil), // 31: tagstore.v1.AcquireLockResponse
+	(*ReleaseLockRequest)(nil),  // 32: tagstore.v1.ReleaseLockRequest
+	(*YieldNotice)(nil),         // 33: tagstore.v1.YieldNotice
+	(*PipelineResponse)(nil),    // 34: tagstore.v1.PipelineResponse
+	(*PipelineResult)(nil),      // 35: tagstore.v1.PipelineResult
+	(*GatewayInfo)(nil),         // 36: tagstore.v1.GatewayInfo
+	nil,                         // 37: tagstore.v1.Event.MetadataEntry
+	(*StatusRequest)(nil),       // 38: tagstore.v1.StatusRequest
+	(*StatusResponse)(nil),      // 39: tagstore.v1.StatusResponse
 }
 var file_tagstore_v1_event_store_proto_depIdxs = []int32{
-	35, // 0: tagstore.v1.Event.metadata:type_name -> tagstore.v1.Event.MetadataEntry
+	37, // 0: tagstore.v1.Event.metadata:type_name -> tagstore.v1.Event.MetadataEntry
 	0,  // 1: tagstore.v1.SequencedEvent.event:type_name -> tagstore.v1.Event
 	2,  // 2: tagstore.v1.Query.items:type_name -> tagstore.v1.QueryItem
-	3,  // 3: tagstore.v1.AppendCondition.fail_if_events_match:type_name -> tagstore.v1.Query
-	5,  // 4: tagstore.v1.AppendCondition.chain:type_name -> tagstore.v1.ChainLink
-	2,  // 5: tagstore.v1.Limit.item:type_name -> tagstore.v1.QueryItem
-	0,  // 6: tagstore.v1.AppendRequest.events:type_name -> tagstore.v1.Event
-	4,  // 7: tagstore.v1.AppendRequest.condition:type_name -> tagstore.v1.AppendCondition
-	6,  // 8: tagstore.v1.AppendRequest.limits:type_name -> tagstore.v1.Limit
-	11, // 9: tagstore.v1.AppendRequest.fence_token:type_name -> tagstore.v1.FenceToken
-	4,  // 10: tagstore.v1.CheckRequest.condition:type_name -> tagstore.v1.AppendCondition
-	6,  // 11: tagstore.v1.CheckRequest.limits:type_name -> tagstore.v1.Limit
-	13, // 12: tagstore.v1.CheckResponse.key:type_name -> tagstore.v1.LookupKeyResponse
-	3,  // 13: tagstore.v1.ReadRequest.query:type_name -> tagstore.v1.Query
-	15, // 14: tagstore.v1.ReadRequest.group:type_name -> tagstore.v1.Group
-	16, // 15: tagstore.v1.ReadPageRequest.read:type_name -> tagstore.v1.ReadRequest
-	1,  // 16: tagstore.v1.ReadResponse.events:type_name -> tagstore.v1.SequencedEvent
-	2,  // 17: tagstore.v1.CountRequest.items:type_name -> tagstore.v1.QueryItem
-	7,  // 18: tagstore.v1.CountResponse.totals:type_name -> tagstore.v1.Total
-	3,  // 19: tagstore.v1.SubscribeRequest.query:type_name -> tagstore.v1.Query
-	15, // 20: tagstore.v1.SubscribeRequest.group:type_name -> tagstore.v1.Group
-	1,  // 21: tagstore.v1.SubscribeResponse.events:type_name -> tagstore.v1.SequencedEvent
-	7,  // 22: tagstore.v1.Error.total:type_name -> tagstore.v1.Total
-	18, // 23: tagstore.v1.Error.missed:type_name -> tagstore.v1.ReadResponse
-	11, // 24: tagstore.v1.Error.fence_token:type_name -> tagstore.v1.FenceToken
-	7,  // 25: tagstore.v1.Error.totals:type_name -> tagstore.v1.Total
-	27, // 26: tagstore.v1.PipelineRequest.calls:type_name -> tagstore.v1.PipelineCall
-	8,  // 27: tagstore.v1.PipelineCall.append:type_name -> tagstore.v1.AppendRequest
-	16, // 28: tagstore.v1.PipelineCall.read:type_name -> tagstore.v1.ReadRequest
-	21, // 29: tagstore.v1.PipelineCall.count:type_name -> tagstore.v1.CountRequest
-	12, // 30: tagstore.v1.PipelineCall.lookup_key:type_name -> tagstore.v1.LookupKeyRequest
-	28, // 31: tagstore.v1.PipelineCall.acquire_lock:type_name -> tagstore.v1.AcquireLockRequest
-	30, // 32: tagstore.v1.PipelineCall.release_lock:type_name -> tagstore.v1.ReleaseLockRequest
-	9,  // 33: tagstore.v1.PipelineCall.check:type_name -> tagstore.v1.CheckRequest
-	33, // 34: tagstore.v1.PipelineResponse.results:type_name -> tagstore.v1.PipelineResult
-	34, // 35: tagstore.v1.PipelineResponse.gateway:type_name -> tagstore.v1.GatewayInfo
-	31, // 36: tagstore.v1.PipelineResponse.yield_notices:type_name -> tagstore.v1.YieldNotice
-	11, // 37: tagstore.v1.PipelineResponse.fence_token:type_name -> tagstore.v1.FenceToken
-	14, // 38: tagstore.v1.PipelineResult.append:type_name -> tagstore.v1.AppendResponse
-	18, // 39: tagstore.v1.PipelineResult.read:type_name -> tagstore.v1.ReadResponse
-	22, // 40: tagstore.v1.PipelineResult.count:type_name -> tagstore.v1.CountResponse
-	25, // 41: tagstore.v1.PipelineResult.error:type_name -> tagstore.v1.Error
-	13, // 42: tagstore.v1.PipelineResult.lookup_key:type_name -> tagstore.v1.LookupKeyResponse
-	29, // 43: tagstore.v1.PipelineResult.acquire_lock:type_name -> tagstore.v1.AcquireLockResponse
-	10, // 44: tagstore.v1.PipelineResult.check:type_name -> tagstore.v1.CheckResponse
-	8,  // 45: tagstore.v1.EventStore.Append:input_type -> tagstore.v1.AppendRequest
-	9,  // 46: tagstore.v1.EventStore.Check:input_type -> tagstore.v1.CheckRequest
-	16, // 47: tagstore.v1.EventStore.Read:input_type -> tagstore.v1.ReadRequest
-	17, // 48: tagstore.v1.EventStore.ReadPage:input_type -> tagstore.v1.ReadPageRequest
-	19, // 49: tagstore.v1.EventStore.Head:input_type -> tagstore.v1.HeadRequest
-	21, // 50: tagstore.v1.EventStore.Count:input_type -> tagstore.v1.CountRequest
-	12, // 51: tagstore.v1.EventStore.LookupKey:input_type -> tagstore.v1.LookupKeyRequest
-	23, // 52: tagstore.v1.EventStore.Subscribe:input_type -> tagstore.v1.SubscribeRequest
-	36, // 53: tagstore.v1.EventStore.Status:input_type -> tagstore.v1.StatusRequest
-	26, // 54: tagstore.v1.EventStore.Pipeline:input_type -> tagstore.v1.PipelineRequest
-	14, // 55: tagstore.v1.EventStore.Append:output_type -> tagstore.v1.AppendResponse
-	10, // 56: tagstore.v1.EventStore.Check:output_type -> tagstore.v1.CheckResponse
-	18, // 57: tagstore.v1.EventStore.Read:output_type -> tagstore.v1.ReadResponse
-	18, // 58: tagstore.v1.EventStore.ReadPage:output_type -> tagstore.v1.ReadResponse
-	20, // 59: tagstore.v1.EventStore.Head:output_type -> tagstore.v1.HeadResponse
-	22, // 60: tagstore.v1.EventStore.Count:output_type -> tagstore.v1.CountResponse
-	13, // 61: tagstore.v1.EventStore.LookupKey:output_type -> tagstore.v1.LookupKeyResponse
-	24, // 62: tagstore.v1.EventStore.Subscribe:output_type -> tagstore.v1.SubscribeResponse
-	37, // 63: tagstore.v1.EventStore.Status:output_type -> tagstore.v1.StatusResponse
-	32, // 64: tagstore.v1.EventStore.Pipeline:output_type -> tagstore.v1.PipelineResponse
-	55, // [55:65] is the sub-list for method output_type
-	45, // [45:55] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	3,  // 3: tagstore.v1.EraseRequest.query:type_name -> tagstore.v1.Query
+	3,  // 4: tagstore.v1.AppendCondition.fail_if_events_match:type_name -> tagstore.v1.Query
+	7,  // 5: tagstore.v1.AppendCondition.chain:type_name -> tagstore.v1.ChainLink
+	2,  // 6: tagstore.v1.Limit.item:type_name -> tagstore.v1.QueryItem
+	0,  // 7: tagstore.v1.AppendRequest.events:type_name -> tagstore.v1.Event
+	6,  // 8: tagstore.v1.AppendRequest.condition:type_name -> tagstore.v1.AppendCondition
+	8,  // 9: tagstore.v1.AppendRequest.limits:type_name -> tagstore.v1.Limit
+	13, // 10: tagstore.v1.AppendRequest.fence_token:type_name -> tagstore.v1.FenceToken
+	6,  // 11: tagstore.v1.CheckRequest.condition:type_name -> tagstore.v1.AppendCondition
+	8,  // 12: tagstore.v1.CheckRequest.limits:type_name -> tagstore.v1.Limit
+	15, // 13: tagstore.v1.CheckResponse.key:type_name -> tagstore.v1.LookupKeyResponse
+	3,  // 14: tagstore.v1.ReadRequest.query:type_name -> tagstore.v1.Query
+	17, // 15: tagstore.v1.ReadRequest.group:type_name -> tagstore.v1.Group
+	18, // 16: tagstore.v1.ReadPageRequest.read:type_name -> tagstore.v1.ReadRequest
+	1,  // 17: tagstore.v1.ReadResponse.events:type_name -> tagstore.v1.SequencedEvent
+	2,  // 18: tagstore.v1.CountRequest.items:type_name -> tagstore.v1.QueryItem
+	9,  // 19: tagstore.v1.CountResponse.totals:type_name -> tagstore.v1.Total
+	3,  // 20: tagstore.v1.SubscribeRequest.query:type_name -> tagstore.v1.Query
+	17, // 21: tagstore.v1.SubscribeRequest.group:type_name -> tagstore.v1.Group
+	1,  // 22: tagstore.v1.SubscribeResponse.events:type_name -> tagstore.v1.SequencedEvent
+	9,  // 23: tagstore.v1.Error.total:type_name -> tagstore.v1.Total
+	20, // 24: tagstore.v1.Error.missed:type_name -> tagstore.v1.ReadResponse
+	13, // 25: tagstore.v1.Error.fence_token:type_name -> tagstore.v1.FenceToken
+	9,  // 26: tagstore.v1.Error.totals:type_name -> tagstore.v1.Total
+	29, // 27: tagstore.v1.PipelineRequest.calls:type_name -> tagstore.v1.PipelineCall
+	10, // 28: tagstore.v1.PipelineCall.append:type_name -> tagstore.v1.AppendRequest
+	18, // 29: tagstore.v1.PipelineCall.read:type_name -> tagstore.v1.ReadRequest
+	23, // 30: tagstore.v1.PipelineCall.count:type_name -> tagstore.v1.CountRequest
+	14, // 31: tagstore.v1.PipelineCall.lookup_key:type_name -> tagstore.v1.LookupKeyRequest
+	30, // 32: tagstore.v1.PipelineCall.acquire_lock:type_name -> tagstore.v1.AcquireLockRequest
+	32, // 33: tagstore.v1.PipelineCall.release_lock:type_name -> tagstore.v1.ReleaseLockRequest
+	11, // 34: tagstore.v1.PipelineCall.check:type_name -> tagstore.v1.CheckRequest
+	35, // 35: tagstore.v1.PipelineResponse.results:type_name -> tagstore.v1.PipelineResult
+	36, // 36: tagstore.v1.PipelineResponse.gateway:type_name -> tagstore.v1.GatewayInfo
+	33, // 37: tagstore.v1.PipelineResponse.yield_notices:type_name -> tagstore.v1.YieldNotice
+	13, // 38: tagstore.v1.PipelineResponse.fence_token:type_name -> tagstore.v1.FenceToken
+	16, // 39: tagstore.v1.PipelineResult.append:type_name -> tagstore.v1.AppendResponse
+	20, // 40: tagstore.v1.PipelineResult.read:type_name -> tagstore.v1.ReadResponse
+	24, // 41: tagstore.v1.PipelineResult.count:type_name -> tagstore.v1.CountResponse
+	27, // 42: tagstore.v1.PipelineResult.error:type_name -> tagstore.v1.Error
+	15, // 43: tagstore.v1.PipelineResult.lookup_key:type_name -> tagstore.v1.LookupKeyResponse
+	31, // 44: tagstore.v1.PipelineResult.acquire_lock:type_name -> tagstore.v1.AcquireLockResponse
+	12, // 45: tagstore.v1.PipelineResult.check:type_name -> tagstore.v1.CheckResponse
+	10, // 46: tagstore.v1.EventStore.Append:input_type -> tagstore.v1.AppendRequest
+	11, // 47: tagstore.v1.EventStore.Check:input_type -> tagstore.v1.CheckRequest
+	18, // 48: tagstore.v1.EventStore.Read:input_type -> tagstore.v1.ReadRequest
+	19, // 49: tagstore.v1.EventStore.ReadPage:input_type -> tagstore.v1.ReadPageRequest
+	21, // 50: tagstore.v1.EventStore.Head:input_type -> tagstore.v1.HeadRequest
+	23, // 51: tagstore.v1.EventStore.Count:input_type -> tagstore.v1.CountRequest
+	14, // 52: tagstore.v1.EventStore.LookupKey:input_type -> tagstore.v1.LookupKeyRequest
+	4,  // 53: tagstore.v1.EventStore.Erase:input_type -> tagstore.v1.EraseRequest
+	25, // 54: tagstore.v1.EventStore.Subscribe:input_type -> tagstore.v1.SubscribeRequest
+	38, // 55: tagstore.v1.EventStore.Status:input_type -> tagstore.v1.StatusRequest
+	28, // 56: tagstore.v1.EventStore.Pipeline:input_type -> tagstore.v1.PipelineRequest
+	16, // 57: tagstore.v1.EventStore.Append:output_type -> tagstore.v1.AppendResponse
+	12, // 58: tagstore.v1.EventStore.Check:output_type -> tagstore.v1.CheckResponse
+	20, // 59: tagstore.v1.EventStore.Read:output_type -> tagstore.v1.ReadResponse
+	20, // 60: tagstore.v1.EventStore.ReadPage:output_type -> tagstore.v1.ReadResponse
+	22, // 61: tagstore.v1.EventStore.Head:output_type -> tagstore.v1.HeadResponse
+	24, // 62: tagstore.v1.EventStore.Count:output_type -> tagstore.v1.CountResponse
+	15, // 63: tagstore.v1.EventStore.LookupKey:output_type -> tagstore.v1.LookupKeyResponse
+	5,  // 64: tagstore.v1.EventStore.Erase:output_type -> tagstore.v1.EraseResponse
+	26, // 65: tagstore.v1.EventStore.Subscribe:output_type -> tagstore.v1.SubscribeResponse
+	39, // 66: tagstore.v1.EventStore.Status:output_type -> tagstore.v1.StatusResponse
+	34, // 67: tagstore.v1.EventStore.Pipeline:output_type -> tagstore.v1.PipelineResponse
+	57, // [57:68] is the sub-list for method output_type
+	46, // [46:57] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_tagstore_v1_event_store_proto_init() }
@@ -3225,14 +3396,14 @@ func file_tagstore_v1_event_store_proto_init() {
 	}
 	file_tagstore_v1_status_proto_init()
 	file_tagstore_v1_event_store_proto_msgTypes[0].OneofWrappers = []any{}
-	file_tagstore_v1_event_store_proto_msgTypes[6].OneofWrappers = []any{}
+	file_tagstore_v1_event_store_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tagstore_v1_event_store_proto_rawDesc), len(file_tagstore_v1_event_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   36,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -26,6 +26,7 @@ const (
 	EventStore_Head_FullMethodName      = "/tagstore.v1.EventStore/Head"
 	EventStore_Count_FullMethodName     = "/tagstore.v1.EventStore/Count"
 	EventStore_LookupKey_FullMethodName = "/tagstore.v1.EventStore/LookupKey"
+	EventStore_Erase_FullMethodName     = "/tagstore.v1.EventStore/Erase"
 	EventStore_Subscribe_FullMethodName = "/tagstore.v1.EventStore/Subscribe"
 	EventStore_Status_FullMethodName    = "/tagstore.v1.EventStore/Status"
 	EventStore_Pipeline_FullMethodName  = "/tagstore.v1.EventStore/Pipeline"
@@ -57,6 +58,9 @@ type EventStoreClient interface {
 	Count(ctx context.Context, in *CountRequest, opts ...grpc.CallOption) (*CountResponse, error)
 	// LookupKey returns whether an idempotency key has committed, where, and its receipt.
 	LookupKey(ctx context.Context, in *LookupKeyRequest, opts ...grpc.CallOption) (*LookupKeyResponse, error)
+	// Erase removes the data and metadata of the matching events, and the results of their appends.
+	// It requires the admin right. After a failure, repeat the call.
+	Erase(ctx context.Context, in *EraseRequest, opts ...grpc.CallOption) (*EraseResponse, error)
 	// Subscribe streams stored events and then live ones, in position order.
 	Subscribe(ctx context.Context, in *SubscribeRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SubscribeResponse], error)
 	// Status describes the cluster as the answering node sees it.
@@ -163,6 +167,16 @@ func (c *eventStoreClient) LookupKey(ctx context.Context, in *LookupKeyRequest, 
 	return out, nil
 }
 
+func (c *eventStoreClient) Erase(ctx context.Context, in *EraseRequest, opts ...grpc.CallOption) (*EraseResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(EraseResponse)
+	err := c.cc.Invoke(ctx, EventStore_Erase_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *eventStoreClient) Subscribe(ctx context.Context, in *SubscribeRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SubscribeResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &EventStore_ServiceDesc.Streams[2], EventStore_Subscribe_FullMethodName, cOpts...)
@@ -231,6 +245,9 @@ type EventStoreServer interface {
 	Count(context.Context, *CountRequest) (*CountResponse, error)
 	// LookupKey returns whether an idempotency key has committed, where, and its receipt.
 	LookupKey(context.Context, *LookupKeyRequest) (*LookupKeyResponse, error)
+	// Erase removes the data and metadata of the matching events, and the results of their appends.
+	// It requires the admin right. After a failure, repeat the call.
+	Erase(context.Context, *EraseRequest) (*EraseResponse, error)
 	// Subscribe streams stored events and then live ones, in position order.
 	Subscribe(*SubscribeRequest, grpc.ServerStreamingServer[SubscribeResponse]) error
 	// Status describes the cluster as the answering node sees it.
@@ -269,6 +286,9 @@ func (UnimplementedEventStoreServer) Count(context.Context, *CountRequest) (*Cou
 }
 func (UnimplementedEventStoreServer) LookupKey(context.Context, *LookupKeyRequest) (*LookupKeyResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method LookupKey not implemented")
+}
+func (UnimplementedEventStoreServer) Erase(context.Context, *EraseRequest) (*EraseResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Erase not implemented")
 }
 func (UnimplementedEventStoreServer) Subscribe(*SubscribeRequest, grpc.ServerStreamingServer[SubscribeResponse]) error {
 	return status.Error(codes.Unimplemented, "method Subscribe not implemented")
@@ -412,6 +432,24 @@ func _EventStore_LookupKey_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _EventStore_Erase_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(EraseRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(EventStoreServer).Erase(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: EventStore_Erase_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(EventStoreServer).Erase(ctx, req.(*EraseRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _EventStore_Subscribe_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(SubscribeRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -474,6 +512,10 @@ var EventStore_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "LookupKey",
 			Handler:    _EventStore_LookupKey_Handler,
+		},
+		{
+			MethodName: "Erase",
+			Handler:    _EventStore_Erase_Handler,
 		},
 		{
 			MethodName: "Status",

@@ -7,7 +7,7 @@ func FromLockRequest(request *dcb.LockRequest) *AcquireLockRequest {
 	return &AcquireLockRequest{
 		ChainId: request.ChainID, Tag: request.Name.Tag, Type: request.Name.Type, Types: request.Types, After: request.After,
 		NoteFormat: request.NoteFormat, AcceptsHandoff: request.AcceptsHandoff, ReturnMissedEvents: request.ReturnMissedEvents,
-		ContinuesSet: request.ContinuesSet, AwaitsVerdict: request.AwaitsVerdict, ClusterId: request.ClusterID,
+		ContinuesSet: request.ContinuesSet, AwaitsVerdict: request.AwaitsVerdict, ClusterId: request.ClusterID, IncludesErasures: request.IncludesErasures,
 	}
 }
 
@@ -16,7 +16,7 @@ func (m *AcquireLockRequest) ToDCB() *dcb.LockRequest {
 	return &dcb.LockRequest{
 		ChainID: m.ChainId, Name: dcb.LockName{Tag: m.Tag, Type: m.Type}, Types: m.Types, After: m.After,
 		NoteFormat: m.NoteFormat, AcceptsHandoff: m.AcceptsHandoff, ReturnMissedEvents: m.ReturnMissedEvents,
-		ContinuesSet: m.ContinuesSet, AwaitsVerdict: m.AwaitsVerdict, ClusterID: m.ClusterId,
+		ContinuesSet: m.ContinuesSet, AwaitsVerdict: m.AwaitsVerdict, ClusterID: m.ClusterId, IncludesErasures: m.IncludesErasures,
 	}
 }
 

@@ -1,0 +1,66 @@
+package blockstore
+
+import (
+	"slices"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/format"
+)
+
+// erasureState is what the node knows of tombstones. It follows from the log, and a checkpoint has a copy.
+type erasureState struct {
+	// waiting has the targets for a later round, and active those of the running one.
+	waiting erasureMask
+	active  []format.Target
+	// lastTombstone is the position of the latest applied append with one. A repair needs a peer that has applied it too.
+	lastTombstone uint64
+}
+
+// Code implements protocol.Codable.
+func (s *erasureState) Code(c *protocol.Codec) {
+	codeTargets := func(targets *[]format.Target, c *protocol.Codec) {
+		protocol.CodeSlice(c, targets, func(target *format.Target, c *protocol.Codec) { protocol.CodeUint(c, target) })
+	}
+	mask := s.getMask()
+	protocol.CodeSlice(c, &mask, codeTargets)
+	s.waiting, s.active = mask, nil
+	c.Position(&s.lastTombstone)
+}
+
+func (s *erasureState) getMask() erasureMask {
+	if len(s.active) == 0 {
+		return s.waiting
+	}
+	return append(erasureMask{s.active}, s.waiting...)
+}
+
+func hasTombstones(block *format.Columns) bool {
+	return slices.ContainsFunc(block.Types, format.Fingerprint.IsErasureType)
+}
+
+// addTombstones takes rows of block that are being applied.
+func (s *erasureState) addTombstones(block *format.Columns, rows []committedRow) {
+	if !hasTombstones(block) {
+		return
+	}
+	var targets []format.Target
+	for _, committed := range rows {
+		for index, event := range block.GetEvents(&block.Rows[committed.index]) {
+			// An imported tombstone may name any position.
+			if target := format.Target(event.Quantity); block.Types[event.TypeIndex].IsErasureType() && target.GetPosition() < committed.position+uint64(index) {
+				targets, s.lastTombstone = append(targets, target), max(s.lastTombstone, committed.position)
+			}
+		}
+	}
+	s.waiting = s.waiting.addTargets(targets)
+}
+
+// replayTombstones takes the runs of a replayed span, and the replayed blocks with tombstones.
+func (s *erasureState) replayTombstones(runs []run, blocks map[logExtent]*format.Columns) {
+	for _, next := range runs {
+		if block := blocks[next.block]; block != nil {
+			rows, _ := next.decodeRows(nil, len(block.Rows)) // The span and the block have passed their checksums.
+			s.addTombstones(block, rows)
+		}
+	}
+}

@@ -1,0 +1,32 @@
+package protocol
+
+import "github.com/wildgate/tagstore/internal/storage/format"
+
+// A tombstone is indexed under names that derive from those of the erased event, and that no string has. So it changes no
+// total and fails no condition, while the item with the derived names matches exactly the tombstones of an item's events.
+
+// erasureTagMask keeps Fingerprint.High, and so the partition. It is stored in blocks and indexes.
+const erasureTagMask = 0x9e3779b97f4a7c15
+
+// DeriveErasureTag returns the name of the tag f in a tombstone. It is its own inverse.
+func (f Fingerprint) DeriveErasureTag() Fingerprint {
+	return Fingerprint{f.High, f.Low ^ erasureTagMask}
+}
+
+// DeriveErasureType returns the name of the type f in a tombstone.
+func (f Fingerprint) DeriveErasureType() Fingerprint {
+	return Fingerprint{format.ErasureTypeHigh, f.Low ^ erasureTagMask}
+}
+
+// IsErasureType reports whether f is a result of DeriveErasureType.
+func (f Fingerprint) IsErasureType() bool { return format.Fingerprint(f).IsErasureType() }
+
+// EraseEvent returns an EncodedEvent without its data and metadata, which is no longer than encoded.
+func EraseEvent(encoded []byte) ([]byte, error) {
+	event, err := EncodedEvent(encoded).Decode()
+	if err != nil {
+		return nil, err
+	}
+	event.Data, event.Metadata, event.Erased = nil, nil, true
+	return appendEvent(nil, &event), nil
+}
