@@ -144,15 +144,22 @@ func (c *foldCache) loadInputs(ctx *callContext, inputs []foldInput, minPosition
 }
 
 func (c *foldCache) readItem(ctx context.Context, item core.Item, before uint64) (foldVersion, error) {
-	builder := versionBuilder{item: item, stats: c.stats, version: foldVersion{value: item.Fold.Initial}}
+	start := foldVersion{value: item.Fold.Initial}
 	if before == 0 {
-		builder.version, _ = c.findVersion(item)
+		start, _ = c.findVersion(item)
 	}
-	request := dcb.ReadRequest{
-		Query: dcb.Query{Items: []dcb.QueryItem{{Types: item.Fold.Types, Tags: item.Tags}}}, After: builder.version.position, Before: before, ClusterID: c.client.ClusterID(),
-	}
-	for page, err := range c.client.ReadPages(ctx, request) {
+	return c.extendVersion(ctx, item, start, before)
+}
+
+// extendVersion folds the events after start. It folds all events instead if one of those in start may have been erased.
+func (c *foldCache) extendVersion(ctx context.Context, item core.Item, start foldVersion, before uint64) (foldVersion, error) {
+	builder := versionBuilder{item: item, stats: c.stats, version: start}
+	query := dcb.Query{Items: []dcb.QueryItem{{Types: item.Fold.Types, Tags: item.Tags}}, IncludesErasures: start.position > 0}
+	for page, err := range c.client.ReadPages(ctx, dcb.ReadRequest{Query: query, After: start.position, Before: before, ClusterID: c.client.ClusterID()}) {
 		for i := 0; i < len(page.Events) && err == nil; i++ {
+			if page.Events[i].Type == dcb.ErasureType {
+				return c.extendVersion(ctx, item, foldVersion{value: item.Fold.Initial}, before)
+			}
 			err = builder.applyEvent(core.FoldEvent{Event: &page.Events[i].Event, Position: page.Events[i].Position})
 		}
 		if builder.version.position = page.Position; err != nil {
@@ -187,7 +194,7 @@ func (c *foldCache) takeStates(inputs []foldInput, trustsDecide bool) (states []
 }
 
 func buildCondition(inputs []foldInput, clusterID string) *dcb.AppendCondition {
-	condition := &dcb.AppendCondition{ItemAfter: make([]uint64, len(inputs)), ClusterID: clusterID}
+	condition := &dcb.AppendCondition{FailIfEventsMatch: dcb.Query{IncludesErasures: true}, ItemAfter: make([]uint64, len(inputs)), ClusterID: clusterID}
 	for i := range inputs {
 		item := inputs[i].item
 		condition.FailIfEventsMatch.Items = append(condition.FailIfEventsMatch.Items, dcb.QueryItem{Types: item.Fold.Types, Tags: item.Tags})

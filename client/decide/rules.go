@@ -163,7 +163,7 @@ func (r *rules) decodeStoredAnswer(key string, answer *core.Answer) {
 		return
 	}
 	answer.Result = nil
-	err := errors.New("ResultCodec could not encode it within dcb.MaxResultBytes")
+	err := errors.New("it was erased, or ResultCodec could not encode it within dcb.MaxResultBytes")
 	if answer.EncodedResult != nil {
 		if answer.Result, err = r.resultCodec.Decode(answer.EncodedResult); err != nil {
 			answer.Result = nil

@@ -37,7 +37,8 @@ var errRestart = errors.New("the checkpoint may be outdated")
 // Projection derives events from the events that match a query.
 type Projection struct {
 	// Name identifies the checkpoint. A new name starts from position 1.
-	Name  string
+	Name string
+	// With Query.IncludesErasures, Handle also receives the tombstone of each matching event that is erased.
 	Query dcb.Query
 	// Group, when not nil, makes this one of several members that share the events,
 	// each with its own checkpoint. A Run that starts with another TagPrefix or
@@ -157,7 +158,7 @@ func (p *pass) followQuery(ctx context.Context) error {
 
 func (p *pass) handleEvent(ctx context.Context, event dcb.SequencedEvent) error {
 	// Otherwise each checkpoint of a match-all projection would cause another.
-	if event.Type == CheckpointType {
+	if event.Type == CheckpointType || event.Type == dcb.ErasureType && !p.Query.IncludesErasures {
 		return nil
 	}
 	startTime := time.Now()

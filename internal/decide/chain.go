@@ -77,6 +77,7 @@ func (m *Append) buildCondition(buffer *AppendBuffer, omitsImplied bool) *dcb.Ap
 	condition, link := &buffer.condition, &buffer.link
 	query := &condition.FailIfEventsMatch
 	query.Items, condition.ItemAfter, condition.Chain = query.Items[:0], condition.ItemAfter[:0], link
+	query.IncludesErasures = true
 	*link = dcb.ChainLink{ID: m.chain.id, Index: m.index, DependsOn: m.dependsOn, Follows: m.follows, SeenCounts: link.SeenCounts[:0], HandoffIDs: link.HandoffIDs[:0]}
 	hasHandoff := false
 	for i := range m.effects {

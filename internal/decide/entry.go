@@ -17,7 +17,7 @@ const (
 	maxCheckpointCount   = 512
 )
 
-// version is a state and the number of events folded into it.
+// version is a state and the number of events folded into it. Their tombstones count too, so equal counts mean equal states.
 type version struct {
 	state      any
 	eventCount uint64
@@ -35,6 +35,8 @@ type entry struct {
 	// every position from changedAt through position.
 	committed           version
 	changedAt, position uint64
+	// erasedThrough is a head at or after which all events of committed were read. They lack what the tombstones through it have erased.
+	erasedThrough uint64
 	// tentative has the appends in flight that write to the item, in order. Each depends on
 	// the one before it, and can commit only after position: reads are ignored while any
 	// exists, so no event is both folded into committed and counted as seen.

@@ -211,6 +211,7 @@ func (e *Executor) restartAfterConflict(d *decision, conflicting *input) {
 
 func (e *Executor) sendAcquisition(l *lock, continuesSet bool) {
 	request := dcb.LockRequest{ChainID: l.chain.id, Name: l.name, NoteFormat: e.config.CodeHash, ReturnMissedEvents: !e.startCatchUp(l), ContinuesSet: continuesSet}
+	request.IncludesErasures = true
 	request.AcceptsHandoff = !l.needsCommittedNote && !e.config.DisableHandoffs && !e.config.DisableChains
 	hasAllTypes := l.name.Tag == ""
 	for i, item := range l.entries {

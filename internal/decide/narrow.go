@@ -65,7 +65,7 @@ func (s *itemStore) requestBackfills(route *entry) {
 		if !g.isReading {
 			g.isReading = true
 			s.sendRequest(&Read{entries: []*entry{route}, backfill: g, IsBulk: s.now < s.reader.bulkUntil, Request: dcb.ReadRequest{
-				Query: dcb.Query{Items: []dcb.QueryItem{route.toQueryItem()}}, After: g.after, Head: g.through,
+				Query: dcb.Query{Items: []dcb.QueryItem{route.toQueryItem()}, IncludesErasures: true}, After: g.after, Head: g.through,
 			}})
 		}
 	}

@@ -119,6 +119,7 @@ func (s *itemStore) adoptVersion(item *entry, next version, position uint64) {
 			item.openCopies().committed, next.state = &stateCopy{state: next.state}, NoState
 		}
 		item.replaceVersion(next, position)
+		item.erasedThrough = 0
 	}
 	item.position = position
 }

@@ -49,6 +49,8 @@ type pendingFold struct {
 	baseID uint64
 	state  any
 	events []FoldEvent
+	// tombstones name events that were already erased when the entry read them.
+	tombstones []FoldEvent
 	// The page is complete through position. stamp is that of its request.
 	position, changedAt, stamp uint64
 	hasMore                    bool
@@ -90,7 +92,7 @@ func (s *itemStore) sendReads() {
 // sendRead reads at head, or at a fresh head if that is 0.
 func (s *itemStore) sendRead(entries []*entry, head uint64) {
 	r := &Read{entries: entries, stamp: s.takeStamp(), IsBulk: len(entries) >= maxEntriesPerRead/4 && s.now < s.reader.bulkUntil, Request: dcb.ReadRequest{
-		Query: dcb.Query{Items: make([]dcb.QueryItem, len(entries))}, ItemAfter: make([]uint64, len(entries)), Head: head, Before: entries[0].before,
+		Query: dcb.Query{Items: make([]dcb.QueryItem, len(entries)), IncludesErasures: true}, ItemAfter: make([]uint64, len(entries)), Head: head, Before: entries[0].before,
 	}}
 	for i, item := range entries {
 		r.Request.Query.Items[i], r.Request.ItemAfter[i] = item.toQueryItem(), item.position
@@ -134,11 +136,14 @@ func (s *itemStore) failRead(item *entry, err error, concernsItem bool) {
 
 // applyPage takes a page that starts at or before the position of item.
 func (s *itemStore) applyPage(item *entry, page *dcb.ReadPage, stamp uint64) {
+	if item.position == 0 || page.Head < item.erasedThrough {
+		item.erasedThrough = page.Head
+	}
 	s.applySlice(item, page, stamp, sliceSizer{eventCount: maxFoldEventCount})
 }
 
 func (item *entry) lacksEvent(event *dcb.SequencedEvent) bool {
-	return event.Position > item.position && item.Matches(&event.Event)
+	return event.Position > item.position && (item.Matches(&event.Event) || event.Type == dcb.ErasureType && item.toQueryItem().MatchesErasure(&event.Event))
 }
 
 func (s *itemStore) applySlice(item *entry, page *dcb.ReadPage, stamp uint64, sizer sliceSizer) {
@@ -153,11 +158,19 @@ func (s *itemStore) applySlice(item *entry, page *dcb.ReadPage, stamp uint64, si
 				fold.position, fold.rest = fold.changedAt, &dcb.ReadPage{Events: page.Events[i:], Position: page.Position, HasMore: page.HasMore}
 				break
 			}
-			fold.events, fold.changedAt = append(fold.events, FoldEvent{&event.Event, event.Position}), event.Position
+			switch fold.changedAt = event.Position; {
+			case event.Type != dcb.ErasureType:
+				fold.events = append(fold.events, FoldEvent{&event.Event, event.Position})
+			case event.Position > item.erasedThrough && len(item.tentative) == 0:
+				s.discardState(item)
+				return
+			default:
+				fold.tombstones = append(fold.tombstones, FoldEvent{&event.Event, event.Position})
+			}
 		}
 	}
 	if len(fold.events) == 0 || !hasState(item.committed.state) {
-		s.completeFold(&fold, NoState)
+		s.completeFold(&fold, item.committed.state)
 		return
 	}
 	item.isReading = true
@@ -210,8 +223,8 @@ func (s *itemStore) completeFold(fold *pendingFold, state any) {
 	if fold.rest == nil {
 		s.endFolding(item)
 	}
-	if len(fold.events) > 0 {
-		next := version{item.Fold.toVersionState(state), item.committed.eventCount + uint64(len(fold.events)), s.takeStamp()}
+	if addedCount := len(fold.events) + len(fold.tombstones); addedCount > 0 {
+		next := version{item.Fold.toVersionState(state), item.committed.eventCount + uint64(addedCount), s.takeStamp()}
 		if !hasState(item.committed.state) {
 			s.extendCopies(item, fold.events, next.id)
 		} else if item.Fold.isMutable(state) {
@@ -220,6 +233,7 @@ func (s *itemStore) completeFold(fold *pendingFold, state any) {
 		for _, event := range fold.events {
 			s.filter.addEvent(item, event.Event, next.id)
 		}
+		s.recordTombstones(item, fold.tombstones, next.id)
 		if item.isLoaded() {
 			if fold.rest == nil {
 				item.recordForeignWrite(s.now)

@@ -25,7 +25,7 @@ func newReadAhead(item *entry, page *dcb.ReadPage) *readAhead {
 	return &readAhead{
 		entry: item, span: max((page.Position-item.position)*3/4, 1), fullEventCount: len(page.Events),
 		// A before of 0 wraps around to no bound.
-		next: dcb.ReadRequest{Query: dcb.Query{Items: []dcb.QueryItem{item.toQueryItem()}}, After: page.Position, Head: min(page.Head, item.before-1)},
+		next: dcb.ReadRequest{Query: dcb.Query{Items: []dcb.QueryItem{item.toQueryItem()}, IncludesErasures: true}, After: page.Position, Head: min(page.Head, item.before-1)},
 	}
 }
 

@@ -52,6 +52,8 @@ func (c *Command) RecordRun(run *Run) RecordedRun {
 // AnswerFromReceipt answers c, whose key has committed original. lastRun is nil, or the last run of the call that was sent.
 func (c *Command) AnswerFromReceipt(original *dcb.KeyStatus, lastRun *RecordedRun) (answer Answer, needsReplay bool) {
 	switch hash := original.Receipt.CommandHash; {
+	case original.Receipt.IsErased:
+		return newStoredAnswer(Repeated, original), false
 	case hash&HasResultBit != 0 && c.hasReceipt(original) || !hasStoredResult(original.Receipt) && c.QueryError != nil:
 		answer = newStoredAnswer(Repeated, original)
 		if lastRun != nil && lastRun.Receipt.CommandHash == hash && bytes.Equal(lastRun.Receipt.Result, answer.EncodedResult) {

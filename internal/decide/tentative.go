@@ -39,6 +39,7 @@ func (s *itemStore) applyCommit(m *Append) {
 		if f.next.eventCount != item.committed.eventCount {
 			item.watchCommit(m, f.next)
 			item.replaceVersion(f.next, m.Result.LastPosition)
+			item.erasedThrough = 0
 		}
 		item.position, item.loadedAt = m.Result.LastPosition, max(item.loadedAt, m.stamp)
 		// A handoff after a member that has not written the item has that member's event count.

@@ -8,7 +8,14 @@ import { Estimates } from "./estimates.js";
 import { createFold, type Fold, type FoldDefinition } from "./fold.js";
 import { DeciderHandle, type RegisterOptions } from "./handle.js";
 import { resolveOptions } from "./options.js";
-import { copyAppendRequest, copyCountRequest, copyGroup, copyQuery, copyReadRequest } from "./request.js";
+import {
+  copyAppendRequest,
+  copyCountRequest,
+  copyEraseRequest,
+  copyGroup,
+  copyQuery,
+  copyReadRequest,
+} from "./request.js";
 import { ResidentStates } from "./resident.js";
 import { definedDeciders, Rules, type CommandDecider, type Defined, type Item } from "./rules.js";
 import { subscribeToEvents } from "./subscribe.js";
@@ -24,6 +31,8 @@ import type {
   ClientOptions,
   CountRequest,
   CountResult,
+  EraseRequest,
+  EraseResult,
   Event,
   KeyStatus,
   Query,
@@ -104,6 +113,12 @@ export class Client<E extends Event = Event> {
     const result = await this.#transport.executeCall<CountResult>(call);
     result.totals.forEach(checkQuantity);
     return { ...result, clusterId: this.clusterId };
+  }
+
+  /** Requires the admin right. A failed call may have erased some of the events: repeat it. */
+  async erase(request: EraseRequest, options: CallOptions = {}): Promise<EraseResult> {
+    const body = encodeJSON(copyEraseRequest(request));
+    return this.#transport.executeCall({ path: "/v1/erase", body, isLong: true, signal: getSignal(options) });
   }
 
   /** Returns the position of the last committed event. */

@@ -1,6 +1,7 @@
 import { isAbortReason } from "./abort.js";
 import { waitForRetry } from "./backoff.js";
 import type { Client } from "./client.js";
+import { getErasure } from "./erasure.js";
 import { hasCode, TagstoreError } from "./error.js";
 import { copyJSON } from "./json.js";
 import { copyQuery } from "./request.js";
@@ -85,6 +86,30 @@ export async function* readPages<E extends Event>(
   }
 }
 
+/** Reads the events of one state, which must not keep what an erasure has removed. */
+export class FoldReader {
+  /** All events of the state were read after this position had committed. */
+  #erasedThrough = 0;
+
+  /** Yields pages without tombstones. After a new one, it calls `resetState` and starts again from position 0. */
+  async *readPages<E extends Event>(
+    client: Client<E>,
+    query: Query,
+    after: number,
+    resetState: () => void,
+    options?: CallOptions,
+  ): AsyncGenerator<ReadResult<E>, void> {
+    for await (const page of readPages(client, { query: { ...query, includesErasures: true }, after }, options)) {
+      if (page.events.some((event) => event.position > this.#erasedThrough && getErasure(event))) {
+        this.#erasedThrough = await client.head(options);
+        resetState();
+        return yield* this.readPages(client, query, 0, resetState, options);
+      }
+      yield { ...page, events: page.events.filter((event) => !getErasure(event)) };
+    }
+  }
+}
+
 /** Implements Client.decide without a command. After a conflict it reads only the new events, unless the state is lost. */
 export async function runDecision<E extends Event, State, Result>(
   client: Client<E>,
@@ -95,17 +120,19 @@ export async function runDecision<E extends Event, State, Result>(
   checkDefinition("the decider", decider, { query: true, initialState: true, evolve: true, clone: true, decide: true });
   const { signal, maxExecutionCount = DEFAULT_MAX_EXECUTION_COUNT, trustsDecide } = options;
   // The condition must be the query that was read, also if the caller reuses its object.
-  const query = copyQuery(decider.query);
+  const query = { ...copyQuery(decider.query), includesErasures: true };
   const { decide } = decider;
   const rules = createStateRules("Client.decide", decider, copySequencedEvent<E>, trustsDecide);
   let state = new FoldedState(rules);
   let after = 0;
+  const reader = new FoldReader();
+  const resetState = () => void ([state, after] = [new FoldedState(rules), 0]);
   for (let executionCount = 1; ; executionCount++) {
     if (state.isLost) {
       state.reportRefoldFromLog();
-      [state, after] = [new FoldedState(rules), 0];
+      resetState();
     }
-    for await (const page of readPages(client, { query, after }, { signal })) {
+    for await (const page of reader.readPages(client, query, after, resetState, { signal })) {
       state.foldEvents(page.events);
       after = page.position;
     }

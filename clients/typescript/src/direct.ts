@@ -223,7 +223,7 @@ class DirectCall {
       if (guard.isBounded) limits.push(`{"item":${key}${guard.encodeBounds(decision ? own : ZERO_TOTAL)}}`);
     if (this.#folds.length === 0) return `"limits":[${limits}]`;
     const condition = {
-      failIfEventsMatch: { items: this.#folds.map(({ item }) => item) },
+      failIfEventsMatch: { items: this.#folds.map(({ item }) => item), includesErasures: true },
       itemAfter: this.#foldPositions,
       clusterId: this.runner.transport.clusterId,
     };
@@ -335,18 +335,19 @@ class DirectCall {
     try {
       status ??= await this.#sendCheck(NO_GUARDS);
       if (!status.committed) throw new Error("the lookup has not found the used key");
-      if (status.commandHash !== this.#commandHash) replayed = await this.#replayCommand(status.firstPosition);
+      if (status.commandHash !== this.#commandHash && !status.erased)
+        replayed = await this.#replayCommand(status.firstPosition);
     } catch (cause) {
       throw convertFailure(call, cause, [], idempotencyKey);
     }
-    const { firstPosition, lastPosition, commandHash, result } = status;
-    if (commandHash !== this.#commandHash && !replayed) {
+    const { firstPosition, lastPosition, commandHash, result, erased } = status;
+    if (commandHash !== this.#commandHash && !replayed && !erased) {
       const message = `idempotencyKey "${idempotencyKey}" has committed another command at position ${firstPosition}`;
       throw new TagstoreError("idempotency_key_reused", message, { position: firstPosition, lastPosition, result });
     }
     return {
       // A plain append may have stored no result.
-      result: commandHash === undefined && result === undefined ? decodeResult(replayed!) : result,
+      result: replayed && commandHash === undefined && result === undefined ? decodeResult(replayed) : result,
       commit: { firstPosition, lastPosition, duplicate: true },
       decidedAt: firstPosition - 1,
       executionCount: this.#executionCount,

@@ -6,7 +6,7 @@ import type { Event } from "./types.js";
 import { checkDefinition } from "./validation.js";
 
 /** An event as a fold receives it. It may be in flight, so it has no position or timestamp. */
-export type FoldedEvent<E extends Event = Event> = E & { tags: readonly string[]; quantity: number };
+export type FoldedEvent<E extends Event = Event> = E & { tags: readonly string[]; quantity: number; erased?: true };
 
 /** The members of the union E that can have one of the types Type. An empty list selects all. */
 type EventOfType<E extends Event, Type> = [Type] extends [never]
@@ -97,10 +97,11 @@ function sortTags(tags: readonly string[] = []): string[] {
 
 /** Returns a copy, which a fold may change, in the one form that an event has from a decision and from the log. */
 function normalizeEvent(wireEvent: WireEvent): FoldedEvent {
-  const { type, tags, metadata, quantity } = wireEvent;
+  const { type, tags, metadata, quantity, erased } = wireEvent;
   const data = wireEvent.dataBase64 ? embedData(decodeEvent(wireEvent).data as Uint8Array) : copyJSON(wireEvent.data);
   checkQuantity(wireEvent);
   const event: FoldedEvent = { type, tags: sortTags(tags), quantity: quantity ?? 1 };
+  if (erased) event.erased = true;
   if (data !== undefined) event.data = data;
   const names = metadata && Object.keys(metadata).sort();
   if (names?.length) event.metadata = Object.fromEntries(names.map((name) => [name, metadata![name]!]));

@@ -4,7 +4,7 @@ import { addAbortListener, removeAbortListener } from "./abort.js";
 import { Cache, isHeapFull } from "./cache.js";
 import type { Client } from "./client.js";
 import { encodeEvent, type WireEvent } from "./codec.js";
-import { readPages } from "./decide.js";
+import { FoldReader } from "./decide.js";
 import { TagstoreError } from "./error.js";
 import type { FoldItem } from "./fold.js";
 import { BASE_STATE_BYTES, FoldedState, type StateRules } from "./state.js";
@@ -27,6 +27,7 @@ export class CachedFold {
   isOutdated = false;
   change?: "read" | "write";
   readonly waiters = new Set<Waiter>();
+  readonly #reader = new FoldReader();
 
   constructor(
     readonly item: QueryItem,
@@ -80,7 +81,8 @@ export class CachedFold {
   }
 
   async #readEvents(client: Client): Promise<void> {
-    for await (const page of readPages(client, { query: { items: [this.item] }, after: Math.max(this.position, 0) })) {
+    const [query, after] = [{ items: [this.item] }, Math.max(this.position, 0)];
+    for await (const page of this.#reader.readPages(client, query, after, () => this.#resetState())) {
       try {
         this.state.foldEvents(page.events.map(encodeEvent) as WireEvent[]);
       } catch (error) {

@@ -1,6 +1,7 @@
 export { Client } from "./client.js";
 export type { CommandOptions } from "./command.js";
 export type { Decider, Decision, DecideOptions, Outcome } from "./decide.js";
+export { getErasure } from "./erasure.js";
 export { TagstoreError, type ErrorCode } from "./error.js";
 export type { Fold, FoldDefinition, FoldedEvent, FoldItem } from "./fold.js";
 export type { DeciderHandle, RegisterOptions } from "./handle.js";

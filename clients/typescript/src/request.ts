@@ -3,7 +3,7 @@
 
 import { integerHolders } from "./codec.js";
 import type { AppendCondition, AppendRequest, CountRequest, Event, Group, Limit } from "./types.js";
-import type { Query, QueryItem, ReadRequest } from "./types.js";
+import type { EraseRequest, Query, QueryItem, ReadRequest } from "./types.js";
 
 type Copier = (value: any) => unknown;
 
@@ -32,7 +32,9 @@ function defineListCopier(copyElement: Copier): Copier {
 const copyList = defineListCopier(keepValue);
 const copyItem = defineCopier<QueryItem>({ types: copyList, tags: copyList });
 
-export const copyQuery = defineCopier<Query>({ items: defineListCopier(copyItem) });
+export const copyQuery = defineCopier<Query>({ items: defineListCopier(copyItem), includesErasures: keepValue });
+
+export const copyEraseRequest = defineCopier<EraseRequest>({ query: copyQuery, confirm: keepValue });
 
 export const copyGroup = defineCopier<Group>({ tagPrefix: keepValue, memberCount: keepValue, memberIndex: keepValue });
 

@@ -13,6 +13,8 @@ const CLUSTER_ID_HEADER = "Tagstore-Cluster-Id";
 const CALL_SCOPE_HEADER = "Tagstore-Call-Scope";
 const FENCE_TOKEN_HEADER = "Tagstore-Fence-Token";
 const MAX_QUOTED_BODY_LENGTH = 200;
+/** The longest delay of setTimeout. */
+const MAX_TIMEOUT_MS = 2 ** 31 - 1;
 /**
  * A running call has a permit per PERMIT_LENGTH of its body. The rest of a burst waits in the process,
  * where a failure is definite. Sent at once, it would time out in the sockets' queues with unknown outcomes.
@@ -31,6 +33,8 @@ export interface Call extends CallOptions {
   operation?: "append" | "check" | "read" | "count";
   /** True if a send without an answer may have committed. */
   isAppend?: boolean;
+  /** Exempts the call from the attempt timeout. */
+  isLong?: boolean;
   /** Receives the error of every failed send. */
   onFailure?: (error: unknown) => void;
   /** Is set if the call has the permit of a command, and so needs no other. */
@@ -126,7 +130,8 @@ export class Transport {
   async fetchJSON<Result>(index: number, call: Call): Promise<Result> {
     call.signal?.throwIfAborted();
     let body = "";
-    for await (const chunk of this.streamResponse(index, call, this.options.attemptTimeoutMs)) body += chunk;
+    const timeoutMs = call.isLong ? MAX_TIMEOUT_MS : this.options.attemptTimeoutMs;
+    for await (const chunk of this.streamResponse(index, call, timeoutMs)) body += chunk;
     try {
       return parseJSON(body);
     } catch (error) {

@@ -16,7 +16,31 @@ export type SequencedEvent<E extends Event = Event> = E & {
   timestamp: string;
   /** The cluster ID under which the event was committed. With `position` it identifies the event in all clusters. */
   historyId: string;
+  /** An erasure has removed `data` and `metadata`, whatever E says of them. */
+  erased?: true;
 };
+
+/** Records the erasure of one earlier event, and has its tags. */
+export interface Tombstone extends Event {
+  type: "tagstore:Erasure";
+  data: { position: number; type: string };
+}
+
+/** Removes the data and metadata of the matching events, and the results of their appends. */
+export interface EraseRequest {
+  /** Must have an item. */
+  query: Query;
+  /** Without it, the result only reports what would be erased. */
+  confirm?: boolean;
+}
+
+/** Describes the matching events at or before `position`. After a confirmed call, all of them are erased. */
+export interface EraseResult {
+  position: number;
+  /** Those that the call has erased, or would erase. */
+  eventCount: number;
+  alreadyErasedCount: number;
+}
 
 /** Matches an event whose type is among `types` and that has all of `tags`. At least one list is required. */
 export type QueryItem =
@@ -25,6 +49,8 @@ export type QueryItem =
 /** A disjunction of items. A query without items matches every event. */
 export interface Query {
   items: readonly QueryItem[];
+  /** Also matches the tombstones of the events that `items` match. See `getErasure`. */
+  includesErasures?: boolean;
 }
 
 /** Refuses an append if a matching event has a position greater than `after` (default 0). */
@@ -70,6 +96,8 @@ export type KeyStatus =
       result?: unknown;
       resultBase64?: string;
       commandHash?: string;
+      /** An erasure has removed the result and the command hash. */
+      erased?: true;
     };
 
 /** Tests `condition` and all `limits` at one position, without events. If they hold, it is a final refusal of the key. */

@@ -86,6 +86,7 @@ interface StoredEvent {
   type: string;
   tags: string[];
   dataBase64?: string;
+  erased?: true;
   /** The JSON text of the event, and of its data. */
   source: string;
   dataSource?: string;

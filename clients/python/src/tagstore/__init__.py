@@ -4,11 +4,13 @@ from ._async_client import AsyncClient
 from ._core.errors import ErrorCode, TagstoreError
 from ._core.folds import Fold, FoldItem
 from ._core.model import (
+    ERASURE_TYPE,
     AppendResult,
     CheckResult,
     Condition,
     CountResult,
     Decision,
+    EraseResult,
     Event,
     Group,
     Limit,
@@ -25,6 +27,7 @@ from ._core.totals import ComparedTotal, Total, TotalItem
 from ._sync_client import Client
 
 __all__ = [
+    "ERASURE_TYPE",
     "AppendResult",
     "AsyncClient",
     "CheckResult",
@@ -34,6 +37,7 @@ __all__ = [
     "CountResult",
     "Decider",
     "Decision",
+    "EraseResult",
     "ErrorCode",
     "Event",
     "Fold",

@@ -14,6 +14,7 @@ from ._core.model import (
     CheckResult,
     Condition,
     CountResult,
+    EraseResult,
     Event,
     Group,
     Limit,
@@ -124,10 +125,12 @@ class AsyncClient:
         cluster_id: str = "",
         limit: int = 0,
         backwards: bool = False,
+        includes_erasures: bool = False,
     ) -> Page:
         """Returns the matching events between the exclusive bounds. `limit` is exact, so it may cut an append."""
         bounds = codec.encode_range(after, before, cluster_id or self._cluster.configured_cluster_id)
-        body = codec.encode_json({"query": codec.encode_query(query), "limit": limit, "backwards": backwards, **bounds})
+        selection = codec.encode_query(query, includes_erasures)
+        body = codec.encode_json({"query": selection, "limit": limit, "backwards": backwards, **bounds})
         reply = await self._session.execute_request("read", body)
         return self._decode_page(reply["events"], reply["position"])
 
@@ -139,12 +142,15 @@ class AsyncClient:
         before: int = 0,
         cluster_id: str = "",
         page_size: int = DEFAULT_PAGE_SIZE,
+        includes_erasures: bool = False,
     ) -> AsyncGenerator[Page, None]:
         """Yields the matching events in pages of whole appends. The last page may be empty."""
         if page_size < 1:
             raise TagstoreError("invalid_argument", f"page_size is {page_size}; expected 1 or more")
         cluster_id = cluster_id or self._cluster.configured_cluster_id
-        async for events, position in read_whole_appends(self._session, query, after, before, cluster_id, page_size):
+        selection = codec.encode_query(query, includes_erasures)
+        pages = read_whole_appends(self._session, selection, after, before, cluster_id, page_size)
+        async for events, position in pages:
             yield self._decode_page(events, position)
 
     def _decode_page(self, events: list[codec.Fields], position: int) -> Page:
@@ -157,10 +163,21 @@ class AsyncClient:
         return await count_items(self._session, items, after, before, cluster_id or self._cluster.configured_cluster_id)
 
     def subscribe(
-        self, query: Sequence[QueryItem] = (), *, after: str | int = 0, group: Group | None = None
+        self,
+        query: Sequence[QueryItem] = (),
+        *,
+        after: str | int = 0,
+        group: Group | None = None,
+        includes_erasures: bool = False,
     ) -> AsyncGenerator[Update, None]:
         """Yields stored and then live events, and reconnects. `after` is a cursor, a position or "now"."""
-        return subscribe_to_events(self._session, query, after, group)
+        return subscribe_to_events(self._session, codec.encode_query(query, includes_erasures), after, group)
+
+    async def erase(self, query: Sequence[QueryItem], *, confirm: bool = False) -> EraseResult:
+        """Removes the data, metadata and results of the matching events. Without `confirm` it only reports."""
+        body = codec.encode_json({"query": codec.encode_query(query), "confirm": confirm})
+        reply = await self._session.execute_request("erase", body)
+        return EraseResult(reply["position"], reply["eventCount"], reply["alreadyErasedCount"])
 
     async def decide(
         self, decider: Decider[CommandT, ResultT], command: CommandT, *, idempotency_key: str | None = None

@@ -18,6 +18,8 @@ from ._core.session import ClusterState, Operation
 
 # An idle subscription has a heartbeat every 2 to 3 s.
 _SUBSCRIPTION_IDLE_TIMEOUT = 10.0
+# An erasure answers when it has finished.
+_ERASE_TIMEOUT = 86_400.0
 _MAX_QUOTED_BODY_BYTES = 200
 
 
@@ -63,12 +65,13 @@ class HttpDriver:
         await asyncio.gather(*(request for batcher in self._batchers for request in batcher.requests))
 
     async def send_request(self, endpoint_index: int, operation: Operation, body: bytes | None) -> Fields:
-        if body is not None and operation != "key" and len(body) <= MAX_BATCHED_BODY_BYTES:
+        if body is not None and operation not in ("key", "erase") and len(body) <= MAX_BATCHED_BODY_BYTES:
             result = await self._batchers[endpoint_index].enqueue_call(operation, body)
             if result is not None:
                 return result
         may_commit = operation == "append"
-        stream = self._stream_response(endpoint_index, operation, body, {}, may_commit, self._attempt_timeout)
+        timeout = _ERASE_TIMEOUT if operation == "erase" else self._attempt_timeout
+        stream = self._stream_response(endpoint_index, operation, body, {}, may_commit, timeout)
         text = b"".join([chunk async for chunk in stream])
         try:
             return dict(json.loads(text))

@@ -68,6 +68,7 @@ class Client:
     lookup_key = _wrap_call(AsyncClient.lookup_key)
     read = _wrap_call(AsyncClient.read)
     count = _wrap_call(AsyncClient.count)
+    erase = _wrap_call(AsyncClient.erase)
     read_pages = _wrap_generator(AsyncClient.read_pages)
     subscribe = _wrap_generator(AsyncClient.subscribe)
 

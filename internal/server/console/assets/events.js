@@ -130,7 +130,8 @@ function describeRange(events) {
 /** @param {StoredEvent} event */
 function createEventRow(event) {
   const text = decodeText(event);
-  const preview = event.dataSource ?? text ?? (event.dataBase64 ? `base64 ${event.dataBase64}` : "");
+  const preview =
+    event.dataSource ?? text ?? (event.dataBase64 ? `base64 ${event.dataBase64}` : event.erased ? "(erased)" : "");
   const summary = createElement(
     "summary",
     "event-columns",

@@ -50,6 +50,7 @@ def decode_event(fields: Fields) -> SequencedEvent:
         fields["position"],
         fields["historyId"],
         fields["timestamp"],
+        fields.get("erased", False),
     )
 
 
@@ -57,7 +58,9 @@ def decode_receipt(fields: Fields) -> Receipt | None:
     if not fields.get("committed"):
         return None
     result = _decode_payload(fields, "result")
-    return Receipt(fields["firstPosition"], fields["lastPosition"], result, fields.get("commandHash"))
+    return Receipt(
+        fields["firstPosition"], fields["lastPosition"], result, fields.get("commandHash"), "erased" in fields
+    )
 
 
 def _decode_payload(fields: Fields, name: str) -> Any:
@@ -69,8 +72,11 @@ def encode_item(item: QueryItem) -> Fields:
     return {name: values for name, values in (("types", item.types), ("tags", item.tags)) if values != ()}
 
 
-def encode_query(items: Sequence[QueryItem]) -> Fields:
-    return {"items": [encode_item(item) for item in items]}
+def encode_query(items: Sequence[QueryItem], includes_erasures: bool = False) -> Fields:
+    fields: Fields = {"items": [encode_item(item) for item in items]}
+    if includes_erasures:
+        fields["includesErasures"] = True
+    return fields
 
 
 def encode_range(after: int, before: int, cluster_id: str) -> Fields:
@@ -96,7 +102,7 @@ def encode_guards(condition: Condition | None, limits: Sequence[Limit], default_
     fields: Fields = {"limits": [encode_limit(limit, default_cluster_id) for limit in limits]}
     if condition is not None:
         fields["condition"] = {
-            "failIfEventsMatch": encode_query(condition.fail_if_events_match),
+            "failIfEventsMatch": encode_query(condition.fail_if_events_match, condition.includes_erasures),
             **encode_range(condition.after, 0, condition.cluster_id or default_cluster_id),
         }
     return fields

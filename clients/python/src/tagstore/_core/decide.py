@@ -266,7 +266,7 @@ class CommandCall:
         fields: Fields = {"limits": decision.limits + guards if decision else guards}
         if self._folds:
             fields["condition"] = {
-                "failIfEventsMatch": encode_query([fold.item for fold in self._folds]),
+                "failIfEventsMatch": encode_query([fold.item for fold in self._folds], includes_erasures=True),
                 "itemAfter": self._fold_positions,
                 "clusterId": self._session.cluster.cluster_id,
             }
@@ -367,7 +367,8 @@ class CommandCall:
             receipt = receipt or decode_receipt(await self._send_check(_NO_GUARDS))
             if not receipt:
                 raise TagstoreError("unavailable", "the lookup has not found the used key")
-            is_same_command = receipt.command_hash == self._command.hash
+            # An erasure leaves nothing by which to tell another command.
+            is_same_command = receipt.erased or receipt.command_hash == self._command.hash
             replayed = None if is_same_command else await self._replay_command(receipt.first_position)
         except TagstoreError as error:
             self._call.check_doubt(error)

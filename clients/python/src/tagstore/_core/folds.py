@@ -7,9 +7,9 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
-from .codec import Fields, build_item, decode_event
+from .codec import Fields, build_item, decode_event, encode_query
 from .errors import wrap_rule_error
-from .model import QueryItem, SequencedEvent
+from .model import ERASURE_TYPE, QueryItem, SequencedEvent
 from .reads import DEFAULT_PAGE_SIZE, read_whole_appends
 from .session import Session
 
@@ -83,6 +83,8 @@ class CachedFold:
         self.read_lock = asyncio.Lock()
         # Orders the client's own appends to the item, which would otherwise conflict with each other.
         self.write_lock = asyncio.Lock()
+        # All events of the state were read after this position had committed.
+        self._erased_through = 0
         self._reset_state()
 
     def _reset_state(self) -> None:
@@ -100,11 +102,18 @@ class CachedFold:
     async def read_events(self, session: Session, before: int = 0) -> None:
         """Advances the state to the head, or to `before` - 1. The caller excludes concurrent reads."""
         cluster_id = session.cluster.cluster_id
-        pages = read_whole_appends(session, [self.item], self.position, before, cluster_id, DEFAULT_PAGE_SIZE)
+        query = encode_query([self.item], includes_erasures=True)
+        pages = read_whole_appends(session, query, self.position, before, cluster_id, DEFAULT_PAGE_SIZE)
         async for events, position in pages:
+            if any(fields["type"] == ERASURE_TYPE and fields["position"] > self._erased_through for fields in events):
+                await pages.aclose()
+                self._erased_through = (await session.execute_request("head", None))["position"]
+                self._reset_state()
+                return await self.read_events(session, before)
             try:
                 for fields in events:
-                    self._apply_event(fields)
+                    if fields["type"] != ERASURE_TYPE:
+                        self._apply_event(fields)
             except BaseException as cause:
                 self._reset_state()
                 if not isinstance(cause, Exception):

@@ -6,6 +6,9 @@ from typing import Any, Generic, TypeVar
 
 ResultT = TypeVar("ResultT")
 
+# The type of a tombstone, which has the tags of an erased event, and its "position" and "type" as data.
+ERASURE_TYPE = "tagstore:Erasure"
+
 
 @dataclass(frozen=True, slots=True)
 class Event:
@@ -30,6 +33,8 @@ class SequencedEvent:
     position: int
     history_id: str
     timestamp: str
+    # An erasure has removed `data` and `metadata`.
+    erased: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -47,6 +52,8 @@ class Condition:
     fail_if_events_match: Sequence[QueryItem]
     after: int = 0
     cluster_id: str = ""
+    # The erasure of a matching event fails it too.
+    includes_erasures: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -103,6 +110,17 @@ class Receipt:
     last_position: int
     result: Any
     command_hash: str | None
+    # An erasure has removed `result` and `command_hash`.
+    erased: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class EraseResult:
+    """Counts the matching events through `position`: those that the call erases, and those erased before."""
+
+    position: int
+    event_count: int
+    already_erased_count: int
 
 
 @dataclass(frozen=True, slots=True)

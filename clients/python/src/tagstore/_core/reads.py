@@ -10,10 +10,10 @@ DEFAULT_PAGE_SIZE = 1000
 
 
 async def read_whole_appends(
-    session: Session, query: Sequence[QueryItem], after: int, before: int, cluster_id: str, page_size: int
+    session: Session, query: Fields, after: int, before: int, cluster_id: str, page_size: int
 ) -> AsyncGenerator[tuple[list[Fields], int], None]:
     """Yields the events and the read position of each page. A page grows to fit its first append."""
-    selection = encode_json({"query": encode_query(query)})
+    selection = encode_json({"query": query})
     limit = page_size
     while True:
         bounds = encode_json({"limit": limit, **encode_range(after, before, cluster_id)})

@@ -2,20 +2,20 @@
 
 import json
 import math
-from collections.abc import AsyncGenerator, Iterator, Sequence
+from collections.abc import AsyncGenerator, Iterator
 from contextlib import aclosing
 
-from .codec import decode_event, encode_group, encode_json, encode_query
+from .codec import Fields, decode_event, encode_group, encode_json
 from .errors import TagstoreError, decode_error
-from .model import Group, QueryItem, SequencedEvent, Update
+from .model import Group, SequencedEvent, Update
 from .session import Session
 
 
 async def subscribe_to_events(
-    session: Session, query: Sequence[QueryItem], after: str | int, group: Group | None
+    session: Session, query: Fields, after: str | int, group: Group | None
 ) -> AsyncGenerator[Update, None]:
     cluster, driver = session.cluster, session.driver
-    selection = {"query": encode_json(encode_query(query)).decode()}
+    selection = {"query": encode_json(query).decode()}
     if group:
         selection["group"] = encode_json(encode_group(group)).decode()
     cursor = str(after)

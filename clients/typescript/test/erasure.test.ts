@@ -1,0 +1,78 @@
+// Erasures against a cluster.
+
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { getErasure, type Event } from "@wildgate/tagstore";
+import { TOKENS } from "./cluster.js";
+import { closeAfter, createClient } from "./workers.js";
+
+const OPTIONS = { attemptTimeoutMs: 60_000 };
+
+/** Reports false, and skips the test, in a build that cannot erase. */
+async function canErase(context: TestContext): Promise<boolean> {
+  try {
+    return Boolean(await createClient(0, OPTIONS).erase({ query: { items: [{ tags: ["none"] }] } }));
+  } catch (error) {
+    if (!/build tag columnar/.test(String(error))) throw error;
+    return (context.skip(), false);
+  }
+}
+
+for (const kind of ["caller", "worker"]) {
+  test(`an erasure reaches reads, subscribers and the cached fold of a ${kind}`, async (context) => {
+    if (!(await canErase(context))) return;
+    const admin = createClient<Event>(0, OPTIONS);
+    const client = createClient<Event>(0, { ...OPTIONS, token: TOKENS["read,append"] });
+    const query = { items: [{ tags: [kind] }] };
+    const names = client.defineFold<unknown>({
+      types: ["Named"],
+      initialState: "",
+      evolve: (_, { data, erased }) => (erased ? "erased" : data),
+    });
+    const greeting = client.defineDecider({
+      name: `greet-${kind}`,
+      ...(kind === "worker" && { folds: { names } }),
+      query: (tag: string) => [names.select(tag)],
+      decide: (tag, [name]) => ({ events: [{ type: "Greeted", tags: [tag], data: name }], result: name }),
+    });
+    const handle = await closeAfter(context, client.register(greeting));
+    const { firstPosition } = await client.append({ events: [{ type: "Named", tags: [kind], data: "Ada" }] });
+    await client.append({ events: [{ type: "Named", tags: [kind], data: "Grace" }] });
+    assert.equal((await handle.decide(kind, { idempotencyKey: kind })).result, "Grace");
+
+    await assert.rejects(client.erase({ query, confirm: true }), { code: "permission_denied" });
+    assert.equal((await admin.erase({ query })).eventCount, 3);
+    assert.equal((await admin.erase({ query, confirm: true })).eventCount, 3);
+    for (const { erased, data } of (await client.read({ query })).events)
+      assert.deepEqual([erased, data], [true, undefined]);
+    for await (const { events } of client.subscribe({
+      query: { ...query, includesErasures: true },
+      after: firstPosition + 2,
+    })) {
+      if (events.length === 0) continue;
+      assert.deepEqual(getErasure(events[0]!), { position: firstPosition, type: "Named" });
+      break;
+    }
+    assert.equal((await handle.decide(kind)).result, "erased");
+
+    const { result, commit } = await handle.decide(kind, { idempotencyKey: kind });
+    assert.deepEqual([result, commit?.duplicate], [undefined, true]);
+  });
+}
+
+test("a decision without a command starts again after an erasure", async (context) => {
+  if (!(await canErase(context))) return;
+  const admin = createClient<Event>(0, OPTIONS);
+  const query = { items: [{ tags: ["plain"] }] };
+  await admin.append({ events: [{ type: "Named", tags: ["plain"], data: "Ada" }] });
+  const { result } = await admin.decide({
+    query,
+    initialState: (): unknown[] => [],
+    evolve: (state, { data }) => [...state, data],
+    decide: async (state) => {
+      await admin.erase({ query, confirm: true });
+      return { events: [{ type: "Greeted" }], result: state };
+    },
+  });
+  assert.deepEqual(result, [undefined]);
+});
