@@ -31,7 +31,10 @@ func (s *Store) WriteBackup(ctx context.Context, path string) (Summary, error) {
 		return Summary{}, err
 	}
 	summary := Summary{EventCount: d.Position - d.getEnd(), SkippedCount: d.getEnd(), Position: d.Position}
-	return summary, s.copySegments(ctx, d)
+	if err := s.copySegments(ctx, d); err != nil {
+		return summary, err
+	}
+	return summary, d.applyErasures(ctx)
 }
 
 // beginBackup records the current head as the position of the backup in path.
@@ -69,7 +72,7 @@ func (s *Store) copySegments(ctx context.Context, d *directory) error {
 	var open *segmentWriter
 	err := s.readAppends(ctx, d.getEnd(), d.Position, func(page []*storedAppend) (err error) {
 		if open == nil {
-			if open, err = createSegment(d.getSegmentPath(d.getEnd()), d.getEnd()); err != nil {
+			if open, err = d.createSegment(segment{After: d.getEnd()}); err != nil {
 				return err
 			}
 		}
@@ -109,7 +112,7 @@ func (s *Store) compareHistory(ctx context.Context, d *directory, position uint6
 			}
 			stored = page.Appends
 		}
-		if len(stored) == 0 || !proto.Equal(stored[0], expected) {
+		if len(stored) == 0 || !proto.Equal(alignErasures(stored[0], expected)) {
 			return fmt.Errorf("the store and the backup in %s differ at position %d; %s", d.path, min(position, expected.GetLastPosition()), advice)
 		}
 		stored = stored[1:]

@@ -64,7 +64,7 @@ func TestInterruptedBackupResumes(t *testing.T) {
 
 	d, _, err := loadDirectory(path)
 	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(d.getSegmentPath(d.getEnd()), []byte("torn segment"), 0o600))
+	require.NoError(t, os.WriteFile(d.getSegmentPath(segment{After: d.getEnd()}), []byte("torn segment"), 0o600))
 	summary, err := source.WriteBackup(t.Context(), path)
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, summary.SkippedCount, uint64(2000))
@@ -101,7 +101,7 @@ func TestDamageInAnySegmentStopsBackupAndRestoreBeforeTheyWrite(t *testing.T) {
 	}
 	populateStore(t, source.Client, 3, 1)
 	for _, listed := range []segment{d.Segments[0], d.Segments[len(d.Segments)-2]} {
-		segmentPath := d.getSegmentPath(listed.After)
+		segmentPath := d.getSegmentPath(listed)
 		intact, err := os.ReadFile(segmentPath)
 		require.NoError(t, err)
 		flipped := slices.Clone(intact)
@@ -121,7 +121,7 @@ func TestDamageInAnySegmentStopsBackupAndRestoreBeforeTheyWrite(t *testing.T) {
 	}
 	require.Greater(t, writeTestBackup(t, source, path).Position, d.Position)
 
-	require.NoError(t, errors.Join(os.Remove(d.getManifestPath()), os.Remove(d.getSegmentPath(0))))
+	require.NoError(t, errors.Join(os.Remove(d.getManifestPath()), os.Remove(d.getSegmentPath(segment{}))))
 	_, err := source.WriteBackup(t.Context(), path)
 	require.ErrorContains(t, err, "has segments but no manifest.json")
 }
@@ -130,8 +130,8 @@ func TestDamagedBackupIsRefused(t *testing.T) {
 	source, target := startStore(t), startStore(t)
 	populateStore(t, source.Client, 1, 20)
 	for expected, damage := range map[string]func(d *directory) error{
-		"is damaged":         func(d *directory) error { return os.Truncate(d.getSegmentPath(0), 100) },
-		"no such file":       func(d *directory) error { return os.Remove(d.getSegmentPath(0)) },
+		"is damaged":         func(d *directory) error { return os.Truncate(d.getSegmentPath(segment{}), 100) },
+		"no such file":       func(d *directory) error { return os.Remove(d.getSegmentPath(segment{})) },
 		"no manifest.json":   func(d *directory) error { return os.Remove(d.getManifestPath()) },
 		"format version 2":   func(d *directory) error { d.FormatVersion++; return jsonfile.Write(d.getManifestPath(), d) },
 		"use a release that": func(d *directory) error { d.ClusterVersion++; return d.writeManifest() },

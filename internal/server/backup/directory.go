@@ -15,9 +15,10 @@ import (
 const (
 	// formatVersion identifies the layout of the manifest and the segments.
 	formatVersion = 1
-	// The later versions have the same layout. They keep a release that would drop a field of origin from reading the manifest.
+	// The later versions have the same layout. They keep a release that would drop one of their fields from reading the manifest.
 	sharedPositionFormatVersion = 2
 	historiesFormatVersion      = 3
+	erasuresFormatVersion       = 4
 	manifestName                = "manifest.json"
 	segmentSuffix               = ".appends.zst"
 	// checksumWorkerCount is the number of segments that are read concurrently.
@@ -37,6 +38,8 @@ type directory struct {
 	Position uint64 `json:"position"`
 	// origin is that of the latest source, which has all events of the backup.
 	origin
+	// ErasedThrough is the position through which the segments lack what their tombstones have erased.
+	ErasedThrough uint64 `json:"erasedThrough,omitzero"`
 	// Segments cover the positions from 1 without a gap.
 	Segments []segment `json:"segments"`
 }
@@ -51,7 +54,7 @@ func loadDirectory(path string) (d *directory, exists bool, err error) {
 		return nil, true, err
 	}
 	if d.FormatVersion != d.selectFormatVersion() {
-		return nil, true, fmt.Errorf("%s has format version %d, but this binary reads version 1, version 2 with a sharedPosition, and version 3 with histories", path, d.FormatVersion)
+		return nil, true, fmt.Errorf("%s has format version %d, but this binary reads version 1, version 2 with a sharedPosition, and version 3 with histories or 4 with tombstones", path, d.FormatVersion)
 	}
 	var position uint64
 	for index, listed := range d.Segments {
@@ -96,8 +99,11 @@ func (d *directory) getManifestPath() string { return filepath.Join(d.path, mani
 
 // getSegmentPath names a segment by its first position, so a resumed backup
 // overwrites the unlisted file that an interruption left.
-func (d *directory) getSegmentPath(after uint64) string {
-	return filepath.Join(d.path, fmt.Sprintf("%020d%s", after+1, segmentSuffix))
+func (d *directory) getSegmentPath(listed segment) string {
+	if listed.Revision > 0 {
+		return filepath.Join(d.path, fmt.Sprintf("%020d.%d%s", listed.After+1, listed.Revision, segmentSuffix))
+	}
+	return filepath.Join(d.path, fmt.Sprintf("%020d%s", listed.After+1, segmentSuffix))
 }
 
 // getEnd returns the last position that the segments hold.
@@ -110,6 +116,8 @@ func (d *directory) getEnd() uint64 {
 
 func (d *directory) selectFormatVersion() int {
 	switch {
+	case slices.ContainsFunc(d.Segments, func(listed segment) bool { return listed.LastTombstone != 0 }):
+		return erasuresFormatVersion
 	case len(d.Histories) > 0:
 		return historiesFormatVersion
 	case d.SharedPosition != nil:
@@ -137,7 +145,7 @@ func (d *directory) verifyChecksums(ctx context.Context, after, through uint64) 
 			if err := context.Cause(ctx); err != nil {
 				return err
 			}
-			file, err := openSegment(d.getSegmentPath(listed.After), listed)
+			file, err := openSegment(d.getSegmentPath(listed), listed)
 			if err != nil {
 				return err
 			}
@@ -150,7 +158,7 @@ func (d *directory) verifyChecksums(ctx context.Context, after, through uint64) 
 // readAppends passes to visit each append that has an event in (after, through].
 func (d *directory) readAppends(after, through uint64, visit func(*storedAppend) error) error {
 	for _, listed := range d.selectSegments(after, through) {
-		err := readSegment(d.getSegmentPath(listed.After), listed, func(stored *storedAppend) error {
+		err := readSegment(d.getSegmentPath(listed), listed, func(stored *storedAppend) error {
 			if stored.GetLastPosition() <= after || stored.Position > through {
 				return nil
 			}
@@ -170,7 +178,7 @@ func VerifyDirectory(ctx context.Context, path string, onProgress func(doneCount
 		return Summary{}, err
 	}
 	for _, listed := range d.Segments {
-		if err := readSegment(d.getSegmentPath(listed.After), listed, func(*storedAppend) error { return ctx.Err() }); err != nil {
+		if err := readSegment(d.getSegmentPath(listed), listed, func(*storedAppend) error { return ctx.Err() }); err != nil {
 			return Summary{}, err
 		}
 		onProgress(listed.Through, d.Position)

@@ -180,6 +180,10 @@ func (p *importPlanner) checkMovableAppend(parsed parsedAppend, use *tagstorev1.
 			return refuseLine(parsed, "the append has a projection's checkpoint, which names positions that this import would not keep; "+
 				"import the whole export into an empty cluster without --online, or remove every append with a checkpoint so that the projection derives its events again")
 		}
+		if p.isShifted && hasTombstone(parsed.storedAppend) {
+			return refuseLine(parsed, "the append has a tombstone, which names a position that this import would not keep; "+
+				"import the whole export into an empty cluster without --online, or export again and remove every line of the type %s", dcb.ErasureType)
+		}
 		return nil
 	case !use.HasSameEvents:
 		return refuseLine(parsed, "%w", dcb.Errorf(dcb.CodeIdempotencyKeyReused, "the store has idempotencyKey %q for other events, at position %d", parsed.IdempotencyKey, use.Position))
@@ -221,7 +225,7 @@ func (p *importPlanner) checkPositions(ctx context.Context, lines []parsedAppend
 	return storedCount, nil
 }
 
-// isStoredAs ignores a derived key, and the order of tags.
+// isStoredAs ignores a derived key, what an erasure has removed, and the order of tags.
 func isStoredAs(parsed parsedAppend, stored *storedAppend) bool {
 	encodeAppend := func(request dcb.AppendRequest) []byte {
 		if parsed.hasDerivedKey {
@@ -229,8 +233,9 @@ func isStoredAs(parsed parsedAppend, stored *storedAppend) bool {
 		}
 		return protocol.EncodeRecordWithReceipt(request.IdempotencyKey, request.Events, request.Receipt)
 	}
+	fromLine, stored := alignErasures(parsed.storedAppend, stored)
 	return parsed.Position == stored.Position && parsed.TimestampUnixMicros == stored.TimestampUnixMicros &&
-		bytes.Equal(encodeAppend(parsed.ToDCB()), encodeAppend(stored.ToDCB()))
+		bytes.Equal(encodeAppend(fromLine.ToDCB()), encodeAppend(stored.ToDCB()))
 }
 
 // checkPredecessor verifies that the store ends just before first, with a timestamp that is not later.

@@ -167,7 +167,7 @@ func (p *lineParser) addLine(lineNumber int, text []byte) error {
 	event, err := line.ToDCB()
 	receipt, receiptError := line.ToReceipt()
 	request := dcb.AppendRequest{IdempotencyKey: line.IdempotencyKey, Events: []dcb.Event{event}, Receipt: receipt}
-	if err := errors.Join(err, receiptError, request.Validate()); err != nil {
+	if err := errors.Join(err, receiptError, request.ValidateCopy()); err != nil {
 		return err
 	}
 	stored := &storedAppend{

@@ -24,7 +24,7 @@ func newStoredAppend(position uint64, key, eventType string) *storedAppend {
 // writeBackupOf returns a backup directory that holds appends, which no current store would accept from clients.
 func writeBackupOf(t *testing.T, appends []*storedAppend) string {
 	d := &directory{path: t.TempDir(), FormatVersion: formatVersion, origin: origin{ClusterID: "source"}, Position: countEvents(appends)}
-	writer, err := createSegment(d.getSegmentPath(0), 0)
+	writer, err := d.createSegment(segment{})
 	require.NoError(t, err)
 	require.NoError(t, writer.writeAppends(appends))
 	require.NoError(t, writer.finishFile())

@@ -51,7 +51,13 @@ func (s *Store) RestoreBackup(ctx context.Context, path string, options RestoreO
 		return Summary{}, explainInterruption(err)
 	}
 	summary, err := s.writeAppends(ctx, write.state.Version, through-head, func(emit func(*storedAppend) error) error {
+		// An interrupted backup may have tombstones that it has not applied, also beyond through.
+		erased, err := d.listUnappliedErasures()
+		if err != nil {
+			return err
+		}
 		return d.readAppends(head, through, func(stored *storedAppend) error {
+			erasePositions(stored, erased)
 			if stored.GetLastPosition() > through {
 				return nil
 			}

@@ -28,6 +28,10 @@ type segment struct {
 	After   uint64 `json:"after"`
 	Through uint64 `json:"through"`
 	SHA256  string `json:"sha256"`
+	// LastTombstone is the last position of the last append with a tombstone, or 0.
+	LastTombstone uint64 `json:"lastTombstone,omitzero"`
+	// Revision counts the files that erasures have replaced.
+	Revision int `json:"revision,omitzero"`
 }
 
 type segmentWriter struct {
@@ -40,12 +44,13 @@ type segmentWriter struct {
 	byteCount int64
 }
 
-func createSegment(path string, after uint64) (*segmentWriter, error) {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+// createSegment takes the After and the Revision of the new file.
+func (d *directory) createSegment(created segment) (*segmentWriter, error) {
+	file, err := os.OpenFile(d.getSegmentPath(created), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	w := &segmentWriter{segment: segment{After: after}, file: file, checksum: sha256.New()}
+	w := &segmentWriter{segment: created, file: file, checksum: sha256.New()}
 	if w.compressor, err = zstd.NewWriter(io.MultiWriter(file, w.checksum), zstd.WithEncoderLevel(zstd.SpeedFastest)); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
@@ -61,7 +66,9 @@ func (w *segmentWriter) writeAppends(appends []*storedAppend) error {
 		if _, err := stored.MarshalToSizedBufferVT(w.buffer); err != nil {
 			return err
 		}
-		w.Through = stored.GetLastPosition()
+		if w.Through = stored.GetLastPosition(); hasTombstone(stored) {
+			w.LastTombstone = w.Through
+		}
 	}
 	w.byteCount += int64(len(w.buffer))
 	_, err := w.compressor.Write(w.buffer)
