@@ -101,11 +101,19 @@ func (c *checker) attributeLog(rule Rule) {
 			position += c.attributeWrite(source, position)
 		} else if source := c.commands[stored.CommandKey]; source != nil {
 			position += c.attributeCommand(source, position, rule)
+		} else if c.isTombstone(stored) {
+			position++
 		} else {
 			c.addViolation(KindUnknownEvent, stored, "no recorded append starts with the event at position %d", position)
 			position++
 		}
 	}
+}
+
+// isTombstone reports whether stored is a tombstone with the tags of an earlier erasable event.
+func (c *checker) isTombstone(stored *logEvent) bool {
+	erased := boundedItem{item: dcb.QueryItem{Types: []string{ErasableType}, Tags: stored.ErasedTags}}
+	return stored.Type == dcb.ErasureType && len(c.listMatches([]boundedItem{erased}, stored.Position, false, 1)) > 0
 }
 
 func (c *checker) claimKey(key string, position uint64, operation any) {

@@ -128,7 +128,7 @@ func (c *checker) checkUpdate(call *subscription, operation delivery, cursor uin
 	items := listBoundedItems(call.Request.Query, cursor, nil)
 	listPositions := func(through uint64) []uint64 {
 		return slices.DeleteFunc(c.listMatches(items, through, false, noBound), func(position uint64) bool {
-			return !call.Request.Group.Includes(c.getEvent(position).Tags)
+			return !call.Request.Group.Includes(slices.Concat(c.getEvent(position).Tags, c.getEvent(position).ErasedTags))
 		})
 	}
 	positions := listPositions(current.Position)

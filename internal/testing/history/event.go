@@ -8,6 +8,9 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 )
 
+// ErasableType marks the events that a workload may erase. Their digests omit data and metadata, so their tags must make them unique.
+const ErasableType = "Erasable"
+
 // event is a dcb.Event whose payload is replaced by a digest.
 type event struct {
 	Type string
@@ -22,6 +25,8 @@ type logEvent struct {
 	event
 	Position  uint64
 	Timestamp int64
+	// ErasedTags replaces Tags in a tombstone, where they select only the member of a group.
+	ErasedTags []string `json:",omitempty"`
 	// CommandKey is set if a decision produced the event.
 	CommandKey string `json:",omitempty"`
 }
@@ -34,6 +39,9 @@ type summary struct {
 }
 
 func convertEvent(source *dcb.Event) event {
+	if source.Type == ErasableType {
+		source = &dcb.Event{Type: source.Type, Tags: source.Tags, Quantity: source.Quantity}
+	}
 	tags := normalizeNames(source.Tags)
 	digest := mixHash(mixHash(xxhash.Sum64String(source.Type), xxhash.Sum64(source.Data)), uint64(source.GetQuantity()))
 	for _, tag := range tags {

@@ -157,13 +157,15 @@ func (h *History) BeginDecision(start time.Duration, key, command string) func(e
 func (h *History) RecordLog(events []dcb.SequencedEvent) {
 	for index := range events {
 		source := &events[index]
-		stored := logEvent{convertEvent(&source.Event), source.Position, source.Timestamp.UnixMicro(), source.Metadata[CommandKeyField]}
+		stored := logEvent{convertEvent(&source.Event), source.Position, source.Timestamp.UnixMicro(), nil, source.Metadata[CommandKeyField]}
 		// Interned copies release the buffer of the page.
 		stored.Type, stored.Tags = unique.Make(source.Type).Value(), make([]string, len(source.Tags))
 		for tagIndex, tag := range source.Tags {
 			stored.Tags[tagIndex] = unique.Make(tag).Value()
 		}
-		stored.Tags = normalizeNames(stored.Tags)
+		if stored.Tags = normalizeNames(stored.Tags); source.Type == dcb.ErasureType {
+			stored.Tags, stored.ErasedTags = nil, stored.Tags
+		}
 		addOperation(h, &h.log, stored)
 	}
 }

@@ -53,8 +53,7 @@ func (l *load) startBulkAppends(ctx context.Context) (stop func()) {
 	running, cancel := context.WithCancel(ctx)
 	var workers sync.WaitGroup
 	for index := range bulkWorkerCount {
-		l.bulkGeneratorCount++
-		generator := workload.NewGenerator(l.config.Seed, l.config.WorkerCount+l.bulkGeneratorCount)
+		generator := l.newExtraGenerator()
 		store := l.applications[index%len(l.applications)].client
 		workers.Go(func() {
 			for sleepFor(running, bulkAppendInterval*time.Duration(index)/bulkWorkerCount); running.Err() == nil; {

@@ -44,8 +44,10 @@ type load struct {
 	gateways atomic.Pointer[[]gateway]
 	// probes generates the requests of that goroutine.
 	probes *workload.Generator
-	// bulkGeneratorCount gives each generator of bulk appends an ID above those of the workers.
-	bulkGeneratorCount int
+	// extraGeneratorCount gives each further generator an ID above those of the workers.
+	extraGeneratorCount int
+	// eraser is nil unless Config.Erases is set.
+	eraser *eraser
 
 	goroutines        sync.WaitGroup
 	cancelTraffic     context.CancelFunc
@@ -106,11 +108,20 @@ func (l *load) removeGateway(endpoint string) error {
 	return gateways[index].client.Close()
 }
 
+func (l *load) newExtraGenerator() *workload.Generator {
+	l.extraGeneratorCount++
+	return workload.NewGenerator(l.config.Seed, l.config.WorkerCount+l.extraGeneratorCount)
+}
+
 func (l *load) startTraffic(ctx context.Context) {
 	ctx, l.cancelTraffic = context.WithCancel(ctx)
 	for index := range l.config.WorkerCount {
 		w := &worker{load: l, Generator: workload.NewGenerator(l.config.Seed, 1+index), index: index}
 		l.goroutines.Go(func() { w.runOperations(ctx) })
+	}
+	if l.config.Erases {
+		l.eraser = &eraser{load: l, generator: l.newExtraGenerator()}
+		l.goroutines.Go(func() { l.eraser.runErasures(ctx) })
 	}
 	for index, app := range l.applications {
 		request := &dcb.SubscribeRequest{}

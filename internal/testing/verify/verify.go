@@ -45,6 +45,8 @@ type Config struct {
 	Rate int
 	// IsolatesDeciders registers the deciders without TrustsPeers, so that they pass locks instead of commands.
 	IsolatesDeciders bool
+	// Erases adds appends of personal data and their erasures. It requires a local cluster, whose files it searches at the end.
+	Erases bool
 	// RecoveryTimeout is the time without a required progress that counts as a stall.
 	RecoveryTimeout time.Duration
 	// HistoryPath, if set, receives the history as gzip-compressed JSON Lines.
@@ -57,6 +59,8 @@ type Report struct {
 	history.Report
 	// FaultCounts counts, by kind, the faults from which the cluster recovered.
 	FaultCounts map[string]int `json:"faultCounts"`
+	// ErasureCount counts the successful erasures.
+	ErasureCount int `json:"erasureCount,omitempty"`
 }
 
 func (c *Config) applyDefaults() error {
@@ -98,6 +102,13 @@ func Run(ctx context.Context, config Config) (Report, error) {
 	}
 
 	progressErr := runTraffic(ctx, traffic, faults, report.FaultCounts)
+	if config.Erases && faults != nil && progressErr == nil {
+		var directories []string
+		for _, member := range faults.members {
+			directories = append(directories, faults.cluster.Nodes()[member].DataDirectory)
+		}
+		report.ErasureCount, progressErr = traffic.eraser.checkErasures(ctx, directories)
+	}
 	fmt.Fprintln(config.Progress, "reading the log and checking the history")
 	logErr := traffic.recordFinalLog(ctx)
 	if logErr == nil {
