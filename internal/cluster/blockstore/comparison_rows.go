@@ -42,6 +42,7 @@ func (f partitionFilter) summarizeRows(reply *protocol.SpanReply) (*comparedRows
 			row.key = part.row.Key.Low ^ part.row.Digest
 		}
 		columns = columns[:0]
+		isErased := false
 		for _, event := range part.block.GetEvents(part.row) {
 			columns = format.AppendFingerprints(binary.AppendVarint(columns, event.Quantity), part.block.Types[event.TypeIndex])
 			columns = format.AppendFingerprints(columns, part.block.GetTags(&event)...)
@@ -50,9 +51,13 @@ func (f partitionFilter) summarizeRows(reply *protocol.SpanReply) (*comparedRows
 				return nil, err
 			}
 			_, _ = payloads.Write(payload) // It never fails.
+			isErased = isErased || protocol.EncodedEvent(payload).IsErased()
 		}
 		if len(columns) > 0 {
 			row.events, row.payloads = xxhash.Sum64(columns), payloads.Sum64()
+		}
+		if isErased {
+			row.payloads = 0
 		}
 		summary.rows = append(summary.rows, row)
 	}

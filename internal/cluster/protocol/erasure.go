@@ -30,3 +30,9 @@ func EraseEvent(encoded []byte) ([]byte, error) {
 	event.Data, event.Metadata, event.Erased = nil, nil, true
 	return appendEvent(nil, &event), nil
 }
+
+// IsErased reports whether e is an intact erased event.
+func (e EncodedEvent) IsErased() bool {
+	isIntact, isErased := e.compareChecksum()
+	return isIntact && isErased
+}
