@@ -150,7 +150,7 @@ func (e *Executor) startAttempt(d *decision) {
 	if d.inputs == nil {
 		e.items.pinInputs(d)
 	}
-	if d.joinsLateQueue() {
+	if d.joinsLateQueue(e.now) {
 		e.refuseExcess(d)
 		return
 	}

@@ -25,6 +25,8 @@ type routeLoad struct {
 	limitedUntil time.Duration
 	// enforcedUntil follows a full window or a refusal. Fewer callers than a window bound their own queue, and are never refused.
 	enforcedUntil time.Duration
+	// excessUntil follows a refusal because of late decisions (wait_bound.go).
+	excessUntil time.Duration
 }
 
 func isLate(latency time.Duration) bool { return latency > maxQueueDelay/2 }

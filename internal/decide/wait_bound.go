@@ -40,7 +40,19 @@ func (in input) readsHistory() bool {
 	return in.entry.isFarBehind() || copies != nil && copies.committed != nil && copies.committed.refold != nil
 }
 
-func (d *decision) joinsLateQueue() bool { return d.route.lateCount >= maxLateCount && d.isNew() }
+// joinsLateQueue reports whether d is new, and its route has too many late commands. Those reveal an excess only after it was
+// admitted. So for routeLimitDuration after a refusal, the route also keeps the limit that follows from its rate of answers.
+func (d *decision) joinsLateQueue(now time.Duration) bool {
+	load := d.route.load
+	isAboveLimit := load != nil && now < load.excessUntil && load.limit > 0 && d.route.getPendingCount() >= load.limit
+	if d.route.lateCount < maxLateCount && !isAboveLimit || !d.isNew() {
+		return false
+	}
+	if load != nil {
+		load.excessUntil = now + routeLimitDuration
+	}
+	return true
+}
 
 // refuseExcess fails d, whose route has more commands than its turns serve.
 func (e *Executor) refuseExcess(d *decision) {

@@ -48,6 +48,19 @@ func TestLateRouteRefusesNewCommandsAtOnceAndNamesItsItem(t *testing.T) {
 	require.NoError(t, h.submitSale(unlimited, "show").Answer.Err)
 }
 
+func TestRouteThatWasLateKeepsItsLimit(t *testing.T) {
+	const limit = maxLateCount + 1
+	route := &entry{lateCount: maxLateCount, admittedCount: limit, load: &routeLoad{limit: limit}}
+	d := &decision{route: route, command: new(Command)}
+	require.True(t, d.joinsLateQueue(0))
+	route.lateCount = 0
+	require.True(t, d.joinsLateQueue(maxQueueDelay))
+	route.admittedCount--
+	require.False(t, d.joinsLateQueue(maxQueueDelay))
+	route.admittedCount++
+	require.False(t, d.joinsLateQueue(maxQueueDelay+routeLimitDuration))
+}
+
 func TestWaitForALockIsBoundedOnlyAmongIsolatedPeers(t *testing.T) {
 	for name, test := range map[string]struct {
 		configure func(h *harness)
