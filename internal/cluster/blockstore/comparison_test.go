@@ -88,6 +88,8 @@ func (c *testCluster) runUntilStopped(index int) error {
 		require.False(c.t, n.store.canAnswer(protocol.PartitionSet{1}, 0) || n.store.getAcknowledging().Contains(0))
 		require.Zero(c.t, c.getReportedPosition(n.id, 0))
 	}
+	// The membership agent stops with the store.
+	c.changeMap(func(next *protocol.ClusterMap) { next.Nodes[index].Down = n.env.Failure != nil })
 	return n.env.Failure
 }
 

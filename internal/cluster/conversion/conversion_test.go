@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/recordlog"
 	"github.com/wildgate/tagstore/internal/testing/simulation/disk"
 )
 
@@ -79,7 +80,7 @@ func (l limitedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 func TestConversionWithoutSpaceChangesNothing(t *testing.T) {
 	expected, n := convertFixture(t), newFixtureNode(t, "a")
 	oldBytes := uint64(n.disk.MeasureBytes(oldPath))
-	n.wrapFS = func(mount vfs.FS) vfs.FS { return limitedFS{mount, spareBytes + oldBytes} }
+	n.wrapFS = func(mount vfs.FS) vfs.FS { return limitedFS{mount, spareBytes + oldBytes - 1} }
 	require.ErrorContains(t, n.startStore(0), "needs 194 MiB of free space, but 193 MiB are free")
 	require.Equal(t, []string{oldPath}, n.listPaths("/replica"))
 
@@ -260,4 +261,28 @@ func TestUnlistedRangeIsNeverServedAsEmpty(t *testing.T) {
 		require.Empty(t, n.readRows(protocol.PartitionSet{0b10}, 0, 4))
 		require.False(t, n.store.GetHealth().Ready)
 	}
+}
+
+// An earlier start has skipped all entries, and has moved the checkpoint beyond them.
+func TestEntriesThatAnEarlierStartSkippedAreRecoveredFromTheLog(t *testing.T) {
+	for _, trimmedCount := range []int{0, 2} {
+		n := newTestNode(t, "a")
+		log, appends := writeSplitAppends(n)
+		n.trimmed, n.feed[0], n.feed[1] = uint64(2*trimmedCount), n.feed[0][trimmedCount:], n.feed[1][trimmedCount:]
+		require.NoError(t, recordlog.WriteCheckpoint(n.mountDisk(), oldPath+"/checkpoint", protocol.Encode(nil, &checkpoint{replayFrom: log.GetEnd(), logEnd: log.GetEnd()})))
+		require.NoError(t, n.startStore(0))
+		var expected []storedRow
+		for _, a := range appends {
+			expected = append(expected, a.getRow(true, true))
+		}
+		require.Equal(t, expected, n.readRows(allPartitions, 0, n.head))
+	}
+}
+
+func TestOnlyReplicaThatLacksTrimmedCommitsKeepsItsFiles(t *testing.T) {
+	n := newTestNode(t, "a")
+	writeSplitAppends(n)
+	n.trimmed, n.feed = n.head, [4][]protocol.Commit{}
+	require.ErrorContains(t, n.startStore(0), "records of partition 0 that follow position 6")
+	require.True(t, n.hasPath(oldPath))
 }

@@ -27,11 +27,8 @@ const (
 	damagedName   = "converted-damaged"
 )
 
-// The new log and index may take spaceFactor times the size of the old ones. The store writes only while spareBytes are free.
-const (
-	spaceFactor = 1.25
-	spareBytes  = 3 * segmentBytes
-)
+// A conversion needs spareBytes beyond the size of the old directory. That bounds the new log, and the new index is built in the old one's space.
+const spareBytes = 3 * segmentBytes
 
 // CheckSpace returns an error if the storage directory has data of an earlier format, and its disk lacks the space to convert that.
 func CheckSpace(fs vfs.FS, directory string) error {
@@ -48,7 +45,7 @@ func CheckSpace(fs vfs.FS, directory string) error {
 	if err := errors.Join(oldError, newError, err); err != nil {
 		return err
 	}
-	if requiredBytes, freeBytes := uint64(spaceFactor*float64(oldBytes))+spareBytes, usage.AvailBytes+unfinishedBytes; freeBytes < requiredBytes {
+	if requiredBytes, freeBytes := oldBytes+spareBytes, usage.AvailBytes+unfinishedBytes; freeBytes < requiredBytes {
 		return fmt.Errorf("converting the %d MiB in %s to the new data format needs %d MiB of free space, but %d MiB are free; free some space or enlarge the disk",
 			oldBytes>>20, directory, requiredBytes>>20+1, freeBytes>>20)
 	}

@@ -47,6 +47,8 @@ type testNode struct {
 	head     uint64
 	// feed has the commits that the sequencer still lists, by partition.
 	feed [4][]protocol.Commit
+	// trimmed is the last position of the others, in the partitions 0 and 1.
+	trimmed uint64
 
 	// wrapFS, if set, replaces the file system of a start.
 	wrapFS func(vfs.FS) vfs.FS
@@ -138,6 +140,8 @@ func (n *testNode) startStore(crashAt int) error {
 	}
 	n.store.Step(n.env.Address(), &protocol.View{Map: clusterMap, Leader: "voter"})
 	n.env.CompleteTasks()
+	n.answerPolls()
+	n.env.CompleteTasks()
 	return n.env.Failure
 }
 
@@ -146,16 +150,20 @@ func (n *testNode) runRounds(count int) {
 		n.env.Time += machine.TickInterval
 		n.store.Flush()
 		n.env.CompleteTasks()
-		for _, poll := range machinetest.TakeMessages[*protocol.FeedRequest](n.env) {
-			frame := &protocol.FeedFrame{ID: poll.Message.ID, From: poll.Message.After, To: n.head, Head: n.head, Span: poll.Message.ReachedSpan}
-			for id, commits := range n.feed {
-				if poll.Message.Partitions.Contains(protocol.PartitionID(id)) {
-					frame.Partitions = append(frame.Partitions, protocol.PartitionFeed{Partition: protocol.PartitionID(id), Commits: protocol.EncodeCommits(commits...)})
-				}
-			}
-			n.store.Step(poll.To, frame)
-		}
+		n.answerPolls()
 		require.NoError(n.t, n.env.Failure)
+	}
+}
+
+func (n *testNode) answerPolls() {
+	for _, poll := range machinetest.TakeMessages[*protocol.FeedRequest](n.env) {
+		frame := &protocol.FeedFrame{ID: poll.Message.ID, From: poll.Message.After, To: n.head, Head: n.head, Span: poll.Message.ReachedSpan}
+		for id, commits := range n.feed {
+			if poll.Message.Partitions.Contains(protocol.PartitionID(id)) {
+				frame.Partitions = append(frame.Partitions, protocol.PartitionFeed{Partition: protocol.PartitionID(id), Trimmed: n.trimmed * uint64(1-id/2), Commits: protocol.EncodeCommits(commits...)})
+			}
+		}
+		n.store.Step(poll.To, frame)
 	}
 }
 

@@ -45,10 +45,19 @@ func (j *job) runTasks(count int, run func(index int) error) error {
 	return group.Wait()
 }
 
+// needsFeed reports whether the next step must wait for a frame of the feed.
+func (j *job) needsFeed() bool {
+	return j.lister.source != nil && j.lister.feedPosition < j.lister.feedEnd
+}
+
 func (j *job) runStep() error {
 	switch {
 	case j.lister.source == nil:
 		return j.openFiles()
+	case j.lister.isSearchNeeded && len(j.lister.segments) > 0:
+		return j.lister.searchSegments()
+	case j.importer == nil:
+		return j.startWriting()
 	case len(j.lister.boundaries)+len(j.listed)+len(j.converted) > 0:
 		return j.advanceBatches()
 	case len(j.lister.unapplied) > 0:
@@ -74,11 +83,14 @@ func (j *job) openFiles() error {
 			}
 		}
 	}
-	old := &source{job: j}
-	j.lister.source = old
-	if err := old.openSource(j.getPath(j.getOldName())); err != nil {
-		return err
-	}
+	j.lister.source = &source{job: j}
+	return j.lister.openSource(j.getPath(j.getOldName()))
+}
+
+func (j *job) startWriting() (err error) {
+	old := j.lister.source
+	old.closeApparentGaps()
+	old.removeAppliedRecords()
 	for _, p := range old.partitions {
 		if err := j.checkCompleteness(p); err != nil {
 			return err

@@ -80,6 +80,7 @@ func (p *partitionSource) hasGap() bool { return p.listed.getCompleteEnd() < p.e
 // source is an open old directory.
 type source struct {
 	*job
+	logSearch
 	log *recordlog.Log
 	// partitions has the hosted ones, and byID has nil for the others.
 	partitions, byID []*partitionSource
@@ -115,9 +116,8 @@ func (s *source) openSource(directory string) (err error) {
 	if err == nil {
 		err = s.replayLog(stored)
 	}
-	if err == nil && s.closeApparentGaps() {
-		err = s.searchLog()
-		s.closeApparentGaps()
+	if err == nil {
+		s.startSearch()
 	}
 	return err
 }
@@ -195,11 +195,10 @@ func (s *source) readCheckpoint(path string) (*checkpoint, error) {
 func (s *source) replayLog(stored *checkpoint) error {
 	s.history = stored.history
 	s.unapplied = slices.DeleteFunc(stored.unapplied, func(record location) bool { return s.isReclaimed(&record) })
-	slices.SortFunc(s.unapplied, compareAddresses)
-	s.unapplied = slices.Compact(s.unapplied)
+	s.sortUnapplied()
 	err := s.log.Replay(stored.replayFrom, func(entry recordlog.Entry) {
-		if entry.Kind == kindRecord && len(entry.Payload) > attemptBytes {
-			s.unapplied = append(s.unapplied, location{address: entry.Address + recordlog.HeaderBytes + attemptBytes, length: uint32(len(entry.Payload) - attemptBytes)})
+		if record, isRecord := locateRecord(entry); isRecord {
+			s.unapplied = append(s.unapplied, record)
 		} else if batch := decodeBatch(entry); batch != nil {
 			s.history = batch.history
 			if s.addRanges(batch.ranges); len(s.unapplied) > 2*s.keptCount {
@@ -210,6 +209,24 @@ func (s *source) replayLog(stored *checkpoint) error {
 	s.addRanges(stored.ranges)
 	s.removeAppliedRecords()
 	return err
+}
+
+func (s *source) sortUnapplied() {
+	slices.SortFunc(s.unapplied, compareAddresses)
+	s.unapplied = slices.CompactFunc(s.unapplied, func(a, b location) bool { return a.address == b.address })
+}
+
+// findPartition returns nil unless the node hosts id.
+func (s *source) findPartition(id protocol.PartitionID) *partitionSource {
+	if int(id) >= len(s.byID) {
+		return nil
+	}
+	return s.byID[id]
+}
+
+func locateRecord(entry recordlog.Entry) (record location, isRecord bool) {
+	record = location{address: entry.Address + recordlog.HeaderBytes + attemptBytes, length: uint32(len(entry.Payload) - attemptBytes)}
+	return record, entry.Kind == kindRecord && len(entry.Payload) > attemptBytes
 }
 
 // decodeBatch returns nil unless entry is an applied batch.
@@ -237,10 +254,10 @@ func (s *source) addRanges(ranges []appliedRange) {
 				s.unapplied[index].position = record.position
 			}
 		}
-		if int(applied.partition) >= len(s.byID) || s.byID[applied.partition] == nil {
+		p := s.findPartition(applied.partition)
+		if p == nil {
 			continue
 		}
-		p := s.byID[applied.partition]
 		records := slices.DeleteFunc(applied.records, func(record location) bool { return p.indexed.containsPosition(record.position) })
 		// Otherwise the node has given up the partition since, and hosts it again.
 		if !slices.ContainsFunc(records, func(record location) bool { return s.isReclaimed(&record) }) {
@@ -260,8 +277,8 @@ func (s *source) removeAppliedRecords() {
 	s.keptCount = len(s.unapplied)
 }
 
-// closeApparentGaps extends each range that a copy has ended inside a record. It reports whether a partition still has a gap.
-func (s *source) closeApparentGaps() bool {
+// closeApparentGaps extends each range that a copy has ended inside a record.
+func (s *source) closeApparentGaps() {
 	parser := recordParser{hasher: s.clusterMap.Hasher}
 	for _, p := range s.partitions {
 		slices.SortStableFunc(p.logged, func(a, b location) int { return cmp.Compare(a.position, b.position) })
@@ -279,28 +296,6 @@ func (s *source) closeApparentGaps() bool {
 			}
 		}
 	}
-	return slices.ContainsFunc(s.partitions, (*partitionSource).hasGap)
-}
-
-// searchLog reads all segments for the applied batches that replace a lost run.
-func (s *source) searchLog() error {
-	isComplete := make([]bool, len(s.byID))
-	for _, p := range s.partitions {
-		isComplete[p.id] = !p.hasGap()
-	}
-	for base, found := s.log.FindEarlierSegment(0); found; base, found = s.log.FindEarlierSegment(base + 1) {
-		err := s.log.ScanSegment(base, func(entry recordlog.Entry) {
-			if batch := decodeBatch(entry); batch != nil {
-				s.addRanges(slices.DeleteFunc(batch.ranges, func(applied appliedRange) bool {
-					return int(applied.partition) >= len(isComplete) || isComplete[applied.partition]
-				}))
-			}
-		})
-		if s.log.CloseIdleFiles(); err != nil && !isDamage(err) {
-			return err
-		}
-	}
-	return nil
 }
 
 // isDamage reports whether the error of a read of the log concerns the stored bytes.

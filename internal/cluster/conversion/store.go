@@ -17,6 +17,8 @@ import (
 
 const (
 	progressInterval = 5 * time.Second
+	// feedTimeout exceeds the time for which a voter holds a poll.
+	feedTimeout = 200 * time.Millisecond
 	// removalInterval separates the checks of whether damaged old files are still needed.
 	removalInterval = 100 * time.Millisecond
 )
@@ -32,6 +34,10 @@ type Store struct {
 	hasOldFiles bool
 	job         *job
 	view        *protocol.View
+	// poll is set while job waits for its answer. It is sent to the next voter at resendAt.
+	poll       *protocol.FeedRequest
+	resendAt   time.Duration
+	voterIndex int
 	// position and endPosition are those of job after its latest step.
 	position, endPosition uint64
 	// keepsOldFiles is set while damaged old files wait for the store to become ready.
@@ -53,6 +59,12 @@ func NewStore(env machine.Environment, config blockstore.Config) (*Store, error)
 
 // Step implements machine.Machine.
 func (s *Store) Step(from protocol.Address, message protocol.Message) {
+	if frame, isFrame := message.(*protocol.FeedFrame); isFrame && s.poll != nil {
+		if frame.ID == s.poll.ID && !s.view.Map.IsInEarlierHistory(from.Node) {
+			s.handleFrame(frame)
+		}
+		return
+	}
 	view, isView := message.(*protocol.View)
 	if !isView || !s.hasOldFiles {
 		s.Store.Step(from, message)
@@ -63,7 +75,27 @@ func (s *Store) Step(from protocol.Address, message protocol.Message) {
 	}
 }
 
+func (s *Store) handleFrame(frame *protocol.FeedFrame) {
+	if frame.To <= s.poll.After {
+		// That voter is behind.
+		return
+	}
+	s.job.lister.addFrame(frame)
+	s.poll = nil
+	s.startStep()
+}
+
+func (s *Store) sendPoll() {
+	s.resendAt = s.env.Now() + feedTimeout
+	s.env.Send(protocol.Address{Node: s.view.Map.Voters[s.voterIndex%len(s.view.Map.Voters)].Node, Actor: protocol.ActorSequencer}, s.poll)
+}
+
 func (s *Store) startStep() {
+	if s.job.needsFeed() {
+		s.poll = &protocol.FeedRequest{ID: s.env.Random().Uint64() | 1, After: s.job.lister.feedPosition, Partitions: s.job.hosted}
+		s.sendPoll()
+		return
+	}
 	var err error
 	s.env.RunInBackground(func() { err = s.job.runStep() }, func() {
 		switch s.position, s.endPosition = s.job.position, s.job.endPosition; {
@@ -76,7 +108,7 @@ func (s *Store) startStep() {
 			s.hasOldFiles, s.keepsOldFiles, s.job, s.dueAt = false, s.job.keepsOldFiles, nil, 0
 			s.Store.Step(s.env.Address(), s.view)
 		default:
-			if s.env.Now() >= s.dueAt {
+			if s.env.Now() >= s.dueAt && s.endPosition > 0 {
 				s.dueAt = s.env.Now() + progressInterval
 				s.env.Logger().Info("converting the data to the new format", "position", s.position, "end_position", s.endPosition)
 			}
@@ -87,6 +119,10 @@ func (s *Store) startStep() {
 
 // Flush implements machine.Machine.
 func (s *Store) Flush() {
+	if s.poll != nil && s.env.Now() >= s.resendAt {
+		s.voterIndex++
+		s.sendPoll()
+	}
 	if s.Store.Flush(); !s.keepsOldFiles || s.env.Now() < s.dueAt {
 		return
 	}
@@ -99,6 +135,14 @@ func (s *Store) Flush() {
 			}
 		})
 	}
+}
+
+// GetIdleDuration implements machine.Idler.
+func (s *Store) GetIdleDuration() time.Duration {
+	if s.poll != nil || s.keepsOldFiles {
+		return 0
+	}
+	return s.Store.GetIdleDuration()
 }
 
 // GetHealth must be called as a step of the machine.
