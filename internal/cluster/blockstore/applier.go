@@ -67,7 +67,7 @@ func (a *applier) applyThrough(g *group, position uint64) bool {
 	if g.isStalled = !a.applyCommits(g, commits, through); g.isStalled {
 		return false
 	}
-	if g.progressedAt = a.env.Now(); through < position {
+	if a.recordProgress(g); through < position {
 		a.env.ScheduleFlush(a.env.Now())
 	}
 	return through == position
@@ -92,7 +92,7 @@ func (a *applier) applyCommits(g *group, commits []protocol.Commit, through uint
 	if through > g.getApplied() {
 		a.indexer.applyEntries(g.partitions, through)
 		a.directory.advanceChain(g.chain, through)
-		g.progressedAt = a.env.Now()
+		a.recordProgress(g)
 	}
 	if fences := g.feed.dropApplied(g.getApplied()); fences != nil && fences.Index >= g.fences.Index {
 		g.fences = *fences

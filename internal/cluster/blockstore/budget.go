@@ -10,7 +10,7 @@ const (
 	// A node is busy for busyDuration after a lane's request has waited for busyRequestDelay beyond its group commit.
 	busyRequestDelay = 25 * time.Millisecond
 	busyDuration     = 500 * time.Millisecond
-	// busyCopyPause follows each piece of a copy while either end is busy.
+	// busyCopyPause separates the pieces of a copy while either end is busy.
 	busyCopyPause = 160 * time.Millisecond
 	// A copy does not pause while it has advanced less than minCopySpeedPercent of the head's advance, so that it ends under any load.
 	minCopySpeedPercent = 125
@@ -27,7 +27,9 @@ func (n *node) recordRequestDelay(delay time.Duration) {
 
 // copyBudget paces one copy.
 type copyBudget struct {
-	pausedUntil time.Duration
+	// isBusy is as of the latest reply.
+	isBusy    bool
+	startedAt time.Duration
 	// overduePositions is how far the copy may advance without a pause, as of head.
 	overduePositions int64
 	head             uint64
@@ -36,12 +38,12 @@ type copyBudget struct {
 func (b *copyBudget) admitPiece(now time.Duration, head uint64) bool {
 	b.overduePositions += (int64(head-cmp.Or(b.head, head))*minCopySpeedPercent + 99) / 100
 	b.head = head
-	return now >= b.pausedUntil || b.overduePositions > 0
+	return !b.isBusy || now >= b.startedAt+busyCopyPause || b.isOverdue()
 }
 
-// recordPiece charges positionCount. An advance beyond the overdue positions is forgotten at the next piece.
-func (b *copyBudget) recordPiece(positionCount uint64, now time.Duration, isBusy bool) {
-	if b.overduePositions = max(b.overduePositions, 0) - int64(positionCount); isBusy {
-		b.pausedUntil = now + busyCopyPause
-	}
+func (b *copyBudget) isOverdue() bool { return b.overduePositions > 0 }
+
+// chargePiece takes one that is requested now. An advance beyond the overdue positions is forgotten at the next.
+func (b *copyBudget) chargePiece(positionCount uint64, now time.Duration) {
+	b.overduePositions, b.startedAt = max(b.overduePositions, 0)-int64(positionCount), now
 }

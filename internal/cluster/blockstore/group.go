@@ -7,9 +7,6 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
-// maxRetainingStall is the time without progress after which a group no longer retains new blocks, and so acknowledges none.
-const maxRetainingStall = time.Second
-
 // group is a set of hosted partitions that apply the feed in lockstep. A node normally has one.
 // Partitions that arrive, leave or cannot advance form further groups, until they can be merged again.
 type group struct {
@@ -30,8 +27,9 @@ type group struct {
 
 	// isStalled is set while the next commit needs a block, or the feed a range, that the node lacks.
 	isStalled bool
-	// progressedAt is the latest time at which the group advanced, or was not stalled.
-	progressedAt time.Duration
+	// progressedAt is the latest time at which the group advanced, or was not stalled, and progressedRowCount is storedRowCount as of then.
+	progressedAt       time.Duration
+	progressedRowCount int
 	// fetch is nil unless the group is stalled.
 	fetch *rangeFetch
 	// previousCopyAddress is where the blocks of the latest fetched range start. The next one may repeat some of them.
@@ -79,9 +77,13 @@ func (n *node) canAnswer(partitions protocol.PartitionSet, position uint64) bool
 	return n.isHistoryConfirmed && isSubset(partitions, n.hosted) && !hasIntersection(partitions, n.uncompared)
 }
 
+func (n *node) recordProgress(g *group) {
+	g.progressedAt, g.progressedRowCount = n.env.Now(), n.storedRowCount
+}
+
 // isRetaining reports whether g keeps new blocks until it has applied their commits. The limits bound the memory of a stalled group.
 func (n *node) isRetaining(g *group) bool {
-	return !g.hasGap() && len(g.feed.pending) < n.config.MaxPendingCommits && (!g.isStalled || n.env.Now() < g.progressedAt+maxRetainingStall)
+	return !g.hasGap() && len(g.feed.pending) < n.config.MaxPendingCommits && (!g.isStalled || n.storedRowCount-g.progressedRowCount < n.config.MaxPendingCommits)
 }
 
 // isCurrent reports whether the node's acknowledgments may count for g.

@@ -89,7 +89,8 @@ func (t *groupTable) removeUnhostedPartitions() {
 
 func (t *groupTable) addGroup(g *group, partitions protocol.PartitionSet, applied uint64) {
 	g.partitions, g.chain, g.fetch, g.mergeAt = partitions, t.directory.openChain(partitions, applied, maxPosition), nil, t.env.Now()+mergeDelay
-	g.isStalled, g.progressedAt = false, t.env.Now()
+	g.isStalled = false
+	t.recordProgress(g)
 	t.groups = append(t.groups, g)
 	t.env.ScheduleFlush(t.env.Now())
 }

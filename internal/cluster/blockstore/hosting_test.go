@@ -171,6 +171,7 @@ func TestPartitionThatNoPeerSuppliesStopsNoOther(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := startClusterWithTwoSets(t)
 			n, others := c.nodes[0], protocol.PartitionSet{0b110}
+			n.store.config.MaxPendingCommits = 500
 			c.commitWithoutNode(0, roundCount)
 			c.nodes[1].isIsolated, c.nodes[2].isIsolated, c.writable = true, true, others
 			c.runLoad(400, func() {})
@@ -205,13 +206,14 @@ func TestStalledPartitionKeepsTheBlocksThatItHasAcknowledged(t *testing.T) {
 		// Nodes b and c store the first of these appends, and nodes a and b the later ones.
 		c.filterMessage = func(next testMessage) bool {
 			_, isTransfer := next.message.(*protocol.SpanRequest)
-			return !isTransfer || next.to.Node != "a" && next.to.Node != "b" && next.to.Node != "c"
+			_, isReport := next.message.(*protocol.ProgressReport)
+			return !isReport && (!isTransfer || next.to.Node > "c")
 		}
 		c.commitWithoutNode(0, 10)
 		c.nodes[2].isIsolated = true
 		c.runLoad(50, func() {})
 		c.runUntil("an epoch has not committed", func() bool { return len(c.epochs) == 0 })
-		c.nodes[1].isIsolated, c.writable = true, protocol.PartitionSet{0b110}
+		c.nodes[1].isIsolated, c.writable, c.nodes[0].store.config.MaxPendingCommits = true, protocol.PartitionSet{0b110}, 500
 		if c.runLoad(1000, func() {}); shouldRestart {
 			c.restartAfterPowerLoss(0)
 			c.runLoad(300, func() {})

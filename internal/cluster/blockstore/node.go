@@ -92,8 +92,10 @@ type node struct {
 	hosted protocol.PartitionSet
 	groups []*group
 
-	sizeCounter sizeCounter
-	erasures    erasureState
+	// storedRowCount counts the rows that lanes have sent since the start.
+	storedRowCount int
+	sizeCounter    sizeCounter
+	erasures       erasureState
 
 	history historyTracker
 	// isHistoryConfirmed is set once the sequencer has accepted the history that the start has replayed.

@@ -96,7 +96,9 @@ func (t *preparedTable) storeBlock(encoded format.Block, isCopy bool) (logEnd ui
 		}
 	}
 	block.extent, block.isCopy = t.appendEntry(kindBlock, encoded), isCopy
-	t.insertBlock(block)
+	if t.insertBlock(block); !isCopy {
+		t.storedRowCount += len(block.Rows)
+	}
 	t.sizeCounter.addBlock(encoded, &block.Columns, t.view.Map.Hasher)
 	return block.extent.getEnd(), nil
 }
@@ -160,11 +162,17 @@ func (t *preparedTable) applyFences(fences *protocol.Fences) {
 			lease.isActive = false
 		}
 	}
+	hasDroppedRows := false
 	t.dropBlocks(func(block *preparedBlock) bool {
-		return isFenced(block, &t.fences) && !slices.ContainsFunc(t.groups, func(g *group) bool {
+		isSettled := isFenced(block, &t.fences) && !slices.ContainsFunc(t.groups, func(g *group) bool {
 			return hasIntersection(g.partitions, block.Partitions) && !isFenced(block, &g.fences) && (block.isCopy || block.extent.address < g.retainedEnd || t.isRetaining(g))
 		})
+		hasDroppedRows = hasDroppedRows || isSettled && !block.isCopy && block.appliedRowCount < len(block.Rows)
+		return isSettled
 	})
+	if hasDroppedRows {
+		t.env.Probe("blockstore.fence_dropped_rows")
+	}
 }
 
 // countInDoubtRows counts those that are neither applied nor fenced, and returns the age of the oldest.

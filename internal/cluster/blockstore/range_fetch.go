@@ -16,11 +16,13 @@ const (
 	// A request times out after minFetchTimeout plus twice the latest round trip. Every second failure doubles both delays, up to maxFetchDelay.
 	minFetchTimeout = 100 * time.Millisecond
 	maxFetchDelay   = time.Second
-	// A reply that takes longer than slowReplyLatency halves the size of the next one, down to minTransferBytes.
-	slowReplyLatency = 250 * time.Millisecond
+	// A reply that has queued for maxQueueDelay halves the window of its fetch, or else the size of a piece, down to minTransferBytes.
+	maxQueueDelay    = 50 * time.Millisecond
 	minTransferBytes = 16 << 10
-	// initialRangePositions is the first range of a fetch from several replica sets.
-	initialRangePositions = 1024
+	// maxPiecesAhead are requested while an earlier one is outstanding.
+	maxPiecesAhead = 15
+	// initialRangePositions is the first piece of a fetch from several replica sets.
+	initialRangePositions = 256
 )
 
 // peerAttempt is the state of a request at one peer.
@@ -61,8 +63,12 @@ type rangeFetch struct {
 	// piece is the next piece, with verified blocks that cover partitions. It is nil until all replies are merged.
 	piece     *protocol.SpanReply
 	isMerging bool
-	// positionCount bounds a piece from several sets, so that none sends much more than the densest.
+	// ahead has the requests of up to window later pieces, in order. A piece is the appends that start in its range.
+	ahead  [][]*setRequest
+	window int
+	// positionCount is the length of a range that holds about the bytes of one piece. It is 0 until one has arrived.
 	positionCount uint64
+	minRoundTrip  time.Duration
 	budget        copyBudget
 }
 
@@ -91,20 +97,55 @@ type transferClient struct {
 // advanceFetch sends the requests of f that are due. head is the sequencer's.
 func (c *transferClient) advanceFetch(f *rangeFetch, head uint64) {
 	now := c.env.Now()
-	if f.requests == nil {
-		if f.piece != nil || f.isMerging || f.after >= f.through {
-			return
-		}
-		if now < f.startAt || f.isCopy && !f.budget.admitPiece(now, head) {
-			c.env.ScheduleFlush(max(f.startAt, now+fetchDelay/2))
-			return
-		}
-		c.planRequests(f)
+	if f.requests == nil && f.piece == nil && !f.isMerging && f.after < f.through {
+		c.startPiece(f, head)
 	}
-	for _, set := range f.requests {
+	for last := f.getLastRequests(); last != nil && len(f.ahead) < f.window && last[0].request.Through < f.through; last = f.getLastRequests() {
+		if f.isCopy && !f.budget.admitPiece(now, head) {
+			c.env.ScheduleFlush(now + fetchDelay/2)
+			break
+		}
+		f.ahead = append(f.ahead, c.planRequests(f, last[0].request.Through, f.through))
+	}
+	for set := range f.iterateRequests {
 		if set.reply == nil && now >= set.resendAt && len(set.peers) > 0 {
 			c.sendRequest(set)
 		}
+	}
+	if f.requests != nil && !slices.ContainsFunc(f.requests, func(set *setRequest) bool { return set.reply == nil }) {
+		c.mergePiece(f)
+	}
+}
+
+func (f *rangeFetch) getLastRequests() []*setRequest {
+	if len(f.ahead) == 0 {
+		return f.requests
+	}
+	return f.ahead[len(f.ahead)-1]
+}
+
+func (f *rangeFetch) iterateRequests(yield func(*setRequest) bool) {
+	for _, set := range slices.Concat(f.requests, slices.Concat(f.ahead...)) {
+		if !yield(set) {
+			return
+		}
+	}
+}
+
+// startPiece takes the next requests of f from ahead. It plans new ones if those start later, as they do after a reply that ended early.
+func (c *transferClient) startPiece(f *rangeFetch, head uint64) {
+	now, through := c.env.Now(), f.through
+	f.ahead = slices.DeleteFunc(f.ahead, func(requests []*setRequest) bool { return requests[0].request.Through <= f.after })
+	if len(f.ahead) > 0 {
+		through = f.ahead[0][0].request.After
+	}
+	switch f.plannedAt = now; {
+	case through <= f.after:
+		f.requests, f.ahead = f.ahead[0], f.ahead[1:]
+	case now < f.startAt || f.isCopy && len(f.ahead) == 0 && !f.budget.admitPiece(now, head):
+		c.env.ScheduleFlush(max(f.startAt, now+fetchDelay/2))
+	default:
+		f.requests = c.planRequests(f, f.after, through)
 	}
 }
 
@@ -127,8 +168,8 @@ func (c *transferClient) sendRequest(set *setRequest) {
 	c.env.Send(protocol.Address{Node: set.current.id, Actor: protocol.ActorReplica}, &request)
 }
 
-func (c *transferClient) planRequests(f *rangeFetch) {
-	f.plannedAt = c.env.Now()
+// planRequests returns those of the piece that follows after, and ends at through or before.
+func (c *transferClient) planRequests(f *rangeFetch, after, through uint64) (requests []*setRequest) {
 	for id := range iteratePartitions(f.partitions) {
 		var peers []peerAttempt
 		for _, host := range listHosts(&c.view.Map.Partitions[id]) {
@@ -136,22 +177,28 @@ func (c *transferClient) planRequests(f *rangeFetch) {
 				peers = append(peers, peerAttempt{id: host})
 			}
 		}
-		index := slices.IndexFunc(f.requests, func(set *setRequest) bool { return slices.Equal(set.peers, peers) })
+		index := slices.IndexFunc(requests, func(set *setRequest) bool { return slices.Equal(set.peers, peers) })
 		if index < 0 {
-			index, f.requests = len(f.requests), append(f.requests, &setRequest{peers: peers})
+			index, requests = len(requests), append(requests, &setRequest{peers: peers})
 		}
-		f.requests[index].request.Partitions.Add(id)
+		requests[index].request.Partitions.Add(id)
 	}
-	through := f.through
-	if f.positionCount = cmp.Or(f.positionCount, initialRangePositions); len(f.requests) > 1 {
-		through = min(through, f.after+f.positionCount)
+	if f.positionCount > 0 || len(requests) > 1 {
+		through = min(through, after+cmp.Or(f.positionCount, initialRangePositions))
 	}
-	for _, set := range f.requests {
+	// The range normally ends a reply, because one that ends early outdates the others.
+	maxBytes := c.maxBytes
+	if f.positionCount > 0 {
+		maxBytes *= 2
+	}
+	f.budget.chargePiece(min(through-after, f.positionCount), c.env.Now())
+	for _, set := range requests {
 		set.request = protocol.SpanRequest{
-			ID: c.newRequestID(), After: f.after, Through: through, Limit: f.through, Partitions: set.request.Partitions,
-			MaxBytes: uint32(max(c.maxBytes/len(f.requests), 1)), IsCopy: f.isCopy, MinApplied: f.minApplied,
+			ID: c.newRequestID(), After: after, Through: through, Limit: f.through, Partitions: set.request.Partitions,
+			MaxBytes: uint32(maxBytes), IsCopy: f.isCopy, MinApplied: f.minApplied,
 		}
 	}
+	return requests
 }
 
 // choosePeer rotates among those with the fewest failures. It prefers one that has not timed out recently, is not marked down, and is no learner.
@@ -176,12 +223,16 @@ func (c *transferClient) choosePeer(set *setRequest) (chosen *peerAttempt) {
 
 // handleReply ignores a reply that does not belong to f. It accepts one after its timeout.
 func (c *transferClient) handleReply(f *rangeFetch, from protocol.NodeID, reply *protocol.SpanReply) {
-	index := slices.IndexFunc(f.requests, func(set *setRequest) bool { return set.request.ID == reply.ID && set.reply == nil })
-	if index < 0 || reply.After != f.after {
-		return
+	for set := range f.iterateRequests {
+		if set.request.ID == reply.ID && set.request.After == reply.After && set.reply == nil {
+			c.acceptReply(f, set, from, reply)
+		}
 	}
-	now, set := c.env.Now(), f.requests[index]
-	index = slices.IndexFunc(set.peers, func(peer peerAttempt) bool { return peer.id == from })
+}
+
+func (c *transferClient) acceptReply(f *rangeFetch, set *setRequest, from protocol.NodeID, reply *protocol.SpanReply) {
+	now := c.env.Now()
+	index := slices.IndexFunc(set.peers, func(peer peerAttempt) bool { return peer.id == from })
 	if index < 0 {
 		return
 	}
@@ -195,26 +246,40 @@ func (c *transferClient) handleReply(f *rangeFetch, from protocol.NodeID, reply 
 		return
 	}
 	delete(c.avoidedUntil, from)
-	for _, block := range reply.Blocks {
-		c.transferredBytes += uint64(len(block))
-	}
-	if set.reply, c.roundTrip = reply, min(now-peer.sentAt, maxFetchDelay); c.roundTrip > slowReplyLatency {
+	c.transferredBytes += countBlockBytes(reply)
+	set.reply, f.budget.isBusy = reply, reply.IsBusy || c.isBusy()
+	roundTrip := now - peer.sentAt
+	c.roundTrip, f.minRoundTrip = min(max(roundTrip, c.roundTrip*7/8), maxFetchDelay), min(cmp.Or(f.minRoundTrip, roundTrip), roundTrip)
+	switch isQueued := roundTrip > f.minRoundTrip+maxQueueDelay; {
+	case f.budget.isBusy && f.isCopy && !f.budget.isOverdue() || isQueued && f.window > 0:
+		f.window /= 2
+	case isQueued:
 		c.maxBytes = max(c.maxBytes/2, min(minTransferBytes, c.config.MaxTransferBytes))
-	} else if c.roundTrip < slowReplyLatency/2 {
+	case c.maxBytes < c.config.MaxTransferBytes:
 		c.maxBytes = min(2*c.maxBytes, c.config.MaxTransferBytes)
+	case f.positionCount > 0:
+		f.window = min(f.window+1, maxPiecesAhead)
 	}
-	if f.findFailingPartitions(0) == nil {
-		c.mergePiece(f)
+}
+
+func countBlockBytes(reply *protocol.SpanReply) (byteCount uint64) {
+	for _, block := range reply.Blocks {
+		byteCount += uint64(len(block))
 	}
+	return byteCount
 }
 
 func (c *transferClient) mergePiece(f *rangeFetch) {
 	var replies []*protocol.SpanReply
-	isBusy := c.isBusy()
+	var bytesPerPosition float64
+	length := f.requests[0].request.Through - f.requests[0].request.After
 	for _, set := range f.requests {
-		replies, isBusy = append(replies, set.reply), isBusy || set.reply.IsBusy
+		length = min(length, set.reply.Covered-set.reply.After)
+		replies, bytesPerPosition = append(replies, set.reply), bytesPerPosition+float64(countBlockBytes(set.reply)+1)/float64(set.reply.Covered-set.reply.After)
 	}
-	requests, filter := f.requests, partitionFilter{c.view.Map.Hasher, f.partitions}
+	// A short piece says little about the density of a long one.
+	f.positionCount = max(1, uint64(min(float64(c.maxBytes)/bytesPerPosition, float64(max(4*length, f.positionCount)))))
+	filter := partitionFilter{c.view.Map.Hasher, f.partitions}
 	f.requests, f.isMerging = nil, true
 	var piece *protocol.SpanReply
 	var err error
@@ -222,16 +287,19 @@ func (c *transferClient) mergePiece(f *rangeFetch) {
 		if f.isMerging = false; err != nil {
 			c.env.Logger().Error("a peer has sent an unusable block", "error", err)
 			f.startAt = c.env.Now() + minFetchTimeout
-			return
+		} else if piece.Covered > f.after {
+			f.piece = trimPiece(piece, f.after)
 		}
-		if f.piece, f.positionCount = piece, piece.Covered-f.after; piece.Covered >= requests[0].request.Through {
-			f.positionCount += f.positionCount/4 + 1
-		}
-		if len(piece.Blocks) == 0 {
-			f.positionCount *= 4
-		}
-		f.budget.recordPiece(piece.Covered-f.after, c.env.Now(), isBusy)
 	})
+}
+
+// trimPiece returns the part of piece that follows after.
+func trimPiece(piece *protocol.SpanReply, after uint64) *protocol.SpanReply {
+	trimmed := *piece
+	if trimmed.After = after; piece.After < after {
+		trimmed.Commits = protocol.EncodeCommits(slices.DeleteFunc(piece.Commits.Decode(), func(commit protocol.Commit) bool { return commit.Position <= after })...)
+	}
+	return &trimmed
 }
 
 // takePiece returns the next piece of f, or nil.

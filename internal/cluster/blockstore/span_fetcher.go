@@ -51,7 +51,7 @@ func (f *spanFetcher) restartRequests(previous *protocol.ClusterMap) {
 		if fetch != nil && slices.ContainsFunc(listPartitions(fetch.partitions), func(id protocol.PartitionID) bool {
 			return !slices.Equal(listHosts(&previous.Partitions[id]), listHosts(&f.view.Map.Partitions[id]))
 		}) {
-			fetch.requests = nil
+			fetch.requests, fetch.ahead = nil, nil
 		}
 	}
 	for _, g := range f.groups {

@@ -86,7 +86,7 @@ func (f partitionFilter) mergeReplies(replies []*protocol.SpanReply) (*protocol.
 		if err != nil {
 			return nil, err
 		}
-		if len(replies) == 1 && !slices.ContainsFunc(blocks, func(block *peerBlock) bool { return !areSetsEqual(block.Partitions, f.partitions) }) {
+		if len(replies) == 1 && f.canPassOn(blocks, len(parts)) {
 			return reply, verifyChunks(blocks)
 		}
 	}
@@ -100,6 +100,17 @@ func (f partitionFilter) mergeReplies(replies []*protocol.SpanReply) (*protocol.
 	var err error
 	merged.Blocks, err = f.buildBlocks(parts)
 	return merged, err
+}
+
+// canPassOn reports whether blocks cover exactly the selected partitions, and usedRowCount is at least three quarters of their rows.
+func (f partitionFilter) canPassOn(blocks []*peerBlock, usedRowCount int) bool {
+	rowCount := 0
+	for _, block := range blocks {
+		if rowCount += len(block.Rows); !areSetsEqual(block.Partitions, f.partitions) {
+			return false
+		}
+	}
+	return 4*usedRowCount >= 3*rowCount
 }
 
 func decodeBlocks(reply *protocol.SpanReply) (blocks []*peerBlock, err error) {

@@ -37,7 +37,7 @@ func TestCatchUpTransfersEachBlockOnceInBoundedReplies(t *testing.T) {
 	c.filterMessage = func(next testMessage) bool {
 		if reply, isReply := next.message.(*protocol.SpanReply); isReply && len(reply.Blocks) > 0 {
 			senders[next.from.Node] = true
-			require.Less(t, len(slices.Concat(reply.Blocks[:len(reply.Blocks)-1]...)), 2*testTransferBytes)
+			require.Less(t, len(slices.Concat(reply.Blocks[:len(reply.Blocks)-1]...)), 3*testTransferBytes)
 		}
 		return true
 	}

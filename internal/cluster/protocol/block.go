@@ -120,7 +120,7 @@ type EventLocation struct {
 	Item  uint8
 }
 
-// SpanRequest asks a peer for the appends of Partitions in (After, Through] that it has applied.
+// SpanRequest asks a peer for the applied appends of Partitions that start in (After, Through].
 type SpanRequest struct {
 	ID             uint64
 	After, Through uint64
