@@ -19,7 +19,7 @@ The slice is built with `-tags columnar`. It has real gRPC, TLS, sequencer, feed
 | Payload | Opaque items in chunks of 4 KB, each compressed and checksummed alone. Home rows have their own chunks, which a read of the log ships unchanged | |
 | Erasure | An item is addressed by its ordinal, and no checksum of the columns covers a chunk | Byte offsets, which a rewrite changes |
 | Reads without tags, copies, replay | A *span* lists the committed rows of a range, in about 2 bytes each. Memory holds one entry per 1,024 spans | Postings per record and home |
-| Progress | All partitions of a node apply in lockstep | A position per partition, which moves will need |
+| Progress | Partitions apply in lockstep, in [groups](partition-groups.md) | A position per partition |
 | A missing block, a trimmed feed, an empty disk | One mechanism: spans from one peer of each replica set. Parts from peers with other partitions are merged into new blocks | |
 | A lagging or damaged index | Rebuilt from the node's own log, in the background | |
 | Log | `recordlog`, without its compression | |
@@ -104,16 +104,13 @@ The costs are estimates, per purchase on the on-sale.
 
 | Missing in the storage machine | Today | Cost |
 |---|---|--:|
-| Moves, learners and outgoing replicas; free space in the progress report | A node whose partitions change stops with an error. So does the successor of a dead node | 0 |
-| Progress per replica set | A node that no peer of one set can supply stalls all its partitions | 0.1 µs |
 | Scrub of the log, repair of a block before the checkpoint, lost segments, unreadable sectors, reserved space | Reads of such a block are refused, and an index that needs it stays behind. The status does not name the damage | 0.3 µs |
 | A hash that ties an index entry to its item | An index from before a rollback of the log could locate other events | 0.1 µs, 9 bytes |
 | Reclaiming blocks that did not commit | Only padding is compacted | 0 |
-| Leader spans between the latest stored frame and the applied position | Lost commits within that range go unnoticed after a restart | 0 |
 | Totals by type alone; an index for reads by type | The first are refused. The second visit every block | 0.2 µs |
-| Index reads in the background and on several cores; a budget for merges and copies | A cold lookup delays the node's acknowledgments | 0.5 µs |
+| Index reads in the background and on several cores; a budget for merges | A cold lookup delays the node's acknowledgments | 0.5 µs |
 | Erasure | A chunk may grow when the item that others were compressed against goes, so it needs a patch or a rewritten segment | 0 |
-| Old data, backups, in-doubt metrics, idle ticks, the simulator and its mutants | A directory of the old path is refused | 0 |
+| Old data, backups, the simulator and its mutants | A directory of the old path is refused | 0 |
 
 That is about 1.2 µs, or 4% on 3 nodes. Larger merges and cold lookups in a long run come on top; see [the index](entry-index.md). [The lane](columnar-lane.md) has its own list.
 
