@@ -110,7 +110,7 @@ The costs are estimates, per purchase on the on-sale.
 | Totals by type alone; an index for reads by type | The first are refused. The second visit every block | 0.2 µs |
 | Index reads in the background and on several cores; a budget for merges | A cold lookup delays the node's acknowledgments | 0.5 µs |
 | Erasure | A chunk may grow when the item that others were compressed against goes, so it needs a patch or a rewritten segment | 0 |
-| Old data, backups, the simulator and its mutants | A directory of the old path is refused | 0 |
+| The simulator and its mutants | | 0 |
 
 That is about 1.2 µs, or 4% on 3 nodes. Larger merges and cold lookups in a long run come on top; see [the index](entry-index.md). [The lane](columnar-lane.md) has its own list.
 

@@ -82,7 +82,7 @@ Scripted races now detect all but one: submitting a row before its checks are an
 
 | | Today |
 |---|---|
-| Conditions, limits and counts on items without tags; backup, restore and import | A clear error |
+| Conditions, limits and counts on items without tags | A clear error |
 | Locks and retry slots for plain writers, the deferral of sure losers, and windows per contended item | Such a writer starves beside busy chains, and a storm of them writes every attempt |
 | Forwarded epochs; hot tags in the status | Absent |
 | Checks that take over 3 s | They fail instead of being renewed |

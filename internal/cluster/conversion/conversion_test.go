@@ -67,22 +67,31 @@ func crashBeforeChanges(t *testing.T, first, step int) {
 	}
 }
 
-// limitedFS reports freeBytes.
+// limitedFS reports each of freeBytes once, and then no free space.
 type limitedFS struct {
 	vfs.FS
-	freeBytes uint64
+	freeBytes []uint64
 }
 
-func (l limitedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{AvailBytes: l.freeBytes}, nil
+func (l *limitedFS) GetDiskUsage(string) (usage vfs.DiskUsage, _ error) {
+	if len(l.freeBytes) > 0 {
+		usage.AvailBytes, l.freeBytes = l.freeBytes[0], l.freeBytes[1:]
+	}
+	return usage, nil
 }
 
 func TestConversionWithoutSpaceChangesNothing(t *testing.T) {
 	expected, n := convertFixture(t), newFixtureNode(t, "a")
-	oldBytes := uint64(n.disk.MeasureBytes(oldPath))
-	n.wrapFS = func(mount vfs.FS) vfs.FS { return limitedFS{mount, spareBytes + oldBytes - 1} }
-	require.ErrorContains(t, n.startStore(0), "needs 194 MiB of free space, but 193 MiB are free")
-	require.Equal(t, []string{oldPath}, n.listPaths("/replica"))
+	logBytes := uint64(n.disk.MeasureBytes(oldPath + "/log"))
+	for message, freeBytes := range map[string][]uint64{
+		// That covers the log, but not the fingerprints.
+		"needs 194 MiB of free space, but 193 MiB are free": {spareBytes + logBytes*logGrowthPercent/100 + 1000},
+		"the estimate has proved too low":                   {1 << 30, 1 << 30},
+	} {
+		n.wrapFS = func(mount vfs.FS) vfs.FS { return &limitedFS{mount, freeBytes} }
+		require.ErrorContains(t, n.startStore(0), message)
+		require.Equal(t, []string{oldPath}, n.listPaths("/replica"))
+	}
 
 	n.wrapFS, n.disk.Space = nil, disk.SpaceOverQuota
 	require.ErrorIs(t, n.startStore(0), syscall.EDQUOT)
@@ -191,6 +200,7 @@ func TestSplitRecordsOfLaggingPartitionsAndPreparedOnesAreKept(t *testing.T) {
 	}
 	require.Equal(t, expected, n.readRows(allPartitions, 0, n.head))
 	require.True(t, n.store.GetHealth().Ready)
+	require.Len(t, requestReply[*protocol.EventReply](n, &protocol.EventRequest{Through: n.head, Homes: allPartitions}).Events, 8)
 }
 
 func TestPreparedKeyEntryDoesNotStandInForItsSplitRecord(t *testing.T) {
@@ -201,7 +211,7 @@ func TestPreparedKeyEntryDoesNotStandInForItsSplitRecord(t *testing.T) {
 	n.head, n.feed[0], n.feed[1] = 10, append(n.feed[0], last.Commit), append(n.feed[1], last.Commit)
 	require.NoError(t, n.startStore(0))
 	require.Equal(t, []storedRow{last.getRow(true, false)}, n.readRows(protocol.PartitionSet{0b01}, 8, 10))
-	require.Empty(t, n.readRows(protocol.PartitionSet{0b10}, 8, 10))
+	n.requireRefusal(8, 10)
 }
 
 func TestCopyThatEndedInsideARecordIsNoGap(t *testing.T) {
@@ -238,7 +248,7 @@ func TestDamagedRecordIsNeverServedAsAbsent(t *testing.T) {
 		if hasCheckpoint {
 			require.Equal(t, []storedRow{appends[1].getRow(true, true)}, n.readRows(protocol.PartitionSet{0b11}, 2, 4))
 		}
-		require.Empty(t, n.readRows(protocol.PartitionSet{0b10}, 0, 2))
+		n.requireRefusal(0, 2)
 		require.False(t, n.store.GetHealth().Ready)
 		require.Contains(t, fmt.Sprint(n.store.GetHealth().Problems), "/replica/converted-damaged")
 		require.True(t, n.hasPath("/replica/converted-damaged/log"))
@@ -258,7 +268,7 @@ func TestUnlistedRangeIsNeverServedAsEmpty(t *testing.T) {
 		}
 		require.NoError(t, n.startStore(0))
 		require.Equal(t, []storedRow{second.getRow(false, true)}, n.readRows(protocol.PartitionSet{0b10}, 2, 4))
-		require.Empty(t, n.readRows(protocol.PartitionSet{0b10}, 0, 4))
+		n.requireRefusal(0, 4)
 		require.False(t, n.store.GetHealth().Ready)
 	}
 }

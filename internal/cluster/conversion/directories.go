@@ -3,11 +3,7 @@ package conversion
 import (
 	"errors"
 	"fmt"
-	"os"
 	"slices"
-	"strings"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wildgate/tagstore/internal/cluster/blockstore"
 	"github.com/wildgate/tagstore/internal/storage/durablefs"
@@ -26,49 +22,6 @@ const (
 	convertedName = "converted"
 	damagedName   = "converted-damaged"
 )
-
-// A conversion needs spareBytes beyond the size of the old directory. That bounds the new log, and the new index is built in the old one's space.
-const spareBytes = 3 * segmentBytes
-
-// CheckSpace returns an error if the storage directory has data of an earlier format, and its disk lacks the space to convert that.
-func CheckSpace(fs vfs.FS, directory string) error {
-	names, err := fs.List(directory)
-	index := slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, oldNamePrefix) })
-	if errors.Is(err, os.ErrNotExist) || err == nil && index < 0 {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	oldBytes, oldError := measureTree(fs, fs.PathJoin(directory, names[index]))
-	unfinishedBytes, newError := measureTree(fs, fs.PathJoin(directory, newName))
-	usage, err := fs.GetDiskUsage(directory)
-	if err := errors.Join(oldError, newError, err); err != nil {
-		return err
-	}
-	if requiredBytes, freeBytes := oldBytes+spareBytes, usage.AvailBytes+unfinishedBytes; freeBytes < requiredBytes {
-		return fmt.Errorf("converting the %d MiB in %s to the new data format needs %d MiB of free space, but %d MiB are free; free some space or enlarge the disk",
-			oldBytes>>20, directory, requiredBytes>>20+1, freeBytes>>20)
-	}
-	return nil
-}
-
-// measureTree returns 0 if path does not exist.
-func measureTree(fs vfs.FS, path string) (byteCount uint64, _ error) {
-	info, err := fs.Stat(path)
-	if errors.Is(err, os.ErrNotExist) {
-		return 0, nil
-	} else if err != nil {
-		return 0, err
-	} else if !info.IsDir() {
-		return uint64(info.Size()), nil
-	}
-	names, err := fs.List(path)
-	for _, name := range names {
-		childBytes, childError := measureTree(fs, fs.PathJoin(path, name))
-		byteCount, err = byteCount+childBytes, errors.Join(err, childError)
-	}
-	return byteCount, err
-}
 
 // storageDirectory is the directory of the store of one cluster.
 type storageDirectory struct {

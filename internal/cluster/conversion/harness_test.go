@@ -175,15 +175,23 @@ type storedRow struct {
 	events []dcb.Event
 }
 
-// readRows returns what the store offers a peer of partitions in (after, through], up to its first refusal.
+func requestReply[Reply any](n *testNode, request protocol.Message) Reply {
+	n.store.Step(protocol.Address{Node: "b"}, request)
+	n.runRounds(1)
+	return machinetest.TakeMessages[Reply](n.env)[0].Message
+}
+
+// requireRefusal requires that the store offers a peer of partition 1 nothing in (after, through], not even that the range is empty.
+func (n *testNode) requireRefusal(after, through uint64) {
+	n.runRounds(20)
+	require.Equal(n.t, after, requestReply[*protocol.SpanReply](n, &protocol.SpanRequest{After: after, Through: through, Partitions: protocol.PartitionSet{0b10}}).Covered)
+}
+
+// readRows returns what the store offers a peer of partitions in (after, through].
 func (n *testNode) readRows(partitions protocol.PartitionSet, after, through uint64) (rows []storedRow) {
 	for n.runRounds(20); after < through; {
-		n.store.Step(protocol.Address{Node: "b"}, &protocol.SpanRequest{ID: after + 1, After: after, Through: through, Partitions: partitions})
-		n.runRounds(1)
-		reply := machinetest.TakeMessages[*protocol.SpanReply](n.env)[0].Message
-		if reply.Covered == after {
-			break
-		}
+		reply := requestReply[*protocol.SpanReply](n, &protocol.SpanRequest{After: after, Through: through, Partitions: partitions})
+		require.Greater(n.t, reply.Covered, after)
 		byAttempt := map[protocol.AttemptID]storedRow{}
 		for _, block := range reply.Blocks {
 			n.decodeRows(block, byAttempt)

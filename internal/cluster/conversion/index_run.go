@@ -86,22 +86,38 @@ func (r indexRun) openReader(fs vfs.FS) (*runReader, error) {
 	return reader, nil
 }
 
-func (r *runReader) findRecordList() error {
+// countPostings returns 0 if the run at path is unreadable.
+func countPostings(fs vfs.FS, path string) uint64 {
+	file, err := fs.Open(path)
+	if err != nil {
+		return 0
+	}
+	defer file.Close()
+	reader := runReader{file: file}
+	_ = reader.readFooter() // After an error the footer is empty.
+	return reader.footer.Tables[postingTable].RowCount
+}
+
+func (r *runReader) readFooter() error {
 	info, err := r.file.Stat()
 	if err != nil {
 		return err
 	}
-	footer, footerBytes := &r.footer, uint64(binary.Size(runFooter{}))
+	footerBytes := uint64(binary.Size(runFooter{}))
 	r.fileBytes = uint64(info.Size())
 	unit, err := r.readUnit(r.fileBytes-footerBytes, footerBytes)
 	if err == nil {
-		_, err = binary.Decode(unit, binary.LittleEndian, footer)
+		_, err = binary.Decode(unit, binary.LittleEndian, &r.footer)
 	}
-	switch {
-	case err != nil:
+	return err
+}
+
+func (r *runReader) findRecordList() error {
+	if err := r.readFooter(); err != nil {
 		return err
-	case footer.Magic != runMagic || footer.Version > maxRunVersion || footer.BlockShift > maxBlockShift ||
-		footer.Owner != r.owner || (positionRange{footer.After, footer.Through}) != r.positionRange:
+	}
+	if footer := &r.footer; footer.Magic != runMagic || footer.Version > maxRunVersion || footer.BlockShift > maxBlockShift ||
+		footer.Owner != r.owner || (positionRange{footer.After, footer.Through}) != r.positionRange {
 		return errDamagedRun
 	}
 	terms, err := r.readRows(termTable, 0)

@@ -50,7 +50,16 @@ func (j *job) needsFeed() bool {
 	return j.lister.source != nil && j.lister.feedPosition < j.lister.feedEnd
 }
 
+// runStep removes the unfinished files after a failure, which may be a full disk.
 func (j *job) runStep() error {
+	err := j.advanceConversion()
+	if err != nil && j.importer != nil {
+		err = errors.Join(err, j.closeFiles(), j.removeDirectory(newName))
+	}
+	return err
+}
+
+func (j *job) advanceConversion() error {
 	switch {
 	case j.lister.source == nil:
 		return j.openFiles()
@@ -150,6 +159,9 @@ func (j *job) advanceBatches() error {
 }
 
 func (j *job) writeBatches(batches []*batch) error {
+	if err := requireFreeSpace(j.FS, j.Directory, minFreeBytes); err != nil {
+		return fmt.Errorf("at position %d of %d, the estimate has proved too low: %w", j.position, j.endPosition, err)
+	}
 	for _, b := range batches {
 		after := j.position
 		for _, next := range b.pieces {

@@ -1,0 +1,73 @@
+package conversion
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wildgate/tagstore/internal/storage/format"
+)
+
+const (
+	// A conversion starts only if it expects to leave spareBytes free, and stops when fewer than minFreeBytes are.
+	spareBytes   = 3 * segmentBytes
+	minFreeBytes = segmentBytes
+	// logGrowthPercent covers the headers of blocks, and their smaller units of compression.
+	logGrowthPercent = 115
+)
+
+// CheckSpace returns an error if the storage directory has data of an earlier format, and its disk lacks the space to convert that.
+// It estimates only the new log, because the new index is built in the space of the old files.
+func CheckSpace(fs vfs.FS, directory string) error {
+	names, err := fs.List(directory)
+	index := slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, oldNamePrefix) })
+	if errors.Is(err, os.ErrNotExist) || err == nil && index < 0 {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	expectedBytes, oldError := sumFiles(fs, fs.PathJoin(directory, names[index]), func(path string, fileBytes uint64) uint64 {
+		if strings.HasSuffix(path, ".run") {
+			// A block has a fingerprint for about each posting, which no compression shortens.
+			return countPostings(fs, path) * format.FingerprintBytes
+		}
+		return fileBytes * logGrowthPercent / 100
+	})
+	unfinishedBytes, newError := sumFiles(fs, fs.PathJoin(directory, newName), func(_ string, fileBytes uint64) uint64 { return fileBytes })
+	if err := errors.Join(oldError, newError); err != nil {
+		return err
+	}
+	return requireFreeSpace(fs, directory, expectedBytes+spareBytes-min(unfinishedBytes, expectedBytes))
+}
+
+func requireFreeSpace(fs vfs.FS, directory string, requiredBytes uint64) error {
+	usage, err := fs.GetDiskUsage(directory)
+	if err == nil && usage.AvailBytes < requiredBytes {
+		return fmt.Errorf("converting %s to the new data format needs %d MiB of free space, but %d MiB are free; free some space or enlarge the disk",
+			directory, requiredBytes>>20+1, usage.AvailBytes>>20)
+	}
+	return err
+}
+
+// sumFiles adds the results of weigh for all files below path, which need not exist.
+func sumFiles(fs vfs.FS, path string, weigh func(path string, fileBytes uint64) uint64) (sum uint64, _ error) {
+	info, err := fs.Stat(path)
+	switch {
+	case errors.Is(err, os.ErrNotExist):
+		return 0, nil
+	case err != nil:
+		return 0, err
+	case !info.IsDir():
+		return weigh(path, uint64(info.Size())), nil
+	}
+	names, err := fs.List(path)
+	for _, name := range names {
+		childSum, childError := sumFiles(fs, fs.PathJoin(path, name), weigh)
+		sum, err = sum+childSum, errors.Join(err, childError)
+	}
+	return sum, err
+}
