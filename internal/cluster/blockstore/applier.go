@@ -117,7 +117,7 @@ func (a *applier) addRun(target *chain, block *preparedBlock, rowIndex int, comm
 	}
 	last := rows[len(rows)-1]
 	lastPosition := last.position + uint64(max(1, block.Rows[last.index].EventCount)) - 1
-	target.open.addRun(run{lastPosition: lastPosition, block: block.extent, timestamp: first.Timestamp}, rows)
+	target.open.addRun(run{lastPosition: lastPosition, block: block.extent, timestamp: first.Timestamp, blockID: getBlockID(&block.Columns), blockRowCount: uint32(len(block.Rows))}, rows)
 	a.rows, block.appliedRowCount = rows, block.appliedRowCount+len(rows)
 	return rows
 }

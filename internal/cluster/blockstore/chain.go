@@ -123,19 +123,34 @@ func (d *directory) restoreChains(chains []chain) {
 }
 
 // restoreSpan adds a replayed span, whose blocks are intact, for those of its partitions that have reached its start.
-func (d *directory) restoreSpan(logged *span, extent logExtent) bool {
+// It returns the others. With onlyExtends, it ignores the partitions that have reached its end.
+func (d *directory) restoreSpan(found foundSpan, onlyExtends bool) (unreached protocol.PartitionSet) {
 	var continued protocol.PartitionSet
-	for id := range iteratePartitions(logged.partitions) {
-		if int(id) < len(d.partitions) && d.partitions[id].logged >= logged.after {
+	for id := range iteratePartitions(found.partitions) {
+		switch {
+		case int(id) >= len(d.partitions) || onlyExtends && d.partitions[id].logged >= found.through:
+		case d.partitions[id].logged >= found.after:
 			continued.Add(id)
+		default:
+			unreached.Add(id)
 		}
 	}
-	if continued == nil {
-		return false
+	if continued != nil {
+		d.supersedeRange(positionRange{continued, found.after, found.through})
+		d.addSpan(d.openChain(continued, found.after, found.through), found.entry)
+		if found.history.reached.Position >= d.history.point.reached.Position {
+			d.history.point = found.history
+		}
 	}
-	d.addSpan(d.openChain(continued, logged.after, logged.through), directoryEntry{logged.through, extent})
-	if logged.history.reached.Position >= d.history.point.reached.Position {
-		d.history.point = logged.history
+	return unreached
+}
+
+// restorePage takes a replayed page, if it lists the spans with which a chain continues its pages.
+func (d *directory) restorePage(page directoryPage, extent logExtent) {
+	for _, h := range slices.Backward(d.chains) {
+		if len(page) > 0 && slices.Equal(page, h.spans[:min(len(page), len(h.spans))]) {
+			h.pages, h.spans = append(h.pages, page.describePage(extent)), h.spans[len(page):]
+			return
+		}
 	}
-	return true
 }

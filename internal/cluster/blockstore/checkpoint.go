@@ -1,11 +1,10 @@
 package blockstore
 
 import (
-	"errors"
 	"slices"
+	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/storage/durablefs"
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
 )
 
@@ -20,6 +19,18 @@ type checkpoint struct {
 	chains  []chain
 	history historyPoint
 	sizes   partitionSizes
+	lineage []logMark
+	// segments lists the files below logEnd, and suspects the ranges that no audit has cleared.
+	segments []recordlog.SegmentSize
+	suspects []recordlog.AddressRange
+	// missingBases lists the segments among those whose files may still return.
+	missingBases []uint64
+	// searchFrom, scrubCursor and reclaiming are the state of their stages.
+	searchFrom, scrubCursor uint64
+	reclaiming              reclaimProgress
+
+	// encoded is the content of the file, once it is written or read.
+	encoded []byte
 }
 
 // Code implements protocol.Codable.
@@ -29,69 +40,68 @@ func (k *checkpoint) Code(c *protocol.Codec) {
 	protocol.CodeSlice(c, &k.chains, (*chain).Code)
 	k.history.Code(c)
 	k.sizes.Code(c)
+	protocol.CodeSlice(c, &k.lineage, (*logMark).Code)
+	protocol.CodeSlice(c, &k.segments, func(size *recordlog.SegmentSize, c *protocol.Codec) {
+		c.Uvarint(&size.Base)
+		c.Varint(&size.FileBytes)
+		c.Varint(&size.NonzeroEnd)
+		c.Varint(&size.LossCount)
+	})
+	protocol.CodeSlice(c, &k.suspects, func(addresses *recordlog.AddressRange, c *protocol.Codec) {
+		c.Uvarint(&addresses.Start)
+		c.Uvarint(&addresses.End)
+	})
+	protocol.CodeSlice(c, &k.missingBases, func(base *uint64, c *protocol.Codec) { c.Uvarint(base) })
+	for _, address := range []*uint64{&k.searchFrom, &k.scrubCursor, &k.reclaiming.sweptEnd, &k.reclaiming.inspectionEnd, &k.reclaiming.purgedEnd} {
+		c.Uvarint(address)
+	}
 }
 
-// checkpointer writes a checkpoint after each segment's worth of log, and compacts the segments before it.
+// checkpointer writes a checkpoint after each segment's worth of log, and on request.
 type checkpointer struct {
 	*node
 	prepared  *preparedTable
 	directory *directory
+	// addState adds that of the later stages.
+	addState func(*checkpoint)
 
-	// next waits until the log is durable up to its logEnd.
-	next *checkpoint
-	// takenAt is the logEnd of the latest checkpoint, and replayFrom that of the latest durable one.
-	takenAt, replayFrom     uint64
-	isWriting, isCompacting bool
+	// next waits until the log is durable up to its logEnd. durable is immutable.
+	next, durable *checkpoint
+	// isNextRequested is set if next answers a request.
+	isNextRequested, isWriting bool
+	retryAt                    time.Duration
 }
 
-// advanceCheckpoint takes one only if isSpanClosed, because an open span may refer to blocks that have left the prepared table.
+// isOutdated reports whether a checkpoint was requested after the durable one was taken.
+func (k *checkpointer) isOutdated() bool { return k.isCheckpointRequested || k.isNextRequested }
+
+// advanceCheckpoint takes none while a span is open, because that may refer to blocks that have left the prepared table.
 func (k *checkpointer) advanceCheckpoint(isSpanClosed bool) {
-	if isSpanClosed && k.next == nil && k.log.GetEnd() >= k.takenAt+uint64(k.config.SegmentBytes) {
-		k.takenAt = k.log.GetEnd()
-		k.next = &checkpoint{k.prepared.getFirstAddress(), k.takenAt, k.directory.listChains(), k.history.point, slices.Clone(k.sizeCounter.sizes)}
+	isDue := k.isCheckpointRequested || isSpanClosed && k.log.GetEnd() >= k.durable.logEnd+uint64(k.config.SegmentBytes)
+	if isDue && k.next == nil && len(k.directory.unlogged) == 0 && k.env.Now() >= k.retryAt {
+		k.next = &checkpoint{
+			replayFrom: k.prepared.getFirstAddress(), logEnd: k.log.GetEnd(), chains: k.directory.listChains(), history: k.history.point, lineage: k.directory.lineage.listMarks(),
+			sizes: slices.Clone(k.sizeCounter.sizes),
+		}
+		k.isNextRequested, k.isCheckpointRequested = k.isCheckpointRequested, false
 	}
 	if k.next == nil || k.isWriting || k.log.GetDurableEnd() < k.next.logEnd {
 		return
 	}
 	var err error
 	next, path := k.next, k.getPath(checkpointName)
-	k.isWriting = true
-	k.env.RunInBackground(func() { err = recordlog.WriteCheckpoint(k.config.FS, path, protocol.Encode(nil, next)) }, func() {
-		if k.next, k.isWriting = nil, false; k.checkWrite(err) {
-			k.replayFrom = next.replayFrom
-			k.startCompaction()
+	// A loss must be either in the sizes or among the suspects, so both are listed now.
+	next.segments, k.isWriting = k.log.ListSegmentSizes(), true
+	k.addState(next)
+	k.env.RunInBackground(func() {
+		next.encoded = protocol.Encode(nil, next)
+		err = recordlog.WriteCheckpoint(k.config.FS, path, next.encoded)
+	}, func() {
+		if k.next, k.isWriting, k.isNextRequested = nil, false, false; err == nil {
+			k.durable = next
+			return
 		}
-	})
-}
-
-// checkWrite reports whether an optional write has succeeded.
-func (k *checkpointer) checkWrite(err error) bool {
-	if errors.Is(err, durablefs.ErrSyncFailed) {
-		k.failNode(err)
-	} else if err != nil {
-		k.env.Logger().Warn("a checkpoint or a compaction has failed", "error", err)
-	}
-	return err == nil
-}
-
-// startCompaction removes the padding of a segment that small writes have filled.
-func (k *checkpointer) startCompaction() {
-	if k.isCompacting {
-		return
-	}
-	compaction := k.log.StartCompaction(k.replayFrom)
-	if compaction == nil {
-		return
-	}
-	k.isCompacting = true
-	k.env.RunInBackground(compaction.Run, func() {
-		var err error
-		if k.isCompacting = k.checkWrite(k.log.FinishCompaction(compaction)); k.isCompacting {
-			k.env.RunInBackground(func() { err = compaction.RemoveOriginal() }, func() {
-				if k.isCompacting = false; k.checkWrite(err) {
-					k.startCompaction()
-				}
-			})
-		}
+		k.isCheckpointRequested, k.retryAt = true, k.env.Now()+writeRetryDelay
+		k.reportWriteFailure(err)
 	})
 }

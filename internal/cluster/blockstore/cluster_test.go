@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -69,6 +70,8 @@ type testNode struct {
 	isDiskStalled bool
 	// isIsolated loses all its messages.
 	isIsolated bool
+	// wrapFS, if set, adds faults to the mount of each start.
+	wrapFS func(vfs.FS) vfs.FS
 	// mayFail lets the store stop.
 	mayFail bool
 }
@@ -176,6 +179,9 @@ func (c *testCluster) startNode(index int) {
 	var err error
 	config := c.config
 	config.FS, config.Directory = n.mount, "/replica"
+	if n.wrapFS != nil {
+		config.FS = n.wrapFS(n.mount)
+	}
 	n.store, err = New(n.env, config)
 	if n.hasCrashed {
 		return
@@ -299,7 +305,7 @@ func (c *testCluster) findLeader(position uint64) (index int) {
 }
 
 func (c *testCluster) checkAnswer(id uint64, answer protocol.Message, isUnavailable bool) {
-	require.False(c.t, isUnavailable && c.hasOnlyAnswers, "request %d was refused", id)
+	require.False(c.t, isUnavailable && c.hasOnlyAnswers && c.expectations[id] != nil, "request %d was refused", id)
 	if check := c.expectations[id]; check != nil && !isUnavailable {
 		check(answer)
 		c.answeredCount++

@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sort"
@@ -21,12 +22,27 @@ const (
 type directoryEntry struct {
 	through uint64
 	extent  logExtent
+	// firstAddress is the lowest address that it leads to.
+	firstAddress uint64
+}
+
+// readSpan overwrites loaded.
+func (e *directoryEntry) readSpan(log *recordlog.Reader, loaded *span) error {
+	err := e.extent.decodePayload(log, loaded)
+	if err == nil && loaded.through != e.through {
+		return e.extent.wrapError(fmt.Errorf("%w: the span ends at position %d, expected %d", recordlog.ErrDamaged, loaded.through, e.through))
+	}
+	return err
 }
 
 // Code implements protocol.Codable.
 func (e *directoryEntry) Code(c *protocol.Codec) {
 	c.Position(&e.through)
 	e.extent.Code(c)
+	distance := e.extent.address - e.firstAddress
+	if c.Uvarint(&distance); c.IsDecoding() {
+		e.firstAddress = e.extent.address - distance
+	}
 }
 
 // directoryPage is in order of position, without gaps.
@@ -34,6 +50,12 @@ type directoryPage []directoryEntry
 
 // Code implements protocol.Codable.
 func (p *directoryPage) Code(c *protocol.Codec) { protocol.CodeSlice(c, p, (*directoryEntry).Code) }
+
+// describePage returns the entry of p, which is logged at extent.
+func (p directoryPage) describePage(extent logExtent) directoryEntry {
+	first := slices.MinFunc(p, func(a, b directoryEntry) int { return cmp.Compare(a.firstAddress, b.firstAddress) })
+	return directoryEntry{p[len(p)-1].through, extent, first.firstAddress}
+}
 
 // selectRange returns the entries that may have a position in (after, through].
 func (p directoryPage) selectRange(after, through uint64) directoryPage {
@@ -67,6 +89,9 @@ type directory struct {
 	unsynced         []unsyncedSpan
 	// partitions is indexed by ID.
 	partitions []partitionPositions
+	lineage    logLineage
+	// garbageFrom is the lowest address that superseded spans lead to, until the reclaimer has noted it.
+	garbageFrom uint64
 }
 
 // advanceChain ends the open span of h at position.
@@ -90,22 +115,50 @@ func (d *directory) closeSpanIfDue(isWriteDue bool) bool {
 	if age := d.env.Now() - d.openedAt; age < maxSpanAge && (!isWriteDue || age < maxSpanAge/2 && !isLarge) {
 		return false
 	}
+	d.closeSpans()
+	return true
+}
+
+func (d *directory) closeSpans() {
+	if len(d.unlogged) == 0 {
+		return
+	}
 	// The other spans may refer to blocks that have left the prepared table.
 	d.unlogged[len(d.unlogged)-1].open.firstBlockAddress = d.prepared.getFirstAddress()
 	for _, h := range d.unlogged {
 		d.logSpan(h)
 	}
 	d.unlogged = d.unlogged[:0]
-	return true
 }
 
 // logSpan ends the open span of h.
 func (d *directory) logSpan(h *chain) {
-	h.open.history = d.history.point
-	entry := directoryEntry{h.open.through, d.appendEntry(kindSpan, protocol.Encode(nil, &h.open))}
-	d.unsynced = append(d.unsynced, unsyncedSpan{h.open.partitions, entry.through, entry.extent.getEnd()})
-	if d.addSpan(h, entry); len(h.spans) >= d.config.PageSpanCount {
-		h.pages, h.spans = append(h.pages, directoryEntry{entry.through, d.appendEntry(kindDirectoryPage, protocol.Encode(nil, &h.spans))}), nil
+	h.open.history, h.open.nonce = d.history.point, d.lineage.nonce
+	extent := d.appendEntry(kindSpan, protocol.Encode(nil, &h.open))
+	d.unsynced = append(d.unsynced, unsyncedSpan{h.open.partitions, h.open.through, extent.getEnd()})
+	d.lineage.addMark(logMark{d.lineage.nonce, extent.getEnd()})
+	d.addSpan(h, directoryEntry{h.open.through, extent, cmp.Or(h.open.firstRunAddress, extent.address)})
+	// A page covers about one segment, which bounds what its loss hides. A replay may have left the spans of many.
+	for len(h.spans) > 0 {
+		candidates := h.spans[:min(len(h.spans), d.config.PageSpanCount)]
+		count := 1 + sort.Search(len(candidates), func(index int) bool {
+			return index+1 == d.config.PageSpanCount || candidates[index].extent.address >= candidates[0].extent.address+uint64(d.config.SegmentBytes)
+		})
+		if count > len(candidates) {
+			break
+		}
+		page := h.spans[:count]
+		h.pages, h.spans = append(h.pages, page.describePage(d.appendEntry(kindDirectoryPage, protocol.Encode(nil, &page)))), h.spans[count:]
+	}
+}
+
+// supersedeRange precedes the opening of a chain that counts instead of the present ones for positions.
+func (d *directory) supersedeRange(positions positionRange) {
+	for _, next := range d.listSections(positions.partitions, positions.after, positions.through) {
+		d.garbageFrom = min(d.garbageFrom, cmp.Or(next.open.firstRunAddress, maxAddress))
+		for _, entry := range slices.Concat(next.pages.selectRange(next.after, next.through), next.spans.selectRange(next.after, next.through)) {
+			d.garbageFrom = min(d.garbageFrom, entry.firstAddress)
+		}
 	}
 }
 
@@ -124,6 +177,7 @@ func (d *directory) recordLoggedPosition(partitions protocol.PartitionSet, posit
 
 func (d *directory) updateDurablePositions() {
 	for ; len(d.unsynced) > 0 && d.unsynced[0].logEnd <= d.log.GetDurableEnd(); d.unsynced = d.unsynced[1:] {
+		d.lineage.durable.Store(&logMark{d.lineage.nonce, d.unsynced[0].logEnd})
 		for id := range iteratePartitions(d.unsynced[0].partitions) {
 			d.partitions[id].durable = max(d.partitions[id].durable, d.unsynced[0].through)
 		}
@@ -149,6 +203,9 @@ type rangeReader struct {
 	// skipsRun, if set, spares the blocks of some runs their read.
 	skipsRun func(*run) bool
 
+	// failedAfter is the position that precedes the span or the run at which a forward read has failed.
+	failedAfter uint64
+
 	block loadedBlock
 	runs  []run
 	rows  []committedRow
@@ -168,14 +225,15 @@ type runVisitor func(block *loadedBlock, timestamp int64, rows []committedRow) b
 func (r *rangeReader) visitRuns(visit runVisitor) error {
 	visitSpan := func(entry directoryEntry) (bool, error) {
 		var loaded span
-		if err := r.decodeEntry(entry.extent, &loaded); err != nil {
+		if err := entry.readSpan(r.log, &loaded); err != nil {
 			return false, err
 		}
+		r.failedAfter = loaded.through
 		return r.visitSpan(&loaded, visit)
 	}
 	visitPage := func(entry directoryEntry) (bool, error) {
 		var loaded directoryPage
-		if err := r.decodeEntry(entry.extent, &loaded); err != nil {
+		if err := entry.extent.decodePayload(r.log, &loaded); err != nil {
 			return false, err
 		}
 		return visitInOrder(loaded.selectRange(r.after, r.through), r.isBackward, visitSpan)
@@ -185,6 +243,9 @@ func (r *rangeReader) visitRuns(visit runVisitor) error {
 			return visitInOrder(r.pages.selectRange(r.after, r.through), r.isBackward, visitPage)
 		},
 		func() (bool, error) {
+			if last := len(r.pages) - 1; last >= 0 && r.pages[last].through >= r.through {
+				return true, nil
+			}
 			return visitInOrder(r.spans.selectRange(r.after, r.through), r.isBackward, visitSpan)
 		},
 		func() (bool, error) { return r.visitSpan(&r.open, visit) },
@@ -205,27 +266,22 @@ func visitInOrder[Element any](elements []Element, isBackward bool, visit func(E
 	return true, nil
 }
 
-func (r *rangeReader) decodeEntry(extent logExtent, value protocol.Codable) error {
-	payload, err := extent.readPayload(r.log)
-	if err == nil && protocol.Decode(payload, value) != nil {
-		return fmt.Errorf("%w: the entry at address %d is malformed", recordlog.ErrDamaged, extent.address)
-	}
-	return err
-}
-
 func (r *rangeReader) visitSpan(visited *span, visit runVisitor) (shouldContinue bool, err error) {
 	if r.runs, err = visited.listRuns(r.runs[:0], r.after, r.through); err != nil {
+		r.failedAfter = visited.after
 		return false, err
 	}
 	return visitInOrder(r.runs, r.isBackward, func(next run) (bool, error) {
-		if r.skipsRun != nil && r.skipsRun(&next) {
+		if next.getFirstPosition() > r.through || r.skipsRun != nil && r.skipsRun(&next) {
 			return true, nil
 		}
 		err := r.loadBlock(next.block)
 		if err == nil {
-			r.rows, err = next.decodeRows(r.rows, len(r.block.Rows))
+			r.rows, err = next.resolveRows(r.rows, &r.block.Columns, r.open.partitions)
 		}
-		if r.isBackward {
+		if err != nil {
+			r.failedAfter = max(next.getFirstPosition(), 1) - 1
+		} else if r.isBackward {
 			slices.Reverse(r.rows)
 		}
 		return err == nil && visit(&r.block, next.timestamp, r.rows), err
@@ -237,8 +293,10 @@ func (r *rangeReader) loadBlock(extent logExtent) (err error) {
 		return nil
 	}
 	if r.block.encoded, err = extent.readPayload(r.log); err == nil {
-		err = r.block.encoded.Decode(&r.block.Columns)
+		err = extent.wrapError(r.block.encoded.Decode(&r.block.Columns))
 	}
-	r.block.extent = extent
+	if r.block.extent = extent; err != nil {
+		r.block.extent = logExtent{}
+	}
 	return err
 }

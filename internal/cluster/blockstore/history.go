@@ -77,6 +77,7 @@ func (n *node) stopDivergentNode(position, head uint64) {
 		return
 	}
 	n.env.Probe("blockstore.history_diverged")
+	n.releaseReserve()
 	cause := fmt.Errorf("history diverges: this node followed commits up to position %d that the sequencer no longer has; its head is %d", position, head)
 	n.failNode(divergence.Record(n.config.FS, n.config.Directory, cause))
 }

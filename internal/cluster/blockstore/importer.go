@@ -110,7 +110,11 @@ func (i *Importer) Finish() error {
 		}
 	}
 	end := i.log.GetEnd()
-	stored := &checkpoint{replayFrom: cmp.Or(i.unappliedAddress, end), logEnd: end, chains: i.directory.listChains(), history: i.history.point, sizes: i.sizeCounter.sizes}
+	stored := &checkpoint{
+		replayFrom: cmp.Or(i.unappliedAddress, end), logEnd: end, chains: i.directory.listChains(), history: i.history.point, sizes: i.sizeCounter.sizes,
+		lineage: i.directory.lineage.listMarks(), segments: i.log.ListSegmentSizes(), searchFrom: maxAddress,
+		suspects: []recordlog.AddressRange{lostBlock.getAddresses()},
+	}
 	return recordlog.WriteCheckpoint(i.config.FS, i.config.FS.PathJoin(i.path, checkpointName), protocol.Encode(nil, stored))
 }
 

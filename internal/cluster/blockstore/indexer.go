@@ -2,13 +2,11 @@ package blockstore
 
 import (
 	"cmp"
-	"errors"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/storage/durablefs"
 	"github.com/wildgate/tagstore/internal/storage/entryindex"
 	"github.com/wildgate/tagstore/internal/storage/format"
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
@@ -17,8 +15,6 @@ import (
 const (
 	// maxBatchEntries ends a batch for the index after the run that reaches it, so that it stays in the processor's cache.
 	maxBatchEntries = 1024
-	// scrubInterval separates two steps of the index's scrub.
-	scrubInterval = time.Second
 	// The index is busy, and defers merges, in each busyInterval after one in which it got more than minBusyEntries per core.
 	busyInterval   = 10 * time.Second
 	minBusyEntries = 20_000
@@ -82,8 +78,7 @@ type indexer struct {
 	dropCount int
 	// mayBeDamaged is set by a failure of the index.
 	mayBeDamaged bool
-	// No job starts before retryAt, and no step of the scrub before scrubDueAt.
-	retryAt, scrubDueAt time.Duration
+	indexUpkeep
 	// entryCount is that of the interval which ends at busyDueAt.
 	entryCount int
 	busyDueAt  time.Duration
@@ -136,17 +131,6 @@ func (x *indexer) closeReader(reader *entryindex.Reader, hasRun bool) bool {
 	return hasRun && err == nil
 }
 
-// recordFailure takes the error of a lookup or a job.
-func (x *indexer) recordFailure(err error) {
-	if _, isDamage := errors.AsType[*entryindex.DamageError](err); isDamage {
-		x.mayBeDamaged = true
-	} else if errors.Is(err, durablefs.ErrSyncFailed) {
-		x.failNode(err)
-	} else {
-		x.env.Logger().Error("an operation on the index has failed", "error", err)
-	}
-}
-
 // startJobs starts the jobs that are due. A run must not refer to a part of the log that a crash could lose.
 func (x *indexer) startJobs(getDurablePosition func(partition int) uint64) {
 	if x.isDue(&x.busyDueAt, busyInterval) {
@@ -159,18 +143,13 @@ func (x *indexer) startJobs(getDurablePosition func(partition int) uint64) {
 	for job := x.index.StartJobWithin(getDurablePosition); job != nil; job = x.index.StartJobWithin(getDurablePosition) {
 		x.runJob(job)
 	}
-	if x.isDue(&x.scrubDueAt, scrubInterval) {
-		if job := x.index.StartScrubJob(); job != nil {
-			x.runJob(job)
-		}
-	}
+	x.maintainIndex()
 }
 
 func (x *indexer) runJob(job *entryindex.Job) {
 	x.env.RunInBackground(job.Run, func() {
 		if err := x.index.FinishJob(job); err != nil {
-			x.retryAt = x.env.Now() + writeRetryDelay
-			x.recordFailure(err)
+			x.recordJobFailure(job, err)
 		}
 	})
 }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/wildgate/tagstore/internal/storage/durablefs"
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
 )
@@ -13,10 +15,14 @@ const (
 	// groupLaneDivisor active lanes, until groupProcessorTime, divided by the core count, after the previous one.
 	groupProcessorTime = 16 * time.Millisecond
 	groupLaneDivisor   = 2
-	// maxUnsyncedBytes is the write backlog at which blocks are refused.
-	maxUnsyncedBytes = 64 << 20
 	// writeRetryDelay is the pause after a write that found no space or no file descriptor.
 	writeRetryDelay = 200 * time.Millisecond
+	// Below the free space of minFreeSegments, blocks are refused. The rest is left to spans, the index and the sequencer.
+	minFreeSegments = 2
+	// The reserve has 1/reserveDivisor of that. Another program may take all free space, and reads still need the
+	// blocks that each replica has missed, so a write that finds no space deletes this file.
+	reserveName    = "reserve"
+	reserveDivisor = 8
 )
 
 // logWriter decides when the log is written and synced.
@@ -30,13 +36,30 @@ type logWriter struct {
 	isWriting           bool
 	groupDueAt, retryAt time.Duration
 	// isOutOfSpace is set from a write that found no space until one succeeds.
-	isOutOfSpace, isSpaceShort bool
+	isOutOfSpace bool
+	// transferEnd is the address at which transfers stop while space is short.
+	transferEnd uint64
 }
 
-func (w *logWriter) isDiskFull() bool { return w.isOutOfSpace || w.isSpaceShort }
+func (n *node) getMinFreeBytes() uint64 { return minFreeSegments * uint64(n.config.SegmentBytes) }
+
+func (w *logWriter) lacksSpace(minFreeBytes uint64) bool {
+	return w.isOutOfSpace || w.disk.freeBytes < minFreeBytes || w.env.Now() < w.disk.lacksFileSpaceUntil
+}
+
+func (w *logWriter) isDiskFull() bool { return w.lacksSpace(w.getMinFreeBytes()) }
+
+// admitTransfer reports whether a fetched piece may be logged. Once space is short that holds
+// for half of the reserve, even if writes fail: the blocks are then served from the log's tail.
+func (w *logWriter) admitTransfer() bool {
+	if !w.lacksSpace(w.getMinFreeBytes() / 2) {
+		w.transferEnd = w.log.GetEnd() + w.getMinFreeBytes()/reserveDivisor/2
+	}
+	return w.log.GetEnd() < w.transferEnd && !w.isBacklogged()
+}
 
 func (w *logWriter) isBacklogged() bool {
-	return w.log.GetEnd()-w.log.GetDurableEnd() >= maxUnsyncedBytes
+	return w.log.GetEnd()-w.log.GetDurableEnd() >= w.config.MaxUnsyncedBytes
 }
 
 func (w *logWriter) getGroupInterval() time.Duration {
@@ -67,20 +90,51 @@ func (w *logWriter) startWrite(isRequested bool) {
 }
 
 func (w *logWriter) finishWrite(write *recordlog.Write) {
+	restoredCount := w.log.GetRestoredFileCount()
 	err := w.log.FinishWrite(write)
-	w.isWriting, w.isOutOfSpace = false, errors.Is(err, recordlog.ErrDiskFull)
-	if w.isOutOfSpace || durablefs.IsOutOfResources(err) && !errors.Is(err, durablefs.ErrSyncFailed) {
-		w.isRequested, w.retryAt = true, w.env.Now()+writeRetryDelay
-	} else if err != nil {
+	if w.log.GetRestoredFileCount() > restoredCount {
+		w.env.Probe("blockstore.segment_restored")
+		w.env.Logger().Error("the active log segment was deleted or replaced, and has been restored from its open file")
+	}
+	switch w.isWriting, w.isOutOfSpace = false, errors.Is(err, recordlog.ErrDiskFull); {
+	case err == nil:
+		return
+	case w.isOutOfSpace:
+		w.env.Probe("blockstore.write_out_of_space")
+		w.releaseReserve()
+	case durablefs.IsOutOfResources(err):
+		w.reportDiskError(err)
+	default:
 		w.failNode(err)
+	}
+	w.isRequested, w.retryAt = true, w.env.Now()+writeRetryDelay
+}
+
+func (n *node) measureFreeSpace() {
+	// Without a measurement, a failed write still reveals a full disk.
+	n.disk.freeBytes = unknownFreeBytes
+	if usage, err := n.config.FS.GetDiskUsage(n.config.Directory); err == nil {
+		n.disk.freeBytes = min(usage.AvailBytes, unknownFreeBytes)
 	}
 }
 
-// maintainFiles leaves the space of two segments to spans, index runs and the sequencer.
+// maintainFiles also renews the reserve once there is space.
 func (w *logWriter) maintainFiles() {
 	w.log.CloseIdleFiles()
-	// Without a measurement, a failed write still reveals a full disk.
-	if usage, err := w.config.FS.GetDiskUsage(w.config.Directory); err == nil {
-		w.isSpaceShort = usage.AvailBytes < 2*uint64(w.config.SegmentBytes)
+	w.measureFreeSpace()
+	if w.admitTransfer(); w.disk.hasReserve || w.isDiskFull() {
+		return
 	}
+	if file, err := w.config.FS.Create(w.getPath(reserveName), vfs.WriteCategoryUnspecified); err == nil {
+		// A file system that cannot preallocate has no reserve.
+		_, _ = file.Preallocate(0, int64(w.getMinFreeBytes()/reserveDivisor)), file.Close()
+		w.disk.hasReserve = true
+	}
+}
+
+// releaseReserve also measures the space, so that new blocks do not take it.
+func (n *node) releaseReserve() {
+	_ = n.config.FS.Remove(n.getPath(reserveName)) // An earlier call may have removed it.
+	n.disk.hasReserve = false
+	n.measureFreeSpace()
 }

@@ -40,7 +40,13 @@ type Config struct {
 	Index entryindex.Config
 	// MaxShortRead is the number of events from which a read waits behind others. A read by type uses the index from 8 times as many positions.
 	MaxShortRead int
-	// Sleep, if set, paces the merges of the index on a node with few cores.
+	// MaxUnsyncedBytes is the write backlog at which blocks are refused.
+	MaxUnsyncedBytes uint64
+	// MaxReplayBytes bounds the log that a restart reads for the index, by flushing that early.
+	MaxReplayBytes uint64
+	// ScrubInterval separates two steps of the scrub.
+	ScrubInterval time.Duration
+	// Sleep, if set, paces the merges of the index on a node with few cores, and the attempts of a failed read during a start.
 	Sleep func(time.Duration)
 }
 
@@ -54,6 +60,9 @@ func (c *Config) applyDefaults() {
 	c.MaxTransferBytes = cmp.Or(c.MaxTransferBytes, min(c.CoreCount, 8)*256<<10)
 	c.MaxShortRead = cmp.Or(c.MaxShortRead, 128)
 	c.PageSpanCount = cmp.Or(c.PageSpanCount, 1024)
+	c.MaxUnsyncedBytes = cmp.Or(c.MaxUnsyncedBytes, 64<<20)
+	c.MaxReplayBytes = cmp.Or(c.MaxReplayBytes, max(8*uint64(c.SegmentBytes), 2*uint64(c.MemoryBytes)))
+	c.ScrubInterval = cmp.Or(c.ScrubInterval, 250*time.Millisecond)
 }
 
 // The kinds of log entries. The values are stored.
@@ -61,6 +70,8 @@ const (
 	kindBlock recordlog.Kind = iota + 1
 	kindSpan
 	kindDirectoryPage
+	// kindFiller starts a segment, so that the previous one is sealed.
+	kindFiller
 )
 
 // logExtent locates a log entry by its address and the length of its payload.
@@ -77,8 +88,21 @@ func (e *logExtent) Code(c *protocol.Codec) {
 
 func (e logExtent) getEnd() uint64 { return e.address + recordlog.HeaderBytes + uint64(e.length) }
 
+func (e logExtent) getAddresses() recordlog.AddressRange {
+	return recordlog.AddressRange{Start: e.address, End: e.getEnd()}
+}
+
 func (e logExtent) readPayload(log *recordlog.Reader) ([]byte, error) {
-	return log.ReadEntry(e.address, int(e.length))
+	payload, err := log.ReadEntry(e.address, int(e.length))
+	return payload, e.wrapError(err)
+}
+
+func (e logExtent) decodePayload(log *recordlog.Reader, value protocol.Codable) error {
+	payload, err := e.readPayload(log)
+	if err == nil && protocol.Decode(payload, value) != nil {
+		return e.wrapError(fmt.Errorf("%w: the entry is malformed", recordlog.ErrDamaged))
+	}
+	return err
 }
 
 // node is what all stages share. view and log are nil until the first View.
@@ -103,6 +127,9 @@ type node struct {
 	// uncompared has the partitions that serve nothing until their imported history is compared.
 	uncompared protocol.PartitionSet
 	busyUntil  time.Duration
+
+	disk                  diskErrors
+	isCheckpointRequested bool
 }
 
 func (n *node) listHosted() []protocol.PartitionID { return listPartitions(n.hosted) }

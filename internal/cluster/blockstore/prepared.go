@@ -9,6 +9,7 @@ import (
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/storage/format"
+	"github.com/wildgate/tagstore/internal/storage/recordlog"
 )
 
 // maxSpareBlockCount bounds the dropped blocks whose memory is kept for reuse.
@@ -88,7 +89,7 @@ func (t *preparedTable) storeBlock(encoded format.Block, isCopy bool) (logEnd ui
 	if lease := t.leases[protocol.LeaseID(block.Lease)]; lease != nil {
 		for index := lease.countThrough(block.getFirstSequence()) - 1; index >= 0 && lease.blocks[index].getFirstSequence() == block.getFirstSequence(); index-- {
 			if stored := lease.blocks[index]; isSubset(block.Partitions, stored.Partitions) &&
-				slices.EqualFunc(stored.Rows, block.Rows, func(a, b format.Row) bool { return a.Sequence == b.Sequence }) {
+				slices.EqualFunc(stored.Rows, block.Rows, func(a, b format.Row) bool { return a.Sequence == b.Sequence && (!a.IsRemoved || b.IsRemoved) }) {
 				t.env.Probe("blockstore.block_repeated")
 				stored.isCopy = stored.isCopy && isCopy
 				return stored.extent.getEnd(), nil
@@ -129,7 +130,7 @@ func (t *preparedTable) countUnfencedRows(block *preparedBlock) int {
 func (t *preparedTable) findRow(attempt protocol.AttemptID, partitions protocol.PartitionSet, isMatch func(a, b protocol.PartitionSet) bool) (block *preparedBlock, rowIndex int) {
 	if lease := t.leases[attempt.Lease]; lease != nil {
 		for _, block := range slices.Backward(lease.blocks[:lease.countThrough(attempt.Sequence)]) {
-			if rowIndex, found := block.findRow(attempt.Sequence); found && isMatch(partitions, block.Partitions) {
+			if rowIndex, found := block.findRow(attempt.Sequence); found && !block.Rows[rowIndex].IsRemoved && isMatch(partitions, block.Partitions) {
 				return block, rowIndex
 			}
 		}
@@ -216,4 +217,13 @@ func (t *preparedTable) getFirstAddress() uint64 {
 		}
 	}
 	return address
+}
+
+func (t *preparedTable) hasBlockIn(addresses recordlog.AddressRange) bool {
+	for _, lease := range t.leases {
+		if slices.ContainsFunc(lease.blocks, func(block *preparedBlock) bool { return block.extent.getAddresses().Overlaps(addresses) }) {
+			return true
+		}
+	}
+	return false
 }

@@ -30,11 +30,9 @@ type spaceMeter struct {
 	learnerIndexBytes int64
 }
 
+// measureSpace follows measureFreeSpace.
 func (m *spaceMeter) measureSpace() {
-	m.freeBytes, m.measuredLogEnd, m.learnerIndexBytes = unknownFreeBytes, m.log.GetDurableEnd(), 0
-	if usage, err := m.config.FS.GetDiskUsage(m.config.Directory); err == nil {
-		m.freeBytes = min(usage.AvailBytes, unknownFreeBytes)
-	}
+	m.freeBytes, m.measuredLogEnd, m.learnerIndexBytes = m.disk.freeBytes, m.log.GetDurableEnd(), 0
 	for id := range iteratePartitions(m.hosted) {
 		if m.isLearner(id) {
 			m.learnerIndexBytes += (indexGrowthFactor - 1) * int64(m.indexer.index.GetPartitionBytes(int(id)))

@@ -70,6 +70,9 @@ type rangeFetch struct {
 	positionCount uint64
 	minRoundTrip  time.Duration
 	budget        copyBudget
+	// suppliedThrough is the end of the latest piece from the node's own log, and supplyDueAt follows a failure of that.
+	suppliedThrough uint64
+	supplyDueAt     time.Duration
 }
 
 // findFailingPartitions returns those whose request has failed at least minCount times.

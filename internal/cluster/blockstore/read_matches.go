@@ -115,12 +115,12 @@ func (r *itemReader) readItem(source locator) (format.Item, error) {
 			r.decoded, r.items, err = chunk.Decode(r.decoded[:0], r.items[:0])
 		}
 		if err != nil {
-			return format.Item{}, fmt.Errorf("chunk at address %d: %w", address, err)
+			return format.Item{}, &addressError{address, err}
 		}
 		r.address, r.byteCount = address, r.byteCount+len(chunk)
 	}
-	if int(source.getOrdinal()) >= len(r.items) {
-		return format.Item{}, fmt.Errorf("chunk at address %d lacks item %d: %w", r.address, source.getOrdinal(), format.ErrCorrupt)
+	if int(source.getOrdinal()) >= len(r.items) || len(r.items[source.getOrdinal()].Data) == 0 {
+		return format.Item{}, &addressError{r.address, fmt.Errorf("the chunk lacks item %d: %w", source.getOrdinal(), format.ErrCorrupt)}
 	}
 	return r.items[source.getOrdinal()], nil
 }

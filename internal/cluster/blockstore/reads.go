@@ -30,6 +30,8 @@ type waitingRead struct {
 	events     *protocol.EventRequest
 	partitions protocol.PartitionSet
 	receivedAt time.Duration
+	// search is set while the read may be repeated with refreshed locators.
+	search *indexSearch
 }
 
 // readQueue serves the requests for events. It consults the memory of the index on the machine, and reads all files in the pool.
@@ -140,6 +142,7 @@ func (q *readQueue) searchIndex(read waitingRead, s *indexSearch) {
 	var log *recordlog.Reader
 	var reply *protocol.EventReply
 	var err error
+	read.search = s
 	finishSearch := func(hasRun bool) {
 		switch {
 		case !q.indexer.closeReader(s.reader, hasRun):
@@ -196,8 +199,12 @@ func runReadJob(log *recordlog.Reader, job readJob) (*protocol.EventReply, error
 
 // sendReply takes the outcome of every read that was not refused.
 func (q *readQueue) sendReply(read waitingRead, reply *protocol.EventReply, err error) {
-	if err != nil {
-		q.env.Logger().Error("a read has failed", "error", err)
+	if s := read.search; s != nil && isLogDamage(err) && read.events.Through <= q.getApplied(read.partitions) {
+		q.env.Probe("blockstore.locators_refreshed")
+		read.search = nil
+		q.readLog(read, len(s.matches), s.planRefreshedRead(q.directory.listSections(read.partitions, 0, maxPosition)))
+	} else if err != nil {
+		q.reportReadFailure(err)
 		q.refuseRead(read)
 	} else {
 		q.env.Send(read.from, reply)

@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -16,6 +17,14 @@ import (
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
 )
 
+const (
+	// A start skips a random part of maxExtraSkippedBytes, so that a rollback repeats the name of a segment once in four million times.
+	// Locators have addresses for as many starts.
+	maxExtraSkippedBytes = 1 << 34
+	// A replay keeps the blocks of 1/replayedRowDivisor of Config.MaxPreparedRows for the commits of a gap.
+	replayedRowDivisor = 16
+)
+
 // openFiles recovers what the disk holds. Intact, old, torn and empty disks take
 // this one path, and whatever is missing afterwards comes from the feed and from peers.
 func (s *Store) openFiles() error {
@@ -29,13 +38,10 @@ func (s *Store) openFiles() error {
 	if err != nil {
 		return err
 	}
-	s.log, err = recordlog.Open(recordlog.Config{
-		FS: s.config.FS, Directory: s.getPath("log"), Salt: GetLogSalt(s.view.Map.Hasher, s.env.Address().Node), HasCompressedEntries: true,
-		SegmentBytes: s.config.SegmentBytes, TailBytes: int(s.config.MemoryBytes / 3), CacheableBytes: s.config.CacheableLogBytes,
-	}, stored.logEnd)
-	if err != nil {
+	if err := s.openLog(stored); err != nil {
 		return err
 	}
+	s.restoreStages(stored)
 	if err := s.replayLog(stored); err != nil {
 		return err
 	}
@@ -45,9 +51,62 @@ func (s *Store) openFiles() error {
 	for id := range s.directory.partitions {
 		s.directory.partitions[id].durable = s.directory.partitions[id].logged
 	}
+	for _, h := range s.directory.chains {
+		s.reclaimer.partitions = uniteSets(s.reclaimer.partitions, h.open.partitions)
+	}
 	s.table.reconcileGroups()
-	s.checkpoints.takenAt = stored.logEnd
+	s.writer.transferEnd = s.log.GetEnd() + s.getMinFreeBytes()/reserveDivisor/2
+	s.measureFreeSpace()
 	return s.openIndex()
+}
+
+func (s *Store) openLog(stored *checkpoint) (err error) {
+	// The auditor and the searcher try an unreadable block again, so the start does not wait for it.
+	confirmFailure := func(read func() error) (bool, error) { return s.confirmDeviceFailure(0, read) }
+	isForeign := func(base uint64) bool {
+		_, isListed := slices.BinarySearchFunc(stored.segments, base, func(size recordlog.SegmentSize, base uint64) int { return cmp.Compare(size.Base, base) })
+		return !isListed && base < min(stored.logEnd, stored.searchFrom) && !slices.Contains(stored.missingBases, base)
+	}
+	s.log, err = recordlog.Open(recordlog.Config{
+		FS: s.config.FS, Directory: s.getPath("log"), Salt: GetLogSalt(s.view.Map.Hasher, s.env.Address().Node), HasCompressedEntries: true,
+		SegmentBytes: s.config.SegmentBytes, TailBytes: int(s.config.MemoryBytes / 3), CacheableBytes: s.config.CacheableLogBytes,
+		ExtraSkippedBytes: s.env.Random().Uint64N(maxExtraSkippedBytes), IsForeign: isForeign, ConfirmDeviceFailure: confirmFailure,
+	}, stored.logEnd)
+	if err == nil && len(s.log.ListUnusedFiles()) > 0 {
+		s.env.Logger().Warn("the log does not use some files of its directory", "directory", s.getPath("log"), "files", s.log.ListUnusedFiles())
+	}
+	return err
+}
+
+// addStageState is the inverse of restoreStages.
+func (s *Store) addStageState(next *checkpoint) {
+	s.reclaimer.noteGarbage()
+	next.suspects, next.missingBases = s.repairer.listSuspects(), slices.Clone(s.repairer.missingBases)
+	next.searchFrom, next.scrubCursor, next.reclaiming = s.searcher.searchFrom, s.scrubber.cursor, s.reclaimer.reclaimProgress
+}
+
+// restoreStages also makes each segment suspect whose file is not as stored lists it.
+func (s *Store) restoreStages(stored *checkpoint) {
+	s.checkpoints.durable, s.reclaimer.reclaimProgress = stored, stored.reclaiming
+	s.searcher.searchFrom, s.scrubber.cursor = min(stored.searchFrom, stored.replayFrom), stored.scrubCursor
+	isMissing := func(base uint64) bool { return s.log.FindSegment(base).Start != base }
+	s.repairer.missingBases = slices.DeleteFunc(slices.Clone(stored.missingBases), func(base uint64) bool { return !isMissing(base) })
+	for _, addresses := range stored.suspects {
+		s.repairer.addSuspect(addresses)
+	}
+	for index, size := range stored.segments {
+		if _, isLost := s.log.FindLostSegment([]recordlog.SegmentSize{size}); !isLost {
+			continue
+		}
+		addresses := recordlog.AddressRange{Start: size.Base, End: s.log.FindSegment(size.Base).End}
+		if index+1 < len(stored.segments) {
+			addresses.End = min(addresses.End, stored.segments[index+1].Base)
+		}
+		if isMissing(size.Base) {
+			s.repairer.missingBases = append(s.repairer.missingBases, size.Base)
+		}
+		s.repairer.addSuspect(addresses)
+	}
 }
 
 // GetLogSalt returns the recordlog.Config.Salt of a node. It names the node, so that a segment of a peer is not taken for its own.
@@ -74,12 +133,20 @@ func (s *Store) claimDirectory() error {
 
 // readCheckpoint returns the zero value for a missing or damaged file.
 func (s *Store) readCheckpoint() (*checkpoint, error) {
-	payload, err := recordlog.ReadCheckpoint(s.config.FS, s.getPath(checkpointName))
-	if err != nil && !errors.Is(err, os.ErrNotExist) && !errors.Is(err, recordlog.ErrDamaged) {
+	var payload []byte
+	isUnreadable, err := s.confirmDeviceFailure(deviceFailureTimeout, func() (err error) {
+		payload, err = recordlog.ReadCheckpoint(s.config.FS, s.getPath(checkpointName))
+		return err
+	})
+	if err != nil && !isUnreadable && !errors.Is(err, os.ErrNotExist) && !errors.Is(err, recordlog.ErrDamaged) {
 		return nil, err
 	}
-	if stored := new(checkpoint); err == nil && protocol.Decode(payload, stored) == nil {
+	if stored := (&checkpoint{encoded: payload}); err == nil && protocol.Decode(payload, stored) == nil {
 		return stored, nil
+	}
+	if !errors.Is(err, os.ErrNotExist) {
+		s.env.Logger().Error("the checkpoint is damaged, so the whole log is replayed", "error", err)
+		s.isCheckpointRequested = true
 	}
 	return new(checkpoint), nil
 }
@@ -88,42 +155,103 @@ func (s *Store) readCheckpoint() (*checkpoint, error) {
 func (s *Store) replayLog(stored *checkpoint) error {
 	d := &s.directory
 	d.partitions, s.history.point = make([]partitionPositions, len(s.view.Map.Partitions)), stored.history
+	d.lineage.nonce, d.lineage.marks = s.newRequestID(), slices.Clone(stored.lineage)
 	d.restoreChains(stored.chains)
 	s.sizeCounter.restoreSizes(stored.sizes, len(d.partitions))
-	isIntact := map[logExtent]bool{}
-	return s.log.ReplayWithCompacted(stored.replayFrom, func(entry recordlog.Entry) {
+	// unreached lists the spans that follow a gap. The repair of that gap may have been logged later.
+	var unreached []foundSpan
+	var readError error
+	reader := rangeReader{log: &s.log.Reader}
+	err := s.log.ReplayWithCompacted(stored.replayFrom, func(entry recordlog.Entry) {
 		extent := logExtent{entry.Address, uint32(len(entry.Payload))}
-		switch entry.Kind {
-		case kindBlock:
+		var page directoryPage
+		switch logged, found := decodeSpanEntry(entry); {
+		case entry.Kind == kindBlock:
 			if block, err := s.prepared.decodeBlock(entry.Payload); err == nil {
-				block.extent, block.isCopy, isIntact[extent] = extent, false, true
+				block.extent, block.isCopy = extent, false
 				if s.prepared.insertBlock(block); entry.Address >= stored.logEnd {
 					s.sizeCounter.addBlock(entry.Payload, &block.Columns, s.view.Map.Hasher)
 				}
 			}
-		case kindSpan:
-			var logged span
-			if entry.Address < stored.logEnd || protocol.Decode(entry.Payload, &logged) != nil {
-				return
+		case entry.Address < stored.logEnd:
+		case entry.Kind == kindDirectoryPage && protocol.Decode(entry.Payload, &page) == nil:
+			d.restorePage(page, extent)
+		case logged != nil:
+			d.lineage.addMark(logMark{logged.nonce, extent.getEnd()})
+			var err error
+			if found.partitions, err = reader.findIntactPartitions(logged); err != nil && !isLogDamage(err) {
+				readError = err
 			}
-			runs, err := logged.listRuns(nil, logged.after, logged.through)
-			if err == nil && !slices.ContainsFunc(runs, func(next run) bool { return !isIntact[next.block] }) && d.restoreSpan(&logged, extent) {
-				s.prepared.dropBlocks(func(block *preparedBlock) bool {
-					if block.extent.address < logged.firstBlockAddress {
-						delete(isIntact, block.extent)
-					}
-					return !isIntact[block.extent]
-				})
+			if found.partitions = d.restoreSpan(found, false); found.partitions != nil {
+				unreached = append(unreached, found)
+			}
+			// The feed may still list the commits of a gap. Beyond the limit, the searcher finds their blocks.
+			if err == nil && found.partitions == nil || s.prepared.rowCount > s.config.MaxPreparedRows/replayedRowDivisor {
+				s.prepared.dropBlocks(func(block *preparedBlock) bool { return block.extent.address < logged.firstBlockAddress })
 			}
 		}
 	})
+	slices.SortStableFunc(unreached, func(a, b foundSpan) int { return cmp.Compare(a.after, b.after) })
+	for _, found := range unreached {
+		d.restoreSpan(found, true)
+	}
+	d.lineage.finishReplay()
+	for _, gap := range s.log.ListReplayGaps() {
+		s.env.Logger().Warn("a part of the log is torn or damaged", "address", gap.Start, "bytes", gap.End-gap.Start)
+		// Above logEnd, the replay has verified all references.
+		if gap.Start < stored.logEnd {
+			s.repairer.addSuspect(recordlog.AddressRange(gap))
+		}
+	}
+	return cmp.Or(err, readError)
+}
+
+// decodeSpanEntry returns nil for any other entry.
+func decodeSpanEntry(entry recordlog.Entry) (*span, foundSpan) {
+	if entry.Kind != kindSpan {
+		return nil, foundSpan{}
+	}
+	logged := new(span)
+	if protocol.Decode(entry.Payload, logged) != nil {
+		return nil, foundSpan{}
+	}
+	listed := directoryEntry{logged.through, logExtent{entry.Address, uint32(len(entry.Payload))}, entry.Address}
+	runs, _ := logged.listRuns(nil, logged.after, logged.through) // Each read of the span reports that.
+	for _, next := range runs {
+		listed.firstAddress = min(listed.firstAddress, next.block.address)
+	}
+	return logged, foundSpan{positionRange{logged.partitions, logged.after, logged.through}, listed, logged.history}
+}
+
+// findIntactPartitions returns those for which the blocks of logged have all its rows. A rewrite may have removed the rows of others.
+func (r *rangeReader) findIntactPartitions(logged *span) (protocol.PartitionSet, error) {
+	partitions := logged.partitions
+	r.after, r.through = logged.after, logged.through
+	if _, err := r.visitSpan(logged, func(block *loadedBlock, _ int64, _ []committedRow) bool {
+		if !isSubset(partitions, block.Partitions) {
+			partitions = intersectSets(partitions, block.Partitions)
+		}
+		return true
+	}); err != nil {
+		return nil, err
+	}
+	return partitions, nil
 }
 
 // openIndex starts with an empty index if runs lie beyond the directory, since those refer to a lost part of the log.
 func (s *Store) openIndex() error {
 	config := s.newIndexConfig()
-	index, err := entryindex.Open(config)
-	if err != nil {
+	config.GetStamp, config.HasStamp = s.directory.lineage.getStamp, s.directory.lineage.hasStamp
+	var index *entryindex.Index
+	isUnreadable, err := s.confirmDeviceFailure(deviceFailureTimeout, func() (err error) {
+		index, err = entryindex.Open(config)
+		return err
+	})
+	if failure, isRead := errors.AsType[*entryindex.ReadError](err); isUnreadable && isRead {
+		s.env.Probe("blockstore.index_damaged")
+		s.env.Logger().Error("the index is unreadable, and will be rebuilt from the log", "error", failure)
+		return s.rebuildIndex()
+	} else if err != nil {
 		return err
 	}
 	if slices.ContainsFunc(s.listHosted(), func(id protocol.PartitionID) bool {
@@ -131,13 +259,18 @@ func (s *Store) openIndex() error {
 	}) {
 		// These runs must be gone before the directory passes them, with other addresses.
 		index.Close()
-		if err := errors.Join(s.config.FS.RemoveAll(config.Directory), durablefs.SyncParentDirectory(s.config.FS, config.Directory)); err != nil {
-			return err
-		}
-		return s.openIndex()
+		return s.rebuildIndex()
 	}
 	s.indexer.index = index
 	s.indexer.dropUnhostedPartitions()
 	s.reindexer.findLaggingPartitions()
 	return nil
+}
+
+func (s *Store) rebuildIndex() error {
+	path := s.getPath("index")
+	if err := errors.Join(s.config.FS.RemoveAll(path), durablefs.SyncParentDirectory(s.config.FS, path)); err != nil {
+		return err
+	}
+	return s.openIndex()
 }

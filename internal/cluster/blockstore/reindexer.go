@@ -13,7 +13,6 @@ import (
 const (
 	// maxReindexedEntries ends a step after the run that reaches it.
 	maxReindexedEntries = 8192
-	reindexRetryDelay   = time.Second
 )
 
 // reindexer applies the node's own log to the partitions of the index that are behind the
@@ -113,8 +112,8 @@ func (s *reindexStep) readEntries() {
 
 func (r *reindexer) applyStep(step *reindexStep) {
 	if step.err != nil {
-		r.env.Logger().Error("the index cannot be brought up to date from the log", "error", step.err)
-		r.retryAt = r.env.Now() + reindexRetryDelay
+		r.reportReadFailure(step.err)
+		r.retryAt = r.env.Now() + writeRetryDelay
 		return
 	}
 	r.indexer.index.Apply(step.partitions, step.keys, step.events, step.through)

@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 
@@ -15,15 +16,19 @@ type span struct {
 	after, through uint64
 	// history is the point of the highest position that the node had applied.
 	history historyPoint
+	// nonce is that of the start which has logged the span.
+	nonce uint64
 	// firstBlockAddress is at or below every block that a later span refers to.
 	firstBlockAddress uint64
 	// runs is a series of encoded runs:
 	//
-	//	run = length(4) last position(8) block address(8) block length(4) timestamp(8) row...
+	//	run = length(4) last position(8) block address(8) block length(4) timestamp(8) block ID(4) block row count(4) row...
 	//	row = varint(row index difference) uvarint(position difference)
 	//
 	// The differences start at 0 in each run. The last position is that of the run's last event.
 	runs []byte
+	// firstRunAddress is the lowest address of their blocks, or 0. It is not stored.
+	firstRunAddress uint64
 }
 
 // Code implements protocol.Codable.
@@ -32,18 +37,20 @@ func (s *span) Code(c *protocol.Codec) {
 	c.Position(&s.after)
 	c.Position(&s.through)
 	s.history.Code(c)
+	c.Fixed64(&s.nonce)
 	c.Uvarint(&s.firstBlockAddress)
 	protocol.CodeBytes(c, &s.runs)
 }
 
-const runHeaderBytes = 32
+const runHeaderBytes = 40
 
 // run is consecutive appends of one block with one timestamp.
 type run struct {
-	lastPosition uint64
-	block        logExtent
-	timestamp    int64
-	encodedRows  []byte
+	lastPosition           uint64
+	block                  logExtent
+	timestamp              int64
+	blockID, blockRowCount uint32
+	encodedRows            []byte
 }
 
 // committedRow gives a row of a block its first position.
@@ -57,12 +64,13 @@ func (s *span) addRun(added run, rows []committedRow) {
 	start, runs := len(s.runs), append(s.runs, 0, 0, 0, 0)
 	runs = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(runs, added.lastPosition), added.block.address)
 	runs = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(runs, added.block.length), uint64(added.timestamp))
+	runs = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(runs, added.blockID), added.blockRowCount)
 	var previous committedRow
 	for _, row := range rows {
 		runs, previous = binary.AppendUvarint(binary.AppendVarint(runs, int64(row.index-previous.index)), row.position-previous.position), row
 	}
 	binary.LittleEndian.PutUint32(runs[start:], uint32(len(runs)-start))
-	s.runs = runs
+	s.runs, s.firstRunAddress = runs, min(cmp.Or(s.firstRunAddress, added.block.address), added.block.address)
 }
 
 // listRuns appends to runs those that may have a position in (after, through].
@@ -77,7 +85,9 @@ func (s *span) listRuns(runs []run, after, through uint64) ([]run, error) {
 		}
 		if previousEnd = binary.LittleEndian.Uint64(data[4:]); previousEnd > after {
 			block := logExtent{binary.LittleEndian.Uint64(data[12:]), binary.LittleEndian.Uint32(data[20:])}
-			runs = append(runs, run{previousEnd, block, int64(binary.LittleEndian.Uint64(data[24:])), data[runHeaderBytes:length]})
+			runs = append(runs, run{
+				previousEnd, block, int64(binary.LittleEndian.Uint64(data[24:])), binary.LittleEndian.Uint32(data[32:]), binary.LittleEndian.Uint32(data[36:]), data[runHeaderBytes:length],
+			})
 		}
 		data = data[length:]
 	}

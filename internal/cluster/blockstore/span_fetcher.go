@@ -15,7 +15,7 @@ const (
 
 // replacement fetches an applied range again.
 type replacement struct {
-	rangeFetch
+	*rangeFetch
 	done func()
 }
 
@@ -41,7 +41,7 @@ func (f *spanFetcher) handleSpanReply(from protocol.NodeID, reply *protocol.Span
 		}
 	}
 	for _, r := range f.replacements {
-		f.handleReply(&r.rangeFetch, from, reply)
+		f.handleReply(r.rangeFetch, from, reply)
 	}
 }
 
@@ -58,7 +58,7 @@ func (f *spanFetcher) restartRequests(previous *protocol.ClusterMap) {
 		restart(g.fetch)
 	}
 	for _, r := range f.replacements {
-		restart(&r.rangeFetch)
+		restart(r.rangeFetch)
 	}
 }
 
@@ -73,14 +73,12 @@ func (f *spanFetcher) fetchMissing() {
 	f.advanceReplacements()
 }
 
-func (f *spanFetcher) canLog() bool { return !f.writer.isBacklogged() && !f.writer.isOutOfSpace }
-
 func (f *spanFetcher) advanceGroup(g *group) {
 	if g.fetch == nil || g.fetch.after != g.getApplied() {
 		g.fetch = &rangeFetch{positionRange: positionRange{g.partitions, g.getApplied(), g.getApplied()}, startAt: f.env.Now() + fetchDelay}
 	}
 	fetch := g.fetch
-	if !f.canLog() || f.applier.indexer.index.IsBacklogged() && g.hasGap() || !f.space.canCopy(g, fetch.piece) {
+	if !f.writer.admitTransfer() || f.applier.indexer.index.IsBacklogged() && g.hasGap() || !f.space.canCopy(g, fetch.piece) {
 		return
 	}
 	piece := fetch.takePiece()
@@ -152,22 +150,28 @@ func (f *spanFetcher) separateFailingPartitions(g *group) bool {
 // replaceRange fetches the applied positions (after, through] of partitions again, for as long as it takes. Both must end an append.
 // The new spans supersede the old ones in the directory, and the index does not change. done is called when the last
 // one is in the directory, possibly before it is durable, or when all partitions have moved away.
-func (f *spanFetcher) replaceRange(partitions protocol.PartitionSet, after, through uint64, done func()) {
-	f.replacements = append(f.replacements, &replacement{rangeFetch{positionRange: positionRange{partitions, after, through}, isCopy: true, minApplied: f.erasures.lastTombstone}, done})
+func (f *spanFetcher) replaceRange(partitions protocol.PartitionSet, after, through uint64, done func()) *replacement {
+	added := &replacement{&rangeFetch{positionRange: positionRange{partitions, after, through}, isCopy: true, minApplied: f.erasures.lastTombstone}, done}
+	f.replacements = append(f.replacements, added)
+	return added
+}
+
+// cancelReplacement keeps the pieces that have arrived, and does not call done.
+func (f *spanFetcher) cancelReplacement(canceled *replacement) {
+	f.replacements = slices.DeleteFunc(f.replacements, func(r *replacement) bool { return r == canceled })
 }
 
 func (f *spanFetcher) advanceReplacements() {
 	for index := 0; index < len(f.replacements); index++ {
 		r := f.replacements[index]
 		if !isSubset(r.partitions, f.hosted) {
-			r = &replacement{rangeFetch{positionRange: positionRange{intersectSets(r.partitions, f.hosted), r.after, r.through}, isCopy: true, minApplied: r.minApplied}, r.done}
-			f.replacements[index] = r
+			r.rangeFetch = &rangeFetch{positionRange: positionRange{intersectSets(r.partitions, f.hosted), r.after, r.through}, isCopy: true, minApplied: r.minApplied}
 		}
-		if r.piece != nil && f.canLog() {
+		if r.piece != nil && f.writer.admitTransfer() {
 			f.replacePiece(r.partitions, r.takePiece())
 		}
 		if r.partitions != nil && r.after < r.through {
-			f.advanceFetch(&r.rangeFetch, 0)
+			f.advanceFetch(r.rangeFetch, 0)
 			continue
 		}
 		f.replacements = slices.Delete(f.replacements, index, index+1)
@@ -191,6 +195,7 @@ func (f *spanFetcher) replacePiece(partitions protocol.PartitionSet, piece *prot
 		}
 		f.writer.blockCount++
 	}
+	f.applier.directory.supersedeRange(positionRange{partitions, piece.After, piece.Covered})
 	target := f.applier.directory.openChain(partitions, piece.After, piece.Covered)
 	for commits := piece.Commits.Decode(); len(commits) > 0; {
 		block, rowIndex := copies.findRow(commits[0].Attempt, partitions, isSubset)

@@ -32,8 +32,6 @@ type spanServer struct {
 	*node
 	directory *directory
 	comparer  *comparer
-	// reportFailure takes the error of a read of the log.
-	reportFailure func(error)
 
 	transfers []*servedTransfer
 }
@@ -96,7 +94,7 @@ func (s *spanServer) startTransfer(t *servedTransfer) {
 	t.isRunning = true
 	s.env.RunInBackground(func() { reply, err = read() }, func() {
 		if s.transfers = slices.DeleteFunc(s.transfers, func(other *servedTransfer) bool { return other == t }); err != nil {
-			s.reportFailure(err)
+			s.reportReadFailure(err)
 			if request.IsComparison && !errors.Is(err, durablefs.ErrReadFailed) {
 				s.answerAsLacking(t)
 			} else {
@@ -167,5 +165,9 @@ func (r *rangeReader) readSpans(filter partitionFilter, target uint64, maxBytes 
 		}
 		return true
 	})
+	// Another peer may be damaged elsewhere in the range, so the appends before the damage count.
+	if err != nil && r.failedAfter > r.after {
+		reply.Covered, err = min(r.failedAfter, r.through), nil
+	}
 	return reply, err
 }

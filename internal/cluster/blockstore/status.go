@@ -61,11 +61,11 @@ func (s *Store) GetHealth() Health {
 	if health.DiskFull {
 		health.Warnings = []dcb.Problem{{
 			Description: fmt.Sprintf("the disk of %s is full, so it refuses appends", s.config.Directory),
-			Action:      fmt.Sprintf("free more than %d MiB, and check the free inodes and the quota; the node resumes by itself", 2*s.config.SegmentBytes>>20),
+			Action:      fmt.Sprintf("free more than %d MiB, and check the free inodes and the quota; the node resumes by itself", s.getMinFreeBytes()>>20),
 		}}
 	}
 	s.directory.updateDurablePositions()
-	damaged := s.findDamagedPartitions()
+	damaged := s.repairer.findDamagedPartitions()
 	for _, g := range s.groups {
 		if !g.isReplica {
 			continue
@@ -90,14 +90,6 @@ func (s *Store) Status() Status {
 	return status
 }
 
-// findDamagedPartitions returns those whose applied data is being fetched again.
-func (s *Store) findDamagedPartitions() (partitions protocol.PartitionSet) {
-	for _, r := range s.fetcher.replacements {
-		partitions = uniteSets(partitions, r.partitions)
-	}
-	return partitions
-}
-
 // listProblems returns all reasons for which the node is not ready.
 func (s *Store) listProblems() (problems []dcb.Problem) {
 	addProblem := func(partitions protocol.PartitionSet, description, action string) {
@@ -119,16 +111,16 @@ func (s *Store) listProblems() (problems []dcb.Problem) {
 		}
 	}
 	for _, r := range s.fetcher.replacements {
-		addStuck(&r.rangeFetch)
+		addStuck(r.rangeFetch)
 	}
 	for _, id := range slices.DeleteFunc(listPartitions(s.hosted), func(id protocol.PartitionID) bool { return !s.isLearner(id) }) {
 		learners.Add(id)
 	}
-	addProblem(s.findDamagedPartitions(), "have damaged data", "keep their other replicas running until the repair ends, and check the disk")
+	problems = slices.Concat(s.listDiskErrorProblems(), s.repairer.listProblems())
 	disputed := s.comparer.findDisputedPartitions()
 	addProblem(subtractSets(s.uncompared, disputed), "are comparing the records of an earlier data format with their other replicas", "wait, and start those replicas or drain the lost ones")
 	addProblem(disputed, "have other records than another replica, because the voters lost commits under an earlier release", "start their third replica, so that the replica in the minority stops")
-	addProblem(stuck, "need records that no reachable replica has", "start or reconnect their other replicas")
+	addProblem(stuck, "need records that no reachable replica has", s.describeRemedy(stuck, "start or reconnect their other replicas"))
 	addProblem(subtractSets(uniteSets(catchingUp, s.indexer.lagging), learners), "are catching up", "wait, and keep their other replicas running")
 	return problems
 }

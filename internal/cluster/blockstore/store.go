@@ -32,6 +32,10 @@ type Store struct {
 	epochs      epochQueue
 	reads       readQueue
 	checkpoints checkpointer
+	repairer    repairer
+	searcher    logSearcher
+	scrubber    scrubber
+	reclaimer   reclaimer
 
 	progressDueAt, spaceReportDueAt time.Duration
 }
@@ -46,7 +50,7 @@ func New(env machine.Environment, config Config) (*Store, error) {
 	shared := &s.node
 	s.writer = logWriter{node: shared}
 	s.prepared = preparedTable{node: shared, leases: map[protocol.LeaseID]*leaseBlocks{}}
-	s.directory = directory{node: shared, prepared: &s.prepared}
+	s.directory = directory{node: shared, prepared: &s.prepared, garbageFrom: maxAddress}
 	s.indexer = indexer{node: shared}
 	s.reindexer = reindexer{node: shared, directory: &s.directory, indexer: &s.indexer}
 	s.table = groupTable{node: shared, directory: &s.directory, indexer: &s.indexer}
@@ -56,11 +60,17 @@ func New(env machine.Environment, config Config) (*Store, error) {
 	s.fetcher = spanFetcher{writer: &s.writer, prepared: &s.prepared, feed: &s.feed, applier: &s.applier, space: &s.space}
 	s.fetcher.transferClient = transferClient{node: shared, maxBytes: max(config.MaxTransferBytes/8, 1), avoidedUntil: map[protocol.NodeID]time.Duration{}}
 	s.comparer = comparer{node: shared, feed: &s.feed}
-	s.server = spanServer{node: shared, comparer: &s.comparer, directory: &s.directory, reportFailure: func(err error) { env.Logger().Error("a read for a peer has failed", "error", err) }}
+	s.server = spanServer{node: shared, comparer: &s.comparer, directory: &s.directory}
 	s.pool = readPool{node: shared}
 	s.epochs = epochQueue{node: shared, pool: &s.pool, writer: &s.writer, prepared: &s.prepared, indexer: &s.indexer, feed: &s.feed}
 	s.reads = readQueue{node: shared, pool: &s.pool, directory: &s.directory, indexer: &s.indexer}
-	s.checkpoints = checkpointer{node: shared, prepared: &s.prepared, directory: &s.directory}
+	s.checkpoints = checkpointer{node: shared, prepared: &s.prepared, directory: &s.directory, addState: s.addStageState}
+	s.repairer = repairer{node: shared, prepared: &s.prepared, directory: &s.directory, fetcher: &s.fetcher}
+	s.searcher = logSearcher{node: shared, prepared: &s.prepared, fetcher: &s.fetcher, repairer: &s.repairer}
+	s.scrubber = scrubber{node: shared, writer: &s.writer, directory: &s.directory, repairer: &s.repairer, searcher: &s.searcher, checkpoints: &s.checkpoints}
+	s.reclaimer = reclaimer{
+		node: shared, writer: &s.writer, prepared: &s.prepared, directory: &s.directory, repairer: &s.repairer, searcher: &s.searcher, checkpoints: &s.checkpoints,
+	}
 	return s, nil
 }
 
@@ -90,6 +100,7 @@ func (s *Store) Step(from protocol.Address, message protocol.Message) {
 	case *protocol.FeedFrame:
 		s.feed.handleFrame(from.Node, message)
 		s.comparer.handleFrame(message)
+		s.searcher.handleFrame(message)
 	case *protocol.HeadReply:
 		s.feed.handleHeadReply(message)
 	case *protocol.NotLeader:
@@ -112,6 +123,7 @@ func (s *Store) handleView(view *protocol.View) {
 		if s.table.reconcileGroups(); s.hosted == nil {
 			s.prepared.dropBlocks(func(*preparedBlock) bool { return true })
 		}
+		s.reclaimer.noteGarbage()
 		s.fetcher.restartRequests(previous.Map)
 	}
 	s.feed.adoptView(previous)
@@ -135,7 +147,12 @@ func (s *Store) Flush() {
 	s.comparer.advanceComparisons()
 	s.server.startTransfers()
 	s.reindexer.advanceReindexing()
+	s.repairer.advanceRepairs()
+	s.searcher.advanceSearch()
+	s.scrubber.advanceScrub()
+	s.reclaimer.advanceReclaiming()
 	s.directory.updateDurablePositions()
+	s.indexer.boundReplay(s.checkpoints.durable)
 	s.indexer.startJobs(func(partition int) uint64 { return s.directory.partitions[partition].durable })
 	if s.isDue(&s.progressDueAt, progressInterval) {
 		s.writer.maintainFiles()
@@ -149,11 +166,11 @@ func (s *Store) GetIdleDuration() time.Duration {
 		return machine.MaxIdleDuration
 	}
 	waitingCount := len(s.comparer.comparisons) + len(s.epochs.waiting) + len(s.reads.ahead) + len(s.server.transfers) + len(s.fetcher.replacements) + len(s.directory.unlogged)
-	if waitingCount > 0 || s.log.GetDurableEnd() < s.log.GetEnd() || s.indexer.lagging != nil ||
+	if waitingCount > 0 || s.log.GetDurableEnd() < s.log.GetEnd() || s.indexer.lagging != nil || s.checkpoints.isOutdated() || s.reclaimer.hasRequests() ||
 		len(s.groups) > 1 || slices.ContainsFunc(s.groups, func(g *group) bool { return g.isStalled || !g.isCaughtUp }) {
 		return 0
 	}
-	return min(s.feed.getIdleDuration(), s.progressDueAt-s.env.Now())
+	return min(s.feed.getIdleDuration(), s.scrubber.getIdleDuration(), s.progressDueAt-s.env.Now())
 }
 
 // Close releases the files. No background work may be running. It writes

@@ -81,7 +81,7 @@ func TestRestartNeedsNoPeerWithOrWithoutItsDerivedFiles(t *testing.T) {
 		c.runLoad(400, func() {})
 		c.waitUntilCurrent()
 		n := c.nodes[0]
-		require.Positive(t, n.store.checkpoints.replayFrom)
+		require.Positive(t, n.store.checkpoints.durable.replayFrom)
 		require.NoError(t, n.mount.RemoveAll(n.store.getPath(removed)))
 		n.mount.Detach()
 		c.startNode(0)
@@ -132,7 +132,7 @@ func TestDamagedIndexIsRebuiltFromTheLogUnderLoad(t *testing.T) {
 		c.restartAfterPowerLoss(0)
 		for c.probes["blockstore.index_damaged"] == 0 {
 			require.Less(c.t, c.now, 5*time.Minute, "neither a lookup nor the scrub has found the damage")
-			c.now += scrubInterval / 4
+			c.now += n.store.config.ScrubInterval
 			c.runLoad(2, func() {})
 		}
 		c.runLoad(100, func() {})

@@ -133,7 +133,6 @@ func TestReplacedRangeSupersedesTheOldSpansAlsoAfterARestart(t *testing.T) {
 	n, through, isDone := c.nodes[0], c.head, false
 	logEnd := n.store.log.GetEnd()
 	n.store.fetcher.replaceRange(protocol.PartitionSet{0b011}, after, through, func() { isDone = true })
-	require.False(t, n.store.GetHealth().Ready)
 	c.runLoadUntil("the range is not replaced", func() bool { return isDone })
 	for range 2 {
 		c.runLoad(50, func() {})

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/wildgate/tagstore/internal/storage/durablefs"
 )
 
@@ -36,12 +38,36 @@ func isDamage(err error) bool {
 	return ok
 }
 
-// classifyReadError takes the error of an open or a read of path.
-func classifyReadError(partition int, path string, err error) error {
-	if durablefs.IsMissingData(err) {
-		return newDamageError(partition, "%s: %w", path, err)
+// ReadError reports a failed open or read that says nothing about the stored bytes. It wraps durablefs.ErrReadFailed.
+type ReadError struct {
+	Partition      int
+	path           string
+	offset, length int
+	cause          error
+}
+
+func (e *ReadError) Error() string { return e.Unwrap().Error() }
+
+// Unwrap returns the cause, with the path.
+func (e *ReadError) Unwrap() error {
+	return durablefs.NewReadFailure(fmt.Errorf("%s: %w", e.path, e.cause))
+}
+
+// Repeat returns the error of another attempt. It is safe on any goroutine.
+func (e *ReadError) Repeat(fs vfs.FS) error {
+	file, err := fs.Open(e.path)
+	if err != nil {
+		return err
 	}
-	return durablefs.NewReadFailure(fmt.Errorf("%s: %w", path, err))
+	_, err = file.ReadAt(make([]byte, e.length), int64(e.offset))
+	return errors.Join(err, file.Close())
+}
+
+func classifyReadError(failure ReadError) error {
+	if durablefs.IsMissingData(failure.cause) {
+		return newDamageError(failure.Partition, "%s: %w", failure.path, failure.cause)
+	}
+	return &failure
 }
 
 var (

@@ -47,6 +47,7 @@ type fileIdentity struct {
 // fileFooter keeps its size and its last two fields in all versions.
 type fileFooter struct {
 	fileIdentity
+	Stamp             Stamp
 	MetadataOffset    uint64
 	Version, Checksum uint32
 }
@@ -62,6 +63,7 @@ type shardDirectory struct {
 	path      string
 	owner     uint64
 	partition int
+	getStamp  func() Stamp
 }
 
 // sealedFile may be read concurrently.
@@ -69,6 +71,7 @@ type sealedFile struct {
 	positionRange
 	path     string
 	identity fileIdentity
+	stamp    Stamp
 	seed     uint32
 	size     int
 	reader   vfs.File
@@ -111,7 +114,7 @@ func (f *sealedFile) readBytes(buffer []byte, offset, length int) ([]byte, error
 
 func (f *sealedFile) fillBuffer(buffer []byte, offset int) error {
 	if count, err := f.reader.ReadAt(buffer, int64(offset)); count < len(buffer) {
-		return classifyReadError(int(f.identity.Partition), f.path, err)
+		return classifyReadError(ReadError{int(f.identity.Partition), f.path, offset, len(buffer), err})
 	}
 	return nil
 }
@@ -128,7 +131,7 @@ func (f *sealedFile) verifyUnit(unit []byte, offset int) ([]byte, error) {
 // openFile opens f.path, and returns its verified metadata.
 func (f *sealedFile) openFile(fs vfs.FS) (metadata []uint64, err error) {
 	if f.reader, err = fs.Open(f.path); err != nil {
-		return nil, classifyReadError(int(f.identity.Partition), f.path, err)
+		return nil, classifyReadError(ReadError{Partition: int(f.identity.Partition), path: f.path, cause: err})
 	}
 	if metadata, err = f.readMetadata(); err != nil {
 		f.closeFile()
@@ -139,7 +142,7 @@ func (f *sealedFile) openFile(fs vfs.FS) (metadata []uint64, err error) {
 func (f *sealedFile) readMetadata() ([]uint64, error) {
 	info, err := f.reader.Stat()
 	if err != nil {
-		return nil, classifyReadError(int(f.identity.Partition), f.path, err)
+		return nil, classifyReadError(ReadError{Partition: int(f.identity.Partition), path: f.path, cause: err})
 	}
 	f.size = int(info.Size())
 	data, err := f.readBytes(nil, f.size-footerBytes, footerBytes)
@@ -155,6 +158,7 @@ func (f *sealedFile) readMetadata() ([]uint64, error) {
 	case footer.fileIdentity != f.identity:
 		return nil, f.newDamage("the footer has the identity %+v, expected %+v", footer.fileIdentity, f.identity)
 	}
+	f.stamp = footer.Stamp
 	offset := int(footer.MetadataOffset)
 	if data, err = f.readBytes(data, offset, f.size-footerBytes-offset); err != nil {
 		return nil, err
@@ -207,7 +211,7 @@ func (w *fileWriter) finishFile(metadata []uint64) {
 	w.buffer = encodeFixed(w.buffer, metadata)
 	offset, _ := w.finishUnit()
 	start := len(w.buffer)
-	w.buffer = encodeFixed(w.buffer, fileFooter{fileIdentity: w.identity, MetadataOffset: uint64(offset), Version: formatVersion})
+	w.buffer = encodeFixed(w.buffer, fileFooter{fileIdentity: w.identity, Stamp: w.stamp, MetadataOffset: uint64(offset), Version: formatVersion})
 	end := len(w.buffer) - checksumBytes
 	binary.LittleEndian.PutUint32(w.buffer[end:], crc32.Checksum(w.buffer[start:end], castagnoliTable))
 	w.writeBuffer()
@@ -217,6 +221,9 @@ func (w *fileWriter) finishFile(metadata []uint64) {
 // The file gets its name only once its content is durable. The caller then syncs the directory.
 func (d *shardDirectory) writeFile(positions positionRange, typeName fileType, buffer *[]byte, writeContent func(*fileWriter) ([]uint64, error)) error {
 	w := &fileWriter{sealedFile: d.describeFile(positions, typeName), buffer: (*buffer)[:0]}
+	if d.getStamp != nil {
+		w.stamp = d.getStamp()
+	}
 	temporaryPath := w.path + temporarySuffix
 	err := d.writeTemporaryFile(temporaryPath, w, writeContent)
 	*buffer = w.buffer

@@ -48,6 +48,9 @@ type Config struct {
 	PartitionCount int
 	// Owner identifies the cluster. A file with another owner is damage.
 	Owner uint64
+	// GetStamp, if set, is called on any goroutine for each new file. A file whose stamp HasStamp rejects during Open is damage.
+	GetStamp func() Stamp
+	HasStamp func(Stamp) bool
 	// MemoryBytes bounds the memtables and caches of all partitions together.
 	MemoryBytes int64
 	// StaggerOffset differs between nodes, so that the replicas of a partition flush and merge at different times.
@@ -112,8 +115,8 @@ type Index struct {
 	pendingCounts [jobKindCount]int
 	freeBuffers   [jobKindCount][]*jobBuffers
 	// mayNeedMaintenance is clear while no merge or removal can start.
-	mayNeedMaintenance, isClosed bool
-	scrubShard                   int
+	mayNeedMaintenance, isClosed, areMergesSuspended bool
+	scrubShard                                       int
 
 	scratch scratch
 }
@@ -140,7 +143,7 @@ func Open(config Config) (*Index, error) {
 	x.scratch.targets = make([]applyTarget, config.PartitionCount)
 	x.initializeSearcher(&x.searcher)
 	addShard := func(name string, partition int) {
-		x.shards = append(x.shards, newShard(&shardDirectory{config.FS, config.FS.PathJoin(config.Directory, name), config.Owner, partition}))
+		x.shards = append(x.shards, newShard(&shardDirectory{config.FS, config.FS.PathJoin(config.Directory, name), config.Owner, partition, config.GetStamp}))
 	}
 	for partition := range config.PartitionCount {
 		addShard(strconv.Itoa(partition), partition)
@@ -181,7 +184,7 @@ func (x *Index) recoverShards() error {
 		if _, isFound := slices.BinarySearch(names, fs.PathBase(s.directory.path)); !isFound {
 			continue
 		}
-		if err := s.recordDamage(s.recoverFiles()); s.damage != nil {
+		if err := s.recordDamage(cmp.Or(s.recoverFiles(), s.verifyStamps(x.config.HasStamp))); s.damage != nil {
 			closeFiles(s.takeFiles())
 		} else if err != nil {
 			return err

@@ -41,6 +41,9 @@ type Job struct {
 	err     error
 }
 
+// IsMerge reports whether the index can do without the job, at the cost of slower lookups.
+func (j *Job) IsMerge() bool { return j.kind == jobTableMerge || j.kind == jobRunMerge }
+
 // Run does the job's I/O. It may be called on any goroutine, concurrently with the index and its other jobs.
 func (j *Job) Run() { j.err = j.work(j.buffers) }
 
@@ -107,6 +110,18 @@ func (x *Index) RequestFlush() {
 		s.flushThrough = s.active.through
 	}
 	x.measureMemtables()
+}
+
+// RequestFlushThrough makes a flush due unless partition is durable through position.
+func (x *Index) RequestFlushThrough(partition int, position uint64) {
+	s := x.shards[partition]
+	s.flushThrough = max(s.flushThrough, min(position, s.active.through))
+	x.measureMemtables()
+}
+
+// SuspendMerges starts none while isSuspended is set.
+func (x *Index) SuspendMerges(isSuspended bool) {
+	x.areMergesSuspended, x.mayNeedMaintenance = isSuspended, x.mayNeedMaintenance || x.areMergesSuspended != isSuspended
 }
 
 // startFlush freezes the largest memtable whenever all together exceed their budget. Partitions that fill at the
@@ -190,6 +205,8 @@ func (x *Index) startMaintenance() *Job {
 	for _, s := range x.shards {
 		if job := x.startRemoval(s); job != nil {
 			return job
+		} else if x.areMergesSuspended {
+			continue
 		}
 		if x.canStartJob(jobTableMerge, s) && len(s.tables) > x.config.MaxRoutingTables && (tableShard == nil || len(s.tables) > len(tableShard.tables)) {
 			tableShard = s

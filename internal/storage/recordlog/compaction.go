@@ -8,6 +8,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
 )
 
 // garbageDivisor makes a segment worth compacting once 1/garbageDivisor of it
@@ -110,6 +112,11 @@ func (c *Compaction) rewriteSegment() (err error) {
 	// Read-ahead would queue megabytes before the log's writes.
 	source, err := c.segments.openFile(c.target.base, c.sourceSuffix, vfs.RandomReadsOption)
 	if err != nil {
+		if !errors.Is(classifyReadError(err), ErrDamaged) && !durablefs.IsDeviceError(err) || c.rewrite.IsComplete == nil || !c.rewrite.IsComplete() {
+			return classifyReadError(err)
+		}
+		c.isComplete = true
+		c.outputSuffix, c.outputBytes, err = c.segments.writeCompactedFile(c.target.base, parseGeneration(c.sourceSuffix)+1, nil, nil)
 		return err
 	}
 	buffer := segmentBuffers.Get().(*[]byte)
@@ -133,7 +140,7 @@ func (c *Compaction) rewriteSegment() (err error) {
 		}
 	}
 	if loss != nil {
-		return loss
+		return classifyReadError(loss)
 	}
 	content, omissions, err := removeGarbage(*buffer, c.garbage)
 	if err != nil {

@@ -9,6 +9,19 @@ func (l *Log) NewDiskReader() *Reader {
 	return &Reader{codec: l.codec, segments: l.segments, replayGaps: l.replayGaps, device: &deviceReader{segments: l.segments}}
 }
 
+// NewAuditReader is NewDiskReader, except that it reads the entries that are not durable yet from memory.
+func (l *Log) NewAuditReader() *Reader {
+	reader := l.NewDiskReader()
+	reader.startAddress = l.startAddress
+	for _, cached := range l.chunks {
+		if cached.getEnd() > l.durable {
+			start := max(cached.address, l.durable)
+			reader.chunks = append(reader.chunks, chunk{start, cached.segment, cached.data[start-cached.address:]})
+		}
+	}
+	return reader
+}
+
 // Close releases the file of a reader from NewDiskReader.
 func (r *Reader) Close() {
 	if r.device != nil {

@@ -110,6 +110,9 @@ func Open(config Config, minimumEnd uint64) (*Log, error) {
 // GetEnd returns an address above all entries and at or below the next one.
 func (l *Log) GetEnd() uint64 { return l.end }
 
+// GetStartAddress returns the address of the first entry after Open.
+func (l *Log) GetStartAddress() uint64 { return l.startAddress }
+
 // GetDurableEnd returns the address below which all entries are durable.
 func (l *Log) GetDurableEnd() uint64 { return l.durable }
 

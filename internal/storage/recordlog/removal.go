@@ -135,8 +135,8 @@ func (s *segmentSet) holdsCompactedEntries(base uint64, originalSuffix, compacte
 	return bytes.HasPrefix(original, compacted)
 }
 
-// removeSupersededFiles removes the files of the segment base but that with usedSuffix. It keeps
-// and reports a file with an intact entry that the used one has neither intact nor omitted, or with an unreadable block unless isComplete is set.
+// removeSupersededFiles removes the files of the segment base but that with usedSuffix. Unless isComplete is set,
+// it keeps and reports a file that may have an intact entry which the used one has neither intact nor omitted.
 func (s *segmentSet) removeSupersededFiles(base uint64, usedSuffix string, isComplete bool) error {
 	names, err := s.fs.List(s.directory)
 	slices.Sort(names)
@@ -151,6 +151,9 @@ func (s *segmentSet) removeSupersededFiles(base uint64, usedSuffix string, isCom
 
 func (s *segmentSet) removeSupersededFile(base uint64, suffix, usedSuffix string, isComplete bool) (err error) {
 	path := s.getPath(base, suffix)
+	if isComplete {
+		return s.fs.Remove(path)
+	}
 	if !strings.Contains(suffix, detachedInfix) {
 		if path, err = detachFile(s.fs, path); err != nil {
 			return err
@@ -176,7 +179,7 @@ func (s *segmentSet) removeSupersededFile(base uint64, suffix, usedSuffix string
 			isSuperseded = isSuperseded && readError == nil && isValid
 		}
 	})
-	if !isSuperseded || err != nil && (!isComplete || !durablefs.IsDeviceError(err)) {
+	if !isSuperseded || err != nil {
 		return errors.Join(err, fmt.Errorf("%s may hold entries that the log lacks", path))
 	}
 	return s.fs.Remove(path)

@@ -17,8 +17,9 @@ import (
 
 // RequestRestore takes a result of ListIncompleteSegments. If that includes the active
 // segment, StartWrite returns a job even without new entries, which restores a deleted or replaced file.
-func (l *Log) RequestRestore(incomplete []SegmentSize) {
+func (l *Log) RequestRestore(incomplete []SegmentSize) (isRequested bool) {
 	l.isRestoreRequested = len(incomplete) > 0 && incomplete[len(incomplete)-1].Base == l.activeSegment
+	return l.isRestoreRequested
 }
 
 // ensureFileLinked follows a sync of the written segment.

@@ -188,6 +188,7 @@ func (s *segmentSet) writeCompactedFile(base, generation uint64, omissions []omi
 // skipUnreadableBlocks returns a view of f that reads damagedByte for them, and the reader that records their error.
 func (f *segmentFile) skipUnreadableBlocks() (*segmentFile, *skippingReader) {
 	content := newImmediateSkippingReader(f.content)
+	content.skipsMissingData = true
 	return &segmentFile{content: content, contentBytes: f.contentBytes, omissions: f.omissions, patches: f.patches}, content
 }
 

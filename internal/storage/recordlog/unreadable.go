@@ -50,11 +50,17 @@ type skippingReader struct {
 	// skipped holds the offsets of those blocks, and cause the error of one.
 	skipped map[int64]bool
 	cause   error
+	// skipsMissingData extends that to the blocks that a truncation has removed.
+	skipsMissingData bool
+}
+
+func (r *skippingReader) isSkipped(err error) bool {
+	return durablefs.IsDeviceError(err) || r.skipsMissingData && durablefs.IsMissingData(err)
 }
 
 // ReadAt implements io.ReaderAt.
 func (r *skippingReader) ReadAt(buffer []byte, offset int64) (int, error) {
-	if count, err := r.source.ReadAt(buffer, offset); !durablefs.IsDeviceError(err) {
+	if count, err := r.source.ReadAt(buffer, offset); !r.isSkipped(err) {
 		return count, err
 	}
 	end := offset + int64(len(buffer))
@@ -67,7 +73,7 @@ func (r *skippingReader) ReadAt(buffer []byte, offset int64) (int, error) {
 		for _, block := range pending {
 			start := max(block, offset)
 			part := buffer[start-offset : min(block+blockBytes, end)-offset]
-			if err := readFull(r.source, part, start); durablefs.IsDeviceError(err) {
+			if err := readFull(r.source, part, start); r.isSkipped(err) {
 				copy(part, slices.Repeat([]byte{damagedByte}, len(part)))
 				if !r.skipped[block] {
 					failed, deviceError = append(failed, block), err
@@ -79,7 +85,7 @@ func (r *skippingReader) ReadAt(buffer []byte, offset int64) (int, error) {
 		pending = failed
 		return deviceError
 	})
-	if isPermanent {
+	if isPermanent || r.skipsMissingData && durablefs.IsMissingData(err) {
 		for _, block := range pending {
 			r.skipped[block], r.cause = true, err
 		}

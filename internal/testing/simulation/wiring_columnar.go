@@ -24,6 +24,7 @@ func newStorage(env machine.Environment, config replica.Config) (*storageMachine
 		MaxPendingCommits: config.MaxPendingCommits, MaxFeedLag: config.MaxFeedLag, MaxPreparedRows: config.MaxPreparedRecords, MaxTransferBytes: config.MaxTransferBytes,
 		MaxShortRead: config.MinBackgroundWork,
 		Index:        entryindex.Config{MergeFanIn: config.Index.MergeFanIn, BlockBytes: 30 * config.Index.BlockRows, MaxScanPostings: config.Index.MaxScanPostings},
+		MaxUnsyncedBytes: config.MaxUnsyncedBytes, MaxReplayBytes: config.MaxReplayBytes, ScrubInterval: config.ScrubInterval,
 	})
 	if err != nil {
 		return nil, err
