@@ -67,6 +67,13 @@ func readMatches(log *recordlog.Reader, request *protocol.EventRequest, reply *p
 		if appendStart = start; !request.Group.Includes(header.Tags) {
 			continue
 		}
+		if request.IsStrict && limit.byteCount+len(item.Data) > limit.maxBytes {
+			reply.Status, reply.Covered, reply.NextEventBytes, bounds.isComplete = protocol.LookupPartial, match.Position-1, uint32(len(item.Data)), true
+			if request.IsBackward {
+				reply.Covered = match.Position + 1
+			}
+			break
+		}
 		if writer.IsFull(len(item.Data)) {
 			finishChunk()
 		}

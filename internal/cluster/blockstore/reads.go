@@ -120,7 +120,7 @@ func (q *readQueue) startRead(read waitingRead) {
 	request := read.events
 	span := int(min(request.Through-min(request.After, request.Through), math.MaxInt32))
 	switch canLookUp := q.indexer.canLookUp(read.partitions); {
-	case request.Key == nil && len(request.Tags) == 0 && (len(request.Types) == 0 || span <= 8*q.config.MaxShortRead || !canLookUp):
+	case request.Key == nil && len(request.Tags) == 0 && (!canLookUp || !request.IsStrict && (len(request.Types) == 0 || span <= 8*q.config.MaxShortRead)):
 		// The work follows the positions, of which the homes have only a share.
 		work := span * len(listPartitions(request.Homes)) / len(q.view.Map.Partitions)
 		if request.Group == nil && len(request.Types) == 0 {

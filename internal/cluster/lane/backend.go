@@ -106,31 +106,36 @@ func (e entry) SubmitLocks(calls []backend.LockCall) {
 	})
 }
 
-// submitQuery starts what buildQuery returns as a step of the machine.
-func submitQuery[Request, Result any](e entry, call backend.Call[Request, Result], buildQuery func(*fingerprinter, backend.Call[Request, Result]) query) {
+// submitQueries starts what buildQuery returns for each of calls, in one step of the machine.
+func submitQueries[Request, Result any](e entry, buildQuery func(*fingerprinter, backend.Call[Request, Result]) query, calls ...backend.Call[Request, Result]) {
 	known := e.lane.identity.Load()
 	if known == nil {
-		call.Done(*new(Result), translate.NewNotJoinedError())
+		for _, call := range calls {
+			call.Done(*new(Result), translate.NewNotJoinedError())
+		}
 		return
 	}
-	built := buildQuery(&fingerprinter{hasher: known.hasher}, call)
+	names, queries := &fingerprinter{hasher: known.hasher}, make([]query, len(calls))
+	for index, call := range calls {
+		names.forgetTags()
+		queries[index] = buildQuery(names, call)
+	}
 	e.post(func() {
 		e.lane.now = e.lane.env.Now()
-		built.startQuery(&e.lane.reader)
+		for _, built := range queries {
+			built.startQuery(&e.lane.reader)
+		}
 	})
 }
 
-func (e entry) SubmitReads(calls []backend.ReadCall) {
-	for _, call := range calls {
-		submitQuery(e, call, newPageQuery)
-	}
+// submitQuery is submitQueries for one call.
+func submitQuery[Request, Result any](e entry, call backend.Call[Request, Result], buildQuery func(*fingerprinter, backend.Call[Request, Result]) query) {
+	submitQueries(e, buildQuery, call)
 }
 
-func (e entry) SubmitCounts(calls []backend.CountCall) {
-	for _, call := range calls {
-		submitQuery(e, call, newCountQuery)
-	}
-}
+func (e entry) SubmitReads(calls []backend.ReadCall) { submitQueries(e, newPageQuery, calls...) }
+
+func (e entry) SubmitCounts(calls []backend.CountCall) { submitQueries(e, newCountQuery, calls...) }
 
 func (e entry) SubmitKeyLookups(calls []backend.KeyCall) {
 	for index, call := range calls {

@@ -101,7 +101,7 @@ func New(env machine.Environment, config Config) *Lane {
 	l.locks = lockTable{laneContext: shared, leader: &l.leader, chains: &l.chains, preparer: &l.preparer}
 	l.locks.initializeTables(firstID)
 	l.contended = contentionTable{laneContext: shared, intake: &l.intake, locks: &l.locks, items: map[protocol.Fingerprint]*contendedItem{}, retryClaims: map[uint64]*retryClaim{}}
-	l.reader = reader{laneContext: shared, lookups: &l.lookups, heads: headQueue{laneContext: shared, leader: &l.leader, sentID: firstID, answeredID: firstID}}
+	l.reader = reader{laneContext: shared, lookups: &l.lookups, contended: &l.contended, heads: headQueue{laneContext: shared, leader: &l.leader, sentID: firstID, answeredID: firstID}}
 	l.preparer = preparer{laneContext: shared, intake: &l.intake, lookups: &l.lookups, reader: &l.reader, locks: &l.locks, deliveries: map[uint64]*delivery{}}
 	l.preparer.longChecks = longChecker{laneContext: shared, intake: &l.intake, reader: &l.reader, ready: &l.preparer.ready}
 	l.preparer.checks.frequencies = &l.reader.frequencies
@@ -202,6 +202,7 @@ func (l *Lane) Flush() {
 		l.prober.keepLinksOpen(l.leader.announced)
 	}
 	l.lookups.hedgeLookups()
+	l.reader.advanceRereads()
 	l.contended.sendOverdueReplies()
 	l.contended.resumeRows()
 	l.preparer.releaseReadyRows()
@@ -224,7 +225,7 @@ func (l *Lane) Flush() {
 
 // GetIdleDuration implements machine.Idler.
 func (l *Lane) GetIdleDuration() time.Duration {
-	if l.committer.needsLeader() || l.lookups.openCount+len(l.lookups.unsent)+len(l.reader.heads.waiters) > 0 {
+	if l.committer.needsLeader() || l.lookups.openCount+len(l.lookups.unsent)+len(l.reader.heads.waiters)+len(l.reader.rereads) > 0 {
 		return 0
 	}
 	return machine.MaxIdleDuration

@@ -37,10 +37,17 @@ const (
 	maxAvoidDuration = 800 * time.Millisecond
 	// avoidDuration is how long a peer that is catching up, or is silent and gets no requests, is not preferred.
 	avoidDuration = 250 * time.Millisecond
+	// idleRequestCount is credited to the hedge budget at each pass, so that a lane without new lookups still hedges.
+	idleRequestCount = 256
+	// Beyond maxLateLookups, a lookup of a lost set does not wait, because its call holds credit that others need.
+	maxLateLookups = 8
 )
 
 // errMapChanged fails a lookup whose partitions may have moved. Its owner starts again.
 var errMapChanged = dcb.Errorf(dcb.CodeUnavailable, "the replicas of a partition changed during the call")
+
+// lookupOwner has the calls that wait for a lookup.
+type lookupOwner interface{ countCalls() int }
 
 // lookup is one request with its copies. The first answer is used.
 type lookup struct {
@@ -53,6 +60,9 @@ type lookup struct {
 	class     lookupClass
 	// done gets a reply of the type that answers request, or an error. It is nil once it has run.
 	done func(reply protocol.Message, err *dcb.Error)
+
+	// owner is optional.
+	owner lookupOwner
 
 	layoutVersion uint64
 	// peer has received the latest copy.
@@ -71,8 +81,11 @@ type lookupTable struct {
 	// open has the lookups in the order of their start, and may include answered ones. unsent waits for the next epoch.
 	open, unsent []*lookup
 	openCount    int
-	hedgedAt     time.Duration
-	latencies    [lookupClassCount]peerhealth.Latency
+	// lateCount counts the open lookups that were late at hedgedAt.
+	lateCount   int
+	hedgedAt    time.Duration
+	hedgeBudget peerhealth.RetryBudget
+	latencies   [lookupClassCount]peerhealth.Latency
 }
 
 func (t *lookupTable) takeID() uint64 {
@@ -87,12 +100,15 @@ func (t *lookupTable) getHedgeDelay(class lookupClass) time.Duration {
 // queueLookup starts l with the next epoch. Its set belongs to the topology with l.layoutVersion.
 func (t *lookupTable) queueLookup(l *lookup) { t.unsent = append(t.unsent, l) }
 
+// isPreferred reports whether p may get the first copy of a lookup.
+func (t *lookupTable) isPreferred(p *peer) bool {
+	return !p.isDown && !p.IsAvoided(t.now) && (p.GetSilence(t.now) < t.getHedgeDelay(checkClass) || t.now-p.requestedAt >= avoidDuration)
+}
+
 // openLookup chooses l.peer, to which the caller sends the first copy.
 func (t *lookupTable) openLookup(l *lookup) {
-	silenceTimeout := t.getHedgeDelay(checkClass)
-	index := slices.IndexFunc(l.set.peers, func(p *peer) bool {
-		return !p.isDown && !p.IsAvoided(t.now) && (p.GetSilence(t.now) < silenceTimeout || t.now-p.requestedAt >= avoidDuration)
-	})
+	t.hedgeBudget.RecordRequests(1)
+	index := slices.IndexFunc(l.set.peers, t.isPreferred)
 	if index < 0 {
 		index = max(0, slices.IndexFunc(l.set.peers, func(p *peer) bool { return !p.isDown }))
 	}
@@ -137,10 +153,16 @@ func (t *lookupTable) handleReply(from protocol.NodeID, id uint64, reply protoco
 		}
 		return
 	}
-	if from == l.firstPeer.address.Node {
-		t.latencies[l.class].RecordLatency(t.now - l.sentAt)
-	} else if l.class != longClass && l.hedges > 0 {
+	// A large reply can be late by its own cost, so it counts against neither its replica nor a class of small ones.
+	events, isRead := reply.(*protocol.EventReply)
+	isLarge := l.class == longClass || isRead && len(events.Events) >= minBulkPageEvents
+	if l.class == checkClass {
+		l.firstPeer.RecordLatency(t.now - l.sentAt)
+	}
+	if from != l.firstPeer.address.Node && !isLarge && l.hedges > 0 {
 		l.firstPeer.RecordFailure(t.now, minAvoidDuration, maxAvoidDuration)
+	} else if from == l.firstPeer.address.Node && isLarge == (l.class == longClass) {
+		t.latencies[l.class].RecordLatency(t.now - l.sentAt)
 	}
 	t.closeLookup(l, reply, nil)
 }
@@ -162,19 +184,33 @@ func (t *lookupTable) hedgeLookups() {
 	if t.now-t.hedgedAt < machine.TickInterval/2 {
 		return
 	}
-	t.hedgedAt = t.now
+	t.hedgedAt, t.lateCount = t.now, 0
+	t.hedgeBudget.RecordRequests(idleRequestCount)
 	for _, l := range t.open {
 		if l.done != nil && t.now >= l.resendAt {
 			t.checkLateLookup(l)
+		}
+		if l.done != nil && l.hedges > 0 {
+			t.lateCount++
 		}
 	}
 	t.open = slices.DeleteFunc(t.open, func(l *lookup) bool { return l.done == nil })
 }
 
+// isLost reports whether every replica of set is marked down, and has left the lane's requests unanswered for replicaTimeout.
+// The mark alone would also refuse reads during a short restart, or of replicas that are cut off only from the voters.
+func (t *lookupTable) isLost(set *replicaSet) bool {
+	return !slices.ContainsFunc(set.peers, func(p *peer) bool { return !p.isDown || p.GetSilence(t.now) < replicaTimeout })
+}
+
 func (t *lookupTable) checkLateLookup(l *lookup) {
 	age, delay := t.now-l.sentAt, t.getHedgeDelay(l.class)
+	callCount := 1
+	if l.owner != nil {
+		callCount = l.owner.countCalls()
+	}
 	switch {
-	case age >= replicaTimeout:
+	case age >= replicaTimeout || callCount == 0 || (t.lateCount >= maxLateLookups || callCount > 1) && t.isLost(l.set):
 		t.closeLookup(l, nil, newLookupTimeoutError(l.set))
 	case l.layoutVersion != t.topology.layoutVersion && age >= maxHedgeDelays[l.class]:
 		t.closeLookup(l, nil, errMapChanged)
@@ -182,7 +218,8 @@ func (t *lookupTable) checkLateLookup(l *lookup) {
 		l.resendAt = min(t.now+l.hedges.IncreaseDelay(delay, maxHedgeDelays[l.class]), l.sentAt+replicaTimeout)
 		// While the replica answers other requests and the next is no faster, a copy would only add to the load of a saturated set.
 		next := t.chooseNextPeer(l)
-		if l.peer.GetSilence(t.now) >= t.getHedgeDelay(checkClass) || next.GetLatency() < delay || age >= maxHedgeDelays[l.class] {
+		isUseful := l.peer.GetSilence(t.now) >= t.getHedgeDelay(checkClass) || next.GetLatency() < delay || age >= maxHedgeDelays[l.class]
+		if isUseful && t.hedgeBudget.AdmitRetry() {
 			t.env.Probe("gateway.lookup_hedged")
 			t.sendCopy(l, next)
 		}

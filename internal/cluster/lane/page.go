@@ -22,11 +22,16 @@ type pageDraft struct {
 	after, through uint64
 	isTruncated    bool
 
-	sources []source
+	// sources has the incomplete ones, whose sets belong to the topology with layoutVersion. unsent waits for the window.
+	sources       []source
+	unsent        []*source
+	layoutVersion uint64
 	// maySplitAppend is set if a source can stop inside an append of which another has further matches.
-	maySplitAppend           bool
-	replies                  []*protocol.EventReply
-	pendingCount, eventCount int
+	maySplitAppend      bool
+	round, pendingCount int
+	// eventCount and byteCount sum the replies.
+	replies               []*protocol.EventReply
+	eventCount, byteCount int
 }
 
 func (d *pageDraft) getMaxBytes() int { return min(cmp.Or(d.strictBytes, pageBytes), pageBytes) }
@@ -35,36 +40,15 @@ func (d *pageDraft) containsPosition(position uint64) bool {
 	return d.after < position && position <= d.through
 }
 
-// source is a series of requests. The range of request is what no reply has covered yet.
-type source struct {
-	request protocol.EventRequest
-	set     *replicaSet
-}
-
-func (s *source) isComplete() bool { return s.request.After >= s.request.Through }
-
-func (s *source) skipCovered(reply *protocol.EventReply) {
-	switch {
-	case reply.Status != protocol.LookupPartial:
-		s.request.After = s.request.Through
-	case s.request.IsBackward:
-		s.request.Through = reply.Covered - 1
-	default:
-		s.request.After = reply.Covered
-	}
-}
-
 // cutToSources returns a copy of d whose range all sources have covered.
 func (d *pageDraft) cutToSources() *pageDraft {
 	covered := *d
-	for index := range d.sources {
-		if next := &d.sources[index]; !next.isComplete() && d.request.Backwards {
-			covered.truncateAt(next.request.Through + 1)
-		} else if !next.isComplete() {
-			covered.truncateAt(next.request.After)
-		}
+	if len(d.sources) > 0 && d.request.Backwards {
+		covered.truncateAt(d.sources[0].request.Through + 1)
+	} else if len(d.sources) > 0 {
+		covered.truncateAt(d.sources[0].request.After)
 	}
-	covered.maySplitAppend = d.maySplitAppend && (covered.after != d.after || covered.through != d.through)
+	covered.maySplitAppend = d.maySplitAppend && covered.isTruncated
 	return &covered
 }
 

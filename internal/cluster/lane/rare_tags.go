@@ -34,19 +34,24 @@ func (f *tagFrequencies) recordCount(tag protocol.Fingerprint, count uint64) {
 	}
 }
 
+// getMinCount returns a lower bound of the recorded count of tag, or 0.
+func (f *tagFrequencies) getMinCount(tag protocol.Fingerprint) uint64 {
+	if slot := f[tag.Low%tagFrequencySlots]; slot>>8 == uint32(tag.Low>>40) {
+		return 1 << uint8(slot) >> 1
+	}
+	return 0
+}
+
 // findRarestTag prefers the first of tags that is not known to be common.
 func (f *tagFrequencies) findRarestTag(tags []protocol.Fingerprint) (rarest tagChoice) {
 	if len(tags) <= 1 {
 		return rarest
 	}
-	leastMagnitude := ^uint8(0)
 	for index, tag := range tags {
-		slot := f[tag.Low%tagFrequencySlots]
-		if slot>>8 != uint32(tag.Low>>40) {
+		if count := f.getMinCount(tag); count == 0 {
 			return tagChoice{index, true}
-		}
-		if uint8(slot) < leastMagnitude {
-			rarest.index, leastMagnitude = index, uint8(slot)
+		} else if count < f.getMinCount(tags[rarest.index]) {
+			rarest.index = index
 		}
 	}
 	return rarest

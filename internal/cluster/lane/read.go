@@ -11,18 +11,25 @@ import (
 	"github.com/wildgate/tagstore/internal/runtime/bulk"
 )
 
-// This file fetches the events of one page. An item with tags is one request, and one without is one request per
-// replica set. The page ends where the first incomplete reply has stopped.
+// This file fetches the events of one page. An item with tags is one source, and one without is one source per replica
+// set. Each gets a share of the page, in rounds, and the page ends where the first incomplete source has stopped.
 
 const (
 	// pageBytes ends a page after the append that reaches it.
 	pageBytes = 2 << 20
 	// minEventBytes is the least that an event counts toward pageBytes. It bounds the decoded size of a page of tiny events.
 	minEventBytes = 128
-	// minBulkPageEvents is the length from which a page is decoded outside the lane, where it would delay appends.
+	// From minBulkPageEvents or minBulkPageBytes on, a page is decoded outside the lane, where it would delay appends.
 	minBulkPageEvents = 128
-	// A request without tags for more than maxShortSpan positions is in longClass.
+	minBulkPageBytes  = 256 << 10
+	// A request that may return more than maxShortSpan events is in longClass.
 	maxShortSpan = 1 << 10
+	// A reply may exceed its share by one append. With more than maxLenientItems it may not, so a read holds a few pages at most.
+	maxLenientItems = 4
+	// After maxPageRounds, only a page without progress goes on, and only with its maxLenientItems earliest sources.
+	maxPageRounds = 6
+	// maxPendingRequests of one read are outstanding, so that it does not stand before the lookups of others.
+	maxPendingRequests = 128
 )
 
 type readItem struct {
@@ -37,6 +44,8 @@ type pageQuery struct {
 	head  uint64
 	// draft is replaced when the query starts again, which voids the outstanding requests.
 	draft *pageDraft
+	// joined are identical reads that get a copy of the page.
+	joined []*pageQuery
 }
 
 func newPageQuery(names *fingerprinter, call backend.ReadCall) query {
@@ -48,101 +57,111 @@ func newPageQuery(names *fingerprinter, call backend.ReadCall) query {
 		if merged < 0 {
 			q.items = append(q.items, item)
 		} else {
-			q.items[merged].Types = append(q.items[merged].Types, item.Types...)
+			q.items[merged].Types = uniteNames(q.items[merged].Types, item.Types)
 		}
 	}
 	return q
+}
+
+func uniteNames(names, added []protocol.Fingerprint) []protocol.Fingerprint {
+	names = slices.Concat(names, added)
+	slices.SortFunc(names, func(a, b protocol.Fingerprint) int {
+		return cmp.Or(cmp.Compare(a.High, b.High), cmp.Compare(a.Low, b.Low))
+	})
+	return slices.Compact(names)
 }
 
 func (q *pageQuery) startQuery(r *reader) {
 	q.openCall(r)
 	if head := q.call.Request.Head; head > q.call.BarePosition && translate.CheckReadPositions(q.call.Request, q.history.head) == nil {
 		q.handleHead(q.history.head)
-	} else {
+	} else if !q.joinRereads() {
 		q.awaitHead(q.handleHead)
 	}
 }
 
 func (q *pageQuery) handleHead(head uint64) {
 	if q.continueCall(translate.CheckReadPositions(q.call.Request, head)) {
-		q.head = cmp.Or(q.call.Request.Head, head)
-		q.requestMatches()
+		if q.head = cmp.Or(q.call.Request.Head, head); !q.joinRunningRead() {
+			q.startDraft()
+		}
 	}
 }
 
-func (q *pageQuery) requestMatches() {
+func (q *pageQuery) startDraft() {
 	request := q.call.Request
 	// Before 0 wraps around to no bound.
 	d := &pageDraft{request: request, head: q.head, after: request.After, through: min(q.head, request.Before-1), strictBytes: q.call.MaxResultBytes}
-	q.draft = d
-	requestCount := 0
-	for _, item := range q.items {
-		if requestCount++; len(item.Tags) == 0 {
-			requestCount += len(q.topology.sets) - 1
-		}
-	}
-	for _, item := range q.items {
-		selection := q.newRequest(requestCount)
-		selection.After, selection.Types, selection.Tags = max(item.after, d.after), convertNames(item.Types), convertNames(item.Tags)
+	q.draft, d.layoutVersion, d.maySplitAppend, d.sources = d, q.topology.layoutVersion, len(q.items) > 1, make([]source, 0, len(q.items))
+	for index := range q.items {
+		item := &q.items[index]
+		next := source{item: item, request: protocol.EventRequest{
+			After: max(item.after, d.after), Through: d.through, IsBackward: request.Backwards, Types: convertNames(item.Types), Group: request.Group,
+		}}
 		switch {
-		case selection.After >= d.through:
+		case next.isComplete():
 		case len(item.Tags) > 0:
-			d.sources = append(d.sources, source{selection, q.topology.findSet(item.Tags[0])})
+			q.selectTag(&next, q.frequencies.findRarestTag(item.Tags))
+			d.sources = append(d.sources, next)
 		default:
 			for _, set := range q.topology.sets {
-				selection.Homes, selection.Group = set.partitions, request.Group
-				d.sources = append(d.sources, source{selection, set})
+				next.set, next.request.Homes = set, set.partitions
+				d.sources = append(d.sources, next)
 			}
 		}
 	}
-	d.maySplitAppend = len(q.items) > 1
-	q.continueSources()
+	q.startRound()
 }
 
-// continueSources requests the next matches of each source that has not reached the end of the range.
-func (q *pageQuery) continueSources() {
+func (q *pageQuery) selectTag(s *source, serving tagChoice) {
+	tags := serving.orderTags(s.item.Tags)
+	s.set, s.request.Tags, s.request.MayDecline = q.topology.findSet(tags[0]), convertNames(tags), serving.isPresumed
+}
+
+// startRound continues the incomplete sources, which are in read order after the first round.
+func (q *pageQuery) startRound() {
 	d := q.draft
-	for index := range d.sources {
-		if next := &d.sources[index]; !next.isComplete() {
-			q.sendRequest(next.request, next.set, next.skipCovered)
+	sources, isStrict := d.sources, len(q.items) > maxLenientItems
+	if d.round++; d.round > maxPageRounds {
+		sources = sources[:min(len(sources), maxLenientItems)]
+	}
+	// Several sources get more than their share, since they are rarely even.
+	share := max(1, min(d.getMaxBytes(), d.getMaxBytes()*3/2/max(1, len(sources))))
+	maxEvents := uint64(share/minEventBytes + 1)
+	if limit := d.request.Limit; limit != 0 && d.round == 1 {
+		maxEvents = min(maxEvents, limit, min(limit, pageBytes)*2/uint64(max(1, len(sources)))+8)
+	} else if limit != 0 {
+		maxEvents = min(maxEvents, limit)
+	}
+	oversizedBytes := d.getMaxBytes()
+	for index := range sources {
+		s := &sources[index]
+		if s.nextEventBytes > share && oversizedBytes <= 0 {
+			continue
+		} else if s.nextEventBytes > share {
+			oversizedBytes -= s.nextEventBytes
 		}
+		s.request.MaxEvents, s.request.MaxBytes, s.request.IsStrict = uint32(maxEvents), uint32(max(share, s.nextEventBytes)), isStrict
+		d.unsent = append(d.unsent, s)
 	}
 	q.advanceRead()
 }
 
-// newRequest returns one of requestCount for the draft's range. Several get twice their share of a page, since they are rarely even.
-func (q *pageQuery) newRequest(requestCount int) protocol.EventRequest {
-	d := q.draft
-	maxBytes := max(1, d.getMaxBytes()*min(requestCount, 2)/requestCount)
-	maxEvents := uint64(maxBytes/minEventBytes + 1)
-	if limit := d.request.Limit; limit != 0 && d.request.Group == nil {
-		maxEvents = min(maxEvents, limit)
-	}
-	return protocol.EventRequest{After: d.after, Through: d.through, IsBackward: d.request.Backwards, MaxEvents: uint32(maxEvents), MaxBytes: uint32(maxBytes)}
-}
-
-func (q *pageQuery) sendRequest(request protocol.EventRequest, set *replicaSet, recordCoverage func(*protocol.EventReply)) {
-	d, class := q.draft, readClass
-	if len(request.Tags) == 0 && request.Through-request.After > maxShortSpan {
-		class = longClass
-	}
-	d.pendingCount++
-	q.requestEvents(&request, set, class, func(reply *protocol.EventReply, err *dcb.Error) {
-		switch {
-		case q.draft != d || q.isFinished:
-		case err == errMapChanged && q.now-q.startedAt < replicaTimeout:
-			q.requestMatches()
-		case q.continueCall(err):
-			d.replies, d.eventCount, d.pendingCount = append(d.replies, reply), d.eventCount+len(reply.Events), d.pendingCount-1
-			recordCoverage(reply)
-			q.advanceRead()
-		}
-	})
-}
-
+// advanceRead sends what the window allows, and ends the round once it has all replies.
 func (q *pageQuery) advanceRead() {
 	d := q.draft
+	if d.layoutVersion != q.topology.layoutVersion && len(d.unsent) > 0 {
+		q.startDraft()
+		return
+	}
+	for ; len(d.unsent) > 0 && d.pendingCount < maxPendingRequests; d.unsent = d.unsent[1:] {
+		q.sendRequest(d.unsent[0])
+	}
 	if d.pendingCount > 0 {
+		return
+	}
+	if d.sortSources(); d.needsRound() {
+		q.startRound()
 		return
 	}
 	var page *dcb.ReadPage
@@ -151,15 +170,82 @@ func (q *pageQuery) advanceRead() {
 	buildPage := func() { page, err = d.buildPage(histories, historyID) }
 	answerPage := func() {
 		if q.now = q.env.Now(); page != nil {
-			q.finishCall(*page, nil)
-		} else if q.continueCall(err) {
-			q.continueSources()
+			q.detectRereads(page)
+			q.finishRead(*page, nil)
+		} else if q.continueRead(d, err) {
+			q.startRound()
 		}
 	}
-	if d.eventCount < minBulkPageEvents {
+	if d.eventCount < minBulkPageEvents && d.byteCount < minBulkPageBytes {
 		buildPage()
 		answerPage()
 	} else {
 		q.env.RunInBackground(func() { bulk.Run(buildPage) }, answerPage)
+	}
+}
+
+// continueRead reports whether d goes on after a step that ended with err, which may be nil.
+func (q *pageQuery) continueRead(d *pageDraft, err *dcb.Error) bool {
+	switch {
+	case q.draft != d:
+	case len(q.joined) == 0 && q.hasCallEnded():
+		q.finishRead(dcb.ReadPage{}, backend.ErrCallEnded)
+	case err == errMapChanged && q.now-q.startedAt < replicaTimeout:
+		q.startDraft()
+	case err != nil:
+		q.finishRead(dcb.ReadPage{}, err)
+	default:
+		return true
+	}
+	return false
+}
+
+// countCalls implements lookupOwner.
+func (q *pageQuery) countCalls() int {
+	if q.isFinished || len(q.joined) == 0 && q.hasCallEnded() {
+		return 0
+	}
+	return 1 + len(q.joined)
+}
+
+func (q *pageQuery) sendRequest(s *source) {
+	d, request, class := q.draft, s.request, readClass
+	if request.Through-request.After > maxShortSpan && request.MaxEvents > maxShortSpan &&
+		(len(request.Tags) == 0 || q.frequencies.getMinCount(protocol.Fingerprint(request.Tags[0])) > maxShortSpan) {
+		class = longClass
+	}
+	d.pendingCount++
+	q.requestEvents(&request, s.set, class, func(reply *protocol.EventReply, err *dcb.Error) {
+		switch {
+		case !q.continueRead(d, err):
+		case reply.Status == protocol.LookupTooCommon:
+			q.chooseRarerTag(s)
+		default:
+			q.recordMatches(s, reply)
+			d.addReply(s, reply)
+			q.advanceRead()
+		}
+	}).owner = q
+}
+
+func (q *pageQuery) chooseRarerTag(s *source) {
+	d := q.draft
+	q.countTags([]protocol.Item{s.item.Item}, d.head, func() bool { return q.continueRead(d, nil) }, func(choices []tagChoice, err *dcb.Error) {
+		if q.continueRead(d, err) {
+			q.selectTag(s, choices[0])
+			d.unsent, d.pendingCount = append(d.unsent, s), d.pendingCount-1
+			q.advanceRead()
+		}
+	})
+}
+
+// recordMatches tells the other stages what reply shows of its item.
+func (q *pageQuery) recordMatches(s *source, reply *protocol.EventReply) {
+	events := reply.Events
+	if len(events) > 0 && len(q.contended.items) > 0 {
+		q.contended.recordReadMatch(s.item.Item, max(events[0].Position, events[len(events)-1].Position))
+	}
+	if tags := s.item.Tags; len(tags) == 1 && len(events) > maxShortSpan && uint64(len(events)) > q.frequencies.getMinCount(tags[0]) {
+		q.frequencies.recordCount(tags[0], uint64(len(events)))
 	}
 }

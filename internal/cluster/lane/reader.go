@@ -1,7 +1,6 @@
 package lane
 
 import (
-	"context"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -16,7 +15,10 @@ type reader struct {
 	*laneContext
 	lookups     *lookupTable
 	heads       headQueue
+	contended   *contentionTable
 	frequencies tagFrequencies
+	running     runningReads
+	rereads     []*rereadQueue
 }
 
 // query is a read, a count or a key lookup.
@@ -43,7 +45,7 @@ func (q *queryCall[Request, Result]) awaitHead(handleHead func(uint64)) {
 
 // continueCall reports whether the call goes on after a step that ended with err, which may be nil.
 func (q *queryCall[Request, Result]) continueCall(err *dcb.Error) bool {
-	if err == nil && (q.call.Timeout != 0 && q.now-q.startedAt >= q.call.Timeout || hasContextEnded(q.call.Context)) {
+	if err == nil && q.hasCallEnded() {
 		err = backend.ErrCallEnded
 	}
 	if err != nil {
@@ -52,7 +54,9 @@ func (q *queryCall[Request, Result]) continueCall(err *dcb.Error) bool {
 	return !q.isFinished
 }
 
-func hasContextEnded(ctx context.Context) bool { return ctx != nil && ctx.Err() != nil }
+func (q *queryCall[Request, Result]) hasCallEnded() bool {
+	return q.call.Timeout != 0 && q.now-q.startedAt >= q.call.Timeout || q.call.Context != nil && q.call.Context.Err() != nil
+}
 
 func (q *queryCall[Request, Result]) finishCall(result Result, err *dcb.Error) {
 	if q.isFinished {
@@ -90,12 +94,14 @@ func (r *reader) findKeyUse(key protocol.Fingerprint, through uint64, timeoutAt 
 }
 
 // requestEvents sets the ID of request, and sends it with the next epoch.
-func (r *reader) requestEvents(request *protocol.EventRequest, set *replicaSet, class lookupClass, done func(*protocol.EventReply, *dcb.Error)) {
+func (r *reader) requestEvents(request *protocol.EventRequest, set *replicaSet, class lookupClass, done func(*protocol.EventReply, *dcb.Error)) *lookup {
 	request.ID = r.lookups.takeID()
-	r.lookups.queueLookup(&lookup{request: request, id: request.ID, set: set, layoutVersion: r.topology.layoutVersion, class: class, done: func(message protocol.Message, err *dcb.Error) {
+	l := &lookup{request: request, id: request.ID, set: set, layoutVersion: r.topology.layoutVersion, class: class, done: func(message protocol.Message, err *dcb.Error) {
 		reply, _ := message.(*protocol.EventReply)
 		done(reply, err)
-	}})
+	}}
+	r.lookups.queueLookup(l)
+	return l
 }
 
 func decodeKeyUse(reply *protocol.EventReply) (keyUse, *dcb.Error) {

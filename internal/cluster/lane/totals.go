@@ -151,7 +151,7 @@ func (r *reader) addTotals(q *totalQuery, parts []totalPart, results []protocol.
 		case !result.IsDeclined && result.Resume == 0:
 		case isLong:
 			rest = append(rest, part)
-		case part.isCounted:
+		case part.isCounted || len(q.totals[part.index].item.Tags) < 2:
 			long = append(long, part)
 		default:
 			uncounted = append(uncounted, part)

@@ -78,6 +78,8 @@ type EventRequest struct {
 	// MaxEvents and MaxBytes, unless 0, end the reply after the append that reaches them.
 	// Without tags, MaxBytes counts compressed bytes.
 	MaxEvents, MaxBytes uint32
+	// IsStrict lets a reply stop before the event that would exceed MaxBytes, even inside an append or without progress.
+	IsStrict bool
 	// Types, unless empty, selects the events with one of them.
 	Types []format.Fingerprint
 	// Tags, unless empty, selects the events with all of them. The node hosts the partition of the first.
@@ -102,6 +104,8 @@ type EventReply struct {
 	// of its appends. Without tags it ends between two appends. With tags it may end inside one, after its last match.
 	Status  LookupStatus
 	Covered uint64
+	// NextEventBytes, unless 0, is the size of the event before which IsStrict has stopped the reply.
+	NextEventBytes uint32
 	// Chunks may hold further items.
 	Chunks []format.Chunk
 	// Events is in the direction of the read.

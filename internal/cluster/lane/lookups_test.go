@@ -1,0 +1,179 @@
+package lane
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/machine"
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
+)
+
+func TestSilentReplicaIsHedgedEarlyAndAvoidedUntilItAnswers(t *testing.T) {
+	h := newHarness(t)
+	h.submitAppend(newRequest("k", "x"))
+	h.acknowledgePrepares("b", "c")
+	require.Equal(t, []protocol.NodeID{"a"}, h.takeCheckTargets())
+	h.advanceTime(minHedgeDelays[checkClass])
+	require.Equal(t, 1, h.answerChecks(initialHead))
+	h.takeCommitBatch()
+
+	for range 4 {
+		h.advanceTime(avoidDuration / 2)
+		h.submitAppend(newRequest("", "x"))
+		h.acknowledgePrepares("b", "c")
+	}
+	h.submitAppend(newRequest("while silent", "x"))
+	require.NotContains(t, h.takeCheckTargets(), protocol.NodeID("a"))
+
+	h.acknowledgePrepares("a")
+	h.submitAppend(newRequest("after the answer", "x"))
+	require.Equal(t, []protocol.NodeID{"a"}, h.takeCheckTargets())
+}
+
+func TestAnsweringReplicaIsAvoidedOnlyAfterItLostToAHedge(t *testing.T) {
+	h := newHarness(t)
+	h.submitAppend(newRequest("k", "x"))
+	h.acknowledgePrepares("a", "b", "c")
+	h.takeCheckTargets()
+	h.advanceTime(machine.TickInterval)
+	require.Empty(t, h.takeCheckTargets())
+	h.advanceTime(machine.TickInterval)
+	require.True(t, h.lane.lookups.isPreferred(h.lane.topology.peers["a"]))
+	require.Equal(t, 1, h.answerChecks(initialHead))
+
+	h.submitAppend(newRequest("next", "x"))
+	require.NotContains(t, h.takeCheckTargets(), protocol.NodeID("a"))
+}
+
+func TestReplicaThatIsCatchingUpGetsNoLookups(t *testing.T) {
+	for _, status := range []protocol.PrepareStatus{protocol.PrepareNotReady, protocol.PrepareStored} {
+		h := newHarness(t)
+		h.deliverMessage("a", &protocol.EpochReply{HasAcknowledgment: true, Status: status})
+		h.advanceTime(avoidDuration)
+		require.True(t, h.lane.lookups.isPreferred(h.lane.topology.peers["a"]))
+
+		h.deliverMessage("a", &protocol.EpochReply{HasAcknowledgment: true, Status: status})
+		h.submitAppend(newRequest("k", "x"))
+		targets := h.takeCheckTargets()
+		require.NotEmpty(t, targets)
+		require.NotContains(t, targets, protocol.NodeID("a"))
+	}
+}
+
+// answerLate submits an append, and answers its lookups after delay. It returns their targets.
+func (h *harness) answerLate(delay time.Duration) (targets []protocol.NodeID) {
+	h.submitAppend(newRequest(fmt.Sprint(h.env.Now()), "x"))
+	h.acknowledgePrepares("a", "b", "c")
+	h.advanceTime(delay)
+	h.sortRequests()
+	for _, sent := range h.checks {
+		targets = append(targets, sent.To.Node)
+	}
+	h.answerChecks(initialHead)
+	return targets
+}
+
+func TestUsualLatencyCausesNoHedge(t *testing.T) {
+	const latency = 40 * time.Millisecond
+	h := newHarness(t)
+	require.Greater(t, len(h.answerLate(latency)), 1)
+	for range 5 {
+		require.Len(t, h.answerLate(latency), 1)
+	}
+	require.Len(t, h.answerLate(4*latency), 2)
+}
+
+func TestReplicaWithFastPreparesAndSlowLookupsLosesItsRank(t *testing.T) {
+	h := newHarnessOn(t, "gateway")
+	slow := h.answerLate(sweepInterval)[0]
+	h.advanceTime(sweepInterval)
+	require.NotContains(t, h.answerLate(0), slow)
+}
+
+func TestSaturatedReplicaSetGetsNoEarlyHedges(t *testing.T) {
+	h := newHarness(t)
+	h.submitAppend(newRequest("k", "x"))
+	h.acknowledgePrepares("a", "b", "c")
+	require.Equal(t, []protocol.NodeID{"a"}, h.takeCheckTargets())
+	h.lane.topology.peers["b"].RecordLatency(time.Second)
+	h.lane.topology.peers["c"].isDown = true
+	h.advanceTime(maxHedgeDelays[checkClass] - machine.TickInterval)
+	require.Empty(t, h.takeCheckTargets())
+	h.advanceTime(maxHedgeDelays[checkClass] / 2)
+	require.Len(t, h.takeCheckTargets(), 1, "the lookup may be lost")
+}
+
+func TestLookupsGoToTheFastestReplica(t *testing.T) {
+	h := newHarnessOn(t, "gateway")
+	for range 4 {
+		h.submitAppend(newRequest(fmt.Sprint("key whose lookup stays unanswered ", h.env.Time), "x"))
+		prepares := h.takePrepares()
+		h.answerPrepare(prepares[2], protocol.PrepareStored)
+		h.env.Time += 10 * time.Millisecond
+		h.answerPrepare(prepares[0], protocol.PrepareStored)
+		h.answerPrepare(prepares[1], protocol.PrepareStored)
+	}
+	h.lane.topology.rankPeers(h.env.Random())
+	require.EqualValues(t, "c", h.lane.topology.sets[0].peers[0].address.Node)
+}
+
+func TestBulkReadIsHedgedLate(t *testing.T) {
+	h := newHarness(t)
+	read := h.startRead(dcb.ReadRequest{}, 0)
+	h.answerHeads(initialHead + 1024)
+	h.env.Sent = nil
+	h.advanceTime(minHedgeDelays[longClass] / 2)
+	require.Zero(t, h.answerHistory(0))
+	h.advanceTime(minHedgeDelays[longClass] / 2)
+	require.NotZero(t, h.answerHistory(0))
+	require.True(t, read.isDone())
+}
+
+// See journal/bug-reads-of-lost-partition-delay-other-calls.md.
+func TestReadOfALostPartitionEndsBeforeItsTimeout(t *testing.T) {
+	h := newHarness(t)
+	h.setDownNodes("a", "b", "c")
+	read := h.startRead(dcb.ReadRequest{}, 0)
+	h.answerHeads(initialHead)
+	h.advanceTime(replicaTimeout / 3)
+	var checkError error
+	if !read.isDone() {
+		checkError = errors.New("the read is still running")
+	}
+	knownbug.Expect(t, "still running", checkError)
+}
+
+func TestFewReadsWaitForALostPartitionAfterOneTimeout(t *testing.T) {
+	const readCount = 100
+	h := newHarnessOn(t, "gateway")
+	countWaitingReads := func(distinctCount int) int {
+		var reads []*outcome[dcb.ReadPage]
+		for index := range readCount {
+			reads = append(reads, h.startRead(dcb.ReadRequest{After: uint64(index % distinctCount), Head: initialHead}, 0))
+		}
+		h.advanceTime(replicaTimeout / 3)
+		waiting := slices.DeleteFunc(slices.Clone(reads), func(read *outcome[dcb.ReadPage]) bool { return read.isDone() })
+		h.advanceTime(2 * replicaTimeout)
+		for _, read := range reads {
+			require.ErrorContains(t, read.err, "no current replica of partition 0")
+		}
+		return len(waiting)
+	}
+	h.setDownNodes("a", "b", "c")
+	require.Equal(t, readCount, countWaitingReads(readCount), "no request has timed out, so the replicas may be restarting")
+	require.Equal(t, maxLateLookups, countWaitingReads(readCount))
+	require.Zero(t, countWaitingReads(1), "equal reads share a lookup")
+	h.setDownNodes("a", "b")
+	require.Equal(t, readCount, countWaitingReads(readCount), "a replica has registered again")
+	h.setDownNodes("a", "b", "c")
+	require.Equal(t, maxLateLookups, countWaitingReads(readCount))
+	h.deliverMessage("c", &protocol.EventReply{})
+	require.Equal(t, readCount, countWaitingReads(readCount), "a replica answers although it is marked down")
+}

@@ -1,0 +1,136 @@
+package lane
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/machine"
+)
+
+func TestOnlyIdenticalReadsShareALookup(t *testing.T) {
+	for name, change := range map[string]func(*dcb.ReadRequest){
+		"identical": nil,
+		"head":      func(r *dcb.ReadRequest) { r.Head -= runningReadSlots },
+		"after":     func(r *dcb.ReadRequest) { r.After = 1 },
+		"itemAfter": func(r *dcb.ReadRequest) { r.ItemAfter = []uint64{runningReadSlots} },
+		"before":    func(r *dcb.ReadRequest) { r.Before = 600 },
+		"backwards": func(r *dcb.ReadRequest) { r.Backwards = true },
+		"limit":     func(r *dcb.ReadRequest) { r.Limit = 5 },
+		"group":     func(r *dcb.ReadRequest) { r.Group = &dcb.Group{TagPrefix: "x", MemberCount: 2} },
+		"types":     func(r *dcb.ReadRequest) { r.Query.Items = []dcb.QueryItem{{Types: []string{"T"}, Tags: []string{"x"}}} },
+	} {
+		h := newHarness(t)
+		request, expectedLookupCount := dcb.ReadRequest{Query: newTagQuery("x"), Head: initialHead}, 1
+		first := h.startRead(request, 0)
+		if change != nil {
+			change(&request)
+			expectedLookupCount++
+		}
+		second := h.startRead(request, 0)
+		require.Equal(t, expectedLookupCount, h.answerHistory(2), name)
+		require.True(t, first.isDone() && second.isDone(), name)
+		require.Zero(t, h.lane.reader.running, name)
+		if change == nil {
+			require.Equal(t, first.result.Events, second.result.Events)
+			require.NotSame(t, &first.result.Events[0], &second.result.Events[0])
+		}
+	}
+}
+
+func TestCanceledReadStopsUnlessAnotherHasJoinedIt(t *testing.T) {
+	for _, isJoined := range []bool{false, true} {
+		h := newHarness(t)
+		ctx, cancel := context.WithCancel(t.Context())
+		var canceled outcome[dcb.ReadPage]
+		calls := []backend.ReadCall{{Request: &dcb.ReadRequest{Head: initialHead}, Done: canceled.recordResult, Context: ctx}}
+		if h.backend.SubmitReads(calls); isJoined {
+			h.startRead(*calls[0].Request, 0)
+		}
+		cancel()
+		h.advanceTime(time.Second)
+		require.Equal(t, !isJoined, canceled.isDone())
+	}
+}
+
+const rereadLength = 256
+
+// startRereads makes the tag x contended, and reads its history once.
+func (h *harness) startRereads() (reread dcb.ReadRequest) {
+	h.submitAppend(newConditionalRequest("x", initialHead))
+	h.acknowledgePrepares("a", "b", "c")
+	h.decideBatch(h.takeCommitBatch(), protocol.Verdict{Code: protocol.VerdictGuardFailed, Position: initialHead + 1})
+	reread.Query = newTagQuery("x")
+	h.startRead(reread, 0)
+	h.answerHeads(initialHead + 1)
+	h.answerHistory(rereadLength)
+	return reread
+}
+
+func TestRereadsOfAContendedItemRunInTurnAtFreshHeads(t *testing.T) {
+	const turnLength = turnEventCount / rereadLength
+	h := newHarness(t)
+	reread := h.startRereads()
+	reads := []*outcome[dcb.ReadPage]{h.startRead(reread, 0)}
+	var smallReads []*outcome[dcb.ReadPage]
+	for range maxWaitingRereads + 1 {
+		smallReads = append(smallReads, h.startRead(reread, 1000))
+	}
+	for range 4 * turnLength {
+		reads = append(reads, h.startRead(reread, 0))
+	}
+	require.Equal(t, dcb.CodeOverloaded, dcb.GetCode(smallReads[maxWaitingRereads].err))
+	for turn := range 2 {
+		head, read := uint64(initialHead+2+turn), reads[turn*turnLength]
+		h.answerHeads(head)
+		require.Equal(t, 1, h.answerHistory(rereadLength))
+		require.Equal(t, head, read.result.Position)
+	}
+
+	incremental := h.startRead(dcb.ReadRequest{Query: reread.Query, After: 1}, 0)
+	for range 2 {
+		h.answerHeads(initialHead + 5)
+		h.answerHistory(rereadLength)
+	}
+	require.Len(t, incremental.result.Events, rereadLength-1)
+	require.False(t, reads[len(reads)-1].isDone())
+	require.False(t, smallReads[0].isDone(), "reads with a full page go first")
+
+	h.advanceTime(contentionTimeout + machine.MaxIdleDuration)
+	h.answerHeads(initialHead + 5)
+	h.answerHistory(rereadLength)
+	require.Len(t, reads[len(reads)-1].result.Events, rereadLength)
+	require.Empty(t, h.lane.reader.rereads)
+}
+
+func TestReadThatNeedsALostPartitionTakesNoTurn(t *testing.T) {
+	h := newHarness(t)
+	reread := h.startRereads()
+	sets := []string{"d", "d"}
+	partition := h.clusterMap.Hasher.HashTag("x").High % 2
+	sets[partition] = "abc"
+	h.setReplicas(sets...)
+	h.setDownNodes("d")
+	lostTag := h.findName(h.clusterMap.Hasher.HashTag, "", protocol.PartitionID(1-partition))
+	h.startRead(dcb.ReadRequest{Query: dcb.Query{Items: []dcb.QueryItem{reread.Query.Items[0], {Tags: []string{lostTag}}}}}, 0)
+	h.startRead(reread, 0)
+	require.Empty(t, h.lane.reader.rereads[0].waiting)
+	require.Len(t, h.lane.reader.rereads[0].running.items, 1)
+}
+
+func TestReadTellsTheContentionTableItsLatestMatch(t *testing.T) {
+	h := newHarness(t)
+	h.startRereads()
+	h.startRead(dcb.ReadRequest{Query: newTagQuery("x"), After: initialHead}, 0)
+	h.answerHeads(initialHead + 9)
+	h.answerHistory(initialHead + 7)
+	for _, item := range h.lane.contended.items {
+		require.EqualValues(t, initialHead+7, item.lastMatch)
+	}
+	require.Len(t, h.lane.contended.items, 1)
+}
