@@ -3,6 +3,7 @@ package conversion
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"syscall"
@@ -295,4 +296,25 @@ func TestOnlyReplicaThatLacksTrimmedCommitsKeepsItsFiles(t *testing.T) {
 	n.trimmed, n.feed = n.head, [4][]protocol.Commit{}
 	require.ErrorContains(t, n.startStore(0), "records of partition 0 that follow position 6")
 	require.True(t, n.hasPath(oldPath))
+}
+
+// Data formats 1 and 2 stored only the ranges.
+func TestEntryWithoutAPointHasReachedItsAppliedPosition(t *testing.T) {
+	written := appliedBatch{ranges: []appliedRange{{positionRange: positionRange{0, 7}}, {partition: 1, positionRange: positionRange{0, 5}}}}
+	encoded := protocol.Encode(nil, (*rangeList)(&written.ranges))
+	batch := decodeBatch(recordlog.Entry{Kind: kindApplied, Payload: encoded})
+	require.Equal(t, protocol.HistoryPoint{Position: 7, Timestamp: math.MaxInt64}, batch.history.reached)
+}
+
+type rangeList []appliedRange
+
+func (l *rangeList) Code(c *protocol.Codec) { protocol.CodeSlice(c, l, (*appliedRange).Code) }
+
+func TestSegmentThatWasAlreadyMissingIsDamage(t *testing.T) {
+	n := newFixtureNode(t, "a", "b", "c")
+	require.NoError(t, n.mountDisk().Remove(n.listPaths(oldPath + "/log")[0]))
+	require.NoError(t, n.startStore(0))
+	n.requireRefusal(0, fixtureHead)
+	require.False(t, n.store.GetHealth().Ready)
+	require.True(t, n.hasPath("/replica/converted-damaged"))
 }
