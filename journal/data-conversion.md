@@ -53,7 +53,7 @@ A backup of the on-sale store took 7.9 s, and its restore 10.4 s, in single runs
 
 `go run ./scripts/checkupgrade -old BINARY -new BINARY -nodes N [-kill] [-fault KIND]` stops a released cluster under load, and starts both binaries on copies of its data. It compares
 the logs with keys and results, checks reads, totals and resends against the log, and repeats that after an emptied node has copied converted blocks.
-It passed for each of the five releases on 1, 3 and 7 nodes, after SIGTERM and after SIGKILL, and in further runs with an old or an empty disk, a joining node, and kills during the first start.
+It passed for each of the five releases on 1, 3 and 7 nodes, after SIGTERM and after SIGKILL, and in further runs with an old or an empty disk, a joining node, flipped bits on every node, damaged runs, and kills during the first start.
 It found one bug outside the conversion: a read of whole appends across two chains reordered a header and its event.
 
 The package's tests end the process before each change of the simulated disk, with and without a power loss. Mutations showed that two assertions took a range that was served as empty for a refused one.

@@ -159,7 +159,7 @@ func TestFeedContradictsTwoReplicasWithTheSameLostCommit(t *testing.T) {
 
 // In each case node c stays absent, and the feed is trimmed beyond the first commits.
 func TestUpgradeWithoutLostCommitsNeedsNoThirdReplica(t *testing.T) {
-	for _, peerState := range []string{"current", "lagging", "stuck", "empty", "drained"} {
+	for _, peerState := range []string{"current", "lagging", "stuck", "empty", "damaged", "drained"} {
 		t.Run(peerState, func(t *testing.T) {
 			c := newUpgradedCluster(t)
 			c.trimmed[0] = 12
@@ -181,4 +181,12 @@ func TestUpgradeWithoutLostCommitsNeedsNoThirdReplica(t *testing.T) {
 			c.waitUntilReady(0)
 		})
 	}
+}
+
+func TestReplicasThatEachLackAnotherImportedAppendRepairEachOther(t *testing.T) {
+	c := newUpgradedCluster(t)
+	c.config.MaxTransferBytes, c.trimmed[0] = 0, c.head
+	c.upgradeNodes(importedHistory{applied: c.committed, lostIndex: 3}, importedHistory{applied: c.committed, lostIndex: 4}, importedHistory{applied: c.committed, lostIndex: 9})
+	c.waitUntilReady(0, 1, 2)
+	c.requireWholeHistory()
 }
