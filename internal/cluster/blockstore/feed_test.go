@@ -194,3 +194,24 @@ func TestIdleNodeNeedsNoTicks(t *testing.T) {
 	n.store.Flush()
 	require.Zero(t, n.store.GetIdleDuration())
 }
+
+func TestResultsWaitForTheAcknowledgmentButNotForAStalledDisk(t *testing.T) {
+	for _, isDiskStalled := range []bool{false, true} {
+		c := newTestCluster(t, 1)
+		c.waitUntilCurrent()
+		n := c.nodes[0]
+		epoch := &modelEpoch{lease: 1, appends: []*modelAppend{c.drawAppend(1)}}
+		n.store.Step(laneAddress, &protocol.EpochRequest{Block: c.buildBlock(epoch, hostedPartitions), Keys: []format.Fingerprint{{}}})
+		n.store.Flush()
+		require.Empty(t, machinetest.TakeMessages[*protocol.EpochReply](n.env))
+		if isDiskStalled {
+			n.env.Time += n.store.writer.getGroupInterval() + maxReplyDelay
+		} else {
+			n.env.CompleteTasks()
+		}
+		n.store.Flush()
+		replies := machinetest.TakeMessages[*protocol.EpochReply](n.env)
+		require.Len(t, replies, 1)
+		require.Equal(t, [2]bool{!isDiskStalled, true}, [2]bool{replies[0].Message.HasAcknowledgment, replies[0].Message.HasResults})
+	}
+}

@@ -214,7 +214,9 @@ func TestStalledPartitionKeepsTheBlocksThatItHasAcknowledged(t *testing.T) {
 		c.runLoad(50, func() {})
 		c.runUntil("an epoch has not committed", func() bool { return len(c.epochs) == 0 })
 		c.nodes[1].isIsolated, c.writable, c.nodes[0].store.config.MaxPendingCommits = true, protocol.PartitionSet{0b110}, 500
-		if c.runLoad(1000, func() {}); shouldRestart {
+		n, stalledAddress := c.nodes[0], c.nodes[0].store.log.GetEnd()
+		c.runLoadUntil("the stalled group holds back the replay", func() bool { return n.store.prepared.getFirstAddress() > stalledAddress })
+		if c.runLoad(100, func() {}); shouldRestart {
 			c.restartAfterPowerLoss(0)
 			c.runLoad(300, func() {})
 		}

@@ -105,7 +105,7 @@ func (x *indexer) canLookUp(partitions protocol.PartitionSet) bool {
 func (x *indexer) dropUnhostedPartitions() {
 	x.lagging = intersectSets(x.lagging, x.hosted)
 	for id := range x.view.Map.Partitions {
-		if !x.hosted.Contains(protocol.PartitionID(id)) && x.index.GetAppliedPosition(id) > 0 {
+		if !x.hosted.Contains(protocol.PartitionID(id)) && (x.index.GetAppliedPosition(id) > 0 || x.index.GetDamage(id) != nil) {
 			x.index.DropPartition(id)
 			x.dropCount++
 		}

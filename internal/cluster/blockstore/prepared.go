@@ -19,6 +19,8 @@ const maxSpareBlockCount = 1024
 type preparedBlock struct {
 	format.Columns
 	extent logExtent
+	// firstAddress is that of extent before the block was logged again.
+	firstAddress uint64
 	// isCopy is set for a block from a peer that the node has not acknowledged, and so may drop.
 	isCopy bool
 	// appliedRowCount counts a row once for each group.
@@ -110,6 +112,7 @@ func (l *leaseBlocks) countThrough(sequence uint64) int {
 }
 
 func (t *preparedTable) insertBlock(block *preparedBlock) {
+	block.firstAddress = block.extent.address
 	lease := t.leases[protocol.LeaseID(block.Lease)]
 	if lease == nil {
 		lease = new(leaseBlocks)
@@ -166,7 +169,7 @@ func (t *preparedTable) applyFences(fences *protocol.Fences) {
 	hasDroppedRows := false
 	t.dropBlocks(func(block *preparedBlock) bool {
 		isSettled := isFenced(block, &t.fences) && !slices.ContainsFunc(t.groups, func(g *group) bool {
-			return hasIntersection(g.partitions, block.Partitions) && !isFenced(block, &g.fences) && (block.isCopy || block.extent.address < g.retainedEnd || t.isRetaining(g))
+			return hasIntersection(g.partitions, block.Partitions) && !isFenced(block, &g.fences) && (block.isCopy || block.firstAddress < g.retainedEnd || t.isRetaining(g))
 		})
 		hasDroppedRows = hasDroppedRows || isSettled && !block.isCopy && block.appliedRowCount < len(block.Rows)
 		return isSettled

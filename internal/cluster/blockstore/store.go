@@ -18,6 +18,7 @@ type Store struct {
 	node
 	writer      logWriter
 	prepared    preparedTable
+	retainer    blockRetainer
 	directory   directory
 	indexer     indexer
 	reindexer   reindexer
@@ -51,6 +52,7 @@ func New(env machine.Environment, config Config) (*Store, error) {
 	s.writer = logWriter{node: shared}
 	s.prepared = preparedTable{node: shared, leases: map[protocol.LeaseID]*leaseBlocks{}}
 	s.directory = directory{node: shared, prepared: &s.prepared, garbageFrom: maxAddress}
+	s.retainer = blockRetainer{node: shared, prepared: &s.prepared, writer: &s.writer}
 	s.indexer = indexer{node: shared}
 	s.reindexer = reindexer{node: shared, directory: &s.directory, indexer: &s.indexer}
 	s.table = groupTable{node: shared, directory: &s.directory, indexer: &s.indexer}
@@ -142,6 +144,7 @@ func (s *Store) Flush() {
 	s.applier.applyPending()
 	s.writer.laneCount = s.prepared.activeLeaseCount
 	s.fetcher.fetchMissing()
+	s.retainer.relogOldBlocks()
 	s.epochs.answerRequests()
 	s.reads.startReads()
 	s.comparer.advanceComparisons()

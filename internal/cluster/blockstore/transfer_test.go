@@ -61,24 +61,11 @@ func TestNodeWithAGapInAllPartitionsLogsNoBlocks(t *testing.T) {
 func TestCopyOverASlowLinkAcceptsLateRepliesAndRepeatsFew(t *testing.T) {
 	const bytesPerSecond = 32 << 10
 	c, blockBytes := startClusterWithEmptyNode(t)
-	var queue []testMessage
-	var arrivals []time.Duration
-	var freeAt time.Duration
-	sendOverLink := func(next testMessage) bool {
-		if reply, isReply := next.message.(*protocol.SpanReply); isReply {
-			freeAt = max(freeAt, c.now) + time.Duration(len(slices.Concat(reply.Blocks...)))*time.Second/bytesPerSecond
-			queue, arrivals = append(queue, next), append(arrivals, freeAt+2*minFetchTimeout)
-			return false
-		}
-		return true
-	}
-	for deadline := c.now + 3*time.Duration(blockBytes)*time.Second/bytesPerSecond; !c.nodes[0].store.GetHealth().Ready; c.runRound() {
-		require.Less(t, c.now, deadline)
-		for c.filterMessage = nil; len(queue) > 0 && arrivals[0] <= c.now; queue, arrivals = queue[1:], arrivals[1:] {
-			c.deliverMessage(queue[0])
-		}
-		c.filterMessage = sendOverLink
-	}
+	link := new(slowLink)
+	c.runOverSlowLinks(map[protocol.NodeID]*slowLink{"b": link, "c": link}, 3*time.Duration(blockBytes)*time.Second/bytesPerSecond,
+		func(_ *slowLink, reply *protocol.SpanReply) (time.Duration, bool) {
+			return time.Duration(countBlockBytes(reply)) * time.Second / bytesPerSecond, true
+		})
 }
 
 func TestCopyPausesForBusyPeersButOvertakesTheHead(t *testing.T) {
@@ -141,5 +128,58 @@ func TestReplacedRangeSupersedesTheOldSpansAlsoAfterARestart(t *testing.T) {
 			require.GreaterOrEqual(t, slices.Concat(next.pages, next.spans)[0].extent.address, logEnd)
 		}
 		c.restartAfterPowerLoss(0)
+	}
+}
+
+func TestLargeAppendsCrossASlowLinkAtItsRate(t *testing.T) {
+	const epochCount, appendDuration = 4, 4 * maxFetchDelay
+	c := newTestCluster(t, 1)
+	c.waitUntilCurrent()
+	c.nodes[0].isIsolated = true
+	for range epochCount {
+		c.startEpoch()
+		c.runUntil("an epoch has not committed", func() bool { return len(c.epochs) == 0 })
+	}
+	c.runFor(2 * progressInterval)
+	c.config.MaxTransferBytes, c.nodes[0].isIsolated = 1, false
+	c.restartAfterPowerLoss(0)
+	// Each peer has its own link, on which the first reply with a block is lost.
+	links := map[protocol.NodeID]*slowLink{"b": {}, "c": {}}
+	c.runOverSlowLinks(links, time.Duration(len(c.committed)+2)*appendDuration, func(link *slowLink, reply *protocol.SpanReply) (time.Duration, bool) {
+		link.blockCount += len(reply.Blocks)
+		return time.Duration(reply.Commits.Count) * appendDuration, len(reply.Blocks) == 0 || link.blockCount > len(reply.Blocks)
+	})
+}
+
+// slowLink delivers replies in order.
+type slowLink struct {
+	queue      []testMessage
+	arrivals   []time.Duration
+	freeAt     time.Duration
+	blockCount int
+}
+
+// runOverSlowLinks requires that node a is ready within timeout. transmit returns the time for which a reply occupies the link of its sender.
+func (c *testCluster) runOverSlowLinks(links map[protocol.NodeID]*slowLink, timeout time.Duration, transmit func(*slowLink, *protocol.SpanReply) (duration time.Duration, isDelivered bool)) {
+	sendOverLink := func(next testMessage) bool {
+		reply, isReply := next.message.(*protocol.SpanReply)
+		if link := links[next.from.Node]; isReply && link != nil {
+			if duration, isDelivered := transmit(link, reply); isDelivered {
+				link.freeAt = max(link.freeAt, c.now) + duration
+				link.queue, link.arrivals = append(link.queue, next), append(link.arrivals, link.freeAt+2*minFetchTimeout)
+			}
+			return false
+		}
+		return true
+	}
+	for deadline := c.now + timeout; !c.nodes[0].store.GetHealth().Ready; c.runRound() {
+		require.Less(c.t, c.now, deadline)
+		c.filterMessage = nil
+		for _, link := range []*slowLink{links["b"], links["c"]} {
+			for ; len(link.queue) > 0 && link.arrivals[0] <= c.now; link.queue, link.arrivals = link.queue[1:], link.arrivals[1:] {
+				c.deliverMessage(link.queue[0])
+			}
+		}
+		c.filterMessage = sendOverLink
 	}
 }
