@@ -21,9 +21,9 @@ type blockRetainer struct {
 	prepared *preparedTable
 	writer   *logWriter
 
-	// checkedLogEnd is where the log ended when no block was old. Distances count from startLogEnd, because a start skips addresses.
-	checkedLogEnd, startLogEnd uint64
-	isReading                  bool
+	// checkedLogEnd is where the log ended when no block was old.
+	checkedLogEnd uint64
+	isReading     bool
 }
 
 // listOldBlocks returns them in order of address, except copies, which it drops.
@@ -34,8 +34,9 @@ func (r *blockRetainer) listOldBlocks() (blocks []*preparedBlock) {
 			blocks, distance = append(blocks, block), distance+uint64(block.extent.length)
 		}
 	}
+	// The addresses that a start has skipped do not count.
 	isOld := func(block *preparedBlock) bool {
-		return max(block.extent.address, r.startLogEnd)+retentionFactor*distance < r.log.GetEnd()
+		return max(block.extent.address, r.log.GetStartAddress())+retentionFactor*distance < r.log.GetEnd()
 	}
 	blocks = slices.DeleteFunc(blocks, func(block *preparedBlock) bool { return block.isCopy || !isOld(block) })
 	r.prepared.dropBlocks(func(block *preparedBlock) bool { return block.isCopy && isOld(block) })
@@ -44,7 +45,6 @@ func (r *blockRetainer) listOldBlocks() (blocks []*preparedBlock) {
 }
 
 func (r *blockRetainer) relogOldBlocks() {
-	r.startLogEnd = cmp.Or(r.startLogEnd, r.log.GetEnd())
 	if r.isReading || r.log.GetEnd() < r.checkedLogEnd+uint64(r.config.SegmentBytes) || r.writer.isDiskFull() || r.writer.isBacklogged() {
 		return
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -279,4 +280,59 @@ func TestReportedCopySizeBoundsTheCopyAlsoAfterARestart(t *testing.T) {
 	c.runUntil("the learner has not caught up", func() bool { return c.getReportedPosition(learner.id, 0) == c.head })
 	require.Greater(t, reported, int64(learner.disk.MeasureBytes("/replica")))
 	require.Less(t, reported, int64(c.nodes[0].disk.MeasureBytes("/replica")/2))
+}
+
+// boundedFS reports the space that the files of a disk leave of capacityBytes.
+type boundedFS struct {
+	vfs.FS
+	disk          *disk.Disk
+	capacityBytes int
+}
+
+func (f boundedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: uint64(max(0, f.capacityBytes-f.disk.MeasureBytes("/")))}, nil
+}
+
+func TestLearnerStopsBeforeTheSpaceForAppends(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.runLoad(1000, func() {})
+	c.config.MaxTransferBytes = testTransferBytes
+	learner := c.addNode("e")
+	capacityBytes := 6 * c.config.SegmentBytes
+	learner.store.config.FS = boundedFS{learner.mount, learner.disk, capacityBytes}
+	c.startMove(1, "a", learner.id)
+	c.runLoad(1000, func() { require.False(t, learner.store.GetHealth().DiskFull) })
+	require.Positive(t, c.getReportedPosition(learner.id, 1))
+	require.Less(t, c.getReportedPosition(learner.id, 1), c.head/2)
+	require.Less(t, learner.report.SpareBytes, learner.report.Partitions[0].CopyBytes)
+}
+
+func TestSpaceOfACanceledCopyAndOfMovedPartitionsIsFreed(t *testing.T) {
+	c := startClusterWithTwoSets(t)
+	c.runLoad(600, func() {})
+	c.waitUntilCurrent()
+	n := c.nodes[1]
+	measureLog := func() int { return n.disk.MeasureBytes(n.store.getPath("log")) }
+	c.runFor(10 * time.Second)
+	ownBytes := measureLog()
+	// The node already stores many of these appends, for partition 0.
+	c.startMove(1, "e", n.id)
+	c.runUntil("the learner has not caught up", func() bool { return c.getReportedPosition(n.id, 1) == c.head })
+	copiedBytes := measureLog() - ownBytes
+	require.Positive(t, copiedBytes)
+	c.startMove(1, "", "")
+	c.runUntil("the canceled copy remains", func() bool { return measureLog() < ownBytes+copiedBytes/4 })
+	c.requireReplicasAnswer()
+
+	c.startMove(0, n.id, "e")
+	c.runUntil("the move has not ended", func() bool { return c.advanceMove(0) })
+	c.runUntil("the moved partition remains", func() bool { return measureLog() < ownBytes/4 })
+	c.requireReplicasAnswer()
+}
+
+func TestDirectoryOfAnotherClusterStopsTheNode(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.changeMap(func(next *protocol.ClusterMap) { next.ClusterID++ })
+	c.restartAfterPowerLoss(0)
+	require.ErrorContains(t, c.nodes[0].env.Failure, "belongs to another cluster")
 }
