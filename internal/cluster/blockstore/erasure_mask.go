@@ -67,11 +67,22 @@ func (m erasureMask) visitErasedItems(block *format.Columns, row *format.Row, po
 	}
 }
 
-// maskEvents points the erased items of reply, which answers request, to new chunks.
-func (m erasureMask) maskEvents(request *protocol.EventRequest, reply *protocol.EventReply) (err error) {
+// maskJob takes a job that answers request from a snapshot of the log, which must be no older than m.
+func (m erasureMask) maskJob(request *protocol.EventRequest, job readJob) readJob {
 	if len(m) == 0 {
-		return nil
+		return job
 	}
+	return func(reader *rangeReader) (*protocol.EventReply, error) {
+		reply, err := job(reader)
+		if err != nil {
+			return nil, err
+		}
+		return reply, m.maskEvents(request, reply)
+	}
+}
+
+// maskEvents points the erased items of reply to new chunks.
+func (m erasureMask) maskEvents(request *protocol.EventRequest, reply *protocol.EventReply) (err error) {
 	var writer format.ChunkWriter
 	var items []format.Item
 	decodedIndex := -1

@@ -139,7 +139,6 @@ func (q *readQueue) startRead(read waitingRead) {
 
 // searchIndex completes s, and reads its items. That is one task if they are few.
 func (q *readQueue) searchIndex(read waitingRead, s *indexSearch) {
-	var log *recordlog.Reader
 	var reply *protocol.EventReply
 	var err error
 	read.search = s
@@ -161,11 +160,11 @@ func (q *readQueue) searchIndex(read waitingRead, s *indexSearch) {
 		finishSearch(true)
 		return
 	}
-	log = q.log.NewSnapshot()
+	log, readItems := q.log.NewSnapshot(), q.erasures.getMask().maskJob(read.events, s.readItems)
 	q.pool.addTask(shortClass, readTask{receivedAt: read.receivedAt, work: 1, finish: finishSearch, run: func() {
 		if s.reader.Run(); s.reader.GetError() == nil {
 			if s.listMatches(); len(s.matches) <= q.config.MaxShortRead {
-				reply, err = runReadJob(log, s.readItems)
+				reply, err = runReadJob(log, readItems)
 			}
 		}
 	}})
@@ -176,6 +175,7 @@ func (q *readQueue) readLog(read waitingRead, work int, job readJob) {
 	var reply *protocol.EventReply
 	var err error
 	class, log := shortClass, q.log.NewSnapshot()
+	job = q.erasures.getMask().maskJob(read.events, job)
 	if work > q.config.MaxShortRead {
 		class = longClass
 	}

@@ -53,14 +53,20 @@ func newPageQuery(names *fingerprinter, call backend.ReadCall) query {
 	q.call = call
 	for index, queryItem := range translate.GetQueryItems(request.Query) {
 		item := readItem{names.hashItem(queryItem), translate.GetItemAfter(request.After, request.ItemAfter, index)}
-		merged := slices.IndexFunc(q.items, func(other readItem) bool { return len(item.Tags)+len(other.Tags) == 0 && other.after == item.after })
-		if merged < 0 {
-			q.items = append(q.items, item)
-		} else {
-			q.items[merged].Types = uniteNames(q.items[merged].Types, item.Types)
+		if q.addItem(item); request.Query.IncludesErasures && len(request.Query.Items) > 0 {
+			q.addItem(readItem{names.deriveErasureItem(item.Item), item.after})
 		}
 	}
 	return q
+}
+
+func (q *pageQuery) addItem(item readItem) {
+	merged := slices.IndexFunc(q.items, func(other readItem) bool { return len(item.Tags)+len(other.Tags) == 0 && other.after == item.after })
+	if merged < 0 {
+		q.items = append(q.items, item)
+	} else {
+		q.items[merged].Types = uniteNames(q.items[merged].Types, item.Types)
+	}
 }
 
 func uniteNames(names, added []protocol.Fingerprint) []protocol.Fingerprint {

@@ -10,6 +10,7 @@ import (
 )
 
 func init() {
+	canErase = true
 	newLane = func(env machine.Environment, config lane.Config) laneMachine {
 		return columnarLane{lane.New(env, config)}
 	}

@@ -1,0 +1,122 @@
+//go:build columnar
+
+package decide_test
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wildgate/tagstore/client/decide"
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/tagstoretest"
+)
+
+func parseAmount(event *dcb.Event) int {
+	amount, _ := strconv.Atoi(string(event.Data)) // An erased event has 0.
+	return amount
+}
+
+// newDonationDecider records, with each donation, the sums that it has seen for the campaign and for the donor in it.
+func newDonationDecider[State any](fold *decide.Fold[State], getSum func(State) int, hasTotal bool) decide.Decider[int, string] {
+	total := decide.NewTotal("Donated")
+	return decide.Decider[int, string]{
+		Name: "donate", Version: "1",
+		Query: func(amount int) []decide.Item {
+			items := []decide.Item{fold.Select("campaign"), fold.Select("campaign", formatDonor(amount))}
+			if hasTotal {
+				return append(items, total.Select("campaign"))
+			}
+			return items
+		},
+		Decide: func(amount int, states []decide.State) ([]dcb.Event, string, error) {
+			seen := fmt.Sprint(getSum(fold.Get(states[0])), getSum(fold.Get(states[1])))
+			return []dcb.Event{
+				{Type: "Donated", Tags: []string{"campaign", formatDonor(amount)}, Data: []byte(strconv.Itoa(amount))}, {Type: "Seen", Data: []byte(seen)},
+			}, seen, nil
+		},
+	}
+}
+
+func formatDonor(amount int) string { return fmt.Sprint("donor:", amount%7) }
+
+func TestNoDecisionCommitsOnErasedData(t *testing.T) {
+	sum := decide.NewFold(func(sum int, event *dcb.Event) int { return sum + parseAmount(event) }, "Donated")
+	amounts := decide.NewFold(func(amounts []int, event *dcb.Event) []int { return append(amounts, parseAmount(event)) }, "Donated")
+	keepSum := func(sum int) int { return sum }
+	addAmounts := func(amounts []int) (sum int) {
+		for _, amount := range amounts {
+			sum += amount
+		}
+		return sum
+	}
+	for name, decider := range map[string]decide.Decider[int, string]{
+		"value":                 newDonationDecider(sum, keepSum, false),
+		"state with references": newDonationDecider(amounts, addAmounts, false),
+		"beside a total":        newDonationDecider(sum, keepSum, true),
+	} {
+		for _, trustsPeers := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", TrustsPeers ", trustsPeers), func(t *testing.T) {
+				t.Parallel()
+				runDonations(t, decider, decide.Options{TrustsPeers: trustsPeers})
+			})
+		}
+	}
+}
+
+func runDonations(t *testing.T, decider decide.Decider[int, string], options decide.Options) {
+	const processCount, callerCount, callCount = 2, 4, 30
+	store := tagstoretest.Start(t)
+	var callers errgroup.Group
+	var handle *decide.Handle[int, string]
+	for process := range processCount {
+		own, err := decide.Register(store.Connect(t), decider, options)
+		require.NoError(t, err)
+		t.Cleanup(own.Close)
+		handle = own
+		for caller := range callerCount {
+			callers.Go(func() (err error) {
+				for call := 0; call < callCount && err == nil; call++ {
+					amount := 1 + (process*callerCount+caller)*callCount + call
+					if _, err = own.DecideWithKey(t.Context(), strconv.Itoa(amount), amount); err == nil && amount%11 == 1 {
+						query := dcb.Query{Items: []dcb.QueryItem{{Tags: []string{formatDonor(amount)}}}}
+						_, err = store.Client.Erase(t.Context(), dcb.EraseRequest{Query: query, Confirm: true})
+					}
+				}
+				return err
+			})
+		}
+	}
+	require.NoError(t, callers.Wait())
+
+	amountsByPosition := map[uint64]int{}
+	for amount := 1; amount <= processCount*callerCount*callCount; amount++ {
+		status, err := store.Client.LookupKey(t.Context(), dcb.KeyRequest{IdempotencyKey: strconv.Itoa(amount)})
+		require.NoError(t, err)
+		amountsByPosition[status.FirstPosition] = amount
+	}
+	page, err := store.Client.Read(t.Context(), dcb.ReadRequest{})
+	require.NoError(t, err)
+	campaignSum, donorSums := 0, map[string]int{}
+	for _, event := range page.Events {
+		if erasure, isTombstone := event.GetErasure(); isTombstone {
+			amount := amountsByPosition[erasure.Position]
+			campaignSum, amountsByPosition[erasure.Position] = campaignSum-amount, 0
+			donorSums[formatDonor(amount)] -= amount
+		} else if event.Type == "Seen" {
+			amount := amountsByPosition[event.Position-1]
+			require.Equal(t, fmt.Sprint(campaignSum, donorSums[formatDonor(amount)]), string(event.Data), "the decision at position %d", event.Position-1)
+			campaignSum += amount
+			donorSums[formatDonor(amount)] += amount
+		}
+	}
+	require.True(t, slices.ContainsFunc(page.Events, func(event dcb.SequencedEvent) bool { return event.Erased }))
+
+	outcome, err := handle.DecideWithKey(t.Context(), "1", 1)
+	require.ErrorIs(t, err, decide.ErrResultUnavailable)
+	require.True(t, outcome.Committed)
+}

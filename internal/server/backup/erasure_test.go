@@ -1,0 +1,118 @@
+//go:build columnar
+
+package backup
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/testing/residue"
+)
+
+// appendPerson returns an append whose first event and result have the secret.
+func appendPerson(t *testing.T, store *Store, tag string) (request dcb.AppendRequest, secret string) {
+	secret = residue.NewSecret()
+	request = dcb.AppendRequest{IdempotencyKey: tag, Receipt: dcb.Receipt{Result: []byte(secret), CommandHash: 7}, Events: []dcb.Event{
+		{Type: "Audited", Data: []byte("kept")}, {Type: "Registered", Tags: []string{tag}, Data: []byte(secret), Metadata: map[string]string{"name": secret}},
+	}}
+	_, err := store.Client.Append(t.Context(), request)
+	require.NoError(t, err)
+	return request, secret
+}
+
+func eraseTag(t *testing.T, store *Store, tag string) {
+	result, err := store.Client.Erase(t.Context(), dcb.EraseRequest{Query: dcb.Query{Items: []dcb.QueryItem{{Tags: []string{tag}}}}, Confirm: true})
+	require.NoError(t, err)
+	require.EqualValues(t, 1, result.EventCount)
+}
+
+func TestNextBackupErasesAndRestoreKeepsTheErasure(t *testing.T) {
+	source, target, path := startStore(t), startStore(t), t.TempDir()
+	first, firstSecret := appendPerson(t, source, "person:1")
+	_, keptSecret := appendPerson(t, source, "person:2")
+	populateStore(t, source.Client, 1, 500)
+	// The next run compares the last append with the store's.
+	_, lastSecret := appendPerson(t, source, "person:3")
+	d := writeTestBackup(t, source, path)
+	original, err := os.ReadFile(d.getSegmentPath(d.Segments[0]))
+	require.NoError(t, err)
+	eraseTag(t, source, "person:1")
+	eraseTag(t, source, "person:3")
+
+	// The second run finds the file that a crash during the first would have left.
+	for range 2 {
+		require.NoError(t, os.WriteFile(d.getSegmentPath(d.Segments[0]), original, 0o600))
+		writeTestBackup(t, source, path)
+		paths, err := residue.FindSecrets(path)
+		require.NoError(t, err)
+		require.Contains(t, paths, keptSecret)
+		require.NotContains(t, paths, firstSecret)
+		require.NotContains(t, paths, lastSecret)
+	}
+
+	_, err = target.RestoreBackup(t.Context(), path, RestoreOptions{})
+	require.NoError(t, err)
+	requireSameEvents(t, source.Client, target.Client)
+	repeated, err := target.Client.Append(t.Context(), first)
+	require.NoError(t, err)
+	require.Equal(t, dcb.AppendResult{FirstPosition: 1, LastPosition: 2, Duplicate: true}, repeated)
+}
+
+func TestRestoreAppliesTheTombstonesOfAnInterruptedBackup(t *testing.T) {
+	source, target, path := startStore(t), startStore(t), t.TempDir()
+	appendPerson(t, source, "person:1")
+	writeTestBackup(t, source, path)
+	eraseTag(t, source, "person:1")
+	d, err := source.beginBackup(t.Context(), path)
+	require.NoError(t, err)
+	require.NoError(t, source.copySegments(t.Context(), d))
+
+	_, err = target.RestoreBackup(t.Context(), path, RestoreOptions{Through: 2})
+	require.NoError(t, err)
+	require.True(t, readEvents(t, target.Client)[1].Erased)
+}
+
+func TestImportErasesOnlyWhereItKeepsPositions(t *testing.T) {
+	source := startStore(t)
+	_, secret := appendPerson(t, source, "person:1")
+	var lines bytes.Buffer
+	_, err := source.ExportLines(t.Context(), &lines, 0)
+	require.NoError(t, err)
+	eraseTag(t, source, "person:1")
+	_, err = source.ExportLines(t.Context(), &lines, 2)
+	require.NoError(t, err)
+
+	fresh := filepath.Join(t.TempDir(), "export.jsonl")
+	_, err = source.ExportFile(t.Context(), fresh, 0)
+	require.NoError(t, err)
+	freshLines, err := os.ReadFile(fresh)
+	require.NoError(t, err)
+	require.NotContains(t, string(freshLines), secret)
+
+	for index, file := range [][]byte{lines.Bytes(), freshLines} {
+		for _, keepsPositions := range []bool{false, true} {
+			t.Run(fmt.Sprint(index, keepsPositions), func(t *testing.T) {
+				target := startStore(t)
+				_, err := target.ImportLines(t.Context(), bytes.NewReader(file), ImportOptions{KeepsPositions: keepsPositions})
+				require.NoError(t, err)
+				require.Equal(t, dcb.Event{Type: "Registered", Tags: []string{"person:1"}, Erased: true}, readEvents(t, target.Client)[1].Event)
+			})
+		}
+	}
+
+	// The earlier lines bring nothing back into their source.
+	summary, err := source.ImportLines(t.Context(), bytes.NewReader(lines.Bytes()), ImportOptions{KeepsPositions: true})
+	require.NoError(t, err)
+	require.Zero(t, summary.EventCount)
+
+	other := startStore(t)
+	appendPerson(t, other, "person:2")
+	_, err = other.ImportLines(t.Context(), bytes.NewReader(freshLines), ImportOptions{})
+	require.ErrorContains(t, err, "has a tombstone")
+}
