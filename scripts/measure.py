@@ -10,6 +10,7 @@ Arguments after the scenario go to `tagstore bench`. Needs Linux.
 
 import argparse
 import collections
+import concurrent.futures
 import contextlib
 import datetime
 import json
@@ -30,6 +31,7 @@ from pathlib import Path
 
 ALL_ROLES = "gateway,sequencer,storage"
 FAULT_SECOND = 5
+ERASED_CUSTOMER_COUNT = 1000
 READY_TIMEOUT_SECONDS = 300
 # A node is current once it is ready and has applied the head of this long ago.
 MAX_LAG_SECONDS = 0.25
@@ -257,6 +259,42 @@ def measure_restart(node, wipe):
     return time.monotonic() - start
 
 
+def measure_erasure(exit_stack, options):
+    """Erase ERASED_CUSTOMER_COUNT customers of a first run, evenly spread over the seconds of a second one, whose own events the checker needs."""
+    cluster = Cluster(exit_stack, options.binary, [ALL_ROLES] * 3, serve_flags=options.serve_flags)
+    print("before", end=" ")
+    second_count = len(run_bench(options.binary, options.arguments + cluster.client_flags)["series"])
+
+    def post_json(path, body):
+        with urllib.request.urlopen(f"http://{cluster.nodes[0].http_address}{path}", json.dumps(body).encode()) as response:
+            return json.load(response)
+
+    head = post_json("/v1/read", {"backwards": True, "limit": 1})["position"]
+    events = [post_json("/v1/read", {"after": after, "limit": 1})["events"][0] for after in random.sample(range(head), ERASED_CUSTOMER_COUNT)]
+    tags = [tag for event in events for tag in event["tags"] if tag.startswith("customer:")]
+
+    def erase_customer(tag):
+        start = time.monotonic()
+        return post_json("/v1/erase", {"query": {"items": [{"tags": [tag]}]}, "confirm": True})["eventCount"], time.monotonic() - start
+
+    with concurrent.futures.ThreadPoolExecutor(16) as threads:
+        erasures = []
+
+        def start_erasures(line, _):
+            if line.split()[1:2] == ["s"]:
+                erasures.extend(threads.submit(erase_customer, tag) for tag in tags[len(erasures) :][: len(tags) // (second_count - 3) + 1])
+
+        print("during", end=" ")
+        run_bench(options.binary, options.arguments + cluster.client_flags, start_erasures)
+    counts, durations = zip(*(erasure.result() for erasure in erasures))
+    start = time.monotonic()
+    while any(node.get_metric("pending_erasures") for node in cluster.nodes):
+        time.sleep(0.1)
+    milliseconds = sorted(1000 * duration for duration in durations)
+    print(f" {len(counts)} erasures of {sum(counts)} events, p50 {milliseconds[len(counts) // 2]:.0f} ms, max {milliseconds[-1]:.0f} ms;", end=" ")
+    print(f"the bytes were gone {time.monotonic() - start:.1f} s after the check")
+
+
 def measure_tls(exit_stack, options):
     cluster = Cluster(exit_stack, options.binary, [ALL_ROLES] * 3, use_tls=True, serve_flags=options.serve_flags)
     run_bench_by_role(cluster, options)
@@ -304,6 +342,7 @@ SCENARIOS = {
     "separate-roles": measure_separate_roles,
     "contention": measure_contention,
     "catch-up": measure_catch_up,
+    "erasure": measure_erasure,
     "large-store": measure_large_store,
     **dict.fromkeys(["stop-storage", "stop-gateway", "stop-leader", "kill-owner"], measure_fault),
 }

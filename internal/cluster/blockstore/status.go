@@ -45,6 +45,8 @@ type Status struct {
 	// InDoubtCount counts the prepared rows that are neither committed nor fenced. OldestInDoubt is the age of the oldest.
 	InDoubtCount  int
 	OldestInDoubt time.Duration
+	// PendingErasureCount counts the erased events whose bytes the log may still have.
+	PendingErasureCount int
 	// TransferredBytes sums the blocks that peers have sent since the start.
 	TransferredBytes uint64
 }
@@ -87,6 +89,9 @@ func (s *Store) Status() Status {
 		}
 	}
 	status.InDoubtCount, status.OldestInDoubt = s.prepared.countInDoubtRows()
+	for _, targets := range s.erasures.getMask() {
+		status.PendingErasureCount += len(targets)
+	}
 	return status
 }
 

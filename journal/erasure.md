@@ -1,0 +1,42 @@
+# Erasure
+
+## Problem
+
+A customer's data must leave every disk, while totals, conditions and keys stay. An event has a copy on the partition of each of its tags, and its result one on the
+partition of its key. Only the erased tag's partition can find it by that tag, and a key's row has no tags at all. Attempts that never committed have copies that no index lists.
+Clients cache folds of the data for as long as they run.
+
+## Options
+
+None of the rejected ones was built.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| What erases | A *tombstone* per event: an ordinary event that names a position. The gateway reads the matches and appends them | **A key per customer that is destroyed:** an event has several tags, a query may name types, and ciphertext does not compress. **One entry with the query:** atomic, but each node must keep every query until it has learned the positions from other partitions, and cannot mask a key's row before that. **A list in the sequencer:** it holds no history |
+| Atomic or resumable | Each append of 1,024 tombstones is atomic. A repeated call skips erased events, so no node holds the state of a job | A job in the cluster map, which needs an owner and its failover |
+| Events that commit meanwhile | Further passes, until one finds nothing. The result names the head of the last | A condition on the last append, which starves on a hot tag or stops its sale |
+| Who stores a tombstone | Every partition | Only those with a copy: a read does not reveal the key's partition, or the tags of the append's other events |
+| How a node finds its copies | By position, in its spans | An index of positions |
+| Totals and conditions | A tombstone is indexed under *derived* fingerprints of the erased event's type and tags, which no string has. The sequencer's window and the index did not change | The real tags: totals would change. Worse, a writer that uses the position of its last event as `after` would conflict for ever with an event that its read does not return |
+| Subscribers and `Decide` | `includesErasures` adds the derived item of each item, to reads and conditions. A conflict still names a committed event that the query matches | One guard for all erasures: half as many guards, but each erasure cuts every chain, and a long fold that reloads more slowly than erasures arrive never commits |
+| "At once" | Each reply passes a mask of the positions whose bytes the log may still have | Delaying reads until the rewrite |
+| The erased mark | The complement of the event's checksum | A flag byte, with which an event without data grows |
+| Rewriting a block | At its address and length, so spans and index stay. If a chunk grows, the spans of that block are logged again | Slack in every chunk, which no bound makes sufficient. Keeping the literals that other items refer to, which shows what the erased event shared with them |
+| Attempts that never committed | Each erasure purges all of them, from a watermark on | An index of their tags, which misses a refused result on a key's partition |
+
+## What is easy to get wrong
+
+- The executor compares versions by their event counts. A state before and after an erasure had equal counts, so a note or a narrow item would have carried the old one past the tombstone. Tombstones now count.
+- A first load reads erased events and then their tombstones. Without the head of that read (`erasedThrough`), each tombstone would restart it.
+- A lock's grant claims that its item has not changed. A tombstone has other names, so it counts as a change of every lock.
+- The command hash is unkeyed, and would confirm a guess. It goes with the result.
+- A merge of copies took the longest header. After an erasure that can be a key's row with its result, instead of the whole header with the key.
+- The comparison of old replicas hashed payloads, so an erased row made an intact node divergent.
+- The index may point into a block that a repair has superseded. The mask therefore lasts until the purge, not until the rewrite.
+- A repair must come from a peer that has applied the tombstone. One that began earlier repeats the erasure of its range.
+- An imported tombstone would erase another event if the import shifted positions.
+
+## Limits
+
+- A node that fetches a missing block of the last seconds may get it from a peer that is behind. It then applies the tombstone itself. Refusing that fetch could deadlock three restarting replicas.
+- The unit of a rewrite is a segment. 1,000 customers spread over years cost up to 64 MiB per event and node.
