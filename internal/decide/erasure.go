@@ -3,15 +3,27 @@ package decide
 // Reads and conditions include erasures. So no member commits on a version that precedes a tombstone of
 // its item, and no position passes a tombstone unless the version lacks the data that it has erased.
 
-// discardState folds item, which has no tentative writes, from the start of the log again.
+// discardState ends a read that has found a new tombstone, and folds item from the start of the log again.
 func (s *itemStore) discardState(item *entry) {
+	if item.staleAt = s.clock; len(item.tentative) > 0 {
+		// They will conflict with the tombstone, and another read follows.
+		s.endFolding(item)
+		return
+	}
 	s.recordProbe("decide.state_erased")
 	item.committed, item.changedAt, item.position, item.checkpoints = version{state: item.Fold.Initial}, 0, 0, nil
 	if item.copies != nil {
 		// The open batch and itemStore.unfolded may refer to the copies.
 		*item.copies = stateCopies{isQueued: item.copies.isQueued}
 	}
-	item.isReading, item.isInsidePage, item.staleAt = false, false, s.clock
+	if set := item.watchSet; set != nil {
+		// The watches will get each event again.
+		set.after, set.eventCount = 0, 0
+		for _, w := range set.watches {
+			w.events = nil
+		}
+	}
+	item.isReading, item.isInsidePage = false, false
 	s.requestRead(item, true)
 }
 

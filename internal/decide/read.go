@@ -161,7 +161,7 @@ func (s *itemStore) applySlice(item *entry, page *dcb.ReadPage, stamp uint64, si
 			switch fold.changedAt = event.Position; {
 			case event.Type != dcb.ErasureType:
 				fold.events = append(fold.events, FoldEvent{&event.Event, event.Position})
-			case event.Position > item.erasedThrough && len(item.tentative) == 0:
+			case event.Position > item.erasedThrough:
 				s.discardState(item)
 				return
 			default:
