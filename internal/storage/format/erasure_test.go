@@ -32,18 +32,18 @@ func listItems(t *testing.T, block Block) (data [][]byte) {
 	return data
 }
 
-// The items are pieces of one random text, so the first is the source of most matches.
+// The items are growing parts of the first. Without that, each needs two literals besides its one match.
 func TestReplaceItemsChangesOnlyThoseOrReportsGrowth(t *testing.T) {
 	counts := map[bool]int{}
-	for seed := range uint64(300) {
+	for seed := range uint64(100) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		text := make([]byte, 300)
+		text := make([]byte, 100)
 		for index := range text {
 			text[index] = byte(random.Uint32())
 		}
-		items := [][]byte{text}
-		for range 20 + random.IntN(200) {
-			items = append(items, text[random.IntN(270):][:8+random.IntN(22)])
+		items, count := [][]byte{text}, 1+random.IntN(40)
+		for index := range count {
+			items = append(items, text[45-index:55+index])
 		}
 		block, columns := buildItemBlock(t, items)
 		original := bytes.Clone(block)
@@ -53,11 +53,10 @@ func TestReplaceItemsChangesOnlyThoseOrReportsGrowth(t *testing.T) {
 		require.Len(t, result, len(block))
 		if counts[fits]++; fits {
 			items = slices.Concat([][]byte{[]byte("gone")}, items[1:])
-			require.False(t, bytes.Contains(result, text[:100]))
+			require.False(t, bytes.Contains(result, text[:5]))
 		}
 		require.Equal(t, items, listItems(t, result))
 	}
-	t.Log(counts)
 	require.Positive(t, counts[true])
 	require.Positive(t, counts[false])
 }
