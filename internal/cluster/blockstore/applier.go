@@ -86,7 +86,6 @@ func (a *applier) applyCommits(g *group, commits []protocol.Commit, through uint
 			a.indexer.applyEntries(g.partitions, commits[0].Position-1)
 		}
 		a.indexer.batch.addRows(&block.Columns, block.extent, commits[0].Timestamp, rows)
-		a.erasures.addTombstones(&block.Columns, rows)
 		commits = commits[len(rows):]
 	}
 	if through > g.getApplied() {
@@ -115,6 +114,7 @@ func (a *applier) addRun(target *chain, block *preparedBlock, rowIndex int, comm
 		}
 		rows = append(rows, committedRow{rowIndex, commit.Position})
 	}
+	a.erasures.addTombstones(&block.Columns, rows)
 	last := rows[len(rows)-1]
 	lastPosition := last.position + uint64(max(1, block.Rows[last.index].EventCount)) - 1
 	target.open.addRun(run{lastPosition: lastPosition, block: block.extent, timestamp: first.Timestamp, blockID: getBlockID(&block.Columns), blockRowCount: uint32(len(block.Rows))}, rows)

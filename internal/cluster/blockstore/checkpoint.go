@@ -15,11 +15,12 @@ type checkpoint struct {
 	// replayFrom is at or below every block that may still commit, and every span that follows chains.
 	replayFrom uint64
 	// logEnd is above every address that the checkpoint refers to.
-	logEnd  uint64
-	chains  []chain
-	history historyPoint
-	sizes   partitionSizes
-	lineage []logMark
+	logEnd   uint64
+	chains   []chain
+	history  historyPoint
+	sizes    partitionSizes
+	lineage  []logMark
+	erasures erasureState
 	// segments lists the files below logEnd, and suspects the ranges that no audit has cleared.
 	segments []recordlog.SegmentSize
 	suspects []recordlog.AddressRange
@@ -40,6 +41,7 @@ func (k *checkpoint) Code(c *protocol.Codec) {
 	protocol.CodeSlice(c, &k.chains, (*chain).Code)
 	k.history.Code(c)
 	k.sizes.Code(c)
+	k.erasures.Code(c)
 	protocol.CodeSlice(c, &k.lineage, (*logMark).Code)
 	protocol.CodeSlice(c, &k.segments, func(size *recordlog.SegmentSize, c *protocol.Codec) {
 		c.Uvarint(&size.Base)

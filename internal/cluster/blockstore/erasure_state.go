@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -14,6 +15,8 @@ type erasureState struct {
 	active  []format.Target
 	// lastTombstone is the position of the latest applied append with one. A repair needs a peer that has applied it too.
 	lastTombstone uint64
+	// roundCount counts the rounds that this process has started.
+	roundCount int
 }
 
 // Code implements protocol.Codable.
@@ -55,12 +58,31 @@ func (s *erasureState) addTombstones(block *format.Columns, rows []committedRow)
 	s.waiting = s.waiting.addTargets(targets)
 }
 
-// replayTombstones takes the runs of a replayed span, and the replayed blocks with tombstones.
-func (s *erasureState) replayTombstones(runs []run, blocks map[logExtent]*format.Columns) {
-	for _, next := range runs {
-		if block := blocks[next.block]; block != nil {
-			rows, _ := next.decodeRows(nil, len(block.Rows)) // The span and the block have passed their checksums.
-			s.addTombstones(block, rows)
+// replayTombstones takes the replayed blocks with tombstones, and adds the rows that the directory lists.
+// It skips what is damaged, whose repair adds them.
+func (d *directory) replayTombstones(blocks []logExtent) error {
+	reader := rangeReader{log: &d.log.Reader}
+	var partitions protocol.PartitionSet
+	for _, h := range d.chains {
+		partitions = uniteSets(partitions, h.open.partitions)
+	}
+	sections := d.listSections(partitions, 0, maxPosition)
+	for _, block := range blocks {
+		list := listReferences(reader.log, sections, block.getAddresses())
+		err := list.findError()
+		for _, next := range list.runs {
+			var rows []committedRow
+			runError := reader.loadBlock(next.extent)
+			if runError == nil {
+				rows, runError = next.run.resolveRows(nil, &reader.block.Columns, next.chainPartitions)
+			}
+			if err = cmp.Or(err, runError); runError == nil {
+				d.erasures.addTombstones(&reader.block.Columns, rows)
+			}
+		}
+		if err != nil && !isLogDamage(err) {
+			return err
 		}
 	}
+	return nil
 }

@@ -16,6 +16,9 @@ import (
 // garbageDivisor makes a segment worth a rewrite once 1/garbageDivisor of its file is garbage.
 const garbageDivisor = 4
 
+// A node is quiet while its log grows by at most 1/quietGrowthDivisor of a segment per maintenance interval.
+const quietGrowthDivisor = 16
+
 // reclaimProgress holds addresses.
 type reclaimProgress struct {
 	// The sweep has passed the segments below sweptEnd. It reads those below inspectionEnd, which may have rows of
@@ -46,6 +49,7 @@ type reclaimer struct {
 	repairer    *repairer
 	searcher    *logSearcher
 	checkpoints *checkpointer
+	fetcher     *spanFetcher
 
 	reclaimProgress
 	// partitions has those that the log may store. generation voids the progress of a job during which garbage has arisen.
@@ -55,6 +59,9 @@ type reclaimer struct {
 	purges              []purgeRequest
 	isRunning           bool
 	sweepDueAt, retryAt time.Duration
+	// quietLogEnd is the end of the log at the latest test for a quiet node. The next one is due at quietAt.
+	quietLogEnd uint64
+	quietAt     time.Duration
 }
 
 // requestRewrite applies edit to the segment with address, which may be the active one. done follows once no other file of that segment remains.
@@ -136,7 +143,21 @@ func (r *reclaimer) advanceReclaiming() {
 		}
 	}
 	if r.isDue(&r.sweepDueAt, r.getMaintenanceInterval()) {
-		r.advanceSweep()
+		if r.advanceSweep(); !r.isRunning {
+			r.purgeIfQuiet()
+		}
+	}
+}
+
+// purgeIfQuiet works ahead by one segment per interval, so that the purge of an erasure covers only the recent log.
+func (r *reclaimer) purgeIfQuiet() {
+	if !r.isDue(&r.quietAt, r.getMaintenanceInterval()) {
+		return
+	}
+	segment, grownBytes := r.log.FindSegment(r.purgedEnd), r.log.GetEnd()-r.quietLogEnd
+	if r.quietLogEnd = r.log.GetEnd(); grownBytes <= uint64(r.config.SegmentBytes/quietGrowthDivisor) && !r.isBusy() &&
+		r.purgedEnd < segment.End && segment.End <= r.sweptEnd && segment.End <= r.getLimit() && !r.checkpoints.isOutdated() && !r.repairer.isSuspect(segment) {
+		r.startReclaiming(segment, reclaimAll, func() { r.purgedEnd = segment.End })
 	}
 }
 
@@ -204,7 +225,9 @@ func (r *reclaimer) startReclaiming(segment recordlog.AddressRange, mode reclaim
 		if err = cmp.Or(err, edit.err); err != nil {
 			r.reportRewriteFailure(err)
 		}
-		if r.noteGarbage(); generation == r.generation && (err == nil || mode != reclaimAll && isLogDamage(err)) {
+		if r.noteGarbage(); err == nil && len(edit.grown) > 0 {
+			r.relocateBlocks(edit.grown)
+		} else if generation == r.generation && (err == nil || mode != reclaimAll && isLogDamage(err)) {
 			finish()
 		}
 		if address, isMissing := edit.findMissingAddress(); isMissing && edit.hasEnded {
@@ -223,6 +246,15 @@ func (r *reclaimer) startReclaiming(segment recordlog.AddressRange, mode reclaim
 			return
 		}
 		r.startRewrite(segment.Start, recordlog.Rewrite{Edit: edit.editEntry, IsComplete: edit.isComplete, IsOptional: mode != reclaimAll}, done)
+	})
+}
+
+func (r *reclaimer) relocateBlocks(blocks []logExtent) {
+	r.isRunning = true
+	r.fetcher.relocateBlocks(blocks, func(err error) {
+		if r.isRunning = false; err != nil {
+			r.reportRewriteFailure(err)
+		}
 	})
 }
 
@@ -267,7 +299,9 @@ type segmentEdit struct {
 	filter  partitionFilter
 	isPurge bool
 	// unseen has the references of each entry that editEntry has not found intact yet.
-	unseen   map[logExtent][]reference
+	unseen map[logExtent][]reference
+	// grown has the blocks that a purge cannot rewrite in place.
+	grown    []logExtent
 	hasEnded bool
 	err      error
 
@@ -329,7 +363,9 @@ func (e *segmentEdit) editEntry(entry recordlog.Entry) (payload []byte, isKept b
 		return nil, true
 	}
 	edited, err := block.RemoveRows(&e.columns, intersectSets(e.columns.Partitions, e.filter.partitions), e.fates)
-	if err != nil && (e.isPurge || !errors.Is(err, format.ErrChunkGrows)) {
+	if isGrown := errors.Is(err, format.ErrChunkGrows); isGrown && e.isPurge {
+		e.grown = append(e.grown, extent)
+	} else if err != nil && !isGrown {
 		e.err = extent.wrapError(err)
 	}
 	return edited, true

@@ -81,6 +81,7 @@ func (s *Store) openLog(stored *checkpoint) (err error) {
 // addStageState is the inverse of restoreStages.
 func (s *Store) addStageState(next *checkpoint) {
 	s.reclaimer.noteGarbage()
+	next.erasures = s.erasures
 	next.suspects, next.missingBases = s.repairer.listSuspects(), slices.Clone(s.repairer.missingBases)
 	next.searchFrom, next.scrubCursor, next.reclaiming = s.searcher.searchFrom, s.scrubber.cursor, s.reclaimer.reclaimProgress
 }
@@ -88,6 +89,7 @@ func (s *Store) addStageState(next *checkpoint) {
 // restoreStages also makes each segment suspect whose file is not as stored lists it.
 func (s *Store) restoreStages(stored *checkpoint) {
 	s.checkpoints.durable, s.reclaimer.reclaimProgress = stored, stored.reclaiming
+	s.erasures = stored.erasures
 	s.searcher.searchFrom, s.scrubber.cursor = min(stored.searchFrom, stored.replayFrom), stored.scrubCursor
 	isMissing := func(base uint64) bool { return s.log.FindSegment(base).Start != base }
 	s.repairer.missingBases = slices.DeleteFunc(slices.Clone(stored.missingBases), func(base uint64) bool { return !isMissing(base) })
@@ -160,6 +162,7 @@ func (s *Store) replayLog(stored *checkpoint) error {
 	s.sizeCounter.restoreSizes(stored.sizes, len(d.partitions))
 	// unreached lists the spans that follow a gap. The repair of that gap may have been logged later.
 	var unreached []foundSpan
+	var tombstoneBlocks []logExtent
 	var readError error
 	reader := rangeReader{log: &s.log.Reader}
 	err := s.log.ReplayWithCompacted(stored.replayFrom, func(entry recordlog.Entry) {
@@ -168,7 +171,9 @@ func (s *Store) replayLog(stored *checkpoint) error {
 		switch logged, found := decodeSpanEntry(entry); {
 		case entry.Kind == kindBlock:
 			if block, err := s.prepared.decodeBlock(entry.Payload); err == nil {
-				block.extent, block.isCopy = extent, false
+				if block.extent, block.isCopy = extent, false; hasTombstones(&block.Columns) {
+					tombstoneBlocks = append(tombstoneBlocks, extent)
+				}
 				if s.prepared.insertBlock(block); entry.Address >= stored.logEnd {
 					s.sizeCounter.addBlock(entry.Payload, &block.Columns, s.view.Map.Hasher)
 				}
@@ -203,7 +208,7 @@ func (s *Store) replayLog(stored *checkpoint) error {
 			s.repairer.addSuspect(recordlog.AddressRange(gap))
 		}
 	}
-	return cmp.Or(err, readError)
+	return cmp.Or(err, readError, d.replayTombstones(tombstoneBlocks))
 }
 
 // decodeSpanEntry returns nil for any other entry.

@@ -37,6 +37,7 @@ type Store struct {
 	searcher    logSearcher
 	scrubber    scrubber
 	reclaimer   reclaimer
+	eraser      eraser
 
 	progressDueAt, spaceReportDueAt time.Duration
 }
@@ -72,7 +73,9 @@ func New(env machine.Environment, config Config) (*Store, error) {
 	s.scrubber = scrubber{node: shared, writer: &s.writer, directory: &s.directory, repairer: &s.repairer, searcher: &s.searcher, checkpoints: &s.checkpoints}
 	s.reclaimer = reclaimer{
 		node: shared, writer: &s.writer, prepared: &s.prepared, directory: &s.directory, repairer: &s.repairer, searcher: &s.searcher, checkpoints: &s.checkpoints,
+		fetcher: &s.fetcher,
 	}
+	s.eraser = eraser{node: shared, directory: &s.directory, fetcher: &s.fetcher, reclaimer: &s.reclaimer}
 	return s, nil
 }
 
@@ -153,6 +156,7 @@ func (s *Store) Flush() {
 	s.repairer.advanceRepairs()
 	s.searcher.advanceSearch()
 	s.scrubber.advanceScrub()
+	s.eraser.advanceErasure()
 	s.reclaimer.advanceReclaiming()
 	s.directory.updateDurablePositions()
 	s.indexer.boundReplay(s.checkpoints.durable)
@@ -169,7 +173,7 @@ func (s *Store) GetIdleDuration() time.Duration {
 		return machine.MaxIdleDuration
 	}
 	waitingCount := len(s.comparer.comparisons) + len(s.epochs.waiting) + len(s.reads.ahead) + len(s.server.transfers) + len(s.fetcher.replacements) + len(s.directory.unlogged)
-	if waitingCount > 0 || s.log.GetDurableEnd() < s.log.GetEnd() || s.indexer.lagging != nil || s.checkpoints.isOutdated() || s.reclaimer.hasRequests() ||
+	if waitingCount > 0 || s.log.GetDurableEnd() < s.log.GetEnd() || s.indexer.lagging != nil || s.checkpoints.isOutdated() || s.reclaimer.hasRequests() || !s.eraser.isIdle() ||
 		len(s.groups) > 1 || slices.ContainsFunc(s.groups, func(g *group) bool { return g.isStalled || !g.isCaughtUp }) {
 		return 0
 	}

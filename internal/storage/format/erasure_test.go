@@ -2,8 +2,7 @@ package format
 
 import (
 	"bytes"
-	"math/rand/v2"
-	"slices"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,31 +31,28 @@ func listItems(t *testing.T, block Block) (data [][]byte) {
 	return data
 }
 
-// The items are growing parts of the first. Without that, each needs two literals besides its one match.
 func TestReplaceItemsChangesOnlyThoseOrReportsGrowth(t *testing.T) {
-	counts := map[bool]int{}
-	for seed := range uint64(100) {
-		random := rand.New(rand.NewPCG(seed, 0))
-		text := make([]byte, 100)
-		for index := range text {
-			text[index] = byte(random.Uint32())
-		}
-		items, count := [][]byte{text}, 1+random.IntN(40)
-		for index := range count {
-			items = append(items, text[45-index:55+index])
-		}
-		block, columns := buildItemBlock(t, items)
-		original := bytes.Clone(block)
-		result, fits, err := block.ReplaceItems(columns, []ItemLocation{columns.Events[0].Payload}, func(int, []byte) ([]byte, error) { return []byte("gone"), nil })
+	var items [][]byte
+	for index := range 300 {
+		items = append(items, fmt.Appendf(nil, "a common text with the number %d", index))
+	}
+	block, columns := buildItemBlock(t, items)
+	original := bytes.Clone(block)
+	replaceFirst := func(data []byte) (Block, bool) {
+		result, fits, err := block.ReplaceItems(columns, []ItemLocation{columns.Events[0].Payload}, func(int, []byte) ([]byte, error) { return data, nil })
 		require.NoError(t, err)
 		require.Equal(t, original, []byte(block))
 		require.Len(t, result, len(block))
-		if counts[fits]++; fits {
-			items = slices.Concat([][]byte{[]byte("gone")}, items[1:])
-			require.False(t, bytes.Contains(result, text[:5]))
-		}
-		require.Equal(t, items, listItems(t, result))
+		return result, fits
 	}
-	require.Positive(t, counts[true])
-	require.Positive(t, counts[false])
+
+	result, fits := replaceFirst(block)
+	require.False(t, fits)
+	require.Equal(t, block, result)
+
+	// The other items of the chunk were compressed against this one.
+	items[0] = []byte("gone")
+	result, fits = replaceFirst(items[0])
+	require.True(t, fits)
+	require.Equal(t, items, listItems(t, result))
 }

@@ -53,7 +53,7 @@ func (b Block) RemoveRows(c *Columns, partitions []uint64, fates []RowFate) (res
 	}
 	result, chunksStart := make(Block, len(b)), BlockHeaderBytes+binary.LittleEndian.Uint32(b[1:])
 	for index, extent := range c.Chunks {
-		chunk, chunkError := b.GetChunk(extent).keepItems(&isKept[index])
+		chunk, chunkError := b.GetChunk(extent).keepItems(&isKept[index], int(extent.Length))
 		if chunkError != nil {
 			return nil, chunkError
 		}
@@ -61,7 +61,7 @@ func (b Block) RemoveRows(c *Columns, partitions []uint64, fates []RowFate) (res
 			chunk, err = b.GetChunk(extent), ErrChunkGrows
 		}
 		copy(result[extent.Offset:], chunk)
-		builder.extents = append(builder.extents, ChunkExtent{extent.Offset - chunksStart, uint32(len(chunk))})
+		builder.extents = append(builder.extents, ChunkExtent{extent.Offset - chunksStart, extent.Length})
 	}
 	// No field has grown, and the mark of a removed row is shorter than a key or an event.
 	columns := builder.Finish()
@@ -74,7 +74,7 @@ func (b Block) RemoveRows(c *Columns, partitions []uint64, fates []RowFate) (res
 }
 
 // keepItems returns a chunk in which all other items are empty.
-func (c Chunk) keepItems(isKept *[MaxChunkItems]bool) (Chunk, error) {
+func (c Chunk) keepItems(isKept *[MaxChunkItems]bool, maxBytes int) (Chunk, error) {
 	_, items, err := c.Decode(nil, nil)
 	var writer ChunkWriter
 	isChanged := false
@@ -89,5 +89,5 @@ func (c Chunk) keepItems(isKept *[MaxChunkItems]bool) (Chunk, error) {
 	if err != nil || !isChanged {
 		return c, err
 	}
-	return writer.AppendChunk(nil, true), nil
+	return writer.FinishWithin(maxBytes), nil
 }
