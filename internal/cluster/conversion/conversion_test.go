@@ -14,6 +14,7 @@ import (
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
+	"github.com/wildgate/tagstore/internal/testing/race"
 	"github.com/wildgate/tagstore/internal/testing/simulation/disk"
 )
 
@@ -37,6 +38,9 @@ func (n *testNode) requireWholeConversion(expected []storedRow) {
 }
 
 func TestConversionSurvivesACrashOrPowerLossBeforeEachChange(t *testing.T) {
+	if race.IsEnabled {
+		t.Skip("no two goroutines of a conversion with one core overlap, and the detector makes this take minutes")
+	}
 	const shardCount = 4
 	for shard := range shardCount {
 		t.Run(fmt.Sprint(shard), func(t *testing.T) {
