@@ -253,7 +253,7 @@ func TestKeyTakesPrecedenceOverConflictFoundByPartition(t *testing.T) {
 	require.Equal(t, dcb.AppendResult{FirstPosition: 950, LastPosition: 950, Duplicate: true}, result.result)
 }
 
-func TestNewAttemptContinuesTheChecksOfTheEarlierOne(t *testing.T) {
+func TestRecheckContinuesWithoutRewriting(t *testing.T) {
 	h := newHarness(t)
 	h.submitAppend(newConditionalRequest("x", 0))
 	h.answerChecks(initialHead)
@@ -261,7 +261,7 @@ func TestNewAttemptContinuesTheChecksOfTheEarlierOne(t *testing.T) {
 	h.deliverMessage("a", &protocol.VerdictBatch{
 		Lease: firstLease, Number: h.takeCommitBatch().Number, Head: 9000, WindowStart: 5000, Verdicts: protocol.ListVerdicts(protocol.Verdict{Code: protocol.VerdictRetry}),
 	})
-	require.Equal(t, 3, h.acknowledgePrepares("a", "b"))
+	require.Zero(t, h.acknowledgePrepares())
 	require.Equal(t, 1, h.fillChecks(9000, func(request *protocol.EpochRequest, _ *protocol.EpochReply) {
 		require.EqualValues(t, initialHead, request.Totals[0].After)
 		require.GreaterOrEqual(t, request.MinApplied, uint64(5000))

@@ -22,7 +22,7 @@ const (
 // setChecks is the lookups of one epoch in one replica set.
 type setChecks struct {
 	request protocol.EpochRequest
-	// keyRows is parallel to request.Keys, and has indexes of epoch.rows.
+	// keyRows is parallel to request.Keys, and has the indexes that addRow has received.
 	keyRows []int32
 	waiters []totalWaiter
 }
@@ -76,8 +76,8 @@ func takeElements[T any](buffer *[]T) []T {
 	return elements
 }
 
-func (w *checkWriter) addRow(a attempt, longChecks *longChecker) {
-	r, rowIndex := a.getRow(), a.index
+func (w *checkWriter) addRow(a attempt, rowIndex int32, longChecks *longChecker) {
+	r := a.getRow()
 	head, recent := w.history.head, w.history.getRecentPosition()
 	r.pendingCheckCount = 0
 	if r.hasGeneratedKey && !r.isUncertain {

@@ -35,7 +35,6 @@ func requireGuardMovesToPartition(t *testing.T, tags ...string) {
 	require.Equal(t, protocol.NewTotal(5), batch.Requests[0].Guards[0].Base, "the append's own matching event")
 
 	h.decideBatch(batch, protocol.Verdict{Code: protocol.VerdictRetry, Position: initialHead})
-	h.acknowledgePrepares("a", "b")
 	require.Equal(t, 1, h.answerChecks(initialHead, protocol.TotalResult{Total: format.Total(protocol.NewTotal(2))}))
 	guard := h.takeCommitBatch().Requests[0].Guards[0]
 	require.Equal(t, protocol.Total{Count: 2, QuantityLow: 7}, guard.Base)

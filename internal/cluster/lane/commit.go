@@ -173,7 +173,7 @@ func (c *committer) admitAttempt(a attempt, r *row) bool {
 	err := c.history.checkBarePosition(r.call.BarePosition)
 	if c.intake.hasCallEnded(r) {
 		err = backend.ErrCallEnded
-	} else if r.member != nil && r.longCheck == nil && c.intake.isLate(r) {
+	} else if (r.member != nil || r.isRetried) && r.longCheck == nil && c.intake.isLate(r) {
 		err = translate.NewCheckTimeoutError(r.participants)
 	}
 	if err != nil {
@@ -182,7 +182,7 @@ func (c *committer) admitAttempt(a attempt, r *row) bool {
 		return false
 	}
 	// The batch names the current map, so the sequencer cannot detect a change between that and the map of the epoch.
-	if !r.skipsWrite && c.topology.hasChangedSince(r.commit.Partitions, a.epoch.topology.clusterMap.Version) {
+	if c.hasVoidQuorum(a) {
 		c.env.Probe("gateway.quorum_voided")
 		a.endAttempt()
 		c.intake.retryRow(r)
@@ -197,6 +197,11 @@ func (c *committer) admitAttempt(a attempt, r *row) bool {
 		r.commit.WaitCount = protocol.MaxWaitCount
 	}
 	return r.member == nil || !c.chains.parkIfBlocked(r.member)
+}
+
+func (c *committer) hasVoidQuorum(a attempt) bool {
+	r := a.getRow()
+	return !r.skipsWrite && c.topology.hasChangedSince(r.commit.Partitions, a.epoch.topology.clusterMap.Version)
 }
 
 func (c *committer) sendBatch(b *commitBatch) {

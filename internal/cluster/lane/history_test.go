@@ -58,7 +58,6 @@ func TestRetriedAppendChecksItsBarePositionAgain(t *testing.T) {
 	restored.Version, restored.Restore = endedRestore.Version, endedRestore
 	h.clusterMap = &restored
 	h.decideBatch(h.takeCommitBatch(), protocol.Verdict{Code: protocol.VerdictRetry})
-	h.acknowledgePrepares("a", "b", "c")
 	require.ErrorContains(t, appended.err, "is the bare position 1000")
 	require.Empty(t, h.takeCommitBatches())
 }

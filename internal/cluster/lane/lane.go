@@ -12,7 +12,7 @@
 //	locks      holds the claims of chains, and the rows that wait for another writer's lock (locks.go)
 //	reader     answers reads, counts and key lookups at a linearizable head (reader.go)
 //
-// An attempt is one row in one epoch, and has one sequence number. A row that must be tried again returns
+// An attempt is one row in one epoch, and has one sequence number. A row that must be stored again returns
 // to the intake and becomes a new attempt, so no replica ever gets two versions of one. See journal/columnar-lane.md.
 package lane
 
@@ -205,6 +205,7 @@ func (l *Lane) Flush() {
 	l.reader.advanceRereads()
 	l.contended.sendOverdueReplies()
 	l.contended.resumeRows()
+	l.preparer.startRechecks()
 	l.preparer.releaseReadyRows()
 	isIdle := len(l.committer.batches)+len(l.preparer.incomplete)+len(l.preparer.ready)+l.lookups.openCount == 0
 	isDue := l.preparer.isEpochDue(isIdle)

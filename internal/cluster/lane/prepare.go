@@ -39,6 +39,8 @@ type preparer struct {
 	deliveries map[uint64]*delivery
 	// ready is the output, which the committer takes.
 	ready []attempt
+	// rechecks has the attempts that the committer has returned.
+	rechecks []attempt
 
 	// frameNumber counts the groups of frames, and frameCount those of the latest.
 	frameNumber uint64
@@ -181,7 +183,7 @@ func (p *preparer) addRow(e *epoch, r *row) {
 		p.locks.startAttempt(r.member, attempt{e, index}, sequence)
 	}
 	r.commit.Sequence, r.commit.Partitions = sequence, nil
-	p.checks.addRow(attempt{e, index}, &p.longChecks)
+	p.checks.addRow(attempt{e, index}, index, &p.longChecks)
 	if r.skipsWrite {
 		return
 	}

@@ -1,7 +1,6 @@
 package lane
 
 import (
-	"cmp"
 	"math/bits"
 	"slices"
 	"sort"
@@ -93,68 +92,7 @@ func (p *preparer) finishChecks(e *epoch, set *replicaSet, checks *setChecks, me
 		return
 	}
 	e.completePart(set, p.now)
-	reply, _ := message.(*protocol.EpochReply)
-	if err == nil {
-		err = checkReplyShape(&checks.request, reply)
-	}
-	if err != nil {
-		p.abandonChecks(e, checks, err)
-		return
-	}
-	for _, used := range reply.UsedKeys {
-		if a := (attempt{e, checks.keyRows[used.Index]}); a.getRow() != nil && !a.getRow().ignoresKeyUse(used.Position) {
-			r := a.getRow()
-			a.endAttempt()
-			answerUsedKey(p.intake, p.reader, r, used.Position, used.Digest == r.commit.Digest)
-		}
-	}
-	for _, index := range checks.keyRows {
-		if r := e.rows[index]; r != nil {
-			r.commit.KeyChecked = max(r.commit.KeyChecked, reply.Covered)
-			r.pendingCheckCount--
-		}
-	}
-	for _, waiter := range checks.waiters {
-		if r := e.rows[waiter.rowIndex]; r != nil {
-			guard, result := &r.commit.Guards[waiter.guardIndex], &reply.Totals[waiter.totalIndex]
-			if !result.IsDeclined {
-				r.addTotal(waiter.guardIndex, result, cmp.Or(result.Resume, reply.Covered))
-			}
-			if (result.IsDeclined || result.Resume != 0) && !r.hasConflict {
-				p.longChecks.addGuard(attempt{e, waiter.rowIndex}, waiter.guardIndex)
-			}
-			if r.pendingCheckCount--; len(guard.Item.Tags) == 1 {
-				p.checks.frequencies.recordCount(guard.Item.Tags[0], result.Total.Count)
-			}
-		}
-	}
-	p.longChecks.startSums()
-}
-
-// checkReplyShape refuses a reply, possibly nil, that does not have one result for each lookup of request.
-func checkReplyShape(request *protocol.EpochRequest, reply *protocol.EpochReply) *dcb.Error {
-	if reply == nil || len(reply.Totals) != len(request.Totals) ||
-		slices.ContainsFunc(reply.UsedKeys, func(used protocol.UsedKey) bool { return int(used.Index) >= len(request.Keys) }) {
-		return dcb.Errorf(dcb.CodeUnavailable, "a replica's reply does not match its request of %d keys and %d totals", len(request.Keys), len(request.Totals))
-	}
-	return nil
-}
-
-// abandonChecks ends the attempts that wait for checks.
-func (p *preparer) abandonChecks(e *epoch, checks *setChecks, err *dcb.Error) {
-	indexes := checks.keyRows
-	for _, waiter := range checks.waiters {
-		indexes = append(indexes, waiter.rowIndex)
-	}
-	for _, index := range indexes {
-		if r := e.rows[index]; r != nil {
-			if (attempt{e, index}).endAttempt(); err == errMapChanged {
-				p.intake.retryRow(r)
-			} else {
-				p.intake.failRow(r, err)
-			}
-		}
-	}
+	p.applyChecks(checks, func(index int32) attempt { return attempt{e, index} }, message, err)
 }
 
 // releaseReadyRows outputs all rows of the complete epochs, and the ready rows of the late ones.
@@ -254,7 +192,7 @@ func (p *preparer) changeLease(lease protocol.LeaseID) {
 			}
 		}
 	}
-	p.nextSequence, p.epochs, p.incomplete, p.ready = 1, nil, nil, nil
+	p.nextSequence, p.epochs, p.incomplete, p.ready, p.rechecks = 1, nil, nil, nil, nil
 }
 
 // sweepEpochs adjusts the windows, and handles the epochs that are very late.

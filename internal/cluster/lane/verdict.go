@@ -2,7 +2,6 @@ package lane
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
@@ -11,7 +10,7 @@ import (
 )
 
 // resubmitAttempt reports whether it has kept the live attempt a for another commit request.
-// Locks and dependents know a member by its sequence, so it gets a new attempt only if it must.
+// The row gets a new attempt only if it must be stored again.
 func (c *committer) resubmitAttempt(a attempt, verdict *protocol.Verdict) bool {
 	r := a.getRow()
 	switch verdict.Code {
@@ -32,18 +31,14 @@ func (c *committer) resubmitAttempt(a attempt, verdict *protocol.Verdict) bool {
 	if r.isInChain() && m.batchNumber >= c.chains.retryBarrier {
 		c.chains.retryBarrier = c.lastNumber + 1
 	}
-	if m == nil || verdict.Code == protocol.VerdictRetry && r.needsNewAttempt(c.history.getRecentPosition()) {
+	if verdict.Code == protocol.VerdictRetry && (r.skipsWrite && len(r.commit.Events) > 0 && !r.isRefusalCertain() || c.hasVoidQuorum(a)) {
 		return false
 	}
-	c.locks.sendReleases(m)
-	c.preparer.ready = append(c.preparer.ready, a)
+	if r.isRetried = true; m != nil {
+		c.locks.sendReleases(m)
+	}
+	c.preparer.rechecks = append(c.preparer.rechecks, a)
 	return true
-}
-
-// needsNewAttempt reports whether r must still be stored, or has a check that ends before the position recent.
-func (r *row) needsNewAttempt(recent uint64) bool {
-	return r.skipsWrite && len(r.commit.Events) > 0 && !r.isRefusalCertain() || r.commit.KeyChecked < recent ||
-		slices.ContainsFunc(r.commit.Guards, func(guard protocol.Guard) bool { return guard.Checked < max(recent, r.requiredCheckEnd) })
 }
 
 // applyVerdict finishes r or queues its next attempt. Its attempt has ended.
