@@ -32,6 +32,7 @@ func NewImporter(config Config, path string, clusterMap *protocol.ClusterMap, id
 	i := &Importer{node: node{config: config}, path: path, hasher: clusterMap.Hasher}
 	i.sizeCounter.restoreSizes(nil, len(clusterMap.Partitions))
 	i.history.point, i.directory = historyPoint{reached, leader}, directory{node: &i.node, partitions: make([]partitionPositions, len(clusterMap.Partitions))}
+	i.applier.node = &i.node
 	logPath := config.FS.PathJoin(path, "log")
 	err := durablefs.CreateDirectory(config.FS, path)
 	if err == nil {
