@@ -15,8 +15,8 @@ Where possible two builds therefore ran at the same time, as two clusters. They 
 | Credit, the stream's permit, the lane's queue and the delivery of results are per batch | Each was a lock per append |
 | An epoch has a counter per partition, and a request per node. Rows are examined only if it is late or refused | A partition without a quorum still stops only its own rows |
 | One request per replica set has all checks of an epoch, and is hedged as a whole. Equal items share a total | |
-| A retry is a new attempt in a new epoch | A store never sees two versions of one attempt, and the lane tracks no acknowledgments per row. It costs a second write after a change of leader or replica |
-| A chain member, or a row that waits for a lock, has an object and keeps its attempt if it can | Locks and dependents name it by its sequence. If it does need a new attempt, its handoff fails, which the old lane avoids |
+| A row with a void quorum becomes a new attempt in a new epoch | A store never sees two versions of one attempt, and the lane tracks no acknowledgments per row. It costs a second write after a change of replica |
+| Other retries, and [contention](lane-contention.md), have their own entry | |
 | A count subtracts two totals of one reply | A store answers at its own position, and needs no upper bound |
 | Guards, error texts, generated keys and call scopes are in package `translate` | Both lanes answer alike. Leases, relays, claims and handoffs were ported, and exist twice until the old lane is deleted |
 
@@ -37,7 +37,7 @@ The new rule costs callers that wait for their answers about a quarter of their 
 
 ## Where the payload is stored
 
-`Config.StoresPayloadOnce` keeps it only with the key. Two runs each on 24 stores at 50,000/s:
+`Config.StoresPayloadOnce` kept it only with the key. f7e31ae5 added that switch, and fa1eaec3 removed it. Two runs each on 24 stores at 50,000/s:
 
 | | With each tag | Once |
 |---|--:|--:|
@@ -77,15 +77,3 @@ the size without pointers, which needs the sequencer's columnar form, and pages 
 `model_test.go` runs real lanes, sequencers, stores and membership agents with lost, repeated and delayed messages, power losses and cuts. It evaluates each
 answer against the final log. A model wrote it together with the lane, so it is no independent check. Of 28 mutations of the lane's safety conditions, tried by overlay, it and the first scripted tests missed 12.
 Scripted races now detect all but one: submitting a row before its checks are answered, which the sequencer refuses.
-
-## What the lane still lacks
-
-| | Today |
-|---|---|
-| Conditions, limits and counts on items without tags | A clear error |
-| Locks and retry slots for plain writers, the deferral of sure losers, and windows per contended item | Such a writer starves beside busy chains, and a storm of them writes every attempt |
-| Forwarded epochs; hot tags in the status | Absent |
-| Checks that take over 3 s | They fail instead of being renewed |
-| Shared reads, turns for rereads, batches of small reads, and a bound on the replies of a read with many items | Each item of each read is one request. A read uses its first tag, however common |
-| Appends with metadata, and chain members | The general decoder or a callback each |
-| The simulator | It drives only the old lane |
