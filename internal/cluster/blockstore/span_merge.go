@@ -148,7 +148,7 @@ func appendRows(parts []peerRow, reply *protocol.SpanReply, blocks []*peerBlock,
 				return nil, fmt.Errorf("no block has the row of position %d: %w", commit.Position, format.ErrCorrupt)
 			}
 			if block := blocks[blockIndex]; block.Lease == uint64(commit.Attempt.Lease) {
-				if rowIndex, found := block.findRow(commit.Attempt.Sequence); found {
+				if rowIndex, found := block.findRow(commit.Attempt.Sequence); found && !block.Rows[rowIndex].IsRemoved {
 					parts = append(parts, peerRow{commit, block, &block.Rows[rowIndex]})
 					break
 				}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/format"
 	"github.com/wildgate/tagstore/internal/testing/simulation/disk"
 )
 
@@ -182,4 +183,22 @@ func (c *testCluster) runOverSlowLinks(links map[protocol.NodeID]*slowLink, time
 		}
 		c.filterMessage = sendOverLink
 	}
+}
+
+// A block that was logged twice has lost, in each copy, the rows that were applied from the other.
+func TestMergeTakesARowFromTheBlockThatStillHasIt(t *testing.T) {
+	c := newTestCluster(t, 1)
+	whole := c.buildBlock(&modelEpoch{lease: 1, appends: []*modelAppend{c.drawAppend(1), c.drawAppend(2)}}, hostedPartitions)
+	commits := []protocol.Commit{{Attempt: protocol.AttemptID{Lease: 1, Sequence: 1}, Position: 1}, {Attempt: protocol.AttemptID{Lease: 1, Sequence: 2}, Position: 20}}
+	reply := &protocol.SpanReply{Covered: 40, Commits: protocol.EncodeCommits(commits...)}
+	var columns format.Columns
+	require.NoError(t, whole.Decode(&columns))
+	for _, fates := range [][]format.RowFate{{format.RowKept, format.RowRemoved}, {format.RowRemoved, format.RowKept}} {
+		block, err := whole.RemoveRows(&columns, hostedPartitions, fates)
+		require.NoError(t, err)
+		reply.Blocks = append(reply.Blocks, block)
+	}
+	merged, err := partitionFilter{c.clusterMap.Hasher, hostedPartitions}.mergeReplies([]*protocol.SpanReply{reply})
+	require.NoError(t, err)
+	require.Equal(t, commits, merged.Commits.Decode())
 }
