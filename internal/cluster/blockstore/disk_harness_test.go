@@ -169,7 +169,7 @@ func (c *faultCluster) readEverything() (isComplete bool) {
 			c.startRead(0, protocol.EventRequest{Through: c.head, Tags: []format.Fingerprint{tag}, IsBackward: number == 0})
 		}
 	}
-	for range 10 {
+	for count := 0; count < 10 && areSetsEqual(c.a.store.hosted, hostedPartitions); count++ {
 		c.startRandomLookups(0)
 	}
 	requestCount := len(c.expectations)

@@ -104,8 +104,10 @@ func TestSingleNodeReportsEachFaultAndUsesTheFileThatIsPutBack(t *testing.T) {
 			c.waitForProblem("put an intact copy")
 			c.restartAfterPowerLoss(0)
 			c.waitForProblem("put an intact copy")
+			if c.unreadable.Path == "" {
+				c.replaceFile(c.a, path, intact)
+			}
 			c.unreadable.Path = ""
-			c.replaceFile(c.a, path, intact)
 		}
 		c.requireComplete()
 		c.unreadable.Path = ""

@@ -1,0 +1,168 @@
+package blockstore
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/format"
+	"github.com/wildgate/tagstore/internal/storage/recordlog"
+	"github.com/wildgate/tagstore/internal/testing/simulation/disk"
+)
+
+// countStoredRows counts the rows with a key or an event in all files of a's log.
+func (c *faultCluster) countStoredRows() (count int) {
+	var columns format.Columns
+	segments := c.a.store.log.ListSegments()
+	require.Len(c.t, c.listSegments(c.a), len(segments))
+	for _, segment := range segments {
+		log := c.a.store.log.NewDiskReader()
+		require.NoError(c.t, log.ScanSegment(segment.Start, func(entry recordlog.Entry) {
+			if entry.Kind == kindBlock {
+				require.NoError(c.t, format.Block(entry.Payload).Decode(&columns))
+				count += len(slices.DeleteFunc(columns.Rows, func(row format.Row) bool { return !row.HasKey && row.EventCount == 0 }))
+			}
+		}))
+		log.Close()
+	}
+	return count
+}
+
+func (c *faultCluster) countCommittedRows() int {
+	return len(slices.DeleteFunc(slices.Clone(c.committed), func(stored *modelAppend) bool { return !stored.isStoredInAny(c.a.store.hosted) }))
+}
+
+// purgeLog repeats the request after each power loss.
+func (c *faultCluster) purgeLog() {
+	var requested *Store
+	isDone := false
+	c.runUntil("the purge does not end", func() bool {
+		if requested != c.a.store && !c.a.hasCrashed {
+			requested = c.a.store
+			requested.reclaimer.requestPurge(func() { isDone = true })
+		}
+		return isDone
+	})
+}
+
+func (c *faultCluster) measureLog() int { return c.a.disk.MeasureBytes(c.a.store.getPath("log")) }
+
+func (c *faultCluster) dropPartitions(partitions ...int) {
+	for _, partition := range partitions {
+		c.setReplicas(partition, "", "b", "c")
+	}
+	c.runUntil("the node has not dropped the partitions", func() bool { return c.a.store.view.Map == c.clusterMap })
+}
+
+func TestPurgeLeavesOnlyTheCommittedRowsDespitePowerLosses(t *testing.T) {
+	for seed := range 2 * *seedCount {
+		c := newFaultCluster(t, seed, 3)
+		c.appendEpochs(40)
+		require.Greater(t, c.countStoredRows(), c.countCommittedRows())
+		c.purgeLog()
+		require.Equal(t, c.countCommittedRows(), c.countStoredRows())
+
+		// A repair and a move make garbage of what a purge has passed.
+		isReplaced := false
+		c.a.store.fetcher.replaceRange(hostedPartitions, c.committed[10].commit.Position-1, c.committed[50].commit.Position-1, func() { isReplaced = true })
+		c.runUntil("the range is not replaced", func() bool { return isReplaced })
+		if seed%2 == 0 {
+			c.dropPartitions(1)
+		}
+		c.a.changesUntilCrash = 1 + c.random.IntN(60)
+		c.purgeLog()
+		c.a.changesUntilCrash = 0
+		require.Equal(t, c.countCommittedRows(), c.countStoredRows(), "seed %d", seed)
+		c.requireSelfSufficient()
+	}
+}
+
+func TestPartitionThatReturnsAfterAPurgeUsesNoEmptiedRow(t *testing.T) {
+	for _, hasCheckpoint := range []bool{false, true} {
+		c := newFaultCluster(t, 1, 3)
+		c.fillStore()
+		path := c.a.store.getPath(checkpointName)
+		earlier := c.readFiles(c.a, "")[path]
+		c.dropPartitions(1)
+		c.purgeLog()
+		if !hasCheckpoint {
+			earlier = nil
+		}
+		c.replaceFile(c.a, path, earlier)
+		c.setReplicas(1, "", "a", "b", "c")
+		c.restartAfterPowerLoss(0)
+		c.requireSelfSufficient()
+	}
+}
+
+func TestSpaceOfAttemptsThatDidNotCommitIsReclaimed(t *testing.T) {
+	c := newFaultCluster(t, 1, 3)
+	for index := range 20 {
+		payload := make([]byte, 16<<10)
+		for offset := range payload {
+			payload[offset] = byte(c.random.Uint32())
+		}
+		c.sequences[0]++
+		c.builder.Reset(1, hostedPartitions)
+		c.builder.AddRow(format.RowHeader{Sequence: c.sequences[0], EventCount: 1}, nil)
+		c.builder.AddEvent(c.drawType(), 0, nil, payload)
+		c.a.store.Step(laneAddress, &protocol.EpochRequest{ID: c.newID(), Block: c.builder.Finish()})
+		c.appendEpochs(index % 2)
+	}
+	require.Greater(t, c.a.store.log.GetEnd()-c.a.store.log.GetStartAddress(), uint64(320<<10))
+	c.runRounds(50)
+	c.waitForCheckpoint(c.a)
+	c.runUntil("the space is not reclaimed", func() bool { return c.measureLog() < 100<<10 })
+	c.requireSelfSufficient()
+}
+
+func TestSpaceOfPartitionsThatHaveLeftIsReclaimedWithoutAppends(t *testing.T) {
+	for _, state := range []string{"running", "stopped", "full and behind"} {
+		c := newFaultCluster(t, 1, 3)
+		c.appendEpochs(10)
+		c.writable = protocol.PartitionSet{0b110}
+		c.appendEpochs(60)
+		c.purgeLog()
+		if state == "full and behind" {
+			c.a.isIsolated = true
+			c.appendEpochs(20)
+			c.waitForCheckpoint(c.a)
+			c.a.isIsolated, c.a.disk.Space = false, disk.SpaceLow
+			c.isolatePeers(true)
+		}
+		rowCount := c.countStoredRows()
+		c.setReplicas(1, "", "b", "c")
+		if c.setReplicas(2, "", "b", "c"); state != "running" {
+			c.restartAfterPowerLoss(0)
+		}
+		c.runUntil("the sweep does not end", func() bool {
+			progress := c.a.store.reclaimer.reclaimProgress
+			return progress.inspectionEnd > 0 && progress.sweptEnd >= min(progress.inspectionEnd, c.a.store.log.FindSegment(c.a.store.searcher.searchFrom).Start)
+		})
+		require.Less(t, c.countStoredRows(), rowCount/2, state)
+		c.a.disk.Space = disk.SpaceAmple
+		c.isolatePeers(false)
+		c.requireSelfSufficient()
+	}
+}
+
+func TestRewriteOfTheActiveSegmentReachesTheDiskAndTheTail(t *testing.T) {
+	c := newFaultCluster(t, 1, 1)
+	secret := []byte("0123456789 erased")
+	extent := c.a.store.appendEntry(kindFiller, secret)
+	var results []error
+	c.a.store.reclaimer.requestRewrite(extent.address, func(entry recordlog.Entry) ([]byte, bool) {
+		return bytes.ReplaceAll(entry.Payload, secret, make([]byte, len(secret))), true
+	}, func(err error) { results = append(results, err) })
+	c.runUntil("the rewrite does not end", func() bool { return len(results) > 0 })
+	require.Equal(t, []error{nil}, results)
+	payload, err := extent.readPayload(&c.a.store.log.Reader)
+	require.NoError(t, err)
+	require.Equal(t, make([]byte, len(secret)), payload)
+	for path, content := range c.readFiles(c.a, "") {
+		require.False(t, bytes.Contains(content, secret), path)
+	}
+}
