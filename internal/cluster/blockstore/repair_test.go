@@ -13,7 +13,6 @@ import (
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
-	"github.com/wildgate/tagstore/internal/testing/simulation/disk"
 )
 
 // listAllReferences returns those of n's directory.
@@ -295,62 +294,6 @@ func TestDeletedIndexDirectoryIsRebuilt(t *testing.T) {
 	c.fillStore()
 	c.replaceFile(c.a, c.a.store.getPath("index"), nil)
 	c.appendEpochs(60)
-	c.requireSelfSufficient()
-}
-
-func TestReplicasWithoutAnySpaceServeTheBlocksThatEachMissed(t *testing.T) {
-	c := newTestCluster(t, 1)
-	c.config.SegmentBytes = 1 << 20
-	for index := range c.nodes {
-		c.restartAfterPowerLoss(index)
-	}
-	c.waitUntilCurrent()
-	c.filterMessage = func(next testMessage) bool {
-		_, isSpanRequest := next.message.(*protocol.SpanRequest)
-		return !isSpanRequest && (next.from != laneAddress || c.findNodeIndex(next.to.Node) != len(c.committed)%3)
-	}
-	for _, n := range c.nodes {
-		require.True(t, n.store.disk.hasReserve)
-	}
-	for range 6 {
-		c.startEpoch()
-		c.runUntil("the epoch does not commit", func() bool { return len(c.epochs) == 0 })
-	}
-	for _, n := range c.nodes {
-		n.disk.Space = disk.SpaceExhausted
-	}
-	c.filterMessage = nil
-	c.runUntil("a node is behind", func() bool {
-		return !slices.ContainsFunc(c.nodes, func(n *testNode) bool { return n.store.getApplied(hostedPartitions) < c.head || !n.store.GetHealth().DiskFull })
-	})
-	for index, n := range c.nodes {
-		c.requirePartitionsAnswer(index, hostedPartitions)
-		_, err := n.mount.Stat(n.store.getPath(reserveName))
-		require.Error(t, err)
-		n.disk.Space = disk.SpaceAmple
-	}
-	c.runLoad(200, func() {})
-	c.requireWholeHistory()
-	require.True(t, c.nodes[0].store.disk.hasReserve)
-}
-
-func TestNodeWithoutInodesRefusesBlocksAndServesWhatItAcknowledged(t *testing.T) {
-	c := newFaultCluster(t, 1, 3)
-	c.failOperation = func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpCreate && !strings.HasSuffix(operation.Path, ".frames") {
-			return syscall.ENOSPC
-		}
-		return nil
-	}
-	c.runUntil("the disk does not count as full", func() bool {
-		c.runLoad(1, func() {})
-		return c.a.store.GetHealth().DiskFull
-	})
-	c.appendEpochs(0)
-	require.True(t, c.readEverything())
-	require.True(t, c.a.store.GetHealth().DiskFull)
-	c.failOperation = nil
-	c.runUntil("the disk stays full", func() bool { return !c.a.store.GetHealth().DiskFull })
 	c.requireSelfSufficient()
 }
 

@@ -82,7 +82,10 @@ func (s *spanServer) startTransfers() {
 // mayLackTombstones keeps an old disk from spreading what has been erased since. An append that waits for a block cannot wait for that too.
 func (s *spanServer) mayLackTombstones(request *protocol.SpanRequest) bool {
 	applied := s.getApplied(request.Partitions)
-	return applied < request.MinApplied || request.IsCopy && applied < s.getStartPosition()
+	// If no peer can supply this node either, all replicas may have gaps, and only their parts together are complete.
+	return applied < request.MinApplied || request.IsCopy && applied < s.getStartPosition() && !slices.ContainsFunc(s.groups, func(g *group) bool {
+		return g.fetch != nil && s.env.Now() >= g.fetch.plannedAt+stuckDuration && hasIntersection(g.fetch.findFailingPartitions(splitFailureCount), request.Partitions)
+	})
 }
 
 func (s *spanServer) startTransfer(t *servedTransfer) {

@@ -1,0 +1,93 @@
+package blockstore
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
+	"github.com/wildgate/tagstore/internal/testing/simulation/disk"
+)
+
+// startFullReplicas returns a cluster without any space, in which each of epochCount epochs has missed one node.
+func startFullReplicas(t *testing.T, segmentBytes, epochCount int) *testCluster {
+	c := newTestCluster(t, 1)
+	c.config.SegmentBytes, c.config.MaxTransferBytes = segmentBytes, 1000
+	for index := range c.nodes {
+		c.restartAfterPowerLoss(index)
+	}
+	c.waitUntilCurrent()
+	for index := range epochCount {
+		c.filterMessage = func(next testMessage) bool {
+			_, isFrame := next.message.(*protocol.FeedFrame)
+			return !isFrame && (next.from != laneAddress || c.findNodeIndex(next.to.Node) != index%3)
+		}
+		c.startEpoch()
+		c.runUntil("the epoch does not commit", func() bool { return len(c.epochs) == 0 })
+	}
+	for _, n := range c.nodes {
+		require.True(t, n.store.disk.hasReserve)
+		n.disk.Space = disk.SpaceExhausted
+	}
+	c.network, c.filterMessage = nil, nil
+	return c
+}
+
+func TestFullReplicasThatEachMissedMoreThanTheReserveAnswerReads(t *testing.T) {
+	// The reserve for transfers is 4 KiB.
+	c := startFullReplicas(t, 32<<10, 60)
+	for range 1000 {
+		c.runRound()
+	}
+	var checkError error
+	if !slices.ContainsFunc(c.nodes, func(n *testNode) bool { return n.store.getApplied(hostedPartitions) == c.head }) {
+		checkError = errors.New("no replica answers")
+	}
+	knownbug.Expect(t, "no replica answers", checkError)
+	for _, n := range c.nodes {
+		n.disk.Space = disk.SpaceAmple
+	}
+	c.requireWholeHistory()
+}
+
+func TestReplicasWithoutAnySpaceServeTheBlocksThatEachMissed(t *testing.T) {
+	c := startFullReplicas(t, 1<<20, 6)
+	c.runUntil("a node is behind", func() bool {
+		return !slices.ContainsFunc(c.nodes, func(n *testNode) bool { return n.store.getApplied(hostedPartitions) < c.head || !n.store.GetHealth().DiskFull })
+	})
+	for index, n := range c.nodes {
+		c.requirePartitionsAnswer(index, hostedPartitions)
+		_, err := n.mount.Stat(n.store.getPath(reserveName))
+		require.Error(t, err)
+		n.disk.Space = disk.SpaceAmple
+	}
+	c.runLoad(200, func() {})
+	c.requireWholeHistory()
+	require.True(t, c.nodes[0].store.disk.hasReserve)
+}
+
+func TestNodeWithoutInodesRefusesBlocksAndServesWhatItAcknowledged(t *testing.T) {
+	c := newFaultCluster(t, 1, 3)
+	c.failOperation = func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpCreate && !strings.HasSuffix(operation.Path, ".frames") {
+			return syscall.ENOSPC
+		}
+		return nil
+	}
+	c.runUntil("the disk does not count as full", func() bool {
+		c.runLoad(1, func() {})
+		return c.a.store.GetHealth().DiskFull
+	})
+	c.appendEpochs(0)
+	require.True(t, c.readEverything())
+	require.True(t, c.a.store.GetHealth().DiskFull)
+	c.failOperation = nil
+	c.runUntil("the disk stays full", func() bool { return !c.a.store.GetHealth().DiskFull })
+	c.requireSelfSufficient()
+}
