@@ -17,6 +17,7 @@ import (
 	"github.com/wildgate/tagstore/internal/testing/localcluster"
 	"github.com/wildgate/tagstore/internal/testing/localcluster/clustertest"
 	"github.com/wildgate/tagstore/internal/testing/residue"
+	"github.com/wildgate/tagstore/internal/testing/verify"
 )
 
 // newPurchase has a secret in its data, its metadata and its result.
@@ -118,4 +119,18 @@ func TestErasedBytesLeaveEveryDiskIncludingAnOldOne(t *testing.T) {
 	repeated, err := store.Append(ctx, requests[0])
 	require.NoError(t, err)
 	require.Equal(t, dcb.AppendResult{FirstPosition: results[0].FirstPosition, LastPosition: results[0].LastPosition, Duplicate: true}, repeated)
+}
+
+func TestErasuresHoldUnderLoad(t *testing.T) {
+	for name, schedule := range map[string][]verify.Fault{
+		"kills":                        slices.Concat(buildFaults("kill", 0, 1), buildFaults("kill-all", 0, 0)),
+		"old copies and an empty disk": slices.Concat(buildFaults("old-copy", 0, 1), buildFaults("wipe", 2)),
+		"flipped bits":                 slices.Concat(buildFaults("restart", 0), buildFaults("bit-flip", 0, 1)),
+		"add a node, drain the leader": buildLeaderFaults("add", "drain", "isolate"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			require.Positive(t, runFaults(t, verify.Config{Schedule: schedule, Erases: true}).ErasureCount)
+		})
+	}
 }

@@ -54,7 +54,7 @@ func TestGuaranteesHoldForDecidersWithDefaultOptions(t *testing.T) {
 	runFaults(t, verify.Config{Schedule: buildLeaderFaults("kill", "pause", "isolate", "kill-all"), IsolatesDeciders: true})
 }
 
-func runFaults(t *testing.T, config verify.Config) {
+func runFaults(t *testing.T, config verify.Config) verify.Report {
 	directory := t.TempDir()
 	config.Cluster = localcluster.Config{Binary: clustertest.BuildBinary(t), Directory: directory, PartitionCount: 16}
 	config.Seed, config.WorkerCount, config.Rate, config.Progress = 1, 16, 300, t.Output()
@@ -64,6 +64,7 @@ func runFaults(t *testing.T, config verify.Config) {
 		t.Fatal(err)
 	}
 	requireCoverage(t, report)
+	return report
 }
 
 func printNodeLogs(t *testing.T, directory string) {
