@@ -43,7 +43,9 @@ type modelAppend struct {
 func (a *modelAppend) isStoredIn(partition uint64) bool {
 	isInPartition := func(name format.Fingerprint) bool { return name.High%partitionCount == partition }
 	return a.HasKey && isInPartition(a.Key) || len(a.events) > 0 && uint64(a.Home) == partition ||
-		slices.ContainsFunc(a.events, func(event modelEvent) bool { return slices.ContainsFunc(event.tags, isInPartition) })
+		slices.ContainsFunc(a.events, func(event modelEvent) bool {
+			return event.eventType.IsErasureType() || slices.ContainsFunc(event.tags, isInPartition)
+		})
 }
 
 type modelEpoch struct {
@@ -98,6 +100,8 @@ type testCluster struct {
 	config      Config
 	// filterMessage, if set, reports whether a message is delivered now. Otherwise it is lost.
 	filterMessage func(testMessage) bool
+	// editAppend, if set, changes each append that drawAppend returns.
+	editAppend func(*modelAppend)
 	// writable, if set, has the partitions that new appends may use.
 	writable protocol.PartitionSet
 	// leaders are those of the history, and must include the first position.
@@ -377,6 +381,9 @@ func (c *testCluster) drawAppend(sequence uint64) *modelAppend {
 		}
 		event.payload = bytes.Repeat(fmt.Append(nil, c.random.Uint64()), 1+c.random.IntN(1+c.random.IntN(40)))
 		drawn.events = append(drawn.events, event)
+	}
+	if c.editAppend != nil {
+		c.editAppend(drawn)
 	}
 	return drawn
 }

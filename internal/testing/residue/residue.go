@@ -4,10 +4,11 @@ package residue
 
 import (
 	"bytes"
-	"crypto/rand"
+	"encoding/base32"
 	"encoding/binary"
 	"errors"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -31,7 +32,13 @@ const (
 var secretPattern = regexp.MustCompile(secretPrefix + "[A-Z2-7]{26}")
 
 // NewSecret returns a unique text that FindSecrets recognizes.
-func NewSecret() string { return secretPrefix + rand.Text()[:26] }
+func NewSecret() string { return DrawSecret(rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))) }
+
+// DrawSecret is NewSecret for tests that a seed determines.
+func DrawSecret(random *rand.Rand) string {
+	value := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, random.Uint64()), random.Uint64())
+	return secretPrefix + base32.StdEncoding.EncodeToString(value)[:26]
+}
 
 // FindSecrets maps each secret in a file under one of directories to such a file. Files may vanish meanwhile.
 func FindSecrets(directories ...string) (paths map[string]string, err error) {

@@ -1,0 +1,195 @@
+package blockstore
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/format"
+	"github.com/wildgate/tagstore/internal/testing/residue"
+)
+
+// erasureCluster appends encoded events with secrets, and tombstones for them.
+type erasureCluster struct {
+	*faultCluster
+	tombstonePercent int
+}
+
+func newErasureCluster(t *testing.T, seed uint64) *erasureCluster {
+	c := &erasureCluster{faultCluster: newFaultCluster(t, seed, 3)}
+	c.editAppend = func(drawn *modelAppend) {
+		drawn.header = nil
+		// A chunk grows if it loses one of several equal events.
+		isRepetitive := c.random.IntN(3) == 0
+		for index := range drawn.events {
+			event := dcb.Event{Type: "Purchased", Tags: []string{"customer:1"}}
+			if !isRepetitive {
+				event.Data = []byte(residue.DrawSecret(c.random))
+			}
+			const prefixBytes = 2 // The count, and a length below 128.
+			drawn.events[index].payload = protocol.AppendEvents(nil, []dcb.Event{event})[prefixBytes:]
+			if c.random.IntN(100) >= c.tombstonePercent {
+				continue
+			}
+			if target := c.committed[c.random.IntN(len(c.committed))]; len(target.events) > 0 {
+				drawn.events[index].eventType = format.Fingerprint{High: format.ErasureTypeHigh}
+				drawn.events[index].quantity = int64(format.NewTarget(target.commit.Position, c.random.IntN(len(target.events))))
+			}
+		}
+	}
+	return c
+}
+
+// appendTombstones also erases their targets in the model.
+func (c *erasureCluster) appendTombstones(epochCount int) {
+	start := len(c.committed)
+	c.tombstonePercent = 20
+	c.appendEpochs(epochCount)
+	c.tombstonePercent = 0
+	for _, stored := range c.committed[start:] {
+		for _, tombstone := range stored.events {
+			if target := format.Target(tombstone.quantity); tombstone.eventType.IsErasureType() {
+				index := slices.IndexFunc(c.committed, func(a *modelAppend) bool { return a.commit.Position == target.GetAppendPosition() })
+				event := &c.committed[index].events[target.GetIndexInAppend()]
+				erased, err := protocol.EraseEvent(event.payload)
+				require.NoError(c.t, err)
+				event.payload = erased
+			}
+		}
+	}
+}
+
+// listLiveSecrets returns those of the committed events that are not erased.
+func (c *erasureCluster) listLiveSecrets() (secrets []string) {
+	for _, stored := range c.committed {
+		for _, next := range stored.events {
+			if event, _ := protocol.EncodedEvent(next.payload).Decode(); len(event.Data) > 0 {
+				secrets = append(secrets, string(event.Data))
+			}
+		}
+	}
+	return slices.Sorted(slices.Values(secrets))
+}
+
+func (c *erasureCluster) findSecrets(n *testNode) []string {
+	directory := c.t.TempDir()
+	for path, content := range c.readFiles(n, "") {
+		require.NoError(c.t, os.WriteFile(filepath.Join(directory, filepath.Base(path)), content, 0o600))
+	}
+	paths, err := residue.FindSecrets(directory)
+	require.NoError(c.t, err)
+	return slices.Sorted(maps.Keys(paths))
+}
+
+// requireErased requires that the disks keep neither erased events nor failed attempts.
+func (c *erasureCluster) requireErased() {
+	c.requireComplete()
+	for round := 0; slices.ContainsFunc(c.nodes, func(n *testNode) bool { return !n.store.eraser.isIdle() }); round++ {
+		require.Less(c.t, round, 20000, "an erasure does not end")
+		c.runRound()
+	}
+	for _, n := range c.nodes {
+		require.Equal(c.t, c.listLiveSecrets(), c.findSecrets(n), "node %s", n.id)
+	}
+	c.requireSelfSufficient()
+}
+
+func TestErasureSurvivesPowerLosses(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := newErasureCluster(t, seed)
+			c.appendEpochs(60)
+			c.appendTombstones(10)
+			for range 12 {
+				c.a.changesUntilCrash = 1 + c.random.IntN(40)
+				for round := 0; c.a.changesUntilCrash > 0 && round < 1000; round++ {
+					c.runRound()
+				}
+				c.a.changesUntilCrash = 0
+				c.requireComplete()
+			}
+			c.requireErased()
+			require.Positive(t, c.probes["blockstore.block_relocated"])
+		})
+	}
+}
+
+func TestOldFilesDoNotBringErasedBytesBack(t *testing.T) {
+	t.Parallel()
+	for name, restoreFiles := range map[string]func(c *erasureCluster, old map[string][]byte){
+		"empty disk": func(c *erasureCluster, _ map[string][]byte) { c.removeFiles("") },
+		"no index":   func(c *erasureCluster, _ map[string][]byte) { c.removeFiles("index") },
+		"old disk": func(c *erasureCluster, old map[string][]byte) {
+			c.removeFiles("")
+			for _, path := range slices.Sorted(maps.Keys(old)) {
+				c.replaceFile(c.a, path, old[path])
+			}
+		},
+		"old segment": func(c *erasureCluster, old map[string][]byte) { c.restoreFirstSegment(old) },
+		"old segment, no checkpoint": func(c *erasureCluster, old map[string][]byte) {
+			c.restoreFirstSegment(old)
+			c.replaceFile(c.a, c.a.store.getPath(checkpointName), nil)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newErasureCluster(t, 1)
+			c.appendEpochs(150)
+			old := c.readFiles(c.a, "")
+			c.appendTombstones(10)
+			c.requireErased()
+			c.trimFeed()
+			restoreFiles(c, old)
+			c.restartAfterPowerLoss(0)
+			c.requireErased()
+		})
+	}
+}
+
+func (c *erasureCluster) removeFiles(name string) {
+	for _, path := range slices.Sorted(maps.Keys(c.readFiles(c.a, name))) {
+		c.replaceFile(c.a, path, nil)
+	}
+}
+
+func (c *erasureCluster) restoreFirstSegment(old map[string][]byte) {
+	current := c.listSegments(c.a)[0]
+	c.replaceFile(c.a, current, nil)
+	for _, path := range slices.Sorted(maps.Keys(old)) {
+		if filepath.Dir(path) == filepath.Dir(current) {
+			c.replaceFile(c.a, path, old[path])
+			return
+		}
+	}
+}
+
+func TestMergeSkipsARemovedCopyOfACommittedRow(t *testing.T) {
+	var builder format.Builder
+	buildBlock := func(sequences ...uint64) format.Block {
+		builder.Reset(1, hostedPartitions)
+		for _, sequence := range sequences {
+			builder.AddRow(format.RowHeader{Sequence: sequence, EventCount: 1}, nil)
+			builder.AddEvent(format.Fingerprint{Low: 1}, 0, nil, []byte("payload"))
+		}
+		return slices.Clone(builder.Finish())
+	}
+	var columns format.Columns
+	first := buildBlock(1, 2)
+	require.NoError(t, first.Decode(&columns))
+	first, err := first.RemoveRows(&columns, hostedPartitions, []format.RowFate{format.RowKept, format.RowRemoved})
+	require.NoError(t, err)
+	commits := []protocol.Commit{{Attempt: protocol.AttemptID{Lease: 1, Sequence: 1}, Position: 1}, {Attempt: protocol.AttemptID{Lease: 1, Sequence: 2}, Position: 2}}
+	filter := partitionFilter{protocol.Hasher{PartitionCount: partitionCount}, protocol.PartitionSet{1}}
+	merged, err := filter.mergeReplies([]*protocol.SpanReply{{Covered: 2, Commits: protocol.EncodeCommits(commits...), Blocks: []format.Block{first, buildBlock(2)}}})
+	require.NoError(t, err)
+	require.Equal(t, commits, merged.Commits.Decode())
+}
