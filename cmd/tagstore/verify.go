@@ -132,6 +132,9 @@ func (o *verifyOptions) printReport(output io.Writer, report verify.Report, pass
 		operationCount += report.OperationCounts[name]
 		fmt.Fprintf(output, "%-32s %10d\n", name, report.OperationCounts[name])
 	}
+	if report.ErasureCount > 0 {
+		fmt.Fprintf(output, "%-32s %10d\n", "erasure", report.ErasureCount)
+	}
 	for _, count := range report.FaultCounts {
 		faultCount += count
 	}

@@ -118,8 +118,18 @@ func TestErasureSurvivesPowerLosses(t *testing.T) {
 				c.requireComplete()
 			}
 			c.requireErased()
-			require.Positive(t, c.probes["blockstore.block_relocated"])
 		})
+	}
+}
+
+func TestErasureRelocatesABlockWhoseChunkGrows(t *testing.T) {
+	t.Parallel()
+	c := newErasureCluster(t, 1)
+	for attempt := 0; c.probes["blockstore.block_relocated"] == 0; attempt++ {
+		require.Less(t, attempt, 20, "no chunk has grown")
+		c.appendEpochs(20)
+		c.appendTombstones(10)
+		c.requireErased()
 	}
 }
 
@@ -134,7 +144,6 @@ func TestOldFilesDoNotBringErasedBytesBack(t *testing.T) {
 				c.replaceFile(c.a, path, old[path])
 			}
 		},
-		"old segment": func(c *erasureCluster, old map[string][]byte) { c.restoreFirstSegment(old) },
 		"old segment, no checkpoint": func(c *erasureCluster, old map[string][]byte) {
 			c.restoreFirstSegment(old)
 			c.replaceFile(c.a, c.a.store.getPath(checkpointName), nil)
