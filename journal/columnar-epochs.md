@@ -104,9 +104,6 @@ The costs are estimates, per purchase on the on-sale.
 
 | Missing in the storage machine | Today | Cost |
 |---|---|--:|
-| Scrub of the log, repair of a block before the checkpoint, lost segments, unreadable sectors, reserved space | Reads of such a block are refused, and an index that needs it stays behind. The status does not name the damage | 0.3 µs |
-| A hash that ties an index entry to its item | An index from before a rollback of the log could locate other events | 0.1 µs, 9 bytes |
-| Reclaiming blocks that did not commit | Only padding is compacted | 0 |
 | Totals by type alone; an index for reads by type | The first are refused. The second visit every block | 0.2 µs |
 | Index reads in the background and on several cores; a budget for merges | A cold lookup delays the node's acknowledgments | 0.5 µs |
 | Erasure | A chunk may grow when the item that others were compressed against goes, so it needs a patch or a rewritten segment | 0 |

@@ -59,7 +59,9 @@ func TestFullReplicasThatEachMissedMoreThanTheReserveAnswerReads(t *testing.T) {
 func TestReplicasWithoutAnySpaceServeTheBlocksThatEachMissed(t *testing.T) {
 	c := startFullReplicas(t, 1<<20, 6)
 	c.runUntil("a node is behind", func() bool {
-		return !slices.ContainsFunc(c.nodes, func(n *testNode) bool { return n.store.getApplied(hostedPartitions) < c.head || !n.store.GetHealth().DiskFull })
+		return !slices.ContainsFunc(c.nodes, func(n *testNode) bool {
+			return n.store.getApplied(hostedPartitions) < c.head || !n.store.GetHealth().DiskFull
+		})
 	})
 	for index, n := range c.nodes {
 		c.requirePartitionsAnswer(index, hostedPartitions)
@@ -90,4 +92,29 @@ func TestNodeWithoutInodesRefusesBlocksAndServesWhatItAcknowledged(t *testing.T)
 	c.failOperation = nil
 	c.runUntil("the disk stays full", func() bool { return !c.a.store.GetHealth().DiskFull })
 	c.requireSelfSufficient()
+}
+
+func TestMergeWithoutSpaceStopsNeitherFlushesNorAppends(t *testing.T) {
+	c := newFaultCluster(t, 1, 1)
+	failureCount := 0
+	c.failOperation = func(operation errorfs.Op) error {
+		if operation.Kind != errorfs.OpCreate || !strings.HasSuffix(operation.Path, ".map.tmp") {
+			return nil
+		}
+		// The output of a merge starts at the same position as its first input.
+		for path := range c.readFiles(c.a, "index") {
+			if strings.HasSuffix(path, ".map") && strings.HasPrefix(operation.Path, path[:strings.LastIndex(path, "-")]) {
+				failureCount++
+				return syscall.ENOSPC
+			}
+		}
+		return nil
+	}
+	c.runLoadUntil("no merge starts", func() bool { return failureCount > 0 })
+	c.appendEpochs(0)
+	flushed, previousCount := c.a.store.indexer.index.GetFlushedPosition(0), failureCount
+	c.appendEpochs(60)
+	require.False(t, c.a.store.GetHealth().DiskFull)
+	require.Greater(t, c.a.store.indexer.index.GetFlushedPosition(0), flushed)
+	require.Equal(t, previousCount, failureCount)
 }

@@ -166,3 +166,25 @@ func TestRewriteOfTheActiveSegmentReachesTheDiskAndTheTail(t *testing.T) {
 		require.False(t, bytes.Contains(content, secret), path)
 	}
 }
+
+func TestBlockInDoubtSurvivesCheckpointsAndRewrites(t *testing.T) {
+	c := newFaultCluster(t, 1, 1)
+	c.appendEpochs(30)
+	c.startEpoch()
+	inDoubt := c.epochs[0]
+	c.sendToNode(0, laneAddress, inDoubt.requests[0])
+	c.filterMessage = func(next testMessage) bool {
+		reply, isReply := next.message.(*protocol.EpochReply)
+		return !isReply || reply.ID != inDoubt.requests[0].ID
+	}
+	c.runLoad(300, func() {})
+	require.Contains(t, c.epochs, inDoubt)
+	c.waitForCheckpoint(c.a)
+	require.Positive(t, c.probes["blockstore.segment_rewritten"])
+	// The acknowledgment was only delayed.
+	inDoubt.acknowledged[0] = hostedPartitions
+	c.advanceEpochs()
+	c.restartAfterPowerLoss(0)
+	c.appendEpochs(0)
+	c.requireSelfSufficient()
+}

@@ -7,12 +7,14 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
+	"github.com/wildgate/tagstore/internal/testing/simulation/disk"
 )
 
 // listAllReferences returns those of n's directory.
@@ -49,7 +51,9 @@ func TestScrubRepairsDifferentDamageOfOneSpanOnEveryReplica(t *testing.T) {
 	}
 	c.runUntil("a node has not repaired its damage", func() bool { return c.probes["blockstore.log_repair_started"] == 3 })
 	c.waitUntilCurrent()
-	c.runUntil("the damaged bytes stay", func() bool { return c.a.store.log.ListSegmentSizes()[0].NonzeroEnd == 0 && !c.a.store.reclaimer.hasRequests() })
+	c.runUntil("the damaged bytes stay", func() bool {
+		return c.a.store.log.ListSegmentSizes()[0].NonzeroEnd == 0 && !c.a.store.reclaimer.hasRequests()
+	})
 	c.requireSelfSufficient()
 	require.Zero(t, c.probes["blockstore.index_damaged"])
 }
@@ -310,4 +314,77 @@ func TestRestartReadsABoundedPartOfTheLog(t *testing.T) {
 	segments := c.a.store.log.ListSegments()
 	require.GreaterOrEqual(t, c.a.store.checkpoints.durable.replayFrom, segments[len(segments)-3].Start)
 	c.requireComplete()
+}
+
+func TestLostAndReturnedSegmentsDoNotWaitForTheScrub(t *testing.T) {
+	for _, state := range []string{"running", "stopped"} {
+		c := newFaultCluster(t, 1, 1)
+		c.fillStore()
+		restartWithoutScrub := func() {
+			c.restartAfterPowerLoss(0)
+			c.a.store.scrubber.stepDueAt = time.Hour
+		}
+		c.waitForCheckpoint(c.a)
+		restartWithoutScrub()
+		require.Empty(t, c.a.store.repairer.suspects)
+		c.requireComplete()
+		files, paths := c.readFiles(c.a, "log"), c.listSegments(c.a)
+		c.replaceFile(c.a, paths[0], nil)
+		c.replaceFile(c.a, paths[2], files[paths[2]][:len(files[paths[2]])/2])
+		// No checkpoint can record the losses.
+		if c.a.disk.Space = disk.SpaceExhausted; state == "stopped" {
+			restartWithoutScrub()
+			require.False(t, c.a.store.GetHealth().Ready)
+		}
+		c.waitForProblem("have damaged data in " + paths[2])
+		c.waitForProblem(c.a.mount.PathBase(paths[0])[:16])
+		c.a.disk.Space = disk.SpaceAmple
+		for _, path := range []string{paths[0], paths[2]} {
+			c.replaceFile(c.a, path, files[path])
+		}
+		c.requireComplete()
+	}
+}
+
+func TestRunningNodeWritesALostCheckpointAgain(t *testing.T) {
+	c := newFaultCluster(t, 1, 1)
+	path := c.a.store.getPath(checkpointName)
+	for _, content := range [][]byte{c.fillStore()[path], nil, []byte("damaged")} {
+		c.replaceFile(c.a, path, content)
+		c.runUntil("the checkpoint is not written", func() bool {
+			payload, err := recordlog.ReadCheckpoint(c.a.mount, path)
+			return err == nil && bytes.Equal(payload, c.a.store.checkpoints.durable.encoded)
+		})
+	}
+}
+
+func TestAuditStepEndsAtItsBudget(t *testing.T) {
+	c := newFaultCluster(t, 1, 1)
+	c.appendEpochs(10)
+	runs := listAllReferences(c.a).runs
+	for _, budget := range []auditBudget{{1, 100}, {1 << 20, 1}} {
+		step := audit{remaining: runs}
+		step.verifyRuns(c.a.store.log.NewSnapshot(), budget)
+		require.Equal(t, slices.DeleteFunc(slices.Clone(runs), func(next reference) bool { return next.extent == runs[0].extent }), step.remaining)
+	}
+}
+
+func TestStartOutlastsABriefOutageOfTheDevice(t *testing.T) {
+	for _, suffix := range []string{checkpointName, ".run"} {
+		c := newFaultCluster(t, 1, 1)
+		c.fillStore()
+		var slept time.Duration
+		c.config.Sleep = func(duration time.Duration) { slept += duration }
+		c.failOperation = func(operation errorfs.Op) error {
+			if slept < deviceFailureTimeout/2 && strings.HasSuffix(operation.Path, suffix) {
+				return syscall.EIO
+			}
+			return nil
+		}
+		c.restartAfterPowerLoss(0)
+		require.Equal(t, deviceFailureTimeout/2, slept)
+		require.Positive(t, c.a.store.checkpoints.durable.replayFrom)
+		c.requireComplete()
+		require.Zero(t, c.probes["blockstore.index_damaged"])
+	}
 }
