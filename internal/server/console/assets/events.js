@@ -35,12 +35,21 @@ const rowsByEvent = new WeakMap();
 
 /**
  * Reads one event more than a page holds, to learn whether another page follows.
- * @param {PageRange & {backwards?: boolean}} range
+ * @param {PageRange & {backwards?: boolean, limit?: number}} range
  * @param {string} clusterId
  */
 async function readEvents(range, clusterId) {
   const request = { query: getQuery(), limit: PAGE_SIZE + 1, ...range, clusterId };
   return parseReadResult(await fetchText("v1/read", READ_TIMEOUT_MS, request, clusterId));
+}
+
+/**
+ * Returns the position of the first or, with `backwards`, the last matching event. Without any it is NaN.
+ * @param {boolean} backwards
+ * @param {string} clusterId
+ */
+async function findEndPosition(backwards, clusterId) {
+  return (await readEvents({ backwards, limit: 1 }, clusterId)).events[0]?.position ?? NaN;
 }
 
 /** @param {PageRange} range @param {string} [clusterId] By default, the current one. @returns {Promise<Page>} */
@@ -49,8 +58,12 @@ async function readPage({ after, before }, clusterId) {
   const range = after === undefined ? { before, backwards: true } : { after };
   const { events, position } = await readEvents(range, clusterId);
   const hasMore = events.splice(PAGE_SIZE).length > 0;
-  if (after === undefined) return { events, position, clusterId, hasNewer: Boolean(before), hasOlder: hasMore };
-  return { events: events.reverse(), position, clusterId, hasNewer: hasMore, hasOlder: after > 0 };
+  if (after !== undefined) {
+    const hasOlder = (await findEndPosition(false, clusterId)) <= after;
+    return { events: events.reverse(), position, clusterId, hasNewer: hasMore, hasOlder };
+  }
+  const hasNewer = !!before && (await findEndPosition(true, clusterId)) >= before;
+  return { events, position, clusterId, hasNewer, hasOlder: hasMore };
 }
 
 /**
@@ -84,9 +97,31 @@ async function showPage(load, fragment) {
     outcome.status === "rejected" ? `The query failed: ${outcome.reason.message}` : "";
   if (outcome.status === "fulfilled") {
     if (fragment && !getElement("events-view").hidden) pushFragment(fragment);
-    renderPage(outcome.value, !fragment);
+    if (fragment) renderPage(outcome.value, false);
+    else keepOpenRowInView(() => renderPage(outcome.value, true));
+  } else if (hasRange()) {
+    // The tail has not started, and a poll would replace the page that the URL names.
+    getInput("live-tail").checked = false;
   }
   setLoading(false);
+}
+
+function hasRange() {
+  return Object.keys(getRange()).length > 0;
+}
+
+/**
+ * Scrolls with the first visible open row, above which `render` inserts rows.
+ * @param {() => void} render
+ */
+function keepOpenRowInView(render) {
+  const row = [...getElement("event-rows").querySelectorAll("details[open]")].find((open) => {
+    const { top, bottom } = open.getBoundingClientRect();
+    return bottom > 0 && top < innerHeight;
+  });
+  const previousTop = row?.getBoundingClientRect().top ?? 0;
+  render();
+  if (row?.isConnected) scrollBy(0, row.getBoundingClientRect().top - previousTop);
 }
 
 /** @param {boolean} isLoading */
@@ -152,10 +187,17 @@ function createEventRow(event) {
 /** Shows the query and the page in the URL fragment. */
 export function openEventBrowser() {
   fillQueryForm();
-  const range = getRange();
-  if (Object.keys(range).length > 0) getInput("live-tail").checked = false;
+  showFragment();
+  if (hasRange()) getInput("live-tail").checked = false;
   renderPage(EMPTY_PAGE, false);
-  void showPage(readPage(range), location.hash);
+  void showPage(readPage(getRange()), location.hash);
+}
+
+/** Shows the bound of the URL's page in the form, and lets the navigation return to that page. */
+function showFragment() {
+  const { before } = getRange();
+  getInput("max-position").value = before && before > 1 ? String(before - 1) : "";
+  getElement("events-link").setAttribute("href", location.hash);
 }
 
 export async function refreshLiveTail() {
@@ -165,7 +207,9 @@ export async function refreshLiveTail() {
 
 /** @param {string} fragment */
 function pushFragment(fragment) {
-  if (fragment !== location.hash) history.pushState(null, "", fragment);
+  if (fragment === location.hash) return;
+  history.pushState(null, "", fragment);
+  showFragment();
 }
 
 /** @param {string} fragment */
@@ -180,25 +224,16 @@ function changePage(range, isLive = false) {
   void showPage(readPage(range, isLive ? undefined : page.clusterId), replaceRange(location.hash, range));
 }
 
-export function clearMaxPosition() {
-  getInput("max-position").value = "";
-}
-
 export function initializeEventBrowser() {
   getElement("query").addEventListener("submit", (event) => {
     event.preventDefault();
     runQuery(replaceRange(encodeQueryForm(), { before: getInput("max-position").valueAsNumber + 1 }));
   });
   getElement("add-item").addEventListener("click", () => addQueryItem());
-  getElement("clear-query").addEventListener("click", () => {
-    clearMaxPosition();
-    runQuery("#events");
-  });
-  getElement("newer").addEventListener("click", () => changePage({ after: page.events[0]?.position ?? page.position }));
+  getElement("clear-query").addEventListener("click", () => runQuery("#events"));
+  getElement("newer").addEventListener("click", () => changePage({ after: page.events[0]?.position ?? 0 }));
   getElement("older").addEventListener("click", () => changePage({ before: page.events.at(-1)?.position }));
   getInput("live-tail").addEventListener("change", () => {
-    if (!getInput("live-tail").checked) return;
-    clearMaxPosition();
-    changePage({}, true);
+    if (getInput("live-tail").checked) changePage({}, true);
   });
 }

@@ -43,6 +43,21 @@ export function listProblems({ status, reports }) {
   ];
 }
 
+/**
+ * Returns the step that precedes all others in an outage. Most problems of the running nodes are its consequences.
+ * @param {Overview} overview
+ * @returns {Problem | undefined}
+ */
+export function findOutageCause({ status }) {
+  const silent = status.nodes.filter(({ state }) => state === "down" || state === "unknown");
+  if (status.health !== "unavailable" || silent.length === 0) return undefined;
+  const names = silent.map(({ peerAddress }) => peerAddress).join(", ");
+  return {
+    description: `The cluster is unavailable, and ${silent.length} of its ${status.nodes.length} nodes ${silent.length > 1 ? "do" : "does"} not answer.`,
+    action: `Start or reconnect ${names}, with the data intact. Keep the other nodes running.`,
+  };
+}
+
 /** @param {Overview} overview */
 export function getClusterState(overview) {
   const { health } = overview.status;

@@ -1,6 +1,6 @@
 import { initializeSignIn, isSignInRequired } from "./api.js";
 import { getElement } from "./dom.js";
-import { clearMaxPosition, initializeEventBrowser, openEventBrowser, refreshLiveTail } from "./events.js";
+import { initializeEventBrowser, openEventBrowser, refreshLiveTail } from "./events.js";
 import { refreshOverview } from "./overview.js";
 
 const OVERVIEW_INTERVAL_MS = 1000;
@@ -9,11 +9,10 @@ const LIVE_TAIL_INTERVAL_MS = 500;
 function showView() {
   const selected = location.hash.startsWith("#events") ? "#events" : "#overview";
   for (const link of document.querySelectorAll("nav a")) {
-    const fragment = link.getAttribute("href") ?? "";
+    const fragment = link.getAttribute("href")?.split("?")[0] ?? "";
     link.ariaCurrent = fragment === selected ? "page" : null;
     getElement(`${fragment.slice(1)}-view`).hidden = fragment !== selected;
   }
-  clearMaxPosition();
   if (selected === "#events") openEventBrowser();
 }
 

@@ -2,7 +2,7 @@ import { fetchText } from "./api.js";
 import { CHART_DURATION_MS, renderChart } from "./chart.js";
 import { createBadge, createCodeSpans, createElement, getElement, renderChildren } from "./dom.js";
 import { formatBytes, formatCount, formatDuration, formatOptional, NO_VALUE } from "./format.js";
-import { getClusterState, getNodeState, listProblems } from "./health.js";
+import { findOutageCause, getClusterState, getNodeState, listProblems } from "./health.js";
 import { renderPartitions } from "./partitions.js";
 import { createTagLink } from "./query.js";
 import { computeLatencies, computeRates } from "./rates.js";
@@ -32,7 +32,7 @@ export async function refreshOverview() {
     getElement("overview-view").classList.add("stale");
     const description = `The node at ${location.host} gave no overview: ${/** @type {Error} */ (error).message}.`;
     const action = "The figures below are stale. Restart the node, or open the console of another node.";
-    renderHealth({ label: "Disconnected", color: "critical" }, [{ description, action }], otherConsoleURLs);
+    renderHealth({ label: "Disconnected", color: "critical" }, [{ description, action }], [], otherConsoleURLs);
   }
 }
 
@@ -58,7 +58,8 @@ function renderOverview(overview) {
   getElement("identity").title = [`Version ${status.version}`, ...histories].join("\n");
   getElement("coverage").textContent =
     reports.length < status.nodes.length ? `Figures cover ${reports.length} of ${status.nodes.length} nodes.` : "";
-  renderHealth(getClusterState(overview), listProblems(overview));
+  const [cause, problems] = [findOutageCause(overview), listProblems(overview)];
+  renderHealth(getClusterState(overview), cause ? [cause] : problems, cause ? problems : []);
   renderSummary(overview, rates);
   renderCharts(rates);
   renderChildren(
@@ -77,19 +78,31 @@ function renderOverview(overview) {
   previousReports = reports;
 }
 
-/** @param {{label: string, color: string}} state @param {Problem[]} problems @param {string[]} urls */
-function renderHealth(state, problems, urls = []) {
-  const panels = problems.map(({ description, action }) =>
+/**
+ * @param {{label: string, color: string}} state
+ * @param {Problem[]} problems
+ * @param {Problem[]} furtherProblems They are collapsed.
+ * @param {string[]} urls
+ */
+function renderHealth(state, problems, furtherProblems, urls = []) {
+  renderChildren("health", [createBadge(state)]);
+  renderChildren("problems", createProblemPanels(problems, state.color, urls));
+  renderChildren("further-problem-panels", createProblemPanels(furtherProblems, "", []));
+  renderChildren("further-problem-count", [new Text(`What the nodes report (${furtherProblems.length})`)]);
+  getElement("further-problems").hidden = furtherProblems.length === 0;
+}
+
+/** @param {Problem[]} problems @param {string} color @param {string[]} urls */
+function createProblemPanels(problems, color, urls) {
+  return problems.map(({ description, action }) =>
     createElement(
       "div",
-      `problem ${state.color}`,
+      `problem ${color}`,
       createElement("strong", "", description),
       createElement("p", "", ...createCodeSpans(action)),
       createElement("p", "list", ...urls.map((href) => Object.assign(createElement("a", "", href), { href }))),
     ),
   );
-  renderChildren("health", [createBadge(state)]);
-  renderChildren("problems", panels);
 }
 
 /** @param {Problem[]} points */

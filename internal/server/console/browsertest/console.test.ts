@@ -210,8 +210,69 @@ test("the live tail keeps an open row, and leads to the events that it skipped",
   const types = await appendNumberedEvents("fast", 60);
   await waitForTypes([...types.slice(0, 50), "Opened0"]);
   await waitForText("#event-rows pre", "Opened0");
+  const { y } = (await page.locator("#event-rows [open]").boundingBox())!;
+  assert.ok(y >= 0 && y < page.viewportSize()!.height, `the open row is at ${y}`);
   await page.getByRole("link", { name: "skipped events" }).click();
   await waitForTypes([...types.slice(50), "Opened0"]);
+});
+
+test("a bookmark shows its position, and Newer only if a newer event matches", async () => {
+  const types = await appendNumberedEvents("bookmarked", 3);
+  const head = await client.head();
+  await appendNumberedEvents("unrelated", 1);
+  await queryTags("bookmarked");
+  for (const skippedCount of [1, 0]) {
+    await page.getByLabel("Up to position").fill(String(head - skippedCount));
+    await clickButton("Run query");
+    await page.reload();
+    await waitForTypes(types.slice(skippedCount));
+    assert.equal(await page.getByLabel("Up to position").inputValue(), String(head - skippedCount));
+    assert.equal(await page.locator("#newer").isDisabled(), skippedCount === 0);
+  }
+});
+
+test("a live tail that fails to start leaves the page that the URL names", async () => {
+  const types = await appendNumberedEvents("stopped", 60);
+  await queryTags("stopped");
+  await waitForTypes(types.slice(0, 50));
+  await clickButton("Older");
+  await waitForTypes(types.slice(50));
+  await page.route("**/v1/read", (route) => route.abort());
+  await page.getByLabel("Live tail").click();
+  await waitForText("#event-error", "the connection failed");
+  assert.equal(await page.getByLabel("Live tail").isChecked(), false);
+  await page.unrouteAll();
+  await page.getByLabel("Live tail").check();
+  await waitForTypes(types.slice(0, 50));
+  assert.doesNotMatch(page.url(), /before/);
+});
+
+test("the query and its page survive a visit to the overview", async () => {
+  const types = await appendNumberedEvents("revisited", 60);
+  await queryTags("revisited");
+  await waitForTypes(types.slice(0, 50));
+  await clickButton("Older");
+  await waitForTypes(types.slice(50));
+  await page.getByRole("link", { name: "Overview" }).click();
+  await page.locator("#overview-view").waitFor();
+  await page.getByRole("link", { name: "Events" }).click();
+  await page.locator("#events-view").waitFor();
+  assert.equal(await page.getByLabel("all of these tags").inputValue(), "revisited");
+  await waitForTypes(types.slice(50));
+});
+
+test("a phone shows hot tags to their end", async () => {
+  await page.setViewportSize({ width: 360, height: 800 });
+  const tag = "tenant:0f8fad5b-d9cb-469f-a165-70867728950e/show:17";
+  let fittingStates: boolean[] = [];
+  await waitUntil("the hot tag is shown", async () => {
+    await Promise.all(Array.from({ length: 32 }, () => appendNumberedEvents(tag, 1)));
+    fittingStates = await page
+      .locator("#hot-tags a", { hasText: tag })
+      .evaluateAll((links) => links.map((link) => link.scrollWidth <= link.clientWidth));
+    return fittingStates.length > 0;
+  });
+  assert.deepEqual(fittingStates, [true]);
 });
 
 test("escaped characters are shown decoded, except those that JSON must escape", async () => {
@@ -275,6 +336,10 @@ test("node failures are shown with their actions", async () => {
   cluster.signalNode(1, "SIGKILL");
   await waitForText("#health", "Unavailable");
   await waitForText("#partition-counts", "8 without quorum");
+  await waitForText("#problems", /2 of its 3 nodes do not answer.*Start or reconnect \S+, \S+, with/);
+  assert.equal(await page.locator(".problem:visible").count(), 1);
+  await page.getByText("What the nodes report").click();
+  await waitForText("#further-problems .problem", "have no quorum");
   cluster.signalNode(0, "SIGKILL");
   await waitForText("#health", "Disconnected");
 });
