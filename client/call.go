@@ -43,8 +43,10 @@ type call struct {
 
 	// Client.mutex guards the fields below.
 	isFinished bool
-	sends      resend.Call
-	sendTime   time.Time
+	// hasLostSession is set once a session has ended while the call was pending.
+	hasLostSession bool
+	sends          resend.Call
+	sendTime       time.Time
 }
 
 // callback converts a result, which it must not retain, for the caller's

@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 
@@ -21,15 +22,45 @@ import (
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
-// connection is a gRPC connection that counts the reads of its socket, so
-// that a large message on a slow link is not mistaken for a silent gateway.
+// connection has the channels to one address. It embeds the first, which routes its calls among all.
 type connection struct {
-	*grpc.ClientConn
-	address   string
-	readCount atomic.Uint64
-	socketOptions
+	*channel
+	address string
+	*dialSettings
 	// isCompressible is the policy for the current socket. isCompressed is set once its gateway has agreed.
 	isCompressible, isCompressed atomic.Bool
+
+	mutex    sync.Mutex
+	channels []*channel
+	isClosed bool
+}
+
+// addChannel requires c.mutex once c is shared.
+func (c *connection) addChannel(interceptors ...grpc.DialOption) (added *channel, err error) {
+	added = new(channel)
+	isFirst := len(c.channels) == 0
+	options := []grpc.DialOption{
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return c.dialSocket(ctx, isFirst) }),
+		grpc.WithTransportCredentials(monitoredCredentials{c.transport, &added.peerState}),
+	}
+	name, _ := splitAddress(c.address)
+	if added.ClientConn, err = grpc.NewClient("passthrough:///"+name, slices.Concat(options, interceptors, c.options)...); err != nil {
+		return nil, err
+	}
+	c.channels = append(c.channels, added)
+	return added, nil
+}
+
+// Close closes all channels.
+func (c *connection) Close() (err error) {
+	c.mutex.Lock()
+	channels := c.channels
+	c.isClosed = true
+	c.mutex.Unlock()
+	for _, open := range channels {
+		err = errors.Join(err, open.Close())
+	}
+	return err
 }
 
 // shouldCompress is modified only by tests.
@@ -42,8 +73,8 @@ func (c *connection) negotiateCompression(stream grpc.ClientStream) {
 	}
 }
 
-// interceptStream selects the encoding of requests, which the gateway also uses for its responses.
-func (c *connection) interceptStream(
+// compressStream selects the encoding of requests, which the gateway also uses for its responses.
+func (c *connection) compressStream(
 	ctx context.Context, description *grpc.StreamDesc, target *grpc.ClientConn, method string, openStream grpc.Streamer, options ...grpc.CallOption,
 ) (grpc.ClientStream, error) {
 	if c.isCompressed.Load() {
@@ -52,7 +83,7 @@ func (c *connection) interceptStream(
 	return openStream(ctx, description, target, method, options...)
 }
 
-func (c *connection) dialSocket(ctx context.Context, _ string) (net.Conn, error) {
+func (c *connection) dialSocket(ctx context.Context, isFirstChannel bool) (net.Conn, error) {
 	_, socketAddress := splitAddress(c.address)
 	var dialer net.Dialer
 	if c.isTuned {
@@ -62,25 +93,20 @@ func (c *connection) dialSocket(ctx context.Context, _ string) (net.Conn, error)
 	if err != nil {
 		return nil, err
 	}
-	c.isCompressed.Store(false)
-	c.isCompressible.Store(shouldCompress(socket, c.usesTLS))
+	if isFirstChannel {
+		c.isCompressed.Store(false)
+		c.isCompressible.Store(shouldCompress(socket, c.usesTLS))
+	}
 	if c.isTuned {
 		socket = tcp.UseRawSyscalls(socket)
 	}
-	return &monitoredSocket{Conn: socket, readCount: &c.readCount}, nil
+	return socket, nil
 }
 
-type socketOptions struct{ usesTLS, isTuned bool }
-
-type monitoredSocket struct {
-	net.Conn
-	readCount *atomic.Uint64
-}
-
-func (s *monitoredSocket) Read(buffer []byte) (int, error) {
-	byteCount, err := s.Conn.Read(buffer)
-	s.readCount.Add(1)
-	return byteCount, err
+type dialSettings struct {
+	options          []grpc.DialOption
+	transport        credentials.TransportCredentials
+	usesTLS, isTuned bool
 }
 
 // callMetadata implements credentials.PerRPCCredentials. Every call names the
@@ -103,10 +129,9 @@ func (callMetadata) RequireTransportSecurity() bool { return false }
 
 // connectionPool holds one lazily established connection per address.
 type connectionPool struct {
-	options       []grpc.DialOption
-	socketOptions socketOptions
-	endpoints     []string
-	resolveName   func(context.Context, string) ([]string, error)
+	settings    dialSettings
+	endpoints   []string
+	resolveName func(context.Context, string) ([]string, error)
 
 	mutex sync.Mutex
 	// fallbacks is indexed like endpoints.
@@ -121,7 +146,6 @@ func newConnectionPool(config Config, getClusterID func() string) *connectionPoo
 		transport = tcp.NewTLSCredentials(config.TLS)
 	}
 	options := []grpc.DialOption{
-		grpc.WithTransportCredentials(transport),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(tagstorev1.Codec{}), grpc.MaxCallRecvMsgSize(tagstorev1.MaxMessageBytes)),
 		grpc.WithStaticStreamWindowSize(tagstorev1.StreamWindowBytes),
 		grpc.WithStaticConnWindowSize(tagstorev1.ConnectionWindowBytes),
@@ -135,7 +159,7 @@ func newConnectionPool(config Config, getClusterID func() string) *connectionPoo
 		grpc.WithPerRPCCredentials(callMetadata{config.Token, getClusterID}),
 	}
 	return &connectionPool{
-		options: options, socketOptions: socketOptions{usesTLS: config.TLS != nil, isTuned: !config.DisableSocketTuning},
+		settings:  dialSettings{options: options, transport: transport, usesTLS: config.TLS != nil, isTuned: !config.DisableSocketTuning},
 		byAddress: map[string]*connection{},
 		endpoints: config.Endpoints, resolveName: resolveName, fallbacks: make([][]string, len(config.Endpoints)),
 	}
@@ -159,14 +183,17 @@ func (p *connectionPool) getConnection(address string) (*connection, error) {
 
 // createConnection returns a connection that is not in the pool.
 func (p *connectionPool) createConnection(address string) (*connection, error) {
-	created := &connection{address: address, socketOptions: p.socketOptions}
-	options := append([]grpc.DialOption{grpc.WithContextDialer(created.dialSocket), grpc.WithStreamInterceptor(created.interceptStream)}, p.options...)
-	name, _ := splitAddress(address)
+	created := &connection{address: address, dialSettings: &p.settings}
 	var err error
-	if created.ClientConn, err = grpc.NewClient("passthrough:///"+name, options...); err != nil {
-		return nil, err
-	}
-	return created, nil
+	created.channel, err = created.addChannel(grpc.WithStreamInterceptor(created.routeStream), grpc.WithUnaryInterceptor(created.routeCall))
+	return created, err
+}
+
+func (p *connectionPool) isProxy(address string) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	pooled := p.byAddress[address]
+	return pooled != nil && pooled.isProxy()
 }
 
 // replaceConnection reports false if the pool no longer has previous. The caller closes the one that is not in the pool.

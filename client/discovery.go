@@ -3,8 +3,10 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"hash/maphash"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -13,6 +15,8 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/runtime/peerhealth"
+	"github.com/wildgate/tagstore/internal/runtime/resend"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -30,6 +34,9 @@ const (
 	maxAlternatives   = 3
 	// redialTicks is the interval of new connections to an endpoint whose gateway is not ready.
 	redialTicks = 20
+	// Consecutive sessions that last less than stableSessionDuration are opened with backoff.
+	stableSessionDuration = time.Second
+	minReopenDelay        = 5 * time.Millisecond
 )
 
 // gatewayFailures records the errors that suggest that a gateway cannot reach the cluster.
@@ -111,6 +118,7 @@ func (c *Client) rankAddresses() []string {
 
 // superviseSessions maintains a session with the best gateway until Close.
 func (c *Client) superviseSessions(current *session) {
+	var backoff peerhealth.Backoff
 	for c.ctx.Err() == nil {
 		select {
 		case <-time.After(tickInterval):
@@ -120,6 +128,11 @@ func (c *Client) superviseSessions(current *session) {
 		if current.ctx.Err() == nil {
 			current = c.redialEndpoint(c.improveGateway(current.ctx, current))
 			continue
+		}
+		if time.Since(current.startTime) >= stableSessionDuration {
+			backoff = 0
+		} else {
+			time.Sleep(rand.N(backoff.IncreaseDelay(minReopenDelay, resend.MaxRetryDelay)))
 		}
 		c.mutex.Lock()
 		c.failureTimes[current.connection.address] = time.Now()
@@ -290,9 +303,14 @@ func (c *Client) attemptConnections(ctx context.Context, addresses []string, add
 			})
 			<-delay.Done()
 			endDelay()
+			// A proxy sends the next stream to another gateway. ctx bounds the repetitions.
+			mustRepeat := errors.Is(delay.Err(), context.DeadlineExceeded) && c.connections.isProxy(address)
 			if addsFallbacks && i == len(addresses)-1 && ctx.Err() == nil {
 				c.connections.resolveEndpoints(ctx)
 				addresses, addsFallbacks = c.connections.appendEndpoints(addresses), false
+			}
+			if mustRepeat {
+				addresses = append(slices.Clip(addresses), address)
 			}
 		}
 		running.Wait()

@@ -140,9 +140,14 @@ func (c *Client) readPageFrom(ctx context.Context, address string, request *dcb.
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go watchForSilence(ctx, gateway, timeout, onSilence)
+	reserved, release, err := gateway.reserveChannel(true)
+	if err != nil {
+		return dcb.ReadPage{}, err
+	}
+	context.AfterFunc(ctx, release)
+	go watchForSilence(ctx, reserved, timeout, onSilence)
 	message := &tagstorev1.ReadPageRequest{Read: c.convertRead(ctx, request)}
-	stream, err := tagstorev1.NewEventStoreClient(gateway).ReadPage(ctx, message)
+	stream, err := tagstorev1.NewEventStoreClient(reserved).ReadPage(ctx, message)
 	if err != nil {
 		return dcb.ReadPage{}, err
 	}
@@ -157,15 +162,15 @@ func (c *Client) readPageFrom(ctx context.Context, address string, request *dcb.
 }
 
 // watchForSilence counts intervals, so a pause of this process is not taken for silence.
-func watchForSilence(ctx context.Context, gateway *connection, timeout time.Duration, onSilence func()) {
+func watchForSilence(ctx context.Context, reserved *channel, timeout time.Duration, onSilence func()) {
 	for silence := time.Duration(0); silence < timeout; {
-		readCount := gateway.readCount.Load()
+		readCount := reserved.readCount.Load()
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(silenceCheckInterval):
 		}
-		if silence += silenceCheckInterval; gateway.readCount.Load() != readCount {
+		if silence += silenceCheckInterval; reserved.readCount.Load() != readCount {
 			silence = 0
 		}
 	}

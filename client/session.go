@@ -38,11 +38,14 @@ var (
 // stays open for its pending ones, so that their outcomes remain known, unless its gateway has stalled.
 type session struct {
 	connection *connection
-	stream     tagstorev1.EventStore_PipelineClient
-	ctx        context.Context
-	cancel     context.CancelCauseFunc
+	// channel carries stream, and no stream of another gateway.
+	channel *channel
+	stream  tagstorev1.EventStore_PipelineClient
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
 	// firstResponse has the advice that applies once the session is installed.
 	firstResponse *tagstorev1.PipelineResponse
+	startTime     time.Time
 	// sendSignal wakes the sender when Client.queue has calls.
 	sendSignal chan struct{}
 
@@ -50,7 +53,7 @@ type session struct {
 	pending pendingTable
 	window  appendWindow
 	info    *tagstorev1.GatewayInfo
-	// silentTicks counts the ticks since the connection had lastReadCount.
+	// silentTicks counts the ticks since the channel had lastReadCount.
 	silentTicks   int
 	lastReadCount uint64
 	failures      gatewayFailures
@@ -73,10 +76,15 @@ func (c *Client) openSession(ctx context.Context, address string) (*session, err
 
 func (c *Client) openSessionOn(ctx context.Context, shared *connection) (*session, error) {
 	address := shared.address
-	s := &session{connection: shared, sendSignal: make(chan struct{}, 1), pending: pendingTable{}}
+	s := &session{connection: shared, sendSignal: make(chan struct{}, 1), pending: pendingTable{}, startTime: time.Now()}
 	s.ctx, s.cancel = context.WithCancelCause(c.ctx)
 	stop := context.AfterFunc(ctx, func() { s.cancel(ctx.Err()) })
-	err := c.performHandshake(s)
+	shared.waitForPeer(s.ctx)
+	reserved, release, err := shared.reserveChannel(true)
+	if s.channel = reserved; err == nil {
+		context.AfterFunc(s.ctx, release)
+		err = c.performHandshake(s)
+	}
 	if !stop() {
 		err = ctx.Err()
 	}
@@ -99,7 +107,7 @@ func (c *Client) openSessionOn(ctx context.Context, shared *connection) (*sessio
 
 func (c *Client) performHandshake(s *session) (err error) {
 	wasCompressed := s.connection.isCompressed.Load()
-	if s.stream, err = tagstorev1.NewEventStoreClient(s.connection).Pipeline(c.declareBalancing(s.ctx)); err != nil {
+	if s.stream, err = tagstorev1.NewEventStoreClient(s.channel).Pipeline(c.declareBalancing(s.ctx)); err != nil {
 		return err
 	}
 	response, err := s.stream.Recv()
@@ -307,7 +315,8 @@ func (c *Client) handleResult(answered *call, result *tagstorev1.PipelineResult,
 	}
 }
 
-// removeSession returns the pending calls of an ended session to the front of the queue.
+// removeSession returns the pending calls of an ended session to the front of the queue. A call that
+// has lost a session before may be the cause, like one above a proxy's size limit, and backs off instead.
 func (c *Client) removeSession(s *session, completed *completions) {
 	cause := fmt.Errorf("%s: %w", s.connection.address, context.Cause(s.ctx))
 	delete(c.sessions, s)
@@ -319,7 +328,11 @@ func (c *Client) removeSession(s *session, completed *completions) {
 		if c.ctx.Err() != nil {
 			c.abortCall(unanswered, ErrClosed, completed)
 		} else if c.handleFailure(unanswered, unanswered.sends.BuildUnansweredError(cause.Error()), completed) {
-			resends = append(resends, unanswered)
+			if unanswered.hasLostSession {
+				c.scheduleResend(unanswered)
+			} else {
+				unanswered.hasLostSession, resends = true, append(resends, unanswered)
+			}
 		}
 	}
 	slices.SortFunc(resends, func(a, b *call) int { return cmp.Compare(a.id, b.id) })
@@ -363,7 +376,7 @@ func waitForTick(ctx context.Context) {
 func (c *Client) checkSession(s *session, now time.Time, completed *completions) {
 	s.window.recordTick()
 	s.silentTicks++
-	if readCount := s.connection.readCount.Load(); readCount != s.lastReadCount {
+	if readCount := s.channel.readCount.Load(); readCount != s.lastReadCount {
 		s.silentTicks, s.lastReadCount = 0, readCount
 	}
 	s.unhealthyTicks++

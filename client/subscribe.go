@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"regexp"
 	"slices"
 	"time"
 
@@ -27,6 +28,7 @@ type SubscribeRequest = dcb.SubscribeRequest
 // Store Update.Cursor, and pass it as request.Cursor to resume in another process.
 // The sequence ends only when the caller stops it or with an error, which is
 // dcb.CodeClusterChanged if the cluster lacks an event that the cursor covers, or is not the client's.
+// A proxy's refusal that lasts for Config.RetryTimeout is dcb.CodeUnavailable.
 func (c *Client) Subscribe(ctx context.Context, request SubscribeRequest) iter.Seq2[dcb.Update, error] {
 	request.Query.Items, request.Group = cloneItems(request.Query.Items), cloneGroup(request.Group)
 	request.Cursor = cursor.RemoveRepeatedMarks(request.Cursor)
@@ -127,6 +129,8 @@ func (s *subscription) receiveUpdates(ctx context.Context, store tagstorev1.Even
 // gateway, until it returns nil or a permanent error, or ctx ends.
 func (c *Client) retryOnGateway(ctx context.Context, operation func(context.Context, tagstorev1.EventStoreClient) error) error {
 	lastError := dcb.Errorf(dcb.CodeUnavailable, "no gateway is reachable")
+	// refusalTime is the start of the consecutive attempts that a proxy has refused.
+	var refusalTime time.Time
 	for {
 		current, refusal := c.getCurrentSession()
 		if refusal != nil {
@@ -140,6 +144,11 @@ func (c *Client) retryOnGateway(ctx context.Context, operation func(context.Cont
 			// After cluster_changed the session ends too, and the client's own cluster may have other gateways.
 			if code := dcb.GetCode(err); !code.IsTransient() && code != dcb.CodeClusterChanged {
 				return err
+			}
+			if !isProxyRefusal(err) {
+				refusalTime = time.Time{}
+			} else if refusalTime = cmp.Or(refusalTime, time.Now()); time.Since(refusalTime) >= c.config.RetryTimeout {
+				return dcb.Errorf(dcb.CodeUnavailable, "%s: %v", current.connection.address, err)
 			}
 			if dcb.GetCode(err) == dcb.CodeUnavailable && ctx.Err() == nil {
 				c.mutex.Lock()
@@ -156,6 +165,15 @@ func (c *Client) retryOnGateway(ctx context.Context, operation func(context.Cont
 			return fmt.Errorf("%w (%w)", lastError, ErrClosed)
 		}
 	}
+}
+
+// gRPC reports the status of a response that is not its own only as text.
+var clientErrorPattern = regexp.MustCompile(`unexpected HTTP status code received from server: (4\d\d)`)
+
+// isProxyRefusal reports whether err has an HTTP status that blames the request itself.
+func isProxyRefusal(err error) bool {
+	match := clientErrorPattern.FindStringSubmatch(err.Error())
+	return match != nil && match[1] != "408" && match[1] != "429"
 }
 
 // mergeContexts returns a child of parent that also ends with other.

@@ -20,6 +20,8 @@ class Proxy:
     lost_response_count: int = 0
     # Each subscription ends after this many events.
     events_per_stream: int = 0
+    # The next requests get these statuses, and are not forwarded.
+    statuses: list[int] = field(default_factory=list)
 
 
 @asynccontextmanager
@@ -28,6 +30,8 @@ async def run_proxy(upstream_url: str) -> AsyncIterator[Proxy]:
 
     async def forward_request(request: web.BaseRequest) -> web.Response:
         body = await request.read()
+        if proxy.statuses:
+            return web.Response(status=proxy.statuses.pop(0))
         if request.path == "/v1/batch":
             proxy.batches.append([json.loads(line) for line in body.splitlines()])
         headers = {name: value for name, value in request.headers.items() if name.startswith("Tagstore-")}

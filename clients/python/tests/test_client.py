@@ -84,6 +84,23 @@ def test_subscription_resumes_with_whole_appends(store: Client, url: str, tag: s
     assert asyncio.run(collect_updates()) == [[end - 2, end - 1, end] for end in ends]
 
 
+def test_subscription_passes_a_url_limit_and_reports_a_lasting_refusal(store: Client, url: str, tag: str) -> None:
+    store.append([Event("A", [tag])])
+    # The proxy refuses a URL above 8 KiB.
+    query = [QueryItem(tags=[tag])] + [QueryItem(tags=[f"{tag}:{index}"]) for index in range(200)]
+
+    async def follow_until_refused() -> None:
+        async with run_proxy(url) as proxy, AsyncClient([proxy.url], attempt_timeout=60, retry_timeout=0.001) as client:
+            proxy.events_per_stream = 1
+            updates = client.subscribe(query)
+            assert [event.type for event in (await anext(updates)).events] == ["A"]
+            proxy.statuses = [502, 429, 408, 502, 502] + [403] * 10
+            with pytest.raises(TagstoreError, match="HTTP status 403"):
+                await anext(updates)
+
+    asyncio.run(follow_until_refused())
+
+
 def test_subscription_starts_now_or_at_a_cursor(store: Client, tag: str) -> None:
     query = [QueryItem(tags=[tag])]
     store.append([Event("Old", [tag])])

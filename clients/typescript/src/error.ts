@@ -98,6 +98,21 @@ export function isTransient(error: unknown): error is TagstoreError {
   return hasCode(error, ...TRANSIENT_CODES);
 }
 
+/** The cause of a failure whose response has no error code, as from a proxy. */
+export class HttpStatusError extends Error {
+  constructor(
+    readonly status: number,
+    body: string,
+  ) {
+    super(`HTTP status ${status}: ${body}`);
+  }
+}
+
+/** Reports whether `error` has no code of the server, and an HTTP status that blames the request itself. */
+export function isProxyRefusal({ cause }: TagstoreError): boolean {
+  return cause instanceof HttpStatusError && cause.status < 500 && cause.status !== 408 && cause.status !== 429;
+}
+
 /** Returns the error in a response body, or undefined if it has no known code, as in a proxy's error page. */
 export function parseError(body: string): TagstoreError | undefined {
   try {

@@ -1,13 +1,10 @@
 import { waitForRetry } from "./backoff.js";
 import { decodeEvent, encodeJSON, type WireEvent } from "./codec.js";
-import { isTransient, parseError, TagstoreError } from "./error.js";
+import { isProxyRefusal, isTransient, parseError, TagstoreError } from "./error.js";
 import { parseJSON } from "./json.js";
 import { MessageParser, type Message } from "./sse.js";
 import type { Transport } from "./transport.js";
 import type { Event, Group, Query, Update } from "./types.js";
-
-/** The server refuses, without an error code, a request line and headers above 1 MiB. */
-const MAX_ENCODED_QUERY_LENGTH = 1_000_000;
 
 /**
  * Implements Client.subscribe. It has its own endpoint index, so that its reconnections do not move
@@ -19,7 +16,7 @@ export async function* subscribeToEvents<E extends Event>(
   after: string | number,
   signal?: AbortSignal,
 ): AsyncGenerator<Update<E>, void> {
-  const selection = `query=${encodeQuery(query)}` + (group ? `&group=${encodeURIComponent(encodeJSON(group))}` : "");
+  const selection = `"query":${encodeJSON(query)}` + (group ? `,"group":${encodeJSON(group)}` : "");
   // Each of joined cursors may repeat the marks of all previous members.
   if (typeof after === "string") after = [...new Set(after.split(","))].join(",");
   // In a group of several members, a position stays ambiguous with its history.
@@ -28,10 +25,12 @@ export async function* subscribeToEvents<E extends Event>(
   let position = 0;
   let hasCaughtUp = false;
   let failureCount = 0;
-  // The deadline applies until the first update, so that a wrong endpoint or certificate is reported.
+  // The deadline applies until the first update, so that a wrong endpoint or certificate is reported,
+  // and again after a proxy's refusal.
   let deadline = performance.now() + transport.options.retryTimeoutMs;
   for (let index = transport.endpointIndex; !signal?.aborted; index = transport.getNextIndex(index)) {
-    const call = { path: `/v1/subscribe?${selection}&after=${encodeURIComponent(after)}`, signal };
+    // A proxy's limit on URLs could admit the query, and then refuse it with its cursor.
+    const call = { path: "/v1/subscribe", body: `{${selection},"after":${JSON.stringify(String(after))}}`, signal };
     let retryAfterMs: number | undefined;
     try {
       for await (const update of parseUpdates<E>(
@@ -52,19 +51,11 @@ export async function* subscribeToEvents<E extends Event>(
       );
     } catch (error) {
       if (!isTransient(error) || performance.now() >= deadline) throw error;
+      if (isProxyRefusal(error)) deadline = Math.min(deadline, performance.now() + transport.options.retryTimeoutMs);
       retryAfterMs = error.retryAfterMs;
     }
     await waitForRetry(failureCount++, retryAfterMs, signal);
   }
-}
-
-function encodeQuery(query: Query): string {
-  const encoded = encodeURIComponent(encodeJSON(query));
-  if (encoded.length <= MAX_ENCODED_QUERY_LENGTH) return encoded;
-  throw new TagstoreError(
-    "invalid_argument",
-    `the URL-encoded query has ${encoded.length} bytes; the maximum is ${MAX_ENCODED_QUERY_LENGTH}`,
-  );
 }
 
 /** Merges the appends that each chunk completes into one update. The events of an incomplete append are dropped with their stream. */

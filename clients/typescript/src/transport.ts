@@ -2,7 +2,7 @@ import { addAbortListener, removeAbortListener } from "./abort.js";
 import { waitForRetry } from "./backoff.js";
 import { Batcher } from "./batcher.js";
 import { CallLimiter, type ResendWaiter } from "./call_limiter.js";
-import { formatCause, isTransient, parseError, TagstoreError } from "./error.js";
+import { formatCause, HttpStatusError, isTransient, parseError, TagstoreError } from "./error.js";
 import { FenceTokens } from "./fence.js";
 import { sendRequest, type HttpResponse } from "./http.js";
 import { parseJSON } from "./json.js";
@@ -172,7 +172,7 @@ export class Transport {
       }
       if (response.status < 300) return;
       refusal = parseError(errorBody);
-      throw new Error(`HTTP status ${response.status}: ${errorBody.slice(0, MAX_QUOTED_BODY_LENGTH)}`);
+      throw new HttpStatusError(response.status, errorBody.slice(0, MAX_QUOTED_BODY_LENGTH));
     } catch (error) {
       // Only the response tells the outcome. An abort reason or an error of `fetch` may be that of another call.
       if (refusal) throw refusal;

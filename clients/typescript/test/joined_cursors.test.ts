@@ -7,7 +7,7 @@ const cluster = new Cluster();
 before(() => cluster.start(1));
 after(() => cluster.stop());
 
-test("joined cursors may repeat their marks beyond the length of a URL", async () => {
+test("joined cursors may repeat their marks beyond the size limit of a request", async () => {
   const client = new Client({ endpoints: cluster.endpoints, token: TOKENS.admin });
   await client.append({ events: [{ type: "Sold" }, { type: "Refunded" }] });
   const joined = Array.from({ length: 256 * 256 }, () => `1@${client.clusterId}`).join(",");

@@ -214,7 +214,7 @@ test("a subscription resumes after its last complete message and reports caughtU
     [0, 9, false],
   ]);
   assert.deepEqual(
-    received.map(({ url }) => new URLSearchParams(url).get("after")),
+    received.map(({ body }) => JSON.parse(body).after),
     ["0", "2@c", "9@c", "9@c"],
   );
 });
@@ -237,7 +237,7 @@ test("an update has whole appends, and a stream that ends inside one resumes bef
     [[{ position: 3 }, { position: 4 }], "4@c"],
   ]);
   assert.deepEqual(
-    received.map(({ url }) => new URLSearchParams(url).get("after")),
+    received.map(({ body }) => JSON.parse(body).after),
     ["0", "2@c", "4@c"],
   );
 });

@@ -44,6 +44,8 @@ const (
 // pools has one pool per kind of use, so none can starve another. A call
 // that holds credit of one pool waits only for those that are listed later.
 type pools struct {
+	// http2Requests has the streams of the HTTP port, with their unread bodies.
+	http2Requests *credit.Pool
 	// streams has the calls on which a client sends many messages.
 	streams, subscriptions *credit.Pool
 	// The message pools count bytes on the wire; see upload.go.
@@ -59,6 +61,7 @@ type pools struct {
 func newPools(memoryBytes int64, laneCount int) pools {
 	appendBytes, readBytes := min(memoryBytes/appendMemoryDivisor, int64(max(laneCount, 1))*maxLaneAppendBytes), memoryBytes/readMemoryDivisor
 	return pools{
+		http2Requests:  credit.NewFixedPool("HTTP/2 requests", memoryBytes/streamMemoryDivisor),
 		streams:        credit.NewFixedPool("streams", memoryBytes/streamMemoryDivisor),
 		subscriptions:  credit.NewFixedPool("subscriptions", memoryBytes/streamMemoryDivisor),
 		mediumMessages: newMessagePool(memoryBytes),

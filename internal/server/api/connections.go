@@ -4,6 +4,7 @@ package api
 
 import (
 	"context"
+	"math"
 	"net"
 	"net/http"
 	"time"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/runtime/connlimit"
+	"github.com/wildgate/tagstore/internal/runtime/credit"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -22,6 +24,8 @@ const (
 	httpIdleTimeout  = 2 * time.Minute
 	// maxFrameBytes is the HTTP/2 default. A receiver allocates a frame when its header arrives.
 	maxFrameBytes = 16 << 10
+	// httpWindowBytes bounds the unread body of an HTTP/2 request.
+	httpWindowBytes = 256 << 10
 	// tlsRecordBytes is the most that one read of a TLS connection returns.
 	tlsRecordBytes     = 16 << 10
 	maxGRPCHeaderBytes = 64 << 10
@@ -77,6 +81,29 @@ func (s *Server) admitCall(ctx context.Context, info *tap.Info) (context.Context
 	return ctx, err
 }
 
+// serveHTTP2 charges for the stream of request, which no small limit of its connection bounds.
+func (s *Server) serveHTTP2(handler http.Handler, writer http.ResponseWriter, request *http.Request) {
+	// Closing a body discards its bytes. That, a deadline and a flush fail only on a closed stream.
+	ctx, cost, controller := request.Context(), estimateStreamCost(request.Header), http.NewResponseController(writer)
+	if _, err := s.authenticator.findGrant(request.Header.Get("Authorization")); err != nil {
+		if _ = request.Body.Close(); !getConnection(ctx).ChargeRequest(ctx, cost) {
+			return
+		}
+	} else {
+		// The conversion makes an unknown length large.
+		account, err := openAccount(ctx, s.pools.http2Requests, int(cost)+int(min(uint64(request.ContentLength), httpWindowBytes)))
+		if err != nil {
+			_, _ = request.Body.Close(), controller.SetWriteDeadline(time.Now().Add(credit.StallTimeout))
+			WriteError(writer, err)
+			return
+		}
+		defer account.Close()
+	}
+	handler.ServeHTTP(writer, request)
+	// The charge ends here, so the response must be written by then.
+	_ = controller.Flush()
+}
+
 // NewHTTPServer returns a server of all HTTP routes, for the caller to serve and stop.
 func (s *Server) NewHTTPServer() *http.Server {
 	handler := s.HTTPHandler()
@@ -87,15 +114,10 @@ func (s *Server) NewHTTPServer() *http.Server {
 			defer connection.EndRequest()
 			// An HTTP/1 connection has one request at a time, which its own cost covers.
 			if request.ProtoMajor > 1 {
-				if _, err := s.authenticator.findGrant(request.Header.Get("Authorization")); err != nil {
-					if !connection.ChargeRequest(request.Context(), estimateStreamCost(request.Header)) {
-						return
-					}
-					// The charge ends with the handler, so the response must be written by then.
-					defer func() { _ = http.NewResponseController(writer).Flush() }() // Fails only on a closed stream.
-				}
+				s.serveHTTP2(handler, writer, request)
+			} else {
+				handler.ServeHTTP(writer, request)
 			}
-			handler.ServeHTTP(writer, request)
 		}),
 		ConnContext: func(ctx context.Context, socket net.Conn) context.Context {
 			return context.WithValue(ctx, connectionKey{}, socket)
@@ -105,8 +127,13 @@ func (s *Server) NewHTTPServer() *http.Server {
 				connlimit.Find(socket).RefundCharges()
 			}
 		},
-		TLSConfig:         s.config.TLS.Clone(),
-		HTTP2:             &http.HTTP2Config{MaxReadFrameSize: maxFrameBytes},
+		TLSConfig: s.config.TLS.Clone(),
+		HTTP2: &http.HTTP2Config{
+			MaxReadFrameSize: maxFrameBytes, MaxConcurrentStreams: tagstorev1.GatewayStreamLimit, MaxReceiveBufferPerStream: httpWindowBytes,
+			// net/http returns this window only as handlers read, so bodies that wait for memory must never fill it.
+			// Its source accepts any int32, although its documentation names 4 MiB. serveHTTP2 bounds the memory instead.
+			MaxReceiveBufferPerConnection: math.MaxInt32 - httpWindowBytes,
+		},
 		ReadHeaderTimeout: handshakeTimeout,
 		IdleTimeout:       httpIdleTimeout,
 	}

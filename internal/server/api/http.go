@@ -44,6 +44,7 @@ func (s *Server) registerRoutes() {
 	s.HandleBody("POST /v1/batch", rightConnect, s.handleBatch) // Each call is checked.
 	s.Handle("GET /v1/head", RightRead, FallibleHandler(s.handleHead))
 	s.Handle("GET /v1/subscribe", RightRead, FallibleHandler(s.handleSubscribe))
+	s.Handle("POST /v1/subscribe", RightRead, FallibleHandler(s.handleSubscribe))
 	s.Handle("GET /v1/status", RightMonitor, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		WriteJSON(writer, s.getVisibleStatus(request.Context()))
 	}))

@@ -18,14 +18,16 @@ const (
 	eventStreamType = "text/event-stream"
 	// maxEncodedIDBytes bounds the ids in memory. The cursor of a resized group can be far longer than an event.
 	maxEncodedIDBytes = 1 << 20
+	// maxSubscribeBodyBytes equals the limit of a URL with its headers.
+	maxSubscribeBodyBytes = http.DefaultMaxHeaderBytes
 )
 
 // handleSubscribe serves server-sent events. Stored events are unnamed
 // messages; caught-up, checkpoint and error are named ones.
 func (s *Server) handleSubscribe(writer http.ResponseWriter, request *http.Request) error {
 	stream := eventStream{writer: writer, getClusterID: s.config.GetClusterID}
-	parsed, err := parseSubscribeRequest(request)
-	account, refusal := openAccount(request.Context(), s.pools.subscriptions, responseStreamCost+expansionFactor*len(request.URL.RawQuery))
+	parsed, requestBytes, err := s.readSubscribeRequest(writer, request)
+	account, refusal := openAccount(request.Context(), s.pools.subscriptions, responseStreamCost+expansionFactor*requestBytes)
 	if refusal == nil {
 		defer account.Close()
 	}
@@ -113,13 +115,39 @@ func (s *eventStream) writeError(failure error) {
 	}
 }
 
-func parseSubscribeRequest(request *http.Request) (parsed dcb.SubscribeRequest, err error) {
-	parameters, err := url.ParseQuery(request.URL.RawQuery)
-	if err != nil {
-		return parsed, dcb.Errorf(dcb.CodeInvalidArgument, "invalid URL parameters: %v", err)
+// readSubscribeRequest takes the parameters of a POST from its body, which a proxy limits far less than a URL.
+func (s *Server) readSubscribeRequest(writer http.ResponseWriter, request *http.Request) (parsed dcb.SubscribeRequest, requestBytes int, err error) {
+	var parameters url.Values
+	if requestBytes = len(request.URL.RawQuery); request.Method != http.MethodPost {
+		if parameters, err = url.ParseQuery(request.URL.RawQuery); err != nil {
+			err = dcb.Errorf(dcb.CodeInvalidArgument, "invalid URL parameters: %v", err)
+		}
+	} else if requestBytes > 0 {
+		err = dcb.Errorf(dcb.CodeInvalidArgument, "a POST has URL parameters; expected them in its body")
+	} else {
+		// The credit of the body ends here, long before the subscription.
+		err = s.limitBody(func(writer http.ResponseWriter, request *http.Request) error {
+			body, err := ReadBody(writer, request)
+			if err != nil {
+				return err
+			}
+			if len(body) > maxSubscribeBodyBytes {
+				return &dcb.Error{Code: dcb.CodeInvalidArgument, TooLarge: true, Message: fmt.Sprintf("the request body exceeds %d bytes", maxSubscribeBodyBytes)}
+			}
+			requestBytes = len(body)
+			parameters, err = jsonapi.DecodeSubscribeParameters(body)
+			return err
+		})(writer, request)
 	}
+	if err == nil {
+		parsed, err = parseSubscribeRequest(parameters, request.Header.Get("Last-Event-ID"))
+	}
+	return parsed, requestBytes, err
+}
+
+func parseSubscribeRequest(parameters url.Values, lastID string) (parsed dcb.SubscribeRequest, err error) {
 	// A reconnecting EventSource repeats its URL and adds its cursor in this header.
-	if lastID := request.Header.Get("Last-Event-ID"); lastID != "" {
+	if lastID != "" {
 		parameters.Set("after", lastID)
 		parameters.Del("fromNow")
 	}

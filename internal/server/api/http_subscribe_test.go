@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -61,5 +62,27 @@ func TestOutageDoesNotEndAnEventSource(t *testing.T) {
 			require.Equal(t, "no", response.Header().Get("X-Accel-Buffering"))
 			require.Contains(t, response.Body.String(), "event: error\ndata: ")
 		}
+	}
+}
+
+func TestSubscriptionTakesItsParametersFromABody(t *testing.T) {
+	address := startClusterServer(t, "own").URL
+	sendRequest(t, address+"/v1/append", `{"events": [{"type": "A"}, {"type": "B"}, {"type": "A"}]}`)
+	for _, after := range []string{`1`, `"1@own"`} {
+		_, stream := openRequest(t, address+"/v1/subscribe", `{"query": {"items": [{"types": ["A"]}]}, "fromNow": false, "after": `+after+`}`)
+		line, err := bufio.NewReader(stream).ReadString('\n')
+		require.NoError(t, err)
+		require.Contains(t, line, "id: 3@own")
+	}
+	for _, refused := range []struct{ parameters, body, expected string }{
+		{"", `{"from": 1}`, "the known parameters"},
+		{"", `{"after": null}`, "after"},
+		{"", `[]`, "object"},
+		{"?after=1", `{}`, "expected them in its body"},
+		{"", strings.Repeat(" ", 1<<20+1), "exceeds 1048576 bytes"},
+	} {
+		_, body := sendRequest(t, address+"/v1/subscribe"+refused.parameters, refused.body)
+		require.Contains(t, body, `"code":"invalid_argument"`)
+		require.Contains(t, body, refused.expected)
 	}
 }

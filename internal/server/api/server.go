@@ -26,7 +26,6 @@ import (
 )
 
 const (
-	maxStreamsPerConnection = 1 << 16
 	// streamWorkerCount goroutines are reused for gRPC calls, so that their stacks
 	// need not grow each time. Further calls get new goroutines.
 	streamWorkerCount = 256
@@ -159,7 +158,7 @@ func (s *Server) buildGRPCOptions() []grpc.ServerOption {
 		grpc.Creds(connectionCredentials{security}),
 		grpc.ForceServerCodecV2(tagstorev1.Codec{}),
 		grpc.MaxRecvMsgSize(tagstorev1.MaxMessageBytes),
-		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
+		grpc.MaxConcurrentStreams(tagstorev1.GatewayStreamLimit),
 		grpc.StaticStreamWindowSize(int32(s.getWindowBytes())),
 		grpc.StaticConnWindowSize(tagstorev1.ConnectionWindowBytes),
 		grpc.ConnectionTimeout(handshakeTimeout),

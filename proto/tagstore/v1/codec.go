@@ -18,6 +18,9 @@ const (
 	// StreamWindowBytes and ConnectionWindowBytes are the HTTP/2 flow control windows.
 	StreamWindowBytes     = 4 << 20
 	ConnectionWindowBytes = 16 << 20
+	// GatewayStreamLimit is a gateway's SETTINGS_MAX_CONCURRENT_STREAMS. Clients take a peer with
+	// any other value for a proxy, so it is no number that an operator would configure.
+	GatewayStreamLimit = 1<<16 + 37
 	// SocketBufferBytes bounds one read or write system call.
 	SocketBufferBytes = 128 << 10
 )

@@ -4,7 +4,7 @@ import asyncio
 import json
 import ssl
 import time
-from collections.abc import AsyncGenerator, Mapping, Sequence
+from collections.abc import AsyncGenerator, Sequence
 from contextlib import aclosing, suppress
 from functools import partial
 from io import BytesIO
@@ -71,7 +71,7 @@ class HttpDriver:
                 return result
         may_commit = operation == "append"
         timeout = _ERASE_TIMEOUT if operation == "erase" else self._attempt_timeout
-        stream = self._stream_response(endpoint_index, operation, body, {}, may_commit, timeout)
+        stream = self._stream_response(endpoint_index, operation, body, may_commit, timeout)
         text = b"".join([chunk async for chunk in stream])
         try:
             return dict(json.loads(text))
@@ -80,21 +80,18 @@ class HttpDriver:
                 endpoint_index, may_commit, f"the response is no JSON object: {cause}"
             ) from cause
 
-    def stream_subscription(
-        self, endpoint_index: int, parameters: Mapping[str, str]
-    ) -> AsyncGenerator[list[bytes], None]:
+    def stream_subscription(self, endpoint_index: int, body: bytes) -> AsyncGenerator[list[bytes], None]:
         timeout = max(_SUBSCRIPTION_IDLE_TIMEOUT, self._attempt_timeout)
-        return _split_lines(self._stream_response(endpoint_index, "subscribe", None, parameters, False, timeout))
+        return _split_lines(self._stream_response(endpoint_index, "subscribe", body, False, timeout))
 
     def _send_batch(self, endpoint_index: int, body: bytes) -> AsyncGenerator[list[bytes], None]:
-        return _split_lines(self._stream_response(endpoint_index, "batch", body, {}, True, self._attempt_timeout))
+        return _split_lines(self._stream_response(endpoint_index, "batch", body, True, self._attempt_timeout))
 
     async def _stream_response(
         self,
         index: int,
         route: str,
         body: bytes | None,
-        parameters: Mapping[str, str],
         may_commit: bool,
         timeout: float,
     ) -> AsyncGenerator[bytes, None]:
@@ -104,7 +101,6 @@ class HttpDriver:
                 response = await self._open_session().request(
                     "GET" if body is None else "POST",
                     f"{self._endpoints[index]}/v1/{route}",
-                    params=parameters,
                     # aiohttp warns of a bytes object above 1 MiB.
                     data=BytesIO(body) if body and len(body) > 1 << 20 else body,
                     headers=self._cluster.build_headers(body is not None),
@@ -151,7 +147,9 @@ class HttpDriver:
         with suppress(ValueError, LookupError, TypeError):
             if error := decode_error(json.loads(body)["error"]):
                 return error
-        return self._build_send_error(index, may_commit, f"HTTP status {status}: {body[:_MAX_QUOTED_BODY_BYTES]!r}")
+        error = self._build_send_error(index, may_commit, f"HTTP status {status}: {body[:_MAX_QUOTED_BODY_BYTES]!r}")
+        error.details = {"httpStatus": status}
+        return error
 
     def _build_send_error(self, index: int, may_commit: bool, reason: str) -> TagstoreError:
         return TagstoreError("outcome_unknown" if may_commit else "unavailable", f"{self._endpoints[index]}: {reason}")

@@ -42,6 +42,12 @@ class TagstoreError(Exception):
         return self.code in ("overloaded", "unavailable", "outcome_unknown")
 
     @property
+    def is_proxy_refusal(self) -> bool:
+        """True for a response without an error code, whose HTTP status blames the request itself."""
+        status = int(self.details.get("httpStatus", 500))
+        return status < 500 and status not in (408, 429)
+
+    @property
     def position(self) -> int | None:
         """That of a conflicting event, of `totals`, or of the commit of a reused key."""
         return self.details.get("position")

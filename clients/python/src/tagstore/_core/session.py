@@ -31,9 +31,7 @@ class Driver(Protocol):
     async def send_request(self, endpoint_index: int, operation: Operation, body: bytes | None) -> Fields:
         """Sends the request once. A failure after which an append may commit is `outcome_unknown`."""
 
-    def stream_subscription(
-        self, endpoint_index: int, parameters: Mapping[str, str]
-    ) -> AsyncGenerator[list[bytes], None]:
+    def stream_subscription(self, endpoint_index: int, body: bytes) -> AsyncGenerator[list[bytes], None]:
         """Yields the lines of one response of /v1/subscribe."""
 
 

@@ -15,9 +15,9 @@ async def subscribe_to_events(
     session: Session, query: Fields, after: str | int, group: Group | None
 ) -> AsyncGenerator[Update, None]:
     cluster, driver = session.cluster, session.driver
-    selection = {"query": encode_json(query).decode()}
+    selection: Fields = {"query": query}
     if group:
-        selection["group"] = encode_json(encode_group(group)).decode()
+        selection["group"] = encode_group(group)
     cursor = str(after)
     if cursor == "now":
         # A fixed position, unlike the server's fromNow, survives the loss of the first connection.
@@ -27,14 +27,17 @@ async def subscribe_to_events(
         cursor += "@" + cluster.configured_cluster_id
     position = failure_count = 0
     has_caught_up = False
-    # The deadline applies until the first update, so that a wrong endpoint or certificate is reported.
+    # The deadline applies until the first update, so that a wrong endpoint or certificate is reported,
+    # and again after a proxy's refusal.
     deadline = driver.get_time() + session.retry_timeout
     # Its reconnections do not move the client's other calls.
     index = session.endpoint_index
     while True:
         parser = UpdateParser()
         try:
-            async with aclosing(driver.stream_subscription(index, {**selection, "after": cursor})) as stream:
+            async with aclosing(
+                driver.stream_subscription(index, encode_json({**selection, "after": cursor}))
+            ) as stream:
                 async for lines in stream:
                     for update in parser.parse_lines(lines):
                         failure_count, deadline = 0, math.inf
@@ -47,6 +50,8 @@ async def subscribe_to_events(
         except TagstoreError as error:
             if not error.is_transient or driver.get_time() >= deadline:
                 raise
+            if error.is_proxy_refusal:
+                deadline = min(deadline, driver.get_time() + session.retry_timeout)
             await session.wait_for_retry(failure_count, error.retry_after)
         failure_count += 1
         index = (index + 1) % session.endpoint_count
