@@ -24,6 +24,7 @@ var (
 	hostedCount      = flag.Int("hosted", 64, "partitions, of 64, that the benchmarks' node hosts")
 	routingTableFlag = flag.Int("tables", 0, "Config.MaxRoutingTables of the benchmarks")
 	blockBytesFlag   = flag.Int("block", 0, "Config.BlockBytes of the benchmarks")
+	isBusyFlag       = flag.Bool("busy", true, "whether the benchmarks' index defers its merges of runs, as at a peak")
 	fanInFlag        = flag.Int("fanin", 0, "Config.MergeFanIn of the benchmarks")
 )
 
@@ -91,6 +92,7 @@ func (n *benchmarkNode) openIndex() {
 	var err error
 	n.index, err = Open(n.config)
 	require.NoError(n.b, err)
+	n.index.SetBusy(*isBusyFlag)
 }
 
 func isHosted(name Fingerprint) bool { return name.High%benchmarkPartitionCount < uint64(*hostedCount) }

@@ -24,8 +24,8 @@ const (
 // appendShape describes the appends of one row. A zero field has the default:
 // the Go client, and one small event with a condition on its new tag after a recent position.
 type appendShape struct {
-	interfaceName                      string
-	concurrency, eventCount, dataBytes int
+	interfaceName                                string
+	concurrency, eventCount, dataBytes, tagCount int
 	// editCondition changes the default condition, which must still hold.
 	editCondition func(*dcb.AppendCondition)
 }
@@ -48,10 +48,13 @@ func (s *Suite) listAppendRows() (rows []row) {
 	}
 	return append(rows,
 		s.newAppendRow("append: 64 events", appendShape{eventCount: 64, concurrency: 64}),
+		s.newAppendRow("append: 1000 events", appendShape{eventCount: 1000, concurrency: 8}),
 		s.newAppendRow("append: 4096 events", appendShape{eventCount: dcb.MaxAppendEvents, concurrency: 4}),
+		s.newAppendRow("append: 24 tags", appendShape{tagCount: 24}),
 		s.newAppendRow("append: 64 B", appendShape{dataBytes: 64}),
 		s.newAppendRow("append: 4 KiB", appendShape{dataBytes: 4 << 10}),
 		s.newAppendRow("append: 64 KiB", appendShape{dataBytes: 64 << 10, concurrency: 32}),
+		s.newAppendRow("append: 256 KiB", appendShape{dataBytes: 256 << 10, concurrency: 16}),
 		s.newAppendRow("append: 1 MiB", appendShape{dataBytes: dcb.MaxEventDataBytes, concurrency: 4}),
 	)
 }
@@ -133,9 +136,12 @@ func (s *Suite) measureAppends(ctx context.Context, shape appendShape) (measurem
 func (r *appendRun) buildRequest() dcb.AppendRequest {
 	events := make([]dcb.Event, cmp.Or(r.shape.eventCount, 1))
 	for index := range events {
-		events[index] = dcb.Event{Type: r.eventType, Tags: []string{r.suite.generateName()}, Data: r.data}
+		events[index] = dcb.Event{Type: r.eventType, Data: r.data}
+		for range cmp.Or(r.shape.tagCount, 1) {
+			events[index].Tags = append(events[index].Tags, r.suite.generateName())
+		}
 	}
-	condition := &dcb.AppendCondition{FailIfEventsMatch: newTagQuery(events[0].Tags...), After: r.recentPosition.Load()}
+	condition := &dcb.AppendCondition{FailIfEventsMatch: newTagQuery(events[0].Tags[0]), After: r.recentPosition.Load()}
 	if r.shape.editCondition != nil {
 		r.shape.editCondition(condition)
 	}
