@@ -206,6 +206,11 @@ type rangeReader struct {
 	// failedAfter is the position that precedes the span or the run at which a forward read has failed.
 	failedAfter uint64
 
+	// groupCache, if set, supplies the blocks, with the slots for tagPrefix.
+	groupCache *groupCache
+	tagPrefix  string
+	writer     format.ChunkWriter
+
 	block loadedBlock
 	runs  []run
 	rows  []committedRow
@@ -216,6 +221,8 @@ type loadedBlock struct {
 	format.Columns
 	encoded format.Block
 	extent  logExtent
+	// slottedItems is parallel to Events in a block of a groupCache.
+	slottedItems []slottedItem
 }
 
 // runVisitor gets rows in the direction of the read. Some may lie outside the range. It returns false to end the read.
@@ -275,17 +282,24 @@ func (r *rangeReader) visitSpan(visited *span, visit runVisitor) (shouldContinue
 		if next.getFirstPosition() > r.through || r.skipsRun != nil && r.skipsRun(&next) {
 			return true, nil
 		}
-		err := r.loadBlock(next.block)
+		block, err := r.findBlock(next.block)
 		if err == nil {
-			r.rows, err = next.resolveRows(r.rows, &r.block.Columns, r.open.partitions)
+			r.rows, err = next.resolveRows(r.rows, &block.Columns, r.open.partitions)
 		}
 		if err != nil {
 			r.failedAfter = max(next.getFirstPosition(), 1) - 1
 		} else if r.isBackward {
 			slices.Reverse(r.rows)
 		}
-		return err == nil && visit(&r.block, next.timestamp, r.rows), err
+		return err == nil && visit(block, next.timestamp, r.rows), err
 	})
+}
+
+func (r *rangeReader) findBlock(extent logExtent) (*loadedBlock, error) {
+	if r.groupCache != nil {
+		return r.loadGroupBlock(extent)
+	}
+	return &r.block, r.loadBlock(extent)
 }
 
 func (r *rangeReader) loadBlock(extent logExtent) (err error) {

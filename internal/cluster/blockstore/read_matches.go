@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/storage/entryindex"
@@ -40,8 +41,10 @@ func (l *replyLimit) isReached(reply *protocol.EventReply) bool {
 
 // readMatches adds the items of matches to reply, in new chunks that hold nothing else.
 func readMatches(log *recordlog.Reader, request *protocol.EventRequest, reply *protocol.EventReply, matches []entryindex.Match, bounds matchBounds) error {
-	items, limit := itemReader{log: log}, newReplyLimit(request)
-	var writer format.ChunkWriter
+	items, limit := itemReaders.Get().(*itemReader), newReplyLimit(request)
+	defer items.releaseBuffers()
+	writer := &items.writer
+	items.log = log
 	finishChunk := func() { reply.Chunks = append(reply.Chunks, writer.AppendChunk(nil, false)) }
 	var header protocol.EventHeader
 	var appendStart uint64
@@ -111,7 +114,20 @@ type itemReader struct {
 	// byteCount sums the chunks that were read.
 	byteCount       int
 	stored, decoded []byte
-	items           []format.Item
+	// items precede rest.
+	items []format.Item
+	rest  format.Body
+	// writer is only kept for its buffer.
+	writer format.ChunkWriter
+}
+
+var itemReaders = sync.Pool{New: func() any { return new(itemReader) }}
+
+func (r *itemReader) releaseBuffers() {
+	if clear(r.items); r.writer.IsEmpty() {
+		*r = itemReader{stored: r.stored, decoded: r.decoded, items: r.items, writer: r.writer}
+		itemReaders.Put(r)
+	}
 }
 
 // readItem returns an item that is valid until the next call.
@@ -119,14 +135,15 @@ func (r *itemReader) readItem(source locator) (format.Item, error) {
 	if address := source.getChunkAddress(); address != r.address {
 		chunk, err := r.readChunk(address)
 		if err == nil {
-			r.decoded, r.items, err = chunk.Decode(r.decoded[:0], r.items[:0])
+			r.decoded, r.rest, err = chunk.DecodeBody(r.decoded[:0])
 		}
 		if err != nil {
 			return format.Item{}, &addressError{address, err}
 		}
-		r.address, r.byteCount = address, r.byteCount+len(chunk)
+		r.address, r.byteCount, r.items = address, r.byteCount+len(chunk), r.items[:0]
 	}
-	if int(source.getOrdinal()) >= len(r.items) || len(r.items[source.getOrdinal()].Data) == 0 {
+	var err error
+	if r.items, r.rest, err = r.rest.AppendItems(r.items, int(source.getOrdinal())+1); err != nil || int(source.getOrdinal()) >= len(r.items) || len(r.items[source.getOrdinal()].Data) == 0 {
 		return format.Item{}, &addressError{r.address, fmt.Errorf("the chunk lacks item %d: %w", source.getOrdinal(), format.ErrCorrupt)}
 	}
 	return r.items[source.getOrdinal()], nil

@@ -1,7 +1,6 @@
 package blockstore
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -23,18 +22,15 @@ type homeRead struct {
 	visitedBytes int
 	// lastStart is the first position of the latest append that was visited, or 0.
 	lastStart uint64
-	// filter is nil unless the request has a group.
-	filter *groupFilter
+	// writer repacks the events of a group's member.
+	writer *format.ChunkWriter
 	err    error
 }
 
 func (r *rangeReader) readHomeEvents(request *protocol.EventRequest) (*protocol.EventReply, error) {
-	read := homeRead{request: request, reply: &protocol.EventReply{ID: request.ID, Covered: request.Through}, limit: newReplyLimit(request)}
+	read := homeRead{request: request, reply: &protocol.EventReply{ID: request.ID, Covered: request.Through}, limit: newReplyLimit(request), writer: &r.writer}
 	r.after, r.through, r.isBackward = request.After, request.Through, request.IsBackward
-	if request.Group != nil {
-		read.filter = groupFilters.Get().(*groupFilter)
-		defer read.filter.finishReply(read.reply)
-	}
+	defer read.finishChunk()
 	if err := r.visitRuns(read.visitRun); err != nil {
 		return nil, err
 	}
@@ -47,7 +43,7 @@ func (h *homeRead) visitRun(block *loadedBlock, timestamp int64, rows []committe
 		h.visitedBytes += len(block.encoded)
 	}
 	request := h.request
-	h.reply.Events = slices.Grow(h.reply.Events, len(rows))
+	h.reply.Events = slices.Grow(h.reply.Events, len(rows)/request.Group.GetMemberCount())
 	for _, committed := range rows {
 		row := &block.Rows[committed.index]
 		if committed.position > request.Through || committed.position+uint64(max(1, row.EventCount)) <= request.After+1 {
@@ -84,10 +80,8 @@ func (h *homeRead) addEvents(block *loadedBlock, row *format.Row, firstPosition 
 			h.err = fmt.Errorf("home of position %d has no payload: %w", position, format.ErrCorrupt)
 			return
 		}
-		if h.filter != nil {
-			byteCount, err := h.filter.addIfIncluded(h.reply, request.Group, block.encoded.GetChunk(block.Chunks[event.Payload.GetChunkIndex()]),
-				protocol.EventLocation{Position: position, Timestamp: timestamp, Item: event.Payload.GetOrdinal()})
-			h.limit.byteCount, h.err = h.limit.byteCount+byteCount, cmp.Or(h.err, err)
+		if request.Group != nil {
+			h.addIfIncluded(block, int(row.FirstEvent)+number, position, timestamp)
 			continue
 		}
 		h.addItem(block, event.Payload, position, timestamp)

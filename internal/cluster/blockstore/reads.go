@@ -48,6 +48,9 @@ type readQueue struct {
 	// ahead is visited when checkedPosition, the sum of the applied positions, has changed, and at timeoutDueAt.
 	checkedPosition uint64
 	timeoutDueAt    time.Duration
+
+	groupCache       *groupCache
+	groupCacheUsedAt time.Duration
 }
 
 func (q *readQueue) addEventRequest(from protocol.Address, request *protocol.EventRequest) {
@@ -83,6 +86,7 @@ func (q *readQueue) refuseRead(read waitingRead) {
 
 func (q *readQueue) startReads() {
 	now := q.env.Now()
+	q.expireGroupCache()
 	var positionSum uint64
 	for _, g := range q.groups {
 		positionSum += g.getApplied()
@@ -127,7 +131,15 @@ func (q *readQueue) startRead(read waitingRead) {
 			work = min(work, newReplyLimit(request).maxEvents)
 		}
 		sections := q.directory.listSections(request.Homes, request.After, request.Through)
-		q.readLog(read, work, func(reader *rangeReader) (*protocol.EventReply, error) { return reader.readSections(sections, request) })
+		var cache *groupCache
+		var tagPrefix string
+		if request.Group != nil {
+			cache, tagPrefix = q.openGroupCache(), request.Group.TagPrefix
+		}
+		q.readLog(read, work, func(reader *rangeReader) (*protocol.EventReply, error) {
+			reader.groupCache, reader.tagPrefix = cache, tagPrefix
+			return reader.readSections(sections, request)
+		})
 	case !canLookUp:
 		q.refuseRead(read)
 	case request.Key != nil:
@@ -192,7 +204,7 @@ func runReadJob(log *recordlog.Reader, job readJob) (*protocol.EventReply, error
 	reader := rangeReaders.Get().(*rangeReader)
 	reader.log = log
 	reply, err := job(reader)
-	*reader = rangeReader{block: loadedBlock{Columns: reader.block.Columns}, rows: reader.rows}
+	*reader = rangeReader{block: loadedBlock{Columns: reader.block.Columns}, rows: reader.rows, writer: reader.writer}
 	rangeReaders.Put(reader)
 	return reply, err
 }

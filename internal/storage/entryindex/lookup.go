@@ -37,7 +37,8 @@ func (x *Index) prefetchLookups(lookups []lookup) {
 	for index := range lookups {
 		l := &lookups[index]
 		for _, m := range l.shard.getMemtables() {
-			if m.through > l.after {
+			// The chain of a home is too long to be followed.
+			if m.through > l.after && l.name.Low != homeTagLow {
 				chains = appendChain(chains, m, m.findNewest(l.name), l.after)
 			}
 		}

@@ -88,6 +88,13 @@ func (h *runHeader) findKind(eventType Fingerprint) (kind, bool) {
 	return firstTypeKind + kind(index), isFound
 }
 
+func (h *runHeader) hasAnyType(types []Fingerprint) bool {
+	return slices.ContainsFunc(types, func(eventType Fingerprint) bool {
+		_, isFound := h.findKind(eventType)
+		return isFound
+	})
+}
+
 // mapKinds returns the run's kind for each kind of a source with those types.
 func (h *runHeader) mapKinds(types []Fingerprint) []kind {
 	kinds := []kind{kindKey, kindSavedTotal, kindTagList}

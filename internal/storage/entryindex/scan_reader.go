@@ -59,7 +59,7 @@ func (r *Reader) AddScan(query ScanQuery, overrun uint64, result *ScanResult) {
 	}
 	recent, cold := query, query
 	recent.After, cold.Through = max(query.After, s.getFlushedPosition()), min(query.Through, s.getFlushedPosition())
-	needsRuns := cold.After < cold.Through && !x.excludesRuns(s, newTermRoutes(&query.Query, query.After), nil)
+	needsRuns := cold.After < cold.Through && !x.excludesTerms(s, &query.Query, query.After, nil)
 	if needsRuns && !query.IsBackward {
 		recent.MaxCount = min(query.MaxCount, maxEarlyMatches)
 	}

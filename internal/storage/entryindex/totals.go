@@ -86,7 +86,7 @@ func (r *Reader) addTotal(l *lookup, total *totalLookup, through uint64, result 
 	recent, err := x.searcher.sumMemtables(s, total, through)
 	if errors.Is(err, errDeclined) {
 		*result, total.query, err = PartialTotal{IsDeclined: true}, nil, nil
-	} else if total.through < flushed && !x.excludesRuns(s, newTermRoutes(query, total.through), l.pages) {
+	} else if total.through < flushed && !x.excludesTerms(s, query, total.through, l.pages) {
 		r.coldTotals = append(r.coldTotals, coldTotal{*total, s, s.getSnapshot(), flushed, recent, true, result})
 		total.query = nil
 	} else if *result = total.addRecent(&recent); total.cached != nil && err == nil {

@@ -3,6 +3,7 @@ package format
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"math"
 	"slices"
 
 	"github.com/klauspost/compress/s2"
@@ -115,8 +116,20 @@ func (c Chunk) GetDecodedBytes() int {
 
 // Decode verifies c and appends its items to items. They alias either c or the bytes that it appends to buffer.
 func (c Chunk) Decode(buffer []byte, items []Item) ([]byte, []Item, error) {
+	buffer, body, err := c.DecodeBody(buffer)
+	if err == nil {
+		items, _, err = body.AppendItems(items, math.MaxInt)
+	}
+	return buffer, items, err
+}
+
+// Body is a series of items.
+type Body []byte
+
+// DecodeBody verifies c. Its body aliases either c or the bytes that it appends to buffer.
+func (c Chunk) DecodeBody(buffer []byte) ([]byte, Body, error) {
 	if err := c.Verify(); err != nil {
-		return buffer, items, err
+		return buffer, nil, err
 	}
 	body := []byte(c[ChunkHeaderBytes:])
 	switch c[ChunkHeaderBytes-1] {
@@ -124,23 +137,28 @@ func (c Chunk) Decode(buffer []byte, items []Item) ([]byte, []Item, error) {
 	case codecS2:
 		start, length := len(buffer), c.GetDecodedBytes()
 		if length == maxDecodedChunkBytes {
-			return buffer, items, ErrCorrupt
+			return buffer, nil, ErrCorrupt
 		}
 		buffer = slices.Grow(buffer, length)[:start+length]
 		if _, err := s2.Decode(buffer[start:], body); err != nil {
-			return buffer[:start], items, ErrCorrupt
+			return buffer[:start], nil, ErrCorrupt
 		}
 		body = buffer[start:]
 	default:
-		return buffer, items, ErrCorrupt
+		return buffer, nil, ErrCorrupt
 	}
-	fields := fieldReader{data: body}
-	for fields.offset < len(body) {
+	return buffer, body, nil
+}
+
+// AppendItems appends the first items of b until items has maxCount, and returns the rest of b.
+func (b Body) AppendItems(items []Item, maxCount int) ([]Item, Body, error) {
+	fields := fieldReader{data: b}
+	for fields.offset < len(b) && len(items) < maxCount {
 		length, bounds := fields.readUvarint(), fields.readUvarint()
 		items = append(items, Item{Data: fields.readBytes(length), IndexInAppend: uint16(bounds >> 1), EndsAppend: bounds&1 != 0})
 	}
 	if fields.failed {
-		return buffer, items, ErrCorrupt
+		return items, nil, ErrCorrupt
 	}
-	return buffer, items, nil
+	return items, b[fields.offset:], nil
 }
