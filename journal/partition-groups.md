@@ -28,6 +28,9 @@ One history point per node suffices: a history that contains the highest applied
   ahead if the requester need not know where appends end, so a piece is the appends that *start* in its range.
 - **The round trip from the first send.** It included the timeout at a dead peer, so each piece doubled the next timeout and halved the next size. It is now measured per peer.
 - **A stalled group acknowledges for one second.** That bounded its memory, but took the quorum from a partition whose one missing block was merely slow. The bound is now a row count.
+- **One pace for every loaded node.** A single slow acknowledgment then held a copy at 1.25 times the head, so an outage of a minute would take four to repair. That pace now needs a slow mean.
+- **A row is in only one block of a reply.** A stalled group logs its old blocks again, so that they do not hold back the checkpoint. Rewrites then removed other rows from each copy, and the merge took
+  an emptied one. The simulator's audit found the missing append in 4 of 400 seeds.
 - **Whole blocks for a learner.** Each of 64 partitions would have received the source's whole log. The peer filters, and rebuilds the blocks.
 - **The size of a copy from the size of its index.** An append with 24 tags belongs to a third of the partitions, and has a 24th of its entries in each. Blocks are attributed when they are logged.
 

@@ -3,32 +3,67 @@ package blockstore
 import (
 	"cmp"
 	"time"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
 // Copies share the processor, the disk and the link with requests. See journal/partition-groups.md.
 const (
-	// A node is busy for busyDuration after a lane's request has waited for busyRequestDelay beyond its group commit.
+	// A node is busy for busyDuration after an acknowledgment has waited for busyRequestDelay
+	// beyond its group commit, and saturated if those of a whole loadWindow have on average.
 	busyRequestDelay = 25 * time.Millisecond
 	busyDuration     = 500 * time.Millisecond
-	// busyCopyPause separates the pieces of a copy while either end is busy.
-	busyCopyPause = 160 * time.Millisecond
-	// A copy does not pause while it has advanced less than minCopySpeedPercent of the head's advance, so that it ends under any load.
-	minCopySpeedPercent = 125
+	loadWindow       = 250 * time.Millisecond
 )
 
-func (n *node) isBusy() bool { return n.env.Now() < n.busyUntil }
+// copyPaces has the time between the pieces of a copy, by the higher load of its two ends. A copy does not pause while
+// it has advanced less than minSpeedPercent of the head's advance, so it ends under any load. At 300, that takes half the time that its gap covers.
+var copyPaces = [...]struct {
+	pause           time.Duration
+	minSpeedPercent int64
+}{
+	protocol.LoadLow:       {},
+	protocol.LoadBusy:      {40 * time.Millisecond, 300},
+	protocol.LoadSaturated: {160 * time.Millisecond, 125},
+}
 
-// recordRequestDelay takes the time for which a request has waited.
-func (n *node) recordRequestDelay(delay time.Duration) {
+// loadMeter derives the load of a node from the delays of its acknowledgments.
+type loadMeter struct {
+	busyUntil, saturatedUntil time.Duration
+	// The current window has count delays, and ends at windowEnd.
+	delaySum, windowEnd time.Duration
+	count               int
+}
+
+func (m *loadMeter) recordDelay(delay, now time.Duration) {
 	if delay > busyRequestDelay {
-		n.busyUntil = n.env.Now() + busyDuration
+		m.busyUntil = now + busyDuration
+	}
+	if m.delaySum, m.count = m.delaySum+delay, m.count+1; now >= m.windowEnd {
+		if m.delaySum > time.Duration(m.count)*busyRequestDelay {
+			m.saturatedUntil = now + busyDuration
+		}
+		m.delaySum, m.count, m.windowEnd = 0, 0, now+loadWindow
 	}
 }
 
+func (n *node) getLoad() protocol.NodeLoad {
+	switch now := n.env.Now(); {
+	case now < n.load.saturatedUntil:
+		return protocol.LoadSaturated
+	case now < n.load.busyUntil:
+		return protocol.LoadBusy
+	default:
+		return protocol.LoadLow
+	}
+}
+
+func (n *node) isBusy() bool { return n.getLoad() != protocol.LoadLow }
+
 // copyBudget paces one copy.
 type copyBudget struct {
-	// isBusy is as of the latest reply.
-	isBusy    bool
+	// load is as of the latest reply.
+	load      protocol.NodeLoad
 	startedAt time.Duration
 	// overduePositions is how far the copy may advance without a pause, as of head.
 	overduePositions int64
@@ -36,9 +71,10 @@ type copyBudget struct {
 }
 
 func (b *copyBudget) admitPiece(now time.Duration, head uint64) bool {
-	b.overduePositions += (int64(head-cmp.Or(b.head, head))*minCopySpeedPercent + 99) / 100
+	pace := copyPaces[b.load]
+	b.overduePositions += (int64(head-cmp.Or(b.head, head))*pace.minSpeedPercent + 99) / 100
 	b.head = head
-	return !b.isBusy || now >= b.startedAt+busyCopyPause || b.isOverdue()
+	return now >= b.startedAt+pace.pause || b.isOverdue()
 }
 
 func (b *copyBudget) isOverdue() bool { return b.overduePositions > 0 }

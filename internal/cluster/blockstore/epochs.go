@@ -168,7 +168,7 @@ func (q *epochQueue) answerRequests() {
 		case epoch.logEnd <= q.log.GetDurableEnd():
 			reply := epoch.acknowledge(protocol.PrepareStored)
 			reply.Incarnation, reply.Ready = q.view.Incarnation, q.getAcknowledging()
-			q.recordRequestDelay(now - epoch.receivedAt - q.writer.getGroupInterval())
+			q.load.recordDelay(now-epoch.receivedAt-q.writer.getGroupInterval(), now)
 		case q.writer.isOutOfSpace:
 			epoch.acknowledge(protocol.PrepareDiskFull)
 		}

@@ -126,7 +126,7 @@ type node struct {
 	isHistoryConfirmed bool
 	// uncompared has the partitions that serve nothing until their imported history is compared.
 	uncompared protocol.PartitionSet
-	busyUntil  time.Duration
+	load       loadMeter
 
 	disk                  diskErrors
 	isCheckpointRequested bool

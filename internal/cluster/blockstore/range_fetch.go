@@ -250,11 +250,11 @@ func (c *transferClient) acceptReply(f *rangeFetch, set *setRequest, from protoc
 	}
 	delete(c.avoidedUntil, from)
 	c.transferredBytes += countBlockBytes(reply)
-	set.reply, f.budget.isBusy = reply, reply.IsBusy || c.isBusy()
+	set.reply, f.budget.load = reply, min(max(reply.Load, c.getLoad()), protocol.LoadSaturated)
 	roundTrip := now - peer.sentAt
 	c.roundTrip, f.minRoundTrip = min(max(roundTrip, c.roundTrip*7/8), maxFetchDelay), min(cmp.Or(f.minRoundTrip, roundTrip), roundTrip)
 	switch isQueued := roundTrip > f.minRoundTrip+maxQueueDelay; {
-	case f.budget.isBusy && f.isCopy && !f.budget.isOverdue() || isQueued && f.window > 0:
+	case f.budget.load != protocol.LoadLow && f.isCopy && !f.budget.isOverdue() || isQueued && f.window > 0:
 		f.window /= 2
 	case isQueued:
 		c.maxBytes = max(c.maxBytes/2, min(minTransferBytes, c.config.MaxTransferBytes))

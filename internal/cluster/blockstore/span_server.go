@@ -105,7 +105,7 @@ func (s *spanServer) startTransfer(t *servedTransfer) {
 			}
 			return
 		}
-		reply.ID, reply.IsBusy = request.ID, s.isBusy()
+		reply.ID, reply.Load = request.ID, s.getLoad()
 		s.env.Send(t.from, reply)
 	})
 }

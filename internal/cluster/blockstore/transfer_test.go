@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/machine/machinetest"
 	"github.com/wildgate/tagstore/internal/storage/format"
 	"github.com/wildgate/tagstore/internal/testing/simulation/disk"
 )
@@ -81,7 +82,7 @@ func TestCopyPausesForBusyPeersButOvertakesTheHead(t *testing.T) {
 		}
 		c.runUntil("the node has not caught up", func() bool {
 			for _, peer := range c.nodes[1:] {
-				peer.store.recordRequestDelay(2 * busyRequestDelay)
+				peer.store.load.recordDelay(2*busyRequestDelay, c.now)
 			}
 			if hasLoad && len(c.epochs) < 4 && c.random.IntN(2) == 0 {
 				c.startEpoch()
@@ -89,7 +90,7 @@ func TestCopyPausesForBusyPeersButOvertakesTheHead(t *testing.T) {
 			return c.nodes[0].store.GetHealth().Ready
 		})
 		meanPause := (requestTimes[len(requestTimes)-1] - requestTimes[0]) / time.Duration(len(requestTimes)-1)
-		require.Equal(t, !hasLoad, meanPause >= busyCopyPause, "mean pause %v", meanPause)
+		require.Equal(t, !hasLoad, meanPause >= copyPaces[protocol.LoadSaturated].pause, "mean pause %v", meanPause)
 	}
 }
 
@@ -102,6 +103,21 @@ func TestSlowAcknowledgmentsMakeANodeBusy(t *testing.T) {
 	c.runLoad(20, func() {})
 	n.isDiskStalled = false
 	c.runUntil("the node is not busy", n.store.isBusy)
+}
+
+func TestOnlyDelaysOfAWholeWindowSaturateANode(t *testing.T) {
+	for slowInterval, expected := range map[int]protocol.NodeLoad{1: protocol.LoadSaturated, 10: protocol.LoadBusy, 1000: protocol.LoadLow} {
+		env := machinetest.NewEnvironment(protocol.Address{}, 1)
+		measured := node{env: env}
+		for count := 1; count <= 200; count++ {
+			delay := time.Millisecond
+			if env.Time += loadWindow / 50; count%slowInterval == 0 {
+				delay = 2 * busyRequestDelay
+			}
+			measured.load.recordDelay(delay, env.Time)
+		}
+		require.Equal(t, expected, measured.getLoad())
+	}
 }
 
 func TestPeersThatAreMarkedDownAreAskedIfNoOtherRemains(t *testing.T) {

@@ -142,6 +142,16 @@ type SpanRequest struct {
 	MinApplied uint64
 }
 
+// NodeLoad says how much a storage node delays its acknowledgments.
+type NodeLoad uint8
+
+// The loads, in ascending order.
+const (
+	LoadLow NodeLoad = iota
+	LoadBusy
+	LoadSaturated
+)
+
 // SpanReply lists every append in (After, Covered] that the requested partitions store. Its blocks cover exactly those.
 // Covered equals After if it has none to offer.
 type SpanReply struct {
@@ -150,8 +160,8 @@ type SpanReply struct {
 	Blocks         []format.Block
 	// Commits is in order of position. One of Blocks has the row of each.
 	Commits CommitList
-	// IsBusy asks for a pause before the next request of a copy.
-	IsBusy bool
+	// Load is the sender's, and paces a copy.
+	Load NodeLoad
 	// IsLacking answers a comparison whose range the peer has not applied, or cannot read.
 	IsLacking bool
 }

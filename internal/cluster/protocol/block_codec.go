@@ -116,5 +116,6 @@ func (m *SpanReply) Code(c *Codec) {
 	c.Position(&m.Covered)
 	CodeSlice(c, &m.Blocks, func(block *format.Block, c *Codec) { CodeBytes(c, block) })
 	m.Commits.Code(c)
-	c.Bool(&m.IsBusy, &m.IsLacking)
+	CodeUint(c, &m.Load)
+	c.Bool(&m.IsLacking)
 }
