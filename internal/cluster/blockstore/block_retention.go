@@ -20,6 +20,8 @@ type blockRetainer struct {
 	*node
 	prepared *preparedTable
 	writer   *logWriter
+	// extendPurges keeps a purge from ending before the new copy of a block that it has waited for.
+	extendPurges func()
 
 	// checkedLogEnd is where the log ended when no block was old.
 	checkedLogEnd uint64
@@ -71,6 +73,7 @@ func (r *blockRetainer) relogOldBlocks() {
 			} else if block.extent == extents[index] && r.prepared.containsBlock(block) {
 				r.env.Probe("blockstore.block_logged_again")
 				block.extent, r.writer.isRequested = r.appendEntry(kindBlock, payload), true
+				r.extendPurges()
 			}
 		}
 	})

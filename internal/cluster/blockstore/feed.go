@@ -7,8 +7,12 @@ import (
 	"github.com/wildgate/tagstore/internal/runtime/machine"
 )
 
-// fenceInterval is the least time between two lease tables.
-const fenceInterval = 100 * time.Millisecond
+const (
+	// fenceInterval is the least time between two lease tables.
+	fenceInterval = 100 * time.Millisecond
+	// headPollInterval separates the polls of a group that can queue no further commits.
+	headPollInterval = 50 * time.Millisecond
+)
 
 // feedFollower polls the sequencer for each group, and queues the commits.
 type feedFollower struct {
@@ -43,6 +47,9 @@ func (f *feedFollower) pollFeed(awaitedPosition uint64) {
 				ID: f.newRequestID(), After: c.listed, Partitions: g.partitions, IncludeFences: now >= c.fencesDueAt,
 				Reached: f.history.listed.reached, ReachedSpan: f.history.listed.leader,
 			}
+		case c.poll == nil && now >= c.dueAt:
+			// The queue is full, but the pace of a copy depends on the head.
+			c.poll = &protocol.FeedRequest{ID: f.newRequestID(), After: f.head, Reached: f.history.listed.reached, ReachedSpan: f.history.listed.leader}
 		default:
 			continue
 		}
@@ -81,6 +88,10 @@ func (f *feedFollower) acceptFrame(c *feedCursor, from protocol.NodeID, frame *p
 		return
 	}
 	now, reached := f.env.Now(), c.poll.Reached.Position
+	if c.poll.Partitions == nil {
+		c.poll, c.dueAt, f.head = nil, now+headPollInterval, max(f.head, frame.Head)
+		return
+	}
 	c.poll, c.dueAt = nil, now+f.source.recordFrame(f.view, from, frame, now)
 	// A voter that is behind the node's point cannot know of a contradiction.
 	if f.isHistoryConfirmed = f.isHistoryConfirmed || frame.Head >= reached; frame.To > frame.Head || !f.isHistoryConfirmed {

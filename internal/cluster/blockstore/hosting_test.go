@@ -216,8 +216,12 @@ func TestStalledPartitionKeepsTheBlocksThatItHasAcknowledged(t *testing.T) {
 		c.runUntil("an epoch has not committed", func() bool { return len(c.epochs) == 0 })
 		c.nodes[1].isIsolated, c.writable, c.nodes[0].store.config.MaxPendingCommits = true, protocol.PartitionSet{0b110}, 500
 		n, stalledAddress := c.nodes[0], c.nodes[0].store.log.GetEnd()
+		isPurged := false
+		n.store.reclaimer.requestPurge(func() { isPurged = true })
 		c.runLoadUntil("the stalled group holds back the replay", func() bool { return n.store.prepared.getFirstAddress() > stalledAddress })
-		if c.runLoad(100, func() {}); shouldRestart {
+		c.runLoad(300, func() {})
+		require.False(t, isPurged, "the retained blocks may have rows that never commit")
+		if shouldRestart {
 			c.restartAfterPowerLoss(0)
 			c.runLoad(300, func() {})
 		}

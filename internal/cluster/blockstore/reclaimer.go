@@ -76,6 +76,13 @@ func (r *reclaimer) requestPurge(done func()) {
 	r.env.ScheduleFlush(r.env.Now())
 }
 
+// extendPurges makes the requested purges cover the whole log.
+func (r *reclaimer) extendPurges() {
+	for index := range r.purges {
+		r.purges[index].logEnd = r.log.GetEnd()
+	}
+}
+
 // noteGarbage takes what has become garbage since its last call.
 func (r *reclaimer) noteGarbage() {
 	if !isSubset(r.partitions, r.hosted) {

@@ -53,7 +53,7 @@ func New(env machine.Environment, config Config) (*Store, error) {
 	s.writer = logWriter{node: shared}
 	s.prepared = preparedTable{node: shared, leases: map[protocol.LeaseID]*leaseBlocks{}}
 	s.directory = directory{node: shared, prepared: &s.prepared, garbageFrom: maxAddress}
-	s.retainer = blockRetainer{node: shared, prepared: &s.prepared, writer: &s.writer}
+	s.retainer = blockRetainer{node: shared, prepared: &s.prepared, writer: &s.writer, extendPurges: s.reclaimer.extendPurges}
 	s.indexer = indexer{node: shared}
 	s.reindexer = reindexer{node: shared, directory: &s.directory, indexer: &s.indexer}
 	s.table = groupTable{node: shared, directory: &s.directory, indexer: &s.indexer}

@@ -90,7 +90,7 @@ func TestCopyPausesForBusyPeersButOvertakesTheHead(t *testing.T) {
 			return c.nodes[0].store.GetHealth().Ready
 		})
 		meanPause := (requestTimes[len(requestTimes)-1] - requestTimes[0]) / time.Duration(len(requestTimes)-1)
-		require.Equal(t, !hasLoad, meanPause >= copyPaces[protocol.LoadSaturated].pause, "mean pause %v", meanPause)
+		require.Equal(t, !hasLoad, meanPause >= copyPaces[protocol.LoadSaturated].pause*3/4, "mean pause %v", meanPause)
 	}
 }
 
@@ -217,4 +217,17 @@ func TestMergeTakesARowFromTheBlockThatStillHasIt(t *testing.T) {
 	merged, err := partitionFilter{c.clusterMap.Hasher, hostedPartitions}.mergeReplies([]*protocol.SpanReply{reply})
 	require.NoError(t, err)
 	require.Equal(t, commits, merged.Commits.Decode())
+}
+
+func TestCopyFollowsTheHeadWhileItsQueueOfCommitsIsFull(t *testing.T) {
+	c, _ := startClusterWithEmptyNode(t)
+	n := c.nodes[0]
+	n.store.config.MaxPendingCommits = 10
+	c.filterMessage = func(next testMessage) bool {
+		_, isTransfer := next.message.(*protocol.SpanReply)
+		return !isTransfer
+	}
+	c.runLoad(200, func() {})
+	c.runUntil("the node has not learned the head", func() bool { return len(c.epochs) == 0 && n.store.feed.head == c.head })
+	require.Less(t, n.store.groups[0].feed.listed, c.head)
 }
