@@ -52,3 +52,6 @@ the owner's carries the commands of all processes. So a stream whose members mos
 | One thread, 42,000/s | 0.63, 0.34 | 0.47, 0.39 |
 
 That shows no gain, so it was not kept. The machine's load of 50 to 75 also starved the owner's process, which may hide one.
+
+The executor's window is a second equal share, since its base is 1,024 members for most processes. With that base at eight times its share of the arrivals, and half of the credit too,
+the figure was 0.44 and 0.41 against 0.17 and 0.21. But unchanged runs range from 0.17 to 0.63, and attempts per purchase rose to as much as 1.11. It was not kept either, and needs a quiet machine.
