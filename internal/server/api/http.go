@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -89,6 +90,7 @@ func (routingErrorWriter) Write(text []byte) (int, error) { return len(text), ni
 
 // Handle adds a route, in the syntax of http.ServeMux, that requires right.
 func (s *Server) Handle(pattern string, right Right, handler http.Handler) {
+	s.routes = append(s.routes, pattern)
 	s.mux.Handle(pattern, FallibleHandler(func(writer http.ResponseWriter, request *http.Request) (err error) {
 		ctx := s.metrics.trackRequest(request.Context(), pattern)
 		defer countRefusal(ctx, &err)
@@ -106,6 +108,9 @@ func (s *Server) Handle(pattern string, right Right, handler http.Handler) {
 		return nil
 	}))
 }
+
+// ListRoutes returns the patterns of all calls of Handle.
+func (s *Server) ListRoutes() []string { return slices.Clone(s.routes) }
 
 // FallibleHandler is a handler that either writes a response or returns an error.
 type FallibleHandler func(http.ResponseWriter, *http.Request) error

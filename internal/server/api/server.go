@@ -89,6 +89,7 @@ type Server struct {
 	// grpcRights is keyed by full method name or by service name.
 	grpcRights map[string]Right
 	mux        *http.ServeMux
+	routes     []string
 	// Streams are few and heavy, so they are spread over lanes separately from unary calls.
 	unaryCallCount, pipelineCount atomic.Uint64
 	unaryAppendsInFlight          atomic.Int64

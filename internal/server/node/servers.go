@@ -52,7 +52,7 @@ func (n *Node) startServers() error {
 		config.Archive = n.lanes[0].machine.NewArchive(n.lanes[0].loop.Post)
 	}
 	server := api.New(config)
-	n.credentials.replaceTokens = server.ReplaceTokens
+	n.credentials.replaceTokens, n.listRoutes = server.ReplaceTokens, server.ListRoutes
 	n.watchCertificates()
 	config.Registry.MustRegister(prometheus.CollectorFunc(func(sink chan<- prometheus.Metric) {
 		n.collectCertificateMetrics(sink)
