@@ -197,9 +197,15 @@ func (s *Store) replayLog(stored *checkpoint) error {
 		}
 	})
 	slices.SortStableFunc(unreached, func(a, b foundSpan) int { return cmp.Compare(a.after, b.after) })
+	var reported protocol.PartitionSet
 	for _, found := range unreached {
-		d.restoreSpan(found, true)
+		if partitions := d.restoreSpan(found, true); partitions != nil && !isSubset(partitions, reported) {
+			reported = uniteSets(reported, partitions)
+			s.env.Logger().Warn("the replay lacks a span or a block before this position", "partitions", listPartitions(partitions), "position", found.after)
+		}
 	}
+	// Without further commits, no checkpoint would spare the next start this replay.
+	s.isCheckpointRequested = s.isCheckpointRequested || s.log.FindSegment(stored.logEnd).End < s.log.GetEnd()
 	d.lineage.finishReplay()
 	for _, gap := range s.log.ListReplayGaps() {
 		s.env.Logger().Warn("a part of the log is torn or damaged", "address", gap.Start, "bytes", gap.End-gap.Start)

@@ -356,6 +356,9 @@ func TestRunningNodeWritesALostCheckpointAgain(t *testing.T) {
 			return err == nil && bytes.Equal(payload, c.a.store.checkpoints.durable.encoded)
 		})
 	}
+	c.replaceFile(c.a, path, nil)
+	c.restartAfterPowerLoss(0)
+	c.runUntil("an idle node writes no checkpoint", func() bool { return c.readFiles(c.a, "")[path] != nil })
 }
 
 func TestAuditStepEndsAtItsBudget(t *testing.T) {
