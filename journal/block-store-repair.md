@@ -35,7 +35,14 @@ and a read by tag would then also need a chunk at the same offset.
 
 At that rate the scrub has its whole budget, so it probably is most of the difference. It was not measured at the peak, where it takes an eighth.
 
-MEASURED
+One run each, on a node with 182 MiB of log and no load:
+
+| | |
+|---|--:|
+| Processor time of the node, empty and with that log | 2.0% and 5.4% of a core |
+| Ready after a kill | 1.1 s |
+| Ready after a kill and the loss of the checkpoint | 1.9 s |
+| Ready after a kill and the loss of a segment of 57 MiB | 2.0 s |
 
 ## Wrong guesses and bugs
 

@@ -38,7 +38,7 @@ func (q *readQueue) startEventSearch(request *protocol.EventRequest) *indexSearc
 	limit := newReplyLimit(request)
 	query := entryindex.ScanQuery{
 		Query: entryindex.Query{Tags: request.Tags, Types: request.Types, After: request.After, MayDecline: request.MayDecline}, Through: request.Through,
-		MaxCount: min(min(limit.maxEvents, limit.maxBytes/minEventBytes+1)*int(request.Group.GetMemberCount()), maxTaskWork), IsBackward: request.IsBackward,
+		MaxCount: min(min(limit.maxEvents, limit.maxBytes/minEventBytes+1)*request.Group.GetMemberCount(), maxTaskWork), IsBackward: request.IsBackward,
 	}
 	if request.MayDecline {
 		query.MaxPostings = maxRarePostings

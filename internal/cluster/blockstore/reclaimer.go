@@ -136,7 +136,13 @@ func (r *reclaimer) advanceReclaiming() {
 	if len(r.edits) > 0 && r.sealSegment(r.edits[0].address) {
 		request := r.edits[0]
 		r.edits = r.edits[1:]
-		r.startRewrite(request.address, recordlog.Rewrite{Edit: request.edit}, request.done)
+		r.startRewrite(request.address, recordlog.Rewrite{Edit: request.edit}, func(err error) {
+			// Only a rewrite that knows the references may drop a loss. The next attempt then succeeds.
+			if isLogDamage(err) && !slices.Contains(r.repairer.repaired, request.address) {
+				r.repairer.repaired = append(r.repairer.repaired, request.address)
+			}
+			request.done(err)
+		})
 		return
 	}
 	if r.env.Now() < r.retryAt || len(r.purges) > 0 && r.advancePurge() {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -187,4 +188,22 @@ func TestBlockInDoubtSurvivesCheckpointsAndRewrites(t *testing.T) {
 	c.restartAfterPowerLoss(0)
 	c.appendEpochs(0)
 	c.requireSelfSufficient()
+}
+
+func TestRewriteOfASegmentThatHasLostOnlyGarbageSucceedsWhenItIsRepeated(t *testing.T) {
+	c := newFaultCluster(t, 1, 1)
+	extent := c.a.store.appendEntry(kindFiller, make([]byte, 100))
+	c.a.store.writer.isRequested = true
+	c.runRounds(10)
+	c.waitForCheckpoint(c.a)
+	c.replaceFile(c.a, c.listSegments(c.a)[0], []byte{1})
+	c.restartAfterPowerLoss(0)
+	// No sweep repairs the segment first.
+	c.a.store.reclaimer.sweepDueAt = time.Hour
+	for _, isExpectedToFail := range []bool{true, false} {
+		var results []error
+		c.a.store.reclaimer.requestRewrite(extent.address, func(recordlog.Entry) ([]byte, bool) { return nil, true }, func(err error) { results = append(results, err) })
+		c.runRounds(200)
+		require.Equal(t, isExpectedToFail, results[0] != nil, results[0])
+	}
 }

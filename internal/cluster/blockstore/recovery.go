@@ -105,7 +105,8 @@ func (s *Store) restoreStages(stored *checkpoint) {
 			addresses.End = min(addresses.End, stored.segments[index+1].Base)
 		}
 		if isMissing(size.Base) {
-			s.repairer.missingBases = append(s.repairer.missingBases, size.Base)
+			offset, _ := slices.BinarySearch(s.repairer.missingBases, size.Base)
+			s.repairer.missingBases = slices.Insert(s.repairer.missingBases, offset, size.Base)
 		}
 		s.repairer.addSuspect(addresses)
 	}

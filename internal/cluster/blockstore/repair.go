@@ -52,7 +52,7 @@ type repairer struct {
 	fetcher   *spanFetcher
 
 	suspects []*suspect
-	// missingBases lists the segments that the log lacks, although it had them.
+	// missingBases lists the segments that the log lacks, although it had them, in order.
 	missingBases []uint64
 	// current is the audit of audited, which is nil if that has changed since. startedAt is its start.
 	current   *audit
@@ -72,9 +72,10 @@ func (r *repairer) addSuspect(addresses recordlog.AddressRange) {
 	r.log.ForgetSegment(addresses.Start)
 	r.env.ScheduleFlush(r.env.Now())
 	segment := r.log.FindSegment(addresses.Start)
-	index := slices.IndexFunc(r.suspects, func(s *suspect) bool {
-		return s.Overlaps(addresses) || s.Overlaps(segment) && !slices.Contains(r.missingBases, s.Start) && !slices.Contains(r.missingBases, addresses.Start)
-	})
+	if r.isMissing(addresses.Start) {
+		segment = addresses
+	}
+	index := slices.IndexFunc(r.suspects, func(s *suspect) bool { return s.Overlaps(addresses) || s.Overlaps(segment) && !r.isMissing(s.Start) })
 	if index < 0 {
 		r.suspects, r.isCheckpointRequested = append(r.suspects, &suspect{AddressRange: addresses}), true
 		return
@@ -85,6 +86,11 @@ func (r *repairer) addSuspect(addresses recordlog.AddressRange) {
 		r.restartAudit(s)
 	}
 	s.dueAt, s.repairedEnd = 0, 0
+}
+
+func (r *repairer) isMissing(base uint64) bool {
+	_, isFound := slices.BinarySearch(r.missingBases, base)
+	return isFound
 }
 
 func (r *repairer) restartAudit(s *suspect) {
@@ -229,7 +235,9 @@ func (r *repairer) findDamagedPartitions() (partitions protocol.PartitionSet) {
 			return r.hosted
 		}
 		for _, failure := range s.failures {
-			partitions = uniteSets(partitions, failure.partitions)
+			if !isSubset(failure.partitions, partitions) {
+				partitions = uniteSets(partitions, failure.partitions)
+			}
 		}
 	}
 	return partitions
@@ -243,7 +251,7 @@ func (r *repairer) listProblems() (problems []dcb.Problem) {
 		}
 		first, last := s.failures[0], s.failures[len(s.failures)-1]
 		source, _, _ := r.log.DescribeSegment(first.extent.address)
-		if s.Start <= first.extent.address && slices.Contains(r.missingBases, s.Start) || source == "" {
+		if s.Start <= first.extent.address && r.isMissing(s.Start) || source == "" {
 			source = fmt.Sprintf("the missing segment %016x of %s", s.Start, r.getPath("log"))
 		}
 		action := r.describeRemedy(first.partitions, "keep their other replicas running until the repair ends, and check the disk")

@@ -254,7 +254,7 @@ func TestLackOfFileDescriptorsIsReportedAndIsNoDamage(t *testing.T) {
 	c.fillStore()
 	c.a.disk.TransientError, c.a.disk.TransientErrorPercent = syscall.EMFILE, 100
 	c.runLoad(200, func() {})
-	c.waitForProblem("too many open files")
+	require.Contains(t, c.describeProblems(), "too many open files")
 	c.a.disk.TransientError = 0
 	c.requireWholeHistory()
 	c.requireSelfSufficient()

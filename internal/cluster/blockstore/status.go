@@ -7,6 +7,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
 )
 
 // stuckDuration without a usable reply to a transfer is reported as a problem.
@@ -59,6 +60,10 @@ func (s *Store) GetHealth() Health {
 	}
 	health.Problems, health.DiskFull = s.listProblems(), s.writer.isDiskFull()
 	health.Ready, health.AppliedPosition = len(health.Problems) == 0, s.history.listed.reached.Position
+	// A lack of descriptors often hits all nodes at once, and each still serves what it has open.
+	if problems := s.listDiskErrorProblems(); problems != nil {
+		health.Problems, health.Ready = append(health.Problems, problems...), health.Ready && !durablefs.IsDeviceError(s.disk.latest)
+	}
 	health.LogEnd, health.DurableLogEnd = s.log.GetEnd(), s.log.GetDurableEnd()
 	if health.DiskFull {
 		health.Warnings = []dcb.Problem{{
@@ -121,7 +126,7 @@ func (s *Store) listProblems() (problems []dcb.Problem) {
 	for _, id := range slices.DeleteFunc(listPartitions(s.hosted), func(id protocol.PartitionID) bool { return !s.isLearner(id) }) {
 		learners.Add(id)
 	}
-	problems = slices.Concat(s.listDiskErrorProblems(), s.repairer.listProblems())
+	problems = s.repairer.listProblems()
 	disputed := s.comparer.findDisputedPartitions()
 	addProblem(subtractSets(s.uncompared, disputed), "are comparing the records of an earlier data format with their other replicas", "wait, and start those replicas or drain the lost ones")
 	addProblem(disputed, "have other records than another replica, because the voters lost commits under an earlier release", "start their third replica, so that the replica in the minority stops")
