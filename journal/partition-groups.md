@@ -35,3 +35,19 @@ One history point per node suffices: a history that contains the highest applied
 - **The size of a copy from the size of its index.** An append with 24 tags belongs to a third of the partitions, and has a 24th of its entries in each. Blocks are attributed when they are logged.
 
 The earlier store deferred large records by their length, to keep resends off a slow link. Here a resend asks for an empty range, which needs no state at the peer.
+
+A group whose queue of commits was full also stopped polling, so its copy saw a constant head and kept the slowest pace for ever. It now polls for the head alone.
+
+## Measurements
+
+`tagstore bench onsale --style limit --processes 4` against local processes with `--memory 512MiB`, one run each. Other work kept the load average of the 32 cores between 50 and 90,
+so the times are upper bounds, and the latency during a copy is not known. In every run no call failed, and all answers agreed with the final log.
+
+| Nodes | Arrivals/s | Fault or change | Current after |
+|--:|--:|---|--:|
+| 3 | 60,000 | Killed for 5 s | 2.9 s |
+| 3 | 60,000 | Restarted empty, 540 MB | 6.9 s |
+| 5 | 60,000 | Killed for 5 s; restarted empty, 430 MB. With one pace | 5.9 s; 7.6 s |
+| 3 to 5 | 20,000 | Two nodes added and one drained, 39 replicas | 15 s; with one pace 2.6 s, and 35 s at 30,000/s |
+
+The drained node's files shrank from 108 to 18 MB. An idle node takes 28 ms of processor time per second, against 29 at 51206d2.
