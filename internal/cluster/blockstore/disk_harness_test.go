@@ -156,7 +156,10 @@ func (c *faultCluster) waitForScrub() {
 		dueAt := c.a.store.scrubber.passDueAt
 		c.runUntil("the scrub does not advance", func() bool { return c.a.store.scrubber.passDueAt > dueAt })
 	}
-	c.runUntil("an audit does not end", func() bool { return !strings.Contains(c.describeProblems(), "verifying") })
+	// The blocks that a stalled group retains keep their range suspect.
+	c.runUntil("an audit does not end", func() bool {
+		return !strings.Contains(c.describeProblems(), "verifying") || strings.Contains(c.describeProblems(), "need records")
+	})
 }
 
 // readEverything compares all that a answers with the model, and reports whether it has refused nothing.
