@@ -109,6 +109,7 @@ func (n *node) listDiskErrorProblems() []dcb.Problem {
 }
 
 // confirmDeviceFailure blocks a start while it repeats read, until that ends without a device error or has failed for timeout.
+// Without Config.Sleep no time passes, so the start ends with the error.
 func (n *node) confirmDeviceFailure(timeout time.Duration, read func() error) (isPermanent bool, err error) {
 	for elapsed := time.Duration(0); ; elapsed += deviceRetryInterval {
 		if err = read(); !durablefs.IsDeviceError(err) || errors.Is(err, durablefs.ErrSyncFailed) {
@@ -117,11 +118,12 @@ func (n *node) confirmDeviceFailure(timeout time.Duration, read func() error) (i
 		if elapsed >= timeout {
 			return true, err
 		}
+		if n.config.Sleep == nil {
+			return false, err
+		}
 		if elapsed%diskErrorLogInterval == 0 {
 			n.env.Logger().Warn("a read that the start needs failed and will be repeated", "error", err, "remaining", timeout-elapsed)
 		}
-		if n.config.Sleep != nil {
-			n.config.Sleep(deviceRetryInterval)
-		}
+		n.config.Sleep(deviceRetryInterval)
 	}
 }

@@ -30,6 +30,7 @@ type faultCluster struct {
 func newFaultCluster(t *testing.T, seed uint64, replicaCount int) *faultCluster {
 	c := &faultCluster{testCluster: newTestCluster(t, seed)}
 	c.a, c.config.ScrubInterval = c.nodes[0], 8*time.Millisecond
+	c.config.Sleep = func(time.Duration) {}
 	c.a.wrapFS = func(fs vfs.FS) vfs.FS {
 		c.unreadable.FS = faultyFS{fs, c}
 		return &c.unreadable
