@@ -49,6 +49,7 @@ One run each, on a node with 182 MiB of log and no load:
 - A read that ended in a page also loaded the span behind it. That was harmless until such a span was superseded and lost: the read then failed for ever, although each audit found nothing.
 - The shared tag lists of the index are flushed before their span is durable, so their stamp can be zero. The simulator found that as a rebuild on an intact disk.
 - A node that was behind its start refused all copies, for the sake of erasure. Three replicas with different gaps then waited for each other.
+- A run whose later rows were superseded and then removed counted as damaged. Only the rows in the range of a read must be present, so the mark of a removed row keeps its event count.
 - An idle node without a checkpoint wrote none, so the loss of an old segment at its next start cost a copy of all later ones.
 - The search first ran once per change of a file's size. A flipped bit that the operator repairs changes no size, so it now repeats.
 

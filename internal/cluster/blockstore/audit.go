@@ -69,7 +69,7 @@ func (a *audit) verifyRuns(log *recordlog.Reader, budget auditBudget) {
 			budget = auditBudget{budget.byteCount - int(loaded.length), budget.blockCount - 1}
 		}
 		if next.err = loadError; next.err == nil {
-			reader.rows, next.err = next.run.resolveRows(reader.rows, &reader.block.Columns, next.chainPartitions)
+			reader.rows, next.err = next.run.resolveRows(reader.rows, &reader.block.Columns, next.chainPartitions, next.after, next.through)
 		}
 		if isLogDamage(next.err) {
 			a.failures = append(a.failures, next)

@@ -284,7 +284,7 @@ func (r *rangeReader) visitSpan(visited *span, visit runVisitor) (shouldContinue
 		}
 		block, err := r.findBlock(next.block)
 		if err == nil {
-			r.rows, err = next.resolveRows(r.rows, &block.Columns, r.open.partitions)
+			r.rows, err = next.resolveRows(r.rows, &block.Columns, r.open.partitions, r.after, r.through)
 		}
 		if err != nil {
 			r.failedAfter = max(next.getFirstPosition(), 1) - 1

@@ -74,7 +74,7 @@ func (d *directory) replayTombstones(blocks []logExtent) error {
 			var rows []committedRow
 			runError := reader.loadBlock(next.extent)
 			if runError == nil {
-				rows, runError = next.run.resolveRows(nil, &reader.block.Columns, next.chainPartitions)
+				rows, runError = next.run.resolveRows(nil, &reader.block.Columns, next.chainPartitions, next.after, next.through)
 			}
 			if err = cmp.Or(err, runError); runError == nil {
 				d.erasures.addTombstones(&reader.block.Columns, rows)

@@ -354,7 +354,7 @@ func (e *segmentEdit) editEntry(entry recordlog.Entry) (payload []byte, isKept b
 		var err error
 		if next.run == nil {
 			return nil, true
-		} else if e.rows, err = next.run.resolveRows(e.rows, &e.columns, next.chainPartitions); err != nil {
+		} else if e.rows, err = next.run.resolveRows(e.rows, &e.columns, next.chainPartitions, next.after, next.through); err != nil {
 			return nil, true
 		}
 		for _, row := range e.rows {

@@ -16,6 +16,9 @@ import (
 
 // countStoredRows counts the rows with a key or an event in all files of a's log.
 func (c *faultCluster) countStoredRows() (count int) {
+	c.runUntil("the log is being written", func() bool {
+		return c.a.store.log.GetDurableEnd() == c.a.store.log.GetEnd() && !c.a.store.reclaimer.isRunning
+	})
 	var columns format.Columns
 	segments := c.a.store.log.ListSegments()
 	require.Len(c.t, c.listSegments(c.a), len(segments))
@@ -78,6 +81,7 @@ func TestPurgeLeavesOnlyTheCommittedRowsDespitePowerLosses(t *testing.T) {
 		c.a.changesUntilCrash = 0
 		require.Equal(t, c.countCommittedRows(), c.countStoredRows(), "seed %d", seed)
 		c.requireSelfSufficient()
+		require.Zero(t, c.probes["blockstore.log_repair_started"], "seed %d", seed)
 	}
 }
 

@@ -97,13 +97,17 @@ func getBlockID(block *format.Columns) uint32 {
 	return uint32(((block.Lease*multiplier+block.Rows[0].Sequence)*multiplier + block.Rows[len(block.Rows)-1].Sequence) * multiplier >> 32)
 }
 
-// resolveRows overwrites rows with those of r. It fails unless block is that of r, and still has them for partitions.
-func (r *run) resolveRows(rows []committedRow, block *format.Columns, partitions protocol.PartitionSet) ([]committedRow, error) {
+// resolveRows overwrites rows with those of r. It fails unless block is that of r, and still has those in the positions
+// (after, through] for partitions. The others may have been superseded.
+func (r *run) resolveRows(rows []committedRow, block *format.Columns, partitions protocol.PartitionSet, after, through uint64) ([]committedRow, error) {
 	if len(block.Rows) == 0 || len(block.Rows) != int(r.blockRowCount) || getBlockID(block) != r.blockID || !isSubset(partitions, block.Partitions) {
 		return nil, r.block.wrapError(fmt.Errorf("%w: the block is not that of the run that ends at position %d", recordlog.ErrDamaged, r.lastPosition))
 	}
 	rows, err := r.decodeRows(rows, len(block.Rows))
-	if err == nil && slices.ContainsFunc(rows, func(row committedRow) bool { return block.Rows[row.index].IsRemoved }) {
+	if err == nil && slices.ContainsFunc(rows, func(row committedRow) bool {
+		stored := &block.Rows[row.index]
+		return stored.IsRemoved && row.position <= through && row.position+uint64(max(1, stored.RemovedEventCount)) > after+1
+	}) {
 		err = fmt.Errorf("%w: a row of the run that ends at position %d was removed", recordlog.ErrDamaged, r.lastPosition)
 	}
 	return rows, r.block.wrapError(err)

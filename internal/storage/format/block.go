@@ -17,7 +17,7 @@ import (
 //	location = 0 | 1 + chunk index, item ordinal(1)
 //
 // A chunk's offset counts from the end of the columns. The events take their tags from the list in order.
-// A header with the location 0 marks a removed row. Zeros may follow the rows, and each chunk.
+// A header with the location 0 marks a removed row, and its former event count follows. Zeros may follow the rows, and each chunk.
 const (
 	// BlockVersion is the first byte of a block.
 	BlockVersion = 1
@@ -59,6 +59,8 @@ type RowHeader struct {
 	HasKey bool
 	// IsRemoved marks a row that RemoveRows has emptied although the block's partitions may store it.
 	IsRemoved bool
+	// RemovedEventCount is the former EventCount of such a row.
+	RemovedEventCount uint16
 }
 
 // Row is a decoded row.
@@ -157,7 +159,9 @@ func (c *Columns) decodeRows(fields *fieldReader) {
 		}
 		if flags&flagHeader != 0 {
 			row.Header = c.readLocation(fields)
-			row.IsRemoved = row.Header == 0
+			if row.IsRemoved = row.Header == 0; row.IsRemoved {
+				row.RemovedEventCount = uint16(fields.readBelow(math.MaxUint16 + 1))
+			}
 		}
 		if row.EventCount > 0 {
 			row.Home = uint16(fields.readBelow(math.MaxUint16 + 1))

@@ -41,7 +41,7 @@ func (b Block) RemoveRows(c *Columns, partitions []uint64, fates []RowFate) (res
 	for index := range c.Rows {
 		switch row := &c.Rows[index]; {
 		case row.IsRemoved || fates[index] == RowRemoved && (row.HasKey || row.EventCount > 0):
-			builder.AddRow(RowHeader{Sequence: row.Sequence}, []byte{0})
+			builder.AddRow(RowHeader{Sequence: row.Sequence}, binary.AppendUvarint([]byte{0}, uint64(max(row.EventCount, int(row.RemovedEventCount)))))
 		case fates[index] != RowKept:
 			builder.AddRow(RowHeader{Sequence: row.Sequence}, nil)
 		default:

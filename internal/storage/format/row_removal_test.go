@@ -23,6 +23,9 @@ func TestRemovalOfRowsKeepsAllOthersAtTheirAddresses(t *testing.T) {
 				if fates[index] != RowKept {
 					isRemoved := row.IsRemoved || fates[index] == RowRemoved && (row.HasKey || row.EventCount > 0)
 					rows[index] = testRow{RowHeader: RowHeader{Sequence: row.Sequence, IsRemoved: isRemoved}}
+					if isRemoved {
+						rows[index].RemovedEventCount = max(row.RemovedEventCount, uint16(row.EventCount))
+					}
 				}
 			}
 			require.Len(t, edited, len(block))
