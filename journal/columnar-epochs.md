@@ -104,8 +104,6 @@ The costs are estimates, per purchase on the on-sale.
 
 | Missing in the storage machine | Today | Cost |
 |---|---|--:|
-| Totals by type alone; an index for reads by type | The first are refused. The second visit every block | 0.2 µs |
-| Index reads in the background and on several cores; a budget for merges | A cold lookup delays the node's acknowledgments | 0.5 µs |
 | Erasure | A chunk may grow when the item that others were compressed against goes, so it needs a patch or a rewritten segment | 0 |
 | The simulator and its mutants | | 0 |
 

@@ -138,9 +138,10 @@ were within 5% of each other per purchase. A fan-in of 4, 8 and 16 cost 0.54, 0.
 
 ## Limits
 
-- The first total of a tag reads each run that has it. The first total of several tags visits the postings of the first; `LookupTotalsWithin` bounds that per call.
-- Reads are synchronous. Files beyond the kernel's page cache were not measured; a batch would then need its reads in parallel.
+[Reads](columnar-reads.md) has the later changes: postings of homes, background readers, and less drift.
+
+- The first total of a tag reads each run that has it. The first total of several tags visits the postings of the first.
+- Files beyond the kernel's page cache were not measured; a batch would then need its reads in parallel.
 - About 0.2 bytes per purchase of file metadata stay in memory. They displace the page cache, and exceed the setting from about 1.3 million purchases per MiB.
 - The tag lists of dropped partitions stay until all partitions are dropped, and damage in them needs a rebuild of all.
-- Merges are limited to one of runs and four of tables at a time, but not paced by bytes.
 - A dictionary of frequent other tags could save 10 of the 114 bytes. A Bloom filter in front of an oversized table would move the memory boundary by a factor of three.

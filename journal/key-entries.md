@@ -43,7 +43,7 @@ Three alternating runs each, at 3329d99 and its parent. No run had a violation. 
 | Estimate for a long run at 300,000/s | 1,950 | 1,670 |
 
 These short runs had flushed only about 80 bytes of index, and wrote 200 to 300 bytes of padding. The estimate takes the frames,
-3 × 123 bytes of [index](../docs/storage.md#measurements), and 100 bytes of padding for 600 writes per second and node.
+3 × 123 bytes of [index](index.md), and 100 bytes of padding for 600 writes per second and node.
 
 The load average was 55 to 87, too high to compare CPU time or latency. For the same reason a run at 100,000/s on 27 nodes collapsed,
 at a load average of 120; it was not repeated.

@@ -2,12 +2,16 @@ package blockstore
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
-// maxAppliedCommits bounds the work of one group in one Flush, and so the delay of acknowledgments.
-const maxAppliedCommits = 8192
+// maxAppliedCommits and maxAppliedPositions bound the work of one group in one Flush, and so the delay of acknowledgments.
+const (
+	maxAppliedCommits   = 8192
+	maxAppliedPositions = 64 << 10
+)
 
 // applier gives prepared rows their positions, in the directory and in the index.
 type applier struct {
@@ -61,8 +65,9 @@ func (a *applier) applyThrough(g *group, position uint64) bool {
 		return false
 	}
 	commits, through := g.feed.pending[:g.feed.countPending(position)], position
-	if len(commits) > maxAppliedCommits {
-		commits, through = commits[:maxAppliedCommits], commits[maxAppliedCommits].Position-1
+	count := sort.Search(min(len(commits), maxAppliedCommits), func(index int) bool { return commits[index].Position >= commits[0].Position+maxAppliedPositions })
+	if count < len(commits) {
+		commits, through = commits[:count], commits[count].Position-1
 	}
 	if g.isStalled = !a.applyCommits(g, commits, through); g.isStalled {
 		return false

@@ -18,6 +18,8 @@ const (
 	// groupCacheDivisor sets the cache's share of Config.MemoryBytes.
 	groupCacheDivisor = 16
 	groupCacheTimeout = time.Second
+	// groupSpanFactor multiplies the range up to which a read by type walks the spans, and does not use the index.
+	groupSpanFactor = 64
 	// decodedRowBytes estimates the columns of a row with one event, and its slottedItem.
 	decodedRowBytes = 192
 )

@@ -123,8 +123,13 @@ type readJob func(reader *rangeReader) (*protocol.EventReply, error)
 func (q *readQueue) startRead(read waitingRead) {
 	request := read.events
 	span := int(min(request.Through-min(request.After, request.Through), math.MaxInt32))
+	maxWalkedSpan := 8 * q.config.MaxShortRead
+	if request.Group != nil {
+		// Only that walk shares its decoding among the members.
+		maxWalkedSpan *= groupSpanFactor
+	}
 	switch canLookUp := q.indexer.canLookUp(read.partitions); {
-	case request.Key == nil && len(request.Tags) == 0 && (!canLookUp || !request.IsStrict && (len(request.Types) == 0 || span <= 8*q.config.MaxShortRead)):
+	case request.Key == nil && len(request.Tags) == 0 && (!canLookUp || !request.IsStrict && (len(request.Types) == 0 || span <= maxWalkedSpan)):
 		// The work follows the positions, of which the homes have only a share.
 		work := span * len(listPartitions(request.Homes)) / len(q.view.Map.Partitions)
 		if request.Group == nil && len(request.Types) == 0 {
@@ -192,6 +197,9 @@ func (q *readQueue) readLog(read waitingRead, work int, job readJob) {
 		class = longClass
 	}
 	q.pool.addTask(class, readTask{receivedAt: read.receivedAt, work: work, run: func() { reply, err = runReadJob(log, job) }, finish: func(hasRun bool) {
+		if hasRun && err == nil {
+			reply.IsLongRead = class == longClass && len(reply.Events) > 0
+		}
 		if hasRun {
 			q.sendReply(read, reply, err)
 		} else {

@@ -106,6 +106,8 @@ type EventReply struct {
 	Covered uint64
 	// NextEventBytes, unless 0, is the size of the event before which IsStrict has stopped the reply.
 	NextEventBytes uint32
+	// IsLongRead selects the sender's connection.
+	IsLongRead bool
 	// Chunks may hold further items.
 	Chunks []format.Chunk
 	// Events is in the direction of the read.

@@ -82,6 +82,7 @@ func (m *EventReply) Code(c *Codec) {
 	CodeUint(c, &m.Status)
 	c.Position(&m.Covered)
 	CodeUint(c, &m.NextEventBytes)
+	c.Bool(&m.IsLongRead)
 	CodeSlice(c, &m.Chunks, func(chunk *format.Chunk, c *Codec) { CodeBytes(c, chunk) })
 	CodeSlice(c, &m.Events, (*EventLocation).Code)
 	c.Uvarint(&m.KeyPosition)

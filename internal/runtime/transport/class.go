@@ -39,6 +39,9 @@ func classifyMessage(message protocol.Message) (class trafficClass, size int) {
 		return classBulk, size
 	case *protocol.PrepareBatch, *protocol.LookupReply, *protocol.ForwardRequest, *protocol.ForwardReply, *protocol.EpochRequest, *protocol.EventReply:
 		// A long read has many replies in transit, however small each is.
+		if reply, isReply := message.(*protocol.EventReply); isReply && reply.IsLongRead {
+			return classPayload, size
+		}
 		if reply, isReply := message.(*protocol.LookupReply); size >= payloadThresholdBytes || isReply && reply.IsLongRead {
 			return classPayload, size
 		}

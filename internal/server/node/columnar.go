@@ -20,6 +20,9 @@ func init() {
 	coresPerLane, usesRawSyscalls = 24, true
 	openStorage = func(n *Node, env machine.Environment, config blockstore.Config) (storageMachine, error) {
 		config.Index.MemoryBytes, config.Sleep = config.MemoryBytes*2/3+getMappedBytes(n.config.MemoryBytes), time.Sleep
+		if n.config.memtableBytes != 0 {
+			config.Index.MemoryBytes = 3 * int64(n.config.memtableBytes)
+		}
 		return conversion.NewStore(env, config)
 	}
 	// The index maps no file, and has that share of the memory in the heap.

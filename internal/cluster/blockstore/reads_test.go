@@ -1,0 +1,163 @@
+package blockstore
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/machine/machinetest"
+	"github.com/wildgate/tagstore/internal/storage/format"
+)
+
+var rareType = format.Fingerprint{Low: 12345}
+
+// startFlushedCluster returns a cluster whose first append alone has rareType. The result counts the reads of the first node's files.
+func startFlushedCluster(t *testing.T) (c *testCluster, readCounts map[string]int) {
+	c, readCounts = newTestCluster(t, 1), map[string]int{}
+	c.nodes[0].wrapFS = func(fs vfs.FS) vfs.FS {
+		return errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			for _, directory := range []string{"log", "index"} {
+				if operation.Kind == errorfs.OpFileReadAt && strings.Contains(operation.Path, "/"+directory+"/") {
+					readCounts[directory]++
+				}
+			}
+			return nil
+		}))
+	}
+	c.restartAfterPowerLoss(0)
+	c.editAppend = func(drawn *modelAppend) {
+		if len(drawn.events) > 0 && drawn.Home < 3 {
+			drawn.events[0].eventType, c.editAppend = rareType, nil
+		}
+	}
+	c.runLoad(400, func() {})
+	c.requireWholeHistory()
+	return c, readCounts
+}
+
+// stepNode delivers message to the first node, and returns the background work that this starts.
+func (c *testCluster) stepNode(message protocol.Message) []machinetest.Task {
+	n := c.nodes[0]
+	n.env.CompleteTasks()
+	n.env.Sent = nil
+	n.store.Step(laneAddress, message)
+	n.store.epochs.answerRequests()
+	n.store.reads.startReads()
+	tasks := n.env.Tasks
+	n.env.Tasks = nil
+	return tasks
+}
+
+func TestColdLookupReadsNoFileOnTheMachineAndDelaysNoAcknowledgment(t *testing.T) {
+	c, readCounts := startFlushedCluster(t)
+	n, request, head := c.nodes[0], &protocol.EpochRequest{ID: c.newID()}, c.head
+	for _, stored := range c.committed[:20] {
+		if stored.HasKey {
+			request.Keys = append(request.Keys, stored.Key)
+		}
+	}
+	n.env.CompleteTasks()
+	clear(readCounts)
+	tasks := c.stepNode(request)
+	require.Len(t, tasks, 1)
+	require.Empty(t, readCounts)
+
+	c.nodes[1].isIsolated = true
+	c.startEpoch()
+	c.runUntil("an epoch has not committed", func() bool { return len(c.epochs) == 0 })
+	n.env.Tasks = append(n.env.Tasks, tasks...)
+	n.env.CompleteTasks()
+	n.store.Flush()
+	replies := machinetest.TakeMessages[*protocol.EpochReply](n.env)
+	require.Len(t, replies, 1)
+	require.Len(t, replies[0].Message.UsedKeys, len(request.Keys))
+	require.Equal(t, head, replies[0].Message.Covered, "the results hold for the position of their start")
+}
+
+func TestReadOfARareTypeVisitsOnlyItsEvents(t *testing.T) {
+	c, readCounts := startFlushedCluster(t)
+	n := c.nodes[0]
+	for _, isBackward := range []bool{false, true} {
+		n.env.Tasks = c.stepNode(&protocol.EventRequest{Through: c.head, Homes: hostedPartitions, Types: []format.Fingerprint{rareType}, IsBackward: isBackward})
+		clear(readCounts)
+		n.env.CompleteTasks()
+		reply := machinetest.TakeMessages[*protocol.EventReply](n.env)[0].Message
+		require.True(t, reply.Status == protocol.LookupComplete && len(reply.Events) == 1 && !reply.IsLongRead)
+		require.LessOrEqual(t, readCounts["log"], 2)
+	}
+	require.Empty(t, c.stepNode(&protocol.EpochRequest{Homes: hostedPartitions, Totals: []protocol.TotalLookup{{TypeCount: 1}}, Names: []format.Fingerprint{{Low: 54321}}}), "an absent type needs no file")
+
+	n.env.Tasks = c.stepNode(&protocol.EventRequest{Through: c.head, Homes: hostedPartitions})
+	n.env.CompleteTasks()
+	require.True(t, machinetest.TakeMessages[*protocol.EventReply](n.env)[0].Message.IsLongRead)
+}
+
+func TestLongTasksWaitBehindSmallerOnesAndDelayNoOtherClass(t *testing.T) {
+	env := machinetest.NewEnvironment(protocol.Address{}, 1)
+	pool := readPool{node: &node{env: env, config: Config{CoreCount: 1}}}
+	var finished []string
+	addTask := func(name string, class readClass, work int) {
+		pool.addTask(class, readTask{receivedAt: env.Time, work: work, run: func() {}, finish: func(hasRun bool) {
+			if !hasRun {
+				name += " refused"
+			}
+			finished = append(finished, name)
+		}})
+	}
+	addTask("running", longClass, maxTaskWork)
+	addTask("expired", longClass, maxTaskWork)
+	env.Time = lookupTimeout / 4
+	addTask("old", longClass, maxTaskWork)
+	env.Time = lookupTimeout
+	addTask("recent", longClass, maxTaskWork)
+	addTask("small", longClass, 200)
+	addTask("short", shortClass, 1)
+	require.Len(t, env.Tasks, 2)
+	env.CompleteTasks()
+	require.Equal(t, []string{"running", "expired refused", "short", "old", "small", "recent"}, finished)
+
+	for finished = nil; finished == nil; {
+		addTask("excess", longClass, maxTaskWork)
+	}
+	require.Len(t, pool.queues[longClass].waiting, maxWaitingWork/maxTaskWork)
+}
+
+func TestMembersOfAGroupShareBlocksUntilAnErasureOrATimeout(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.editAppend = func(drawn *modelAppend) {
+		for index := range drawn.events {
+			drawn.events[index].payload = protocol.AppendEvents(nil, []dcb.Event{{Type: "T", Tags: []string{string(rune('a' + c.random.IntN(26)))}}})[2:]
+		}
+	}
+	c.runLoad(10, func() {})
+	c.runUntil("an epoch has not committed", func() bool { return len(c.epochs) == 0 })
+	c.requireWholeHistory()
+	n, eventCount := c.nodes[0], 0
+	reads := &n.store.reads
+	reads.openGroupCache().maxBytes = 1 << 20
+	var byteCounts []int
+	for member := range uint32(3) {
+		n.env.Tasks = c.stepNode(&protocol.EventRequest{Through: c.head, Homes: hostedPartitions, Group: &dcb.Group{TagPrefix: "x", MemberCount: 3, MemberIndex: member}})
+		n.env.CompleteTasks()
+		eventCount += len(machinetest.TakeMessages[*protocol.EventReply](n.env)[0].Message.Events)
+		byteCounts = append(byteCounts, reads.groupCache.byteCount)
+	}
+	require.Len(t, c.listExpectedEvents(protocol.EventRequest{Through: c.head, Homes: hostedPartitions}), eventCount)
+	require.Positive(t, byteCounts[0])
+	require.Equal(t, byteCounts[0], byteCounts[2], "only the first member decodes")
+
+	n.env.Time += groupCacheTimeout + time.Millisecond
+	reads.startReads()
+	require.Nil(t, reads.groupCache)
+	shared := reads.openGroupCache()
+	reads.erasures.waiting = reads.erasures.waiting.addTargets([]format.Target{1})
+	reads.startReads()
+	require.NotSame(t, shared, reads.openGroupCache())
+	require.Nil(t, reads.groupCache)
+}
