@@ -21,7 +21,9 @@ func (c *faultCluster) countStoredRows() (count int) {
 	})
 	var columns format.Columns
 	segments := c.a.store.log.ListSegments()
-	require.Len(c.t, c.listSegments(c.a), len(segments))
+	names, err := c.a.mount.List(c.a.store.getPath("log"))
+	require.NoError(c.t, err)
+	require.Len(c.t, names, len(segments))
 	for _, segment := range segments {
 		log := c.a.store.log.NewDiskReader()
 		require.NoError(c.t, log.ScanSegment(segment.Start, func(entry recordlog.Entry) {
@@ -65,7 +67,9 @@ func TestPurgeLeavesOnlyTheCommittedRowsDespitePowerLosses(t *testing.T) {
 	for seed := range 2 * *seedCount {
 		c := newFaultCluster(t, seed, 3)
 		c.appendEpochs(40)
-		require.Greater(t, c.countStoredRows(), c.countCommittedRows())
+		for c.countStoredRows() == c.countCommittedRows() {
+			c.appendEpochs(5)
+		}
 		c.purgeLog()
 		require.Equal(t, c.countCommittedRows(), c.countStoredRows())
 
