@@ -12,7 +12,7 @@ import (
 
 const (
 	// A round rewrites each segment once for all its targets. It starts eraseDelay after the
-	// first tombstone or the previous round, or up to maxBusyEraseDelay after that while requests queue.
+	// first tombstone or the previous round, or up to maxBusyEraseDelay after that while the node is not quiet.
 	eraseDelay        = 2 * time.Second
 	maxBusyEraseDelay = 5 * time.Minute
 	// maxRoundTargets bounds the memory of a round.
@@ -31,6 +31,7 @@ type eraser struct {
 
 	// waitingSince is 0 unless targets wait and no round runs.
 	waitingSince time.Duration
+	activity     activityMeter
 	round        *eraseRound
 }
 
@@ -78,7 +79,10 @@ func (e *eraser) startRoundIfDue() {
 		return
 	}
 	now := e.env.Now()
-	if e.waitingSince = cmp.Or(e.waitingSince, now); now < e.waitingSince+eraseDelay || e.isBusy() && now < e.waitingSince+maxBusyEraseDelay {
+	if e.waitingSince == 0 {
+		e.waitingSince, e.activity = now, activityMeter{e.log.GetEnd(), now + eraseDelay}
+	}
+	if !e.hasBeenQuiet(&e.activity, eraseDelay) && now < e.waitingSince+maxBusyEraseDelay {
 		return
 	}
 	targets := e.erasures.waiting.listTargets()

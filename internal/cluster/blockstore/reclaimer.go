@@ -16,8 +16,24 @@ import (
 // garbageDivisor makes a segment worth a rewrite once 1/garbageDivisor of its file is garbage.
 const garbageDivisor = 4
 
-// A node is quiet while its log grows by at most 1/quietGrowthDivisor of a segment per maintenance interval.
+// A node is quiet if no request has queued, and its log has grown by at most 1/quietGrowthDivisor of a segment in an interval.
 const quietGrowthDivisor = 16
+
+// activityMeter has the end of the log at the start of an interval, which ends at dueAt.
+type activityMeter struct {
+	logEnd uint64
+	dueAt  time.Duration
+}
+
+// hasBeenQuiet is false until the interval has ended, and then starts the next one.
+func (n *node) hasBeenQuiet(meter *activityMeter, interval time.Duration) bool {
+	if !n.isDue(&meter.dueAt, interval) {
+		return false
+	}
+	grownBytes := n.log.GetEnd() - meter.logEnd
+	meter.logEnd += grownBytes
+	return grownBytes <= uint64(n.config.SegmentBytes/quietGrowthDivisor) && !n.isBusy()
+}
 
 // reclaimProgress holds addresses.
 type reclaimProgress struct {
@@ -59,9 +75,7 @@ type reclaimer struct {
 	purges              []purgeRequest
 	isRunning           bool
 	sweepDueAt, retryAt time.Duration
-	// quietLogEnd is the end of the log at the latest test for a quiet node. The next one is due at quietAt.
-	quietLogEnd uint64
-	quietAt     time.Duration
+	activity            activityMeter
 }
 
 // requestRewrite applies edit to the segment with address, which may be the active one. done follows once no other file of that segment remains.
@@ -164,11 +178,7 @@ func (r *reclaimer) advanceReclaiming() {
 
 // purgeIfQuiet works ahead by one segment per interval, so that the purge of an erasure covers only the recent log.
 func (r *reclaimer) purgeIfQuiet() {
-	if !r.isDue(&r.quietAt, r.getMaintenanceInterval()) {
-		return
-	}
-	segment, grownBytes := r.log.FindSegment(r.purgedEnd), r.log.GetEnd()-r.quietLogEnd
-	if r.quietLogEnd = r.log.GetEnd(); grownBytes <= uint64(r.config.SegmentBytes/quietGrowthDivisor) && !r.isBusy() &&
+	if segment := r.log.FindSegment(r.purgedEnd); r.hasBeenQuiet(&r.activity, r.getMaintenanceInterval()) &&
 		r.purgedEnd < segment.End && segment.End <= r.sweptEnd && segment.End <= r.getLimit() && !r.checkpoints.isOutdated() && !r.repairer.isSuspect(segment) {
 		r.startReclaiming(segment, reclaimAll, func() { r.purgedEnd = segment.End })
 	}
