@@ -81,7 +81,10 @@ func TestSubscribersReceiveTheTombstonesOfTheirEvents(t *testing.T) {
 		go func() {
 			var positions []uint64
 			defer func() { s.positions <- positions }()
-			for update := range store.Subscribe(t.Context(), s.request) {
+			for update, err := range store.Subscribe(t.Context(), s.request) {
+				if err != nil {
+					return
+				}
 				for _, event := range update.Events {
 					if erasure, isTombstone := event.GetErasure(); isTombstone {
 						positions = append(positions, erasure.Position)

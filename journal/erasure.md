@@ -35,8 +35,29 @@ None of the rejected ones was built.
 - The index may point into a block that a repair has superseded. The mask therefore lasts until the purge, not until the rewrite.
 - A repair must come from a peer that has applied the tombstone. One that began earlier repeats the erasure of its range.
 - An imported tombstone would erase another event if the import shifted positions.
+- A decider whose state a tombstone had discarded kept its watches, which then delivered events twice.
+- A purge leaves removed copies of committed rows. A span reply with both blocks took the removed one, and silently omitted the append. The simulator found it.
+
+## Measurements
+
+Three nodes on one 32-core machine whose load average was 75 to 140 from other work, so only runs at the same time are comparable.
+`scripts/measure.py erasure onsale --rate 20000 --duration 20s --processes 4` erases 1,000 customers of a first sale during a second. The control ran beside it, and only requested the reports.
+
+| Rate | Hot purchases in ms, p50/p99/p99.9 | Control | Server µs per commit | Control | Latency limits, in both |
+|---|---|---|---|---|---|
+| 20,000/s | 13/43/72 | 13/48/80 | 102 | 100 | Kept |
+| 20,000/s | 14/52/154 | 14/56/159 | 99 | 98 | Missed |
+| 10,000/s | 19/70/144 | 19/75/166 | 146 | 145 | Missed |
+
+A call took about 50 ms, and the bytes were gone 2 to 4 s after the sale's check. An earlier run without a control missed the limits too. **The limits on an otherwise idle machine, and higher rates, are not measured.**
+
+One erasure of 1,000,000 events took 8.4 s, its report 0.6 s, and the rewrites a further 12.5 s.
+`includesErasures` raised the server's time per commit in the `decide` style from 61.0 to 61.6 µs in one pair of runs, and from 107 to 116 µs in another. The `totals` style does not use it.
 
 ## Limits
 
+- A node does not notice that one segment file has been replaced by an older version of itself. A replay of the whole log applies all tombstones again.
+- A node behind its start serves copies if no peer can supply it either. The receiver applies the tombstones later.
+- The first purge after a long load reads that part of the log once, so its cost follows the appends since the previous purge.
 - A node that fetches a missing block of the last seconds may get it from a peer that is behind. It then applies the tombstone itself. Refusing that fetch could deadlock three restarting replicas.
 - The unit of a rewrite is a segment. 1,000 customers spread over years cost up to 64 MiB per event and node.
