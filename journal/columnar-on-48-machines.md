@@ -40,3 +40,11 @@ The round trip is at least 2 ms, and traffic passes through tunnels that use the
 - The first 5 s of each run have a p99 of about 1 s.
 
 The trial at 620,000/s did not start, because the check of the one before it overran its slot.
+
+## Questions for the complete path
+
+Latency depends on packets that cost processor time and on machines that stall, and one machine has neither.
+
+1. Do scrub, reclaiming, erasure and the read pool keep the slice's cost?
+2. Do shorter epochs, earlier writes or a leader without relays lower the p99, now that the servers have slack?
+3. Which role saturates first at 620,000/s?
