@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -160,4 +161,37 @@ func TestMembersOfAGroupShareBlocksUntilAnErasureOrATimeout(t *testing.T) {
 	reads.startReads()
 	require.NotSame(t, shared, reads.openGroupCache())
 	require.Nil(t, reads.groupCache)
+}
+
+// BenchmarkGroupMember reports the time per event of a block, for the first and for each further one of 16 members.
+func BenchmarkGroupMember(b *testing.B) {
+	const rowCount = 100
+	var builder format.Builder
+	var rows []committedRow
+	builder.Reset(1, hostedPartitions)
+	for index := range rowCount {
+		event := dcb.Event{Type: "TicketsSold", Tags: []string{fmt.Sprint("customer:", 7919*index), "show:1"}, Data: fmt.Appendf(nil, `{"order":%d,"seats":2,"price":4900}`, index)}
+		builder.AddRow(format.RowHeader{Sequence: uint64(index + 1), EventCount: 1}, nil)
+		builder.AddEvent(rareType, 1, []format.Fingerprint{{Low: uint64(index)}, {High: 1}}, protocol.AppendEvents(nil, []dcb.Event{event})[2:])
+		rows = append(rows, committedRow{index, uint64(index + 1)})
+	}
+	block, writer := &loadedBlock{encoded: builder.Finish()}, new(format.ChunkWriter)
+	request := &protocol.EventRequest{Through: rowCount, Homes: hostedPartitions, Group: &dcb.Group{TagPrefix: "customer:", MemberCount: 16}}
+	for _, name := range []string{"First", "Further"} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				if name == "First" || block.slottedItems == nil {
+					block.Columns = format.Columns{}
+					require.NoError(b, block.encoded.Decode(&block.Columns))
+					block.decodeHomeItems(request.Group.TagPrefix)
+				}
+				read := homeRead{request: request, reply: new(protocol.EventReply), limit: newReplyLimit(request), writer: writer}
+				if read.visitRun(block, 0, rows); read.err != nil {
+					b.Fatal(read.err)
+				}
+				read.finishChunk()
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N)/rowCount, "ns/event")
+		})
+	}
 }
