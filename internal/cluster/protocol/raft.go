@@ -18,6 +18,21 @@ type RaftMessage struct {
 	Epochs Epochs
 	// WallTime is the sender's clock, in microseconds since the Unix epoch.
 	WallTime int64
+	// Clock is set in an acknowledgment of entries.
+	Clock *ClockReading
+}
+
+// ClockReading holds times of the monotonic clock of the process with Nonce. It had the acknowledged entries at SavedAt.
+type ClockReading struct {
+	Nonce        uint64
+	Now, SavedAt time.Duration
+}
+
+// Code implements Codable.
+func (r *ClockReading) Code(c *Codec) {
+	c.Fixed64(&r.Nonce)
+	c.Varint((*int64)(&r.Now))
+	c.Varint((*int64)(&r.SavedAt))
 }
 
 // Roster is the membership of the Raft group in the map with Version.
@@ -124,6 +139,7 @@ func (m *RaftMessage) Code(c *Codec) {
 	m.PendingRecoveries.Code(c)
 	m.Epochs.Code(c)
 	c.Varint(&m.WallTime)
+	CodeOptional(c, &m.Clock, (*ClockReading).Code)
 }
 
 // Code implements Codable.

@@ -123,7 +123,7 @@ func (l *leader) decideBatch(from protocol.Address, batch *protocol.CommitBatch,
 	}
 	tracked.pendingBatches[batch.Number] = batch.MapVersion
 	l.pendingVerdictCount += reply.Verdicts.Len()
-	l.replies = append(l.replies, pendingReply{l.nextIndex, from, reply})
+	l.replies, l.fenceIndexes = append(l.replies, pendingReply{l.nextIndex, from, reply, l.fenceIndexes}), nil
 	l.buffer = protocol.Encode(l.buffer[:0], &reply.Verdicts)
 	l.addBatch(decidedBatch{
 		lease:         batch.Lease,
@@ -244,11 +244,6 @@ func (l *leader) addBatch(batch decidedBatch) {
 // releaseVerdicts sends the reply to a batch whose entry has been applied.
 func (l *leader) releaseVerdicts(to protocol.Address, reply *protocol.VerdictBatch) {
 	l.pendingVerdictCount -= reply.Verdicts.Len()
-	for _, verdict := range reply.Verdicts.FindRefusals(protocol.VerdictKeyFenced) {
-		if verdict.LogIndex != 0 {
-			verdict.FenceAge += l.env.Now()
-		}
-	}
 	var mapVersion uint64
 	if tracked := l.leases[reply.Lease]; tracked != nil {
 		mapVersion = tracked.pendingBatches[reply.Number]

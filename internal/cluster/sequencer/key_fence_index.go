@@ -52,6 +52,14 @@ func newFenceIndex(applied *keyFences) *fenceIndex {
 	return f
 }
 
+// getLastIndex returns the log index of the latest fence.
+func (f *fenceIndex) getLastIndex() uint64 {
+	if len(f.groups) == 0 {
+		return f.droppedToken.LogIndex
+	}
+	return f.groups[len(f.groups)-1].token.LogIndex
+}
+
 // prefetchKeys overlaps the cache misses of isFenced.
 func (f *fenceIndex) prefetchKeys(requests []protocol.CommitRequest) {
 	var checksum uint64

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -153,4 +154,34 @@ func TestCallIsFencedOnlyIfItsClockDatesItBeforeTheRefusal(t *testing.T) {
 	call.sendRequest(1, callID{1, 1}, true)
 	require.Equal(t, dcb.CodeFenced, call.runCall(callID{1, 2}, call.getAge))
 	require.Empty(t, call.runCall(callID{1, 3}, func() time.Duration { return 0 }), "a call whose clock has stopped counts as a later one")
+}
+
+func TestOneVotersClockCannotAdmitAnEarlierCall(t *testing.T) {
+	for name, disturb := range map[string]func(c *testCluster, leader *testNode, followers []*testNode){
+		"leader gains": func(_ *testCluster, leader *testNode, _ []*testNode) { leader.env.Time += 1500 * time.Millisecond },
+		"follower gains": func(_ *testCluster, _ *testNode, followers []*testNode) {
+			followers[0].env.Time += 1500 * time.Millisecond
+		},
+		"follower stops": func(_ *testCluster, _ *testNode, followers []*testNode) { followers[0].suspended = true },
+		"leader gains and follower restarts with a later origin": func(c *testCluster, leader *testNode, followers []*testNode) {
+			leader.env.Time += 1500 * time.Millisecond
+			c.now += time.Hour
+			c.startNode(followers[0], followers[0].copyDisk())
+			c.now -= time.Hour
+			c.waitUntilConverged()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 3, Config{LeaseTimeout: time.Hour})
+			call := &delayedCall{testCluster: c, lease: c.grantLease(), fence: resend.Fence{Token: dcb.NewFenceToken(0)}, startTime: c.now}
+			c.runFor(time.Second)
+			call.sendRequest(1, callID{1, 1}, true)
+			refusedAt := c.now
+			leader, _ := c.waitForLeader()
+			disturb(c, leader, slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return node == leader }))
+			require.NotEmpty(t, call.runCall(callID{1, 2}, call.getAge), "an earlier call must end")
+			call.startTime = refusedAt + roundDuration
+			require.Empty(t, call.runCall(callID{1, 3}, call.getAge), "a later call must continue")
+		})
+	}
 }

@@ -191,13 +191,15 @@ func (l *leader) fenceKey(request *protocol.CommitRequest) {
 }
 
 // refuseAsFenced returns a token that passes no fence which follows this decision.
-// The age is that at time 0, until releaseVerdicts adds the time of the reply.
+// The age is that at time 0, until dateFences adds the time of the reply.
 func (l *leader) refuseAsFenced(request *protocol.CommitRequest) protocol.Verdict {
 	l.env.Probe("sequencer_key_fenced")
 	verdict := protocol.Verdict{Code: protocol.VerdictKeyFenced, Position: l.open.head, LogIndex: l.nextIndex - 1, FenceAge: ownFenceAge}
 	other, hasSkipped := l.fences.findFence(request.Key.Low, request.FenceToken, getCallID(request))
+	var fenceIndex uint64
 	if verdict.IsFenceAssumed, verdict.HasEqualCallID = true, request.CallScope == 0 && hasSkipped; other != nil {
-		verdict.FenceAge, verdict.IsFenceAssumed = -other.knownAt, !other.isTimeExact
+		verdict.FenceAge, verdict.IsFenceAssumed, fenceIndex = -other.knownAt, !other.isTimeExact, other.token.LogIndex
 	}
+	l.fenceIndexes = append(l.fenceIndexes, fenceIndex)
 	return verdict
 }

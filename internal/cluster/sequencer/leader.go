@@ -74,6 +74,9 @@ type leader struct {
 	// replies wait for their entries to be applied, in index order.
 	replies             []pendingReply
 	pendingVerdictCount int
+	// fenceIndexes becomes that of the reply to the current batch.
+	fenceIndexes []uint64
+	clocks       followerClocks
 
 	heads           headRequests
 	controller      *placement.Controller
@@ -89,6 +92,8 @@ type pendingReply struct {
 	index   uint64
 	to      protocol.Address
 	message protocol.Message
+	// fenceIndexes is the argument of dateFences.
+	fenceIndexes []uint64
 }
 
 // newLeader requires that m leads Raft and has applied its whole log.
@@ -102,6 +107,7 @@ func newLeader(m *member, routes *gatewayRoutes) *leader {
 		leaseIDs:   map[uint64]protocol.LeaseID{},
 		clusterMap: s.clusterMap,
 		delays:     followerDelays{byMember: map[uint64]followerDelay{}},
+		clocks:     followerClocks{},
 		open:       command{head: s.head, leaderNonce: generateNonce(m.env)},
 		nextIndex:  s.applied.Index + 1,
 		controller: placement.NewController(m.env, placement.ControllerConfig{
@@ -224,7 +230,7 @@ func (l *leader) proposeCommand() {
 	l.open.fences, l.open.generation = l.fences.closeGroup(), l.generation
 	if len(l.open.batches) > 0 {
 		for _, request := range l.heads.takeWaiting() {
-			l.replies = append(l.replies, pendingReply{l.nextIndex, request.from, &protocol.HeadReply{ID: request.id}})
+			l.replies = append(l.replies, pendingReply{index: l.nextIndex, to: request.from, message: &protocol.HeadReply{ID: request.id}})
 		}
 	}
 	// Raft copies the data, so the buffer is reusable.
@@ -253,6 +259,7 @@ func (l *leader) releaseReplies() {
 		reply := l.replies[count]
 		switch message := reply.message.(type) {
 		case *protocol.VerdictBatch:
+			l.dateFences(&message.Verdicts, reply.fenceIndexes)
 			l.releaseVerdicts(reply.to, message)
 		case *protocol.HeadReply:
 			message.Head, message.Restore = l.state.head, l.state.clusterMap.Restore

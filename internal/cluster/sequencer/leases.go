@@ -48,7 +48,7 @@ func (l *leader) handleLeaseRequest(from protocol.Address, nonce uint64) {
 	}
 	id := l.state.getLeaseID(l.nextIndex)
 	l.trackLease(&lease{id: id, nonce: nonce})
-	l.replies = append(l.replies, pendingReply{l.nextIndex, from, &protocol.LeaseGrant{Nonce: nonce, Lease: id}})
+	l.replies = append(l.replies, pendingReply{index: l.nextIndex, to: from, message: &protocol.LeaseGrant{Nonce: nonce, Lease: id}})
 	l.open.grantNonce = &nonce
 	l.proposeCommand()
 }

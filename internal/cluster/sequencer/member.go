@@ -63,6 +63,9 @@ type member struct {
 	confirmedReads []raft.ReadState
 	// promotion is the latest received entry that promotes this member. It reaches log only with the next flush.
 	promotion raftlog.EntryID
+	// savedAt is the time by which log had all its entries. clockNonce identifies the origin of that clock.
+	savedAt    time.Duration
+	clockNonce uint64
 
 	// announcements, acknowledged and hasReceivedAnnouncement belong to announcements.go. processReady clears the last.
 	announcements           []*raftpb.Message
@@ -95,6 +98,7 @@ type contact struct {
 func newMember(s *Sequencer) (*member, error) {
 	m := &member{env: s.env, config: &s.config, log: s.log, state: s.state, roster: &s.roster, fences: s.fences, relay: s.relay, id: s.memberID, contacts: map[uint64]contact{}}
 	m.pendingRecoveries, m.epochs, m.nextProbeTimes, m.timersAdvancedAt = &s.pendingRecoveries, &s.epochs, map[uint64]time.Duration{}, s.env.Now()
+	m.savedAt, m.clockNonce = s.env.Now(), s.startNonce
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        m.id,
 		HeartbeatTick:             1,
@@ -293,12 +297,14 @@ func (m *member) sendMessage(message *raftpb.Message) {
 	if m.isReplaced || node == "" || !m.fences.admitMessage(node, message) {
 		return
 	}
+	var clock *protocol.ClockReading
 	switch message.GetType() {
 	case raftpb.MsgHeartbeat:
 		if term, err := m.log.Term(message.GetCommit()); err == nil {
 			message.LogTerm = &term
 		}
 	case raftpb.MsgAppResp:
+		clock = &protocol.ClockReading{Nonce: m.clockNonce, Now: m.env.Now(), SavedAt: m.savedAt}
 		m.relay.Forward()
 	case raftpb.MsgSnap:
 		m.startSnapshotUpload(message.GetTo())
@@ -313,6 +319,6 @@ func (m *member) sendMessage(message *raftpb.Message) {
 		return
 	}
 	m.env.Send(getSequencerAddress(node), &protocol.RaftMessage{
-		ClusterID: m.roster.ClusterID, Payload: payload, PendingRecoveries: *m.pendingRecoveries, Epochs: *m.epochs, WallTime: m.env.WallTime().UnixMicro(),
+		ClusterID: m.roster.ClusterID, Payload: payload, PendingRecoveries: *m.pendingRecoveries, Epochs: *m.epochs, WallTime: m.env.WallTime().UnixMicro(), Clock: clock,
 	})
 }

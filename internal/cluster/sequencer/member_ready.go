@@ -59,6 +59,9 @@ func (m *member) dispatchMessages(messages []*raftpb.Message) error {
 // the entries are readable, so it does not wait, and a member with a slow disk
 // still applies what a majority of the others has stored.
 func (m *member) saveToLog(request *raftpb.Message) error {
+	if request.Snapshot != nil || len(request.Entries) > 0 {
+		m.savedAt = m.env.Now()
+	}
 	if request.Snapshot != nil {
 		if err := m.installSnapshot(request.Snapshot); err != nil {
 			return err
