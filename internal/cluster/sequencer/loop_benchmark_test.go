@@ -116,22 +116,94 @@ func (s *chainedSale) buildBatches(owner *saleOwner) []protocol.Message {
 	}}
 }
 
+// limitedSale generates the requests of an on-sale whose commands use totals: limits on the show,
+// on the customer at that show and, one time in ten, on a promo code. One request in 64 exceeds a limit.
+type limitedSale struct {
+	random *rand.Rand
+	types  []protocol.Fingerprint
+	// head counts the requests that commit.
+	head uint64
+}
+
+func (s *limitedSale) buildRequest(owner *saleOwner, checked uint64) protocol.CommitRequest {
+	const showCount, promoCount, hotShare = 200_000, 50_000, 6
+	rank := uint64(math.Pow(showCount, s.random.Float64()))
+	if s.random.IntN(hotShare) == 0 {
+		rank = 0
+	}
+	tags, quantity := []protocol.Fingerprint{buildFingerprint(rank), buildFingerprint(s.random.Uint64())}, 1+s.random.Int64N(4)
+	buildLimit := func(tags []protocol.Fingerprint, count, maxCount uint64, maxQuantity int64) protocol.Guard {
+		return protocol.Guard{
+			Item: protocol.Item{Types: s.types, Tags: tags}, Base: protocol.Total{Count: count, QuantityLow: count * uint64(quantity)}, Checked: checked,
+			IsLimit: true, AllowsUnderflow: true, MaxCount: maxCount, MinQuantity: math.MinInt64, MaxQuantity: maxQuantity,
+		}
+	}
+	owner.sequence++
+	request := protocol.CommitRequest{
+		Sequence: owner.sequence, Key: buildFingerprint(s.random.Uint64()), Digest: s.random.Uint64(), KeyChecked: checked, IsProvisional: true,
+		FenceToken: dcb.FenceToken{Position: checked, LogIndex: 1}, CallScope: owner.index + 1, CallID: uint32(owner.sequence), Writer: protocol.Writer{Token: 1},
+		Guards: []protocol.Guard{buildLimit(tags[:1], 1+s.head/12/(rank+1), math.MaxUint64, math.MaxUint32), buildLimit([]protocol.Fingerprint{tags[1], tags[0]}, 1, math.MaxUint64, 6)},
+	}
+	if s.random.IntN(10) == 0 {
+		tags = append(tags, buildFingerprint(1<<20+uint64(promoCount*math.Pow(s.random.Float64(), 2.5))))
+		request.Guards = append(request.Guards, buildLimit(tags[2:], 5, 1000, math.MaxInt64))
+	}
+	for _, name := range append(slices.Clip(tags), request.Key) {
+		request.Partitions = append(request.Partitions, benchmarkHasher.GetPartition(name))
+	}
+	slices.Sort(request.Partitions)
+	request.Partitions, request.Events = slices.Compact(request.Partitions), []protocol.EventSummary{{Type: s.types[0], Tags: tags, Quantity: quantity}}
+	switch s.random.IntN(192) {
+	case 0, 1:
+		request.Guards[1].Base.QuantityLow = 7
+	case 2:
+		request.Partitions, request.Events, request.Guards, request.IsFence = nil, nil, nil, true
+	default:
+		s.head++
+	}
+	return request
+}
+
+func (s *limitedSale) buildBatches(owner *saleOwner) []protocol.Message {
+	requests, checked := make([]protocol.CommitRequest, saleBatchLength), max(s.head, saleInFlightCount)-saleInFlightCount
+	for index := range requests {
+		requests[index] = s.buildRequest(owner, checked)
+	}
+	owner.batchCount++
+	return []protocol.Message{&protocol.CommitBatch{
+		Lease: owner.lease, Number: owner.batchCount, BatchWatermark: owner.batchCount, MapVersion: 1, Requests: protocol.EncodeRequests(requests...),
+	}}
+}
+
 // BenchmarkLeaderLoop measures the leader's serial work per request, without sockets and disks. Between
 // two log entries it evicts the processor's private caches, as the network stack of a small machine does.
 func BenchmarkLeaderLoop(b *testing.B) {
 	mapHeap(b)
+	types := []protocol.Fingerprint{buildFingerprint(math.MaxUint64)}
+	b.Run("decide", func(b *testing.B) {
+		sale := &chainedSale{random: rand.New(rand.NewPCG(1, 2)), positions: map[protocol.Fingerprint][]uint64{}, isLocked: map[protocol.Fingerprint]bool{}, types: types}
+		measureLeaderLoop(b, sale.buildBatches, &sale.head)
+	})
+	b.Run("totals", func(b *testing.B) {
+		sale := &limitedSale{random: rand.New(rand.NewPCG(1, 2)), types: types}
+		measureLeaderLoop(b, sale.buildBatches, &sale.head)
+	})
+}
+
+// measureLeaderLoop reports the median of the rounds, which a preempted round does not change.
+func measureLeaderLoop(b *testing.B, buildBatches func(*saleOwner) []protocol.Message, expectedHead *uint64) {
 	c := startPartitionedCluster(b, 1, benchmarkHasher, Config{WindowCapacity: saleWindowLength, LeaseTimeout: time.Hour})
-	sale := &chainedSale{random: c.random, positions: map[protocol.Fingerprint][]uint64{}, isLocked: map[protocol.Fingerprint]bool{}, types: []protocol.Fingerprint{{Low: 1}}}
 	owners := make([]saleOwner, saleOwnerCount)
 	for index := range owners {
 		owners[index] = saleOwner{index: uint64(index), lease: c.grantLease()}
 	}
 	leader, evictor := c.nodes[0], make([]byte, 4<<20)
-	var busyTime time.Duration
+	var stepTimes, flushTimes []float64
 	for round := 0; b.Loop(); round++ {
 		var messages []protocol.Message
+		previousHead := *expectedHead
 		for index := round % 2; index < len(owners); index += 2 {
-			messages = append(messages, sale.buildBatches(&owners[index])...)
+			messages = append(messages, buildBatches(&owners[index])...)
 		}
 		for offset := 0; offset < len(evictor); offset += 64 {
 			evictor[offset]++
@@ -143,9 +215,14 @@ func BenchmarkLeaderLoop(b *testing.B) {
 		for _, message := range messages {
 			leader.Step(clientAddress, message)
 		}
+		stepTime := time.Since(start)
 		leader.Flush()
-		busyTime += time.Since(start)
+		count := float64(*expectedHead - previousHead)
+		stepTimes, flushTimes = append(stepTimes, float64(stepTime)/count), append(flushTimes, float64(time.Since(start)-stepTime)/count)
 	}
-	require.Equal(b, sale.head, leader.leader.window.Head(), "every purchase must commit")
-	b.ReportMetric(float64(busyTime)/float64(sale.head), "ns/purchase")
+	require.Equal(b, *expectedHead, leader.leader.window.Head(), "every purchase within its limits must commit")
+	for unit, times := range map[string][]float64{"decide-ns/purchase": stepTimes, "flush-ns/purchase": flushTimes} {
+		slices.Sort(times)
+		b.ReportMetric(times[len(times)/2], unit)
+	}
 }
