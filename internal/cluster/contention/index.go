@@ -106,18 +106,11 @@ func (x *lockIndex) prefetchNames(names []protocol.Fingerprint) {
 	runtime.KeepAlive(checksum)
 }
 
-// Prefetch is a hint that the requests of batch are decided next.
-func (t *Table) Prefetch(batch []protocol.CommitRequest) {
-	if t.locks.count == 0 {
-		return
+// Prefetch is a hint that events with tags are decided next. It overwrites tags.
+func (t *Table) Prefetch(tags []protocol.Fingerprint) {
+	if t.locks.count > 0 {
+		t.locks.prefetchNames(tags)
 	}
-	names := make([]protocol.Fingerprint, 0, 4*prefetchGroupLength)
-	for index := range batch {
-		if events := batch[index].Events; len(events) > 0 && len(events[0].Tags) <= cap(names)-len(names) {
-			names = append(names, events[0].Tags...)
-		}
-	}
-	t.locks.prefetchNames(names)
 }
 
 func (t *Table) prefetchOperations(operations []protocol.LockOperation) {

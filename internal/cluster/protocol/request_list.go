@@ -1,67 +1,86 @@
 package protocol
 
 import (
+	"bytes"
 	"encoding/binary"
-	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/wildgate/tagstore/dcb"
 )
 
-// RequestList holds the commit requests of a batch, in their wire format. Every request of the
-// cluster passes through the leader, which decodes a few at a time into memory that stays in its cache.
+// RequestList holds the commit requests of a batch, in their wire format. Every request of the cluster passes through
+// the leader. It decodes each distinct shape once, and for a request overwrites only the fields that vary.
 //
-//	request = flags [fields that flags name] key:16 digest:8 list(partition) list(event) list(guard)
-//	event   = name(type) list(name(tag)) varint(quantity)
-//	guard   = flags [list(name(type))] (range | list(name(tag))) varint(checked) [fields that flags name]
-//	name    = slot:1 | 0xff fingerprint:16
+//	list   = uvarint(length of rows) rows... (key:16 digest:8 callID:4)... tag:16...
+//	row    = uvarint(flags) slot:1 [shape] [fields that flags name] list(partition) varint(quantity)... guard...
+//	shape  = flags list(type list(tag index)) list(flags list(type) list(tag index))
+//	type   = 0 | 1 fingerprint:16
+//	guard  = flags count quantity [fields that flags name]
 //
-// A request omits what it shares with the previous one, and a guard what it shares with the guard
-// at its index there. So consecutive members of a chain, and equal limits, cost little more than their names.
+// A row omits what it shares with the previous row, and a guard the bounds that it shares with that guard
+// in the previous row of its shape. A tag index counts from the request's first tag, and type 0 repeats the previous type.
 type RequestList struct {
 	Count   uint32
 	Encoded []byte
 }
 
-// The flags of a request. The first seven take one byte.
+// The flags of a row. The first seven take one byte.
 const (
 	requestDependsOnPrevious = 1 << iota
 	requestHasDependencies
 	requestHasKeyChecked
 	requestHasFenceToken
 	requestHasWriter
-	requestHasCallID
-	requestFencesRefusal
+	requestHasCallScope
 	requestHasSequence
-	requestEndsHold
-	requestIsFence
+	requestHasShape
 	requestHasLockState
 	requestHasFollows
-	requestIsProvisional
-	requestHasCallScope
-	requestIsOutOfTurn
-	requestHasGeneratedKey
 )
 
-// The flags of a guard.
+// The flags of a shape.
+const (
+	shapeFencesRefusal = 1 << iota
+	shapeEndsHold
+	shapeIsFence
+	shapeIsProvisional
+	shapeIsOutOfTurn
+	shapeHasGeneratedKey
+)
+
+// The flags of a guard in a shape.
 const (
 	guardIsLimit = 1 << iota
-	guardHasTypes
-	guardHasTagRange
-	guardHasBase
-	guardHasMaxCount
-	guardHasLimitBounds
 	guardAllowsUnderflow
 	guardAllowsOverflow
 )
 
+// The flags of a guard in a row. They follow the width codes of the count and the quantity of its base, which have two bits each.
 const (
-	// minRequestBytes covers the flags, the key, the digest and three lengths.
-	minRequestBytes = 28
-	// guardContextCount guards of a request have a predecessor of their own. Later ones share these.
-	guardContextCount = 4
-	// A tag range has its start and length in the halves of one byte.
-	tagRangeBase = 16
+	guardHasChecked = 16 << iota
+	guardHasMaxCount
+	guardHasLimitBounds
+	guardHasWideBase
+)
+
+const (
+	// identityBytes covers the key, the digest and the call ID.
+	identityBytes = fingerprintBytes + 8 + 4
+	// minRequestBytes adds the flags, the slot and the partition count.
+	minRequestBytes = identityBytes + 3
+	shapeSlotCount  = 32
+	writerSlotCount = 64
+	// maxSearchedTags bounds the tags of a request among which the writer looks for a repeated one.
+	maxSearchedTags = 16
+)
+
+// The width of a base field is known before it is loaded, so reading it needs no branch.
+var (
+	fieldWidths = [4]int{0, 1, 3, 8}
+	fieldMasks  = [4]uint64{0, 1<<8 - 1, 1<<24 - 1, 1<<64 - 1}
+	// widthCodes is indexed by the number of significant bytes.
+	widthCodes = [9]uint64{0, 1, 2, 2, 3, 3, 3, 3, 3}
 )
 
 // Code implements Codable. A RequestReader validates the requests.
@@ -71,26 +90,35 @@ func (l *RequestList) Code(c *Codec) {
 	c.Require(int(l.Count) <= len(l.Encoded)/minRequestBytes)
 }
 
-// requestContext is what the writer and the reader both remember of the earlier requests.
-type requestContext struct {
-	sequence, keyChecked uint64
-	callScope            uint64
-	fenceToken           dcb.FenceToken
-	writer               Writer
-	guards               [guardContextCount]guardContext
-	names                [fingerprintSlotCount + 1]Fingerprint
-}
-
-type guardContext struct {
-	types                       []Fingerprint
-	checked, maxCount, minCount uint64
-	minQuantity, maxQuantity    int64
-}
-
 // RequestWriter builds a RequestList. The zero value is ready to use.
 type RequestWriter struct {
-	requestContext
-	list RequestList
+	writerContext
+	rows, identities []byte
+	tags             []Fingerprint
+	shapes           [shapeSlotCount]writtenShape
+	// shape, firstTagIndex and previousType belong to the current request.
+	shape         []byte
+	firstTagIndex int
+	previousType  Fingerprint
+}
+
+// writerContext is what the writer remembers of the earlier requests of a list.
+type writerContext struct {
+	sequence, keyChecked, checked, callScope uint64
+	fenceToken                               dcb.FenceToken
+	writer                                   Writer
+	writers                                  [writerSlotCount]Writer
+	shapeCount                               int
+}
+
+type writtenShape struct {
+	encoded []byte
+	guards  []guardBounds
+}
+
+type guardBounds struct {
+	maxCount, minCount       uint64
+	minQuantity, maxQuantity int64
 }
 
 // EncodeRequests returns requests as a list.
@@ -104,9 +132,17 @@ func EncodeRequests(requests ...CommitRequest) RequestList {
 
 // TakeList returns the requests that were added since the last call.
 func (w *RequestWriter) TakeList() RequestList {
-	list := RequestList{w.list.Count, append([]byte(nil), w.list.Encoded...)}
-	w.requestContext, w.list = requestContext{}, RequestList{Encoded: w.list.Encoded[:0]}
-	return list
+	if len(w.rows) == 0 {
+		return RequestList{}
+	}
+	output := make([]byte, 0, binary.MaxVarintLen32+len(w.rows)+len(w.identities)+len(w.tags)*fingerprintBytes)
+	output = append(append(binary.AppendUvarint(output, uint64(len(w.rows))), w.rows...), w.identities...)
+	for _, tag := range w.tags {
+		output = appendLiteral(output, tag)
+	}
+	count := len(w.identities) / identityBytes
+	w.writerContext, w.rows, w.identities, w.tags = writerContext{}, w.rows[:0], w.identities[:0], w.tags[:0]
+	return RequestList{uint32(count), output}
 }
 
 func getFlag(flag uint64, isSet bool) uint64 {
@@ -123,39 +159,96 @@ func appendDelta(output []byte, value uint64, base *uint64) []byte {
 	return output
 }
 
-// AddRequest retains the types of the guards of r until TakeList.
+// AddRequest does not retain r.
 func (w *RequestWriter) AddRequest(r *CommitRequest) {
-	output := w.appendHeader(w.list.Encoded, r)
-	output = binary.LittleEndian.AppendUint64(appendLiteral(output, r.Key), r.Digest)
-	output = binary.AppendUvarint(output, uint64(len(r.Partitions)))
+	w.identities = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(appendLiteral(w.identities, r.Key), r.Digest), r.CallID)
+	w.encodeShape(r)
+	slot, isNew := w.findShapeSlot(len(r.Guards))
+	output := binary.AppendUvarint(w.appendHeader(w.rows, r, slot, isNew), uint64(len(r.Partitions)))
 	for _, partition := range r.Partitions {
 		output = binary.AppendUvarint(output, uint64(partition))
 	}
-	var lastTags []Fingerprint
-	output = binary.AppendUvarint(output, uint64(len(r.Events)))
 	for index := range r.Events {
-		event := &r.Events[index]
-		output, lastTags = binary.AppendVarint(w.appendNames(w.appendName(output, event.Type), event.Tags), event.Quantity), event.Tags
+		output = binary.AppendVarint(output, r.Events[index].Quantity)
+	}
+	for index := range r.Guards {
+		output = w.appendGuard(output, &r.Guards[index], &w.shapes[slot].guards[index])
+	}
+	w.rows = output
+}
+
+// encodeShape sets w.shape, and adds the tags of r to their column.
+func (w *RequestWriter) encodeShape(r *CommitRequest) {
+	w.firstTagIndex, w.previousType = len(w.tags), Fingerprint{}
+	flags := getFlag(shapeFencesRefusal, r.FencesRefusal) | getFlag(shapeEndsHold, r.EndsHold) | getFlag(shapeIsFence, r.IsFence) |
+		getFlag(shapeIsProvisional, r.IsProvisional) | getFlag(shapeIsOutOfTurn, r.IsOutOfTurn) | getFlag(shapeHasGeneratedKey, r.HasGeneratedKey)
+	output := binary.AppendUvarint(append(w.shape[:0], byte(flags)), uint64(len(r.Events)))
+	for index := range r.Events {
+		output = w.appendTagIndexes(w.appendType(output, r.Events[index].Type), r.Events[index].Tags)
 	}
 	output = binary.AppendUvarint(output, uint64(len(r.Guards)))
 	for index := range r.Guards {
-		output = w.appendGuard(output, &r.Guards[index], &w.guards[index%guardContextCount], lastTags)
+		g := &r.Guards[index]
+		flags = getFlag(guardIsLimit, g.IsLimit) | getFlag(guardAllowsUnderflow, g.AllowsUnderflow) | getFlag(guardAllowsOverflow, g.AllowsOverflow)
+		output = binary.AppendUvarint(append(output, byte(flags)), uint64(len(g.Item.Types)))
+		for _, eventType := range g.Item.Types {
+			output = w.appendType(output, eventType)
+		}
+		output = w.appendTagIndexes(output, g.Item.Tags)
 	}
-	w.list = RequestList{w.list.Count + 1, output}
+	w.shape = output
 }
 
-func (w *RequestWriter) appendHeader(output []byte, r *CommitRequest) []byte {
+func (w *RequestWriter) appendType(output []byte, eventType Fingerprint) []byte {
+	if eventType == w.previousType {
+		return append(output, 0)
+	}
+	w.previousType = eventType
+	return appendLiteral(append(output, 1), eventType)
+}
+
+func (w *RequestWriter) appendTagIndexes(output []byte, tags []Fingerprint) []byte {
+	output = binary.AppendUvarint(output, uint64(len(tags)))
+	for _, tag := range tags {
+		known := w.tags[w.firstTagIndex:]
+		index := slices.Index(known[:min(len(known), maxSearchedTags)], tag)
+		if index < 0 {
+			index, w.tags = len(known), append(w.tags, tag)
+		}
+		output = binary.AppendUvarint(output, uint64(index))
+	}
+	return output
+}
+
+// findShapeSlot returns the slot of w.shape. A new shape replaces the oldest.
+func (w *RequestWriter) findShapeSlot(guardCount int) (slot int, isNew bool) {
+	for slot := range min(w.shapeCount, shapeSlotCount) {
+		if bytes.Equal(w.shapes[slot].encoded, w.shape) {
+			return slot, false
+		}
+	}
+	slot = w.shapeCount % shapeSlotCount
+	w.shapeCount++
+	shape := &w.shapes[slot]
+	if len(shape.encoded) > maxRetainedElements {
+		*shape = writtenShape{}
+	}
+	shape.encoded, shape.guards = append(shape.encoded[:0], w.shape...), append(shape.guards[:0], make([]guardBounds, guardCount)...)
+	return slot, true
+}
+
+func (w *RequestWriter) appendHeader(output []byte, r *CommitRequest, slot int, isNewShape bool) []byte {
 	dependsOnPrevious := len(r.DependsOn) == 1 && r.DependsOn[0] == w.sequence
 	flags := getFlag(requestDependsOnPrevious, dependsOnPrevious) | getFlag(requestHasDependencies, len(r.DependsOn) > 0 && !dependsOnPrevious) |
 		getFlag(requestHasKeyChecked, r.KeyChecked != w.keyChecked) | getFlag(requestHasFenceToken, r.FenceToken != w.fenceToken) |
 		getFlag(requestHasWriter, r.Writer != w.writer) | getFlag(requestHasSequence, r.Sequence != w.sequence+1) |
-		getFlag(requestFencesRefusal, r.FencesRefusal) | getFlag(requestEndsHold, r.EndsHold) | getFlag(requestIsFence, r.IsFence) | getFlag(requestIsOutOfTurn, r.IsOutOfTurn) |
-		getFlag(requestHasLockState, r.WaitCount != 0 || r.Generation|r.HandoffPosition != 0) | getFlag(requestHasCallID, r.CallID != 0) |
-		getFlag(requestHasFollows, r.Follows != 0) | getFlag(requestHasGeneratedKey, r.HasGeneratedKey) | getFlag(requestHasCallScope, r.CallScope != w.callScope) |
-		getFlag(requestIsProvisional, r.IsProvisional)
-	output = binary.AppendUvarint(output, flags)
+		getFlag(requestHasLockState, r.WaitCount != 0 || r.Generation|r.HandoffPosition != 0) | getFlag(requestHasShape, isNewShape) |
+		getFlag(requestHasFollows, r.Follows != 0) | getFlag(requestHasCallScope, r.CallScope != w.callScope)
+	if output = append(binary.AppendUvarint(output, flags), byte(slot)); isNewShape {
+		output = append(output, w.shape...)
+	}
 	if flags&requestHasSequence != 0 {
-		output = appendDelta(output, r.Sequence, &w.sequence)
+		output = binary.AppendVarint(output, int64(r.Sequence-w.sequence-1))
 	}
 	if w.sequence = r.Sequence; flags&requestHasDependencies != 0 {
 		output = binary.AppendUvarint(output, uint64(len(r.DependsOn)))
@@ -172,14 +265,11 @@ func (w *RequestWriter) appendHeader(output []byte, r *CommitRequest) []byte {
 	if flags&requestHasFenceToken != 0 {
 		output = appendDelta(appendDelta(output, r.FenceToken.Position, &w.fenceToken.Position), r.FenceToken.LogIndex, &w.fenceToken.LogIndex)
 	}
-	if flags&requestHasCallID != 0 {
-		output = binary.LittleEndian.AppendUint32(output, r.CallID)
-	}
 	if flags&requestHasCallScope != 0 {
 		output = appendDelta(output, r.CallScope, &w.callScope)
 	}
 	if flags&requestHasWriter != 0 {
-		output, w.writer = w.appendName(output, Fingerprint{r.Writer.Chain, r.Writer.Chain ^ r.Writer.Token}), r.Writer
+		output = w.appendWriter(output, r.Writer)
 	}
 	if flags&requestHasLockState != 0 {
 		output = binary.AppendUvarint(binary.AppendUvarint(append(output, r.WaitCount), r.Generation), r.HandoffPosition)
@@ -187,25 +277,26 @@ func (w *RequestWriter) appendHeader(output []byte, r *CommitRequest) []byte {
 	return output
 }
 
-func (w *RequestWriter) appendGuard(output []byte, g *Guard, previous *guardContext, eventTags []Fingerprint) []byte {
-	start := findRange(eventTags, g.Item.Tags)
-	flags := getFlag(guardIsLimit, g.IsLimit) | getFlag(guardHasTypes, !slices.Equal(g.Item.Types, previous.types)) |
-		getFlag(guardHasTagRange, start >= 0 && max(start, len(g.Item.Tags)) < tagRangeBase) |
-		getFlag(guardHasBase, g.Base != Total{}) | getFlag(guardHasMaxCount, g.MaxCount != previous.maxCount) |
+// appendWriter codes a slot, or that slot plus writerSlotCount and its new content.
+func (w *RequestWriter) appendWriter(output []byte, writer Writer) []byte {
+	slot := byte((writer.Token ^ writer.Chain) % writerSlotCount)
+	if w.writer = writer; w.writers[slot] == writer {
+		return append(output, slot)
+	}
+	w.writers[slot] = writer
+	return appendLiteral(append(output, slot+writerSlotCount), Fingerprint{writer.Token, writer.Chain})
+}
+
+func (w *RequestWriter) appendGuard(output []byte, g *Guard, previous *guardBounds) []byte {
+	quantity := int64(g.Base.QuantityLow)
+	zigzag, excess := uint64(quantity<<1^quantity>>63), g.Base.QuantityHigh-quantity>>63
+	countCode, quantityCode := widthCodes[(bits.Len64(g.Base.Count)+7)/8], widthCodes[(bits.Len64(zigzag)+7)/8]
+	flags := countCode | quantityCode<<2 | getFlag(guardHasChecked, g.Checked != w.checked) | getFlag(guardHasMaxCount, g.MaxCount != previous.maxCount) |
 		getFlag(guardHasLimitBounds, g.MinQuantity != previous.minQuantity || g.MaxQuantity != previous.maxQuantity || g.MinCount != previous.minCount) |
-		getFlag(guardAllowsUnderflow, g.AllowsUnderflow) | getFlag(guardAllowsOverflow, g.AllowsOverflow)
-	if output = append(output, byte(flags)); flags&guardHasTypes != 0 {
-		output, previous.types = w.appendNames(output, g.Item.Types), g.Item.Types
-	}
-	if flags&guardHasTagRange != 0 {
-		output = append(output, byte(start*tagRangeBase+len(g.Item.Tags)))
-	} else {
-		output = w.appendNames(output, g.Item.Tags)
-	}
-	if output = appendDelta(output, g.Checked, &previous.checked); flags&guardHasBase != 0 {
-		// The last field is 0 whenever the sum fits in 64 bits.
-		quantity := int64(g.Base.QuantityLow)
-		output = binary.AppendVarint(binary.AppendVarint(binary.AppendUvarint(output, g.Base.Count), quantity), g.Base.QuantityHigh-quantity>>63)
+		getFlag(guardHasWideBase, excess != 0)
+	output = appendField(appendField(append(output, byte(flags)), g.Base.Count, countCode), zigzag, quantityCode)
+	if flags&guardHasChecked != 0 {
+		output = appendDelta(output, g.Checked, &w.checked)
 	}
 	if flags&guardHasMaxCount != 0 {
 		output = appendDelta(output, g.MaxCount, &previous.maxCount)
@@ -215,7 +306,14 @@ func (w *RequestWriter) appendGuard(output []byte, g *Guard, previous *guardCont
 		output = binary.AppendUvarint(output, g.MinCount)
 		previous.minQuantity, previous.maxQuantity, previous.minCount = g.MinQuantity, g.MaxQuantity, g.MinCount
 	}
+	if flags&guardHasWideBase != 0 {
+		output = binary.AppendVarint(output, excess)
+	}
 	return output
+}
+
+func appendField(output []byte, value, widthCode uint64) []byte {
+	return binary.LittleEndian.AppendUint64(output, value)[:len(output)+fieldWidths[widthCode]]
 }
 
 // encodeBound gives the shortest codes to math.MaxInt64 and math.MinInt64, which stand for no bound.
@@ -225,36 +323,4 @@ func decodeBound(code uint64) int64 { return int64((code-2)>>1) ^ -int64(code&1)
 
 func appendLiteral(output []byte, name Fingerprint) []byte {
 	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(output, name.High), name.Low)
-}
-
-// getNameSlot never returns fingerprintSlotCount, which marks a literal.
-func getNameSlot(name Fingerprint) byte { return min(byte(name.Low), math.MaxUint8-1) }
-
-func (w *RequestWriter) appendName(output []byte, name Fingerprint) []byte {
-	slot := getNameSlot(name)
-	if w.names[slot] == name {
-		return append(output, slot)
-	}
-	w.names[slot] = name
-	return appendLiteral(append(output, fingerprintSlotCount), name)
-}
-
-func (w *RequestWriter) appendNames(output []byte, names []Fingerprint) []byte {
-	output = binary.AppendUvarint(output, uint64(len(names)))
-	for _, name := range names {
-		output = w.appendName(output, name)
-	}
-	return output
-}
-
-// findRange returns the index from which base repeats list, or -1.
-func findRange(base, list []Fingerprint) int {
-	if len(list) == 0 {
-		return -1
-	}
-	index := slices.Index(base, list[0])
-	if index < 0 || index+len(list) > len(base) || !slices.Equal(base[index:index+len(list)], list) {
-		return -1
-	}
-	return index
 }

@@ -16,7 +16,7 @@ func generateRequests(random *rand.Rand) (requests []CommitRequest) {
 }
 
 // One writer and one reader serve all lists, so a field that either fails to overwrite shows.
-func TestRequestsRoundTripInGroups(t *testing.T) {
+func TestRequestsRoundTrip(t *testing.T) {
 	var writer RequestWriter
 	var reader RequestReader
 	random := rand.New(rand.NewPCG(1, 2))
@@ -26,21 +26,58 @@ func TestRequestsRoundTripInGroups(t *testing.T) {
 		for index := range requests {
 			writer.AddRequest(&requests[index])
 		}
-		for reader.Reset(writer.TakeList()); len(requests) > 0; {
-			count := 1 + random.IntN(len(requests))
-			require.Equal(t, requests[:count], reader.ReadGroup(count))
-			requests = requests[count:]
+		reader.Reset(writer.TakeList())
+		for _, expected := range requests {
+			keys, _ := reader.PeekNames(1 + random.IntN(3))
+			require.Equal(t, expected.Key, keys[0])
+			require.Equal(t, expected, reader.ReadRequest().cloneRequest())
 		}
-		require.Empty(t, reader.ReadGroup(1))
+		require.Nil(t, reader.ReadRequest())
+	}
+}
+
+func TestRequestsThatShareShapesRoundTrip(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var shapes, requests []CommitRequest
+	for len(shapes) < 2*shapeSlotCount {
+		shapes = append(shapes, generateRequests(random)...)
+	}
+	for range 3000 {
+		request := shapes[random.IntN(1+random.IntN(len(shapes)))].cloneRequest()
+		if len(requests) > 0 && random.IntN(2) == 0 {
+			request = requests[len(requests)-1].cloneRequest()
+			request.Sequence, request.Follows, request.DependsOn, request.WaitCount, request.Generation, request.HandoffPosition = request.Sequence+1, 0, nil, 0, 0, 0
+		}
+		for index := range request.Guards {
+			guard := &request.Guards[index]
+			fields := []any{&guard.Base, &guard.Checked, &guard.MaxCount, &guard.MinCount, &guard.MinQuantity, &guard.MaxQuantity}
+			fillRandomly(random, reflect.ValueOf(fields[random.IntN(len(fields))]).Elem())
+		}
+		requests = append(requests, request)
+	}
+	require.Equal(t, requests, EncodeRequests(requests...).Decode())
+}
+
+func TestPeekedTagsCoverTheColumn(t *testing.T) {
+	requests, reader := buildPurchases(100), new(RequestReader)
+	var expected, peeked []Fingerprint
+	reader.Reset(EncodeRequests(requests...))
+	for index := range requests {
+		if index%32 == 0 {
+			_, tags := reader.PeekNames(32)
+			peeked = append(peeked, tags...)
+		}
+		expected = append(expected, reader.ReadRequest().Events[0].Tags...)
+		require.Equal(t, expected, peeked[:len(expected)])
 	}
 }
 
 func TestGuardsThatRepeatEarlierListsRoundTrip(t *testing.T) {
-	names := make([]Fingerprint, tagRangeBase+1)
+	names := make([]Fingerprint, maxSearchedTags+1)
 	for index := range names {
 		names[index].Low = uint64(index)
 	}
-	lists := [][]Fingerprint{nil, names[:1], names[1:3], names[2:], names[1:], names[tagRangeBase:], {names[1], names[0]}, {names[len(names)-1], names[0]}}
+	lists := [][]Fingerprint{nil, names[:1], names[1:3], names[2:], names[1:], names[maxSearchedTags:], {names[1], names[0]}, {names[len(names)-1], names[0]}}
 	var requests []CommitRequest
 	for _, previous := range lists {
 		for _, list := range lists {
@@ -66,10 +103,10 @@ func FuzzDecodeRequests(f *testing.F) {
 	})
 }
 
-func readAllGroups(reader *RequestReader, list RequestList) (requestCount int) {
+func readAllRequests(reader *RequestReader, list RequestList) (requestCount int) {
 	reader.Reset(list)
-	for requestCount < int(list.Count) {
-		requestCount += len(reader.ReadGroup(32))
+	for reader.ReadRequest() != nil {
+		requestCount++
 	}
 	return requestCount
 }
@@ -80,8 +117,8 @@ func TestEncodingIsStable(t *testing.T) {
 	batch := &CommitBatch{Lease: 3, Number: 4, Watermark: 5, Requests: EncodeRequests(CommitRequest{
 		Sequence: 6, KeyChecked: 7, Guards: []Guard{{Item: Item{Tags: []Fingerprint{tag, tag}}, Checked: 6, MaxCount: 9}},
 	})}
-	expected := "05" + "0604000a0000" + "0135" + "84010c0e" + hex.EncodeToString(make([]byte, 24)) + "0000" +
-		"01" + "10" + "02" + "ff01000000000000000200000000000000" + "02" + "0c12" + "00"
+	row := "c401" + "00" + "0000" + "01" + "0000" + "020000" + "0a0e" + "00" + "300c12"
+	expected := "05" + "0604000a0000" + "013e" + "11" + row + hex.EncodeToString(make([]byte, identityBytes)) + "01000000000000000200000000000000" + "00"
 	require.Equal(t, expected, hex.EncodeToString(AppendMessage(nil, batch)))
 }
 
@@ -109,7 +146,7 @@ func TestPurchaseRequestIsCompact(t *testing.T) {
 	const requestCount = 128
 	list, reader := EncodeRequests(buildPurchases(requestCount)...), new(RequestReader)
 	require.Less(t, len(list.Encoded), 80*requestCount)
-	require.Zero(t, testing.AllocsPerRun(10, func() { readAllGroups(reader, list) }))
+	require.Zero(t, testing.AllocsPerRun(10, func() { readAllRequests(reader, list) }))
 }
 
 func BenchmarkCommitBatch(b *testing.B) {
@@ -132,5 +169,5 @@ func BenchmarkCommitBatch(b *testing.B) {
 		}
 		list = writer.TakeList()
 	})
-	measure("decode", func() { readAllGroups(reader, list) })
+	measure("decode", func() { readAllRequests(reader, list) })
 }

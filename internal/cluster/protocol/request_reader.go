@@ -5,68 +5,312 @@ import (
 	"slices"
 )
 
-// maxRetainedElements bounds each buffer that a RequestReader keeps after a large batch.
-const maxRetainedElements = 1 << 12
+const (
+	// maxRetainedElements bounds each buffer that is kept after a large request.
+	maxRetainedElements = 1 << 12
+	// maxPeekedTags keeps the cache lines that a caller of PeekNames loads within the L1 cache.
+	maxPeekedTags = 256
+)
 
-// RequestReader decodes a RequestList in groups, and reuses their memory. The zero value is ready to use.
+// RequestReader decodes a RequestList into one CommitRequest that it reuses. The zero value is ready to use.
 type RequestReader struct {
-	input       requestBytes
-	offset      int
-	unreadCount int
-	requestContext
+	readerContext
+	shapes       [shapeSlotCount]requestShape
+	dependencies []uint64
+	partitions   []PartitionID
+	peekedNames  []Fingerprint
+}
 
-	requests   []CommitRequest
-	sequences  []uint64
-	partitions []PartitionID
-	events     []EventSummary
-	guardSlab  []Guard
-	tags       []Fingerprint
-	// types lasts for the whole list, since a guard may repeat those of an earlier group.
-	types []Fingerprint
+// readerContext is the state of one list. request holds what a row may omit.
+type readerContext struct {
+	request CommitRequest
+	// input has the columns after rowsEnd too, so that 8 bytes can be loaded at any offset of a row.
+	input           requestBytes
+	offset, rowsEnd int
+	// identities and tags are the unread parts of the columns, of which PeekNames has returned all but unpeekedTagBytes.
+	identities, tags []byte
+	unpeekedTagBytes int
+	checked          uint64
+	shape            *requestShape
+	// definedSlots has a bit for each shape of this list.
+	definedSlots uint32
+	// previousFlags are those of the previous row.
+	previousFlags uint64
+	writers       [writerSlotCount]Writer
+}
+
+// requestShape has the events and guards of the latest request with one shape.
+type requestShape struct {
+	flags  byte
+	events []EventSummary
+	guards []Guard
+	// types and tags back those. tagOffsets has the source of each tag within the request's tagBytes of the column.
+	types, tags []Fingerprint
+	tagOffsets  []int
+	tagBytes    int
 }
 
 // Decode returns the requests of l, up to a malformed one.
-func (l RequestList) Decode() []CommitRequest {
-	var r RequestReader
+func (l RequestList) Decode() (requests []CommitRequest) {
+	r := new(RequestReader)
 	r.Reset(l)
-	return r.ReadGroup(int(l.Count))
+	for next := r.ReadRequest(); next != nil; next = r.ReadRequest() {
+		requests = append(requests, next.cloneRequest())
+	}
+	return requests
+}
+
+// cloneElements returns nil for no elements.
+func cloneElements[T any](elements []T) []T { return append([]T(nil), elements...) }
+
+func (r *CommitRequest) cloneRequest() CommitRequest {
+	clone := *r
+	clone.Partitions, clone.DependsOn, clone.Events, clone.Guards = cloneElements(r.Partitions), cloneElements(r.DependsOn), cloneElements(r.Events), cloneElements(r.Guards)
+	for index, event := range r.Events {
+		clone.Events[index].Tags = cloneElements(event.Tags)
+	}
+	for index, guard := range r.Guards {
+		clone.Guards[index].Item = Item{cloneElements(guard.Item.Types), cloneElements(guard.Item.Tags)}
+	}
+	return clone
 }
 
 // Reset starts to read list.
 func (r *RequestReader) Reset(list RequestList) {
-	if max(cap(r.sequences), cap(r.events), cap(r.guardSlab), cap(r.tags), cap(r.types)) > maxRetainedElements {
-		*r = RequestReader{}
+	r.readerContext = readerContext{}
+	input := requestBytes(list.Encoded)
+	rowBytes, offset := input.readUvarint(0)
+	rowsEnd := offset + input.limitCount(rowBytes)
+	if identitiesEnd := rowsEnd + int(list.Count)*identityBytes; identitiesEnd <= len(input) {
+		r.input, r.offset, r.rowsEnd, r.identities, r.tags = input, offset, rowsEnd, input[rowsEnd:identitiesEnd], input[identitiesEnd:]
+		r.unpeekedTagBytes = len(r.tags)
 	}
-	r.input, r.offset, r.unreadCount, r.requestContext, r.types = list.Encoded, 0, int(list.Count), requestContext{}, r.types[:0]
 }
 
-// ReadGroup returns the next requests, at most maxCount, which are valid until
-// the next call. It returns none at the end of the list, or at a malformed request.
-func (r *RequestReader) ReadGroup(maxCount int) []CommitRequest {
-	r.requests, r.sequences, r.partitions = r.requests[:0], r.sequences[:0], r.partitions[:0]
-	r.events, r.guardSlab, r.tags = r.events[:0], r.guardSlab[:0], r.tags[:0]
-	group := extendSlab(&r.requests, min(maxCount, r.unreadCount))
-	r.unreadCount -= len(group)
-	for index := range group {
-		if r.offset = r.readRequest(&group[index], r.offset); r.offset > len(r.input) {
-			r.unreadCount = 0
-			return group[:index]
-		}
+// PeekNames returns the keys of the next count requests, and about the tags that they name. The results are valid until the next call.
+func (r *RequestReader) PeekNames(count int) (keys, tags []Fingerprint) {
+	unreadCount := len(r.identities) / identityBytes
+	if count = min(count, unreadCount); count == 0 {
+		return nil, nil
 	}
-	return group
+	const marginBytes = 4 * fingerprintBytes
+	start := max(len(r.tags)-r.unpeekedTagBytes, 0)
+	tagCount := min(max(min(len(r.tags)*count/unreadCount+marginBytes, len(r.tags))-start, 0)/fingerprintBytes, maxPeekedTags)
+	r.peekedNames, r.unpeekedTagBytes = slices.Grow(r.peekedNames[:0], count+tagCount), len(r.tags)-start-tagCount*fingerprintBytes
+	keys, tags = r.peekedNames[:count], r.peekedNames[count:count+tagCount]
+	for index, column := 0, r.identities; index < len(keys); index++ {
+		keys[index], column = readLiteral(column), column[identityBytes:]
+	}
+	for index, column := 0, r.tags[start:]; index < len(tags); index++ {
+		tags[index], column = readLiteral(column), column[fingerprintBytes:]
+	}
+	return keys, tags
 }
 
-// extendSlab returns count further elements of slab, which the caller must overwrite, or nil for none.
-func extendSlab[T any](slab *[]T, count int) []T {
-	if count == 0 {
+func readLiteral(input []byte) Fingerprint {
+	return Fingerprint{Low: binary.LittleEndian.Uint64(input[8:fingerprintBytes]), High: binary.LittleEndian.Uint64(input)}
+}
+
+// ReadRequest returns the next request, which is valid until the next call and must not be changed.
+// It returns nil from the end of the list on, or from a malformed request on.
+func (r *RequestReader) ReadRequest() *CommitRequest {
+	if len(r.identities) < identityBytes {
 		return nil
 	}
-	start := len(*slab)
-	if count > cap(*slab)-start {
-		*slab = slices.Grow(*slab, count)
+	input, request, identity := r.input, &r.request, r.identities[:identityBytes]
+	request.Key, request.Digest, request.CallID = readLiteral(identity), binary.LittleEndian.Uint64(identity[16:]), binary.LittleEndian.Uint32(identity[24:])
+	request.Sequence++
+	flags, offset := input.readUvarint(r.offset)
+	slot, offset := input.readByte(offset)
+	shape := &r.shapes[slot%shapeSlotCount]
+	if flags|r.previousFlags != 0 || shape != r.shape {
+		offset = r.readHeader(flags, slot%shapeSlotCount, offset)
 	}
-	*slab = (*slab)[:start+count]
-	return (*slab)[start : start+count : start+count]
+	if offset > r.rowsEnd || shape.tagBytes > len(r.tags) {
+		r.identities = nil
+		return nil
+	}
+	column, tags := r.tags, shape.tags[:len(shape.tagOffsets)]
+	for index, tagOffset := range shape.tagOffsets {
+		tags[index] = readLiteral(column[tagOffset : tagOffset+fingerprintBytes])
+	}
+	count, offset := input.readUvarint(offset)
+	if count > uint64(cap(r.partitions)) {
+		r.partitions = make([]PartitionID, input.limitCount(count))
+	}
+	partitions := r.partitions[:min(count, uint64(cap(r.partitions)))]
+	for index := range partitions {
+		var partition uint64
+		partition, offset = input.readUvarint(offset)
+		partitions[index] = PartitionID(min(partition, MaxPartitionCount))
+	}
+	for index := range shape.events {
+		shape.events[index].Quantity, offset = input.readVarint(offset)
+	}
+	if r.offset = r.readGuards(shape.guards, offset); r.offset > r.rowsEnd {
+		r.identities = nil
+		return nil
+	}
+	request.Partitions, r.identities, r.tags = partitions, r.identities[identityBytes:], column[shape.tagBytes:]
+	return request
+}
+
+func (r *RequestReader) readGuards(guards []Guard, offset int) int {
+	input := r.input
+	for index := range guards {
+		// That covers the flags and two loads. The identity of a request is longer.
+		const maxFixedBytes = 1 + 8 + 8
+		if offset+maxFixedBytes > len(input) {
+			return len(input) + 1
+		}
+		g, fields := &guards[index], (*[maxFixedBytes]byte)(input[offset:])
+		flags := fields[0]
+		countWidth := fieldWidths[flags&3]
+		zigzag := binary.LittleEndian.Uint64(fields[1+min(uint(countWidth), 8):]) & fieldMasks[flags>>2&3]
+		quantity := int64(zigzag>>1) ^ -int64(zigzag&1)
+		g.Base = Total{binary.LittleEndian.Uint64(fields[1:]) & fieldMasks[flags&3], uint64(quantity), quantity >> 63}
+		if offset += 1 + countWidth + fieldWidths[flags>>2&3]; flags >= guardHasChecked {
+			offset = r.readGuardChanges(g, flags, offset)
+		}
+		g.Checked = r.checked
+	}
+	return offset
+}
+
+func (r *RequestReader) readGuardChanges(g *Guard, flags byte, offset int) int {
+	input := r.input
+	if flags&guardHasChecked != 0 {
+		offset = input.readDelta(&r.checked, offset)
+	}
+	if flags&guardHasMaxCount != 0 {
+		offset = input.readDelta(&g.MaxCount, offset)
+	}
+	if flags&guardHasLimitBounds != 0 {
+		var minimum, maximum uint64
+		minimum, offset = input.readUvarint(offset)
+		maximum, offset = input.readUvarint(offset)
+		g.MinCount, offset = input.readUvarint(offset)
+		g.MinQuantity, g.MaxQuantity = decodeBound(minimum), decodeBound(maximum)
+	}
+	if flags&guardHasWideBase != 0 {
+		var excess int64
+		excess, offset = input.readVarint(offset)
+		g.Base.QuantityHigh += excess
+	}
+	return offset
+}
+
+// readHeader reads what a row changes, and resets the fields that only the previous row had.
+func (r *RequestReader) readHeader(flags uint64, slot byte, offset int) int {
+	input, request, shape := r.input, &r.request, &r.shapes[slot]
+	if flags&requestHasShape != 0 {
+		offset, r.shape, r.definedSlots = shape.readShape(input, offset), nil, r.definedSlots|1<<slot
+	}
+	if r.definedSlots&(1<<slot) == 0 {
+		return len(input) + 1
+	}
+	if shape != r.shape {
+		r.shape, request.Events, request.Guards = shape, shape.events, shape.guards
+		request.FencesRefusal, request.EndsHold, request.IsFence = shape.flags&shapeFencesRefusal != 0, shape.flags&shapeEndsHold != 0, shape.flags&shapeIsFence != 0
+		request.IsProvisional, request.IsOutOfTurn, request.HasGeneratedKey = shape.flags&shapeIsProvisional != 0, shape.flags&shapeIsOutOfTurn != 0, shape.flags&shapeHasGeneratedKey != 0
+	}
+	previousSequence := request.Sequence - 1
+	if r.previousFlags = flags; flags&requestHasSequence != 0 {
+		offset = input.readDelta(&request.Sequence, offset)
+	}
+	switch request.DependsOn = r.dependencies[:0]; {
+	case flags&requestDependsOnPrevious != 0:
+		request.DependsOn = append(request.DependsOn, previousSequence)
+	case flags&requestHasDependencies != 0:
+		var count uint64
+		count, offset = input.readUvarint(offset)
+		for range input.limitCount(count) {
+			var distance int64
+			distance, offset = input.readVarint(offset)
+			request.DependsOn = append(request.DependsOn, request.Sequence-uint64(distance))
+		}
+	}
+	if r.dependencies, request.Follows = request.DependsOn, 0; flags&requestHasFollows != 0 {
+		var distance int64
+		distance, offset = input.readVarint(offset)
+		request.Follows = request.Sequence - uint64(distance)
+	}
+	if flags&requestHasKeyChecked != 0 {
+		offset = input.readDelta(&request.KeyChecked, offset)
+	}
+	if flags&requestHasFenceToken != 0 {
+		offset = input.readDelta(&request.FenceToken.LogIndex, input.readDelta(&request.FenceToken.Position, offset))
+	}
+	if flags&requestHasCallScope != 0 {
+		offset = input.readDelta(&request.CallScope, offset)
+	}
+	if flags&requestHasWriter != 0 {
+		if slot, offset = input.readByte(offset); slot >= writerSlotCount {
+			var literal Fingerprint
+			literal, offset = input.readFingerprint(offset)
+			r.writers[slot%writerSlotCount] = Writer{Token: literal.High, Chain: literal.Low}
+		}
+		request.Writer = r.writers[slot%writerSlotCount]
+	}
+	if request.WaitCount, request.Generation, request.HandoffPosition = 0, 0, 0; flags&requestHasLockState != 0 {
+		request.WaitCount, offset = input.readByte(offset)
+		request.Generation, offset = input.readUvarint(offset)
+		request.HandoffPosition, offset = input.readUvarint(offset)
+	}
+	return offset
+}
+
+func (s *requestShape) readShape(input requestBytes, offset int) int {
+	if max(cap(s.events), cap(s.guards), cap(s.types), cap(s.tags)) > maxRetainedElements {
+		*s = requestShape{}
+	}
+	*s = requestShape{events: s.events[:0], guards: s.guards[:0], types: s.types[:0], tags: s.tags[:0], tagOffsets: s.tagOffsets[:0]}
+	var previousType Fingerprint
+	var count, length uint64
+	readType := func() Fingerprint {
+		var isLiteral byte
+		if isLiteral, offset = input.readByte(offset); isLiteral != 0 {
+			previousType, offset = input.readFingerprint(offset)
+		}
+		return previousType
+	}
+	// The result has only the length, until s.tags has stopped growing.
+	readTags := func() []Fingerprint {
+		start := len(s.tags)
+		for length, offset = input.readUvarint(offset); length > 0 && offset <= len(input); length-- {
+			var index uint64
+			index, offset = input.readUvarint(offset)
+			tagOffset := input.limitCount(index) * fingerprintBytes
+			s.tags, s.tagOffsets, s.tagBytes = append(s.tags, Fingerprint{}), append(s.tagOffsets, tagOffset), max(s.tagBytes, tagOffset+fingerprintBytes)
+		}
+		return s.tags[start:]
+	}
+	s.flags, offset = input.readByte(offset)
+	for count, offset = input.readUvarint(offset); count > 0 && offset <= len(input); count-- {
+		s.events = append(s.events, EventSummary{Type: readType(), Tags: readTags()})
+	}
+	for count, offset = input.readUvarint(offset); count > 0 && offset <= len(input); count-- {
+		var flags byte
+		flags, offset = input.readByte(offset)
+		start := len(s.types)
+		for length, offset = input.readUvarint(offset); length > 0 && offset <= len(input); length-- {
+			s.types = append(s.types, readType())
+		}
+		s.guards = append(s.guards, Guard{
+			Item:    Item{s.types[start:], readTags()},
+			IsLimit: flags&guardIsLimit != 0, AllowsUnderflow: flags&guardAllowsUnderflow != 0, AllowsOverflow: flags&guardAllowsOverflow != 0,
+		})
+	}
+	rest := s.tags
+	for index := range s.events {
+		tags := &s.events[index].Tags
+		*tags, rest = rest[:len(*tags)], rest[len(*tags):]
+	}
+	for index := range s.guards {
+		tags := &s.guards[index].Item.Tags
+		*tags, rest = rest[:len(*tags)], rest[len(*tags):]
+	}
+	return offset
 }
 
 // requestBytes is read at an offset that each call passes on, so that it stays in a
@@ -102,164 +346,12 @@ func (b requestBytes) readDelta(base *uint64, offset int) int {
 	return offset
 }
 
+func (b requestBytes) readFingerprint(offset int) (Fingerprint, int) {
+	if offset+fingerprintBytes > len(b) {
+		return Fingerprint{}, len(b) + 1
+	}
+	return readLiteral(b[offset:]), offset + fingerprintBytes
+}
+
 // limitCount bounds the memory that a malformed count claims. Reading that many elements then fails.
 func (b requestBytes) limitCount(count uint64) int { return int(min(count, uint64(len(b)))) }
-
-func (b requestBytes) readFixed32(offset int) (uint32, int) {
-	if offset+4 > len(b) {
-		return 0, len(b) + 1
-	}
-	return binary.LittleEndian.Uint32(b[offset : offset+4]), offset + 4
-}
-
-func (b requestBytes) readFixed64(offset int) (uint64, int) {
-	if offset+8 > len(b) {
-		return 0, len(b) + 1
-	}
-	return binary.LittleEndian.Uint64(b[offset : offset+8]), offset + 8
-}
-
-func (r *RequestReader) readRequest(request *CommitRequest, offset int) int {
-	input := r.input
-	offset = r.readHeader(request, offset)
-	request.Key.High, offset = input.readFixed64(offset)
-	request.Key.Low, offset = input.readFixed64(offset)
-	request.Digest, offset = input.readFixed64(offset)
-	count, offset := input.readUvarint(offset)
-	request.Partitions = extendSlab(&r.partitions, input.limitCount(count))
-	for index := range request.Partitions {
-		var partition uint64
-		partition, offset = input.readUvarint(offset)
-		request.Partitions[index] = PartitionID(min(partition, MaxPartitionCount))
-	}
-	var lastTags []Fingerprint
-	count, offset = input.readUvarint(offset)
-	request.Events = extendSlab(&r.events, input.limitCount(count))
-	for index := range request.Events {
-		event := &request.Events[index]
-		offset = r.readName(&event.Type, offset)
-		lastTags, offset = r.readNames(&r.tags, offset)
-		event.Quantity, offset = input.readVarint(offset)
-		event.Tags = lastTags
-	}
-	count, offset = input.readUvarint(offset)
-	request.Guards = extendSlab(&r.guardSlab, input.limitCount(count))
-	for index := range request.Guards {
-		offset = r.readGuard(&request.Guards[index], &r.guards[index%guardContextCount], lastTags, offset)
-	}
-	return offset
-}
-
-func (r *RequestReader) readHeader(request *CommitRequest, offset int) int {
-	input, previousSequence := r.input, r.sequence
-	flags, offset := input.readUvarint(offset)
-	if flags&requestHasSequence != 0 {
-		offset = input.readDelta(&r.sequence, offset)
-	} else {
-		r.sequence++
-	}
-	switch request.DependsOn = nil; {
-	case flags&requestDependsOnPrevious != 0:
-		request.DependsOn = extendSlab(&r.sequences, 1)
-		request.DependsOn[0] = previousSequence
-	case flags&requestHasDependencies != 0:
-		var count uint64
-		count, offset = input.readUvarint(offset)
-		request.DependsOn = extendSlab(&r.sequences, input.limitCount(count))
-		for index := range request.DependsOn {
-			var distance int64
-			distance, offset = input.readVarint(offset)
-			request.DependsOn[index] = r.sequence - uint64(distance)
-		}
-	}
-	if request.Follows = 0; flags&requestHasFollows != 0 {
-		var distance int64
-		distance, offset = input.readVarint(offset)
-		request.Follows = r.sequence - uint64(distance)
-	}
-	if flags&requestHasKeyChecked != 0 {
-		offset = input.readDelta(&r.keyChecked, offset)
-	}
-	if flags&requestHasFenceToken != 0 {
-		offset = input.readDelta(&r.fenceToken.LogIndex, input.readDelta(&r.fenceToken.Position, offset))
-	}
-	if request.CallID = 0; flags&requestHasCallID != 0 {
-		request.CallID, offset = input.readFixed32(offset)
-	}
-	if flags&requestHasCallScope != 0 {
-		offset = input.readDelta(&r.callScope, offset)
-	}
-	if flags&requestHasWriter != 0 {
-		var name Fingerprint
-		offset = r.readName(&name, offset)
-		r.writer = Writer{Token: name.High ^ name.Low, Chain: name.High}
-	}
-	if request.WaitCount, request.Generation, request.HandoffPosition = 0, 0, 0; flags&requestHasLockState != 0 {
-		request.WaitCount, offset = input.readByte(offset)
-		request.Generation, offset = input.readUvarint(offset)
-		request.HandoffPosition, offset = input.readUvarint(offset)
-	}
-	request.Sequence, request.KeyChecked, request.FenceToken, request.Writer = r.sequence, r.keyChecked, r.fenceToken, r.writer
-	request.FencesRefusal, request.EndsHold, request.IsFence = flags&requestFencesRefusal != 0, flags&requestEndsHold != 0, flags&requestIsFence != 0
-	request.CallScope, request.HasGeneratedKey, request.IsOutOfTurn = r.callScope, flags&requestHasGeneratedKey != 0, flags&requestIsOutOfTurn != 0
-	request.IsProvisional = flags&requestIsProvisional != 0
-	return offset
-}
-
-func (r *RequestReader) readGuard(g *Guard, previous *guardContext, eventTags []Fingerprint, offset int) int {
-	input := r.input
-	flags, offset := input.readByte(offset)
-	if flags&guardHasTypes != 0 {
-		previous.types, offset = r.readNames(&r.types, offset)
-	}
-	var tagRange byte
-	if flags&guardHasTagRange == 0 {
-		g.Item.Tags, offset = r.readNames(&r.tags, offset)
-	} else if tagRange, offset = input.readByte(offset); int(tagRange/tagRangeBase+tagRange%tagRangeBase) <= len(eventTags) {
-		g.Item.Tags = eventTags[tagRange/tagRangeBase:][:tagRange%tagRangeBase]
-	} else {
-		return len(input) + 1
-	}
-	offset = input.readDelta(&previous.checked, offset)
-	if g.Base = (Total{}); flags&guardHasBase != 0 {
-		g.Base.Count, offset = input.readUvarint(offset)
-		g.Base.QuantityHigh, offset = input.readVarint(input.readDelta(&g.Base.QuantityLow, offset))
-		g.Base.QuantityHigh += int64(g.Base.QuantityLow) >> 63
-	}
-	if flags&guardHasMaxCount != 0 {
-		offset = input.readDelta(&previous.maxCount, offset)
-	}
-	if flags&guardHasLimitBounds != 0 {
-		var minimum, maximum uint64
-		minimum, offset = input.readUvarint(offset)
-		maximum, offset = input.readUvarint(offset)
-		previous.minCount, offset = input.readUvarint(offset)
-		previous.minQuantity, previous.maxQuantity = decodeBound(minimum), decodeBound(maximum)
-	}
-	g.Item.Types, g.Checked, g.MaxCount, g.IsLimit = previous.types, previous.checked, previous.maxCount, flags&guardIsLimit != 0
-	g.MinQuantity, g.MaxQuantity, g.MinCount = previous.minQuantity, previous.maxQuantity, previous.minCount
-	g.AllowsUnderflow, g.AllowsOverflow = flags&guardAllowsUnderflow != 0, flags&guardAllowsOverflow != 0
-	return offset
-}
-
-func (r *RequestReader) readName(name *Fingerprint, offset int) int {
-	slot, offset := r.input.readByte(offset)
-	if slot != fingerprintSlotCount {
-		*name = r.names[slot]
-		return offset
-	}
-	high, offset := r.input.readFixed64(offset)
-	low, offset := r.input.readFixed64(offset)
-	literal := Fingerprint{high, low}
-	*name, r.names[getNameSlot(literal)] = literal, literal
-	return offset
-}
-
-func (r *RequestReader) readNames(slab *[]Fingerprint, offset int) ([]Fingerprint, int) {
-	count, offset := r.input.readUvarint(offset)
-	names := extendSlab(slab, r.input.limitCount(count))
-	for index := range names {
-		offset = r.readName(&names[index], offset)
-	}
-	return names, offset
-}

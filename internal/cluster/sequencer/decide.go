@@ -11,7 +11,7 @@ import (
 
 // This file turns commit batches into verdicts.
 
-// requestGroupLength requests are decoded together, and their cache misses overlap.
+// The cache misses of requestGroupLength requests overlap.
 const requestGroupLength = 32
 
 func (l *leader) handleCommitBatch(from protocol.Address, batch *protocol.CommitBatch) {
@@ -83,19 +83,18 @@ func (l *leader) decideBatch(from protocol.Address, batch *protocol.CommitBatch,
 	reply := &protocol.VerdictBatch{Lease: batch.Lease, Number: batch.Number}
 	commitsOffset, previousSequence := len(l.openCommits), uint64(0)
 	l.requests.Reset(batch.Requests)
-	var group []protocol.CommitRequest
 	for index := range int(batch.Requests.Count) {
-		if len(group) == 0 {
-			if group = l.requests.ReadGroup(requestGroupLength); len(group) == 0 {
-				reply.Verdicts.Add(&protocol.Verdict{Code: protocol.VerdictRetry}) // The request is malformed.
-				continue
-			}
-			l.window.Prefetch(group)
-			l.locks.Prefetch(group)
-			l.fences.prefetchKeys(group)
+		if index%requestGroupLength == 0 {
+			keys, tags := l.requests.PeekNames(requestGroupLength)
+			l.window.Prefetch(keys, tags)
+			l.fences.prefetchKeys(keys)
+			l.locks.Prefetch(tags)
 		}
-		request := &group[0]
-		group = group[1:]
+		request := l.requests.ReadRequest()
+		if request == nil {
+			reply.Verdicts.Add(&protocol.Verdict{Code: protocol.VerdictRetry}) // The request is malformed.
+			continue
+		}
 		var restored protocol.RestoredAppend
 		if index < len(batch.Restored) {
 			restored = batch.Restored[index]

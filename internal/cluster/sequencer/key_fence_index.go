@@ -61,10 +61,10 @@ func (f *fenceIndex) getLastIndex() uint64 {
 }
 
 // prefetchKeys overlaps the cache misses of isFenced.
-func (f *fenceIndex) prefetchKeys(requests []protocol.CommitRequest) {
+func (f *fenceIndex) prefetchKeys(keys []protocol.Fingerprint) {
 	var checksum uint64
-	for index := range requests {
-		checksum += f.latestPositions[requests[index].Key.Low%fenceBucketCount]
+	for index := range keys {
+		checksum += f.latestPositions[keys[index].Low%fenceBucketCount]
 	}
 	runtime.KeepAlive(checksum)
 }

@@ -190,7 +190,7 @@ func TestWindowAgreesWithModel(t *testing.T) {
 		scanLimit := rapid.SampledFrom([]uint64{100, 2000, DefaultScanLimit}).Draw(t, "scanLimit")
 		for range rapid.SampledFrom([]int{10, 200, 5000}).Draw(t, "requestCount") {
 			request, dependenciesCommitted := generator.generateRequest(expected), generator.IntN(20) > 0
-			w.Prefetch([]protocol.CommitRequest{*request})
+			w.Prefetch([]protocol.Fingerprint{request.Key}, request.Events[0].Tags)
 			w.ScanLimit = scanLimit
 			verdict := w.Decide(request, dependenciesCommitted)
 			// An abandoned scan must leave the caches consistent.

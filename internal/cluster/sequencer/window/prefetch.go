@@ -6,82 +6,26 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
-// maxPrefetchCount bounds the cache lines that a group loads at once, to stay within the L1 cache.
-const maxPrefetchCount = 256
-
-// Prefetch is a hint that requests are decided next. It loads the buckets that they would extend,
-// since their guards usually name the same tags, what those guards would read, and the boundaries to evict.
+// Prefetch is a hint that requests with keys and tags are decided next. It loads their buckets, and the memory that they would fill.
 //
-// A decision is dominated by cache and TLB misses. They cost a tenth as much
-// when a short loop of independent loads lets the processor overlap them.
-func (w *Window) Prefetch(requests []protocol.CommitRequest) {
-	start, head := w.Start(), w.Head()
-	words, halfWords := make([]*uint64, 0, maxPrefetchCount), make([]*uint32, 0, maxPrefetchCount/2)
-	for index := range requests {
-		request := &requests[index]
-		words = append(words, &w.keys.getBucket(request.Key).overflowHead)
-		for guardIndex := range min(len(request.Guards), cap(halfWords)-len(halfWords)) {
-			guard := &request.Guards[guardIndex]
-			checked := min(max(guard.Checked, start), head)
-			if halfWords = append(halfWords, &w.boundaries.getElement(checked).postingIndex); guard.IsLimit {
-				words = append(words, &w.sums.getElement(checked).magnitude)
-			}
-		}
-		for eventIndex := range request.Events {
-			tags := request.Events[eventIndex].Tags
-			for _, tag := range tags[:min(len(tags), cap(words)-len(words))] {
-				words = append(words, &w.postings.getBucket(tag).overflowHead)
-			}
-		}
-	}
-	const boundariesPerLine = 8
-	for offset := 0; offset < len(requests); offset += boundariesPerLine {
-		halfWords = append(halfWords, &w.boundaries.getElement(min(start+uint64(offset)+boundariesPerLine, head)).keyIndex)
-	}
-	loadAll(words)
-	loadAll(halfWords)
-	w.prefetchLinks(requests)
+// Cache and TLB misses cost a tenth as much when a short loop of independent loads lets the processor overlap them.
+func (w *Window) Prefetch(keys, tags []protocol.Fingerprint) {
+	checksum := w.keys.loadBuckets(keys) + w.postings.loadBuckets(tags)
 	// Stores that miss the cache would wait for each other.
-	const typicalPostingCount = 4
-	var checksum uint64
-	for _, tail := range [...][]posting{w.keys.getTail(len(requests)), w.postings.getTail(typicalPostingCount * len(requests))} {
+	for _, tail := range [...][]posting{w.keys.getTail(len(keys)), w.postings.getTail(len(keys) + len(tags))} {
 		for index := 0; index < len(tail); index += 2 {
 			checksum += tail[index].location
 		}
 	}
-	for index, tail := 0, w.sums.getTail(len(requests)); index < len(tail); index += 2 {
+	for index, tail := 0, w.sums.getTail(len(keys)); index < len(tail); index += 2 {
 		checksum += tail[index].magnitude
 	}
 	runtime.KeepAlive(checksum)
 }
 
-// prefetchLinks makes the walks of hasShortChain in lockstep, so that their misses overlap.
-func (w *Window) prefetchLinks(requests []protocol.CommitRequest) {
-	type walk struct{ index, remainingCount uint64 }
-	walks := make([]walk, 0, maxPrefetchCount/8)
-	for index := range requests {
-		for guardIndex := range min(len(requests[index].Guards), cap(walks)-len(walks)) {
-			guard := &requests[index].Guards[guardIndex]
-			if count, isSmall := getSpareCount(guard); isSmall && count > 0 {
-				walks = append(walks, walk{w.postings.findChain(guard.Item.Tags[0]), count})
-			}
-		}
+func (t *postingTable) loadBuckets(names []protocol.Fingerprint) (checksum uint64) {
+	for _, name := range names {
+		checksum += t.getBucket(name).signatures
 	}
-	// A branch on a loaded link would serialize the misses.
-	for t := &w.postings; len(walks) > 0 && t.start < t.end; {
-		unfinishedCount := uint64(0)
-		for _, next := range walks {
-			walks[unfinishedCount] = walk{t.getPrevious(max(next.index, t.start)), next.remainingCount - 1}
-			unfinishedCount += (1 - next.remainingCount) >> 63
-		}
-		walks = walks[:unfinishedCount]
-	}
-}
-
-func loadAll[T uint32 | uint64](words []*T) {
-	var checksum T
-	for _, word := range words {
-		checksum += *word
-	}
-	runtime.KeepAlive(checksum)
+	return checksum
 }

@@ -3,7 +3,6 @@ package window
 import (
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"unsafe"
@@ -65,7 +64,7 @@ func TestLargestAppendCommitsAtAnyCapacity(t *testing.T) {
 			for len(request.Events) < dcb.MaxAppendEvents {
 				request.Events = append(request.Events, request.Events[0])
 			}
-			w.Prefetch([]protocol.CommitRequest{*request})
+			w.Prefetch([]protocol.Fingerprint{request.Key}, request.Events[0].Tags)
 			require.Equal(t, protocol.Verdict{Position: round*dcb.MaxAppendEvents + 1}, w.Decide(request, true))
 			require.Equal(t, w.Head()-w.Start(), w.matchItem(&protocol.Item{Tags: hashTags("0", "63")}, w.Start()).total.Count)
 		}
@@ -107,60 +106,6 @@ func TestGrowthKeepsEventsAndRaisesCapacity(t *testing.T) {
 		require.Equal(t, protocol.Verdict{Code: protocol.VerdictDuplicate, Position: position}, w.Decide(newRequest(w, fmt.Sprint(position)), true))
 		w.scanCost = 0
 		require.Equal(t, position, w.matchItem(&protocol.Item{Tags: hashTags("hot", fmt.Sprint(position))}, w.Start()).latestPosition)
-	}
-}
-
-func newPurchaseRequest(w *Window) protocol.CommitRequest {
-	request := newRequest(w, "", "customer", "show")
-	types, tags := []protocol.Fingerprint{hasher.HashType("T"), hasher.HashType("U")}, request.Events[0].Tags
-	request.Guards = []protocol.Guard{
-		{Item: protocol.Item{Types: types, Tags: tags[1:]}, MaxCount: math.MaxUint64},
-		{Item: protocol.Item{Types: types, Tags: tags}},
-	}
-	return *request
-}
-
-// commitPurchases gives each request a new key and customer, and a check that
-// is 10,000 events old. Show 0 takes a sixth of the requests, and the others are about Zipf-distributed.
-func commitPurchases(b *testing.B, w *Window, random *rand.PCG, batch []protocol.CommitRequest) {
-	checked := max(w.Head(), 10_000) - 10_000
-	for index := range batch {
-		request, tags := &batch[index], batch[index].Events[0].Tags
-		show := uint64(0)
-		if magnitude := random.Uint64() % 21; magnitude < 18 {
-			show = 1<<magnitude | random.Uint64()&(1<<magnitude-1)
-		}
-		request.Key.Low, tags[0].Low, tags[1].Low = random.Uint64(), random.Uint64(), show*0x9e3779b97f4a7c15
-		request.KeyChecked, request.Guards[0].Checked, request.Guards[1].Checked = checked, checked, checked
-	}
-	for index := range batch {
-		if index%32 == 0 {
-			w.Prefetch(batch[index:min(index+32, len(batch))])
-		}
-		if verdict := w.Decide(&batch[index], true); verdict.Code != protocol.VerdictCommitted {
-			b.Fatalf("verdict %+v, expected a commit", verdict)
-		}
-	}
-}
-
-func BenchmarkDecidePurchase(b *testing.B) {
-	for _, test := range []struct{ capacity, batchLength int }{{1 << 16, 64}, {1 << 19, 64}, {1 << 19, 1}} {
-		b.Run(fmt.Sprintf("capacity=%d/batch=%d", test.capacity, test.batchLength), func(b *testing.B) {
-			w, random := New(0, test.capacity), rand.NewPCG(1, 2)
-			var batch []protocol.CommitRequest
-			for range test.batchLength {
-				batch = append(batch, newPurchaseRequest(w))
-			}
-			for w.Start() < uint64(test.capacity) {
-				w.GrowIfDue(func(work, done func()) { work(); done() })
-				commitPurchases(b, w, random, batch)
-			}
-			b.ReportAllocs()
-			for b.Loop() {
-				commitPurchases(b, w, random, batch)
-			}
-			b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(batch)), "ns/purchase")
-		})
 	}
 }
 
