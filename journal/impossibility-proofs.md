@@ -155,7 +155,7 @@ By a model that wrote neither the proofs nor the code. It asked whether the exec
 | 2 | **Holds.** Requirement (a) is a choice, but dropping it gains nothing against two bad disks: with fixed voters, A and C can commit alone and then both lose their data. The line said "old directory", which could include B's own disk and so exclude a single old copy. It now does not. On real processes, A's old copy waited beside B and C, both with C's own disk and with one that had been emptied and was ready again. |
 | 3 | **Holds for its execution, and not for the whole line.** See below. Checked on paper only. |
 | 4 | **Holds.** The line said "disjoint lists", which includes two nodes that name each other. The proof does not, and five such arrangements each formed one cluster on real processes, with concurrent and with successive calls. The line now follows the proof. |
-| 5 | **Holds** for a stopped caller and for one request without a token. Requirement (b) is needed, or a refused buyer could never retry the key. The line named only the caller's clock, but the leader's measures the age of a refusal: when it gained 2 s in the sequencer's test cluster, an earlier call continued. The line now names it. That dependency is proved only if all nodes' clocks gain together; the least age at a majority of the voters would tolerate one. |
+| 5 | **Holds** for a stopped caller and for one request without a token. Requirement (b) is needed, or a refused buyer could never retry the key. The line named only the caller's clock, but the leader's measures the age of a refusal: when it gained 2 s in the sequencer's test cluster, an earlier call continued. That dependency is proved only if all nodes' clocks gain together, so [two voters now measure the age](bug-leader-clock-dates-refusal.md). |
 | [Bare positions](histories.md#what-no-system-can-detect) | **Holds,** given dense positions from 1 and programs that send no ID. Both are earlier promises of this product, not necessities: a random first position per history would avoid it. The line omitted two kinds of cluster that accept bare positions, those restored with `--complete` and those restored under data formats 1 to 3. It now covers them. |
 
 None of the lines weakens durability, conditions, order or idempotency for crashes and restarts, and one old disk at a time remains inside the model.

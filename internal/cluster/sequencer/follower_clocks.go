@@ -11,12 +11,8 @@ import (
 // The age of a fence must be a lower bound even if one voter's monotonic clock gains. So it is the lesser of the
 // leader's and the greatest that a follower has measured. See journal/bug-leader-clock-dates-refusal.md.
 
-const (
-	// maxClockSamples bounds the samples of one follower. An entry without one is dated by the next.
-	maxClockSamples = 1 << 12
-	// maxUnconfirmedAge is the excess of the leader's age from which a fence may be much older than reported.
-	maxUnconfirmedAge = 100 * time.Millisecond
-)
+// maxClockSamples bounds the samples of one follower. An entry without one is dated by the next.
+const maxClockSamples = 1 << 12
 
 // followerClock holds readings of the monotonic clock of one process.
 type followerClock struct {
@@ -75,9 +71,7 @@ func (l *leader) dateFences(verdicts *protocol.VerdictList, fenceIndexes []uint6
 		index := fenceIndexes[0]
 		fenceIndexes = fenceIndexes[1:]
 		if verdict.FenceAge += l.env.Now(); index != 0 && l.state.countVoters() > 1 {
-			confirmedAge := l.clocks.getAge(index)
-			verdict.IsFenceAssumed = verdict.IsFenceAssumed || verdict.FenceAge-confirmedAge > maxUnconfirmedAge
-			verdict.FenceAge = min(verdict.FenceAge, confirmedAge)
+			verdict.FenceAge = min(verdict.FenceAge, l.clocks.getAge(index))
 		}
 	}
 }
