@@ -29,6 +29,8 @@ type waitingRead struct {
 	from       protocol.Address
 	events     *protocol.EventRequest
 	partitions protocol.PartitionSet
+	// position must be applied first.
+	position   uint64
 	receivedAt time.Duration
 	// search is set while the read may be repeated with refreshed locators.
 	search *indexSearch
@@ -54,15 +56,15 @@ type readQueue struct {
 }
 
 func (q *readQueue) addEventRequest(from protocol.Address, request *protocol.EventRequest) {
-	read := waitingRead{from: from, events: request, receivedAt: q.env.Now()}
+	read := waitingRead{from: from, events: request, position: max(request.Through, request.MinApplied), receivedAt: q.env.Now()}
 	if q.view != nil {
 		read.partitions = q.findSelectedPartitions(request)
 	}
 	switch {
-	case !q.canAnswer(read.partitions, request.Through) || len(q.ahead)+len(q.ready) >= maxWaitingReads:
+	case !q.canAnswer(read.partitions, read.position) || len(q.ahead)+len(q.ready) >= maxWaitingReads:
 		q.refuseRead(read)
-	case request.Through > q.getApplied(read.partitions):
-		q.ahead, q.awaitedPosition = append(q.ahead, read), max(q.awaitedPosition, request.Through)
+	case read.position > q.getApplied(read.partitions):
+		q.ahead, q.awaitedPosition = append(q.ahead, read), max(q.awaitedPosition, read.position)
 	default:
 		q.ready = append(q.ready, read)
 	}
@@ -94,8 +96,8 @@ func (q *readQueue) startReads() {
 	if len(q.ahead) > 0 && (positionSum != q.checkedPosition || q.isDue(&q.timeoutDueAt, lookupTimeout/4)) {
 		q.checkedPosition, q.awaitedPosition = positionSum, 0
 		q.ahead = slices.DeleteFunc(q.ahead, func(read waitingRead) bool {
-			if read.events.Through > q.getApplied(read.partitions) && now < read.receivedAt+lookupTimeout {
-				q.awaitedPosition = max(q.awaitedPosition, read.events.Through)
+			if read.position > q.getApplied(read.partitions) && now < read.receivedAt+lookupTimeout {
+				q.awaitedPosition = max(q.awaitedPosition, read.position)
 				return false
 			}
 			q.ready = append(q.ready, read)
@@ -109,7 +111,7 @@ func (q *readQueue) startReads() {
 		}
 		read := q.ready[0]
 		if q.ready[0], q.ready = (waitingRead{}), q.ready[1:]; now >= read.receivedAt+lookupTimeout ||
-			!q.canAnswer(read.partitions, read.events.Through) || read.events.Through > q.getApplied(read.partitions) {
+			!q.canAnswer(read.partitions, read.position) || read.position > q.getApplied(read.partitions) {
 			q.refuseRead(read)
 		} else {
 			q.startRead(read)

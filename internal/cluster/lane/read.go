@@ -41,7 +41,8 @@ type readItem struct {
 type pageQuery struct {
 	queryCall[*dcb.ReadRequest, dcb.ReadPage]
 	items []readItem
-	head  uint64
+	// head bounds the page. knownHead is the latest one at the start, which is higher if the request names its own.
+	head, knownHead uint64
 	// draft is replaced when the query starts again, which voids the outstanding requests.
 	draft *pageDraft
 	// joined are identical reads that get a copy of the page.
@@ -88,7 +89,7 @@ func (q *pageQuery) startQuery(r *reader) {
 
 func (q *pageQuery) handleHead(head uint64) {
 	if q.continueCall(translate.CheckReadPositions(q.call.Request, head)) {
-		if q.head = cmp.Or(q.call.Request.Head, head); !q.joinRunningRead() {
+		if q.head, q.knownHead = cmp.Or(q.call.Request.Head, head), head; !q.joinRunningRead() {
 			q.startDraft()
 		}
 	}
@@ -102,7 +103,7 @@ func (q *pageQuery) startDraft() {
 	for index := range q.items {
 		item := &q.items[index]
 		next := source{item: item, request: protocol.EventRequest{
-			After: max(item.after, d.after), Through: d.through, IsBackward: request.Backwards, Types: convertNames(item.Types), Group: request.Group,
+			MinApplied: q.knownHead, After: max(item.after, d.after), Through: d.through, IsBackward: request.Backwards, Types: convertNames(item.Types), Group: request.Group,
 		}}
 		switch {
 		case next.isComplete():

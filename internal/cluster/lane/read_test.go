@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
@@ -206,4 +207,20 @@ func TestLongCountContinuesBehindShortLookups(t *testing.T) {
 	}
 	require.Equal(t, []dcb.Total{{Count: initialHead}}, count.result.Totals)
 	require.Equal(t, 8, longCount, "two short requests precede the long ones")
+}
+
+// A replica that has not applied the head may lack the tombstone of an earlier event.
+func TestReplicaBehindTheHeadAnswersNoBoundedRead(t *testing.T) {
+	c := startCluster(t, 1, 3, Config{})
+	c.runAppend(&dcb.AppendRequest{Events: []dcb.Event{{Type: "T", Tags: []string{"x"}}}})
+	c.runFor(time.Second)
+	c.filterPacket = func(sent *packet) bool {
+		_, isFrame := sent.message.(*protocol.FeedFrame)
+		return !isFrame
+	}
+	c.runAppend(&dcb.AppendRequest{Events: []dcb.Event{{Type: "T"}}})
+	for _, query := range []dcb.Query{{}, newTagQuery("x")} {
+		_, err := startCall(c, c.gateways[1].backend.SubmitReads, backend.ReadCall{Request: &dcb.ReadRequest{Query: query, Before: 2}}).awaitAnswer(c)
+		require.Equal(t, dcb.CodeUnavailable, dcb.GetCode(err))
+	}
 }

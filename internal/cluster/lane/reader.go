@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -93,9 +94,9 @@ func (r *reader) findKeyUse(key protocol.Fingerprint, through uint64, timeoutAt 
 	})
 }
 
-// requestEvents sets the ID of request, and sends it with the next epoch.
+// requestEvents sets the ID of request and the default of its MinApplied, and sends it with the next epoch.
 func (r *reader) requestEvents(request *protocol.EventRequest, set *replicaSet, class lookupClass, done func(*protocol.EventReply, *dcb.Error)) *lookup {
-	request.ID = r.lookups.takeID()
+	request.ID, request.MinApplied = r.lookups.takeID(), cmp.Or(request.MinApplied, r.history.head)
 	l := &lookup{request: request, id: request.ID, set: set, layoutVersion: r.topology.layoutVersion, class: class, done: func(message protocol.Message, err *dcb.Error) {
 		reply, _ := message.(*protocol.EventReply)
 		done(reply, err)

@@ -38,7 +38,7 @@ func (q *pageQuery) joinRunningRead() bool {
 
 func (q *pageQuery) isSameRead(other *pageQuery) bool {
 	a, b := q.call.Request, other.call.Request
-	return q.head == other.head && q.call.MaxResultBytes == other.call.MaxResultBytes &&
+	return q.head == other.head && q.knownHead >= other.knownHead && q.call.MaxResultBytes == other.call.MaxResultBytes &&
 		a.After == b.After && a.Before == b.Before && a.Backwards == b.Backwards && a.Limit == b.Limit &&
 		(a.Group == b.Group || a.Group != nil && b.Group != nil && *a.Group == *b.Group) &&
 		slices.EqualFunc(q.items, other.items, func(a, b readItem) bool {

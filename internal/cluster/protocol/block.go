@@ -70,9 +70,11 @@ type TotalResult struct {
 	IsDeclined bool
 }
 
-// EventRequest reads committed events in (After, Through]. It waits until the node has applied Through.
+// EventRequest reads committed events in (After, Through]. It waits until the node has applied Through and MinApplied.
 type EventRequest struct {
-	ID             uint64
+	ID uint64
+	// MinApplied is the head of the call. Tombstones up to there may erase events of the range.
+	MinApplied     uint64
 	After, Through uint64
 	IsBackward     bool
 	// MaxEvents and MaxBytes, unless 0, end the reply after the append that reaches them.

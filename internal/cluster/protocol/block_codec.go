@@ -66,6 +66,7 @@ func (m *EventRequest) Code(c *Codec) {
 	c.Uvarint(&m.ID)
 	c.Position(&m.Through)
 	c.Position(&m.After)
+	c.Uvarint(&m.MinApplied)
 	c.Bool(&m.IsBackward, &m.MayDecline, &m.IsStrict, &m.SelectsAppends)
 	CodeUint(c, &m.MaxEvents)
 	CodeUint(c, &m.MaxBytes)
