@@ -1,5 +1,3 @@
-//go:build columnar
-
 package decide_test
 
 import (

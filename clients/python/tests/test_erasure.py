@@ -3,9 +3,7 @@
 from collections.abc import Sequence
 from typing import Any
 
-import pytest
-
-from tagstore import ERASURE_TYPE, Client, Decider, Decision, Event, Fold, QueryItem, TagstoreError
+from tagstore import ERASURE_TYPE, Client, Decider, Decision, Event, Fold, QueryItem
 
 names: Fold[str] = Fold(types=["Named"], initial_state="", evolve=lambda _, event: "" if event.erased else event.data)
 
@@ -21,12 +19,7 @@ def test_erasure_reaches_reads_subscribers_and_cached_folds(store: Client, tag: 
     query = [QueryItem(tags=[tag])]
     position = store.append([Event("Named", [tag], "Ada")]).first_position
     assert store.decide(greeting, tag, idempotency_key=tag).result == "Ada"
-    try:
-        assert store.erase(query).event_count == 2
-    except TagstoreError as error:
-        if "build tag columnar" in str(error):
-            pytest.skip(str(error))
-        raise
+    assert store.erase(query).event_count == 2
     assert not store.read(query).events[0].erased
 
     assert store.erase(query, confirm=True).event_count == 2

@@ -1,26 +1,15 @@
 // Erasures against a cluster.
 
 import assert from "node:assert/strict";
-import { test, type TestContext } from "node:test";
+import { test } from "node:test";
 import { getErasure, type Event } from "@wildgate/tagstore";
 import { TOKENS } from "./cluster.js";
 import { closeAfter, createClient } from "./workers.js";
 
 const OPTIONS = { attemptTimeoutMs: 60_000 };
 
-/** Reports false, and skips the test, in a build that cannot erase. */
-async function canErase(context: TestContext): Promise<boolean> {
-  try {
-    return Boolean(await createClient(0, OPTIONS).erase({ query: { items: [{ tags: ["none"] }] } }));
-  } catch (error) {
-    if (!/build tag columnar/.test(String(error))) throw error;
-    return (context.skip(), false);
-  }
-}
-
 for (const kind of ["caller", "worker"]) {
   test(`an erasure reaches reads, subscribers and the cached fold of a ${kind}`, async (context) => {
-    if (!(await canErase(context))) return;
     const admin = createClient<Event>(0, OPTIONS);
     const client = createClient<Event>(0, { ...OPTIONS, token: TOKENS["read,append"] });
     const query = { items: [{ tags: [kind] }] };
@@ -60,8 +49,7 @@ for (const kind of ["caller", "worker"]) {
   });
 }
 
-test("a decision without a command starts again after an erasure", async (context) => {
-  if (!(await canErase(context))) return;
+test("a decision without a command starts again after an erasure", async () => {
   const admin = createClient<Event>(0, OPTIONS);
   const query = { items: [{ tags: ["plain"] }] };
   await admin.append({ events: [{ type: "Named", tags: ["plain"], data: "Ada" }] });

@@ -43,22 +43,14 @@ type Config struct {
 	GetProcessorTime func() time.Duration
 	// MeasureProcessor and GetSequencerBusyTime tell which voter should lead; see speed.go.
 	MeasureProcessor, GetSequencerBusyTime func() time.Duration
-	// Lanes may be nil. GetMachineBusyTime is then unused.
-	Lanes Lanes
+	// GetLaneBusyTime returns the mean time for which the loops of the lanes have run. If it is nil, GetMachineBusyTime is unused.
+	GetLaneBusyTime func() time.Duration
 	// GetMachineBusyTime returns the mean time for which the machine's cores were not idle, or 0 if that is unknown.
 	GetMachineBusyTime func() time.Duration
 	// IsReady reports whether the node accepts clients.
 	IsReady func() bool
 	// HandOver asks the local sequencer to pass the leadership to one of successors, best first.
 	HandOver func(successors []protocol.NodeID)
-}
-
-// Lanes are the gateway lanes of the node. The methods must not block.
-type Lanes interface {
-	// GetBusyTime returns the mean time for which their loops have run.
-	GetBusyTime() time.Duration
-	// SetLoads tells them whether to pass all their epochs to other gateways, and which of those to spare.
-	SetLoads(isShedding bool, busyNodes []protocol.NodeID)
 }
 
 // Balancer is the balancing machine of one process, attached to its

@@ -44,7 +44,7 @@ func (m *loadMeter) addSample(laneTime, machineTime, now time.Duration) {
 
 // describeLoad applies to a gateway that does not vote.
 func (b *Balancer) describeLoad(report *protocol.LoadReport) {
-	if len(b.voters) > 0 || b.config.Lanes == nil {
+	if len(b.voters) > 0 || b.config.GetLaneBusyTime == nil {
 		return
 	}
 	var machineTime time.Duration
@@ -52,7 +52,7 @@ func (b *Balancer) describeLoad(report *protocol.LoadReport) {
 		machineTime = b.config.GetMachineBusyTime()
 	}
 	b.speed.runBenchmark(b.config.MeasureProcessor, b.env.Now())
-	b.load.addSample(b.config.Lanes.GetBusyTime(), machineTime, b.env.Now())
+	b.load.addSample(b.config.GetLaneBusyTime(), machineTime, b.env.Now())
 	report.MachineUtilization, report.IsSaturated = b.load.utilization, b.load.saturatedRoundCount >= delaySampleCount
 	report.MainClientID, report.CallRate = b.config.Registry.findMainClient()
 	isShedding := shouldShed(&b.load, b.table, b.config.Registry.IsShedding())
@@ -60,28 +60,16 @@ func (b *Balancer) describeLoad(report *protocol.LoadReport) {
 		b.env.Probe("balance.shedding")
 	}
 	if isShedding {
-		// The relief must not make the gateway a target for clients or for the epochs of others.
+		// The relief must not make the gateway a target for clients.
 		report.MachineUtilization = max(report.MachineUtilization, overloadUtilization)
 	}
-	b.config.Lanes.SetLoads(isShedding, listBusiestGateways(b.table))
-}
-
-// listBusiestGateways returns the slow gateways, and the busy ones among the busiest two fifths.
-func listBusiestGateways(table []protocol.GatewayLoad) (nodes []protocol.NodeID) {
-	for index, gateway := range sortByUtilization(table) {
-		if gateway.IsSlow || gateway.Utilization >= busyUtilization && 5*index >= 3*len(table) {
-			nodes = append(nodes, gateway.Node)
-		}
-	}
-	return nodes
 }
 
 func sortByUtilization(table []protocol.GatewayLoad) []protocol.GatewayLoad {
 	return slices.SortedStableFunc(slices.Values(table), func(a, b protocol.GatewayLoad) int { return cmp.Compare(a.Utilization, b.Utilization) })
 }
 
-// shouldShed reports whether the lanes should pass their epochs to other gateways. That
-// needs no spare gateway and moves no client, but it adds a round trip to each append.
+// shouldShed reports whether long reads should avoid this gateway. That needs no spare gateway, and moves no client.
 func shouldShed(load *loadMeter, table []protocol.GatewayLoad, isShedding bool) bool {
 	if len(table) < sheddingDivisor {
 		return false
@@ -89,7 +77,6 @@ func shouldShed(load *loadMeter, table []protocol.GatewayLoad, isShedding bool) 
 	table = sortByUtilization(table)
 	median := table[len(table)/2].Utilization
 	if isShedding {
-		// Shedding saves about a third.
 		return load.utilization >= busyUtilization && load.utilization+minGain > median
 	}
 	return load.saturatedRoundCount >= 2 && load.utilization >= max(median+minGain, table[len(table)-len(table)/sheddingDivisor].Utilization)

@@ -44,9 +44,3 @@ func TestOnlyAGatewayFarBusierThanOthersSheds(t *testing.T) {
 		require.Equal(t, test.expected, shouldShed(&test.load, table, test.isShedding), name)
 	}
 }
-
-func TestSomeGatewaysAlwaysRemainAsForwarders(t *testing.T) {
-	table := []protocol.GatewayLoad{{Node: "a", Utilization: 950}, {Node: "b", Utilization: 800}, {Node: "c", Utilization: 900}}
-	require.Equal(t, []protocol.NodeID{"a"}, listBusiestGateways(table))
-	require.Equal(t, []protocol.NodeID{"a"}, listBusiestGateways([]protocol.GatewayLoad{{Node: "a", IsSlow: true}, {Node: "b"}, {Node: "c"}}))
-}

@@ -5,7 +5,7 @@ import (
 	"github.com/wildgate/tagstore/internal/storage/format"
 )
 
-// This file holds the messages of the columnar write path.
+// This file holds the messages to and from storage nodes.
 
 // EpochRequest is all that one epoch of a lane needs from a storage node. Resends are harmless.
 type EpochRequest struct {
@@ -35,15 +35,30 @@ type TotalLookup struct {
 	MayDecline bool
 }
 
+// PrepareStatus is a node's answer to the block of an EpochRequest.
+type PrepareStatus uint8
+
+// The prepare statuses.
+const (
+	// PrepareStored: every row is durable, or is already fenced.
+	PrepareStored PrepareStatus = iota
+	PrepareOverloaded
+	PrepareDiskFull
+	// PrepareNotReady: the node has not opened its store yet, or is copying all its partitions.
+	PrepareNotReady
+)
+
 // EpochReply answers an EpochRequest. Every request gets an acknowledgment, and one with lookups also
 // gets results. Both share a reply unless one of them is late.
 type EpochReply struct {
 	ID uint64
-	// HasAcknowledgment validates Status, Incarnation and Ready, which are as in PrepareReply.
+	// HasAcknowledgment validates Status, Incarnation and Ready.
 	HasAcknowledgment bool
 	Status            PrepareStatus
 	Incarnation       uint64
-	Ready             PartitionSet
+	// Ready holds the partitions for which this acknowledgment counts: those that the node
+	// durably holds up to its StartPosition and, if it was swapped in, the partition's SwapPosition.
+	Ready PartitionSet
 	// HasResults validates the remaining fields. With IsUnavailable they are empty, and another replica may answer.
 	HasResults, IsUnavailable bool
 	// Covered is the position at which all lookups were answered. It may be below the After of a total.
@@ -99,10 +114,25 @@ type EventRequest struct {
 	Key *format.Fingerprint
 }
 
+// LookupStatus is the outcome of an EventRequest.
+type LookupStatus uint8
+
+// The lookup statuses.
+const (
+	// LookupComplete covers the whole range. Covered is its upper end.
+	LookupComplete LookupStatus = iota
+	// LookupPartial stopped at a size or work bound. It covers (After, Covered], or [Covered, Through] in a backward read.
+	LookupPartial
+	// LookupTooCommon: see EventRequest.MayDecline.
+	LookupTooCommon
+	// LookupUnavailable: a partition is not hosted, not caught up, damaged or overloaded here. Another replica may answer.
+	LookupUnavailable
+)
+
 // EventReply answers an EventRequest.
 type EventReply struct {
 	ID uint64
-	// Status and Covered are as in LookupResult. A partial reply covers at least one position, and has all matches of each
+	// A partial reply covers at least one position, and has all matches of each
 	// of its appends. Without tags it ends between two appends. With tags it may end inside one, after its last match.
 	Status  LookupStatus
 	Covered uint64

@@ -1,6 +1,9 @@
 package protocol
 
-import "github.com/wildgate/tagstore/internal/storage/format"
+import (
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/storage/format"
+)
 
 // codeFingerprintColumn codes column without a search for repetitions.
 func codeFingerprintColumn(c *Codec, column *[]format.Fingerprint) {
@@ -120,4 +123,10 @@ func (m *SpanReply) Code(c *Codec) {
 	m.Commits.Code(c)
 	CodeUint(c, &m.Load)
 	c.Bool(&m.IsLacking)
+}
+
+func codeGroup(group *dcb.Group, c *Codec) {
+	CodeString(c, &group.TagPrefix)
+	CodeUint(c, &group.MemberCount)
+	CodeUint(c, &group.MemberIndex)
 }

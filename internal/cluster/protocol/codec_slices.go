@@ -15,7 +15,6 @@ const (
 // slabs hold the unused tails of the arrays from which short decoded slices are cut.
 type slabs struct {
 	fingerprints []Fingerprint
-	storedEvents []StoredEvent
 }
 
 func (c *Codec) codeLength(length int) int {

@@ -94,7 +94,7 @@ func TestSlicesBeyondTheAllocationBoundsRoundTrip(t *testing.T) {
 		for index := range names {
 			names[index].Low = uint64(index)
 		}
-		requireRoundTrip(t, &LookupBatch{Lookups: []Lookup{{Item: Item{Tags: names[:1]}}, {Item: Item{Tags: names}}}})
+		requireRoundTrip(t, &LockBatch{Operations: []LockOperation{{Item: Item{Types: names[:1]}}, {Item: Item{Types: names}}}})
 	}
 }
 

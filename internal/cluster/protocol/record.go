@@ -10,20 +10,16 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 )
 
-// Record is the immutable, canonical encoding of one append. The same bytes
-// travel from the gateway to the log of every node that stores them:
+// Record is the canonical encoding of one append. An import derives keys from it, which stores keep:
 //
 //	record    = bytes(key) [extension] uvarint(event count) bytes(event)...
 //	extension = 0x00 version(0x01) fixed64(command hash) bytes(result)
 //	bytes(x)  = uvarint(len(x)) x
 //
-// The event count is never 0, so the extension is unambiguous. It holds the
-// receipt. No digest or index covers it, so it can be erased or removed.
-// This is the whole record. record_split.go defines two other kinds.
+// The event count is never 0, so the extension, which holds the receipt, is unambiguous.
 type Record []byte
 
-// EncodedEvent is one event of a Record. It has its own checksum, so it can be
-// read and verified without the rest of the record:
+// EncodedEvent is one event of a Record or of a chunk. It has its own checksum:
 //
 //	event = crc32c(rest) bytes(type) uvarint(tag count) bytes(tag)... varint(quantity)
 //	        uvarint(metadata count) (bytes(name) bytes(value))... data
@@ -37,8 +33,6 @@ var ErrCorruptRecord = errors.New("record is malformed or fails its checksum")
 const (
 	checksumBytes    = 4
 	extensionVersion = 1
-	// maxExtensionBytes excludes the result.
-	maxExtensionBytes = 2 + 8 + binary.MaxVarintLen32
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -50,20 +44,7 @@ func EncodeRecord(key string, events []dcb.Event) Record {
 
 // EncodeRecordWithReceipt encodes an append.
 func EncodeRecordWithReceipt(key string, events []dcb.Event, receipt dcb.Receipt) Record {
-	return EncodeSplittableRecord(key, events, receipt).GetWhole()
-}
-
-// EncodeSplittableRecord encodes an append whose layout is chosen later.
-func EncodeSplittableRecord(key string, events []dcb.Event, receipt dcb.Receipt) SplittableRecord {
-	capacity := SplitPrefixBytes + len(key) + 8 + maxExtensionBytes + len(receipt.Result)
-	for index := range events {
-		event := &events[index]
-		capacity += 16 + len(event.Type) + len(event.Data)
-		for _, tag := range event.Tags {
-			capacity += 2 + len(tag)
-		}
-	}
-	record := appendString(make([]byte, SplitPrefixBytes, capacity), key)
+	record := appendString(nil, key)
 	if !receipt.IsZero() {
 		record = appendReceipt(append(record, 0, extensionVersion), receipt)
 	}
@@ -133,49 +114,8 @@ func appendEvent(buffer []byte, event *dcb.Event) []byte {
 	return buffer
 }
 
-// RecordReader iterates over a Record without allocating.
-type RecordReader struct {
-	// Key and Receipt alias the record.
-	Key        string
-	Receipt    dcb.Receipt
-	EventCount int
-	fields     fieldReader
-	size       int
-	events     []byte
-}
-
-// Open parses the header of a whole or split record.
-func (r Record) Open() (RecordReader, error) {
-	reader := RecordReader{fields: fieldReader{data: r.GetWhole()}, size: len(r)}
-	reader.Key = viewString(reader.fields.readBytes())
-	if rest := reader.fields.getRest(); len(rest) > 1 && rest[0] == 0 && rest[1] == extensionVersion {
-		reader.fields.offset += 2
-		reader.Receipt = reader.fields.readReceipt()
-	}
-	reader.events = reader.fields.getRest()
-	reader.EventCount = reader.fields.readLength()
-	if reader.EventCount == 0 {
-		return RecordReader{}, ErrCorruptRecord
-	}
-	return reader, nil
-}
-
-// ComputeDigest returns the keyed hash of all events of the record, with their
-// metadata. Indexes on disk hold it.
-func (r *RecordReader) ComputeDigest(hasher Hasher) uint64 { return hasher.HashEvents(r.events) }
-
-// HashEvents returns the digest of what AppendEvents has appended.
+// HashEvents returns the digest of what AppendEvents has appended. Blocks and indexes on disk hold it.
 func (h Hasher) HashEvents(encoded []byte) uint64 { return h.hashValue(domainDigest, encoded).Low }
-
-// ReadEvent returns the next event and its byte offset in the record. It may
-// be called EventCount times.
-func (r *RecordReader) ReadEvent() (event EncodedEvent, offset int, err error) {
-	event = r.fields.readBytes()
-	if r.fields.failed {
-		return nil, 0, ErrCorruptRecord
-	}
-	return event, r.size - len(r.fields.getRest()) - len(event), nil
-}
 
 // EventHeader holds the indexed fields of an event. Its strings alias the encoding.
 type EventHeader struct {
@@ -183,14 +123,6 @@ type EventHeader struct {
 	Tags     []string
 	Quantity int64
 	IsErased bool
-}
-
-// VerifyChecksum returns ErrCorruptRecord unless the event is intact.
-func (e EncodedEvent) VerifyChecksum() error {
-	if isIntact, _ := e.compareChecksum(); !isIntact {
-		return ErrCorruptRecord
-	}
-	return nil
 }
 
 func (e EncodedEvent) compareChecksum() (isIntact, isErased bool) {

@@ -9,28 +9,16 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 )
 
-func summarizeRecord(t *testing.T, record Record) *RecordSummary {
-	t.Helper()
-	summary, err := record.Summarize(Hasher{})
-	require.NoError(t, err)
-	return summary
-}
-
 // The record and its digest were produced by the encoder without receipts. Indexes on disk hold such digests.
 func TestRecordWithoutExtensionKeepsItsEncodingAndDigest(t *testing.T) {
 	events := []dcb.Event{{Type: "T", Tags: []string{"a"}, Data: []byte("1"), Metadata: map[string]string{"trace": "x"}}}
 	require.Equal(t, "036b657901140f56923701540101610201057472616365017831", hex.EncodeToString(EncodeRecord("key", events)))
-	for _, receipt := range []dcb.Receipt{{}, {CommandHash: 7}, {Result: []byte("bought"), CommandHash: 1 << 63}} {
-		record := EncodeRecordWithReceipt("key", events, receipt)
-		reader, err := record.Open()
-		require.NoError(t, err)
-		require.Equal(t, uint64(0x16abdb7b0c92e2f1), reader.ComputeDigest(Hasher{}))
-		require.Equal(t, receipt, summarizeRecord(t, record).Receipt)
-	}
+	require.Equal(t, uint64(0x16abdb7b0c92e2f1), Hasher{}.HashEvents(AppendEvents(nil, events)))
+	require.Equal(t, "036b6579000107000000000000000172", hex.EncodeToString(EncodeRecordWithReceipt("key", events, dcb.Receipt{Result: []byte("r"), CommandHash: 7})[:16]))
 }
 
 func TestContentDigestIgnoresOnlyMetadata(t *testing.T) {
-	computeDigest := func(events ...dcb.Event) uint64 { return summarizeRecord(t, EncodeRecord("key", events)).ContentDigest }
+	computeDigest := func(events ...dcb.Event) uint64 { return ComputeContentDigest(Hasher{}, events) }
 	original := dcb.Event{Type: "T", Tags: []string{"a"}, Data: []byte("1")}
 	traced := original
 	traced.Metadata = map[string]string{"trace": "x", "user": ""}

@@ -14,7 +14,7 @@ import (
 
 var sampleEvent = dcb.Event{Type: "Sold", Tags: []string{"a", "b"}, Data: []byte("data"), Metadata: map[string]string{"x": "y"}, Quantity: new(int64(-2))}
 
-func TestRecordRoundTrips(t *testing.T) {
+func TestEventsRoundTrip(t *testing.T) {
 	eventGenerator := rapid.Custom(func(t *rapid.T) dcb.Event {
 		return dcb.Event{
 			Type:     rapid.String().Draw(t, "type"),
@@ -25,20 +25,15 @@ func TestRecordRoundTrips(t *testing.T) {
 		}
 	})
 	rapid.Check(t, func(t *rapid.T) {
-		key, events := rapid.String().Draw(t, "key"), rapid.SliceOfN(eventGenerator, 1, 5).Draw(t, "events")
-		record := EncodeRecord(key, events)
-		reader, err := record.Open()
-		require.NoError(t, err)
-		require.Equal(t, key, reader.Key)
-		require.Len(t, events, reader.EventCount)
+		events := rapid.SliceOfN(eventGenerator, 1, 5).Draw(t, "events")
+		fields := fieldReader{data: AppendEvents(nil, events)}
+		require.Len(t, events, fields.readLength())
 		for _, expected := range events {
-			encoded, offset, err := reader.ReadEvent()
-			require.NoError(t, err)
-			require.Equal(t, encoded, EncodedEvent(record[offset:offset+len(encoded)]))
-			event, err := encoded.Decode()
+			event, err := EncodedEvent(fields.readBytes()).Decode()
 			require.NoError(t, err)
 			require.Equal(t, normalizeEvent(expected), normalizeEvent(event))
 		}
+		require.Empty(t, fields.getRest())
 	})
 }
 
@@ -52,14 +47,12 @@ func normalizeEvent(event dcb.Event) dcb.Event {
 	return event
 }
 
-func TestDigestCoversTheEventsOnly(t *testing.T) {
-	computeDigest := func(key string, tags ...string) uint64 {
-		reader, err := EncodeRecord(key, []dcb.Event{{Type: "T", Tags: tags}}).Open()
-		require.NoError(t, err)
-		return reader.ComputeDigest(Hasher{})
+func TestDigestIgnoresTheOrderAndRepetitionOfTags(t *testing.T) {
+	computeDigest := func(tags ...string) uint64 {
+		return Hasher{}.HashEvents(AppendEvents(nil, []dcb.Event{{Type: "T", Tags: tags}}))
 	}
-	require.Equal(t, computeDigest("first", "a", "b"), computeDigest("second", "b", "a", "b"))
-	require.NotEqual(t, computeDigest("first", "a", "b"), computeDigest("first", "ab"))
+	require.Equal(t, computeDigest("a", "b"), computeDigest("b", "a", "b"))
+	require.NotEqual(t, computeDigest("a", "b"), computeDigest("ab"))
 }
 
 func TestEveryFlippedBitOfAnEventIsDetected(t *testing.T) {
@@ -71,24 +64,6 @@ func TestEveryFlippedBitOfAnEventIsDetected(t *testing.T) {
 		require.ErrorIs(t, err, ErrCorruptRecord)
 		require.ErrorIs(t, damaged.DecodeHeader(&EventHeader{}), ErrCorruptRecord)
 	}
-}
-
-func FuzzOpenRecord(f *testing.F) {
-	f.Add([]byte(EncodeRecord("key", []dcb.Event{sampleEvent, {Type: "T"}})))
-	f.Fuzz(func(t *testing.T, data []byte) {
-		reader, err := Record(data).Open()
-		for index := 0; err == nil && index < reader.EventCount; index++ {
-			var event EncodedEvent
-			var offset int
-			if event, offset, err = reader.ReadEvent(); err == nil {
-				require.Equal(t, EncodedEvent(data[offset:offset+len(event)]), event)
-				_, err = event.Decode()
-			}
-		}
-		if err != nil {
-			require.ErrorIs(t, err, ErrCorruptRecord)
-		}
-	})
 }
 
 // FuzzDecodeEvent supplies a valid checksum, so that mutations reach the parser.

@@ -36,13 +36,6 @@ var messageConstructors = [256]func() Codable{
 	27: newMessage[HealthRequest],
 	28: newMessage[HealthReply],
 
-	32: newMessage[PrepareBatch],
-	33: newMessage[PrepareReply],
-	34: newMessage[LookupBatch],
-	35: newMessage[LookupReply],
-	36: newMessage[ForwardRequest],
-	37: newMessage[ForwardReply],
-
 	40: newMessage[EpochRequest],
 	41: newMessage[EpochReply],
 	42: newMessage[EventRequest],
@@ -71,9 +64,6 @@ var messageConstructors = [256]func() Codable{
 	68: newMessage[SnapshotChunk],
 
 	// Kinds 80 to 95 are for messages between replicas.
-	80: newMessage[FetchRequest],
-	81: newMessage[CopyRequest],
-	82: newMessage[TransferReply],
 	84: newMessage[SpanRequest],
 	85: newMessage[SpanReply],
 }

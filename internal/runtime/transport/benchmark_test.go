@@ -2,7 +2,6 @@ package transport
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -12,9 +11,8 @@ func BenchmarkLink(b *testing.B) {
 	for _, load := range []struct{ recordCount, inFlightCount int }{{1, 1}, {1, 1024}, {256, 16}} {
 		b.Run(fmt.Sprintf("records=%d/inflight=%d", load.recordCount, load.inFlightCount), func(b *testing.B) {
 			sender, receiver := startTestNode(b, 1), startTestNode(b, 1)
-			record := protocol.PreparedRecord{Record: make([]byte, 300)}
-			message := &protocol.PrepareBatch{Records: slices.Repeat([]protocol.PreparedRecord{record}, load.recordCount)}
-			b.SetBytes(int64(load.recordCount * len(record.Record)))
+			message := &protocol.EpochRequest{Block: make([]byte, 300*load.recordCount)}
+			b.SetBytes(int64(len(message.Block)))
 			for range load.inFlightCount {
 				sender.Send(protocol.ActorGateway, receiver.address, message)
 			}

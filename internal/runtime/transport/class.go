@@ -35,14 +35,11 @@ const (
 func classifyMessage(message protocol.Message) (class trafficClass, size int) {
 	size = messageBytes + estimateContentBytes(message)
 	switch message.(type) {
-	case *protocol.TransferReply, *protocol.SpanReply, *protocol.SnapshotChunk:
+	case *protocol.SpanReply, *protocol.SnapshotChunk:
 		return classBulk, size
-	case *protocol.PrepareBatch, *protocol.LookupReply, *protocol.ForwardRequest, *protocol.ForwardReply, *protocol.EpochRequest, *protocol.EventReply:
+	case *protocol.EpochRequest, *protocol.EventReply:
 		// A long read has many replies in transit, however small each is.
-		if reply, isReply := message.(*protocol.EventReply); isReply && reply.IsLongRead {
-			return classPayload, size
-		}
-		if reply, isReply := message.(*protocol.LookupReply); size >= payloadThresholdBytes || isReply && reply.IsLongRead {
+		if reply, isReply := message.(*protocol.EventReply); size >= payloadThresholdBytes || isReply && reply.IsLongRead {
 			return classPayload, size
 		}
 	}
@@ -51,21 +48,6 @@ func classifyMessage(message protocol.Message) (class trafficClass, size int) {
 
 func estimateContentBytes(message protocol.Message) int {
 	switch message := message.(type) {
-	case *protocol.PrepareBatch:
-		return sumSizes(message.Records, func(record *protocol.PreparedRecord) int { return len(record.Record) })
-	case *protocol.ForwardRequest:
-		return estimateContentBytes(&protocol.PrepareBatch{Records: message.Records}) +
-			sumSizes(message.Targets, func(frame *protocol.ForwardedFrame) int { return elementBytes * len(frame.Lookups) })
-	case *protocol.ForwardReply:
-		return sumSizes(message.Replies, func(reply *protocol.ForwardedReply) int {
-			return elementBytes + estimateContentBytes(&protocol.LookupReply{Results: reply.Results})
-		})
-	case *protocol.TransferReply:
-		return sumSizes(message.Records, func(record *protocol.CommittedRecord) int { return len(record.Record) })
-	case *protocol.LookupReply:
-		return sumSizes(message.Results, func(result *protocol.LookupResult) int {
-			return elementBytes + sumSizes(result.Events, func(event *protocol.StoredEvent) int { return len(event.Event) })
-		})
 	case *protocol.EpochRequest:
 		return len(message.Block) + format.FingerprintBytes*(len(message.Keys)+len(message.Totals)+len(message.Names))
 	case *protocol.EventReply:
@@ -74,8 +56,6 @@ func estimateContentBytes(message protocol.Message) int {
 		return sumSizes(message.Blocks, func(block *format.Block) int { return len(*block) })
 	case *protocol.FeedFrame:
 		return sumSizes(message.Partitions, func(feed *protocol.PartitionFeed) int { return elementBytes + len(feed.Commits.Records) })
-	case *protocol.LookupBatch:
-		return elementBytes * len(message.Lookups)
 	case *protocol.CommitBatch:
 		return len(message.Requests.Encoded)
 	case *protocol.VerdictBatch:

@@ -10,7 +10,7 @@ import (
 
 func TestResultsOfLongReadsAvoidTheControlConnection(t *testing.T) {
 	for isLongRead, expected := range map[bool]trafficClass{false: classControl, true: classPayload} {
-		class, _ := classifyMessage(&protocol.LookupReply{Results: make([]protocol.LookupResult, 1), IsLongRead: isLongRead})
+		class, _ := classifyMessage(&protocol.EventReply{IsLongRead: isLongRead})
 		require.Equal(t, expected, class)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/format"
 )
 
 func TestFrameIsCompressedOnlyIfItShrinks(t *testing.T) {
@@ -23,7 +24,7 @@ func TestFrameIsCompressedOnlyIfItShrinks(t *testing.T) {
 		"random":     {random, false},
 		"short":      {make([]byte, 100), false},
 	} {
-		frame, _ := encodeFrame(nil, frameLabel{7, protocol.FirstClusterVersion}, []envelope{{message: &protocol.PrepareBatch{Records: []protocol.PreparedRecord{{Record: test.record}}}}})
+		frame, _ := encodeFrame(nil, frameLabel{7, protocol.FirstClusterVersion}, []envelope{{message: &protocol.EpochRequest{Block: test.record}}})
 		sent := compressFrame(bytes.Clone(frame), &scratch)
 		require.Equal(t, test.isCompressed, len(sent) < len(frame), name)
 		clusterID, body, err := parseFrame(sent)
@@ -48,7 +49,7 @@ func parseFrame(frame []byte) (clusterID uint64, body []byte, err error) {
 
 func TestTransferOnOneHostIsCompressedAndCountedAsSent(t *testing.T) {
 	sender, receiver := startTestNode(t, 1), startTestNode(t, 1)
-	reply := &protocol.TransferReply{Records: []protocol.CommittedRecord{{Record: make([]byte, 1<<20)}}}
+	reply := &protocol.SpanReply{Blocks: []format.Block{make([]byte, 1<<20)}}
 	sender.Send(protocol.ActorReplica, receiver.address, reply)
 	require.Equal(t, reply, receiver.receiveDelivery(t).message)
 	require.Less(t, receiver.Statistics.ReceivedBytes.Load(), uint64(1<<10))

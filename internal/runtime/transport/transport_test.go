@@ -97,7 +97,7 @@ func TestMessagesArriveInOrderWithTheirAddresses(t *testing.T) {
 	for id := range uint64(messageCount) {
 		require.Equal(t, delivery{from, protocol.ActorReplica, &protocol.HeadRequest{ID: id}}, receiver.receiveDelivery(t))
 	}
-	large := &protocol.PrepareBatch{Records: []protocol.PreparedRecord{{Record: bytes.Repeat([]byte{1, 2, 3}, 3<<20)}}}
+	large := &protocol.EpochRequest{Block: bytes.Repeat([]byte{1, 2, 3}, 3<<20)}
 	sender.Send(protocol.ActorGateway, receiver.address, large)
 	require.Equal(t, large, receiver.receiveDelivery(t).message)
 }

@@ -23,9 +23,6 @@ func (s *Server) eraseEvents(ctx context.Context, request *dcb.EraseRequest) (re
 	if err := s.admitRequest(getCaller(ctx), RightAdmin, request); err != nil {
 		return result, err
 	}
-	if !s.config.CanErase {
-		return result, dcb.Errorf(dcb.CodeInvalidArgument, "this build cannot erase events; it requires the build tag columnar")
-	}
 	// Each further pass covers the events that have committed during the previous one.
 	for range maxErasePassCount {
 		earlierCount := result.EventCount

@@ -56,8 +56,6 @@ type Config struct {
 	GetFenceToken func() dcb.FenceToken
 	// Archive serves the Backup service. It is set whenever Lanes is not empty.
 	Archive backend.Archive
-	// CanErase is set if Lanes apply tombstones.
-	CanErase bool
 	// Tokens are the accepted credentials. Without any, every caller has all rights.
 	Tokens []Token
 	// TLS secures the gRPC server, and is the TLSConfig of NewHTTPServer.

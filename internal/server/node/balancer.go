@@ -26,7 +26,7 @@ func (n *Node) startBalancer(server *api.Server) {
 			}
 			return n.sequencer.loop.BusyTime()
 		},
-		Lanes:              laneGroup(n.lanes),
+		GetLaneBusyTime:    n.getLaneBusyTime,
 		GetMachineBusyTime: getMachineBusyTime,
 		IsReady:            server.AcceptsClients,
 		HandOver: func(successors []protocol.NodeID) {
@@ -68,18 +68,9 @@ func readTimePerCore(selectSeconds func(procfs.CPUStat) float64) time.Duration {
 	return time.Duration(selectSeconds(statistics.CPUTotal) * float64(time.Second) / float64(max(len(statistics.CPU), 1)))
 }
 
-// laneGroup implements balance.Lanes.
-type laneGroup []actor[laneMachine]
-
-func (lanes laneGroup) GetBusyTime() (mean time.Duration) {
-	for _, lane := range lanes {
-		mean += lane.loop.BusyTime() / time.Duration(len(lanes))
+func (n *Node) getLaneBusyTime() (mean time.Duration) {
+	for _, gateway := range n.lanes {
+		mean += gateway.loop.BusyTime() / time.Duration(len(n.lanes))
 	}
 	return mean
-}
-
-func (lanes laneGroup) SetLoads(isShedding bool, busyNodes []protocol.NodeID) {
-	for _, lane := range lanes {
-		lane.loop.Post(func() { lane.machine.SetLoads(isShedding, busyNodes) })
-	}
 }

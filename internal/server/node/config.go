@@ -24,12 +24,8 @@ const (
 	minMemoryBytes      = 128 << 20
 	maxDefaultLaneCount = 3
 	maxLaneCount        = 64
-)
-
-// A build with the tag columnar changes these.
-var (
-	coresPerLane    = 8
-	usesRawSyscalls = false
+	// One lane carries several hundred thousand appends a second, and each further one adds frames and syncs.
+	coresPerLane = 24
 )
 
 var hostNamePattern = regexp.MustCompile(`^[\w.-]*$`)
@@ -72,8 +68,8 @@ type Config struct {
 	Version string
 	Logger  *slog.Logger
 
-	// memtableBytes is 0 except in tests that need index files from few events.
-	memtableBytes int
+	// indexBytes is 0 except in tests that need index files from few events.
+	indexBytes int64
 	// isSequencerLogCurrent is set only by Restart.
 	isSequencerLogCurrent bool
 }

@@ -54,7 +54,7 @@ func buildFixtureAppend(index int) dcb.AppendRequest {
 
 func startFixtureNode(t *testing.T, dataDirectory string) (*Node, *client.Client) {
 	config := NewStandaloneConfig(dataDirectory)
-	config.AdvertiseAddress, config.Machine, config.memtableBytes = fixtureNodeID, "fixture", 8<<10
+	config.AdvertiseAddress, config.Machine, config.indexBytes = fixtureNodeID, "fixture", 24<<10
 	config.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()

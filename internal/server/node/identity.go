@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/wildgate/tagstore/internal/cluster/conversion"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/cluster/sequencer"
 	"github.com/wildgate/tagstore/internal/storage/divergence"
@@ -50,9 +51,6 @@ type identity struct {
 	ChosenVoters [][]protocol.NodeID `json:"chosenVoters,omitempty"`
 }
 
-// checkUpgradeSpace is conversion.CheckSpace in a build with the tag columnar.
-var checkUpgradeSpace = func(vfs.FS, string) error { return nil }
-
 // openDataDirectory locks the directory and loads or creates its identity.
 func (n *Node) openDataDirectory() error {
 	directory := n.config.DataDirectory
@@ -74,7 +72,7 @@ func (n *Node) openDataDirectory() error {
 		return fmt.Errorf("data-dir: %w", err)
 	}
 	// The previous release can still open a directory that this check refuses.
-	if err := checkUpgradeSpace(vfs.Default, n.getPath("replica")); err != nil {
+	if err := conversion.CheckSpace(vfs.Default, n.getPath("replica")); err != nil {
 		return fmt.Errorf("data-dir: %w", err)
 	}
 	n.identity = identity{FormatVersion: formatVersion, Node: n.info.ID}

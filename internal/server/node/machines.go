@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -10,15 +11,16 @@ import (
 
 	"github.com/wildgate/tagstore/internal/cluster/balance"
 	"github.com/wildgate/tagstore/internal/cluster/blockstore"
+	"github.com/wildgate/tagstore/internal/cluster/conversion"
 	"github.com/wildgate/tagstore/internal/cluster/lane"
 	"github.com/wildgate/tagstore/internal/cluster/membership"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/cluster/replica"
 	"github.com/wildgate/tagstore/internal/cluster/sequencer"
 	"github.com/wildgate/tagstore/internal/runtime/eventloop"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
 	"github.com/wildgate/tagstore/internal/runtime/transport"
 	"github.com/wildgate/tagstore/internal/server/api"
+	"github.com/wildgate/tagstore/internal/storage/entryindex"
 )
 
 const (
@@ -32,21 +34,6 @@ const (
 type actor[Machine machine.Machine] struct {
 	loop    *eventloop.Loop
 	machine Machine
-}
-
-// storageMachine is the machine of the storage role.
-type storageMachine interface {
-	machine.Machine
-	GetHealth() blockstore.Health
-	Status() blockstore.Status
-	Close() error
-}
-
-// openStorage is replaced in a build with the tag columnar.
-var openStorage = func(n *Node, env machine.Environment, shared blockstore.Config) (storageMachine, error) {
-	config := replica.Config{FS: shared.FS, Directory: shared.Directory, MemoryBytes: shared.MemoryBytes, CacheableLogBytes: shared.CacheableLogBytes, CoreCount: shared.CoreCount}
-	config.Sleep, config.MappedBytes, config.Index.MemtableBytes = time.Sleep, getMappedBytes(n.config.MemoryBytes), n.config.memtableBytes
-	return replica.New(env, config)
 }
 
 func startActor[Machine machine.Machine](n *Node, loop *eventloop.Loop, target Machine) actor[Machine] {
@@ -79,7 +66,7 @@ func (n *Node) startMachines() error {
 
 		Versions:            n.info.Versions,
 		VersionStore:        n.versionMarker,
-		UsesRawSyscalls:     usesRawSyscalls,
+		UsesRawSyscalls:     true,
 		OnLaterRegistration: n.reportLaterRegistration,
 	})
 	n.addCleanup(n.transport.Close)
@@ -95,7 +82,7 @@ func (n *Node) startMachines() error {
 		KeepaliveInterval: transport.IdleTimeout * 2 / 3,
 	}
 	for _, loop := range n.loops[protocol.ActorGateway:] {
-		n.lanes = append(n.lanes, startActor(n, loop, newLane(loop, laneConfig)))
+		n.lanes = append(n.lanes, startActor(n, loop, lane.New(loop, laneConfig)))
 	}
 	loop := n.loops[protocol.ActorMembership]
 	threads := new(leaderThreads)
@@ -196,9 +183,10 @@ func (n *Node) startReplica(loop *eventloop.Loop) error {
 	if loop == nil {
 		return nil
 	}
-	opened, err := openStorage(n, loop, blockstore.Config{
+	opened, err := conversion.NewStore(loop, blockstore.Config{
 		FS: vfs.Default, Directory: n.getPath("replica"), MemoryBytes: getReplicaBytes(n.config.MemoryBytes),
-		CacheableLogBytes: getCacheableLogBytes(), CoreCount: runtime.GOMAXPROCS(0),
+		CacheableLogBytes: getCacheableLogBytes(), CoreCount: runtime.GOMAXPROCS(0), Sleep: time.Sleep,
+		Index: entryindex.Config{MemoryBytes: cmp.Or(n.config.indexBytes, getIndexBytes(n.config.MemoryBytes))},
 	})
 	if err == nil {
 		n.closers = append(n.closers, opened.Close)

@@ -14,10 +14,10 @@ const (
 	// fixedMemoryBytes do not shrink with the setting: the executable, the sequencer's log and feed, and buffers.
 	fixedMemoryBytes = 128 << 20
 	executableBytes  = 32 << 20
-	// The replica's heap and its mapped index files share what the fixed part leaves.
-	replicaMemoryDivisor = 3
-	mappedMemoryDivisor  = 5
-	windowMemoryDivisor  = 8
+	// The replica and the cache of its index share what the fixed part leaves.
+	replicaMemoryDivisor    = 3
+	indexCacheMemoryDivisor = 5
+	windowMemoryDivisor     = 8
 	// The sequencer keeps its log in memory until the next snapshot.
 	sequencerLogMemoryDivisor = 64
 	// windowEventBytes is the conflict window's memory per event with two tags.
@@ -49,8 +49,9 @@ func getReplicaBytes(memoryBytes int64) int64 {
 	return getVariableBytes(memoryBytes) / replicaMemoryDivisor
 }
 
-func getMappedBytes(memoryBytes int64) int64 {
-	return getVariableBytes(memoryBytes) / mappedMemoryDivisor
+// getIndexBytes adds the cache of the index's pages to its share of getReplicaBytes.
+func getIndexBytes(memoryBytes int64) int64 {
+	return getReplicaBytes(memoryBytes)*2/3 + getVariableBytes(memoryBytes)/indexCacheMemoryDivisor
 }
 
 // getCacheableLogBytes leaves most of the page cache to the index, whose misses delay whole partitions.
@@ -59,13 +60,7 @@ func getCacheableLogBytes() int64 {
 	return min(prefault.GetAvailableBytes()/availableMemoryDivisor, maxBytes)
 }
 
-// getUncountedBytes is the index's memory outside the Go runtime. The kernel maps up
-// to a quarter more of the index files than is read, around each page fault.
-var getUncountedBytes = func(memoryBytes int64) int64 { return getMappedBytes(memoryBytes) * 5 / 4 }
-
-func getRuntimeBytes(memoryBytes int64) int64 {
-	return memoryBytes - getUncountedBytes(memoryBytes) - executableBytes
-}
+func getRuntimeBytes(memoryBytes int64) int64 { return memoryBytes - executableBytes }
 
 // getDefaultMemoryBytes leaves a quarter of a control group's limit to the page cache and the socket buffers, which that limit includes.
 func getDefaultMemoryBytes(getContainerLimit func() (uint64, error)) int64 {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/contention"
+	"github.com/wildgate/tagstore/internal/cluster/conversion"
 	"github.com/wildgate/tagstore/internal/cluster/health"
 	"github.com/wildgate/tagstore/internal/cluster/lane"
 	"github.com/wildgate/tagstore/internal/cluster/sequencer"
@@ -113,8 +114,8 @@ func (n *Node) collectRoleMetrics(sink metricSink) {
 	// The health metrics report the machines that do not answer.
 	ignored := &health.Snapshot{}
 	var lanes []lane.Status
-	for _, lane := range n.lanes {
-		lanes = append(lanes, queryActor(ignored, lane, laneMachine.Status))
+	for _, gateway := range n.lanes {
+		lanes = append(lanes, queryActor(ignored, gateway, (*lane.Lane).Status))
 	}
 	sink.addStageHistograms(lanes)
 	if n.sequencer.loop != nil {
@@ -126,7 +127,7 @@ func (n *Node) collectRoleMetrics(sink metricSink) {
 		sink.addGauge("sequencer_feed_commits", "Commits retained for replicas.", float64(status.FeedCommitCount))
 	}
 	if n.replica.loop != nil {
-		status := queryActor(ignored, n.replica, storageMachine.Status)
+		status := queryActor(ignored, n.replica, (*conversion.Store).Status)
 		sink.addGauge("pending_erasures", "Erased events whose bytes the node may still store.", float64(status.PendingErasureCount))
 		sink.addGauge("in_doubt_records", "Prepared records that are neither committed nor dropped.", float64(status.InDoubtCount))
 		sink.addGauge("oldest_in_doubt_seconds", "Age of the oldest in-doubt record.", status.OldestInDoubt.Seconds())

@@ -10,7 +10,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/wildgate/tagstore/internal/cluster/conversion"
 	"github.com/wildgate/tagstore/internal/cluster/health"
+	"github.com/wildgate/tagstore/internal/cluster/lane"
 	"github.com/wildgate/tagstore/internal/cluster/membership"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/cluster/sequencer"
@@ -35,9 +37,9 @@ type Node struct {
 	loops      []*eventloop.Loop
 	membership actor[*membership.Agent]
 	sequencer  actor[*sequencer.Sequencer]
-	replica    actor[storageMachine]
+	replica    actor[*conversion.Store]
 	checker    *health.Checker
-	lanes      []actor[laneMachine]
+	lanes      []actor[*lane.Lane]
 	// view is nil until the node has registered.
 	view atomic.Pointer[protocol.View]
 

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 
+	"github.com/wildgate/tagstore/internal/cluster/lane"
 	"github.com/wildgate/tagstore/internal/server/api"
 	"github.com/wildgate/tagstore/internal/server/console"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
@@ -20,9 +21,6 @@ import (
 
 // shutdownTimeout bounds the wait for calls in flight.
 const shutdownTimeout = 5 * time.Second
-
-// canErase is set on the columnar write path.
-var canErase bool
 
 func (n *Node) startServers() error {
 	advertisedHost, _, err := net.SplitHostPort(n.info.HTTPAddress)
@@ -43,13 +41,12 @@ func (n *Node) startServers() error {
 		HealthMetrics:     n.newHealthRegistry(),
 		AllowedHosts:      []string{advertisedHost},
 	}
-	config.CanErase = canErase
-	for _, lane := range n.lanes {
-		config.Lanes = append(config.Lanes, lane.machine.NewBackend(lane.loop.Post))
+	for _, started := range n.lanes {
+		config.Lanes = append(config.Lanes, lane.NewBackend(started.machine, started.loop.Post))
 	}
 	if len(n.lanes) > 0 {
 		config.IssueCallScope, config.GetFenceToken = n.issueCallScope, n.getFenceToken
-		config.Archive = n.lanes[0].machine.NewArchive(n.lanes[0].loop.Post)
+		config.Archive = lane.NewArchive(n.lanes[0].machine, n.lanes[0].loop.Post)
 	}
 	server := api.New(config)
 	n.credentials.replaceTokens, n.listRoutes = server.ReplaceTokens, server.ListRoutes

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/conversion"
 	"github.com/wildgate/tagstore/internal/cluster/health"
 	"github.com/wildgate/tagstore/internal/cluster/lane"
 	"github.com/wildgate/tagstore/internal/cluster/membership"
@@ -38,7 +39,7 @@ func (n *Node) takeSnapshot() *health.Snapshot {
 	s := &health.Snapshot{Warnings: n.listCredentialProblems()}
 	s.Membership = queryActor(s, n.membership, (*membership.Agent).Status)
 	s.Sequencer = queryActor(s, n.sequencer, (*sequencer.Sequencer).Status)
-	s.Replica = queryActor(s, n.replica, storageMachine.GetHealth)
+	s.Replica = queryActor(s, n.replica, (*conversion.Store).GetHealth)
 	if foreign := n.transport.GetForeignPeer(); foreign != nil && !s.Membership.Registered && !s.Membership.Connected {
 		// The machines see only silence, and would advise to reconnect the voters.
 		s.Sequencer.Problems, s.Membership.Problems = nil, []dcb.Problem{{
@@ -49,8 +50,8 @@ func (n *Node) takeSnapshot() *health.Snapshot {
 	if refusal := n.transport.GetVersionRefusal(); refusal != nil && !s.Membership.Registered && !s.Membership.Connected {
 		s.Membership.Problems = append([]dcb.Problem{{Description: refusal.Error(), Action: "restart the node with a release that supports the cluster version"}}, s.Membership.Problems...)
 	}
-	for _, lane := range n.lanes {
-		if !queryActor(s, lane, laneMachine.Status).Ready && s.Membership.Registered && len(s.Faults) == 0 {
+	for _, gateway := range n.lanes {
+		if !queryActor(s, gateway, (*lane.Lane).Status).Ready && s.Membership.Registered && len(s.Faults) == 0 {
 			s.Faults = append(s.Faults, dcb.Problem{Description: "its gateway does not have the cluster map yet", Action: "wait"})
 		}
 	}
@@ -105,8 +106,8 @@ func (n *Node) IsReady() bool { return n.checkHealth().IsReady }
 func (n *Node) isServing() bool {
 	s := n.takeSnapshot()
 	n.probeStorage() // The lane's IsIsolated includes the result.
-	for _, lane := range n.lanes {
-		if queryActor(s, lane, laneMachine.Status).IsIsolated {
+	for _, gateway := range n.lanes {
+		if queryActor(s, gateway, (*lane.Lane).Status).IsIsolated {
 			return false
 		}
 	}
@@ -147,10 +148,10 @@ func (n *Node) getLocalFigures() (status dcb.Status) {
 func (n *Node) addLocalFigures(status *dcb.Status) {
 	// A survey reports the machines that do not answer.
 	ignored := &health.Snapshot{}
-	stored := queryActor(ignored, n.replica, storageMachine.Status)
+	stored := queryActor(ignored, n.replica, (*conversion.Store).Status)
 	lanes := make([]lane.Status, len(n.lanes))
-	for index, lane := range n.lanes {
-		lanes[index] = queryActor(ignored, lane, laneMachine.Status)
+	for index, gateway := range n.lanes {
+		lanes[index] = queryActor(ignored, gateway, (*lane.Lane).Status)
 	}
 	status.Node, status.Version, status.HotTags = string(n.info.ID), n.config.Version, mergeHotTags(lanes)
 	status.InDoubtCount, status.OldestInDoubtSeconds = stored.InDoubtCount, stored.OldestInDoubt.Seconds()

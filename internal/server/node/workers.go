@@ -4,6 +4,7 @@ import (
 	"strconv"
 
 	"github.com/wildgate/tagstore/internal/cluster/health"
+	"github.com/wildgate/tagstore/internal/cluster/lane"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/server/worker"
 )
@@ -29,5 +30,5 @@ func (n *Node) newWorkerHost() *worker.Host {
 
 // probeStorage asks one lane, since a cut affects all of them.
 func (n *Node) probeStorage() (isCutOff bool) {
-	return len(n.lanes) > 0 && queryActor(&health.Snapshot{}, n.lanes[0], laneMachine.ProbeStorage)
+	return len(n.lanes) > 0 && queryActor(&health.Snapshot{}, n.lanes[0], (*lane.Lane).ProbeStorage)
 }

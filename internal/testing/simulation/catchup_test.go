@@ -80,6 +80,19 @@ func TestReturningReplicaCatchesUpUnderSustainedLoad(t *testing.T) {
 	}
 }
 
+// The replica's queue of commits is full, so only further polls tell its paced copy how fast the head advances.
+func TestCopyBetweenBusyNodesOvertakesTheLoad(t *testing.T) {
+	runCopyScenario(t, 3, 1<<10, func(s scenario) {
+		s.settings.replica.MaxPendingCommits, s.settings.syncLatency = 32, 30*time.Millisecond
+		defer s.startAppends(10*time.Millisecond, func() *dcb.AppendRequest { return s.buildTaggedAppend(1, 200) })()
+		target := s.listReplicas(0)[0]
+		s.killProcess(target)
+		s.advanceTime(2 * time.Second)
+		s.startProcess(target)
+		s.waitUntilConverged()
+	})
+}
+
 func TestEmptyNodeReceivesEachRecordOnce(t *testing.T) {
 	shapes := map[string]struct{ maxEventCount, maxDataBytes int }{
 		"small": {1, 1}, "many tags": {12, 1}, "mixed sizes": {2, 4 << 10}, "large": {3, 24 << 10},

@@ -3,7 +3,6 @@ package simulation
 import (
 	"errors"
 	"slices"
-	"strings"
 	"syscall"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -17,10 +16,9 @@ const maxAuditedCommitCount = 16
 var (
 	transientErrors = []syscall.Errno{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.EINTR, syscall.EAGAIN, syscall.EACCES, syscall.EIO}
 	// damageProbes may be reached only on a disk with flipped bits.
-	damageProbes = []string{
-		"replica.checkpoint_damaged", "replica.index_damaged", "replica.record_damaged", "replica.replay_record_damaged",
-		"replica.unapplied_record_damaged", "sequencer_log_damaged",
-	}
+	damageProbes = []string{"blockstore.index_damaged", "blockstore.segment_changed", "blockstore.segment_restored", "sequencer_log_damaged"}
+	// repairProbes may also follow a brief EIO, because those repairs discard nothing.
+	repairProbes = []string{"blockstore.checkpoint_rewritten", "blockstore.log_repair_started"}
 )
 
 // failNextSync often selects the record log, which takes a minority of the syncs of a voter.
@@ -67,7 +65,7 @@ func (a damageAuditor) Probe(name string) {
 	a.environment.Probe(name)
 	// A jump of the clock can make a brief EIO look permanent.
 	isExcused := a.hasEnded || a.node.hasFlippedBits || a.hasClockJumped && a.mount.HasTransientError
-	if !isExcused && (slices.Contains(damageProbes, name) || strings.HasPrefix(name, "blockstore.") && strings.Contains(name, "_damaged")) {
+	if !isExcused && (slices.Contains(damageProbes, name) || !a.mount.HasDeviceError && slices.Contains(repairProbes, name)) {
 		a.cluster.reportViolation("%s reached %s, but its disk is intact", a.node.info.ID, name)
 	}
 }

@@ -53,9 +53,9 @@ func TestScrubsFindDamageBelowThePageCache(t *testing.T) {
 		s.advanceTime(65 * time.Second)
 		damaged := s.nodes[0]
 		damaged.hasFlippedBits = true
-		store := fmt.Sprintf("%s/cluster-%016x-v1/", replicaDirectory, s.observer.latestMap.ClusterID)
+		store := fmt.Sprintf("%s/blocks-%016x-v1/", replicaDirectory, s.observer.latestMap.ClusterID)
 		for _, scrubbed := range []struct{ prefix, probe string }{
-			{sequencerDirectory, "sequencer_log_repaired"}, {store + "log", "replica.record_repaired"}, {store + "partition", "replica.partition_rebuilt"},
+			{sequencerDirectory, "sequencer_log_repaired"}, {store + "log", "blockstore.log_repair_started"}, {store + "index", "blockstore.index_damaged"},
 		} {
 			// Many bytes of the record log are garbage.
 			for flipCount := 0; flipCount < 30 && s.counters[scrubbed.probe] == 0; flipCount++ {
@@ -78,7 +78,7 @@ func TestRunningNodesOutlastAShortageOfFileDescriptors(t *testing.T) {
 		for _, n := range s.nodes {
 			n.disk.TransientError = 0
 		}
-		s.Positive(s.counters["replica.disk_operation_repeated"])
+		s.Positive(s.counters["blockstore.disk_operation_repeated"])
 		s.Zero(s.counters["stop after a disk error"])
 	})
 }
@@ -89,7 +89,7 @@ func TestExhaustedQuotaStopsNoNode(t *testing.T) {
 		full := s.findLeader().disk
 		full.Space = disk.SpaceOverQuota
 		s.waitForCounter("sequencer_disk_full", 1)
-		s.waitForCounter("replica.write_out_of_space", 1)
+		s.waitForCounter("blockstore.write_out_of_space", 1)
 		full.Space = disk.SpaceAmple
 		s.Zero(s.counters["stop after a disk error"])
 	})

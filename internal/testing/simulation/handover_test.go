@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/cluster/gateway"
+	"github.com/wildgate/tagstore/internal/cluster/lane"
 	"github.com/wildgate/tagstore/internal/cluster/sequencer"
 )
 
@@ -125,7 +125,7 @@ func BenchmarkHandover(b *testing.B) {
 				s := scenario{newCluster(1, nil), require.New(b)}
 				s.settings = settings{
 					nodeRoles: listSeparateRoles(3, 6, 8), partitionCount: 8, laneCount: 1,
-					gateway:        gateway.Config{FrameInterval: 2 * time.Millisecond, MaxEpochWait: 5 * time.Millisecond},
+					gateway:        lane.Config{FrameInterval: 2 * time.Millisecond, MaxEpochWait: 5 * time.Millisecond},
 					sequencer:      sequencer.Config{WindowCapacity: 4096},
 					networkLatency: 1500 * time.Microsecond, syncLatency: 4 * time.Millisecond, flushDelay: 200 * time.Microsecond,
 				}

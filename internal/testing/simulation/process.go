@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/balance"
+	"github.com/wildgate/tagstore/internal/cluster/blockstore"
 	"github.com/wildgate/tagstore/internal/cluster/health"
+	"github.com/wildgate/tagstore/internal/cluster/lane"
 	"github.com/wildgate/tagstore/internal/cluster/membership"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/cluster/sequencer"
@@ -36,7 +38,7 @@ type process struct {
 	environments []*environment
 	agent        *membership.Agent
 	sequencer    *sequencer.Sequencer
-	replica      *storageMachine
+	replica      *blockstore.Store
 	checker      *health.Checker
 	lanes        []*gatewayLane
 	clients      balance.Registry
@@ -95,15 +97,15 @@ func (p *process) createMachines() (err error) {
 	if roles&protocol.RoleStorage != 0 {
 		env, config := p.addEnvironment(protocol.ActorReplica), settings.replica
 		config.FS, config.Directory = p.mount, replicaDirectory
-		if p.replica, err = newStorage(damageAuditor{env}, config); err != nil {
+		if p.replica, err = blockstore.New(damageAuditor{env}, config); err != nil {
 			return err
 		}
 		env.machine = p.replica
 	}
-	for lane := 0; lane < settings.laneCount && roles&protocol.RoleGateway != 0; lane++ {
-		env := p.addEnvironment(protocol.ActorGateway + protocol.Actor(lane))
-		created, entry := newLane(env, settings.gateway)
-		env.machine, p.lanes = created, append(p.lanes, &gatewayLane{Backend: entry})
+	for index := 0; index < settings.laneCount && roles&protocol.RoleGateway != 0; index++ {
+		env := p.addEnvironment(protocol.ActorGateway + protocol.Actor(index))
+		created := lane.New(env, settings.gateway)
+		env.machine, p.lanes = created, append(p.lanes, &gatewayLane{Backend: lane.NewBackend(created, env.postStep)})
 	}
 	env := p.addEnvironment(protocol.ActorMembership)
 	p.agent = membership.New(env, membership.Config{Info: p.node.info, Seeds: p.cluster.listSeeds(), IdentifySeed: p.identifySeed, OnView: p.publishView, BenchmarkTime: p.node.benchmarkTime})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/wildgate/tagstore/internal/cluster/blockstore"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
 )
@@ -22,7 +23,7 @@ type prepareID struct {
 // preparedPart is what one request asks a replica to store of an attempt.
 type preparedPart struct {
 	attempt *attempt
-	part    attemptPart
+	part    *storedRow
 }
 
 // acknowledgment is a replica's claim that it has stored part, and counts toward the quorums of ready.
@@ -30,7 +31,7 @@ type acknowledgment struct {
 	node        protocol.NodeID
 	incarnation uint64
 	ready       protocol.PartitionSet
-	part        attemptPart
+	part        *storedRow
 }
 
 // observeAcknowledgments records the reply sent for each attempt of the request with id.
@@ -82,7 +83,7 @@ type decodedFile struct {
 func (c *cluster) decodeFile(n *node, name string, stored []byte) decodedFile {
 	if cached := n.decodedFiles[name]; !bytes.Equal(cached.stored, stored) {
 		// A copy keeps the disk's faults out of the check. MemFS does not fail.
-		config := recordlog.Config{FS: vfs.NewMem(), Salt: c.getLogSalt(n)}
+		config := recordlog.Config{FS: vfs.NewMem(), Salt: blockstore.GetLogSalt(c.observer.latestMap.Hasher, n.info.ID)}
 		file, _ := config.FS.Create(name, vfs.WriteCategoryUnspecified)
 		_, _ = file.WriteAt(stored, 0)
 		segment, _ := recordlog.ReadSegmentFile(config, name)

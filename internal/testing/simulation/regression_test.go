@@ -20,7 +20,7 @@ func TestDelayedBatchNeverCommitsAfterItsRecordsWereDropped(t *testing.T) {
 	runScenario(t, listSeparateRoles(3, 3, 1), func(s scenario) {
 		delayed := interceptMessages(s, func(_ protocol.NodeID, batch *protocol.CommitBatch) bool { return batch.Number != 0 })
 		s.requireAppendCode(dcb.CodeOutcomeUnknown, s.buildAppend("a"))
-		s.waitForCounter("replica.fence_dropped_records", 3)
+		s.waitForCounter("blockstore.fence_dropped_rows", 3)
 		s.deliverMessage((*delayed)[0])
 		s.advanceTime(time.Second)
 		s.Zero(s.countEvents("a"))

@@ -1,5 +1,3 @@
-//go:build columnar
-
 package simulation
 
 import (
@@ -29,8 +27,6 @@ type storedRow struct {
 	events   []protocol.EventSummary
 	payloads [][]byte
 }
-
-type attemptPart = *storedRow
 
 // attemptContent holds the first row of an attempt that had its key, and the first that had its events.
 type attemptContent struct {
@@ -205,9 +201,13 @@ func (c *cluster) checkReplicaContent(n *node, partition protocol.PartitionID, e
 			if isCommitted && !slices.Contains(committed.partitions, partition) {
 				continue
 			}
-			if !isCommitted || len(expected) == 0 || committed != expected[0] ||
-				!slices.ContainsFunc(rows[served.Attempt], func(row *storedRow) bool { return committed.isStoredBy(row, partition) }) {
-				c.reportViolation("%s served %+v with the rows %s for partition %d, expected %+v", n.info.ID, served, describeRows(rows[served.Attempt]), partition, expected[:min(1, len(expected))])
+			if !isCommitted || len(expected) == 0 || committed != expected[0] {
+				c.reportViolation("%s served %+v for partition %d, which is not its next commit", n.info.ID, served, partition)
+				return c.err
+			}
+			if !slices.ContainsFunc(rows[served.Attempt], func(row *storedRow) bool { return committed.isStoredBy(row, partition) }) {
+				c.reportViolation("%s served %s at position %d of partition %d, expected %s", n.info.ID, describeRows(rows[served.Attempt]...), served.Position, partition,
+					describeRows(committed.keyRow, committed.eventRow))
 				return c.err
 			}
 			// The reply may come from memory, so only the scrub finds this damage.
@@ -224,7 +224,7 @@ func (c *cluster) checkReplicaContent(n *node, partition protocol.PartitionID, e
 	return nil
 }
 
-func describeRows(rows []*storedRow) (description string) {
+func describeRows(rows ...*storedRow) (description string) {
 	for _, row := range rows {
 		description += fmt.Sprintf("%+v", *row)
 	}

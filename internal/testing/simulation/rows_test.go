@@ -1,5 +1,3 @@
-//go:build columnar
-
 package simulation
 
 import (

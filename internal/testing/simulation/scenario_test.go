@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/cluster/gateway"
+	"github.com/wildgate/tagstore/internal/cluster/blockstore"
+	"github.com/wildgate/tagstore/internal/cluster/lane"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/cluster/replica"
 	"github.com/wildgate/tagstore/internal/cluster/sequencer"
 )
 
@@ -29,10 +29,9 @@ func newScenario(t *testing.T, seed uint64, nodeRoles []protocol.Roles) scenario
 	s := scenario{newCluster(seed, openTrace(t)), require.New(t)}
 	s.settings = settings{
 		nodeRoles: nodeRoles, partitionCount: 4, laneCount: 1,
-		// Only gateways that store nothing forward.
-		gateway:        gateway.Config{MinForwardedBytes: 1, FrameInterval: 100 * time.Microsecond, MaxEpochWait: time.Millisecond},
+		gateway:        lane.Config{FrameInterval: 100 * time.Microsecond, MaxEpochWait: time.Millisecond},
 		sequencer:      sequencer.Config{WindowCapacity: 64, SnapshotInterval: 100},
-		replica:        replica.Config{MemoryBytes: 1 << 20, SegmentBytes: 64 << 10},
+		replica:        blockstore.Config{MemoryBytes: 1 << 20, SegmentBytes: 64 << 10},
 		networkLatency: time.Millisecond, syncLatency: 2 * time.Millisecond, flushDelay: 50 * time.Microsecond,
 		operationInterval: 50 * time.Millisecond, minFaultDuration: 20 * time.Millisecond,
 	}

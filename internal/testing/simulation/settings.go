@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wildgate/tagstore/internal/cluster/gateway"
+	"github.com/wildgate/tagstore/internal/cluster/blockstore"
+	"github.com/wildgate/tagstore/internal/cluster/lane"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/cluster/replica"
 	"github.com/wildgate/tagstore/internal/cluster/sequencer"
-	"github.com/wildgate/tagstore/internal/storage/index"
+	"github.com/wildgate/tagstore/internal/storage/entryindex"
 )
 
 const (
@@ -24,9 +24,9 @@ type settings struct {
 	nodeRoles        []protocol.Roles
 	partitionCount   int
 	laneCount        int
-	gateway          gateway.Config
+	gateway          lane.Config
 	sequencer        sequencer.Config
-	replica          replica.Config
+	replica          blockstore.Config
 	minFaultDuration time.Duration
 
 	// The remaining fields are means.
@@ -69,10 +69,9 @@ func drawSettings(s *scheduler) settings {
 	if s.drawOneIn(largeClusterRarity) {
 		drawn.nodeRoles = repeatRoles(allRoles, largeClusterNodeCount)
 	}
-	drawn.gateway = gateway.Config{
-		MinForwardedBytes: drawElement(s.random, 1, 1, 200, 0),
-		FrameInterval:     drawElement(s.random, 0, 100*time.Microsecond, 3*time.Millisecond),
-		MaxEpochWait:      drawElement(s.random, 0, 5*time.Millisecond),
+	drawn.gateway = lane.Config{
+		FrameInterval: drawElement(s.random, 0, 100*time.Microsecond, 3*time.Millisecond),
+		MaxEpochWait:  drawElement(s.random, 0, 5*time.Millisecond),
 	}
 	return drawn
 }
@@ -80,7 +79,7 @@ func drawSettings(s *scheduler) settings {
 // simplifyCluster spends a simulation on the applications, which then commit most of the time.
 func (drawn *settings) simplifyCluster(s *scheduler) {
 	drawn.nodeRoles, drawn.partitionCount = repeatRoles(allRoles, drawElement(s.random, 1, 1, 3)), min(drawn.partitionCount, 2)
-	drawn.replica = replica.Config{MemoryBytes: 1 << 20, SegmentBytes: 16 << 10}
+	drawn.replica = blockstore.Config{MemoryBytes: 1 << 20, SegmentBytes: 16 << 10}
 	drawn.operationInterval, drawn.faultInterval = faultPhaseDuration/4, faultPhaseDuration/3
 }
 
@@ -98,24 +97,25 @@ func drawSequencerConfig(s *scheduler) sequencer.Config {
 	}
 }
 
-func drawReplicaConfig(s *scheduler) replica.Config {
-	return replica.Config{
-		MemoryBytes:        drawElement[int64](s.random, 8<<10, 128<<10, 4<<20),
-		SegmentBytes:       drawElement(s.random, 16<<10, 32<<10, 64<<10),
-		MaxReplayBytes:     drawElement[uint64](s.random, 32<<10, 0, 0),
-		MaxUnsyncedBytes:   drawElement[uint64](s.random, 6<<10, 0, 0),
-		MaxPreparedRecords: drawElement(s.random, 64, 0, 0),
-		MaxPendingCommits:  drawElement(s.random, 4, 32, 0),
-		MaxFeedLag:         drawElement[uint64](s.random, 16, 0, 0),
-		MaxTransferBytes:   drawElement(s.random, 200, 2000, 0),
-		MinBackgroundWork:  drawElement(s.random, 1, 1, 12, 0),
-		ScrubInterval:      drawElement(s.random, 0, time.Second),
-		Index: index.Config{
-			MemtableBytes:   drawElement(s.random, 2000, 8000, 0),
-			MappedBytes:     drawElement(s.random, 1, 500, 0),
-			MergeFanIn:      drawElement(s.random, 2, 3, 0),
-			BlockRows:       drawElement(s.random, 2, 8, 0),
-			MaxScanPostings: drawElement(s.random, 7, 50, 0),
+func drawReplicaConfig(s *scheduler) blockstore.Config {
+	return blockstore.Config{
+		MemoryBytes:       drawElement[int64](s.random, 8<<10, 128<<10, 4<<20),
+		SegmentBytes:      drawElement(s.random, 16<<10, 32<<10, 64<<10),
+		MaxReplayBytes:    drawElement[uint64](s.random, 32<<10, 0, 0),
+		MaxUnsyncedBytes:  drawElement[uint64](s.random, 6<<10, 0, 0),
+		ScrubInterval:     drawElement(s.random, 0, time.Second),
+		MaxPreparedRows:   drawElement(s.random, 64, 0, 0),
+		MaxPendingCommits: drawElement(s.random, 4, 32, 0),
+		MaxFeedLag:        drawElement[uint64](s.random, 16, 0, 0),
+		MaxTransferBytes:  drawElement(s.random, 200, 2000, 0),
+		MaxShortRead:      drawElement(s.random, 1, 1, 12, 0),
+		PageSpanCount:     drawElement(s.random, 2, 16, 0),
+		Index: entryindex.Config{
+			MemoryBytes:      drawElement[int64](s.random, 6<<10, 24<<10, 0),
+			MergeFanIn:       drawElement(s.random, 2, 3, 0),
+			MaxRoutingTables: drawElement(s.random, 1, 2, 0),
+			BlockBytes:       drawElement(s.random, 60, 240, 0),
+			MaxScanPostings:  drawElement(s.random, 7, 50, 0),
 		},
 	}
 }

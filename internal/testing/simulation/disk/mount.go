@@ -28,8 +28,8 @@ type Mount struct {
 	FailingSuffix string
 	// HasFailedSync is set once that has happened.
 	HasFailedSync bool
-	// HasTransientError is set once an operation has returned Disk.TransientError.
-	HasTransientError bool
+	// HasTransientError is set once an operation has returned Disk.TransientError, and HasDeviceError if that was EIO.
+	HasTransientError, HasDeviceError bool
 
 	disk         *Disk
 	beforeChange func(isSync bool)
@@ -60,7 +60,7 @@ func (m *Mount) drawTransientError(operation, name string) error {
 	if d.TransientError == 0 || d.TransientError == syscall.EIO && operation != "read" || d.random.IntN(100) >= d.TransientErrorPercent {
 		return nil
 	}
-	m.HasTransientError = true
+	m.HasTransientError, m.HasDeviceError = true, m.HasDeviceError || d.TransientError == syscall.EIO
 	return &fs.PathError{Op: operation, Path: name, Err: d.TransientError}
 }
 

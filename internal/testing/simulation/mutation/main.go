@@ -50,7 +50,7 @@ func testMutants() error {
 	if err != nil {
 		return fmt.Errorf("-run: %w", err)
 	}
-	fmt.Println("| Guard removed | Test of the package | Simulation |\n|---|---|---|")
+	fmt.Println("| Guard removed | First failure |\n|---|---|")
 	var failures []error
 	for _, m := range mutations {
 		if !selected.MatchString(m.guard) {
@@ -73,13 +73,15 @@ func (m mutation) testMutant() error {
 	if err != nil {
 		return err
 	}
-	packageFailure, packageError := findFailure(overlayPath, "./internal/"+filepath.Dir(m.file))
-	simulationFailure, simulationError := findFailure(overlayPath, simulationPackage, "-max-failures=1", fmt.Sprintf("-seed-count=%d", *seedCount))
-	if err := errors.Join(packageError, simulationError); err != nil {
+	failure, err := findFailure(overlayPath, "./internal/"+filepath.Dir(m.file))
+	if err == nil && failure == notDetected {
+		failure, err = findFailure(overlayPath, simulationPackage, "-max-failures=1", fmt.Sprintf("-seed-count=%d", *seedCount))
+	}
+	if err != nil {
 		return err
 	}
-	fmt.Printf("| %s | %s | %s |\n", m.guard, packageFailure, simulationFailure)
-	if packageFailure == notDetected && simulationFailure == notDetected {
+	fmt.Printf("| %s | %s |\n", m.guard, failure)
+	if failure == notDetected {
 		return errors.New("no test fails without this guard")
 	}
 	return nil

@@ -39,5 +39,5 @@ var totalsMutations = []mutation{
 	{"totals: store reports the head", windowFile, "refusal.Position, refusal.Totals = w.Head(), ", "refusal.Totals = "},
 	{"totals: store reports all at one position", windowFile, "guard.Base.Add(w.matchItem(&guard.Item, guard.Checked).total)", "guard.Base"},
 	{"totals: shortcut tests minCount", windowFile, "base.Count < limit.MinCount || ", ""},
-	{"totals: count ends before its bound", "cluster/gateway/count.go", "c.call.Request.Before-1)", "max(c.call.Request.Before-1, c.call.Request.Before))"},
+	{"totals: count ends before its bound", "cluster/lane/count.go", "q.call.Request.Before-1)", "max(q.call.Request.Before-1, q.call.Request.Before))"},
 }
