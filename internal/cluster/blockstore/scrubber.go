@@ -112,7 +112,7 @@ func (s *scrubber) startListing() {
 		s.isListing, s.listingDueAt = false, s.env.Now()+max(s.getMaintenanceInterval(), time.Duration(len(s.log.ListSegments()))*segmentListingPause)
 		if listing.err != nil {
 			s.reportDiskError(listing.err)
-		} else if written == s.checkpoints.durable && s.checkpoints.next == nil && len(written.encoded) > 0 && !bytes.Equal(written.encoded, listing.checkpoint) {
+		} else if written == s.checkpoints.durable && s.checkpoints.next == nil && !s.checkpoints.isOutdated() && len(written.encoded) > 0 && !bytes.Equal(written.encoded, listing.checkpoint) {
 			s.env.Probe("blockstore.checkpoint_rewritten")
 			s.env.Logger().Error("the checkpoint is damaged, missing or old, and will be written again", "path", path)
 			s.isCheckpointRequested = true
