@@ -26,6 +26,10 @@ type applier struct {
 
 // applyPending applies each group's queued commits, up to the first whose block is missing.
 func (a *applier) applyPending() {
+	if len(a.groups) == 0 {
+		// No fence arrives without a group.
+		a.prepared.dropBlocks(func(*preparedBlock) bool { return true })
+	}
 	for len(a.groups) > 1 && a.mergeTwoGroups() {
 	}
 	for index := 0; index < len(a.groups); index++ {
