@@ -93,6 +93,7 @@ func (n *node) reportDiskError(err error) {
 // reportWriteFailure is reportDiskError for a file without which memory or the replay would grow.
 func (n *node) reportWriteFailure(err error) {
 	if n.reportDiskError(err); durablefs.IsOutOfSpace(err) {
+		n.env.Probe("blockstore.file_out_of_space")
 		n.disk.lacksFileSpaceUntil = n.env.Now() + 4*writeRetryDelay
 		n.releaseReserve()
 	}

@@ -99,11 +99,19 @@ func (q *epochQueue) storeBlock(epoch *waitingEpoch, isQueueFull bool) protocol.
 	case len(epoch.request.Block) == 0:
 		return protocol.PrepareStored
 	case q.writer.isDiskFull():
+		q.env.Probe("blockstore.block_refused_disk_full")
 		return protocol.PrepareDiskFull
 	case !slices.ContainsFunc(q.groups, func(g *group) bool { return g.isReplica && !g.hasGap() }):
 		// The acknowledgment would not count, and a peer will supply the block.
+		q.env.Probe("blockstore.block_refused_copying")
 		return protocol.PrepareNotReady
-	case q.writer.isBacklogged() || q.indexer.index.IsBacklogged() || q.prepared.rowCount >= q.config.MaxPreparedRows || !slices.ContainsFunc(q.groups, q.keepsUpWithFeed):
+	case q.writer.isBacklogged():
+		q.env.Probe("blockstore.block_refused_write_backlog")
+		return protocol.PrepareOverloaded
+	case !slices.ContainsFunc(q.groups, q.keepsUpWithFeed):
+		q.env.Probe("blockstore.block_refused_feed_lag")
+		return protocol.PrepareOverloaded
+	case q.indexer.index.IsBacklogged() || q.prepared.rowCount >= q.config.MaxPreparedRows:
 		q.env.Probe("blockstore.block_refused_overloaded")
 		return protocol.PrepareOverloaded
 	}
@@ -152,6 +160,7 @@ func (q *epochQueue) advanceLookups(epoch *waitingEpoch) {
 	case request.MinApplied <= q.getApplied(partitions) && (request.Through != 0 || len(request.Totals) == 0 || q.isAligned(partitions)):
 		q.executeLookups(epoch, partitions)
 	case q.env.Now() >= epoch.receivedAt+lookupTimeout:
+		q.env.Probe("blockstore.lookup_abandoned")
 		epoch.refuseLookups()
 	default:
 		q.awaitedPosition = max(q.awaitedPosition, request.MinApplied)

@@ -107,6 +107,7 @@ func (f *feedFollower) acceptFrame(c *feedCursor, from protocol.NodeID, frame *p
 	for index := range frame.Partitions {
 		// The leaders of the positions beyond the frame are not known yet.
 		if trimmed := min(frame.Partitions[index].Trimmed, frame.To); trimmed > c.listed {
+			f.env.Probe("blockstore.feed_trimmed")
 			c.pending, c.frames, c.pendingAfter, c.listed = nil, nil, trimmed, trimmed
 		}
 	}

@@ -157,6 +157,7 @@ func (c *transferClient) startPiece(f *rangeFetch, head uint64) {
 func (c *transferClient) sendRequest(set *setRequest) {
 	now, request, timeout := c.env.Now(), set.request, minFetchTimeout+2*c.roundTrip
 	if set.current != nil {
+		c.env.Probe("blockstore.span_timeout")
 		c.avoidedUntil[set.current.id] = now + avoidDuration
 		set.recordFailure()
 	}

@@ -148,6 +148,7 @@ func (s *Store) readCheckpoint() (*checkpoint, error) {
 		return stored, nil
 	}
 	if !errors.Is(err, os.ErrNotExist) {
+		s.env.Probe("blockstore.checkpoint_damaged")
 		s.env.Logger().Error("the checkpoint is damaged, so the whole log is replayed", "error", err)
 		s.isCheckpointRequested = true
 	}
@@ -209,6 +210,7 @@ func (s *Store) replayLog(stored *checkpoint) error {
 	s.isCheckpointRequested = s.isCheckpointRequested || s.log.FindSegment(stored.logEnd).End < s.log.GetEnd()
 	d.lineage.finishReplay()
 	for _, gap := range s.log.ListReplayGaps() {
+		s.env.Probe("blockstore.replay_gap")
 		s.env.Logger().Warn("a part of the log is torn or damaged", "address", gap.Start, "bytes", gap.End-gap.Start)
 		// Above logEnd, the replay has verified all references.
 		if gap.Start < stored.logEnd {

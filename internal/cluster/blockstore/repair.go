@@ -174,6 +174,7 @@ func (r *repairer) clearRepairedSuspects() {
 		}
 		r.missingBases = slices.DeleteFunc(r.missingBases, func(base uint64) bool { return base == s.Start })
 		if r.isCheckpointRequested = true; s.hadDamage {
+			r.env.Probe("blockstore.log_repaired")
 			r.env.Logger().Info("the log is intact again", "address", s.Start)
 			r.log.ForgetSegment(s.Start)
 			r.repaired = append(r.repaired, s.Start)

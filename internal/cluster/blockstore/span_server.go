@@ -49,6 +49,7 @@ func (s *spanServer) addRequest(from protocol.Address, request *protocol.SpanReq
 }
 
 func (s *spanServer) refuseTransfer(t *servedTransfer) {
+	s.env.Probe("blockstore.span_refused")
 	s.env.Send(t.from, &protocol.SpanReply{ID: t.request.ID, After: t.request.After, Covered: t.request.After})
 }
 

@@ -18,7 +18,7 @@ var (
 	// damageProbes may be reached only on a disk with flipped bits.
 	damageProbes = []string{"blockstore.index_damaged", "blockstore.segment_changed", "blockstore.segment_restored", "sequencer_log_damaged"}
 	// repairProbes may also follow a brief EIO, because those repairs discard nothing.
-	repairProbes = []string{"blockstore.checkpoint_rewritten", "blockstore.log_repair_started"}
+	repairProbes = []string{"blockstore.checkpoint_damaged", "blockstore.checkpoint_rewritten", "blockstore.log_repair_started"}
 )
 
 // failNextSync often selects the record log, which takes a minority of the syncs of a voter.

@@ -55,7 +55,7 @@ func TestScrubsFindDamageBelowThePageCache(t *testing.T) {
 		damaged.hasFlippedBits = true
 		store := fmt.Sprintf("%s/blocks-%016x-v1/", replicaDirectory, s.observer.latestMap.ClusterID)
 		for _, scrubbed := range []struct{ prefix, probe string }{
-			{sequencerDirectory, "sequencer_log_repaired"}, {store + "log", "blockstore.log_repair_started"}, {store + "index", "blockstore.index_damaged"},
+			{sequencerDirectory, "sequencer_log_repaired"}, {store + "log", "blockstore.log_repaired"}, {store + "index", "blockstore.index_damaged"},
 		} {
 			// Many bytes of the record log are garbage.
 			for flipCount := 0; flipCount < 30 && s.counters[scrubbed.probe] == 0; flipCount++ {
