@@ -46,12 +46,16 @@ func TestRestartOnFullDiskAcknowledgesNothingFromThePageCache(t *testing.T) {
 
 func TestScrubsFindDamageBelowThePageCache(t *testing.T) {
 	runScenario(t, repeatRoles(allRoles, 3), func(s scenario) {
+		// Only so small an index has files after these appends.
+		s.settings.replica.Index.MemoryBytes = 6 << 10
+		damaged := s.nodes[0]
+		s.killProcess(damaged)
+		s.startProcess(damaged)
+		s.waitUntilConverged()
 		for range 30 {
 			s.requireCommit(s.buildAppend("a"))
 		}
-		// The indexes of quiet partitions are flushed after a minute.
 		s.advanceTime(65 * time.Second)
-		damaged := s.nodes[0]
 		damaged.hasFlippedBits = true
 		store := fmt.Sprintf("%s/blocks-%016x-v1/", replicaDirectory, s.observer.latestMap.ClusterID)
 		for _, scrubbed := range []struct{ prefix, probe string }{
