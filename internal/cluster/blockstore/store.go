@@ -1,4 +1,4 @@
-// Package blockstore is the state machine of a storage node on the columnar write path. It logs
+// Package blockstore is the state machine of a storage node. It logs
 // blocks as it receives them, applies the commit feed to them, and answers lookups and reads.
 // docs/replica.md describes it.
 package blockstore

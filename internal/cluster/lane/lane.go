@@ -1,4 +1,4 @@
-// Package lane coordinates appends and reads on the columnar write path. It holds no durable state.
+// Package lane coordinates appends and reads. It holds no durable state.
 //
 // The unit of work is the epoch, not the append. An append is a row of a batch, which its caller's
 // goroutine has encoded and hashed (batch.go). The stages own their state, and pass rows on:

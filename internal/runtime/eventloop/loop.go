@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -272,20 +271,6 @@ func (l *Loop) runWorker(job backgroundJob) {
 		}
 		l.idleWorkerCount.Add(-1)
 	}
-}
-
-// RunInParallel implements machine.Environment.
-func (l *Loop) RunInParallel(count int, work func(index int)) {
-	var workers sync.WaitGroup
-	workerCount := min(count, runtime.GOMAXPROCS(0))
-	for first := range workerCount {
-		workers.Go(func() {
-			for index := first; index < count; index += workerCount {
-				work(index)
-			}
-		})
-	}
-	workers.Wait()
 }
 
 // Probe implements machine.Environment.

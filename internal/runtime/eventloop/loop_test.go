@@ -6,7 +6,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -132,15 +131,4 @@ func TestFailEndsStepsAndSends(t *testing.T) {
 	require.ErrorIs(t, err, ErrStopped)
 	loop.Stop()
 	require.Equal(t, &recordingMachine{}, recorder)
-}
-
-func TestRunInParallelCallsEachIndexOnce(t *testing.T) {
-	loop := New(Config{})
-	for count := range 100 {
-		callCounts := make([]int, count)
-		loop.RunInParallel(count, func(index int) { callCounts[index]++ })
-		for _, callCount := range callCounts {
-			assert.Equal(t, 1, callCount)
-		}
-	}
 }

@@ -54,9 +54,6 @@ type Environment interface {
 	// RunInBackground runs work, typically disk I/O, concurrently with the
 	// machine and with other work. It then runs done as a step of the machine.
 	RunInBackground(work, done func())
-	// RunInParallel calls work for each index in [0, count), possibly on
-	// several cores, and returns when all calls have returned.
-	RunInParallel(count int, work func(index int))
 	// Probe counts one execution of the rare branch called name.
 	Probe(name string)
 	// Fail stops the node. The machine receives no further calls, and

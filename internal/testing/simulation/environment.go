@@ -78,13 +78,6 @@ func (e *environment) ScheduleFlush(at time.Duration) {
 	}
 }
 
-// RunInParallel makes the calls in random order.
-func (e *environment) RunInParallel(count int, work func(index int)) {
-	for _, index := range e.cluster.random.Perm(count) {
-		work(index)
-	}
-}
-
 func (e *environment) Probe(name string) {
 	if !e.hasEnded {
 		e.cluster.counters[name]++

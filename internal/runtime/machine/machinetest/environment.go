@@ -97,13 +97,6 @@ func (e *Environment) RunInBackground(work, done func()) {
 	e.Tasks = append(e.Tasks, Task{Work: work, Done: done})
 }
 
-// RunInParallel implements machine.Environment.
-func (e *Environment) RunInParallel(count int, work func(index int)) {
-	for index := range count {
-		work(index)
-	}
-}
-
 // Probe implements machine.Environment.
 func (e *Environment) Probe(name string) { e.Probes[name]++ }
 
