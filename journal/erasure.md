@@ -35,6 +35,7 @@ None of the rejected ones was built.
 - The index may point into a block that a repair has superseded. The mask therefore lasts until the purge, not until the rewrite.
 - A repair must come from a peer that has applied the tombstone. One that began earlier repeats the erasure of its range.
 - An imported tombstone would erase another event if the import shifted positions.
+- An older file of one segment passes every checksum, and served erased data for good. The checkpoint now lists each file's generation.
 - A decider whose state a tombstone had discarded kept its watches, which then delivered events twice.
 - A purge leaves removed copies of committed rows. A span reply with both blocks took the removed one, and silently omitted the append. The simulator found it.
 
@@ -56,7 +57,7 @@ One erasure of 1,000,000 events took 8.4 s, its report 0.6 s, and the rewrites a
 
 ## Limits
 
-- A node does not notice that one segment file has been replaced by an older version of itself. A replay of the whole log applies all tombstones again.
+- No index lists all tombstones, so the start after an older segment file has returned reads the whole log.
 - A node behind its start serves copies if no peer can supply it either. The receiver applies the tombstones later.
 - The first purge after a long load reads that part of the log once, so its cost follows the appends since the previous purge.
 - A node that fetches a missing block of the last seconds may get it from a peer that is behind. It then applies the tombstone itself. Refusing that fetch could deadlock three restarting replicas.

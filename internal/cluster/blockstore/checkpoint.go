@@ -48,6 +48,9 @@ func (k *checkpoint) Code(c *protocol.Codec) {
 		c.Varint(&size.FileBytes)
 		c.Varint(&size.NonzeroEnd)
 		c.Varint(&size.LossCount)
+		if k.erasures.lastTombstone > 0 {
+			c.Uvarint(&size.Generation)
+		}
 	})
 	protocol.CodeSlice(c, &k.suspects, func(addresses *recordlog.AddressRange, c *protocol.Codec) {
 		c.Uvarint(&addresses.Start)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/storage/format"
+	"github.com/wildgate/tagstore/internal/storage/recordlog"
 )
 
 // erasureState is what the node knows of tombstones. It follows from the log, and a checkpoint has a copy.
@@ -58,17 +59,34 @@ func (s *erasureState) addTombstones(block *format.Columns, rows []committedRow)
 	s.waiting = s.waiting.addTargets(targets)
 }
 
-// replayTombstones takes the replayed blocks with tombstones, and adds the rows that the directory lists.
-// It skips what is damaged, whose repair adds them.
-func (d *directory) replayTombstones(blocks []logExtent) error {
+// findRevertedSegment returns the first segment whose file may precede an erasure: k lists a later generation of it, or none.
+func (k *checkpoint) findRevertedSegment(log *recordlog.Log) (base uint64, found bool) {
+	if k.erasures.lastTombstone == 0 {
+		return 0, false
+	}
+	for _, present := range log.ListSegmentSizes() {
+		index, isListed := slices.BinarySearchFunc(k.segments, present.Base, compareSegmentBase)
+		if present.Base < k.logEnd && (!isListed || present.Generation < k.segments[index].Generation) {
+			return present.Base, true
+		}
+	}
+	return 0, false
+}
+
+func compareSegmentBase(size recordlog.SegmentSize, base uint64) int {
+	return cmp.Compare(size.Base, base)
+}
+
+// replayTombstones adds those that the directory lists in the blocks at addresses. It skips what is damaged, whose repair adds them.
+func (d *directory) replayTombstones(addresses []recordlog.AddressRange) error {
 	reader := rangeReader{log: &d.log.Reader}
 	var partitions protocol.PartitionSet
 	for _, h := range d.chains {
 		partitions = uniteSets(partitions, h.open.partitions)
 	}
 	sections := d.listSections(partitions, 0, maxPosition)
-	for _, block := range blocks {
-		list := listReferences(reader.log, sections, block.getAddresses())
+	for _, searched := range addresses {
+		list := listReferences(reader.log, sections, searched)
 		err := list.findError()
 		for _, next := range list.runs {
 			var rows []committedRow

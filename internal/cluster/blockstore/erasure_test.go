@@ -144,6 +144,20 @@ func TestOldFilesDoNotBringErasedBytesBack(t *testing.T) {
 				c.replaceFile(c.a, path, old[path])
 			}
 		},
+		"old segment": func(c *erasureCluster, old map[string][]byte) { c.restoreFirstSegment(old) },
+		"old segment that was missing": func(c *erasureCluster, old map[string][]byte) {
+			c.replaceFile(c.a, c.listSegments(c.a)[0], nil)
+			c.isolatePeers(true)
+			c.restartAfterPowerLoss(0)
+			c.a.store.isCheckpointRequested = true
+			c.runUntil("no checkpoint lacks the segment", func() bool { return len(c.a.store.checkpoints.durable.missingBases) > 0 })
+			c.writeFirstSegment(old)
+			c.runRounds(500)
+			require.Zero(c.t, c.probes["blockstore.segment_returned"])
+			c.restartAfterPowerLoss(0)
+			c.requireComplete()
+			c.isolatePeers(false)
+		},
 		"old segment, no checkpoint": func(c *erasureCluster, old map[string][]byte) {
 			c.restoreFirstSegment(old)
 			c.replaceFile(c.a, c.a.store.getPath(checkpointName), nil)
@@ -160,6 +174,9 @@ func TestOldFilesDoNotBringErasedBytesBack(t *testing.T) {
 			restoreFiles(c, old)
 			c.restartAfterPowerLoss(0)
 			c.requireErased()
+			revertedCount := c.probes["blockstore.segment_reverted"]
+			c.restartAfterPowerLoss(0)
+			require.Equal(t, revertedCount, c.probes["blockstore.segment_reverted"])
 		})
 	}
 }
@@ -171,14 +188,14 @@ func (c *erasureCluster) removeFiles(name string) {
 }
 
 func (c *erasureCluster) restoreFirstSegment(old map[string][]byte) {
-	current := c.listSegments(c.a)[0]
-	c.replaceFile(c.a, current, nil)
-	for _, path := range slices.Sorted(maps.Keys(old)) {
-		if filepath.Dir(path) == filepath.Dir(current) {
-			c.replaceFile(c.a, path, old[path])
-			return
-		}
-	}
+	c.replaceFile(c.a, c.listSegments(c.a)[0], nil)
+	c.writeFirstSegment(old)
+}
+
+func (c *erasureCluster) writeFirstSegment(old map[string][]byte) {
+	paths := slices.Sorted(maps.Keys(old))
+	path := paths[slices.IndexFunc(paths, func(path string) bool { return filepath.Dir(path) == c.a.store.getPath("log") })]
+	c.replaceFile(c.a, path, old[path])
 }
 
 func TestMergeSkipsARemovedCopyOfACommittedRow(t *testing.T) {

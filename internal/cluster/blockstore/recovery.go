@@ -64,7 +64,7 @@ func (s *Store) openLog(stored *checkpoint) (err error) {
 	// The auditor and the searcher try an unreadable block again, so the start does not wait for it.
 	confirmFailure := func(read func() error) (bool, error) { return s.confirmDeviceFailure(0, read) }
 	isForeign := func(base uint64) bool {
-		_, isListed := slices.BinarySearchFunc(stored.segments, base, func(size recordlog.SegmentSize, base uint64) int { return cmp.Compare(size.Base, base) })
+		_, isListed := slices.BinarySearchFunc(stored.segments, base, compareSegmentBase)
 		return !isListed && base < min(stored.logEnd, stored.searchFrom) && !slices.Contains(stored.missingBases, base)
 	}
 	s.log, err = recordlog.Open(recordlog.Config{
@@ -164,7 +164,7 @@ func (s *Store) replayLog(stored *checkpoint) error {
 	s.sizeCounter.restoreSizes(stored.sizes, len(d.partitions))
 	// unreached lists the spans that follow a gap. The repair of that gap may have been logged later.
 	var unreached []foundSpan
-	var tombstoneBlocks []logExtent
+	var tombstoneAddresses []recordlog.AddressRange
 	var readError error
 	reader := rangeReader{log: &s.log.Reader}
 	err := s.log.ReplayWithCompacted(stored.replayFrom, func(entry recordlog.Entry) {
@@ -174,7 +174,7 @@ func (s *Store) replayLog(stored *checkpoint) error {
 		case entry.Kind == kindBlock:
 			if block, err := s.prepared.decodeBlock(entry.Payload); err == nil {
 				if block.extent, block.isCopy = extent, false; hasTombstones(&block.Columns) {
-					tombstoneBlocks = append(tombstoneBlocks, extent)
+					tombstoneAddresses = append(tombstoneAddresses, extent.getAddresses())
 				}
 				if s.prepared.insertBlock(block); entry.Address >= stored.logEnd {
 					s.sizeCounter.addBlock(entry.Payload, &block.Columns, s.view.Map.Hasher)
@@ -217,7 +217,12 @@ func (s *Store) replayLog(stored *checkpoint) error {
 			s.repairer.addSuspect(recordlog.AddressRange(gap))
 		}
 	}
-	return cmp.Or(err, readError, d.replayTombstones(tombstoneBlocks))
+	if base, isReverted := stored.findRevertedSegment(s.log); isReverted {
+		s.env.Probe("blockstore.segment_reverted")
+		s.env.Logger().Warn("a segment may be older than an erasure, so all erasures are repeated", "address", base)
+		tombstoneAddresses, s.reclaimer.purgedEnd = s.log.ListSegments(), min(s.reclaimer.purgedEnd, base)
+	}
+	return cmp.Or(err, readError, d.replayTombstones(tombstoneAddresses))
 }
 
 // decodeSpanEntry returns nil for any other entry.

@@ -273,5 +273,9 @@ func (n *node) describeRemedy(partitions protocol.PartitionSet, withPeers string
 	if slices.ContainsFunc(listPartitions(partitions), func(id protocol.PartitionID) bool { return len(listHosts(&n.view.Map.Partitions[id])) > 1 }) {
 		return withPeers
 	}
-	return fmt.Sprintf("no other replica exists, so put an intact copy of the damaged or missing file into %s, or restore a backup into a new cluster", n.getPath("log"))
+	action := "put an intact copy of the damaged or missing file into " + n.getPath("log")
+	if n.erasures.lastTombstone > 0 {
+		action += " and restart the node"
+	}
+	return "no other replica exists, so " + action + ", or restore a backup into a new cluster"
 }

@@ -134,6 +134,10 @@ func (s *scrubber) inspectSegments(listing *fileListing) {
 	if s.incomplete = listing.incomplete; s.log.RequestRestore(listing.incomplete) {
 		s.writer.isRequested = true
 	}
+	// A file that returns may have erased events, which only a start erases again.
+	if s.erasures.lastTombstone > 0 {
+		return
+	}
 	for _, base := range s.log.AdoptSegments(listing.names) {
 		s.env.Probe("blockstore.segment_returned")
 		s.repairer.missingBases = slices.DeleteFunc(s.repairer.missingBases, func(missing uint64) bool { return missing == base })

@@ -19,6 +19,8 @@ type SegmentSize struct {
 	NonzeroEnd int64
 	// LossCount is 0 unless the segment is suspect. It then rises with each loss.
 	LossCount int64
+	// Generation rises with each compaction or rewrite.
+	Generation uint64
 }
 
 // ListSegmentSizes returns the least size of each durable segment's file, in address order.
@@ -29,7 +31,7 @@ func (s *segmentSet) listSizes(durableEnd uint64) (sizes []SegmentSize) {
 	defer s.mutex.Unlock()
 	for _, listed := range s.list {
 		if listed.base < durableEnd {
-			sizes = append(sizes, SegmentSize{listed.base, listed.fileBytes, listed.patchBytes, listed.nonzeroEnd, listed.getUncheckedLossCount()})
+			sizes = append(sizes, SegmentSize{listed.base, listed.fileBytes, listed.patchBytes, listed.nonzeroEnd, listed.getUncheckedLossCount(), parseGeneration(listed.suffix)})
 		}
 	}
 	return sizes
@@ -86,7 +88,7 @@ func (r *Reader) ListIncompleteSegments(durableEnd uint64) (incomplete []Segment
 			listed.LossCount = r.segments.recordMeasurement(listed.Base, fileBytes, isComplete)
 		}
 		if err == nil && !isComplete {
-			incomplete = append(incomplete, SegmentSize{Base: listed.Base, FileBytes: fileBytes, LossCount: listed.LossCount})
+			incomplete = append(incomplete, SegmentSize{Base: listed.Base, FileBytes: fileBytes, LossCount: listed.LossCount, Generation: listed.Generation})
 		} else if listed.LossCount > 0 {
 			incomplete = append(incomplete, SegmentSize{Base: listed.Base, LossCount: listed.LossCount})
 		}
