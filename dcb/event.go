@@ -4,6 +4,9 @@ package dcb
 
 import "time"
 
+// CheckpointType is the event type of the checkpoints of projections. The namespace of a token separates their tags.
+const CheckpointType = "tagstore.ProjectionCheckpoint"
+
 // Event is an immutable fact. Type and Tags are compared byte for byte.
 type Event struct {
 	Type string

@@ -12,7 +12,7 @@ import (
 )
 
 // CheckpointType is the event type of checkpoints.
-const CheckpointType = "tagstore.ProjectionCheckpoint"
+const CheckpointType = dcb.CheckpointType
 
 const (
 	// A member's prefix is no longer than checkpointTagPrefix, up to dcb.MaxGroupMembers.

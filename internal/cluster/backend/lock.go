@@ -4,7 +4,7 @@ import "github.com/wildgate/tagstore/dcb"
 
 // Caller describes the token of a call. The zero value suits the server's own calls.
 type Caller struct {
-	// ID is equal for equal token names. Locks are fair between IDs, and keep their notes apart.
+	// ID is equal for equal token names and scopes. Locks are fair between IDs, and keep their notes apart.
 	ID uint64
 	// MayRead allows a conflict to reserve its item for the caller's next read and retry.
 	MayRead bool

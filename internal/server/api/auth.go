@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -65,7 +66,12 @@ type Token struct {
 	Name   string
 	Secret string
 	Rights Right
+	// Scope is nil for a token that Rights alone restrict.
+	Scope *Scope
 }
+
+// Equal compares the scopes by value.
+func (t *Token) Equal(other *Token) bool { return reflect.DeepEqual(t, other) }
 
 func (t *Token) requireRight(required Right) error {
 	missing := required &^ t.Rights
@@ -94,10 +100,20 @@ func getCaller(ctx context.Context) *Token {
 // GetCallerName returns the name of the token of a request.
 func GetCallerName(ctx context.Context) string { return getCaller(ctx).Name }
 
-// getVisibleStatus omits the tag names for a caller that may not read events, and the deciders' errors for one that may not read keys.
+// GetCallerIdentity is equal for requests whose tokens have the same name and scope. Only those may share what they derive from events.
+func GetCallerIdentity(ctx context.Context) string { return getCaller(ctx).formatIdentity() }
+
+func (t *Token) formatIdentity() string {
+	if t.Scope == nil {
+		return t.Name
+	}
+	return fmt.Sprintf("%s\x00%#v", t.Name, *t.Scope)
+}
+
+// getVisibleStatus omits the tag names for a caller that may not read all events, and the deciders' errors for one that may not read keys.
 func (s *Server) getVisibleStatus(ctx context.Context) dcb.Status {
 	status := s.config.GetStatus()
-	if getCaller(ctx).requireRight(RightRead) != nil {
+	if caller := getCaller(ctx); caller.requireRight(RightRead) != nil || caller.Scope != nil && !caller.Scope.Read.IncludesAll {
 		status.HotTags = []dcb.HotTag{}
 	}
 	if getCaller(ctx).requireRight(RightBackup) != nil {
@@ -140,14 +156,15 @@ func (r registrar) GetServiceInfo() map[string]grpc.ServiceInfo {
 // authorizeMethod runs when the headers of a gRPC call arrive, so a message
 // from an unauthorized caller is never buffered or decoded.
 func (s *Server) authorizeMethod(ctx context.Context, info *tap.Info) (context.Context, error) {
-	required, ok := s.grpcRights["/"+strings.TrimPrefix(info.FullMethodName, "/")]
+	method := "/" + strings.TrimPrefix(info.FullMethodName, "/")
+	required, ok := s.grpcRights[method]
 	if !ok {
-		service, _, _ := strings.Cut(strings.TrimPrefix(info.FullMethodName, "/"), "/")
+		service, _, _ := strings.Cut(method[1:], "/")
 		if required, ok = s.grpcRights[service]; !ok {
 			required = RightAdmin
 		}
 	}
-	ctx, err := s.authenticator.authorizeCaller(ctx, strings.Join(info.Header.Get("authorization"), ","), required)
+	ctx, err := s.authorizeCaller(ctx, method, strings.Join(info.Header.Get("authorization"), ","), required)
 	if err != nil {
 		return ctx, tagstorev1.ToGRPCError(err)
 	}

@@ -23,6 +23,7 @@ func startServerWithTokens(t *testing.T) *apitest.Server {
 		require.NoError(t, err)
 		tokens = append(tokens, api.Token{Name: name + "-holder", Secret: name, Rights: rights})
 	}
+	tokens = append(tokens, api.Token{Name: "scoped", Secret: "scoped", Rights: api.RightRead, Scope: &api.Scope{Read: api.Filter{Types: []string{"T"}}}})
 	return apitest.StartServer(t, new(apitest.Store).NewLane(), api.Config{Tokens: tokens, GetStatus: func() dcb.Status {
 		return dcb.Status{Ready: true, HotTags: []dcb.HotTag{{Tag: "email:ada"}}, Deciders: []dcb.DeciderStatus{{LastError: "key k"}}}
 	}})
@@ -52,7 +53,7 @@ func TestHTTPRoutesRequireRights(t *testing.T) {
 
 func TestMonitorRightRevealsNoEventsOrTags(t *testing.T) {
 	server := startServerWithTokens(t)
-	for secret, canRead := range map[string]bool{"monitor": false, "read": true} {
+	for secret, canRead := range map[string]bool{"monitor": false, "scoped": false, "read": true} {
 		_, body := openRequest(t, server.URL+"/v1/status", "", "Authorization", "Bearer "+secret)
 		document, err := io.ReadAll(body)
 		require.NoError(t, err)
@@ -102,4 +103,13 @@ func TestGRPCCallsRequireRights(t *testing.T) {
 	require.NoError(t, err)
 	err = connection.Invoke(t.Context(), "/other.Service/Method", &tagstorev1.HeadRequest{}, &tagstorev1.HeadResponse{})
 	require.ErrorContains(t, err, "does not have the admin right")
+}
+
+func TestRouteWithoutARuleRefusesScopedTokens(t *testing.T) {
+	server := startServerWithTokens(t)
+	server.Handle("GET /undeclared", api.RightRead, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	for secret, expected := range map[string]int{"read": http.StatusOK, "scoped": http.StatusForbidden} {
+		status, _ := openRequest(t, server.URL+"/undeclared", "", "Authorization", "Bearer "+secret)
+		require.Equal(t, expected, status, secret)
+	}
 }

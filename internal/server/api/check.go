@@ -29,7 +29,7 @@ func (s *Server) runCheck(ctx context.Context, request *dcb.CheckRequest) (resul
 	if ctx, err = s.admitUnaryPositions(ctx, getCheckRight(request), request); err != nil {
 		return result, err
 	}
-	lane, cost := s.selectAppendLane(1), estimateCheckCost(request)
+	lane, cost := s.restrictLane(ctx, s.selectAppendLane(1)), estimateCheckCost(request)
 	defer s.unaryAppendsInFlight.Add(-1)
 	return runCall(ctx, s.pools.selectAppendPool(cost), cost, lane.SubmitChecks, request, dcb.CodeUnavailable)
 }

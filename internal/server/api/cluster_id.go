@@ -105,6 +105,10 @@ func (s *Server) admitPositions(caller *Token, tokenClusterID string, right Righ
 	if err := s.admitRequest(caller, right, request); err != nil {
 		return 0, err
 	}
+	return s.checkPositions(tokenClusterID, request)
+}
+
+func (s *Server) checkPositions(tokenClusterID string, request interface{ Validate() error }) (barePosition uint64, err error) {
 	var buffer [5]cursor.Bound
 	bounds := cursor.AppendBounds(buffer[:0], request)
 	if appended, isAppend := request.(*dcb.AppendRequest); isAppend {

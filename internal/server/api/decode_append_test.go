@@ -103,10 +103,15 @@ func BenchmarkAdmitBatchedCall(b *testing.B) {
 	})}).MarshalVT()
 	require.NoError(b, err)
 	server := New(Config{Lanes: make([]backend.Backend, 1), GetClusterID: func() string { return "cluster" }})
-	p := &pipeline{server: server, caller: &Token{Rights: RightAppend}, namedClusterID: "cluster"}
-	for b.Loop() {
-		if _, _, isAdmitted := p.admitBatchedCall(encoded); !isAdmitted {
-			b.Fatal("the call is not admitted")
-		}
+	filter := Filter{Types: []string{"ShowCreated", "TicketsPurchased", "TicketsRefunded"}, TagPrefixes: []string{"customer:", "show:"}}
+	for name, scope := range map[string]*Scope{"unscoped": nil, "scoped": {Read: filter, Append: filter}, "namespace": {Read: filter, Append: filter, Namespace: "sales"}} {
+		b.Run(name, func(b *testing.B) {
+			p := &pipeline{server: server, caller: &Token{Rights: RightRead | RightAppend, Scope: scope}, namedClusterID: "cluster"}
+			for b.Loop() {
+				if _, _, isAdmitted := p.admitBatchedCall(encoded); !isAdmitted {
+					b.Fatal("the call is not admitted")
+				}
+			}
+		})
 	}
 }

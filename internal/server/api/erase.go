@@ -23,6 +23,9 @@ func (s *Server) eraseEvents(ctx context.Context, request *dcb.EraseRequest) (re
 	if err := s.admitRequest(getCaller(ctx), RightAdmin, request); err != nil {
 		return result, err
 	}
+	if request.Confirm {
+		defer func() { s.LogAdminAction(ctx, "erase", request.Query.Items, err) }()
+	}
 	// Each further pass covers the events that have committed during the previous one.
 	for range maxErasePassCount {
 		earlierCount := result.EventCount

@@ -8,7 +8,6 @@ import (
 	"io"
 	"math"
 	"net/http"
-	"slices"
 	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -88,13 +87,13 @@ func (w routingErrorWriter) WriteHeader(status int) {
 
 func (routingErrorWriter) Write(text []byte) (int, error) { return len(text), nil }
 
-// Handle adds a route, in the syntax of http.ServeMux, that requires right.
+// Handle adds a route, in the syntax of http.ServeMux, that requires right. It refuses scoped tokens unless scopeRules lists pattern.
 func (s *Server) Handle(pattern string, right Right, handler http.Handler) {
 	s.routes = append(s.routes, pattern)
 	s.mux.Handle(pattern, FallibleHandler(func(writer http.ResponseWriter, request *http.Request) (err error) {
 		ctx := s.metrics.trackRequest(request.Context(), pattern)
 		defer countRefusal(ctx, &err)
-		ctx, err = s.authenticator.authorizeCaller(ctx, request.Header.Get("Authorization"), right)
+		ctx, err = s.authorizeCaller(ctx, pattern, request.Header.Get("Authorization"), right)
 		if err == nil && right != RightNone {
 			ctx, err = s.exchangeClusterID(ctx, writer, request)
 		}
@@ -108,9 +107,6 @@ func (s *Server) Handle(pattern string, right Right, handler http.Handler) {
 		return nil
 	}))
 }
-
-// ListRoutes returns the patterns of all calls of Handle.
-func (s *Server) ListRoutes() []string { return slices.Clone(s.routes) }
 
 // FallibleHandler is a handler that either writes a response or returns an error.
 type FallibleHandler func(http.ResponseWriter, *http.Request) error

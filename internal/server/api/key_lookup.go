@@ -22,7 +22,7 @@ func (s *Server) lookupKey(ctx context.Context, request *dcb.KeyRequest) (status
 	if err := s.admitRequest(getCaller(ctx), getKeyLookupRight(request), request); err != nil {
 		return status, err
 	}
-	return runCall(ctx, s.pools.reads, receiptCost, s.selectLane(&s.unaryCallCount).SubmitKeyLookups, request, dcb.CodeUnavailable)
+	return runCall(ctx, s.pools.reads, receiptCost, s.restrictLane(ctx, s.selectLane(&s.unaryCallCount)).SubmitKeyLookups, request, dcb.CodeUnavailable)
 }
 
 func (s *Server) lookupKeyAsJSON(ctx context.Context, request *dcb.KeyRequest) (jsonapi.KeyStatus, error) {

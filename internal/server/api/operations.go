@@ -21,13 +21,27 @@ const (
 	unaryAppendsPerLane = 512
 )
 
-// admitRequest returns the reason, if any, why request may not reach a lane.
+// admitRequest is prepareRequest, and logs a denial.
 func (s *Server) admitRequest(caller *Token, right Right, request interface{ Validate() error }) error {
+	err := s.prepareRequest(caller, right, request)
+	if err != nil {
+		s.audit.logDenial(caller, err)
+	}
+	return err
+}
+
+// prepareRequest returns the reason, if any, why request may not reach a lane. It moves request into the caller's namespace.
+func (s *Server) prepareRequest(caller *Token, right Right, request interface{ Validate() error }) error {
 	if err := caller.requireRight(right); err != nil {
 		return err
 	}
 	if err := request.Validate(); err != nil {
 		return err
+	}
+	if caller.Scope != nil {
+		if err := caller.applyScope(request); err != nil {
+			return err
+		}
 	}
 	if len(s.config.Lanes) == 0 {
 		return dcb.Errorf(dcb.CodeUnavailable, "this node does not have the gateway role")
@@ -91,7 +105,7 @@ func (s *Server) appendEvents(ctx context.Context, request *dcb.AppendRequest, o
 	if request.Condition != nil && request.Condition.Chain != nil {
 		return result, dcb.Errorf(dcb.CodeInvalidArgument, "condition.chain is valid only on the Pipeline stream")
 	}
-	lane := s.selectAppendLane(1)
+	lane := s.restrictLane(ctx, s.selectAppendLane(1))
 	defer s.unaryAppendsInFlight.Add(-1)
 	cost := estimateAppendCost(request)
 	result, err = runCall(ctx, s.pools.selectAppendPool(cost), cost, lane.SubmitAppends, request, dcb.CodeOutcomeUnknown)

@@ -124,8 +124,8 @@ func (p *pipeline) closeAccounts() {
 }
 
 func (p *pipeline) bindLane(lane backend.Backend) {
-	p.lane, p.submitReads = lane, p.account.BindLane(lane)
-	p.collector.batcher, _ = lane.(backend.Batcher)
+	p.lane, p.submitReads = p.server.restrictLane(p.ctx, lane), p.account.BindLane(lane)
+	p.collector.batcher, _ = p.lane.(backend.Batcher)
 }
 
 func (s *Server) servePipeline(stream tagstorev1.EventStore_PipelineServer) error {

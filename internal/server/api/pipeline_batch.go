@@ -89,11 +89,11 @@ func (p *pipeline) admitBatchedCall(encoded []byte) (request *dcb.AppendRequest,
 			return nil, call, false
 		}
 		cost = estimateAppendCost(request)
-		call.BarePosition, err = p.server.admitPositions(p.caller, p.namedClusterID, RightAppend, request)
+		call.BarePosition, err = p.prepareBatchedRequest(RightAppend, request)
 	case parts.isCheck && c.memory.decodeCheck(parts.content, &c.check):
+		call.BarePosition, err = p.prepareBatchedRequest(getCheckRight(&c.check), &c.check)
 		c.memory.request = *c.check.ToAppend()
 		request, cost = &c.memory.request, estimateCheckCost(&c.check)
-		call.BarePosition, err = p.server.admitPositions(p.caller, p.namedClusterID, getCheckRight(&c.check), &c.check)
 	default:
 		return nil, call, false
 	}
@@ -102,6 +102,14 @@ func (p *pipeline) admitBatchedCall(encoded []byte) (request *dcb.AppendRequest,
 	}
 	call.Label = backend.CallLabel{ID: parts.id, Cost: int32(max(cost, 2*len(encoded))), IsCheck: parts.isCheck}
 	return request, call, err == nil && cost < minLargeAppendCost && (parts.deadlineMilliseconds == 0 || call.Timeout > 0)
+}
+
+// prepareBatchedRequest is admitPositions without the log, since a refused call is admitted again as a pipelineCall.
+func (p *pipeline) prepareBatchedRequest(right Right, request interface{ Validate() error }) (barePosition uint64, err error) {
+	if err := p.server.prepareRequest(p.caller, right, request); err != nil {
+		return 0, err
+	}
+	return p.server.checkPositions(p.namedClusterID, request)
 }
 
 // submitBatch waits for credit. If the stream is ending, it drops the batch, and no later call is admitted either.

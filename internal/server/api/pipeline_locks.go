@@ -17,7 +17,7 @@ const (
 
 func (t *Token) describeCaller() backend.Caller {
 	hash := fnv.New64a()
-	hash.Write([]byte(t.Name))
+	hash.Write([]byte(t.formatIdentity()))
 	return backend.Caller{ID: hash.Sum64(), MayRead: t.Rights&RightRead != 0}
 }
 

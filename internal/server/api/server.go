@@ -5,11 +5,13 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"log/slog"
 	"net/http"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
@@ -58,6 +60,8 @@ type Config struct {
 	Archive backend.Archive
 	// Tokens are the accepted credentials. Without any, every caller has all rights.
 	Tokens []Token
+	// Logger, if set, receives denials and admin actions.
+	Logger *slog.Logger
 	// TLS secures the gRPC server, and is the TLSConfig of NewHTTPServer.
 	TLS *tls.Config
 	// Registry, if set, receives the request metrics and is served at /metrics.
@@ -77,6 +81,8 @@ type Server struct {
 	clusterID     atomic.Pointer[string]
 	config        Config
 	authenticator *authenticator
+	audit         *auditLog
+	keyScreenings *semaphore.Weighted
 	metrics       *metrics
 	hub           *subscription.Hub
 	readBudget    *readbudget.Budget
@@ -123,6 +129,8 @@ func New(config Config) *Server {
 	s := &Server{
 		config:        config,
 		authenticator: newAuthenticator(config.Tokens),
+		audit:         &auditLog{logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), rates: map[auditKey]*auditRate{}},
+		keyScreenings: semaphore.NewWeighted(maxKeyScreeningCount),
 		metrics:       newMetrics(config.Registry),
 		hub:           subscription.NewHub(config.Lanes),
 		readBudget:    readbudget.New(config.MemoryBytes),

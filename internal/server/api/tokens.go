@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"crypto/sha256"
+	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -10,7 +11,7 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 )
 
-// grant is a token for as long as its secret, name and rights stay the same.
+// grant is a token for as long as its secret, name, rights and scope stay the same.
 type grant struct {
 	Token
 	lifetime context.Context
@@ -33,15 +34,16 @@ type authenticator struct {
 func newAuthenticator(tokens []Token) *authenticator {
 	a := &authenticator{isEnabled: len(tokens) > 0}
 	a.grants.Store(&map[[sha256.Size]byte]*grant{})
-	a.replaceTokens(tokens)
+	_ = a.replaceTokens(tokens) // It fails only for a change of a former token.
 	return a
 }
 
 // ReplaceTokens closes the connections that have used a token which tokens omits
 // or changes. It has no effect on a server that was created without tokens.
-func (s *Server) ReplaceTokens(tokens []Token) { s.authenticator.replaceTokens(tokens) }
+// After an error it keeps the former tokens.
+func (s *Server) ReplaceTokens(tokens []Token) error { return s.authenticator.replaceTokens(tokens) }
 
-func (a *authenticator) replaceTokens(tokens []Token) {
+func (a *authenticator) replaceTokens(tokens []Token) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	former, next := *a.grants.Load(), map[[sha256.Size]byte]*grant{}
@@ -49,7 +51,11 @@ func (a *authenticator) replaceTokens(tokens []Token) {
 		token.Rights = expandRights(token.Rights)
 		digest := sha256.Sum256([]byte(token.Secret))
 		granted := former[digest]
-		if granted == nil || granted.Token != token {
+		if granted != nil && granted.getNamespace() != token.getNamespace() {
+			return fmt.Errorf("token %q changes its namespace from %q to %q, so its clients' resends could commit twice; give it a new secret too",
+				token.Name, granted.getNamespace(), token.getNamespace())
+		}
+		if granted == nil || !granted.Equal(&token) {
 			granted = &grant{Token: token}
 			granted.lifetime, granted.revoke = context.WithCancel(context.Background())
 		}
@@ -61,6 +67,7 @@ func (a *authenticator) replaceTokens(tokens []Token) {
 			granted.revoke()
 		}
 	}
+	return nil
 }
 
 // findGrant checks an Authorization header.
@@ -78,17 +85,32 @@ func (a *authenticator) findGrant(header string) (*grant, error) {
 	return nil, dcb.Errorf(dcb.CodeUnauthenticated, "the bearer token is not valid")
 }
 
-// authorizeCaller checks an Authorization header and adds its token to ctx.
-func (a *authenticator) authorizeCaller(ctx context.Context, header string, required Right) (context.Context, error) {
+// authorizeCaller checks an Authorization header for endpoint, a key of scopeRules, and adds its token to ctx.
+func (s *Server) authorizeCaller(ctx context.Context, endpoint, header string, required Right) (context.Context, error) {
 	if required == RightNone {
 		return ctx, nil
 	}
-	caller, err := a.findGrant(header)
+	caller, err := s.authenticator.findGrant(header)
 	if err != nil {
+		s.audit.logDenial(&Token{}, err, "endpoint", shortenEndpoint(endpoint))
 		return ctx, err
 	}
 	if err := getConnection(ctx).Authenticate(caller.lifetime); err != nil {
 		return ctx, &dcb.Error{Code: dcb.CodeOverloaded, RetryAfter: connectionRetryDelay, Message: err.Error()}
 	}
-	return context.WithValue(ctx, callerKey{}, &caller.Token), caller.requireRight(required)
+	if err = caller.requireRight(required); err == nil && caller.Scope != nil && scopeRules[endpoint] == ruleRefused {
+		err = caller.newRefusedFeatureError(shortenEndpoint(endpoint))
+	}
+	switch {
+	case err != nil:
+		s.audit.logDenial(&caller.Token, err, "endpoint", shortenEndpoint(endpoint))
+	case required == RightAdmin && s.authenticator.isEnabled:
+		s.audit.logRecord(auditAdminCall, &caller.Token, "endpoint", shortenEndpoint(endpoint))
+	case required == RightBackup && s.authenticator.isEnabled:
+		s.audit.logRecord(auditBackupCall, &caller.Token, "endpoint", endpoint)
+	}
+	return context.WithValue(ctx, callerKey{}, &caller.Token), err
 }
+
+// shortenEndpoint bounds the name of a gRPC method, which the client chooses.
+func shortenEndpoint(endpoint string) string { return fmt.Sprintf("%.100s", endpoint) }

@@ -86,7 +86,9 @@ func handleAdminRequest[Request any](server *api.Server, path string, execute fu
 			api.WriteError(writer, dcb.Errorf(dcb.CodeInvalidArgument, "request body: %v", err))
 			return
 		}
-		switch err := execute(httpRequest.Context(), request); {
+		err := execute(httpRequest.Context(), request)
+		server.LogAdminAction(httpRequest.Context(), path, request, err)
+		switch {
 		case errors.Is(err, admin.ErrAlreadyInitialized):
 			http.Error(writer, err.Error(), http.StatusConflict)
 		case err != nil:

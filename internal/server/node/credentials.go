@@ -25,7 +25,7 @@ type credentials struct {
 	tls atomic.Pointer[tlsState]
 	// initialTokens are those of the start. Reloaded ones go to replaceTokens.
 	initialTokens []api.Token
-	replaceTokens func([]api.Token)
+	replaceTokens func([]api.Token) error
 	// problems is replaced after each reload.
 	problems atomic.Pointer[[]dcb.Problem]
 
@@ -152,8 +152,9 @@ func (n *Node) ReloadCredentials() {
 	}
 	var tokens []api.Token
 	if tokens, c.tokensError = n.readTokens(); len(tokens) > 0 {
-		c.replaceTokens(tokens)
-		n.config.Logger.Info("reloaded the tokens", "count", len(tokens))
+		if c.tokensError = c.replaceTokens(tokens); c.tokensError == nil {
+			n.config.Logger.Info("reloaded the tokens", "count", len(tokens))
+		}
 	}
 	c.warningTime = time.Time{}
 	n.updateCredentialProblems()

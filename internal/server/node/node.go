@@ -30,8 +30,8 @@ type Node struct {
 	transport   *transport.Transport
 	probes      *prometheus.CounterVec
 	deciders    *monitoring.Registry
-	// listRoutes lets a test compare the HTTP routes with docs/openapi.yaml.
-	listRoutes func() []string
+	// listEndpoints lets a test compare the HTTP routes with docs/openapi.yaml.
+	listEndpoints func() []string
 
 	// loops is indexed by actor, with nil for a role that the node lacks.
 	loops      []*eventloop.Loop

@@ -127,8 +127,8 @@ func TestOpenAPIDescribesEveryRouteOfARunningNode(t *testing.T) {
 			describedRoutes = append(describedRoutes, method+" "+path)
 		}
 	}
-	isConsoleRoute := regexp.MustCompile(`^GET /(\{\$\}|assets/|v1/console/)`).MatchString
-	require.ElementsMatch(t, slices.DeleteFunc(started.listRoutes(), isConsoleRoute), describedRoutes)
+	isConsoleOrGRPC := regexp.MustCompile(`^/|^GET /(\{\$\}|assets/|v1/console/)`).MatchString
+	require.ElementsMatch(t, slices.DeleteFunc(started.listEndpoints(), isConsoleOrGRPC), describedRoutes)
 	require.ElementsMatch(t, describedRoutes, slices.Collect(maps.Keys(maps.Collect(c.usedRoutes.Range))))
 }
 
@@ -159,6 +159,7 @@ func (c *openAPIChecker) checkStoreRoutes() {
 		{"read", `{"after": -1}`, 400},
 		{"count", `{"items": [` + item + `], "after": 0, "before": 3}`, 200},
 		{"erase", `{"confirm": true}`, 400},
+		{"erase", `{"query": {"items": [` + item + `]}, "confirm": true}`, 200},
 		{"read", `{}`, 200},
 	} {
 		c.openRequest(http.MethodPost, "/v1/"+call.path, call.body, call.status)

@@ -35,6 +35,7 @@ func (n *Node) startServers() error {
 		GetHistories:      n.getHistories,
 		IsReady:           n.IsReady,
 		Tokens:            n.credentials.initialTokens,
+		Logger:            n.config.Logger,
 		TLS:               n.newClientTLS(),
 		Registry:          n.newRegistry(),
 		GetRouting:        n.getRouting,
@@ -49,7 +50,7 @@ func (n *Node) startServers() error {
 		config.Archive = lane.NewArchive(n.lanes[0].machine, n.lanes[0].loop.Post)
 	}
 	server := api.New(config)
-	n.credentials.replaceTokens, n.listRoutes = server.ReplaceTokens, server.ListRoutes
+	n.credentials.replaceTokens, n.listEndpoints = server.ReplaceTokens, server.ListEndpoints
 	n.watchCertificates()
 	config.Registry.MustRegister(prometheus.CollectorFunc(func(sink chan<- prometheus.Metric) {
 		n.collectCertificateMetrics(sink)

@@ -40,7 +40,7 @@ func loadTokens(path string) ([]api.Token, error) {
 		if err != nil {
 			return nil, err
 		}
-		if other, exists := indexBySecret[token.Secret]; exists && tokens[other] != token {
+		if other, exists := indexBySecret[token.Secret]; exists && !tokens[other].Equal(&token) {
 			return nil, fmt.Errorf("line %d: token %q has the same secret as token %q at line %d; give each token its own secret",
 				entry.Line, token.Name, tokens[other].Name, root.Content[other].Line)
 		}
@@ -54,18 +54,22 @@ func parseToken(entry *yaml.Node) (token api.Token, err error) {
 	if err != nil {
 		return token, err
 	}
+	var scope scopeEntry
 	for _, field := range fields {
-		if err := setTokenField(&token, field); err != nil {
+		if err := setTokenField(&token, &scope, field); err != nil {
 			return token, fmt.Errorf("line %d: field %q: %w", field.Value.Line, field.Name, err)
 		}
 	}
 	if token.Name == "" || token.Rights == api.RightNone || len(token.Secret) < minSecretLength {
 		return token, fmt.Errorf("line %d: a token needs a name, rights, and a secret of at least %d characters", entry.Line, minSecretLength)
 	}
+	if token.Scope, err = scope.buildScope(token.Rights); err != nil {
+		return token, fmt.Errorf("line %d: token %q: %w", entry.Line, token.Name, err)
+	}
 	return token, nil
 }
 
-func setTokenField(token *api.Token, field yamlfile.Field) (err error) {
+func setTokenField(token *api.Token, scope *scopeEntry, field yamlfile.Field) (err error) {
 	switch field.Name {
 	case "name":
 		token.Name, err = yamlfile.GetText(field.Value)
@@ -76,8 +80,16 @@ func setTokenField(token *api.Token, field yamlfile.Field) (err error) {
 		if names, err = yamlfile.ListTexts(field.Value); err == nil {
 			token.Rights, err = api.ParseRights(strings.Join(names, ","))
 		}
+	case "read":
+		scope.read, err = parseFilter(field.Value)
+	case "append":
+		scope.append, err = parseFilter(field.Value)
+	case "namespace":
+		if scope.namespace, err = yamlfile.GetText(field.Value); err == nil {
+			err = api.ValidateNamespace(scope.namespace)
+		}
 	default:
-		err = errors.New("expected name, secret or rights")
+		err = errors.New("expected name, secret, rights, read, append or namespace; types and tag-prefixes belong under read or append")
 	}
 	return err
 }

@@ -139,7 +139,7 @@ func (h *Host) routeToSession(handle func(*session, http.ResponseWriter, *http.R
 		h.mutex.Lock()
 		s := h.sessions[id]
 		h.mutex.Unlock()
-		if s != nil && s.tokenName == api.GetCallerName(request.Context()) {
+		if s != nil && s.callerIdentity == api.GetCallerIdentity(request.Context()) {
 			return handle(s, writer, request)
 		}
 		if gatewayID, _, _ := strings.Cut(id, idSeparator); gatewayID != h.config.GatewayID && !isForwarded(request) {
@@ -153,11 +153,11 @@ func (h *Host) routeToSession(handle func(*session, http.ResponseWriter, *http.R
 
 // findWorker returns the newest session of this node for the decider and the token of request, or nil.
 func (h *Host) findWorker(request *http.Request) (newest *session) {
-	name, tokenName := request.PathValue("name"), api.GetCallerName(request.Context())
+	name, callerIdentity := request.PathValue("name"), api.GetCallerIdentity(request.Context())
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for _, s := range h.sessions {
-		if s != nil && s.registration.Decider == name && s.tokenName == tokenName && s.lifetime.Err() == nil && !s.isClosing.Load() &&
+		if s != nil && s.registration.Decider == name && s.callerIdentity == callerIdentity && s.lifetime.Err() == nil && !s.isClosing.Load() &&
 			(newest == nil || s.startTime.After(newest.startTime)) {
 			newest = s
 		}

@@ -41,7 +41,7 @@ type peers struct {
 	addresses sync.Map
 }
 
-type deciderKey struct{ tokenName, decider string }
+type deciderKey struct{ callerIdentity, decider string }
 
 func newPeers(config Config) *peers {
 	p := &peers{config: config, scheme: "http", transport: &http.Transport{
@@ -105,7 +105,7 @@ func (p *peers) waitUntilDown(ctx context.Context, address string) error {
 
 // forwardToDecider forwards request with body to a gateway that has a worker of its decider.
 func (p *peers) forwardToDecider(writer http.ResponseWriter, request *http.Request, body []byte) error {
-	key := deciderKey{api.GetCallerName(request.Context()), request.PathValue("name")}
+	key := deciderKey{api.GetCallerIdentity(request.Context()), request.PathValue("name")}
 	for !isForwarded(request) {
 		address := p.findGateway(request, key)
 		if address == "" {

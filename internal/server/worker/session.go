@@ -36,14 +36,14 @@ var errStorageUnreachable = dcb.Errorf(dcb.CodeUnavailable, "this node reaches t
 
 // session is one registration of a worker. It lasts as long as the response to that request.
 type session struct {
-	id, tokenName  string
-	registration   *jsonapi.Registration
-	startTime      time.Time
-	folds          map[string]*decide.Fold
-	states         *stateMeter
-	cacheItemCount int
-	client         *client.Client
-	driver         *driver.Driver
+	id, callerIdentity string
+	registration       *jsonapi.Registration
+	startTime          time.Time
+	folds              map[string]*decide.Fold
+	states             *stateMeter
+	cacheItemCount     int
+	client             *client.Client
+	driver             *driver.Driver
 
 	lifetime  context.Context
 	end       context.CancelCauseFunc
@@ -75,7 +75,7 @@ func (h *Host) startSession(request *http.Request, id string, registration *json
 		return nil, dcb.Errorf(dcb.CodeUnavailable, "this node cannot reach the cluster: %v", err)
 	}
 	s := &session{
-		id: id, tokenName: api.GetCallerName(ctx), registration: registration, startTime: time.Now(), states: &h.states,
+		id: id, callerIdentity: api.GetCallerIdentity(ctx), registration: registration, startTime: time.Now(), states: &h.states,
 		cacheItemCount: int(h.config.MemoryBytes / memoryBytesPerItem),
 		client:         connected, messages: make(chan []byte, 4), queries: make(chan *query, jsonapi.MaxBatchCallCount),
 	}

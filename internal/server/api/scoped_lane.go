@@ -1,0 +1,143 @@
+package api
+
+import (
+	"context"
+	"slices"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/backend"
+)
+
+// maxKeyScreeningCount bounds the concurrent reads of screenKey, each of which holds a whole append without credit.
+const maxKeyScreeningCount = 8
+
+// scopedLane withholds the positions and the receipt of a committed idempotency key, if its append is outside the caller's scope.
+// A request does not show that, so the lane reads the append.
+type scopedLane struct {
+	backend.Backend
+	server *Server
+	ctx    context.Context
+	caller *Token
+}
+
+// restrictLane returns the lane for the calls with idempotency keys of the caller of ctx. lane may be nil.
+func (s *Server) restrictLane(ctx context.Context, lane backend.Backend) backend.Backend {
+	if caller := getCaller(ctx); lane != nil && caller.Scope != nil && !caller.Scope.Read.IncludesAll {
+		return &scopedLane{lane, s, ctx, caller}
+	}
+	return lane
+}
+
+func (l *scopedLane) SubmitAppends(calls []backend.AppendCall) {
+	l.Backend.SubmitAppends(screenCalls(l, calls, func(dcb.AppendResult) dcb.KeyStatus { return dcb.KeyStatus{} }))
+}
+
+func (l *scopedLane) SubmitChecks(calls []backend.CheckCall) {
+	l.Backend.SubmitChecks(screenCalls(l, calls, func(result dcb.CheckResult) dcb.KeyStatus { return result.Key }))
+}
+
+func (l *scopedLane) SubmitKeyLookups(calls []backend.KeyCall) {
+	l.Backend.SubmitKeyLookups(screenCalls(l, calls, func(status dcb.KeyStatus) dcb.KeyStatus { return status }))
+}
+
+func screenCalls[Request, Result any](l *scopedLane, calls []backend.Call[Request, Result], getKey func(Result) dcb.KeyStatus) []backend.Call[Request, Result] {
+	for index := range calls {
+		done := calls[index].Done
+		calls[index].Done = func(result Result, err error) {
+			status := getKey(result)
+			if !status.Committed && dcb.GetCode(err) != dcb.CodeIdempotencyKeyReused {
+				done(result, err)
+				return
+			}
+			go func() {
+				var zero Result
+				if refusal := l.screenKey(status, err); refusal != nil {
+					done(zero, refusal)
+				} else {
+					done(result, nil)
+				}
+			}()
+		}
+	}
+	return calls
+}
+
+// OpenBatch implements backend.Batcher.
+func (l *scopedLane) OpenBatch(source backend.BatchSource) backend.Batch {
+	batcher, isBatcher := l.Backend.(backend.Batcher)
+	if !isBatcher {
+		return nil
+	}
+	source.Sink = scopedSink{l, source.Sink}
+	return batcher.OpenBatch(source)
+}
+
+type scopedSink struct {
+	lane *scopedLane
+	sink backend.ResultSink
+}
+
+func (s scopedSink) AcceptResults(results []backend.BatchedResult) {
+	start := 0
+	for index := range results {
+		if result := &results[index]; result.Key != nil || result.Err != nil && result.Err.Code == dcb.CodeIdempotencyKeyReused {
+			s.sink.AcceptResults(results[start:index])
+			start = index + 1
+			go s.screenResult(*result)
+		}
+	}
+	s.sink.AcceptResults(results[start:])
+}
+
+func (s scopedSink) screenResult(result backend.BatchedResult) {
+	var refusal *dcb.Error
+	if result.Err != nil {
+		refusal = s.lane.screenKey(dcb.KeyStatus{}, result.Err)
+	} else {
+		refusal = s.lane.screenKey(*result.Key, nil)
+	}
+	if refusal != nil {
+		result = backend.BatchedResult{Label: result.Label, StartTime: result.StartTime, Err: refusal}
+	}
+	s.sink.AcceptResults([]backend.BatchedResult{result})
+}
+
+// screenKey takes a committed status, or else the error of a reused key. It returns the error for the caller, or nil if that may have status.
+func (l *scopedLane) screenKey(status dcb.KeyStatus, reuse error) *dcb.Error {
+	if reuse != nil {
+		original := dcb.ConvertError(reuse)
+		if isVisible, _ := l.isAppendVisible(original.Position, original.LastPosition); isVisible {
+			return original
+		}
+		return dcb.Errorf(dcb.CodeIdempotencyKeyReused, "the idempotency key has already committed, with other events; their positions are withheld from token %q", l.caller.Name)
+	}
+	isVisible, err := l.isAppendVisible(status.FirstPosition, status.LastPosition)
+	if err == nil && !isVisible {
+		err = l.caller.newScopeError("read", "the append of idempotencyKey")
+		l.server.audit.logDenial(l.caller, err)
+	}
+	if err != nil {
+		return dcb.ConvertError(err)
+	}
+	return nil
+}
+
+func (l *scopedLane) isAppendVisible(firstPosition, lastPosition uint64) (bool, error) {
+	if l.server.keyScreenings.Acquire(l.ctx, 1) != nil {
+		return false, backend.ErrCallEnded
+	}
+	defer l.server.keyScreenings.Release(1)
+	// The read keeps its permit until it ends, also if the caller has left.
+	page, err := backend.Await(context.Background(), l.SubmitReads, &dcb.ReadRequest{After: firstPosition - 1, Before: lastPosition + 1}, dcb.CodeUnavailable)
+	isComplete := uint64(len(page.Events)) == lastPosition-firstPosition+1
+	return isComplete && !slices.ContainsFunc(page.Events, l.isHidden), err
+}
+
+// isHidden accepts what the caller may append only within a namespace, whose keys no other team writes.
+func (l *scopedLane) isHidden(event dcb.SequencedEvent) bool {
+	scope := l.caller.Scope
+	if scope.Namespace != "" && (event.Type == dcb.CheckpointType || scope.Append.findEventViolation(&event.Event) == "") {
+		return false
+	}
+	return scope.Read.findItemViolation(&dcb.QueryItem{Types: []string{event.Type}, Tags: event.Tags}) != ""
+}
