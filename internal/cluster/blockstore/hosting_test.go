@@ -102,6 +102,25 @@ func TestMoveCopiesToTheLearnerAndReleasesTheOutgoingReplica(t *testing.T) {
 	require.False(t, source.store.indexer.index.IsDropPending(1))
 }
 
+func TestNewReplicaAcknowledgesOnlyFromItsSwapPosition(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.runLoad(100, func() {})
+	source, learner := c.nodes[0], c.addNode("e")
+	c.startMove(1, source.id, learner.id)
+	c.runLoadUntil("the learner has not caught up", func() bool { return c.getReportedPosition(learner.id, 1) > 0 })
+	learner.isIsolated = true
+	c.runLoad(100, func() {})
+	replicas := slices.Clone(c.clusterMap.Partitions[1].Replicas)
+	replicas[slices.Index(replicas, source.id)] = learner.id
+	c.setReplicas(1, source.id, replicas...)
+	c.sendView(c.findNodeIndex(learner.id))
+	c.runFor(time.Second)
+	require.Contains(t, learner.store.GetHealth().Partitions, protocol.PartitionID(1))
+	require.False(t, learner.store.GetHealth().Partitions[1].IsAcknowledging)
+	learner.isIsolated = false
+	c.runUntil("the new replica does not acknowledge", func() bool { return learner.store.GetHealth().Partitions[1].IsAcknowledging })
+}
+
 func TestRandomMovesAndPowerLossesLoseNothing(t *testing.T) {
 	runSeeds(t, func(c *testCluster) {
 		c.addNode("e")
