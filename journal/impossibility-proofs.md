@@ -134,13 +134,13 @@ G is cut off from all other nodes, and H is not. R is one request.
 
 | Execution | Steps |
 |---|---|
-| Right | The caller sends R to H, and nothing to G. |
+| Right | The caller sends R to a proxy, which passes it to H, and nothing to G. |
 | Wrong | The caller sends R to a proxy, which passes it to G. G refuses it by (a). The proxy passes a copy to H, and then gives the caller G's answer, or loses H's answer and gives it one of its own kind. |
 
 H and all nodes that it reaches have the same inputs in both executions. By (b) R commits in the first, so it does in the second, whose caller has been refused. ∎
 
 The fault model's network cannot do this, because a copy of a packet belongs to the same TCP connection, which delivers it once. Only a program that ends the caller's connection and opens another can.
-With an idempotency key the append still commits at most once, and its condition holds. A final refusal has a log entry, and stops the copy.
+With an idempotency key the append still commits at most once, and its condition holds. A refusal that fences the key has a log entry, and stops a copy that has a `fenceToken`.
 
 **Other designs.** Without (a), every call through a cut-off or overloaded gateway would end as `outcome_unknown`, or would need a log entry when the cluster can least afford one.
 A request could name the one gateway that may accept it, which drops (b) for every caller behind a load balancer.
@@ -156,6 +156,7 @@ By a model that wrote neither the proofs nor the code. It asked whether the exec
 | 3 | **Holds for its execution, and not for the whole line.** See below. Checked on paper only. |
 | 4 | **Holds.** The line said "disjoint lists", which includes two nodes that name each other. The proof does not, and five such arrangements each formed one cluster on real processes, with concurrent and with successive calls. The line now follows the proof. |
 | 5 | **Holds** for a stopped caller and for one request without a token. Requirement (b) is needed, or a refused buyer could never retry the key. The line named only the caller's clock, but the leader's measures the age of a refusal: when it gained 2 s in the sequencer's test cluster, an earlier call continued. That dependency is proved only if all nodes' clocks gain together, so [two voters now measure the age](bug-leader-clock-dates-refusal.md). |
+| 6 | **Holds,** by another model, and on paper only. The right execution must pass R through the same proxy, or H sees another connection. The copy may also reach H first, as after a proxy's timeout. Requirement (a) is a choice: an append without a quorum may also time out. The remark on final refusals was too wide, and now names its conditions: a copy without a `fenceToken` is a later call by [proof 5](#5-the-start-of-a-call-is-not-observable), and the conflict of an append without a key, or with `isNewKey`, fences nothing. |
 | [Bare positions](histories.md#what-no-system-can-detect) | **Holds,** given dense positions from 1 and programs that send no ID. Both are earlier promises of this product, not necessities: a random first position per history would avoid it. The line omitted two kinds of cluster that accept bare positions, those restored with `--complete` and those restored under data formats 1 to 3. It now covers them. |
 
 None of the lines weakens durability, conditions, order or idempotency for crashes and restarts, and one old disk at a time remains inside the model.
