@@ -9,7 +9,7 @@ import (
 )
 
 // A request of a scoped token is admitted only if every event that it could match or write is in the scope.
-// Results therefore need no filter, except those of idempotency keys; see scoped_lane.go.
+// Results therefore need no filter, except those of idempotency keys and locks; see scoped_lane.go.
 
 // Scope restricts a token. Its zero value allows nothing.
 type Scope struct {

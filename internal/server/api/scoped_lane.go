@@ -11,8 +11,8 @@ import (
 // maxKeyScreeningCount bounds the concurrent reads of screenKey, each of which holds a whole append without credit.
 const maxKeyScreeningCount = 8
 
-// scopedLane withholds the positions and the receipt of a committed idempotency key, if its append is outside the caller's scope.
-// A request does not show that, so the lane reads the append.
+// scopedLane withholds the parts of results that may describe events outside the caller's scope, although the request is within it.
+// For the positions and the receipt of a committed idempotency key, it reads that append.
 type scopedLane struct {
 	backend.Backend
 	server *Server
@@ -20,7 +20,7 @@ type scopedLane struct {
 	caller *Token
 }
 
-// restrictLane returns the lane for the calls with idempotency keys of the caller of ctx. lane may be nil.
+// restrictLane returns the lane for the calls with idempotency keys or locks of the caller of ctx. lane may be nil.
 func (s *Server) restrictLane(ctx context.Context, lane backend.Backend) backend.Backend {
 	if caller := getCaller(ctx); lane != nil && caller.Scope != nil && !caller.Scope.Read.IncludesAll {
 		return &scopedLane{lane, s, ctx, caller}
@@ -38,6 +38,19 @@ func (l *scopedLane) SubmitChecks(calls []backend.CheckCall) {
 
 func (l *scopedLane) SubmitKeyLookups(calls []backend.KeyCall) {
 	l.Backend.SubmitKeyLookups(screenCalls(l, calls, func(status dcb.KeyStatus) dcb.KeyStatus { return status }))
+}
+
+// SubmitLocks replaces LockGrant.ChangedAt with its upper bound, since it may be the position of an event of another type, or of a tombstone.
+func (l *scopedLane) SubmitLocks(calls []backend.LockCall) {
+	for index := range calls {
+		if done := calls[index].Done; done != nil {
+			calls[index].Done = func(grant dcb.LockGrant, err error) {
+				grant.ChangedAt = max(grant.ChangedAt, grant.Position)
+				done(grant, err)
+			}
+		}
+	}
+	l.Backend.SubmitLocks(calls)
 }
 
 func screenCalls[Request, Result any](l *scopedLane, calls []backend.Call[Request, Result], getKey func(Result) dcb.KeyStatus) []backend.Call[Request, Result] {

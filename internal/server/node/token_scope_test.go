@@ -250,12 +250,14 @@ func TestTokensWithOneNameAndDifferentScopesShareNoState(t *testing.T) {
 			}
 		}
 	}
-	n.sendPost("operator", "/v1/append", `{"events": [{"type": "Priced", "tags": ["show:1"]}]}`)
+	n.sendPost("operator", "/v1/append", `{"events": [{"type": "Priced", "tags": ["show:1"]}, {"type": "Registered", "tags": ["show:1"]}, {"type": "Other"}]}`)
 	newRequest := func(chainID uint64, types ...string) *tagstorev1.AcquireLockRequest {
 		return &tagstorev1.AcquireLockRequest{ChainId: chainID, Tag: "show:1", Types: types, NoteFormat: 1, ReturnMissedEvents: true}
 	}
 	require.Contains(t, acquireLock("sales", newRequest(1), nil).Error.GetMessage(), "the lock has no types")
-	require.Nil(t, acquireLock("sales", newRequest(2, "Priced"), []byte("state")).Error)
+	first := acquireLock("sales", newRequest(2, "Priced"), []byte("state"))
+	require.Len(t, first.Read.GetEvents(), 1)
+	require.Equal(t, first.AcquireLock.Position, first.AcquireLock.ChangedAt, "the grant must not locate the event of type Registered")
 	require.Equal(t, "state", string(acquireLock("sales", newRequest(3, "Priced"), []byte("state")).AcquireLock.Note))
 	require.Empty(t, acquireLock("narrow", newRequest(4, "Priced"), nil).AcquireLock.Note)
 
