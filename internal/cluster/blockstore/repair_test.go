@@ -213,6 +213,14 @@ func TestFailedFsyncStopsTheNodeWithoutAnAcknowledgment(t *testing.T) {
 	c.requireFailureWithoutAcknowledgment()
 }
 
+func TestFailedFsyncOfACheckpointStopsTheNode(t *testing.T) {
+	c := newFaultCluster(t, 1, 1)
+	c.appendEpochs(3)
+	c.a.env.Sent, c.a.mount.FailsNextSync, c.a.mount.FailingSuffix = nil, true, checkpointName+".tmp"
+	c.a.store.isCheckpointRequested = true
+	c.requireFailureWithoutAcknowledgment()
+}
+
 func (c *faultCluster) requireFailureWithoutAcknowledgment() {
 	for round := 0; c.a.env.Failure == nil; round++ {
 		require.Less(c.t, round, 10)

@@ -118,6 +118,10 @@ func TestDamagedBlockInTheReplayedLogComesFromAPeer(t *testing.T) {
 		require.NoError(t, durablefs.SyncDirectory(n.mount, n.store.getPath("")))
 		require.NotEmpty(t, n.disk.FlipBit(n.store.getPath("log")))
 		c.restartAfterPowerLoss(0)
+		for _, replayed := range n.store.directory.listSections(n.store.hosted, 0, maxPosition) {
+			reader := rangeReader{directoryState: replayed.directoryState, log: n.store.log.NewSnapshot(), after: replayed.after, through: replayed.through}
+			require.NoError(t, reader.visitRuns(func(*loadedBlock, int64, []committedRow) bool { return true }), "the replay has taken a span without its blocks")
+		}
 		c.requireWholeHistory()
 	}
 }
