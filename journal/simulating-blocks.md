@@ -14,6 +14,7 @@ store different parts of it, chunks are compressed, and a copy or a rewrite move
 | Symptom | Seeds | Cause |
 |---|--:|---|
 | A replica omitted a committed append from a copy | 17 of 1,000 | A row was in two blocks, and emptied in one. The merge took that one, and dropped the commit |
+| A new replica applied a commit to an emptied row | 1 of over 3,000 | A run checked only its first row. The index then lacked that append until the scrub noticed |
 | A returning node never became ready | 2 of 1,000 | With a full queue of commits it stopped polling, so its paced copy saw a constant head |
 | An intact checkpoint was reported as damaged | 5 of 1,000 | A write had failed after its rename |
 | Rows stayed in doubt | 1 of 1,600 | A node without partitions polls no feed, and got no fence |

@@ -117,7 +117,7 @@ func (a *applier) addRun(target *chain, block *preparedBlock, rowIndex int, comm
 		for rowIndex < len(block.Rows) && block.Rows[rowIndex].Sequence < commit.Attempt.Sequence {
 			rowIndex++
 		}
-		if rowIndex == len(block.Rows) || block.Rows[rowIndex].Sequence != commit.Attempt.Sequence ||
+		if rowIndex == len(block.Rows) || block.Rows[rowIndex].Sequence != commit.Attempt.Sequence || block.Rows[rowIndex].IsRemoved ||
 			commit.Attempt.Lease != first.Attempt.Lease || commit.Timestamp != first.Timestamp {
 			break
 		}

@@ -54,6 +54,7 @@ var storeMutations = []mutation{
 	{"store: divergent replica stays stopped", "cluster/blockstore/recovery.go", "divergence.Check(s.config.FS, s.config.Directory); err != nil", "divergence.Check(s.config.FS, s.config.Directory); err != nil && false"},
 	{"store: restarted replica awaits the check of its history", "cluster/blockstore/history.go", "n.isHistoryConfirmed = applied == 0", "n.isHistoryConfirmed = true"},
 
+	disableCondition("copy: run ends before a removed row", "cluster/blockstore/applier.go", "block.Rows[rowIndex].IsRemoved"),
 	{"copy: ends at the shortest reply", "cluster/blockstore/span_merge.go", "min(merged.Covered, reply.Covered)", "max(merged.Covered, reply.Covered)"},
 	forceCondition("copy: passed block covers the same partitions", "cluster/blockstore/span_merge.go", "f.canPassOn(blocks, len(parts))"),
 	{"copy: keeps the key of a row", "cluster/blockstore/span_merge.go", "if f.selectsKey(part.row) {", "if f.selectsKey(part.row) && part.row.EventCount > 0 {"},
