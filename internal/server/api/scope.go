@@ -95,7 +95,7 @@ func (t *Token) applyScope(request any) error {
 	case *dcb.KeyRequest:
 		return t.scopeKey(&r.IdempotencyKey)
 	case *dcb.ReadRequest:
-		if r.Before == 1 { // Clients read this empty range to learn the head.
+		if r.Before == 1 && !r.Backwards && len(r.Query.Items) == 0 { // Clients read this empty range to learn the head.
 			return nil
 		}
 		return t.scopeQuery("query", &r.Query)

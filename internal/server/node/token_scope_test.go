@@ -72,14 +72,20 @@ func (n *scopedNode) connectAs(token string) *client.Client {
 	return store
 }
 
-func (n *scopedNode) openRequest(token, method, path, body string) *http.Response {
+// openResponse is closed when the test ends.
+type openResponse struct {
+	StatusCode int
+	Body       io.Reader
+}
+
+func (n *scopedNode) openRequest(token, method, path, body string) openResponse {
 	request, err := http.NewRequestWithContext(n.t.Context(), method, "http://"+n.Info().HTTPAddress+path, strings.NewReader(body))
 	require.NoError(n.t, err)
 	request.Header.Set("Authorization", "Bearer "+token+scopedSecretSuffix)
 	response, err := http.DefaultClient.Do(request)
 	require.NoError(n.t, err)
 	n.t.Cleanup(func() { _ = response.Body.Close() })
-	return response
+	return openResponse{response.StatusCode, response.Body}
 }
 
 func (n *scopedNode) sendPost(token, path, body string) string {
