@@ -28,7 +28,7 @@ func allocateHashTables(capacity uint64) hashTables {
 // GrowIfDue maps memory in the background before the window needs it.
 // runInBackground must behave like that of machine.Environment.
 func (w *Window) GrowIfDue(runInBackground func(work, done func())) {
-	w.sums.reservePagesIfDue(runInBackground)
+	w.boundaries.reservePagesIfDue(runInBackground)
 	w.postings.reservePagesIfDue(runInBackground)
 	w.keys.reservePagesIfDue(runInBackground)
 	w.growHashTablesIfDue(runInBackground)

@@ -58,6 +58,17 @@ func (w *Window) hasShortChain(guard *protocol.Guard) bool {
 	return isSmall && w.postings.isChainShort(w.postings.findChain(guard.Item.Tags[0]), w.findPostingAfter(guard.Checked), count)
 }
 
+// lacksTag reports whether guard holds because no recent event has one of its tags.
+func (w *Window) lacksTag(guard *protocol.Guard) bool {
+	first := w.findPostingAfter(guard.Checked)
+	for _, tag := range guard.Item.Tags {
+		if w.postings.findChain(tag) < first {
+			return guard.Admits(guard.Base)
+		}
+	}
+	return false
+}
+
 // lacksTypes reports whether a plain condition holds because no recent event has one of its types.
 // The tag of a fold that rarely changes, such as the prices of a show, is often busy with other types.
 func (w *Window) lacksTypes(guard *protocol.Guard) bool {
@@ -79,7 +90,7 @@ func (w *Window) matchItem(item *protocol.Item, after uint64) matches {
 	case len(item.Tags) == 1:
 		return w.sumList(item.Tags[0], item.Types, from)
 	case len(item.Types) == 0 && after < w.Head():
-		return matches{total: w.sums.getElement(w.Head()).total.Subtract(w.sums.getElement(after).total), latestPosition: w.Head()}
+		return matches{total: w.getTotalThrough(w.Head()).Subtract(w.getTotalThrough(after)), latestPosition: w.Head()}
 	}
 	var result matches
 	for _, eventType := range item.Types {
@@ -111,7 +122,10 @@ func (w *Window) resetScanCost() {
 // lowest, until visit returns false or the scan budget is spent. It returns the
 // first index that it has not passed, which is below lowest after a complete walk.
 func (w *Window) walkChain(list protocol.Fingerprint, index, lowest uint64, visit func(index uint64, entry *posting) bool) uint64 {
-	for index >= lowest && w.scanCost <= w.ScanLimit {
+	for loadedIndex := index; index >= lowest && w.scanCost <= w.ScanLimit; {
+		if index == loadedIndex {
+			loadedIndex = w.postings.loadChain(index, lowest)
+		}
 		entry := w.postings.getElement(index)
 		if entry.fingerprint == list && !visit(index, entry) {
 			break

@@ -175,7 +175,7 @@ func TestWindowAgreesWithModel(t *testing.T) {
 			typeChangePeriod: rapid.SampledFrom([]int{1, 30}).Draw(t, "typeChangePeriod"),
 			lowMask:          rapid.SampledFrom([]uint64{0, 7, 0xff<<48 | 7, math.MaxUint64}).Draw(t, "lowMask"),
 		}
-		capacity := rapid.SampledFrom([]int{1, 3, 40, 700}).Draw(t, "capacity")
+		capacity := rapid.SampledFrom([]int{1, 3, 40, 700, evictionDivisor}).Draw(t, "capacity")
 		expected := &model{start: rapid.SampledFrom([]uint64{0, pageLength - 1, 1<<32 - 5}).Draw(t, "head")}
 		w := New(expected.start, capacity)
 		// Unused slots then point to live postings.
@@ -185,7 +185,7 @@ func TestWindowAgreesWithModel(t *testing.T) {
 				maxLength := capacity*postingsPerEvent + maxAppendPostings
 				table.ring, table.links = newRing[posting](firstIndex, maxLength), newRing[link](firstIndex, maxLength)
 			}
-			*w.boundaries.getElement(w.Start()) = w.getBoundary()
+			w.last.postingIndex, w.last.keyIndex = uint32(w.postings.end), uint32(w.keys.end)
 		}
 		scanLimit := rapid.SampledFrom([]uint64{100, 2000, DefaultScanLimit}).Draw(t, "scanLimit")
 		for range rapid.SampledFrom([]int{10, 200, 5000}).Draw(t, "requestCount") {

@@ -26,7 +26,7 @@ func (p *posting) getTypeDistance() uint64 { return uint64(uint8(p.location)) }
 // it, a slot that points below it is free, and nothing is ever deleted.
 type postingTable struct {
 	ring[posting]
-	// links has the same indexes. Most walks need nothing else, and 16 links share a cache line.
+	// links has the same indexes. Its bounds advance only with a page. Most walks need nothing else, and 16 links share a cache line.
 	links   ring[link]
 	buckets []bucket
 }
@@ -35,26 +35,20 @@ func newPostingTable(maxLength int) postingTable {
 	return postingTable{ring: newRing[posting](1, maxLength), links: newRing[link](1, maxLength)}
 }
 
-func (t *postingTable) insertPosting(fingerprint protocol.Fingerprint, position uint64, value int64, typeDistance uint8) {
-	*t.links.pushElement() = t.extendChain(fingerprint, t.end)
-	entry := t.pushElement()
-	entry.fingerprint, entry.location, entry.value = fingerprint, position<<8|uint64(typeDistance), value
-}
-
-func (t *postingTable) insertEvent(event *protocol.EventSummary, position uint64) {
-	t.insertPosting(event.Type, position, event.Quantity, 0)
-	for offset, tag := range event.Tags {
-		t.insertPosting(tag, position, event.Quantity, uint8(offset+1))
+// insertPosting takes the location of posting.
+func (t *postingTable) insertPosting(fingerprint protocol.Fingerprint, location uint64, value int64) {
+	index := t.end
+	if index%pageLength == 0 {
+		t.startPage()
+		t.links.start, t.links.end = t.start, index
+		t.links.startPage()
 	}
+	t.tail[index%pageLength], t.end = posting{fingerprint, location, value}, index+1
+	t.links.tail[index%pageLength] = t.extendChain(fingerprint, index)
 }
 
 // widenIndex returns the latest index up to end with the given low bits.
 func (t *postingTable) widenIndex(low uint32) uint64 { return t.end - uint64(uint32(t.end)-low) }
-
-func (t *postingTable) evictBefore(low uint32) {
-	t.start = t.widenIndex(low)
-	t.links.start = t.start
-}
 
 // getPrevious returns the index that follows index in its chain.
 func (t *postingTable) getPrevious(index uint64) uint64 {

@@ -17,7 +17,7 @@ func (w *Window) Prefetch(keys, tags []protocol.Fingerprint) {
 			checksum += tail[index].location
 		}
 	}
-	for index, tail := 0, w.sums.getTail(len(keys)); index < len(tail); index += 2 {
+	for index, tail := 0, w.boundaries.getTail(len(keys)); index < len(tail); index += 2 {
 		checksum += tail[index].magnitude
 	}
 	runtime.KeepAlive(checksum)
@@ -28,4 +28,20 @@ func (t *postingTable) loadBuckets(names []protocol.Fingerprint) (checksum uint6
 		checksum += t.getBucket(name).signatures
 	}
 	return checksum
+}
+
+// loadChain loads the next postings of a chain, down to lowest, with those of their types. It returns the index that follows them.
+func (t *postingTable) loadChain(index, lowest uint64) uint64 {
+	var indexes [32]uint64
+	var checksum uint64
+	count := 0
+	for ; count < len(indexes) && index >= lowest; count++ {
+		indexes[count], index = index, t.getPrevious(index)
+	}
+	// Most tags are the first or second of their event, so this is usually the type's cache line.
+	for _, loaded := range indexes[:count] {
+		checksum += t.getElement(loaded).location + t.getElement(max(loaded-1, lowest)).location
+	}
+	runtime.KeepAlive(checksum)
+	return index
 }

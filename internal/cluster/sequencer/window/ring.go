@@ -17,6 +17,8 @@ type ring[T any] struct {
 	// of a pointer to an array would load a second cache line.
 	pages      [][]T
 	start, end uint64
+	// tail is the page of the element before end, or of start if there is none.
+	tail *[pageLength]T
 	// oldestPage is the number of the lowest page that is still allocated.
 	oldestPage uint64
 	// sparePages are mapped but were never used. isReserving is set while more are being mapped.
@@ -27,7 +29,9 @@ type ring[T any] struct {
 // newRing returns a ring for up to maxLength elements, the first at index start.
 func newRing[T any](start uint64, maxLength int) ring[T] {
 	pageCount := roundUpToPowerOfTwo(maxLength/pageLength + 3)
-	return ring[T]{pages: make([][]T, pageCount), start: start, end: start, oldestPage: start / pageLength}
+	r := ring[T]{pages: make([][]T, pageCount), start: start, end: start, oldestPage: start / pageLength}
+	r.startPage()
+	return r
 }
 
 func roundUpToPowerOfTwo(value int) int { return 1 << bits.Len(uint(value-1)) }
@@ -42,12 +46,20 @@ func (r *ring[T]) getElement(index uint64) *T {
 
 // pushElement extends the ring by one element, which the caller must overwrite.
 func (r *ring[T]) pushElement() *T {
+	if r.end%pageLength == 0 {
+		r.startPage()
+	}
+	r.end++
+	return &r.tail[(r.end-1)%pageLength]
+}
+
+// startPage makes tail the page of end.
+func (r *ring[T]) startPage() {
 	slot := r.getPageSlot(r.end / pageLength)
 	if *slot == nil {
 		*slot = r.acquirePage()
 	}
-	r.end++
-	return &(*slot)[(r.end-1)%pageLength]
+	r.tail = (*[pageLength]T)(*slot)
 }
 
 func (r *ring[T]) acquirePage() []T {

@@ -15,19 +15,21 @@ const (
 	postingsPerEvent = 7
 	// maxSummedMagnitude keeps the sum over a window within 63 bits.
 	maxSummedMagnitude = 1 << 34
+	// evictionDivisor makes a full window evict that part of its capacity at once.
+	evictionDivisor = 1 << 11
 	// maxAppendPostings is the number of postings of the largest legal append.
 	maxAppendPostings = dcb.MaxAppendEvents * (1 + dcb.MaxEventTags)
 )
 
-// boundary holds the low bits of the ends of the two posting tables just after one position.
-type boundary struct{ postingIndex, keyIndex uint32 }
-
-// eventSums describes the events through one position.
-type eventSums struct {
-	// total covers all events since the window was created.
-	total protocol.Total
-	// magnitude sums the absolute quantities of those events, except the ones above maxSummedMagnitude. It may wrap.
+// boundary describes the events since the window was created, through one position.
+type boundary struct {
+	// quantityLow and quantityHigh are as in protocol.Total.
+	quantityLow  uint64
+	quantityHigh int64
+	// magnitude sums the absolute quantities, except the ones above maxSummedMagnitude. It may wrap.
 	magnitude uint64
+	// postingIndex and keyIndex are the low bits of the ends of the two posting tables.
+	postingIndex, keyIndex uint32
 }
 
 // Window indexes the events in (Start, Head]. It is not safe for concurrent use.
@@ -35,9 +37,9 @@ type Window struct {
 	// capacity is below maxCapacity until the hash tables have grown.
 	capacity, maxCapacity uint64
 	isGrowing             bool
-	// boundaries and sums are indexed by position, and hold [Start, Head].
+	// boundaries is indexed by position, and holds [Start, Head]. last is the one at Head.
 	boundaries ring[boundary]
-	sums       ring[eventSums]
+	last       *boundary
 	// postings holds types and tags. Keys are separate, so that none shares the chain of a hot tag.
 	postings, keys postingTable
 	caches         listCaches
@@ -52,9 +54,9 @@ type Window struct {
 	intersectionCost, intersectionDebt uint64
 }
 
-// New returns an empty window at position head. It retains the latest capacity
+// New returns an empty window at position head. It retains about the latest capacity
 // events, or fewer before GrowIfDue has completed or if they average more than
-// six tags. When full it takes 197 bytes per event of capacity and 36 per tag,
+// six tags. When full it takes 189 bytes per event of capacity and 36 per tag,
 // and about 100 more for each tag or type whose totals are cached.
 func New(head uint64, capacity int) *Window {
 	capacity = min(max(capacity, 1), maxCapacity)
@@ -63,7 +65,6 @@ func New(head uint64, capacity int) *Window {
 		capacity:    uint64(min(capacity, initialCapacity)),
 		maxCapacity: uint64(capacity),
 		boundaries:  newRing[boundary](head, capacity+1+dcb.MaxAppendEvents),
-		sums:        newRing[eventSums](head, capacity+1+dcb.MaxAppendEvents),
 		postings:    newPostingTable(capacity*postingsPerEvent + maxAppendPostings),
 		keys:        newPostingTable(capacity + 1),
 		caches:      listCaches{byList: map[protocol.Fingerprint]*listCache{}},
@@ -71,12 +72,16 @@ func New(head uint64, capacity int) *Window {
 	}
 	tables := allocateHashTables(w.capacity)
 	w.postings.buckets, w.keys.buckets = tables.postings, tables.keys
-	*w.boundaries.pushElement() = w.getBoundary()
-	*w.sums.pushElement() = eventSums{}
+	w.last = w.boundaries.pushElement()
+	w.last.postingIndex, w.last.keyIndex = uint32(w.postings.end), uint32(w.keys.end)
 	return w
 }
 
-func (w *Window) getBoundary() boundary { return boundary{uint32(w.postings.end), uint32(w.keys.end)} }
+// getTotalThrough returns a total that grows by each event.
+func (w *Window) getTotalThrough(position uint64) protocol.Total {
+	through := w.boundaries.getElement(position)
+	return protocol.Total{Count: position, QuantityLow: through.quantityLow, QuantityHigh: through.quantityHigh}
+}
 
 // Start returns the lowest checked position that the window can extend.
 func (w *Window) Start() uint64 { return w.boundaries.start }
@@ -112,7 +117,9 @@ func (w *Window) Commit(request *protocol.CommitRequest) (firstPosition uint64) 
 	firstPosition = w.Head() + 1
 	if len(request.Events) > 0 {
 		w.insertAppend(request)
-		w.evictEvents()
+		if w.isOverfull(0) {
+			w.evictEvents()
+		}
 	}
 	return firstPosition
 }
@@ -165,7 +172,7 @@ func (w *Window) checkGuards(request *protocol.CommitRequest, refusal *protocol.
 	w.resetScanCost()
 	for index := range request.Guards {
 		guard := &request.Guards[index]
-		if guard.IsLimit && w.hasRoomForAllEvents(guard) || w.hasShortChain(guard) || w.lacksTypes(guard) {
+		if guard.IsLimit && w.hasRoomForAllEvents(guard) || w.hasShortChain(guard) || w.lacksTag(guard) || w.lacksTypes(guard) {
 			continue
 		}
 		recent := w.matchItem(&guard.Item, guard.Checked)
@@ -208,32 +215,41 @@ func (w *Window) hasRoomForAllEvents(limit *protocol.Guard) bool {
 		base.Count < limit.MinCount || base.Quantity < limit.MinQuantity || base.Quantity > limit.MaxQuantity {
 		return false
 	}
-	magnitude := w.sums.getElement(w.Head()).magnitude - w.sums.getElement(limit.Checked).magnitude
+	magnitude := w.last.magnitude - w.boundaries.getElement(limit.Checked).magnitude
 	return magnitude <= min(uint64(limit.MaxQuantity-base.Quantity), uint64(base.Quantity-limit.MinQuantity))
 }
 
 func (w *Window) insertAppend(request *protocol.CommitRequest) {
-	w.keys.insertPosting(request.Key, w.Head()+1, int64(request.Digest), 0)
+	w.keys.insertPosting(request.Key, w.boundaries.end<<8, int64(request.Digest))
 	for index := range request.Events {
-		event, previous := &request.Events[index], w.sums.getElement(w.Head())
-		w.postings.insertEvent(event, w.Head()+1)
+		event, location := &request.Events[index], w.boundaries.end<<8
+		w.postings.insertPosting(event.Type, location, event.Quantity)
+		for _, tag := range event.Tags {
+			location++
+			w.postings.insertPosting(tag, location, event.Quantity)
+		}
 		magnitude := uint64(max(event.Quantity, -event.Quantity))
 		if magnitude > maxSummedMagnitude {
 			magnitude, w.unsummedPosition = 0, w.Head()+1
 		}
-		*w.boundaries.pushElement() = w.getBoundary()
-		next := w.sums.pushElement()
-		next.total, next.magnitude = previous.total.Add(protocol.NewTotal(event.Quantity)), previous.magnitude+magnitude
+		next, previous := w.boundaries.pushElement(), w.last
+		total := protocol.Total{QuantityLow: previous.quantityLow, QuantityHigh: previous.quantityHigh}.Add(protocol.NewTotal(event.Quantity))
+		next.quantityLow, next.quantityHigh, next.magnitude = total.QuantityLow, total.QuantityHigh, previous.magnitude+magnitude
+		next.postingIndex, next.keyIndex, w.last = uint32(w.postings.end), uint32(w.keys.end), next
 	}
 }
 
+// isOverfull reports whether the window lacks room for spareCount further events.
+func (w *Window) isOverfull(spareCount uint64) bool {
+	return w.Head()-w.Start() > w.capacity-spareCount || w.postings.end-w.postings.start > (w.capacity-spareCount)*postingsPerEvent
+}
+
 func (w *Window) evictEvents() {
-	for w.Head()-w.Start() > w.capacity || w.postings.end-w.postings.start > w.capacity*postingsPerEvent {
-		w.boundaries.start++
+	// Only the budget of postings needs the boundaries in between.
+	for spareCount := w.capacity / evictionDivisor; w.isOverfull(spareCount); {
+		w.boundaries.start = max(w.Start()+1, w.Head()-min(w.Head(), w.capacity-spareCount))
 		first := w.boundaries.getElement(w.Start())
-		w.sums.start = w.Start()
-		w.postings.evictBefore(first.postingIndex)
-		w.keys.evictBefore(first.keyIndex)
+		w.postings.start, w.keys.start = w.postings.widenIndex(first.postingIndex), w.keys.widenIndex(first.keyIndex)
 	}
 	// A full window has at least capacity postings, so it is swept at least twice per turnover.
 	if w.postings.start-w.caches.sweptStart > w.capacity/2 {

@@ -96,11 +96,14 @@ func TestGrowthKeepsEventsAndRaisesCapacity(t *testing.T) {
 		}
 	}
 	commitEvents(initialCapacity + 10)
-	require.EqualValues(t, 10, w.Start())
+	const evictedCount = 1 + initialCapacity/evictionDivisor
+	require.EqualValues(t, evictedCount, w.Start())
 	require.Len(t, env.Tasks, 4, "one task for the hash tables and one per ring")
 	env.CompleteTasks()
-	commitEvents(initialCapacity + 5)
-	require.EqualValues(t, 15, w.Start())
+	commitEvents(initialCapacity + evictedCount - 10)
+	require.EqualValues(t, evictedCount, w.Start())
+	commitEvents(1)
+	require.EqualValues(t, evictedCount+1+2*initialCapacity/evictionDivisor, w.Start())
 	require.False(t, w.isGrowing)
 	for position := w.Start() + 1; position <= w.Head(); position++ {
 		require.Equal(t, protocol.Verdict{Code: protocol.VerdictDuplicate, Position: position}, w.Decide(newRequest(w, fmt.Sprint(position)), true))
