@@ -1,9 +1,6 @@
 package protocol
 
-import (
-	"encoding/binary"
-	"math"
-)
+import "encoding/binary"
 
 const (
 	shortRecordBytes = 4
@@ -32,20 +29,25 @@ type ListedCommit struct {
 // GetLastPosition returns the position of the last event.
 func (c *ListedCommit) GetLastPosition() uint64 { return c.Position + c.ExtraEventCount }
 
+// GetShortRecord returns the record of next, which follows c, or 0 if that is not short.
+func (c *ListedCommit) GetShortRecord(next *ListedCommit) uint32 {
+	gap, sequence := next.Position-c.Position, next.Attempt.Sequence-c.Attempt.Sequence
+	if uint64(next.Attempt.Lease^c.Attempt.Lease)|uint64(next.Timestamp^c.Timestamp)|(next.ExtraEventCount^c.ExtraEventCount)|(gap|(gap-1)|(sequence+1<<15))>>16 != 0 {
+		return 0
+	}
+	return uint32(gap) | uint32(sequence)<<16
+}
+
 // AppendRecord appends the record of next, which follows c, and advances c to next.
 func (c *ListedCommit) AppendRecord(records []byte, next *ListedCommit) []byte {
-	gap, sequence := next.Position-c.Position, int64(next.Attempt.Sequence-c.Attempt.Sequence)
-	lease, timestamp, extraCount := int64(next.Attempt.Lease-c.Attempt.Lease), next.Timestamp-c.Timestamp, int64(next.ExtraEventCount-c.ExtraEventCount)
-	c.Position, c.Attempt.Sequence = next.Position, next.Attempt.Sequence
-	if lease|timestamp|extraCount == 0 && gap-1 < math.MaxUint16 && sequence == int64(int16(sequence)) {
-		return binary.LittleEndian.AppendUint32(records, uint32(gap)|uint32(sequence)<<16)
+	if record := c.GetShortRecord(next); record != 0 {
+		c.Position, c.Attempt.Sequence = next.Position, next.Attempt.Sequence
+		return binary.LittleEndian.AppendUint32(records, record)
 	}
-	records = append(records, 0, 0)
-	for _, difference := range &[...]int64{int64(gap), sequence, lease, timestamp, extraCount} {
-		records = binary.AppendVarint(records, difference)
-	}
-	c.Attempt.Lease, c.Timestamp, c.ExtraEventCount = next.Attempt.Lease, next.Timestamp, next.ExtraEventCount
-	return records
+	records = appendDelta(appendDelta(append(records, 0, 0), next.Position, &c.Position), next.Attempt.Sequence, &c.Attempt.Sequence)
+	records = binary.AppendVarint(appendDelta(records, uint64(next.Attempt.Lease), (*uint64)(&c.Attempt.Lease)), next.Timestamp-c.Timestamp)
+	c.Timestamp = next.Timestamp
+	return appendDelta(records, next.ExtraEventCount, &c.ExtraEventCount)
 }
 
 // ReadRecord advances c to the commit at offset, and returns the next offset. That is beyond the end after a malformed record.

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"encoding/binary"
 	"math"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -35,6 +36,37 @@ type feedChunk struct {
 type feedCursor struct {
 	feedChunk
 	chunkIndex int
+}
+
+// appendToFeeds adds commit to the feeds of the partitions with which commits starts.
+func appendToFeeds(feeds []partitionFeed, commit *protocol.ListedCommit, commits commitList) (rest commitList, isWellFormed bool) {
+	remainingCount, commits := commits.readUvarint()
+	offset := 0
+	for minPartition := uint64(0); remainingCount > 0; remainingCount-- {
+		if offset >= len(commits) {
+			return nil, false
+		}
+		partition := uint64(commits[offset])
+		if offset++; partition >= 0x80 {
+			partition, commits = commits[offset-1:].readUvarint()
+			offset = 0
+		}
+		if partition < minPartition || partition >= uint64(len(feeds)) {
+			return nil, false
+		}
+		minPartition = partition + 1
+		// A call for a short record would take longer than the record.
+		f := &feeds[partition]
+		record, length := f.last.GetShortRecord(commit), len(f.tail.records)
+		if record == 0 || length+4 > cap(f.tail.records) {
+			f.appendCommit(commit)
+			continue
+		}
+		f.last.Position, f.last.Attempt.Sequence, f.count = commit.Position, commit.Attempt.Sequence, f.count+1
+		f.tail.records = f.tail.records[:length+4]
+		binary.LittleEndian.PutUint32(f.tail.records[length:length+4], record)
+	}
+	return commits[offset:], true
 }
 
 func (f *partitionFeed) appendCommit(commit *protocol.ListedCommit) {

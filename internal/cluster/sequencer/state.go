@@ -176,7 +176,7 @@ func (s *state) applyBatch(batch *decidedBatch) error {
 func (s *state) appendCommits(id protocol.LeaseID, commits commitList) (isWellFormed bool) {
 	commit := protocol.ListedCommit{Commit: protocol.Commit{Attempt: protocol.AttemptID{Lease: id}, Timestamp: s.timestamp}}
 	for len(commits) > 0 {
-		var zigzag, eventCount, partitionCount, partition uint64
+		var zigzag, eventCount uint64
 		zigzag, commits = commits.readUvarint()
 		eventCount, commits = commits.readUvarint()
 		value := int64(zigzag>>1) ^ -int64(zigzag&1)
@@ -189,19 +189,8 @@ func (s *state) appendCommits(id protocol.LeaseID, commits commitList) (isWellFo
 		}
 		commit.Attempt.Sequence += uint64(value)
 		commit.Position, commit.ExtraEventCount = s.head+1, eventCount-1
-		minPartition := uint64(0)
-		partitionCount, commits = commits.readUvarint()
-		for range partitionCount {
-			if len(commits) > 1 && commits[0] < 0x80 {
-				partition, commits = uint64(commits[0]), commits[1:]
-			} else {
-				partition, commits = commits.readUvarint()
-			}
-			if partition < minPartition || partition >= uint64(len(s.feeds)) {
-				return false
-			}
-			minPartition = partition + 1
-			s.feeds[partition].appendCommit(&commit)
+		if commits, isWellFormed = appendToFeeds(s.feeds, &commit, commits); !isWellFormed {
+			return false
 		}
 		s.head += eventCount
 		commit.Timestamp = s.timestamp
