@@ -18,6 +18,11 @@ type listCaches struct {
 	byList map[protocol.Fingerprint]*listCache
 	// mayHaveCache has a bit for each element of byList, which spares short lists the map.
 	mayHaveCache [1 << 9]uint64
+	// extended has caches of byList to which each new posting is added at once, while it is in the processor's cache.
+	extended [1 << 7]struct {
+		list  protocol.Fingerprint
+		cache *listCache
+	}
 	// sweptStart is the start of the postings at the latest sweep.
 	sweptStart uint64
 	// recent is scratch space for extendCache.
@@ -56,6 +61,17 @@ func (c *listCaches) createCache(list protocol.Fingerprint, head uint64) *listCa
 	return cache
 }
 
+// minExtendedCount is the number of new postings in one extension from which a cache is extended by each insertion.
+const minExtendedCount = 32
+
+// extendByPosting keeps cache current if it has all earlier postings of its chain.
+func (t *postingTable) extendByPosting(cache *listCache, eventType protocol.Fingerprint) {
+	if index := t.end - 1; t.getPrevious(index) == cache.head {
+		cache.addEvent(t.getElement(index), eventType)
+		cache.head = index
+	}
+}
+
 // extendCache makes cache cover the postings from lowest to head. If the scan
 // budget ends first, a later call continues from what this one has covered.
 func (w *Window) extendCache(cache *listCache, list protocol.Fingerprint, head, lowest uint64) {
@@ -69,6 +85,9 @@ func (w *Window) extendCache(cache *listCache, list protocol.Fingerprint, head, 
 	}
 	for _, index := range slices.Backward(recent) {
 		cache.addEvent(t.getElement(index), t.getEventType(index))
+	}
+	if slot := &w.caches.extended[list.High%uint64(len(w.caches.extended))]; len(recent) >= minExtendedCount {
+		slot.list, slot.cache = list, cache
 	}
 	cache.head, cache.isUsed, w.caches.recent = head, true, recent
 	cache.tail = w.walkChain(list, cache.tail, lowest, func(index uint64, entry *posting) bool {
@@ -112,6 +131,7 @@ func (c *listCache) sumEvents(types []protocol.Fingerprint, after uint64) (resul
 func (c *listCaches) sweepCaches(position uint64) {
 	maps.DeleteFunc(c.byList, func(_ protocol.Fingerprint, cache *listCache) bool { return !cache.isUsed })
 	clear(c.mayHaveCache[:])
+	clear(c.extended[:])
 	for list, cache := range c.byList {
 		c.markList(list)
 		cache.isUsed = false

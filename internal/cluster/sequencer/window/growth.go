@@ -46,6 +46,7 @@ func (w *Window) growHashTablesIfDue(runInBackground func(work, done func())) {
 		w.keys.rehashInto(tables.keys)
 		// A cache's tail may now belong to another chain.
 		clear(w.caches.byList)
+		clear(w.caches.extended[:])
 		w.capacity, w.isGrowing = w.maxCapacity, false
 	})
 }

@@ -227,6 +227,9 @@ func (w *Window) insertAppend(request *protocol.CommitRequest) {
 		for _, tag := range event.Tags {
 			location++
 			w.postings.insertPosting(tag, location, event.Quantity)
+			if slot := &w.caches.extended[tag.High%uint64(len(w.caches.extended))]; slot.list == tag && slot.cache != nil {
+				w.postings.extendByPosting(slot.cache, event.Type)
+			}
 		}
 		magnitude := uint64(max(event.Quantity, -event.Quantity))
 		if magnitude > maxSummedMagnitude {
