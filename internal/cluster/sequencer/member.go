@@ -231,6 +231,10 @@ func (m *member) receiveMessage(from protocol.NodeID, message *raftpb.Message, w
 	}
 	if messageType == raftpb.MsgApp {
 		m.truncateAfterPromotion(message)
+		// The leader decides the requests during the sync. With the acknowledgment they would miss the entry that it triggers.
+		if len(message.Entries) > 0 {
+			m.relay.Forward()
+		}
 	}
 	m.hasReceivedAnnouncement = m.hasReceivedAnnouncement || m.isAnnouncement(message)
 	m.stepRaft(message)
@@ -305,7 +309,6 @@ func (m *member) sendMessage(message *raftpb.Message) {
 		}
 	case raftpb.MsgAppResp:
 		clock = &protocol.ClockReading{Nonce: m.clockNonce, Now: m.env.Now(), SavedAt: m.savedAt}
-		m.relay.Forward()
 	case raftpb.MsgSnap:
 		m.startSnapshotUpload(message.GetTo())
 	case raftpb.MsgVoteResp:

@@ -26,8 +26,8 @@ const (
 // gatewayRoutes bounds the gateways with which a voter exchanges messages directly.
 // The first active ones get a direct slot, and the others are told to use relays.
 //
-// A busy leader with at least two gateways per follower has the followers relay for them all. Requests
-// then share the frames of Raft's acknowledgments, and replies those of its entries.
+// A busy leader with at least two gateways per follower has the followers relay for them all. Each follower
+// then sends one frame of requests per entry, and replies share the frames of the entries.
 //
 // It wraps the environment, so that a reply to a lane takes the path of that
 // lane's latest request. Routes affect only the path, never a reply's content.

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,4 +41,25 @@ func TestLeaderWithoutAFreeSlotEndsTheRelayingByFollowers(t *testing.T) {
 	routes.recordDirectRequest(lanes[0])
 	routes.recordRelayedRequest(lanes[0], "fallback")
 	require.Empty(t, env.Sent)
+}
+
+func TestFollowerForwardsRequestsWhenAnEntryArrives(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	lease := c.grantLease()
+	c.waitUntilConverged()
+	leader, followers := c.waitForLeader()
+	relayBatch := func(number uint64) {
+		followers[0].Step(clientAddress, &protocol.RelayRequests{
+			Sequencer: leader.id, Messages: []protocol.RelayedMessage{{Gateway: clientAddress, Message: buildBatch(lease, number, 0)}},
+		})
+	}
+	followers[0].diskStalled = true
+	relayBatch(1)
+	c.runRound()
+	relayBatch(2)
+	c.runRound()
+	require.True(t, slices.ContainsFunc(followers[0].env.Sent, func(sent machinetest.Envelope[protocol.Message]) bool {
+		requests, isRelayed := sent.Message.(*protocol.RelayRequests)
+		return isRelayed && requests.Messages[0].Message.(*protocol.CommitBatch).Number == 2
+	}))
 }
