@@ -3,6 +3,7 @@ package sequencer
 import (
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/placement"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/runtime/eventloop"
@@ -157,7 +159,7 @@ func (g *loadGenerator) sendLockBatch(requests []protocol.CommitRequest) {
 
 // purchase holds the slices of one request of the on-sale workload: an event
 // tagged with a customer, a show (one in six the same) and, one in ten, a promo
-// code. Its guards cover the show, the customer at that show, and the code.
+// code. Its limits cover the show, the customer at that show, and the code.
 type purchase struct {
 	types      [1]protocol.Fingerprint
 	tags       [3]protocol.Fingerprint
@@ -173,8 +175,7 @@ func buildFingerprint(number uint64) protocol.Fingerprint {
 }
 
 func (p *purchase) buildRequest(random *rand.Rand, sequence, head uint64) protocol.CommitRequest {
-	// maxCount makes the window count the matches of a shared tag, but never refuse.
-	const showCount, promoCount, maxCount = 200_000, 50_000, 1 << 20
+	const showCount, promoCount = 200_000, 50_000
 	key, show, tagCount := buildFingerprint(random.Uint64()), random.Uint64N(showCount), 2
 	if sequence%6 == 0 {
 		show = 0
@@ -191,12 +192,15 @@ func (p *purchase) buildRequest(random *rand.Rand, sequence, head uint64) protoc
 	slices.Sort(partitions)
 	p.events[0] = protocol.EventSummary{Type: p.types[0], Tags: p.tags[:tagCount], Quantity: 1}
 	for index, tags := range [...][]protocol.Fingerprint{p.tags[:2], p.tags[1:2], p.tags[2:]} {
-		p.guards[index] = protocol.Guard{Item: protocol.Item{Types: p.types[:], Tags: tags}, Checked: head, MaxCount: maxCount}
+		p.guards[index] = protocol.Guard{
+			Item: protocol.Item{Types: p.types[:], Tags: tags}, Base: protocol.NewTotal(1), Checked: head,
+			IsLimit: true, MaxCount: math.MaxUint64, MinQuantity: math.MinInt64, MaxQuantity: math.MaxUint32,
+		}
 	}
-	p.guards[0].MaxCount = 0
+	p.guards[0].MaxQuantity, p.guards[2].MaxCount = 6, 1000
 	return protocol.CommitRequest{
 		Sequence: sequence, Partitions: slices.Compact(partitions), Key: key, Digest: random.Uint64(), KeyChecked: head,
-		Events: p.events[:], Guards: p.guards[:tagCount],
+		Events: p.events[:], Guards: p.guards[:tagCount], FenceToken: dcb.NewFenceToken(head), CallScope: 1, CallID: uint32(sequence), IsProvisional: true,
 	}
 }
 
