@@ -30,7 +30,7 @@ Nanoseconds per purchase, deciding and flushing, in three runs:
 
 A *shape* is what requests share: flags, types, and which tag belongs to which event or guard. The reader builds its objects once per batch, and a request overwrites only numbers and tags.
 So the checks still exist once, on one `CommitRequest`. Keys and tags are columns, which the prefetch reads directly. A request shrank from 85 to 75 bytes.
-In `decide` the gain is canceled, probably because the prefetch no longer knows how many links a condition will walk.
+`decide` gains nothing from it. Its rows change dependencies and bounds all the time, and the prefetch lost the lengths of its walks; restoring those did not help.
 
 `-bench Commit/batch=512` with `GOMAXPROCS=8`, alternately: 943,000 / 1,257,000 / 804,000 requests/s before, and 1,368,000 / 1,501,000 / 999,000 after.
 A follower applies a request in about 60 ns there, and the leader sends 12 bytes per request to both followers together. No replica polled the feed.
@@ -41,6 +41,7 @@ A follower applies a request in about 60 ns there, and the leader sends 12 bytes
 |---|---|
 | `PREFETCHT0` from assembly, four requests ahead, instead of the loops of loads | 3 to 5% slower. The time moved to later instructions |
 | Walking the chains of all tags in lockstep, for `decide` | 5% slower in one run |
+| The same with the exact length of each walk, as a byte beside each tag | Within the noise in `decide`, and 4% slower in `totals` |
 | Loading all recent links in order, once per entry | Within the noise |
 | No `Verdict` for a commit, and a one-byte path for the commit list | Within the noise |
 | Profile-guided optimization | 3% in one run |

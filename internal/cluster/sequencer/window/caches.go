@@ -64,12 +64,10 @@ func (c *listCaches) createCache(list protocol.Fingerprint, head uint64) *listCa
 // minExtendedCount is the number of new postings in one extension from which a cache is extended by each insertion.
 const minExtendedCount = 32
 
-// extendByPosting keeps cache current if it has all earlier postings of its chain.
-func (t *postingTable) extendByPosting(cache *listCache, eventType protocol.Fingerprint) {
-	if index := t.end - 1; t.getPrevious(index) == cache.head {
-		cache.addEvent(t.getElement(index), eventType)
-		cache.head = index
-	}
+// addLastPosting requires that cache has all earlier postings of its list.
+func (t *postingTable) addLastPosting(cache *listCache, eventType protocol.Fingerprint) {
+	cache.head = t.end - 1
+	cache.addEvent(t.getElement(cache.head), eventType)
 }
 
 // extendCache makes cache cover the postings from lowest to head. If the scan

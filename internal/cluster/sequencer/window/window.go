@@ -228,7 +228,7 @@ func (w *Window) insertAppend(request *protocol.CommitRequest) {
 			location++
 			w.postings.insertPosting(tag, location, event.Quantity)
 			if slot := &w.caches.extended[tag.High%uint64(len(w.caches.extended))]; slot.list == tag && slot.cache != nil {
-				w.postings.extendByPosting(slot.cache, event.Type)
+				w.postings.addLastPosting(slot.cache, event.Type)
 			}
 		}
 		magnitude := uint64(max(event.Quantity, -event.Quantity))

@@ -25,7 +25,7 @@ var clusterMutations = []mutation{
 	forceCondition("chain holds other fingerprints too", "cluster/sequencer/window/match.go", "entry.fingerprint == list"),
 	{"short chain has at most the spare count", "cluster/sequencer/window/match.go", "w.findPostingAfter(guard.Checked), count)", "w.findPostingAfter(guard.Checked), count+1)"},
 	disableCondition("incomplete scan decides nothing", "cluster/sequencer/window/window.go", "w.scanCost > w.ScanLimit"),
-	forceCondition("extended totals have no gap", "cluster/sequencer/window/caches.go", "t.getPrevious(index) == cache.head"),
+	forceCondition("extended totals belong to their tag", "cluster/sequencer/window/window.go", "slot.list == tag"),
 	forceCondition("guard with an idle tag tests its base", "cluster/sequencer/window/match.go", "guard.Admits(guard.Base)"),
 	{"follower's clock confirms the age of a fence", "cluster/sequencer/follower_clocks.go", "min(verdict.FenceAge, l.clocks.getAge(index))", "verdict.FenceAge + 0"},
 	{"leader's clock confirms the age of a fence", "cluster/sequencer/follower_clocks.go", "min(verdict.FenceAge, l.clocks.getAge(index))", "l.clocks.getAge(index)"},
