@@ -62,8 +62,8 @@ func startProxy(t *testing.T, edits ...string) *testProxy {
 	edits = append(edits, "8400", p.httpAddress, "8401", p.grpcAddress, "connect_timeout 1s", "connect_timeout 1m")
 	for index := range p.gateways {
 		gateway, server := &p.gateways[index], apitest.StartServer(t, p.store.NewLane(), api.Config{})
-		edits = append(edits, fmt.Sprintf("node%d:7400", index+1), gateway.startRelay(t, strings.TrimPrefix(server.URL, "http://")),
-			fmt.Sprintf("node%d:7401", index+1), gateway.startRelay(t, server.GRPCAddress))
+		edits = append(edits, fmt.Sprintf("db%d.example.com:7400", index+1), gateway.startRelay(t, strings.TrimPrefix(server.URL, "http://")),
+			fmt.Sprintf("db%d.example.com:7401", index+1), gateway.startRelay(t, server.GRPCAddress))
 	}
 	for index := 0; index < len(edits); index += 2 {
 		require.Contains(t, string(documented), edits[index])
