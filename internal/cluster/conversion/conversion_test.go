@@ -199,6 +199,7 @@ func TestSplitRecordsOfLaggingPartitionsAndPreparedOnesAreKept(t *testing.T) {
 	uncommitted := newOldAppend(5)
 	log.appendRecord(uncommitted, uncommitted.encodeSplitRecord())
 	require.NoError(t, n.startStore(0))
+	require.False(t, n.hasPath("/replica/"+damagedName))
 	var expected []storedRow
 	for _, a := range appends {
 		expected = append(expected, a.getRow(true, true))
@@ -300,6 +301,35 @@ func TestOnlyReplicaThatLacksTrimmedCommitsKeepsItsFiles(t *testing.T) {
 	n.trimmed, n.feed = n.head, [4][]protocol.Commit{}
 	require.ErrorContains(t, n.startStore(0), "records of partition 0 that follow position 6")
 	require.True(t, n.hasPath(oldPath))
+}
+
+func TestOldFilesStayWhileACommitOfTheFeedIsNotConverted(t *testing.T) {
+	last := newOldAppend(5)
+	for name, writeLast := range map[string]func(log oldLog){
+		"missing record": func(oldLog) {},
+		"damaged record": func(log oldLog) {
+			log.appendRecord(last, last.encodeSplitRecord())
+			log.damagePayload("payload 5")
+		},
+		"key entry only": func(log oldLog) { log.appendRecord(last, last.encodeKeyEntry()) },
+		"trimmed commit": func(log oldLog) { log.trimmed, log.feed = log.head, [4][]protocol.Commit{} },
+	} {
+		for _, replicas := range [][]protocol.NodeID{{"a"}, {"a", "b", "c"}} {
+			t.Run(fmt.Sprint(name, replicas), func(t *testing.T) {
+				n := newTestNode(t, replicas...)
+				log, _ := writeSplitAppends(n)
+				n.head, n.feed[0], n.feed[1] = 10, append(n.feed[0], last.Commit), append(n.feed[1], last.Commit)
+				if writeLast(log); len(replicas) == 1 {
+					require.ErrorContains(t, n.startStore(0), "No other node has that data")
+					require.Equal(t, []string{oldPath}, n.listPaths("/replica"))
+					return
+				}
+				require.NoError(t, n.startStore(0))
+				n.runRounds(50)
+				require.True(t, n.hasPath("/replica/"+damagedName))
+			})
+		}
+	}
 }
 
 // Data formats 1 and 2 stored only the ranges.

@@ -31,7 +31,7 @@ type job struct {
 	listed, converted []*batch
 	// position is the highest one that is written, and endPosition the last one to write.
 	position, endPosition uint64
-	// keepsOldFiles is set if they are damaged.
+	// keepsOldFiles is set if the new files lack anything that is committed, or may be.
 	keepsOldFiles, isFinished bool
 }
 
@@ -126,15 +126,36 @@ func (j *job) checkCompleteness(p *partitionSource) error {
 	return j.recordDamage(partitions, fmt.Errorf("neither the index nor the log lists the records of partition %d that follow position %d", p.id, p.listed.getCompleteEnd()))
 }
 
-// recordDamage returns an error unless peers can supply what partitions lack.
-func (j *job) recordDamage(partitions protocol.PartitionSet, cause error) error {
+// requirePeers returns an error unless peers may supply what partitions lack. The old files then stay until they have.
+func (j *job) requirePeers(partitions protocol.PartitionSet, cause error) error {
 	for index := range min(len(partitions), len(j.unreplicated)) {
 		if partitions[index]&j.unreplicated[index] != 0 {
 			return fmt.Errorf("%w. No other node has that data, so nothing was converted; put intact files back into %s, or restore a backup", cause, j.getOldName())
 		}
 	}
 	j.keepsOldFiles = true
-	j.logger.Error("data of the earlier format is damaged, and will be copied from other nodes", "error", cause)
+	return nil
+}
+
+func (j *job) recordDamage(partitions protocol.PartitionSet, cause error) error {
+	err := j.requirePeers(partitions, cause)
+	if err == nil {
+		j.logger.Error("data of the earlier format is damaged, and will be copied from other nodes", "error", cause)
+	}
+	return err
+}
+
+// checkFeedCommits logs no damage, since a replica that lagged lacks commits too.
+func (j *job) checkFeedCommits() error {
+	for _, p := range j.lister.partitions {
+		if cause := j.lister.findMissingCommit(p); cause != nil {
+			var partitions protocol.PartitionSet
+			partitions.Add(p.id)
+			if err := j.requirePeers(partitions, cause); err != nil {
+				return err
+			}
+		}
+	}
 	return nil
 }
 
@@ -209,17 +230,23 @@ func (j *job) writeUnapplied() error {
 		return err
 	}
 	if slices.Max(damagedCounts) > 0 {
-		// If one has committed, the feed lists it, and the store waits for it.
+		// If one has committed, checkFeedCommits finds that.
 		j.keepsOldFiles = true
 		j.logger.Error("prepared records of the earlier format are damaged; those that have committed must come from other nodes")
 	}
 	for _, block := range slices.Concat(blocks...) {
+		if err := j.lister.recordConvertedRows(block); err != nil {
+			return err
+		}
 		j.importer.AddUnapplied(block)
 	}
 	return j.importer.WriteLog()
 }
 
 func (j *job) replaceDirectory() error {
+	if err := j.checkFeedCommits(); err != nil {
+		return err
+	}
 	name := convertedName
 	if j.keepsOldFiles {
 		name = damagedName

@@ -73,6 +73,9 @@ type partitionSource struct {
 	listed rangeSet
 	// expectedEnd is the highest position that any file claims for the partition.
 	expectedEnd uint64
+	// feedCommits are those that the feed has beyond listed, as of the start. It has dropped the ones through trimmed.
+	feedCommits []protocol.Commit
+	trimmed     uint64
 }
 
 func (p *partitionSource) hasGap() bool { return p.listed.getCompleteEnd() < p.expectedEnd }

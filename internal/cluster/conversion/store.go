@@ -163,8 +163,8 @@ func (s *Store) addProblems(health blockstore.Health) blockstore.Health {
 		})
 	} else if s.keepsOldFiles {
 		health.Ready, health.Problems = false, append(health.Problems, dcb.Problem{
-			Description: fmt.Sprintf("its data of the earlier format was damaged, and stays in %s until the node has caught up", s.directory.getPath(damagedName)),
-			Action:      "keep the other replicas running, and check the disk",
+			Description: fmt.Sprintf("its data of the earlier format was damaged or incomplete, and stays in %s until the node has caught up", s.directory.getPath(damagedName)),
+			Action:      "keep the other replicas running, and check the disk if the log reports damage",
 		})
 	}
 	return health
