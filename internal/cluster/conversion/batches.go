@@ -26,6 +26,7 @@ type batch struct {
 	unlisted protocol.PartitionSet
 	// locations is sorted by position. An append has several if it is split, or was stored again.
 	locations []location
+	byteCount int
 	// pieces is the result of the conversion.
 	pieces []piece
 }
@@ -111,9 +112,9 @@ func (l *batchLister) closeLists() (err error) {
 	return err
 }
 
-// listBatches returns up to maxCount further batches.
-func (l *batchLister) listBatches(maxCount int) (batches []*batch, err error) {
-	for len(batches) < maxCount && len(l.boundaries) > 0 && err == nil {
+// listBatches returns those of the next step.
+func (l *batchLister) listBatches() (batches []*batch, err error) {
+	for byteCount := 0; l.hasStepCapacity(len(batches), byteCount) && len(l.boundaries) > 0 && err == nil; {
 		b := &batch{positionRange: positionRange{l.position, l.boundaries[0]}, locations: make([]location, 0, maxBatchLocations)}
 		for _, p := range l.partitions {
 			if p.listed.containsPosition(b.through) {
@@ -123,6 +124,7 @@ func (l *batchLister) listBatches(maxCount int) (batches []*batch, err error) {
 			}
 		}
 		err, batches = l.fillBatch(b), append(batches, b)
+		byteCount += b.byteCount
 		if l.position = b.through; b.through == l.boundaries[0] {
 			l.boundaries = l.boundaries[1:]
 		}
@@ -131,17 +133,17 @@ func (l *batchLister) listBatches(maxCount int) (batches []*batch, err error) {
 }
 
 func (l *batchLister) fillBatch(b *batch) error {
-	for byteCount, appendIndex := 0, 0; len(l.cursors) > 0 && l.cursors[0].records[0].position <= b.through; {
+	for appendIndex := 0; len(l.cursors) > 0 && l.cursors[0].records[0].position <= b.through; {
 		cursor := l.cursors[0]
 		next := cursor.records[0]
 		if len(b.locations) > 0 && b.locations[appendIndex].position != next.position {
-			if appendIndex = len(b.locations); appendIndex >= maxBatchLocations || byteCount >= maxBatchBytes {
+			if appendIndex = len(b.locations); appendIndex >= maxBatchLocations || b.byteCount >= maxBatchBytes {
 				b.through = next.position - 1
 				break
 			}
 		}
 		if !slices.ContainsFunc(b.locations[appendIndex:], func(other location) bool { return other.address == next.address }) {
-			b.locations, byteCount = append(b.locations, next), byteCount+int(next.length)
+			b.locations, b.byteCount = append(b.locations, next), b.byteCount+int(next.length)
 		}
 		cursor.records = cursor.records[1:]
 		if err := cursor.loadRecords(l.FS); err != nil {
@@ -153,4 +155,16 @@ func (l *batchLister) fillBatch(b *batch) error {
 		}
 	}
 	return nil
+}
+
+// takeUnapplied returns the unapplied records of the next step, in parts of the size of a batch.
+func (l *batchLister) takeUnapplied() (parts [][]location) {
+	for rest, byteCount := &l.unapplied, 0; len(*rest) > 0 && l.hasStepCapacity(len(parts), byteCount); {
+		count := 0
+		for maxByteCount := byteCount + maxBatchBytes; count < min(len(*rest), maxBatchLocations) && byteCount < maxByteCount; count++ {
+			byteCount += int((*rest)[count].length)
+		}
+		parts, *rest = append(parts, (*rest)[:count]), (*rest)[count:]
+	}
+	return parts
 }

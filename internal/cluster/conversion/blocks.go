@@ -19,7 +19,7 @@ const (
 	// A block ends after maxBlockRows, and before it exceeds maxBlockBytes of events. A read without tags loads all of it.
 	maxBlockRows  = 256
 	maxBlockBytes = 128 << 10
-	// One read of the log covers records that are at most maxReadGapBytes apart.
+	// One read of the log covers records that are at most maxReadGapBytes apart. The records retain those gaps, so a batch reads at most maxBatchBytes of them.
 	maxReadGapBytes = 8 << 10
 )
 
@@ -49,10 +49,11 @@ func readRecords(log *recordlog.Reader, hasher protocol.Hasher, locations []loca
 		order[index] = index
 	}
 	slices.SortFunc(order, func(a, b int) int { return compareAddresses(locations[a], locations[b]) })
-	for len(order) > 0 {
+	for remainingGapBytes := uint64(maxBatchBytes); len(order) > 0; {
 		start, end, count := locations[order[0]].getEntryAddress(), locations[order[0]].getEnd(), 1
-		for ; count < len(order) && locations[order[count]].address <= end+maxReadGapBytes; count++ {
-			end = max(end, locations[order[count]].getEnd())
+		for ; count < len(order) && locations[order[count]].getEntryAddress() <= end+min(maxReadGapBytes, remainingGapBytes); count++ {
+			next := &locations[order[count]]
+			remainingGapBytes, end = remainingGapBytes-(max(end, next.getEntryAddress())-end), max(end, next.getEnd())
 		}
 		// The range may cross the end of a segment, or reclaimed bytes, and it lacks the repairs. Its entries are then read alone.
 		data := make([]byte, end-start)

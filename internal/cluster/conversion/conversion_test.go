@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wildgate/tagstore/internal/cluster/blockstore"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
 	"github.com/wildgate/tagstore/internal/testing/race"
@@ -329,6 +330,36 @@ func TestOldFilesStayWhileACommitOfTheFeedIsNotConverted(t *testing.T) {
 				require.True(t, n.hasPath("/replica/"+damagedName))
 			})
 		}
+	}
+}
+
+func TestMemoryBoundsTheRecordsOfAStep(t *testing.T) {
+	const appendCount, eventBytes = 6, maxBatchBytes / 2
+	for _, isApplied := range []bool{true, false} {
+		n := newTestNode(t, "a")
+		log, applied := n.openOldLog(), appliedRange{partition: 1, positionRange: positionRange{0, 2 * appendCount}}
+		for number := range uint64(appendCount) {
+			a := newOldAppend(1 + number)
+			a.events[0].Data, a.events[1].Data = make([]byte, eventBytes), make([]byte, eventBytes)
+			applied.records = append(applied.records, log.appendRecord(a, a.encodeSplitRecord()))
+		}
+		if isApplied {
+			log.appendBatch(applied)
+		}
+		j := &job{node: "a", clusterMap: n.newClusterMap(), storageDirectory: storageDirectory{
+			blockstore.Config{FS: n.mountDisk(), Directory: "/replica", MemoryBytes: 2 * stepMemoryFactor * maxBatchBytes}, clusterID,
+		}}
+		for j.importer == nil {
+			require.NoError(t, j.runStep())
+		}
+		if j.CoreCount = maxBatchesPerStep; isApplied {
+			batches, err := j.lister.listBatches()
+			require.NoError(t, err)
+			require.Len(t, batches, 2)
+		} else {
+			require.Len(t, j.lister.takeUnapplied(), 2)
+		}
+		require.NoError(t, j.closeFiles())
 	}
 }
 

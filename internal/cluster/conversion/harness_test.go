@@ -134,15 +134,19 @@ func (n *testNode) startStore(crashAt int) error {
 	if n.store, err = NewStore(n.env, config); err != nil {
 		return err
 	}
-	clusterMap := &protocol.ClusterMap{ClusterID: clusterID, Hasher: hasher, Voters: []protocol.Voter{{Node: "voter"}}, Partitions: slices.Repeat([]protocol.Partition{{Replicas: n.replicas}}, 4)}
-	for _, id := range n.replicas {
-		clusterMap.Nodes = append(clusterMap.Nodes, protocol.Node{NodeInfo: protocol.NodeInfo{ID: id}, StartPosition: n.head})
-	}
-	n.store.Step(n.env.Address(), &protocol.View{Map: clusterMap, Leader: "voter"})
+	n.store.Step(n.env.Address(), &protocol.View{Map: n.newClusterMap(), Leader: "voter"})
 	n.env.CompleteTasks()
 	n.answerPolls()
 	n.env.CompleteTasks()
 	return n.env.Failure
+}
+
+func (n *testNode) newClusterMap() *protocol.ClusterMap {
+	clusterMap := &protocol.ClusterMap{ClusterID: clusterID, Hasher: hasher, Voters: []protocol.Voter{{Node: "voter"}}, Partitions: slices.Repeat([]protocol.Partition{{Replicas: n.replicas}}, 4)}
+	for _, id := range n.replicas {
+		clusterMap.Nodes = append(clusterMap.Nodes, protocol.Node{NodeInfo: protocol.NodeInfo{ID: id}, StartPosition: n.head})
+	}
+	return clusterMap
 }
 
 func (n *testNode) runRounds(count int) {

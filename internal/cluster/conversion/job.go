@@ -13,8 +13,11 @@ import (
 	"github.com/wildgate/tagstore/internal/storage/format"
 )
 
-// maxBatchesPerStep bounds the memory of a step, to about 4 MiB for each.
-const maxBatchesPerStep = 16
+const (
+	maxBatchesPerStep = 16
+	// stepMemoryFactor is the memory of a step per byte of its records: their entries, events, blocks and log, in overlapping generations.
+	stepMemoryFactor = 8
+)
 
 // job converts one directory in steps, each of which blocks for a short time. It needs closeFiles unless it has finished.
 type job struct {
@@ -43,6 +46,11 @@ func (j *job) runTasks(count int, run func(index int) error) error {
 		group.Go(func() error { return run(index) })
 	}
 	return group.Wait()
+}
+
+// hasStepCapacity reports whether a step that has batchCount batches with byteCount of records takes another. The first may be of any size.
+func (j *job) hasStepCapacity(batchCount, byteCount int) bool {
+	return batchCount == 0 || batchCount < min(j.CoreCount, maxBatchesPerStep) && int64(byteCount)*stepMemoryFactor < j.MemoryBytes
 }
 
 // needsFeed reports whether the next step must wait for a frame of the feed.
@@ -168,7 +176,7 @@ func (j *job) advanceBatches() error {
 		case 0:
 			return j.writeBatches(j.converted)
 		case 1:
-			listed, err = j.lister.listBatches(min(max(j.CoreCount, 1), maxBatchesPerStep))
+			listed, err = j.lister.listBatches()
 			return err
 		default:
 			return convertBatch(log, j.clusterMap.Hasher, j.listed[index-2])
@@ -214,14 +222,7 @@ func (j *job) writePiece(partitions protocol.PartitionSet, written *piece) error
 
 // writeUnapplied converts some of the records whose commit only the sequencer may know.
 func (j *job) writeUnapplied() error {
-	var parts [][]location
-	for rest := &j.lister.unapplied; len(*rest) > 0 && len(parts) < maxBatchesPerStep; {
-		count := 0
-		for byteCount := 0; count < min(len(*rest), maxBatchLocations) && byteCount < maxBatchBytes; count++ {
-			byteCount += int((*rest)[count].length)
-		}
-		parts, *rest = append(parts, (*rest)[:count]), (*rest)[count:]
-	}
+	parts := j.lister.takeUnapplied()
 	blocks, damagedCounts, log := make([][]format.Block, len(parts)), make([]int, len(parts)), j.lister.log.NewSnapshot()
 	if err := j.runTasks(len(parts), func(index int) (err error) {
 		blocks[index], damagedCounts[index], err = convertUnapplied(log, j.clusterMap.Hasher, j.hosted, parts[index])
