@@ -77,8 +77,9 @@ func (f *spanFetcher) advanceGroup(g *group) {
 	if g.fetch == nil || g.fetch.after != g.getApplied() {
 		g.fetch = &rangeFetch{positionRange: positionRange{g.partitions, g.getApplied(), g.getApplied()}, startAt: f.env.Now() + fetchDelay}
 	}
-	fetch := g.fetch
-	if !f.writer.admitTransfer() || f.applier.indexer.index.IsBacklogged() && g.hasGap() || !f.space.canCopy(g, fetch.piece) {
+	// A backlog admits some missing blocks, because the ones that the node has acknowledged may follow them.
+	fetch, index := g.fetch, f.applier.indexer.index
+	if !f.writer.admitTransfer() || index.IsBacklogged() && g.hasGap() || index.IsFull() || !f.space.canCopy(g, fetch.piece) {
 		return
 	}
 	piece := fetch.takePiece()

@@ -40,6 +40,9 @@ func newMemoryBudget(byteCount, shardCount int) memoryBudget {
 // The caller must then stop the inflow of entries.
 func (x *Index) IsBacklogged() bool { return x.activeBytes+x.frozenBytes > x.budget.memtableBytes*3/2 }
 
+// IsFull reports that the memtables have twice their budget. The caller must then also stop the entries that it still admits during a backlog.
+func (x *Index) IsFull() bool { return x.activeBytes+x.frozenBytes > x.budget.memtableBytes*2 }
+
 // listUsedShards divides the memory among the shards that are above position 0.
 func (x *Index) listUsedShards() {
 	x.usedShards = slices.DeleteFunc(slices.Clone(x.shards), func(s *shard) bool { return s.active.through == 0 })

@@ -1,0 +1,43 @@
+package blockstore
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+func TestNodeWhoseFlushesFailStopsFetchingMissingBlocks(t *testing.T) {
+	c := newFaultCluster(t, 1, 3)
+	c.failOperation = func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, "/index/") {
+			return syscall.EACCES
+		}
+		return nil
+	}
+	// Without reports the feed is not trimmed, so no gap stops the node.
+	c.filterMessage = func(next testMessage) bool {
+		_, isReport := next.message.(*protocol.ProgressReport)
+		return !isReport
+	}
+	commitEpoch := func() {
+		c.startEpoch()
+		c.runUntil("the epoch does not commit", func() bool { return len(c.epochs) == 0 })
+	}
+	c.runUntil("the memtables do not fill", func() bool {
+		commitEpoch()
+		return c.a.store.indexer.index.IsFull()
+	})
+	head := c.head
+	for range 20 {
+		commitEpoch()
+	}
+	c.runRounds(100)
+	require.LessOrEqual(t, c.a.store.getApplied(hostedPartitions), head)
+	c.failOperation, c.filterMessage = nil, nil
+	c.requireComplete()
+}
