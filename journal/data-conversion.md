@@ -27,6 +27,8 @@ None but the last was built.
 | The store builds the index from the converted log | No second writer of the index, and the old files are gone by then |
 | Two renames decide the conversion, and a crash repeats all of it | Resuming would need its own state, for a job of minutes |
 | All segments are searched unless the feed shows that nothing is missing | Released versions [skipped entries](bug-skipped-entries-stay-unreachable.md). The first version missed that, and would have deleted the only copy |
+| Each commit that the feed lists beyond a partition's ranges must have a converted row, or the old files stay | The first version searched for those records without checking the result. A single node without its last segment lost its old directory |
+| A step ends at an eighth of the storage's memory in records | One batch per core took 1,087 MiB for appends of 8 MiB on a node of 256 MiB. It now takes 181 MiB, in one run on three nodes |
 
 An overlay for the damaged partitions, on top of one chain for all, looked simpler. But a replay without the checkpoint drops a span without its block, and the chain below would then have claimed an empty range.
 

@@ -2,6 +2,7 @@ package blockstore
 
 import (
 	"bytes"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -13,7 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/format"
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
 	"github.com/wildgate/tagstore/internal/testing/simulation/disk"
 )
 
@@ -398,4 +401,23 @@ func TestStartOutlastsABriefOutageOfTheDevice(t *testing.T) {
 		c.requireComplete()
 		require.Zero(t, c.probes["blockstore.index_damaged"])
 	}
+}
+
+func TestSingleNodeWithADamagedReplayServesTheLaterEvents(t *testing.T) {
+	c := newFaultCluster(t, 1, 1)
+	c.appendEpochs(5)
+	intactAfter := c.head
+	c.appendEpochs(5)
+	c.trimFeed()
+	c.damageEntry(c.a, listAllReferences(c.a).runs[0].extent)
+	c.restartAfterPowerLoss(0)
+	c.waitForProblem("put an intact copy")
+	c.runRounds(100)
+	c.startRead(0, protocol.EventRequest{After: intactAfter, Through: c.head, Tags: []format.Fingerprint{c.drawTag(3)}})
+	c.runUntil("the read has no answer", func() bool { return len(c.expectations) == 0 })
+	var checkError error
+	if c.answeredCount == 0 {
+		checkError = errors.New("the read of intact positions is refused")
+	}
+	knownbug.Expect(t, "is refused", checkError)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/blockstore"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
 	"github.com/wildgate/tagstore/internal/testing/race"
 	"github.com/wildgate/tagstore/internal/testing/simulation/disk"
 )
@@ -244,6 +245,17 @@ func TestDamagedRecordWithoutAnotherReplicaStopsTheConversion(t *testing.T) {
 	n.damagePayload("payload 2")
 	require.ErrorContains(t, n.startStore(0), "the record at position 3")
 	require.True(t, n.hasPath(oldPath))
+}
+
+func TestDamagedRecordWithoutAnotherReplicaLeavesTheOthersReadable(t *testing.T) {
+	n := newTestNode(t, "a")
+	_, appends := writeSplitAppends(n)
+	n.damagePayload("payload 1")
+	err := n.startStore(0)
+	if err == nil {
+		require.Equal(t, []storedRow{appends[1].getRow(true, true)}, n.readRows(protocol.PartitionSet{0b11}, 2, 4))
+	}
+	knownbug.Expect(t, "nothing was converted", err)
 }
 
 func TestDamagedRecordIsNeverServedAsAbsent(t *testing.T) {
