@@ -6,6 +6,7 @@ import (
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/storage/entryindex"
+	"github.com/wildgate/tagstore/internal/storage/format"
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
 )
 
@@ -52,8 +53,11 @@ func refreshLocators(log *recordlog.Reader, sections []section, matches []entryi
 						if match.Position >= end {
 							break
 						}
-						item := row.Header
-						if !areKeys && row.EventCount > 0 {
+						// The row of another chain may have only the key of the append, or only its events.
+						var item format.ItemLocation
+						if areKeys && row.HasKey {
+							item = row.Header
+						} else if !areKeys && row.EventCount > 0 {
 							item = block.GetEvents(row)[match.Position-committed.position].Payload
 						}
 						if reached = max(reached, match.Position); item != 0 {
