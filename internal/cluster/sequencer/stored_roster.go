@@ -28,15 +28,20 @@ func (s *Sequencer) mustStoreRoster() bool {
 	return hasFormed(&s.roster) && !s.isInRoster() && (s.roster.RecoveryCount != stored.RecoveryCount || !slices.Equal(s.roster.Voters, stored.Voters))
 }
 
-// storeRosterIfDue blocks the loop, which has no other work on such a node.
+// storeRosterIfDue blocks the loop, which has no other work on such a node. A voter writes only to repair
+// the file, with the stored value: that is the zero value if the file was damaged at the start.
 func (s *Sequencer) storeRosterIfDue() {
-	stored := &s.stored
-	if !s.mustStoreRoster() || stored.err != nil && !stored.nextWrite.renewIfDue(s.env.Now(), rosterRetryInterval) {
+	stored, roster := &s.stored, &s.stored.roster
+	mustStore := s.mustStoreRoster()
+	if mustStore {
+		roster = &s.roster
+	}
+	if !mustStore && !s.log.HasDamagedRoster() || stored.err != nil && !stored.nextWrite.renewIfDue(s.env.Now(), rosterRetryInterval) {
 		return
 	}
-	switch stored.err = s.log.StoreRoster(&s.roster); {
+	switch stored.err = s.log.StoreRoster(roster); {
 	case stored.err == nil:
-		stored.roster = s.roster
+		stored.roster = *roster
 	case !durablefs.IsOutOfSpace(stored.err) && !durablefs.IsOutOfResources(stored.err):
 		s.env.Fail(fmt.Errorf("store the roster in %s: %w", s.config.Directory, stored.err))
 	}

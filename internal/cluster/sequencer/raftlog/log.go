@@ -81,6 +81,8 @@ type Log struct {
 	retryTime  time.Duration
 
 	scrub scrubState
+	// hasRosterFile is set once LoadRoster has found that file, or StoreRoster has written it.
+	hasRosterFile bool
 
 	// The remaining fields belong to the running write.
 	file, endFile vfs.File

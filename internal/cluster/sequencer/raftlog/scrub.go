@@ -23,6 +23,8 @@ type scrubState struct {
 	syncedBytes int
 	// fileReplaced voids the result of the running scrub.
 	fileReplaced bool
+	// isRosterDamaged is the result of the latest scrub, until StoreRoster succeeds.
+	isRosterDamaged bool
 }
 
 // startScrubIfDue verifies the files in the background, and rewrites them from memory if one is damaged.
@@ -39,15 +41,20 @@ func (l *Log) startScrubIfDue() {
 		singleFrameNames = append(singleFrameNames, endFileName)
 	}
 	scrub.running, scrub.fileReplaced = true, false
-	syncedBytes, isDamaged := scrub.syncedBytes, false
+	hasRosterFile := l.hasRosterFile
+	syncedBytes, isDamaged, isRosterDamaged := scrub.syncedBytes, false, false
 	l.env.RunInBackground(func() {
 		isDamaged = l.directory.findDamage(singleFrameNames, syncedBytes)
+		isRosterDamaged = hasRosterFile && l.directory.isDamagedOnDevice(rosterFileName, math.MaxInt, isSingleFrame)
 		l.scrubPeers()
 	}, func() {
-		scrub.running = false
+		scrub.running, scrub.isRosterDamaged = false, isRosterDamaged
 		scrub.dueTime = l.env.Now() + scrubInterval + time.Second/scrubBytesPerSecond*time.Duration(syncedBytes+len(l.snapshot.Data))
 		if l.HasUnreadablePeers() {
 			l.env.Logger().Warn("the peers file is unreadable or damaged; rewriting it from memory", "directory", l.directory.path)
+		}
+		if isRosterDamaged {
+			l.env.Logger().Warn("the roster file is unreadable or damaged; rewriting it from memory", "directory", l.directory.path)
 		}
 		if isDamaged && !scrub.fileReplaced {
 			l.env.Probe("sequencer_log_repaired")
