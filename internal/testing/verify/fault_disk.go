@@ -15,7 +15,7 @@ import (
 )
 
 // bitFlipPatterns select the classes of checksummed files in a data directory.
-var bitFlipPatterns = []string{"identity*.json", "sequencer/*", "replica/*/log/*", "replica/*/checkpoint", "replica/*/partition-*/*"}
+var bitFlipPatterns = []string{"identity*.json", "sequencer/*", "replica/*/log/*", "replica/*/checkpoint", "replica/*/index/*/*"}
 
 const maxFlipsPerFile = 8
 
