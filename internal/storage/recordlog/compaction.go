@@ -22,12 +22,6 @@ var segmentBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // span is the range [start, end) of addresses relative to a segment's base.
 type span struct{ start, end uint32 }
 
-// Discard marks the entry at address, with payloadLength bytes, as garbage.
-// It stays readable until a compaction passes it. The mark is not durable.
-func (l *Log) Discard(address uint64, payloadLength int) {
-	l.discardRange(address, address+uint64(HeaderBytes+payloadLength))
-}
-
 // IsReclaimed reports whether a compaction is known to have removed the entry at address.
 func (l *Log) IsReclaimed(address uint64, payloadLength int) bool {
 	if index := l.segments.findIndex(address); index < 0 || !l.segments.list[index].isCompacted() {
@@ -42,21 +36,6 @@ func (l *Log) IsReclaimed(address uint64, payloadLength int) bool {
 	return err != nil
 }
 
-func (l *Log) discardRange(start, end uint64) {
-	index := l.segments.findIndex(start)
-	if index < l.compactionCursor || start == end {
-		return
-	}
-	target := l.segments.list[index]
-	added := span{uint32(start - target.base), uint32(end - target.base)}
-	target.garbageBytes += int(end - start)
-	if last := len(target.garbage) - 1; last >= 0 && target.garbage[last].end == added.start {
-		target.garbage[last].end = added.end
-	} else {
-		target.garbage = append(target.garbage, added)
-	}
-}
-
 // Compaction is a job that rewrites one segment compressed and without its
 // garbage. All other bytes keep their addresses, so no index changes.
 type Compaction struct {
@@ -64,13 +43,11 @@ type Compaction struct {
 	target       *segment
 	sourceSuffix string
 	sourceBytes  int64
-	// sourceHash is that of the source's file before the job read it.
-	sourceHash uint64
-	// garbage is given, or found with rewrite.Edit.
+	// garbage is found with rewrite.Edit.
 	garbage []span
 	rewrite Rewrite
-	// isRewrite is set by StartRewrite, and isComplete is the result of rewrite.IsComplete.
-	isRewrite, isComplete bool
+	// isComplete is the result of rewrite.IsComplete.
+	isComplete bool
 	// outputSuffix is empty unless the job has written a file, of outputBytes.
 	outputSuffix string
 	outputBytes  int64
@@ -81,34 +58,11 @@ type Compaction struct {
 	err      error
 }
 
-// StartCompaction returns a job for a segment with much garbage that ends at or
-// below the address limit, or nil.
-// No later Replay may start below limit. Each segment is
-// considered once. The caller runs the job and then calls FinishCompaction.
-func (l *Log) StartCompaction(limit uint64) *Compaction {
-	list := l.segments.list
-	for l.compactionCursor+1 < len(list) && list[l.compactionCursor+1].base < min(limit+1, l.durable) {
-		target := list[l.compactionCursor]
-		garbage := target.garbage
-		target.garbage = nil
-		l.compactionCursor++
-		if !target.isCompacted() && len(garbage) > 0 && uint64(target.garbageBytes)*garbageDivisor >= target.end-target.base {
-			return &Compaction{segments: l.segments, target: target, sourceSuffix: target.suffix, garbage: garbage}
-		}
-	}
-	return nil
-}
-
 // Run writes the compacted file beside its source.
 func (c *Compaction) Run() { c.err = c.rewriteSegment() }
 
 func (c *Compaction) rewriteSegment() (err error) {
 	c.segments.updateSegment(c.target.base, func(target *segment) { c.lossCount = target.lossCount })
-	if !c.isRewrite {
-		if c.sourceHash, err = hashFile(c.segments.fs, c.segments.getPath(c.target.base, c.sourceSuffix)); err != nil {
-			return err
-		}
-	}
 	// Read-ahead would queue megabytes before the log's writes.
 	source, err := c.segments.openFile(c.target.base, c.sourceSuffix, vfs.RandomReadsOption)
 	if err != nil {
@@ -131,15 +85,10 @@ func (c *Compaction) rewriteSegment() (err error) {
 	if source.unlocated != nil {
 		loss = source.unlocated.cause
 	}
-	if c.rewrite.Edit != nil {
-		if !c.editSegment(*buffer, source.omissions) && (loss == nil || !c.isRewrite) || c.rewrite.IsOptional && !c.isComplete {
-			return nil
-		}
-		if c.isComplete {
-			loss = nil
-		}
+	if !c.editSegment(*buffer, source.omissions) && loss == nil || c.rewrite.IsOptional && !c.isComplete {
+		return nil
 	}
-	if loss != nil {
+	if loss != nil && !c.isComplete {
 		return classifyReadError(loss)
 	}
 	content, omissions, err := removeGarbage(*buffer, c.garbage)
@@ -192,20 +141,25 @@ func (l *Log) FinishCompaction(compaction *Compaction) error {
 		target.checkedLossCount = max(target.checkedLossCount, compaction.lossCount)
 		compaction.replaced = l.segments.removeReader(target)
 	})
-	if compaction.isRewrite {
-		l.evictSegment(compaction.target.base)
-	}
+	l.evictSegment(compaction.target.base)
 	return nil
 }
 
-// RemoveOriginal frees the space of the replaced file. After StartRewrite it leaves no other file of the segment, or fails.
+// RemoveOriginal frees the space of the replaced file. It leaves no other file of the segment, or fails.
 func (c *Compaction) RemoveOriginal() error {
-	switch c.replaced.releaseFile(); {
-	case c.isRewrite && (c.isComplete || !c.rewrite.IsOptional):
-		return c.segments.removeSupersededFiles(c.target.base, cmp.Or(c.outputSuffix, c.sourceSuffix), c.isComplete)
-	case c.outputSuffix != "":
-		return removeUnchangedFile(c.segments.fs, c.segments.getPath(c.target.base, c.sourceSuffix), c.sourceHash)
-	default:
+	if c.replaced.releaseFile(); c.rewrite.IsOptional && !c.isComplete {
 		return nil
 	}
+	return c.segments.removeSupersededFiles(c.target.base, cmp.Or(c.outputSuffix, c.sourceSuffix), c.isComplete)
+}
+
+// evictSegment removes the durable chunks of the segment base from the tail, unless it is active.
+func (l *Log) evictSegment(base uint64) {
+	l.chunks = slices.DeleteFunc(l.chunks, func(cached chunk) bool {
+		isStale := cached.segment == base && cached.segment != l.activeSegment && cached.getEnd() <= l.durable
+		if isStale {
+			l.tailBytes -= cap(cached.data)
+		}
+		return isStale
+	})
 }

@@ -6,7 +6,7 @@ import "github.com/wildgate/tagstore/internal/storage/durablefs"
 // bypasses the tail, the page cache, and the tables and patches of the open files.
 // It is safe on any one goroutine, and must be closed.
 func (l *Log) NewDiskReader() *Reader {
-	return &Reader{codec: l.codec, segments: l.segments, replayGaps: l.replayGaps, device: &deviceReader{segments: l.segments}}
+	return &Reader{codec: l.codec, segments: l.segments, device: &deviceReader{segments: l.segments}}
 }
 
 // NewAuditReader is NewDiskReader, except that it reads the entries that are not durable yet from memory.
@@ -76,19 +76,4 @@ func (s *segmentSet) isCurrentReader(acquired acquiredSegment) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.list[s.findIndex(acquired.base)].reader == acquired.segmentFile
-}
-
-// verifyOffsetsOnDevice returns nil if a restart would find the file offsets of patches, in the segment with address.
-func (s *segmentSet) verifyOffsetsOnDevice(address uint64, patches []patch) error {
-	opened, err := s.openOnDevice(address)
-	if err != nil {
-		return err
-	}
-	defer opened.releaseFile()
-	for _, repaired := range patches {
-		if _, err := opened.translateOffset(repaired.offset, len(repaired.entry)); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -2,7 +2,6 @@ package recordlog
 
 import (
 	"math/rand/v2"
-	"slices"
 	"syscall"
 	"testing"
 
@@ -81,7 +80,7 @@ func TestDiskReaderFindsADamagedPatch(t *testing.T) {
 	for _, suffix := range []string{framedSuffix, patchSuffix} {
 		require.NotEmpty(t, device.FlipBit(log.segments.getPath(log.activeSegment, suffix)))
 		require.Equal(t, 1, countDamagedOnDevice(t, log, entries), suffix)
-		requireRepaired(t, log, entries[0])
+		writePatch(t, log, entries[0])
 		require.Zero(t, countDamagedOnDevice(t, log, entries), suffix)
 	}
 }
@@ -105,14 +104,11 @@ func TestFailedReadIsNotDamageAndLosesNoPatch(t *testing.T) {
 			remainingCount = 0
 			log := openLog(t, failNthOperation(vfs.NewMem(), &remainingCount, injected, isRead), "/", 0)
 			entries := writeFixtureEntries(t, log)
-			requireRepaired(t, log, entries[0])
+			writePatch(t, log, entries[0])
 
 			remainingCount = failingNumber
-			_, repairError := log.Repair(entries[1])
 			_, readError := log.ReadEntry(entries[2].Address, len(entries[2].Payload))
-			for _, err := range []error{repairError, readError} {
-				require.NotErrorIs(t, err, ErrDamaged)
-			}
+			require.NotErrorIs(t, readError, ErrDamaged)
 			unusedCount := remainingCount
 			remainingCount = 0
 			reader, err := log.segments.acquireSegment(entries[0].Address)
@@ -136,31 +132,4 @@ func TestWriteIsRepeatedAfterItRanOutOfFileDescriptors(t *testing.T) {
 		require.NoError(t, writeLog(log))
 		require.Equal(t, entries, replayLog(t, openLog(t, fs.CrashClone(vfs.CrashCloneCfg{}), "/", 0), 0))
 	}
-}
-
-func TestRepairRewritesEachPatchFileOnce(t *testing.T) {
-	var renameCount int
-	log := openLog(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpRename {
-			renameCount++
-		}
-		return nil
-	})), "/", 0)
-	entries := slices.Concat(writeFixtureEntries(t, log), writeFixtureEntries(t, log))
-	requireRepaired(t, log, entries[1])
-
-	renameCount = 0
-	requireRepaired(t, log, entries...)
-	require.Equal(t, 2, renameCount, "one per segment")
-	for _, entry := range entries {
-		reader, err := log.segments.acquireSegment(entry.Address)
-		require.NoError(t, err)
-		require.Len(t, reader.patches, len(entries)/2)
-		reader.releaseFile()
-	}
-	requireReadable(t, log, entries)
-
-	repairedCount, err := log.Repair(entries[0], Entry{Address: 0})
-	require.ErrorIs(t, err, ErrDamaged)
-	require.Equal(t, 1, repairedCount)
 }

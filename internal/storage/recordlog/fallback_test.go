@@ -26,8 +26,8 @@ func (f *failedCacheFS) Open(path string, options ...vfs.OpenOption) (vfs.File, 
 func TestFailedCachedReadOfACompactedSegmentIsRepeatedOnTheDevice(t *testing.T) {
 	fs := &failedCacheFS{FS: vfs.NewMem()}
 	log := openLog(t, fs, "/", 0)
-	kept, discarded := appendRandomEntry(log, 100), appendEntry(log, 2*blockBytes)
-	log.Discard(discarded.Address, len(discarded.Payload))
+	kept := appendRandomEntry(log, 100)
+	appendGarbage(log, 2*blockBytes)
 	appendEntry(log, 3*blockBytes)
 	require.NoError(t, writeLog(log))
 	compactLog(t, log, log.GetEnd())

@@ -21,7 +21,7 @@ func openFixtureLog(t *testing.T, name string) *Log {
 func writeFixtureEntries(t *testing.T, log *Log) (entries []Entry) {
 	for _, payloadLength := range []int{100, 5000, 700} {
 		entries = append(entries, appendEntry(log, payloadLength))
-		log.Discard(appendEntry(log, 1500).Address, 1500)
+		appendGarbage(log, 1500)
 	}
 	appendEntry(log, 4*blockBytes)
 	require.NoError(t, writeLog(log))
@@ -37,7 +37,7 @@ func TestCompactedFilesOfEveryVersionAreReadAndSwept(t *testing.T) {
 		requireReadable(t, log, entries)
 
 		writeFixtureEntries(t, log)
-		compaction, _ := log.StartSweep(0, log.GetEnd(), func(entry Entry) bool { return bytes.Equal(entry.Payload, entries[1].Payload) })
+		compaction := startRemoval(log, entries[1].Address, func(entry Entry) bool { return bytes.Equal(entry.Payload, entries[1].Payload) })
 		runCompaction(t, log, compaction)
 		requireReadable(t, log, []Entry{entries[0], entries[2]})
 		_, err := log.ReadEntry(entries[1].Address, len(entries[1].Payload))
@@ -67,10 +67,4 @@ func TestUncompactedFilesOfEveryFormatAreReplayed(t *testing.T) {
 		requireReadable(t, log, slices.Concat(entries, added))
 		require.NoError(t, log.Close())
 	}
-}
-
-func requireRepaired(t require.TestingT, log *Log, entries ...Entry) {
-	repairedCount, err := log.Repair(entries...)
-	require.NoError(t, err)
-	require.Len(t, entries, repairedCount)
 }

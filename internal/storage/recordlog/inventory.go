@@ -13,8 +13,6 @@ const missingFileBytes = -1
 type SegmentSize struct {
 	Base      uint64
 	FileBytes int64
-	// PatchBytes is the size of its patch file, or 0.
-	PatchBytes int64
 	// NonzeroEnd is the offset after the last non-zero byte of a file that writes may still extend, and otherwise 0.
 	NonzeroEnd int64
 	// LossCount is 0 unless the segment is suspect. It then rises with each loss.
@@ -31,7 +29,7 @@ func (s *segmentSet) listSizes(durableEnd uint64) (sizes []SegmentSize) {
 	defer s.mutex.Unlock()
 	for _, listed := range s.list {
 		if listed.base < durableEnd {
-			sizes = append(sizes, SegmentSize{listed.base, listed.fileBytes, listed.patchBytes, listed.nonzeroEnd, listed.getUncheckedLossCount(), parseGeneration(listed.suffix)})
+			sizes = append(sizes, SegmentSize{listed.base, listed.fileBytes, listed.nonzeroEnd, listed.getUncheckedLossCount(), parseGeneration(listed.suffix)})
 		}
 	}
 	return sizes
@@ -80,9 +78,6 @@ func (s *segmentSet) hasExpectedSize(listed *segment, expected SegmentSize) bool
 // the LossCount of each suspect segment, and the first error of a lookup. durableEnd is a result of GetDurableEnd. It is safe on any goroutine.
 func (r *Reader) ListIncompleteSegments(durableEnd uint64) (incomplete []SegmentSize, firstError error) {
 	for _, listed := range r.segments.listSizes(durableEnd) {
-		firstError = cmp.Or(firstError, r.segments.checkPatchFile(listed))
-	}
-	for _, listed := range r.segments.listSizes(durableEnd) {
 		fileBytes, isComplete, err := r.segments.measureFile(listed.Base)
 		if firstError = cmp.Or(firstError, err); err == nil {
 			listed.LossCount = r.segments.recordMeasurement(listed.Base, fileBytes, isComplete)
@@ -122,21 +117,6 @@ func (s *segmentSet) updateSegment(base uint64, update func(*segment)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	update(s.list[s.findIndex(base)])
-}
-
-// IsWithinSegment reports whether a segment's file can be opened and extends over length bytes at address, which no known loss may include.
-// It does not read them. r must be a result of NewDiskReader.
-func (r *Reader) IsWithinSegment(address uint64, length int) bool {
-	if r.mayBeLost(address, length) {
-		return false
-	}
-	reader, err := r.acquireSegment(address)
-	if err != nil {
-		return false
-	}
-	defer reader.releaseFile()
-	offset, err := reader.translateOffset(address-reader.base, length)
-	return err == nil && reader.hasContent(offset+int64(length))
 }
 
 // hasContent reports whether the file extended over its content up to the offset end when it was opened.

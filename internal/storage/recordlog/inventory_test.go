@@ -26,7 +26,7 @@ func TestSweptSegmentIsCompleteUntilItIsTruncated(t *testing.T) {
 		_, isLost := log.FindLostSegment(sizes)
 		return isLost
 	}
-	sweep, _ := log.StartSweep(0, log.GetEnd(), func(entry Entry) bool { return bytes.Equal(entry.Payload, entries[1].Payload) })
+	sweep := startRemoval(log, log.segments.list[0].base, func(entry Entry) bool { return bytes.Equal(entry.Payload, entries[1].Payload) })
 	sweep.Run()
 	require.Empty(t, listIncompleteSegments(t, log))
 	require.NoError(t, log.FinishCompaction(sweep))
@@ -40,9 +40,7 @@ func TestSweptSegmentIsCompleteUntilItIsTruncated(t *testing.T) {
 	require.NoError(t, os.Truncate(log.segments.getPath(swept.Base, log.segments.list[0].suffix), swept.FileBytes))
 	require.Equal(t, []SegmentSize{swept}, listIncompleteSegments(t, log))
 	require.True(t, isLostAfterRestart())
-	reader := log.NewDiskReader()
-	require.False(t, reader.IsWithinSegment(entries[2].Address, HeaderBytes+len(entries[2].Payload)))
-	reader.Close()
+	require.Positive(t, countDamagedOnDevice(t, log, entries[2:]))
 	require.NoError(t, log.Close())
 }
 
@@ -50,8 +48,7 @@ func TestSweepDoesNotHideATruncation(t *testing.T) {
 	log := openLog(t, vfs.Default, t.TempDir(), 0)
 	writeUncompactedEntries(t, log)
 	require.NoError(t, os.Truncate(log.segments.getPath(log.segments.list[0].base, framedSuffix), blockBytes))
-	log.compactionCursor = 1
-	sweep, _ := log.StartSweep(0, log.GetEnd(), func(Entry) bool { return false })
+	sweep := startRemoval(log, log.segments.list[0].base, func(Entry) bool { return false })
 	sweep.Run()
 	require.ErrorIs(t, log.FinishCompaction(sweep), ErrDamaged)
 	require.Len(t, listIncompleteSegments(t, log), 1)

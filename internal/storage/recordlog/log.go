@@ -75,9 +75,8 @@ type Log struct {
 	// spareBuffer, if not nil, becomes the next chunk.
 	spareBuffer []byte
 	allocating  bool
-	// compactionCursor is the index of the next segment to consider for compaction.
-	compactionCursor  int
-	patchWriteCount   int
+	// replayGaps is sorted, and constant after Replay.
+	replayGaps        []Gap
 	restoredFileCount int
 	// isRestoreRequested makes the next Write start even without entries.
 	isRestoreRequested bool
@@ -148,7 +147,6 @@ func (l *Log) padToBlock() {
 	if padding := int(alignToBlock(l.end) - l.end); padding > 0 {
 		active := &l.chunks[len(l.chunks)-1]
 		active.data = active.data[:len(active.data)+padding]
-		l.discardRange(l.end, active.getEnd())
 		l.end = active.getEnd()
 	}
 }

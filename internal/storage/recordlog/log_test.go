@@ -49,9 +49,30 @@ func replayLog(t require.TestingT, log *Log, from uint64) (entries []Entry) {
 	return entries
 }
 
+// garbageKind marks the entries that compactLog drops.
+const garbageKind = 2
+
+func appendGarbage(log *Log, payloadLength int) Entry {
+	payload := bytes.Repeat([]byte{1}, payloadLength)
+	return Entry{Address: log.Append(garbageKind, nil, payload), Kind: garbageKind, Payload: payload}
+}
+
+func isGarbageKind(entry Entry) bool { return entry.Kind == garbageKind }
+
+func startRemoval(log *Log, address uint64, isGarbage func(Entry) bool) *Compaction {
+	return log.StartRewrite(address, Rewrite{Edit: func(entry Entry) ([]byte, bool) { return nil, !isGarbage(entry) }})
+}
+
+// listSealedSegments returns those that end at or below the address limit.
+func listSealedSegments(log *Log, limit uint64) []AddressRange {
+	return slices.DeleteFunc(log.ListSegments(), func(segment AddressRange) bool { return segment.End > limit || !log.IsSealed(segment.Start) })
+}
+
 func compactLog(t require.TestingT, log *Log, limit uint64) {
-	for compaction := log.StartCompaction(limit); compaction != nil; compaction = log.StartCompaction(limit) {
-		runCompaction(t, log, compaction)
+	for _, segment := range listSealedSegments(log, limit) {
+		if _, _, isCompacted := log.DescribeSegment(segment.Start); !isCompacted {
+			runCompaction(t, log, startRemoval(log, segment.Start, isGarbageKind))
+		}
 	}
 }
 
@@ -67,48 +88,6 @@ func requireReadable(t require.TestingT, log *Log, entries []Entry) {
 		require.NoError(t, err)
 		require.Equal(t, entry.Payload, payload)
 	}
-	for index, read := range readPayloads(log, entries) {
-		require.NoError(t, read.Err)
-		require.Equal(t, entries[index].Payload, read.Buffer)
-	}
-}
-
-func readPayloads(log *Log, entries []Entry) (reads []BatchedRead) {
-	for _, entry := range entries {
-		reads = append(reads, BatchedRead{Address: entry.Address + HeaderBytes, Buffer: make([]byte, len(entry.Payload))})
-	}
-	log.ReadBatch(reads)
-	return reads
-}
-
-func TestBatchCombinesReadsAndFailsOnlyTheMissingOne(t *testing.T) {
-	readCount := 0
-	log := openLog(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileReadAt {
-			readCount++
-		}
-		return nil
-	})), "/", 0)
-	var entries []Entry
-	for payloadLength := 100; payloadLength < 400; payloadLength++ {
-		entries = append(entries, appendEntry(log, payloadLength))
-	}
-	missing := appendEntry(log, 2*blockBytes)
-	log.Discard(missing.Address, len(missing.Payload))
-	entries = append(entries, missing, appendEntry(log, 10), appendEntry(log, 4*blockBytes))
-	require.NoError(t, writeLog(log))
-	compactLog(t, log, log.GetEnd())
-	slices.Reverse(entries)
-	readCount = 0
-	for index, read := range readPayloads(log, entries) {
-		if entries[index].Address == missing.Address {
-			require.ErrorIs(t, read.Err, ErrDamaged)
-		} else {
-			require.NoError(t, read.Err)
-			require.Equal(t, entries[index].Payload, read.Buffer)
-		}
-	}
-	require.Less(t, readCount, 24)
 }
 
 func TestEntriesSurviveReopeningOnRealDisk(t *testing.T) {
@@ -173,15 +152,10 @@ func (m *logModel) writeLog(t *rapid.T) {
 func (m *logModel) sweepLog(t *rapid.T) {
 	divisor := rapid.IntRange(1, 4).Draw(t, "divisor")
 	isGarbage := func(entry Entry) bool { return len(entry.Payload)%divisor == 0 }
-	compaction, end := m.log.StartSweep(0, m.checkpoint, isGarbage)
-	for ; compaction != nil; compaction, end = m.log.StartSweep(end, m.checkpoint, isGarbage) {
-		m.entries = slices.DeleteFunc(m.entries, func(entry Entry) bool { return entry.Address < end && isGarbage(entry) })
+	for _, segment := range listSealedSegments(m.log, m.checkpoint) {
+		compaction := startRemoval(m.log, segment.Start, isGarbage)
+		m.entries = slices.DeleteFunc(m.entries, func(entry Entry) bool { return entry.Address < segment.End && isGarbage(entry) })
 		compaction.Run()
-		for _, entry := range m.entries {
-			if entry.Address < end {
-				requireRepaired(t, m.log, entry)
-			}
-		}
 		requireReadable(t, m.log, m.entries)
 		require.NoError(t, m.log.FinishCompaction(compaction))
 		require.NoError(t, compaction.RemoveOriginal())
@@ -212,10 +186,10 @@ func TestLogMatchesModelUnderTornWritesFullDisksAndCompaction(t *testing.T) {
 			"append": func(t *rapid.T) {
 				for _, payloadLength := range rapid.SliceOfN(rapid.IntRange(1, 5*blockBytes), 1, 5).Draw(t, "payloadLengths") {
 					appendAny := rapid.SampledFrom([]func(*Log, int) Entry{appendEntry, appendRandomEntry}).Draw(t, "append")
-					if entry := appendAny(m.log, payloadLength); rapid.Bool().Draw(t, "isDiscarded") {
-						m.log.Discard(entry.Address, payloadLength)
+					if rapid.Bool().Draw(t, "isDiscarded") {
+						appendGarbage(m.log, payloadLength)
 					} else {
-						m.entries = append(m.entries, entry)
+						m.entries = append(m.entries, appendAny(m.log, payloadLength))
 					}
 				}
 			},
@@ -231,7 +205,7 @@ func TestLogMatchesModelUnderTornWritesFullDisksAndCompaction(t *testing.T) {
 	})
 }
 
-func TestEveryDamagedByteIsDetectedAndRepairable(t *testing.T) {
+func TestEveryDamagedByteIsDetectedAndAPatchOverlaysIt(t *testing.T) {
 	const payloadLength = 20
 	for offset := range int64(frameHeaderBytes + HeaderBytes + payloadLength) {
 		disk := vfs.NewMem()
@@ -251,12 +225,12 @@ func TestEveryDamagedByteIsDetectedAndRepairable(t *testing.T) {
 		require.Equal(t, []Entry{intact}, replayLog(t, log, 0))
 		_, err = log.ReadEntry(damaged.Address, payloadLength)
 		require.ErrorIs(t, err, ErrDamaged)
-		requireRepaired(t, log, damaged)
+		writePatch(t, log, damaged)
 		requireReadable(t, log, []Entry{damaged, intact})
 	}
 }
 
-func TestDamageInCompressedBlocksIsDetectedAndRepairable(t *testing.T) {
+func TestDamageInCompressedBlocksIsDetectedAndAPatchOverlaysIt(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		disk := vfs.NewCrashableMem()
 		log := openLog(t, disk, "/", 0)
@@ -264,11 +238,13 @@ func TestDamageInCompressedBlocksIsDetectedAndRepairable(t *testing.T) {
 		for payloadLength := 300; payloadLength < 320; payloadLength++ {
 			entries = append(entries, appendEntry(log, payloadLength))
 		}
+		appendGarbage(log, 1)
 		appendEntry(log, 4*blockBytes)
 		require.NoError(t, writeLog(log))
 		suffix := rapid.SampledFrom([]string{framedSuffix, compactSuffix}).Draw(t, "suffix")
 		if suffix == compactSuffix {
-			runCompaction(t, log, &Compaction{segments: log.segments, target: log.segments.list[0], sourceSuffix: framedSuffix})
+			runCompaction(t, log, startRemoval(log, entries[0].Address, isGarbageKind))
+			require.True(t, log.segments.list[0].isCompacted())
 		}
 		requireReadable(t, log, entries)
 
@@ -285,7 +261,7 @@ func TestDamageInCompressedBlocksIsDetectedAndRepairable(t *testing.T) {
 		for _, entry := range entries {
 			if _, err := log.ReadEntry(entry.Address, len(entry.Payload)); err != nil {
 				require.ErrorIs(t, err, ErrDamaged)
-				requireRepaired(t, log, entry)
+				writePatch(t, log, entry)
 			}
 		}
 		requireReadable(t, log, entries)

@@ -11,10 +11,8 @@ import (
 )
 
 func requireSuspect(t *testing.T, log *Log, entry Entry) {
-	reader := log.NewDiskReader()
-	defer reader.Close()
 	require.Len(t, listIncompleteSegments(t, log), 1)
-	require.False(t, reader.IsWithinSegment(entry.Address, HeaderBytes+len(entry.Payload)))
+	require.True(t, log.segments.isInSuspectSegment(entry.Address))
 }
 
 func TestTruncationOfTheActiveSegmentIsFoundAfterTheNextWrite(t *testing.T) {
@@ -65,17 +63,4 @@ func TestClearLossesKeepsALossAfterTheListing(t *testing.T) {
 	log.ClearLosses(checked)
 	require.Empty(t, listIncompleteSegments(t, log))
 	require.NoError(t, log.Close())
-}
-
-func TestRepairDoesNotHideTheLossOfEarlierPatches(t *testing.T) {
-	disk := vfs.NewMem()
-	log := openLog(t, disk, "/", 0)
-	first, second, third := appendEntry(log, 100), appendEntry(log, 100), appendEntry(log, 1000)
-	require.NoError(t, writeLog(log))
-	requireRepaired(t, log, first)
-	requireRepaired(t, log, second)
-	require.Empty(t, listIncompleteSegments(t, log))
-	require.NoError(t, disk.Remove(log.segments.getPath(first.Address, patchSuffix)))
-	requireRepaired(t, log, third)
-	requireSuspect(t, log, first)
 }

@@ -17,8 +17,6 @@ type Reader struct {
 	chunks []chunk
 	// startAddress is that of the first entry that this process appended.
 	startAddress uint64
-	// replayGaps is sorted, and constant after Replay.
-	replayGaps []Gap
 	// device, if set, replaces the shared files of segments.
 	device *deviceReader
 }

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wildgate/tagstore/internal/storage/durablefs"
@@ -19,29 +18,6 @@ import (
 
 // detachedInfix joins the name of a segment's file and a number, once detachFile has renamed it.
 const detachedInfix = ".detached-"
-
-var errFileChanged = errors.New("the file was changed or put back during the compaction")
-
-func hashFile(fs vfs.FS, path string) (uint64, error) {
-	file, err := fs.Open(path, vfs.RandomReadsOption)
-	if err != nil {
-		return 0, err
-	}
-	digest := xxhash.New()
-	err = visitParts(file, func(part []byte, _ int64) error {
-		_, err := digest.Write(part)
-		return err
-	})
-	return digest.Sum64(), errors.Join(err, file.Close())
-}
-
-func verifyFileHash(fs vfs.FS, path string, expected uint64) error {
-	hash, err := hashFile(fs, path)
-	if err == nil && hash != expected {
-		return fmt.Errorf("%s: %w", path, errFileChanged)
-	}
-	return err
-}
 
 func isAbsent(fs vfs.FS, path string) (bool, error) {
 	_, err := fs.Stat(path)
@@ -60,22 +36,6 @@ func detachFile(fs vfs.FS, path string) (detachedPath string, err error) {
 		}
 	}
 	return detachedPath, fs.Rename(path, detachedPath)
-}
-
-// removeUnchangedFile removes the file at path if its hash is expected. Otherwise it stays detached until the next Open.
-func removeUnchangedFile(fs vfs.FS, path string, expected uint64) error {
-	detachedPath, err := detachFile(fs, path)
-	if err == nil {
-		err = verifyFileHash(fs, detachedPath, expected)
-	}
-	if err == nil {
-		err = fs.Remove(detachedPath)
-	}
-	if err != nil {
-		return err
-	}
-	// If the file returned after a power loss, Open would prefer it, with its garbage.
-	return durablefs.SyncParentDirectory(fs, path)
 }
 
 // reattachFiles gives each detached file among names its previous name, if that is free, and updates names.

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// truncatedLog has lost the last of entries from the file at path, whose garbage is marked.
+// truncatedLog has lost the last of entries from the file at path, which also holds garbage.
 type truncatedLog struct {
 	*Log
 	directory, path   string
@@ -34,7 +34,7 @@ func openTruncatedLog(t *testing.T) *truncatedLog {
 	l.Log = openLog(t, vfs.Default, l.directory, 0)
 	t.Cleanup(func() { require.NoError(t, l.Close()) })
 	l.path = l.segments.getPath(l.activeSegment, framedSuffix)
-	garbage := appendEntry(l.Log, 3000)
+	appendGarbage(l.Log, 3000)
 	l.entries = []Entry{appendRandomEntry(l.Log, 100)}
 	require.NoError(t, writeLog(l.Log))
 	l.truncated = readFile(t, l.path)
@@ -44,7 +44,6 @@ func openTruncatedLog(t *testing.T) *truncatedLog {
 	writeFile(t, l.path, l.truncated)
 	l.reopenLog(t)
 	replayLog(t, l.Log, 0)
-	l.Discard(garbage.Address, len(garbage.Payload))
 	appendEntry(l.Log, 100)
 	require.NoError(t, writeLog(l.Log))
 	return l
@@ -62,7 +61,7 @@ func (l *truncatedLog) getCompactedPath() string {
 func TestIntactFileSurvivesEachStepOfTheCompactionOfATruncatedOne(t *testing.T) {
 	for putBackIndex := range 3 {
 		l := openTruncatedLog(t)
-		compaction := l.StartCompaction(l.GetEnd())
+		compaction := startRemoval(l.Log, l.entries[0].Address, isGarbageKind)
 		for index, step := range []func(){compaction.Run, func() { _ = l.FinishCompaction(compaction) }, func() { _ = compaction.RemoveOriginal() }} {
 			if step(); index == putBackIndex {
 				writeFile(t, l.path, l.intact)
@@ -130,11 +129,11 @@ func TestCompactedFileThatIsMovedInBeforeAnyRenameSurvives(t *testing.T) {
 	for _, isSweep := range []bool{false, true} {
 		for renameIndex := range 2 {
 			l, returned := openTruncatedLog(t), []byte("another compacted file")
-			path, compaction := l.segments.getPath(l.segments.list[0].base, compactSuffix), l.StartCompaction(l.GetEnd())
+			path, compaction := l.segments.getPath(l.segments.list[0].base, compactSuffix), startRemoval(l.Log, l.entries[0].Address, isGarbageKind)
 			if isSweep {
 				runCompaction(t, l.Log, compaction)
 				path = l.getCompactedPath()
-				compaction, _ = l.StartSweep(0, l.GetEnd(), func(Entry) bool { return true })
+				compaction = startRemoval(l.Log, l.entries[0].Address, func(Entry) bool { return true })
 			}
 			l.segments.fs = renameObserver{vfs.Default, func() {
 				if renameIndex--; renameIndex == -1 {
@@ -149,17 +148,22 @@ func TestCompactedFileThatIsMovedInBeforeAnyRenameSurvives(t *testing.T) {
 	}
 }
 
-func TestSweepReplacesNoFileThatIsPutBackMeanwhile(t *testing.T) {
+func TestRewriteRemovesNoFileWithMoreEntriesThatIsPutBackMeanwhile(t *testing.T) {
 	l := openTruncatedLog(t)
 	compactLog(t, l.Log, l.GetEnd())
-	returned := append(readFile(t, l.getCompactedPath()), 1)
-	sweep, _ := l.StartSweep(0, l.GetEnd(), func(Entry) bool {
+	complete := openTruncatedLog(t)
+	writeFile(t, complete.path, complete.intact)
+	complete.reopenLog(t)
+	compactLog(t, complete.Log, complete.segments.list[1].base)
+	requireReadable(t, complete.Log, complete.entries)
+	returned := readFile(t, complete.getCompactedPath())
+	sweep := startRemoval(l.Log, l.entries[0].Address, func(Entry) bool {
 		writeFile(t, l.getCompactedPath(), returned)
 		return true
 	})
 	sweep.Run()
 	require.NoError(t, l.FinishCompaction(sweep))
-	require.ErrorIs(t, sweep.RemoveOriginal(), errFileChanged)
+	require.ErrorContains(t, sweep.RemoveOriginal(), "may hold entries that the log lacks")
 	requireFileWithContent(t, l.directory, returned)
 }
 

@@ -103,19 +103,15 @@ func (l *Log) replaySegment(target *segment, start uint64, visit func(Entry)) er
 		l.evictChunks()
 	}}
 	previousEnd := start
-	// A gap is not garbage, since it may hold a damaged entry that Repair restores.
-	skipTo := func(next uint64) (isPadded bool) {
-		isPadded = next == previousEnd ||
+	skipTo := func(next uint64) {
+		isPadded := next == previousEnd ||
 			next == alignToBlock(previousEnd) && isPadding(previousEnd, scanner.peekBytes(previousEnd, int(next-previousEnd)))
 		if !isPadded {
 			l.replayGaps = append(l.replayGaps, Gap{Start: previousEnd, End: next})
 		}
-		return isPadded
 	}
 	for entry := range scanner.scanRange(start, target.end) {
-		if skipTo(entry.Address) {
-			l.discardRange(previousEnd, entry.Address)
-		}
+		skipTo(entry.Address)
 		previousEnd = entry.Address + uint64(HeaderBytes+len(entry.Payload))
 		visit(entry)
 	}

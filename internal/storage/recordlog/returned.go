@@ -22,9 +22,6 @@ func (l *Log) AdoptSegments(names []string) (bases []uint64) {
 		}
 		bases = append(bases, base)
 		s.list = slices.Insert(s.list, previous+1, &segment{base: base, suffix: suffix, isAdopted: true})
-		if previous+1 < l.compactionCursor {
-			l.compactionCursor++
-		}
 	}
 	return bases
 }

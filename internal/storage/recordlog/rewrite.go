@@ -86,7 +86,7 @@ func (l *Log) StartRewrite(address uint64, rewrite Rewrite) *Compaction {
 	target := l.segments.list[index]
 	l.segments.mutex.Lock()
 	defer l.segments.mutex.Unlock()
-	return &Compaction{segments: l.segments, target: target, sourceSuffix: target.suffix, sourceBytes: target.fileBytes, rewrite: rewrite, isRewrite: true}
+	return &Compaction{segments: l.segments, target: target, sourceSuffix: target.suffix, sourceBytes: target.fileBytes, rewrite: rewrite}
 }
 
 // editSegment applies c.rewrite to data, fills c.garbage, and reports whether the result needs a file.
@@ -133,9 +133,9 @@ func (c *Compaction) editSegment(data []byte, omissions []omission) (isChanged b
 	}
 	// The zeros of an earlier rewrite take no space.
 	storedBytes, freedBytes := int(size-omittedBytes), int(garbageBytes)+zeroedBytes
-	if c.isRewrite && isCompactedSuffix(c.sourceSuffix) {
+	if isCompactedSuffix(c.sourceSuffix) {
 		storedBytes = min(storedBytes, int(c.sourceBytes))
 	}
 	isWorthwhile := freedBytes > 0 && freedBytes*garbageDivisor >= storedBytes || c.isComplete && len(damaged) > 0
-	return isWorthwhile || isChanged && c.isRewrite && !c.rewrite.IsOptional
+	return isWorthwhile || isChanged && !c.rewrite.IsOptional
 }

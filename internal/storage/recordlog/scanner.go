@@ -6,6 +6,9 @@ import (
 	"iter"
 )
 
+// maxExtentBytes bounds one sequential read, so that it stays in the processor's cache.
+const maxExtentBytes = 256 << 10
+
 // fileScanner reads the entries of one segment through a window, so that its memory
 // depends on the largest intact entry, and on neither the segment's size nor a damaged length.
 type fileScanner struct {

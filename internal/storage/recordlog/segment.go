@@ -70,17 +70,14 @@ type segment struct {
 	suffix string
 	// fileBytes is the durable size of the file, which a footer may exceed.
 	fileBytes int64
-	// patchBytes and nonzeroEnd are those of SegmentSize.
-	patchBytes, nonzeroEnd int64
+	// nonzeroEnd is that of SegmentSize.
+	nonzeroEnd int64
 	// lossCount counts the losses since Open, and checkedLossCount those that ClearLosses has covered.
 	lossCount, checkedLossCount int64
 	// isAdopted is set if the file was absent or truncated at Open, and may still be growing. wasIncomplete is the result of the latest listing.
 	isAdopted, wasIncomplete bool
 	// predatesOpen is set if Open found the present file, so that no append extends it.
 	predatesOpen bool
-	// garbage lists the ranges that a compaction would omit, in any order.
-	garbage      []span
-	garbageBytes int
 	// reader is opened on first use. generation counts how often it was invalidated.
 	reader     *segmentFile
 	generation int
@@ -152,10 +149,6 @@ func openSegmentSet(fs vfs.FS, directory string, codec entryCodec) (set *segment
 		case suffix == patchSuffix:
 			// If its segment is missing, it must not overlay a new one.
 			end = base + 1
-			// Its name sorts after that of its segment. If its size is unknown, FindLostSegment takes it for lost.
-			if info, statError := fs.Stat(fs.PathJoin(directory, name)); statError == nil && isReplaced {
-				set.list[len(set.list)-1].patchBytes = info.Size()
-			}
 		}
 	}
 	if err != nil || len(set.list) == 0 {

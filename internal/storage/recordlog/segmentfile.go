@@ -74,7 +74,6 @@ func (s *segmentSet) openFileIn(fs vfs.FS, base uint64, suffix string, frameOffs
 }
 
 // openForStart is openFile without the patches if confirmFailure finds them permanently unreadable.
-// A repair never uses its result, and so never overwrites them.
 func (s *segmentSet) openForStart(target *segment, confirmFailure func(read func() error) (bool, error)) (opened *segmentFile, err error) {
 	isPermanent, err := confirmFailure(func() (err error) {
 		opened, err = s.openFile(target.base, target.suffix)

@@ -80,8 +80,9 @@ func TestUnreadableBlockFailsOnlyItsEntriesUntilItIsReadableAgain(t *testing.T) 
 		require.Equal(t, c.scannable, scanned)
 
 		c.fs.Path = ""
-		for _, read := range readPayloads(log, c.unreadable) {
-			require.NotErrorIs(t, read.Err, ErrDamaged)
+		for _, entry := range c.unreadable {
+			_, err := log.ReadEntry(entry.Address, len(entry.Payload))
+			require.NotErrorIs(t, err, ErrDamaged)
 		}
 		requireReadable(t, log, c.entries)
 	})
@@ -101,7 +102,7 @@ func TestPatchedUnreadableBlockLosesNothingAtAStart(t *testing.T) {
 		require.NotEmpty(t, log.ListReplayGaps())
 		require.Equal(t, 1, timeoutCount)
 		for _, entry := range c.unreadable {
-			requireRepaired(t, log, entry)
+			writePatch(t, log, entry)
 		}
 		requireReadable(t, log, c.entries)
 		requireReadable(t, c.openLog(t), c.entries)
@@ -164,14 +165,12 @@ func TestUnreadablePatchFileDoesNotPreventAStart(t *testing.T) {
 	log := openLog(t, fs, "/", 0)
 	patched := appendEntry(log, 100)
 	require.NoError(t, writeLog(log))
-	requireRepaired(t, log, patched)
+	writePatch(t, log, patched)
 	fs.Path = log.segments.getPath(log.activeSegment, patchSuffix)
 	log = openLog(t, fs, "/", 0)
 	require.ErrorIs(t, log.Replay(0, func(Entry) {}), syscall.EIO)
 	log.config.ConfirmDeviceFailure = confirmFirstFailure
 	require.Equal(t, []Entry{patched}, replayLog(t, log, 0))
-	_, err := log.Repair(patched)
-	require.ErrorIs(t, err, syscall.EIO, "a repair must not overwrite the unreadable patches")
 }
 
 func TestStartSkipsMoreThanOneMebibyteOfUnreadableBlocks(t *testing.T) {
@@ -180,7 +179,7 @@ func TestStartSkipsMoreThanOneMebibyteOfUnreadableBlocks(t *testing.T) {
 	log := openLog(t, fs, "/", 0)
 	patched := appendRandomEntry(log, unreadableBytes)
 	require.NoError(t, writeLog(log))
-	requireRepaired(t, log, patched)
+	writePatch(t, log, patched)
 	for offset := int64(0); offset < unreadableBytes; offset += blockBytes {
 		fs = &disk.UnreadableBlockFS{FS: fs, Path: log.segments.getPath(log.activeSegment, framedSuffix), Offset: offset}
 	}
