@@ -55,11 +55,33 @@ func (h *homeRead) visitRun(block *loadedBlock, timestamp int64, rows []committe
 			}
 			return false
 		}
-		if h.lastStart = committed.position; row.EventCount > 0 && request.Homes.Contains(protocol.PartitionID(row.Home)) {
-			h.addEvents(block, row, committed.position, timestamp)
+		if h.lastStart = committed.position; row.EventCount == 0 || !request.Homes.Contains(protocol.PartitionID(row.Home)) {
+			continue
 		}
+		if request.SelectsAppends && request.IsStrict && committed.position > request.After && len(block.encoded) > h.limit.maxBytes {
+			if byteCount := h.measureMissingChunks(block, row); byteCount > h.limit.maxBytes {
+				h.reply.Status, h.reply.Covered, h.reply.NextEventBytes = protocol.LookupPartial, committed.position-1, uint32(byteCount)
+				return false
+			}
+		}
+		h.addEvents(block, row, committed.position, timestamp)
 	}
 	return h.err == nil
+}
+
+// measureMissingChunks returns the bytes that addAppend would add to the reply.
+func (h *homeRead) measureMissingChunks(block *loadedBlock, row *format.Row) (byteCount int) {
+	var counted []int
+	countChunk := func(item format.ItemLocation) {
+		if index := int(item.GetChunkIndex()); item != 0 && h.chunkNumbers[index] == 0 && !slices.Contains(counted, index) {
+			counted, byteCount = append(counted, index), byteCount+len(block.encoded.GetChunk(block.Chunks[index]))
+		}
+	}
+	countChunk(row.Header)
+	for _, event := range block.GetEvents(row) {
+		countChunk(event.Payload)
+	}
+	return byteCount
 }
 
 func (h *homeRead) addEvents(block *loadedBlock, row *format.Row, firstPosition uint64, timestamp int64) {

@@ -131,7 +131,7 @@ func (q *readQueue) startRead(read waitingRead) {
 		maxWalkedSpan *= groupSpanFactor
 	}
 	switch canLookUp := q.indexer.canLookUp(read.partitions); {
-	case request.Key == nil && len(request.Tags) == 0 && (!canLookUp || !request.IsStrict && (len(request.Types) == 0 || span <= maxWalkedSpan)):
+	case request.Key == nil && len(request.Tags) == 0 && (!canLookUp || request.SelectsAppends || !request.IsStrict && (len(request.Types) == 0 || span <= maxWalkedSpan)):
 		// The work follows the positions, of which the homes have only a share.
 		work := span * len(listPartitions(request.Homes)) / len(q.view.Map.Partitions)
 		if request.Group == nil && len(request.Types) == 0 {

@@ -40,7 +40,7 @@ func (r *rangeReader) readSections(sections []section, request *protocol.EventRe
 		if reply.Status == protocol.LookupPartial && request.IsBackward {
 			after = reply.Covered - 1
 		} else if reply.Status == protocol.LookupPartial {
-			through = reply.Covered
+			through, merged.NextEventBytes = reply.Covered, reply.NextEventBytes
 		}
 		for _, event := range reply.Events {
 			event.Chunk += uint32(len(merged.Chunks))

@@ -23,10 +23,15 @@ func (e entry) SubmitRecordReads(calls []backend.RecordReadCall) {
 }
 
 // appendsQuery reads one page of whole appends from their homes, with one request for each replica set.
+// A set withholds an append above its share of the page, and only the first such appends are then requested again.
 type appendsQuery struct {
 	queryCall[backend.RecordRange, backend.RecordPage]
 	// startCount voids the requests of an earlier map.
 	startCount int
+	// replies is parallel to sets.
+	sets         []*replicaSet
+	replies      []*protocol.EventReply
+	pendingCount int
 }
 
 func (q *appendsQuery) startQuery(r *reader) {
@@ -43,29 +48,59 @@ func (q *appendsQuery) startQuery(r *reader) {
 
 func (q *appendsQuery) requestAppends() {
 	q.startCount++
-	selected, sets, startCount, class := q.call.Request, q.topology.sets, q.startCount, readClass
+	q.sets, q.replies, q.pendingCount = q.topology.sets, make([]*protocol.EventReply, len(q.topology.sets)), len(q.topology.sets)
+	for index := range q.sets {
+		q.requestFromSet(index, len(q.sets) > 1)
+	}
+}
+
+func (q *appendsQuery) requestFromSet(index int, isStrict bool) {
+	selected, set, startCount, class := q.call.Request, q.sets[index], q.startCount, readClass
 	if selected.Through-selected.After > maxShortSpan {
 		class = longClass
 	}
-	var replies []*protocol.EventReply
-	maxBytes := max(1, pageBytes/len(sets))
-	for _, set := range sets {
-		request := &protocol.EventRequest{
-			After: selected.After, Through: selected.Through, Homes: set.partitions, SelectsAppends: true,
-			MaxBytes: uint32(maxBytes), MaxEvents: uint32(maxBytes/minEventBytes + 1),
-		}
-		q.requestEvents(request, set, class, func(reply *protocol.EventReply, err *dcb.Error) {
-			switch {
-			case q.startCount != startCount || q.isFinished:
-			case err == errMapChanged && q.now-q.startedAt < replicaTimeout:
-				q.requestAppends()
-			case q.continueCall(err):
-				if replies = append(replies, reply); len(replies) == len(sets) {
-					q.answerWithPage(replies)
-				}
-			}
-		})
+	maxBytes := max(1, pageBytes/len(q.sets))
+	request := &protocol.EventRequest{
+		After: selected.After, Through: selected.Through, Homes: set.partitions, SelectsAppends: true,
+		MaxBytes: uint32(maxBytes), MaxEvents: uint32(maxBytes/minEventBytes + 1), IsStrict: isStrict,
 	}
+	q.requestEvents(request, set, class, func(reply *protocol.EventReply, err *dcb.Error) {
+		switch {
+		case q.startCount != startCount || q.isFinished:
+		case err == errMapChanged && q.now-q.startedAt < replicaTimeout:
+			q.requestAppends()
+		case q.continueCall(err):
+			q.replies[index] = reply
+			if q.pendingCount--; q.pendingCount == 0 && (!isStrict || !q.requestWithheldAppends()) {
+				q.answerWithPage(q.replies)
+			}
+		}
+	})
+}
+
+// requestWithheldAppends requests those that the page has room for, in the order of their positions, and reports whether there are any.
+func (q *appendsQuery) requestWithheldAppends() bool {
+	if !slices.Equal(q.sets, q.topology.sets) {
+		q.requestAppends()
+		return true
+	}
+	var stopped []int
+	for index, reply := range q.replies {
+		if reply.Status == protocol.LookupPartial {
+			stopped = append(stopped, index)
+		}
+	}
+	slices.SortStableFunc(stopped, func(a, b int) int { return cmp.Compare(q.replies[a].Covered, q.replies[b].Covered) })
+	// The page ends at the first reply that has stopped for another reason.
+	count := 0
+	for byteCount := 0; count < len(stopped) && byteCount < pageBytes && q.replies[stopped[count]].NextEventBytes > 0; count++ {
+		byteCount += int(q.replies[stopped[count]].NextEventBytes)
+	}
+	q.pendingCount = count
+	for _, index := range stopped[:count] {
+		q.requestFromSet(index, false)
+	}
+	return count > 0
 }
 
 func (q *appendsQuery) answerWithPage(replies []*protocol.EventReply) {

@@ -1,6 +1,11 @@
 package lane
 
 import (
+	"fmt"
+	"hash/crc32"
+	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -47,4 +52,63 @@ func TestPageOfAppendsSharesItsBytesAmongTheReplicaSets(t *testing.T) {
 		expected.Appends = append(expected.Appends, backend.StoredAppend{Position: 1 + position, Key: "key", Events: []dcb.Event{{Type: "T"}}})
 	}
 	require.Equal(t, expected, page.result)
+}
+
+func TestPageOfAppendsFetchesFewLargeAppends(t *testing.T) {
+	const setCount, appendBytes = 20, dcb.MaxEventDataBytes + 100
+	h, fetchedCount := newHarness(t), 0
+	var sets []string
+	for members := range 1 << 6 {
+		set := strings.Map(func(letter rune) rune { return []rune{-1, letter}[members>>(letter-'a')&1] }, "abcdef")
+		if len(set) == 3 {
+			sets = append(sets, set)
+		}
+	}
+	h.setReplicas(sets...)
+	page := &outcome[backend.RecordPage]{}
+	NewArchive(h.lane, func(step func()) { step() }).SubmitRecordReads([]backend.RecordReadCall{{Request: backend.RecordRange{Through: setCount}, Done: page.recordResult}})
+	for h.flushLane(); !page.isDone(); h.env.CompleteTasks() {
+		requests := machinetest.TakeMessages[*protocol.EventRequest](h.env)
+		require.NotEmpty(t, requests)
+		for _, sent := range requests {
+			// Each set is the home of one append, in descending order of position.
+			position := uint64(setCount)
+			for !sent.Message.Homes.Contains(protocol.PartitionID(setCount - position)) {
+				position--
+			}
+			reply := &protocol.EventReply{ID: sent.Message.ID, Status: protocol.LookupPartial, Covered: position - 1, NextEventBytes: appendBytes}
+			if !sent.Message.IsStrict || sent.Message.MaxBytes >= appendBytes {
+				reply = buildAppendsReply(sent.Message.ID, position)
+				fetchedCount++
+			}
+			h.deliverMessage(sent.To.Node, reply)
+		}
+	}
+	require.NoError(t, page.err)
+	require.Len(t, page.result.Appends, 2)
+	require.EqualValues(t, 2, page.result.Covered)
+	require.Equal(t, 2, fetchedCount)
+}
+
+func TestPagesOfSmallAndLargeAppendsCoverTheLog(t *testing.T) {
+	c := startCluster(t, 1, 6, Config{})
+	var expected, actual []string
+	for index := range 40 {
+		data := make([]byte, []int{10, 10, 300_000, dcb.MaxEventDataBytes}[index%4])
+		_, _ = rand.NewChaCha8([32]byte{byte(index)}).Read(data)
+		key := fmt.Sprint("key", index)
+		event := dcb.Event{Type: "T", Tags: []string{key}, Data: data}
+		c.runAppend(&dcb.AppendRequest{IdempotencyKey: key, Events: slices.Repeat([]dcb.Event{event}, 1+index%3)})
+		expected = append(expected, fmt.Sprint(key, 1+index%3, crc32.ChecksumIEEE(data)))
+	}
+	archive, head := NewArchive(c.gateways[0].lane, func(step func()) { step() }), uint64(len(c.readLog()))
+	for after := uint64(0); after < head; {
+		page := runCall(c, archive.SubmitRecordReads, backend.RecordRange{After: after, Through: head})
+		require.Greater(t, page.Covered, after)
+		for _, stored := range page.Appends {
+			actual = append(actual, fmt.Sprint(stored.Key, len(stored.Events), crc32.ChecksumIEEE(stored.Events[0].Data)))
+		}
+		after = page.Covered
+	}
+	require.Equal(t, expected, actual)
 }

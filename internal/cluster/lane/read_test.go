@@ -101,7 +101,7 @@ func (c *testCluster) countFetchedEvents() *int {
 func TestPageOfManyItemsFetchesFewLargeEvents(t *testing.T) {
 	c := startCluster(t, 1, 3, Config{})
 	var request dcb.ReadRequest
-	for index := range 20 {
+	for index := range 200 {
 		tags := []string{fmt.Sprint(index)}
 		request.Query.Items = append(request.Query.Items, dcb.QueryItem{Tags: tags})
 		c.runAppend(&dcb.AppendRequest{Events: []dcb.Event{{Type: "T", Tags: tags, Data: make([]byte, dcb.MaxEventDataBytes)}}})

@@ -96,6 +96,7 @@ type EventRequest struct {
 	// Without tags, MaxBytes counts compressed bytes.
 	MaxEvents, MaxBytes uint32
 	// IsStrict lets a reply stop before the event that would exceed MaxBytes, even inside an append or without progress.
+	// With SelectsAppends, it stops before an append that alone exceeds MaxBytes.
 	IsStrict bool
 	// Types, unless empty, selects the events with one of them.
 	Types []format.Fingerprint
@@ -136,7 +137,7 @@ type EventReply struct {
 	// of its appends. Without tags it ends between two appends. With tags it may end inside one, after its last match.
 	Status  LookupStatus
 	Covered uint64
-	// NextEventBytes, unless 0, is the size of the event before which IsStrict has stopped the reply.
+	// NextEventBytes, unless 0, is the size of the event or append before which IsStrict has stopped the reply.
 	NextEventBytes uint32
 	// IsLongRead selects the sender's connection.
 	IsLongRead bool
