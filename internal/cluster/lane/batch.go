@@ -255,8 +255,8 @@ func (b *batch) addPayload(r *row, key string, request *dcb.AppendRequest) {
 		r.contentDigest = b.computeContentDigest(request.Events)
 	}
 	summary := protocol.RecordSummary{EventCount: uint32(len(request.Events)), ContentDigest: r.contentDigest, Receipt: request.Receipt}
-	if summary.Receipt.IsErased = slices.ContainsFunc(request.Events, func(event dcb.Event) bool { return event.Erased }); summary.Receipt.IsErased {
-		summary.ContentDigest, summary.Receipt = protocol.LostContentDigest, dcb.Receipt{IsErased: true}
+	if summary.ErasedEvents, summary.Receipt.IsErased = protocol.MarkErasedEvents(request.Events), false; summary.ErasedEvents != nil {
+		summary.Receipt = dcb.Receipt{IsErased: true}
 	}
 	b.payload = protocol.AppendRowSummary(b.payload, &summary, r.commit.Digest)
 	r.summaryBytes, b.payload = int32(len(b.payload)-start), append(b.payload, key...)

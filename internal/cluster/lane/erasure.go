@@ -56,3 +56,12 @@ func (r *row) getItemIndex(guardIndex int) int {
 	}
 	return guardIndex
 }
+
+// repeatsContent reports whether r has the events of use. It ignores metadata, and data that was erased before a restore.
+func (r *row) repeatsContent(use *keyUse) bool {
+	if len(use.erasedEvents) == 0 {
+		return r.contentDigest == use.contentDigest
+	}
+	digest, err := protocol.ComputeErasedDigest(r.batch.identity.hasher, r.events, use.erasedEvents)
+	return err == nil && digest == use.contentDigest
+}

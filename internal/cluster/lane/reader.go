@@ -77,6 +77,7 @@ func (q *queryCall[Request, Result]) finishCall(result Result, err *dcb.Error) {
 type keyUse struct {
 	status        dcb.KeyStatus
 	contentDigest uint64
+	erasedEvents  []byte
 }
 
 // findKeyUse searches the history up to at least through for key. It follows changes of the map until timeoutAt.
@@ -119,7 +120,7 @@ func decodeKeyUse(reply *protocol.EventReply) (keyUse, *dcb.Error) {
 		return keyUse{}, dcb.Errorf(dcb.CodeUnavailable, "append at position %d: %v", reply.KeyPosition, err)
 	}
 	status := dcb.KeyStatus{Committed: true, FirstPosition: reply.KeyPosition, LastPosition: reply.KeyPosition + uint64(summary.EventCount) - 1, Receipt: summary.Receipt}
-	return keyUse{status, summary.ContentDigest}, nil
+	return keyUse{status, summary.ContentDigest, summary.ErasedEvents}, nil
 }
 
 // keyQuery looks up an idempotency key on its partition, at a fresh head.

@@ -119,7 +119,7 @@ func answerUsedKey(n *intake, keys *reader, r *row, position uint64, hasEqualDig
 			n.failRow(r, translate.NewMissingAppendError(r.keyPartition, position))
 		case r.call.Label.IsCheck:
 			n.finishRow(r, dcb.AppendResult{}, nil).Key = &use.status
-		case r.contentDigest == use.contentDigest || use.contentDigest == protocol.LostContentDigest && len(r.commit.Events) == int(use.status.LastPosition-position)+1:
+		case r.repeatsContent(&use):
 			n.acknowledgeRow(r, position, true)
 		default:
 			n.finishRow(r, dcb.AppendResult{}, dcb.NewKeyReusedError(r.getKey(), position, use.status.LastPosition))

@@ -11,7 +11,7 @@ import (
 // The header item of a row is stored in blocks. Its summary answers a repeated key:
 //
 //	header  = summary key
-//	summary = flags:1 [uvarint(event count)] [fixed64(content digest)] [fixed64(command hash) uvarint(length) result]
+//	summary = flags:1 [uvarint(event count)] [fixed64(content digest)] [bytes(erased events)] [fixed64(command hash) bytes(result)]
 //
 // A block that has the row only for its key stores the summary, or no item if that has no flag.
 // An unknown flag marks a later version.
@@ -22,11 +22,9 @@ const (
 	rowFlagContentDigest
 	rowFlagReceipt
 	rowFlagErasedReceipt
+	rowFlagErasedEvents
 	rowFlagLimit
 )
-
-// LostContentDigest is that of an append that was restored after an erasure. Any events of its length repeat it.
-const LostContentDigest = 0
 
 // AppendRowSummary takes the digest of the row's events, which is the default content digest.
 func AppendRowSummary(buffer []byte, summary *RecordSummary, digest uint64) []byte {
@@ -39,6 +37,10 @@ func AppendRowSummary(buffer []byte, summary *RecordSummary, digest uint64) []by
 	if summary.ContentDigest != digest {
 		buffer[start] |= rowFlagContentDigest
 		buffer = binary.LittleEndian.AppendUint64(buffer, summary.ContentDigest)
+	}
+	if len(summary.ErasedEvents) > 0 {
+		buffer[start] |= rowFlagErasedEvents
+		buffer = appendString(buffer, viewString(summary.ErasedEvents))
 	}
 	if !summary.Receipt.IsZero() {
 		buffer[start] |= rowFlagReceipt
@@ -62,6 +64,9 @@ func DecodeRowHeader(header []byte, digest uint64) (summary RecordSummary, key [
 	if flags&rowFlagContentDigest != 0 {
 		summary.ContentDigest = fields.readFixed64()
 	}
+	if flags&rowFlagErasedEvents != 0 {
+		summary.ErasedEvents = bytes.Clone(fields.readBytes())
+	}
 	if flags&rowFlagReceipt != 0 {
 		summary.Receipt = fields.readReceipt()
 		summary.Receipt.Result = bytes.Clone(summary.Receipt.Result)
@@ -77,7 +82,7 @@ func DecodeRowHeader(header []byte, digest uint64) (summary RecordSummary, key [
 // The digests stay. They are keyed, so they confirm no guess without the cluster's secret.
 func EraseRowReceipt(header []byte) ([]byte, error) {
 	// Any default serves, since the result omits the same one.
-	const digest = LostContentDigest + 1
+	const digest = 0
 	summary, key, err := DecodeRowHeader(header, digest)
 	if err != nil || summary.Receipt.IsZero() {
 		return header, err

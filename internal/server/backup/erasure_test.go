@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -60,6 +61,20 @@ func TestNextBackupErasesAndRestoreKeepsTheErasure(t *testing.T) {
 	repeated, err := target.Client.Append(t.Context(), first)
 	require.NoError(t, err)
 	require.Equal(t, dcb.AppendResult{FirstPosition: 1, LastPosition: 2, Duplicate: true}, repeated)
+
+	for name, changeEvents := range map[string]func(events []dcb.Event){
+		"type of the erased event":     func(events []dcb.Event) { events[1].Type = "Refunded" },
+		"tags of the erased event":     func(events []dcb.Event) { events[1].Tags = nil },
+		"quantity of the erased event": func(events []dcb.Event) { events[1].Quantity = new(int64(-4)) },
+		"data of the kept event":       func(events []dcb.Event) { events[0].Data = []byte("other") },
+	} {
+		changed := first
+		changed.Events = slices.Clone(first.Events)
+		changeEvents(changed.Events)
+		_, err = target.Client.Append(t.Context(), changed)
+		require.Error(t, err, name)
+		require.Equal(t, dcb.CodeIdempotencyKeyReused, dcb.ConvertError(err).Code, name)
+	}
 }
 
 func TestRestoreAppliesTheTombstonesOfAnInterruptedBackup(t *testing.T) {
