@@ -52,14 +52,16 @@ func (k *checkpoint) Code(c *protocol.Codec) {
 			c.Uvarint(&size.Generation)
 		}
 	})
-	protocol.CodeSlice(c, &k.suspects, func(addresses *recordlog.AddressRange, c *protocol.Codec) {
-		c.Uvarint(&addresses.Start)
-		c.Uvarint(&addresses.End)
-	})
+	protocol.CodeSlice(c, &k.suspects, codeAddressRange)
 	protocol.CodeSlice(c, &k.missingBases, func(base *uint64, c *protocol.Codec) { c.Uvarint(base) })
 	for _, address := range []*uint64{&k.searchFrom, &k.scrubCursor, &k.reclaiming.sweptEnd, &k.reclaiming.inspectionEnd, &k.reclaiming.purgedEnd} {
 		c.Uvarint(address)
 	}
+}
+
+func codeAddressRange(addresses *recordlog.AddressRange, c *protocol.Codec) {
+	c.Uvarint(&addresses.Start)
+	c.Uvarint(&addresses.End)
 }
 
 // checkpointer writes a checkpoint after each segment's worth of log, and on request.

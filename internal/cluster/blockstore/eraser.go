@@ -28,11 +28,13 @@ type eraser struct {
 	directory *directory
 	fetcher   *spanFetcher
 	reclaimer *reclaimer
+	repairer  *repairer
 
 	// waitingSince is 0 unless targets wait and no round runs.
 	waitingSince time.Duration
 	activity     activityMeter
 	round        *eraseRound
+	replayDueAt  time.Duration
 }
 
 type eraseRound struct {
@@ -54,9 +56,26 @@ type erasedBlock struct {
 	isErased, isGrown bool
 }
 
-func (e *eraser) isIdle() bool { return e.round == nil && len(e.erasures.waiting) == 0 }
+func (e *eraser) isIdle() bool {
+	return e.round == nil && len(e.erasures.waiting)+len(e.erasures.unreadAddresses) == 0
+}
+
+// replayUnreadTombstones waits for all repairs. They do not suffice: a range is also intact again once its bytes have returned.
+func (e *eraser) replayUnreadTombstones() {
+	unread := e.erasures.unreadAddresses
+	if len(unread) == 0 || len(e.repairer.suspects) > 0 || e.env.Now() < e.replayDueAt {
+		return
+	}
+	// One segment at a time, since the machine waits for the reads.
+	if damaged, err := e.directory.replayTombstones(unread[:1]); err == nil && damaged == nil {
+		e.erasures.unreadAddresses, e.isCheckpointRequested = unread[1:], true
+	} else if e.replayDueAt = e.env.Now() + e.getMaintenanceInterval(); err != nil {
+		e.reportDiskError(err)
+	}
+}
 
 func (e *eraser) advanceErasure() {
+	e.replayUnreadTombstones()
 	switch r := e.round; {
 	case r == nil:
 		e.startRoundIfDue()

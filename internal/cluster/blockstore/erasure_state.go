@@ -16,6 +16,8 @@ type erasureState struct {
 	active  []format.Target
 	// lastTombstone is the position of the latest applied append with one. A repair needs a peer that has applied it too.
 	lastTombstone uint64
+	// unreadAddresses have damaged blocks, whose tombstones the mask may lack. Until they are read, the node serves no event.
+	unreadAddresses []recordlog.AddressRange
 	// roundCount counts the rounds that this process has started.
 	roundCount int
 }
@@ -29,6 +31,7 @@ func (s *erasureState) Code(c *protocol.Codec) {
 	protocol.CodeSlice(c, &mask, codeTargets)
 	s.waiting, s.active = mask, nil
 	c.Position(&s.lastTombstone)
+	protocol.CodeSlice(c, &s.unreadAddresses, codeAddressRange)
 }
 
 func (s *erasureState) getMask() erasureMask {
@@ -77,8 +80,8 @@ func compareSegmentBase(size recordlog.SegmentSize, base uint64) int {
 	return cmp.Compare(size.Base, base)
 }
 
-// replayTombstones adds those that the directory lists in the blocks at addresses. It skips what is damaged, whose repair adds them.
-func (d *directory) replayTombstones(addresses []recordlog.AddressRange) error {
+// replayTombstones adds those that the directory lists in the blocks at addresses. It returns the ranges with damage, and requests their repair.
+func (d *directory) replayTombstones(addresses []recordlog.AddressRange) (damaged []recordlog.AddressRange, _ error) {
 	reader := rangeReader{log: &d.log.Reader}
 	var partitions protocol.PartitionSet
 	for _, h := range d.chains {
@@ -99,8 +102,11 @@ func (d *directory) replayTombstones(addresses []recordlog.AddressRange) error {
 			}
 		}
 		if err != nil && !isLogDamage(err) {
-			return err
+			return nil, err
+		} else if err != nil {
+			d.reportReadFailure(err)
+			damaged = append(damaged, searched)
 		}
 	}
-	return nil
+	return damaged, nil
 }

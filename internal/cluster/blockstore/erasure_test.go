@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -179,6 +180,47 @@ func TestOldFilesDoNotBringErasedBytesBack(t *testing.T) {
 			require.Equal(t, revertedCount, c.probes["blockstore.segment_reverted"])
 		})
 	}
+}
+
+func TestOldSegmentServesNoEventWhileTombstonesAreUnreadable(t *testing.T) {
+	t.Parallel()
+	c := newErasureCluster(t, 1)
+	c.appendEpochs(150)
+	old := c.readFiles(c.a, "")
+	c.appendTombstones(10)
+	c.requireErased()
+	c.appendEpochs(150)
+	c.waitForCheckpoint(c.a)
+	c.trimFeed()
+	// The segment that was active returns without its end, which has the first tombstones.
+	for _, path := range slices.Sorted(maps.Keys(old)) {
+		if filepath.Dir(path) != c.a.store.getPath("log") {
+			continue
+		}
+		base, _, _ := strings.Cut(filepath.Base(path), ".")
+		for _, current := range c.listSegments(c.a) {
+			if strings.HasPrefix(filepath.Base(current), base) {
+				c.replaceFile(c.a, current, nil)
+			}
+		}
+		c.replaceFile(c.a, path, old[path])
+	}
+	c.isolatePeers(true)
+	// The second start finds a checkpoint that lists the old files.
+	for range 2 {
+		c.restartAfterPowerLoss(0)
+		c.runRounds(300)
+		// The model verifies each answer.
+		for range 300 {
+			c.startRandomRead(0)
+			c.runRound()
+		}
+		require.Contains(t, c.describeProblems(), "serve no events")
+	}
+	c.isolatePeers(false)
+	c.requireComplete()
+	c.runUntil("the erasure does not end", c.a.store.eraser.isIdle)
+	require.Equal(c.t, c.listLiveSecrets(), c.findSecrets(c.a))
 }
 
 func (c *erasureCluster) removeFiles(name string) {

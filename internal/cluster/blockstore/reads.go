@@ -61,7 +61,7 @@ func (q *readQueue) addEventRequest(from protocol.Address, request *protocol.Eve
 		read.partitions = q.findSelectedPartitions(request)
 	}
 	switch {
-	case !q.canAnswer(read.partitions, read.position) || len(q.ahead)+len(q.ready) >= maxWaitingReads:
+	case !q.canAnswer(read.partitions, read.position) || len(q.ahead)+len(q.ready) >= maxWaitingReads || len(q.erasures.unreadAddresses) > 0:
 		q.refuseRead(read)
 	case read.position > q.getApplied(read.partitions):
 		q.ahead, q.awaitedPosition = append(q.ahead, read), max(q.awaitedPosition, read.position)

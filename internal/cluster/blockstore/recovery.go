@@ -217,12 +217,20 @@ func (s *Store) replayLog(stored *checkpoint) error {
 			s.repairer.addSuspect(recordlog.AddressRange(gap))
 		}
 	}
-	if base, isReverted := stored.findRevertedSegment(s.log); isReverted {
+	base, isReverted := stored.findRevertedSegment(s.log)
+	if isReverted {
 		s.env.Probe("blockstore.segment_reverted")
 		s.env.Logger().Warn("a segment may be older than an erasure, so all erasures are repeated", "address", base)
+		// The first segments may be missing.
 		tombstoneAddresses, s.reclaimer.purgedEnd = s.log.ListSegments(), min(s.reclaimer.purgedEnd, base)
+		tombstoneAddresses[0].Start = 0
 	}
-	return cmp.Or(err, readError, d.replayTombstones(tombstoneAddresses))
+	// Otherwise the checkpoint has the targets of each damaged block that the node has applied.
+	damaged, replayError := d.replayTombstones(tombstoneAddresses)
+	if isReverted {
+		s.erasures.unreadAddresses = damaged
+	}
+	return cmp.Or(err, readError, replayError)
 }
 
 // decodeSpanEntry returns nil for any other entry.

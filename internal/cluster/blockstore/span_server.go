@@ -82,6 +82,9 @@ func (s *spanServer) startTransfers() {
 
 // mayLackTombstones keeps an old disk from spreading what has been erased since. An append that waits for a block cannot wait for that too.
 func (s *spanServer) mayLackTombstones(request *protocol.SpanRequest) bool {
+	if request.IsCopy && len(s.erasures.unreadAddresses) > 0 {
+		return true
+	}
 	applied := s.getApplied(request.Partitions)
 	// If no peer can supply this node either, all replicas may have gaps, and only their parts together are complete.
 	return applied < request.MinApplied || request.IsCopy && applied < s.getStartPosition() && !slices.ContainsFunc(s.groups, func(g *group) bool {

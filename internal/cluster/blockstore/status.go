@@ -126,7 +126,9 @@ func (s *Store) listProblems() (problems []dcb.Problem) {
 	for _, id := range slices.DeleteFunc(listPartitions(s.hosted), func(id protocol.PartitionID) bool { return !s.isLearner(id) }) {
 		learners.Add(id)
 	}
-	problems = s.repairer.listProblems()
+	if problems = s.repairer.listProblems(); len(s.erasures.unreadAddresses) > 0 {
+		addProblem(s.hosted, "serve no events, because a segment is older than an erasure and the damaged part of the log may have tombstones", "wait until that damage is repaired")
+	}
 	disputed := s.comparer.findDisputedPartitions()
 	addProblem(subtractSets(s.uncompared, disputed), "are comparing the records of an earlier data format with their other replicas", "wait, and start those replicas or drain the lost ones")
 	addProblem(disputed, "have other records than another replica, because the voters lost commits under an earlier release", "start their third replica, so that the replica in the minority stops")

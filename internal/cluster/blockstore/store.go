@@ -75,7 +75,7 @@ func New(env machine.Environment, config Config) (*Store, error) {
 		node: shared, writer: &s.writer, prepared: &s.prepared, directory: &s.directory, repairer: &s.repairer, searcher: &s.searcher, checkpoints: &s.checkpoints,
 		fetcher: &s.fetcher,
 	}
-	s.eraser = eraser{node: shared, directory: &s.directory, fetcher: &s.fetcher, reclaimer: &s.reclaimer}
+	s.eraser = eraser{node: shared, directory: &s.directory, fetcher: &s.fetcher, reclaimer: &s.reclaimer, repairer: &s.repairer}
 	return s, nil
 }
 
