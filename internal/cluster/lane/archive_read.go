@@ -35,10 +35,8 @@ type appendsQuery struct {
 }
 
 func (q *appendsQuery) startQuery(r *reader) {
-	if q.openCall(r); q.call.Request.Through <= q.history.head {
-		q.requestAppends()
-		return
-	}
+	q.openCall(r)
+	// The head must be fresh even if it is known to exceed the range, since any later tombstone may erase its events.
 	q.awaitArchiveHead(func(head uint64) {
 		if q.continueCall(translate.CheckReadPositions(&dcb.ReadRequest{After: q.call.Request.After, Head: q.call.Request.Through}, head)) {
 			q.requestAppends()

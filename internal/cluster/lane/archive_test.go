@@ -36,6 +36,7 @@ func TestPageOfAppendsSharesItsBytesAmongTheReplicaSets(t *testing.T) {
 	h.setReplicas("abc", "def")
 	page := &outcome[backend.RecordPage]{}
 	NewArchive(h.lane, func(step func()) { step() }).SubmitRecordReads([]backend.RecordReadCall{{Request: backend.RecordRange{Through: 9}, Done: page.recordResult}})
+	h.answerReadHeads(initialHead)
 	h.flushLane()
 	requests := machinetest.TakeMessages[*protocol.EventRequest](h.env)
 	require.Len(t, requests, 2)

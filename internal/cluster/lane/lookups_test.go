@@ -158,6 +158,7 @@ func TestFewReadsWaitForALostPartitionAfterOneTimeout(t *testing.T) {
 		for index := range readCount {
 			reads = append(reads, h.startRead(dcb.ReadRequest{After: uint64(index % distinctCount), Head: initialHead}, 0))
 		}
+		h.answerReadHeads(initialHead)
 		h.advanceTime(replicaTimeout / 3)
 		waiting := slices.DeleteFunc(slices.Clone(reads), func(read *outcome[dcb.ReadPage]) bool { return read.isDone() })
 		h.advanceTime(2 * replicaTimeout)

@@ -80,9 +80,8 @@ func uniteNames(names, added []protocol.Fingerprint) []protocol.Fingerprint {
 
 func (q *pageQuery) startQuery(r *reader) {
 	q.openCall(r)
-	if head := q.call.Request.Head; head > q.call.BarePosition && translate.CheckReadPositions(q.call.Request, q.history.head) == nil {
-		q.handleHead(q.history.head)
-	} else if !q.joinRereads() {
+	// A request that names its head also needs a fresh one, since any later tombstone may erase its events.
+	if !q.joinRereads() {
 		q.awaitHead(q.handleHead)
 	}
 }

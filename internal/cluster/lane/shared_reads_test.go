@@ -11,6 +11,7 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
+	"github.com/wildgate/tagstore/internal/runtime/machine/machinetest"
 )
 
 func TestOnlyIdenticalReadsShareALookup(t *testing.T) {
@@ -33,6 +34,7 @@ func TestOnlyIdenticalReadsShareALookup(t *testing.T) {
 			expectedLookupCount++
 		}
 		second := h.startRead(request, 0)
+		h.answerReadHeads(initialHead)
 		require.Equal(t, expectedLookupCount, h.answerHistory(2), name)
 		require.True(t, first.isDone() && second.isDone(), name)
 		require.Zero(t, h.lane.reader.running, name)
@@ -52,9 +54,39 @@ func TestCanceledReadStopsUnlessAnotherHasJoinedIt(t *testing.T) {
 		if h.backend.SubmitReads(calls); isJoined {
 			h.startRead(*calls[0].Request, 0)
 		}
+		h.answerReadHeads(initialHead)
 		cancel()
 		h.advanceTime(time.Second)
 		require.Equal(t, !isJoined, canceled.isDone())
+	}
+}
+
+// answerReadHeads also answers the request of the reads that have arrived during the first.
+func (h *harness) answerReadHeads(head uint64) {
+	for range 2 {
+		h.flushLane()
+		h.answerHeads(head)
+	}
+}
+
+func TestReadAtAnEarlierHeadRequiresTheTombstonesOfAFreshOne(t *testing.T) {
+	for name, startRead := range map[string]func(*harness){
+		"events": func(h *harness) { h.startRead(dcb.ReadRequest{Head: initialHead}, 0) },
+		"appends": func(h *harness) {
+			call := backend.RecordReadCall{Request: backend.RecordRange{Through: initialHead}, Done: new(outcome[backend.RecordPage]).recordResult}
+			NewArchive(h.lane, func(step func()) { step() }).SubmitRecordReads([]backend.RecordReadCall{call})
+		},
+	} {
+		h := newHarness(t)
+		startRead(h)
+		h.answerReadHeads(initialHead + 5)
+		h.flushLane()
+		requests := machinetest.TakeMessages[*protocol.EventRequest](h.env)
+		require.NotEmpty(t, requests, name)
+		for _, sent := range requests {
+			require.EqualValues(t, initialHead, sent.Message.Through, name)
+			require.EqualValues(t, initialHead+5, sent.Message.MinApplied, name)
+		}
 	}
 }
 
