@@ -48,3 +48,25 @@ Latency depends on packets that cost processor time and on machines that stall, 
 1. Do scrub, reclaiming, erasure and the read pool keep the slice's cost?
 2. Do shorter epochs, earlier writes or a leader without relays lower the p99, now that the servers have slack?
 3. Which role saturates first at 620,000/s?
+
+## The complete path (cd1378d3)
+
+Other machines of the same kind. `totals`, 25 s on a new cluster each, in this order; the constants were overridden in a temporary build. No run had a violation.
+
+| Run | Purchases/s | p50, p99 of other shows, ms | p99 of the median client process | Server µs | Mean epoch, check, quorum, commit, ms |
+|---|--:|--:|--:|--:|---|
+| Defaults | 296,000 | 49, calls fail | 106 | 67 | 9, 15, 3, 15 |
+| Frames every 0.7 ms instead of 1.3, writes after 3 ms or a quarter of the lanes | 301,900 | 69, 430 | 164 | 76 | 7, 15, 7, 33 |
+| Those writes, and no relays | 299,000 | 64, calls fail | 179 | 70 | 10, 19, 13, 20 |
+| Defaults | 302,200 | 46, 112 | 93 | 65 | 9, 15, 2, 10 |
+| Defaults, 620,000/s for 20 s | 608,900, all answered | 78, 582 | 154 | 46 | 10, 21, 1, 31 |
+
+- The complete path costs no more than the slice.
+- The guess that slack would pay for shorter intervals was wrong, as far as one run each can show. Both variants were slower, and the constants stay.
+- In both runs with failed calls, exactly one client process had them, and the host had taken 2.3 to 2.6 of its machine's 4 cores.
+- At 620,000/s the leader is the first limit: its loop is 79% busy, while storage machines and gateways use 0.9 cores.
+
+## Questions for the last run
+
+1. Does the peak hold the limits once the client machines are chosen for little stolen time? That needs a few spare ones.
+2. Does the complete path hold ten minutes, with its scrub, reclaimer and paced merges?
