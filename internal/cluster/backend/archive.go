@@ -89,13 +89,16 @@ type (
 	KeyUseCall = Call[*RestoreRequest, KeyUse]
 	// RestoreChangeCall applies its change, unless that is nil or void, and returns the state afterwards.
 	RestoreChangeCall = Call[*protocol.RestoreChange, RestoreState]
+	// PurgeCall commits a protocol.PurgeRequest.
+	PurgeCall = Call[struct{}, struct{}]
 )
 
-// Archive is the part of a gateway lane that serves backup and restore. The
+// Archive is the part of a gateway lane that serves backup, restore and erasure. The
 // rules of Backend apply.
 type Archive interface {
 	SubmitRecordReads(calls []RecordReadCall)
 	SubmitRestores(calls []RestoreCall)
 	SubmitKeyUses(calls []KeyUseCall)
 	SubmitRestoreChanges(calls []RestoreChangeCall)
+	SubmitPurges(calls []PurgeCall)
 }

@@ -42,9 +42,10 @@ type eraseRound struct {
 	mask       erasureMask
 	unfinished []format.Target
 	// segments has the blocks of each segment that is not rewritten yet, and grown those that need a relocation.
-	segments  [][]*erasedBlock
-	grown     []*erasedBlock
-	isWorking bool
+	segments     [][]*erasedBlock
+	grown        []*erasedBlock
+	purgeVersion uint64
+	isWorking    bool
 }
 
 // erasedBlock has the rows of a block that belong to targets.
@@ -57,7 +58,12 @@ type erasedBlock struct {
 }
 
 func (e *eraser) isIdle() bool {
-	return e.round == nil && len(e.erasures.waiting)+len(e.erasures.unreadAddresses) == 0
+	return e.round == nil && len(e.erasures.waiting)+len(e.erasures.unreadAddresses) == 0 && !e.needsPurge()
+}
+
+// needsPurge reports whether a round is due even without targets. No tombstone reaches a node without partitions, so that keeps no row.
+func (e *eraser) needsPurge() bool {
+	return e.erasures.purgedVersion != e.view.Map.PurgeVersion || e.hosted == nil && e.reclaimer.purgedEnd < e.reclaimer.inspectionEnd
 }
 
 // replayUnreadTombstones waits for all repairs. They do not suffice: a range is also intact again once its bytes have returned.
@@ -89,12 +95,14 @@ func (e *eraser) advanceErasure() {
 		e.reclaimer.requestPurge(func() {
 			e.env.Probe("blockstore.erasure_finished")
 			e.erasures.waiting, e.erasures.active, e.round = e.erasures.waiting.addTargets(r.unfinished), nil, nil
+			e.erasures.purgedVersion = r.purgeVersion
 		})
 	}
 }
 
 func (e *eraser) startRoundIfDue() {
-	if len(e.erasures.waiting) == 0 {
+	if len(e.erasures.waiting) == 0 && !e.needsPurge() {
+		e.waitingSince = 0
 		return
 	}
 	now := e.env.Now()
@@ -107,7 +115,7 @@ func (e *eraser) startRoundIfDue() {
 	targets := e.erasures.waiting.listTargets()
 	count := min(len(targets), maxRoundTargets)
 	e.erasures.active, e.erasures.waiting = targets[:count:count], erasureMask(nil).addTargets(targets[count:])
-	r := &eraseRound{mask: erasureMask{e.erasures.active}, isWorking: true}
+	r := &eraseRound{mask: erasureMask{e.erasures.active}, purgeVersion: e.view.Map.PurgeVersion, isWorking: true}
 	e.round, e.waitingSince = r, 0
 	e.erasures.roundCount++
 	// A repair that began before the tombstone may still bring the event from a peer that had not applied it.

@@ -16,6 +16,8 @@ type erasureState struct {
 	active  []format.Target
 	// lastTombstone is the position of the latest applied append with one. A repair needs a peer that has applied it too.
 	lastTombstone uint64
+	// purgedVersion is the ClusterMap.PurgeVersion at the start of the latest finished round.
+	purgedVersion uint64
 	// unreadAddresses have damaged blocks, whose tombstones the mask may lack. Until they are read, the node serves no event.
 	unreadAddresses []recordlog.AddressRange
 	// roundCount counts the rounds that this process has started.
@@ -31,6 +33,7 @@ func (s *erasureState) Code(c *protocol.Codec) {
 	protocol.CodeSlice(c, &mask, codeTargets)
 	s.waiting, s.active = mask, nil
 	c.Position(&s.lastTombstone)
+	c.Uvarint(&s.purgedVersion)
 	protocol.CodeSlice(c, &s.unreadAddresses, codeAddressRange)
 }
 

@@ -211,16 +211,48 @@ func TestOldSegmentServesNoEventWhileTombstonesAreUnreadable(t *testing.T) {
 		c.restartAfterPowerLoss(0)
 		c.runRounds(300)
 		// The model verifies each answer.
-		for range 300 {
-			c.startRandomRead(0)
-			c.runRound()
+		for _, stored := range c.committed {
+			for index, event := range stored.events {
+				if position := stored.commit.Position + uint64(index); protocol.EncodedEvent(event.payload).IsErased() && len(event.tags) > 0 {
+					c.startRead(0, protocol.EventRequest{After: position - 1, Through: position, Tags: event.tags[:1]})
+				}
+			}
 		}
+		c.runUntil("a read has no answer", func() bool { return len(c.expectations) == 0 })
 		require.Contains(t, c.describeProblems(), "serve no events")
 	}
 	c.isolatePeers(false)
 	c.requireComplete()
 	c.runUntil("the erasure does not end", c.a.store.eraser.isIdle)
 	require.Equal(c.t, c.listLiveSecrets(), c.findSecrets(c.a))
+}
+
+func TestPurgeRequestRemovesFailedAttemptsWithoutATombstone(t *testing.T) {
+	t.Parallel()
+	c := newErasureCluster(t, 1)
+	c.appendEpochs(40)
+	require.NotEqual(t, c.listLiveSecrets(), c.findSecrets(c.a))
+	c.changeMap(func(next *protocol.ClusterMap) { next.PurgeVersion = next.Version })
+	c.waitUntilCurrent()
+	c.restartAfterPowerLoss(0)
+	require.Equal(t, 1, c.a.store.Status().PendingErasureCount)
+	c.requireErased()
+}
+
+func TestNodeThatStartsWithoutPartitionsKeepsNoEvent(t *testing.T) {
+	t.Parallel()
+	for _, tombstoneEpochCount := range []int{0, 5} {
+		c := newErasureCluster(t, 1)
+		c.appendEpochs(40)
+		c.appendTombstones(tombstoneEpochCount)
+		for partition := range partitionCount {
+			c.setReplicas(partition, "", "b", "c")
+		}
+		c.restartAfterPowerLoss(0)
+		c.runUntil("no purge is pending", func() bool { return c.a.store.Status().PendingErasureCount > 0 })
+		c.runUntil("the purge does not end", func() bool { return c.a.store.Status().PendingErasureCount == 0 })
+		require.Empty(t, c.findSecrets(c.a))
+	}
 }
 
 func (c *erasureCluster) removeFiles(name string) {

@@ -61,7 +61,8 @@ func (s *logSearcher) listFetches() (fetches []*rangeFetch) {
 }
 
 func (s *logSearcher) advanceSearch() {
-	if s.searchFrom != maxAddress && s.isHistoryConfirmed && !slices.ContainsFunc(s.groups, func(g *group) bool { return !g.isCaughtUp && !s.isLearner(listPartitions(g.partitions)[0]) }) {
+	// A node without partitions polls no feed, so nothing confirms its history.
+	if s.searchFrom != maxAddress && (s.isHistoryConfirmed || s.hosted == nil) && !slices.ContainsFunc(s.groups, func(g *group) bool { return !g.isCaughtUp && !s.isLearner(listPartitions(g.partitions)[0]) }) {
 		s.searchFrom = maxAddress
 	}
 	if s.searchFrom == maxAddress && len(s.repairer.suspects) == 0 {

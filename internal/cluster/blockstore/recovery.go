@@ -54,7 +54,10 @@ func (s *Store) openFiles() error {
 	for _, h := range s.directory.chains {
 		s.reclaimer.partitions = uniteSets(s.reclaimer.partitions, h.open.partitions)
 	}
-	s.table.reconcileGroups()
+	// A block may belong to a partition that has no span yet.
+	if s.table.reconcileGroups(); s.hosted == nil && s.prepared.rowCount > 0 {
+		s.reclaimer.inspectionEnd = s.log.GetEnd()
+	}
 	s.writer.transferEnd = s.log.GetEnd() + s.getMinFreeBytes()/reserveDivisor/2
 	s.measureFreeSpace()
 	return s.openIndex()

@@ -46,7 +46,7 @@ type Status struct {
 	// InDoubtCount counts the prepared rows that are neither committed nor fenced. OldestInDoubt is the age of the oldest.
 	InDoubtCount  int
 	OldestInDoubt time.Duration
-	// PendingErasureCount counts the erased events whose bytes the log may still have.
+	// PendingErasureCount counts the erased events whose bytes the log may still have. A purge without any counts as 1.
 	PendingErasureCount int
 	// TransferredBytes sums the blocks that peers have sent since the start.
 	TransferredBytes uint64
@@ -96,6 +96,9 @@ func (s *Store) Status() Status {
 	status.InDoubtCount, status.OldestInDoubt = s.prepared.countInDoubtRows()
 	for _, targets := range s.erasures.getMask() {
 		status.PendingErasureCount += len(targets)
+	}
+	if s.view != nil && !s.hasFailed && !s.eraser.isIdle() {
+		status.PendingErasureCount = max(status.PendingErasureCount, 1)
 	}
 	return status
 }

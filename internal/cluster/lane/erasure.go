@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/storage/format"
 )
@@ -64,4 +65,40 @@ func (r *row) repeatsContent(use *keyUse) bool {
 	}
 	digest, err := protocol.ComputeErasedDigest(r.batch.identity.hasher, r.events, use.erasedEvents)
 	return err == nil && digest == use.contentDigest
+}
+
+func (e entry) SubmitPurges(calls []backend.PurgeCall) {
+	for _, call := range calls {
+		submitQuery(e, call, func(_ *fingerprinter, call backend.PurgeCall) query {
+			q := new(purgeQuery)
+			q.call = call
+			return q
+		})
+	}
+}
+
+// purgeQuery requests heads until one shows a purge that has committed after the first. That of a concurrent call serves too.
+type purgeQuery struct {
+	queryCall[struct{}, struct{}]
+	request *protocol.PurgeRequest
+}
+
+func (q *purgeQuery) startQuery(r *reader) {
+	q.openCall(r)
+	q.awaitHead(q.handleHead)
+}
+
+func (q *purgeQuery) handleHead(uint64) {
+	if q.request == nil {
+		q.request = &protocol.PurgeRequest{ExpectedVersion: q.heads.purgeVersion}
+	}
+	switch {
+	case q.heads.purgeVersion != q.request.ExpectedVersion:
+		q.finishCall(struct{}{}, nil)
+	case q.now-q.startedAt >= replicaTimeout:
+		q.continueCall(dcb.Errorf(dcb.CodeUnavailable, "the sequencer has not committed the purge within %v", replicaTimeout))
+	default:
+		q.heads.leader.sendToVoter(q.heads.leader.node, q.request)
+		q.awaitHead(q.handleHead)
+	}
 }

@@ -30,8 +30,9 @@ type headQueue struct {
 	leader             *leaderLink
 	waiters            []headWaiter
 	sentID, answeredID uint64
-	// restore is the state at the latest head.
-	restore protocol.Restore
+	// restore and purgeVersion are the state at the latest head.
+	restore      protocol.Restore
+	purgeVersion uint64
 	// The latest request may be repeated at resendAt, or once the leader's path is not that with pathNumber.
 	resendAt   time.Duration
 	pathNumber uint64
@@ -72,7 +73,7 @@ func (q *headQueue) handleReply(from protocol.NodeID, reply *protocol.HeadReply)
 	if reply.ID <= q.answeredID || reply.ID > q.sentID {
 		return
 	}
-	q.answeredID, q.restore = reply.ID, reply.Restore
+	q.answeredID, q.restore, q.purgeVersion = reply.ID, reply.Restore, reply.PurgeVersion
 	q.leader.recordReply(from)
 	q.history.recordRestore(&reply.Restore)
 	q.history.recordToken(dcb.NewFenceToken(reply.Head), q.env.WallTime())

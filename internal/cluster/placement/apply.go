@@ -22,6 +22,9 @@ func Apply(m *protocol.ClusterMap, change protocol.MapChange, index, head uint64
 	if raise := change.Raise; raise != nil && raise.MapVersion == m.Version && raise.Version > m.GetClusterVersion() && next.CheckRaise(raise.Version) == nil {
 		next.ClusterVersion, changed = raise.Version, true
 	}
+	if change.Purge != nil && change.Purge.ExpectedVersion == m.PurgeVersion {
+		next.PurgeVersion, changed = index, true
+	}
 	if changed {
 		return next
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 func computeDelta(base, next *protocol.ClusterMap) *protocol.MapDelta {
-	delta := &protocol.MapDelta{BaseVersion: base.Version, Version: next.Version, ClusterVersion: next.ClusterVersion, Voters: next.Voters, Restore: next.Restore}
+	delta := &protocol.MapDelta{BaseVersion: base.Version, Version: next.Version, ClusterVersion: next.ClusterVersion, PurgeVersion: next.PurgeVersion, Voters: next.Voters, Restore: next.Restore}
 	for index := range next.Nodes {
 		node := &next.Nodes[index]
 		if previous := base.FindNode(node.ID); previous == nil || *previous != *node {
@@ -34,7 +34,7 @@ func ApplyDelta(base *protocol.ClusterMap, delta *protocol.MapDelta) *protocol.C
 		return nil
 	}
 	next := cloneMap(base, delta.Version)
-	next.ClusterVersion, next.Voters, next.Restore = delta.ClusterVersion, delta.Voters, delta.Restore
+	next.ClusterVersion, next.PurgeVersion, next.Voters, next.Restore = delta.ClusterVersion, delta.PurgeVersion, delta.Voters, delta.Restore
 	for index := range delta.Nodes {
 		putNode(next, delta.Nodes[index])
 	}

@@ -92,6 +92,8 @@ type ClusterMap struct {
 	Version uint64
 	// ClusterVersion is 0 in data formats 1 to 5. Use GetClusterVersion.
 	ClusterVersion ClusterVersion
+	// PurgeVersion is the Version that answered the latest PurgeRequest, or 0.
+	PurgeVersion uint64
 	// Nodes is sorted by ID.
 	Nodes      []Node
 	Partitions []Partition

@@ -204,6 +204,7 @@ type HeadRequest struct{ ID uint64 }
 type HeadReply struct {
 	ID   uint64
 	Head uint64
-	// Restore is the state at Head.
-	Restore Restore
+	// Restore and PurgeVersion are those of the map at Head.
+	Restore      Restore
+	PurgeVersion uint64
 }

@@ -91,6 +91,7 @@ func (m *HeadReply) Code(c *Codec) {
 	c.ID(&m.ID)
 	c.Position(&m.Head)
 	m.Restore.Code(c)
+	c.Uvarint(&m.PurgeVersion)
 }
 
 // maxVerdictRun keeps the length of a run in one byte, and bounds the memory that a short input claims.

@@ -36,3 +36,13 @@ func (e EncodedEvent) IsErased() bool {
 	isIntact, isErased := e.compareChecksum()
 	return isIntact && isErased
 }
+
+// PurgeRequest asks the leader to make every storage node remove the attempts that never committed, as a tombstone does.
+// The sender learns the outcome from a HeadReply.
+type PurgeRequest struct {
+	// ExpectedVersion must equal ClusterMap.PurgeVersion, so a delayed or repeated request is void.
+	ExpectedVersion uint64
+}
+
+// Code implements Codable.
+func (m *PurgeRequest) Code(c *Codec) { c.Uvarint(&m.ExpectedVersion) }

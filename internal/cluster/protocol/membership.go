@@ -52,6 +52,7 @@ type MapDelta struct {
 	BaseVersion    uint64
 	Version        uint64
 	ClusterVersion ClusterVersion
+	PurgeVersion   uint64
 	// Nodes were added or changed. Nodes and Removed are sorted by ID.
 	Nodes      []Node
 	Removed    []NodeID
@@ -141,6 +142,7 @@ type MapChange struct {
 	Moves         []Move
 	// Raise is checked after the other parts.
 	Raise *VersionRaise
+	Purge *PurgeRequest
 }
 
 // NodeChangeKind is a transition of a node's state.

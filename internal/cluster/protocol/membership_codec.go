@@ -82,6 +82,7 @@ func (m *ClusterMap) CodePlacement(c *Codec) {
 	CodeSlice(c, &m.Voters, (*Voter).Code)
 	if c.version >= FirstClusterVersion {
 		CodeUint(c, &m.ClusterVersion)
+		c.Uvarint(&m.PurgeVersion)
 	}
 }
 
@@ -121,6 +122,7 @@ func (d *MapDelta) Code(c *Codec) {
 	c.Uvarint(&d.BaseVersion)
 	c.Uvarint(&d.Version)
 	CodeUint(c, &d.ClusterVersion)
+	c.Uvarint(&d.PurgeVersion)
 	CodeSlice(c, &d.Nodes, (*Node).Code)
 	CodeSlice(c, &d.Removed, (*NodeID).Code)
 	CodeSlice(c, &d.Partitions, (*ChangedPartition).Code)
@@ -188,6 +190,7 @@ func (m *MapChange) Code(c *Codec) {
 	CodeSlice(c, &m.Moves, (*Move).Code)
 	if c.version >= FirstClusterVersion {
 		CodeOptional(c, &m.Raise, (*VersionRaise).Code)
+		CodeOptional(c, &m.Purge, (*PurgeRequest).Code)
 	}
 }
 

@@ -41,6 +41,7 @@ var messageConstructors = [256]func() Codable{
 	42: newMessage[EventRequest],
 	43: newMessage[EventReply],
 
+	47: newMessage[PurgeRequest],
 	48: newMessage[Register],
 	49: newMessage[Heartbeat],
 	50: newMessage[MapUpdate],

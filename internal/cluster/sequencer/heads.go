@@ -81,7 +81,7 @@ func (h *headRequests) answerConfirmed(m *member) {
 		nonce := binary.LittleEndian.Uint64(read.RequestCtx)
 		if index := slices.IndexFunc(h.rounds, func(round headRound) bool { return round.nonce == nonce }); index >= 0 {
 			for _, request := range h.rounds[index].requests {
-				m.env.Send(request.from, &protocol.HeadReply{ID: request.id, Head: m.state.head, Restore: m.state.clusterMap.Restore})
+				m.env.Send(request.from, &protocol.HeadReply{ID: request.id, Head: m.state.head, Restore: m.state.clusterMap.Restore, PurgeVersion: m.state.clusterMap.PurgeVersion})
 			}
 			h.rounds = slices.Delete(h.rounds, index, index+1)
 		}

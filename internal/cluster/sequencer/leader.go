@@ -142,6 +142,8 @@ func (l *leader) handleRequest(from protocol.Address, message protocol.Message) 
 		l.handleBarrierRequest(from, message.ID)
 	case *protocol.RestoreChange:
 		l.proposeRestoreChange(message)
+	case *protocol.PurgeRequest:
+		l.proposeMapChange(protocol.MapChange{Purge: message})
 	default:
 		l.controller.Step(from, message)
 	}
@@ -262,7 +264,7 @@ func (l *leader) releaseReplies() {
 			l.dateFences(&message.Verdicts, reply.fenceIndexes)
 			l.releaseVerdicts(reply.to, message)
 		case *protocol.HeadReply:
-			message.Head, message.Restore = l.state.head, l.state.clusterMap.Restore
+			message.Head, message.Restore, message.PurgeVersion = l.state.head, l.state.clusterMap.Restore, l.state.clusterMap.PurgeVersion
 			l.env.Send(reply.to, message)
 		case *protocol.LeaseGrant:
 			message.Head = l.state.head

@@ -159,7 +159,7 @@ func (s *Sequencer) Step(from protocol.Address, message protocol.Message) {
 			s.routes.recordRelayedRequest(relayed.Gateway, from.Node)
 			s.routeToLeader(relayed.Gateway, relayed.Message)
 		}
-	case *protocol.Register, *protocol.Heartbeat, *protocol.Drain, *protocol.VersionRaise, *protocol.BarrierRequest, *protocol.RestoreChange:
+	case *protocol.Register, *protocol.Heartbeat, *protocol.Drain, *protocol.VersionRaise, *protocol.BarrierRequest, *protocol.RestoreChange, *protocol.PurgeRequest:
 		s.routeToLeader(from, message)
 	case *protocol.FeedRequest:
 		s.handleFeedRequest(from, message)

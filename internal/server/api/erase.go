@@ -36,6 +36,12 @@ func (s *Server) eraseEvents(ctx context.Context, request *dcb.EraseRequest) (re
 			break
 		}
 	}
+	// Without a tombstone, nothing else would remove the refused or repeated appends that match the query.
+	if request.Confirm && result.EventCount == 0 {
+		if _, err := backend.Await(ctx, s.config.Archive.SubmitPurges, struct{}{}, dcb.CodeUnavailable); err != nil {
+			return dcb.EraseResult{}, err
+		}
+	}
 	return result, nil
 }
 

@@ -132,3 +132,25 @@ func TestErasuresHoldUnderLoad(t *testing.T) {
 		})
 	}
 }
+
+func TestErasureWithoutMatchesRemovesARefusedAppend(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Config{NodeCount: 1})
+	store := connectToNode(t, cluster, 0)
+	refused, secrets := newPurchase("customer:1", 0)
+	_, err := store.Append(t.Context(), dcb.AppendRequest{Events: refused.Events[:1]})
+	require.NoError(t, err)
+	refused.Condition = &dcb.AppendCondition{FailIfEventsMatch: newTagQuery(refused.Events[0].Tags[0])}
+	_, err = store.Append(t.Context(), refused)
+	require.Equal(t, dcb.CodeConflict, dcb.GetCode(err))
+	hasSecret := func() bool {
+		// A file may disappear during the search.
+		paths, err := residue.FindSecrets(cluster.Nodes()[0].DataDirectory)
+		return err != nil || paths[secrets[0]] != ""
+	}
+	waitUntil(t, "a file has the refused append", hasSecret)
+	result, err := store.Erase(t.Context(), dcb.EraseRequest{Query: newTagQuery("customer:1"), Confirm: true})
+	require.NoError(t, err)
+	require.Equal(t, dcb.EraseResult{Position: 1}, result)
+	waitUntil(t, "no file has the refused append", func() bool { return !hasSecret() })
+}
