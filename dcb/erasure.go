@@ -23,9 +23,15 @@ func NewTombstone(erased *SequencedEvent) Event {
 	return Event{Type: ErasureType, Tags: erased.Tags, Data: data, Quantity: new(int64)}
 }
 
-// GetErasure reports whether e is a tombstone, and returns its content.
+// IsTombstone is the second result of GetErasure.
+func (e *Event) IsTombstone() bool {
+	_, isTombstone := e.GetErasure()
+	return isTombstone
+}
+
+// GetErasure reports whether e is a tombstone, and returns its content. Data formats 1 to 5 may have ordinary events of ErasureType.
 func (e *Event) GetErasure() (erasure Erasure, isTombstone bool) {
-	if e.Type != ErasureType {
+	if e.Type != ErasureType || e.GetQuantity() != 0 {
 		return Erasure{}, false
 	}
 	var decoded Erasure
@@ -63,7 +69,7 @@ type EraseResult struct {
 	AlreadyErasedCount uint64 `json:"alreadyErasedCount"`
 }
 
-// ValidateCopy is Validate for an append that a restore or an import has copied from a store. It admits erased events and tombstones.
+// ValidateCopy is Validate for an append that a restore or an import has copied from a store. It admits erased events and ErasureType.
 func (r *AppendRequest) ValidateCopy() error {
 	if !slices.ContainsFunc(r.Events, func(event Event) bool { return event.Erased || event.Type == ErasureType }) {
 		return r.Validate()
@@ -77,6 +83,9 @@ func (r *AppendRequest) ValidateCopy() error {
 		}
 		if erasure, isTombstone := event.GetErasure(); isTombstone {
 			event.Type = erasure.Type
+		}
+		if event.Type == ErasureType {
+			event.Type = "ordinary"
 		}
 		event.Erased = false
 	}

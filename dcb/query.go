@@ -11,7 +11,7 @@ type QueryItem struct {
 
 // Matches reports whether event matches the item. No types or tags match a tombstone.
 func (item QueryItem) Matches(event *Event) bool {
-	if event.Type == ErasureType {
+	if event.IsTombstone() {
 		return len(item.Types)+len(item.Tags) == 0
 	}
 	if len(item.Types) > 0 && !slices.Contains(item.Types, event.Type) {

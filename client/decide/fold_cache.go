@@ -157,7 +157,7 @@ func (c *foldCache) extendVersion(ctx context.Context, item core.Item, start fol
 	query := dcb.Query{Items: []dcb.QueryItem{{Types: item.Fold.Types, Tags: item.Tags}}, IncludesErasures: start.position > 0}
 	for page, err := range c.client.ReadPages(ctx, dcb.ReadRequest{Query: query, After: start.position, Before: before, ClusterID: c.client.ClusterID()}) {
 		for i := 0; i < len(page.Events) && err == nil; i++ {
-			if page.Events[i].Type == dcb.ErasureType {
+			if page.Events[i].IsTombstone() {
 				return c.extendVersion(ctx, item, foldVersion{value: item.Fold.Initial}, before)
 			}
 			err = builder.applyEvent(core.FoldEvent{Event: &page.Events[i].Event, Position: page.Events[i].Position})

@@ -158,7 +158,7 @@ func (p *pass) followQuery(ctx context.Context) error {
 
 func (p *pass) handleEvent(ctx context.Context, event dcb.SequencedEvent) error {
 	// Otherwise each checkpoint of a match-all projection would cause another.
-	if event.Type == CheckpointType || event.Type == dcb.ErasureType && !p.Query.IncludesErasures {
+	if event.Type == CheckpointType || event.IsTombstone() && !p.Query.IncludesErasures {
 		return nil
 	}
 	startTime := time.Now()

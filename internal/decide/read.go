@@ -159,7 +159,7 @@ func (s *itemStore) applySlice(item *entry, page *dcb.ReadPage, stamp uint64, si
 				break
 			}
 			switch fold.changedAt = event.Position; {
-			case event.Type != dcb.ErasureType:
+			case !event.IsTombstone():
 				fold.events = append(fold.events, FoldEvent{&event.Event, event.Position})
 			case event.Position > item.erasedThrough:
 				s.discardState(item)

@@ -2,5 +2,5 @@ import type { Event, Tombstone } from "./types.js";
 
 /** Returns the position and type of the erased event if `event` is a tombstone. */
 export function getErasure(event: Event): Tombstone["data"] | undefined {
-  return event.type === "tagstore:Erasure" ? (event as Tombstone).data : undefined;
+  return event.type === "tagstore:Erasure" && event.quantity === 0 ? (event as Tombstone).data : undefined;
 }

@@ -51,7 +51,7 @@ type RestoreRequest struct {
 type KeyUse struct {
 	// Position is its first one, or 0 if the key is unused.
 	Position uint64
-	// HasSameEvents takes metadata into account.
+	// HasSameEvents takes metadata into account, unless the append was erased before a restore.
 	HasSameEvents bool
 	// CommandHash is set only if the request has one.
 	CommandHash uint64

@@ -186,6 +186,8 @@ func TestOldSegmentServesNoEventWhileTombstonesAreUnreadable(t *testing.T) {
 	t.Parallel()
 	c := newErasureCluster(t, 1)
 	c.appendEpochs(150)
+	c.purgeLog()
+	c.appendEpochs(1)
 	old := c.readFiles(c.a, "")
 	c.appendTombstones(10)
 	c.requireErased()

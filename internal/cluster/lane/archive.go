@@ -144,12 +144,18 @@ func (q *keyUsesQuery) recordUsedKeys(indexes []int, request *protocol.EpochRequ
 	}
 	for _, used := range reply.UsedKeys {
 		index := indexes[used.Index]
-		if q.uses[index] = (backend.KeyUse{Position: used.Position, HasSameEvents: used.Digest == q.digests[index]}); q.call.Request[index].Append.Receipt.CommandHash == 0 {
+		sought := &q.call.Request[index].Append
+		if q.uses[index] = (backend.KeyUse{Position: used.Position, HasSameEvents: used.Digest == q.digests[index]}); q.uses[index].HasSameEvents && sought.Receipt.CommandHash == 0 {
 			continue
 		}
 		q.pendingCount++
 		q.findKeyUse(q.keys[index], used.Position, q.now+replicaTimeout, func(use keyUse, err *dcb.Error) {
-			q.uses[index].CommandHash = use.status.Receipt.CommandHash
+			if sought.Receipt.CommandHash != 0 {
+				q.uses[index].CommandHash = use.status.Receipt.CommandHash
+			}
+			if len(use.erasedEvents) > 0 {
+				q.uses[index].HasSameEvents = use.hasRemainingContent(q.topology.clusterMap.Hasher, protocol.AppendEvents(nil, sought.Events))
+			}
 			q.finishLookup(err)
 		})
 	}

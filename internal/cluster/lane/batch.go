@@ -199,7 +199,7 @@ func (b *batch) addEvents(r *row, events []dcb.Event) {
 	for index := range events {
 		event := &events[index]
 		summary := protocol.EventSummary{Type: b.names.hashType(event.Type)[0], Tags: b.names.hashTags(event.Tags), Quantity: event.GetQuantity()}
-		if event.Type == dcb.ErasureType {
+		if event.IsTombstone() {
 			b.summarizeTombstone(event, &summary)
 		}
 		b.events, nameCount = append(b.events, summary), nameCount+len(summary.Tags)

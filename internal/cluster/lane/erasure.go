@@ -63,8 +63,13 @@ func (r *row) repeatsContent(use *keyUse) bool {
 	if len(use.erasedEvents) == 0 {
 		return r.contentDigest == use.contentDigest
 	}
-	digest, err := protocol.ComputeErasedDigest(r.batch.identity.hasher, r.events, use.erasedEvents)
-	return err == nil && digest == use.contentDigest
+	return use.hasRemainingContent(r.batch.identity.hasher, r.events)
+}
+
+// hasRemainingContent reports whether encoded, a result of protocol.AppendEvents, equals the events of u after the same erasures.
+func (u *keyUse) hasRemainingContent(hasher protocol.Hasher, encoded []byte) bool {
+	digest, err := protocol.ComputeErasedDigest(hasher, encoded, u.erasedEvents)
+	return err == nil && digest == u.contentDigest
 }
 
 func (e entry) SubmitPurges(calls []backend.PurgeCall) {

@@ -21,7 +21,9 @@ import (
 var segmentNamePattern = regexp.MustCompile(`^\d{20}(\.\d+)?` + regexp.QuoteMeta(segmentSuffix) + `$`)
 
 func hasTombstone(stored *storedAppend) bool {
-	return slices.ContainsFunc(stored.Events, func(event *tagstorev1.Event) bool { return event.Type == dcb.ErasureType })
+	return slices.ContainsFunc(stored.Events, func(event *tagstorev1.Event) bool { 
+		return event.Type == dcb.ErasureType && new(event.ToDCB()).IsTombstone()
+	})
 }
 
 // eraseEvents does to stored what an erasure does in the store, and reports whether that has changed it.

@@ -2,15 +2,18 @@ package backup
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
 	"github.com/wildgate/tagstore/internal/testing/residue"
 )
 
@@ -128,4 +131,48 @@ func TestImportErasesOnlyWhereItKeepsPositions(t *testing.T) {
 	appendPerson(t, other, "person:2")
 	_, err = other.ImportLines(t.Context(), bytes.NewReader(freshLines), ImportOptions{})
 	require.ErrorContains(t, err, "has a tombstone")
+}
+
+const personLine = `{"type":"Registered","tags":["person:1"],"data":"Ada"}`
+
+func TestRepeatedImportAddsNothingAfterAnErasure(t *testing.T) {
+	source, restored, path := startStore(t), startStore(t), t.TempDir()
+	requireImport(t, source, personLine, ImportOptions{}, Summary{EventCount: 1, Position: 1})
+	eraseTag(t, source, "person:1")
+	writeTestBackup(t, source, path)
+	_, err := restored.RestoreBackup(t.Context(), path, RestoreOptions{})
+	require.NoError(t, err)
+	for _, store := range []*Store{source, restored} {
+		for _, action := range []string{"", SkipEqualEvents} {
+			requireImport(t, store, personLine, ImportOptions{EqualEvents: action}, Summary{SkippedCount: 1, Position: 2})
+		}
+	}
+}
+
+func TestDerivedKeyConfirmsNoGuessOfErasedData(t *testing.T) {
+	store, guesser := startStore(t), startStore(t)
+	for _, next := range []*Store{store, guesser} {
+		requireImport(t, next, personLine, ImportOptions{}, Summary{EventCount: 1, Position: 1})
+	}
+	eraseTag(t, store, "person:1")
+	guess, err := guesser.readAppendAt(t.Context(), 1)
+	require.NoError(t, err)
+	if strings.Contains(exportText(t, store, 0), guess.IdempotencyKey) {
+		err = errors.New("the export has the key that the guess derives")
+	}
+	knownbug.Expect(t, "the export has the key", err)
+}
+
+// Data formats 1 to 5 admit any type.
+func TestOrdinaryEventOfTheErasureTypeErasesNothing(t *testing.T) {
+	source, target, path := startStore(t), startStore(t), t.TempDir()
+	lines := personLine + `
+{"type":"tagstore:Erasure","data":{"position":1,"type":"Registered"}}
+{"type":"tagstore:Erasure","data":"text","quantity":0}`
+	requireImport(t, source, lines, ImportOptions{}, Summary{EventCount: 3, Position: 3})
+	writeTestBackup(t, source, path)
+	_, err := target.RestoreBackup(t.Context(), path, RestoreOptions{})
+	require.NoError(t, err)
+	require.Equal(t, readEvents(t, source.Client), readEvents(t, target.Client))
+	require.False(t, readEvents(t, target.Client)[0].Erased)
 }

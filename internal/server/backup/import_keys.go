@@ -100,7 +100,9 @@ func (s *Store) findOwnUses(ctx context.Context, lines []parsedAppend, appends [
 	}
 	alternateUses, err := s.findKeys(ctx, alternates)
 	for number, use := range alternateUses {
-		if use.CommandHash == alternates[number].CommandHash {
+		// A qualified key names its file also after an erasure has removed the command hash.
+		isQualified := !contentKeyPattern.MatchString(alternates[number].IdempotencyKey)
+		if use.CommandHash == alternates[number].CommandHash || isQualified && use.Position != 0 {
 			uses[indexes[number]] = use
 		}
 	}

@@ -162,7 +162,9 @@ func (p *importPlanner) addNewAppend(parsed parsedAppend) {
 // checkMovableAppend checks an append to which the store assigns the position.
 func (p *importPlanner) checkMovableAppend(parsed parsedAppend, use *tagstorev1.KeyUse) error {
 	action, hasContentKey := p.file.options.EqualEvents, parsed.hasContentKey()
-	isOfOtherFile := hasContentKey && use.HasSameEvents && use.CommandHash != parsed.CommandHash
+	// An erasure removes the command hash that names the file. Only AppendEqualEvents may then add the data again.
+	isErased := use.CommandHash == 0 && action != AppendEqualEvents
+	isOfOtherFile := hasContentKey && use.HasSameEvents && use.CommandHash != parsed.CommandHash && !isErased
 	isCounted := action == SkipEqualEvents && parsed.hasDerivedKey
 	isMatched := isCounted && p.matchEqualEvent(parsed)
 	// If the counts include the event with this key, an earlier line has matched it.

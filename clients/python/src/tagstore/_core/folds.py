@@ -19,6 +19,11 @@ _PRIMITIVE_TYPES = frozenset((type(None), bool, int, float, str, bytes))
 _SLOW_REFOLD_EVENT_COUNT = 1000
 
 
+def _is_tombstone(fields: Fields) -> bool:
+    """Data formats 1 to 5 may have ordinary events of ERASURE_TYPE."""
+    return bool(fields["type"] == ERASURE_TYPE and fields.get("quantity") == 0)
+
+
 class Fold(Generic[StateT]):
     """Reduces the events with one of `types`, or of any type without them, to a state.
 
@@ -105,14 +110,14 @@ class CachedFold:
         query = encode_query([self.item], includes_erasures=True)
         pages = read_whole_appends(session, query, self.position, before, cluster_id, DEFAULT_PAGE_SIZE)
         async for events, position in pages:
-            if any(fields["type"] == ERASURE_TYPE and fields["position"] > self._erased_through for fields in events):
+            if any(_is_tombstone(fields) and fields["position"] > self._erased_through for fields in events):
                 await pages.aclose()
                 self._erased_through = (await session.execute_request("head", None))["position"]
                 self._reset_state()
                 return await self.read_events(session, before)
             try:
                 for fields in events:
-                    if fields["type"] != ERASURE_TYPE:
+                    if not _is_tombstone(fields):
                         self._apply_event(fields)
             except BaseException as cause:
                 self._reset_state()
