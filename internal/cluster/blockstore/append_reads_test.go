@@ -48,9 +48,9 @@ func TestReadOfAppendsReturnsThoseOfItsHomesAndNoDamagedHeader(t *testing.T) {
 	var expected, actual []string
 	for _, stored := range c.committed {
 		if len(stored.events) > 0 && hostedPartitions.Contains(protocol.PartitionID(stored.Home)) {
-			expected = append(expected, fmt.Sprint(stored.commit.Position, stored.header))
+			expected = append(expected, fmt.Sprint(stored.commit.Position, " ", string(stored.header)))
 			for number, event := range stored.events {
-				expected = append(expected, fmt.Sprint(stored.commit.Position+uint64(number), event.payload))
+				expected = append(expected, fmt.Sprint(stored.commit.Position+uint64(number), " ", string(event.payload)))
 			}
 		}
 	}
@@ -59,7 +59,7 @@ func TestReadOfAppendsReturnsThoseOfItsHomesAndNoDamagedHeader(t *testing.T) {
 		reply := c.readAppends(protocol.EventRequest{After: after, MaxBytes: 2000})
 		require.Greater(t, reply.Covered, after)
 		for _, event := range c.decodeEvents(reply) {
-			actual = append(actual, fmt.Sprint(event.position, event.item.Data))
+			actual = append(actual, fmt.Sprint(event.position, " ", string(event.item.Data)))
 		}
 		after = reply.Covered
 	}

@@ -73,7 +73,7 @@ func (h *homeRead) visitRun(block *loadedBlock, timestamp int64, rows []committe
 func (h *homeRead) measureMissingChunks(block *loadedBlock, row *format.Row) (byteCount int) {
 	var counted []int
 	countChunk := func(item format.ItemLocation) {
-		if index := int(item.GetChunkIndex()); item != 0 && h.chunkNumbers[index] == 0 && !slices.Contains(counted, index) {
+		if index := item.GetChunkIndex(); item != 0 && h.chunkNumbers[index] == 0 && !slices.Contains(counted, index) {
 			counted, byteCount = append(counted, index), byteCount+len(block.encoded.GetChunk(block.Chunks[index]))
 		}
 	}
