@@ -47,6 +47,24 @@ func TestVoterWithOldDiskWaitsForHolderOfCommits(t *testing.T) {
 	c.requireConvergedHead(5)
 }
 
+func TestVoterWithoutLeaderNamesOnlyUnresponsiveVoters(t *testing.T) {
+	c := startCluster(t, 5, Config{})
+	leader, followers := c.waitForLeader()
+	c.commitEvents(1)
+	leader.cutPower()
+	followers[2].cutPower()
+	followers[3].cutPower()
+	c.requireNoLeaderFor(10 * time.Second)
+	for range 20 {
+		c.requireNoLeaderFor(200 * time.Millisecond)
+		action := followers[0].Status().Problems[0].Action
+		require.NotContains(t, action, followers[1].id)
+		for _, stopped := range []*testNode{leader, followers[2], followers[3]} {
+			require.Contains(t, action, stopped.id)
+		}
+	}
+}
+
 func TestVoterBelowFloorElectsNoShorterLog(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	holder, loser, lagging, oldDisk := commitWithoutThirdVoter(c)

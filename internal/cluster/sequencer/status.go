@@ -155,6 +155,17 @@ func (s *Sequencer) needsForcedRecovery() bool {
 	return responsiveCount > (len(voters)+1)/2
 }
 
+// listUnresponsiveVoters requires a member without a leader. It returns the voters that have sent nothing for longer than the interval of its campaigns.
+func (s *Sequencer) listUnresponsiveVoters() []protocol.NodeID {
+	nodes := s.listOtherVoters()
+	for _, latest := range s.member.contacts {
+		if s.env.Now()-latest.time < 2*maxCampaignTimeouts*s.config.ElectionTimeout {
+			nodes = slices.DeleteFunc(nodes, func(node protocol.NodeID) bool { return node == latest.node })
+		}
+	}
+	return nodes
+}
+
 func (s *Sequencer) listProblems() []dcb.Problem {
 	var problems []dcb.Problem
 	addProblem := func(description, action string) {
@@ -197,7 +208,11 @@ func (s *Sequencer) listProblems() []dcb.Problem {
 	case phase != PhaseDormant && s.isRecoveringLog():
 		addProblem(fmt.Sprintf("its sequencer is catching up from log index %d", s.log.GetLastEntryID().Index), "keep the other voters running")
 	case phase == PhaseFollowing && s.member.leaderID == 0:
-		addProblem("its sequencer has no leader", fmt.Sprintf("start or reconnect the voters %v", s.listOtherVoters()))
+		action := "wait for the election. If it persists, check the status of the other voters"
+		if voters := s.listUnresponsiveVoters(); len(voters) > 0 {
+			action = fmt.Sprintf("start or reconnect the voters %v", voters)
+		}
+		addProblem("its sequencer has no leader", action)
 	}
 	return problems
 }
