@@ -29,6 +29,25 @@ A key does not show what its append holds.
 
 For the first reason, a reload refuses to change the namespace of a secret. Checkpoint tags get the prefix of the namespace on the server, so no client changes.
 
+### A decider that appends what it cannot read
+
+Without a namespace, its own append was hidden from it, so each repetition of the key ended in `outcome_unknown`. A model that tested the feature saw this for 34 of 46,060 calls
+while three nodes were killed, and for none of 46,189 with a namespace.
+
+| Option | Result |
+|---|---|
+| Show appendable events without a namespace too | Rejected. It returns the stored results of other teams that append the same type. |
+| Refuse such a token when the file is loaded | Rejected. Plain appends and projections never look up a key, and the remedy, a new namespace, resets their keys and checkpoints. |
+| Refuse an append with a receipt or `isProvisional` if its lookup would be withheld | Chosen. The first call fails before it commits, and the error names both remedies. Admission and lookup share `findLookupViolation`. |
+
+## Checkpoints
+
+Only an item whose one type is the checkpoint's gets the prefix of the namespace. At first, all other items passed unchanged: one without tags, one with two types, or a lock
+read other namespaces' checkpoints, and a condition without types missed the token's own, so that a conflicting append committed.
+
+Rewriting those items too would need two items for one, which counts, limits and locks cannot express. They are refused instead. To recognize them, a namespace's checkpoint tags must start with
+`tagstore.`, as those of projections do. `read: all` still includes every checkpoint, since a query without items returns them.
+
 ## Wrong guesses
 
 - That an admitted lock reveals nothing. `changedAt` starts at the tag's latest event of any type, and rises to the latest tombstone: a test got position 2, that of a hidden event.

@@ -12,6 +12,9 @@ import (
 // namespaceMarker, the namespace and a slash precede the stored idempotency keys and checkpoint tags of a token with a namespace.
 const namespaceMarker = "tagstore.ns:"
 
+// checkpointTagPrefix starts each tag of a checkpoint in a namespace, so that findCheckpointViolation recognizes it in any item.
+const checkpointTagPrefix = "tagstore."
+
 // A namespace has no slash, so the prefix of one never starts with that of another.
 var namespacePattern = regexp.MustCompile(`^[a-z0-9._-]{1,32}$`)
 
@@ -39,12 +42,35 @@ func (t *Token) scopeKey(key *string) error {
 
 // scopeCheckpointTags reports whether tags, those of a checkpoint or of an item for checkpoints, now belong to the namespace of t.
 func (t *Token) scopeCheckpointTags(tags []string) (isOwn bool, err error) {
-	for index := range tags {
+	for index, tag := range tags {
+		if t.Scope.Namespace != "" && !strings.HasPrefix(tag, checkpointTagPrefix) {
+			return false, dcb.Errorf(dcb.CodePermissionDenied, "the tag of a checkpoint is %.80q; in a namespace, it must start with %q", tag, checkpointTagPrefix)
+		}
 		if err := t.addNamespace("the tag of a checkpoint", &tags[index]); err != nil {
 			return false, err
 		}
 	}
 	return t.Scope.Namespace != "" && len(tags) > 0, nil
+}
+
+// findCheckpointViolation refuses an item that could match the checkpoints of another namespace,
+// or would miss those of s because its tags lack the prefix of the namespace.
+func (s *Scope) findCheckpointViolation(item *dcb.QueryItem) string {
+	if len(item.Types) > 0 && !slices.Contains(item.Types, dcb.CheckpointType) {
+		return ""
+	}
+	if len(item.Tags) == 0 && !s.Read.IncludesAll {
+		return " has no tags, and so matches the checkpoints of all namespaces"
+	}
+	for _, tag := range item.Tags {
+		switch {
+		case s.Namespace == "" && strings.HasPrefix(tag, namespaceMarker):
+			return fmt.Sprintf(" has the tag %.80q, but the token has no namespace", tag)
+		case s.Namespace != "" && strings.HasPrefix(tag, checkpointTagPrefix):
+			return fmt.Sprintf(" has the tag %.80q and could match checkpoints; in a namespace, these need a query item whose only type is %q", tag, dcb.CheckpointType)
+		}
+	}
+	return ""
 }
 
 // addNamespace also keeps a token without a namespace out of all namespaces.

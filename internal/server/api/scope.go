@@ -81,6 +81,23 @@ func (f *Filter) findEventViolation(event *dcb.Event) string {
 	return ""
 }
 
+// findReadViolation takes an item whose tags are used as they are, without the prefix of a namespace.
+func (s *Scope) findReadViolation(item *dcb.QueryItem) string {
+	if violation := s.Read.findItemViolation(item); violation != "" {
+		return violation + getCheckpointHint(item.Types...)
+	}
+	return s.findCheckpointViolation(item)
+}
+
+// findLookupViolation returns "" if a key lookup may describe event. It accepts
+// what the token may append only within a namespace, whose keys no other team writes.
+func (s *Scope) findLookupViolation(event *dcb.Event) string {
+	if s.Read.IncludesAll || s.Namespace != "" && (event.Type == dcb.CheckpointType || s.Append.findEventViolation(event) == "") {
+		return ""
+	}
+	return s.findReadViolation(&dcb.QueryItem{Types: []string{event.Type}, Tags: event.Tags})
+}
+
 // applyScope refuses a valid request that exceeds the scope of t, or whose type it does not know.
 // It moves the keys and checkpoints of request into the namespace, so it must run once for each request.
 func (t *Token) applyScope(request any) error {
@@ -89,7 +106,10 @@ func (t *Token) applyScope(request any) error {
 		if err := t.scopeEvents(r.Events); err != nil {
 			return err
 		}
-		return t.scopeGuards(r.Condition, r.Limits, &r.IdempotencyKey)
+		if err := t.scopeGuards(r.Condition, r.Limits, &r.IdempotencyKey); err != nil {
+			return err
+		}
+		return t.requireVisibleAppend(r)
 	case *dcb.CheckRequest:
 		return t.scopeGuards(r.Condition, r.Limits, &r.IdempotencyKey)
 	case *dcb.KeyRequest:
@@ -104,7 +124,7 @@ func (t *Token) applyScope(request any) error {
 	case *dcb.CountRequest:
 		return t.scopeItems("", r.Items)
 	case *dcb.LockRequest:
-		if violation := t.Scope.Read.findItemViolation(new(r.GetItem())); violation != "" {
+		if violation := t.Scope.findReadViolation(new(r.GetItem())); violation != "" {
 			return t.newScopeError("read", "the lock"+violation)
 		}
 		return nil
@@ -132,6 +152,21 @@ func (t *Token) scopeEvents(events []dcb.Event) error {
 		}
 		if violation := t.Scope.Append.findEventViolation(event); violation != "" {
 			return t.newScopeError("append", fmt.Sprintf("events[%d]%s%s", index, violation, getCheckpointHint(event.Type)))
+		}
+	}
+	return nil
+}
+
+// requireVisibleAppend refuses an append whose writer settles it by a key lookup or a check, as Decide does, if scopedLane would withhold that answer.
+// A token without the read right has no lookups, and a namespace shows all that scopeEvents admits.
+func (t *Token) requireVisibleAppend(request *dcb.AppendRequest) error {
+	if request.Receipt.IsZero() && !request.IsProvisional || t.Scope.Read.isEmpty() || t.Scope.Namespace != "" {
+		return nil
+	}
+	for index := range request.Events {
+		if violation := t.Scope.findLookupViolation(&request.Events[index]); violation != "" {
+			return t.newScopeError("read", fmt.Sprintf("events[%d]%s. Decide, and any append with result, commandHash or isProvisional, "+
+				"needs the lookup of its key: give the token a namespace, or add the event to its read scope", index, violation))
 		}
 	}
 	return nil
@@ -178,8 +213,5 @@ func (t *Token) scopeItem(item *dcb.QueryItem) (violation string, err error) {
 			return "", err
 		}
 	}
-	if violation = t.Scope.Read.findItemViolation(item); violation != "" {
-		violation += getCheckpointHint(item.Types...)
-	}
-	return violation, nil
+	return t.Scope.findReadViolation(item), nil
 }

@@ -146,11 +146,6 @@ func (l *scopedLane) isAppendVisible(firstPosition, lastPosition uint64) (bool, 
 	return isComplete && !slices.ContainsFunc(page.Events, l.isHidden), err
 }
 
-// isHidden accepts what the caller may append only within a namespace, whose keys no other team writes.
 func (l *scopedLane) isHidden(event dcb.SequencedEvent) bool {
-	scope := l.caller.Scope
-	if scope.Namespace != "" && (event.Type == dcb.CheckpointType || scope.Append.findEventViolation(&event.Event) == "") {
-		return false
-	}
-	return scope.Read.findItemViolation(&dcb.QueryItem{Types: []string{event.Type}, Tags: event.Tags}) != ""
+	return l.caller.Scope.findLookupViolation(&event.Event) != ""
 }

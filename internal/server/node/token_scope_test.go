@@ -43,6 +43,9 @@ const (
 - {<<: *sales, name: south, secret: south-0123456789abcdef, namespace: south}
 - {<<: *sales, secret: narrow-0123456789abcdef, read: {types: [Priced]}}
 - {name: writer, secret: writer-0123456789abcdef, rights: append, append: {types: [Sold]}}
+- {name: auditor, secret: auditor-0123456789abcdef, rights: "read,append", read: {types: [Sold, tagstore.ProjectionCheckpoint]}, append: all}
+- {name: tagged, secret: tagged-0123456789abcdef, rights: read, read: {tag-prefixes: [t]}}
+- {name: west, secret: west-0123456789abcdef, rights: "read,append", namespace: west}
 `
 )
 
@@ -169,6 +172,11 @@ func TestScopeAppliesToEveryInterface(t *testing.T) {
 		sold    = `"events": [{"type": "Sold", "tags": ["show:1"]}]`
 		inside  = `{"types": ["Sold"], "tags": ["show:1", "region:1"]}`
 		outside = `{"types": ["Sold", "Registered"], "tags": ["show:1"]}`
+
+		rewarded   = `"events": [{"type": "Sold", "tags": ["show:1"]}, {"type": "Rewarded", "tags": ["show:1"]}]`
+		checkpoint = `"` + dcb.CheckpointType + `"`
+		ownTag     = `"tags": ["tagstore.projection:p"]`
+		northTag   = `"tags": ["tagstore.ns:north/tagstore.projection:p"]`
 	)
 	n := startScopedNode(t)
 	for key, events := range map[string]string{
@@ -192,6 +200,22 @@ func TestScopeAppliesToEveryInterface(t *testing.T) {
 		{"north", "append", `{` + sold + `, "idempotencyKey": "mixed"}`, ""},
 		{"north", "append", `{` + sold + `, "idempotencyKey": "` + strings.Repeat("k", 238) + `"}`, "the maximum in namespace.*is 237"},
 		{"north", "append", `{"events": [{"type": "tagstore.ProjectionCheckpoint"}]}`, "append scope"},
+		{"sales", "append", `{` + rewarded + `, "idempotencyKey": "plain"}`, ""},
+		{"sales", "append", `{` + rewarded + `, "commandHash": "1"}`, `read scope.*events\[1\] has the type.*namespace`},
+		{"sales", "append", `{` + rewarded + `, "result": 1}`, `read scope.*events\[1\] has the type.*namespace`},
+		{"sales", "append", `{` + rewarded + `, "isProvisional": true, "idempotencyKey": "run"}`, `read scope.*events\[1\] has the type.*namespace`},
+		{"north", "append", `{` + rewarded + `, "commandHash": "1"}`, ""},
+		{"west", "append", `{"events": [{"type": ` + checkpoint + `, ` + ownTag + `}]}`, ""},
+		{"west", "append", `{"events": [{"type": ` + checkpoint + `, "tags": ["p"]}]}`, "the tag of a checkpoint is"},
+		{"west", "append", `{` + sold + `, "condition": {"failIfEventsMatch": {"items": [{` + ownTag + `}]}}}`, "could match checkpoints"},
+		{"west", "count", `{"items": [{"types": ["Sold", ` + checkpoint + `], ` + ownTag + `}]}`, "could match checkpoints"},
+		{"west", "count", `{"items": [{"tags": ["show:1"]}, {"types": [` + checkpoint + `]}]}`, ""},
+		{"auditor", "read", `{"query": {"items": [{"types": [` + checkpoint + `]}]}}`, "checkpoints of all namespaces"},
+		{"auditor", "read", `{"query": {"items": [{"types": ["Sold", ` + checkpoint + `]}]}}`, "checkpoints of all namespaces"},
+		{"auditor", "read", `{"query": {"items": [{"types": ["Sold", ` + checkpoint + `], ` + northTag + `}]}}`, "has no namespace"},
+		{"auditor", "count", `{"items": [{"types": ["Sold"]}, {"types": ["Sold", ` + checkpoint + `], ` + ownTag + `}]}`, ""},
+		{"tagged", "read", `{"query": {"items": [{` + northTag + `}]}}`, "has no namespace"},
+		{"writer", "append", `{` + sold + `, "result": 1}`, ""},
 		{"writer", "append", `{` + sold + `}`, ""},
 		{"writer", "append", `{` + sold + `, "limits": [{"item": ` + inside + `, "maxCount": 0}]}`, "requires the read right"},
 		{"sales", "check", `{"limits": [{"item": ` + inside + `, "maxCount": 9}], "idempotencyKey": "public"}`, ""},
@@ -261,6 +285,11 @@ func TestTokensWithOneNameAndDifferentScopesShareNoState(t *testing.T) {
 		return &tagstorev1.AcquireLockRequest{ChainId: chainID, Tag: "show:1", Types: types, NoteFormat: 1, ReturnMissedEvents: true}
 	}
 	require.Contains(t, acquireLock("sales", newRequest(1), nil).Error.GetMessage(), "the lock has no types")
+	for token, tag := range map[string]string{"auditor": "tagstore.ns:north/tagstore.projection:p", "west": "tagstore.projection:p"} {
+		request := newRequest(1, dcb.CheckpointType)
+		request.Tag = tag
+		require.Contains(t, acquireLock(token, request, nil).Error.GetMessage(), "the lock has the tag", token)
+	}
 	first := acquireLock("sales", newRequest(2, "Priced"), []byte("state"))
 	require.Len(t, first.Read.GetEvents(), 1)
 	require.Equal(t, first.AcquireLock.Position, first.AcquireLock.ChangedAt, "the grant must not locate the event of type Registered")
@@ -339,6 +368,29 @@ func TestDecideWorksWithinAScope(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Decide cannot settle a repeated key whose append is hidden, so it must not commit one.
+func TestDecideNeedsANamespaceForUnreadableEvents(t *testing.T) {
+	n := startScopedNode(t)
+	for _, token := range []string{"sales", "north"} {
+		for _, usesTotal := range []bool{true, false} {
+			handle, err := decide.Register(n.connectAs(token), newSaleDecider(usesTotal, "Sold", "Rewarded"), decide.Options{})
+			require.NoError(t, err)
+			t.Cleanup(handle.Close)
+			for range 2 {
+				outcome, err := handle.DecideWithKey(t.Context(), fmt.Sprint(usesTotal), "show:1")
+				if token == "north" {
+					require.NoError(t, err)
+					require.True(t, outcome.Committed)
+				} else {
+					require.Equal(t, dcb.CodePermissionDenied, dcb.GetCode(err), err)
+					require.ErrorContains(t, err, "give the token a namespace")
+				}
+			}
+		}
+	}
+	require.Contains(t, n.sendPost("operator", "/v1/count", `{"items": [{"types": ["Rewarded"]}]}`), `"count":2`)
 }
 
 func TestNamespacesSeparateCheckpoints(t *testing.T) {
