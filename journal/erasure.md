@@ -23,6 +23,9 @@ None of the rejected ones was built.
 | The erased mark | The complement of the event's checksum | A flag byte, with which an event without data grows |
 | Rewriting a block | At its address and length, so spans and index stay. If a chunk grows, the spans of that block are logged again | Slack in every chunk, which no bound makes sufficient. Keeping the literals that other items refer to, which shows what the erased event shared with them |
 | Attempts that never committed | Each erasure purges all of them, from a watermark on | An index of their tags, which misses a refused result on a key's partition |
+| An erasure without matches | It raises `PurgeVersion` in the cluster map, which also reaches a node that was down | A tombstone for no event, which every client would have to understand. Purging the active segment of each quiet node, which seals a tiny segment after every conflict |
+| A retry after a restore | The row lists its erased events, and the digest omits their data | Accepting any events of equal count, as at first. The source's digest in the backup, which needs the source's secret there and then confirms guesses |
+| A read that names its head | It takes a fresh head too | The lane's known head, as at first: a lagging replica returned erased data |
 
 ## What is easy to get wrong
 
@@ -36,6 +39,9 @@ None of the rejected ones was built.
 - A repair must come from a peer that has applied the tombstone. One that began earlier repeats the erasure of its range.
 - An imported tombstone would erase another event if the import shifted positions.
 - An older file of one segment passes every checksum, and served erased data for good. The checkpoint now lists each file's generation.
+- That old file may also lack the tombstone. The checkpoint lists the ranges whose tombstones are unread, and the node serves no event until it has read them.
+- A node without partitions polls no feed. Its history stayed unconfirmed, so its log search never ended and held back every purge.
+- Released versions accepted the type of a tombstone. An event is one only with the quantity 0 and its data.
 - A decider whose state a tombstone had discarded kept its watches, which then delivered events twice.
 - A purge leaves removed copies of committed rows. A span reply with both blocks took the removed one, and silently omitted the append. The simulator found it.
 
@@ -61,4 +67,6 @@ One erasure of 1,000,000 events took 8.4 s, its report 0.6 s, and the rewrites a
 - A node behind its start serves copies if no peer can supply it either. The receiver applies the tombstones later.
 - The first purge after a long load reads that part of the log once, so its cost follows the appends since the previous purge.
 - A node that fetches a missing block of the last seconds may get it from a peer that is behind. It then applies the tombstone itself. Refusing that fetch could deadlock three restarting replicas.
+- The keys that an import derives, and the command hash that names its file, are unkeyed hashes of the data. Keying them with the cluster's secret would make a repeated import add all events again
+  after a restore, whose cluster has another secret. Removing the key from the erased row leaves the file's hash on the other lines. An exact fix finds equal events without keys. None of these was built.
 - The unit of a rewrite is a segment. 1,000 customers spread over years cost up to 64 MiB per event and node.

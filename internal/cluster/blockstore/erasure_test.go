@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -186,25 +185,22 @@ func TestOldSegmentServesNoEventWhileTombstonesAreUnreadable(t *testing.T) {
 	t.Parallel()
 	c := newErasureCluster(t, 1)
 	c.appendEpochs(150)
-	c.purgeLog()
-	c.appendEpochs(1)
-	old := c.readFiles(c.a, "")
+	old := c.readFiles(c.a, "log")
 	c.appendTombstones(10)
 	c.requireErased()
+	lastBase := fmt.Sprintf("%016x", c.a.store.log.FindSegment(c.a.store.log.GetEnd()).Start)
 	c.appendEpochs(150)
-	c.waitForCheckpoint(c.a)
+	c.runUntil("the erasure does not end", c.a.store.eraser.isIdle)
+	c.a.store.isCheckpointRequested = true
+	c.runUntil("the checkpoint keeps the mask", func() bool { return len(c.a.store.checkpoints.durable.erasures.getMask()) == 0 })
 	c.trimFeed()
-	// The segment that was active returns without its end, which has the first tombstones.
+	// The segments through those with the tombstones return to their state before the erasure.
+	for _, path := range c.listSegments(c.a) {
+		if filepath.Base(path)[:len(lastBase)] <= lastBase {
+			c.replaceFile(c.a, path, nil)
+		}
+	}
 	for _, path := range slices.Sorted(maps.Keys(old)) {
-		if filepath.Dir(path) != c.a.store.getPath("log") {
-			continue
-		}
-		base, _, _ := strings.Cut(filepath.Base(path), ".")
-		for _, current := range c.listSegments(c.a) {
-			if strings.HasPrefix(filepath.Base(current), base) {
-				c.replaceFile(c.a, current, nil)
-			}
-		}
 		c.replaceFile(c.a, path, old[path])
 	}
 	c.isolatePeers(true)

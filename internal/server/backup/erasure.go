@@ -21,7 +21,7 @@ import (
 var segmentNamePattern = regexp.MustCompile(`^\d{20}(\.\d+)?` + regexp.QuoteMeta(segmentSuffix) + `$`)
 
 func hasTombstone(stored *storedAppend) bool {
-	return slices.ContainsFunc(stored.Events, func(event *tagstorev1.Event) bool { 
+	return slices.ContainsFunc(stored.Events, func(event *tagstorev1.Event) bool {
 		return event.Type == dcb.ErasureType && new(event.ToDCB()).IsTombstone()
 	})
 }
