@@ -14,8 +14,9 @@ const (
 	// maxWaitingTransfers bounds the queued requests of peers, and maxRunningFetches those running that are no copies.
 	maxWaitingTransfers = 1024
 	maxRunningFetches   = 4
-	// coresPerCopy cores allow one further copy to be read at a time.
-	coresPerCopy = 4
+	// Each copy that is read at the same time needs coresPerCopy cores, and memoryPerCopy for a piece with the largest append.
+	coresPerCopy  = 4
+	memoryPerCopy = 16 << 20
 	// maxTransferVisitedBytes of blocks end a reply that has few of their rows.
 	maxTransferVisitedBytes = 8 << 20
 )
@@ -57,7 +58,7 @@ func (s *spanServer) startTransfers() {
 	if len(s.transfers) == 0 {
 		return
 	}
-	freeCounts := map[bool]int{false: maxRunningFetches, true: max(1, s.config.CoreCount/coresPerCopy)}
+	freeCounts := map[bool]int{false: maxRunningFetches, true: max(1, min(s.config.CoreCount/coresPerCopy, int(s.config.MemoryBytes/memoryPerCopy)))}
 	for _, t := range s.transfers {
 		if t.isRunning {
 			freeCounts[t.request.IsCopy]--

@@ -231,3 +231,17 @@ func TestCopyFollowsTheHeadWhileItsQueueOfCommitsIsFull(t *testing.T) {
 	c.runUntil("the node has not learned the head", func() bool { return len(c.epochs) == 0 && n.store.feed.head == c.head })
 	require.Less(t, n.store.groups[0].feed.listed, c.head)
 }
+
+func TestMemoryBoundsTheCopiesThatANodeReadsAtATime(t *testing.T) {
+	c := newFaultCluster(t, 1, 3)
+	c.config.CoreCount, c.config.MemoryBytes = 8*coresPerCopy, 2*memoryPerCopy
+	c.restartAfterPowerLoss(0)
+	c.appendEpochs(2)
+	c.waitUntilCurrent()
+	c.a.isDiskStalled = true
+	for range 8 {
+		c.a.store.Step(c.nodes[1].env.Address(), &protocol.SpanRequest{ID: c.newID(), Through: c.head, Partitions: hostedPartitions, IsCopy: true})
+	}
+	c.runRound()
+	require.Len(t, slices.DeleteFunc(c.a.store.server.transfers, func(transfer *servedTransfer) bool { return !transfer.isRunning }), 2)
+}
