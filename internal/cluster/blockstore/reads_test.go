@@ -81,6 +81,37 @@ func TestColdLookupReadsNoFileOnTheMachineAndDelaysNoAcknowledgment(t *testing.T
 	require.Equal(t, head, replies[0].Message.Covered, "the results hold for the position of their start")
 }
 
+func TestScanFromDiskMatchesTheModelAndDelaysNoOther(t *testing.T) {
+	c, readCounts := startFlushedCluster(t)
+	n := c.nodes[0]
+	for range 200 {
+		request := protocol.EventRequest{
+			After: c.random.Uint64N(c.head / 2), Through: c.head/2 + c.random.Uint64N(c.head/2), IsBackward: c.random.IntN(2) == 0,
+			MaxEvents: c.random.Uint32N(12), MaxBytes: c.random.Uint32N(4) * 1000, Tags: []format.Fingerprint{c.drawTag(3)},
+		}
+		if other := c.drawTag(partitionCount); other != request.Tags[0] && c.random.IntN(2) == 0 {
+			request.Tags = append(request.Tags, other)
+		}
+		n.env.CompleteTasks()
+		clear(readCounts)
+		c.startRead(0, request)
+		sent := c.network[len(c.network)-1].message
+		c.network = c.network[:len(c.network)-1]
+		stalledTasks := c.stepNode(sent)
+		require.Empty(t, readCounts, "the machine has read a file")
+		early := n.env.Sent
+
+		require.Empty(t, c.stepNode(&protocol.EpochRequest{ID: c.newID()}))
+		n.store.Flush()
+		require.Len(t, machinetest.TakeMessages[*protocol.EpochReply](n.env), 1)
+
+		n.env.Tasks, n.env.Sent = append(n.env.Tasks, stalledTasks...), append(n.env.Sent, early...)
+		answeredCount, id := c.answeredCount, sent.(*protocol.EventRequest).ID
+		c.runUntil("the scan has no answer", func() bool { return c.expectations[id] == nil })
+		require.Equal(t, answeredCount+1, c.answeredCount)
+	}
+}
+
 func TestReadOfARareTypeVisitsOnlyItsEvents(t *testing.T) {
 	c, readCounts := startFlushedCluster(t)
 	n := c.nodes[0]

@@ -449,3 +449,26 @@ func TestFailedReadOfATagListLosesAndRepeatsNoMatch(t *testing.T) {
 	require.ErrorIs(t, f.checkTotals([]Query{{Tags: f.tags[:2]}}), durablefs.ErrReadFailed)
 	require.NoError(t, f.checkTotals([]Query{{Tags: f.tags[:2]}}))
 }
+
+// FuzzRun overwrites part of one file. Each lookup must be right, or fail with DamageError.
+// It does not repair the checksums, because the decoders trust a unit that has passed its checksum.
+func FuzzRun(fuzzer *testing.F) {
+	for number := range uint16(30) {
+		fuzzer.Add(uint8(number), 131*number, []byte{0xff, 0xff, 0x7f})
+	}
+	fuzzer.Fuzz(func(t *testing.T, fileNumber uint8, offset uint16, patch []byte) {
+		fs := vfs.NewMem()
+		f := newFlushedFixture(t, fs)
+		files := readFiles(t, fs, f.config.Directory)
+		path := slices.Sorted(maps.Keys(files))[int(fileNumber)%len(files)]
+		overwriteFile(t, fs, path, int(offset)%len(files[path]), patch)
+		f.reopenIndex()
+		err := f.index.GetDamage(max(getPartitionOfPath(path), 0))
+		if err == nil {
+			err = f.checkAll()
+		}
+		if err != nil {
+			requireDamage(t, err, path)
+		}
+	})
+}
