@@ -118,6 +118,8 @@ type testCluster struct {
 	expectations   map[uint64]func(protocol.Message)
 	answeredCount  int
 	hasOnlyAnswers bool
+	// earlierExpectations are those from before expectOnlyAnswers. Their requests may be lost or refused, but not answered wrongly.
+	earlierExpectations map[uint64]func(protocol.Message)
 }
 
 func newTestCluster(t *testing.T, seed uint64) *testCluster {
@@ -314,7 +316,16 @@ func (c *testCluster) checkAnswer(id uint64, answer protocol.Message, isUnavaila
 		check(answer)
 		c.answeredCount++
 	}
+	if check := c.earlierExpectations[id]; check != nil && !isUnavailable {
+		check(answer)
+	}
 	delete(c.expectations, id)
+	delete(c.earlierExpectations, id)
+}
+
+// expectOnlyAnswers makes the refusal of any later request fail the test.
+func (c *testCluster) expectOnlyAnswers() {
+	c.earlierExpectations, c.expectations, c.hasOnlyAnswers = c.expectations, map[uint64]func(protocol.Message){}, true
 }
 
 func (c *testCluster) buildFrame(request *protocol.FeedRequest) *protocol.FeedFrame {

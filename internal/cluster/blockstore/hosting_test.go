@@ -59,7 +59,7 @@ func (c *testCluster) requirePartitionsAnswer(index int, partitions protocol.Par
 	c.runUntil("the network is not idle", func() bool {
 		return !slices.ContainsFunc(c.network, func(next testMessage) bool { return next.to == laneAddress || next.from == laneAddress })
 	})
-	c.expectations, c.hasOnlyAnswers = map[uint64]func(protocol.Message){}, true
+	c.expectOnlyAnswers()
 	for _, isBackward := range []bool{false, true} {
 		c.startRead(index, protocol.EventRequest{Through: c.head, Homes: partitions, IsBackward: isBackward})
 	}

@@ -181,7 +181,7 @@ func (c *testCluster) requireWholeHistory() {
 	c.runUntil("the network is not idle", func() bool {
 		return !slices.ContainsFunc(c.network, func(next testMessage) bool { return next.to == laneAddress || next.from == laneAddress })
 	})
-	c.expectations, c.hasOnlyAnswers = map[uint64]func(protocol.Message){}, true
+	c.expectOnlyAnswers()
 	for index := range c.nodes {
 		c.startRead(index, protocol.EventRequest{Through: c.head, Homes: hostedPartitions})
 		for range 10 {

@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -16,9 +17,11 @@ const maxAuditedCommitCount = 16
 var (
 	transientErrors = []syscall.Errno{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.EINTR, syscall.EAGAIN, syscall.EACCES, syscall.EIO}
 	// damageProbes may be reached only on a disk with flipped bits.
-	damageProbes = []string{"blockstore.index_damaged", "blockstore.segment_changed", "blockstore.segment_restored", "sequencer_log_damaged"}
-	// repairProbes may also follow a brief EIO, because those repairs discard nothing.
-	repairProbes = []string{"blockstore.checkpoint_damaged", "blockstore.checkpoint_rewritten", "blockstore.log_repair_started"}
+	damageProbes = []string{
+		"blockstore.checkpoint_damaged", "blockstore.index_damaged", "blockstore.segment_changed", "blockstore.segment_restored", "sequencer_log_damaged",
+	}
+	// repairProbes may also follow a brief EIO of a path that contains the value, because those repairs discard nothing.
+	repairProbes = map[string]string{"blockstore.checkpoint_rewritten": "/checkpoint", "blockstore.log_repair_started": "/log/"}
 )
 
 // failNextSync often selects the record log, which takes a minority of the syncs of a voter.
@@ -65,7 +68,9 @@ func (a damageAuditor) Probe(name string) {
 	a.environment.Probe(name)
 	// A jump of the clock can make a brief EIO look permanent.
 	isExcused := a.hasEnded || a.node.hasFlippedBits || a.hasClockJumped && a.mount.HasTransientError
-	if !isExcused && (slices.Contains(damageProbes, name) || !a.mount.HasDeviceError && slices.Contains(repairProbes, name)) {
+	pathPart, isRepair := repairProbes[name]
+	isNeedlessRepair := isRepair && !slices.ContainsFunc(a.mount.DeviceErrorPaths, func(path string) bool { return strings.Contains(path, pathPart) })
+	if !isExcused && (slices.Contains(damageProbes, name) || isNeedlessRepair) {
 		a.cluster.reportViolation("%s reached %s, but its disk is intact", a.node.info.ID, name)
 	}
 }

@@ -61,6 +61,7 @@ func TestScrubsFindDamageBelowThePageCache(t *testing.T) {
 		for _, scrubbed := range []struct{ prefix, probe string }{
 			{sequencerDirectory, "sequencer_log_repaired"}, {store + "log", "blockstore.log_repaired"}, {store + "index", "blockstore.index_damaged"},
 		} {
+			s.Zero(s.counters[scrubbed.probe], "%s precedes the damage", scrubbed.probe)
 			// Many bytes of the record log are garbage.
 			for flipCount := 0; flipCount < 30 && s.counters[scrubbed.probe] == 0; flipCount++ {
 				s.NotEmpty(damaged.disk.FlipBit(scrubbed.prefix))

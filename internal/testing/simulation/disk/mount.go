@@ -28,8 +28,10 @@ type Mount struct {
 	FailingSuffix string
 	// HasFailedSync is set once that has happened.
 	HasFailedSync bool
-	// HasTransientError is set once an operation has returned Disk.TransientError, and HasDeviceError if that was EIO.
-	HasTransientError, HasDeviceError bool
+	// HasTransientError is set once an operation has returned Disk.TransientError.
+	HasTransientError bool
+	// DeviceErrorPaths lists the files for which that error was EIO.
+	DeviceErrorPaths []string
 
 	disk         *Disk
 	beforeChange func(isSync bool)
@@ -60,7 +62,10 @@ func (m *Mount) drawTransientError(operation, name string) error {
 	if d.TransientError == 0 || d.TransientError == syscall.EIO && operation != "read" || d.random.IntN(100) >= d.TransientErrorPercent {
 		return nil
 	}
-	m.HasTransientError, m.HasDeviceError = true, m.HasDeviceError || d.TransientError == syscall.EIO
+	m.HasTransientError = true
+	if d.TransientError == syscall.EIO && !slices.Contains(m.DeviceErrorPaths, name) {
+		m.DeviceErrorPaths = append(m.DeviceErrorPaths, name)
+	}
 	return &fs.PathError{Op: operation, Path: name, Err: d.TransientError}
 }
 
