@@ -19,3 +19,5 @@ the disk format and of every lookup. `TestIndexOfOneAppendWithManyTagsStaysWithi
 **Tests.** `TestMemtableThatWaitsForAFlushIsBounded`, `TestRecordLargerThanBothMemtablesIsFlushedBeforeTheNext`, `TestParseOfARecordIsKeptUntilAllPartitionsHaveAppliedIt` and `TestMemtableGrowsOnceForARecordWithManyTags`.
 
 **Cost.** A partition whose flush is late now waits sooner. The twenty appends took no longer; other loads were not measured.
+
+**With the entry index,** which replaced these memtables and their tests, such an append takes 27 MiB (measured). That just fits the share of a node of 256 MiB. The expected failure now has the share of one of 128 MiB.

@@ -1,4 +1,4 @@
-# A restore or import of events with many tags exceeds `memory` (partly fixed)
+# A restore or import of events with many tags exceeds `memory`
 
 **Found by** an independent tester (a model), operator's tools.
 
@@ -35,6 +35,6 @@ and 500,000 of 3 tags 6.1 to 7.9 s instead of 5.8 to 7.4 s. A long `import --onl
 
 The last one would also make such a node flush four times as often under every load.
 
-**Still open.** The second cause. With 512 MiB, that restore peaks at 370, 414 and 393 MiB.
+**The second cause** ended with the [entry index](entry-index.md), whose memtables share one budget. The peaks of the processes were not measured again.
 
-**Tests.** `TestWriteBoundsTheBacklogOfTheIndexes` and `TestBatchHasFewerAppendsIfTheyHaveManyTags`. `TestMemtablesOfManyPartitionsStayWithinTheirShareOfMemory` is expected to fail. None measures a process's memory.
+**Tests.** `TestWriteBoundsTheBacklogOfTheIndexes`, `TestBatchHasFewerAppendsIfTheyHaveManyTags` and `TestMemtablesOfManyPartitionsStayWithinTheirShareOfMemory`. None measures a process's memory.

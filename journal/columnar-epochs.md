@@ -6,7 +6,7 @@ At 51206d2 a purchase took about 60 µs of server time on 3 nodes, and 100 on 24
 and each replica parsed, hashed and compressed each record again. No local change had saved over 12%. Before all of the store moves to a new write path,
 one slice of it had to show 1.5 times, with a target of 2.
 
-The slice is built with `-tags columnar`. It has real gRPC, TLS, sequencer, feed, fsync, checksums, index flushes and merges, the follower, and the benchmark's check of the whole log.
+The slice was built with `-tags columnar`, until it became the only path. It has real gRPC, TLS, sequencer, feed, fsync, checksums, index flushes and merges, the follower, and the benchmark's check of the whole log.
 [The lane](columnar-lane.md) and [the index](entry-index.md) have their own entries. This one covers the block, the storage machine and the measurements.
 
 ## Design
@@ -97,17 +97,6 @@ The floors are estimates, from 0.55 ns per byte for TLS and the socket at each e
 | Voters | 4.7 | 1.1 | 1.3 | 0.7 | Raft's frames and syncs; feed polls |
 
 On 3 nodes the storage machine's one goroutine is the busiest loop, and three quarters of its work is the index. It is the likely limit near 525,000/s.
-
-## What the migration still needs
-
-The costs are estimates, per purchase on the on-sale.
-
-| Missing in the storage machine | Today | Cost |
-|---|---|--:|
-| Erasure | A chunk may grow when the item that others were compressed against goes, so it needs a patch or a rewritten segment | 0 |
-| The simulator and its mutants | | 0 |
-
-That is about 1.2 µs, or 4% on 3 nodes. Larger merges and cold lookups in a long run come on top; see [the index](entry-index.md). [The lane](columnar-lane.md) has its own list.
 
 ## Tests
 
