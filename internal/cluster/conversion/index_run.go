@@ -23,7 +23,7 @@ import (
 const (
 	runNameFormat = "%016x-%016x.run"
 	runMagic      = 0x58495354
-	maxRunVersion = 4
+	maxRunVersion = 3
 
 	termTable    = 1
 	postingTable = 2

@@ -68,6 +68,7 @@ func TestPageOfAppendsFetchesFewLargeAppends(t *testing.T) {
 	h.setReplicas(sets...)
 	page := &outcome[backend.RecordPage]{}
 	NewArchive(h.lane, func(step func()) { step() }).SubmitRecordReads([]backend.RecordReadCall{{Request: backend.RecordRange{Through: setCount}, Done: page.recordResult}})
+	h.answerReadHeads(initialHead)
 	for h.flushLane(); !page.isDone(); h.env.CompleteTasks() {
 		requests := machinetest.TakeMessages[*protocol.EventRequest](h.env)
 		require.NotEmpty(t, requests)
