@@ -16,8 +16,8 @@ func (c *Client) Erase(ctx context.Context, request dcb.EraseRequest) (result dc
 	// RetryTimeout ends the retries, but no attempt: that of a large erasure takes longer.
 	retryContext, cancel := context.WithTimeout(ctx, c.config.RetryTimeout)
 	defer cancel()
-	err = c.retryOnGateway(retryContext, func(_ context.Context, store tagstorev1.EventStoreClient) error {
-		response, err := store.Erase(ctx, tagstorev1.FromEraseRequest(&request))
+	err = c.retryOnGateway(retryContext, func(_ context.Context, gateway *session) error {
+		response, err := gateway.newStoreClient().Erase(ctx, tagstorev1.FromEraseRequest(&request))
 		result = response.ToDCB()
 		return err
 	})

@@ -160,8 +160,8 @@ func (c *Client) Head(ctx context.Context) (uint64, error) {
 func (c *Client) Status(ctx context.Context) (status dcb.Status, err error) {
 	ctx, cancel := context.WithTimeout(ctx, c.config.RetryTimeout)
 	defer cancel()
-	err = c.retryOnGateway(ctx, func(ctx context.Context, store tagstorev1.EventStoreClient) error {
-		response, err := store.Status(ctx, &tagstorev1.StatusRequest{})
+	err = c.retryOnGateway(ctx, func(ctx context.Context, gateway *session) error {
+		response, err := gateway.newStoreClient().Status(ctx, &tagstorev1.StatusRequest{})
 		if err == nil {
 			status, err = response.ToDCB()
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/mem"
@@ -48,6 +49,8 @@ type session struct {
 	startTime     time.Time
 	// sendSignal wakes the sender when Client.queue has calls.
 	sendSignal chan struct{}
+	// subscriptionCount counts the streams of subscriptions that end with ctx.
+	subscriptionCount atomic.Int32
 
 	// Client.mutex guards the fields below once the session is installed.
 	pending pendingTable
@@ -146,6 +149,10 @@ func (c *Client) getCurrentSession() (current *session, refusal *dcb.Error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.current, c.connectionRefusal
+}
+
+func (s *session) newStoreClient() tagstorev1.EventStoreClient {
+	return tagstorev1.NewEventStoreClient(s.connection)
 }
 
 func (c *Client) notifySender() {
@@ -394,9 +401,11 @@ func (c *Client) checkSession(s *session, now time.Time, completed *completions)
 		}
 		isUnresponsive = isUnresponsive || now.Sub(unanswered.sendTime) > responseTimeout
 	}
+	// A subscription leaves by itself after its next message, whose transfer may outlast any session.
+	isInUse := len(s.pending) > 0 || s.subscriptionCount.Load() > 0 && s.info.GetReady()
 	if isUnresponsive {
 		s.cancel(errUnresponsive)
-	} else if s != c.current && (len(s.pending) == 0 || s.stalledTicks >= maxUnhealthyTicks && !c.config.DisableRetries) {
+	} else if s != c.current && (!isInUse || s.stalledTicks >= maxUnhealthyTicks && !c.config.DisableRetries) {
 		s.cancel(errReplaced)
 	}
 }

@@ -40,7 +40,7 @@ func (c *Client) Subscribe(ctx context.Context, request SubscribeRequest) iter.S
 			s.Request.Cursor = c.NewCursor(request.After)
 		}
 		for ; err == nil && !s.isStopped; s.rate = (rateMeter{}) {
-			if err = c.followWithStreams(ctx, s); err == nil && !s.isStopped {
+			if err = c.followWithStreams(ctx, s); err == nil && !s.isStopped && s.rate.isFast {
 				c.followWithRanges(ctx, s)
 			}
 		}
@@ -75,10 +75,10 @@ func (s *subscription) deliverUpdate(update dcb.Update) bool {
 	return !s.isStopped
 }
 
-// followWithStreams returns nil when s is stopped or has become fast.
+// followWithStreams returns nil when s is stopped, has become fast, or must move to another gateway.
 func (c *Client) followWithStreams(ctx context.Context, s *subscription) (refusal error) {
-	err := c.retryOnGateway(ctx, func(ctx context.Context, store tagstorev1.EventStoreClient) error {
-		err := tagstorev1.FromGRPCError(s.receiveUpdates(ctx, store))
+	err := c.retryOnGateway(ctx, func(ctx context.Context, gateway *session) error {
+		err := tagstorev1.FromGRPCError(c.receiveUpdates(ctx, s, gateway))
 		// No other gateway of the client's cluster would accept that cursor of another history.
 		if dcb.GetCode(err) == dcb.CodeClusterChanged {
 			start, _ := cursor.Parse(s.Request.Cursor)
@@ -91,8 +91,10 @@ func (c *Client) followWithStreams(ctx context.Context, s *subscription) (refusa
 	return cmp.Or(refusal, err)
 }
 
-// receiveUpdates returns nil when the subscription is stopped or has become fast.
-func (s *subscription) receiveUpdates(ctx context.Context, store tagstorev1.EventStoreClient) error {
+// receiveUpdates returns nil when s is stopped or has become fast, or after the first message since the client left gateway.
+func (c *Client) receiveUpdates(ctx context.Context, s *subscription, gateway *session) error {
+	gateway.subscriptionCount.Add(1)
+	defer gateway.subscriptionCount.Add(-1)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	heartbeatTimer := time.AfterFunc(s.heartbeatTimeout, cancel)
@@ -101,7 +103,7 @@ func (s *subscription) receiveUpdates(ctx context.Context, store tagstorev1.Even
 	if request.Cursor != "" {
 		request.After = 0
 	}
-	stream, err := store.Subscribe(ctx, request)
+	stream, err := gateway.newStoreClient().Subscribe(ctx, request)
 	if err != nil {
 		return err
 	}
@@ -121,13 +123,16 @@ func (s *subscription) receiveUpdates(ctx context.Context, store tagstorev1.Even
 		if s.rate.recordEvents(update.Events, s.Request.Group); !s.deliverUpdate(update) || s.rate.isFast {
 			return nil
 		}
+		if current, _ := c.getCurrentSession(); current != gateway {
+			return nil
+		}
 		heartbeatTimer.Reset(s.heartbeatTimeout)
 	}
 }
 
 // retryOnGateway repeats a read-only operation, each time on the current
 // gateway, until it returns nil or a permanent error, or ctx ends.
-func (c *Client) retryOnGateway(ctx context.Context, operation func(context.Context, tagstorev1.EventStoreClient) error) error {
+func (c *Client) retryOnGateway(ctx context.Context, operation func(context.Context, *session) error) error {
 	lastError := dcb.Errorf(dcb.CodeUnavailable, "no gateway is reachable")
 	// refusalTime is the start of the consecutive attempts that a proxy has refused.
 	var refusalTime time.Time
@@ -138,7 +143,7 @@ func (c *Client) retryOnGateway(ctx context.Context, operation func(context.Cont
 		}
 		if current != nil {
 			attemptContext, cancel := mergeContexts(ctx, current.ctx)
-			err := operation(attemptContext, tagstorev1.NewEventStoreClient(current.connection))
+			err := operation(attemptContext, current)
 			cancel()
 			err = tagstorev1.FromGRPCError(err)
 			// After cluster_changed the session ends too, and the client's own cluster may have other gateways.

@@ -1,10 +1,13 @@
 package client_test
 
 import (
+	"context"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/client"
@@ -46,4 +49,50 @@ func TestClientLeavesANodeThatOutlivedItsCluster(t *testing.T) {
 		}
 		require.Equal(t, dcb.CodeClusterChanged, dcb.GetCode(err))
 	}
+}
+
+// Appends to a lost partition move the client repeatedly, and a large update on a slow link outlasts each session.
+func TestMoveLetsASubscriptionReceiveItsPendingUpdate(t *testing.T) {
+	var store apitest.Store
+	_, err := store.Append(apitest.NewAppend(1))
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	first, second := store.NewLane(), store.NewLane()
+	first.Append = func(*dcb.AppendRequest) (dcb.AppendResult, error) {
+		return dcb.AppendResult{}, dcb.Errorf(dcb.CodeUnavailable, "no quorum")
+	}
+	var hasSecondRead atomic.Bool
+	readStarted, moved := make(chan struct{}), make(chan struct{})
+	signalRead := sync.OnceFunc(func() { close(readStarted) })
+	first.Read = func(request *dcb.ReadRequest) (dcb.ReadPage, error) {
+		page, err := store.Read(request)
+		signalRead()
+		<-moved
+		return page, err
+	}
+	second.Read = func(request *dcb.ReadRequest) (dcb.ReadPage, error) {
+		hasSecondRead.Store(true)
+		return store.Read(request)
+	}
+	c := apitest.Connect(t, client.Config{DisableDiscovery: true},
+		apitest.StartServer(t, first, api.Config{}).GRPCAddress, apitest.StartServer(t, second, api.Config{}).GRPCAddress)
+	go func() {
+		defer close(moved)
+		<-readStarted
+		_, err := c.Append(ctx, *apitest.NewAppend(1))
+		assert.NoError(t, err)
+		time.Sleep(300 * time.Millisecond) // A session without users would end within one tick.
+		assert.False(t, hasSecondRead.Load(), "the subscription abandoned its update")
+	}()
+	eventCount := 0
+	for update, err := range c.Subscribe(ctx, client.SubscribeRequest{}) {
+		require.NoError(t, err)
+		if eventCount += len(update.Events); eventCount >= 2 {
+			break
+		}
+	}
+	<-moved
+	require.Equal(t, 2, eventCount)
+	require.True(t, hasSecondRead.Load(), "the subscription must follow the client after that update")
 }
