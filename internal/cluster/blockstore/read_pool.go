@@ -42,9 +42,24 @@ func (t *readTask) getDueTime() time.Duration {
 }
 
 type taskQueue struct {
-	// waiting is in order of getDueTime.
+	// waiting is in order of receivedAt.
 	waiting                   []readTask
 	waitingWork, runningCount int
+}
+
+// takeTask removes the oldest task that is due at now, or else the one that is due next.
+// In order of getDueTime alone, every large task would time out once small ones wait for half of lookupTimeout.
+func (q *taskQueue) takeTask(now time.Duration) readTask {
+	selected := 0
+	for index := 1; index < len(q.waiting) && q.waiting[selected].getDueTime() > now; index++ {
+		if q.waiting[index].getDueTime() < q.waiting[selected].getDueTime() {
+			selected = index
+		}
+	}
+	task := q.waiting[selected]
+	copy(q.waiting[1:], q.waiting[:selected])
+	q.waiting[0], q.waiting, q.waitingWork = readTask{}, q.waiting[1:], q.waitingWork-task.work
+	return task
 }
 
 // readPool runs all reads of files that requests need.
@@ -70,15 +85,16 @@ func (p *readPool) addTask(class readClass, task readTask) {
 		task.finish(false)
 		return
 	}
-	index := sort.Search(len(q.waiting), func(index int) bool { return q.waiting[index].getDueTime() > task.getDueTime() })
+	index := sort.Search(len(q.waiting), func(index int) bool { return q.waiting[index].receivedAt > task.receivedAt })
 	q.waiting, q.waitingWork = slices.Insert(q.waiting, index, task), q.waitingWork+task.work
 	p.startTasks(class)
 }
 
 func (p *readPool) startTasks(class readClass) {
 	for q := &p.queues[class]; len(q.waiting) > 0 && p.hasRoom(class); {
-		task := q.waiting[0]
-		if q.waiting[0], q.waiting, q.waitingWork = (readTask{}), q.waiting[1:], q.waitingWork-task.work; p.env.Now() >= task.receivedAt+lookupTimeout {
+		now := p.env.Now()
+		task := q.takeTask(now)
+		if now >= task.receivedAt+lookupTimeout {
 			task.finish(false)
 			continue
 		}

@@ -218,8 +218,12 @@ func (t *lookupTable) checkLateLookup(l *lookup) {
 		l.resendAt = min(t.now+l.hedges.IncreaseDelay(delay, maxHedgeDelays[l.class]), l.sentAt+replicaTimeout)
 		// While the replica answers other requests and the next is no faster, a copy would only add to the load of a saturated set.
 		next := t.chooseNextPeer(l)
-		isUseful := l.peer.GetSilence(t.now) >= t.getHedgeDelay(checkClass) || next.GetLatency() < delay || age >= maxHedgeDelays[l.class]
-		if isUseful && t.hedgeBudget.AdmitRetry() {
+		isUseful := l.peer.GetSilence(t.now) >= t.getHedgeDelay(checkClass) || next.GetLatency() < delay
+		if l.class == longClass {
+			// A peer's latency is that of checks, which do not wait in its queue of long reads.
+			isUseful = l.peer.GetSilence(t.now) >= minHedgeDelays[longClass]
+		}
+		if (isUseful || age >= maxHedgeDelays[l.class]) && t.hedgeBudget.AdmitRetry() {
 			t.env.Probe("gateway.lookup_hedged")
 			t.sendCopy(l, next)
 		}

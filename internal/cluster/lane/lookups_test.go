@@ -12,6 +12,7 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
+	"github.com/wildgate/tagstore/internal/runtime/machine/machinetest"
 	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
@@ -134,6 +135,50 @@ func TestBulkReadIsHedgedLate(t *testing.T) {
 	h.advanceTime(minHedgeDelays[longClass] / 2)
 	require.NotZero(t, h.answerHistory(0))
 	require.True(t, read.isDone())
+}
+
+func TestLongReadIsNotHedgedWhileItsReplicaAnswersOthers(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		request  dcb.ReadRequest
+		setCount int
+	}{
+		"one set":                   {dcb.ReadRequest{}, 1},
+		"small shares of many sets": {dcb.ReadRequest{}, 30},
+		"small page of a group":     {dcb.ReadRequest{Limit: 500, Group: &dcb.Group{TagPrefix: "x", MemberCount: 8}}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			h.setReplicas(listReplicaSets("abcdef")[:testCase.setCount]...)
+			h.startRead(testCase.request, 0)
+			h.answerHeads(100_000)
+			require.NotEmpty(t, machinetest.TakeMessages[*protocol.EventRequest](h.env))
+			for range maxHedgeDelays[longClass]/minHedgeDelays[longClass]*2 - 1 {
+				h.advanceTime(minHedgeDelays[longClass]/2 - machine.TickInterval)
+				for node := range h.lane.topology.peers {
+					h.lane.topology.recordReply(node)
+				}
+			}
+			require.Zero(t, len(machinetest.TakeMessages[*protocol.EventRequest](h.env)))
+			h.advanceTime(maxHedgeDelays[longClass])
+			require.NotEmpty(t, machinetest.TakeMessages[*protocol.EventRequest](h.env), "the request may be lost")
+		})
+	}
+}
+
+// listReplicaSets returns all sets of three and of four of nodes, in the form of harness.setReplicas.
+func listReplicaSets(nodes string) (sets []string) {
+	for mask := range 1 << len(nodes) {
+		set := ""
+		for index := range nodes {
+			if mask>>index&1 != 0 {
+				set += nodes[index : index+1]
+			}
+		}
+		if len(set) == 3 || len(set) == 4 {
+			sets = append(sets, set)
+		}
+	}
+	return sets
 }
 
 // See journal/bug-reads-of-lost-partition-delay-other-calls.md.

@@ -22,7 +22,7 @@ const (
 	// From minBulkPageEvents or minBulkPageBytes on, a page is decoded outside the lane, where it would delay appends.
 	minBulkPageEvents = 128
 	minBulkPageBytes  = 256 << 10
-	// A request that may return more than maxShortSpan events is in longClass.
+	// A request that may visit more than maxShortSpan events is in longClass.
 	maxShortSpan = 1 << 10
 	// A reply may exceed its share by one append. With more than maxLenientItems it may not, so a read holds a few pages at most.
 	maxLenientItems = 4
@@ -214,10 +214,19 @@ func (q *pageQuery) countCalls() int {
 	return 1 + len(q.joined)
 }
 
+// estimateVisitedEvents returns the work of request for its replica.
+func (q *pageQuery) estimateVisitedEvents(request *protocol.EventRequest) uint64 {
+	span, eventCount := request.Through-request.After, uint64(request.MaxEvents)
+	if len(request.Tags) > 0 {
+		return min(span, eventCount, q.frequencies.getMinCount(protocol.Fingerprint(request.Tags[0])))
+	}
+	// The replica also visits the events of the other sets, and of the other members of a group.
+	return min(span, eventCount*uint64(len(q.topology.sets)*request.Group.GetMemberCount()))
+}
+
 func (q *pageQuery) sendRequest(s *source) {
 	d, request, class := q.draft, s.request, readClass
-	if request.Through-request.After > maxShortSpan && request.MaxEvents > maxShortSpan &&
-		(len(request.Tags) == 0 || q.frequencies.getMinCount(protocol.Fingerprint(request.Tags[0])) > maxShortSpan) {
+	if q.estimateVisitedEvents(&request) > maxShortSpan {
 		class = longClass
 	}
 	d.pendingCount++
