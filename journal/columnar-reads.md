@@ -76,6 +76,25 @@ on different gateways are. It was not measured on a cluster. **A replay gains li
 
 The likely reason is that the members, with 12 ranges in flight each, spread over more than the cache holds.
 
+## Overload after moves
+
+On 7 nodes with two cores each, under mixed load and faults, catching-up subscribers stalled for over 60 s. Two defects were found and fixed, each with a test. **The stall remains.**
+
+- A lane hedged a long read whenever the next replica answered *checks* quickly, and classed some reads of a group or of many sets as short. It sent 2 to 5 further copies within 1 s, although the replica answered all other requests. A long read now waits for 250 ms of silence, or 1 s.
+- The pool served tasks by due time alone. Once small ones waited for 500 ms, every large one timed out. Tasks that are due now run in order of arrival.
+
+Reads of the whole log by one of 64 members, after three nodes were dead in turn. One run each, and the moves differed, so only the trend within a row compares:
+
+| | Processor ms per read, before and after the moves | Reads/s of 64 clients | Of 400 |
+|---|---|--:|--:|
+| Without the fixes | 8, 37 | 91 | 61 |
+| With them | 9, 16 | 269 | 281 |
+
+The mixed load still left 54 subscribers behind, against 56 without the fixes, with different random faults. The cause is not proved.
+The number of replica sets stayed 5. A read walks each chain of a node separately, and a profile after the moves had 44% in loading blocks for the group cache (16% before), whose misses were on two nodes, and 13% in reading spans. Reads of compressed segments were 23%.
+Under the mixed load, walking spans took half of all processor time. Untried: one chain for the partitions that arrive together, a cache of spans, a small first page for a subscriber, and canceling the tasks of a read whose client has left.
+The probe `lookup_abandoned` was a false lead: it counts checks whose replica has not applied their position within 1 s, and no reads.
+
 ## Wrong guesses
 
 - A condition on an absent type was expected to be free, and ran at half the old rate. The lookup prefetched 128 links of each of 64 homes. Without that it takes 145 instead of 418 µs.
