@@ -90,9 +90,9 @@ Reads of the whole log by one of 64 members, after three nodes were dead in turn
 | Without the fixes | 8, 37 | 91 | 61 |
 | With them | 9, 16 | 269 | 281 |
 
-The mixed load still left 54 subscribers behind, against 56 without the fixes, with different random faults. The cause is not proved.
+The mixed load still left 54 subscribers behind, against 56 without the fixes, with different random faults. Two further runs with the fixes, one of them shorter and only with dead nodes, left none. The cause is not proved.
 The number of replica sets stayed 5. A read walks each chain of a node separately, and a profile after the moves had 44% in loading blocks for the group cache (16% before), whose misses were on two nodes, and 13% in reading spans. Reads of compressed segments were 23%.
-Under the mixed load, walking spans took half of all processor time. Untried: one chain for the partitions that arrive together, a cache of spans, a small first page for a subscriber, and canceling the tasks of a read whose client has left.
+In a run of the mixed load without the stall, walking spans took half of all processor time. Untried: one chain for the partitions that arrive together, a cache of spans, a small first page for a subscriber, and canceling the tasks of a read whose client has left.
 The probe `lookup_abandoned` was a false lead: it counts checks whose replica has not applied their position within 1 s, and no reads.
 
 ## Wrong guesses
