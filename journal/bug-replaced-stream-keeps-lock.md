@@ -15,4 +15,8 @@ The first version always ended the hold, and let the chain's late appends pass. 
 
 **Tests.** `TestReplacedStreamKeepsNoLock` in the simulator, which failed 8 of 8 seeds before, and `moved_chain_test.go` in `internal/cluster/contention`.
 
-**Cost.** A moved chain gets a second turn within one hold. One that never requests the lock again keeps it until its previous stream ends, or until the revocation.
+**Cost.** A moved chain gets a second turn within one hold.
+
+**Second fix.** A chain that did not request the lock again still kept it until the revocation, if its previous stream stayed open that long: 2 of 24 seeds failed.
+A gateway now passes on a release for which it has no claim, with the chain's identity and without the note. The lock drains behind the chain's last append on that gateway.
+Sending the release on the previous stream instead would change the client, and that gateway does not know the appends that followed the move.

@@ -55,6 +55,19 @@ func (c *claim) isChainClaim(lease protocol.LeaseID, id uint64) bool {
 	return c != nil && c.kind == ClaimChain && c.owner.lease == lease && c.members[0].id == id
 }
 
+// isClaimOfMovedChain reports whether the writer of chain has made c under another lease.
+func (c *claim) isClaimOfMovedChain(chain chainID) bool {
+	return c != nil && c.kind == ClaimChain && c.owner.writer == chain.writer && c.owner.lease != chain.lease
+}
+
+// notifyMovedHolder precedes an operation of the holder's chain under another lease. That may be
+// a late one of the previous gateway, while the chain still relies on the hold.
+func (t *Table) notifyMovedHolder(l *lock) {
+	if c := l.holder; c.chain.isGranted && c.deadline == 0 {
+		t.notifyHolder(l, protocol.LockNotice{Kind: protocol.NoticeYield})
+	}
+}
+
 func (l *lock) findChainClaim(lease protocol.LeaseID, id uint64) int {
 	return slices.IndexFunc(l.queue, func(c *claim) bool { return c.isChainClaim(lease, id) })
 }
@@ -79,12 +92,9 @@ func (t *Table) acquireForChain(lease protocol.LeaseID, operation *protocol.Lock
 	if !slices.Equal(t.recentTypes, operation.Item.Types) {
 		t.recentTypes = slices.Clone(operation.Item.Types)
 	}
-	if held := l.holder; held != nil && held.kind == ClaimChain && held.owner.writer == chain.writer && held.owner.lease != lease {
-		// The chain has moved, and has sent its release to a gateway that did not know the claim.
-		if held.chain.isGranted && held.deadline == 0 {
-			// The request may instead be a late one of the previous gateway, and the chain still relies on held.
-			t.notifyHolder(l, protocol.LockNotice{Kind: protocol.NoticeYield})
-		}
+	if held := l.holder; held.isClaimOfMovedChain(chain) {
+		// The request has overtaken the chain's release, or that was lost.
+		t.notifyMovedHolder(l)
 		if !operation.IsInSet {
 			// The request continues the hold, with its deadline, so the next release also drains the appends in flight.
 			held.owner, held.chain, held.types, held.isInSet = chain, request, t.recentTypes, false
@@ -214,7 +224,10 @@ func (t *Table) releaseForChain(lease protocol.LeaseID, operation *protocol.Lock
 		return
 	}
 	c := l.holder
-	if !c.isChainClaim(lease, operation.ID) {
+	if chain := (chainID{lease, operation.Writer}); c.isClaimOfMovedChain(chain) && c.chain.isGranted {
+		t.notifyMovedHolder(l)
+		c.owner = chain
+	} else if !c.isChainClaim(lease, operation.ID) {
 		if index := l.findChainClaim(lease, operation.ID); index >= 0 {
 			t.dequeueClaim(l, index)
 			t.advanceLock(l)

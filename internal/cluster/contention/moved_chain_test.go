@@ -44,3 +44,31 @@ func TestHolderIsNotifiedIfALateRequestReplacesItsClaim(t *testing.T) {
 		h.expectNotices("1: yield", "3: granted, unchanged in (50, 100]")
 	}
 }
+
+func (h *harness) releaseMovedLock(writer protocol.Writer, sequence uint64) {
+	h.applyOperation(3, &protocol.LockOperation{Kind: protocol.LockRelease, ID: 3, Name: hasher.HashTag("show"), Writer: writer, Sequence: sequence})
+}
+
+func TestReleaseOfAMovedChainEndsOnlyItsOwnHold(t *testing.T) {
+	h := newHarness(t)
+	h.holdLock(1, "show")
+	h.acquireLock(2, "show")
+	h.releaseMovedLock(protocol.Writer{Chain: 2}, 0)
+	h.releaseMovedLock(protocol.Writer{Token: 1, Chain: 1}, 0)
+	h.expectNotices("1: yield")
+	h.releaseMovedLock(protocol.Writer{Chain: 1}, 0)
+	h.expectNotices("2: granted, unchanged in (50, 100]")
+}
+
+func TestLockOfAMovedChainDrainsUnderItsNewLease(t *testing.T) {
+	h := newHarness(t)
+	h.holdLock(1, "show")
+	h.acquireLock(2, "show")
+	last := newMember(1, "show")
+	last.lease, last.EndsHold = 3, true
+	h.releaseMovedLock(last.Writer, last.Sequence)
+	h.expectNotices("1: yield")
+	h.True(h.submitAttempt(last))
+	h.commitAll()
+	h.expectNotices("2: granted, unchanged in (101, 101]")
+}

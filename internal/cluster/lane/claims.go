@@ -39,6 +39,9 @@ type lockClaim struct {
 	isExpired bool
 	// isReleased is set once the release has been sent.
 	isReleased bool
+	// isMoved is set if the claim only carries the release of a lock that the chain may have acquired through another lane.
+	// awaitsLease is set while that release waits for a lease.
+	isMoved, awaitsLease bool
 }
 
 func (c *lockClaim) getName() claimName { return claimName{c.operation.Writer, c.operation.Name} }
@@ -54,11 +57,29 @@ func (l *lockTable) runStep(step *lockStep) {
 	switch {
 	case step.call.Request != nil:
 		l.acquireLock(step)
-	case step.call.Release != nil:
+	case step.call.Release == nil:
+		l.releaseClientLocks(step.call.Client)
+	case l.claimsByName[step.name] != nil:
 		l.releaseLock(l.claimsByName[step.name], step.call.Release)
 	default:
-		l.releaseClientLocks(step.call.Client)
+		l.releaseMovedLock(step)
 	}
+}
+
+func (l *lockTable) isAtClaimLimit(token uint64) bool {
+	return len(l.claims) >= maxClaimCount || l.claimCounts[token] >= maxTokenClaimCount
+}
+
+// releaseMovedLock passes on a release for which the lane has no claim. It omits the note, whose format only that claim has.
+func (l *lockTable) releaseMovedLock(step *lockStep) {
+	writer := step.name.writer
+	if l.isAtClaimLimit(writer.Token) {
+		return
+	}
+	c := &lockClaim{isMoved: true, operation: protocol.LockOperation{ID: l.takeClaimID(), Name: step.name.lock, Writer: writer}}
+	l.claims[c.operation.ID] = c
+	l.claimCounts[writer.Token]++
+	l.releaseLock(c, &dcb.LockRelease{LastIndex: step.call.Release.LastIndex})
 }
 
 func newLockStep(hasher protocol.Hasher, call backend.LockCall) lockStep {
@@ -94,7 +115,7 @@ func (l *lockTable) acquireLock(step *lockStep) {
 		return
 	}
 	l.releaseLock(l.claimsByName[step.name], &dcb.LockRelease{})
-	if len(l.claims) >= maxClaimCount || l.claimCounts[token] >= maxTokenClaimCount {
+	if l.isAtClaimLimit(token) {
 		step.call.Done(dcb.LockGrant{}, credit.NewRefusal("the gateway tracks %d locks, %d of them for this token", len(l.claims), l.claimCounts[token]))
 		return
 	}
@@ -225,12 +246,19 @@ func (l *lockTable) sendReclaim(c *lockClaim, sequence uint64) {
 
 func (l *lockTable) sendRelease(c *lockClaim) {
 	o := &c.operation
+	if c.awaitsLease = c.isMoved && l.preparer.lease == 0 && o.Sequence == 0; c.awaitsLease {
+		return
+	}
 	c.isReleased = true
 	delete(l.claims, o.ID)
 	if l.claimCounts[o.Writer.Token]--; l.claimCounts[o.Writer.Token] == 0 {
 		delete(l.claimCounts, o.Writer.Token)
 	}
-	l.queueOperation(protocol.LockOperation{Kind: protocol.LockRelease, ID: o.ID, Name: o.Name, Position: o.Position, Sequence: o.Sequence, Note: o.Note})
+	release := protocol.LockOperation{Kind: protocol.LockRelease, ID: o.ID, Name: o.Name, Position: o.Position, Sequence: o.Sequence, Note: o.Note}
+	if c.isMoved {
+		release.Writer = o.Writer
+	}
+	l.queueOperation(release)
 }
 
 func (l *lockTable) releaseClientLocks(client *backend.LockClient) {
@@ -243,9 +271,12 @@ func (l *lockTable) releaseClientLocks(client *backend.LockClient) {
 
 // resetClaim repeats a request, or reclaims a held lock. A reclaim has no reply, so the client is asked to release the lock.
 func (l *lockTable) resetClaim(c *lockClaim) {
-	if c.done != nil || c.isExpired {
+	switch {
+	case c.awaitsLease:
+		l.sendRelease(c)
+	case c.done != nil || c.isExpired:
 		l.sendClaim(c)
-	} else {
+	default:
 		l.env.Probe("gateway.lock_lost")
 		l.sendReclaim(c, 0)
 		c.askToYield()

@@ -389,3 +389,22 @@ func TestDrainingLockFollowsItsMemberToANewAttempt(t *testing.T) {
 		require.Equal(t, newSequence, h.takeLockOperation(protocol.LockAbandon).Sequence)
 	}
 }
+
+func TestReleaseWithoutAClaimNamesItsChain(t *testing.T) {
+	for name, hasLease := range map[string]bool{"with a lease": true, "without a lease": false} {
+		t.Run(name, func(t *testing.T) {
+			h := newLockHarness(t)
+			if !hasLease {
+				h.advanceTime(leaseIdleTimeout + time.Second)
+			}
+			if h.releaseAfterMember(); !hasLease {
+				require.Empty(t, h.takeLockOperations())
+				h.grantLease(firstLease + 1)
+			}
+			release := h.takeLockOperation(protocol.LockRelease)
+			require.Equal(t, protocol.Writer{Chain: 1}, release.Writer)
+			require.Empty(t, release.Note)
+			require.False(t, h.lane.locks.needsLease())
+		})
+	}
+}

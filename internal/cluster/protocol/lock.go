@@ -49,6 +49,7 @@ const (
 	LockAcquireForRetry
 	// LockRelease ends claim ID on the lock Name. If Sequence is not 0, that attempt is
 	// undecided, and Note is the state after it. Otherwise Note is the state at Position.
+	// With a Writer, it also ends a hold that the same chain has under another lease.
 	LockRelease
 	// LockAbandon states that the attempt with Sequence, which has waited or which a release or a reclaim named, has failed.
 	LockAbandon
