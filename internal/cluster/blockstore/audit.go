@@ -16,6 +16,8 @@ type audit struct {
 	// remaining lists the runs that are not verified yet, once isListed is set.
 	remaining           []reference
 	isListed, isRunning bool
+	// unusedBudget is what remained after the last run.
+	unusedBudget auditBudget
 	// failures are damage. err is any other failure, after which the step is repeated.
 	failures []reference
 	err      error
@@ -77,6 +79,7 @@ func (a *audit) verifyRuns(log *recordlog.Reader, budget auditBudget) {
 			return
 		}
 	}
+	a.unusedBudget = budget
 }
 
 // listFailedRanges returns the positions of failures, without overlaps.

@@ -19,6 +19,8 @@ const (
 	minPassSteps = 40
 	// busyScrubDivisor divides the budget while the log grows faster than the scrub reads.
 	busyScrubDivisor = 8
+	// segmentBlockCost is what the listing of a segment's references takes from the blockCount of a step.
+	segmentBlockCost = 16
 	// segmentListingPause lengthens the interval of the listing for each segment, so that it takes about 1% of a core.
 	segmentListingPause = 200 * time.Microsecond
 )
@@ -42,6 +44,8 @@ type scrubber struct {
 	// current is nil between two segments. cursor is the address of the next one.
 	current *audit
 	cursor  uint64
+	// unusedBudget is what a step has left for the next segment, or the zero value.
+	unusedBudget auditBudget
 	// stepLogEnd is the end of the log at the latest step.
 	stepLogEnd                         uint64
 	stepDueAt, passDueAt, listingDueAt time.Duration
@@ -53,6 +57,10 @@ type scrubber struct {
 func (s *scrubber) advanceScrub() {
 	if !s.isListing && s.env.Now() >= s.listingDueAt {
 		s.startListing()
+	}
+	if budget := s.unusedBudget; budget.byteCount > 0 && budget.blockCount > 0 {
+		s.current, s.unusedBudget = &audit{addresses: s.log.FindSegment(s.cursor)}, auditBudget{}
+		s.current.startStep(s.directory, budget, s.finishStep)
 	}
 	if s.current != nil && s.current.isRunning || !s.isDue(&s.stepDueAt, s.config.ScrubInterval) {
 		return
@@ -82,6 +90,9 @@ func (s *scrubber) finishStep() {
 	// The last segment grows, so the pass ends there.
 	if s.cursor = s.current.addresses.End; s.log.FindSegment(s.cursor).Start != s.cursor {
 		s.cursor = 0
+	} else {
+		s.unusedBudget = auditBudget{s.current.unusedBudget.byteCount, s.current.unusedBudget.blockCount - segmentBlockCost}
+		s.env.ScheduleFlush(s.env.Now())
 	}
 	s.current = nil
 }
