@@ -52,9 +52,12 @@ One run each, on a node with 182 MiB of log and no load:
 - A run whose later rows were superseded and then removed counted as damaged. Only the rows in the range of a read must be present, so the mark of a removed row keeps its event count.
 - An idle node without a checkpoint wrote none, so the loss of an old segment at its next start cost a copy of all later ones.
 - The search first ran once per change of a file's size. A flipped bit that the operator repairs changes no size, so it now repeats.
+- A stale locator was refreshed from any row at its position. With several chains that can be a row with only the key, whose header then stood in for the event.
+- A copy that had filled the memtables waited for their flush, the flush for a durable span, and the span for its age of 100 ms. One simulation seed copied 40 positions per second for that reason.
 
 ## Limits
 
 - On a single node, damage in the part that a start replays or indexes stops the partitions until the file is put back, although the columns of the block may be intact.
 - A lost checkpoint together with a gap costs a copy of everything behind the gap.
 - A read by tag of a repaired range reads the old address first, and then a span and a block per run. It is not slower than that, but stays so until the index is rebuilt.
+- A failed open of a segment during a start, such as `EMFILE`, can make that segment suspect. Its audit finds nothing, and delays readiness.

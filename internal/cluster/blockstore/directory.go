@@ -106,13 +106,13 @@ func (d *directory) advanceChain(h *chain, position uint64) {
 	d.history.recordApplied(position)
 }
 
-// closeSpanIfDue reports whether it has logged the open spans, which then need a write.
-func (d *directory) closeSpanIfDue(isWriteDue bool) bool {
+// closeSpanIfDue reports whether it has logged the open spans, which then need a write. With isAwaited, their age does not matter.
+func (d *directory) closeSpanIfDue(isWriteDue, isAwaited bool) bool {
 	if len(d.unlogged) == 0 {
 		return false
 	}
 	isLarge := slices.ContainsFunc(d.unlogged, func(h *chain) bool { return len(h.open.runs) >= targetSpanBytes })
-	if age := d.env.Now() - d.openedAt; age < maxSpanAge && (!isWriteDue || age < maxSpanAge/2 && !isLarge) {
+	if age := d.env.Now() - d.openedAt; !isAwaited && age < maxSpanAge && (!isWriteDue || age < maxSpanAge/2 && !isLarge) {
 		return false
 	}
 	d.closeSpans()

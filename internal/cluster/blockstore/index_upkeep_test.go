@@ -41,3 +41,13 @@ func TestNodeWhoseFlushesFailStopsFetchingMissingBlocks(t *testing.T) {
 	c.failOperation, c.filterMessage = nil, nil
 	c.requireComplete()
 }
+
+func TestCopyThatAwaitsAFlushDoesNotWaitForTheAgeOfItsSpan(t *testing.T) {
+	c, _ := startClusterWithEmptyNode(t)
+	store := c.nodes[0].store
+	c.runUntil("the copy causes no backlog", func() bool {
+		return store.indexer.index.IsBacklogged() && store.groups[0].hasGap() && len(store.directory.unlogged) > 0 && c.now < store.directory.openedAt+maxSpanAge/2
+	})
+	store.Flush()
+	require.Empty(t, store.directory.unlogged)
+}

@@ -421,3 +421,26 @@ func TestSingleNodeWithADamagedReplayServesTheLaterEvents(t *testing.T) {
 	}
 	knownbug.Expect(t, "is refused", checkError)
 }
+
+func TestFailedOpenAtTheStartMakesNoSegmentSuspect(t *testing.T) {
+	c := newFaultCluster(t, 1, 1)
+	c.fillStore()
+	c.waitForCheckpoint(c.a)
+	var checkError error
+	for failingOpen := range 20 {
+		openCount := 0
+		c.failOperation = func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpOpen && strings.HasSuffix(operation.Path, ".frames") {
+				if openCount++; openCount == 1+failingOpen {
+					return syscall.EMFILE
+				}
+			}
+			return nil
+		}
+		if c.restartAfterPowerLoss(0); c.a.env.Failure == nil && len(c.a.store.repairer.suspects) > 0 {
+			checkError = errors.New("an intact segment is suspect")
+			break
+		}
+	}
+	knownbug.Expect(t, "is suspect", checkError)
+}

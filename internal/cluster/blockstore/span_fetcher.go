@@ -109,6 +109,11 @@ func (f *spanFetcher) advanceGroup(g *group) {
 	f.env.ScheduleFlush(f.env.Now())
 }
 
+// isCopyAwaitingFlush reports whether a copy waits for a flush of the index, which needs the spans of its entries to be durable.
+func (f *spanFetcher) isCopyAwaitingFlush() bool {
+	return f.applier.indexer.index.IsBacklogged() && slices.ContainsFunc(f.groups, (*group).hasGap)
+}
+
 func (f *spanFetcher) storeBlocks(piece *protocol.SpanReply) {
 	for _, block := range piece.Blocks {
 		if _, err := f.prepared.storeBlock(block, true); err != nil {

@@ -140,7 +140,7 @@ func (s *Store) Flush() {
 		return
 	}
 	// The disk and the sequencer work while the index does.
-	isSpanDue := s.directory.closeSpanIfDue(s.writer.isWriteDue())
+	isSpanDue := s.directory.closeSpanIfDue(s.writer.isWriteDue(), s.fetcher.isCopyAwaitingFlush())
 	s.checkpoints.advanceCheckpoint(isSpanDue)
 	s.writer.startWrite(isSpanDue)
 	s.feed.pollFeed(max(s.epochs.awaitedPosition, s.reads.awaitedPosition))
