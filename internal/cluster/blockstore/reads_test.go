@@ -32,10 +32,16 @@ func startFlushedCluster(t *testing.T) (c *testCluster, readCounts map[string]in
 		}))
 	}
 	c.restartAfterPowerLoss(0)
-	c.editAppend = func(drawn *modelAppend) {
-		if len(drawn.events) > 0 && drawn.Home < 3 {
-			drawn.events[0].eventType, c.editAppend = rareType, nil
+	// Not every append commits.
+	rare := new(modelAppend)
+	for rare.commit.Position == 0 {
+		c.editAppend = func(drawn *modelAppend) {
+			if len(drawn.events) > 0 && drawn.Home < 3 {
+				drawn.events[0].eventType, c.editAppend, rare = rareType, nil, drawn
+			}
 		}
+		c.startEpoch()
+		c.runUntil("the epoch does not end", func() bool { return len(c.epochs) == 0 })
 	}
 	c.runLoad(400, func() {})
 	c.requireWholeHistory()

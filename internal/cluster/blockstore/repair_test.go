@@ -132,7 +132,10 @@ func TestSearchSuppliesNoSpanOfALostHistory(t *testing.T) {
 	c.replaceFile(c.a, c.a.store.getPath(checkpointName), nil)
 	c.trimFeed()
 	c.leaders = append(c.leaders, protocol.LeaderSpan{Start: lostAfter, Nonce: 2})
-	c.restartAfterPowerLoss(0)
+	// A start continues at a random address, and only a segment below that can return.
+	for lostEnd := c.a.store.log.GetEnd(); c.a.store.log.GetStartAddress() < lostEnd; c.runRounds(20) {
+		c.restartAfterPowerLoss(0)
+	}
 	c.replaceFile(c.a, path, files[path])
 	c.runRounds(400)
 	require.Positive(t, c.probes["blockstore.segment_returned"])
