@@ -43,7 +43,7 @@ Both sustained these rates. At a load average above 100, one run of the second r
 In the simulated sale of `progress_test.go`, the hot show takes half of one processor. Trusting processes answer over 90% of the buyers within 250 ms, and isolated ones 9% to 72%.
 With processors four times as fast they pass, also after faults. A group of its own for each process, instead of one group without forwarding, gave 14% to 65%.
 
-On a machine of its own, at 200,000/s, the default made 131,000 to 140,000/s, and a quarter to a third of the hot show; [performance.md](../docs/performance.md#comparison-with-the-previous-release) has the runs.
+On a machine of its own, at 200,000/s, the default made 131,000 to 140,000/s, and a quarter to a third of the hot show; [runs-record-path.md](runs-record-path.md#comparison-with-the-previous-release) has the runs.
 
 That loss is [partly fixed](bug-decide-turns-wait-for-reads.md).
 

@@ -1,6 +1,6 @@
 # Past runs on separate machines
 
-These runs precede `6f562e1`, and used the tuned client ([ordinary-client.md](ordinary-client.md)). [docs/scale.md](../docs/scale.md) has the
+These runs precede `6f562e1`, and used the tuned client ([ordinary-client.md](ordinary-client.md)). [runs-record-path.md](runs-record-path.md) has the
 current figures. `scripts/plot.py journal/plots` draws the plots.
 
 Figures from virtual machines with AMD EPYC cores, idle round trips of 2 to 5 ms, and fsyncs of 0.3 to 1.2 ms.
@@ -130,7 +130,7 @@ A second ten-minute `decide` run lost a client machine, and was abandoned unchec
 
 ## Ten minutes at the peak
 
-[docs/scale.md](../docs/scale.md) has the runs of `5746641`. Shortly before it, three builds ran in turn on two sets of machines, for 16 s at 310,000/s.
+[runs-record-path.md](runs-record-path.md) has the runs of `5746641`. Shortly before it, three builds ran in turn on two sets of machines, for 16 s at 310,000/s.
 Figures are the p99 of the hot show / of the others, in ms.
 
 | Build | `limit`, A | `limit`, B | `decide`, A | `decide`, B |
