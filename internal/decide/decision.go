@@ -312,7 +312,7 @@ func (e *Executor) loadInput(d *decision, in *input) bool {
 	if !item.isStale() && !d.mayLackForeignEvents(in) && (in.lock != nil || isSoleWriter || item.loadedAt > d.arrivedAt) {
 		return true
 	}
-	// The position that an owner has seen covers its own appends, and a read there needs no round trip for the head.
+	// The position that an owner has seen covers its own appends.
 	hasMissedAppends := d.route.staleAt > 0 && d.route.isStale()
 	e.items.requestRead(item, d.executionCount > 0 || item.staleAt > 0 || hasMissedAppends || in.lock == nil && !d.command.IsOwned)
 	return false

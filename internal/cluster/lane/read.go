@@ -81,10 +81,7 @@ func uniteNames(names, added []protocol.Fingerprint) []protocol.Fingerprint {
 func (q *pageQuery) startQuery(r *reader) {
 	q.openCall(r)
 	// A request that names its head also needs a fresh one, since any later tombstone may erase its events.
-	// The exception is one that follows tombstones, as a decider does while it holds a lock (journal/erasure.md).
-	if request := q.call.Request; request.Query.IncludesErasures && request.Head > q.call.BarePosition && translate.CheckReadPositions(request, q.history.head) == nil {
-		q.handleHead(q.history.head)
-	} else if !q.joinRereads() {
+	if !q.joinRereads() {
 		q.awaitHead(q.handleHead)
 	}
 }

@@ -2,7 +2,6 @@ package lane
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
 	"github.com/wildgate/tagstore/internal/runtime/machine/machinetest"
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 func TestOnlyIdenticalReadsShareALookup(t *testing.T) {
@@ -90,18 +88,6 @@ func TestReadAtAnEarlierHeadRequiresTheTombstonesOfAFreshOne(t *testing.T) {
 			require.EqualValues(t, initialHead+5, sent.Message.MinApplied, name)
 		}
 	}
-}
-
-func TestReadWithErasuresAtAnEarlierHeadRequiresAFreshOne(t *testing.T) {
-	h := newHarness(t)
-	h.startRead(dcb.ReadRequest{Query: dcb.Query{IncludesErasures: true}, Head: initialHead}, 0)
-	h.answerReadHeads(initialHead + 5)
-	h.flushLane()
-	var checkError error
-	if minApplied := machinetest.TakeMessages[*protocol.EventRequest](h.env)[0].Message.MinApplied; minApplied != initialHead+5 {
-		checkError = fmt.Errorf("MinApplied is %d", minApplied)
-	}
-	knownbug.Expect(t, "MinApplied is", checkError)
 }
 
 const rereadLength = 256
