@@ -70,3 +70,13 @@ Other machines of the same kind. `totals`, 25 s on a new cluster each, in this o
 
 1. Does the peak hold the limits once the client machines are chosen for little stolen time? That needs a few spare ones.
 2. Does the complete path hold ten minutes, with its scrub, reclaimer and paced merges?
+
+## Chosen client machines (8059709b)
+
+A probe of 8 s found 0 to 0.44 stolen cores on 22 client machines, and the 16 with at most 0.03 generated the load. [The manual](../docs/scale.md) has the short runs.
+
+- Purchases then meet the limits in every window of both `totals` runs, and **hot refusals do not**. Their median is 74 ms against 39, because a refusal takes two requests:
+  the append whose limit fails, and the check that fences its key. Untried: let the first request's verdict fence the key, since it already has all totals.
+- In ten minutes, storage went from 0.43 to 0.47 cores between seconds 70 and 580, and gateways from 0.33 to 0.32. Half of the seconds had a p99 over 100 ms.
+  41,046 calls failed, in seconds 210 and 211, for an unknown reason. The leader was handed over twice under load, and clients were moved from slow gateways four times.
+- That run's log was not checked: the script stopped the servers too early.
