@@ -26,8 +26,8 @@ type AppendRequest struct {
 	// IsNewKey states that no other call has or will have IdempotencyKey, which makes a conflict
 	// cheaper. The client sets it when it generates the key, and it is ignored for other keys.
 	IsNewKey bool
-	// IsProvisional marks one run of a call that may run again. A conflict or an exceeded limit then fences nothing,
-	// and the latter has Error.Totals. All runs share FenceToken and CallID, and a call that does not commit ends with a CheckRequest.
+	// IsProvisional marks one run of a call that may run again. A conflict or an exceeded limit then fences nothing, except for
+	// Limit.FencesKey, and the latter has Error.Totals. All runs share FenceToken and CallID, and a call that does not commit ends with a CheckRequest.
 	IsProvisional bool `json:",omitzero"`
 }
 
@@ -90,6 +90,9 @@ type Limit struct {
 	MinQuantity *int64    `json:"minQuantity,omitempty"`
 	// ClusterID names the history of After.
 	ClusterID string `json:"clusterId,omitempty"`
+	// FencesKey asks a provisional append with a CallScope to fence its key if this is the first limit that fails.
+	// A refusal on Error.Totals then needs no check. Error.HasFencedKey states whether the store has done so.
+	FencesKey bool `json:"fencesKey,omitempty"`
 }
 
 // Admits reports whether total is within the bounds of l.

@@ -314,6 +314,7 @@ components:
         minCount: { type: integer, format: int64, minimum: 0 }
         maxQuantity: { type: integer, format: int64 }
         minQuantity: { type: integer, format: int64 }
+        fencesKey: { type: boolean }
     Total:
       type: object
       additionalProperties: false
@@ -531,6 +532,7 @@ components:
         fenceAgeMs: { type: number }
         isFenceAssumed: { type: boolean }
         hasEqualCallId: { type: boolean }
+        hasFencedKey: { type: boolean }
         itemIndex: { type: integer, format: int64, minimum: 0 }
         limitIndex: { type: integer, format: int64, minimum: 0 }
         total: { $ref: "#/components/schemas/Total" }

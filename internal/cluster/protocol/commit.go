@@ -122,6 +122,8 @@ type Guard struct {
 	MaxCount uint64
 	// IsLimit enables MinCount, MinQuantity and MaxQuantity.
 	IsLimit bool
+	// FencesKey is that of the dcb.Limit.
+	FencesKey bool
 	// AllowsUnderflow and AllowsOverflow admit a sum below and above the range of int64. They are set for an absent bound.
 	AllowsUnderflow, AllowsOverflow bool
 	MinQuantity                     int64
@@ -170,14 +172,15 @@ const (
 // Verdict is a decision with the details that its code defines.
 type Verdict struct {
 	Code VerdictCode
-	// IsFenceAssumed and HasEqualCallID are as in dcb.Error.
-	IsFenceAssumed, HasEqualCallID bool
-	Position                       uint64
-	GuardIndex                     uint32
-	Total                          Total
-	Totals                         []Total
-	LogIndex                       uint64
-	FenceAge                       time.Duration
+	// These flags are as in dcb.Error.
+	IsFenceAssumed, HasEqualCallID, HasFencedKey bool
+
+	Position   uint64
+	GuardIndex uint32
+	Total      Total
+	Totals     []Total
+	LogIndex   uint64
+	FenceAge   time.Duration
 }
 
 // VerdictBatch answers a CommitBatch after its log entry has committed.

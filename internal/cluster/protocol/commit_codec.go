@@ -135,7 +135,7 @@ func codeVerdict(v *Verdict, c *Codec) {
 	CodeUint(c, &v.Code)
 	hasPosition, hasGuard := v.Position != 0, v.GuardIndex != 0 || v.Total != Total{}
 	hasLogIndex, hasFenceAge, hasTotals := v.LogIndex != 0, v.FenceAge != 0, len(v.Totals) > 0
-	c.Bool(&hasPosition, &hasGuard, &hasLogIndex, &hasFenceAge, &v.IsFenceAssumed, &v.HasEqualCallID, &hasTotals)
+	c.Bool(&hasPosition, &hasGuard, &hasLogIndex, &hasFenceAge, &v.IsFenceAssumed, &v.HasEqualCallID, &hasTotals, &v.HasFencedKey)
 	if hasFenceAge {
 		c.Varint((*int64)(&v.FenceAge))
 	}

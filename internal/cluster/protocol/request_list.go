@@ -54,6 +54,7 @@ const (
 	guardIsLimit = 1 << iota
 	guardAllowsUnderflow
 	guardAllowsOverflow
+	guardFencesKey
 )
 
 // The flags of a guard in a row. They follow the width codes of the count and the quantity of its base, which have two bits each.
@@ -189,7 +190,8 @@ func (w *RequestWriter) encodeShape(r *CommitRequest) {
 	output = binary.AppendUvarint(output, uint64(len(r.Guards)))
 	for index := range r.Guards {
 		g := &r.Guards[index]
-		flags = getFlag(guardIsLimit, g.IsLimit) | getFlag(guardAllowsUnderflow, g.AllowsUnderflow) | getFlag(guardAllowsOverflow, g.AllowsOverflow)
+		flags = getFlag(guardIsLimit, g.IsLimit) | getFlag(guardAllowsUnderflow, g.AllowsUnderflow) | getFlag(guardAllowsOverflow, g.AllowsOverflow) |
+			getFlag(guardFencesKey, g.FencesKey)
 		output = binary.AppendUvarint(append(output, byte(flags)), uint64(len(g.Item.Types)))
 		for _, eventType := range g.Item.Types {
 			output = w.appendType(output, eventType)

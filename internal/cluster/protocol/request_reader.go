@@ -297,7 +297,7 @@ func (s *requestShape) readShape(input requestBytes, offset int) int {
 			s.types = append(s.types, readType())
 		}
 		s.guards = append(s.guards, Guard{
-			Item:    Item{s.types[start:], readTags()},
+			Item: Item{s.types[start:], readTags()}, FencesKey: flags&guardFencesKey != 0,
 			IsLimit: flags&guardIsLimit != 0, AllowsUnderflow: flags&guardAllowsUnderflow != 0, AllowsOverflow: flags&guardAllowsOverflow != 0,
 		})
 	}

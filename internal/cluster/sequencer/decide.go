@@ -198,6 +198,8 @@ func (l *leader) checkConditions(request *protocol.CommitRequest, tracked *leade
 			l.env.Probe("sequencer_scan_abandoned")
 		} else if refusal.Code == protocol.VerdictGuardFailed && request.FencesRefusal {
 			l.fenceKey(request)
+		} else if refusal.Code == protocol.VerdictGuardFailed && request.Guards[refusal.GuardIndex].FencesKey {
+			refusal.HasFencedKey = l.fenceProvisionalKey(request)
 		}
 		return false
 	}

@@ -190,6 +190,18 @@ func (l *leader) fenceKey(request *protocol.CommitRequest) {
 	l.fences.addFence(fence{request.Key.Low, getCallID(request)}, dcb.FenceToken{Position: l.open.head, LogIndex: l.nextIndex}, l.env.Now())
 }
 
+// fenceProvisionalKey reports whether it has fenced the unused key of request, whose call may still decide to append.
+// That call must be able to pass its own fence, which needs a scope. A call that is fenced
+// itself fences nothing, so two calls that both append afterwards do not stop each other.
+func (l *leader) fenceProvisionalKey(request *protocol.CommitRequest) bool {
+	if request.CallScope == 0 || request.CallID == 0 || l.fences.isFenced(request.Key.Low, request.FenceToken) {
+		return false
+	}
+	l.env.Probe("sequencer_provisional_fence")
+	l.fenceKey(request)
+	return true
+}
+
 // refuseAsFenced returns a token that passes no fence which follows this decision.
 // The age is that at time 0, until dateFences adds the time of the reply.
 func (l *leader) refuseAsFenced(request *protocol.CommitRequest) protocol.Verdict {

@@ -111,7 +111,7 @@ func ExplainFailedLimit(request *protocol.CommitRequest, verdict *protocol.Verdi
 	if err.LimitIndex, err.Total, err.FenceToken = limitIndex, total, token; !fits || !request.IsProvisional {
 		return err
 	}
-	err.Position, err.Totals = verdict.Position, make([]dcb.Total, len(ownTotals))
+	err.Position, err.Totals, err.HasFencedKey = verdict.Position, make([]dcb.Total, len(ownTotals)), verdict.HasFencedKey
 	for index, own := range ownTotals {
 		if err.Totals[index], fits = verdict.Totals[index].Subtract(own).Narrow(); !fits {
 			return dcb.Errorf(dcb.CodeInvalidArgument, "limits[%d] would be exceeded, and the sum of the quantities of limits[%d] overflows 64 bits", limitIndex, index)

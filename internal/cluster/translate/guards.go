@@ -43,7 +43,7 @@ func SumNames(item protocol.Item) (sum protocol.Fingerprint) {
 // SetLimit gives guard the position and the bounds of limit.
 func SetLimit(guard *protocol.Guard, limit *dcb.Limit) {
 	guard.Checked, guard.IsLimit, guard.AllowsUnderflow, guard.AllowsOverflow = limit.After, true, limit.MinQuantity == nil, limit.MaxQuantity == nil
-	guard.MinCount, guard.MaxCount = getBound(limit.MinCount, 0), getBound(limit.MaxCount, math.MaxUint64)
+	guard.MinCount, guard.MaxCount, guard.FencesKey = getBound(limit.MinCount, 0), getBound(limit.MaxCount, math.MaxUint64), limit.FencesKey
 	guard.MinQuantity, guard.MaxQuantity = getBound(limit.MinQuantity, math.MinInt64), getBound(limit.MaxQuantity, math.MaxInt64)
 }
 

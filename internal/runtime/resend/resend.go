@@ -84,7 +84,7 @@ func (c *Call) IncreaseDelay() (delay, maxJitter time.Duration) {
 // GetFinalError returns the last failure, unless that is a refusal which an earlier send,
 // still delayed somewhere, could contradict by committing.
 func (c *Call) GetFinalError() *dcb.Error {
-	if !c.isInDoubt || c.lastError.Code == dcb.CodeOutcomeUnknown || c.isFinal(c.lastError.Code) {
+	if !c.isInDoubt || c.lastError.Code == dcb.CodeOutcomeUnknown || c.lastError.HasFencedKey || c.isFinal(c.lastError.Code) {
 		return c.Fence.ConvertFailure(c.lastError)
 	}
 	return dcb.Errorf(dcb.CodeOutcomeUnknown, "an earlier send may still commit; the last resend failed with %v", c.lastError)

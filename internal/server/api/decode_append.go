@@ -168,6 +168,8 @@ func (d *appendDecoder) readLimits(number protowire.Number, memory *smallAppend)
 		limit.MaxCount, limit.MaxQuantity, limit.MinQuantity = d.readCount(3), d.readQuantity(4), d.readQuantity(5)
 		limit.ClusterID, _ = d.readString(6)
 		limit.MinCount = d.readCount(7)
+		fencesKey, _ := d.readVarint(8)
+		limit.FencesKey = fencesKey != 0
 	}
 	for d.readMessage(number, readLimit) {
 		continue

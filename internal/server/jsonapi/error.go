@@ -21,6 +21,7 @@ type errorBody struct {
 	FenceAgeMilliseconds   float64        `json:"fenceAgeMs,omitzero"`
 	IsFenceAssumed         bool           `json:"isFenceAssumed,omitzero"`
 	HasEqualCallID         bool           `json:"hasEqualCallId,omitzero"`
+	HasFencedKey           bool           `json:"hasFencedKey,omitzero"`
 	ItemIndex              *int           `json:"itemIndex,omitzero"`
 	LimitIndex             *int           `json:"limitIndex,omitzero"`
 	Total                  *dcb.Total     `json:"total,omitzero"`
@@ -41,7 +42,7 @@ func FromError(failure *dcb.Error) ErrorResponse {
 		Code: failure.Code, Message: failure.Message, Position: failure.Position, LastPosition: failure.LastPosition,
 		RetryAfterMilliseconds: float64(failure.RetryAfter) / float64(time.Millisecond),
 		FenceToken:             failure.FenceToken, FenceAgeMilliseconds: float64(failure.FenceAge) / float64(time.Millisecond),
-		IsFenceAssumed: failure.IsFenceAssumed, HasEqualCallID: failure.HasEqualCallID,
+		IsFenceAssumed: failure.IsFenceAssumed, HasEqualCallID: failure.HasEqualCallID, HasFencedKey: failure.HasFencedKey,
 	}
 	if failure.Code == dcb.CodeLimitExceeded {
 		body.LimitIndex, body.Total, body.Totals = &failure.LimitIndex, &failure.Total, failure.Totals

@@ -32,7 +32,7 @@ func (h *History) findStoppedCalls() map[callID]bool {
 	latestRefusals, stopped := map[string]time.Duration{}, map[callID]bool{}
 	for _, call := range h.appends {
 		hasFailedGuard := call.Code == dcb.CodeConflict || call.Code == dcb.CodeLimitExceeded
-		if hasFailedGuard && call.getChainLink() == nil && !call.IsProvisional || call.isPassedCheck() {
+		if hasFailedGuard && call.getChainLink() == nil && !call.IsProvisional || call.HasFencedKey || call.isPassedCheck() {
 			latestRefusals[call.Key] = max(latestRefusals[call.Key], call.Start)
 		}
 	}

@@ -51,11 +51,12 @@ type appendCall struct {
 
 	Result dcb.AppendResult `json:",omitzero"`
 	// Code is empty after a success. The fields below it are those of dcb.Error.
-	Code       dcb.Code    `json:",omitempty"`
-	Position   uint64      `json:",omitempty"`
-	LimitIndex int         `json:",omitempty"`
-	Total      dcb.Total   `json:",omitzero"`
-	Totals     []dcb.Total `json:",omitempty"`
+	Code         dcb.Code    `json:",omitempty"`
+	Position     uint64      `json:",omitempty"`
+	LimitIndex   int         `json:",omitempty"`
+	Total        dcb.Total   `json:",omitzero"`
+	Totals       []dcb.Total `json:",omitempty"`
+	HasFencedKey bool        `json:",omitempty"`
 }
 
 func (a *appendCall) recordAnswer(end time.Duration, result dcb.AppendResult, err error) {
@@ -63,6 +64,7 @@ func (a *appendCall) recordAnswer(end time.Duration, result dcb.AppendResult, er
 	if err != nil {
 		refusal := dcb.ConvertError(err)
 		a.Position, a.LimitIndex, a.Total, a.Totals = refusal.Position, refusal.LimitIndex, refusal.Total, refusal.Totals
+		a.HasFencedKey = refusal.HasFencedKey
 	}
 }
 

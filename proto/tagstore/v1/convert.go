@@ -99,7 +99,7 @@ func fillLimit(m *Limit, limit *dcb.Limit) {
 		m.Item = new(QueryItem)
 	}
 	fillQueryItem(m.Item, &limit.Item)
-	m.ClusterId, m.MinCount = limit.ClusterID, limit.MinCount
+	m.ClusterId, m.MinCount, m.FencesKey = limit.ClusterID, limit.MinCount, limit.FencesKey
 	m.After, m.MaxCount, m.MaxQuantity, m.MinQuantity = limit.After, limit.MaxCount, limit.MaxQuantity, limit.MinQuantity
 }
 
@@ -107,6 +107,7 @@ func fillLimit(m *Limit, limit *dcb.Limit) {
 func (m *Limit) ToDCB() dcb.Limit {
 	return dcb.Limit{
 		Item: m.Item.ToDCB(), After: m.After, ClusterID: m.ClusterId, MaxCount: m.MaxCount, MinCount: m.MinCount, MaxQuantity: m.MaxQuantity, MinQuantity: m.MinQuantity,
+		FencesKey: m.FencesKey,
 	}
 }
 

@@ -597,8 +597,10 @@ type Limit struct {
 	MaxQuantity *int64                 `protobuf:"zigzag64,4,opt,name=max_quantity,json=maxQuantity,proto3,oneof" json:"max_quantity,omitempty"`
 	MinQuantity *int64                 `protobuf:"zigzag64,5,opt,name=min_quantity,json=minQuantity,proto3,oneof" json:"min_quantity,omitempty"`
 	// As in AppendCondition.
-	ClusterId     string  `protobuf:"bytes,6,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	MinCount      *uint64 `protobuf:"varint,7,opt,name=min_count,json=minCount,proto3,oneof" json:"min_count,omitempty"`
+	ClusterId string  `protobuf:"bytes,6,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	MinCount  *uint64 `protobuf:"varint,7,opt,name=min_count,json=minCount,proto3,oneof" json:"min_count,omitempty"`
+	// Asks a provisional append with a call_scope to fence its key if this is the first limit that fails.
+	FencesKey     bool `protobuf:"varint,8,opt,name=fences_key,json=fencesKey,proto3" json:"fences_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -680,6 +682,13 @@ func (x *Limit) GetMinCount() uint64 {
 		return *x.MinCount
 	}
 	return 0
+}
+
+func (x *Limit) GetFencesKey() bool {
+	if x != nil {
+		return x.FencesKey
+	}
+	return false
 }
 
 // Total is the number of matching events and the sum of their quantities.
@@ -2003,7 +2012,9 @@ type Error struct {
 	ItemIndex int32 `protobuf:"varint,16,opt,name=item_index,json=itemIndex,proto3" json:"item_index,omitempty"`
 	// With the "limit_exceeded" of a provisional append or a check: the total of each limit, without the
 	// refused events. position was the head during the call, and the key was unused and the condition held there.
-	Totals        []*Total `protobuf:"bytes,11,rep,name=totals,proto3" json:"totals,omitempty"`
+	Totals []*Total `protobuf:"bytes,11,rep,name=totals,proto3" json:"totals,omitempty"`
+	// With totals: the failure has fenced the key because of Limit.fences_key.
+	HasFencedKey  bool `protobuf:"varint,19,opt,name=has_fenced_key,json=hasFencedKey,proto3" json:"has_fenced_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2141,6 +2152,13 @@ func (x *Error) GetTotals() []*Total {
 		return x.Totals
 	}
 	return nil
+}
+
+func (x *Error) GetHasFencedKey() bool {
+	if x != nil {
+		return x.HasFencedKey
+	}
+	return false
 }
 
 type PipelineRequest struct {
@@ -3024,7 +3042,7 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"seenCounts\x12\x1f\n" +
 	"\vhandoff_ids\x18\x05 \x03(\x04R\n" +
 	"handoffIds\x12\x18\n" +
-	"\afollows\x18\x06 \x01(\x04R\afollows\"\xba\x02\n" +
+	"\afollows\x18\x06 \x01(\x04R\afollows\"\xd9\x02\n" +
 	"\x05Limit\x12*\n" +
 	"\x04item\x18\x01 \x01(\v2\x16.tagstore.v1.QueryItemR\x04item\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12 \n" +
@@ -3033,7 +3051,9 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\fmin_quantity\x18\x05 \x01(\x12H\x02R\vminQuantity\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x06 \x01(\tR\tclusterId\x12 \n" +
-	"\tmin_count\x18\a \x01(\x04H\x03R\bminCount\x88\x01\x01B\f\n" +
+	"\tmin_count\x18\a \x01(\x04H\x03R\bminCount\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"fences_key\x18\b \x01(\bR\tfencesKeyB\f\n" +
 	"\n" +
 	"_max_countB\x0f\n" +
 	"\r_max_quantityB\x0f\n" +
@@ -3141,7 +3161,7 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x1b.tagstore.v1.SequencedEventR\x06events\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1b\n" +
 	"\tcaught_up\x18\x03 \x01(\bR\bcaughtUp\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\xc3\x04\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\xe9\x04\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1a\n" +
@@ -3161,7 +3181,8 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\x11has_equal_call_id\x18\x12 \x01(\bR\x0ehasEqualCallId\x12\x1d\n" +
 	"\n" +
 	"item_index\x18\x10 \x01(\x05R\titemIndex\x12*\n" +
-	"\x06totals\x18\v \x03(\v2\x12.tagstore.v1.TotalR\x06totals\"|\n" +
+	"\x06totals\x18\v \x03(\v2\x12.tagstore.v1.TotalR\x06totals\x12$\n" +
+	"\x0ehas_fenced_key\x18\x13 \x01(\bR\fhasFencedKey\"|\n" +
 	"\x0fPipelineRequest\x12/\n" +
 	"\x05calls\x18\x01 \x03(\v2\x19.tagstore.v1.PipelineCallR\x05calls\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x12\x1d\n" +

@@ -606,6 +606,16 @@ func (m *Limit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FencesKey {
+		i--
+		if m.FencesKey {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.MinCount != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MinCount))
 		i--
@@ -1827,6 +1837,18 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasFencedKey {
+		i--
+		if m.HasFencedKey {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.HasEqualCallId {
 		i--
 		if m.HasEqualCallId {
@@ -2956,6 +2978,9 @@ func (m *Limit) SizeVT() (n int) {
 	if m.MinCount != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.MinCount))
 	}
+	if m.FencesKey {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3461,6 +3486,9 @@ func (m *Error) SizeVT() (n int) {
 		n += 3
 	}
 	if m.HasEqualCallId {
+		n += 3
+	}
+	if m.HasFencedKey {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -5472,6 +5500,26 @@ func (m *Limit) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MinCount = &v
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FencesKey", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FencesKey = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8659,6 +8707,26 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasEqualCallId = bool(v != 0)
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFencedKey", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasFencedKey = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -11,6 +11,7 @@ func (g *Generator) GenerateProvisionalAppend(head uint64) *dcb.AppendRequest {
 		if g.DrawOneIn(3) {
 			limit.MinCount, limit.MaxCount = new(g.Uint64N(6)), nil
 		}
+		limit.FencesKey = g.DrawOneIn(2)
 		return limit
 	})
 	return request
