@@ -41,13 +41,19 @@ func newAdminCommand(command *cobra.Command, run func(ctx context.Context, clien
 
 func newInitCommand() *cobra.Command {
 	var request admin.InitRequest
+	var ifNeeded bool
 	command := newAdminCommand(&cobra.Command{
 		Use:   "init",
 		Short: "Create a cluster from running, uninitialized nodes",
 		Args:  cobra.NoArgs,
 	}, func(ctx context.Context, client *admin.Client, output io.Writer, _ []string) error {
-		return initializeCluster(ctx, client, output, request)
+		err := initializeCluster(ctx, client, output, request)
+		if ifNeeded && errors.Is(err, admin.ErrAlreadyInitialized) {
+			_, err = fmt.Fprintln(output, "The cluster is already initialized.")
+		}
+		return err
 	})
+	command.Flags().BoolVar(&ifNeeded, "if-needed", false, "succeed if the cluster is already initialized")
 	command.Flags().IntVar(&request.NodeCount, "nodes", 3, "number of nodes to wait for")
 	command.Flags().IntVar(&request.PartitionCount, "partitions", admin.DefaultPartitionCount, "partition count, which cannot change later")
 	return command

@@ -17,7 +17,7 @@ import (
 
 func newStatusCommand() *cobra.Command {
 	connection := connectionFlags{disableDiscovery: true}
-	var asJSON bool
+	var asJSON, requiresRedundancy bool
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show the cluster's health, its problems and how to resolve them",
@@ -29,14 +29,20 @@ func newStatusCommand() *cobra.Command {
 					return err
 				}
 				if asJSON {
-					return jsonapi.WriteLine(command.OutOrStdout(), status)
+					err = jsonapi.WriteLine(command.OutOrStdout(), status)
+				} else {
+					err = printStatus(command.OutOrStdout(), status)
 				}
-				return printStatus(command.OutOrStdout(), status)
+				if err == nil && requiresRedundancy && !status.Redundant {
+					return fmt.Errorf("--require-redundant: the cluster is %s, and would not survive the loss of each node", status.Health)
+				}
+				return err
 			})
 		},
 	}
 	connection.registerFlags(command)
 	command.Flags().BoolVar(&asJSON, "json", false, "print the full status as JSON")
+	command.Flags().BoolVar(&requiresRedundancy, "require-redundant", false, "fail unless any one node may stop now")
 	return command
 }
 
