@@ -80,3 +80,10 @@ A probe of 8 s found 0 to 0.44 stolen cores on 22 client machines, and the 16 wi
 - In ten minutes, storage went from 0.43 to 0.47 cores between seconds 70 and 580, and gateways from 0.33 to 0.32. Half of the seconds had a p99 over 100 ms.
   41,046 calls failed, in seconds 210 and 211, for an unknown reason. The leader was handed over twice under load, and clients were moved from slow gateways four times.
 - That run's log was not checked: the script stopped the servers too early.
+
+## Questions about failures at the peak
+
+One machine cannot run 24 storage nodes at the peak beside their clients, and has no host that stalls a single role.
+
+1. What does a zone's pause of 60 s cost at the peak, and which role limits the catch-up?
+2. Which error do the bursts of failed calls have, and what do the nodes log in those seconds?
