@@ -67,6 +67,5 @@ One erasure of 1,000,000 events took 8.4 s, its report 0.6 s, and the rewrites a
 - A node behind its start serves copies if no peer can supply it either. The receiver applies the tombstones later.
 - The first purge after a long load reads that part of the log once, so its cost follows the appends since the previous purge.
 - A node that fetches a missing block of the last seconds may get it from a peer that is behind. It then applies the tombstone itself. Refusing that fetch could deadlock three restarting replicas.
-- The keys that an import derives, and the command hash that names its file, are unkeyed hashes of the data. Keying them with the cluster's secret would make a repeated import add all events again
-  after a restore, whose cluster has another secret. Removing the key from the erased row leaves the file's hash on the other lines. An exact fix finds equal events without keys. None of these was built.
+- The keys that imports of data format 5 or earlier derived are [hashes of the data](import-keys.md).
 - The unit of a rewrite is a segment. 1,000 customers spread over years cost up to 64 MiB per event and node.

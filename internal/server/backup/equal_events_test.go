@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/dcb"
-	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
 const sharedLine = `{"type":"Sold"}` + "\n"
@@ -28,28 +27,69 @@ func TestMergedExportKeepsEqualEventsOfAnotherFile(t *testing.T) {
 	for _, same := range []string{exported, secondFile} {
 		requireImport(t, first, same, ImportOptions{}, Summary{SkippedCount: 3, Position: 6})
 	}
-	// The second file's events have other keys in this export than in their own store.
 	merged := exportText(t, first, 0)
 	requireImport(t, third, merged, ImportOptions{}, Summary{EventCount: 6, Position: 6})
 	requireImport(t, second, merged, ImportOptions{EqualEvents: AppendEqualEvents}, Summary{EventCount: 3, SkippedCount: 3, Position: 6})
 }
 
+func planOnEmptyStore(t *testing.T, store *Store, text string, options ImportOptions) *importPlan {
+	file, err := validateFile(t.Context(), strings.NewReader(markEnd(text)), options, store.reportProgress)
+	require.NoError(t, err)
+	state, err := store.GetRestoreState(t.Context())
+	require.NoError(t, err)
+	plan, err := store.planImport(t.Context(), file, state)
+	require.NoError(t, err)
+	return plan
+}
+
 func TestOnlineImportDoesNotSkipEqualEventsOfAConcurrentOne(t *testing.T) {
 	for _, action := range []string{"", AppendEqualEvents} {
 		store, options := startStore(t), ImportOptions{IsOnline: true, EqualEvents: action}
-		file, err := validateFile(t.Context(), strings.NewReader(markEnd(secondFile)), options, store.reportProgress)
-		require.NoError(t, err)
-		plan, err := store.planImport(t.Context(), file, &tagstorev1.RestoreState{})
-		require.NoError(t, err)
+		otherPlan, samePlan := planOnEmptyStore(t, store, secondFile, options), planOnEmptyStore(t, store, firstFile, options)
 		requireImport(t, store, firstFile, options, Summary{EventCount: 3, Position: 3})
-		summary, err := store.writeLines(t.Context(), plan, 0)
-		if action == AppendEqualEvents {
+		for plan, expected := range map[*importPlan]Summary{otherPlan: {EventCount: 3}, samePlan: {SkippedCount: 3}} {
+			summary, err := store.writeLines(t.Context(), plan, 0)
 			require.NoError(t, err)
-			require.Equal(t, Summary{EventCount: 3}, summary)
-			continue
+			require.Equal(t, expected, summary)
 		}
-		require.ErrorContains(t, err, "line 1: an import of another file")
-		require.Len(t, readEvents(t, store.Client), 3)
+	}
+}
+
+func TestFilesOfOneShapeAreDistinct(t *testing.T) {
+	const line = `{"type":"Sold","data":%d}`
+	store, appendEqual := startStore(t), ImportOptions{EqualEvents: AppendEqualEvents}
+	first, second := formatLines(line, 1, 2), formatLines(line, 1, 1)+formatLines(line, 3, 3)
+	concurrentPlan := planOnEmptyStore(t, store, second, onlineImport)
+	requireImport(t, store, first, ImportOptions{}, Summary{EventCount: 2, Position: 2})
+	_, err := store.writeLines(t.Context(), concurrentPlan, 0)
+	require.ErrorIs(t, err, errOtherFile)
+	requireRefusedImport(t, store, second, ImportOptions{}, "line 1: an import of another file")
+	requireImport(t, store, second, appendEqual, Summary{EventCount: 2, Position: 4})
+	requireImport(t, store, formatLines(line, 4, 5), ImportOptions{}, Summary{EventCount: 2, Position: 6})
+	for _, same := range []string{first, second, formatLines(line, 4, 5)} {
+		requireImport(t, store, same, appendEqual, Summary{SkippedCount: 2, Position: 6})
+	}
+}
+
+func importAsFifthRelease(t *testing.T, store *Store, text string) {
+	plan := planOnEmptyStore(t, store, text, onlineImport)
+	plan.keyScheme = plan.file.newContentKeyAssigner
+	_, err := store.writeLines(t.Context(), plan, 0)
+	require.NoError(t, err)
+}
+
+func TestContentKeysOfTheFifthReleaseAreRecognized(t *testing.T) {
+	first, second := startStore(t), startStore(t)
+	importAsFifthRelease(t, first, firstFile)
+	importAsFifthRelease(t, second, secondFile)
+	exported := exportText(t, second, 0)
+	requireImport(t, first, firstFile, ImportOptions{}, Summary{SkippedCount: 3, Position: 3})
+	for _, other := range []string{secondFile, exported} {
+		requireRefusedImport(t, first, other, ImportOptions{}, "line 1: an import of another file")
+	}
+	requireImport(t, first, exported, ImportOptions{EqualEvents: AppendEqualEvents}, Summary{EventCount: 3, Position: 6})
+	for _, same := range []string{exported, secondFile} {
+		requireImport(t, first, same, ImportOptions{}, Summary{SkippedCount: 3, Position: 6})
 	}
 }
 

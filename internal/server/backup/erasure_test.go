@@ -15,6 +15,7 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/testing/knownbug"
 	"github.com/wildgate/tagstore/internal/testing/residue"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
 // appendPerson returns an append whose first event and result have the secret.
@@ -150,17 +151,45 @@ func TestRepeatedImportAddsNothingAfterAnErasure(t *testing.T) {
 }
 
 func TestDerivedKeyConfirmsNoGuessOfErasedData(t *testing.T) {
-	store, guesser := startStore(t), startStore(t)
-	for _, next := range []*Store{store, guesser} {
-		requireImport(t, next, personLine, ImportOptions{}, Summary{EventCount: 1, Position: 1})
+	const lines = `{"type":"Registered","tags":["person:1"],"data":%[1]q,"metadata":{"name":%[1]q},"result":%[1]q}` + "\n" + `{"type":"Sold"}`
+	store := startStore(t)
+	listKeys := func(name string) (keys []string) {
+		file, err := validateFile(t.Context(), strings.NewReader(markEnd(fmt.Sprintf(lines, name))), ImportOptions{}, store.reportProgress)
+		require.NoError(t, err)
+		plan, err := store.planImport(t.Context(), file, &tagstorev1.RestoreState{})
+		require.NoError(t, err)
+		require.NoError(t, plan.visitNewAppends(func(parsed parsedAppend) error {
+			keys = append(keys, fmt.Sprint(parsed.IdempotencyKey, parsed.CommandHash))
+			return nil
+		}))
+		return keys
 	}
-	eraseTag(t, store, "person:1")
-	guess, err := guesser.readAppendAt(t.Context(), 1)
+	require.Len(t, listKeys("Ada"), 2)
+	require.Equal(t, listKeys("Ada"), listKeys("Eve"))
+}
+
+func TestReleasedDerivedKeyConfirmsNoGuessOfErasedData(t *testing.T) {
+	store := startStore(t)
+	importAsFifthRelease(t, store, personLine)
+	original, err := store.readAppendAt(t.Context(), 1)
 	require.NoError(t, err)
-	if strings.Contains(exportText(t, store, 0), guess.IdempotencyKey) {
-		err = errors.New("the export has the key that the guess derives")
+	eraseTag(t, store, "person:1")
+	if strings.Contains(exportText(t, store, 0), original.IdempotencyKey) {
+		err = errors.New("the export has the key that a guess derives")
 	}
 	knownbug.Expect(t, "the export has the key", err)
+}
+
+func TestEditedFileDoesNotBringAnErasedLineBack(t *testing.T) {
+	store, sameShape := startStore(t), strings.Replace(personLine, "Ada", "Eve", 1)
+	requireImport(t, store, personLine, ImportOptions{}, Summary{EventCount: 1, Position: 1})
+	eraseTag(t, store, "person:1")
+	requireRefusedImport(t, store, sharedLine+personLine, ImportOptions{}, "line 2: an import of another file")
+	requireRefusedImport(t, store, sameShape, ImportOptions{}, "line 1: an import of another file")
+	requireRefusedImport(t, store, sameShape+"\n"+personLine, skipEqual, "line 2: an imported event with this type")
+	requireImport(t, store, sharedLine+personLine, skipEqual, Summary{EventCount: 1, SkippedCount: 1, Position: 3})
+	requireImport(t, store, sameShape, ImportOptions{EqualEvents: AppendEqualEvents}, Summary{EventCount: 1, Position: 4})
+	requireImport(t, store, sameShape, ImportOptions{}, Summary{SkippedCount: 1, Position: 4})
 }
 
 // Data formats 1 to 5 admit any type.

@@ -150,6 +150,8 @@ func (p *importPlan) explainRefusal(acknowledgedCount uint64, refusal error) err
 			refusal = fmt.Errorf(takenPositionFormat, parsed.Position)
 		} else if parsed.getAlternateKey() != "" {
 			refusal = errEqualEvent
+		} else if parsed.hasDerivedKey {
+			refusal = errOtherFile
 		}
 		return refuseLine(parsed, "%w; no later line was imported", refusal)
 	})

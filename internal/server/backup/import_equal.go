@@ -3,20 +3,26 @@ package backup
 import (
 	"context"
 	"crypto/sha256"
+	"strings"
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
-// equalEvents counts, for SkipEqualEvents, the stored events that equal a line without a key.
-// Content keys cannot tell, since an event of a client or of AppendEqualEvents has none.
-type equalEvents struct {
-	// counts has an entry for the event of each such line. It covers the store through position.
-	counts   map[[16]byte]uint64
+// storedEvents is what the store has, through position, of the lines whose key is missing or derived.
+// It takes a read of the whole store, since any index of their data would outlast an erasure.
+type storedEvents struct {
 	position uint64
-	// fileKeys holds the keys of the other lines. A stored append with one of them belongs to its own line.
+	// counts has an entry for the event of each such line, and one for its erased form.
+	// It counts the events with derived keys, and with SkipEqualEvents those of clients too.
+	counts map[[16]byte]uint64
+	// fileKeys holds the keys that the lines state. A stored append with one of them belongs to its own line.
 	fileKeys fileKeys
+	// fileNames lists the imported files of the same shape, as their keys name them.
+	fileNames []string
+	// hasDataByFile is false for those whose lines are all erased.
+	hasDataByFile map[string]bool
 }
 
 func digestEvent(event *tagstorev1.Event) [16]byte {
@@ -24,34 +30,68 @@ func digestEvent(event *tagstorev1.Event) [16]byte {
 	return [16]byte(digest[:])
 }
 
-// countStoredEvents extends the counts to head, so a second call reads only the new events.
-func (e *equalEvents) countStoredEvents(ctx context.Context, store *Store, head uint64) error {
+// digestShape is digestEvent after an erasure.
+func digestShape(event *tagstorev1.Event) [16]byte {
+	return digestEvent(&tagstorev1.Event{Type: event.Type, Tags: event.Tags, Quantity: event.Quantity, Erased: true})
+}
+
+func (e *storedEvents) addLine(parsed parsedAppend) {
+	e.counts[digestEvent(parsed.Events[0])], e.counts[digestShape(parsed.Events[0])] = 0, 0
+}
+
+// countThrough extends the counts to head, so a second call reads only the new events.
+func (e *storedEvents) countThrough(ctx context.Context, store *Store, head uint64, f *importFile) error {
 	if len(e.counts) == 0 {
 		return nil
 	}
+	shapePrefix := f.formatShapePrefix()
 	return store.readAppends(ctx, e.position, head, func(page []*storedAppend) error {
 		for _, stored := range page {
 			e.position = stored.GetLastPosition()
-			if _, isInFile := e.fileKeys[digestKey(stored.IdempotencyKey)]; isInFile {
-				continue
+			if strings.HasPrefix(stored.IdempotencyKey, shapePrefix) {
+				e.addFile(stored)
 			}
-			for _, event := range stored.Events {
-				digest := digestEvent(event)
-				if count, exists := e.counts[digest]; exists {
-					e.counts[digest] = count + 1
-				}
+			if comparedKeyPattern.MatchString(stored.IdempotencyKey) || f.options.EqualEvents == SkipEqualEvents {
+				e.countAppend(stored)
 			}
 		}
 		return nil
 	})
 }
 
-// matchEqualEvent reports whether the store has an event that equals parsed, which had no key, and that no earlier line has matched.
-func (p *importPlanner) matchEqualEvent(parsed parsedAppend) bool {
-	digest := digestEvent(parsed.Events[0])
-	if p.unmatchedCounts[digest] == 0 {
-		return false
+func (e *storedEvents) addFile(stored *storedAppend) {
+	name := stored.IdempotencyKey[:strings.LastIndexByte(stored.IdempotencyKey, ':')]
+	hasData, isListed := e.hasDataByFile[name]
+	if !isListed {
+		e.fileNames = append(e.fileNames, name)
 	}
-	p.unmatchedCounts[digest]--
-	return true
+	e.hasDataByFile[name] = hasData || !stored.Events[0].Erased
+}
+
+func (e *storedEvents) countAppend(stored *storedAppend) {
+	if _, isInFile := e.fileKeys[digestKey(stored.IdempotencyKey)]; isInFile {
+		return
+	}
+	for _, event := range stored.Events {
+		digest := digestEvent(event)
+		if count, exists := e.counts[digest]; exists && (!event.Erased || strings.HasPrefix(stored.IdempotencyKey, "import:")) {
+			e.counts[digest] = count + 1
+		}
+	}
+}
+
+// matchEqualEvent reports whether the store has an event that equals parsed, or an erased one that may, which no earlier line has matched.
+// Otherwise isAmbiguous is set if an earlier line has matched an erased event that may be this line's.
+func (p *importPlanner) matchEqualEvent(parsed parsedAppend) (isMatched, isAmbiguous bool) {
+	if len(p.unmatchedCounts) == 0 {
+		return false, false
+	}
+	shape := digestShape(parsed.Events[0])
+	for _, digest := range [][16]byte{digestEvent(parsed.Events[0]), shape} {
+		if p.unmatchedCounts[digest] > 0 {
+			p.unmatchedCounts[digest]--
+			return true, false
+		}
+	}
+	return false, p.file.storedEvents.counts[shape] > 0
 }

@@ -33,8 +33,10 @@ type importFile struct {
 	isRepetition []bool
 	// firstUnkeyed is the first append without a key, or zero.
 	firstUnkeyed parsedAppend
-	// equalEvents is empty without SkipEqualEvents.
-	equalEvents equalEvents
+	// storedEvents is empty with KeepsPositions, since positions then identify the lines.
+	storedEvents storedEvents
+	// shapeDigest omits all that an erasure removes.
+	shapeDigest [sha256.Size]byte
 	// eventsDigest covers all events and keys. digest also covers the positions,
 	// timestamps and receipts, and equals it if there are none. Neither depends on formatting.
 	eventsDigest, digest [sha256.Size]byte
@@ -52,10 +54,8 @@ func validateFile(ctx context.Context, input io.ReadSeeker, options ImportOption
 	if f.inputBytes == 0 && !options.AllowsPartial {
 		return nil, errors.New("the input has 0 bytes, which a successful export never has; " + partialExportAdvice)
 	}
-	eventsDigest, digest, keys := sha256.New(), sha256.New(), fileKeys{}
-	if options.EqualEvents == SkipEqualEvents {
-		f.equalEvents = equalEvents{counts: map[[16]byte]uint64{}, fileKeys: keys}
-	}
+	shapeDigest, eventsDigest, digest, keys := sha256.New(), sha256.New(), sha256.New(), fileKeys{}
+	f.storedEvents = storedEvents{counts: map[[16]byte]uint64{}, fileKeys: keys, hasDataByFile: map[string]bool{}}
 	err = f.parseInput(func(parsed parsedAppend) error {
 		f.addAppend(parsed)
 		if parsed.linePosition != 0 && (parsed.export.isSet() || options.KeepsPositions) {
@@ -65,6 +65,7 @@ func validateFile(ctx context.Context, input io.ReadSeeker, options ImportOption
 		}
 		onProgress(f.eventCount, 0)
 		record, origin := protocol.EncodeRecord(parsed.IdempotencyKey, parsed.ToDCB().Events), encodeOrigin(parsed)
+		shapeDigest.Write(encodeShape(parsed))
 		eventsDigest.Write(record)
 		digest.Write(record)
 		digest.Write(origin)
@@ -75,6 +76,7 @@ func validateFile(ctx context.Context, input io.ReadSeeker, options ImportOption
 	if expected := options.ExpectedEventCount; err == nil && expected != 0 && f.eventCount != expected {
 		err = fmt.Errorf("the file has %d events; expected %d (--expected-events)", f.eventCount, expected)
 	}
+	shapeDigest.Sum(f.shapeDigest[:0])
 	eventsDigest.Sum(f.eventsDigest[:0])
 	f.sourceID = f.deriveSourceID(digest.Sum(f.digest[:0])[8:])
 	return f, err
@@ -100,15 +102,22 @@ func (f *importFile) adoptEarlierImport(sourceID uint64) {
 func (f *importFile) addAppend(parsed parsedAppend) {
 	f.eventCount += uint64(len(parsed.Events))
 	f.firstPosition = cmp.Or(f.firstPosition, parsed.linePosition)
-	if parsed.IdempotencyKey != "" {
-		return
-	}
-	if f.firstUnkeyed.storedAppend == nil {
+	if parsed.IdempotencyKey == "" && f.firstUnkeyed.storedAppend == nil {
 		f.firstUnkeyed = parsed
 	}
-	if f.options.EqualEvents == SkipEqualEvents {
-		f.equalEvents.counts[digestEvent(parsed.Events[0])] = 0
+	if (parsed.IdempotencyKey == "" || comparedKeyPattern.MatchString(parsed.IdempotencyKey)) && !f.options.KeepsPositions {
+		f.storedEvents.addLine(parsed)
 	}
+}
+
+// encodeShape returns what an erasure leaves of parsed.
+func encodeShape(parsed parsedAppend) []byte {
+	shape := fmt.Appendf(nil, "%q %d %q %d ", parsed.IdempotencyKey, parsed.linePosition, parsed.lineTimestamp, len(parsed.Events))
+	for _, event := range parsed.Events {
+		digest := digestShape(event)
+		shape = append(shape, digest[:]...)
+	}
+	return shape
 }
 
 // encodeOrigin returns the fields of parsed that its record omits, or nil if it has none.

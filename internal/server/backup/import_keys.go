@@ -3,110 +3,57 @@ package backup
 import (
 	"context"
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"regexp"
-	"strings"
 
-	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
-// This file gives a key to each line that has none, so that no import repeats it.
-//
-//	import:FILE:INDEX        A file key matches no line of another file.
-//	import:EVENT#NUMBER      A content key counts the equal events of a file. The append's command hash names the file.
-//	import:EVENT#NUMBER/FILE A qualified key replaces a content key that another file has, or may take.
-//
-// Content keys show an import the equal events of another file, whose meaning only the user knows.
+// A line without a key gets the key import:SHAPE.FILE:INDEX, so that no import repeats it.
+// An erasure keeps keys, so no part may depend on data, metadata or receipts. SHAPE is the digest of the rest of the file.
+// FILE distinguishes the files of one shape, by the cluster that imported them first and their order there.
 
-var contentKeyPattern = regexp.MustCompile(`^import:[0-9a-f]{32}#[0-9]+$`)
+// comparedKeyPattern matches the derived keys whose events another file may not repeat. It omits those of imports with positions.
+var comparedKeyPattern = regexp.MustCompile(`^import:([0-9a-f]{24}\.[0-9a-f]{16}:|[0-9a-f]{32}#)`)
 
-func formatQualifier(fileID uint64) string { return fmt.Sprintf("/%016x", fileID) }
+// keyScheme returns a function that assigns a key. That must see each append without a key once, in order.
+type keyScheme func() func(parsedAppend)
 
-// hasContentKey is also true of a line that an export has taken from an import.
-func (a *parsedAppend) hasContentKey() bool {
-	return a.CommandHash != 0 && contentKeyPattern.MatchString(a.IdempotencyKey)
-}
-
-// getAlternateKey returns the qualified key for a content key, the reverse, or else "".
-func (a *parsedAppend) getAlternateKey() string {
-	if a.CommandHash == 0 || !strings.HasPrefix(a.IdempotencyKey, "import:") {
-		return ""
-	}
-	base, isQualified := strings.CutSuffix(a.IdempotencyKey, formatQualifier(a.CommandHash))
-	switch {
-	case !contentKeyPattern.MatchString(base):
-		return ""
-	case isQualified:
-		return base
-	}
-	return base + formatQualifier(a.CommandHash)
-}
-
-// newKeyAssigner returns a function that must see each append without a key once, in order.
-// It assigns the file keys of fileDigest, or content keys if that is nil.
-func (f *importFile) newKeyAssigner(fileDigest *[sha256.Size]byte) func(parsedAppend) {
-	if fileDigest != nil {
-		return func(parsed parsedAppend) {
-			parsed.IdempotencyKey = fmt.Sprintf("import:%x:%d", fileDigest[:16], parsed.index+1)
-		}
-	}
-	counts, fileID := map[[16]byte]uint64{}, binary.BigEndian.Uint64(f.digest[:])|1
-	return func(parsed parsedAppend) {
-		request := parsed.ToDCB()
-		digest := sha256.Sum256(protocol.EncodeRecordWithReceipt("", request.Events, request.Receipt))
-		content := [16]byte(digest[:])
-		counts[content]++
-		if parsed.IdempotencyKey = fmt.Sprintf("import:%x#%d", content, counts[content]); request.Receipt.IsZero() {
-			parsed.CommandHash = fileID
-		} else {
-			parsed.IdempotencyKey += formatQualifier(fileID) // The line's own receipt must stay.
-		}
+func newIndexScheme(fileName string) keyScheme {
+	return func() func(parsedAppend) {
+		return func(parsed parsedAppend) { parsed.IdempotencyKey = fmt.Sprintf("%s:%d", fileName, parsed.index+1) }
 	}
 }
 
-// selectFileDigest returns the argument of newKeyAssigner with which the store has the file already, if it does.
-func (s *Store) selectFileDigest(ctx context.Context, f *importFile) (*[sha256.Size]byte, error) {
-	if f.firstUnkeyed.storedAppend == nil || f.options.KeepsPositions {
-		return &f.digest, nil // Positions identify the lines.
-	}
-	// The fourth release and earlier ones derived file keys from eventsDigest.
-	for _, digest := range []*[sha256.Size]byte{&f.digest, &f.eventsDigest} {
-		first := f.firstUnkeyed
-		first.storedAppend = &storedAppend{Events: first.Events}
-		f.newKeyAssigner(digest)(first)
-		if uses, err := s.findKeys(ctx, []*storedAppend{first.storedAppend}); err != nil || uses[0].Position != 0 {
-			return digest, err
-		}
-	}
-	return nil, nil
+func (f *importFile) formatShapePrefix() string {
+	return fmt.Sprintf("import:%x.", f.shapeDigest[:12])
 }
 
-// findOwnUses is findKeys, but returns the use of a line's alternate key if only that comes from the line's file.
-func (s *Store) findOwnUses(ctx context.Context, lines []parsedAppend, appends []*storedAppend) ([]*tagstorev1.KeyUse, error) {
-	uses, err := s.findKeys(ctx, appends)
-	if err != nil {
+// listKeySchemes returns the schemes with which the store may have f already, and then a new one.
+// The new one is the same for concurrent and interrupted imports, so that each line commits once.
+func (s *Store) listKeySchemes(ctx context.Context, f *importFile, state *tagstorev1.RestoreState) (schemes []keyScheme, err error) {
+	if f.options.KeepsPositions {
+		return []keyScheme{newIndexScheme(f.formatShapePrefix() + "positions")}, nil
+	}
+	stored := &f.storedEvents
+	if err := stored.countThrough(ctx, s, state.Head, f); err != nil {
 		return nil, err
 	}
-	var alternates []*storedAppend
-	var indexes []int
-	for index, parsed := range lines {
-		if key := parsed.getAlternateKey(); key != "" && uses[index].CommandHash != parsed.CommandHash {
-			alternates, indexes = append(alternates, &storedAppend{IdempotencyKey: key, Events: parsed.Events, CommandHash: parsed.CommandHash}), append(indexes, index)
+	if f.firstUnkeyed.storedAppend != nil {
+		if scheme, err := s.findReleasedScheme(ctx, f); err != nil || scheme != nil {
+			return []keyScheme{scheme}, err
 		}
 	}
-	alternateUses, err := s.findKeys(ctx, alternates)
-	for number, use := range alternateUses {
-		// A qualified key names its file also after an erasure has removed the command hash.
-		isQualified := !contentKeyPattern.MatchString(alternates[number].IdempotencyKey)
-		if use.CommandHash == alternates[number].CommandHash || isQualified && use.Position != 0 {
-			uses[indexes[number]] = use
+	for _, name := range stored.fileNames {
+		// After a restore, an erased line equals every line of its shape.
+		if stored.hasDataByFile[name] || f.options.EqualEvents != AppendEqualEvents {
+			schemes = append(schemes, newIndexScheme(name))
 		}
 	}
-	return uses, err
+	digest := sha256.Sum256(fmt.Append(nil, state.ClusterId, " ", len(stored.fileNames)))
+	return append(schemes, newIndexScheme(fmt.Sprintf("%s%x", f.formatShapePrefix(), digest[:8]))), nil
 }
 
 // findKeys returns the use of the key of each of appends, which must fit in a batch.

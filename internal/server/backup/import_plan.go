@@ -3,7 +3,6 @@ package backup
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"maps"
 	"slices"
@@ -19,11 +18,16 @@ const takenPositionFormat = "position %d holds another event"
 var errEqualEvent = errors.New("an import of another file has added an equal event, and neither line had an idempotencyKey; " +
 	"pass --equal-events " + SkipEqualEvents + " if such lines are the same events, or --equal-events " + AppendEqualEvents + " if they are new ones")
 
+var errAmbiguousErasure = errors.New("an imported event with this type, tags and quantity has been erased, and this line or an earlier one may be that event; " +
+	"remove its line, and give the others an idempotencyKey")
+
+// errOtherFile means that a key scheme belongs to a file with the same shape and other data.
+var errOtherFile = errors.New("another import has taken the derived keys; repeat this import")
+
 // importPlan is the result of checking a file against a store.
 type importPlan struct {
-	file *importFile
-	// fileDigest is the argument of newKeyAssigner.
-	fileDigest *[sha256.Size]byte
+	file      *importFile
+	keyScheme keyScheme
 	// isNew marks, by index, the appends that the store lacks. Sending the others
 	// would be slow: each duplicate fails the rest of its stream's chain.
 	isNew []bool
@@ -60,7 +64,7 @@ func (p *importPlan) listHistories(state *tagstorev1.RestoreState) dcb.Histories
 
 // visitAppends passes each append to visit, with a key.
 func (p *importPlan) visitAppends(visit func(parsedAppend) error) error {
-	assignKey := p.file.newKeyAssigner(p.fileDigest)
+	assignKey := p.keyScheme()
 	return p.file.parseInput(func(parsed parsedAppend) error {
 		if parsed.hasDerivedKey = parsed.IdempotencyKey == ""; parsed.hasDerivedKey {
 			assignKey(parsed)
@@ -86,22 +90,28 @@ type importPlanner struct {
 	importPlan
 	store *Store
 	head  uint64
-	// unmatchedCounts starts as a copy of equalEvents.counts.
+	// unmatchedCounts starts as a copy of storedEvents.counts.
 	unmatchedCounts map[[16]byte]uint64
 }
 
 // planImport fails with a lineError unless a store in state can take every line. It also works during a restore.
 func (s *Store) planImport(ctx context.Context, file *importFile, state *tagstorev1.RestoreState) (plan *importPlan, err error) {
+	schemes, err := s.listKeySchemes(ctx, file, state)
+	for _, scheme := range schemes {
+		if plan, err = s.planWithKeys(ctx, file, state, scheme); !errors.Is(err, errOtherFile) {
+			break
+		}
+	}
+	return plan, err
+}
+
+func (s *Store) planWithKeys(ctx context.Context, file *importFile, state *tagstorev1.RestoreState, scheme keyScheme) (plan *importPlan, err error) {
 	count, head := len(file.isRepetition), state.Head
-	p := &importPlanner{importPlan: importPlan{file: file, isNew: make([]bool, count), isQualified: make([]bool, count)}, store: s, head: head}
+	p := &importPlanner{importPlan: importPlan{file: file, keyScheme: scheme, isNew: make([]bool, count), isQualified: make([]bool, count)}, store: s, head: head}
 	p.isShifted = !file.options.KeepsPositions && file.firstPosition != 1
-	if p.fileDigest, err = s.selectFileDigest(ctx, file); err != nil {
-		return nil, err
+	if head > 0 {
+		p.unmatchedCounts = maps.Clone(file.storedEvents.counts)
 	}
-	if err := file.equalEvents.countStoredEvents(ctx, s, head); err != nil {
-		return nil, err
-	}
-	p.unmatchedCounts = maps.Clone(file.equalEvents.counts)
 	var open batch
 	var pending []parsedAppend
 	var eventCount uint64
@@ -165,14 +175,20 @@ func (p *importPlanner) checkMovableAppend(parsed parsedAppend, use *tagstorev1.
 	// An erasure removes the command hash that names the file. Only AppendEqualEvents may then add the data again.
 	isErased := use.CommandHash == 0 && action != AppendEqualEvents
 	isOfOtherFile := hasContentKey && use.HasSameEvents && use.CommandHash != parsed.CommandHash && !isErased
-	isCounted := action == SkipEqualEvents && parsed.hasDerivedKey
-	isMatched := isCounted && p.matchEqualEvent(parsed)
+	var isMatched, isAmbiguous bool
+	if action != AppendEqualEvents && (parsed.hasDerivedKey || use.Position == 0 && comparedKeyPattern.MatchString(parsed.IdempotencyKey)) {
+		isMatched, isAmbiguous = p.matchEqualEvent(parsed)
+	}
 	// If the counts include the event with this key, an earlier line has matched it.
-	isDistinct := action == AppendEqualEvents || isCounted && !isMatched && use.Position <= p.file.equalEvents.position
+	isDistinct := action == AppendEqualEvents || action == SkipEqualEvents && parsed.hasDerivedKey && !isMatched && use.Position <= p.file.storedEvents.position
 	switch {
-	case isMatched && use.Position == 0:
+	case use.Position == 0 && isMatched && action == SkipEqualEvents:
 		p.isShifted = true
 		return nil
+	case use.Position == 0 && isMatched:
+		return refuseLine(parsed, "%w", errEqualEvent)
+	case use.Position == 0 && isAmbiguous && action == SkipEqualEvents:
+		return refuseLine(parsed, "%w", errAmbiguousErasure)
 	case use.Position == 0 || isOfOtherFile && isDistinct:
 		// Beside an online import, another one may take the key at any time.
 		p.isQualified[parsed.index] = isOfOtherFile || hasContentKey && action == AppendEqualEvents && p.file.options.IsOnline
@@ -187,6 +203,8 @@ func (p *importPlanner) checkMovableAppend(parsed parsedAppend, use *tagstorev1.
 				"import the whole export into an empty cluster without --online, or export again and remove every line of the type %s", dcb.ErasureType)
 		}
 		return nil
+	case !use.HasSameEvents && parsed.hasDerivedKey:
+		return refuseLine(parsed, "%w", errOtherFile)
 	case !use.HasSameEvents:
 		return refuseLine(parsed, "%w", dcb.Errorf(dcb.CodeIdempotencyKeyReused, "the store has idempotencyKey %q for other events, at position %d", parsed.IdempotencyKey, use.Position))
 	case isOfOtherFile && action != SkipEqualEvents:
