@@ -21,7 +21,7 @@ Most rules only compare a sum with a threshold. If a rule cannot read the sum, t
 | Invalid events | Validate before the append; confirm the client's error | Confirm it. The common path validates once |
 | Overflow | Clamp the bound; treat it as a comparison | A comparison. The error then has a range like any other outcome, and no shifted bound overflows. A property test compares guards and outcomes at the ends of 64 bits |
 
-A refusal that the process has not predicted takes two requests, the append and the fence. One would need the store to know which failures the rule turns into refusals.
+A refusal that the process has not predicted took two requests, the append and the fence. It [now takes one](refusal-in-one-request.md).
 
 Commands with a total are never forwarded. A rule that needs both a total and a hot exact state thus gets turns, not an owner.
 

@@ -206,7 +206,7 @@ func (c *directCall) waitForTurn() totals.Step {
 }
 
 func (c *directCall) needsExecutor() bool {
-	if len(c.folds) == 0 || c.host.driver == nil || c.machine.GetBefore() != 0 {
+	if len(c.folds) == 0 || c.host.driver == nil || c.machine.GetBefore() != 0 || c.machine.KeepsFolds() {
 		return false
 	}
 	return c.isContended || c.foldCache.isContended(c.folds, c.getTime())
@@ -232,7 +232,10 @@ func (c *directCall) runRule() totals.Step {
 	var condition *dcb.AppendCondition
 	var foldStates []State
 	if len(c.folds) > 0 {
-		err := c.foldCache.loadInputs(c.callContext, c.folds, m.ConflictPosition, m.GetBefore())
+		var err error
+		if !m.KeepsFolds() {
+			err = c.foldCache.loadInputs(c.callContext, c.folds, m.ConflictPosition, m.GetBefore())
+		}
 		if err == nil {
 			foldStates, err = c.foldCache.takeStates(c.folds, c.rules.trustsDecide)
 		}

@@ -51,6 +51,11 @@ interface TotalInput {
 export class DirectRunner {
   readonly folds: FoldCache;
   readonly hashCommand: (command: unknown) => string;
+  /**
+   * By the index of a total in the query: whether the rule has refused after each failure of its guard. That failure should
+   * then fence the key. A fence without a refusal costs a request, and stops the concurrent calls with its key.
+   */
+  readonly hasAlwaysRefused: boolean[] = [];
 
   constructor(
     readonly client: Client,
@@ -69,7 +74,7 @@ export class DirectRunner {
   }
 }
 
-/** All executions of one command. They have one fence token and call ID, and only the answer fences the key. */
+/** All executions of one command. They have one fence token and call ID, and no append follows the fence of the answer. */
 class DirectCall {
   readonly #totals: TotalInput[] = [];
   readonly #folds: CachedFold[] = [];
@@ -82,10 +87,12 @@ class DirectCall {
   #conflictCount = 0;
   #waitCount = 0;
   #reportCount = 0;
-  /** A failure of an append fences nothing, and a duplicate of its request may commit later. */
+  /** A failure of an append may fence nothing, and a duplicate of its request may commit later. */
   #hasSentAppend = false;
   /** The position of the last failure that has reported totals. */
   #reportedAt?: number;
+  /** The failed guard of the last append, until the next execution. The folds had `foldVersionSum` in that append. */
+  #failedGuard?: { totalIndex: number; hasFencedKey: boolean; foldVersionSum: number };
 
   constructor(
     private readonly runner: DirectRunner,
@@ -140,9 +147,11 @@ class DirectCall {
     const { rules, estimates } = this.runner;
     const { value, call } = this.command;
     this.#executionCount++;
+    const foldVersionSum = this.#folds.reduce((sum, { version }) => sum + version, 0);
     for (const input of this.#totals) {
       input.estimate = estimates.findValue(input.key) ?? input.estimate;
-      input.guard = new Guard(input.estimate?.total ?? ZERO_TOTAL);
+      const reported = this.#failedGuard?.hasFencedKey ? input.reported : undefined;
+      input.guard = new Guard(reported ?? input.estimate?.total ?? ZERO_TOTAL);
       if (this.#reportCount >= MAX_PARTIAL_REPORT_COUNT) input.guard.compareCount(UNREACHABLE_COUNT);
     }
     this.#foldPositions = this.#folds.map(({ position }) => position);
@@ -157,12 +166,14 @@ class DirectCall {
       for (const input of this.#totals)
         if (input.guard.isBounded)
           input.own = input.guard.addEvents(selectEvents(input.item.total, input.item.tags, decision.events));
+      if (decision.events.length > 0) this.#settleFailedGuard(false, foldVersionSum);
       const competitor = decision.events.length > 0 && this.#findCompetingAppend();
       if (competitor) return this.#waitForAppend(competitor);
       if (this.#folds.length > 0) this.#beginWrites(decision, endWrites);
     } catch (cause) {
       [decision, failure] = [undefined, convertRuleError("decide", cause)];
     }
+    const isFinal = this.#settleFailedGuard(true, foldVersionSum);
     let commit: AppendResult | undefined;
     let decidedAt: number;
     try {
@@ -171,12 +182,13 @@ class DirectCall {
       } catch (cause) {
         // A duplicate of that request may commit until the key is fenced.
         call.isInDoubt ||= hasCode(cause, "conflict", "limit_exceeded");
+        if (hasCode(cause, "limit_exceeded")) this.#recordFailedGuard(cause, foldVersionSum);
         if (!hasCode(cause, "invalid_argument") || isAbortReason(cause, call.signal)) throw cause;
         // An invalid event follows from the estimates, as an exception does.
         failure = convertRuleError("decide", cause);
       }
       if (commit?.duplicate) throw new UsedKey();
-      decidedAt = commit ? commit.firstPosition - 1 : await this.#confirmGuards();
+      decidedAt = commit ? commit.firstPosition - 1 : isFinal ? this.#reportedAt! : await this.#confirmGuards();
     } catch (error) {
       return this.#handleFailure(error);
     } finally {
@@ -193,6 +205,26 @@ class DirectCall {
     };
     if (commit) outcome.commit = commit;
     return outcome;
+  }
+
+  #recordFailedGuard({ totals = [], limitIndex = 0, hasFencedKey = false }: TagstoreError, foldVersionSum: number) {
+    const guarded = this.#totals.filter(({ guard }) => guard.isBounded);
+    const failed = guarded[limitIndex - (totals.length - guarded.length)];
+    this.#failedGuard = failed && { totalIndex: this.#totals.indexOf(failed), hasFencedKey, foldVersionSum };
+  }
+
+  /** Reports whether the execution follows a failed guard, and is a refusal which that failure has made final. */
+  #settleFailedGuard(isRefusal: boolean, foldVersionSum: number): boolean {
+    const failed = this.#failedGuard;
+    if (!failed) return false;
+    this.#failedGuard = undefined;
+    const { hasAlwaysRefused } = this.runner;
+    const isReported = this.#totals.every(isConfirmed);
+    if (isReported || failed.hasFencedKey)
+      hasAlwaysRefused[failed.totalIndex] = isReported && isRefusal && hasAlwaysRefused[failed.totalIndex] !== false;
+    const isFinal = failed.hasFencedKey && isReported && isRefusal && foldVersionSum === failed.foldVersionSum;
+    if (isFinal) this.command.call.isInDoubt = false;
+    return isFinal;
   }
 
   #findCompetingAppend(): Promise<void> | undefined {
@@ -219,8 +251,11 @@ class DirectCall {
   /** Returns the JSON fields that confirm what the execution has seen. Its guards follow the limits of `decision`. */
   #encodeGuards(decision?: EncodedDecision): string {
     const limits = decision ? [...decision.limits] : [];
-    for (const { key, guard, own } of this.#totals)
-      if (guard.isBounded) limits.push(`{"item":${key}${guard.encodeBounds(decision ? own : ZERO_TOTAL)}}`);
+    for (const [index, { key, guard, own }] of this.#totals.entries()) {
+      const fenceField = decision && this.runner.hasAlwaysRefused[index] ? ',"fencesKey":true' : "";
+      if (guard.isBounded)
+        limits.push(`{"item":${key}${guard.encodeBounds(decision ? own : ZERO_TOTAL)}${fenceField}}`);
+    }
     if (this.#folds.length === 0) return `"limits":[${limits}]`;
     const condition = {
       failIfEventsMatch: { items: this.#folds.map(({ item }) => item), includesErasures: true },

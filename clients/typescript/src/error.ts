@@ -26,6 +26,7 @@ type ErrorDetails = Pick<
   | "fenceAgeMs"
   | "isFenceAssumed"
   | "hasEqualCallId"
+  | "hasFencedKey"
   | "result"
   | "retryAfterMs"
   | "limitIndex"
@@ -54,6 +55,7 @@ export class TagstoreError extends Error {
   declare readonly fenceAgeMs?: number;
   declare readonly isFenceAssumed?: boolean;
   declare readonly hasEqualCallId?: boolean;
+  declare readonly hasFencedKey?: boolean;
   /** The index of the violated limit, for `limit_exceeded`. */
   declare readonly limitIndex?: number;
   /** The total including the refused events, for `limit_exceeded`. */

@@ -21,6 +21,8 @@ export class CachedFold {
   state: FoldedState<WireEvent>;
   /** `state` has the item's events through this position. It is -1 before the first read. */
   position = -1;
+  /** Two executions with the same version have seen the same events. */
+  version = 0;
   /** The next decision needs a state at or beyond this position. */
   minPosition = 0;
   /** Asks for a read at any position, since other writers have had time to commit. */
@@ -69,7 +71,7 @@ export class CachedFold {
     }
     this.change = "write";
     return (lastPosition) => {
-      if (lastPosition) [this.state, this.position] = [next, lastPosition];
+      if (lastPosition) [this.state, this.position, this.version] = [next, lastPosition, this.version + 1];
       else discardNext();
       // The caller first finishes the other items of its append.
       queueMicrotask(() => this.#endChange({ isWrite: true }));
@@ -77,13 +79,14 @@ export class CachedFold {
   }
 
   #resetState(): void {
-    [this.state, this.position] = [new FoldedState(this.rules), -1];
+    [this.state, this.position, this.version] = [new FoldedState(this.rules), -1, this.version + 1];
   }
 
   async #readEvents(client: Client): Promise<void> {
     const [query, after] = [{ items: [this.item] }, Math.max(this.position, 0)];
     for await (const page of this.#reader.readPages(client, query, after, () => this.#resetState())) {
       try {
+        this.version += page.events.length;
         this.state.foldEvents(page.events.map(encodeEvent) as WireEvent[]);
       } catch (error) {
         this.#resetState();

@@ -6,7 +6,8 @@
 //  1. An append commits only if each total is within its range, and no event has changed a fold. The rule on the exact log
 //     then takes the same branches. So any send of any run may commit, and the key lets at most one of them.
 //  2. A run without events is an answer only once the store has confirmed the same at one position.
-//  3. All runs have one fence token and call ID. Only the final answer fences the key, which stops the call's own lost sends too.
+//  3. All runs have one fence token and call ID. An answer without events follows a fence of the key, with no append in between.
+//     That stops the call's own lost sends too. The fence is that of a check, or of a failure that was expected to end in a refusal.
 //
 // clients/vectors/totals.json has the behavior that all clients share.
 package totals
@@ -94,6 +95,9 @@ type Call struct {
 	reportCount    int
 	// hasFailedAppend is set once a guard of an append has failed. A duplicate of that request may commit until the key is fenced.
 	hasFailedAppend bool
+	// failedTotalBit is that of the total at which the last append has failed, until the next run. isKeyFenced is set if that failure has fenced the key.
+	failedTotalBit uint32
+	isKeyFenced    bool
 	// lastRun is the last one that was sent, or else the replay. original is set from the start of a replay.
 	lastRun  core.RecordedRun
 	original *dcb.KeyStatus
@@ -119,6 +123,10 @@ func (c *Call) GetBefore() uint64 {
 	return c.original.FirstPosition
 }
 
+// KeepsFolds reports whether the next run must have the states of the previous one, and so must not be an executor's.
+// A failure has then fenced the key, and has shown those states to be current at the position of its totals.
+func (c *Call) KeepsFolds() bool { return c.isKeyFenced }
+
 func (c *Call) startRun() Step {
 	if c.attemptCount++; c.attemptCount > MaxAttemptCount {
 		return c.refuseOverload(errTooManyAttempts)
@@ -129,7 +137,7 @@ func (c *Call) startRun() Step {
 // BeginRun prepares Totals for the comparisons of a run.
 func (c *Call) BeginRun() {
 	if c.original == nil {
-		c.Estimates.beginRun(c.Totals)
+		c.Estimates.beginRun(c.Totals, c.isKeyFenced)
 	}
 	for i := 0; i < len(c.Totals) && c.reportCount >= maxPartialReportCount; i++ {
 		c.Totals[i].CountExceeds(unreachableCount)
@@ -182,21 +190,48 @@ func (c *Call) CompleteRun(run *core.Run, condition *dcb.AppendCondition) Step {
 	if c.GuardRun(run); c.original != nil {
 		return c.verifyReplay(run)
 	}
-	if c.outcome = (core.Answer{Result: run.Result, Err: run.Err}); len(run.Events) == 0 {
+	c.outcome = core.Answer{Result: run.Result, Err: run.Err}
+	if c.failedTotalBit != 0 && c.settleFailure(len(run.Events) == 0) {
+		c.outcome.Verdict, c.outcome.DecidedAt = core.Refused, c.reportPosition
+		return c.finish(c.outcome)
+	}
+	if len(run.Events) == 0 {
 		return c.confirmRefusal(condition)
 	}
 	if c.Ready = c.Estimates.claimTotals(c.Totals, c.waitCount < maxWaitCount); c.Ready != nil {
 		c.waitCount, c.Delay = c.waitCount+1, waitTimeout
 		return StepWait
 	}
+	c.requestFences(run.Limits)
 	c.lastRun = command.RecordRun(run)
 	c.Append = dcb.AppendRequest{
 		Events: run.Events, Condition: condition, Limits: run.Limits, Receipt: c.lastRun.Receipt, IsProvisional: true,
 		IdempotencyKey: command.Key, IsNewKey: !command.KeyMayBeUsed, FenceToken: command.FenceToken, CallScope: command.CallScope, CallID: command.CallID,
 	}
-	// A failure of this append fences nothing, and a lost or duplicated send of it may commit later.
+	// A failure of this append may fence nothing, and a lost or duplicated send of it may commit later.
 	command.KeyMayBeUsed = true
 	return StepAppend
+}
+
+// requestFences marks the guards, which end limits, whose failures have always led to a refusal.
+func (c *Call) requestFences(limits []dcb.Limit) {
+	refusingBits := c.Estimates.getRefusingBits()
+	for i := len(c.Totals) - 1; i >= 0 && refusingBits != 0; i-- {
+		if c.Totals[i].isGuarded() {
+			limits[len(limits)-1].FencesKey, limits = refusingBits&getTotalBit(i) != 0, limits[:len(limits)-1]
+		}
+	}
+}
+
+// settleFailure takes the run that follows the failed guard of an append, and reports whether it is a final refusal.
+func (c *Call) settleFailure(isRefusal bool) (isFinal bool) {
+	isConfirmed := c.isConfirmedByReport()
+	if isConfirmed || c.isKeyFenced {
+		c.Estimates.recordFailure(c.failedTotalBit, isConfirmed && isRefusal)
+	}
+	isFinal = c.isKeyFenced && isConfirmed && isRefusal
+	c.failedTotalBit, c.isKeyFenced = 0, false
+	return isFinal
 }
 
 // CompleteWait reports whether Delay has ended the wait.
@@ -271,6 +306,9 @@ func (c *Call) CompleteAppend(result dcb.AppendResult, err error, now time.Durat
 	case dcb.CodeLimitExceeded, dcb.CodeConflict:
 		c.hasFailedAppend = true
 	}
+	if code == dcb.CodeLimitExceeded {
+		return c.takeReport(dcb.ConvertError(err), true)
+	}
 	return c.handleFailure(err)
 }
 
@@ -278,7 +316,7 @@ func (c *Call) CompleteAppend(result dcb.AppendResult, err error, now time.Durat
 func (c *Call) handleFailure(err error) Step {
 	switch failure := dcb.ConvertError(err); failure.Code {
 	case dcb.CodeLimitExceeded:
-		return c.takeReport(failure)
+		return c.takeReport(failure, false)
 	case dcb.CodeConflict:
 		c.ConflictCount++
 		c.ConflictPosition, c.Ready, c.Delay = max(c.ConflictPosition, failure.Position), nil, failure.RetryAfter
@@ -292,7 +330,7 @@ func (c *Call) handleFailure(err error) Step {
 	return c.Fail(err)
 }
 
-// resendAppend settles a request before the rule runs again. Its lost send may still commit after a later failure, which fences nothing.
+// resendAppend settles a request before the rule runs again. Its lost send may still commit after a later failure that fences nothing.
 func (c *Call) resendAppend(err error, now time.Duration) Step {
 	command := c.Command
 	command.MayHaveCommitted = true
@@ -315,17 +353,21 @@ func (c *Call) renewFenceToken(err error, now time.Duration) Step {
 	return StepAppend
 }
 
-// takeReport takes the totals of an exceeded limit. The guards are the last limits of the request.
-func (c *Call) takeReport(failure *dcb.Error) Step {
+// takeReport takes the totals of an exceeded limit. The guards are the last limits of the request, which with isOfAppend is c.Append.
+func (c *Call) takeReport(failure *dcb.Error, isOfAppend bool) Step {
 	guardCount := c.countGuards()
 	if len(failure.Totals) < guardCount {
 		return c.Fail(dcb.Errorf(dcb.CodeUnavailable, "the store has reported %d totals for %d guards; upgrade the cluster", len(failure.Totals), guardCount))
 	}
-	reported := failure.Totals[len(failure.Totals)-guardCount:]
+	limitIndex := len(failure.Totals) - guardCount
+	c.failedTotalBit, c.isKeyFenced = 0, false
 	for i := range c.Totals {
 		t := &c.Totals[i]
 		if t.isInLastReport = t.isGuarded(); t.isInLastReport {
-			t.report, reported = report{reported[0], failure.Position}, reported[1:]
+			if t.report = (report{failure.Totals[limitIndex], failure.Position}); isOfAppend && limitIndex == failure.LimitIndex {
+				c.failedTotalBit, c.isKeyFenced = getTotalBit(i), failure.HasFencedKey
+			}
+			limitIndex++
 		}
 	}
 	c.reportPosition, c.reportCount = failure.Position, c.reportCount+1
@@ -351,7 +393,7 @@ func (c *Call) CompleteExecution() Step {
 		return StepDone
 	case code == dcb.CodeLimitExceeded:
 		c.hasFailedAppend = true
-		return c.takeReport(dcb.ConvertError(answer.Err))
+		return c.takeReport(dcb.ConvertError(answer.Err), false)
 	default:
 		return c.lookUpCommit()
 	}

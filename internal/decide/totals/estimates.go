@@ -3,11 +3,12 @@ package totals
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/wildgate/tagstore/dcb"
 )
 
-// Estimates has the totals that failed guards have reported to the calls of one process. It only predicts
+// Estimates has the totals that failed guards have reported to the calls of one decider in one process. It only predicts
 // that a guard will hold, so no answer depends on it. It is safe for concurrent use.
 //
 // After a refund, every waiting buyer would see the free seat and send an append. So an estimate also sums the
@@ -15,6 +16,23 @@ import (
 type Estimates struct {
 	mutex   sync.Mutex
 	entries Cache[uint64, *sharedEstimate]
+	// These have the getTotalBit of each total after whose failed guard the rule has refused, and has done anything else.
+	refusedBits, continuedBits atomic.Uint32
+}
+
+// getTotalBit takes an index among the totals of a query. From 31 on, they share a bit.
+func getTotalBit(index int) uint32 { return 1 << min(index, 31) }
+
+// getRefusingBits returns the totals whose failure should fence the key. A fence without a refusal costs a request,
+// and stops the concurrent calls with its key. So one such run excludes its total for good.
+func (e *Estimates) getRefusingBits() uint32 { return e.refusedBits.Load() &^ e.continuedBits.Load() }
+
+func (e *Estimates) recordFailure(totalBit uint32, hasRefused bool) {
+	if hasRefused {
+		e.refusedBits.Or(totalBit)
+	} else {
+		e.continuedBits.Or(totalBit)
+	}
 }
 
 // NewEstimates returns estimates for about maxItemCount items. The total of any other is estimated as 0.
@@ -39,13 +57,13 @@ type wait struct {
 	ready        chan struct{}
 }
 
-// beginRun gives each total the newer of the process's estimate and its own report.
-func (e *Estimates) beginRun(totals []Total) {
+// beginRun gives each total the newer of the process's estimate and its own report. With prefersReport, the last failure's values win.
+func (e *Estimates) beginRun(totals []Total, prefersReport bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for i := range totals {
 		t := &totals[i]
-		if t.shared = e.entries.GetValue(t.key); t.shared != nil && t.shared.reportedAt >= t.report.position {
+		if t.shared = e.entries.GetValue(t.key); t.shared != nil && t.shared.reportedAt >= t.report.position && (!prefersReport || !t.isInLastReport) {
 			t.beginRun(t.shared.total)
 		} else {
 			t.beginRun(t.report.total)

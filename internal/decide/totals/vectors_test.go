@@ -38,6 +38,7 @@ type vectorLimit struct {
 	Item                     int
 	MinQuantity, MaxQuantity *int64
 	MinCount, MaxCount       *uint64
+	FencesKey                bool
 }
 
 type ruleNode struct {
@@ -185,7 +186,7 @@ func (c *vectorCall) convertRequest(limits []dcb.Limit, condition *dcb.AppendCon
 		index := slices.IndexFunc(c.vector.Items, func(item dcb.QueryItem) bool {
 			return slices.Equal(item.Tags, limit.Item.Tags) && slices.Equal(item.Types, limit.Item.Types)
 		})
-		request.Limits = append(request.Limits, vectorLimit{index, limit.MinQuantity, limit.MaxQuantity, limit.MinCount, limit.MaxCount})
+		request.Limits = append(request.Limits, vectorLimit{index, limit.MinQuantity, limit.MaxQuantity, limit.MinCount, limit.MaxCount, limit.FencesKey})
 	}
 	if condition != nil {
 		request.FoldAfter = &condition.After

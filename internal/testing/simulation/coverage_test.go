@@ -33,7 +33,7 @@ var requiredCounters = map[uint64][]string{
 		"check.conflict", "check.duplicate", "check.limit_exceeded", "check.passed", "check.committed_state.limit_exceeded", "check.tentative_state.limit_exceeded",
 		"provisional.committed", "provisional.conflict", "provisional.fenced", "provisional.limit_exceeded",
 		"totals.append.conflict", "totals.append.fenced", "totals.append.idempotency_key_reused", "totals.append.limit_exceeded", "totals.append.outcome_unknown",
-		"totals.committed", "totals.execution", "totals.key_reused", "totals.refused", "totals.repeated", "totals.replay", "totals.token_outdated", "totals.wait_for_claims",
+		"totals.committed", "totals.execution", "totals.fenced_failure", "totals.key_reused", "totals.refused", "totals.repeated", "totals.replay", "totals.token_outdated", "totals.wait_for_claims",
 		"subscription.detached", "subscription.group_update", "subscription.resumed", "subscription.shared_update",
 		"blockstore.block_after_fence", "blockstore.block_logged_again", "blockstore.block_refused_copying", "blockstore.block_refused_disk_full",
 		"blockstore.block_refused_feed_lag", "blockstore.block_refused_overloaded", "blockstore.block_refused_write_backlog", "blockstore.block_repeated",

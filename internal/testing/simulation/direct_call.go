@@ -97,6 +97,11 @@ func (d *directCall) pollWait(deadline time.Duration) {
 
 // startRun also uses the executor at random, as after the conflicts of another call.
 func (d *directCall) startRun() {
+	if d.plan.KeepsFolds() {
+		d.counters["totals.fenced_failure"]++
+		d.runRule()
+		return
+	}
 	if command := d.plan.Command; d.isRegistered && len(command.Items) > 0 && d.plan.GetBefore() == 0 && (d.plan.ConflictCount >= maxDirectConflictCount || d.drawOneIn(4)) {
 		d.counters["totals.execution"]++
 		command.ArrivedAt = d.getTime()
@@ -201,6 +206,9 @@ func (d *directCall) sendAppend() {
 	sent := new(d.plan.Append)
 	sent.Limits = copyLimits(sent.Limits)
 	d.traceValue("sends a direct append", sent)
+	if slices.ContainsFunc(sent.Limits, func(limit dcb.Limit) bool { return limit.FencesKey }) {
+		d.applications.recordFence(sent.IdempotencyKey, sent.CallID)
+	}
 	finish := d.clients.history.BeginAppend(d.now, sent)
 	d.request = d.startAppend(sent, func(result dcb.AppendResult, err error) {
 		d.writeTrace("%s append %q: %+v %v", d.name, sent.IdempotencyKey, result, err)

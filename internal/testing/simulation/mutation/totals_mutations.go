@@ -24,6 +24,9 @@ var totalsMutations = []mutation{
 	{"totals: exceeded limit needs all guards", callFile, "-guardCount && c.isConfirmedByReport()", "-guardCount"},
 	{"totals: reported refusal fences its key", keyFile, "if !c.Command.KeyMayBeUsed {", "if true {"},
 	{"totals: checked refusal fences its key", callFile, "; c.Command.KeyMayBeUsed {", "; c.Command.KeyMayBeUsed && purpose != confirmsRun {"},
+	{"totals: failure fences the key that it reports", "cluster/sequencer/key_fences.go", "l.fenceKey(request)\n\treturn true", "return true"},
+	{"totals: final failure has fenced the key", callFile, "isFinal = c.isKeyFenced && isConfirmed", "isFinal = isConfirmed && len(c.Command.Items) == 0"},
+	{"totals: fenced failure confirms only its ranges", callFile, "c.isKeyFenced && isConfirmed && isRefusal", "c.isKeyFenced && isRefusal"},
 	{"totals: sent append marks the key", callFile, "command.KeyMayBeUsed = true", ""},
 	{
 		"totals: failed append marks the key", callFile,

@@ -7,7 +7,7 @@ everything that it has seen. clients/vectors/totals.json fixes the sequence of r
 import asyncio
 import json
 from collections.abc import Sequence
-from typing import Any, NoReturn
+from typing import Any, NamedTuple, NoReturn
 
 from .cache import Cache
 from .call import Call
@@ -30,6 +30,7 @@ MAX_WAIT_DURATION = 0.25
 _MAX_PARTIAL_REPORT_COUNT = 2
 _UNREACHABLE_COUNT = 2**52
 _NO_GUARDS: Fields = {"limits": []}
+_FENCES_KEY: Fields = {"fencesKey": True}
 
 
 class DecisionCaches:
@@ -39,10 +40,20 @@ class DecisionCaches:
         # Only a failed guard adds an estimate, so most items have none.
         self.estimates: Cache[Estimate] = Cache(65_536)
         self.folds: Cache[CachedFold] = Cache(10_000)
+        self._refusal_flags: Cache[dict[int, bool]] = Cache(1024)
         self.permits = asyncio.Semaphore(_MAX_RUNNING_COMMAND_COUNT)
 
     def open_fold(self, item: FoldItem) -> CachedFold:
         return self.folds.find_value(item) or self.folds.add_value(item, CachedFold(item))
+
+    def open_refusal_flags(self, decider_name: str) -> dict[int, bool]:
+        """Returns, by the index of a total in the query, whether the rule has refused after each failure of its guard.
+
+        That failure should then fence the key. A fence without a refusal costs a request, and stops the concurrent
+        calls with its key.
+        """
+        flags = self._refusal_flags.find_value(decider_name)
+        return self._refusal_flags.add_value(decider_name, {}) if flags is None else flags
 
     def open_estimate(self, item: QueryItem) -> Estimate:
         return self.estimates.find_value(item) or self.estimates.add_value(item, Estimate())
@@ -69,6 +80,12 @@ class _TotalInput:
         return not self.guard.is_bounded or (self.reported is not None and self.guard.admits_total(self.reported))
 
 
+class _FailedGuard(NamedTuple):
+    total_index: int
+    has_fenced_key: bool
+    fold_versions: list[int]
+
+
 class _UsedKeyError(Exception):
     """Ends the executions of a call whose key has committed."""
 
@@ -77,7 +94,7 @@ class _UsedKeyError(Exception):
 
 
 class CommandCall:
-    """All executions of one command. They have one fence token and call ID, and only the answer fences the key."""
+    """All executions of one command. They have one fence token and call ID. No append follows the answer's fence."""
 
     def __init__(self, session: Session, caches: DecisionCaches, command: Command, key: str | None) -> None:
         self._session = session
@@ -90,13 +107,17 @@ class CommandCall:
         self._folds: list[CachedFold] = []
         # Those of the states in the current execution.
         self._fold_positions: list[int] = []
+        self._fold_versions: list[int] = []
         self._locked_folds: list[CachedFold] = []
         self._has_permit = False
         self._execution_count = self._conflict_count = self._wait_count = self._report_count = 0
-        # The failure of an append fences nothing, and a duplicate of its request may commit later.
+        # The failure of an append may fence nothing, and a duplicate of its request may commit later.
         self._has_sent_append = False
         # The position of the last failure that has reported totals.
-        self._reported_at: int | None = None
+        self._reported_at = 0
+        self._has_always_refused = caches.open_refusal_flags(command.decider.name)
+        # That of the last append, until the next execution.
+        self._failed_guard: _FailedGuard | None = None
 
     async def run(self) -> Outcome[Any]:
         self._has_permit = await self._caches.permits.acquire()
@@ -195,10 +216,12 @@ class CommandCall:
         self._execution_count += 1
         for total in self._totals:
             total.estimate = self._caches.estimates.find_value(total.item) or total.estimate
-            total.guard = Guard(total.estimate.total if total.estimate else ZERO_TOTAL)
+            reported = total.reported if self._failed_guard and self._failed_guard.has_fenced_key else None
+            total.guard = Guard(reported or (total.estimate.total if total.estimate else ZERO_TOTAL))
             if self._report_count >= _MAX_PARTIAL_REPORT_COUNT:
                 total.guard.compare_count(_UNREACHABLE_COUNT)
         self._fold_positions = [fold.position for fold in self._folds]
+        self._fold_versions = [fold.version for fold in self._folds]
         states = [
             ComparedTotal(entry.guard) if isinstance(entry, _TotalInput) else entry.build_rule_state()
             for entry in self._inputs
@@ -218,6 +241,7 @@ class CommandCall:
         except Exception as cause:
             answer, written_folds = wrap_rule_error("decide", cause), []
         decision = answer if isinstance(answer, EncodedDecision) and answer.events else None
+        is_final = self._settle_failed_guard(decision is None)
         if decision and (await self._wait_for_competitor() or not await self._lock_folds(written_folds)):
             return None
         commit = None
@@ -228,11 +252,16 @@ class CommandCall:
                 except TagstoreError as error:
                     # A duplicate of that request may commit until the key is fenced.
                     self._call.doubt.is_set |= error.code in ("conflict", "limit_exceeded")
+                    if error.code == "limit_exceeded":
+                        self._record_failed_guard(error)
                     if error.code != "invalid_argument":
                         raise
                     # An invalid event follows from the estimates, as an exception does.
                     answer = wrap_rule_error("decide", error)
-            decided_at = commit.first_position - 1 if commit else await self._confirm_guards()
+            if commit:
+                decided_at = commit.first_position - 1
+            else:
+                decided_at = self._reported_at if is_final else await self._confirm_guards()
         except TagstoreError as error:
             await self._handle_failure(error)
             return None
@@ -245,6 +274,27 @@ class CommandCall:
         if isinstance(answer, TagstoreError):
             raise answer
         return Outcome(json.loads(answer.result_text), commit, decided_at, self._execution_count)
+
+    def _record_failed_guard(self, error: TagstoreError) -> None:
+        guarded = [index for index, total in enumerate(self._totals) if total.guard.is_bounded]
+        guard_index = error.details.get("limitIndex", 0) - (len(error.totals) - len(guarded))
+        if 0 <= guard_index < len(guarded):
+            has_fenced_key = error.details.get("hasFencedKey", False)
+            self._failed_guard = _FailedGuard(guarded[guard_index], has_fenced_key, self._fold_versions)
+
+    def _settle_failed_guard(self, is_refusal: bool) -> bool:
+        """Reports whether the execution follows a failed guard, and is a refusal which that failure has made final."""
+        failed, self._failed_guard = self._failed_guard, None
+        if not failed:
+            return False
+        is_reported = all(total.is_confirmed for total in self._totals)
+        if is_reported or failed.has_fenced_key:
+            flags = self._has_always_refused
+            flags[failed.total_index] = is_reported and is_refusal and flags.get(failed.total_index, True)
+        is_final = failed.has_fenced_key and is_reported and is_refusal and self._fold_versions == failed.fold_versions
+        if is_final:
+            self._call.doubt.is_set = False
+        return is_final
 
     async def _wait_for_competitor(self) -> bool:
         """Waits if the client's appends in flight would make a guard fail, and reports whether it did."""
@@ -259,8 +309,12 @@ class CommandCall:
     def _encode_guards(self, decision: EncodedDecision | None) -> Fields:
         """Returns the fields that confirm what the execution has seen. Its guards follow the decision's limits."""
         guards = [
-            {"item": encode_item(total.item), **total.guard.encode_bounds(total.own if decision else ZERO_TOTAL)}
-            for total in self._totals
+            {
+                "item": encode_item(total.item),
+                **total.guard.encode_bounds(total.own if decision else ZERO_TOTAL),
+                **(_FENCES_KEY if decision and self._has_always_refused.get(index) else {}),
+            }
+            for index, total in enumerate(self._totals)
             if total.guard.is_bounded
         ]
         fields: Fields = {"limits": decision.limits + guards if decision else guards}
@@ -300,7 +354,7 @@ class CommandCall:
 
     async def _confirm_guards(self) -> int:
         """Returns a position at which the guards of the execution held, and fences the key."""
-        if self._reported_at is None or self._folds or not all(total.is_confirmed for total in self._totals):
+        if not self._report_count or self._folds or not all(total.is_confirmed for total in self._totals):
             return await self._check_guards(self._encode_guards(None))
         await self._fence_key()
         return self._reported_at

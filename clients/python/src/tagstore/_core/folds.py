@@ -90,10 +90,13 @@ class CachedFold:
         self.write_lock = asyncio.Lock()
         # All events of the state were read after this position had committed.
         self._erased_through = 0
+        # Two executions with the same version have seen the same events.
+        self.version = 0
         self._reset_state()
 
     def _reset_state(self) -> None:
         self.position = 0
+        self.version += 1
         self.is_outdated = True
         # The state is `_origin`, an initial state or the latest primitive one, with `_later_events` folded.
         self._origin: Any = self._fold.initial_state
@@ -130,6 +133,7 @@ class CachedFold:
 
     def _apply_event(self, fields: Fields) -> None:
         fold = self._fold
+        self.version += 1
         if not fold.clone and not fold.trusts_decide:
             self._later_events.append(json.dumps(fields))
         state = fold.evolve(self._get_current_state(), decode_event(fields))
