@@ -134,6 +134,7 @@ func (d *directory) closeSpans() {
 // logSpan ends the open span of h.
 func (d *directory) logSpan(h *chain) {
 	h.open.history, h.open.nonce = d.history.point, d.lineage.nonce
+	h.open.durableEnd, h.open.lastTombstone = max(h.open.durableEnd, d.log.GetDurableEnd()), d.erasures.lastTombstone
 	extent := d.appendEntry(kindSpan, protocol.Encode(nil, &h.open))
 	d.unsynced = append(d.unsynced, unsyncedSpan{h.open.partitions, h.open.through, extent.getEnd()})
 	d.lineage.addMark(logMark{d.lineage.nonce, extent.getEnd()})
@@ -202,6 +203,8 @@ type rangeReader struct {
 	isBackward     bool
 	// skipsRun, if set, spares the blocks of some runs their read.
 	skipsRun func(*run) bool
+	// needsOnlyColumns accepts a block whose chunks are damaged.
+	needsOnlyColumns bool
 
 	// failedAfter is the position that precedes the span or the run at which a forward read has failed.
 	failedAfter uint64
@@ -308,6 +311,11 @@ func (r *rangeReader) loadBlock(extent logExtent) (err error) {
 	}
 	if r.block.encoded, err = extent.readPayload(r.log); err == nil {
 		err = extent.wrapError(r.block.encoded.Decode(&r.block.Columns))
+	} else if r.needsOnlyColumns && isLogDamage(err) {
+		// The run confirms the identity of the columns.
+		if r.block.encoded = extent.readUnverified(r.log); r.block.encoded.Decode(&r.block.Columns) == nil {
+			err = nil
+		}
 	}
 	if r.block.extent = extent; err != nil {
 		r.block.extent = logExtent{}

@@ -132,7 +132,7 @@ func (q *epochQueue) keepsUpWithFeed(g *group) bool {
 
 // getLookupPartitions returns a superset of those that the lookups of epoch need, unless one is not hosted.
 func (q *epochQueue) getLookupPartitions(epoch *waitingEpoch) protocol.PartitionSet {
-	if len(q.groups) == 1 && q.indexer.lagging == nil {
+	if len(q.groups) == 1 && q.indexer.lagging == nil && len(q.indexer.holes) == 0 {
 		return q.hosted
 	}
 	if request := epoch.request; epoch.partitions == nil {

@@ -18,8 +18,9 @@ type erasureState struct {
 	lastTombstone uint64
 	// purgedVersion is the ClusterMap.PurgeVersion at the start of the latest finished round.
 	purgedVersion uint64
-	// unreadAddresses have damaged blocks, whose tombstones the mask may lack. Until they are read, the node serves no event.
+	// unreadAddresses have damaged blocks, whose tombstones the mask may lack. Until they are read, the node serves no event through unreadThrough.
 	unreadAddresses []recordlog.AddressRange
+	unreadThrough   uint64
 	// roundCount counts the rounds that this process has started.
 	roundCount int
 }
@@ -35,6 +36,24 @@ func (s *erasureState) Code(c *protocol.Codec) {
 	c.Position(&s.lastTombstone)
 	c.Uvarint(&s.purgedVersion)
 	protocol.CodeSlice(c, &s.unreadAddresses, codeAddressRange)
+	c.Uvarint(&s.unreadThrough)
+}
+
+// addUnread takes the addresses of damaged blocks, whose positions end at through.
+func (s *erasureState) addUnread(addresses []recordlog.AddressRange, through uint64) {
+	if len(s.unreadAddresses) == 0 {
+		s.unreadThrough = 0
+	}
+	for _, added := range addresses {
+		if s.unreadThrough = max(s.unreadThrough, through); !slices.Contains(s.unreadAddresses, added) {
+			s.unreadAddresses = append(slices.Clip(s.unreadAddresses), added)
+		}
+	}
+}
+
+// mayLackTargetAfter reports whether an unread tombstone may erase an event above position.
+func (s *erasureState) mayLackTargetAfter(position uint64) bool {
+	return len(s.unreadAddresses) > 0 && position < s.unreadThrough
 }
 
 func (s *erasureState) getMask() erasureMask {
@@ -85,7 +104,7 @@ func compareSegmentBase(size recordlog.SegmentSize, base uint64) int {
 
 // replayTombstones adds those that the directory lists in the blocks at addresses. It returns the ranges with damage, and requests their repair.
 func (d *directory) replayTombstones(addresses []recordlog.AddressRange) (damaged []recordlog.AddressRange, _ error) {
-	reader := rangeReader{log: &d.log.Reader}
+	reader := rangeReader{log: &d.log.Reader, needsOnlyColumns: true}
 	var partitions protocol.PartitionSet
 	for _, h := range d.chains {
 		partitions = uniteSets(partitions, h.open.partitions)
@@ -95,6 +114,9 @@ func (d *directory) replayTombstones(addresses []recordlog.AddressRange) (damage
 		list := listReferences(reader.log, sections, searched)
 		err := list.findError()
 		for _, next := range list.runs {
+			if next.extent == lostBlock {
+				continue // The earlier formats have no tombstones.
+			}
 			var rows []committedRow
 			runError := reader.loadBlock(next.extent)
 			if runError == nil {

@@ -23,7 +23,11 @@ type erasureCluster struct {
 }
 
 func newErasureCluster(t *testing.T, seed uint64) *erasureCluster {
-	c := &erasureCluster{faultCluster: newFaultCluster(t, seed, 3)}
+	return addErasures(newFaultCluster(t, seed, 3))
+}
+
+func addErasures(cluster *faultCluster) *erasureCluster {
+	c := &erasureCluster{faultCluster: cluster}
 	c.editAppend = func(drawn *modelAppend) {
 		drawn.header = nil
 		// A chunk grows if it loses one of several equal events.

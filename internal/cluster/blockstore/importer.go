@@ -81,7 +81,7 @@ func (i *Importer) AddLostRange(partitions protocol.PartitionSet, after, through
 }
 
 func (i *Importer) logSpan(target *chain, through uint64) {
-	target.open.through, target.open.firstBlockAddress = through, i.log.GetEnd()
+	target.open.through, target.open.firstBlockAddress, target.open.durableEnd = through, i.log.GetEnd(), i.log.GetEnd()
 	i.directory.logSpan(target)
 }
 

@@ -89,8 +89,8 @@ func (x *indexer) startReread() {
 		default:
 			x.env.Probe("blockstore.index_damaged")
 			x.env.Logger().Error("the index is unreadable, and will be rebuilt from the log", "error", failure, "duration", deviceFailureTimeout)
-			x.index.DropPartition(failure.Partition)
-			x.unreadable, x.mayBeDamaged, x.dropCount = nil, true, x.dropCount+1
+			x.dropPartition(failure.Partition)
+			x.unreadable, x.mayBeDamaged = nil, true
 		}
 	})
 }

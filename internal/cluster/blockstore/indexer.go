@@ -74,6 +74,7 @@ type indexer struct {
 	batch entryBatch
 	// lagging has the hosted partitions that are behind their applied positions.
 	lagging protocol.PartitionSet
+	holes   indexHoles
 	// dropCount voids a step of the reindexer during which a partition was dropped.
 	dropCount int
 	// mayBeDamaged is set by a failure of the index.
@@ -96,9 +97,16 @@ func (n *node) newIndexConfig() entryindex.Config {
 	return config
 }
 
-// canLookUp reports whether the index of partitions is complete at their applied positions.
-func (x *indexer) canLookUp(partitions protocol.PartitionSet) bool {
-	return !hasIntersection(x.lagging, partitions) && !x.mayBeDamaged
+// canLookUp reports whether the index of partitions is complete between the position after and their applied positions.
+func (x *indexer) canLookUp(partitions protocol.PartitionSet, after uint64) bool {
+	return !hasIntersection(x.lagging, partitions) && !x.mayBeDamaged && !x.hasHoleAfter(partitions, after)
+}
+
+// dropPartition empties the index of partition, which then lags.
+func (x *indexer) dropPartition(partition int) {
+	x.index.DropPartition(partition)
+	x.dropCount++
+	delete(x.holes, protocol.PartitionID(partition))
 }
 
 // dropUnhostedPartitions also makes a job remove their files.
@@ -106,8 +114,7 @@ func (x *indexer) dropUnhostedPartitions() {
 	x.lagging = intersectSets(x.lagging, x.hosted)
 	for id := range x.view.Map.Partitions {
 		if !x.hosted.Contains(protocol.PartitionID(id)) && (x.index.GetAppliedPosition(id) > 0 || x.index.GetDamage(id) != nil) {
-			x.index.DropPartition(id)
-			x.dropCount++
+			x.dropPartition(id)
 		}
 	}
 }

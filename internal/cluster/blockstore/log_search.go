@@ -23,6 +23,9 @@ type foundSpan struct {
 	positionRange
 	entry   directoryEntry
 	history historyPoint
+	// damagedBlocks has the addresses of all its blocks if one of them is damaged.
+	damagedBlocks     []recordlog.AddressRange
+	mayHaveTombstones bool
 }
 
 // logSearcher is the peer of last resort: it supplies a failing fetch from entries of the node's own log that the directory does not reach.

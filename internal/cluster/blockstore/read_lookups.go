@@ -35,7 +35,7 @@ func (q *epochQueue) executeLookups(epoch *waitingEpoch, partitions protocol.Par
 	if count := len(q.freeBatches); count > 0 {
 		b, q.freeBatches = q.freeBatches[count-1], q.freeBatches[:count-1]
 	}
-	if !q.indexer.canLookUp(partitions) || !q.listQueries(request, b) || slices.ContainsFunc(request.Keys, func(key format.Fingerprint) bool { return !q.hostsName(key) }) {
+	if !q.indexer.canLookUp(partitions, getLookupStart(request)) || !q.listQueries(request, b) || slices.ContainsFunc(request.Keys, func(key format.Fingerprint) bool { return !q.hostsName(key) }) {
 		epoch.refuseLookups()
 		return
 	}

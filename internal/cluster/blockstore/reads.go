@@ -61,7 +61,7 @@ func (q *readQueue) addEventRequest(from protocol.Address, request *protocol.Eve
 		read.partitions = q.findSelectedPartitions(request)
 	}
 	switch {
-	case !q.canAnswer(read.partitions, read.position) || len(q.ahead)+len(q.ready) >= maxWaitingReads || len(q.erasures.unreadAddresses) > 0:
+	case !q.canAnswer(read.partitions, read.position) || len(q.ahead)+len(q.ready) >= maxWaitingReads || q.erasures.mayLackTargetAfter(getReadStart(request)):
 		q.refuseRead(read)
 	case read.position > q.getApplied(read.partitions):
 		q.ahead, q.awaitedPosition = append(q.ahead, read), max(q.awaitedPosition, read.position)
@@ -130,7 +130,7 @@ func (q *readQueue) startRead(read waitingRead) {
 		// Only that walk shares its decoding among the members.
 		maxWalkedSpan *= groupSpanFactor
 	}
-	switch canLookUp := q.indexer.canLookUp(read.partitions); {
+	switch canLookUp := q.indexer.canLookUp(read.partitions, getReadStart(request)); {
 	case request.Key == nil && len(request.Tags) == 0 && (!canLookUp || request.SelectsAppends || !request.IsStrict && (len(request.Types) == 0 || span <= maxWalkedSpan)):
 		// The work follows the positions, of which the homes have only a share.
 		work := span * len(listPartitions(request.Homes)) / len(q.view.Map.Partitions)

@@ -41,7 +41,9 @@ func (s *Store) openFiles() error {
 	if err := s.openLog(stored); err != nil {
 		return err
 	}
-	s.restoreStages(stored)
+	if err := s.restoreStages(stored); err != nil {
+		return err
+	}
 	if err := s.replayLog(stored); err != nil {
 		return err
 	}
@@ -90,7 +92,7 @@ func (s *Store) addStageState(next *checkpoint) {
 }
 
 // restoreStages also makes each segment suspect whose file is not as stored lists it.
-func (s *Store) restoreStages(stored *checkpoint) {
+func (s *Store) restoreStages(stored *checkpoint) error {
 	s.checkpoints.durable, s.reclaimer.reclaimProgress = stored, stored.reclaiming
 	s.erasures = stored.erasures
 	s.searcher.searchFrom, s.scrubber.cursor = min(stored.searchFrom, stored.replayFrom), stored.scrubCursor
@@ -100,7 +102,9 @@ func (s *Store) restoreStages(stored *checkpoint) {
 		s.repairer.addSuspect(addresses)
 	}
 	for index, size := range stored.segments {
-		if _, isLost := s.log.FindLostSegment([]recordlog.SegmentSize{size}); !isLost {
+		if isComplete, err := s.log.CheckSegment(size); err != nil {
+			return err
+		} else if isComplete {
 			continue
 		}
 		addresses := recordlog.AddressRange{Start: size.Base, End: s.log.FindSegment(size.Base).End}
@@ -113,6 +117,7 @@ func (s *Store) restoreStages(stored *checkpoint) {
 		}
 		s.repairer.addSuspect(addresses)
 	}
+	return nil
 }
 
 // GetLogSalt returns the recordlog.Config.Salt of a node. It names the node, so that a segment of a peer is not taken for its own.
@@ -191,6 +196,12 @@ func (s *Store) replayLog(stored *checkpoint) error {
 			var err error
 			if found.partitions, err = reader.findIntactPartitions(logged); err != nil && !isLogDamage(err) {
 				readError = err
+			} else if err != nil {
+				if blocks, isDurable := listDurableBlocks(logged); isDurable {
+					damaged := found
+					damaged.partitions, damaged.damagedBlocks = s.selectUnreplicated(logged.partitions), blocks
+					unreached = append(unreached, damaged)
+				}
 			}
 			if found.partitions = d.restoreSpan(found, false); found.partitions != nil {
 				unreached = append(unreached, found)
@@ -201,14 +212,7 @@ func (s *Store) replayLog(stored *checkpoint) error {
 			}
 		}
 	})
-	slices.SortStableFunc(unreached, func(a, b foundSpan) int { return cmp.Compare(a.after, b.after) })
-	var reported protocol.PartitionSet
-	for _, found := range unreached {
-		if partitions := d.restoreSpan(found, true); partitions != nil && !isSubset(partitions, reported) {
-			reported = uniteSets(reported, partitions)
-			s.env.Logger().Warn("the replay lacks a span or a block before this position", "partitions", listPartitions(partitions), "position", found.after)
-		}
-	}
+	readError = cmp.Or(readError, s.restoreUnreachedSpans(unreached))
 	// Without further commits, no checkpoint would spare the next start this replay.
 	s.isCheckpointRequested = s.isCheckpointRequested || s.log.FindSegment(stored.logEnd).End < s.log.GetEnd()
 	d.lineage.finishReplay()
@@ -231,9 +235,42 @@ func (s *Store) replayLog(stored *checkpoint) error {
 	// Otherwise the checkpoint has the targets of each damaged block that the node has applied.
 	damaged, replayError := d.replayTombstones(tombstoneAddresses)
 	if isReverted {
-		s.erasures.unreadAddresses = damaged
+		s.erasures.addUnread(damaged, maxPosition)
 	}
 	return cmp.Or(err, readError, replayError)
+}
+
+// restoreUnreachedSpans adds those that extend the directory. One with damaged blocks does so only where no intact one has.
+func (s *Store) restoreUnreachedSpans(unreached []foundSpan) error {
+	slices.SortStableFunc(unreached, func(a, b foundSpan) int {
+		return cmp.Or(cmp.Compare(a.after, b.after), len(a.damagedBlocks)-len(b.damagedBlocks))
+	})
+	var reported protocol.PartitionSet
+	var damaged []foundSpan
+	for _, found := range unreached {
+		if found.damagedBlocks != nil && slices.ContainsFunc(listPartitions(found.partitions), func(id protocol.PartitionID) bool {
+			return found.after <= s.directory.partitions[id].logged && s.directory.partitions[id].logged < found.through
+		}) {
+			damaged = append(damaged, found)
+		}
+		if partitions := s.directory.restoreSpan(found, true); partitions != nil && !isSubset(partitions, reported) {
+			reported = uniteSets(reported, partitions)
+			s.env.Logger().Warn("the replay lacks a span or a block before this position", "partitions", listPartitions(partitions), "position", found.after)
+		}
+	}
+	for _, found := range damaged {
+		for _, addresses := range found.damagedBlocks {
+			s.repairer.addSuspect(addresses)
+		}
+		if !found.mayHaveTombstones {
+			continue
+		}
+		unread, err := s.directory.replayTombstones(found.damagedBlocks)
+		if s.erasures.addUnread(unread, found.through); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // decodeSpanEntry returns nil for any other entry.
@@ -250,7 +287,7 @@ func decodeSpanEntry(entry recordlog.Entry) (*span, foundSpan) {
 	for _, next := range runs {
 		listed.firstAddress = min(listed.firstAddress, next.block.address)
 	}
-	return logged, foundSpan{positionRange{logged.partitions, logged.after, logged.through}, listed, logged.history}
+	return logged, foundSpan{positionRange{logged.partitions, logged.after, logged.through}, listed, logged.history, nil, logged.lastTombstone > logged.after}
 }
 
 // findIntactPartitions returns those for which the blocks of logged have all its rows. A rewrite may have removed the rows of others.
@@ -274,7 +311,11 @@ func (s *Store) openIndex() error {
 	config.GetStamp, config.HasStamp = s.directory.lineage.getStamp, s.directory.lineage.hasStamp
 	var index *entryindex.Index
 	isUnreadable, err := s.confirmDeviceFailure(deviceFailureTimeout, func() (err error) {
-		index, err = entryindex.Open(config)
+		if index, err = entryindex.Open(config); err == nil {
+			if s.indexer.holes, err = readIndexHoles(index, s.hosted); err != nil {
+				index.Close()
+			}
+		}
 		return err
 	})
 	if failure, isRead := errors.AsType[*entryindex.ReadError](err); isUnreadable && isRead {

@@ -3,10 +3,12 @@ package blockstore
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
 	"github.com/wildgate/tagstore/internal/storage/entryindex"
 )
 
@@ -21,9 +23,12 @@ type reindexer struct {
 	*node
 	directory *directory
 	indexer   *indexer
+	repairer  *repairer
 
 	isRunning bool
 	retryAt   time.Duration
+	// unreadableUntil is 0 unless the device has failed every step since deviceFailureTimeout before it.
+	unreadableUntil time.Duration
 }
 
 // findLaggingPartitions drops the damaged partitions, and separates those that are behind from the others.
@@ -34,8 +39,7 @@ func (r *reindexer) findLaggingPartitions() {
 		if damage, isDamaged := errors.AsType[*entryindex.DamageError](x.index.GetDamage(int(id))); isDamaged {
 			r.env.Probe("blockstore.index_damaged")
 			r.env.Logger().Error("the index is damaged, and will be rebuilt from the log", "error", damage)
-			x.index.DropPartition(damage.Partition)
-			x.dropCount++
+			x.dropPartition(damage.Partition)
 		}
 	}
 	for _, g := range r.groups {
@@ -58,6 +62,13 @@ type reindexStep struct {
 
 func (r *reindexer) advanceReindexing() {
 	x := r.indexer
+	if len(x.holes) > 0 && len(r.repairer.suspects)+len(r.disk.failedAddresses) == 0 {
+		r.env.Logger().Info("the index omits data that may be intact again, and will be rebuilt from the log")
+		for _, id := range slices.Sorted(maps.Keys(x.holes)) {
+			x.dropPartition(int(id))
+		}
+		x.mayBeDamaged = true
+	}
 	if x.mayBeDamaged {
 		r.findLaggingPartitions()
 	}
@@ -88,7 +99,7 @@ func (r *reindexer) planStep() *reindexStep {
 	after := x.index.GetAppliedPosition(int(last))
 	sections := r.directory.listSections(x.lagging, after, maxPosition)
 	next := sections[slices.IndexFunc(sections, func(next section) bool { return next.after == after && next.partitions.Contains(last) })]
-	reader := rangeReader{directoryState: next.directoryState, log: r.log.NewSnapshot(), after: after, through: next.through}
+	reader := rangeReader{directoryState: next.directoryState, log: r.log.NewSnapshot(), after: after, through: next.through, needsOnlyColumns: true}
 	return &reindexStep{partitions: next.partitions, reader: reader, through: next.through}
 }
 
@@ -112,10 +123,37 @@ func (s *reindexStep) readEntries() {
 
 func (r *reindexer) applyStep(step *reindexStep) {
 	if step.err != nil {
+		step.through = min(step.through, max(step.reader.after, step.reader.failedAfter))
 		r.reportReadFailure(step.err)
-		r.retryAt = r.env.Now() + writeRetryDelay
-		return
+	}
+	if !durablefs.IsDeviceError(step.err) {
+		r.unreadableUntil = 0
+	} else if r.unreadableUntil == 0 {
+		r.unreadableUntil = r.env.Now() + deviceFailureTimeout
 	}
 	r.indexer.index.Apply(step.partitions, step.keys, step.events, step.through)
+	if step.err != nil && !r.skipDamage(step) {
+		r.retryAt = r.env.Now() + writeRetryDelay
+	}
 	r.findLaggingPartitions()
+}
+
+// skipDamage reports whether it has added a hole for the failure of step. An audit must have confirmed that, and no peer may exist.
+func (r *reindexer) skipDamage(step *reindexStep) bool {
+	if !isLogDamage(step.err) || r.env.Now() < r.unreadableUntil {
+		return false
+	}
+	var partitions protocol.PartitionSet
+	for id := range iteratePartitions(r.selectUnreplicated(step.partitions)) {
+		if r.indexer.index.GetAppliedPosition(int(id)) == step.through {
+			partitions.Add(id)
+		}
+	}
+	for _, damaged := range r.repairer.listDamagedRanges() {
+		if damaged.overlaps(positionRange{partitions, step.through, step.through + 1}) {
+			r.indexer.addHole(intersectSets(partitions, damaged.partitions), min(damaged.through, step.reader.through))
+			return true
+		}
+	}
+	return false
 }

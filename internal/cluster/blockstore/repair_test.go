@@ -2,7 +2,6 @@ package blockstore
 
 import (
 	"bytes"
-	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -14,9 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/storage/format"
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 	"github.com/wildgate/tagstore/internal/testing/simulation/disk"
 )
 
@@ -121,25 +118,98 @@ func TestReplicasWhoseReplaysEndAtDifferentDamageCompleteEachOther(t *testing.T)
 	require.Positive(t, c.probes["blockstore.range_found_in_log"])
 }
 
+// visitReturnsOfTheLastSegment restarts a single node without that segment and its checkpoint, below and above the segment's address.
+// The node has all positions through lostAfter.
+func visitReturnsOfTheLastSegment(t *testing.T, test func(c *faultCluster, lostAfter uint64, putBack func())) {
+	hasStartedBelow := map[bool]bool{}
+	for seed := uint64(1); seed <= 4 || len(hasStartedBelow) < 2; seed++ {
+		c := newFaultCluster(t, seed, 1)
+		c.appendEpochs(5)
+		c.restartAfterPowerLoss(0)
+		lostAfter := c.head
+		c.appendEpochs(3)
+		files, path, lostEnd := c.readFiles(c.a, "log"), c.listSegments(c.a)[len(c.listSegments(c.a))-1], c.a.store.log.GetEnd()
+		c.replaceFile(c.a, path, nil)
+		c.replaceFile(c.a, c.a.store.getPath(checkpointName), nil)
+		c.trimFeed()
+		c.restartAfterPowerLoss(0)
+		hasStartedBelow[c.a.store.log.GetStartAddress() < lostEnd] = true
+		test(c, lostAfter, func() { c.replaceFile(c.a, path, files[path]) })
+	}
+}
+
+func TestUnflushedSegmentThatIsPutBackIsUsedWithoutARestart(t *testing.T) {
+	visitReturnsOfTheLastSegment(t, func(c *faultCluster, _ uint64, putBack func()) {
+		c.waitForProblem("put an intact copy")
+		c.waitForCheckpoint(c.a)
+		putBack()
+		c.requireComplete()
+		c.appendEpochs(3)
+		c.requireSelfSufficient()
+	})
+}
+
 func TestSearchSuppliesNoSpanOfALostHistory(t *testing.T) {
+	visitReturnsOfTheLastSegment(t, func(c *faultCluster, lostAfter uint64, putBack func()) {
+		c.leaders = append(c.leaders, protocol.LeaderSpan{Start: lostAfter, Nonce: 2})
+		c.runRounds(20)
+		putBack()
+		c.runRounds(400)
+		require.Positive(t, c.probes["blockstore.segment_returned"])
+		require.Equal(t, lostAfter, c.a.getDurablePosition())
+	})
+}
+
+func TestSegmentTruncatedBeyondTheCheckpointIsNotCompacted(t *testing.T) {
 	c := newFaultCluster(t, 1, 1)
-	c.appendEpochs(5)
-	c.restartAfterPowerLoss(0)
-	lostAfter := c.head
-	c.appendEpochs(3)
-	files, path := c.readFiles(c.a, "log"), c.listSegments(c.a)[len(c.listSegments(c.a))-1]
-	c.replaceFile(c.a, path, nil)
-	c.replaceFile(c.a, c.a.store.getPath(checkpointName), nil)
+	c.appendEpochs(1)
+	c.waitForCheckpoint(c.a)
+	earlier, path := c.readFiles(c.a, ""), c.listSegments(c.a)[0]
+	// The truncated file is mostly padding, and no replay can tell it from a complete one.
+	c.appendEpochs(1)
+	truncated := c.readFiles(c.a, "log")[path]
+	c.appendEpochs(2)
+	intact := c.readFiles(c.a, "log")[path]
+	require.Equal(t, []string{path}, c.listSegments(c.a))
 	c.trimFeed()
-	c.leaders = append(c.leaders, protocol.LeaderSpan{Start: lostAfter, Nonce: 2})
-	// A start continues at a random address, and only a segment below that can return.
-	for lostEnd := c.a.store.log.GetEnd(); c.a.store.log.GetStartAddress() < lostEnd; c.runRounds(20) {
+	c.replaceFile(c.a, path, truncated)
+	c.replaceFile(c.a, c.a.store.getPath(checkpointName), earlier[c.a.store.getPath(checkpointName)])
+	c.restartAfterPowerLoss(0)
+	for range 2 {
+		c.waitForProblem("need records")
+		// A later segment and a checkpoint would let the sweep take the truncated one.
+		c.a.store.appendEntry(kindFiller, nil)
+		c.a.store.writer.isRequested = true
+		c.waitForCheckpoint(c.a)
+		c.runRounds(400)
+		require.Greater(t, c.a.store.checkpoints.durable.replayFrom, c.a.store.log.GetStartAddress())
+		require.Equal(t, path, c.listSegments(c.a)[0])
+		require.False(t, c.a.store.GetHealth().Ready)
 		c.restartAfterPowerLoss(0)
 	}
-	c.replaceFile(c.a, path, files[path])
-	c.runRounds(400)
-	require.Positive(t, c.probes["blockstore.segment_returned"])
-	require.Equal(t, lostAfter, c.a.getDurablePosition())
+	c.waitForProblem("need records")
+	c.replaceFile(c.a, path, intact)
+	c.requireComplete()
+	c.requireSelfSufficient()
+}
+
+// The log rebuilds the index, so the node needs neither the damaged file nor a peer.
+func TestIndexThatIsDamagedAtStartIsRebuiltWithoutAPeer(t *testing.T) {
+	c := newFaultCluster(t, 1, 3)
+	c.fillStore()
+	files := c.readFiles(c.a, "index/0")
+	path := slices.Sorted(maps.Keys(files))[0]
+	offset := len(files[path]) - 20
+	c.overwriteFile(c.a, path, offset, []byte{files[path][offset] ^ 1})
+	c.isolatePeers(true)
+	c.restartAfterPowerLoss(0)
+	require.Positive(t, c.probes["blockstore.index_damaged"])
+	require.Zero(t, c.a.store.indexer.index.GetAppliedPosition(0))
+	require.Positive(t, c.a.store.indexer.index.GetFlushedPosition(1))
+	require.False(t, c.a.store.GetHealth().Ready)
+	c.requireComplete()
+	require.Zero(t, c.a.store.Status().TransferredBytes)
+	c.requireSelfSufficient()
 }
 
 func TestSingleNodeFindsTheBlocksOfAGapThatItsReplayHasNotKept(t *testing.T) {
@@ -406,30 +476,10 @@ func TestStartOutlastsABriefOutageOfTheDevice(t *testing.T) {
 	}
 }
 
-func TestSingleNodeWithADamagedReplayServesTheLaterEvents(t *testing.T) {
-	c := newFaultCluster(t, 1, 1)
-	c.appendEpochs(5)
-	intactAfter := c.head
-	c.appendEpochs(5)
-	c.trimFeed()
-	c.damageEntry(c.a, listAllReferences(c.a).runs[0].extent)
-	c.restartAfterPowerLoss(0)
-	c.waitForProblem("put an intact copy")
-	c.runRounds(100)
-	c.startRead(0, protocol.EventRequest{After: intactAfter, Through: c.head, Tags: []format.Fingerprint{c.drawTag(3)}})
-	c.runUntil("the read has no answer", func() bool { return len(c.expectations) == 0 })
-	var checkError error
-	if c.answeredCount == 0 {
-		checkError = errors.New("the read of intact positions is refused")
-	}
-	knownbug.Expect(t, "is refused", checkError)
-}
-
 func TestFailedOpenAtTheStartMakesNoSegmentSuspect(t *testing.T) {
 	c := newFaultCluster(t, 1, 1)
 	c.fillStore()
 	c.waitForCheckpoint(c.a)
-	var checkError error
 	for failingOpen := range 20 {
 		openCount := 0
 		c.failOperation = func(operation errorfs.Op) error {
@@ -440,10 +490,10 @@ func TestFailedOpenAtTheStartMakesNoSegmentSuspect(t *testing.T) {
 			}
 			return nil
 		}
-		if c.restartAfterPowerLoss(0); c.a.env.Failure == nil && len(c.a.store.repairer.suspects) > 0 {
-			checkError = errors.New("an intact segment is suspect")
-			break
+		if c.restartAfterPowerLoss(0); c.a.env.Failure == nil {
+			require.Empty(t, c.a.store.repairer.suspects)
+		} else {
+			require.ErrorIs(t, c.a.env.Failure, syscall.EMFILE)
 		}
 	}
-	knownbug.Expect(t, "is suspect", checkError)
 }

@@ -20,6 +20,10 @@ type span struct {
 	nonce uint64
 	// firstBlockAddress is at or below every block that a later span refers to.
 	firstBlockAddress uint64
+	// durableEnd is that of the log before the span. No power loss has torn a block below it.
+	durableEnd uint64
+	// lastTombstone is that of erasureState. It tells whether a damaged block may have one.
+	lastTombstone uint64
 	// runs is a series of encoded runs:
 	//
 	//	run = length(4) last position(8) block address(8) block length(4) timestamp(8) block ID(4) block row count(4) row...
@@ -39,6 +43,8 @@ func (s *span) Code(c *protocol.Codec) {
 	s.history.Code(c)
 	c.Fixed64(&s.nonce)
 	c.Uvarint(&s.firstBlockAddress)
+	c.Uvarint(&s.durableEnd)
+	c.Uvarint(&s.lastTombstone)
 	protocol.CodeBytes(c, &s.runs)
 }
 

@@ -130,7 +130,7 @@ func (s *Store) listProblems() (problems []dcb.Problem) {
 		learners.Add(id)
 	}
 	if problems = s.repairer.listProblems(); len(s.erasures.unreadAddresses) > 0 {
-		addProblem(s.hosted, "serve no events, because a segment is older than an erasure and the damaged part of the log may have tombstones", "wait until that damage is repaired")
+		addProblem(s.hosted, "serve no events that precede the damaged part of the log, because that may have their tombstones", "wait until that damage is repaired")
 	}
 	disputed := s.comparer.findDisputedPartitions()
 	addProblem(subtractSets(s.uncompared, disputed), "are comparing the records of an earlier data format with their other replicas", "wait, and start those replicas or drain the lost ones")

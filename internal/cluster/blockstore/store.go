@@ -21,7 +21,6 @@ type Store struct {
 	retainer    blockRetainer
 	directory   directory
 	indexer     indexer
-	reindexer   reindexer
 	table       groupTable
 	space       spaceMeter
 	feed        feedFollower
@@ -34,6 +33,7 @@ type Store struct {
 	reads       readQueue
 	checkpoints checkpointer
 	repairer    repairer
+	reindexer   reindexer
 	searcher    logSearcher
 	scrubber    scrubber
 	reclaimer   reclaimer
@@ -55,7 +55,7 @@ func New(env machine.Environment, config Config) (*Store, error) {
 	s.directory = directory{node: shared, prepared: &s.prepared, garbageFrom: maxAddress}
 	s.retainer = blockRetainer{node: shared, prepared: &s.prepared, writer: &s.writer, extendPurges: s.reclaimer.extendPurges}
 	s.indexer = indexer{node: shared}
-	s.reindexer = reindexer{node: shared, directory: &s.directory, indexer: &s.indexer}
+	s.reindexer = reindexer{node: shared, directory: &s.directory, indexer: &s.indexer, repairer: &s.repairer}
 	s.table = groupTable{node: shared, directory: &s.directory, indexer: &s.indexer}
 	s.space = spaceMeter{node: shared, indexer: &s.indexer}
 	s.feed = feedFollower{node: shared}

@@ -14,8 +14,8 @@ import (
 
 	"github.com/wildgate/tagstore/internal/cluster/blockstore"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/format"
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 	"github.com/wildgate/tagstore/internal/testing/race"
 	"github.com/wildgate/tagstore/internal/testing/simulation/disk"
 )
@@ -239,23 +239,22 @@ func (n *testNode) damagePayload(payload string) {
 	})
 }
 
-func TestDamagedRecordWithoutAnotherReplicaStopsTheConversion(t *testing.T) {
-	n := newTestNode(t, "a")
-	writeSplitAppends(n)
-	n.damagePayload("payload 2")
-	require.ErrorContains(t, n.startStore(0), "the record at position 3")
-	require.True(t, n.hasPath(oldPath))
-}
-
 func TestDamagedRecordWithoutAnotherReplicaLeavesTheOthersReadable(t *testing.T) {
 	n := newTestNode(t, "a")
 	_, appends := writeSplitAppends(n)
-	n.damagePayload("payload 1")
-	err := n.startStore(0)
-	if err == nil {
-		require.Equal(t, []storedRow{appends[1].getRow(true, true)}, n.readRows(protocol.PartitionSet{0b11}, 2, 4))
+	n.damagePayload("payload 2")
+	tags := []format.Fingerprint{format.Fingerprint(hasher.HashTag(appends[0].events[0].Tags[0]))}
+	for range 2 {
+		require.NoError(t, n.startStore(0))
+		require.Equal(t, []storedRow{appends[0].getRow(true, true)}, n.readRows(protocol.PartitionSet{0b11}, 0, 2))
+		require.Equal(t, []storedRow{appends[2].getRow(true, true)}, n.readRows(protocol.PartitionSet{0b11}, 4, 6))
+		n.requireRefusal(2, 4)
+		n.runRounds(200)
+		require.Len(t, requestReply[*protocol.EventReply](n, &protocol.EventRequest{Tags: tags, After: 4, Through: 6}).Events, 2)
+		require.Equal(t, protocol.LookupUnavailable, requestReply[*protocol.EventReply](n, &protocol.EventRequest{Tags: tags, After: 3, Through: 6}).Status)
+		require.False(t, n.store.GetHealth().Ready)
+		require.True(t, n.hasPath("/replica/converted-damaged/log"))
 	}
-	knownbug.Expect(t, "nothing was converted", err)
 }
 
 func TestDamagedRecordIsNeverServedAsAbsent(t *testing.T) {

@@ -214,7 +214,9 @@ func (j *job) writePiece(partitions protocol.PartitionSet, written *piece) error
 		return nil
 	case written.damage != nil:
 		j.importer.AddLostRange(partitions, after, j.position)
-		return j.recordDamage(partitions, fmt.Errorf("the record at position %d: %w", after+1, written.damage))
+		j.keepsOldFiles = true
+		j.logger.Error("a record of the earlier format is damaged, and is refused until another node has supplied it", "position", after+1, "error", written.damage)
+		return nil
 	default:
 		return j.importer.AddRange(partitions, after, j.position, written.blocks, written.commits)
 	}

@@ -3,7 +3,10 @@ package recordlog
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"os"
+
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
 )
 
 // missingFileBytes is the SegmentSize.FileBytes of a file that does not exist.
@@ -35,43 +38,39 @@ func (s *segmentSet) listSizes(durableEnd uint64) (sizes []SegmentSize) {
 	return sizes
 }
 
-// FindLostSegment returns the first of expected, a result of ListSegmentSizes before a restart, whose
-// file is missing, may be truncated, or is suspect. The log never removes a segment. It must precede the first Append.
-func (l *Log) FindLostSegment(expected []SegmentSize) (base uint64, found bool) {
-	for _, size := range expected {
-		if !l.segments.checkSegment(size) && !found {
-			base, found = size.Base, true
-		}
-	}
-	return base, found
-}
-
-// checkSegment also records the losses that make a segment suspect.
-func (s *segmentSet) checkSegment(expected SegmentSize) (isComplete bool) {
+// CheckSegment takes an element of ListSegmentSizes before a restart. It reports false if the file is missing, may be truncated,
+// or is suspect, and returns the errors that say nothing about the file. The log never removes a segment. It must precede the first Append.
+func (l *Log) CheckSegment(expected SegmentSize) (isComplete bool, _ error) {
+	s := l.segments
 	index := s.findIndex(expected.Base)
 	if index < 0 || s.list[index].base != expected.Base {
-		return false
+		return false, nil
 	}
 	listed := s.list[index]
-	listed.isAdopted = !s.hasExpectedSize(listed, expected)
-	if s.hasEarlierLoss(listed, expected) {
-		s.recordLoss(listed.base)
-		return false
+	hasSize, sizeError := s.hasExpectedSize(listed, expected)
+	hasLoss, lossError := s.hasEarlierLoss(listed, expected)
+	for _, err := range []error{sizeError, lossError} {
+		if err != nil && !errors.Is(classifyReadError(err), ErrDamaged) && !durablefs.IsDeviceError(err) {
+			return false, fmt.Errorf("check record log segment %016x: %w", listed.base, err)
+		}
 	}
-	return !listed.isAdopted
+	if listed.isAdopted = !hasSize; hasLoss {
+		s.recordLoss(listed.base)
+	}
+	return hasSize && !hasLoss, nil
 }
 
-func (s *segmentSet) hasExpectedSize(listed *segment, expected SegmentSize) bool {
+func (s *segmentSet) hasExpectedSize(listed *segment, expected SegmentSize) (bool, error) {
 	if !listed.isCompacted() || listed.fileBytes == expected.FileBytes {
-		return listed.fileBytes >= expected.FileBytes
+		return listed.fileBytes >= expected.FileBytes, nil
 	}
 	// A compaction may have replaced the file since. Its table then states the size.
 	opened, err := s.openFile(listed.base, listed.suffix)
 	if err != nil {
-		return false
+		return false, err
 	}
 	defer opened.releaseFile()
-	return opened.isCompressed && opened.hasContent(opened.contentBytes)
+	return opened.isCompressed && opened.hasContent(opened.contentBytes), nil
 }
 
 // ListIncompleteSegments returns the present sizes of the files that have disappeared or become shorter since Open,

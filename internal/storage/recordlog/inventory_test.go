@@ -3,6 +3,7 @@ package recordlog
 import (
 	"bytes"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,8 +24,11 @@ func TestSweptSegmentIsCompleteUntilItIsTruncated(t *testing.T) {
 	isLostAfterRestart := func() bool {
 		require.NoError(t, log.Close())
 		log = openLog(t, vfs.Default, directory, 0)
-		_, isLost := log.FindLostSegment(sizes)
-		return isLost
+		return slices.ContainsFunc(sizes, func(size SegmentSize) bool {
+			isComplete, err := log.CheckSegment(size)
+			require.NoError(t, err)
+			return !isComplete
+		})
 	}
 	sweep := startRemoval(log, log.segments.list[0].base, func(entry Entry) bool { return bytes.Equal(entry.Payload, entries[1].Payload) })
 	sweep.Run()

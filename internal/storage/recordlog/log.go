@@ -99,17 +99,21 @@ func Open(config Config, minimumEnd uint64) (*Log, error) {
 		return true
 	})
 	segments.recentSegmentCount = int(config.CacheableBytes / int64(config.SegmentBytes))
-	end = alignToBlock(max(end, minimumEnd) + skippedSegmentCount*uint64(config.SegmentBytes) + config.ExtraSkippedBytes)
-	return &Log{
-		config: config, Reader: Reader{codec: segments.codec, segments: segments, startAddress: end},
-		writer: &segmentWriter{segments: segments, hasCompressedEntries: config.HasCompressedEntries}, activeSegment: end, durable: end, end: end,
-	}, nil
+	log := &Log{config: config, Reader: Reader{codec: segments.codec, segments: segments}, writer: &segmentWriter{segments: segments, hasCompressedEntries: config.HasCompressedEntries}}
+	log.continueAbove(max(end, minimumEnd))
+	return log, nil
+}
+
+// continueAbove makes the next entry start a segment, well above address. All entries must be durable.
+func (l *Log) continueAbove(address uint64) {
+	l.end = alignToBlock(address + skippedSegmentCount*uint64(l.config.SegmentBytes) + l.config.ExtraSkippedBytes)
+	l.startAddress, l.durable, l.activeSegment = l.end, l.end, l.end
 }
 
 // GetEnd returns an address above all entries and at or below the next one.
 func (l *Log) GetEnd() uint64 { return l.end }
 
-// GetStartAddress returns the address of the first entry after Open.
+// GetStartAddress returns an address above all segments that Open or AdoptSegments has found.
 func (l *Log) GetStartAddress() uint64 { return l.startAddress }
 
 // GetDurableEnd returns the address below which all entries are durable.
@@ -128,13 +132,13 @@ func (l *Log) Append(kind Kind, prefix, body []byte) uint64 {
 
 // reserveBytes returns a chunk that ends at l.end and has size bytes free.
 func (l *Log) reserveBytes(size int) *chunk {
-	isAbandoned := l.activeSegment == l.abandonedSegment
-	if count := len(l.chunks); count > 0 && !isAbandoned && cap(l.chunks[count-1].data)-len(l.chunks[count-1].data) >= size {
+	startsSegment := l.end == l.activeSegment || l.activeSegment == l.abandonedSegment
+	if count := len(l.chunks); count > 0 && !startsSegment && cap(l.chunks[count-1].data)-len(l.chunks[count-1].data) >= size {
 		return &l.chunks[count-1]
 	}
 	l.padToBlock()
 	capacity := max(alignToBlock(size), l.getChunkBytes())
-	if l.end == l.activeSegment || isAbandoned || int(l.end-l.activeSegment)+capacity > l.config.SegmentBytes {
+	if startsSegment || int(l.end-l.activeSegment)+capacity > l.config.SegmentBytes {
 		l.activeSegment = l.end
 		l.segments.addSegment(l.end)
 	}

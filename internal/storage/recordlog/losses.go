@@ -49,17 +49,14 @@ func wasTruncated(file vfs.File, nonzeroEnd int64) bool {
 }
 
 // hasEarlierLoss reports whether listed was suspect before the restart, or has had a loss since expected was listed.
-func (s *segmentSet) hasEarlierLoss(listed *segment, expected SegmentSize) bool {
-	if expected.LossCount > 0 {
-		return true
-	}
-	if expected.NonzeroEnd == 0 {
-		return false
+func (s *segmentSet) hasEarlierLoss(listed *segment, expected SegmentSize) (bool, error) {
+	if expected.LossCount > 0 || expected.NonzeroEnd == 0 {
+		return expected.LossCount > 0, nil
 	}
 	file, err := s.fs.Open(s.getPath(listed.base, framedSuffix))
 	if err != nil {
-		return !listed.isCompacted() // A compaction refuses a suspect segment.
+		return !listed.isCompacted(), err // A compaction refuses a suspect segment.
 	}
 	defer file.Close()
-	return listed.fileBytes >= expected.FileBytes && wasTruncated(file, expected.NonzeroEnd)
+	return listed.fileBytes >= expected.FileBytes && wasTruncated(file, expected.NonzeroEnd), nil
 }

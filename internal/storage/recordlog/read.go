@@ -15,7 +15,7 @@ type Reader struct {
 	segments *segmentSet
 	// chunks is the tail, sorted by address.
 	chunks []chunk
-	// startAddress is that of the first entry that this process appended.
+	// This process has appended all entries from startAddress on.
 	startAddress uint64
 	// device, if set, replaces the shared files of segments.
 	device *deviceReader

@@ -9,6 +9,7 @@ import "slices"
 func (r *Reader) ListFileNames() ([]string, error) { return r.segments.fs.List(r.segments.directory) }
 
 // AdoptSegments adds the segments among names whose files were absent at Open, and returns their bases.
+// One above the end of the log needs all entries to be durable. Appends then continue above it, as they would after a restart.
 func (l *Log) AdoptSegments(names []string) (bases []uint64) {
 	s := l.segments
 	s.mutex.Lock()
@@ -16,9 +17,15 @@ func (l *Log) AdoptSegments(names []string) (bases []uint64) {
 	for _, name := range slices.SortedFunc(slices.Values(names), compareFileNames) {
 		base, suffix, err := parseFileName(name)
 		previous := s.findIndex(base)
-		if err != nil || !isSegmentSuffix(suffix) || base >= l.startAddress || previous >= 0 && s.list[previous].base == base ||
+		if err != nil || !isSegmentSuffix(suffix) || previous >= 0 && (s.list[previous].base == base || s.list[previous].end > base) ||
 			l.config.IsForeign != nil && l.config.IsForeign(base) {
 			continue
+		}
+		if base >= l.startAddress {
+			if base < l.end || l.writing || l.durable < l.end {
+				continue
+			}
+			l.continueAbove(base)
 		}
 		bases = append(bases, base)
 		s.list = slices.Insert(s.list, previous+1, &segment{base: base, suffix: suffix, isAdopted: true})

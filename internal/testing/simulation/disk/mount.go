@@ -72,7 +72,7 @@ func (m *Mount) drawTransientError(operation, name string) error {
 func (m *Mount) findInode(name string) (*inode, error) {
 	current := m.disk.root
 	for part := range strings.SplitSeq(name, "/") {
-		if part == "" {
+		if part == "" || part == "." {
 			continue
 		}
 		if current = current.entries[part]; current == nil {
