@@ -157,7 +157,7 @@ func TestDamagedTombstoneOfASingleNodeRevealsNoErasedEvent(t *testing.T) {
 		}
 		c.restartWithDamage()
 		require.True(t, c.canReadTags(intactAfter))
-		require.Equal(t, hasColumns, 1 == c.countAnswers(func() { c.startRead(0, protocol.EventRequest{Through: erasedThrough, Homes: hostedPartitions}) }))
+		require.Equal(t, hasColumns, c.countAnswers(func() { c.startRead(0, protocol.EventRequest{Through: erasedThrough, Homes: hostedPartitions}) }) == 1)
 		if putBack(); !hasColumns {
 			c.requireComplete()
 		}
