@@ -242,10 +242,10 @@ func (b *Balancer) handleProbe(from protocol.Address, probe *protocol.LoadProbe)
 }
 
 func (b *Balancer) adoptTable(table []protocol.GatewayLoad) {
-	gateways := make([]Gateway, 0, len(table))
+	gateways, own := make([]Gateway, 0, len(table)), b.view.Map.FindNode(b.getNodeID())
 	for _, load := range table {
 		if node := b.view.Map.FindNode(load.Node); node != nil {
-			gateways = append(gateways, Gateway{GatewayLoad: load, Address: node.GRPCAddress, IsLocal: load.Node == b.getNodeID()})
+			gateways = append(gateways, Gateway{GatewayLoad: load, Address: node.GRPCAddress, IsLocal: node == own, SharesZone: own != nil && node.Zone == own.Zone})
 		}
 	}
 	b.table, b.tableExpiresAt = table, b.env.Now()+tableTimeout

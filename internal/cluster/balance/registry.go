@@ -38,7 +38,8 @@ type Gateway struct {
 	protocol.GatewayLoad
 	// Address is the gRPC address.
 	Address string
-	IsLocal bool
+	// SharesZone is set for a gateway in this node's zone, also if that has no name.
+	IsLocal, SharesZone bool
 }
 
 // Registry holds the clients of a node and the latest table. It connects the
@@ -219,23 +220,29 @@ func (r *Registry) moveClient(id uint64, address string, now time.Duration) {
 func (c *Client) AddCalls(count int) { c.callCount.Add(int64(count)) }
 
 // GetFallback returns the address of the gateway that the client should use if
-// this one fails or is slow, or "". The n-th heaviest client gets the n-th idlest.
+// this one fails or is slow, or "". The n-th client gets the n-th idlest gateway.
+// A zone may fail as a whole, so its clients are numbered together, and get gateways of other zones.
 func (c *Client) GetFallback() string {
 	c.registry.mutex.Lock()
 	defer c.registry.mutex.Unlock()
 	if !c.isMovable {
 		return ""
 	}
-	addresses := make([]string, 0, len(c.registry.gateways))
-	for _, gateway := range c.registry.gateways {
-		if !gateway.IsLocal && !gateway.IsSlow {
-			addresses = append(addresses, gateway.Address)
+	gateways, rank := c.registry.gateways, c.rank
+	targets := slices.DeleteFunc(slices.Clone(gateways), func(g Gateway) bool { return g.IsLocal || g.IsSlow })
+	if localIndex := slices.IndexFunc(gateways, func(g Gateway) bool { return g.IsLocal }); slices.ContainsFunc(targets, func(g Gateway) bool { return !g.SharesZone }) {
+		targets = slices.DeleteFunc(targets, func(g Gateway) bool { return g.SharesZone })
+		// The clients of the busiest gateway come first.
+		for _, busier := range gateways[localIndex+1:] {
+			if busier.SharesZone {
+				rank += int(busier.ClientCount)
+			}
 		}
 	}
-	if len(addresses) == 0 {
+	if len(targets) == 0 {
 		return ""
 	}
-	return addresses[c.rank%len(addresses)]
+	return targets[rank%len(targets)].Address
 }
 
 // Close removes the client from its registry.

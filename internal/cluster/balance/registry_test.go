@@ -56,6 +56,24 @@ func TestSampleOffersNeitherTheHeaviestNorPinnedNorLeavingClients(t *testing.T) 
 	require.Len(t, candidates, 1, "a client that did not move is offered again")
 }
 
+func TestClientsOfAZoneFallBackToDistinctGatewaysOfOtherZones(t *testing.T) {
+	const zoneCount, gatewayCount = 3, 12
+	counts := map[string]int{}
+	for localIndex := 0; localIndex < gatewayCount; localIndex += zoneCount {
+		registry, gateways := &Registry{}, make([]Gateway, gatewayCount)
+		for index := range gateways {
+			gateways[index] = Gateway{Address: string(rune('a' + index)), IsLocal: index == localIndex, SharesZone: index%zoneCount == 0}
+			gateways[index].Utilization, gateways[index].ClientCount = protocol.Utilization(10*index), 2
+		}
+		registry.setGateways(gateways)
+		for range 2 {
+			client, _ := registry.AddClient(Assigned)
+			counts[client.GetFallback()]++
+		}
+	}
+	require.Equal(t, map[string]int{"b": 1, "c": 1, "e": 1, "f": 1, "h": 1, "i": 1, "k": 1, "l": 1}, counts)
+}
+
 func TestMainClientKeepsItsRateWhileTheGatewayIsSlow(t *testing.T) {
 	var registry Registry
 	client, _ := registry.AddClient(Assigned)
