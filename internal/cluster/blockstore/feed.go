@@ -24,7 +24,7 @@ type feedFollower struct {
 }
 
 func (f *feedFollower) adoptView(previous *protocol.View) {
-	if f.source.adoptView(f.view, previous, f.env.Address().Node) {
+	if f.source.adoptView(f.view, previous, f.env.Address().Node, f.env.Now()) {
 		for _, g := range f.groups {
 			g.feed.resendAt, g.feed.polledVoter = 0, ""
 		}
@@ -40,7 +40,7 @@ func (f *feedFollower) pollFeed(awaitedPosition uint64) {
 			// The timeout of another group may have changed the voter already.
 			if c.polledVoter == f.source.voter {
 				f.env.Probe("blockstore.feed_source_switched")
-				f.source.handleTimeout(f.view, now)
+				f.source.leaveVoter(f.view, c.polledVoter, now)
 			}
 		case c.poll == nil && len(c.pending) < f.config.MaxPendingCommits && (now >= c.dueAt || c.listed < awaitedPosition && f.source.admitUrgentPoll(now)):
 			c.poll = &protocol.FeedRequest{

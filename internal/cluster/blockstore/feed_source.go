@@ -27,8 +27,8 @@ const (
 	// feedTimeout exceeds the time for which a voter holds an idle poll. With many hosts it doubles up to maxFeedTimeoutShift times.
 	feedTimeout         = 160 * time.Millisecond
 	maxFeedTimeoutShift = 3
-	// avoidDuration is how long a voter that timed out is not preferred.
-	avoidDuration = 2 * time.Second
+	// avoidDuration is how long a peer that timed out is not preferred. By then the leader has marked a lost one down.
+	avoidDuration = 4 * time.Second
 )
 
 // feedSource decides which voter receives a poll, and when.
@@ -45,7 +45,7 @@ type feedSource struct {
 }
 
 // adoptView reports whether view has changed the voter.
-func (s *feedSource) adoptView(view, previous *protocol.View, self protocol.NodeID) bool {
+func (s *feedSource) adoptView(view, previous *protocol.View, self protocol.NodeID, now time.Duration) bool {
 	hosts := map[protocol.NodeID]bool{}
 	for _, partition := range view.Map.Partitions {
 		for _, id := range partition.Replicas {
@@ -55,7 +55,11 @@ func (s *feedSource) adoptView(view, previous *protocol.View, self protocol.Node
 	s.hostCount, s.nodeHash = len(hosts), xxhash.Sum64String(string(self))
 	switch {
 	case view.Leader != "" && (previous == nil || view.Leader != previous.Leader):
-		s.voter, s.avoidedUntil = s.choosePreferredVoter(view, view.Leader), 0
+		s.voter, s.avoidedUntil, s.timeoutCount = s.choosePreferredVoter(view, view.Leader), 0, 0
+		if previous != nil && s.voter == previous.Leader {
+			// It has probably failed, and is not marked down yet.
+			s.leaveVoter(view, s.voter, now)
+		}
 	case previous == nil:
 		s.voter = s.getNextVoter(view, "")
 	default:
@@ -90,17 +94,22 @@ func (s *feedSource) admitUrgentPoll(now time.Duration) bool {
 	return true
 }
 
-func (s *feedSource) handleTimeout(view *protocol.View, now time.Duration) {
+func (s *feedSource) leaveVoter(view *protocol.View, voter protocol.NodeID, now time.Duration) {
 	if now >= s.avoidedUntil {
-		s.avoided, s.avoidedUntil = s.voter, now+avoidDuration
+		s.avoided, s.avoidedUntil = voter, now+avoidDuration
 	}
 	s.timeoutCount++
-	s.voter = s.getNextVoter(view, s.voter)
+	s.voter = s.getNextVoter(view, voter)
 }
 
 // recordFrame chooses the preferred voter. If that is avoided, it leaves a sender
 // that has nothing new, because a follower that is cut off from the leader looks idle. It returns the pause before the next poll.
 func (s *feedSource) recordFrame(view *protocol.View, sender protocol.NodeID, frame *protocol.FeedFrame, now time.Duration) (pause time.Duration) {
+	if frame.Head < frame.From && sender != frame.Leader {
+		// The sender is behind this node, as it is after an outage. That says nothing about the head.
+		s.leaveVoter(view, sender, now)
+		return s.getInterval()
+	}
 	isIdle, preferred := frame.To == frame.From, s.choosePreferredVoter(view, frame.Leader)
 	if s.timeoutCount, pause = 0, s.getInterval(); isIdle && s.isPaced() {
 		pause = idlePollInterval
@@ -123,22 +132,28 @@ func (s *feedSource) choosePreferredVoter(view *protocol.View, leader protocol.N
 	if leader == "" || !s.isPaced() {
 		return leader
 	}
-	followers := slices.DeleteFunc(slices.Clone(view.Map.Voters), func(voter protocol.Voter) bool {
-		node := view.Map.FindNode(voter.Node)
-		return voter.Node == leader || voter.Learner || node != nil && node.Down
-	})
+	followers := slices.DeleteFunc(listRunningVoters(view), func(voter protocol.Voter) bool { return voter.Node == leader || voter.Learner })
 	if len(followers) == 0 {
 		return leader
 	}
 	return followers[s.nodeHash%uint64(len(followers))].Node
 }
 
-// getNextVoter returns the voter after current, in a cycle. Paced polls skip the leader until each follower has timed out.
+func listRunningVoters(view *protocol.View) []protocol.Voter {
+	return slices.DeleteFunc(slices.Clone(view.Map.Voters), func(voter protocol.Voter) bool {
+		node := view.Map.FindNode(voter.Node)
+		return node != nil && node.Down
+	})
+}
+
+// getNextVoter returns the voter after current, in a cycle. Paced polls skip the leader until each
+// running follower has timed out, and all polls skip the voters that are down until each other one has.
 func (s *feedSource) getNextVoter(view *protocol.View, current protocol.NodeID) protocol.NodeID {
-	voters := view.Map.Voters
-	index := slices.IndexFunc(voters, func(voter protocol.Voter) bool { return voter.Node == current }) + 1
-	if s.isPaced() && int(s.timeoutCount) < len(voters)-1 && voters[index%len(voters)].Node == view.Leader {
-		index++
+	voters := listRunningVoters(view)
+	if int(s.timeoutCount) >= len(voters) {
+		voters = view.Map.Voters
+	} else if s.isPaced() && int(s.timeoutCount) < len(voters)-1 {
+		voters = slices.DeleteFunc(voters, func(voter protocol.Voter) bool { return voter.Node == view.Leader })
 	}
-	return voters[index%len(voters)].Node
+	return voters[(slices.IndexFunc(voters, func(voter protocol.Voter) bool { return voter.Node == current })+1)%len(voters)].Node
 }

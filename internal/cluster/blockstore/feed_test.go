@@ -2,6 +2,7 @@ package blockstore
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -74,6 +75,51 @@ func TestFeedLeavesASilentVoterAndReturns(t *testing.T) {
 		c.runLoad(50, func() {})
 		require.Len(t, polls.counts, 1)
 		require.Positive(t, polls.counts[preferred])
+	}
+}
+
+// newPacedSource returns a source that prefers "b" among five voters, of which "a" leads.
+func newPacedSource(downVoters ...protocol.NodeID) (*feedSource, *protocol.View) {
+	view := &protocol.View{Leader: "a", Map: &protocol.ClusterMap{Partitions: make([]protocol.Partition, maxLeaderPollerCount+1)}}
+	for index := range view.Map.Partitions {
+		view.Map.Partitions[index].Replicas = []protocol.NodeID{protocol.NodeID(fmt.Sprint("host", index))}
+	}
+	for _, id := range []protocol.NodeID{"a", "b", "c", "d", "e"} {
+		view.Map.Voters = append(view.Map.Voters, protocol.Voter{Node: id})
+		view.Map.Nodes = append(view.Map.Nodes, protocol.Node{NodeInfo: protocol.NodeInfo{ID: id}, Down: slices.Contains(downVoters, id)})
+	}
+	source := new(feedSource)
+	for index := 0; source.voter != "b"; index++ {
+		source.adoptView(view, nil, protocol.NodeID(fmt.Sprint("host", index)), 0)
+	}
+	return source, view
+}
+
+func TestFeedLeavesAFollowerThatIsBehindWithoutAnIdlePause(t *testing.T) {
+	source, view := newPacedSource()
+	require.Equal(t, minPollInterval, source.recordFrame(view, "b", &protocol.FeedFrame{From: 900, To: 900, Head: 100, Leader: "a"}, 0))
+	require.EqualValues(t, "c", source.voter)
+	source.recordFrame(view, "c", &protocol.FeedFrame{From: 900, To: 950, Head: 950, Leader: "a"}, time.Second)
+	require.EqualValues(t, "c", source.voter)
+	source.recordFrame(view, "c", &protocol.FeedFrame{From: 950, To: 990, Head: 990, Leader: "a"}, avoidDuration)
+	require.EqualValues(t, "b", source.voter)
+}
+
+func TestFeedPollsVotersThatAreDownLast(t *testing.T) {
+	source, view := newPacedSource("c", "d")
+	var polled []protocol.NodeID
+	for range 5 {
+		source.leaveVoter(view, source.voter, 0)
+		polled = append(polled, source.voter)
+	}
+	require.Equal(t, []protocol.NodeID{"e", "a", "b", "c", "d"}, polled)
+}
+
+func TestFeedAvoidsThePreviousLeader(t *testing.T) {
+	source, previous := newPacedSource()
+	for index := range 20 {
+		source.adoptView(&protocol.View{Leader: "e", Map: previous.Map}, previous, protocol.NodeID(fmt.Sprint("host", index)), 0)
+		require.Contains(t, []protocol.NodeID{"b", "c", "d"}, source.voter)
 	}
 }
 
