@@ -127,7 +127,7 @@ func (c *Client) admitCall(started *call, message *tagstorev1.PipelineCall) (err
 	if cause := c.getCancellation(started); cause != nil {
 		return fmt.Errorf("%w (%w)", c.buildUnsentError(), cause)
 	}
-	if c.outstandingBytes >= maxOutstandingBytes {
+	if c.backlog.callCount++; c.outstandingBytes >= maxOutstandingBytes {
 		c.backlog.hasOverflowed = true
 		return errOverflow
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"testing"
 	"time"
@@ -31,7 +32,9 @@ func TestOnlyASustainedOverloadOrADeadlineShedsCalls(t *testing.T) {
 			return c.mustShed(&call{ctx: ctx, deadline: now.Add(-age), sends: resend.Call{IsAppend: true}}, now)
 		}
 		for tick := range 2 * sheddingTickCount {
-			c.backlog.hasResult, c.backlog.hasOverflowed = test.hasResults, test.overflows
+			if c.backlog.callCount, c.backlog.hasOverflowed = 2000, test.overflows; test.hasResults {
+				c.backlog.resultCount = 1000
+			}
 			c.backlog.recordTick(10_000+tick*test.growthPerTick, tickInterval)
 		}
 		require.Equal(t, test.expected, mustShed(time.Second), name)
@@ -44,7 +47,7 @@ func TestOnlyASustainedOverloadOrADeadlineShedsCalls(t *testing.T) {
 func TestLongTicksDoNotDelaySheddingAndAPauseDoesNotStartIt(t *testing.T) {
 	c, now, length := &Client{current: new(session)}, time.Now(), 0
 	growBacklog := func(elapsed time.Duration) (mustShed bool) {
-		c.backlog.hasResult, length = true, length+10_000
+		c.backlog.callCount, c.backlog.resultCount, length = 20_000, 10_000, length+10_000
 		c.backlog.recordTick(length, elapsed)
 		return c.mustShed(&call{ctx: t.Context(), deadline: now.Add(-time.Second), sends: resend.Call{IsAppend: true}}, now)
 	}
@@ -53,6 +56,45 @@ func TestLongTicksDoNotDelaySheddingAndAPauseDoesNotStartIt(t *testing.T) {
 	}
 	c.backlog.recordTick(0, tickInterval)
 	require.False(t, growBacklog(time.Minute))
+}
+
+func TestSlowMachineShedsCallsLaterThanARiseOfTheDemand(t *testing.T) {
+	// The counts are those of one tick, and capacity bounds its results.
+	type phase struct {
+		tickCount, callCount, capacity int
+		tickDuration                   time.Duration
+	}
+	calm, overload := phase{300, 2000, 3000, tickInterval}, phase{80, 6000, 3000, tickInterval}
+	for name, test := range map[string]struct {
+		phases []phase
+		// Shedding starts in the last phase, between these ticks. Both are 0 if it must not start.
+		minTick, maxTick int
+	}{
+		"slow for 6 s":          {[]phase{calm, {60, 2000, 600, tickInterval}, calm}, 0, 0},
+		"slow after the start":  {[]phase{{40, 2000, 3000, tickInterval}, {60, 2000, 600, tickInterval}, calm}, 0, 0},
+		"late calls of a pause": {[]phase{calm, {1, 0, 0, 3 * time.Second}, {30, 4000, 3000, tickInterval}, calm}, 0, 0},
+		"slow for ever":         {[]phase{calm, {300, 2000, 1500, tickInterval}}, 100, 150},
+		"overload":              {[]phase{calm, overload}, 20, 20},
+		"second overload":       {[]phase{calm, overload, {100, 2000, 3000, tickInterval}, overload}, 20, 30},
+	} {
+		var b backlog
+		length, sheddingTick := 0, 0
+		for index, p := range test.phases {
+			for tick := 1; tick <= p.tickCount; tick++ {
+				b.callCount, b.resultCount = p.callCount, min(length+p.callCount, p.capacity)
+				length += b.callCount - b.resultCount
+				if b.recordTick(length, p.tickDuration); !b.isShedding {
+					continue
+				}
+				require.NotZero(t, test.maxTick, name)
+				if length = min(length, 3*p.callCount); index == len(test.phases)-1 {
+					sheddingTick = cmp.Or(sheddingTick, tick)
+				}
+			}
+		}
+		require.GreaterOrEqual(t, sheddingTick, test.minTick, name)
+		require.LessOrEqual(t, sheddingTick, test.maxTick, name)
+	}
 }
 
 func TestWindowBoundsTheQueueDelayOfASlowCluster(t *testing.T) {

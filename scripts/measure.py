@@ -5,6 +5,7 @@ Arguments after the scenario go to `tagstore bench`. Needs Linux.
 
     scripts/measure.py plain onsale --rate 200000 --duration 15s
     scripts/measure.py stop-leader onsale --rate 200000 --duration 15s
+    scripts/measure.py --outage-seconds 60 pause-zone onsale --rate 100000 --duration 130s
     scripts/measure.py contention
 """
 
@@ -35,6 +36,8 @@ ERASED_CUSTOMER_COUNT = 1000
 READY_TIMEOUT_SECONDS = 300
 # A node is current once it is ready and has applied the head of this long ago.
 MAX_LAG_SECONDS = 0.25
+ZONE_COUNT = 3
+SLOW_PAUSE_SECONDS = SLOW_RUN_SECONDS = 0.05
 
 
 def find_free_addresses(count):
@@ -52,6 +55,7 @@ class Node:
 
     def __init__(self, command, roles, directory, addresses, environment):
         self.roles, self.directory, self.environment = roles, directory, os.environ | environment
+        self.tls_context = ssl.create_default_context(cafile=command[command.index("--tls-ca") + 1]) if "--tls-ca" in command else None
         self.http_address, self.grpc_address, self.peer_address = addresses
         self.command = [
             *command, "--roles", roles, "--data-dir", directory, "--http-address", self.http_address,
@@ -67,16 +71,18 @@ class Node:
         self.process.kill()
         self.process.wait()
 
-    def wait_until_ready(self, tls_context=None):
-        url = f"{'https' if tls_context else 'http'}://{self.http_address}/readyz"
-        self.retry_connection(lambda: urllib.request.urlopen(url, timeout=1, context=tls_context))
+    def open_url(self, path, **options):
+        return urllib.request.urlopen(f"{'https' if self.tls_context else 'http'}://{self.http_address}{path}", context=self.tls_context, **options)
+
+    def wait_until_ready(self):
+        self.retry_connection(lambda: self.open_url("/readyz", timeout=1))
 
     def get_processor_seconds(self):
         user_ticks, system_ticks = Path(f"/proc/{self.process.pid}/stat").read_text().split()[13:15]
         return (int(user_ticks) + int(system_ticks)) / os.sysconf("SC_CLK_TCK")
 
     def get_metric(self, name):
-        with urllib.request.urlopen(f"http://{self.http_address}/metrics") as response:
+        with self.open_url("/metrics") as response:
             return float(re.search(rf"^tagstore_{name} (.+)$", response.read().decode(), re.MULTILINE)[1])
 
     def retry_connection(self, open_connection):
@@ -90,9 +96,12 @@ class Node:
 
 
 class Cluster:
-    """An initialized cluster with one node per element of node_roles; exit_stack deletes it."""
+    """An initialized cluster with one node per element of node_roles; exit_stack deletes it.
 
-    def __init__(self, exit_stack, binary, node_roles, use_tls=False, serve_flags="", environment=None):
+    With has_zones, each node is a machine, and nodes[zone::ZONE_COUNT] are one zone.
+    """
+
+    def __init__(self, exit_stack, binary, node_roles, use_tls=False, serve_flags="", environment=None, has_zones=False):
         directory = Path(exit_stack.enter_context(tempfile.TemporaryDirectory(prefix="tagstore-measure-")))
         addresses = find_free_addresses(3 * len(node_roles))
         command, tls_flags = [binary, "serve", "--join", ",".join(addresses[2::3]), *serve_flags.split()], []
@@ -102,13 +111,14 @@ class Cluster:
             command += [*tls_flags, "--tls-cert", directory / "127.0.0.1.crt", "--tls-key", directory / "127.0.0.1.key"]
         self.binary, self.nodes = binary, []
         for index, roles in enumerate(node_roles):
-            self.nodes.append(Node(command, roles, directory / f"node{index}", addresses[3 * index : 3 * index + 3], environment or {}))
+            domain_flags = ["--zone", f"zone{index % ZONE_COUNT}", "--machine", f"machine{index}"] if has_zones else []
+            self.nodes.append(Node(command + domain_flags, roles, directory / f"node{index}", addresses[3 * index : 3 * index + 3], environment or {}))
             exit_stack.callback(self.nodes[-1].kill_process)
         subprocess.check_output([binary, "init", "--http-address", addresses[0], "--nodes", str(len(node_roles)), *tls_flags])
         endpoints = ",".join(node.grpc_address for node in self.nodes if "gateway" in node.roles)
         self.client_flags = ["--endpoints", endpoints, *tls_flags]
         for node in self.nodes:
-            node.wait_until_ready(ssl.create_default_context(cafile=directory / "ca.crt") if use_tls else None)
+            node.wait_until_ready()
 
     def run_client(self, *arguments):
         return subprocess.check_output([self.binary, *arguments, *self.client_flags], text=True)
@@ -207,33 +217,96 @@ def measure_fault(exit_stack, options):
     print(f" longest hot pause from the fault on {measure_longest_pause(cluster, hot_tag, fault_time):.0f} ms")
 
 
-def measure_catch_up(exit_stack, options):
-    """Kill a node that is not the leader at FAULT_SECOND, restart it after the outage, and time its return to the head."""
-    cluster = Cluster(exit_stack, options.binary, [ALL_ROLES] * 3 + ["storage"] * options.extra_storage_nodes)
-    leader = cluster.find_node("leader")
-    target = next(node for node in cluster.nodes if node is not leader)
+def wait_until_current(cluster, nodes):
+    """Print the time until the storage nodes among nodes have returned to the head."""
+    start, lags = time.monotonic(), []
+    replicas = [node for node in nodes if "storage" in node.roles]
+    voter = next(node for node in cluster.nodes if "sequencer" in node.roles and node not in nodes)
+    while replicas and time.monotonic() < start + READY_TIMEOUT_SECONDS:
+        head = voter.get_metric("sequencer_head_position")
+        time.sleep(MAX_LAG_SECONDS)
+        lags.append(head - min(node.get_metric("replica_applied_position") for node in replicas))
+        if lags[-1] <= 0 and all(node.get_metric("ready") for node in replicas):
+            print(f"current after {time.monotonic() - start:.1f} s; lag in millions:", *(f"{lag / 1e6:.1f}" for lag in lags[::4]))
+            return
 
-    def run_outage():
-        target.kill_process()
-        time.sleep(options.outage_seconds)
-        start, lags = time.monotonic(), []
-        target.start_process()
-        while time.monotonic() < start + READY_TIMEOUT_SECONDS:
-            head = leader.get_metric("sequencer_head_position")
-            time.sleep(MAX_LAG_SECONDS)
-            lags.append(head - target.get_metric("replica_applied_position"))
-            if lags[-1] <= 0 and target.get_metric("ready"):
-                break
-        print(f"current after {time.monotonic() - start:.1f} s; lag in millions:", *(f"{lag / 1e6:.1f}" for lag in lags[::4]))
 
-    outage = threading.Thread(target=run_outage, daemon=True)
-    report = run_bench(
-        options.binary, options.arguments + cluster.client_flags,
-        lambda line, _: line.split()[:2] == [str(FAULT_SECOND), "s"] and outage.start(),
-    )
-    outage.join()
+def run_bench_with_outage(cluster, options, run_outage):
+    """Start run_outage(bench_pid) at FAULT_SECOND, and print the rate and the p99 of each second."""
+    with concurrent.futures.ThreadPoolExecutor(1) as thread:
+        outages = []
+        report = run_bench(
+            options.binary, options.arguments + cluster.client_flags,
+            lambda line, pid: line.split()[:2] == [str(FAULT_SECOND), "s"] and outages.append(thread.submit(run_outage, pid)),
+        )
+        outages[0].result()
     print(" k/s:", *(sample["commitCount"] // 1000 for sample in report["series"]))
     print(" p99:", *(format_milliseconds(sample["p99Ms"]) for sample in report["series"]))
+    for error in report["clients"].get("errors", {}).values():
+        print(" errors: {count} like {example}".format(**error))
+
+
+def pause_processes(pids, seconds):
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    time.sleep(seconds)
+    for pid in pids:
+        os.kill(pid, signal.SIGCONT)
+
+
+def slow_processes(pids, seconds):
+    """Halve the speed of pids, as a host does that gives their cores to other machines."""
+    deadline = time.monotonic() + seconds
+    while time.monotonic() < deadline:
+        pause_processes(pids, SLOW_PAUSE_SECONDS)
+        time.sleep(SLOW_RUN_SECONDS)
+
+
+def restart_nodes(nodes, seconds):
+    for node in nodes:
+        node.kill_process()
+    time.sleep(seconds)
+    with concurrent.futures.ThreadPoolExecutor(len(nodes)) as threads:
+        list(threads.map(Node.start_process, nodes))
+
+
+def measure_catch_up(exit_stack, options):
+    """Kill a node that is not the leader, restart it after the outage, and time its return to the head."""
+    cluster = Cluster(exit_stack, options.binary, [ALL_ROLES] * 3 + ["storage"] * options.extra_storage_nodes)
+    leader = cluster.find_node("leader")
+    targets = [next(node for node in cluster.nodes if node is not leader)]
+
+    def run_outage(_):
+        restart_nodes(targets, options.outage_seconds)
+        wait_until_current(cluster, targets)
+
+    run_bench_with_outage(cluster, options, run_outage)
+
+
+def measure_outage(exit_stack, options):
+    """Pause, slow down or restart a part of a cluster of three zones, whose nodes are those of separate-roles."""
+    cluster = start_separate_roles(exit_stack, options, has_zones=True)
+    action, target = options.scenario.split("-", 1)
+    disturb_processes = slow_processes if action == "slow" else pause_processes
+
+    def run_outage(bench_pid):
+        if target == "client":
+            disturb_processes([find_busiest_child(bench_pid)], options.outage_seconds)
+            return
+        leader_index = cluster.nodes.index(cluster.find_node("leader"))
+        nodes = {
+            "all": cluster.nodes,
+            "zone": cluster.nodes[(leader_index + 1) % ZONE_COUNT :: ZONE_COUNT],
+            "leader-zone": cluster.nodes[leader_index % ZONE_COUNT :: ZONE_COUNT],
+        }.get(target) or [cluster.find_node(target)]
+        if action == "restart":
+            restart_nodes(nodes, options.outage_seconds)
+        else:
+            disturb_processes([node.process.pid for node in nodes], options.outage_seconds)
+        if target != "all":
+            wait_until_current(cluster, nodes)
+
+    run_bench_with_outage(cluster, options, run_outage)
 
 
 def measure_large_store(exit_stack, options):
@@ -300,11 +373,14 @@ def measure_tls(exit_stack, options):
     run_bench_by_role(cluster, options)
 
 
-def measure_separate_roles(exit_stack, options):
-    """Run with TLS on processes that each have one role, and two threads like a small machine."""
+def start_separate_roles(exit_stack, options, has_zones=False):
+    """Return processes with TLS that each have one role, and two threads like a small machine."""
     roles = ["sequencer"] * 3 + ["gateway"] * options.gateway_nodes + ["storage"] * (3 + options.extra_storage_nodes)
-    cluster = Cluster(exit_stack, options.binary, roles, use_tls=True, serve_flags=options.serve_flags, environment={"GOMAXPROCS": "2"})
-    run_bench_by_role(cluster, options)
+    return Cluster(exit_stack, options.binary, roles, use_tls=True, serve_flags=options.serve_flags, environment={"GOMAXPROCS": "2"}, has_zones=has_zones)
+
+
+def measure_separate_roles(exit_stack, options):
+    run_bench_by_role(start_separate_roles(exit_stack, options), options)
 
 
 def run_bench_by_role(cluster, options):
@@ -345,6 +421,8 @@ SCENARIOS = {
     "erasure": measure_erasure,
     "large-store": measure_large_store,
     **dict.fromkeys(["stop-storage", "stop-gateway", "stop-leader", "kill-owner"], measure_fault),
+    **{f"{action}-{target}": measure_outage for action in ("pause", "slow", "restart") for target in ("zone", "leader-zone", "all", "leader", "gateway", "storage")},
+    **dict.fromkeys(["pause-client", "slow-client"], measure_outage),
 }
 
 
@@ -354,7 +432,7 @@ def main():
     parser.add_argument("--extra-storage-nodes", type=int, default=0, help="storage nodes beyond three in a fault scenario or with separate-roles")
     parser.add_argument("--gateway-nodes", type=int, default=8, help="gateway nodes of separate-roles")
     parser.add_argument("--serve-flags", default="", help="further flags of the nodes of tls and separate-roles")
-    parser.add_argument("--outage-seconds", type=float, default=20, help="how long the node of catch-up is down")
+    parser.add_argument("--outage-seconds", type=float, default=20, help="length of the outage of catch-up, and of the pause-, slow- and restart- scenarios")
     parser.add_argument("scenario", choices=SCENARIOS)
     parser.add_argument("arguments", nargs=argparse.REMAINDER)
     options = parser.parse_args()
