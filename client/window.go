@@ -24,7 +24,7 @@ const (
 	maxBacklogDelay                      = 3 * tickInterval
 	// callTimeConstant is so long that the late calls of a paused process stay below minDemandExcess.
 	callTimeConstant, resultTimeConstant, peakTimeConstant = 5 * time.Second, time.Second, time.Minute
-	minDemandExcess                                        = 1.25
+	minDemandExcess                                        = 1.5
 	// The scan of a large backlog lengthens a tick. Time beyond maxTickDuration is taken for a pause of the process.
 	maxTickDuration = 4 * tickInterval
 	// The resend of an overloaded call costs resendCost. Each other result earns 1, and that of such a resend 2*resendCost.
@@ -107,8 +107,8 @@ func (m *demandMeter) recordCounts(callCount, resultCount int, hasBacklog bool, 
 		return latest + (rate-latest)*math.Exp(-seconds/timeConstant.Seconds())
 	}
 	m.callRate, m.resultRate = decayRate(m.callRate, callCount, callTimeConstant), decayRate(m.resultRate, resultCount, resultTimeConstant)
-	if m.peakResultRate = decayRate(m.peakResultRate, 0, peakTimeConstant); !hasBacklog {
-		m.peakResultRate = max(m.peakResultRate, m.resultRate)
+	if !hasBacklog {
+		m.peakResultRate = max(decayRate(m.peakResultRate, 0, peakTimeConstant), m.resultRate)
 	}
 }
 
