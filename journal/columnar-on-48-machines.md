@@ -87,3 +87,17 @@ One machine cannot run 24 storage nodes at the peak beside their clients, and ha
 
 1. What does a zone's pause of 60 s cost at the peak, and which role limits the catch-up?
 2. Which error do the bursts of failed calls have, and what do the nodes log in those seconds?
+
+## Failures at the peak (dab5780a)
+
+`totals`, one run each, no violation. The hosts were busier than before: they took 0.1 to 0.4 cores from the median server, and over half of the worst machines.
+
+| Zone paused from second 20 to 80 | Second 8 | 60 | 95 | 115 |
+|---|--:|--:|--:|--:|
+| Mean check, quorum and commit stage, ms | 23, 8, 18 | 38, 24, 22 | 36, 48, 19 | 35, 46, 33 |
+| Median storage machine, cores | 0.66 | 0.72 | 1.17 | 0.78 |
+
+- 3.3 million calls were `overloaded` and 12,597 `outcome_unknown`, in every second from the pause to the end. The mean rate was 279,000/s.
+- The catch-up was over within 35 s in most sets. The quorum stage stayed long, and one starved client never recovered: it used 2 cores for a fifth of its traffic.
+- In 330 s without a fault, 191,000 calls failed, all in the one client whose host took half of its cores. The error is the client's own `overloaded`, and the burst began with a leader's handover.
+- The commit stage took 12 ms before followers began to relay, and 18 to 38 ms afterwards, while their hosts took up to half of their time.
