@@ -30,7 +30,7 @@ func (c *Client) sendUnaryAppend(shared *connection, sent *call, message *tagsto
 	ctx, cancel := context.WithCancel(sent.ctx)
 	defer cancel()
 	defer context.AfterFunc(c.ctx, cancel)()
-	response, err := tagstorev1.NewEventStoreClient(shared).Append(ctx, message.Append)
+	response, err := tagstorev1.NewEventStoreClient(shared).Append(withTraceParent(ctx, message), message.Append)
 	c.updateCalls(func(completed *completions) {
 		delete(c.delayed, sent)
 		result := &tagstorev1.PipelineResult{Append: response}

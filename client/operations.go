@@ -90,6 +90,11 @@ func (c *Client) Read(ctx context.Context, request dcb.ReadRequest) (dcb.ReadPag
 func (c *Client) ReadPages(ctx context.Context, request dcb.ReadRequest) iter.Seq2[dcb.ReadPage, error] {
 	request = cloneReadRequest(request)
 	return func(yield func(dcb.ReadPage, error) bool) {
+		request := request
+		if err := c.resolveTimes(ctx, &request); err != nil {
+			yield(dcb.ReadPage{}, err)
+			return
+		}
 		// The first page checks the positions of request. All later bounds are then valid in the client's cluster.
 		trusted, remaining := resend.TrustPositions(ctx), request
 		remaining.ClusterID = ""
@@ -110,6 +115,9 @@ func (c *Client) ReadPages(ctx context.Context, request dcb.ReadRequest) iter.Se
 
 // ReadPageAtAnyGateway reads one page through the gateways in turn, so that many or large reads do not delay the client's other calls.
 func (c *Client) ReadPageAtAnyGateway(ctx context.Context, request dcb.ReadRequest) (dcb.ReadPage, error) {
+	if err := request.Validate(); err != nil {
+		return dcb.ReadPage{}, err
+	}
 	request = cloneReadRequest(request)
 	page, err := c.readRange(ctx, &request)
 	c.markPage(&page)

@@ -22,6 +22,8 @@ type ReadRequest struct {
 	// Group, when not nil, keeps only the events of one member. Position is then
 	// not safe as the After of a condition on Query.
 	Group *Group
+	// Times narrows After and Before. Only a whole read takes it: for single pages, use Client.FindRange.
+	Times TimeRange `json:",omitzero"`
 }
 
 // ReadPage is a size-bounded part of a read. It has all selected events of an append or none, unless the

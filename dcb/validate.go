@@ -68,6 +68,9 @@ func (r *ReadRequest) Validate() error {
 	if err := validateItemValues(r.ItemAfter, r.Query); err != nil {
 		return prependPath(err, "itemAfter")
 	}
+	if !r.Times.IsZero() {
+		return newInvalidError("since and until are valid only in a whole read, outside a batch; find the range of their positions first")
+	}
 	return r.Group.Validate()
 }
 

@@ -52,6 +52,18 @@ paths:
           headers: *clusterHeaders
           content: { application/json: { schema: { $ref: "#/components/schemas/ReadResult" } } }
         default: *error
+  /v1/range:
+    post:
+      operationId: findRange
+      summary: Get the positions of a time range
+      parameters: *callHeaders
+      requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/TimeRange" } } } }
+      responses:
+        "200":
+          description: The exclusive bounds of the events that have committed in the range.
+          headers: *clusterHeaders
+          content: { application/json: { schema: { $ref: "#/components/schemas/PositionRange" } } }
+        default: *error
   /v1/count:
     post:
       operationId: count
@@ -94,6 +106,7 @@ paths:
       summary: Run up to 1,024 independent calls
       description: >-
         Each line is `{"OPERATION": REQUEST}`, with `append`, `check`, `read` or `count` and the request of that route.
+        The field `traceparent` may precede the operation. A read has neither `since` nor `until`.
       parameters: *callHeaders
       requestBody: &lines { required: true, content: { application/x-ndjson: { schema: { type: string } } } }
       responses:
@@ -429,6 +442,20 @@ components:
         backwards: { type: boolean }
         limit: { type: integer, format: int64, minimum: 0 }
         group: { $ref: "#/components/schemas/Group" }
+        since: &since { type: string, format: date-time, description: The earliest timestamp. }
+        until: &until { type: string, format: date-time, description: The exclusive end of the timestamps. }
+    TimeRange:
+      type: object
+      additionalProperties: false
+      properties: { since: *since, until: *until }
+    PositionRange:
+      type: object
+      additionalProperties: false
+      required: [after, before, clusterId]
+      properties:
+        after: { $ref: "#/components/schemas/Position" }
+        before: { $ref: "#/components/schemas/Position" }
+        clusterId: { type: string }
     ReadResult:
       type: object
       additionalProperties: false

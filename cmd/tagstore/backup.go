@@ -5,15 +5,21 @@ import (
 	"errors"
 	"io"
 	"os"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/internal/server/backup"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
-const copyProgressInterval = time.Second
+const (
+	copyProgressInterval = time.Second
+	backupReportTimeout  = time.Second
+)
 
 // newCopyCommand completes command, which takes one path, with the connection
 // flags and with run. verb starts its summary.
@@ -61,8 +67,27 @@ func newBackupCommand() *cobra.Command {
 		Short: "Create or extend a backup of a running cluster",
 		Long:  "Copy the events up to the current head into DIRECTORY. Repeat the command to add later events, or to resume.",
 	}, "Backed up", func(ctx context.Context, store *backup.Store, path string) (backup.Summary, error) {
-		return store.WriteBackup(ctx, path)
+		startTime := time.Now()
+		summary, err := store.WriteBackup(ctx, path)
+		if err == nil {
+			reportBackup(ctx, store, startTime)
+		}
+		return summary, err
 	})
+}
+
+// reportBackup sets a metric on the gateways. The backup is complete whether or not they answer, and an alert on its age shows if none has.
+func reportBackup(ctx context.Context, store *backup.Store, startTime time.Time) {
+	ctx, cancel := context.WithTimeout(ctx, backupReportTimeout)
+	defer cancel()
+	report := &tagstorev1.ReportBackupRequest{DurationSeconds: uint32(time.Since(startTime).Seconds())}
+	var calls sync.WaitGroup
+	for _, address := range slices.Concat(store.Client.Gateways(), store.Endpoints) {
+		if connection, err := store.Client.Connection(address); err == nil {
+			calls.Go(func() { _, _ = tagstorev1.NewMonitoringClient(connection).ReportBackup(ctx, report) })
+		}
+	}
+	calls.Wait()
 }
 
 func newCheckBackupCommand() *cobra.Command {

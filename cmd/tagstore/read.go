@@ -13,6 +13,7 @@ import (
 
 func newReadCommand() *cobra.Command {
 	var request dcb.ReadRequest
+	var since, until string
 	command := &cobra.Command{
 		Use:   "read",
 		Short: "Print the matching events as JSON Lines",
@@ -21,7 +22,10 @@ func newReadCommand() *cobra.Command {
 		Example: "  tagstore read --tag show:1 --backwards --limit 10",
 	}
 	getGroup := registerGroupFlags(command)
-	configureQueryCommand(command, func(ctx context.Context, store *client.Client, query dcb.Query) error {
+	configureQueryCommand(command, func(ctx context.Context, store *client.Client, query dcb.Query) (err error) {
+		if request.Times, err = dcb.ParseTimeRange(since, until); err != nil {
+			return err
+		}
 		request.Query, request.Group = query, getGroup()
 		printer := eventPrinter{output: bufio.NewWriter(command.OutOrStdout())}
 		for page, err := range store.ReadPages(ctx, request) {
@@ -43,6 +47,8 @@ func newReadCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.Var(positionFlag{&request.After, &request.ClusterID}, "after", "select events after this `position`, or POSITION@CLUSTER_ID, whose ID also applies to --before")
 	flags.Uint64Var(&request.Before, "before", 0, "select events before this `position`")
+	flags.StringVar(&since, "since", "", "select events from this RFC 3339 `time` on")
+	flags.StringVar(&until, "until", "", "select events before this RFC 3339 `time`")
 	flags.BoolVar(&request.Backwards, "backwards", false, "print the newest event first")
 	flags.Uint64Var(&request.Limit, "limit", 0, "print at most this `number` of events")
 	setFlagRule(flags, refuseZero, "before", "limit")

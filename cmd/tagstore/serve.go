@@ -80,6 +80,7 @@ func registerNodeFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.StringVar(&config.TokensFile, "tokens-file", "", "YAML list of client tokens")
 	flags.BoolVar(&config.Insecure, "insecure", false, "allow listeners beyond loopback without TLS and tokens")
 	flags.BoolVar(&config.EnablePprof, "pprof", false, "serve /debug/pprof/ to admin tokens")
+	flags.DurationVar(&config.SlowRequestThreshold, "slow-request-threshold", config.SlowRequestThreshold, "duration from which a request is logged; 0 logs none")
 	setFlagRule(flags, allowEmpty, "advertise-address", "join", "zone", "machine")
 	setFlagRule(flags, refuseZero, "dead-timeout")
 	// dev and verify set these for each node, and the flags that follow theirs may override them.

@@ -19,6 +19,8 @@ type Append struct {
 	Err    error
 
 	// The fields up to decision do not change after the request is output.
+	// Span is that of the command.
+	Span    any
 	request dcb.AppendRequest
 	// chain is nil for a replay.
 	chain *chain

@@ -79,6 +79,8 @@ type Command struct {
 	// Items is the command's query, with 1 to dcb.MaxQueryItems elements that are valid in a read.
 	Items []Item
 	Call  Call
+	// Span is nil unless the call is traced. It is opaque to the executor.
+	Span any
 	// The call ends at Deadline, unless that is 0. The command reached this process at ArrivedAt, and
 	// its router at RoutedAt. All three are on the clock of Executor.Flush.
 	Deadline, ArrivedAt, RoutedAt time.Duration

@@ -77,6 +77,9 @@ func (e *Executor) sendAppend(m *Append) {
 	if m.decision.state = stateAppending; m.isCheck() {
 		m.decision.state = stateConfirming
 	}
+	if command := m.decision.command; command != nil {
+		m.Span = command.Span
+	}
 	e.requestCount++
 	e.appendCount++
 	e.sendRequest(m)

@@ -25,7 +25,8 @@ type Call[Request, Result any] struct {
 	// BarePosition is the highest position of an append, check, read or count whose caller has not named its history, or 0.
 	// The lane refuses the call if a restore has made that ambiguous, even one that ends while the call runs.
 	BarePosition uint64
-	// ReceivedAt, Caller and IsLight matter only for an AppendCall or a CheckCall. ReceivedAt is when the node had read
+	// Except for an Observer, ReceivedAt, Caller and IsLight matter only for an AppendCall or a CheckCall.
+	// ReceivedAt is when the node had read
 	// the call, which is its start unless it has a fence token. If it is zero, the call starts in the lane.
 	ReceivedAt time.Time
 	Caller     Caller
@@ -33,6 +34,8 @@ type Call[Request, Result any] struct {
 	IsLight bool
 	// IsPipelined is set if the caller closes its stream after 20 s without a result. Long checks then fail an append.
 	IsPipelined bool
+	// TraceParent is empty, or the W3C trace context of a sampled call.
+	TraceParent string
 }
 
 // ErrCallEnded is the answer to a call whose Context or Timeout has ended.

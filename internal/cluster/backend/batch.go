@@ -35,9 +35,10 @@ type Batch interface {
 // BatchedCall describes one append of a batch.
 type BatchedCall struct {
 	Label CallLabel
-	// Timeout and BarePosition are as in Call.
+	// Timeout, BarePosition and TraceParent are as in Call.
 	Timeout      time.Duration
 	BarePosition uint64
+	TraceParent  string
 }
 
 // CallLabel returns with the result. The lane reads only IsCheck: a used key answers a check, but fails an append without events.

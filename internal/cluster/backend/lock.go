@@ -8,6 +8,8 @@ type Caller struct {
 	ID uint64
 	// MayRead allows a conflict to reserve its item for the caller's next read and retry.
 	MayRead bool
+	// Name is that of the token.
+	Name string
 }
 
 // LockClient is one connection or engine whose chains hold locks on one lane.

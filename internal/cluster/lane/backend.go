@@ -15,10 +15,17 @@ const maxCallbackRows = 1 << (sizeClassCount - 1)
 type entry struct {
 	lane *Lane
 	post func(func())
+	// observer may be nil.
+	observer *backend.Observer
 }
 
 // NewBackend returns the entry point of l. post must run its argument as a step of the machine, in the order of the calls.
 func NewBackend(l *Lane, post func(func())) backend.Backend { return entry{lane: l, post: post} }
+
+// NewObservedBackend is NewBackend, and reports traced and slow calls to observer.
+func NewObservedBackend(l *Lane, post func(func()), observer *backend.Observer) backend.Backend {
+	return entry{lane: l, post: post, observer: observer}
+}
 
 func (e entry) openBatch(source backend.BatchSource) *batch {
 	known := e.lane.identity.Load()
@@ -70,7 +77,9 @@ func submitRows[Request, Result any](
 			if sink.callbacks[index] = call.Done; b == nil {
 				call.Done(*new(Result), translate.NewNotJoinedError())
 			} else {
-				b.AddAppend(convertRequest(call.Request), backend.BatchedCall{Label: backend.CallLabel{ID: uint64(index), IsCheck: isCheck}, Timeout: call.Timeout, BarePosition: call.BarePosition})
+				b.AddAppend(convertRequest(call.Request), backend.BatchedCall{
+					Label: backend.CallLabel{ID: uint64(index), IsCheck: isCheck}, Timeout: call.Timeout, BarePosition: call.BarePosition, TraceParent: call.TraceParent,
+				})
 			}
 		}
 		if calls = calls[count:]; b != nil {
@@ -118,6 +127,7 @@ func submitQueries[Request, Result any](e entry, buildQuery func(*fingerprinter,
 	names, queries := &fingerprinter{hasher: known.hasher}, make([]query, len(calls))
 	for index, call := range calls {
 		names.forgetTags()
+		call.Done = observeQuery(e.observer, call)
 		queries[index] = buildQuery(names, call)
 	}
 	e.post(func() {

@@ -255,12 +255,16 @@ func (c *committer) handleVerdicts(from protocol.NodeID, reply *protocol.Verdict
 				run.rowCount++
 				c.hotTags.recordCommit(r)
 			}
+			if c.intake.isObserved(r) {
+				c.intake.decided = decidedRow{r, getStageEnds(a.epoch, b.sentAt, c.now)}
+			}
 			if r.isSubmitted = false; verdict.Code == protocol.VerdictCommitted || !c.failRestoredRow(a, &verdict) && !c.resubmitAttempt(a, &verdict) {
 				a.endAttempt()
 				c.applyVerdict(r, &verdict)
 			}
 		}
 	}
+	c.intake.decided.row = nil
 	c.stages.recordRun(run, b.sentAt, c.now)
 }
 

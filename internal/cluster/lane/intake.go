@@ -23,6 +23,7 @@ type intake struct {
 	answered        []*batch
 	unfinishedCount int
 	usedAt          time.Duration
+	decided         decidedRow
 }
 
 // arrivalQueue takes batches from any goroutine. Only the first after each epoch wakes
@@ -205,6 +206,9 @@ func (n *intake) releaseRow(r *row, result dcb.AppendResult) {
 }
 
 func (n *intake) addResult(r *row, result dcb.AppendResult, err *dcb.Error) *backend.BatchedResult {
+	if n.isObserved(r) {
+		n.observeRow(r, result, err)
+	}
 	b := r.batch
 	if len(b.results) == 0 {
 		n.answered = append(n.answered, b)

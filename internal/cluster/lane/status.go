@@ -71,12 +71,23 @@ func (h *StageHistograms) recordRun(run stageRun, sentAt, now time.Duration) {
 	if run.rowCount == 0 {
 		return
 	}
-	e, start := run.epoch, run.startedAt
-	readyAt := min(e.releasedAt, sentAt)
-	for stage, end := range [stageCount]time.Duration{e.startedAt, min(e.checkedAt, readyAt), readyAt, sentAt, now} {
-		duration, histogram := max(end-start, 0), &h[stage]
+	for stage, duration := range getStageDurations(run.startedAt, getStageEnds(run.epoch, sentAt, now)) {
+		histogram := &h[stage]
 		histogram.Counts[min(bits.Len64(uint64(duration/StageBucketUnit)), stageBucketCount-1)] += uint64(run.rowCount)
 		histogram.Sum += duration * time.Duration(run.rowCount)
-		start += duration
 	}
+}
+
+// getStageEnds returns the times of the rows of e whose commit batch was first sent at sentAt, and is answered now.
+func getStageEnds(e *epoch, sentAt, now time.Duration) [stageCount]time.Duration {
+	readyAt := min(e.releasedAt, sentAt)
+	return [stageCount]time.Duration{e.startedAt, min(e.checkedAt, readyAt), readyAt, sentAt, now}
+}
+
+func getStageDurations(start time.Duration, ends [stageCount]time.Duration) (durations [stageCount]time.Duration) {
+	for stage, end := range ends {
+		durations[stage] = max(end-start, 0)
+		start += durations[stage]
+	}
+	return durations
 }

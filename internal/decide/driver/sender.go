@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"go.opentelemetry.io/otel/trace"
+
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
 	core "github.com/wildgate/tagstore/internal/decide"
@@ -65,7 +67,11 @@ func (s *sender) submitRequest(request core.Request) {
 	d := s.driver
 	switch r := request.(type) {
 	case *core.Append:
-		d.client.AppendAsync(d.lifetime, r.BuildRequest(&s.buffer), func(result dcb.AppendResult, err error) {
+		ctx := d.lifetime
+		if r.Span != nil {
+			ctx = trace.ContextWithSpan(ctx, r.Span.(trace.Span))
+		}
+		d.client.AppendAsync(ctx, r.BuildRequest(&s.buffer), func(result dcb.AppendResult, err error) {
 			r.Result, r.Err = result, err
 			d.postReply(r, err)
 		})

@@ -147,7 +147,7 @@ func runCall[Request, Result any](
 	}
 	return backend.Await(ctx, func(calls []backend.Call[Request, Result]) {
 		call, done, startTime := &calls[0], calls[0].Done, time.Now()
-		call.ReceivedAt = receivedAt
+		call.ReceivedAt, call.TraceParent = receivedAt, getTraceParent(ctx)
 		call.Caller, call.IsLight = getCaller(ctx).describeCaller(), account.GetConnectionCredit() <= credit.MaxLightBytes
 		// The work of a canceled call keeps its credit until it has stopped.
 		call.Done = func(result Result, err error) {

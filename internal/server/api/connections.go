@@ -73,7 +73,7 @@ func (s *Server) admitCall(ctx context.Context, info *tap.Info) (context.Context
 		connection.EndRequest()
 		connection.RefundCharges()
 	})
-	ctx, err := s.authorizeMethod(s.metrics.trackRequest(ctx, info.FullMethodName), info)
+	ctx, err := s.authorizeMethod(s.metrics.trackRequest(withTraceParent(ctx, info.Header.Get(traceParentHeader)), info.FullMethodName), info)
 	defer countRefusal(ctx, &err)
 	if err == nil && !connection.ChargeRequest(ctx, estimateStreamCost(info.Header)) {
 		err = tagstorev1.ToGRPCError(dcb.Errorf(dcb.CodeOverloaded, "too many calls without a token are open"))

@@ -47,6 +47,7 @@ type appendDecoder struct {
 type smallCall struct {
 	id, deadlineMilliseconds uint64
 	content                  []byte
+	traceParent              string
 	isAppend, isCheck        bool
 }
 
@@ -58,6 +59,9 @@ func splitSmallCall(encoded []byte) (call smallCall) {
 	d.readVarint(8)
 	if call.deadlineMilliseconds, _ = d.readVarint(9); !call.isAppend {
 		call.content, call.isCheck = d.readBytes(10)
+	}
+	if traceParent, isSet := d.readString(11); isSet {
+		call.traceParent = copySampledParent(traceParent)
 	}
 	if !d.isComplete() || len(encoded) > maxUncountedBytes {
 		return smallCall{}
@@ -72,7 +76,7 @@ func decodeSmallAppend(encoded []byte, call *pipelineCall) (request *dcb.AppendR
 	if !parts.isAppend || !call.appendMemory.decodeAppend(bytes.Clone(parts.content)) {
 		return nil
 	}
-	call.result.Id, call.deadlineMilliseconds = parts.id, parts.deadlineMilliseconds
+	call.result.Id, call.deadlineMilliseconds, call.traceParent = parts.id, parts.deadlineMilliseconds, parts.traceParent
 	return &call.appendMemory.request
 }
 

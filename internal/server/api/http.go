@@ -41,6 +41,7 @@ func (s *Server) registerRoutes() {
 	s.Handle("POST /v1/key", RightRead, s.limitBody(newJSONHandler(jsonapi.DecodeKeyRequest, s.lookupKeyAsJSON)))
 	s.Handle("POST /v1/erase", RightAdmin, s.limitBody(newJSONHandler(jsonapi.DecodeEraseRequest, s.eraseEvents)))
 	s.Handle("POST /v1/read", RightRead, s.limitBody(s.handleRead))
+	s.Handle("POST /v1/range", RightRead, s.limitBody(s.handleRange))
 	s.HandleBody("POST /v1/batch", rightConnect, s.handleBatch) // Each call is checked.
 	s.Handle("GET /v1/head", RightRead, FallibleHandler(s.handleHead))
 	s.Handle("GET /v1/subscribe", RightRead, FallibleHandler(s.handleSubscribe))
@@ -91,7 +92,7 @@ func (routingErrorWriter) Write(text []byte) (int, error) { return len(text), ni
 func (s *Server) Handle(pattern string, right Right, handler http.Handler) {
 	s.routes = append(s.routes, pattern)
 	s.mux.Handle(pattern, FallibleHandler(func(writer http.ResponseWriter, request *http.Request) (err error) {
-		ctx := s.metrics.trackRequest(request.Context(), pattern)
+		ctx := s.metrics.trackRequest(withTraceParent(request.Context(), request.Header[traceParentHeader]), pattern)
 		defer countRefusal(ctx, &err)
 		ctx, err = s.authorizeCaller(ctx, pattern, request.Header.Get("Authorization"), right)
 		if err == nil && right != RightNone {

@@ -94,6 +94,8 @@ func (p *pipeline) startLines(ctx context.Context, lines [][]byte) {
 }
 
 func (p *pipeline) decodeLine(call *pipelineCall, line []byte) (decoded decodedCall, err error) {
+	traceParent, line := jsonapi.CutTraceParent(line)
+	call.traceParent = copySampledParent(traceParent)
 	operation, document, err := jsonapi.CutOperation(line)
 	switch metrics := p.server.metrics; {
 	case err != nil:

@@ -120,7 +120,12 @@ func (s *Server) appendEvents(ctx context.Context, request *dcb.AppendRequest, o
 func (s *Server) readEvents(ctx context.Context, account *readbudget.Account, request *dcb.ReadRequest, deliver func(dcb.ReadPage) error) (err error) {
 	defer account.Close()
 	defer s.metrics.reads.observeSince(ctx, time.Now(), &err)
+	times := request.Times
+	request.Times = dcb.TimeRange{}
 	if ctx, err = s.admitUnaryPositions(ctx, RightRead, request); err != nil {
+		return err
+	}
+	if err := s.resolveTimes(ctx, account, request, times); err != nil {
 		return err
 	}
 	return account.DeliverPages(*request, paging.Source{ReadPage: s.newPageReader(ctx, account)}, deliver)

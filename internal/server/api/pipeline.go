@@ -75,6 +75,7 @@ type pipelineCall struct {
 	cost                 int64
 	startTime            time.Time
 	deadlineMilliseconds uint64
+	traceParent          string
 	metrics              *operationMetrics
 	request              *dcb.AppendRequest
 	// barePosition is backend.Call.BarePosition, also for the read of missed events.

@@ -100,6 +100,7 @@ func (p *pipeline) admitBatchedCall(encoded []byte) (request *dcb.AppendRequest,
 	if parts.deadlineMilliseconds != 0 {
 		call.Timeout = convertClock(parts.deadlineMilliseconds) - p.now.Sub(p.clockOrigin)
 	}
+	call.TraceParent = parts.traceParent
 	call.Label = backend.CallLabel{ID: parts.id, Cost: int32(max(cost, 2*len(encoded))), IsCheck: parts.isCheck}
 	return request, call, err == nil && cost < minLargeAppendCost && (parts.deadlineMilliseconds == 0 || call.Timeout > 0)
 }

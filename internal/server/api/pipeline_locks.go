@@ -18,7 +18,7 @@ const (
 func (t *Token) describeCaller() backend.Caller {
 	hash := fnv.New64a()
 	hash.Write([]byte(t.formatIdentity()))
-	return backend.Caller{ID: hash.Sum64(), MayRead: t.Rights&RightRead != 0}
+	return backend.Caller{ID: hash.Sum64(), MayRead: t.Rights&RightRead != 0, Name: t.Name}
 }
 
 func (p *pipeline) collectLockRequest(call *pipelineCall, request *dcb.LockRequest) error {

@@ -178,7 +178,7 @@ func (p *pipeline) decodeCall(call *pipelineCall, encoded []byte) (decoded decod
 		call.result.Id = findVarint(encoded, callIDFieldNumber)
 		return decoded, err
 	}
-	call.result.Id, call.deadlineMilliseconds = message.Id, message.DeadlineMs
+	call.result.Id, call.deadlineMilliseconds, call.traceParent = message.Id, message.DeadlineMs, copySampledParent(message.Traceparent)
 	switch {
 	case countSetFields(message.Append != nil, message.Check != nil, message.Read != nil, message.Count != nil, message.LookupKey != nil,
 		message.AcquireLock != nil, message.ReleaseLock != nil) != 1:
@@ -245,7 +245,10 @@ func collectCall[Request interface{ Validate() error }, Result any](
 		return err
 	}
 	p := call.pipeline
-	collected := backend.Call[Request, Result]{Request: request, Done: done, Caller: p.lockClient.Caller, Context: p.ctx, ReceivedAt: p.receivedAt, BarePosition: call.barePosition, IsPipelined: p.stream != nil}
+	collected := backend.Call[Request, Result]{
+		Request: request, Done: done, Caller: p.lockClient.Caller, Context: p.ctx, ReceivedAt: p.receivedAt,
+		BarePosition: call.barePosition, IsPipelined: p.stream != nil, TraceParent: call.traceParent,
+	}
 	if call.deadlineMilliseconds != 0 {
 		if collected.Timeout = convertClock(call.deadlineMilliseconds) - p.now.Sub(p.clockOrigin); collected.Timeout <= 0 {
 			return backend.ErrCallEnded

@@ -78,18 +78,19 @@ type Config struct {
 
 // Server implements the public API. Register further services and routes before serving.
 type Server struct {
-	clusterID     atomic.Pointer[string]
-	config        Config
-	authenticator *authenticator
-	audit         *auditLog
-	keyScreenings *semaphore.Weighted
-	metrics       *metrics
-	hub           *subscription.Hub
-	readBudget    *readbudget.Budget
-	pools         pools
-	info          gatewayInfoCache
-	clients       balance.Registry
-	grpcServer    *grpc.Server
+	clusterID      atomic.Pointer[string]
+	config         Config
+	authenticator  *authenticator
+	audit          *auditLog
+	keyScreenings  *semaphore.Weighted
+	metrics        *metrics
+	subscriberLags subscriberLags
+	hub            *subscription.Hub
+	readBudget     *readbudget.Budget
+	pools          pools
+	info           gatewayInfoCache
+	clients        balance.Registry
+	grpcServer     *grpc.Server
 	// grpcRights is keyed by full method name or by service name.
 	grpcRights map[string]Right
 	mux        *http.ServeMux
@@ -137,14 +138,16 @@ func New(config Config) *Server {
 		pools:         newPools(config.MemoryBytes, len(config.Lanes)),
 		mux:           http.NewServeMux(),
 		grpcRights: map[string]Right{
-			tagstorev1.EventStore_Append_FullMethodName:     RightAppend,
-			tagstorev1.EventStore_Erase_FullMethodName:      RightAdmin,
-			tagstorev1.EventStore_Status_FullMethodName:     RightMonitor,
-			tagstorev1.Backup_ReadAppends_FullMethodName:    RightBackup,
-			tagstorev1.Backup_GetSourceState_FullMethodName: RightBackup,
-			tagstorev1.EventStore_Pipeline_FullMethodName:   rightConnect, // Each call is checked.
+			tagstorev1.EventStore_Append_FullMethodName:       RightAppend,
+			tagstorev1.EventStore_Erase_FullMethodName:        RightAdmin,
+			tagstorev1.EventStore_Status_FullMethodName:       RightMonitor,
+			tagstorev1.Backup_ReadAppends_FullMethodName:      RightBackup,
+			tagstorev1.Backup_GetSourceState_FullMethodName:   RightBackup,
+			tagstorev1.Monitoring_ReportBackup_FullMethodName: RightBackup,
+			tagstorev1.EventStore_Pipeline_FullMethodName:     rightConnect, // Each call is checked.
 		},
 	}
+	config.Registry.MustRegister(&s.subscriberLags)
 	s.info.build = s.buildGatewayInfo
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.grpcServer = grpc.NewServer(s.buildGRPCOptions()...)

@@ -57,6 +57,8 @@ func (s *Server) subscribeToEvents(
 	defer account.Close()
 	s.metrics.subscriptions.Inc()
 	defer s.metrics.subscriptions.Dec()
+	deliver, stopTracking := s.subscriberLags.trackDeliveries(GetCallerName(ctx), deliver)
+	defer stopTracking()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(s.lifetime, cancel)()

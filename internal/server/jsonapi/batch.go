@@ -2,6 +2,7 @@ package jsonapi
 
 import (
 	"bytes"
+	"slices"
 	"strconv"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -26,6 +27,23 @@ func SplitLines(body []byte, maxCount int) (lines [][]byte, err error) {
 		}
 	}
 	return lines, nil
+}
+
+// CutTraceParent removes the field traceparent from a line that starts with it. Any other line is left to CutOperation.
+func CutTraceParent(line []byte) (traceParent string, rest []byte) {
+	if !bytes.HasPrefix(bytes.TrimSpace(line[1:]), []byte(`"traceparent"`)) {
+		return "", line
+	}
+	_, content, err := CutOperation(line)
+	if err != nil {
+		return "", line
+	}
+	quoted, operation, _ := bytes.Cut(content, []byte(","))
+	unquoted, err := jsontext.AppendUnquote(nil, bytes.TrimSpace(quoted))
+	if err != nil {
+		return "", line
+	}
+	return string(unquoted), slices.Concat([]byte("{"), operation, []byte("}"))
 }
 
 // CutOperation splits the line {"OPERATION": DOCUMENT}. The caller decodes document, and thereby validates it.

@@ -95,14 +95,34 @@ func DecodeReadRequest(document []byte) (*dcb.ReadRequest, error) {
 		Backwards bool      `json:"backwards"`
 		Limit     uint64    `json:"limit"`
 		Group     *group    `json:"group"`
+		timeRange
 	}
 	if err := Decode(document, &body); err != nil {
 		return nil, err
 	}
+	times, err := dcb.ParseTimeRange(body.Since, body.Until)
+	if err != nil {
+		return nil, err
+	}
 	selected, err := body.Group.toDCB()
 	return &dcb.ReadRequest{
-		Query: body.Query, After: body.After, Before: body.Before, ClusterID: body.ClusterID, Backwards: body.Backwards, Limit: body.Limit, Group: selected,
+		Query: body.Query, After: body.After, Before: body.Before, ClusterID: body.ClusterID, Backwards: body.Backwards, Limit: body.Limit, Group: selected, Times: times,
 	}, err
+}
+
+type timeRange struct {
+	Since string `json:"since"`
+	Until string `json:"until"`
+}
+
+// DecodeTimeRange parses the body of POST /v1/range. The caller validates the result.
+func DecodeTimeRange(document []byte) (*dcb.TimeRange, error) {
+	var body timeRange
+	if err := Decode(document, &body); err != nil {
+		return nil, err
+	}
+	times, err := dcb.ParseTimeRange(body.Since, body.Until)
+	return &times, err
 }
 
 // group requires memberIndex: by default, all members would receive the same part.

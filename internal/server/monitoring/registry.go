@@ -1,4 +1,4 @@
-// Package monitoring holds the reports that the members of deciders send to one gateway.
+// Package monitoring holds the reports that the members of deciders, and backups, send to one gateway.
 // A status merges those of all gateways, and Prometheus sums their metrics.
 package monitoring
 
@@ -25,6 +25,9 @@ const (
 // Registry implements the Monitoring service. It is safe for concurrent use.
 type Registry struct {
 	tagstorev1.UnimplementedMonitoringServer
+
+	// BackupTimePath is a file in the data directory. Set it before serving.
+	BackupTimePath string
 
 	origin time.Time
 

@@ -64,6 +64,8 @@ type Config struct {
 	// EnablePprof serves profiles, for a performance investigation. It is off by
 	// default, because they reveal internals and slow the node while they run.
 	EnablePprof bool
+	// SlowRequestThreshold is the duration from which a call is logged, or 0 for no such log.
+	SlowRequestThreshold time.Duration
 
 	Version string
 	Logger  *slog.Logger
@@ -87,6 +89,8 @@ func NewDefaultConfig() Config {
 		LaneCount:     min(max(runtime.GOMAXPROCS(0)/coresPerLane, 1), maxDefaultLaneCount),
 		MemoryBytes:   getDefaultMemoryBytes(memlimit.FromCgroup),
 		Logger:        slog.Default(),
+
+		SlowRequestThreshold: time.Second,
 	}
 }
 
@@ -104,6 +108,8 @@ func (c *Config) validateSettings() error {
 		return fmt.Errorf("memory: %d bytes is below the minimum of %d MiB", c.MemoryBytes, minMemoryBytes>>20)
 	case c.DeadTimeout < 0:
 		return fmt.Errorf("dead-timeout: %s is negative", c.DeadTimeout)
+	case c.SlowRequestThreshold < 0:
+		return fmt.Errorf("slow-request-threshold: %s is negative", c.SlowRequestThreshold)
 	case cmp.Or(tlsFiles...) != "" && slices.Contains(tlsFiles, ""):
 		return errors.New("tls-cert, tls-key and tls-ca must be set together; `tagstore certs` creates them")
 	}

@@ -4,8 +4,10 @@ import (
 	"io/fs"
 	"math/bits"
 	"path/filepath"
+	"strings"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/procfs"
@@ -84,6 +86,8 @@ func (n *Node) collectHealthMetrics(sink metricSink) {
 		survey.Go(func() {
 			status := n.surveyCluster()
 			sink.addGauge("problems", "Problems that status reports.", float64(len(status.Problems)))
+			sink.addZoneMetrics(&status)
+			sink.addFlag("redundant", "1 if any one node may stop or lose its disk.", status.Redundant)
 			sink.addFlag("available", "1 if a leader commits, every partition has a quorum, and no restore or import is unfinished.", status.Health != dcb.HealthUnavailable)
 		})
 	}
@@ -98,6 +102,26 @@ func (n *Node) collectHealthMetrics(sink metricSink) {
 	}
 	if n.sequencer.loop != nil {
 		sink.addFlag("sequencer_leader", "1 on a sequencer leader that commits.", report.Leader == n.info.ID)
+	}
+}
+
+func (s metricSink) addZoneMetrics(status *dcb.Status) {
+	nodeCounts, readyCounts, isRequired := map[string]float64{}, map[string]float64{}, map[string]float64{}
+	for _, member := range status.Nodes {
+		if nodeCounts[member.Zone]++; member.State == dcb.NodeReady {
+			readyCounts[member.Zone]++
+		}
+	}
+	for _, point := range status.SinglePointsOfFailure {
+		if point.Machine == "" {
+			isRequired[point.Zone] = 1
+		}
+	}
+	for zone, count := range nodeCounts {
+		labels := prometheus.Labels{"zone": strings.ToValidUTF8(zone, "?")}
+		s.addMetric(prometheus.GaugeValue, "zone_nodes", "Members in the zone.", labels, count)
+		s.addMetric(prometheus.GaugeValue, "zone_ready_nodes", "Members in the zone that are ready.", labels, readyCounts[zone])
+		s.addMetric(prometheus.GaugeValue, "zone_single_point_of_failure", "1 if the loss of the zone would stop the sequencer or a partition.", labels, isRequired[zone])
 	}
 }
 
@@ -168,6 +192,11 @@ func (n *Node) collectTrafficMetrics(sink metricSink) {
 // collectResourceMetrics omits the values that the operating system does not provide.
 func (n *Node) collectResourceMetrics(sink metricSink) {
 	sink.addGauge("disk_bytes", "Size of the files in the data directory.", float64(measureDirectory(n.config.DataDirectory)))
+	sink.addGauge("last_backup_timestamp_seconds", "Start of the last complete backup through this node, or 0.", float64(n.deciders.GetBackupTime().Unix()))
+	if usage, err := vfs.Default.GetDiskUsage(n.config.DataDirectory); err == nil {
+		sink.addGauge("disk_free_bytes", "Space that is available on the file system of the data directory.", float64(usage.AvailBytes))
+		sink.addGauge("disk_capacity_bytes", "Size of that file system.", float64(usage.TotalBytes))
+	}
 	process, err := procfs.Self()
 	if err != nil {
 		return

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/lane"
 	"github.com/wildgate/tagstore/internal/server/api"
 	"github.com/wildgate/tagstore/internal/server/console"
+	"github.com/wildgate/tagstore/internal/server/tracing"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -27,6 +29,12 @@ func (n *Node) startServers() error {
 	if err != nil {
 		return err
 	}
+	recorder, err := tracing.NewRecorder(n.config.Logger, n.config.SlowRequestThreshold, string(n.info.ID), n.config.Version)
+	if err != nil {
+		return err
+	}
+	n.addCleanup(recorder.Close)
+	n.deciders.BackupTimePath = filepath.Join(n.config.DataDirectory, "last-backup")
 	config := api.Config{
 		GetStatus:         n.GetStatus,
 		MemoryBytes:       n.config.MemoryBytes,
@@ -43,7 +51,7 @@ func (n *Node) startServers() error {
 		AllowedHosts:      []string{advertisedHost},
 	}
 	for _, started := range n.lanes {
-		config.Lanes = append(config.Lanes, lane.NewBackend(started.machine, started.loop.Post))
+		config.Lanes = append(config.Lanes, lane.NewObservedBackend(started.machine, started.loop.Post, &recorder.Observer))
 	}
 	if len(n.lanes) > 0 {
 		config.IssueCallScope, config.GetFenceToken = n.issueCallScope, n.getFenceToken

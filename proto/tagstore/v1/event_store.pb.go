@@ -1622,6 +1622,120 @@ func (x *ReadResponse) GetPartialEventCount() uint32 {
 	return 0
 }
 
+// FindRangeRequest selects since <= timestamp < until. Each is an RFC 3339 time, or empty for no bound.
+type FindRangeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Since         string                 `protobuf:"bytes,1,opt,name=since,proto3" json:"since,omitempty"`
+	Until         string                 `protobuf:"bytes,2,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindRangeRequest) Reset() {
+	*x = FindRangeRequest{}
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindRangeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindRangeRequest) ProtoMessage() {}
+
+func (x *FindRangeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindRangeRequest.ProtoReflect.Descriptor instead.
+func (*FindRangeRequest) Descriptor() ([]byte, []int) {
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *FindRangeRequest) GetSince() string {
+	if x != nil {
+		return x.Since
+	}
+	return ""
+}
+
+func (x *FindRangeRequest) GetUntil() string {
+	if x != nil {
+		return x.Until
+	}
+	return ""
+}
+
+// FindRangeResponse has exclusive bounds. before is at most the head plus 1.
+type FindRangeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	Before        uint64                 `protobuf:"varint,2,opt,name=before,proto3" json:"before,omitempty"`
+	ClusterId     string                 `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindRangeResponse) Reset() {
+	*x = FindRangeResponse{}
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindRangeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindRangeResponse) ProtoMessage() {}
+
+func (x *FindRangeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindRangeResponse.ProtoReflect.Descriptor instead.
+func (*FindRangeResponse) Descriptor() ([]byte, []int) {
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *FindRangeResponse) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *FindRangeResponse) GetBefore() uint64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
+func (x *FindRangeResponse) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
 type HeadRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1630,7 +1744,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[21]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1756,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[21]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1769,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{21}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{23}
 }
 
 type HeadResponse struct {
@@ -1667,7 +1781,7 @@ type HeadResponse struct {
 
 func (x *HeadResponse) Reset() {
 	*x = HeadResponse{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[22]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1793,7 @@ func (x *HeadResponse) String() string {
 func (*HeadResponse) ProtoMessage() {}
 
 func (x *HeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[22]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +1806,7 @@ func (x *HeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadResponse.ProtoReflect.Descriptor instead.
 func (*HeadResponse) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{22}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *HeadResponse) GetPosition() uint64 {
@@ -1716,7 +1830,7 @@ type CountRequest struct {
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[23]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1842,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[23]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +1855,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{23}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CountRequest) GetItems() []*QueryItem {
@@ -1783,7 +1897,7 @@ type CountResponse struct {
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[24]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1795,7 +1909,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[24]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1808,7 +1922,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{24}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CountResponse) GetTotals() []*Total {
@@ -1844,7 +1958,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[25]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1856,7 +1970,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[25]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1869,7 +1983,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{25}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SubscribeRequest) GetQuery() *Query {
@@ -1925,7 +2039,7 @@ type SubscribeResponse struct {
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[26]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1937,7 +2051,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[26]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1950,7 +2064,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{26}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SubscribeResponse) GetEvents() []*SequencedEvent {
@@ -2021,7 +2135,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[27]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2033,7 +2147,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[27]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2046,7 +2160,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{27}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Error) GetCode() string {
@@ -2174,7 +2288,7 @@ type PipelineRequest struct {
 
 func (x *PipelineRequest) Reset() {
 	*x = PipelineRequest{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[28]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2300,7 @@ func (x *PipelineRequest) String() string {
 func (*PipelineRequest) ProtoMessage() {}
 
 func (x *PipelineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[28]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2313,7 @@ func (x *PipelineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineRequest.ProtoReflect.Descriptor instead.
 func (*PipelineRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{28}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PipelineRequest) GetCalls() []*PipelineCall {
@@ -2238,15 +2352,17 @@ type PipelineCall struct {
 	// Has no result unless it is invalid.
 	ReleaseLock *ReleaseLockRequest `protobuf:"bytes,7,opt,name=release_lock,json=releaseLock,proto3" json:"release_lock,omitempty"`
 	// If not 0, the call stops at this time with "unavailable". An append that is already being committed continues.
-	DeadlineMs    uint64        `protobuf:"varint,9,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
-	Check         *CheckRequest `protobuf:"bytes,10,opt,name=check,proto3" json:"check,omitempty"`
+	DeadlineMs uint64        `protobuf:"varint,9,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	Check      *CheckRequest `protobuf:"bytes,10,opt,name=check,proto3" json:"check,omitempty"`
+	// The W3C trace context of this call. A unary call has it in the header of that name.
+	Traceparent   string `protobuf:"bytes,11,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PipelineCall) Reset() {
 	*x = PipelineCall{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[29]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2258,7 +2374,7 @@ func (x *PipelineCall) String() string {
 func (*PipelineCall) ProtoMessage() {}
 
 func (x *PipelineCall) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[29]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2271,7 +2387,7 @@ func (x *PipelineCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineCall.ProtoReflect.Descriptor instead.
 func (*PipelineCall) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{29}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PipelineCall) GetId() uint64 {
@@ -2337,6 +2453,13 @@ func (x *PipelineCall) GetCheck() *CheckRequest {
 	return nil
 }
 
+func (x *PipelineCall) GetTraceparent() string {
+	if x != nil {
+		return x.Traceparent
+	}
+	return ""
+}
+
 // AcquireLockRequest queues a chain for the advisory lock of a tag or of a type.
 // It requires the read and append rights. The lock ends with the stream.
 type AcquireLockRequest struct {
@@ -2369,7 +2492,7 @@ type AcquireLockRequest struct {
 
 func (x *AcquireLockRequest) Reset() {
 	*x = AcquireLockRequest{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[30]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2381,7 +2504,7 @@ func (x *AcquireLockRequest) String() string {
 func (*AcquireLockRequest) ProtoMessage() {}
 
 func (x *AcquireLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[30]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2394,7 +2517,7 @@ func (x *AcquireLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireLockRequest.ProtoReflect.Descriptor instead.
 func (*AcquireLockRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{30}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AcquireLockRequest) GetChainId() uint64 {
@@ -2499,7 +2622,7 @@ type AcquireLockResponse struct {
 
 func (x *AcquireLockResponse) Reset() {
 	*x = AcquireLockResponse{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[31]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2511,7 +2634,7 @@ func (x *AcquireLockResponse) String() string {
 func (*AcquireLockResponse) ProtoMessage() {}
 
 func (x *AcquireLockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[31]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2524,7 +2647,7 @@ func (x *AcquireLockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireLockResponse.ProtoReflect.Descriptor instead.
 func (*AcquireLockResponse) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{31}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AcquireLockResponse) GetChangedAt() uint64 {
@@ -2586,7 +2709,7 @@ type ReleaseLockRequest struct {
 
 func (x *ReleaseLockRequest) Reset() {
 	*x = ReleaseLockRequest{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[32]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2598,7 +2721,7 @@ func (x *ReleaseLockRequest) String() string {
 func (*ReleaseLockRequest) ProtoMessage() {}
 
 func (x *ReleaseLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[32]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2611,7 +2734,7 @@ func (x *ReleaseLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseLockRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseLockRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{32}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReleaseLockRequest) GetChainId() uint64 {
@@ -2668,7 +2791,7 @@ type YieldNotice struct {
 
 func (x *YieldNotice) Reset() {
 	*x = YieldNotice{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[33]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2680,7 +2803,7 @@ func (x *YieldNotice) String() string {
 func (*YieldNotice) ProtoMessage() {}
 
 func (x *YieldNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[33]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2693,7 +2816,7 @@ func (x *YieldNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use YieldNotice.ProtoReflect.Descriptor instead.
 func (*YieldNotice) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{33}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *YieldNotice) GetChainId() uint64 {
@@ -2740,7 +2863,7 @@ type PipelineResponse struct {
 
 func (x *PipelineResponse) Reset() {
 	*x = PipelineResponse{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[34]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2752,7 +2875,7 @@ func (x *PipelineResponse) String() string {
 func (*PipelineResponse) ProtoMessage() {}
 
 func (x *PipelineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[34]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2765,7 +2888,7 @@ func (x *PipelineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineResponse.ProtoReflect.Descriptor instead.
 func (*PipelineResponse) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{34}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PipelineResponse) GetAppendWindow() uint32 {
@@ -2841,7 +2964,7 @@ type PipelineResult struct {
 
 func (x *PipelineResult) Reset() {
 	*x = PipelineResult{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[35]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2853,7 +2976,7 @@ func (x *PipelineResult) String() string {
 func (*PipelineResult) ProtoMessage() {}
 
 func (x *PipelineResult) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[35]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2866,7 +2989,7 @@ func (x *PipelineResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineResult.ProtoReflect.Descriptor instead.
 func (*PipelineResult) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{35}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PipelineResult) GetId() uint64 {
@@ -2939,7 +3062,7 @@ type GatewayInfo struct {
 
 func (x *GatewayInfo) Reset() {
 	*x = GatewayInfo{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[36]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2951,7 +3074,7 @@ func (x *GatewayInfo) String() string {
 func (*GatewayInfo) ProtoMessage() {}
 
 func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[36]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2964,7 +3087,7 @@ func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayInfo.ProtoReflect.Descriptor instead.
 func (*GatewayInfo) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{36}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GatewayInfo) GetClusterId() string {
@@ -3138,7 +3261,15 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04head\x18\x03 \x01(\x04R\x04head\x12\x19\n" +
 	"\bhas_more\x18\x04 \x01(\bR\ahasMore\x12.\n" +
-	"\x13partial_event_count\x18\x05 \x01(\rR\x11partialEventCount\"\r\n" +
+	"\x13partial_event_count\x18\x05 \x01(\rR\x11partialEventCount\">\n" +
+	"\x10FindRangeRequest\x12\x14\n" +
+	"\x05since\x18\x01 \x01(\tR\x05since\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\tR\x05until\"`\n" +
+	"\x11FindRangeResponse\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
+	"\x06before\x18\x02 \x01(\x04R\x06before\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x03 \x01(\tR\tclusterId\"\r\n" +
 	"\vHeadRequest\"*\n" +
 	"\fHeadResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\"\x89\x01\n" +
@@ -3187,7 +3318,7 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\x05calls\x18\x01 \x03(\v2\x19.tagstore.v1.PipelineCallR\x05calls\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x03 \x01(\tR\tclusterId\"\xcf\x03\n" +
+	"cluster_id\x18\x03 \x01(\tR\tclusterId\"\xf1\x03\n" +
 	"\fPipelineCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\x06append\x18\x02 \x01(\v2\x1a.tagstore.v1.AppendRequestR\x06append\x12,\n" +
@@ -3200,7 +3331,8 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\vdeadline_ms\x18\t \x01(\x04R\n" +
 	"deadlineMs\x12/\n" +
 	"\x05check\x18\n" +
-	" \x01(\v2\x19.tagstore.v1.CheckRequestR\x05checkJ\x04\b\b\x10\t\"\x95\x03\n" +
+	" \x01(\v2\x19.tagstore.v1.CheckRequestR\x05check\x12 \n" +
+	"\vtraceparent\x18\v \x01(\tR\vtraceparentJ\x04\b\b\x10\t\"\x95\x03\n" +
 	"\x12AcquireLockRequest\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\x06R\achainId\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\tR\x03tag\x12\x12\n" +
@@ -3264,13 +3396,14 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x1a\n" +
-	"\bgateways\x18\x03 \x03(\tR\bgatewaysJ\x04\b\x04\x10\x052\xfc\x05\n" +
+	"\bgateways\x18\x03 \x03(\tR\bgatewaysJ\x04\b\x04\x10\x052\xc8\x06\n" +
 	"\n" +
 	"EventStore\x12A\n" +
 	"\x06Append\x12\x1a.tagstore.v1.AppendRequest\x1a\x1b.tagstore.v1.AppendResponse\x12>\n" +
 	"\x05Check\x12\x19.tagstore.v1.CheckRequest\x1a\x1a.tagstore.v1.CheckResponse\x12=\n" +
 	"\x04Read\x12\x18.tagstore.v1.ReadRequest\x1a\x19.tagstore.v1.ReadResponse0\x01\x12E\n" +
-	"\bReadPage\x12\x1c.tagstore.v1.ReadPageRequest\x1a\x19.tagstore.v1.ReadResponse0\x01\x12;\n" +
+	"\bReadPage\x12\x1c.tagstore.v1.ReadPageRequest\x1a\x19.tagstore.v1.ReadResponse0\x01\x12J\n" +
+	"\tFindRange\x12\x1d.tagstore.v1.FindRangeRequest\x1a\x1e.tagstore.v1.FindRangeResponse\x12;\n" +
 	"\x04Head\x12\x18.tagstore.v1.HeadRequest\x1a\x19.tagstore.v1.HeadResponse\x12>\n" +
 	"\x05Count\x12\x19.tagstore.v1.CountRequest\x1a\x1a.tagstore.v1.CountResponse\x12J\n" +
 	"\tLookupKey\x12\x1d.tagstore.v1.LookupKeyRequest\x1a\x1e.tagstore.v1.LookupKeyResponse\x12>\n" +
@@ -3291,7 +3424,7 @@ func file_tagstore_v1_event_store_proto_rawDescGZIP() []byte {
 	return file_tagstore_v1_event_store_proto_rawDescData
 }
 
-var file_tagstore_v1_event_store_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_tagstore_v1_event_store_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_tagstore_v1_event_store_proto_goTypes = []any{
 	(*Event)(nil),               // 0: tagstore.v1.Event
 	(*SequencedEvent)(nil),      // 1: tagstore.v1.SequencedEvent
@@ -3314,28 +3447,30 @@ var file_tagstore_v1_event_store_proto_goTypes = []any{
 	(*ReadRequest)(nil),         // 18: tagstore.v1.ReadRequest
 	(*ReadPageRequest)(nil),     // 19: tagstore.v1.ReadPageRequest
 	(*ReadResponse)(nil),        // 20: tagstore.v1.ReadResponse
-	(*HeadRequest)(nil),         // 21: tagstore.v1.HeadRequest
-	(*HeadResponse)(nil),        // 22: tagstore.v1.HeadResponse
-	(*CountRequest)(nil),        // 23: tagstore.v1.CountRequest
-	(*CountResponse)(nil),       // 24: tagstore.v1.CountResponse
-	(*SubscribeRequest)(nil),    // 25: tagstore.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),   // 26: tagstore.v1.SubscribeResponse
-	(*Error)(nil),               // 27: tagstore.v1.Error
-	(*PipelineRequest)(nil),     // 28: tagstore.v1.PipelineRequest
-	(*PipelineCall)(nil),        // 29: tagstore.v1.PipelineCall
-	(*AcquireLockRequest)(nil),  // 30: tagstore.v1.AcquireLockRequest
-	(*AcquireLockResponse)(nil), // 31: tagstore.v1.AcquireLockResponse
-	(*ReleaseLockRequest)(nil),  // 32: tagstore.v1.ReleaseLockRequest
-	(*YieldNotice)(nil),         // 33: tagstore.v1.YieldNotice
-	(*PipelineResponse)(nil),    // 34: tagstore.v1.PipelineResponse
-	(*PipelineResult)(nil),      // 35: tagstore.v1.PipelineResult
-	(*GatewayInfo)(nil),         // 36: tagstore.v1.GatewayInfo
-	nil,                         // 37: tagstore.v1.Event.MetadataEntry
-	(*StatusRequest)(nil),       // 38: tagstore.v1.StatusRequest
-	(*StatusResponse)(nil),      // 39: tagstore.v1.StatusResponse
+	(*FindRangeRequest)(nil),    // 21: tagstore.v1.FindRangeRequest
+	(*FindRangeResponse)(nil),   // 22: tagstore.v1.FindRangeResponse
+	(*HeadRequest)(nil),         // 23: tagstore.v1.HeadRequest
+	(*HeadResponse)(nil),        // 24: tagstore.v1.HeadResponse
+	(*CountRequest)(nil),        // 25: tagstore.v1.CountRequest
+	(*CountResponse)(nil),       // 26: tagstore.v1.CountResponse
+	(*SubscribeRequest)(nil),    // 27: tagstore.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),   // 28: tagstore.v1.SubscribeResponse
+	(*Error)(nil),               // 29: tagstore.v1.Error
+	(*PipelineRequest)(nil),     // 30: tagstore.v1.PipelineRequest
+	(*PipelineCall)(nil),        // 31: tagstore.v1.PipelineCall
+	(*AcquireLockRequest)(nil),  // 32: tagstore.v1.AcquireLockRequest
+	(*AcquireLockResponse)(nil), // 33: tagstore.v1.AcquireLockResponse
+	(*ReleaseLockRequest)(nil),  // 34: tagstore.v1.ReleaseLockRequest
+	(*YieldNotice)(nil),         // 35: tagstore.v1.YieldNotice
+	(*PipelineResponse)(nil),    // 36: tagstore.v1.PipelineResponse
+	(*PipelineResult)(nil),      // 37: tagstore.v1.PipelineResult
+	(*GatewayInfo)(nil),         // 38: tagstore.v1.GatewayInfo
+	nil,                         // 39: tagstore.v1.Event.MetadataEntry
+	(*StatusRequest)(nil),       // 40: tagstore.v1.StatusRequest
+	(*StatusResponse)(nil),      // 41: tagstore.v1.StatusResponse
 }
 var file_tagstore_v1_event_store_proto_depIdxs = []int32{
-	37, // 0: tagstore.v1.Event.metadata:type_name -> tagstore.v1.Event.MetadataEntry
+	39, // 0: tagstore.v1.Event.metadata:type_name -> tagstore.v1.Event.MetadataEntry
 	0,  // 1: tagstore.v1.SequencedEvent.event:type_name -> tagstore.v1.Event
 	2,  // 2: tagstore.v1.Query.items:type_name -> tagstore.v1.QueryItem
 	3,  // 3: tagstore.v1.EraseRequest.query:type_name -> tagstore.v1.Query
@@ -3362,49 +3497,51 @@ var file_tagstore_v1_event_store_proto_depIdxs = []int32{
 	20, // 24: tagstore.v1.Error.missed:type_name -> tagstore.v1.ReadResponse
 	13, // 25: tagstore.v1.Error.fence_token:type_name -> tagstore.v1.FenceToken
 	9,  // 26: tagstore.v1.Error.totals:type_name -> tagstore.v1.Total
-	29, // 27: tagstore.v1.PipelineRequest.calls:type_name -> tagstore.v1.PipelineCall
+	31, // 27: tagstore.v1.PipelineRequest.calls:type_name -> tagstore.v1.PipelineCall
 	10, // 28: tagstore.v1.PipelineCall.append:type_name -> tagstore.v1.AppendRequest
 	18, // 29: tagstore.v1.PipelineCall.read:type_name -> tagstore.v1.ReadRequest
-	23, // 30: tagstore.v1.PipelineCall.count:type_name -> tagstore.v1.CountRequest
+	25, // 30: tagstore.v1.PipelineCall.count:type_name -> tagstore.v1.CountRequest
 	14, // 31: tagstore.v1.PipelineCall.lookup_key:type_name -> tagstore.v1.LookupKeyRequest
-	30, // 32: tagstore.v1.PipelineCall.acquire_lock:type_name -> tagstore.v1.AcquireLockRequest
-	32, // 33: tagstore.v1.PipelineCall.release_lock:type_name -> tagstore.v1.ReleaseLockRequest
+	32, // 32: tagstore.v1.PipelineCall.acquire_lock:type_name -> tagstore.v1.AcquireLockRequest
+	34, // 33: tagstore.v1.PipelineCall.release_lock:type_name -> tagstore.v1.ReleaseLockRequest
 	11, // 34: tagstore.v1.PipelineCall.check:type_name -> tagstore.v1.CheckRequest
-	35, // 35: tagstore.v1.PipelineResponse.results:type_name -> tagstore.v1.PipelineResult
-	36, // 36: tagstore.v1.PipelineResponse.gateway:type_name -> tagstore.v1.GatewayInfo
-	33, // 37: tagstore.v1.PipelineResponse.yield_notices:type_name -> tagstore.v1.YieldNotice
+	37, // 35: tagstore.v1.PipelineResponse.results:type_name -> tagstore.v1.PipelineResult
+	38, // 36: tagstore.v1.PipelineResponse.gateway:type_name -> tagstore.v1.GatewayInfo
+	35, // 37: tagstore.v1.PipelineResponse.yield_notices:type_name -> tagstore.v1.YieldNotice
 	13, // 38: tagstore.v1.PipelineResponse.fence_token:type_name -> tagstore.v1.FenceToken
 	16, // 39: tagstore.v1.PipelineResult.append:type_name -> tagstore.v1.AppendResponse
 	20, // 40: tagstore.v1.PipelineResult.read:type_name -> tagstore.v1.ReadResponse
-	24, // 41: tagstore.v1.PipelineResult.count:type_name -> tagstore.v1.CountResponse
-	27, // 42: tagstore.v1.PipelineResult.error:type_name -> tagstore.v1.Error
+	26, // 41: tagstore.v1.PipelineResult.count:type_name -> tagstore.v1.CountResponse
+	29, // 42: tagstore.v1.PipelineResult.error:type_name -> tagstore.v1.Error
 	15, // 43: tagstore.v1.PipelineResult.lookup_key:type_name -> tagstore.v1.LookupKeyResponse
-	31, // 44: tagstore.v1.PipelineResult.acquire_lock:type_name -> tagstore.v1.AcquireLockResponse
+	33, // 44: tagstore.v1.PipelineResult.acquire_lock:type_name -> tagstore.v1.AcquireLockResponse
 	12, // 45: tagstore.v1.PipelineResult.check:type_name -> tagstore.v1.CheckResponse
 	10, // 46: tagstore.v1.EventStore.Append:input_type -> tagstore.v1.AppendRequest
 	11, // 47: tagstore.v1.EventStore.Check:input_type -> tagstore.v1.CheckRequest
 	18, // 48: tagstore.v1.EventStore.Read:input_type -> tagstore.v1.ReadRequest
 	19, // 49: tagstore.v1.EventStore.ReadPage:input_type -> tagstore.v1.ReadPageRequest
-	21, // 50: tagstore.v1.EventStore.Head:input_type -> tagstore.v1.HeadRequest
-	23, // 51: tagstore.v1.EventStore.Count:input_type -> tagstore.v1.CountRequest
-	14, // 52: tagstore.v1.EventStore.LookupKey:input_type -> tagstore.v1.LookupKeyRequest
-	4,  // 53: tagstore.v1.EventStore.Erase:input_type -> tagstore.v1.EraseRequest
-	25, // 54: tagstore.v1.EventStore.Subscribe:input_type -> tagstore.v1.SubscribeRequest
-	38, // 55: tagstore.v1.EventStore.Status:input_type -> tagstore.v1.StatusRequest
-	28, // 56: tagstore.v1.EventStore.Pipeline:input_type -> tagstore.v1.PipelineRequest
-	16, // 57: tagstore.v1.EventStore.Append:output_type -> tagstore.v1.AppendResponse
-	12, // 58: tagstore.v1.EventStore.Check:output_type -> tagstore.v1.CheckResponse
-	20, // 59: tagstore.v1.EventStore.Read:output_type -> tagstore.v1.ReadResponse
-	20, // 60: tagstore.v1.EventStore.ReadPage:output_type -> tagstore.v1.ReadResponse
-	22, // 61: tagstore.v1.EventStore.Head:output_type -> tagstore.v1.HeadResponse
-	24, // 62: tagstore.v1.EventStore.Count:output_type -> tagstore.v1.CountResponse
-	15, // 63: tagstore.v1.EventStore.LookupKey:output_type -> tagstore.v1.LookupKeyResponse
-	5,  // 64: tagstore.v1.EventStore.Erase:output_type -> tagstore.v1.EraseResponse
-	26, // 65: tagstore.v1.EventStore.Subscribe:output_type -> tagstore.v1.SubscribeResponse
-	39, // 66: tagstore.v1.EventStore.Status:output_type -> tagstore.v1.StatusResponse
-	34, // 67: tagstore.v1.EventStore.Pipeline:output_type -> tagstore.v1.PipelineResponse
-	57, // [57:68] is the sub-list for method output_type
-	46, // [46:57] is the sub-list for method input_type
+	21, // 50: tagstore.v1.EventStore.FindRange:input_type -> tagstore.v1.FindRangeRequest
+	23, // 51: tagstore.v1.EventStore.Head:input_type -> tagstore.v1.HeadRequest
+	25, // 52: tagstore.v1.EventStore.Count:input_type -> tagstore.v1.CountRequest
+	14, // 53: tagstore.v1.EventStore.LookupKey:input_type -> tagstore.v1.LookupKeyRequest
+	4,  // 54: tagstore.v1.EventStore.Erase:input_type -> tagstore.v1.EraseRequest
+	27, // 55: tagstore.v1.EventStore.Subscribe:input_type -> tagstore.v1.SubscribeRequest
+	40, // 56: tagstore.v1.EventStore.Status:input_type -> tagstore.v1.StatusRequest
+	30, // 57: tagstore.v1.EventStore.Pipeline:input_type -> tagstore.v1.PipelineRequest
+	16, // 58: tagstore.v1.EventStore.Append:output_type -> tagstore.v1.AppendResponse
+	12, // 59: tagstore.v1.EventStore.Check:output_type -> tagstore.v1.CheckResponse
+	20, // 60: tagstore.v1.EventStore.Read:output_type -> tagstore.v1.ReadResponse
+	20, // 61: tagstore.v1.EventStore.ReadPage:output_type -> tagstore.v1.ReadResponse
+	22, // 62: tagstore.v1.EventStore.FindRange:output_type -> tagstore.v1.FindRangeResponse
+	24, // 63: tagstore.v1.EventStore.Head:output_type -> tagstore.v1.HeadResponse
+	26, // 64: tagstore.v1.EventStore.Count:output_type -> tagstore.v1.CountResponse
+	15, // 65: tagstore.v1.EventStore.LookupKey:output_type -> tagstore.v1.LookupKeyResponse
+	5,  // 66: tagstore.v1.EventStore.Erase:output_type -> tagstore.v1.EraseResponse
+	28, // 67: tagstore.v1.EventStore.Subscribe:output_type -> tagstore.v1.SubscribeResponse
+	41, // 68: tagstore.v1.EventStore.Status:output_type -> tagstore.v1.StatusResponse
+	36, // 69: tagstore.v1.EventStore.Pipeline:output_type -> tagstore.v1.PipelineResponse
+	58, // [58:70] is the sub-list for method output_type
+	46, // [46:58] is the sub-list for method input_type
 	46, // [46:46] is the sub-list for extension type_name
 	46, // [46:46] is the sub-list for extension extendee
 	0,  // [0:46] is the sub-list for field type_name
@@ -3424,7 +3561,7 @@ func file_tagstore_v1_event_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tagstore_v1_event_store_proto_rawDesc), len(file_tagstore_v1_event_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   38,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

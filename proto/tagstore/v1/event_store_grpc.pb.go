@@ -23,6 +23,7 @@ const (
 	EventStore_Check_FullMethodName     = "/tagstore.v1.EventStore/Check"
 	EventStore_Read_FullMethodName      = "/tagstore.v1.EventStore/Read"
 	EventStore_ReadPage_FullMethodName  = "/tagstore.v1.EventStore/ReadPage"
+	EventStore_FindRange_FullMethodName = "/tagstore.v1.EventStore/FindRange"
 	EventStore_Head_FullMethodName      = "/tagstore.v1.EventStore/Head"
 	EventStore_Count_FullMethodName     = "/tagstore.v1.EventStore/Count"
 	EventStore_LookupKey_FullMethodName = "/tagstore.v1.EventStore/LookupKey"
@@ -52,6 +53,8 @@ type EventStoreClient interface {
 	// buf:lint:ignore RPC_REQUEST_RESPONSE_UNIQUE
 	// buf:lint:ignore RPC_RESPONSE_STANDARD_NAME
 	ReadPage(ctx context.Context, in *ReadPageRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadResponse], error)
+	// FindRange returns the bounds of the events that have committed in a time range, for a read, count or subscription.
+	FindRange(ctx context.Context, in *FindRangeRequest, opts ...grpc.CallOption) (*FindRangeResponse, error)
 	// Head returns the position of the last committed event.
 	Head(ctx context.Context, in *HeadRequest, opts ...grpc.CallOption) (*HeadResponse, error)
 	// Count returns the totals of query items at one position.
@@ -136,6 +139,16 @@ func (c *eventStoreClient) ReadPage(ctx context.Context, in *ReadPageRequest, op
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type EventStore_ReadPageClient = grpc.ServerStreamingClient[ReadResponse]
+
+func (c *eventStoreClient) FindRange(ctx context.Context, in *FindRangeRequest, opts ...grpc.CallOption) (*FindRangeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FindRangeResponse)
+	err := c.cc.Invoke(ctx, EventStore_FindRange_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
 
 func (c *eventStoreClient) Head(ctx context.Context, in *HeadRequest, opts ...grpc.CallOption) (*HeadResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -239,6 +252,8 @@ type EventStoreServer interface {
 	// buf:lint:ignore RPC_REQUEST_RESPONSE_UNIQUE
 	// buf:lint:ignore RPC_RESPONSE_STANDARD_NAME
 	ReadPage(*ReadPageRequest, grpc.ServerStreamingServer[ReadResponse]) error
+	// FindRange returns the bounds of the events that have committed in a time range, for a read, count or subscription.
+	FindRange(context.Context, *FindRangeRequest) (*FindRangeResponse, error)
 	// Head returns the position of the last committed event.
 	Head(context.Context, *HeadRequest) (*HeadResponse, error)
 	// Count returns the totals of query items at one position.
@@ -277,6 +292,9 @@ func (UnimplementedEventStoreServer) Read(*ReadRequest, grpc.ServerStreamingServ
 }
 func (UnimplementedEventStoreServer) ReadPage(*ReadPageRequest, grpc.ServerStreamingServer[ReadResponse]) error {
 	return status.Error(codes.Unimplemented, "method ReadPage not implemented")
+}
+func (UnimplementedEventStoreServer) FindRange(context.Context, *FindRangeRequest) (*FindRangeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindRange not implemented")
 }
 func (UnimplementedEventStoreServer) Head(context.Context, *HeadRequest) (*HeadResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Head not implemented")
@@ -377,6 +395,24 @@ func _EventStore_ReadPage_Handler(srv interface{}, stream grpc.ServerStream) err
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type EventStore_ReadPageServer = grpc.ServerStreamingServer[ReadResponse]
+
+func _EventStore_FindRange_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FindRangeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(EventStoreServer).FindRange(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: EventStore_FindRange_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(EventStoreServer).FindRange(ctx, req.(*FindRangeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
 
 func _EventStore_Head_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(HeadRequest)
@@ -500,6 +536,10 @@ var EventStore_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Check",
 			Handler:    _EventStore_Check_Handler,
+		},
+		{
+			MethodName: "FindRange",
+			Handler:    _EventStore_FindRange_Handler,
 		},
 		{
 			MethodName: "Head",

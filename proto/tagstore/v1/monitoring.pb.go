@@ -218,6 +218,87 @@ func (*ReportDeciderResponse) Descriptor() ([]byte, []int) {
 	return file_tagstore_v1_monitoring_proto_rawDescGZIP(), []int{1}
 }
 
+type ReportBackupRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The time since the backup took its head.
+	DurationSeconds uint32 `protobuf:"varint,1,opt,name=duration_seconds,json=durationSeconds,proto3" json:"duration_seconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ReportBackupRequest) Reset() {
+	*x = ReportBackupRequest{}
+	mi := &file_tagstore_v1_monitoring_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportBackupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportBackupRequest) ProtoMessage() {}
+
+func (x *ReportBackupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tagstore_v1_monitoring_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportBackupRequest.ProtoReflect.Descriptor instead.
+func (*ReportBackupRequest) Descriptor() ([]byte, []int) {
+	return file_tagstore_v1_monitoring_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ReportBackupRequest) GetDurationSeconds() uint32 {
+	if x != nil {
+		return x.DurationSeconds
+	}
+	return 0
+}
+
+type ReportBackupResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportBackupResponse) Reset() {
+	*x = ReportBackupResponse{}
+	mi := &file_tagstore_v1_monitoring_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportBackupResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportBackupResponse) ProtoMessage() {}
+
+func (x *ReportBackupResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tagstore_v1_monitoring_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportBackupResponse.ProtoReflect.Descriptor instead.
+func (*ReportBackupResponse) Descriptor() ([]byte, []int) {
+	return file_tagstore_v1_monitoring_proto_rawDescGZIP(), []int{3}
+}
+
 var File_tagstore_v1_monitoring_proto protoreflect.FileDescriptor
 
 const file_tagstore_v1_monitoring_proto_rawDesc = "" +
@@ -243,10 +324,14 @@ const file_tagstore_v1_monitoring_proto_rawDesc = "" +
 	"\x16lock_wait_microseconds\x18\x0e \x01(\x04R\x14lockWaitMicroseconds\x12\x1d\n" +
 	"\n" +
 	"last_error\x18\x0f \x01(\tR\tlastError\"\x17\n" +
-	"\x15ReportDeciderResponse2d\n" +
+	"\x15ReportDeciderResponse\"@\n" +
+	"\x13ReportBackupRequest\x12)\n" +
+	"\x10duration_seconds\x18\x01 \x01(\rR\x0fdurationSeconds\"\x16\n" +
+	"\x14ReportBackupResponse2\xb9\x01\n" +
 	"\n" +
 	"Monitoring\x12V\n" +
-	"\rReportDecider\x12!.tagstore.v1.ReportDeciderRequest\x1a\".tagstore.v1.ReportDeciderResponseB;Z9github.com/wildgate/tagstore/proto/tagstore/v1;tagstorev1b\x06proto3"
+	"\rReportDecider\x12!.tagstore.v1.ReportDeciderRequest\x1a\".tagstore.v1.ReportDeciderResponse\x12S\n" +
+	"\fReportBackup\x12 .tagstore.v1.ReportBackupRequest\x1a!.tagstore.v1.ReportBackupResponseB;Z9github.com/wildgate/tagstore/proto/tagstore/v1;tagstorev1b\x06proto3"
 
 var (
 	file_tagstore_v1_monitoring_proto_rawDescOnce sync.Once
@@ -260,16 +345,20 @@ func file_tagstore_v1_monitoring_proto_rawDescGZIP() []byte {
 	return file_tagstore_v1_monitoring_proto_rawDescData
 }
 
-var file_tagstore_v1_monitoring_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_tagstore_v1_monitoring_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_tagstore_v1_monitoring_proto_goTypes = []any{
 	(*ReportDeciderRequest)(nil),  // 0: tagstore.v1.ReportDeciderRequest
 	(*ReportDeciderResponse)(nil), // 1: tagstore.v1.ReportDeciderResponse
+	(*ReportBackupRequest)(nil),   // 2: tagstore.v1.ReportBackupRequest
+	(*ReportBackupResponse)(nil),  // 3: tagstore.v1.ReportBackupResponse
 }
 var file_tagstore_v1_monitoring_proto_depIdxs = []int32{
 	0, // 0: tagstore.v1.Monitoring.ReportDecider:input_type -> tagstore.v1.ReportDeciderRequest
-	1, // 1: tagstore.v1.Monitoring.ReportDecider:output_type -> tagstore.v1.ReportDeciderResponse
-	1, // [1:2] is the sub-list for method output_type
-	0, // [0:1] is the sub-list for method input_type
+	2, // 1: tagstore.v1.Monitoring.ReportBackup:input_type -> tagstore.v1.ReportBackupRequest
+	1, // 2: tagstore.v1.Monitoring.ReportDecider:output_type -> tagstore.v1.ReportDeciderResponse
+	3, // 3: tagstore.v1.Monitoring.ReportBackup:output_type -> tagstore.v1.ReportBackupResponse
+	2, // [2:4] is the sub-list for method output_type
+	0, // [0:2] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -286,7 +375,7 @@ func file_tagstore_v1_monitoring_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tagstore_v1_monitoring_proto_rawDesc), len(file_tagstore_v1_monitoring_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,17 +20,20 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Monitoring_ReportDecider_FullMethodName = "/tagstore.v1.Monitoring/ReportDecider"
+	Monitoring_ReportBackup_FullMethodName  = "/tagstore.v1.Monitoring/ReportBackup"
 )
 
 // MonitoringClient is the client API for Monitoring service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Monitoring collects what status and metrics show of deciders. No decision depends on it.
+// Monitoring collects what status and metrics show of deciders and backups. No decision depends on it.
 type MonitoringClient interface {
 	// Each member of a decider calls ReportDecider on any gateway: every second,
 	// every 10 s while it has no commands, and when it stops.
 	ReportDecider(ctx context.Context, in *ReportDeciderRequest, opts ...grpc.CallOption) (*ReportDeciderResponse, error)
+	// ReportBackup follows a complete backup. It requires the backup right.
+	ReportBackup(ctx context.Context, in *ReportBackupRequest, opts ...grpc.CallOption) (*ReportBackupResponse, error)
 }
 
 type monitoringClient struct {
@@ -51,15 +54,27 @@ func (c *monitoringClient) ReportDecider(ctx context.Context, in *ReportDeciderR
 	return out, nil
 }
 
+func (c *monitoringClient) ReportBackup(ctx context.Context, in *ReportBackupRequest, opts ...grpc.CallOption) (*ReportBackupResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReportBackupResponse)
+	err := c.cc.Invoke(ctx, Monitoring_ReportBackup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // MonitoringServer is the server API for Monitoring service.
 // All implementations must embed UnimplementedMonitoringServer
 // for forward compatibility.
 //
-// Monitoring collects what status and metrics show of deciders. No decision depends on it.
+// Monitoring collects what status and metrics show of deciders and backups. No decision depends on it.
 type MonitoringServer interface {
 	// Each member of a decider calls ReportDecider on any gateway: every second,
 	// every 10 s while it has no commands, and when it stops.
 	ReportDecider(context.Context, *ReportDeciderRequest) (*ReportDeciderResponse, error)
+	// ReportBackup follows a complete backup. It requires the backup right.
+	ReportBackup(context.Context, *ReportBackupRequest) (*ReportBackupResponse, error)
 	mustEmbedUnimplementedMonitoringServer()
 }
 
@@ -72,6 +87,9 @@ type UnimplementedMonitoringServer struct{}
 
 func (UnimplementedMonitoringServer) ReportDecider(context.Context, *ReportDeciderRequest) (*ReportDeciderResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReportDecider not implemented")
+}
+func (UnimplementedMonitoringServer) ReportBackup(context.Context, *ReportBackupRequest) (*ReportBackupResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReportBackup not implemented")
 }
 func (UnimplementedMonitoringServer) mustEmbedUnimplementedMonitoringServer() {}
 func (UnimplementedMonitoringServer) testEmbeddedByValue()                    {}
@@ -112,6 +130,24 @@ func _Monitoring_ReportDecider_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Monitoring_ReportBackup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReportBackupRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MonitoringServer).ReportBackup(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Monitoring_ReportBackup_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MonitoringServer).ReportBackup(ctx, req.(*ReportBackupRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Monitoring_ServiceDesc is the grpc.ServiceDesc for Monitoring service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -122,6 +158,10 @@ var Monitoring_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReportDecider",
 			Handler:    _Monitoring_ReportDecider_Handler,
+		},
+		{
+			MethodName: "ReportBackup",
+			Handler:    _Monitoring_ReportBackup_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
