@@ -18,12 +18,14 @@ LONG_TIMEOUTS = {"attempt_timeout": 60.0, "retry_timeout": 60.0}
 
 
 @contextmanager
-def run_node(directory: Path, dev_flags: list[str], serve_flags: list[str]) -> Iterator[str]:
+def run_node(
+    directory: Path, dev_flags: list[str], serve_flags: list[str], variables: dict[str, str] | None = None
+) -> Iterator[str]:
     """Yields the HTTP address of a new cluster of one node."""
     command = [os.environ["TAGSTORE_BINARY"], "dev", "--nodes=1", "--partitions=4", "--base-port=0"]
     command += [f"--data-dir={directory}", *dev_flags, "--", "--memory=512MiB", "--preallocate-memory=false"]
     manifest_path = directory / "cluster.json"
-    with subprocess.Popen(command + serve_flags, env={}, stdout=subprocess.DEVNULL) as supervisor:
+    with subprocess.Popen(command + serve_flags, env=variables or {}, stdout=subprocess.DEVNULL) as supervisor:
         try:
             while not manifest_path.exists():
                 assert supervisor.poll() is None, "tagstore dev has exited"

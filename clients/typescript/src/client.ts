@@ -15,6 +15,7 @@ import {
   copyGroup,
   copyQuery,
   copyReadRequest,
+  copyTimeRange,
 } from "./request.js";
 import { ResidentStates } from "./resident.js";
 import { definedDeciders, Rules, type CommandDecider, type Defined, type Item } from "./rules.js";
@@ -35,10 +36,12 @@ import type {
   EraseResult,
   Event,
   KeyStatus,
+  PositionRange,
   Query,
   ReadRequest,
   ReadResult,
   SubscribeRequest,
+  TimeRange,
   Update,
 } from "./types.js";
 import { captureOutcome, checkFields, getSignal } from "./validation.js";
@@ -92,12 +95,19 @@ export class Client<E extends Event = Event> {
     this.#transport.nameHistory(request);
     const call = {
       path: "/v1/read",
-      operation: "read",
+      // A batch takes no times.
+      operation: request.since || request.until ? undefined : "read",
       body: encodeJSON(request),
       signal: getSignal(options),
     } as const;
     const result = await this.#transport.executeCall<{ events: WireEvent[]; position: number }>(call);
     return { ...result, events: result.events.map(decodeEvent<E>), clusterId: this.clusterId };
+  }
+
+  /** Returns the bounds of the events that have committed in `times`, for a count or a subscription. */
+  async findRange(times: TimeRange, options: CallOptions = {}): Promise<PositionRange> {
+    const body = encodeJSON(copyTimeRange(times));
+    return this.#transport.executeCall({ path: "/v1/range", body, signal: getSignal(options) });
   }
 
   /** Returns the total of each item without reading its events. */

@@ -5,7 +5,7 @@ import { checkFields } from "./validation.js";
 /** setTimeout treats a longer delay as 1 ms. */
 const MAX_TIMEOUT_MS = 2 ** 31 - 1;
 
-export type ResolvedOptions = Required<Omit<ClientOptions, "fetch">> & Pick<ClientOptions, "fetch">;
+export type ResolvedOptions = Required<Omit<ClientOptions, "fetch" | "openTelemetry">> & ClientOptions;
 
 /** Validates `options` and applies the defaults. */
 export function resolveOptions(options: ClientOptions): ResolvedOptions {
@@ -17,9 +17,13 @@ export function resolveOptions(options: ClientOptions): ResolvedOptions {
     retryTimeoutMs: true,
     subscriptionIdleTimeoutMs: true,
     fetch: true,
+    openTelemetry: true,
   });
   if (!Array.isArray(options.endpoints) || options.endpoints.length === 0) {
     throw new TagstoreError("invalid_argument", "endpoints must be an array of at least one URL");
+  }
+  if (options.openTelemetry && typeof options.openTelemetry.trace?.getActiveSpan !== "function") {
+    throw new TagstoreError("invalid_argument", "openTelemetry must be the module @opentelemetry/api");
   }
   return {
     endpoints: options.endpoints.map(parseEndpoint),
@@ -34,6 +38,7 @@ export function resolveOptions(options: ClientOptions): ResolvedOptions {
       1,
     ),
     fetch: options.fetch,
+    openTelemetry: options.openTelemetry,
   };
 }
 

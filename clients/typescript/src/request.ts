@@ -3,7 +3,7 @@
 
 import { integerHolders } from "./codec.js";
 import type { AppendCondition, AppendRequest, CountRequest, Event, Group, Limit } from "./types.js";
-import type { EraseRequest, Query, QueryItem, ReadRequest } from "./types.js";
+import type { EraseRequest, Query, QueryItem, ReadRequest, TimeRange } from "./types.js";
 
 type Copier = (value: any) => unknown;
 
@@ -71,7 +71,14 @@ export const copyAppendRequest = defineCopier<AppendRequest>({
   result: keepValue,
 });
 
+/** The JSON of an invalid Date is null, which would be no bound. The server refuses its text. */
+const formatTime: Copier = (time) => (time instanceof Date ? (time.toJSON() ?? String(time)) : time);
+
+export const copyTimeRange = defineCopier<TimeRange>({ since: formatTime, until: formatTime });
+
 export const copyReadRequest = defineCopier<ReadRequest>({
+  since: formatTime,
+  until: formatTime,
   query: copyQuery,
   after: keepValue,
   clusterId: keepValue,

@@ -7,6 +7,7 @@ import { FenceTokens } from "./fence.js";
 import { sendRequest, type HttpResponse } from "./http.js";
 import { parseJSON } from "./json.js";
 import type { ResolvedOptions } from "./options.js";
+import { startLine, traceSend } from "./tracing.js";
 import type { CallOptions } from "./types.js";
 
 const CLUSTER_ID_HEADER = "Tagstore-Cluster-Id";
@@ -37,6 +38,8 @@ export interface Call extends CallOptions {
   isLong?: boolean;
   /** Receives the error of every failed send. */
   onFailure?: (error: unknown) => void;
+  /** The W3C trace context of one send. */
+  traceparent?: string;
   /** Is set if the call has the permit of a command, and so needs no other. */
   waitForResend?: ResendWaiter;
 }
@@ -79,7 +82,10 @@ export class Transport {
 
   /** Resends `call` until a result, an error that is not transient, an abort, or the retry timeout. */
   executeCall<Result>(call: Call): Promise<Result> {
-    const send = (index: number) => this.#sendCall(index, call) as Promise<Result>;
+    const send = (index: number) =>
+      traceSend(this.options.openTelemetry, call.operation ?? call.path.split("/")[2]!, (traceparent) =>
+        this.#sendCall(index, traceparent ? { ...call, traceparent } : call),
+      ) as Promise<Result>;
     if (call.waitForResend) return this.repeatSend(call, send, call.waitForResend);
     const calls = call.isAppend ? this.#appends : this.#reads;
     const permitCount = Math.ceil((call.body?.length ?? 1) / PERMIT_LENGTH);
@@ -119,7 +125,7 @@ export class Transport {
     const sendAlone = () => this.fetchJSON(index, call);
     if (!operation) return sendAlone();
     return this.#batchers[index]!.sendCall({
-      line: `{"${operation}":${body}}`,
+      line: `${startLine(call.traceparent)}"${operation}":${body}}`,
       signal,
       isAppend,
       sendAlone,
@@ -195,12 +201,13 @@ export class Transport {
     }
   }
 
-  #sendRequest(index: number, { path, body, method }: Call, signal: AbortSignal): Promise<HttpResponse> {
+  #sendRequest(index: number, { path, body, method, traceparent }: Call, signal: AbortSignal): Promise<HttpResponse> {
     const { endpoints, token } = this.options;
     const headers = {
       ...(body && { "Content-Type": "application/json" }),
       // A cache could give the response to a GET to several clients.
       ...(body && this.fenceTokens.needsCallScope && { [CALL_SCOPE_HEADER]: "new" }),
+      ...(traceparent && { traceparent }),
       ...(token && { Authorization: `Bearer ${token}` }),
       ...(this.clusterId && { [CLUSTER_ID_HEADER]: this.clusterId }),
     };

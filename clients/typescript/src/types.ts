@@ -1,3 +1,5 @@
+import type { OpenTelemetry } from "./tracing.js";
+
 /** An immutable fact. Applications narrow it to a union that is discriminated by `type`. */
 export interface Event {
   type: string;
@@ -124,7 +126,7 @@ export interface Group {
 }
 
 /** Selects the events that match `query` with `after` < position < `before`. 0 means no bound or limit. */
-export interface ReadRequest {
+export interface ReadRequest extends TimeRange {
   query?: Query;
   after?: number;
   before?: number;
@@ -134,6 +136,19 @@ export interface ReadRequest {
   limit?: number;
   /** Keeps only the events of one member. `position` is then not safe as the `after` of a condition. */
   group?: Group;
+}
+
+/** Selects `since` <= timestamp < `until`. A string is an RFC 3339 time, and unlike a Date keeps microseconds. */
+export interface TimeRange {
+  since?: Date | string;
+  until?: Date | string;
+}
+
+/** The exclusive bounds of the events that had committed in a TimeRange when it was searched. */
+export interface PositionRange {
+  after: number;
+  before: number;
+  clusterId: string;
 }
 
 /** A complete read. */
@@ -213,6 +228,8 @@ export interface ClientOptions {
   retryTimeoutMs?: number;
   /** Time without response bytes after which a subscription reconnects. Default 10,000; heartbeats come every 3,000. */
   subscriptionIdleTimeoutMs?: number;
-  /** Replaces node:http or the global `fetch`, for example to add tracing or a certificate authority. */
+  /** Replaces node:http or the global `fetch`, for example to add a certificate authority. */
   fetch?: typeof fetch;
+  /** The module `@opentelemetry/api`. Calls under a sampled span are then traced. */
+  openTelemetry?: OpenTelemetry;
 }

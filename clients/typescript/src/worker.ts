@@ -9,6 +9,7 @@ import type { RegisterOptions } from "./handle.js";
 import { RESIDENT_PREFIX } from "./resident.js";
 import { Session } from "./session.js";
 import type { TaskRunner } from "./task.js";
+import { startLine, traceSend } from "./tracing.js";
 import type { Transport } from "./transport.js";
 
 /** Separates the registrations that a gateway refuses for a lasting reason, such as a removed token. */
@@ -63,8 +64,10 @@ export class Worker {
       await session.opened;
       signal?.throwIfAborted();
       if (session.failure) throw session.failure;
-      const line = `{${fields},${fence}${call.isInDoubt ? ',"isResend":true' : ""}}`;
-      return session.batcher.sendCall({ line, signal, isAppend: true }) as Promise<Outcome<unknown>>;
+      return traceSend(this.transport.options.openTelemetry, "decide", (traceparent) => {
+        const line = `${startLine(traceparent)}${fields},${fence}${call.isInDoubt ? ',"isResend":true' : ""}}`;
+        return session.batcher.sendCall({ line, signal, isAppend: true }) as Promise<Outcome<unknown>>;
+      });
     };
     const { transport } = this;
     try {

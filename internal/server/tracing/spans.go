@@ -17,6 +17,17 @@ func parseTraceParent(text string) context.Context {
 	return propagation.TraceContext{}.Extract(context.Background(), propagation.MapCarrier{"traceparent": text})
 }
 
+// GetRemoteSpan returns the span that traceParent names if that is sampled, and otherwise nil.
+func GetRemoteSpan(traceParent string) trace.Span {
+	if traceParent == "" {
+		return nil
+	}
+	if span := trace.SpanFromContext(parseTraceParent(traceParent)); span.SpanContext().IsSampled() {
+		return span
+	}
+	return nil
+}
+
 func getCodeName(call *backend.Observation) string { return cmp.Or(string(call.Code), "ok") }
 
 // recordSpans gives the stages before the commit one span, because each span costs more than the append itself.

@@ -14,6 +14,7 @@ import (
 	"github.com/wildgate/tagstore/internal/decide/driver"
 	"github.com/wildgate/tagstore/internal/server/api"
 	"github.com/wildgate/tagstore/internal/server/jsonapi"
+	"github.com/wildgate/tagstore/internal/server/tracing"
 )
 
 // errorMarker starts a result that is an error message. No JSON value starts with it.
@@ -123,12 +124,14 @@ func (h *Host) handleCommands(s *session, writer http.ResponseWriter, request *h
 	var buffer []byte
 	answered, unansweredCount := make(chan *call, len(lines)), 0
 	for index, line := range lines {
+		traceParent, line := jsonapi.CutTraceParent(line)
 		decoded, err := jsonapi.DecodeCommand(line)
 		if err == nil {
 			err = h.server.CheckFenceToken(request.Context(), cmp.Or(decoded.FenceToken, token))
 		}
 		if err == nil {
 			c := &call{Context: request.Context(), index: uint64(index), hasTokenOfSend: decoded.FenceToken.IsZero(), answered: answered}
+			c.command.Span = tracing.GetRemoteSpan(traceParent)
 			err = s.submitCall(c, decoded, line, token)
 		}
 		if unansweredCount++; err != nil {
@@ -164,6 +167,7 @@ func (s *session) handleCommand(writer http.ResponseWriter, request *http.Reques
 	}
 	answered := make(chan *call, 1)
 	c := &call{Context: request.Context(), answered: answered}
+	c.command.Span = tracing.GetRemoteSpan(request.Header.Get("Traceparent"))
 	if decoded.IdempotencyKey == "" {
 		decoded.IdempotencyKey, decoded.IsNewKey = s.driver.GenerateKey(rand.Text()), true
 	} else {

@@ -2,6 +2,7 @@
 
 import ssl
 from collections.abc import AsyncGenerator, Sequence
+from datetime import datetime
 from typing import Any, Self
 from urllib.parse import urlsplit
 
@@ -20,12 +21,13 @@ from ._core.model import (
     Limit,
     Outcome,
     Page,
+    PositionRange,
     QueryItem,
     Receipt,
     ResultT,
     Update,
 )
-from ._core.reads import DEFAULT_PAGE_SIZE, count_items, read_whole_appends
+from ._core.reads import DEFAULT_PAGE_SIZE, count_items, find_range, narrow_bounds, read_whole_appends
 from ._core.rules import Command, CommandT, Decider
 from ._core.session import ClusterState, Session
 from ._core.subscription import subscribe_to_events
@@ -44,8 +46,12 @@ class AsyncClient:
         cluster_id: str = "",
         attempt_timeout: float = 3.0,
         retry_timeout: float = 10.0,
+        tracer_provider: Any = None,
     ) -> None:
-        """`endpoints` are URLs of gateways. `cluster_id` is the default history of positions. Times are seconds."""
+        """`endpoints` are URLs of gateways. `cluster_id` is the default history of positions. Times are seconds.
+
+        With an OpenTelemetry `tracer_provider`, calls under a sampled span are traced.
+        """
         if isinstance(endpoints, str) or not endpoints:
             raise ValueError(f"endpoints is {endpoints!r}; expected a list of URLs")
         for endpoint in endpoints:
@@ -59,7 +65,7 @@ class AsyncClient:
             raise ValueError(f"{attempt_timeout=} must be above 0, and {retry_timeout=} at least 0")
         self._cluster = ClusterState(cluster_id)
         urls = [endpoint.rstrip("/") for endpoint in endpoints]
-        self._driver = HttpDriver(urls, self._cluster, token, ssl_context, attempt_timeout)
+        self._driver = HttpDriver(urls, self._cluster, token, ssl_context, attempt_timeout, tracer_provider)
         self._session = Session(self._driver, self._cluster, len(urls), retry_timeout)
         self._caches = DecisionCaches()
 
@@ -123,12 +129,15 @@ class AsyncClient:
         after: int = 0,
         before: int = 0,
         cluster_id: str = "",
+        since: datetime | str | None = None,
+        until: datetime | str | None = None,
         limit: int = 0,
         backwards: bool = False,
         includes_erasures: bool = False,
     ) -> Page:
         """Returns the matching events between the exclusive bounds. `limit` is exact, so it may cut an append."""
-        bounds = codec.encode_range(after, before, cluster_id or self._cluster.configured_cluster_id)
+        cluster_id = cluster_id or self._cluster.configured_cluster_id
+        bounds = codec.encode_range(*await narrow_bounds(self._session, after, before, cluster_id, since, until))
         selection = codec.encode_query(query, includes_erasures)
         body = codec.encode_json({"query": selection, "limit": limit, "backwards": backwards, **bounds})
         reply = await self._session.execute_request("read", body)
@@ -141,6 +150,8 @@ class AsyncClient:
         after: int = 0,
         before: int = 0,
         cluster_id: str = "",
+        since: datetime | str | None = None,
+        until: datetime | str | None = None,
         page_size: int = DEFAULT_PAGE_SIZE,
         includes_erasures: bool = False,
     ) -> AsyncGenerator[Page, None]:
@@ -149,9 +160,16 @@ class AsyncClient:
             raise TagstoreError("invalid_argument", f"page_size is {page_size}; expected 1 or more")
         cluster_id = cluster_id or self._cluster.configured_cluster_id
         selection = codec.encode_query(query, includes_erasures)
+        after, before, cluster_id = await narrow_bounds(self._session, after, before, cluster_id, since, until)
         pages = read_whole_appends(self._session, selection, after, before, cluster_id, page_size)
         async for events, position in pages:
             yield self._decode_page(events, position)
+
+    async def find_range(
+        self, *, since: datetime | str | None = None, until: datetime | str | None = None
+    ) -> PositionRange:
+        """Returns the bounds of the events with since <= timestamp < until, for a count or a subscription."""
+        return await find_range(self._session, since, until)
 
     def _decode_page(self, events: list[codec.Fields], position: int) -> Page:
         return Page([codec.decode_event(fields) for fields in events], position, self.cluster_id)

@@ -24,6 +24,7 @@ _MAX_INTERVAL = 0.01
 class _PendingCall:
     operation: Operation
     body: bytes
+    traceparent: str
     answer: asyncio.Future[Fields | None]
 
 
@@ -37,10 +38,10 @@ class Batcher:
         self._send_time = 0.0
         self.requests: set[asyncio.Task[None]] = set()
 
-    def enqueue_call(self, operation: Operation, body: bytes) -> asyncio.Future[Fields | None]:
+    def enqueue_call(self, operation: Operation, body: bytes, traceparent: str) -> asyncio.Future[Fields | None]:
         """The result is None for a read that needs a request of its own."""
         loop = asyncio.get_running_loop()
-        call = _PendingCall(operation, body, loop.create_future())
+        call = _PendingCall(operation, body, traceparent, loop.create_future())
         if not self._queue:
             interval = min(_INTERVAL_PER_REQUEST * len(self.requests), _MAX_INTERVAL)
             loop.call_at(self._send_time + interval, self._flush_queue)
@@ -66,7 +67,7 @@ class Batcher:
             request.add_done_callback(self.requests.discard)
 
     async def _execute_batch(self, batch: list[_PendingCall]) -> None:
-        body = b"".join(b'{"%b":%b}\n' % (call.operation.encode(), call.body) for call in batch)
+        body = b"".join(map(_encode_line, batch))
         failure = TagstoreError("outcome_unknown", "the response has ended without an answer")
         try:
             async with aclosing(self._send_batch(body)) as stream:
@@ -80,6 +81,11 @@ class Batcher:
         finally:
             for call in batch:
                 _fail_call(call, failure)
+
+
+def _encode_line(call: _PendingCall) -> bytes:
+    parent = f'"traceparent":"{call.traceparent}",' if call.traceparent else ""
+    return b"%b%b}\n" % (f'{{{parent}"{call.operation}":'.encode(), call.body)
 
 
 def _deliver_answer(call: _PendingCall, answer: Fields) -> None:

@@ -8,6 +8,7 @@ from collections.abc import AsyncGenerator, Sequence
 from contextlib import aclosing, suppress
 from functools import partial
 from io import BytesIO
+from typing import Any
 
 import aiohttp
 
@@ -33,7 +34,13 @@ class HttpDriver:
         token: str,
         ssl_context: ssl.SSLContext | None,
         attempt_timeout: float,
+        tracer_provider: Any,
     ) -> None:
+        self._trace_send = None
+        if tracer_provider:
+            from ._tracing import trace_send
+
+            self._trace_send = partial(trace_send, tracer_provider.get_tracer("tagstore"))
         self._endpoints = endpoints
         self._cluster = cluster
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
@@ -65,13 +72,20 @@ class HttpDriver:
         await asyncio.gather(*(request for batcher in self._batchers for request in batcher.requests))
 
     async def send_request(self, endpoint_index: int, operation: Operation, body: bytes | None) -> Fields:
-        if body is not None and operation not in ("key", "erase") and len(body) <= MAX_BATCHED_BODY_BYTES:
-            result = await self._batchers[endpoint_index].enqueue_call(operation, body)
+        if self._trace_send:
+            return await self._trace_send(operation, partial(self._send_once, endpoint_index, operation, body))
+        return await self._send_once(endpoint_index, operation, body, "")
+
+    async def _send_once(
+        self, endpoint_index: int, operation: Operation, body: bytes | None, traceparent: str
+    ) -> Fields:
+        if body is not None and operation not in ("key", "range", "erase") and len(body) <= MAX_BATCHED_BODY_BYTES:
+            result = await self._batchers[endpoint_index].enqueue_call(operation, body, traceparent)
             if result is not None:
                 return result
         may_commit = operation == "append"
         timeout = _ERASE_TIMEOUT if operation == "erase" else self._attempt_timeout
-        stream = self._stream_response(endpoint_index, operation, body, may_commit, timeout)
+        stream = self._stream_response(endpoint_index, operation, body, may_commit, timeout, traceparent)
         text = b"".join([chunk async for chunk in stream])
         try:
             return dict(json.loads(text))
@@ -94,6 +108,7 @@ class HttpDriver:
         body: bytes | None,
         may_commit: bool,
         timeout: float,
+        traceparent: str = "",
     ) -> AsyncGenerator[bytes, None]:
         """Yields the body of a successful response. `timeout` bounds each wait for the network, not their sum."""
         try:
@@ -103,7 +118,8 @@ class HttpDriver:
                     f"{self._endpoints[index]}/v1/{route}",
                     # aiohttp warns of a bytes object above 1 MiB.
                     data=BytesIO(body) if body and len(body) > 1 << 20 else body,
-                    headers=self._cluster.build_headers(body is not None),
+                    headers=self._cluster.build_headers(body is not None)
+                    | ({"traceparent": traceparent} if traceparent else {}),
                     allow_redirects=False,
                 )
             self._responses.add(response)

@@ -25,6 +25,7 @@ class _Options(TypedDict, total=False):
     cluster_id: str
     attempt_timeout: float
     retry_timeout: float
+    tracer_provider: Any
 
 
 def _wrap_call(
@@ -67,6 +68,7 @@ class Client:
     check = _wrap_call(AsyncClient.check)
     lookup_key = _wrap_call(AsyncClient.lookup_key)
     read = _wrap_call(AsyncClient.read)
+    find_range = _wrap_call(AsyncClient.find_range)
     count = _wrap_call(AsyncClient.count)
     erase = _wrap_call(AsyncClient.erase)
     read_pages = _wrap_generator(AsyncClient.read_pages)

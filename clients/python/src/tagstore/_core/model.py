@@ -142,6 +142,15 @@ class Page:
 
 
 @dataclass(frozen=True, slots=True)
+class PositionRange:
+    """The exclusive bounds of the events that had committed in a time range when it was searched."""
+
+    after: int
+    before: int
+    cluster_id: str
+
+
+@dataclass(frozen=True, slots=True)
 class CountResult:
     """One total per item, at `position`."""
 

@@ -1,9 +1,10 @@
 """Paged reads and counts."""
 
 from collections.abc import AsyncGenerator, Sequence
+from datetime import datetime
 
 from .codec import Fields, encode_json, encode_query, encode_range, merge_objects
-from .model import CountResult, QueryItem, TotalValue
+from .model import CountResult, PositionRange, QueryItem, TotalValue
 from .session import Session
 
 DEFAULT_PAGE_SIZE = 1000
@@ -37,3 +38,29 @@ async def count_items(
     reply = await session.execute_request("count", body)
     totals = [TotalValue(total["count"], total["quantity"]) for total in reply["totals"]]
     return CountResult(totals, reply["position"], session.cluster.cluster_id)
+
+
+async def find_range(session: Session, since: datetime | str | None, until: datetime | str | None) -> PositionRange:
+    """The server refuses a time without an offset."""
+    times = {"since": since, "until": until}
+    body = encode_json({name: time.isoformat() if isinstance(time, datetime) else time for name, time in times.items()})
+    reply = await session.execute_request("range", body)
+    return PositionRange(reply["after"], reply["before"], reply["clusterId"])
+
+
+async def narrow_bounds(
+    session: Session,
+    after: int,
+    before: int,
+    cluster_id: str,
+    since: datetime | str | None,
+    until: datetime | str | None,
+) -> tuple[int, int, str]:
+    """Returns the `after`, `before` and `cluster_id` that also respect the times."""
+    if since is None and until is None:
+        return after, before, cluster_id
+    if after or before:
+        # These may be of another history, so the gateway checks them before they are mixed with the cluster's own.
+        await count_items(session, [], after, before, cluster_id)
+    found = await find_range(session, since, until)
+    return max(after, found.after), min(before or found.before, found.before), found.cluster_id

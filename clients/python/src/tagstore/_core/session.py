@@ -9,7 +9,7 @@ from typing import Literal, Protocol
 from .codec import Fields
 from .errors import TagstoreError
 
-Operation = Literal["append", "check", "read", "count", "key", "head", "erase"]
+Operation = Literal["append", "check", "read", "count", "range", "key", "head", "erase"]
 
 MAX_CALL_ID = 2**32 - 1
 # The rest of a burst waits in the process. Sent at once, it would time out with unknown outcomes.
