@@ -3,6 +3,7 @@ package entryindex
 import (
 	"errors"
 	"fmt"
+	"runtime"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -31,6 +32,18 @@ func (e *DamageError) Unwrap() error { return e.Cause }
 
 func newDamageError(partition int, format string, arguments ...any) error {
 	return &DamageError{partition, fmt.Errorf(format, arguments...)}
+}
+
+// recoverDamage must be deferred. The decoders rely on the checksums and on the bounds checks of the language,
+// so a malformed unit with a valid checksum causes a runtime error. As damage it costs a rebuild, instead of every later start.
+func recoverDamage(err *error, partition int) {
+	switch cause := recover().(type) {
+	case nil:
+	case runtime.Error:
+		*err = newDamageError(partition, "a file is malformed: %w", cause)
+	default:
+		panic(cause)
+	}
 }
 
 func isDamage(err error) bool {

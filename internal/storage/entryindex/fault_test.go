@@ -125,7 +125,7 @@ func TestFailedOperationsAreRepeatedWithoutLoss(t *testing.T) {
 }
 
 // newFlushedFixture returns an index with several runs and routing tables in each shard.
-func newFlushedFixture(t *testing.T, fs vfs.FS) *fixture {
+func newFlushedFixture(t testing.TB, fs vfs.FS) *fixture {
 	config := newSmallConfig(fs)
 	config.MergeFanIn, config.BlockBytes, config.MaxRoutingTables = 8, 300, 3
 	f := newFixture(t, config, 5)
@@ -452,7 +452,7 @@ func TestFailedReadOfATagListLosesAndRepeatsNoMatch(t *testing.T) {
 
 // FuzzRun overwrites part of one file. Each lookup must be right, or fail with DamageError.
 // It does not repair the checksums, because the decoders trust a unit that has passed its checksum.
-func FuzzRun(fuzzer *testing.F) {
+func FuzzChecksums(fuzzer *testing.F) {
 	for number := range uint16(30) {
 		fuzzer.Add(uint8(number), 131*number, []byte{0xff, 0xff, 0x7f})
 	}

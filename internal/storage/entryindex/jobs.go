@@ -45,7 +45,10 @@ type Job struct {
 func (j *Job) IsMerge() bool { return j.kind == jobTableMerge || j.kind == jobRunMerge }
 
 // Run does the job's I/O. It may be called on any goroutine, concurrently with the index and its other jobs.
-func (j *Job) Run() { j.err = j.work(j.buffers) }
+func (j *Job) Run() {
+	defer recoverDamage(&j.err, j.shard.directory.partition)
+	j.err = j.work(j.buffers)
+}
 
 func (x *Index) newJob(kind jobKind, s *shard, work func(*jobBuffers) error, commit func()) *Job {
 	job := &Job{kind: kind, shard: s, work: work, commit: commit, buffers: new(jobBuffers), err: errJobNotRun}

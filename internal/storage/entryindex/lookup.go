@@ -99,6 +99,7 @@ type coldKey struct {
 
 // AddKeys sets results[i] to the entry of keys[i].
 func (r *Reader) AddKeys(keys []Fingerprint, results []KeyResult) {
+	defer recoverDamage(&r.err, AllPartitions)
 	for x := r.index; len(keys) > 0 && r.err == nil; {
 		lookups := x.scratch.lookups[:min(len(keys), lookupBatchSize)]
 		for index := range lookups {

@@ -73,12 +73,8 @@ type pageReader struct {
 
 // visitPage calls visit with the page of reference, which is at offset in file, and with a reference that has its header.
 func (r *pageReader) visitPage(file *sealedFile, reference *pageReference, offset int, visit func(page, *pageReference)) error {
-	r.cache.mutex.RLock()
-	isCached, isOversized := reference.frame != 0, file.isOversized
+	isCached, isOversized := r.cache.visitFrame(file, reference, visit)
 	if isCached {
-		visit(r.cache.getFrame(reference.frame), reference)
-	}
-	if r.cache.mutex.RUnlock(); isCached {
 		if len(r.hits) < maxUsedPages {
 			r.hits = append(r.hits, reference)
 		}
@@ -106,6 +102,15 @@ func (r *pageReader) visitPage(file *sealedFile, reference *pageReference, offse
 	}
 	r.visitLoaded(data, reference, visit)
 	return nil
+}
+
+func (c *pageCache) visitFrame(file *sealedFile, reference *pageReference, visit func(page, *pageReference)) (isCached, isOversized bool) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	if reference.frame != 0 {
+		visit(c.getFrame(reference.frame), reference)
+	}
+	return reference.frame != 0, file.isOversized
 }
 
 func (r *pageReader) visitLoaded(data page, reference *pageReference, visit func(page, *pageReference)) {

@@ -75,6 +75,7 @@ func (r *Reader) IsComplete() bool {
 
 // Run completes the results, and may be called on any goroutine.
 func (r *Reader) Run() {
+	defer recoverDamage(&r.err, AllPartitions)
 	for index := 0; index < len(r.coldKeys) && r.err == nil; index++ {
 		r.err = r.completeKey(&r.coldKeys[index])
 	}

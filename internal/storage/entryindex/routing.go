@@ -55,7 +55,8 @@ type routingTable struct {
 
 func getValueBits(runCount int) uint { return uint(bits.Len(uint(runCount-1))) + checkBits }
 
-func (d *shardDirectory) openRoutingTable(positions positionRange) (*routingTable, error) {
+func (d *shardDirectory) openRoutingTable(positions positionRange) (_ *routingTable, err error) {
+	defer recoverDamage(&err, d.partition)
 	t := &routingTable{sealedFile: d.describeFile(positions, routingFileType)}
 	words, err := t.openFile(d.fs)
 	if err != nil {

@@ -114,14 +114,15 @@ type run struct {
 	pages []pageReference
 }
 
-func (d *shardDirectory) openRun(positions positionRange) (*run, error) {
+func (d *shardDirectory) openRun(positions positionRange) (_ *run, err error) {
+	defer recoverDamage(&err, d.partition)
 	r := &run{sealedFile: d.describeFile(positions, runFileType)}
 	words, err := r.openFile(d.fs)
 	if err != nil {
 		return nil, err
 	}
 	r.level, r.base = int(words[0]), Match{positions.after, int64(words[1]), words[2]}
-	r.types, words = make([]Fingerprint, words[3]), words[4:]
+	r.types, words = make([]Fingerprint, min(words[3], uint64(len(words)))), words[4:]
 	for index := range r.types {
 		r.types[index], words = Fingerprint{Low: words[0], High: words[1]}, words[2:]
 	}

@@ -154,7 +154,7 @@ func (c *scan) mergeMatches(start int) {
 // scanTerm adds at most maxCount matches of the term of source, which is the first record in the direction of the scan.
 func (c *scan) scanTerm(r *run, source record, maxCount int) error {
 	x := c.searcher
-	for budget := c.maxPostings; ; {
+	for budget, sought := c.maxPostings, uint64(0); ; {
 		var reader postingReader
 		summary := r.openRecord(&source, &reader)
 		for c.postings = c.postings[:0]; reader.readPosting() && reader.Position <= c.through; {
@@ -185,6 +185,10 @@ func (c *scan) scanTerm(r *run, source record, maxCount int) error {
 		if !hasMore {
 			return nil
 		}
+		if sought != 0 && (next.position == sought || (next.position < sought) != c.isBackward) {
+			return r.newDamage("the records of a term lead from position %d to %d", sought, next.position)
+		}
+		sought = next.position
 		if _, err := x.termReader.seekRecord(r, next, &source); err != nil {
 			return err
 		}

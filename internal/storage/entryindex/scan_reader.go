@@ -47,6 +47,7 @@ func (q *ScanQuery) getResumeBehind(position uint64) uint64 {
 // MaxCount must be positive. Unless overrun is 0, the matches go on beyond Resume, without gaps, to include those that are
 // within overrun positions of the last one before it, have its timestamp, and were passed to the same Apply.
 func (r *Reader) AddScan(query ScanQuery, overrun uint64, result *ScanResult) {
+	defer recoverDamage(&r.err, AllPartitions)
 	x, s := r.index, r.index.findShard(query.Tags[0])
 	if *result = (ScanResult{Resume: query.getEnd()}); r.err == nil {
 		r.err = s.damage

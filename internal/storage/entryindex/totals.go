@@ -51,6 +51,7 @@ type recentTotal struct {
 // AddTotals sets results[i] to the exact total of queries[i] up to through, or to the applied position if that is lower.
 // The first total of several tags visits every posting of Tags[0] in the runs that may hold a match.
 func (r *Reader) AddTotals(queries []Query, through uint64, results []PartialTotal) {
+	defer recoverDamage(&r.err, AllPartitions)
 	x := r.index
 	for len(queries) > 0 && r.err == nil {
 		count := min(len(queries), lookupBatchSize)
