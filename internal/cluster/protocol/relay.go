@@ -12,7 +12,7 @@ type UseRelay struct {
 // RelayedMessage is a request from, or a reply to, the lane Gateway.
 type RelayedMessage struct {
 	Gateway Address
-	// Message is one of those in commit.go and lock.go.
+	// Message is one of those in commit.go and lock.go, or a PurgeRequest.
 	Message Message
 }
 
@@ -43,7 +43,7 @@ func (m *RelayedMessage) Code(c *Codec) {
 	}
 	c.codeByte(&kind)
 	if c.decoding {
-		if c.Require(0 < kind && kind <= maxRelayedKind); c.input.failed {
+		if c.Require(0 < kind && kind <= maxRelayedKind || kind == getMessageKind((*PurgeRequest)(nil))); c.input.failed {
 			return
 		}
 		m.Message = messageConstructors[kind]()
