@@ -26,6 +26,8 @@ const (
 	// CodeClusterChanged means that the node belongs to another cluster than the
 	// caller's positions do, for example after a restore from a backup.
 	CodeClusterChanged Code = "cluster_changed"
+	// CodeReadOnly is the answer of a standby, and of a source that a standby has replaced, to a call that needs the latest events.
+	CodeReadOnly Code = "read_only"
 	// CodeDeciderFailed is a panic or exception in a decider or fold. A repetition of the command fails again.
 	CodeDeciderFailed Code = "decider_failed"
 )

@@ -72,6 +72,16 @@ func (h Histories) Truncate(head uint64) Histories {
 	return truncated
 }
 
+// FindSharedPosition returns the position through which h and other prove that their owners have the same events.
+func (h Histories) FindSharedPosition(other Histories) (position uint64) {
+	for _, history := range h {
+		if found, exists := other.Find(history.ClusterID); exists && history.ClusterID != "" {
+			position = max(position, min(history.ForkPosition, found.ForkPosition))
+		}
+	}
+	return position
+}
+
 // AcceptsBarePositions reports whether the cluster takes a position without a cluster ID. No fork
 // bounds the ambiguous ones, because the list omits the other copies of an earlier history.
 func (h Histories) AcceptsBarePositions() bool {

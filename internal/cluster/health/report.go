@@ -23,6 +23,7 @@ type Snapshot struct {
 	// Faults and Warnings are the problems that no machine knows of. Like a
 	// problem of a machine, a fault makes the node not ready.
 	Faults, Warnings []dcb.Problem
+	Standby          *protocol.StandbyReport
 }
 
 // listFaults returns the problems that make the node not ready.
@@ -58,7 +59,7 @@ func (e *evidence) buildReport(id protocol.NodeID, timeout time.Duration) *proto
 			"check its processor and disk load, and restart it if the problem persists")
 		return report
 	}
-	if e.barrier == nil {
+	if report.Standby = s.Standby; e.barrier == nil {
 		report.Head = max(s.Sequencer.Head, s.Replica.AppliedPosition)
 	}
 	for _, fault := range s.listFaults() {

@@ -98,6 +98,8 @@ func (q *purgeQuery) handleHead(uint64) {
 		q.request = &protocol.PurgeRequest{ExpectedVersion: q.heads.purgeVersion}
 	}
 	switch {
+	case q.heads.restore.IsReadOnly():
+		q.continueCall(q.heads.restore.ExplainReadOnly())
 	case q.heads.purgeVersion != q.request.ExpectedVersion:
 		q.finishCall(struct{}{}, nil)
 	case q.now-q.startedAt >= replicaTimeout:

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"sync/atomic"
@@ -15,6 +16,8 @@ import (
 // minTokenCount tokens are remembered. A call that is older than all gets the
 // first possible token, which is correct and at worst costs a second attempt.
 const minTokenCount = 1024
+
+var errRestoreStateChanged = dcb.Errorf(dcb.CodeUnavailable, "the cluster has refused appends, because of a restore, an import or the promotion of a standby")
 
 // knownHistory is what the lane has learned of the committed history.
 type knownHistory struct {
@@ -69,6 +72,14 @@ func (h *knownHistory) recordRestore(restore *protocol.Restore) {
 	if restore.Version >= h.restore.Version {
 		h.restore = *restore
 	}
+}
+
+// explainRestoreMismatch returns the error of a client's append with that verdict. The state may have changed again since.
+func (h *knownHistory) explainRestoreMismatch() *dcb.Error {
+	if h.restore.IsInProgress() {
+		return backend.NewRestoreInProgressError()
+	}
+	return cmp.Or(h.restore.ExplainReadOnly(), errRestoreStateChanged)
 }
 
 // checkBarePosition refuses a backend.Call.BarePosition that a restore has made ambiguous. A read is checked after its head,

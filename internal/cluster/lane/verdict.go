@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/cluster/translate"
 )
@@ -57,7 +56,7 @@ func (c *committer) applyVerdict(r *row, verdict *protocol.Verdict) {
 	case protocol.VerdictGuardFailed:
 		c.handleFailedGuard(r, verdict)
 	case protocol.VerdictRestoreMismatch:
-		c.intake.failRow(r, backend.NewRestoreInProgressError())
+		c.intake.failRow(r, c.history.explainRestoreMismatch())
 	case protocol.VerdictBeyondHead:
 		c.intake.finishRow(r, dcb.AppendResult{}, translate.ExplainBeyondHead(&r.commit, verdict))
 	default:

@@ -63,6 +63,8 @@ type HealthReport struct {
 	Problems []HealthProblem
 	// Deciders covers the members that report to this node. Only a HealthReply has it.
 	Deciders []DeciderReport
+	// Standby is set by the nodes of a standby that watch its source.
+	Standby *StandbyReport
 }
 
 // HealthProblem is a fault of the reporting node.
@@ -122,4 +124,5 @@ func (r *HealthReport) Code(c *Codec) {
 		CodeString(c, &problem.Action)
 	})
 	CodeSlice(c, &r.Deciders, (*DeciderReport).Code)
+	CodeOptional(c, &r.Standby, (*StandbyReport).Code)
 }

@@ -13,6 +13,11 @@ type Restore struct {
 	Position uint64
 	// Histories also has those that forced recoveries have ended. During a restore, a fork may exceed the head.
 	Histories dcb.Histories
+	// Standby is set while the cluster follows another. PredecessorID is the history that it followed until its promotion.
+	Standby       *Standby
+	PredecessorID string
+	// SuccessorID, if not empty, is the standby in whose favour the cluster is read-only.
+	SuccessorID string
 }
 
 // KeepsPositions reports whether the source of a restore in progress has positions of its own. The lowest bit of its ID tells.
@@ -23,10 +28,10 @@ func (r *Restore) IsInProgress() bool { return r.SourceID != 0 }
 
 // AdmitsAppend reports whether an append with the given RestoredAppend.Version may commit.
 func (r *Restore) AdmitsAppend(version uint64) bool {
-	if r.IsInProgress() {
+	if r.IsInProgress() || r.Standby != nil {
 		return version == r.Version
 	}
-	return version == 0
+	return version == 0 && r.SuccessorID == ""
 }
 
 // isContinuedBy is true for the same source, and for any two backups, whose lowest two bits are 1. A restore compares their contents itself.
@@ -36,7 +41,13 @@ func (r *Restore) isContinuedBy(sourceID uint64) bool {
 
 // AdmitsChange reports whether change takes effect at head. Another source may take over only while nothing is written.
 func (r *Restore) AdmitsChange(change *RestoreChange, head uint64) bool {
-	return change.ExpectedVersion == r.Version && (!r.IsInProgress() || change.SourceID == 0 || r.isContinuedBy(change.SourceID) || head == r.Position)
+	if change.ExpectedVersion != r.Version {
+		return false
+	}
+	if change.Standby != nil {
+		return r.admitsStandbyChange(change.Standby, head)
+	}
+	return !r.IsReadOnly() && (!r.IsInProgress() || change.SourceID == 0 || r.isContinuedBy(change.SourceID) || head == r.Position)
 }
 
 // RestoreChange asks the leader to start, take over or end a restore. The sender learns the outcome from a HeadReply.
@@ -47,6 +58,8 @@ type RestoreChange struct {
 	SourceID uint64
 	// Histories, if set, replaces Restore.Histories.
 	Histories *dcb.Histories
+	// Standby, if set, takes the place of SourceID and Histories.
+	Standby *StandbyChange
 	// Only the log entries of data formats 4 and 5 have Fork and InheritsPositions.
 	Fork              *ReleasedFork
 	InheritsPositions bool
@@ -70,7 +83,11 @@ func (m *ClusterMap) ApplyRestoreChange(change *RestoreChange, index, head uint6
 		return m
 	}
 	next := *m
-	next.Version, next.Restore.Version, next.Restore.SourceID = index, index, change.SourceID
+	if next.Version, next.Restore.Version = index, index; change.Standby != nil {
+		next.Restore.applyStandbyChange(change.Standby, head, m.FormatHistoryID())
+		return &next
+	}
+	next.Restore.SourceID = change.SourceID
 	if !m.Restore.IsInProgress() || !m.Restore.isContinuedBy(change.SourceID) {
 		next.Restore.Position = head
 	}
@@ -87,7 +104,11 @@ func (m *ClusterMap) ApplyRestoreChange(change *RestoreChange, index, head uint6
 // Code implements Codable.
 func (r *Restore) Code(c *Codec) {
 	r.codeProgress(c)
-	codeHistories(&r.Histories, c)
+	if codeHistories(&r.Histories, c); c.GetVersion() >= FirstClusterVersion {
+		CodeOptional(c, &r.Standby, (*Standby).Code)
+		CodeString(c, &r.PredecessorID)
+		CodeString(c, &r.SuccessorID)
+	}
 }
 
 func (r *Restore) codeProgress(c *Codec) {
@@ -108,8 +129,8 @@ func codeHistories(histories *dcb.Histories, c *Codec) {
 func (m *RestoreChange) Code(c *Codec) {
 	c.Uvarint(&m.ExpectedVersion)
 	c.Uvarint(&m.SourceID)
-	hasFork, hasHistories := m.Fork != nil, m.Histories != nil
-	if c.Bool(&m.InheritsPositions, &hasFork, &hasHistories); hasFork {
+	hasFork, hasHistories, hasStandby := m.Fork != nil, m.Histories != nil, m.Standby != nil
+	if c.Bool(&m.InheritsPositions, &hasFork, &hasHistories, &hasStandby); hasFork {
 		if c.decoding {
 			m.Fork = new(ReleasedFork)
 		}
@@ -120,6 +141,12 @@ func (m *RestoreChange) Code(c *Codec) {
 			m.Histories = new(dcb.Histories)
 		}
 		codeHistories(m.Histories, c)
+	}
+	if hasStandby {
+		if c.decoding {
+			m.Standby = new(StandbyChange)
+		}
+		m.Standby.Code(c)
 	}
 }
 

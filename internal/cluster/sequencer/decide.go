@@ -255,7 +255,7 @@ func (l *leader) releaseVerdicts(to protocol.Address, reply *protocol.VerdictBat
 
 func (l *leader) sendVerdicts(to protocol.Address, reply *protocol.VerdictBatch, mapVersion uint64) {
 	reply.Head, reply.LogIndex, reply.WindowStart, reply.Generation = l.state.head, l.state.applied.Index, l.window.Start(), l.generation
-	if mapVersion < l.state.clusterMap.Version && len(reply.Verdicts.FindRefusals(protocol.VerdictRetry)) > 0 {
+	if mapVersion < l.state.clusterMap.Version && len(reply.Verdicts.FindRefusals(protocol.VerdictRetry))+len(reply.Verdicts.FindRefusals(protocol.VerdictRestoreMismatch)) > 0 {
 		reply.Map = l.state.clusterMap
 	}
 	reply.AcceptsFrequentFrames = l.routes.canRelay

@@ -195,17 +195,6 @@ func (l *leader) proposeMapChange(change protocol.MapChange) {
 	}
 }
 
-func (l *leader) proposeRestoreChange(change *protocol.RestoreChange) {
-	changed := l.clusterMap.ApplyRestoreChange(change, l.nextIndex, l.window.Head())
-	if changed != l.clusterMap && !l.isOverloaded() {
-		if !changed.Restore.IsInProgress() && (l.clusterMap.Restore.KeepsPositions() || len(changed.Restore.Histories) > 0) {
-			l.open.timestamp = l.member.getForkTimestamp()
-		}
-		l.clusterMap, l.open.restoreChange = changed, change
-		l.proposeCommand()
-	}
-}
-
 func (l *leader) trimFeeds() {
 	if l.nextHeadSample.renewIfDue(l.env.Now(), trimDelay) {
 		l.delayedHead, l.sampledHead = l.sampledHead, l.state.head

@@ -148,7 +148,7 @@ func (s *state) applyCommand(c *command) error {
 		s.startHistory(c.recoveries, c.timestamp)
 	}
 	if c.restoreChange != nil {
-		s.clusterMap = s.clusterMap.ApplyRestoreChange(c.restoreChange, s.applied.Index, s.head)
+		s.applyRestoreChange(c.restoreChange)
 	}
 	return nil
 }

@@ -43,11 +43,14 @@ func (c *Cluster) CutLink(from, to int) {
 		panic("localcluster: CutLink requires Config.ProxyPeers")
 	}
 	nodes := c.Nodes()
-	cut := link{from: nodes[from].PeerAddress, to: nodes[to].PeerAddress}
-	c.network.mutex.Lock()
-	defer c.network.mutex.Unlock()
-	c.network.cutLinks[cut] = true
-	for connection := range c.network.connections {
+	c.network.cutLink(link{from: nodes[from].PeerAddress, to: nodes[to].PeerAddress})
+}
+
+func (n *proxyNetwork) cutLink(cut link) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.cutLinks[cut] = true
+	for connection := range n.connections {
 		if connection.link == cut {
 			connection.discarding.Store(true)
 		}
@@ -63,11 +66,13 @@ func (c *Cluster) IsolateNode(index int) {
 }
 
 // HealLinks restores every link.
-func (c *Cluster) HealLinks() {
-	c.network.mutex.Lock()
-	defer c.network.mutex.Unlock()
-	clear(c.network.cutLinks)
-	for connection := range c.network.connections {
+func (c *Cluster) HealLinks() { c.network.healLinks() }
+
+func (n *proxyNetwork) healLinks() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	clear(n.cutLinks)
+	for connection := range n.connections {
 		if connection.discarding.Load() {
 			_ = connection.source.Close()
 		}

@@ -16,6 +16,7 @@ var grpcCodes = map[dcb.Code]codes.Code{
 	dcb.CodeFenced:               codes.Aborted,
 	dcb.CodeLimitExceeded:        codes.FailedPrecondition,
 	dcb.CodeClusterChanged:       codes.FailedPrecondition,
+	dcb.CodeReadOnly:             codes.FailedPrecondition,
 	dcb.CodeIdempotencyKeyReused: codes.AlreadyExists,
 	dcb.CodeInvalidArgument:      codes.InvalidArgument,
 	dcb.CodeOverloaded:           codes.ResourceExhausted,

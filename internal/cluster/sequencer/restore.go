@@ -1,0 +1,39 @@
+package sequencer
+
+import (
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// This file proposes and applies the changes of protocol.Restore.
+
+func (l *leader) proposeRestoreChange(change *protocol.RestoreChange) {
+	changed := l.clusterMap.ApplyRestoreChange(change, l.nextIndex, l.window.Head())
+	if changed == l.clusterMap || l.isOverloaded() {
+		return
+	}
+	if !changed.Restore.IsInProgress() && (l.clusterMap.Restore.KeepsPositions() || len(changed.Restore.Histories) > 0) {
+		l.open.timestamp = l.member.getForkTimestamp()
+	}
+	l.clusterMap, l.open.restoreChange = changed, change
+	if l.proposeCommand(); change.IsPromotion() {
+		// No request reaches the fences before the entry is applied, since none can name its map.
+		l.fences = newFenceIndex(new(newPromotionFences(&changed.Restore, l.env.Now())))
+		l.fences.applied = &l.state.keyFences
+	}
+}
+
+func (s *state) applyRestoreChange(change *protocol.RestoreChange) {
+	changed := s.clusterMap.ApplyRestoreChange(change, s.applied.Index, s.head)
+	if changed != s.clusterMap && change.IsPromotion() {
+		s.keyFences = newPromotionFences(&changed.Restore, s.getTime())
+	}
+	s.clusterMap = changed
+}
+
+// newPromotionFences fences every key against the calls that began before a promotion. A standby does not get the fences of its source.
+func newPromotionFences(promoted *protocol.Restore, now time.Duration) keyFences {
+	return keyFences{floor: fenceGroup{token: dcb.FenceToken{Position: promoted.Position, LogIndex: promoted.Version}, knownAt: now}}
+}
