@@ -45,6 +45,23 @@ func TestPartitionRefusesAppendsOnlyIfItIsSlowerThanTheLane(t *testing.T) {
 	require.Zero(t, h.lane.topology.sets[1].window.Used)
 }
 
+func TestBriefStallOfAPartitionRefusesNoSmallAppends(t *testing.T) {
+	h := newHarness(t)
+	h.setReplicas("abc", "def")
+	for range 2 * minSetWindow {
+		h.submitAppend(h.newRequestOn(1))
+	}
+	h.passTimeWithFastCommits()
+	require.False(t, h.submitAppend(h.newRequestOn(1)).isDone())
+	larger := h.newRequestOn(1)
+	larger.Events[0].Data = make([]byte, maxSmallRowBytes)
+	require.Equal(t, translate.ErrPartitionOverloaded, h.submitAppend(larger).err)
+
+	h.passTimeWithFastCommits()
+	h.passTimeWithFastCommits()
+	require.Equal(t, translate.ErrPartitionOverloaded, h.submitAppend(h.newRequestOn(1)).err)
+}
+
 func TestLatePartitionCannotPauseStreams(t *testing.T) {
 	// The API server charges twice the data against at most 32 MiB per lane.
 	const pausingBytes = 16 << 20

@@ -166,7 +166,7 @@ func (p *preparer) admitRow(r *row, hasBlockedSet bool) *dcb.Error {
 	for _, partition := range r.participants {
 		if set := p.topology.locations[partition].set; set.isDown() && !r.skipsWrite {
 			return translate.NewNoQuorumError(partition, "are down")
-		} else if set.window.IsFull() && !r.batch.isLight && !r.isRetried && r.member == nil {
+		} else if set.window.refusesRow(r) && !r.batch.isLight && !r.isRetried && r.member == nil {
 			// The refusal of a chain member would fail all behind it, and its writer has its own window.
 			p.env.Probe("gateway.partition_overloaded")
 			return translate.ErrPartitionOverloaded

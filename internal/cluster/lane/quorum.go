@@ -220,7 +220,7 @@ func (p *preparer) adjustWindows() {
 	}
 	for index, set := range p.topology.sets {
 		if base != 0 {
-			set.window.AdjustLimit(latencies[index] - base)
+			set.window.adjustLimits(latencies[index] - base)
 		}
 	}
 }

@@ -8,16 +8,7 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/runtime/credit"
 	"github.com/wildgate/tagstore/internal/runtime/peerhealth"
-)
-
-// The window of a replica set counts rows, each once more per windowUnitBytes of its events.
-// So the smallest window holds more than the largest append, but less than the node's credit.
-const (
-	windowUnitBytes = 48 << 10
-	minSetWindow    = 256
-	maxSetWindow    = 1 << 17
 )
 
 // peer is what the lane knows about a storage node. It outlives maps.
@@ -59,9 +50,8 @@ type replicaSet struct {
 	index      int
 	partitions protocol.PartitionSet
 	// peers is sorted by rank.
-	peers []*peer
-	// window keeps a saturated set from taking all credit of the node. It counts the rows that wait for the set.
-	window credit.Window
+	peers  []*peer
+	window setWindow
 	// progressedAt is the latest time at which the set completed its part of an epoch, or had none.
 	progressedAt time.Duration
 }
@@ -135,7 +125,7 @@ func (t *topology) findOrCreatePeer(node, localNode protocol.NodeID) *peer {
 }
 
 func (t *topology) addReplicaSet(replicas []protocol.NodeID) *replicaSet {
-	set := &replicaSet{index: len(t.sets), window: credit.NewWindow(minSetWindow, maxSetWindow)}
+	set := &replicaSet{index: len(t.sets), window: newSetWindow()}
 	for _, node := range replicas {
 		set.peers = append(set.peers, t.peers[node])
 	}
