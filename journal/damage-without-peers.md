@@ -20,3 +20,6 @@ one that covers that position makes the node refuse earlier events.
 
 **A returned segment above the log.** A start without the newest segment and the checkpoint continues at a random address, below the lost one in about half
 of the cases. The running node now adopts the file, and continues above it, as a restart would.
+
+**Conversion.** An old record has no columns, so a hole would have stopped the appends that the earlier release still took. Its old index runs have the key, types,
+tags and quantities. A single node builds a block from those, and logs it as damaged. That reads each run that overlaps the batch, once per damaged MiB.

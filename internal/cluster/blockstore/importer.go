@@ -23,6 +23,7 @@ type Importer struct {
 	applier   applier
 	// unappliedAddress is 0 until AddUnapplied is called.
 	unappliedAddress uint64
+	suspects         []recordlog.AddressRange
 }
 
 // NewImporter creates the directory path, which must not exist. The store uses it once it has the name of GetDirectoryName.
@@ -52,13 +53,30 @@ func NewImporter(config Config, path string, clusterMap *protocol.ClusterMap, id
 // AddRange adds all that partitions store in the positions (after, through]. Their earlier ranges must end at after, which must end an append.
 // blocks cover partitions, and have the rows of commits, in that order.
 func (i *Importer) AddRange(partitions protocol.PartitionSet, after, through uint64, blocks []format.Block, commits []protocol.Commit) error {
+	return i.addBlocks(partitions, after, through, blocks, commits, false)
+}
+
+// AddColumns is AddRange for blocks whose items are placeholders, which it overwrites. They are logged as damaged, so only the index uses them.
+func (i *Importer) AddColumns(partitions protocol.PartitionSet, after, through uint64, blocks []format.Block, commits []protocol.Commit) error {
+	return i.addBlocks(partitions, after, through, blocks, commits, true)
+}
+
+func (i *Importer) addBlocks(partitions protocol.PartitionSet, after, through uint64, blocks []format.Block, commits []protocol.Commit, areDamaged bool) error {
 	target := i.directory.openChain(partitions, after, through)
 	var block preparedBlock
 	for _, encoded := range blocks {
 		if err := encoded.Decode(&block.Columns); err != nil {
 			return err
 		}
-		block.extent = i.appendEntry(kindBlock, encoded)
+		if areDamaged {
+			for _, chunk := range block.Chunks {
+				clear(encoded[chunk.Offset:][:chunk.Length])
+			}
+			block.extent = logExtent{i.log.AppendDamaged(kindBlock, encoded), uint32(len(encoded))}
+			i.suspects = append(i.suspects, block.extent.getAddresses())
+		} else {
+			block.extent = i.appendEntry(kindBlock, encoded)
+		}
 		i.sizeCounter.addBlock(encoded, &block.Columns, i.hasher)
 		for rest := commits[:min(len(block.Rows), len(commits))]; len(rest) > 0; {
 			rowIndex, found := block.findRow(rest[0].Attempt.Sequence)
@@ -114,7 +132,7 @@ func (i *Importer) Finish() error {
 	stored := &checkpoint{
 		replayFrom: cmp.Or(i.unappliedAddress, end), logEnd: end, chains: i.directory.listChains(), history: i.history.point, sizes: i.sizeCounter.sizes,
 		lineage: i.directory.lineage.listMarks(), segments: i.log.ListSegmentSizes(), searchFrom: maxAddress,
-		suspects: []recordlog.AddressRange{lostBlock.getAddresses()},
+		suspects: append(i.suspects, lostBlock.getAddresses()),
 	}
 	return recordlog.WriteCheckpoint(i.config.FS, i.config.FS.PathJoin(i.path, checkpointName), protocol.Encode(nil, stored))
 }

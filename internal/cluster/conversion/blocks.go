@@ -32,7 +32,7 @@ type piece struct {
 	commits []protocol.Commit
 	// lastPosition is that of the last event, which may exceed through.
 	lastPosition uint64
-	// damage is set, and there are no blocks, if the piece starts with an unreadable record.
+	// damage is set if the piece has only unreadable records. Its blocks, if any, are then reconstructed.
 	damage error
 }
 
@@ -96,8 +96,13 @@ func chooseRecord(copies []readResult) (chosen *record, damage error) {
 }
 
 // convertBatch sets b.pieces.
-func convertBatch(log *recordlog.Reader, hasher protocol.Hasher, b *batch) error {
+func (s *source) convertBatch(log *recordlog.Reader, b *batch) error {
+	hasher, indexed := s.clusterMap.Hasher, new(indexedRange)
 	results, err := readRecords(log, hasher, b.locations)
+	// The tags of any other partition would be missing.
+	if s.isOnlyHost(b.partitions) && slices.ContainsFunc(results, func(result readResult) bool { return result.damage != nil }) {
+		indexed, err = s.readIndexedRange(b.positionRange)
+	}
 	if err != nil {
 		return err
 	}
@@ -112,10 +117,13 @@ func convertBatch(log *recordlog.Reader, hasher protocol.Hasher, b *batch) error
 			end++
 		}
 		chosen, damage := chooseRecord(results[start:end])
-		if (damage == nil) != (open.damage == nil) {
+		if damage != nil {
+			chosen = s.reconstructRecord(indexed, first.position)
+		}
+		if (damage == nil) != (open.damage == nil) || open.damage != nil && (chosen == nil) != (len(open.commits) == 0) {
 			closePiece(first.position - 1)
 		}
-		if open.damage = cmp.Or(open.damage, damage); damage == nil {
+		if open.damage = cmp.Or(open.damage, damage); chosen != nil {
 			writer.addRecord(chosen)
 			open.commits = append(open.commits, protocol.Commit{Attempt: chosen.attempt, Position: first.position, Timestamp: first.timestamp})
 			open.lastPosition = first.position + uint64(chosen.summary.EventCount) - 1

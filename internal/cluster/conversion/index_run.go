@@ -11,20 +11,22 @@ import (
 	"github.com/wildgate/tagstore/internal/storage/durablefs"
 )
 
-// The index of a partition is a directory of runs, each named after its positions. Only one list of a run is read: that of
+// The index of a partition is a directory of runs, each named after its positions. Without damage, only one list of a run is read: that of
 // the partition's records, which is the only place that has the positions of the older ones.
 //
 // A run has three tables, of blocks with a directory entry each, and ends with a runFooter. All are little endian, and end with a CRC-32C seeded with their offset:
 //
 //	directory entry = first value(8) block offset(8) block length(4) checksum(4)
 //	block           = 7 × (minimum(8) width in bits(1)), the packed values of each column minus its minimum, padding(4) checksum(4)
+//	key             = high, low, position, digest
 //	term            = tag high, tag low, type high, type low, first posting, posting count, last position
-//	posting         = position, timestamp, address, length, quantity low, quantity high, signature + content hash × 2^32
+//	posting         = position, timestamp, address, length, low and high of the term's running quantity, signature + content hash × 2^32
 const (
 	runNameFormat = "%016x-%016x.run"
 	runMagic      = 0x58495354
 	maxRunVersion = 3
 
+	keyTable     = 0
 	termTable    = 1
 	postingTable = 2
 
@@ -201,8 +203,12 @@ func (r indexRun) verifyRun(fs vfs.FS) (isIntact bool, _ error) {
 		}
 		err = errors.Join(err, reader.file.Close())
 	}
-	if errors.Is(err, errDamagedRun) || durablefs.IsMissingData(err) || durablefs.IsDeviceError(err) {
+	if isRunDamage(err) {
 		return false, nil
 	}
 	return err == nil, err
+}
+
+func isRunDamage(err error) bool {
+	return errors.Is(err, errDamagedRun) || durablefs.IsMissingData(err) || durablefs.IsDeviceError(err)
 }

@@ -134,6 +134,16 @@ func (j *job) checkCompleteness(p *partitionSource) error {
 	return j.recordDamage(partitions, fmt.Errorf("neither the index nor the log lists the records of partition %d that follow position %d", p.id, p.listed.getCompleteEnd()))
 }
 
+// isOnlyHost reports whether partitions are all of the cluster, and no other node has any.
+func (j *job) isOnlyHost(partitions protocol.PartitionSet) bool {
+	for id := range protocol.PartitionID(len(j.clusterMap.Partitions)) {
+		if !partitions.Contains(id) || !j.unreplicated.Contains(id) {
+			return false
+		}
+	}
+	return true
+}
+
 // requirePeers returns an error unless peers may supply what partitions lack. The old files then stay until they have.
 func (j *job) requirePeers(partitions protocol.PartitionSet, cause error) error {
 	for index := range min(len(partitions), len(j.unreplicated)) {
@@ -179,7 +189,7 @@ func (j *job) advanceBatches() error {
 			listed, err = j.lister.listBatches()
 			return err
 		default:
-			return convertBatch(log, j.clusterMap.Hasher, j.listed[index-2])
+			return j.lister.convertBatch(log, j.listed[index-2])
 		}
 	})
 	j.listed, j.converted = listed, j.listed
@@ -213,9 +223,12 @@ func (j *job) writePiece(partitions protocol.PartitionSet, written *piece) error
 	case j.position == after || partitions == nil:
 		return nil
 	case written.damage != nil:
-		j.importer.AddLostRange(partitions, after, j.position)
 		j.keepsOldFiles = true
 		j.logger.Error("a record of the earlier format is damaged, and is refused until another node has supplied it", "position", after+1, "error", written.damage)
+		if len(written.blocks) > 0 {
+			return j.importer.AddColumns(partitions, after, j.position, written.blocks, written.commits)
+		}
+		j.importer.AddLostRange(partitions, after, j.position)
 		return nil
 	default:
 		return j.importer.AddRange(partitions, after, j.position, written.blocks, written.commits)

@@ -130,6 +130,13 @@ func (l *Log) Append(kind Kind, prefix, body []byte) uint64 {
 	return address
 }
 
+// AppendDamaged is Append for an entry that fails its checksum, once the log is opened again.
+func (l *Log) AppendDamaged(kind Kind, payload []byte) uint64 {
+	address := l.Append(kind, nil, payload)
+	l.FindInTail(address, checksumBytes)[0] ^= 1
+	return address
+}
+
 // reserveBytes returns a chunk that ends at l.end and has size bytes free.
 func (l *Log) reserveBytes(size int) *chunk {
 	startsSegment := l.end == l.activeSegment || l.activeSegment == l.abandonedSegment
