@@ -32,6 +32,10 @@ type Status struct {
 	ClusterVersion int `json:"clusterVersion"`
 	// Histories are the earlier ones that the cluster continues.
 	Histories Histories `json:"histories,omitempty"`
+	// Standby is set while the cluster follows another.
+	Standby *StandbyStatus `json:"standby,omitempty"`
+	// SuccessorID is set if the promotion of that standby has made the cluster read-only.
+	SuccessorID string `json:"successorId,omitempty"`
 	// Node is the peer address of the node that answered.
 	Node    string `json:"node"`
 	Version string `json:"version"`

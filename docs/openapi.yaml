@@ -550,7 +550,7 @@ components:
       additionalProperties: false
       required: [code, message]
       properties:
-        code: { type: string, enum: [conflict, limit_exceeded, fenced, idempotency_key_reused, decider_failed, invalid_argument, cluster_changed, unauthenticated, permission_denied, overloaded, unavailable, outcome_unknown] }
+        code: { type: string, enum: [conflict, limit_exceeded, fenced, idempotency_key_reused, decider_failed, invalid_argument, cluster_changed, read_only, unauthenticated, permission_denied, overloaded, unavailable, outcome_unknown] }
         message: { type: string }
         position: { $ref: "#/components/schemas/Position" }
         lastPosition: { $ref: "#/components/schemas/Position" }
@@ -585,6 +585,8 @@ components:
         clusterId: { type: string }
         clusterVersion: { type: integer, format: int64, minimum: 0 }
         histories: { type: array, items: { $ref: "#/components/schemas/History" } }
+        standby: { $ref: "#/components/schemas/StandbyStatus" }
+        successorId: { type: string }
         node: { type: string }
         version: { type: string }
         health: { $ref: "#/components/schemas/Health" }
@@ -600,6 +602,15 @@ components:
         hotTags: { type: array, items: { $ref: "#/components/schemas/HotTag" } }
         problems: { type: array, items: { $ref: "#/components/schemas/Problem" } }
         deciders: { type: array, items: { $ref: "#/components/schemas/DeciderStatus" } }
+    StandbyStatus:
+      type: object
+      additionalProperties: false
+      required: [sourceId, sourceEndpoints, sourcePosition]
+      properties:
+        sourceId: { type: string }
+        sourceEndpoints: { type: array, items: { type: string } }
+        sourcePosition: { type: integer, format: int64, minimum: 0 }
+        lagSeconds: { type: number }
     History:
       type: object
       additionalProperties: false

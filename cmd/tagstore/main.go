@@ -34,6 +34,7 @@ func newRootCommand() *cobra.Command {
 	addCommandGroup(root, "Cluster", newDevCommand(), newServeCommand(), newInitCommand(), newStatusCommand(),
 		newDrainCommand(), newRaiseVersionCommand(), newRecoverSequencerCommand(), newCertsCommand())
 	addCommandGroup(root, "Backup", newBackupCommand(), newCheckBackupCommand(), newRestoreCommand(), newCancelRestoreCommand(), newExportCommand(), newImportCommand())
+	addCommandGroup(root, "Standby", newStandbyCommand())
 	addCommandGroup(root, "Testing", newBenchCommand(), newVerifyCommand())
 	root.AddCommand(newVersionCommand())
 	addInputChecks(root)

@@ -52,6 +52,7 @@ func printStatus(output io.Writer, status dcb.Status) error {
 	for _, history := range status.Histories {
 		fmt.Fprintf(table, "Continues\t%s through position %d\n", cmp.Or(history.ClusterID, "an unrecorded cluster"), history.ForkPosition)
 	}
+	printStandby(table, status)
 	if status.ClusterVersion != 0 {
 		fmt.Fprintf(table, "Cluster version\t%d\n", status.ClusterVersion)
 	}

@@ -11,6 +11,7 @@ const CODES = [
   "decider_failed",
   "invalid_argument",
   "cluster_changed",
+  "read_only",
   "unauthenticated",
   "permission_denied",
 ] as const;

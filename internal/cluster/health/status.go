@@ -28,7 +28,7 @@ func BuildStatus(self protocol.NodeID, view *protocol.View, reports map[protocol
 		status.Problems = listNodeProblems([]protocol.NodeID{self}, reports)
 		return status
 	}
-	status.ClusterID, status.Histories, status.Nodes = FormatClusterID(view), view.Map.Restore.Histories, DescribeNodes(view)
+	status.ClusterID, status.Histories, status.Nodes = FormatClusterID(view), view.Map.Restore.GetClosedHistories(status.Position), DescribeNodes(view)
 	status.ClusterVersion = int(view.Map.GetClusterVersion())
 	// usable omits the report of a process that a later start has replaced.
 	usable, reporters := reportTable{self: reports[self]}, []protocol.NodeID{self}
@@ -39,6 +39,7 @@ func BuildStatus(self protocol.NodeID, view *protocol.View, reports map[protocol
 		}
 		applyReport(&status.Nodes[index], node, usable[node.ID])
 	}
+	status.Standby, status.SuccessorID = describeStandby(view.Map.Restore.Standby, usable), view.Map.Restore.SuccessorID
 	status.Partitions = describePartitions(view.Map, usable)
 	var avoidable []string
 	status.SinglePointsOfFailure, avoidable = listSinglePoints(view.Map, usable)
@@ -52,6 +53,24 @@ func BuildStatus(self protocol.NodeID, view *protocol.View, reports map[protocol
 	}
 	addDeciders(&status, usable)
 	return status
+}
+
+// describeStandby returns nil if standby is. Each reported lag is an upper bound, so the lowest counts.
+func describeStandby(standby *protocol.Standby, reports reportTable) *dcb.StandbyStatus {
+	if standby == nil {
+		return nil
+	}
+	described := &dcb.StandbyStatus{SourceID: standby.SourceID, SourceEndpoints: standby.Link.Endpoints}
+	for _, report := range reports {
+		if report == nil || report.Standby == nil {
+			continue
+		}
+		described.SourcePosition = max(described.SourcePosition, report.Standby.SourceHead)
+		if lag := report.Standby.Lag.Seconds(); report.Standby.IsLagKnown && (described.LagSeconds == nil || lag < *described.LagSeconds) {
+			described.LagSeconds = &lag
+		}
+	}
+	return described
 }
 
 // FormatClusterID returns dcb.Status.ClusterID.

@@ -128,7 +128,7 @@ func (p *preparer) startEpoch(rows []*row) []*row {
 	hasBlockedSet := slices.ContainsFunc(t.sets, func(set *replicaSet) bool { return set.window.IsFull() || set.isDown() })
 	for byteCount := 0; len(rows) > 0 && byteCount < maxEpochBytes; rows = rows[1:] {
 		r := rows[0]
-		r.skipsWrite = len(r.commit.Events) == 0 || r.isRefusalCertain() || !r.isRetried && r.member == nil && p.refusals.expectsRefusal(r, p.now)
+		r.skipsWrite = len(r.commit.Events) == 0 || r.isRefusalCertain() || !r.isRetried && r.member == nil && (p.history.restore.IsReadOnly() || p.refusals.expectsRefusal(r, p.now))
 		if err := p.admitRow(r, hasBlockedSet); err != nil {
 			p.intake.failRow(r, err)
 			continue

@@ -148,6 +148,13 @@ func (q *keyQuery) startQuery(r *reader) {
 		}
 	}
 	q.awaitHead(func(head uint64) {
-		q.findKeyUse(q.key, head, q.now+replicaTimeout, func(use keyUse, err *dcb.Error) { q.finishCall(use.status, err) })
+		// Another cluster may have a key that a read-only one lacks.
+		staleness := q.heads.restore.ExplainReadOnly()
+		q.findKeyUse(q.key, head, q.now+replicaTimeout, func(use keyUse, err *dcb.Error) {
+			if err == nil && !use.status.Committed {
+				err = staleness
+			}
+			q.finishCall(use.status, err)
+		})
 	})
 }

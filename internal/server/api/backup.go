@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math/rand/v2"
 	"path"
 	"slices"
-	"sync"
 
 	"google.golang.org/grpc"
 
@@ -15,6 +13,7 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/server/readbudget"
+	"github.com/wildgate/tagstore/internal/server/transfer"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -69,14 +68,7 @@ func (b *backupService) readPage(ctx context.Context, selected backend.RecordRan
 	if err != nil {
 		return nil, err
 	}
-	appends := make([]*tagstorev1.StoredAppend, len(page.Appends))
-	for index, stored := range page.Appends {
-		appends[index] = &tagstorev1.StoredAppend{
-			IdempotencyKey: stored.Key, Events: tagstorev1.FromEvents(stored.Events), Position: stored.Position, TimestampUnixMicros: stored.Timestamp,
-			Result: stored.Receipt.Result, CommandHash: stored.Receipt.CommandHash,
-		}
-	}
-	return &tagstorev1.ReadAppendsResponse{Appends: appends, Covered: page.Covered}, nil
+	return transfer.ConvertPage(page), nil
 }
 
 func (b *backupService) GetRestoreState(ctx context.Context, _ *tagstorev1.GetRestoreStateRequest) (*tagstorev1.RestoreState, error) {
@@ -118,19 +110,12 @@ func (b *backupService) submitRestoreChange(ctx context.Context, right Right, ch
 	return &tagstorev1.RestoreState{
 		Version: state.Version, SourceId: state.SourceID, ChangePosition: state.Position, Head: state.Head, ClusterId: b.server.config.GetClusterID(),
 		Histories: tagstorev1.FromHistories(state.Histories), ClusterVersion: uint32(b.server.config.GetClusterVersion()),
+		Standby: describeStandby(state.Standby, right), PredecessorId: state.PredecessorID, SuccessorId: state.SuccessorID,
 	}, nil
 }
 
-// pendingBatch collects the results of one AppendBatch.
-type pendingBatch struct {
-	requests []backend.RestoreRequest
-	results  []dcb.AppendResult
-	errs     []error
-	finished sync.WaitGroup
-}
-
 func (b *backupService) WriteAppends(stream tagstorev1.Backup_WriteAppendsServer) error {
-	pending := make(chan *pendingBatch, maxPendingBatches)
+	pending := make(chan *transfer.Batch, maxPendingBatches)
 	var receiveError error
 	go func() {
 		receiveError = b.receiveBatches(stream, pending)
@@ -144,7 +129,8 @@ func (b *backupService) WriteAppends(stream tagstorev1.Backup_WriteAppendsServer
 			if !isOpen {
 				return receiveError
 			}
-			response, err := batch.awaitResponse()
+			outcome, err := batch.AwaitOutcome(stream.Context())
+			response := &tagstorev1.WriteAppendsResponse{AcknowledgedCount: uint32(outcome.AppendCount), DuplicateEventCount: outcome.DuplicateEventCount}
 			if sendError := stream.Send(response); sendError != nil {
 				return sendError
 			}
@@ -156,8 +142,8 @@ func (b *backupService) WriteAppends(stream tagstorev1.Backup_WriteAppendsServer
 }
 
 // receiveBatches submits all appends of stream as one chain.
-func (b *backupService) receiveBatches(stream tagstorev1.Backup_WriteAppendsServer, pending chan<- *pendingBatch) error {
-	ctx, link := stream.Context(), dcb.ChainLink{ID: rand.Uint64() | 1, Index: 1}
+func (b *backupService) receiveBatches(stream tagstorev1.Backup_WriteAppendsServer, pending chan<- *transfer.Batch) error {
+	ctx, chain := stream.Context(), b.server.config.Writer.OpenChain()
 	for {
 		message, err := stream.Recv()
 		if errors.Is(err, io.EOF) {
@@ -166,14 +152,16 @@ func (b *backupService) receiveBatches(stream tagstorev1.Backup_WriteAppendsServ
 		if err != nil {
 			return err
 		}
-		batch, err := b.submitBatch(getCaller(ctx), message, &link)
+		requests, err := b.admitBatch(getCaller(ctx), message)
 		if err != nil {
 			return tagstorev1.ToGRPCError(err)
 		}
-		select {
-		case pending <- batch:
-		case <-ctx.Done():
-			return ctx.Err()
+		batch, err := chain.SubmitBatch(ctx, requests)
+		if err == nil {
+			err = transfer.SendValue(ctx, pending, batch)
+		}
+		if err != nil {
+			return err
 		}
 	}
 }
@@ -183,59 +171,13 @@ func (b *backupService) admitBatch(caller *Token, message *tagstorev1.AppendBatc
 	if count == 0 || count > tagstorev1.MaxBatchAppends {
 		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "appends has %d entries; expected 1 to %d", count, tagstorev1.MaxBatchAppends)
 	}
-	requests := make([]backend.RestoreRequest, count)
-	for index, stored := range message.Appends {
-		requests[index] = backend.RestoreRequest{
-			Append: stored.ToDCB(), Position: stored.Position, Timestamp: stored.TimestampUnixMicros, RestoreVersion: message.RestoreVersion,
-		}
+	requests := transfer.ConvertAppends(message.Appends, message.RestoreVersion)
+	for index := range requests {
 		if err := b.server.admitRequest(caller, RightAdmin, &requests[index]); err != nil {
 			return nil, err
 		}
 	}
 	return requests, nil
-}
-
-// submitBatch gives link to the first append of message, and advances it past the last.
-func (b *backupService) submitBatch(caller *Token, message *tagstorev1.AppendBatch, link *dcb.ChainLink) (*pendingBatch, error) {
-	requests, err := b.admitBatch(caller, message)
-	if err != nil {
-		return nil, err
-	}
-	count := len(requests)
-	batch := &pendingBatch{requests: requests, results: make([]dcb.AppendResult, count), errs: make([]error, count)}
-	calls := make([]backend.RestoreCall, count)
-	for index := range requests {
-		request := &requests[index]
-		request.Link = *link
-		link.Index, link.DependsOn = link.Index+1, []uint64{link.Index}
-		calls[index] = backend.RestoreCall{Request: request, Done: func(result dcb.AppendResult, err error) {
-			batch.results[index], batch.errs[index] = result, err
-			batch.finished.Done()
-		}}
-	}
-	batch.finished.Add(count)
-	b.server.config.Archive.SubmitRestores(calls)
-	return batch, nil
-}
-
-// awaitResponse acknowledges the appends before the first failure, which it also returns.
-func (p *pendingBatch) awaitResponse() (*tagstorev1.WriteAppendsResponse, error) {
-	p.finished.Wait()
-	response := &tagstorev1.WriteAppendsResponse{}
-	for index, result := range p.results {
-		request := &p.requests[index]
-		switch {
-		case p.errs[index] != nil:
-			return response, p.errs[index]
-		case request.Position != 0 && result.FirstPosition != request.Position:
-			return response, dcb.Errorf(dcb.CodeIdempotencyKeyReused, "idempotency key %q is at position %d; expected position %d",
-				request.Append.IdempotencyKey, result.FirstPosition, request.Position)
-		case result.Duplicate:
-			response.DuplicateEventCount += uint64(len(request.Append.Events))
-		}
-		response.AcknowledgedCount++
-	}
-	return response, nil
 }
 
 func (b *backupService) FindKeys(stream tagstorev1.Backup_FindKeysServer) error {

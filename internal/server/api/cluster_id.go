@@ -45,7 +45,7 @@ func getNamedCluster(ctx context.Context) string {
 func (s *Server) CheckFenceToken(ctx context.Context, token dcb.FenceToken) error {
 	bound := cursor.NewFenceTokenBound(token, getNamedCluster(ctx))
 	barePosition, err := s.checkBounds([]cursor.Bound{bound})
-	if _, isFinal := s.config.GetHistories(); barePosition > 0 && !isFinal {
+	if _, _, isFinal := s.config.GetHistories(); barePosition > 0 && !isFinal {
 		return backend.NewRestoreInProgressError()
 	}
 	return err
@@ -88,9 +88,12 @@ func (s *Server) checkBounds(bounds []cursor.Bound) (barePosition uint64, err er
 		if bound.ClusterID == "" {
 			barePosition = max(barePosition, bound.Position)
 		}
-		if histories, isFinal := s.config.GetHistories(); isFinal {
+		if histories, firmPosition, isFinal := s.config.GetHistories(); isFinal {
 			if refusal := bound.Check(histories); refusal != nil {
 				return 0, refusal
+			}
+			if bound.ClusterID != "" && bound.Position > firmPosition {
+				return 0, dcb.Errorf(dcb.CodeUnavailable, "%s is position %d of cluster %q, but this standby has reached only position %d", bound.Field, bound.Position, bound.ClusterID, firmPosition)
 			}
 		} else if bound.ClusterID != "" {
 			return 0, dcb.Errorf(dcb.CodeUnavailable, "the node cannot check a position of cluster %.40q before it has joined a cluster and any restore has ended", bound.ClusterID)

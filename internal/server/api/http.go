@@ -26,6 +26,7 @@ var httpStatuses = map[dcb.Code]int{
 	dcb.CodeIdempotencyKeyReused: http.StatusUnprocessableEntity,
 	jsonapi.CodeDeciderFailed:    http.StatusUnprocessableEntity,
 	dcb.CodeClusterChanged:       http.StatusPreconditionFailed,
+	dcb.CodeReadOnly:             http.StatusPreconditionFailed,
 	dcb.CodeInvalidArgument:      http.StatusBadRequest,
 	dcb.CodeOverloaded:           http.StatusTooManyRequests,
 	dcb.CodeUnavailable:          http.StatusServiceUnavailable,

@@ -72,6 +72,7 @@ var scopeRules = map[string]scopeRule{
 	"/tagstore.v1.EventStore/Erase":          ruleRefused,
 	"/tagstore.v1.Monitoring/ReportBackup":   ruleRefused,
 	"/tagstore.v1.Backup/ChangeRestoreState": ruleRefused,
+	"/tagstore.v1.Backup/ChangeStandbyState": ruleRefused,
 	"/tagstore.v1.Backup/FindKeys":           ruleRefused,
 	"/tagstore.v1.Backup/GetRestoreState":    ruleRefused,
 	"/tagstore.v1.Backup/GetSourceState":     ruleRefused,

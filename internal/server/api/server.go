@@ -24,6 +24,7 @@ import (
 	"github.com/wildgate/tagstore/internal/runtime/tcp"
 	"github.com/wildgate/tagstore/internal/server/readbudget"
 	"github.com/wildgate/tagstore/internal/server/subscription"
+	"github.com/wildgate/tagstore/internal/server/transfer"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -50,14 +51,16 @@ type Config struct {
 	// GetClusterVersion, if set, returns the highest cluster version of any message that the node has received.
 	GetClusterVersion func() protocol.ClusterVersion
 	// GetHistories, if set, returns the cluster's earlier histories without blocking.
-	// isFinal is false until the node has joined, and during a restore.
-	GetHistories func() (histories dcb.Histories, isFinal bool)
+	// isFinal is false until the node has joined, and during a restore. A standby may still lower the forks, but not below firmPosition.
+	GetHistories func() (histories dcb.Histories, firmPosition uint64, isFinal bool)
 	// IssueCallScope, if set, returns a new dcb.AppendRequest.CallScope without blocking, or 0.
 	IssueCallScope func() uint64
 	// GetFenceToken, if set, returns the latest token that the node knows without blocking, or zero.
 	GetFenceToken func() dcb.FenceToken
 	// Archive serves the Backup service. It is set whenever Lanes is not empty.
 	Archive backend.Archive
+	// Writer commits the appends of restores and imports through Archive.
+	Writer *transfer.Writer
 	// Tokens are the accepted credentials. Without any, every caller has all rights.
 	Tokens []Token
 	// Logger, if set, receives denials and admin actions.
@@ -121,7 +124,7 @@ func New(config Config) *Server {
 		config.GetClusterVersion = func() protocol.ClusterVersion { return protocol.FirstClusterVersion }
 	}
 	if config.GetHistories == nil {
-		config.GetHistories = func() (dcb.Histories, bool) { return nil, config.GetClusterID() != "" }
+		config.GetHistories = func() (dcb.Histories, uint64, bool) { return nil, 0, config.GetClusterID() != "" }
 	}
 	if config.HealthMetrics == nil {
 		config.HealthMetrics = prometheus.NewRegistry()

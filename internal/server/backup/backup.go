@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/wildgate/tagstore/internal/server/transfer"
 	"github.com/wildgate/tagstore/internal/storage/durablefs"
 )
 
@@ -106,7 +107,7 @@ func (s *Store) compareHistory(ctx context.Context, d *directory, position uint6
 	var stored []*storedAppend
 	return d.readAppends(after, position, func(expected *storedAppend) error {
 		if len(stored) == 0 {
-			page, err := s.readPage(ctx, expected.Position-1, min(position, expected.Position+maxRangePositions))
+			page, err := s.readPage(ctx, expected.Position-1, min(position, expected.Position+transfer.MaxRangePositions))
 			if err != nil {
 				return err
 			}

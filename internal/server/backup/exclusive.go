@@ -40,6 +40,9 @@ func (s *Store) newExclusiveWrite(ctx context.Context) (*exclusiveWrite, error) 
 		// An earlier release would accept the write, and ignore its histories.
 		err = errEarlierRelease
 	}
+	if err == nil && (state.Standby != nil || state.SuccessorId != "") {
+		err = dcb.Errorf(dcb.CodeReadOnly, "the cluster is a standby, or a standby has taken over from it; see `tagstore status`")
+	}
 	return &exclusiveWrite{store: s, state: state, initial: state}, err
 }
 

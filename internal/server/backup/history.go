@@ -22,7 +22,7 @@ type origin struct {
 }
 
 func newOrigin(source *tagstorev1.RestoreState) origin {
-	return origin{ClusterID: source.ClusterId, Histories: source.Histories.ToDCB()}
+	return origin{ClusterID: source.ClusterId, Histories: source.Histories.ToDCB().Truncate(source.Head)}
 }
 
 // listHistories returns the list of a copy that has the source's events through position.
@@ -38,16 +38,6 @@ func (o origin) listHistories(position uint64, isComplete bool) dcb.Histories {
 		histories = unknownHistories
 	}
 	return histories.Truncate(position)
-}
-
-// findSharedPosition returns the position through which two lists prove that their owners have the same events.
-func findSharedPosition(first, second dcb.Histories) (position uint64) {
-	for _, history := range first {
-		if other, exists := second.Find(history.ClusterID); exists && history.ClusterID != "" {
-			position = max(position, min(history.ForkPosition, other.ForkPosition))
-		}
-	}
-	return position
 }
 
 // fileHistory verifies that the parts of a file are ranges of one history, without a gap.
@@ -86,7 +76,7 @@ func (h *fileHistory) addAppend(parsed parsedAppend) (err error) {
 		}
 	case !exported.isSet() || !current.isSet() || first <= h.position || exported.ClusterID != current.ClusterID || exported.After != current.After:
 		h.earlier, h.current = h.listHistories(), exported
-		h.sharedPosition = findSharedPosition(h.earlier, exported.listHistories(math.MaxUint64, false))
+		h.sharedPosition = h.earlier.FindSharedPosition(exported.listHistories(math.MaxUint64, false))
 	}
 	switch {
 	case first <= h.after || first > h.through+1:
@@ -107,7 +97,7 @@ func (h *fileHistory) addAppend(parsed parsedAppend) (err error) {
 
 // checkStore fails unless the store is known to have the events that precede the file in its source.
 func (h *fileHistory) checkStore(state *tagstorev1.RestoreState) error {
-	if shared := findSharedPosition(h.listHistories(), newOrigin(state).listHistories(state.Head, false)); shared < h.after {
+	if shared := h.listHistories().FindSharedPosition(newOrigin(state).listHistories(state.Head, false)); shared < h.after {
 		return fmt.Errorf("the file starts at position %d, but the store is not known to have the events of its source beyond position %d; "+
 			"import a file that starts at position %d, or %s", h.after+1, shared, shared+1, joinAdvice)
 	}

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/server/transfer"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -23,7 +24,7 @@ func newStoredAppend(position uint64, key, eventType string) *storedAppend {
 
 // writeBackupOf returns a backup directory that holds appends, which no current store would accept from clients.
 func writeBackupOf(t *testing.T, appends []*storedAppend) string {
-	d := &directory{path: t.TempDir(), FormatVersion: formatVersion, origin: origin{ClusterID: "source"}, Position: countEvents(appends)}
+	d := &directory{path: t.TempDir(), FormatVersion: formatVersion, origin: origin{ClusterID: "source"}, Position: transfer.CountEvents(appends)}
 	writer, err := d.createSegment(segment{})
 	require.NoError(t, err)
 	require.NoError(t, writer.writeAppends(appends))
@@ -37,7 +38,7 @@ func requireStoredAppends(t *testing.T, store *Store, expected []*storedAppend) 
 	t.Helper()
 	head, err := store.Client.Head(t.Context())
 	require.NoError(t, err)
-	require.Equal(t, countEvents(expected), head)
+	require.Equal(t, transfer.CountEvents(expected), head)
 	require.NoError(t, store.readAppends(t.Context(), 0, head, func(page []*storedAppend) error {
 		for _, actual := range page {
 			if !proto.Equal(actual, expected[0]) {

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/wildgate/tagstore/internal/server/transfer"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 
 	"github.com/wildgate/tagstore/internal/storage/durablefs"
@@ -121,7 +122,7 @@ func readSegment(path string, expected segment, visit func(*storedAppend) error)
 	for position := expected.After; position != expected.Through; {
 		stored, err := decodeAppend(input, &buffer)
 		if err == nil {
-			err = advancePosition(&position, []*storedAppend{stored})
+			err = transfer.AdvancePosition(&position, []*storedAppend{stored})
 		}
 		if err != nil {
 			return fmt.Errorf("%s differs from the manifest after position %d: %w", path, position, err)

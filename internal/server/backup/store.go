@@ -138,20 +138,3 @@ func (s *Store) getSourceState(ctx context.Context) (state *tagstorev1.RestoreSt
 	}
 	return state, err
 }
-
-// sendValue sends value on channel unless ctx ends first.
-func sendValue[T any](ctx context.Context, channel chan<- T, value T) error {
-	select {
-	case channel <- value:
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-}
-
-func countEvents(appends []*storedAppend) (eventCount uint64) {
-	for _, stored := range appends {
-		eventCount += uint64(len(stored.Events))
-	}
-	return eventCount
-}

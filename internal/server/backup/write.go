@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wildgate/tagstore/internal/server/transfer"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -20,9 +21,6 @@ const (
 	maxUnacknowledgedBytes   = 8 << 20
 	// maxQueuedBatches bounds the batches that are built but not yet sent.
 	maxQueuedBatches = 4
-	// maxUnindexedTags is the distance between two waits for the indexes. A commit is acknowledged before
-	// it is indexed, and until then each of its tags may keep a queue entry in a replica's memory.
-	maxUnindexedTags = 128 << 10
 )
 
 type batch struct {
@@ -44,8 +42,6 @@ type batchWriter struct {
 	unacknowledged []batch
 	summary        Summary
 	onProgress     func(doneCount uint64)
-	// unindexedTagCount covers the batches since the latest waitForIndexes.
-	unindexedTagCount int
 }
 
 // writeAppends commits, in order, the appends that produce emits. totalCount is
@@ -58,13 +54,7 @@ func (s *Store) writeAppends(ctx context.Context, restoreVersion, totalCount uin
 	group.Go(func() error {
 		// No timeout runs during the wait for produce.
 		for next := range queue {
-			if writer.unindexedTagCount >= maxUnindexedTags {
-				if err := s.waitForIndexes(ctx); err != nil {
-					return err
-				}
-				writer.unindexedTagCount = 0
-			}
-			writer.addBatch(next)
+			writer.unacknowledged = append(writer.unacknowledged, next)
 			if err := s.retryOnGateways(ctx, writer.runStream); err != nil {
 				return err
 			}
@@ -73,16 +63,6 @@ func (s *Store) writeAppends(ctx context.Context, restoreVersion, totalCount uin
 	})
 	err := group.Wait()
 	return writer.summary, err
-}
-
-// waitForIndexes returns once a replica of each partition has indexed all commits, as it must to answer a read at the head.
-// The store must have an event.
-func (s *Store) waitForIndexes(ctx context.Context) error {
-	state, err := s.GetRestoreState(ctx)
-	if err == nil {
-		_, err = s.readPage(ctx, state.Head-1, state.Head)
-	}
-	return err
 }
 
 func buildBatches(ctx context.Context, produce func(emit func(*storedAppend) error) error, queue chan<- batch) error {
@@ -94,7 +74,7 @@ func buildBatches(ctx context.Context, produce func(emit func(*storedAppend) err
 			tagCount += len(event.Tags)
 		}
 		if !open.hasRoom(size) || len(open.appends) > 0 && open.tagCount+tagCount > maxBatchTags {
-			err = sendValue(ctx, queue, open)
+			err = transfer.SendValue(ctx, queue, open)
 			open = batch{}
 		}
 		open.appends, open.byteCount, open.tagCount = append(open.appends, stored), open.byteCount+size, open.tagCount+tagCount
@@ -103,7 +83,7 @@ func buildBatches(ctx context.Context, produce func(emit func(*storedAppend) err
 	if err != nil || len(open.appends) == 0 {
 		return err
 	}
-	return sendValue(ctx, queue, open)
+	return transfer.SendValue(ctx, queue, open)
 }
 
 func (w *batchWriter) runStream(ctx context.Context, service tagstorev1.BackupClient, markProgress func()) error {
@@ -142,21 +122,17 @@ func (w *batchWriter) dequeueBatch() bool {
 	for _, sent := range w.unacknowledged {
 		byteCount += sent.byteCount
 	}
-	if len(w.unacknowledged) >= maxUnacknowledgedBatches || byteCount >= maxUnacknowledgedBytes || w.unindexedTagCount >= maxUnindexedTags || len(w.queue) == 0 {
+	if len(w.unacknowledged) >= maxUnacknowledgedBatches || byteCount >= maxUnacknowledgedBytes || len(w.queue) == 0 {
 		return false
 	}
-	w.addBatch(<-w.queue)
+	w.unacknowledged = append(w.unacknowledged, <-w.queue)
 	return true
-}
-
-func (w *batchWriter) addBatch(next batch) {
-	w.unacknowledged, w.unindexedTagCount = append(w.unacknowledged, next), w.unindexedTagCount+next.tagCount
 }
 
 // acknowledgeAppends reports whether response completes the oldest batch.
 func (w *batchWriter) acknowledgeAppends(response *tagstorev1.WriteAppendsResponse) bool {
 	oldest := &w.unacknowledged[0]
-	w.summary.EventCount += countEvents(oldest.appends[:response.AcknowledgedCount]) - response.DuplicateEventCount
+	w.summary.EventCount += transfer.CountEvents(oldest.appends[:response.AcknowledgedCount]) - response.DuplicateEventCount
 	w.summary.SkippedCount += response.DuplicateEventCount
 	w.onProgress(w.summary.EventCount + w.summary.SkippedCount)
 	if oldest.appends = oldest.appends[response.AcknowledgedCount:]; len(oldest.appends) > 0 {

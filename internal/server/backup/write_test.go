@@ -1,9 +1,7 @@
 package backup
 
 import (
-	"context"
 	"strconv"
-	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,54 +30,4 @@ func TestBatchHasFewerAppendsIfTheyHaveManyTags(t *testing.T) {
 	}
 	require.Equal(t, maxBatchAppends, countFirstBatch(3))
 	require.LessOrEqual(t, countFirstBatch(64), maxBatchAppends/16)
-}
-
-// laggingBackupService commits appends at once, and indexes them only when a read needs them.
-type laggingBackupService struct {
-	tagstorev1.UnimplementedBackupServer
-	mutex                             sync.Mutex
-	head, indexedPosition, maxBacklog uint64
-	readCount                         int
-}
-
-func (s *laggingBackupService) WriteAppends(stream tagstorev1.Backup_WriteAppendsServer) error {
-	for {
-		message, err := stream.Recv()
-		if err != nil {
-			return err
-		}
-		s.mutex.Lock()
-		s.head += uint64(len(message.Appends))
-		s.maxBacklog = max(s.maxBacklog, s.head-s.indexedPosition)
-		s.mutex.Unlock()
-		if err := stream.Send(&tagstorev1.WriteAppendsResponse{AcknowledgedCount: uint32(len(message.Appends))}); err != nil {
-			return err
-		}
-	}
-}
-
-func (s *laggingBackupService) GetRestoreState(context.Context, *tagstorev1.GetRestoreStateRequest) (*tagstorev1.RestoreState, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return &tagstorev1.RestoreState{Head: s.head}, nil
-}
-
-func (s *laggingBackupService) ReadAppends(_ context.Context, request *tagstorev1.ReadAppendsRequest) (*tagstorev1.ReadAppendsResponse, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.indexedPosition, s.readCount = request.Through, s.readCount+1
-	return &tagstorev1.ReadAppendsResponse{Covered: request.Through}, nil
-}
-
-func TestWriteBoundsTheBacklogOfTheIndexes(t *testing.T) {
-	const tagCount, appendCount = 24, 30_000
-	service := &laggingBackupService{}
-	summary, err := startStoreWithService(t, service).writeAppends(t.Context(), 0, appendCount, produceTaggedAppends(appendCount, tagCount))
-	require.NoError(t, err)
-	require.EqualValues(t, appendCount, summary.EventCount)
-	service.mutex.Lock()
-	defer service.mutex.Unlock()
-	require.EqualValues(t, appendCount, service.head)
-	require.LessOrEqual(t, service.maxBacklog*tagCount, uint64(maxUnindexedTags+maxBatchTags))
-	require.LessOrEqual(t, service.readCount, appendCount*tagCount/maxUnindexedTags)
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/health"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/runtime/eventloop"
 )
 
@@ -17,12 +18,19 @@ func (n *Node) getClusterID() string {
 }
 
 // getHistories implements api.Config.GetHistories.
-func (n *Node) getHistories() (histories dcb.Histories, isFinal bool) {
+func (n *Node) getHistories() (histories dcb.Histories, firmPosition uint64, isFinal bool) {
 	view := n.view.Load()
 	if view == nil {
-		return nil, false
+		return nil, 0, false
 	}
-	return view.Map.Restore.Histories, !view.Map.Restore.IsInProgress()
+	if view.Map.Restore.Standby == nil {
+		return view.Map.Restore.Histories, protocol.OpenFork, !view.Map.Restore.IsInProgress()
+	}
+	// The list and the head must be of one moment, since the head may have passed a fork that the map lacks.
+	if state := n.getStandbyState(); state != nil {
+		return state.Histories, state.Head, true
+	}
+	return nil, 0, false
 }
 
 // issueCallScope implements api.Config.IssueCallScope. A lane has scopes only from its first append on.

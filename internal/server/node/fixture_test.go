@@ -153,7 +153,7 @@ func TestStoredFormatsRemainReadable(t *testing.T) {
 			if strings.HasSuffix(path, "-restored.zip") {
 				expected = dcb.Histories{{ForkPosition: 600}}
 			}
-			histories, _ := reopenedNode.getHistories()
+			histories, _, _ := reopenedNode.getHistories()
 			require.ElementsMatch(t, expected, histories)
 			_, restored := startFixtureNode(t, t.TempDir())
 			_, err := (&backup.Store{Client: restored}).RestoreBackup(t.Context(), filepath.Join(root, "backup"), backup.RestoreOptions{})

@@ -85,6 +85,7 @@ func (n *Node) collectHealthMetrics(sink metricSink) {
 	if view := n.view.Load(); view == nil || view.Leader == n.info.ID || len(view.Map.Nodes) <= health.SmallClusterNodeCount {
 		survey.Go(func() {
 			status := n.surveyCluster()
+			sink.addStandbyMetrics(&status)
 			sink.addGauge("problems", "Problems that status reports.", float64(len(status.Problems)))
 			sink.addZoneMetrics(&status)
 			sink.addFlag("redundant", "1 if any one node may stop or lose its disk.", status.Redundant)

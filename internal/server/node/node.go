@@ -19,6 +19,7 @@ import (
 	"github.com/wildgate/tagstore/internal/runtime/eventloop"
 	"github.com/wildgate/tagstore/internal/runtime/transport"
 	"github.com/wildgate/tagstore/internal/server/monitoring"
+	"github.com/wildgate/tagstore/internal/server/standby"
 )
 
 // Node is a running node.
@@ -42,6 +43,9 @@ type Node struct {
 	lanes      []actor[*lane.Lane]
 	// view is nil until the node has registered.
 	view atomic.Pointer[protocol.View]
+
+	// follower is nil without the gateway role.
+	follower atomic.Pointer[standby.Follower]
 
 	versionMarker *versionMarker
 

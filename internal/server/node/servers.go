@@ -56,6 +56,7 @@ func (n *Node) startServers() error {
 	if len(n.lanes) > 0 {
 		config.IssueCallScope, config.GetFenceToken = n.issueCallScope, n.getFenceToken
 		config.Archive = lane.NewArchive(n.lanes[0].machine, n.lanes[0].loop.Post)
+		config.Writer = n.startFollower(config.Archive)
 	}
 	server := api.New(config)
 	n.credentials.replaceTokens, n.listEndpoints = server.ReplaceTokens, server.ListEndpoints

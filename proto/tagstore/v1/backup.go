@@ -1,6 +1,10 @@
 package tagstorev1
 
-import "github.com/wildgate/tagstore/dcb"
+import (
+	"slices"
+
+	"github.com/wildgate/tagstore/dcb"
+)
 
 // MaxBatchAppends bounds the appends of one AppendBatch sent to WriteAppends.
 const MaxBatchAppends = 2048
@@ -18,6 +22,11 @@ func (m *StoredAppend) ToDCB() dcb.AppendRequest {
 
 // GetLastPosition returns the position of the append's last event.
 func (m *StoredAppend) GetLastPosition() uint64 { return m.Position + uint64(len(m.Events)) - 1 }
+
+// HasSameTarget compares all but the tokens. Either message may be nil.
+func (m *SourceLink) HasSameTarget(other *SourceLink) bool {
+	return slices.Equal(m.GetEndpoints(), other.GetEndpoints()) && m.GetUsesTls() == other.GetUsesTls() && m.GetAuthority() == other.GetAuthority()
+}
 
 // FromHistories converts histories to a message, which is never nil.
 func FromHistories(histories dcb.Histories) *Histories {

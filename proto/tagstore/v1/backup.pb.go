@@ -21,6 +21,69 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ChangeStandbyStateRequest_Action int32
+
+const (
+	ChangeStandbyStateRequest_ACTION_UNSPECIFIED ChangeStandbyStateRequest_Action = 0
+	// Follow cluster_id. The change is void unless histories and source_head prove that it has all events of this cluster.
+	ChangeStandbyStateRequest_ACTION_FOLLOW ChangeStandbyStateRequest_Action = 1
+	// End the standby if its head is source_head, at which its source cluster_id is read-only.
+	ChangeStandbyStateRequest_ACTION_PROMOTE ChangeStandbyStateRequest_Action = 2
+	// End the standby at its head.
+	ChangeStandbyStateRequest_ACTION_PROMOTE_WITH_LOSS ChangeStandbyStateRequest_Action = 3
+	// Become read-only in favour of cluster_id, or writable if that is empty.
+	ChangeStandbyStateRequest_ACTION_SET_SUCCESSOR ChangeStandbyStateRequest_Action = 4
+	// Only increase the version of a standby's state.
+	ChangeStandbyStateRequest_ACTION_FENCE ChangeStandbyStateRequest_Action = 5
+)
+
+// Enum value maps for ChangeStandbyStateRequest_Action.
+var (
+	ChangeStandbyStateRequest_Action_name = map[int32]string{
+		0: "ACTION_UNSPECIFIED",
+		1: "ACTION_FOLLOW",
+		2: "ACTION_PROMOTE",
+		3: "ACTION_PROMOTE_WITH_LOSS",
+		4: "ACTION_SET_SUCCESSOR",
+		5: "ACTION_FENCE",
+	}
+	ChangeStandbyStateRequest_Action_value = map[string]int32{
+		"ACTION_UNSPECIFIED":       0,
+		"ACTION_FOLLOW":            1,
+		"ACTION_PROMOTE":           2,
+		"ACTION_PROMOTE_WITH_LOSS": 3,
+		"ACTION_SET_SUCCESSOR":     4,
+		"ACTION_FENCE":             5,
+	}
+)
+
+func (x ChangeStandbyStateRequest_Action) Enum() *ChangeStandbyStateRequest_Action {
+	p := new(ChangeStandbyStateRequest_Action)
+	*p = x
+	return p
+}
+
+func (x ChangeStandbyStateRequest_Action) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ChangeStandbyStateRequest_Action) Descriptor() protoreflect.EnumDescriptor {
+	return file_tagstore_v1_backup_proto_enumTypes[0].Descriptor()
+}
+
+func (ChangeStandbyStateRequest_Action) Type() protoreflect.EnumType {
+	return &file_tagstore_v1_backup_proto_enumTypes[0]
+}
+
+func (x ChangeStandbyStateRequest_Action) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ChangeStandbyStateRequest_Action.Descriptor instead.
+func (ChangeStandbyStateRequest_Action) EnumDescriptor() ([]byte, []int) {
+	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{9, 0}
+}
+
 // StoredAppend is an append with everything that a restore keeps. Backup files
 // hold this message, so its fields must stay compatible.
 type StoredAppend struct {
@@ -532,6 +595,216 @@ func (x *ChangeRestoreStateRequest) GetHistories() *Histories {
 	return nil
 }
 
+type ChangeStandbyStateRequest struct {
+	state           protoimpl.MessageState           `protogen:"open.v1"`
+	ExpectedVersion uint64                           `protobuf:"varint,1,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
+	Action          ChangeStandbyStateRequest_Action `protobuf:"varint,2,opt,name=action,proto3,enum=tagstore.v1.ChangeStandbyStateRequest_Action" json:"action,omitempty"`
+	ClusterId       string                           `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// Those of the source, for ACTION_FOLLOW and ACTION_PROMOTE.
+	Histories  *Histories `protobuf:"bytes,4,opt,name=histories,proto3" json:"histories,omitempty"`
+	SourceHead uint64     `protobuf:"varint,5,opt,name=source_head,json=sourceHead,proto3" json:"source_head,omitempty"`
+	// Required for ACTION_FOLLOW.
+	Link          *SourceLink `protobuf:"bytes,6,opt,name=link,proto3" json:"link,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeStandbyStateRequest) Reset() {
+	*x = ChangeStandbyStateRequest{}
+	mi := &file_tagstore_v1_backup_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeStandbyStateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeStandbyStateRequest) ProtoMessage() {}
+
+func (x *ChangeStandbyStateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tagstore_v1_backup_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeStandbyStateRequest.ProtoReflect.Descriptor instead.
+func (*ChangeStandbyStateRequest) Descriptor() ([]byte, []int) {
+	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ChangeStandbyStateRequest) GetExpectedVersion() uint64 {
+	if x != nil {
+		return x.ExpectedVersion
+	}
+	return 0
+}
+
+func (x *ChangeStandbyStateRequest) GetAction() ChangeStandbyStateRequest_Action {
+	if x != nil {
+		return x.Action
+	}
+	return ChangeStandbyStateRequest_ACTION_UNSPECIFIED
+}
+
+func (x *ChangeStandbyStateRequest) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *ChangeStandbyStateRequest) GetHistories() *Histories {
+	if x != nil {
+		return x.Histories
+	}
+	return nil
+}
+
+func (x *ChangeStandbyStateRequest) GetSourceHead() uint64 {
+	if x != nil {
+		return x.SourceHead
+	}
+	return 0
+}
+
+func (x *ChangeStandbyStateRequest) GetLink() *SourceLink {
+	if x != nil {
+		return x.Link
+	}
+	return nil
+}
+
+// SourceLink tells a standby how to reach its source.
+type SourceLink struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Endpoints []string               `protobuf:"bytes,1,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
+	UsesTls   bool                   `protobuf:"varint,2,opt,name=uses_tls,json=usesTls,proto3" json:"uses_tls,omitempty"`
+	// PEM certificates. Without any, TLS uses the authorities of the system.
+	Authority string `protobuf:"bytes,3,opt,name=authority,proto3" json:"authority,omitempty"`
+	// No response has it.
+	Token         string `protobuf:"bytes,4,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SourceLink) Reset() {
+	*x = SourceLink{}
+	mi := &file_tagstore_v1_backup_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SourceLink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SourceLink) ProtoMessage() {}
+
+func (x *SourceLink) ProtoReflect() protoreflect.Message {
+	mi := &file_tagstore_v1_backup_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SourceLink.ProtoReflect.Descriptor instead.
+func (*SourceLink) Descriptor() ([]byte, []int) {
+	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SourceLink) GetEndpoints() []string {
+	if x != nil {
+		return x.Endpoints
+	}
+	return nil
+}
+
+func (x *SourceLink) GetUsesTls() bool {
+	if x != nil {
+		return x.UsesTls
+	}
+	return false
+}
+
+func (x *SourceLink) GetAuthority() string {
+	if x != nil {
+		return x.Authority
+	}
+	return ""
+}
+
+func (x *SourceLink) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+type Standby struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	SourceId string                 `protobuf:"bytes,1,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
+	// Only for the admin right.
+	Link          *SourceLink `protobuf:"bytes,2,opt,name=link,proto3" json:"link,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Standby) Reset() {
+	*x = Standby{}
+	mi := &file_tagstore_v1_backup_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Standby) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Standby) ProtoMessage() {}
+
+func (x *Standby) ProtoReflect() protoreflect.Message {
+	mi := &file_tagstore_v1_backup_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Standby.ProtoReflect.Descriptor instead.
+func (*Standby) Descriptor() ([]byte, []int) {
+	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Standby) GetSourceId() string {
+	if x != nil {
+		return x.SourceId
+	}
+	return ""
+}
+
+func (x *Standby) GetLink() *SourceLink {
+	if x != nil {
+		return x.Link
+	}
+	return nil
+}
+
 type RestoreState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Increases with each change.
@@ -545,13 +818,19 @@ type RestoreState struct {
 	Histories      *Histories `protobuf:"bytes,7,opt,name=histories,proto3" json:"histories,omitempty"`
 	// At least the cluster version under which the events through head were written.
 	ClusterVersion uint32 `protobuf:"varint,8,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set while the cluster follows another. The forks of histories may then exceed head.
+	Standby *Standby `protobuf:"bytes,9,opt,name=standby,proto3" json:"standby,omitempty"`
+	// The cluster that this one followed until its promotion.
+	PredecessorId string `protobuf:"bytes,10,opt,name=predecessor_id,json=predecessorId,proto3" json:"predecessor_id,omitempty"`
+	// The standby in whose favour this cluster is read-only.
+	SuccessorId   string `protobuf:"bytes,11,opt,name=successor_id,json=successorId,proto3" json:"successor_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoreState) Reset() {
 	*x = RestoreState{}
-	mi := &file_tagstore_v1_backup_proto_msgTypes[9]
+	mi := &file_tagstore_v1_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +842,7 @@ func (x *RestoreState) String() string {
 func (*RestoreState) ProtoMessage() {}
 
 func (x *RestoreState) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_backup_proto_msgTypes[9]
+	mi := &file_tagstore_v1_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +855,7 @@ func (x *RestoreState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreState.ProtoReflect.Descriptor instead.
 func (*RestoreState) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{9}
+	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RestoreState) GetVersion() uint64 {
@@ -628,6 +907,27 @@ func (x *RestoreState) GetClusterVersion() uint32 {
 	return 0
 }
 
+func (x *RestoreState) GetStandby() *Standby {
+	if x != nil {
+		return x.Standby
+	}
+	return nil
+}
+
+func (x *RestoreState) GetPredecessorId() string {
+	if x != nil {
+		return x.PredecessorId
+	}
+	return ""
+}
+
+func (x *RestoreState) GetSuccessorId() string {
+	if x != nil {
+		return x.SuccessorId
+	}
+	return ""
+}
+
 // Histories lists the earlier event sequences that a cluster continues, oldest first.
 type Histories struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -638,7 +938,7 @@ type Histories struct {
 
 func (x *Histories) Reset() {
 	*x = Histories{}
-	mi := &file_tagstore_v1_backup_proto_msgTypes[10]
+	mi := &file_tagstore_v1_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +950,7 @@ func (x *Histories) String() string {
 func (*Histories) ProtoMessage() {}
 
 func (x *Histories) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_backup_proto_msgTypes[10]
+	mi := &file_tagstore_v1_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +963,7 @@ func (x *Histories) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histories.ProtoReflect.Descriptor instead.
 func (*Histories) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{10}
+	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Histories) GetHistories() []*History {
@@ -687,7 +987,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_tagstore_v1_backup_proto_msgTypes[11]
+	mi := &file_tagstore_v1_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +999,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_backup_proto_msgTypes[11]
+	mi := &file_tagstore_v1_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +1012,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{11}
+	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *History) GetClusterId() string {
@@ -770,7 +1070,32 @@ const file_tagstore_v1_backup_proto_rawDesc = "" +
 	"\x19ChangeRestoreStateRequest\x12)\n" +
 	"\x10expected_version\x18\x01 \x01(\x04R\x0fexpectedVersion\x12\x1b\n" +
 	"\tsource_id\x18\x02 \x01(\x06R\bsourceId\x124\n" +
-	"\thistories\x18\x05 \x01(\v2\x16.tagstore.v1.HistoriesR\thistoriesJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x86\x02\n" +
+	"\thistories\x18\x05 \x01(\v2\x16.tagstore.v1.HistoriesR\thistoriesJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xc4\x03\n" +
+	"\x19ChangeStandbyStateRequest\x12)\n" +
+	"\x10expected_version\x18\x01 \x01(\x04R\x0fexpectedVersion\x12E\n" +
+	"\x06action\x18\x02 \x01(\x0e2-.tagstore.v1.ChangeStandbyStateRequest.ActionR\x06action\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x03 \x01(\tR\tclusterId\x124\n" +
+	"\thistories\x18\x04 \x01(\v2\x16.tagstore.v1.HistoriesR\thistories\x12\x1f\n" +
+	"\vsource_head\x18\x05 \x01(\x04R\n" +
+	"sourceHead\x12+\n" +
+	"\x04link\x18\x06 \x01(\v2\x17.tagstore.v1.SourceLinkR\x04link\"\x91\x01\n" +
+	"\x06Action\x12\x16\n" +
+	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rACTION_FOLLOW\x10\x01\x12\x12\n" +
+	"\x0eACTION_PROMOTE\x10\x02\x12\x1c\n" +
+	"\x18ACTION_PROMOTE_WITH_LOSS\x10\x03\x12\x18\n" +
+	"\x14ACTION_SET_SUCCESSOR\x10\x04\x12\x10\n" +
+	"\fACTION_FENCE\x10\x05\"y\n" +
+	"\n" +
+	"SourceLink\x12\x1c\n" +
+	"\tendpoints\x18\x01 \x03(\tR\tendpoints\x12\x19\n" +
+	"\buses_tls\x18\x02 \x01(\bR\ausesTls\x12\x1c\n" +
+	"\tauthority\x18\x03 \x01(\tR\tauthority\x12\x14\n" +
+	"\x05token\x18\x04 \x01(\tR\x05token\"S\n" +
+	"\aStandby\x12\x1b\n" +
+	"\tsource_id\x18\x01 \x01(\tR\bsourceId\x12+\n" +
+	"\x04link\x18\x02 \x01(\v2\x17.tagstore.v1.SourceLinkR\x04link\"\x80\x03\n" +
 	"\fRestoreState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tsource_id\x18\x02 \x01(\x06R\bsourceId\x12'\n" +
@@ -779,7 +1104,11 @@ const file_tagstore_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x06 \x01(\tR\tclusterId\x124\n" +
 	"\thistories\x18\a \x01(\v2\x16.tagstore.v1.HistoriesR\thistories\x12'\n" +
-	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersionJ\x04\b\x05\x10\x06\"?\n" +
+	"\x0fcluster_version\x18\b \x01(\rR\x0eclusterVersion\x12.\n" +
+	"\astandby\x18\t \x01(\v2\x14.tagstore.v1.StandbyR\astandby\x12%\n" +
+	"\x0epredecessor_id\x18\n" +
+	" \x01(\tR\rpredecessorId\x12!\n" +
+	"\fsuccessor_id\x18\v \x01(\tR\vsuccessorIdJ\x04\b\x05\x10\x06\"?\n" +
 	"\tHistories\x122\n" +
 	"\thistories\x18\x01 \x03(\v2\x14.tagstore.v1.HistoryR\thistories\"n\n" +
 	"\aHistory\x12\x1d\n" +
@@ -787,14 +1116,15 @@ const file_tagstore_v1_backup_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12#\n" +
 	"\rfork_position\x18\x02 \x01(\x04R\fforkPosition\x12\x1f\n" +
 	"\vis_complete\x18\x03 \x01(\bR\n" +
-	"isComplete2\xf2\x03\n" +
+	"isComplete2\xcb\x04\n" +
 	"\x06Backup\x12P\n" +
 	"\vReadAppends\x12\x1f.tagstore.v1.ReadAppendsRequest\x1a .tagstore.v1.ReadAppendsResponse\x12O\n" +
 	"\fWriteAppends\x12\x18.tagstore.v1.AppendBatch\x1a!.tagstore.v1.WriteAppendsResponse(\x010\x01\x12G\n" +
 	"\bFindKeys\x12\x18.tagstore.v1.AppendBatch\x1a\x1d.tagstore.v1.FindKeysResponse(\x010\x01\x12Q\n" +
 	"\x0fGetRestoreState\x12#.tagstore.v1.GetRestoreStateRequest\x1a\x19.tagstore.v1.RestoreState\x12P\n" +
 	"\x0eGetSourceState\x12#.tagstore.v1.GetRestoreStateRequest\x1a\x19.tagstore.v1.RestoreState\x12W\n" +
-	"\x12ChangeRestoreState\x12&.tagstore.v1.ChangeRestoreStateRequest\x1a\x19.tagstore.v1.RestoreStateB;Z9github.com/wildgate/tagstore/proto/tagstore/v1;tagstorev1b\x06proto3"
+	"\x12ChangeRestoreState\x12&.tagstore.v1.ChangeRestoreStateRequest\x1a\x19.tagstore.v1.RestoreState\x12W\n" +
+	"\x12ChangeStandbyState\x12&.tagstore.v1.ChangeStandbyStateRequest\x1a\x19.tagstore.v1.RestoreStateB;Z9github.com/wildgate/tagstore/proto/tagstore/v1;tagstorev1b\x06proto3"
 
 var (
 	file_tagstore_v1_backup_proto_rawDescOnce sync.Once
@@ -808,47 +1138,59 @@ func file_tagstore_v1_backup_proto_rawDescGZIP() []byte {
 	return file_tagstore_v1_backup_proto_rawDescData
 }
 
-var file_tagstore_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_tagstore_v1_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_tagstore_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_tagstore_v1_backup_proto_goTypes = []any{
-	(*StoredAppend)(nil),              // 0: tagstore.v1.StoredAppend
-	(*AppendBatch)(nil),               // 1: tagstore.v1.AppendBatch
-	(*ReadAppendsRequest)(nil),        // 2: tagstore.v1.ReadAppendsRequest
-	(*ReadAppendsResponse)(nil),       // 3: tagstore.v1.ReadAppendsResponse
-	(*WriteAppendsResponse)(nil),      // 4: tagstore.v1.WriteAppendsResponse
-	(*FindKeysResponse)(nil),          // 5: tagstore.v1.FindKeysResponse
-	(*KeyUse)(nil),                    // 6: tagstore.v1.KeyUse
-	(*GetRestoreStateRequest)(nil),    // 7: tagstore.v1.GetRestoreStateRequest
-	(*ChangeRestoreStateRequest)(nil), // 8: tagstore.v1.ChangeRestoreStateRequest
-	(*RestoreState)(nil),              // 9: tagstore.v1.RestoreState
-	(*Histories)(nil),                 // 10: tagstore.v1.Histories
-	(*History)(nil),                   // 11: tagstore.v1.History
-	(*Event)(nil),                     // 12: tagstore.v1.Event
+	(ChangeStandbyStateRequest_Action)(0), // 0: tagstore.v1.ChangeStandbyStateRequest.Action
+	(*StoredAppend)(nil),                  // 1: tagstore.v1.StoredAppend
+	(*AppendBatch)(nil),                   // 2: tagstore.v1.AppendBatch
+	(*ReadAppendsRequest)(nil),            // 3: tagstore.v1.ReadAppendsRequest
+	(*ReadAppendsResponse)(nil),           // 4: tagstore.v1.ReadAppendsResponse
+	(*WriteAppendsResponse)(nil),          // 5: tagstore.v1.WriteAppendsResponse
+	(*FindKeysResponse)(nil),              // 6: tagstore.v1.FindKeysResponse
+	(*KeyUse)(nil),                        // 7: tagstore.v1.KeyUse
+	(*GetRestoreStateRequest)(nil),        // 8: tagstore.v1.GetRestoreStateRequest
+	(*ChangeRestoreStateRequest)(nil),     // 9: tagstore.v1.ChangeRestoreStateRequest
+	(*ChangeStandbyStateRequest)(nil),     // 10: tagstore.v1.ChangeStandbyStateRequest
+	(*SourceLink)(nil),                    // 11: tagstore.v1.SourceLink
+	(*Standby)(nil),                       // 12: tagstore.v1.Standby
+	(*RestoreState)(nil),                  // 13: tagstore.v1.RestoreState
+	(*Histories)(nil),                     // 14: tagstore.v1.Histories
+	(*History)(nil),                       // 15: tagstore.v1.History
+	(*Event)(nil),                         // 16: tagstore.v1.Event
 }
 var file_tagstore_v1_backup_proto_depIdxs = []int32{
-	12, // 0: tagstore.v1.StoredAppend.events:type_name -> tagstore.v1.Event
-	0,  // 1: tagstore.v1.AppendBatch.appends:type_name -> tagstore.v1.StoredAppend
-	0,  // 2: tagstore.v1.ReadAppendsResponse.appends:type_name -> tagstore.v1.StoredAppend
-	6,  // 3: tagstore.v1.FindKeysResponse.uses:type_name -> tagstore.v1.KeyUse
-	10, // 4: tagstore.v1.ChangeRestoreStateRequest.histories:type_name -> tagstore.v1.Histories
-	10, // 5: tagstore.v1.RestoreState.histories:type_name -> tagstore.v1.Histories
-	11, // 6: tagstore.v1.Histories.histories:type_name -> tagstore.v1.History
-	2,  // 7: tagstore.v1.Backup.ReadAppends:input_type -> tagstore.v1.ReadAppendsRequest
-	1,  // 8: tagstore.v1.Backup.WriteAppends:input_type -> tagstore.v1.AppendBatch
-	1,  // 9: tagstore.v1.Backup.FindKeys:input_type -> tagstore.v1.AppendBatch
-	7,  // 10: tagstore.v1.Backup.GetRestoreState:input_type -> tagstore.v1.GetRestoreStateRequest
-	7,  // 11: tagstore.v1.Backup.GetSourceState:input_type -> tagstore.v1.GetRestoreStateRequest
-	8,  // 12: tagstore.v1.Backup.ChangeRestoreState:input_type -> tagstore.v1.ChangeRestoreStateRequest
-	3,  // 13: tagstore.v1.Backup.ReadAppends:output_type -> tagstore.v1.ReadAppendsResponse
-	4,  // 14: tagstore.v1.Backup.WriteAppends:output_type -> tagstore.v1.WriteAppendsResponse
-	5,  // 15: tagstore.v1.Backup.FindKeys:output_type -> tagstore.v1.FindKeysResponse
-	9,  // 16: tagstore.v1.Backup.GetRestoreState:output_type -> tagstore.v1.RestoreState
-	9,  // 17: tagstore.v1.Backup.GetSourceState:output_type -> tagstore.v1.RestoreState
-	9,  // 18: tagstore.v1.Backup.ChangeRestoreState:output_type -> tagstore.v1.RestoreState
-	13, // [13:19] is the sub-list for method output_type
-	7,  // [7:13] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	16, // 0: tagstore.v1.StoredAppend.events:type_name -> tagstore.v1.Event
+	1,  // 1: tagstore.v1.AppendBatch.appends:type_name -> tagstore.v1.StoredAppend
+	1,  // 2: tagstore.v1.ReadAppendsResponse.appends:type_name -> tagstore.v1.StoredAppend
+	7,  // 3: tagstore.v1.FindKeysResponse.uses:type_name -> tagstore.v1.KeyUse
+	14, // 4: tagstore.v1.ChangeRestoreStateRequest.histories:type_name -> tagstore.v1.Histories
+	0,  // 5: tagstore.v1.ChangeStandbyStateRequest.action:type_name -> tagstore.v1.ChangeStandbyStateRequest.Action
+	14, // 6: tagstore.v1.ChangeStandbyStateRequest.histories:type_name -> tagstore.v1.Histories
+	11, // 7: tagstore.v1.ChangeStandbyStateRequest.link:type_name -> tagstore.v1.SourceLink
+	11, // 8: tagstore.v1.Standby.link:type_name -> tagstore.v1.SourceLink
+	14, // 9: tagstore.v1.RestoreState.histories:type_name -> tagstore.v1.Histories
+	12, // 10: tagstore.v1.RestoreState.standby:type_name -> tagstore.v1.Standby
+	15, // 11: tagstore.v1.Histories.histories:type_name -> tagstore.v1.History
+	3,  // 12: tagstore.v1.Backup.ReadAppends:input_type -> tagstore.v1.ReadAppendsRequest
+	2,  // 13: tagstore.v1.Backup.WriteAppends:input_type -> tagstore.v1.AppendBatch
+	2,  // 14: tagstore.v1.Backup.FindKeys:input_type -> tagstore.v1.AppendBatch
+	8,  // 15: tagstore.v1.Backup.GetRestoreState:input_type -> tagstore.v1.GetRestoreStateRequest
+	8,  // 16: tagstore.v1.Backup.GetSourceState:input_type -> tagstore.v1.GetRestoreStateRequest
+	9,  // 17: tagstore.v1.Backup.ChangeRestoreState:input_type -> tagstore.v1.ChangeRestoreStateRequest
+	10, // 18: tagstore.v1.Backup.ChangeStandbyState:input_type -> tagstore.v1.ChangeStandbyStateRequest
+	4,  // 19: tagstore.v1.Backup.ReadAppends:output_type -> tagstore.v1.ReadAppendsResponse
+	5,  // 20: tagstore.v1.Backup.WriteAppends:output_type -> tagstore.v1.WriteAppendsResponse
+	6,  // 21: tagstore.v1.Backup.FindKeys:output_type -> tagstore.v1.FindKeysResponse
+	13, // 22: tagstore.v1.Backup.GetRestoreState:output_type -> tagstore.v1.RestoreState
+	13, // 23: tagstore.v1.Backup.GetSourceState:output_type -> tagstore.v1.RestoreState
+	13, // 24: tagstore.v1.Backup.ChangeRestoreState:output_type -> tagstore.v1.RestoreState
+	13, // 25: tagstore.v1.Backup.ChangeStandbyState:output_type -> tagstore.v1.RestoreState
+	19, // [19:26] is the sub-list for method output_type
+	12, // [12:19] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_tagstore_v1_backup_proto_init() }
@@ -862,13 +1204,14 @@ func file_tagstore_v1_backup_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tagstore_v1_backup_proto_rawDesc), len(file_tagstore_v1_backup_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   12,
+			NumEnums:      1,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_tagstore_v1_backup_proto_goTypes,
 		DependencyIndexes: file_tagstore_v1_backup_proto_depIdxs,
+		EnumInfos:         file_tagstore_v1_backup_proto_enumTypes,
 		MessageInfos:      file_tagstore_v1_backup_proto_msgTypes,
 	}.Build()
 	File_tagstore_v1_backup_proto = out.File

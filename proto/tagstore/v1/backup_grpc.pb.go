@@ -25,6 +25,7 @@ const (
 	Backup_GetRestoreState_FullMethodName    = "/tagstore.v1.Backup/GetRestoreState"
 	Backup_GetSourceState_FullMethodName     = "/tagstore.v1.Backup/GetSourceState"
 	Backup_ChangeRestoreState_FullMethodName = "/tagstore.v1.Backup/ChangeRestoreState"
+	Backup_ChangeStandbyState_FullMethodName = "/tagstore.v1.Backup/ChangeStandbyState"
 )
 
 // BackupClient is the client API for Backup service.
@@ -50,6 +51,9 @@ type BackupClient interface {
 	// ChangeRestoreState starts, takes over or ends a restore, and returns the state
 	// afterwards. During a restore the cluster answers only this service and Status.
 	ChangeRestoreState(ctx context.Context, in *ChangeRestoreStateRequest, opts ...grpc.CallOption) (*RestoreState, error)
+	// ChangeStandbyState changes a standby or its source, and returns the state afterwards.
+	// The change has had no effect if that still has the expected version.
+	ChangeStandbyState(ctx context.Context, in *ChangeStandbyStateRequest, opts ...grpc.CallOption) (*RestoreState, error)
 }
 
 type backupClient struct {
@@ -126,6 +130,16 @@ func (c *backupClient) ChangeRestoreState(ctx context.Context, in *ChangeRestore
 	return out, nil
 }
 
+func (c *backupClient) ChangeStandbyState(ctx context.Context, in *ChangeStandbyStateRequest, opts ...grpc.CallOption) (*RestoreState, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RestoreState)
+	err := c.cc.Invoke(ctx, Backup_ChangeStandbyState_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // BackupServer is the server API for Backup service.
 // All implementations must embed UnimplementedBackupServer
 // for forward compatibility.
@@ -149,6 +163,9 @@ type BackupServer interface {
 	// ChangeRestoreState starts, takes over or ends a restore, and returns the state
 	// afterwards. During a restore the cluster answers only this service and Status.
 	ChangeRestoreState(context.Context, *ChangeRestoreStateRequest) (*RestoreState, error)
+	// ChangeStandbyState changes a standby or its source, and returns the state afterwards.
+	// The change has had no effect if that still has the expected version.
+	ChangeStandbyState(context.Context, *ChangeStandbyStateRequest) (*RestoreState, error)
 	mustEmbedUnimplementedBackupServer()
 }
 
@@ -176,6 +193,9 @@ func (UnimplementedBackupServer) GetSourceState(context.Context, *GetRestoreStat
 }
 func (UnimplementedBackupServer) ChangeRestoreState(context.Context, *ChangeRestoreStateRequest) (*RestoreState, error) {
 	return nil, status.Error(codes.Unimplemented, "method ChangeRestoreState not implemented")
+}
+func (UnimplementedBackupServer) ChangeStandbyState(context.Context, *ChangeStandbyStateRequest) (*RestoreState, error) {
+	return nil, status.Error(codes.Unimplemented, "method ChangeStandbyState not implemented")
 }
 func (UnimplementedBackupServer) mustEmbedUnimplementedBackupServer() {}
 func (UnimplementedBackupServer) testEmbeddedByValue()                {}
@@ -284,6 +304,24 @@ func _Backup_ChangeRestoreState_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Backup_ChangeStandbyState_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ChangeStandbyStateRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServer).ChangeStandbyState(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backup_ChangeStandbyState_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServer).ChangeStandbyState(ctx, req.(*ChangeStandbyStateRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Backup_ServiceDesc is the grpc.ServiceDesc for Backup service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -306,6 +344,10 @@ var Backup_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ChangeRestoreState",
 			Handler:    _Backup_ChangeRestoreState_Handler,
+		},
+		{
+			MethodName: "ChangeStandbyState",
+			Handler:    _Backup_ChangeStandbyState_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -13,6 +13,7 @@ ErrorCode = Literal[
     "decider_failed",
     "invalid_argument",
     "cluster_changed",
+    "read_only",
     "unauthenticated",
     "permission_denied",
     "overloaded",

@@ -1,0 +1,172 @@
+// Package transfer reads whole appends from one cluster and commits them in another. Backup, restore, import and a standby share it.
+package transfer
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wildgate/tagstore/internal/cluster/backend"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+)
+
+const (
+	// maxPrefetchedPages, per range, bounds the memory of a read.
+	maxPrefetchedPages = 2
+	// A range is sized from the latest page to hold about rangeBytes, so that
+	// it usually takes one request.
+	rangeBytes = 1 << 20
+	// MaxRangePositions bounds the length of a range.
+	MaxRangePositions = 8192
+)
+
+type storedAppend = tagstorev1.StoredAppend
+
+// PageReader returns one page of the appends that start in (after, through].
+type PageReader func(ctx context.Context, after, through uint64) (*tagstorev1.ReadAppendsResponse, error)
+
+// ConvertPage returns page as the Backup service sends it.
+func ConvertPage(page backend.RecordPage) *tagstorev1.ReadAppendsResponse {
+	appends := make([]*storedAppend, len(page.Appends))
+	for index, stored := range page.Appends {
+		appends[index] = &storedAppend{
+			IdempotencyKey: stored.Key, Events: tagstorev1.FromEvents(stored.Events), Position: stored.Position, TimestampUnixMicros: stored.Timestamp,
+			Result: stored.Receipt.Result, CommandHash: stored.Receipt.CommandHash,
+		}
+	}
+	return &tagstorev1.ReadAppendsResponse{Appends: appends, Covered: page.Covered}
+}
+
+// RangeReader reads consecutive position ranges concurrently.
+type RangeReader struct {
+	ReadPage PageReader
+	// MaxRangeCount bounds the ranges that are read ahead.
+	MaxRangeCount int
+	// GetEnd returns the position through which the read continues after position, or position itself to end the read. It may wait.
+	GetEnd      func(ctx context.Context, position uint64) (uint64, error)
+	rangeLength atomic.Uint64
+}
+
+// ReadAppends passes the appends that follow after to visit, in order and in non-empty pages.
+// after and the last end must each end an append. It fails unless every position is delivered exactly once.
+func (r *RangeReader) ReadAppends(ctx context.Context, after uint64, visit func([]*storedAppend) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	ranges, requested, position := make(chan chan []*storedAppend, r.MaxRangeCount), after, after
+	group.Go(func() error {
+		defer close(ranges)
+		for {
+			through, err := r.GetEnd(ctx, requested)
+			if err != nil || through <= requested {
+				return err
+			}
+			pages := make(chan []*storedAppend, maxPrefetchedPages)
+			if err := SendValue(ctx, ranges, pages); err != nil {
+				return err
+			}
+			start, end := requested, min(through, requested+max(1, r.rangeLength.Load()))
+			group.Go(func() error { return r.readRange(ctx, start, end, pages) })
+			requested = end
+		}
+	})
+	group.Go(func() error {
+		return visitPages(ctx, ranges, func(page []*storedAppend) error {
+			if err := AdvancePosition(&position, page); err != nil {
+				return err
+			}
+			return visit(page)
+		})
+	})
+	if err := group.Wait(); err != nil || position == requested {
+		return err
+	}
+	return fmt.Errorf("the appends end at position %d; expected %d", position, requested)
+}
+
+func visitPages(ctx context.Context, ranges <-chan chan []*storedAppend, visit func([]*storedAppend) error) error {
+	for pages := range ranges {
+		for isOpen := true; isOpen; {
+			var page []*storedAppend
+			select {
+			case page, isOpen = <-pages:
+			case <-ctx.Done():
+			}
+			err := context.Cause(ctx)
+			if err == nil && isOpen {
+				err = visit(page)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// readRange closes pages only on success, so a failed range never looks complete.
+func (r *RangeReader) readRange(ctx context.Context, after, through uint64, pages chan<- []*storedAppend) error {
+	for after < through {
+		page, err := r.ReadPage(ctx, after, through)
+		if err != nil {
+			return err
+		}
+		if after = page.Covered; len(page.Appends) == 0 {
+			continue
+		}
+		r.rangeLength.Store(min(MaxRangePositions, rangeBytes*CountEvents(page.Appends)/uint64(page.SizeVT())))
+		if err := SendValue(ctx, pages, page.Appends); err != nil {
+			return err
+		}
+	}
+	close(pages)
+	return nil
+}
+
+// ReadAppendAt returns the append that has the event at position, or nil if position is 0.
+func (readPage PageReader) ReadAppendAt(ctx context.Context, position uint64) (last *storedAppend, err error) {
+	// A page has the appends that start in its range, so the search steps back until it reaches the start of the last one.
+	for through, length := position, uint64(1); through > 0 && last == nil; length *= 2 {
+		start := through - min(through, length)
+		for after := start; after < through; {
+			page, err := readPage(ctx, after, through)
+			if err != nil {
+				return nil, err
+			}
+			if after = page.Covered; len(page.Appends) > 0 {
+				last = page.Appends[len(page.Appends)-1]
+			}
+		}
+		through = start
+	}
+	return last, nil
+}
+
+// AdvancePosition moves position past appends, which must follow it without a gap.
+func AdvancePosition(position *uint64, appends []*storedAppend) error {
+	for _, stored := range appends {
+		if stored.Position != *position+1 {
+			return fmt.Errorf("no append starts at position %d; the next one starts at %d", *position+1, stored.Position)
+		}
+		*position = stored.GetLastPosition()
+	}
+	return nil
+}
+
+// CountEvents sums the events of appends.
+func CountEvents(appends []*storedAppend) (eventCount uint64) {
+	for _, stored := range appends {
+		eventCount += uint64(len(stored.Events))
+	}
+	return eventCount
+}
+
+// SendValue sends value on channel unless ctx ends first.
+func SendValue[T any](ctx context.Context, channel chan<- T, value T) error {
+	select {
+	case channel <- value:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
