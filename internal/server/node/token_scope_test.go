@@ -15,6 +15,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -251,6 +252,21 @@ func TestScopeAppliesToEveryInterface(t *testing.T) {
 		require.Equal(t, isCommitted, result.Key.Committed, token)
 		require.Empty(t, result.Key.Receipt.Result, token)
 	}
+}
+
+func TestReadByTimeStaysWithinTheScope(t *testing.T) {
+	n := startScopedNode(t)
+	n.sendPost("operator", "/v1/append", `{"events": [{"type": "Registered", "tags": ["customer:1"], "data": "private"}, {"type": "Sold", "tags": ["show:1"]}]}`)
+	const since = `"since": "2020-01-01T00:00:00Z"`
+	answer := n.sendPost("sales", "/v1/read", `{"query": {"items": [{"types": ["Sold"], "tags": ["show:1"]}]}, `+since+`}`)
+	require.Contains(t, answer, `"position":2,"type":"Sold"`)
+	require.NotContains(t, answer, "private")
+	require.Contains(t, n.sendPost("sales", "/v1/read", `{`+since+`}`), "permission_denied")
+	require.Contains(t, n.sendPost("writer", "/v1/range", `{`+since+`}`), "permission_denied")
+	_, err := n.connectAs("sales").Read(t.Context(), dcb.ReadRequest{Times: dcb.TimeRange{Since: time.Unix(1, 0)}})
+	require.Equal(t, dcb.CodePermissionDenied, dcb.GetCode(err))
+	_, err = n.connectAs("writer").FindRange(t.Context(), dcb.TimeRange{})
+	require.Equal(t, dcb.CodePermissionDenied, dcb.GetCode(err))
 }
 
 func TestErasureNoticesStayWithinTheScope(t *testing.T) {
