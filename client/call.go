@@ -101,7 +101,7 @@ func (c *Client) updateCalls(update func(*completions)) {
 
 // submitCall validates request, queues its message as started, and returns started.
 func (c *Client) submitCall(started *call, request interface{ Validate() error }, message *tagstorev1.PipelineCall) *call {
-	traceCall(started, message)
+	c.traceCall(started, message)
 	err := request.Validate()
 	if err == nil {
 		err = c.admitCall(started, message)

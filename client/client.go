@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.opentelemetry.io/otel/trace"
 	"google.golang.org/grpc"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -55,6 +56,8 @@ type Config struct {
 	// RetryTimeout bounds the time after which a call is neither sent nor
 	// resent. The default is 10 s.
 	RetryTimeout time.Duration
+	// TracerProvider, if set, gives a span to each call whose context has a sampled one, and passes it to the gateway.
+	TracerProvider trace.TracerProvider
 }
 
 // Client is a connection to a cluster. It is safe for concurrent use.
@@ -63,6 +66,7 @@ type Client struct {
 	connections *connectionPool
 	rankingSeed maphash.Seed
 	pageReader  paging.Reader
+	tracer      trace.Tracer
 	lastCallID  atomic.Uint64
 	callIDs     resend.CallIDs
 	// clusterID is set once, to the cluster that executes all of the client's calls.
@@ -125,6 +129,9 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		failureTimes: map[string]time.Time{},
 		moveSignal:   make(chan struct{}, 1),
 		ranges:       rangeRouter{failureTimes: map[string]time.Time{}, busyTimes: map[string]time.Time{}},
+	}
+	if config.TracerProvider != nil {
+		c.tracer = config.TracerProvider.Tracer("github.com/wildgate/tagstore/client")
 	}
 	c.pinClusterID(config.ClusterID)
 	c.connections = newConnectionPool(config, c.ClusterID)

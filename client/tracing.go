@@ -16,10 +16,20 @@ import (
 
 // A call gets a span only under one that is sampled, so the application's sampler decides, and other calls allocate nothing.
 
+// GetSampledSpan returns the span of ctx if the client traces the calls under it, and otherwise nil.
+func (c *Client) GetSampledSpan(ctx context.Context) trace.Span {
+	if c.tracer == nil {
+		return nil
+	}
+	if span := trace.SpanFromContext(ctx); span.SpanContext().IsSampled() {
+		return span
+	}
+	return nil
+}
+
 // traceCall starts the span of started, which covers its resends, and names it in message.
-func traceCall(started *call, message *tagstorev1.PipelineCall) {
-	parent := trace.SpanFromContext(started.ctx)
-	if !parent.SpanContext().IsSampled() {
+func (c *Client) traceCall(started *call, message *tagstorev1.PipelineCall) {
+	if c.GetSampledSpan(started.ctx) == nil {
 		return
 	}
 	var name string
@@ -37,7 +47,7 @@ func traceCall(started *call, message *tagstorev1.PipelineCall) {
 	default:
 		return
 	}
-	ctx, span := parent.TracerProvider().Tracer("github.com/wildgate/tagstore/client").Start(started.ctx, name, trace.WithSpanKind(trace.SpanKindClient))
+	ctx, span := c.tracer.Start(started.ctx, name, trace.WithSpanKind(trace.SpanKindClient))
 	carrier := propagation.MapCarrier{}
 	propagation.TraceContext{}.Inject(ctx, carrier)
 	message.Traceparent, started.done = carrier.Get("traceparent"), tracedCallback{started.done, span}

@@ -10,8 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"go.opentelemetry.io/otel/trace"
-
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/client/internal/await"
 	"github.com/wildgate/tagstore/dcb"
@@ -175,9 +173,7 @@ func (h *Handle[Command, Result]) DecideAsync(ctx context.Context, key string, c
 // prepareCall marks the start of the call, replaces its value with a copy, and computes its query. If the call is direct, runDirectCall must follow.
 func (h *Handle[Command, Result]) prepareCall(c *call[Command, Result], key string) (isDirect bool, err error) {
 	c.command = core.Command{Value: &c.value, Call: c, Key: key, KeyMayBeUsed: key != "", Hash: core.HasResultBit}
-	if span := trace.SpanFromContext(c.Context); span.SpanContext().IsSampled() {
-		c.command.Span = span
-	}
+	c.command.Span = h.client.GetSampledSpan(c.Context)
 	token := h.getFenceToken()
 	if key != "" {
 		h.beginCall(&c.command, token)

@@ -123,6 +123,8 @@ func (t *Token) applyScope(request any) error {
 		return t.scopeQuery("query", &r.Query)
 	case *dcb.CountRequest:
 		return t.scopeItems("", r.Items)
+	case *dcb.TimeRange:
+		return nil
 	case *dcb.LockRequest:
 		if violation := t.Scope.findReadViolation(new(r.GetItem())); violation != "" {
 			return t.newScopeError("read", "the lock"+violation)

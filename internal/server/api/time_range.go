@@ -15,10 +15,7 @@ import (
 
 // findRange uses account for the events that it probes. It returns none of them, so any token that may read may call it.
 func (s *Server) findRange(ctx context.Context, account *readbudget.Account, times *dcb.TimeRange) (positions dcb.PositionRange, err error) {
-	if err := s.admitRequest(getCaller(ctx), RightRead, validRequest{}); err != nil {
-		return positions, err
-	}
-	if err := times.Validate(); err != nil {
+	if err := s.admitRequest(getCaller(ctx), RightRead, times); err != nil {
 		return positions, err
 	}
 	// The probes would add some sixty spans to the caller's trace.

@@ -125,9 +125,15 @@ func startNode(t *testing.T, log io.Writer, slowThreshold time.Duration) (*node.
 
 func TestGoCallsAreTracedThroughPrepareAndCommit(t *testing.T) {
 	spans := startCollector(t, "grpc")
-	_, store := startNode(t, io.Discard, 0)
+	started, _ := startNode(t, io.Discard, 0)
 	recorder := tracetest.NewSpanRecorder()
-	tracer := sdktrace.NewTracerProvider(sdktrace.WithSpanProcessor(recorder)).Tracer("test")
+	provider := sdktrace.NewTracerProvider(sdktrace.WithSpanProcessor(recorder))
+	store, err := client.Connect(t.Context(), client.Config{Endpoints: []string{started.Info().GRPCAddress}, TracerProvider: provider})
+	require.NoError(t, err)
+	defer store.Close()
+	require.NoError(t, getError(store.Head(t.Context())))
+	require.Empty(t, recorder.Ended(), "a call without a parent")
+	tracer := provider.Tracer("test")
 	requireTrace := func(name, code string, runCall func(context.Context) error) {
 		ctx, root := tracer.Start(t.Context(), "request")
 		require.Equal(t, strings.TrimPrefix(code, "ok"), string(dcb.GetCode(runCall(ctx))))

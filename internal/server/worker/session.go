@@ -12,6 +12,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"go.opentelemetry.io/otel/trace/noop"
+
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/decide"
@@ -64,7 +66,9 @@ func (h *Host) startSession(request *http.Request, id string, registration *json
 	defer cancel()
 	_, secret, _ := strings.Cut(request.Header.Get("Authorization"), " ")
 	connected, err := client.Connect(ctx, client.Config{
-		Endpoints: []string{h.config.GRPCAddress}, TLS: h.config.PeerTLS, Token: strings.TrimSpace(secret), DisableDiscovery: true,
+		// This provider passes the worker's span on, without one of its own.
+		TracerProvider: noop.NewTracerProvider(),
+		Endpoints:      []string{h.config.GRPCAddress}, TLS: h.config.PeerTLS, Token: strings.TrimSpace(secret), DisableDiscovery: true,
 	})
 	if err != nil {
 		return nil, dcb.Errorf(dcb.CodeUnavailable, "connecting to this node's gRPC listener: %v", err)
