@@ -30,6 +30,7 @@ type epoch struct {
 	// oldestAt is the earliest arrival of a row, and releasedAt the latest time at which rows became ready.
 	oldestAt, releasedAt                     time.Duration
 	startedAt, checkedAt, searchAt, resendAt time.Duration
+	isRouted                                 bool
 }
 
 // setProgress is what an epoch still needs of one replica set.
@@ -45,8 +46,11 @@ type setProgress struct {
 type delivery struct {
 	epoch   *epoch
 	host    host
-	hosted  protocol.PartitionSet
+	group   *hostGroup
 	request *protocol.EpochRequest
+	// router, unless it is nil, has carried request. It is bypassed at bypassAt.
+	router   *peer
+	bypassAt time.Duration
 	// refusal is the status of the latest answer, or PrepareStored if it has refused nothing.
 	refusal protocol.PrepareStatus
 	// counted has the partitions for which an acknowledgment has counted.
@@ -96,7 +100,7 @@ func (e *epoch) removePreparing(visitRow func(attempt, *row) (isRemoved bool)) {
 // isQuorumMissing reports whether the node of d can still add to a quorum.
 func (d *delivery) isQuorumMissing() bool {
 	for partition, count := range d.epoch.missingCounts {
-		if id := protocol.PartitionID(partition); count > 0 && d.hosted.Contains(id) && !d.counted.Contains(id) {
+		if id := protocol.PartitionID(partition); count > 0 && d.group.partitions.Contains(id) && !d.counted.Contains(id) {
 			return true
 		}
 	}

@@ -17,8 +17,11 @@
 package lane
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -43,6 +46,8 @@ type Config struct {
 	FrameInterval time.Duration
 	// MaxEpochWait bounds how long an incomplete epoch delays the next one, and its own complete rows.
 	MaxEpochWait time.Duration
+	// MaxEpochFrames is the number of storage nodes beyond which an epoch uses routers. 0 selects DefaultMaxEpochFrames.
+	MaxEpochFrames int
 	// KeepaliveInterval, unless 0, is the period of the messages that keep the connections of an idle node open.
 	KeepaliveInterval time.Duration
 }
@@ -88,6 +93,7 @@ type identity struct {
 
 // New returns a lane that refuses calls until it receives a protocol.View.
 func New(env machine.Environment, config Config) *Lane {
+	config.MaxEpochFrames = cmp.Or(config.MaxEpochFrames, DefaultMaxEpochFrames)
 	l := &Lane{laneContext: laneContext{env: env, config: config, now: env.Now()}}
 	shared := &l.laneContext
 	l.expiredAt = l.now - machine.MaxIdleDuration
@@ -171,6 +177,7 @@ func (l *Lane) installMap(clusterMap *protocol.ClusterMap) {
 		// The parked members whose quorums are void must be stored again together, not each after its dependency.
 		l.preparer.visitMembers(l.chains.wakeMember)
 	}
+	l.topology.formRouteGroups(l.config.MaxEpochFrames, xxhash.Sum64String(string(l.env.Address().Node)))
 	l.topology.rankPeers(l.env.Random())
 	l.history.recordRestore(&clusterMap.Restore)
 	l.identity.Store(&identity{clusterMap.Hasher, l.topology.historyID})
@@ -207,6 +214,7 @@ func (l *Lane) Flush() {
 	l.contended.resumeRows()
 	l.preparer.startRechecks()
 	l.preparer.releaseReadyRows()
+	l.preparer.bypassLateRouters()
 	isIdle := len(l.committer.batches)+len(l.preparer.incomplete)+len(l.preparer.ready)+l.lookups.openCount == 0
 	isDue := l.preparer.isEpochDue(isIdle)
 	if isDue {

@@ -105,14 +105,23 @@ func (t *lookupTable) isPreferred(p *peer) bool {
 	return !p.isDown && !p.IsAvoided(t.now) && (p.GetSilence(t.now) < t.getHedgeDelay(checkClass) || t.now-p.requestedAt >= avoidDuration)
 }
 
+// choosePeer returns the replica of set that is likely to answer first.
+func (t *lookupTable) choosePeer(set *replicaSet) *peer {
+	if len(t.topology.peers) > t.config.MaxEpochFrames {
+		return t.chooseRouter(set)
+	}
+	index := slices.IndexFunc(set.peers, t.isPreferred)
+	if index < 0 {
+		index = max(0, slices.IndexFunc(set.peers, func(p *peer) bool { return !p.isDown }))
+	}
+	return set.peers[index]
+}
+
 // openLookup chooses l.peer, to which the caller sends the first copy.
 func (t *lookupTable) openLookup(l *lookup) {
 	t.hedgeBudget.RecordRequests(1)
-	index := slices.IndexFunc(l.set.peers, t.isPreferred)
-	if index < 0 {
-		index = max(0, slices.IndexFunc(l.set.peers, func(p *peer) bool { return !p.isDown }))
-	}
-	l.firstPeer, l.peer, l.sendCount = l.set.peers[index], l.set.peers[index], 1
+	l.firstPeer = t.choosePeer(l.set)
+	l.peer, l.sendCount = l.firstPeer, 1
 	l.sentAt, l.resendAt = t.now, t.now+t.getHedgeDelay(l.class)
 	t.byID[l.id], t.open = l, append(t.open, l)
 	t.openCount++

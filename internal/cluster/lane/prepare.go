@@ -74,11 +74,10 @@ func (p *preparer) startEpochs() {
 	if waiting := p.intake.waiting; p.lease != 0 && len(waiting) > 0 {
 		var large []*row
 		small := slices.DeleteFunc(waiting, func(r *row) bool {
-			isLarge := len(r.events)+int(r.commitBytes) >= minLargeRowBytes
-			if isLarge {
+			if r.isLarge() {
 				large = append(large, r)
 			}
-			return isLarge
+			return r.isLarge()
 		})
 		for _, rest := range [][]*row{small, large} {
 			for len(rest) > 0 {
@@ -91,10 +90,14 @@ func (p *preparer) startEpochs() {
 	}
 	for _, l := range p.lookups.unsent {
 		p.lookups.openLookup(l)
-		p.sendRequest(l.peer, l.request)
+		p.sendRequest(l.peer, nil, l.request)
 	}
 	clear(p.lookups.unsent)
 	if p.lookups.unsent = p.lookups.unsent[:0]; hasWork {
+		// More frequent epochs would have smaller blocks than the direct ones that they replace.
+		if slices.ContainsFunc(p.incomplete[firstNew:], func(e *epoch) bool { return e.isRouted }) {
+			p.frameCount = max(p.frameCount, p.config.MaxEpochFrames)
+		}
 		p.recordFrames(p.now, time.Duration(p.frameCount)*p.config.FrameInterval)
 	}
 	for _, e := range p.incomplete[firstNew:] {
@@ -105,14 +108,21 @@ func (p *preparer) startEpochs() {
 	}
 }
 
-func (p *preparer) sendRequest(target *peer, request protocol.Message) {
-	if target.framedEpoch != p.frameNumber && !target.isLocal {
-		target.framedEpoch = p.frameNumber
+func (r *row) isLarge() bool { return len(r.events)+int(r.commitBytes) >= minLargeRowBytes }
+
+// sendRequest sends request directly if router is nil.
+func (p *preparer) sendRequest(target, router *peer, request protocol.Message) {
+	next, to := target, target.address
+	if router != nil {
+		next, to = router, to.WithRouter(router.address.Node)
+	}
+	if next.framedEpoch != p.frameNumber && !next.isLocal {
+		next.framedEpoch = p.frameNumber
 		p.frameCount++
 		p.otherNodes.RecordRequest(p.now)
 	}
 	target.recordRequest(p.now)
-	p.env.Send(target.address, request)
+	p.env.Send(to, request)
 }
 
 // startEpoch takes the first of rows, and returns the rest.
@@ -208,12 +218,12 @@ func (p *preparer) addRow(e *epoch, r *row) {
 // sendEpoch sends each needed node its block, which is empty if it only hosts partitions of guards, and one replica of each set its checks.
 func (p *preparer) sendEpoch(e *epoch) {
 	e.deliveries = make([]delivery, 0, len(e.topology.peers))
-	for index, group := range e.topology.groups {
-		if writer := &p.blocks.groups[index]; writer.isNeeded {
+	for index := range e.topology.groups {
+		if group, writer := &e.topology.groups[index], &p.blocks.groups[index]; writer.isNeeded {
 			block := writer.Finish()
 			for _, member := range group.hosts {
 				request := &protocol.EpochRequest{ID: p.lookups.takeID(), Block: block}
-				e.deliveries = append(e.deliveries, delivery{epoch: e, host: member, hosted: group.partitions, request: request})
+				e.deliveries = append(e.deliveries, delivery{epoch: e, host: member, group: group, request: request})
 			}
 		}
 	}
@@ -231,10 +241,13 @@ func (p *preparer) sendEpoch(e *epoch) {
 			set.window.Used += int64(progress.rowCount)
 		}
 	}
+	if p.shouldRoute(e) {
+		p.routeDeliveries(e)
+	}
 	for index := range e.deliveries {
 		d := &e.deliveries[index]
 		p.deliveries[d.request.ID] = d
-		p.sendRequest(d.host.peer, d.request)
+		p.sendRequest(d.host.peer, d.router, d.request)
 	}
 }
 
@@ -246,7 +259,7 @@ func (p *preparer) startChecks(e *epoch, set *replicaSet, checks *setChecks) {
 	p.lookups.openLookup(l)
 	index := slices.IndexFunc(e.deliveries, func(d delivery) bool { return d.host.peer == l.peer && len(d.request.Keys)+len(d.request.Totals) == 0 })
 	if index < 0 {
-		p.sendRequest(l.peer, l.request)
+		p.sendRequest(l.peer, nil, l.request)
 		return
 	}
 	carrier := e.deliveries[index].request

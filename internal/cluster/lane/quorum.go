@@ -40,12 +40,12 @@ func (p *preparer) handleAcknowledgment(from protocol.NodeID, reply *protocol.Ep
 
 // countAcknowledgment counts the node of d once for each partition in ready that its block covers.
 func (p *preparer) countAcknowledgment(d *delivery, ready protocol.PartitionSet) {
-	e := d.epoch
+	e, hosted := d.epoch, d.group.partitions
 	if d.counted == nil {
-		d.counted = make(protocol.PartitionSet, len(d.hosted))
+		d.counted = make(protocol.PartitionSet, len(hosted))
 	}
-	for index := range min(len(ready), len(d.hosted)) {
-		added := ready[index] & d.hosted[index] &^ d.counted[index]
+	for index := range min(len(ready), len(hosted)) {
+		added := ready[index] & hosted[index] &^ d.counted[index]
 		for d.counted[index] |= added; added != 0; added &= added - 1 {
 			partition := 64*index + bits.TrailingZeros64(added)
 			if count := &e.missingCounts[partition]; *count > 0 {

@@ -24,6 +24,8 @@ type peer struct {
 	// storedID is the latest request that the node has stored, at storedAt.
 	storedID uint64
 	storedAt time.Duration
+	// failedAt is the latest time at which the node was late as a router.
+	failedAt time.Duration
 	// framedEpoch is the latest epoch that has sent the node a message.
 	framedEpoch uint64
 }
@@ -43,6 +45,8 @@ type host struct {
 type hostGroup struct {
 	partitions protocol.PartitionSet
 	hosts      []host
+	// routerSet is the same for all host groups of one route group. Its preferred replica is their router.
+	routerSet *replicaSet
 }
 
 // replicaSet is the partitions that have the same replicas, any of which can answer their lookups.

@@ -9,17 +9,6 @@ import (
 
 // This file decides which nodes store, and how many replicas each should have.
 
-const (
-	minHostLimit       = 48
-	minReplicasPerHost = 4
-)
-
-// getMaxHostCount bounds the nodes that hold replicas. A gateway sends a frame
-// to each of them per round, so further ones would only shrink its batches.
-func getMaxHostCount(m *protocol.ClusterMap) int {
-	return max(minHostLimit, len(m.Partitions)*ReplicaCount/minReplicasPerHost)
-}
-
 // hostLimits bounds the nodes and the machines of a layout.
 type hostLimits struct{ nodeCount, machineCount int }
 
@@ -34,7 +23,7 @@ func getHostLimits(m *protocol.ClusterMap, previous layout) hostLimits {
 		}
 		machineCount = min(machineCount, max(limit, len(machines)))
 	}
-	return hostLimits{getMaxHostCount(m), machineCount}
+	return hostLimits{len(m.Partitions) * ReplicaCount, machineCount}
 }
 
 // domain is a zone, a machine or a node.

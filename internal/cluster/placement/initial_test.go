@@ -90,7 +90,7 @@ func measureImbalance(m *protocol.ClusterMap) int {
 		maps.DeleteFunc(loads, func(id protocol.NodeID, _ int) bool { return !hosts[getFailureDomain(m.FindNode(id))] })
 	}
 	sorted := slices.Sorted(maps.Values(loads))
-	for len(sorted) > getMaxHostCount(m) && sorted[0] == 0 {
+	for len(sorted) > len(m.Partitions)*ReplicaCount && sorted[0] == 0 {
 		sorted = sorted[1:]
 	}
 	return sorted[len(sorted)-1] - sorted[0]
@@ -108,8 +108,8 @@ func TestInitialMap(t *testing.T) {
 		{64, 16, 16, 1, 5, 2},
 		{64, 32, 32, 1, 5, 5},
 		{64, 48, 48, 1, 5, 8},
-		{1024, 3003, 1001, 3, 5, 256},
-		{1024, 3000, 999, 3, 5, 256},
+		{1024, 3003, 1001, 3, 5, 555},
+		{1024, 3000, 999, 3, 5, 555},
 	} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			m := newTestMap(t, test.partitionCount, test.nodeCount, test.machineCount, test.zoneCount)

@@ -10,8 +10,10 @@ const (
 	// minSpareMachineCount is the number of other machines with which a role
 	// always leaves a set of busier machines.
 	minSpareMachineCount = 16
-	// minDividedMachineCount is the number of machines from which only half of them take replicas.
+	// minDividedMachineCount is the number of machines from which only about half of them take replicas.
 	minDividedMachineCount = 12
+	// storageCost machines that store and gatewayCost that serve are equally busy. See journal/columnar-on-48-machines.md.
+	storageCost, gatewayCost = 24, 19
 	// minGatewayMachineCount is the least number of machines to which clients are confined.
 	minGatewayMachineCount = 4
 )
@@ -74,8 +76,9 @@ func getMaxStorageMachineCount(m *protocol.ClusterMap) (maxCount int, isLimited 
 	for _, roles := range machineRoles {
 		isLimited = isLimited && roles == bothRoles
 	}
+	count := max(len(machineRoles)/2, (len(machineRoles)-largeVoterCount)*storageCost/(storageCost+gatewayCost))
 	// A multiple of ReplicaCount loads three zones equally.
-	return len(machineRoles) / 2 / ReplicaCount * ReplicaCount, isLimited
+	return count / ReplicaCount * ReplicaCount, isLimited
 }
 
 // findMachinesWithoutStorage returns the machines that should give up their replicas.

@@ -17,7 +17,9 @@ func TestRolesSeparateAsMachinesAreAdded(t *testing.T) {
 		{16, 2, 6, 18, 4},
 		{32, 1, 15, 12, 0},
 		{48, 1, 24, 19, 0},
-		{400, 3, 48, MaxPreferredGatewayCount, 0},
+		{96, 1, 48, 43, 0},
+		{250, 1, 135, 110, 0},
+		{400, 3, 192, MaxPreferredGatewayCount, 0},
 	} {
 		m := newTestMap(t, 64, test.machineCount*test.nodesPerMachine, test.machineCount, 1)
 		voters, storage, gateways, shared := findVoterMachines(m), machineSet{}, machineSet{}, machineSet{}

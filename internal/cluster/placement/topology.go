@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// MaxPreferredGatewayCount bounds the gateways that clients are told to use, so that none needs a relay.
-	MaxPreferredGatewayCount = 64
+	// MaxPreferredGatewayCount bounds the gateways that clients are told to use, since the leader's node probes
+	// each. So many small machines can serve more requests than the sequencer decides.
+	MaxPreferredGatewayCount = 192
 	// MaxRelayCount bounds the nodes, besides voters, that send heartbeats to
 	// the leader. It is near the square root of MaxNodeCount, so that a relay
 	// and the leader have a similar number of peers.

@@ -13,6 +13,7 @@ const (
 	ActorMembership Actor = iota
 	ActorSequencer
 	ActorReplica
+	ActorRouter
 	ActorGateway
 )
 
@@ -20,6 +21,14 @@ const (
 type Address struct {
 	Node  NodeID
 	Actor Actor
+	// Via, if set, is the router through which messages travel. It is not encoded. See package forwarding.
+	Via NodeID
+}
+
+// WithRouter returns the address of the same machine with Via set to router.
+func (a Address) WithRouter(router NodeID) Address {
+	a.Via = router
+	return a
 }
 
 // Message is a pointer to one of this package's message structs.

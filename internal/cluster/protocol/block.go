@@ -12,6 +12,8 @@ type EpochRequest struct {
 	ID uint64
 	// Block, unless it is empty, is stored durably. It must cover all partitions that the node hosts.
 	Block format.Block
+	// QuorumID, unless 0, tells a router that the lane needs only a majority of the requests with this value.
+	QuorumID uint64
 	// MinApplied delays the lookups until the node has applied that position.
 	MinApplied uint64
 	// Through, unless 0, is the position at which all totals end. It must not exceed MinApplied.

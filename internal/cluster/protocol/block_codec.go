@@ -20,6 +20,7 @@ func codeFingerprintColumn(c *Codec, column *[]format.Fingerprint) {
 func (m *EpochRequest) Code(c *Codec) {
 	c.Uvarint(&m.ID)
 	CodeBytes(c, &m.Block)
+	c.Uvarint(&m.QuorumID)
 	c.Uvarint(&m.MinApplied)
 	c.Uvarint(&m.Through)
 	c.Bool(&m.IsLong)

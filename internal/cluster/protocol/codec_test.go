@@ -48,7 +48,9 @@ func fillRandomly(random *rand.Rand, value reflect.Value) {
 		}
 	case kind == reflect.Struct:
 		for index := range value.NumField() {
-			fillRandomly(random, value.Field(index))
+			if value.Type().Field(index).Name != "Via" {
+				fillRandomly(random, value.Field(index))
+			}
 		}
 	default:
 		if length := random.IntN(4); kind == reflect.Slice && length > 0 {

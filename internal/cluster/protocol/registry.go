@@ -8,6 +8,8 @@ import (
 // maxRelayedKind is the last kind that a RelayedMessage may contain.
 const maxRelayedKind = 10
 
+const envelopeKind = 11
+
 // messageConstructors is indexed by kind, the first byte of an encoded
 // message. A kind is never renumbered or reused.
 var messageConstructors = [256]func() Codable{
@@ -21,6 +23,8 @@ var messageConstructors = [256]func() Codable{
 	8:  newMessage[HeadReply],
 	9:  newMessage[LockBatch],
 	10: newMessage[LockNotices],
+
+	envelopeKind: newMessage[Envelope],
 
 	12: newMessage[UseRelay],
 	13: newMessage[RelayRequests],

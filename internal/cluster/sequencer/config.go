@@ -6,13 +6,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/wildgate/tagstore/internal/cluster/placement"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/cluster/sequencer/window"
 )
 
 // DefaultMaxDirectGateways covers the preferred gateways, and some that operators' tools use.
-const DefaultMaxDirectGateways = placement.MaxPreferredGatewayCount + 16
+const DefaultMaxDirectGateways = 80
 
 // Config configures a Sequencer. A zero limit or timeout selects its default.
 type Config struct {

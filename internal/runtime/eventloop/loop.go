@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/forwarding"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
 )
 
@@ -55,6 +56,7 @@ type Loop struct {
 	flushAt time.Duration
 	// outbox holds the messages of the current group, so that those to one peer share a frame.
 	outbox []outgoingMessage
+	routed forwarding.Outbox
 
 	// backgroundJobs has no buffer, so a job never waits for a worker.
 	backgroundJobs  chan backgroundJob
@@ -173,6 +175,7 @@ func (l *Loop) finishGroup(groupStart time.Duration) {
 		l.flushAt = math.MaxInt64
 		l.machine.Flush()
 	}
+	l.routed.SendEnvelopes(l.queueMessage)
 	for _, next := range l.outbox {
 		l.config.Send(l.config.Address.Actor, next.to, next.message)
 	}
@@ -241,9 +244,17 @@ func (l *Loop) Logger() *slog.Logger { return l.config.Logger }
 
 // Send implements machine.Environment.
 func (l *Loop) Send(to protocol.Address, message protocol.Message) {
-	if !l.stopping.Load() {
-		l.outbox = append(l.outbox, outgoingMessage{to, message})
+	switch {
+	case l.stopping.Load():
+	case to.Via != "":
+		l.routed.AddMessage(l.config.Address, to, message)
+	default:
+		l.queueMessage(to, message)
 	}
+}
+
+func (l *Loop) queueMessage(to protocol.Address, message protocol.Message) {
+	l.outbox = append(l.outbox, outgoingMessage{to, message})
 }
 
 // ScheduleFlush implements machine.Environment.

@@ -46,7 +46,7 @@ type Environment interface {
 	Random() *rand.Rand
 	Logger() *slog.Logger
 	// Send never blocks. The caller must not modify message, or any memory
-	// that it references, afterwards.
+	// that it references, afterwards. If to.Via is set, that node forwards it.
 	Send(to protocol.Address, message protocol.Message)
 	// ScheduleFlush requests a Flush at the time at, or soon after. Every Flush
 	// cancels the request, so a machine repeats it for as long as it applies.

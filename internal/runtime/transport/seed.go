@@ -34,7 +34,7 @@ func (l *link) forwardToSeedAddresses(pending []envelope) {
 	}
 	for _, index := range rand.Perm(len(addresses))[:min(len(addresses), maxSeedFanOut)] {
 		for _, next := range pending {
-			t.sendEnvelope(linkKey{peer: l.peer, class: classSeed, seedAddress: addresses[index]}, next, messageBytes)
+			t.sendEnvelope(linkKey{peer: l.peer, class: classSeed, seedAddress: addresses[index]}, next, protocol.EstimateBytes(next.message))
 		}
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/cluster/sequencer"
 	"github.com/wildgate/tagstore/internal/runtime/eventloop"
+	"github.com/wildgate/tagstore/internal/runtime/forwarding"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
 	"github.com/wildgate/tagstore/internal/runtime/transport"
 	"github.com/wildgate/tagstore/internal/server/api"
@@ -46,7 +47,7 @@ func getActorName(id protocol.Actor) string {
 	if id >= protocol.ActorGateway {
 		return fmt.Sprintf("gateway%d", id-protocol.ActorGateway)
 	}
-	return [...]string{protocol.ActorMembership: "membership", protocol.ActorSequencer: "sequencer", protocol.ActorReplica: "replica"}[id]
+	return [...]string{protocol.ActorMembership: "membership", protocol.ActorSequencer: "sequencer", protocol.ActorReplica: "replica", protocol.ActorRouter: "router"}[id]
 }
 
 // startMachines creates every loop first, so that messages and views queue for
@@ -76,6 +77,8 @@ func (n *Node) startMachines() error {
 	if err := n.startReplica(n.loops[protocol.ActorReplica]); err != nil {
 		return fmt.Errorf("open the replica: %w", err)
 	}
+	routerLoop := n.loops[protocol.ActorRouter]
+	startActor(n, routerLoop, forwarding.NewRouter(routerLoop))
 	laneConfig := lane.Config{
 		FrameInterval:     frameProcessorTime * time.Duration(n.config.LaneCount) / time.Duration(runtime.GOMAXPROCS(0)),
 		MaxEpochWait:      maxEpochWait,
@@ -119,6 +122,7 @@ func (n *Node) newSeedIdentifier(loop *eventloop.Loop) func(protocol.NodeID, pro
 func (n *Node) createLoops() {
 	n.loops = make([]*eventloop.Loop, protocol.ActorGateway)
 	n.loops[protocol.ActorMembership] = n.newLoop(protocol.ActorMembership)
+	n.loops[protocol.ActorRouter] = n.newLoop(protocol.ActorRouter)
 	if n.info.Roles&protocol.RoleSequencer != 0 {
 		n.loops[protocol.ActorSequencer] = n.newLoop(protocol.ActorSequencer)
 	}
@@ -196,6 +200,16 @@ func (n *Node) startReplica(loop *eventloop.Loop) error {
 }
 
 func (n *Node) deliverMessage(from protocol.Address, to protocol.Actor, message protocol.Message, size int) {
+	if envelope, isEnvelope := message.(*protocol.Envelope); isEnvelope {
+		forwarding.OpenEnvelope(n.info.ID, envelope, func(from protocol.Address, to protocol.Actor, message protocol.Message) {
+			n.deliverToLoop(from, to, message, protocol.EstimateBytes(message))
+		})
+	} else {
+		n.deliverToLoop(from, to, message, size)
+	}
+}
+
+func (n *Node) deliverToLoop(from protocol.Address, to protocol.Actor, message protocol.Message, size int) {
 	if int(to) >= len(n.loops) || n.loops[to] == nil {
 		return
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/forwarding"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
 )
 
@@ -19,6 +20,7 @@ type environment struct {
 	*process
 	actor            protocol.Actor
 	machine          machine.Machine
+	routed           forwarding.Outbox
 	isFlushScheduled bool
 	// idleUntil is the machine's time before which it needs no tick.
 	idleUntil time.Duration
@@ -43,6 +45,7 @@ func (e *environment) runStep(step func()) {
 
 func (e *environment) flushMachine() {
 	e.machine.Flush()
+	e.routed.SendEnvelopes(e.Send)
 	if idler, isIdler := e.machine.(machine.Idler); isIdler && !e.hasEnded {
 		e.idleUntil = e.Now() + min(idler.GetIdleDuration(), machine.MaxIdleDuration)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/forwarding"
 )
 
 // maxMessageDelay exceeds every timeout of the protocol.
@@ -66,6 +67,8 @@ func (c *cluster) sendMessage(sender *process, sent envelope) {
 	switch {
 	case c.network.intercept != nil && c.network.intercept(sent):
 		c.traceMessage("intercept", sent)
+	case sent.to.Via != "":
+		sender.environments[sent.from.Actor].routed.AddMessage(sent.from, sent.to, sent.message)
 	case sent.from.Node == sent.to.Node:
 		// As in the real transport, a local message is neither encoded nor lost.
 		c.scheduleAction(0, func() { sender.receiveMessage(sent) })
@@ -96,7 +99,7 @@ func (c *cluster) transmitMessage(sent envelope) {
 	}
 	deliverAfter := func(delay time.Duration) {
 		switch decoded.(type) {
-		case *protocol.CommitBatch, *protocol.RelayRequests:
+		case *protocol.CommitBatch, *protocol.RelayRequests, *protocol.Envelope:
 			n.lastLeaseRenewal = max(n.lastLeaseRenewal, c.now+delay)
 		}
 		c.scheduleAction(delay, func() { c.deliverMessage(envelope{sent.from, sent.to, decoded}) })
@@ -121,6 +124,16 @@ func (c *cluster) deliverMessage(sent envelope) {
 }
 
 func (p *process) receiveMessage(sent envelope) {
+	if routed, isRouted := sent.message.(*protocol.Envelope); isRouted {
+		forwarding.OpenEnvelope(sent.to.Node, routed, func(from protocol.Address, to protocol.Actor, message protocol.Message) {
+			p.stepMachine(envelope{from, protocol.Address{Node: sent.to.Node, Actor: to}, message})
+		})
+	} else {
+		p.stepMachine(sent)
+	}
+}
+
+func (p *process) stepMachine(sent envelope) {
 	if env := p.environments[sent.to.Actor]; env != nil {
 		env.runStep(func() {
 			p.cluster.traceMessage("receive", sent)

@@ -13,6 +13,7 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/membership"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/cluster/sequencer"
+	"github.com/wildgate/tagstore/internal/runtime/forwarding"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
 	"github.com/wildgate/tagstore/internal/testing/simulation/disk"
 )
@@ -107,7 +108,9 @@ func (p *process) createMachines() (err error) {
 		created := lane.New(env, settings.gateway)
 		env.machine, p.lanes = created, append(p.lanes, &gatewayLane{Backend: lane.NewBackend(created, env.postStep)})
 	}
-	env := p.addEnvironment(protocol.ActorMembership)
+	env := p.addEnvironment(protocol.ActorRouter)
+	env.machine = forwarding.NewRouter(env)
+	env = p.addEnvironment(protocol.ActorMembership)
 	p.agent = membership.New(env, membership.Config{Info: p.node.info, Seeds: p.cluster.listSeeds(), IdentifySeed: p.identifySeed, OnView: p.publishView, BenchmarkTime: p.node.benchmarkTime})
 	env.machine, p.checker = p.agent, health.New(env, p.takeSnapshot)
 	p.agent.AttachMachine(p.checker)
@@ -133,7 +136,7 @@ func (p *process) publishView(view *protocol.View) {
 	p.cluster.observeMap(view.Map)
 	source := p.environments[protocol.ActorMembership]
 	for _, env := range p.environments {
-		if env != nil && env != source {
+		if env != nil && env != source && env.actor != protocol.ActorRouter {
 			env.postStep(func() { env.machine.Step(source.Address(), view) })
 		}
 	}

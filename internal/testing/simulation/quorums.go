@@ -36,7 +36,7 @@ type acknowledgment struct {
 
 // observeAcknowledgments records the reply sent for each attempt of the request with id.
 func (c *cluster) observeAcknowledgments(sent envelope, id, incarnation uint64, ready protocol.PartitionSet) {
-	for _, prepared := range c.observer.prepares[prepareID{sent.to, sent.from.Node, id}] {
+	for _, prepared := range c.observer.prepares[prepareID{sent.to.WithRouter(""), sent.from.Node, id}] {
 		prepared.attempt.acknowledgments = append(prepared.attempt.acknowledgments, acknowledgment{sent.from.Node, incarnation, slices.Clone(ready), prepared.part})
 	}
 }
@@ -54,7 +54,7 @@ func (c *cluster) checkMajorityDurability(committed *attempt) {
 				return a.node == id && a.incarnation == clusterMap.FindNode(id).Incarnation && a.ready.Contains(partition) && committed.isStoredBy(a.part, partition)
 			}
 			if n := c.findNode(id); missingCount > 0 && slices.ContainsFunc(committed.acknowledgments, isValid) &&
-				(n.mayHaveLostDataSince(committed.preparedAt) || c.holdsDurably(n, committed, partition)) {
+				(c.settings.trustsAcknowledgments || n.mayHaveLostDataSince(committed.preparedAt) || c.holdsDurably(n, committed, partition)) {
 				missingCount--
 			}
 		}

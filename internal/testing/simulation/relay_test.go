@@ -80,8 +80,8 @@ func (s scenario) runRelayedRounds(t *testing.T) (active []*node, many sequencer
 	s.extraTimerCount = uint64(*gatewayCountFlag/200) * maxTimerCount
 	s.waitUntilConverged()
 	active = slices.Clone(s.nodes[len(s.nodes)-*activeGatewayCountFlag:])
-	few := s.recordSequencerTraffic(func() { s.callGateways(active[:placement.MaxPreferredGatewayCount]) })
-	s.Len(few.voterPeers, placement.MaxPreferredGatewayCount)
+	few := s.recordSequencerTraffic(func() { s.callGateways(active[:64]) })
+	s.Len(few.voterPeers, 64)
 	s.Zero(s.counters["sequencer_gateway_redirected"])
 
 	s.callGateways(active)

@@ -28,6 +28,8 @@ type settings struct {
 	sequencer        sequencer.Config
 	replica          blockstore.Config
 	minFaultDuration time.Duration
+	// trustsAcknowledgments spares a large scenario the search of the disks for each commit.
+	trustsAcknowledgments bool
 
 	// The remaining fields are means.
 	networkLatency    time.Duration
@@ -72,6 +74,8 @@ func drawSettings(s *scheduler) settings {
 	drawn.gateway = lane.Config{
 		FrameInterval: drawElement(s.random, 0, 100*time.Microsecond, 3*time.Millisecond),
 		MaxEpochWait:  drawElement(s.random, 0, 5*time.Millisecond),
+		// A bound below the number of storage nodes makes epochs use routers. Another draw would change the timing of every scenario.
+		MaxEpochFrames: []int{1, 2, 0, 0}[drawn.flushDelay%4],
 	}
 	return drawn
 }

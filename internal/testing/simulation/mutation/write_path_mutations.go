@@ -4,7 +4,7 @@ var laneMutations = []mutation{
 	{"lane: majority of acknowledgments", "cluster/lane/prepare.go", "uint8(len(found.set.peers)/2 + 1)", "1"},
 	forceCondition("lane: acknowledgment of the current incarnation", "cluster/lane/quorum.go", "reply.Incarnation == d.host.incarnation"),
 	{"lane: acknowledgment of a ready partition", "cluster/lane/quorum.go", "p.countAcknowledgment(d, reply.Ready)", "p.countAcknowledgment(d, d.hosted)"},
-	{"lane: acknowledgment of a partition that the block covers", "cluster/lane/quorum.go", "ready[index] & d.hosted[index] &^", "ready[index] &^"},
+	{"lane: acknowledgment of a partition that the block covers", "cluster/lane/quorum.go", "ready[index] & hosted[index] &^", "ready[index] &^"},
 	{"lane: acknowledgment counts once", "cluster/lane/quorum.go", " &^ d.counted[index]", ""},
 	disableCondition("lane: change of the map voids a quorum", "cluster/lane/commit.go", "c.topology.hasChangedSince(r.commit.Partitions, a.epoch.topology.clusterMap.Version)"),
 	{"lane: watermark stays below a live attempt", "cluster/lane/quorum.go", "return p.epochs[0].firstSequence", "return p.nextSequence"},
