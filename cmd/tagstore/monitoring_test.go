@@ -38,6 +38,10 @@ func TestNodeExportsEveryMetricOfTheDashboardAndAlerts(t *testing.T) {
 	_, err = handle.Decide(t.Context(), "show:1")
 	require.NoError(t, err)
 
+	standby := startSecuredCluster(t, 1)
+	require.NoError(t, runOperatorCommand(t, "standby", "start", "--endpoints", standby.GRPCEndpoints()[0], "--tls-ca", standby.directory+"/ca.crt", "--token", standby.tokens[0].Secret,
+		"--source-endpoints", cluster.GRPCEndpoints()[0], "--source-tls-ca", cluster.directory+"/ca.crt", "--source-token", secrets["backup"]))
+
 	var queries []byte
 	for _, name := range []string{"alerts.yaml", "dashboard.json"} {
 		content, err := os.ReadFile("../../deploy/monitoring/" + name)
@@ -49,7 +53,7 @@ func TestNodeExportsEveryMetricOfTheDashboardAndAlerts(t *testing.T) {
 	for _, err := range store.Subscribe(t.Context(), dcb.SubscribeRequest{}) {
 		require.NoError(t, err)
 		require.EventuallyWithT(t, func(attempt *assert.CollectT) {
-			metrics := cluster.fetchText("/metrics", secrets["monitoring"])
+			metrics := cluster.fetchText("/metrics", secrets["monitoring"]) + standby.fetchText("/metrics", standby.tokens[0].Secret)
 			for _, name := range names {
 				assert.True(attempt, regexp.MustCompile(`(?m)^`+name+`[ {]`).MatchString(metrics), name)
 			}

@@ -59,10 +59,15 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "Commands wait for over 2 s. `tagstore status` names the slowest members." }
       - alert: TagstoreBackupOld
-        expr: time() - max by (job) (tagstore_last_backup_timestamp_seconds) > 26 * 3600
+        expr: time() - max by (job) (tagstore_last_backup_timestamp_seconds) > 26 * 3600 unless max by (job) (tagstore_read_only) == 1
         for: 1h
         labels: { severity: warning }
         annotations: { summary: "No complete backup has the events of the last 26 hours." }
+      - alert: TagstoreStandbyLags
+        expr: max by (job) (tagstore_standby_lag_seconds) > 60 or (max by (job) (tagstore_standby_lag_positions) unless max by (job) (tagstore_standby_lag_seconds))
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "The standby is over a minute behind, or does not know its lag." }
       - alert: TagstoreErasurePending
         expr: tagstore_pending_erasures > 0
         for: 6h

@@ -178,3 +178,24 @@ tests:
         exp_alerts:
           - exp_labels: { job: tagstore-bad, severity: warning }
             exp_annotations: { summary: "The certificate expires within three weeks. Renew it." }
+  - interval: 1m
+    input_series:
+      - { series: 'tagstore_standby_lag_seconds{job="tagstore-bad"}', values: 90+0x500 }
+      - { series: 'tagstore_standby_lag_seconds{job="tagstore-good"}', values: 1+0x500 }
+    alert_rule_test:
+      - alertname: TagstoreStandbyLags
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { job: tagstore-bad, severity: warning }
+            exp_annotations: { summary: "The standby is over a minute behind, or does not know its lag." }
+  - interval: 1m
+    input_series:
+      - { series: 'tagstore_standby_lag_positions{job="tagstore-bad"}', values: 0+0x500 }
+      - { series: 'tagstore_standby_lag_positions{job="tagstore-good"}', values: 5+0x500 }
+      - { series: 'tagstore_standby_lag_seconds{job="tagstore-good"}', values: 1+0x500 }
+    alert_rule_test:
+      - alertname: TagstoreStandbyLags
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { job: tagstore-bad, severity: warning }
+            exp_annotations: { summary: "The standby is over a minute behind, or does not know its lag." }
