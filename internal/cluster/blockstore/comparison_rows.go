@@ -34,6 +34,9 @@ func (f partitionFilter) summarizeRows(reply *protocol.SpanReply) (*comparedRows
 		return nil, err
 	}
 	parts, err := appendRows(nil, reply, blocks, maxPosition)
+	if err := f.deriveTags(parts); err != nil {
+		return nil, err
+	}
 	summary := &comparedRows{covered: reply.Covered, isLacking: reply.IsLacking}
 	var columns []byte
 	for _, part := range parts {

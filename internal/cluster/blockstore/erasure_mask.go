@@ -107,12 +107,12 @@ func (m erasureMask) maskEvents(request *protocol.EventRequest, reply *protocol.
 			return fmt.Errorf("event at position %d: %w", event.Position, err)
 		}
 		if writer.IsFull(len(item.Data)) {
-			reply.Chunks = append(reply.Chunks, writer.AppendChunk(nil, false))
+			reply.Chunks = append(reply.Chunks, writer.AppendChunk(nil))
 		}
 		event.Chunk, event.Item = uint32(len(reply.Chunks)), writer.AddItem(item)
 	}
 	if !writer.IsEmpty() {
-		reply.Chunks = append(reply.Chunks, writer.AppendChunk(nil, false))
+		reply.Chunks = append(reply.Chunks, writer.AppendChunk(nil))
 	}
 	return nil
 }

@@ -31,8 +31,11 @@ func newLocator(columns *format.Columns, block logExtent, item format.ItemLocati
 	if item == 0 {
 		return 0
 	}
-	chunkAddress := block.address + recordlog.HeaderBytes + uint64(columns.Chunks[item.GetChunkIndex()].Offset)
-	return locator(chunkAddress<<8 | uint64(item.GetOrdinal()))
+	return newChunkLocator(block, columns.Chunks[item.GetChunkIndex()].Offset, item.GetOrdinal())
+}
+
+func newChunkLocator(block logExtent, chunkOffset uint32, ordinal uint8) locator {
+	return locator((block.address+recordlog.HeaderBytes+uint64(chunkOffset))<<8 | uint64(ordinal))
 }
 
 func (l locator) getChunkAddress() uint64 { return uint64(l >> 8) }

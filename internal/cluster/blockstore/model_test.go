@@ -25,6 +25,10 @@ func (c *testCluster) visitMatches(request *protocol.EventRequest, visit func(st
 			if len(request.Tags) == 0 {
 				isSelected = request.Homes.Contains(protocol.PartitionID(stored.Home))
 			}
+			if request.Group != nil {
+				decoded, err := protocol.EncodedEvent(event.payload).Decode()
+				isSelected = isSelected && err == nil && request.Group.Includes(decoded.Tags)
+			}
 			if isSelected && request.After < position && position <= request.Through && (request.Types == nil || slices.Contains(request.Types, event.eventType)) {
 				visit(stored, number)
 			}

@@ -71,6 +71,9 @@ func (t *preparedTable) decodeBlock(encoded format.Block) (*preparedBlock, error
 	if err := encoded.Decode(&block.Columns); err != nil {
 		return nil, err
 	}
+	if err := t.view.Map.Hasher.DeriveTags(encoded, &block.Columns); err != nil {
+		return nil, err
+	}
 	if len(block.Rows) == 0 {
 		return nil, fmt.Errorf("block of lease %d has no rows", block.Lease)
 	}
@@ -98,12 +101,26 @@ func (t *preparedTable) storeBlock(encoded format.Block, isCopy bool) (logEnd ui
 			}
 		}
 	}
+	// Without a peer, the tags let the index continue behind a damaged payload.
+	if t.hasPeers(block.Partitions) {
+		encoded = encoded.TrimTags(&block.Columns)
+	}
 	block.extent, block.isCopy = t.appendEntry(kindBlock, encoded), isCopy
 	if t.insertBlock(block); !isCopy {
 		t.storedRowCount += len(block.Rows)
 	}
 	t.sizeCounter.addBlock(encoded, &block.Columns, t.view.Map.Hasher)
 	return block.extent.getEnd(), nil
+}
+
+// hasPeers reports whether each of partitions has several replicas.
+func (n *node) hasPeers(partitions protocol.PartitionSet) bool {
+	for id := range iteratePartitions(partitions) {
+		if int(id) >= len(n.view.Map.Partitions) || len(n.view.Map.Partitions[id].Replicas) < 2 {
+			return false
+		}
+	}
+	return true
 }
 
 // countThrough counts the blocks that start at or before sequence.

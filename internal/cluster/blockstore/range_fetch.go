@@ -287,7 +287,7 @@ func (c *transferClient) mergePiece(f *rangeFetch) {
 	f.requests, f.isMerging = nil, true
 	var piece *protocol.SpanReply
 	var err error
-	c.env.RunInBackground(func() { piece, err = filter.mergeReplies(replies) }, func() {
+	c.env.RunInBackground(func() { piece, err = filter.mergeFetchedReplies(replies) }, func() {
 		if f.isMerging = false; err != nil {
 			c.env.Logger().Error("a peer has sent an unusable block", "error", err)
 			f.startAt = c.env.Now() + minFetchTimeout

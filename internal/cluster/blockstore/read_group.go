@@ -3,153 +3,215 @@ package blockstore
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/entryindex"
 	"github.com/wildgate/tagstore/internal/storage/format"
 )
 
-// All members of a group read the same blocks at about the same time. Shipping the chunks as they are would cost the
-// gateways the whole log once for each member, so a node decodes each block once, and repacks the events of each member.
+// The members of a group read the same runs. The first one lists the events of a run with their
+// slots, and each then reads only its own items. The lists hold no payload, so no erasure affects them.
 
 const (
-	// groupCacheDivisor sets the cache's share of Config.MemoryBytes.
-	groupCacheDivisor = 16
-	groupCacheTimeout = time.Second
+	// slotCacheDivisor sets the cache's share of Config.MemoryBytes.
+	slotCacheDivisor = 16
+	slotCacheTimeout = 10 * time.Second
 	// groupSpanFactor multiplies the range up to which a read by type walks the spans, and does not use the index.
 	groupSpanFactor = 64
-	// decodedRowBytes estimates the columns of a row with one event, and its slottedItem.
-	decodedRowBytes = 192
+	// slottedRunBytes estimates a cached run without its slices, and slottedEventBytes is the size of a slottedEvent.
+	slottedRunBytes   = 256
+	slottedEventBytes = 16
 )
 
-// slottedItem is an event with its dcb.HashGroupTag. It has no data if its block lacks an intact payload.
-type slottedItem struct {
-	format.Item
-	slot uint8
+// slottedEvent is an event whose home its block covers.
+type slottedEvent struct {
+	// distance is that of the position from the run's last one. chunkOffset counts from the address of the block.
+	distance, chunkOffset, typeIndex uint32
+	home                             uint16
+	// slot is the dcb.HashGroupTag.
+	slot, ordinal uint8
 }
 
-type groupBlockKey struct {
-	extent    logExtent
-	tagPrefix string
+// slottedRunKey has all that the content of a slottedRun depends on.
+type slottedRunKey struct {
+	block                  logExtent
+	encodedRows, tagPrefix string
 }
 
-type groupBlock struct {
-	once sync.Once
-	loadedBlock
-	err error
+type slottedRun struct {
+	// mutex makes concurrent members wait for the first. The other fields are immutable once isListed is set.
+	mutex    sync.Mutex
+	isListed bool
+	types    []format.Fingerprint
+	events   []slottedEvent
 }
 
-// groupCache is safe for concurrent use. It drops the older half of its blocks at a time.
-type groupCache struct {
+// slotCache is safe for concurrent use. It drops the older half of its runs at a time.
+type slotCache struct {
 	mutex             sync.Mutex
-	current, previous map[groupBlockKey]*groupBlock
+	current, previous map[slottedRunKey]*slottedRun
 	// byteCount is that of current.
 	byteCount, maxBytes int
 }
 
-// openGroupCache returns the cache for a read that starts now. While erasures are pending, that is a private one, so no cache outlives a payload.
-func (q *readQueue) openGroupCache() *groupCache {
-	cache := q.groupCache
-	if cache == nil {
-		cache = &groupCache{maxBytes: int(q.config.MemoryBytes / groupCacheDivisor)}
+func (q *readQueue) openSlotCache() *slotCache {
+	if q.slotCacheUsedAt = q.env.Now(); q.slotCache == nil {
+		q.slotCache = &slotCache{maxBytes: int(q.config.MemoryBytes / slotCacheDivisor)}
 	}
-	q.groupCache, q.groupCacheUsedAt = cache, q.env.Now()
-	q.expireGroupCache()
-	return cache
+	return q.slotCache
 }
 
-func (q *readQueue) expireGroupCache() {
-	if q.groupCache != nil && (q.env.Now()-q.groupCacheUsedAt >= groupCacheTimeout || len(q.erasures.getMask()) > 0) {
-		q.groupCache = nil
-	}
-}
-
-func (c *groupCache) findBlock(key groupBlockKey) *groupBlock {
+func (c *slotCache) openRun(listed *run, tagPrefix string) *slottedRun {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return cmp.Or(c.current[key], c.previous[key])
-}
-
-// addBlock returns the block with key that another read has added meanwhile, or one with encoded.
-func (c *groupCache) addBlock(key groupBlockKey, encoded format.Block) *groupBlock {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	if found := c.current[slottedRunKey{listed.block, string(listed.encodedRows), tagPrefix}]; found != nil {
+		return found
+	}
+	key := slottedRunKey{listed.block, string(listed.encodedRows), tagPrefix}
+	if found := c.previous[key]; found != nil {
+		return found
+	}
 	if c.current == nil || c.byteCount > c.maxBytes/2 {
-		c.previous, c.current, c.byteCount = c.current, map[groupBlockKey]*groupBlock{}, 0
+		c.previous, c.current, c.byteCount = c.current, map[slottedRunKey]*slottedRun{}, 0
 	}
-	if c.current[key] == nil {
-		c.current[key] = &groupBlock{loadedBlock: loadedBlock{encoded: encoded, extent: key.extent}}
-	}
-	return c.current[key]
+	added := new(slottedRun)
+	c.current[key], c.byteCount = added, c.byteCount+slottedRunBytes+len(key.encodedRows)+len(tagPrefix)
+	return added
 }
 
-// loadGroupBlock returns an immutable block with slottedItems.
-func (r *rangeReader) loadGroupBlock(extent logExtent) (*loadedBlock, error) {
-	cache, key := r.groupCache, groupBlockKey{extent, r.tagPrefix}
-	block := cache.findBlock(key)
-	if block == nil {
-		encoded, err := extent.readPayload(r.log)
+// memberRead finds the events of one member in a read without tags.
+type memberRead struct {
+	*rangeReader
+	request *protocol.EventRequest
+	cache   *slotCache
+	hasSlot [dcb.MaxGroupMembers]bool
+	matches []entryindex.Match
+	// visitedBytes sums the blocks of the runs.
+	visitedBytes int
+	header       protocol.EventHeader
+	// items is open for itemsBlock.
+	items      format.ItemReader
+	itemsBlock logExtent
+}
+
+func (r *rangeReader) readMemberEvents(cache *slotCache, sections []section, request *protocol.EventRequest) (*protocol.EventReply, error) {
+	m := &memberRead{rangeReader: r, request: request, cache: cache}
+	for slot := range m.hasSlot {
+		m.hasSlot[slot] = request.Group.GetSlotMember(uint8(slot)) == request.Group.MemberIndex
+	}
+	limit, bounds := newReplyLimit(request), matchBounds{isComplete: true}
+	maxCount := min(limit.maxEvents, limit.maxBytes/minEventBytes+1)
+	// Each section that ends early shortens the range of the later ones.
+	rest := positionRange{request.Homes, request.After, request.Through}
+	sortSections(sections, request.IsBackward)
+	for _, next := range sections {
+		r.directoryState, r.after, r.through, r.isBackward = next.directoryState, max(rest.after, next.after), min(rest.through, next.through), request.IsBackward
+		if r.after >= r.through {
+			continue
+		}
+		// Only the first position of a run is known to be the boundary of an append: a row without events may be its last.
+		var previousStart uint64
+		maxLength := min(len(m.matches), maxCount) + scaleLimit(maxCount, next.partitions, request.Homes)
+		err := r.visitListedRuns(func(listed *run) (bool, error) {
+			start := listed.getFirstPosition()
+			if previousStart != 0 && (len(m.matches) >= maxLength || m.visitedBytes > maxVisitedBytes*request.Group.GetMemberCount()) {
+				if bounds = (matchBounds{resume: max(start, previousStart) - 1}); request.IsBackward {
+					rest.after = bounds.resume
+				} else {
+					rest.through = bounds.resume
+				}
+				return false, nil
+			}
+			previousStart = start
+			err := m.addMatches(listed, next.partitions)
+			return err == nil, err
+		})
 		if err != nil {
 			return nil, err
 		}
-		block = cache.addBlock(key, encoded)
 	}
-	block.once.Do(func() {
-		block.err = extent.wrapError(block.encoded.Decode(&block.Columns))
-		byteCount := len(block.encoded)
-		if block.err == nil {
-			byteCount += block.decodeHomeItems(key.tagPrefix)
-		}
-		cache.mutex.Lock()
-		cache.byteCount += byteCount
-		cache.mutex.Unlock()
-	})
-	return &block.loadedBlock, block.err
+	if len(sections) > 1 || request.IsBackward {
+		slices.SortFunc(m.matches, func(a, b entryindex.Match) int { return cmp.Compare(a.Position, b.Position) })
+	}
+	if request.IsBackward {
+		slices.Reverse(m.matches)
+	}
+	selected, reply := *request, &protocol.EventReply{ID: request.ID, Covered: request.Through}
+	selected.Group = nil
+	return reply, readMatches(r.log, &selected, reply, m.matches, bounds)
 }
 
-// decodeHomeItems fills slottedItems for the rows whose homes b covers, and returns their memory.
-func (b *loadedBlock) decodeHomeItems(tagPrefix string) (byteCount int) {
-	b.slottedItems, byteCount = make([]slottedItem, len(b.Events)), decodedRowBytes*len(b.Events)
-	group, chunkIndex := dcb.Group{TagPrefix: tagPrefix, MemberCount: dcb.MaxGroupMembers}, -1
-	var items []format.Item
-	var header protocol.EventHeader
-	for index := range b.Rows {
-		row := &b.Rows[index]
-		for number := 0; number < row.EventCount && protocol.PartitionSet(b.Partitions).Contains(protocol.PartitionID(row.Home)); number++ {
-			payload := b.Events[int(row.FirstEvent)+number].Payload
-			if payload != 0 && payload.GetChunkIndex() != chunkIndex {
-				chunkIndex = payload.GetChunkIndex()
-				decoded, found, err := b.encoded.GetChunk(b.Chunks[chunkIndex]).Decode(nil, items[:0])
-				if items, byteCount = found, byteCount+len(decoded); err != nil {
-					items = nil
-				}
+func (m *memberRead) addMatches(listed *run, homes protocol.PartitionSet) error {
+	slotted, err := m.loadRun(listed)
+	if err != nil {
+		return err
+	}
+	m.visitedBytes += int(listed.block.length) * len(listed.encodedRows) / 2 / int(max(listed.blockRowCount, 1))
+	for index := range slotted.events {
+		event := &slotted.events[index]
+		if !m.hasSlot[event.slot] {
+			continue
+		}
+		position, types := listed.lastPosition-uint64(event.distance), m.request.Types
+		if m.after < position && position <= m.through && homes.Contains(protocol.PartitionID(event.home)) && (len(types) == 0 || slices.Contains(types, slotted.types[event.typeIndex])) {
+			source := newChunkLocator(listed.block, event.chunkOffset, event.ordinal)
+			m.matches = append(m.matches, entryindex.Match{Position: position, Timestamp: listed.timestamp, Locator: uint64(source)})
+		}
+	}
+	return nil
+}
+
+func (m *memberRead) loadRun(listed *run) (*slottedRun, error) {
+	cached := m.cache.openRun(listed, m.request.Group.TagPrefix)
+	cached.mutex.Lock()
+	defer cached.mutex.Unlock()
+	if cached.isListed {
+		return cached, nil
+	}
+	block, err := m.resolveRun(listed)
+	if err != nil {
+		return nil, err
+	}
+	events, err := m.listEvents(block, listed)
+	// A removed row lies outside this read, but not outside all others.
+	if err != nil || slices.ContainsFunc(m.rows, func(row committedRow) bool { return block.Rows[row.index].IsRemoved }) {
+		return &slottedRun{types: block.Types, events: events}, err
+	}
+	cached.isListed, cached.types, cached.events = true, slices.Clone(block.Types), slices.Clone(events)
+	m.cache.mutex.Lock()
+	defer m.cache.mutex.Unlock()
+	m.cache.byteCount += len(events)*slottedEventBytes + len(block.Types)*format.FingerprintBytes
+	return cached, nil
+}
+
+// listEvents takes a run that resolveRun has just resolved. The result is valid until its next call.
+func (m *memberRead) listEvents(block *loadedBlock, listed *run) ([]slottedEvent, error) {
+	group, events := dcb.Group{TagPrefix: m.request.Group.TagPrefix, MemberCount: dcb.MaxGroupMembers}, m.slotted[:0]
+	if m.itemsBlock != block.extent {
+		m.itemsBlock = block.extent
+		m.items.Reset()
+	}
+	for _, committed := range m.rows {
+		row := &block.Rows[committed.index]
+		if !block.IsHomeOf(row) {
+			continue
+		}
+		for number, event := range block.GetEvents(row) {
+			position := committed.position + uint64(number)
+			item, err := m.items.ReadItem(block.encoded, &block.Columns, event.Payload)
+			if err != nil || protocol.EncodedEvent(item.Data).DecodeHeader(&m.header) != nil {
+				return nil, block.extent.wrapError(fmt.Errorf("event at position %d: %w", position, format.ErrCorrupt))
 			}
-			if ordinal := int(payload.GetOrdinal()); payload != 0 && ordinal < len(items) && protocol.EncodedEvent(items[ordinal].Data).DecodeHeader(&header) == nil {
-				b.slottedItems[int(row.FirstEvent)+number] = slottedItem{items[ordinal], uint8(group.FindMember(header.Tags))}
-			}
+			events = append(events, slottedEvent{
+				distance: uint32(listed.lastPosition - position), chunkOffset: block.Chunks[event.Payload.GetChunkIndex()].Offset, typeIndex: event.TypeIndex,
+				home: row.Home, slot: uint8(group.FindMember(m.header.Tags)), ordinal: event.Payload.GetOrdinal(),
+			})
 		}
 	}
-	return byteCount
-}
-
-// addIfIncluded adds the event with eventIndex in block, if it belongs to the request's member.
-func (h *homeRead) addIfIncluded(block *loadedBlock, eventIndex int, position uint64, timestamp int64) {
-	event, group := &block.slottedItems[eventIndex], h.request.Group
-	if len(event.Data) == 0 {
-		h.err = block.extent.wrapError(fmt.Errorf("event at position %d: %w", position, format.ErrCorrupt))
-	} else if group.GetSlotMember(event.slot) == group.MemberIndex {
-		if h.writer.IsFull(len(event.Data)) {
-			h.finishChunk()
-		}
-		h.reply.Events = append(h.reply.Events, protocol.EventLocation{Position: position, Timestamp: timestamp, Chunk: uint32(len(h.reply.Chunks)), Item: h.writer.AddItem(event.Item)})
-		h.limit.byteCount += len(event.Data)
-	}
-}
-
-func (h *homeRead) finishChunk() {
-	if !h.writer.IsEmpty() {
-		h.reply.Chunks = append(h.reply.Chunks, h.writer.AppendChunk(nil, false))
-	}
+	m.slotted = events
+	return events, nil
 }

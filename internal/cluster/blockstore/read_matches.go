@@ -45,7 +45,7 @@ func readMatches(log *recordlog.Reader, request *protocol.EventRequest, reply *p
 	defer items.releaseBuffers()
 	writer := &items.writer
 	items.log = log
-	finishChunk := func() { reply.Chunks = append(reply.Chunks, writer.AppendChunk(nil, false)) }
+	finishChunk := func() { reply.Chunks = append(reply.Chunks, writer.AppendChunk(nil)) }
 	var header protocol.EventHeader
 	var appendStart uint64
 	reply.Events = make([]protocol.EventLocation, 0, min(len(matches), limit.maxEvents))
@@ -114,9 +114,7 @@ type itemReader struct {
 	// byteCount sums the chunks that were read.
 	byteCount       int
 	stored, decoded []byte
-	// items precede rest.
-	items []format.Item
-	rest  format.Body
+	chunk           format.ChunkReader
 	// writer is only kept for its buffer.
 	writer format.ChunkWriter
 }
@@ -124,8 +122,8 @@ type itemReader struct {
 var itemReaders = sync.Pool{New: func() any { return new(itemReader) }}
 
 func (r *itemReader) releaseBuffers() {
-	if clear(r.items); r.writer.IsEmpty() {
-		*r = itemReader{stored: r.stored, decoded: r.decoded, items: r.items, writer: r.writer}
+	if r.writer.IsEmpty() {
+		*r = itemReader{stored: r.stored, decoded: r.decoded, writer: r.writer}
 		itemReaders.Put(r)
 	}
 }
@@ -135,18 +133,18 @@ func (r *itemReader) readItem(source locator) (format.Item, error) {
 	if address := source.getChunkAddress(); address != r.address {
 		chunk, err := r.readChunk(address)
 		if err == nil {
-			r.decoded, r.rest, err = chunk.DecodeBody(r.decoded[:0])
+			err = r.chunk.Open(chunk)
 		}
 		if err != nil {
 			return format.Item{}, &addressError{address, err}
 		}
-		r.address, r.byteCount, r.items = address, r.byteCount+len(chunk), r.items[:0]
+		r.address, r.byteCount = address, r.byteCount+len(chunk)
 	}
-	var err error
-	if r.items, r.rest, err = r.rest.AppendItems(r.items, int(source.getOrdinal())+1); err != nil || int(source.getOrdinal()) >= len(r.items) || len(r.items[source.getOrdinal()].Data) == 0 {
+	decoded, item, err := r.chunk.ReadItem(r.decoded[:0], source.getOrdinal())
+	if r.decoded = decoded; err != nil || len(item.Data) == 0 {
 		return format.Item{}, &addressError{r.address, fmt.Errorf("the chunk lacks item %d: %w", source.getOrdinal(), format.ErrCorrupt)}
 	}
-	return r.items[source.getOrdinal()], nil
+	return item, nil
 }
 
 func (r *itemReader) readChunk(address uint64) (format.Chunk, error) {

@@ -11,26 +11,23 @@ import (
 // maxVisitedBytes of blocks end a read that selects few of their rows.
 const maxVisitedBytes = 16 << 20
 
-// homeRead collects the events of a read without tags. It ships the stored chunks as they are.
+// homeRead collects the events of a read without tags or a group. It ships the stored chunks as they are.
 type homeRead struct {
 	request *protocol.EventRequest
 	reply   *protocol.EventReply
 	limit   replyLimit
-	// chunkNumbers holds, for each chunk of block, 1 + its index in the reply, or 0.
-	block        logExtent
+	// chunkNumbers holds, for each chunk of the current block, 1 + its index in the reply, or 0. It is an element of blockChunks.
 	chunkNumbers []uint32
+	blockChunks  map[logExtent][]uint32
 	visitedBytes int
 	// lastStart is the first position of the latest append that was visited, or 0.
 	lastStart uint64
-	// writer repacks the events of a group's member.
-	writer *format.ChunkWriter
-	err    error
+	err       error
 }
 
 func (r *rangeReader) readHomeEvents(request *protocol.EventRequest) (*protocol.EventReply, error) {
-	read := homeRead{request: request, reply: &protocol.EventReply{ID: request.ID, Covered: request.Through}, limit: newReplyLimit(request), writer: &r.writer}
+	read := homeRead{request: request, reply: &protocol.EventReply{ID: request.ID, Covered: request.Through}, limit: newReplyLimit(request), blockChunks: map[logExtent][]uint32{}}
 	r.after, r.through, r.isBackward = request.After, request.Through, request.IsBackward
-	defer read.finishChunk()
 	if err := r.visitRuns(read.visitRun); err != nil {
 		return nil, err
 	}
@@ -38,12 +35,12 @@ func (r *rangeReader) readHomeEvents(request *protocol.EventRequest) (*protocol.
 }
 
 func (h *homeRead) visitRun(block *loadedBlock, timestamp int64, rows []committedRow) bool {
-	if h.block != block.extent {
-		h.block, h.chunkNumbers = block.extent, append(h.chunkNumbers[:0], make([]uint32, len(block.Chunks))...)
-		h.visitedBytes += len(block.encoded)
+	if h.chunkNumbers = h.blockChunks[block.extent]; h.chunkNumbers == nil {
+		h.chunkNumbers, h.visitedBytes = make([]uint32, len(block.Chunks)), h.visitedBytes+len(block.encoded)
+		h.blockChunks[block.extent] = h.chunkNumbers
 	}
 	request := h.request
-	h.reply.Events = slices.Grow(h.reply.Events, len(rows)/request.Group.GetMemberCount())
+	h.reply.Events = slices.Grow(h.reply.Events, len(rows))
 	for _, committed := range rows {
 		row := &block.Rows[committed.index]
 		if committed.position > request.Through || committed.position+uint64(max(1, row.EventCount)) <= request.After+1 {
@@ -96,14 +93,6 @@ func (h *homeRead) addEvents(block *loadedBlock, row *format.Row, firstPosition 
 		}
 		event, position := &events[number], firstPosition+uint64(number)
 		if position <= request.After || position > request.Through || len(request.Types) > 0 && !slices.Contains(request.Types, block.Types[event.TypeIndex]) {
-			continue
-		}
-		if event.Payload == 0 {
-			h.err = fmt.Errorf("home of position %d has no payload: %w", position, format.ErrCorrupt)
-			return
-		}
-		if request.Group != nil {
-			h.addIfIncluded(block, int(row.FirstEvent)+number, position, timestamp)
 			continue
 		}
 		h.addItem(block, event.Payload, position, timestamp)

@@ -51,8 +51,8 @@ type readQueue struct {
 	checkedPosition uint64
 	timeoutDueAt    time.Duration
 
-	groupCache       *groupCache
-	groupCacheUsedAt time.Duration
+	slotCache       *slotCache
+	slotCacheUsedAt time.Duration
 }
 
 func (q *readQueue) addEventRequest(from protocol.Address, request *protocol.EventRequest) {
@@ -88,7 +88,9 @@ func (q *readQueue) refuseRead(read waitingRead) {
 
 func (q *readQueue) startReads() {
 	now := q.env.Now()
-	q.expireGroupCache()
+	if now >= q.slotCacheUsedAt+slotCacheTimeout {
+		q.slotCache = nil
+	}
 	var positionSum uint64
 	for _, g := range q.groups {
 		positionSum += g.getApplied()
@@ -138,15 +140,14 @@ func (q *readQueue) startRead(read waitingRead) {
 			work = min(work, newReplyLimit(request).maxEvents)
 		}
 		sections := q.directory.listSections(request.Homes, request.After, request.Through)
-		var cache *groupCache
-		var tagPrefix string
-		if request.Group != nil {
-			cache, tagPrefix = q.openGroupCache(), request.Group.TagPrefix
+		job := func(reader *rangeReader) (*protocol.EventReply, error) { return reader.readSections(sections, request) }
+		if request.Group != nil && !request.SelectsAppends {
+			cache := q.openSlotCache()
+			job = func(reader *rangeReader) (*protocol.EventReply, error) {
+				return reader.readMemberEvents(cache, sections, request)
+			}
 		}
-		q.readLog(read, work, func(reader *rangeReader) (*protocol.EventReply, error) {
-			reader.groupCache, reader.tagPrefix = cache, tagPrefix
-			return reader.readSections(sections, request)
-		})
+		q.readLog(read, work, job)
 	case !canLookUp:
 		q.refuseRead(read)
 	case request.Key != nil:
@@ -214,7 +215,9 @@ func runReadJob(log *recordlog.Reader, job readJob) (*protocol.EventReply, error
 	reader := rangeReaders.Get().(*rangeReader)
 	reader.log = log
 	reply, err := job(reader)
-	*reader = rangeReader{block: loadedBlock{Columns: reader.block.Columns}, rows: reader.rows, writer: reader.writer}
+	if *reader = (rangeReader{block: reader.block, rows: reader.rows, slotted: reader.slotted}); reader.block != nil {
+		*reader.block = loadedBlock{Columns: reader.block.Columns}
+	}
 	rangeReaders.Put(reader)
 	return reply, err
 }

@@ -1,16 +1,13 @@
 package blockstore
 
 import (
-	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/runtime/machine/machinetest"
 	"github.com/wildgate/tagstore/internal/storage/format"
@@ -164,71 +161,4 @@ func TestLongTasksWaitBehindSmallerOnesAndDelayNoOtherClass(t *testing.T) {
 		addTask("excess", longClass, maxTaskWork)
 	}
 	require.Len(t, pool.queues[longClass].waiting, maxWaitingWork/maxTaskWork)
-}
-
-func TestMembersOfAGroupShareBlocksUntilAnErasureOrATimeout(t *testing.T) {
-	c := newTestCluster(t, 1)
-	c.editAppend = func(drawn *modelAppend) {
-		for index := range drawn.events {
-			drawn.events[index].payload = protocol.AppendEvents(nil, []dcb.Event{{Type: "T", Tags: []string{string(rune('a' + c.random.IntN(26)))}}})[2:]
-		}
-	}
-	c.runLoad(10, func() {})
-	c.runUntil("an epoch has not committed", func() bool { return len(c.epochs) == 0 })
-	c.requireWholeHistory()
-	n, eventCount := c.nodes[0], 0
-	reads := &n.store.reads
-	reads.openGroupCache().maxBytes = 1 << 20
-	var byteCounts []int
-	for member := range uint32(3) {
-		n.env.Tasks = c.stepNode(&protocol.EventRequest{Through: c.head, Homes: hostedPartitions, Group: &dcb.Group{TagPrefix: "x", MemberCount: 3, MemberIndex: member}})
-		n.env.CompleteTasks()
-		eventCount += len(machinetest.TakeMessages[*protocol.EventReply](n.env)[0].Message.Events)
-		byteCounts = append(byteCounts, reads.groupCache.byteCount)
-	}
-	require.Len(t, c.listExpectedEvents(protocol.EventRequest{Through: c.head, Homes: hostedPartitions}), eventCount)
-	require.Positive(t, byteCounts[0])
-	require.Equal(t, byteCounts[0], byteCounts[2], "only the first member decodes")
-
-	n.env.Time += groupCacheTimeout + time.Millisecond
-	reads.startReads()
-	require.Nil(t, reads.groupCache)
-	shared := reads.openGroupCache()
-	reads.erasures.waiting = reads.erasures.waiting.addTargets([]format.Target{1})
-	reads.startReads()
-	require.NotSame(t, shared, reads.openGroupCache())
-	require.Nil(t, reads.groupCache)
-}
-
-// BenchmarkGroupMember reports the time per event of a block, for the first and for each further one of 16 members.
-func BenchmarkGroupMember(b *testing.B) {
-	const rowCount = 100
-	var builder format.Builder
-	var rows []committedRow
-	builder.Reset(1, hostedPartitions)
-	for index := range rowCount {
-		event := dcb.Event{Type: "TicketsSold", Tags: []string{fmt.Sprint("customer:", 7919*index), "show:1"}, Data: fmt.Appendf(nil, `{"order":%d,"seats":2,"price":4900}`, index)}
-		builder.AddRow(format.RowHeader{Sequence: uint64(index + 1), EventCount: 1}, nil)
-		builder.AddEvent(rareType, 1, []format.Fingerprint{{Low: uint64(index)}, {High: 1}}, protocol.AppendEvents(nil, []dcb.Event{event})[2:])
-		rows = append(rows, committedRow{index, uint64(index + 1)})
-	}
-	block, writer := &loadedBlock{encoded: builder.Finish()}, new(format.ChunkWriter)
-	request := &protocol.EventRequest{Through: rowCount, Homes: hostedPartitions, Group: &dcb.Group{TagPrefix: "customer:", MemberCount: 16}}
-	for _, name := range []string{"First", "Further"} {
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				if name == "First" || block.slottedItems == nil {
-					block.Columns = format.Columns{}
-					require.NoError(b, block.encoded.Decode(&block.Columns))
-					block.decodeHomeItems(request.Group.TagPrefix)
-				}
-				read := homeRead{request: request, reply: new(protocol.EventReply), limit: newReplyLimit(request), writer: writer}
-				if read.visitRun(block, 0, rows); read.err != nil {
-					b.Fatal(read.err)
-				}
-				read.finishChunk()
-			}
-			b.ReportMetric(float64(b.Elapsed())/float64(b.N)/rowCount, "ns/event")
-		})
-	}
 }

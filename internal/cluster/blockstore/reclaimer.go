@@ -356,7 +356,7 @@ func (e *segmentEdit) editEntry(entry recordlog.Entry) (payload []byte, isKept b
 		delete(e.unseen, extent)
 		return nil, len(references) > 0
 	}
-	if block.Decode(&e.columns) != nil {
+	if block.Decode(&e.columns) != nil || e.filter.hasher.DeriveTags(block, &e.columns) != nil {
 		return nil, true
 	}
 	e.fates = append(e.fates[:0], slices.Repeat([]format.RowFate{format.RowRemoved}, len(e.columns.Rows))...)

@@ -294,11 +294,12 @@ func decodeSpanEntry(entry recordlog.Entry) (*span, foundSpan) {
 func (r *rangeReader) findIntactPartitions(logged *span) (protocol.PartitionSet, error) {
 	partitions := logged.partitions
 	r.after, r.through = logged.after, logged.through
-	if _, err := r.visitSpan(logged, func(block *loadedBlock, _ int64, _ []committedRow) bool {
-		if !isSubset(partitions, block.Partitions) {
+	if _, err := r.visitSpan(logged, func(listed *run) (bool, error) {
+		block, err := r.resolveRun(listed)
+		if err == nil && !isSubset(partitions, block.Partitions) {
 			partitions = intersectSets(partitions, block.Partitions)
 		}
-		return true
+		return err == nil, err
 	}); err != nil {
 		return nil, err
 	}

@@ -54,6 +54,7 @@ func (r *reindexer) findLaggingPartitions() {
 // reindexStep holds the entries of partitions in the positions (reader.after, through].
 type reindexStep struct {
 	entryBatch
+	hasher     protocol.Hasher
 	partitions protocol.PartitionSet
 	reader     rangeReader
 	through    uint64
@@ -100,11 +101,11 @@ func (r *reindexer) planStep() *reindexStep {
 	sections := r.directory.listSections(x.lagging, after, maxPosition)
 	next := sections[slices.IndexFunc(sections, func(next section) bool { return next.after == after && next.partitions.Contains(last) })]
 	reader := rangeReader{directoryState: next.directoryState, log: r.log.NewSnapshot(), after: after, through: next.through, needsOnlyColumns: true}
-	return &reindexStep{partitions: next.partitions, reader: reader, through: next.through}
+	return &reindexStep{hasher: r.view.Map.Hasher, partitions: next.partitions, reader: reader, through: next.through}
 }
 
 func (s *reindexStep) readEntries() {
-	s.err = s.reader.visitRuns(func(block *loadedBlock, timestamp int64, rows []committedRow) bool {
+	err := s.reader.visitRuns(func(block *loadedBlock, timestamp int64, rows []committedRow) bool {
 		// The run may continue in a range for which another chain counts.
 		if rows = slices.DeleteFunc(rows, func(row committedRow) bool { return row.position > s.through }); len(rows) == 0 {
 			return false
@@ -113,12 +114,17 @@ func (s *reindexStep) readEntries() {
 			s.through = rows[0].position - 1
 			return false
 		}
+		if s.err = block.extent.wrapError(s.hasher.DeriveTags(block.encoded, &block.Columns)); s.err != nil {
+			s.reader.failedAfter = rows[0].position - 1
+			return false
+		}
 		// The reader reuses the memory of the columns.
 		columns := block.Columns
 		columns.Tags = slices.Clone(columns.Tags)
 		s.addRows(&columns, block.extent, timestamp, rows)
 		return true
 	})
+	s.err = cmp.Or(err, s.err)
 }
 
 func (r *reindexer) applyStep(step *reindexStep) {

@@ -13,12 +13,7 @@ func (r *rangeReader) readSections(sections []section, request *protocol.EventRe
 		r.directoryState = sections[0].directoryState
 		return r.readHomeEvents(request)
 	}
-	slices.SortStableFunc(sections, func(a, b section) int {
-		if request.IsBackward {
-			return cmp.Compare(b.through, a.through)
-		}
-		return cmp.Compare(a.after, b.after)
-	})
+	sortSections(sections, request.IsBackward)
 	merged, limit := &protocol.EventReply{ID: request.ID, Covered: request.Through}, newReplyLimit(request)
 	// Each section that ends early shortens the range of all.
 	after, through := request.After, request.Through
@@ -32,7 +27,9 @@ func (r *rangeReader) readSections(sections []section, request *protocol.EventRe
 		if part.Homes, part.After, part.Through = next.partitions, max(after, next.after), min(through, next.through); part.After >= part.Through {
 			continue
 		}
-		r.directoryState = next.directoryState
+		if r.directoryState = next.directoryState; !request.IsStrict {
+			part.MaxEvents, part.MaxBytes = uint32(scaleLimit(limit.maxEvents, part.Homes, request.Homes)), uint32(scaleLimit(limit.maxBytes, part.Homes, request.Homes))
+		}
 		reply, err := r.readHomeEvents(&part)
 		if err != nil {
 			return nil, err
@@ -66,6 +63,21 @@ func (r *rangeReader) readSections(sections []section, request *protocol.EventRe
 	}
 	dropUnusedChunks(merged)
 	return merged, nil
+}
+
+// sortSections puts them in the order of a read.
+func sortSections(sections []section, isBackward bool) {
+	slices.SortStableFunc(sections, func(a, b section) int {
+		if isBackward {
+			return cmp.Compare(b.through, a.through)
+		}
+		return cmp.Compare(a.after, b.after)
+	})
+}
+
+// scaleLimit returns the share of part in a limit for all homes. With the whole limit, a sparse section would be read far beyond the end of a dense one.
+func scaleLimit(limit int, part, homes protocol.PartitionSet) int {
+	return limit*len(listPartitions(part))/len(listPartitions(homes)) + min(1, len(subtractSets(homes, part)))
 }
 
 // findAppendsEnd returns the position before the first header after through. Only a header has the position of the next location.

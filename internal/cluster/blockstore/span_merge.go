@@ -9,10 +9,13 @@ import (
 	"github.com/wildgate/tagstore/internal/storage/format"
 )
 
-// maxMergedRows and maxMergedBytes end a rebuilt block, all of which a read without tags loads.
+// maxMergedRows and maxMergedBytes end a rebuilt block, all of which a read without tags loads. So does
+// maxMergedPositions once it has minMergedRows, or the pages of a long read would each load a sparse block again.
 const (
-	maxMergedRows  = 1024
-	maxMergedBytes = 1 << 20
+	minMergedRows      = 32
+	maxMergedPositions = 1024
+	maxMergedRows      = 1024
+	maxMergedBytes     = 1 << 20
 )
 
 // partitionFilter selects what a set of partitions stores. It is safe on any goroutine.
@@ -90,6 +93,9 @@ func (f partitionFilter) mergeReplies(replies []*protocol.SpanReply) (*protocol.
 			return reply, verifyChunks(blocks)
 		}
 	}
+	if err := f.deriveTags(parts); err != nil {
+		return nil, err
+	}
 	parts = slices.DeleteFunc(parts, func(part peerRow) bool { return !f.selectsRow(&part.block.Columns, part.row) })
 	commits := make([]protocol.Commit, len(parts))
 	for index := range parts {
@@ -123,6 +129,36 @@ func decodeBlocks(reply *protocol.SpanReply) (blocks []*peerBlock, err error) {
 		blocks = append(blocks, block)
 	}
 	return blocks, nil
+}
+
+func (f partitionFilter) deriveTags(parts []peerRow) error {
+	for _, part := range parts {
+		if err := f.hasher.DeriveTags(part.block.encoded, &part.block.Columns); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// mergeFetchedReplies is mergeReplies for blocks that the machine will store. It restores their tags, which spares that the hashing.
+func (f partitionFilter) mergeFetchedReplies(replies []*protocol.SpanReply) (*protocol.SpanReply, error) {
+	merged, err := f.mergeReplies(replies)
+	if err != nil {
+		return nil, err
+	}
+	var columns format.Columns
+	piece := *merged
+	piece.Blocks = nil
+	for _, block := range merged.Blocks {
+		if err = block.Decode(&columns); err == nil {
+			err = f.hasher.DeriveTags(block, &columns)
+		}
+		if err != nil {
+			return nil, err
+		}
+		piece.Blocks = append(piece.Blocks, block.RestoreTags(&columns))
+	}
+	return &piece, nil
 }
 
 func verifyChunks(blocks []*peerBlock) error {
@@ -162,11 +198,16 @@ func (f partitionFilter) buildBlocks(parts []peerRow) (blocks []format.Block, er
 	slices.SortStableFunc(parts, func(a, b peerRow) int {
 		return cmp.Or(cmp.Compare(a.Attempt.Lease, b.Attempt.Lease), cmp.Compare(a.Attempt.Sequence, b.Attempt.Sequence))
 	})
+	if err := f.deriveTags(parts); err != nil {
+		return nil, err
+	}
 	var builder format.Builder
 	for len(parts) > 0 {
-		lease, blockBytes := parts[0].Attempt.Lease, 0
+		lease, positionEnd, blockBytes := parts[0].Attempt.Lease, parts[0].Position+maxMergedPositions, 0
 		builder.Reset(uint64(lease), f.partitions)
-		for len(parts) > 0 && parts[0].Attempt.Lease == lease && builder.GetRowCount() < maxMergedRows && blockBytes < maxMergedBytes {
+		builder.HasDerivableTags = true
+		for len(parts) > 0 && parts[0].Attempt.Lease == lease && builder.GetRowCount() < maxMergedRows && blockBytes < maxMergedBytes &&
+			(builder.GetRowCount() < minMergedRows || parts[0].Position < positionEnd) {
 			count := 1
 			for count < len(parts) && parts[count].Attempt == parts[0].Attempt {
 				count++
@@ -182,7 +223,7 @@ func (f partitionFilter) buildBlocks(parts []peerRow) (blocks []format.Block, er
 	return blocks, nil
 }
 
-// addMergedRow prefers the header and the events of a part with payloads, since only that has the key. It returns their bytes.
+// addMergedRow prefers the header of the home, since only that has the key, and the events of a part with payloads. It returns their bytes.
 func (f partitionFilter) addMergedRow(builder *format.Builder, parts []peerRow) (byteCount int, err error) {
 	merged := format.RowHeader{Sequence: parts[0].row.Sequence}
 	var header []byte
@@ -194,7 +235,7 @@ func (f partitionFilter) addMergedRow(builder *format.Builder, parts []peerRow) 
 			return 0, err
 		}
 		// The parts may differ in whether their receipts are erased.
-		isWhole := part.row.EventCount > 0 && part.block.GetEvents(part.row)[0].Payload != 0
+		isWhole := part.block.IsHomeOf(part.row)
 		if isWhole && !hasWholeHeader || isWhole == hasWholeHeader && len(partHeader) > len(header) {
 			header, hasWholeHeader = partHeader, isWhole
 		}
@@ -208,6 +249,7 @@ func (f partitionFilter) addMergedRow(builder *format.Builder, parts []peerRow) 
 	if builder.AddRow(merged, header); source.row == nil {
 		return len(header), nil
 	}
+	builder.HasDerivableTags = builder.HasDerivableTags && source.block.HasDerivableTags
 	for _, event := range source.block.GetEvents(source.row) {
 		payload, err := source.block.getItem(event.Payload)
 		if err != nil {

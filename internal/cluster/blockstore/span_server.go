@@ -147,8 +147,14 @@ func (r *rangeReader) readSpans(filter partitionFilter, target uint64, maxBytes 
 	reply := &protocol.SpanReply{After: r.after, Covered: r.through}
 	var previous protocol.ListedCommit
 	isSent, byteCount, visitedBytes, hasProgressed := map[logExtent]bool{}, 0, 0, false
+	var tagError error
 	err := r.visitRuns(func(block *loadedBlock, timestamp int64, rows []committedRow) bool {
 		isWhole, rowBytes := isSubset(block.Partitions, filter.partitions), len(block.encoded)/len(block.Rows)+1
+		if !isWhole {
+			if tagError = filter.hasher.DeriveTags(block.encoded, &block.Columns); tagError != nil {
+				return false
+			}
+		}
 		for _, row := range rows {
 			if row.position <= r.after || row.position > r.through {
 				continue
@@ -177,5 +183,5 @@ func (r *rangeReader) readSpans(filter partitionFilter, target uint64, maxBytes 
 	if err != nil && r.failedAfter > r.after {
 		reply.Covered, err = min(r.failedAfter, r.through), nil
 	}
-	return reply, err
+	return reply, cmp.Or(err, tagError)
 }

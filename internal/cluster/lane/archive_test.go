@@ -27,7 +27,7 @@ func buildAppendsReply(id uint64, positions ...uint64) *protocol.EventReply {
 			reply.Events = append(reply.Events, protocol.EventLocation{Position: position, Item: writer.AddItem(format.Item{Data: data})})
 		}
 	}
-	reply.Chunks = []format.Chunk{writer.AppendChunk(nil, false)}
+	reply.Chunks = []format.Chunk{writer.AppendChunk(nil)}
 	return reply
 }
 

@@ -198,7 +198,7 @@ func (b *batch) addEvents(r *row, events []dcb.Event) {
 	start, nameCount := len(b.events), 0
 	for index := range events {
 		event := &events[index]
-		summary := protocol.EventSummary{Type: b.names.hashType(event.Type)[0], Tags: b.names.hashTags(event.Tags), Quantity: event.GetQuantity()}
+		summary := protocol.EventSummary{Type: b.names.hashType(event.Type)[0], Tags: b.names.hashEventTags(event.Tags), Quantity: event.GetQuantity()}
 		if event.IsTombstone() {
 			b.summarizeTombstone(event, &summary)
 		}

@@ -24,9 +24,9 @@ type groupWriter struct {
 	format.Builder
 	// isNeeded is set if the group hosts a participant of the epoch.
 	isNeeded bool
-	// hasKey and hasEvents describe the row with sequence.
-	sequence          uint64
-	hasKey, hasEvents bool
+	// hasKey, hasEvents and hasHome describe the row with sequence.
+	sequence                   uint64
+	hasKey, hasEvents, hasHome bool
 }
 
 // resizeSlice returns count elements, and keeps the memory of those that slice has had.
@@ -39,7 +39,7 @@ func (w *blockWriter) startBlocks(t *topology, lease protocol.LeaseID) {
 	for index := range w.groups {
 		group := &w.groups[index]
 		group.Reset(uint64(lease), t.groups[index].partitions)
-		group.isNeeded, group.sequence = false, 0
+		group.HasDerivableTags, group.isNeeded, group.sequence = true, false, 0
 	}
 }
 
@@ -68,9 +68,10 @@ func (w *blockWriter) addRow(r *row) {
 		for _, index := range w.topology.locations[partition].groups {
 			group := &w.groups[index]
 			if group.sequence != sequence {
-				group.sequence, group.hasKey, group.hasEvents, w.touched = sequence, false, false, append(w.touched, index)
+				group.sequence, group.hasKey, group.hasEvents, group.hasHome, w.touched = sequence, false, false, false, append(w.touched, index)
 			}
-			group.hasKey, group.hasEvents = group.hasKey || isKey, group.hasEvents || !isKey || r.hasTagOnKeyPartition || partition == home
+			group.hasKey, group.hasHome = group.hasKey || isKey, group.hasHome || partition == home
+			group.hasEvents = group.hasEvents || group.hasHome || !isKey || r.hasTagOnKeyPartition
 		}
 	}
 	for _, index := range w.touched {
@@ -81,7 +82,7 @@ func (w *blockWriter) addRow(r *row) {
 func (g *groupWriter) writeRow(r *row, home protocol.PartitionID) {
 	fields := format.RowHeader{Sequence: g.sequence, HasKey: g.hasKey, Key: format.Fingerprint(r.commit.Key), Digest: r.commit.Digest, Home: uint16(home)}
 	header := r.header
-	if !g.hasEvents {
+	if !g.hasHome {
 		if header = header[:r.summaryBytes]; !g.hasKey || header[0] == 0 {
 			header = nil
 		}

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
@@ -63,6 +65,8 @@ type lookup struct {
 
 	// owner is optional.
 	owner lookupOwner
+	// affinity, unless 0, makes all lanes prefer the same replica.
+	affinity uint64
 
 	layoutVersion uint64
 	// peer has received the latest copy.
@@ -121,10 +125,20 @@ func (t *lookupTable) choosePeer(set *replicaSet) *peer {
 func (t *lookupTable) openLookup(l *lookup) {
 	t.hedgeBudget.RecordRequests(1)
 	l.firstPeer = t.choosePeer(l.set)
+	for _, p := range l.set.peers {
+		if l.affinity != 0 && t.isPreferred(p) && l.weighPeer(p) > l.weighPeer(l.firstPeer) {
+			l.firstPeer = p
+		}
+	}
 	l.peer, l.sendCount = l.firstPeer, 1
 	l.sentAt, l.resendAt = t.now, t.now+t.getHedgeDelay(l.class)
 	t.byID[l.id], t.open = l, append(t.open, l)
 	t.openCount++
+}
+
+// weighPeer is the weight of rendezvous hashing. The set counts, so that a node of several is not chosen for all.
+func (l *lookup) weighPeer(p *peer) uint64 {
+	return (xxhash.Sum64String(string(p.address.Node)) ^ l.affinity + uint64(l.set.index)) * 0x9e3779b97f4a7c15
 }
 
 // attachLookup records that the request with carrierID is the first copy of l.

@@ -223,3 +223,22 @@ func TestFewReadsWaitForALostPartitionAfterOneTimeout(t *testing.T) {
 	h.deliverMessage("c", &protocol.EventReply{})
 	require.Equal(t, readCount, countWaitingReads(readCount), "a replica answers although it is marked down")
 }
+
+func TestAllLanesSendAGroupsReadsToOneReplicaUnlessItIsAvoided(t *testing.T) {
+	targets := map[protocol.NodeID]bool{}
+	for member, node := range []protocol.NodeID{"a", "b", "c"} {
+		h := newHarnessOn(t, node)
+		readPage := func() protocol.NodeID {
+			h.startRead(dcb.ReadRequest{Group: &dcb.Group{TagPrefix: "x", MemberCount: 3, MemberIndex: uint32(member)}}, 0)
+			h.answerHeads(initialHead)
+			sent := machinetest.TakeMessages[*protocol.EventRequest](h.env)[0]
+			h.deliverMessage(sent.To.Node, &protocol.EventReply{ID: sent.Message.ID})
+			return sent.To.Node
+		}
+		target := readPage()
+		targets[target] = true
+		h.lane.topology.peers[target].RecordFailure(h.env.Now(), time.Second, time.Second)
+		require.NotEqual(t, target, readPage())
+	}
+	require.Len(t, targets, 1)
+}

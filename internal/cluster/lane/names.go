@@ -18,6 +18,8 @@ type fingerprinter struct {
 	// tags alias the current request.
 	tags     [6]knownTag
 	tagCount int
+	// sortedNames is only kept for its memory.
+	sortedNames []string
 }
 
 type knownTag struct {
@@ -69,6 +71,14 @@ func (f *fingerprinter) hashTags(names []string) []protocol.Fingerprint {
 		f.addDistinct(f.hashTag(name), start)
 	}
 	return slices.Clip(f.column[start:])
+}
+
+// hashEventTags is hashTags in the order of an encoded event, from which a node derives the tags of a logged block.
+func (f *fingerprinter) hashEventTags(names []string) []protocol.Fingerprint {
+	f.sortedNames = append(f.sortedNames[:0], names...)
+	slices.Sort(f.sortedNames)
+	defer clear(f.sortedNames)
+	return f.hashTags(f.sortedNames)
 }
 
 func (f *fingerprinter) hashItem(item dcb.QueryItem) protocol.Item {

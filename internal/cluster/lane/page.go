@@ -196,40 +196,40 @@ func (d *pageDraft) truncateBefore(appendPosition, firstMatch uint64) {
 	}
 }
 
-// itemReader decodes each chunk of a reply when it is first needed.
+// itemReader decodes the items of a reply. They stay valid.
 type itemReader struct {
 	chunks []format.Chunk
-	// ranges is parallel to chunks, and locates their items. It is empty for a chunk that is not decoded yet.
-	ranges []struct{ start, end int }
-	items  []format.Item
-	buffer []byte
+	// chunk has the one before openEnd, unless that is 0.
+	chunk   format.ChunkReader
+	openEnd uint32
+	// buffer is allocated with bufferBytes when the first item needs it.
+	buffer      []byte
+	bufferBytes int
 }
 
 func newItemReader(reply *protocol.EventReply) *itemReader {
-	byteCount := 0
+	r := &itemReader{chunks: reply.Chunks}
 	for _, chunk := range reply.Chunks {
-		byteCount += chunk.GetDecodedBytes()
+		if decodedBytes := chunk.GetDecodedBytes(); decodedBytes > len(chunk)-format.ChunkHeaderBytes {
+			r.bufferBytes = max(r.bufferBytes, format.DecodeSlackBytes) + decodedBytes
+		}
 	}
-	return &itemReader{
-		chunks: reply.Chunks, ranges: make([]struct{ start, end int }, len(reply.Chunks)),
-		items: make([]format.Item, 0, 2*len(reply.Events)+format.MaxChunkItems/8), buffer: make([]byte, 0, min(byteCount, 2*pageBytes)),
-	}
+	return r
 }
 
 func (r *itemReader) readItem(location *protocol.EventLocation) (item format.Item, err error) {
 	if int(location.Chunk) >= len(r.chunks) {
 		return item, format.ErrCorrupt
 	}
-	found := &r.ranges[location.Chunk]
-	if found.end == 0 {
-		found.start = len(r.items)
-		if r.buffer, r.items, err = r.chunks[location.Chunk].Decode(r.buffer, r.items); err != nil {
+	if location.Chunk+1 != r.openEnd {
+		if err := r.chunk.Open(r.chunks[location.Chunk]); err != nil {
 			return item, err
 		}
-		found.end = len(r.items)
+		r.openEnd = location.Chunk + 1
 	}
-	if index := found.start + int(location.Item); index < found.end {
-		return r.items[index], nil
+	if r.buffer == nil {
+		r.buffer = make([]byte, 0, min(r.bufferBytes, 2*pageBytes))
 	}
-	return item, format.ErrCorrupt
+	r.buffer, item, err = r.chunk.ReadItem(r.buffer, location.Item)
+	return item, err
 }

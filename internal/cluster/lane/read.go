@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -230,7 +232,7 @@ func (q *pageQuery) sendRequest(s *source) {
 		class = longClass
 	}
 	d.pendingCount++
-	q.requestEvents(&request, s.set, class, func(reply *protocol.EventReply, err *dcb.Error) {
+	l := q.requestEvents(&request, s.set, class, func(reply *protocol.EventReply, err *dcb.Error) {
 		switch {
 		case !q.continueRead(d, err):
 		case reply.Status == protocol.LookupTooCommon:
@@ -240,7 +242,11 @@ func (q *pageQuery) sendRequest(s *source) {
 			d.addReply(s, reply)
 			q.advanceRead()
 		}
-	}).owner = q
+	})
+	// A replica finds the slot of each event once for all members that it serves.
+	if l.owner = q; request.Group != nil && len(request.Tags) == 0 {
+		l.affinity = xxhash.Sum64String(request.Group.TagPrefix) | 1
+	}
 }
 
 func (q *pageQuery) chooseRarerTag(s *source) {

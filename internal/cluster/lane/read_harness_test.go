@@ -35,7 +35,7 @@ func (h *harness) answerHistory(eventCount uint64) int {
 		for position := sent.Message.After + 1; position <= eventCount; position++ {
 			var writer format.ChunkWriter
 			reply.Events = append(reply.Events, protocol.EventLocation{Position: position, Chunk: uint32(len(reply.Chunks)), Item: writer.AddItem(format.Item{Data: encoded, EndsAppend: true})})
-			reply.Chunks = append(reply.Chunks, writer.AppendChunk(nil, false))
+			reply.Chunks = append(reply.Chunks, writer.AppendChunk(nil))
 		}
 		if sent.Message.IsBackward {
 			slices.Reverse(reply.Events)

@@ -13,7 +13,7 @@ import (
 //	header  = summary key
 //	summary = flags:1 [uvarint(event count)] [fixed64(content digest)] [bytes(erased events)] [fixed64(command hash) bytes(result)]
 //
-// A block that has the row only for its key stores the summary, or no item if that has no flag.
+// Only the row's home needs the header. Another block stores the summary if it has the key and that has a flag, and otherwise no item.
 // An unknown flag marks a later version.
 
 // The flags name the fields that differ from one event, no metadata, and no receipt.

@@ -11,13 +11,13 @@ import (
 
 // In the columns, every number is a uvarint unless it has a size, and every list starts with its length:
 //
-//	columns  = lease [partition word(8)] [type(16)] [chunk offset, chunk length] [tag(16)] [row]
+//	columns  = lease [partition word(8)] [type(16)] length of the chunks, [chunk offset, chunk length] 2 × tag count + HasDerivableTags, [row]
 //	row      = sequence difference, 4 × event count + flags, [key(16) digest(8)] [location] [home event...]
 //	event    = type index, zigzag quantity, tag count, location
 //	location = 0 | 1 + chunk index, item ordinal(1)
 //
 // A chunk's offset counts from the end of the columns. The events take their tags from the list in order.
-// A header with the location 0 marks a removed row, and its former event count follows. Zeros may follow the rows, and each chunk.
+// A header with the location 0 marks a removed row, and its former event count follows. Zeros may follow the rows, each chunk and the tags.
 const (
 	// BlockVersion is the first byte of a block.
 	BlockVersion = 1
@@ -63,6 +63,10 @@ type RowHeader struct {
 	RemovedEventCount uint16
 }
 
+func (r *RowHeader) isHomeIn(partitions []uint64) bool {
+	return r.EventCount > 0 && int(r.Home/64) < len(partitions) && partitions[r.Home/64]>>(r.Home%64)&1 != 0
+}
+
 // Row is a decoded row.
 type Row struct {
 	RowHeader
@@ -90,14 +94,22 @@ type Columns struct {
 	Partitions []uint64
 	Types      []Fingerprint
 	Chunks     []ChunkExtent
-	Tags       []Fingerprint
+	// Tags is nil for a block that TrimTags has shortened, until DeriveTags.
+	Tags []Fingerprint
 	// Rows is in ascending order of Sequence.
 	Rows   []Row
 	Events []Event
+	// HasDerivableTags says that each event has a payload, and that its tags are the hashes of the names there, in their order.
+	HasDerivableTags bool
+
+	tagCount, chunksEnd int
 }
 
 // GetEvents returns the events of row.
 func (c *Columns) GetEvents(row *Row) []Event { return c.Events[row.FirstEvent:][:row.EventCount] }
+
+// IsHomeOf reports whether row has events, and the block covers its home.
+func (c *Columns) IsHomeOf(row *Row) bool { return row.isHomeIn(c.Partitions) }
 
 // GetTags returns all tags of event, also those of other partitions.
 func (c *Columns) GetTags(event *Event) []Fingerprint {
@@ -129,16 +141,18 @@ func (b Block) Decode(c *Columns) error {
 		c.Partitions = append(c.Partitions, fields.readFixed64())
 	}
 	c.Types = fields.readFingerprints(c.Types)
+	c.chunksEnd = chunksStart + fields.readBelow(len(b)-chunksStart+1)
 	for range fields.readCount(2) {
-		offset := chunksStart + fields.readBelow(len(b)-chunksStart)
-		c.Chunks = append(c.Chunks, ChunkExtent{uint32(offset), uint32(fields.readBelow(len(b) - offset + 1))})
+		offset := chunksStart + fields.readBelow(c.chunksEnd-chunksStart)
+		c.Chunks = append(c.Chunks, ChunkExtent{uint32(offset), uint32(fields.readBelow(c.chunksEnd - offset + 1))})
 	}
-	c.Tags = fields.readFingerprints(c.Tags)
+	flaggedCount := fields.readBelow(math.MaxInt32)
+	c.tagCount, c.HasDerivableTags = flaggedCount/2, flaggedCount%2 != 0
 	c.decodeRows(&fields)
 	if fields.failed || len(bytes.TrimLeft(fields.data[fields.offset:], "\x00")) > 0 {
 		return ErrCorrupt
 	}
-	return nil
+	return c.decodeTagColumn(b[c.chunksEnd:])
 }
 
 func (c *Columns) decodeRows(fields *fieldReader) {
@@ -169,7 +183,7 @@ func (c *Columns) decodeRows(fields *fieldReader) {
 		for count := 0; count < row.EventCount && !fields.failed; count++ {
 			typeIndex, quantity := fields.readBelow(len(c.Types)), fields.readUvarint()
 			firstTag := tagEnd
-			tagEnd += uint32(fields.readBelow(len(c.Tags) - int(tagEnd) + 1))
+			tagEnd += uint32(fields.readBelow(c.tagCount - int(tagEnd) + 1))
 			c.Events = append(c.Events, Event{int64(quantity>>1) ^ -int64(quantity&1), uint32(typeIndex), firstTag, tagEnd, c.readLocation(fields)})
 		}
 	}

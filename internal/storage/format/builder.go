@@ -8,6 +8,9 @@ import (
 
 // Builder encodes blocks. It keeps its buffers, so only Finish allocates.
 type Builder struct {
+	// HasDerivableTags is the caller's promise that the tags of each event with a payload, except a tombstone, are the hashes of its names. Reset clears it.
+	HasDerivableTags bool
+
 	lease      uint64
 	partitions []uint64
 	types      []Fingerprint
@@ -41,7 +44,9 @@ func (b *Builder) Reset(lease uint64, partitions []uint64) {
 	clear(b.typeIndexes)
 	b.lease, b.partitions, b.rowCount, b.lastSequence = lease, partitions, 0, 0
 	b.types, b.tags, b.rows, b.chunks, b.extents = b.types[:0], b.tags[:0], b.rows[:0], b.chunks[:0], b.extents[:0]
-	b.homeChunk.ChunkWriter, b.otherChunk.ChunkWriter = ChunkWriter{body: b.homeChunk.body[:0]}, ChunkWriter{body: b.otherChunk.body[:0]}
+	b.homeChunk.dropItems()
+	b.otherChunk.dropItems()
+	b.HasDerivableTags, b.homeChunk.ShouldCompress, b.otherChunk.ShouldCompress = false, true, true
 }
 
 // GetRowCount returns the number of rows since Reset.
@@ -61,7 +66,7 @@ func (b *Builder) AddRow(row RowHeader, header []byte) {
 	if row.HasKey {
 		rows = binary.LittleEndian.AppendUint64(AppendFingerprints(rows, row.Key), row.Digest)
 	}
-	b.usesHomeChunk = row.EventCount > 0 && int(row.Home/64) < len(b.partitions) && b.partitions[row.Home/64]>>(row.Home%64)&1 != 0
+	b.usesHomeChunk = row.isHomeIn(b.partitions)
 	if len(header) > 0 {
 		rows = b.addItem(rows, Item{Data: header})
 	}
@@ -74,7 +79,7 @@ func (b *Builder) AddRow(row RowHeader, header []byte) {
 // AddEvent adds the next event of the row. tags are all of its tags, without repetitions.
 // payload is opaque. It may be empty unless the block covers the row's home.
 func (b *Builder) AddEvent(eventType Fingerprint, quantity int64, tags []Fingerprint, payload []byte) {
-	b.tags = AppendFingerprints(b.tags, tags...)
+	b.tags, b.HasDerivableTags = AppendFingerprints(b.tags, tags...), b.HasDerivableTags && len(payload) > 0 && !eventType.IsErasureType()
 	rows := binary.AppendUvarint(binary.AppendVarint(binary.AppendUvarint(b.rows, uint64(b.indexType(eventType))), quantity), uint64(len(tags)))
 	if b.eventIndex++; len(payload) == 0 {
 		b.rows = append(rows, 0)
@@ -115,7 +120,7 @@ func (b *Builder) addItem(rows []byte, item Item) []byte {
 
 func (b *Builder) finishChunk(chunk *openChunk) {
 	if start := len(b.chunks); !chunk.IsEmpty() {
-		b.chunks = chunk.AppendChunk(b.chunks, true)
+		b.chunks = chunk.AppendChunk(b.chunks)
 		b.extents[chunk.index] = ChunkExtent{uint32(start), uint32(len(b.chunks) - start)}
 	}
 }
@@ -127,22 +132,31 @@ func (b *Builder) Finish() Block {
 	}
 	b.finishChunk(&b.homeChunk)
 	b.finishChunk(&b.otherChunk)
+	columns := b.encodeColumns(len(b.chunks))
+	b.tags = appendTagColumn(b.tags[:0], b.tags)
+	// Unlike slices.Concat, bytes.Join does not clear its result first.
+	return bytes.Join([][]byte{columns, b.chunks, b.tags}, nil)
+}
+
+// encodeColumns returns the block up to its chunks, which is valid until the next call.
+func (b *Builder) encodeColumns(chunkBytes int) []byte {
 	prefix := append(b.prefix[:0], make([]byte, BlockHeaderBytes)...)
 	prefix = binary.AppendUvarint(binary.AppendUvarint(prefix, b.lease), uint64(len(b.partitions)))
 	for _, word := range b.partitions {
 		prefix = binary.LittleEndian.AppendUint64(prefix, word)
 	}
 	prefix = AppendFingerprints(binary.AppendUvarint(prefix, uint64(len(b.types))), b.types...)
-	prefix = binary.AppendUvarint(prefix, uint64(len(b.extents)))
+	prefix = binary.AppendUvarint(binary.AppendUvarint(prefix, uint64(chunkBytes)), uint64(len(b.extents)))
 	for _, extent := range b.extents {
 		prefix = binary.AppendUvarint(binary.AppendUvarint(prefix, uint64(extent.Offset)), uint64(extent.Length))
 	}
-	b.prefix = binary.AppendUvarint(prefix, uint64(len(b.tags)/FingerprintBytes))
-	b.tags = binary.AppendUvarint(b.tags, uint64(b.rowCount))
-	// Unlike slices.Concat, bytes.Join does not clear its result first.
-	block := bytes.Join([][]byte{b.prefix, b.tags, b.rows, b.chunks}, nil)
-	putBlockHeader(block[:len(block)-len(b.chunks)])
-	return block
+	flaggedCount := uint64(len(b.tags) / FingerprintBytes * 2)
+	if b.HasDerivableTags {
+		flaggedCount++
+	}
+	b.prefix = append(binary.AppendUvarint(binary.AppendUvarint(prefix, flaggedCount), uint64(b.rowCount)), b.rows...)
+	putBlockHeader(b.prefix)
+	return b.prefix
 }
 
 // putBlockHeader takes a block without its chunks.

@@ -3,30 +3,38 @@ package format
 import (
 	"encoding/binary"
 	"hash/crc32"
-	"math"
 	"slices"
 
 	"github.com/klauspost/compress/s2"
 )
 
-// The decoded body of a chunk is a series of items:
+// The body of a chunk is a series of items, each of which can be decoded without the others:
 //
-//	item = uvarint(length) uvarint(2 × index in the append + 1 if it ends the append) data
+//	item = uvarint(4 × encoding + flags) [uvarint(index in the append)] uvarint(length of data) data
 const (
 	// ChunkHeaderBytes precede the body of a chunk.
-	ChunkHeaderBytes = 9
-	// TargetChunkBytes of items end a chunk.
-	TargetChunkBytes = 4000
+	ChunkHeaderBytes = 13
 	// MaxChunkItems bounds the items of a chunk.
 	MaxChunkItems = 256
+	// DecodeSlackBytes of capacity beyond the decoded items keep a buffer from growing.
+	DecodeSlackBytes = len(deltaBuffer{})
 	// maxDecodedChunkBytes bounds what a decoder allocates. It exceeds the largest append.
 	maxDecodedChunkBytes = 16 << 20
+
+	lengthOffset, decodedBytesOffset, versionOffset = 4, 8, 12
+	chunkVersion                                    = 1
+
+	flagEndsAppend = 1
+	flagHasIndex   = 2
+	itemFlagCount  = 2
 )
 
-// The codecs of a chunk's body. The values are stored.
+// The encodings of an item. The values are stored.
 const (
-	codecNone = 0
-	codecS2   = 1
+	encodingNone = iota
+	encodingS2
+	// firstDeltaEncoding + n is a delta against the item with the ordinal n, which is no delta.
+	firstDeltaEncoding
 )
 
 // Chunk is a group of items that is compressed and checksummed alone.
@@ -40,125 +48,139 @@ type Item struct {
 	EndsAppend    bool
 }
 
-// ChunkWriter collects the items of one chunk. Its zero value is empty.
-type ChunkWriter struct {
-	body      []byte
-	itemCount int
-}
-
-// AddItem returns the ordinal of item. The chunk must not be full.
-func (w *ChunkWriter) AddItem(item Item) uint8 {
-	bounds := uint64(item.IndexInAppend) << 1
-	if item.EndsAppend {
-		bounds++
-	}
-	w.body = append(binary.AppendUvarint(binary.AppendUvarint(w.body, uint64(len(item.Data))), bounds), item.Data...)
-	w.itemCount++
-	return uint8(w.itemCount - 1)
-}
-
-// IsEmpty reports whether the chunk has no item.
-func (w *ChunkWriter) IsEmpty() bool { return w.itemCount == 0 }
-
-// IsFull reports whether the chunk must end before an item of itemBytes.
-func (w *ChunkWriter) IsFull(itemBytes int) bool {
-	return w.itemCount == MaxChunkItems || w.itemCount > 0 && len(w.body)+itemBytes > TargetChunkBytes
-}
-
-// AppendChunk appends the chunk to buffer, and empties w.
-func (w *ChunkWriter) AppendChunk(buffer []byte, shouldCompress bool) []byte {
-	start := len(buffer)
-	buffer = append(slices.Grow(buffer, ChunkHeaderBytes+s2.MaxEncodedLen(len(w.body))), make([]byte, ChunkHeaderBytes)...)
-	length := len(w.body)
-	if shouldCompress {
-		length = len(s2.Encode(buffer[len(buffer):cap(buffer)], w.body))
-	}
-	if length < len(w.body) {
-		buffer = buffer[:len(buffer)+length]
-		buffer[start+ChunkHeaderBytes-1] = codecS2
-	} else {
-		buffer = append(buffer, w.body...)
-	}
-	putChunkHeader(buffer[start:])
-	w.body, w.itemCount = w.body[:0], 0
-	return buffer
-}
-
-func putChunkHeader(chunk []byte) {
-	binary.LittleEndian.PutUint32(chunk[4:], uint32(len(chunk)-ChunkHeaderBytes))
-	binary.LittleEndian.PutUint32(chunk, crc32.Checksum(chunk[4:], castagnoliTable))
-}
-
 // MeasureChunk returns the unverified length of the chunk whose first ChunkHeaderBytes are in header.
 func MeasureChunk(header []byte) (int, error) {
-	if len(header) < ChunkHeaderBytes || binary.LittleEndian.Uint32(header[4:]) > maxDecodedChunkBytes {
+	if len(header) < ChunkHeaderBytes || header[versionOffset] != chunkVersion || binary.LittleEndian.Uint32(header[lengthOffset:]) > maxDecodedChunkBytes {
 		return 0, ErrCorrupt
 	}
-	return ChunkHeaderBytes + int(binary.LittleEndian.Uint32(header[4:])), nil
+	return ChunkHeaderBytes + int(binary.LittleEndian.Uint32(header[lengthOffset:])), nil
 }
 
 // Verify returns ErrCorrupt unless c is exactly one intact chunk.
 func (c Chunk) Verify() error {
-	if length, err := MeasureChunk(c); err != nil || length != len(c) || binary.LittleEndian.Uint32(c) != crc32.Checksum(c[4:], castagnoliTable) {
+	if length, err := MeasureChunk(c); err != nil || length != len(c) || binary.LittleEndian.Uint32(c) != crc32.Checksum(c[lengthOffset:], castagnoliTable) {
 		return ErrCorrupt
 	}
 	return nil
 }
 
-// GetDecodedBytes returns the unverified number of bytes that Decode appends to its buffer.
+// GetDecodedBytes returns the unverified length of the data of all items. It bounds what Decode appends to its buffer.
 func (c Chunk) GetDecodedBytes() int {
-	if len(c) < ChunkHeaderBytes || c[ChunkHeaderBytes-1] != codecS2 {
+	if len(c) < ChunkHeaderBytes {
 		return 0
 	}
-	length, _ := s2.DecodedLen(c[ChunkHeaderBytes:]) // Decode reports a malformed length.
-	return min(length, maxDecodedChunkBytes)
+	return int(min(binary.LittleEndian.Uint32(c[decodedBytesOffset:]), maxDecodedChunkBytes))
 }
 
 // Decode verifies c and appends its items to items. They alias either c or the bytes that it appends to buffer.
 func (c Chunk) Decode(buffer []byte, items []Item) ([]byte, []Item, error) {
-	buffer, body, err := c.DecodeBody(buffer)
+	var reader ChunkReader
+	err := reader.Open(c)
 	if err == nil {
-		items, _, err = body.AppendItems(items, math.MaxInt)
+		buffer = slices.Grow(buffer, c.GetDecodedBytes()+DecodeSlackBytes)
+	}
+	maxLength := len(buffer) + c.GetDecodedBytes()
+	for ordinal := 0; err == nil && reader.offsets[ordinal] < uint32(len(reader.body)); ordinal++ {
+		var item Item
+		if ordinal == MaxChunkItems || len(buffer) > maxLength {
+			err = ErrCorrupt
+		} else if buffer, item, err = reader.ReadItem(buffer, uint8(ordinal)); err == nil {
+			items = append(items, item)
+		}
 	}
 	return buffer, items, err
 }
 
-// Body is a series of items.
-type Body []byte
-
-// DecodeBody verifies c. Its body aliases either c or the bytes that it appends to buffer.
-func (c Chunk) DecodeBody(buffer []byte) ([]byte, Body, error) {
-	if err := c.Verify(); err != nil {
-		return buffer, nil, err
-	}
-	body := []byte(c[ChunkHeaderBytes:])
-	switch c[ChunkHeaderBytes-1] {
-	case codecNone:
-	case codecS2:
-		start, length := len(buffer), c.GetDecodedBytes()
-		if length == maxDecodedChunkBytes {
-			return buffer, nil, ErrCorrupt
-		}
-		buffer = slices.Grow(buffer, length)[:start+length]
-		if _, err := s2.Decode(buffer[start:], body); err != nil {
-			return buffer[:start], nil, ErrCorrupt
-		}
-		body = buffer[start:]
-	default:
-		return buffer, nil, ErrCorrupt
-	}
-	return buffer, body, nil
+// ChunkReader decodes single items of one chunk.
+type ChunkReader struct {
+	body         []byte
+	decodedBytes int
+	// offsets has the starts of the first locatedCount + 1 items in body.
+	offsets      [MaxChunkItems + 1]uint32
+	locatedCount int
+	// base is the data of the item before baseEnd, unless that is 0.
+	base, baseBuffer []byte
+	baseEnd          int
 }
 
-// AppendItems appends the first items of b until items has maxCount, and returns the rest of b.
-func (b Body) AppendItems(items []Item, maxCount int) ([]Item, Body, error) {
-	fields := fieldReader{data: b}
-	for fields.offset < len(b) && len(items) < maxCount {
-		length, bounds := fields.readUvarint(), fields.readUvarint()
-		items = append(items, Item{Data: fields.readBytes(length), IndexInAppend: uint16(bounds >> 1), EndsAppend: bounds&1 != 0})
+// Open verifies c, which must not change while r is used.
+func (r *ChunkReader) Open(c Chunk) error {
+	r.body, r.locatedCount, r.baseEnd = nil, 0, 0
+	err := c.Verify()
+	if err == nil {
+		r.body, r.decodedBytes = slices.Clip(c[ChunkHeaderBytes:]), c.GetDecodedBytes()
 	}
-	if fields.failed {
-		return items, nil, ErrCorrupt
+	return err
+}
+
+// parseItem returns the item with its stored data. All earlier ones must be located.
+func (r *ChunkReader) parseItem(ordinal int) (item Item, encoding int, isValid bool) {
+	fields := fieldReader{data: r.body, offset: int(r.offsets[ordinal])}
+	flags := fields.readUvarint()
+	if item.EndsAppend = flags&flagEndsAppend != 0; flags&flagHasIndex != 0 {
+		item.IndexInAppend = uint16(fields.readUvarint())
 	}
-	return items, b[fields.offset:], nil
+	length := len(fields.readBytes(fields.readUvarint()))
+	// The capacity stays, for applyDelta.
+	if item.Data = r.body[fields.offset-length : fields.offset]; fields.failed || flags>>itemFlagCount >= uint64(firstDeltaEncoding+ordinal) {
+		return Item{}, 0, false
+	}
+	r.offsets[ordinal+1], r.locatedCount = uint32(fields.offset), max(r.locatedCount, ordinal+1)
+	return item, int(flags >> itemFlagCount), true
+}
+
+// ReadItem returns an item that aliases either the chunk or the bytes that it appends to buffer.
+func (r *ChunkReader) ReadItem(buffer []byte, ordinal uint8) ([]byte, Item, error) {
+	for r.locatedCount < int(ordinal) {
+		if _, _, isValid := r.parseItem(r.locatedCount); !isValid {
+			return buffer, Item{}, ErrCorrupt
+		}
+	}
+	item, encoding, isValid := r.parseItem(int(ordinal))
+	start := len(buffer)
+	switch {
+	case !isValid:
+	case encoding == encodingNone:
+		item.Data = slices.Clip(item.Data)
+		return buffer, item, nil
+	case encoding == encodingS2:
+		buffer, isValid = appendDecompressed(buffer, item.Data, r.decodedBytes)
+	default:
+		var length int
+		if isValid = r.loadBase(encoding - firstDeltaEncoding); isValid {
+			buffer = slices.Grow(buffer, len(deltaBuffer{}))
+			length, isValid = applyDelta((*deltaBuffer)(buffer[start:cap(buffer)]), item.Data, r.base)
+		}
+		buffer = buffer[:start+length]
+	}
+	if !isValid {
+		return buffer[:start], Item{}, ErrCorrupt
+	}
+	item.Data = slices.Clip(buffer[start:])
+	return buffer, item, nil
+}
+
+// loadBase takes a located item, and reports whether it is a valid base.
+func (r *ChunkReader) loadBase(ordinal int) bool {
+	if r.baseEnd == ordinal+1 {
+		return true
+	}
+	item, encoding, isValid := r.parseItem(ordinal)
+	if r.base, r.baseEnd = item.Data, 0; encoding == encodingS2 {
+		r.baseBuffer, isValid = appendDecompressed(r.baseBuffer[:0], item.Data, maxDeltaItemBytes)
+		r.base = r.baseBuffer
+	}
+	if isValid && encoding < firstDeltaEncoding {
+		r.baseEnd = ordinal + 1
+	}
+	return r.baseEnd != 0
+}
+
+func appendDecompressed(buffer, compressed []byte, maxBytes int) (_ []byte, isValid bool) {
+	length, err := s2.DecodedLen(compressed)
+	if start := len(buffer); err == nil && length <= maxBytes {
+		buffer = slices.Grow(buffer, length)[:start+length]
+		_, err = s2.Decode(buffer[start:], compressed)
+	}
+	return buffer, err == nil && length <= maxBytes
 }

@@ -1,10 +1,6 @@
 package format
 
-import (
-	"bytes"
-
-	"github.com/klauspost/compress/s2"
-)
+import "bytes"
 
 // ErasureTypeHigh is the High of the type of every tombstone. The quantity of such an event is a Target.
 const ErasureTypeHigh = 0x6572617375726521
@@ -58,29 +54,11 @@ func (b Block) ReplaceItems(c *Columns, locations []ItemLocation, replace func(i
 		if !isChanged[index] {
 			continue
 		}
-		var writer ChunkWriter
-		for _, item := range decoded[index] {
-			writer.AddItem(item)
-		}
-		if chunk, target := writer.FinishWithin(int(extent.Length)), result[extent.Offset:][:extent.Length]; len(chunk) <= len(target) {
+		if chunk, target := encodeChunk(decoded[index]), result[extent.Offset:][:extent.Length]; len(chunk) <= len(target) {
 			clear(target[copy(target, chunk):])
 		} else {
 			fits = false
 		}
 	}
 	return result, fits, nil
-}
-
-// FinishWithin returns the chunk, and empties w. It compresses slowly and harder if the chunk would exceed maxBytes, which it still may:
-// the remaining items may have been compressed against those that are gone.
-func (w *ChunkWriter) FinishWithin(maxBytes int) Chunk {
-	body := w.body
-	chunk := w.AppendChunk(nil, true)
-	if len(chunk) <= maxBytes {
-		return chunk
-	}
-	chunk = append(chunk[:ChunkHeaderBytes], s2.EncodeBest(nil, body)...)
-	chunk[ChunkHeaderBytes-1] = codecS2
-	putChunkHeader(chunk)
-	return chunk
 }

@@ -1,11 +1,12 @@
 // Package format defines the block, in which a gateway sends the appends of one epoch to a storage
-// node, and which that node logs unchanged. Integers are little endian, or varints where named so.
+// node, and which that node logs without a change other than TrimTags.
+// Integers are little endian, or varints where named so.
 //
-//	block   = version(1) length of columns(4) crc32c of columns(4) columns chunk...
-//	columns = lease, partition bitmap, types, chunk table, tags, rows
-//	chunk   = crc32c of the rest(4) length of body(4) codec(1) body
+//	block   = version(1) length of columns(4) crc32c of columns(4) columns chunk... [tag(16)... crc32c of tags(4)]
+//	columns = lease, partition bitmap, types, chunk table, rows
+//	chunk   = crc32c of the rest(4) length of body(4) length of the decoded items(4) version(1) body
 //
-// The columns hold all that a node indexes, as fingerprints. Names, data and results are only in the
+// The columns and the tags hold all that a node indexes, as fingerprints. Names, data and results are only in the
 // chunks, as opaque items. No checksum of the columns covers a chunk, and an item is addressed by its
 // ordinal, so a chunk can be rewritten with shorter items without a change to the columns or the index.
 package format

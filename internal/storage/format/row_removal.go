@@ -3,7 +3,6 @@ package format
 import (
 	"encoding/binary"
 	"errors"
-	"slices"
 )
 
 // ErrChunkGrows reports a chunk that is larger without some of its items, because others were compressed against those.
@@ -22,11 +21,12 @@ const (
 )
 
 // RemoveRows returns a block of the same length for partitions, a subset of c.Partitions, in which zeros replace the keys, events and
-// items of some rows. c holds the columns of b, and fates has an element for each row. All rows keep their indexes, and all chunks their offsets.
+// items of some rows. c holds the columns of b with their tags, and fates has an element for each row. All rows keep their indexes, and all chunks their offsets.
 // With ErrChunkGrows the result is valid too, but those chunks are unchanged.
 func (b Block) RemoveRows(c *Columns, partitions []uint64, fates []RowFate) (result Block, err error) {
 	builder := Builder{takesLocations: true}
 	builder.Reset(c.Lease, partitions)
+	builder.HasDerivableTags = c.HasDerivableTags
 	for _, eventType := range c.Types {
 		builder.indexType(eventType)
 	}
@@ -53,7 +53,7 @@ func (b Block) RemoveRows(c *Columns, partitions []uint64, fates []RowFate) (res
 	}
 	result, chunksStart := make(Block, len(b)), BlockHeaderBytes+binary.LittleEndian.Uint32(b[1:])
 	for index, extent := range c.Chunks {
-		chunk, chunkError := b.GetChunk(extent).keepItems(&isKept[index], int(extent.Length))
+		chunk, chunkError := b.GetChunk(extent).keepItems(&isKept[index])
 		if chunkError != nil {
 			return nil, chunkError
 		}
@@ -64,30 +64,29 @@ func (b Block) RemoveRows(c *Columns, partitions []uint64, fates []RowFate) (res
 		builder.extents = append(builder.extents, ChunkExtent{extent.Offset - chunksStart, extent.Length})
 	}
 	// No field has grown, and the mark of a removed row is shorter than a key or an event.
-	columns := builder.Finish()
+	columns := builder.encodeColumns(c.chunksEnd - int(chunksStart))
 	if len(columns) > int(chunksStart) {
 		return nil, ErrCorrupt
 	}
 	copy(result, columns)
 	putBlockHeader(result[:chunksStart])
+	copy(result[c.chunksEnd:], appendTagColumn(nil, builder.tags))
 	return result, err
 }
 
 // keepItems returns a chunk in which all other items are empty.
-func (c Chunk) keepItems(isKept *[MaxChunkItems]bool, maxBytes int) (Chunk, error) {
+func (c Chunk) keepItems(isKept *[MaxChunkItems]bool) (Chunk, error) {
 	_, items, err := c.Decode(nil, nil)
-	var writer ChunkWriter
-	isChanged := false
+	keptEnd, isChanged := 0, false
 	for ordinal, item := range items {
-		if !isKept[ordinal] {
-			item, isChanged = Item{}, isChanged || len(item.Data) > 0
-		}
-		if slices.Contains(isKept[ordinal:], true) {
-			writer.AddItem(item)
+		if isKept[ordinal] {
+			keptEnd = ordinal + 1
+		} else {
+			items[ordinal], isChanged = Item{}, isChanged || len(item.Data) > 0
 		}
 	}
 	if err != nil || !isChanged {
 		return c, err
 	}
-	return writer.FinishWithin(maxBytes), nil
+	return encodeChunk(items[:keptEnd]), nil
 }

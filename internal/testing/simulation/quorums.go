@@ -90,7 +90,7 @@ func (c *cluster) decodeFile(n *node, name string, stored []byte) decodedFile {
 		if n.decodedFiles == nil {
 			n.decodedFiles = map[string]decodedFile{}
 		}
-		n.decodedFiles[name] = decodedFile{bytes.Clone(stored), segment, parseSegment(segment)}
+		n.decodedFiles[name] = decodedFile{bytes.Clone(stored), segment, parseSegment(c.observer.latestMap.Hasher, segment)}
 	}
 	return n.decodedFiles[name]
 }

@@ -21,14 +21,15 @@ type storedRow struct {
 	hasKey bool
 	key    protocol.Fingerprint
 	digest uint64
-	// header ends after the summary of the append, unless the row has events.
+	// header is at most the summary of the append, unless its block has covered the home, as isHome says.
 	header   []byte
+	isHome   bool
 	home     protocol.PartitionID
 	events   []protocol.EventSummary
 	payloads [][]byte
 }
 
-// attemptContent holds the first row of an attempt that had its key, and the first that had its events.
+// attemptContent holds the first row of an attempt that had its key, and the first that had its events, or the first of its home.
 type attemptContent struct {
 	keyRow, eventRow *storedRow
 	// eventPartitions, which checkLayout sets, are the home and those of the tags.
@@ -36,12 +37,16 @@ type attemptContent struct {
 }
 
 func (r *storedRow) hasKeyOf(other *storedRow) bool {
+	return r.hasKey && r.key == other.key && r.digest == other.digest && r.hasHeaderOf(other)
+}
+
+func (r *storedRow) hasHeaderOf(other *storedRow) bool {
 	length := min(len(r.header), len(other.header))
-	return r.hasKey && r.key == other.key && r.digest == other.digest && bytes.Equal(r.header[:length], other.header[:length])
+	return bytes.Equal(r.header[:length], other.header[:length]) && (len(r.header) == len(other.header) || !r.isHome || !other.isHome)
 }
 
 func (r *storedRow) hasEventsOf(other *storedRow) bool {
-	return r == other || r.home == other.home && bytes.Equal(r.header, other.header) &&
+	return r == other || r.home == other.home && r.hasHeaderOf(other) &&
 		slices.EqualFunc(r.payloads, other.payloads, bytes.Equal) && reflect.DeepEqual(r.events, other.events)
 }
 
@@ -50,13 +55,16 @@ func (a *attempt) isStoredBy(row *storedRow, partition protocol.PartitionID) boo
 	// A summary without flags is omitted.
 	hasSummary := func() bool { return len(row.header) > 0 || a.eventRow.header[0] == 0 }
 	return row != nil && (partition != a.keyPartition || row.hasKeyOf(a.keyRow) && hasSummary()) &&
-		(!a.eventPartitions.Contains(partition) || row.hasEventsOf(a.eventRow))
+		(!a.eventPartitions.Contains(partition) || row.hasEventsOf(a.eventRow)) && (partition != a.eventRow.home || bytes.Equal(row.header, a.eventRow.header))
 }
 
 // visitRows verifies all of block, and then calls visit for each row.
-func visitRows(block format.Block, visit func(protocol.AttemptID, *storedRow)) error {
+func visitRows(hasher protocol.Hasher, block format.Block, visit func(protocol.AttemptID, *storedRow)) error {
 	var columns format.Columns
 	if err := block.Decode(&columns); err != nil {
+		return err
+	}
+	if err := hasher.DeriveTags(block, &columns); err != nil {
 		return err
 	}
 	chunks := make([][]format.Item, len(columns.Chunks))
@@ -73,7 +81,7 @@ func visitRows(block format.Block, visit func(protocol.AttemptID, *storedRow)) e
 		return bytes.Clone(chunks[location.GetChunkIndex()][location.GetOrdinal()].Data)
 	}
 	for _, row := range columns.Rows {
-		stored := &storedRow{hasKey: row.HasKey, key: protocol.Fingerprint(row.Key), digest: row.Digest, header: getItem(row.Header), home: protocol.PartitionID(row.Home)}
+		stored := &storedRow{hasKey: row.HasKey, key: protocol.Fingerprint(row.Key), digest: row.Digest, header: getItem(row.Header), isHome: columns.IsHomeOf(&row), home: protocol.PartitionID(row.Home)}
 		for _, event := range columns.GetEvents(&row) {
 			summary := protocol.EventSummary{Type: protocol.Fingerprint(columns.Types[event.TypeIndex]), Quantity: event.Quantity}
 			for _, tag := range columns.GetTags(&event) {
@@ -102,7 +110,7 @@ func (c *cluster) observeStorageMessage(sent envelope) {
 // observeBlock checks that all rows of one attempt agree.
 func (c *cluster) observeBlock(sent envelope, request *protocol.EpochRequest) {
 	var parts []preparedPart
-	err := visitRows(request.Block, func(id protocol.AttemptID, row *storedRow) {
+	err := visitRows(c.observer.latestMap.Hasher, request.Block, func(id protocol.AttemptID, row *storedRow) {
 		known := c.observeAttempt(id)
 		if row.hasKey {
 			known.keyRow = cmp.Or(known.keyRow, row)
@@ -112,6 +120,9 @@ func (c *cluster) observeBlock(sent envelope, request *protocol.EpochRequest) {
 		}
 		if row.hasKey && !row.hasKeyOf(known.keyRow) || row.events != nil && !row.hasEventsOf(known.eventRow) {
 			c.reportViolation("attempt %v has different rows: %+v, %+v and %+v", id, row, known.keyRow, known.eventRow)
+		}
+		if row.isHome && !known.eventRow.isHome {
+			known.eventRow = row
 		}
 		if parts = append(parts, preparedPart{known, row}); row.events == nil {
 			c.counters["row without events"]++
@@ -126,7 +137,7 @@ func (c *cluster) observeBlock(sent envelope, request *protocol.EpochRequest) {
 // checkLayout verifies that the rows of known describe the same append as request, and that request lists each partition that must store it.
 func (c *cluster) checkLayout(known *attempt, request *protocol.CommitRequest) {
 	keyRow, eventRow := known.keyRow, known.eventRow
-	if keyRow == nil || eventRow == nil {
+	if keyRow == nil || eventRow == nil || !eventRow.isHome || len(eventRow.header) == 0 {
 		c.reportViolation("attempt %v is submitted with the key in %+v and the events in %+v", known.id, keyRow, eventRow)
 		return
 	}
@@ -155,7 +166,7 @@ func (c *cluster) checkLayout(known *attempt, request *protocol.CommitRequest) {
 type segmentContent map[protocol.AttemptID][]*storedRow
 
 // parseSegment tries each offset, so that it does not depend on the log's recovery.
-func parseSegment(segment []byte) segmentContent {
+func parseSegment(hasher protocol.Hasher, segment []byte) segmentContent {
 	content := segmentContent{}
 	for start := recordlog.HeaderBytes; start < len(segment); start++ {
 		skipped := bytes.IndexByte(segment[start:], format.BlockVersion)
@@ -165,7 +176,7 @@ func parseSegment(segment []byte) segmentContent {
 		start += skipped
 		// An entry's header ends with the length of its payload and its kind.
 		length := int(binary.LittleEndian.Uint32(segment[start-5:]))
-		if length <= len(segment)-start && visitRows(segment[start:][:length], func(id protocol.AttemptID, row *storedRow) { content[id] = append(content[id], row) }) == nil {
+		if length <= len(segment)-start && visitRows(hasher, segment[start:][:length], func(id protocol.AttemptID, row *storedRow) { content[id] = append(content[id], row) }) == nil {
 			start += length
 		}
 	}
@@ -190,7 +201,7 @@ func (c *cluster) checkReplicaContent(n *node, partition protocol.PartitionID, e
 		}
 		rows := segmentContent{}
 		for _, block := range reply.Blocks {
-			if err := visitRows(block, func(id protocol.AttemptID, row *storedRow) { rows[id] = append(rows[id], row) }); err != nil {
+			if err := visitRows(c.observer.latestMap.Hasher, block, func(id protocol.AttemptID, row *storedRow) { rows[id] = append(rows[id], row) }); err != nil {
 				c.reportViolation("%s served an invalid block for partition %d: %w", n.info.ID, partition, err)
 				return c.err
 			}

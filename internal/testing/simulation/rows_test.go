@@ -38,8 +38,10 @@ func countRowBytes(row *storedRow) int {
 func (s scenario) countStoredBytes(n *node) (byteCount int) {
 	hosted := s.listHosted(n)
 	for _, commit := range s.observer.listCommits() {
-		if slices.ContainsFunc(hosted, commit.eventPartitions.Contains) {
+		if slices.Contains(hosted, commit.eventRow.home) {
 			byteCount += countRowBytes(commit.eventRow)
+		} else if slices.ContainsFunc(hosted, commit.eventPartitions.Contains) {
+			byteCount += countRowBytes(commit.eventRow) - len(commit.eventRow.header)
 		} else if slices.Contains(hosted, commit.keyPartition) {
 			byteCount += format.FingerprintBytes
 		}
@@ -52,7 +54,7 @@ func (s scenario) countTransferredBytes(n *node) *int {
 	byteCount := 0
 	interceptMessages(s, func(to protocol.NodeID, reply *protocol.SpanReply) bool {
 		for index := 0; index < len(reply.Blocks) && to == n.info.ID; index++ {
-			s.NoError(visitRows(reply.Blocks[index], func(_ protocol.AttemptID, row *storedRow) { byteCount += countRowBytes(row) }))
+			s.NoError(visitRows(s.observer.latestMap.Hasher, reply.Blocks[index], func(_ protocol.AttemptID, row *storedRow) { byteCount += countRowBytes(row) }))
 		}
 		return false
 	})

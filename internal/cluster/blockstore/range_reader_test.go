@@ -1,0 +1,91 @@
+package blockstore
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// startClusterAfterMoves returns the index of a node that has copied its partitions one at a time. All payloads are events.
+func startClusterAfterMoves(t *testing.T) (c *testCluster, index int) {
+	c = newTestCluster(t, 1)
+	c.editAppend = func(drawn *modelAppend) {
+		for index := range drawn.events {
+			event := dcb.Event{Type: "T", Tags: []string{string(rune('a' + c.random.IntN(26)))}, Data: fmt.Append(nil, c.random.Uint64())}
+			drawn.events[index].payload = protocol.AppendEvents(nil, []dcb.Event{event})[2:]
+		}
+	}
+	c.addNode("e")
+	c.runLoad(300, func() {})
+	for partition := range 3 {
+		c.movePartition(partition, "a", "e")
+	}
+	c.runUntil("an epoch has not committed", func() bool { return len(c.epochs) == 0 })
+	c.requireReplicasAnswer()
+	return c, c.findNodeIndex("e")
+}
+
+// openRangeReader returns a reader of the whole log of n.
+func openRangeReader(n *testNode) (*rangeReader, []section) {
+	return &rangeReader{log: n.store.log.NewSnapshot()}, n.store.directory.listSections(hostedPartitions, 0, maxPosition)
+}
+
+func TestReadOfCopiedPartitionsKeepsBlocksBetweenTheirRuns(t *testing.T) {
+	c, index := startClusterAfterMoves(t)
+	for _, isBackward := range []bool{false, true} {
+		reader, sections := openRangeReader(c.nodes[index])
+		runCount, loadCounts := 0, map[logExtent]int{}
+		reader.directoryState, reader.through, reader.isBackward = sections[len(sections)-1].directoryState, c.head, isBackward
+		require.NoError(t, reader.visitRuns(func(block *loadedBlock, _ int64, rows []committedRow) bool {
+			if runCount++; block.visitedRowCount == len(rows) {
+				loadCounts[block.extent]++
+			}
+			require.LessOrEqual(t, loadCounts[block.extent], 2, "one more load follows a last row that has committed early")
+			return true
+		}))
+		require.Greater(t, runCount, len(loadCounts)+100, "the blocks have too few runs for this test")
+
+		reply, err := reader.readHomeEvents(&protocol.EventRequest{Through: c.head, Homes: reader.open.partitions, IsBackward: isBackward})
+		require.NoError(t, err)
+		require.Equal(t, protocol.LookupComplete, reply.Status)
+		isSent := map[string]bool{}
+		for _, chunk := range reply.Chunks {
+			isSent[string(chunk)] = true
+		}
+		require.Len(t, reply.Chunks, len(isSent))
+	}
+}
+
+func TestMembersOfAGroupGetTheirEventsOfAnyRange(t *testing.T) {
+	c, index := startClusterAfterMoves(t)
+	c.expectOnlyAnswers()
+	for range 300 {
+		first, second, memberCount := c.drawPosition(), c.drawPosition(), 1+c.random.Uint32N(4)
+		request := protocol.EventRequest{
+			After: min(first, second), Through: max(first, second), IsBackward: c.random.IntN(2) == 0, MaxEvents: c.random.Uint32N(30),
+			Homes: protocol.PartitionSet{1 + c.random.Uint64N(hostedPartitions[0])}, Group: &dcb.Group{TagPrefix: "x", MemberCount: memberCount, MemberIndex: c.random.Uint32N(memberCount)},
+		}
+		_, request.Types = c.drawItem()
+		c.startRead(index-c.random.IntN(2), request)
+		c.runUntil("a read has no answer", func() bool { return len(c.expectations) == 0 })
+	}
+	c.runFor(2 * slotCacheTimeout)
+	require.Nil(t, c.nodes[index].store.reads.slotCache)
+}
+
+func TestOnlyTheFirstMemberOfAGroupLoadsBlocks(t *testing.T) {
+	c, index := startClusterAfterMoves(t)
+	cache := &slotCache{maxBytes: 1 << 30}
+	for member := range uint32(3) {
+		reader, sections := openRangeReader(c.nodes[index])
+		request := protocol.EventRequest{Through: c.head, Homes: hostedPartitions, Group: &dcb.Group{TagPrefix: "x", MemberCount: 3, MemberIndex: member}}
+		reply, err := reader.readMemberEvents(cache, sections, &request)
+		require.NoError(t, err)
+		require.Equal(t, c.listExpectedEvents(request), c.decodeEvents(reply))
+		require.Equal(t, member == 0, reader.block != nil)
+	}
+}
