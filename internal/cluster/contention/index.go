@@ -106,11 +106,37 @@ func (x *lockIndex) prefetchNames(names []protocol.Fingerprint) {
 	runtime.KeepAlive(checksum)
 }
 
-// Prefetch is a hint that events with tags are decided next. It overwrites tags.
-func (t *Table) Prefetch(tags []protocol.Fingerprint) {
-	if t.locks.count > 0 {
-		t.locks.prefetchNames(tags)
+// Prefetch is a hint that events with tags are decided next.
+func (t *Table) Prefetch(tags []protocol.EncodedName) {
+	if t.locks.count == 0 {
+		return
 	}
+	t.prefetched = t.prefetched[:0]
+	for index := range tags {
+		t.prefetched = append(t.prefetched, tags[index].Decode())
+	}
+	t.locks.prefetchNames(t.prefetched)
+}
+
+// CountUnlocked returns how many of the first maxCount requests of run precede one that may name a lock.
+// Their commits need neither MustWait nor RecordVerdict.
+func (t *Table) CountUnlocked(run *protocol.RequestRun, maxCount int) int {
+	if t.locks.count == 0 {
+		return maxCount
+	}
+	for count, tags := 0, run.Tags; count < maxCount; count++ {
+		shape := run.GetShape(&run.Summaries[count])
+		if int(shape.TagCount) > len(tags) || shape.HasTaglessGuard && t.retryHoldCount > 0 || t.locks.findLock(shape.EventType) != nil {
+			return count
+		}
+		for index := range shape.TagCount {
+			if t.locks.findLock(tags[index].Decode()) != nil {
+				return count
+			}
+		}
+		tags = tags[shape.TagCount:]
+	}
+	return maxCount
 }
 
 func (t *Table) prefetchOperations(operations []protocol.LockOperation) {

@@ -81,6 +81,8 @@ type Table struct {
 	setProgressTimes map[chainID]time.Duration
 	// retryHoldCount counts the locks that a retry claim holds.
 	retryHoldCount int
+	// prefetched is scratch space for Prefetch.
+	prefetched []protocol.Fingerprint
 	// tombstonePosition is that of the latest tombstone that this leader has accepted.
 	tombstonePosition uint64
 

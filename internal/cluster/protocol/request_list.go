@@ -12,7 +12,7 @@ import (
 // RequestList holds the commit requests of a batch, in their wire format. Every request of the cluster passes through
 // the leader. It decodes each distinct shape once, and for a request overwrites only the fields that vary.
 //
-//	list   = uvarint(length of rows) rows... (key:16 digest:8 callID:4)... tag:16...
+//	list   = uvarint(length of rows) (row | run)... (key:16 digest:8 callID:4)... tag:16...
 //	row    = uvarint(flags) slot:1 [shape] [fields that flags name] list(partition) varint(quantity)... guard...
 //	shape  = flags list(type list(tag index)) list(flags list(type) list(tag index))
 //	type   = 0 | 1 fingerprint:16
@@ -37,6 +37,7 @@ const (
 	requestHasShape
 	requestHasLockState
 	requestHasFollows
+	requestIsRun
 )
 
 // The flags of a shape.
@@ -97,19 +98,26 @@ type RequestWriter struct {
 	rows, identities []byte
 	tags             []Fingerprint
 	shapes           [shapeSlotCount]writtenShape
-	// shape, firstTagIndex and previousType belong to the current request.
-	shape         []byte
-	firstTagIndex int
-	previousType  Fingerprint
+	run              runWriter
+	// The other fields belong to the current request.
+	hasRepeatedEventTag bool
+	shape               []byte
+	firstTagIndex       int
+	previousType        Fingerprint
 }
 
 // writerContext is what the writer remembers of the earlier requests of a list.
 type writerContext struct {
+	rowContext
+	writers    [writerSlotCount]Writer
+	shapeCount int
+}
+
+// rowContext has the fields of the previous row.
+type rowContext struct {
 	sequence, keyChecked, checked, callScope uint64
 	fenceToken                               dcb.FenceToken
 	writer                                   Writer
-	writers                                  [writerSlotCount]Writer
-	shapeCount                               int
 }
 
 type writtenShape struct {
@@ -133,7 +141,7 @@ func EncodeRequests(requests ...CommitRequest) RequestList {
 
 // TakeList returns the requests that were added since the last call.
 func (w *RequestWriter) TakeList() RequestList {
-	if len(w.rows) == 0 {
+	if w.closeRun(); len(w.rows) == 0 {
 		return RequestList{}
 	}
 	output := make([]byte, 0, binary.MaxVarintLen32+len(w.rows)+len(w.identities)+len(w.tags)*fingerprintBytes)
@@ -165,6 +173,10 @@ func (w *RequestWriter) AddRequest(r *CommitRequest) {
 	w.identities = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(appendLiteral(w.identities, r.Key), r.Digest), r.CallID)
 	w.encodeShape(r)
 	slot, isNew := w.findShapeSlot(len(r.Guards))
+	if !isNew && w.addToRun(r, slot) {
+		return
+	}
+	w.closeRun()
 	output := binary.AppendUvarint(w.appendHeader(w.rows, r, slot, isNew), uint64(len(r.Partitions)))
 	for _, partition := range r.Partitions {
 		output = binary.AppendUvarint(output, uint64(partition))
@@ -187,6 +199,7 @@ func (w *RequestWriter) encodeShape(r *CommitRequest) {
 	for index := range r.Events {
 		output = w.appendTagIndexes(w.appendType(output, r.Events[index].Type), r.Events[index].Tags)
 	}
+	w.hasRepeatedEventTag = len(r.Events) == 1 && len(w.tags)-w.firstTagIndex < len(r.Events[0].Tags)
 	output = binary.AppendUvarint(output, uint64(len(r.Guards)))
 	for index := range r.Guards {
 		g := &r.Guards[index]
@@ -279,9 +292,11 @@ func (w *RequestWriter) appendHeader(output []byte, r *CommitRequest, slot int, 
 	return output
 }
 
+func getWriterSlot(writer Writer) byte { return byte((writer.Token ^ writer.Chain) % writerSlotCount) }
+
 // appendWriter codes a slot, or that slot plus writerSlotCount and its new content.
 func (w *RequestWriter) appendWriter(output []byte, writer Writer) []byte {
-	slot := byte((writer.Token ^ writer.Chain) % writerSlotCount)
+	slot := getWriterSlot(writer)
 	if w.writer = writer; w.writers[slot] == writer {
 		return append(output, slot)
 	}

@@ -28,8 +28,8 @@ func TestRequestsRoundTrip(t *testing.T) {
 		}
 		reader.Reset(writer.TakeList())
 		for _, expected := range requests {
-			keys, _ := reader.PeekNames(1 + random.IntN(3))
-			require.Equal(t, expected.Key, keys[0])
+			keys, _ := reader.PeekNames(0, 1+random.IntN(3))
+			require.Equal(t, expected.Key, keys[0].GetKey())
 			require.Equal(t, expected, reader.ReadRequest().cloneRequest())
 		}
 		require.Nil(t, reader.ReadRequest())
@@ -58,14 +58,50 @@ func TestRequestsThatShareShapesRoundTrip(t *testing.T) {
 	require.Equal(t, requests, EncodeRequests(requests...).Decode())
 }
 
+// A reader that skips some requests of a run must decode the others, and all that follow, unchanged.
+func TestRunsRoundTrip(t *testing.T) {
+	random, requests, reader := rand.New(rand.NewPCG(1, 2)), buildPurchases(5000), new(RequestReader)
+	for index := range requests {
+		r := &requests[index]
+		r.Writer.Token, r.Events[0].Quantity, r.Sequence = random.Uint64N(3), random.Int64N(100)-50, r.Sequence+random.Uint64N(100)
+		r.Partitions = []PartitionID{0, 1, 127, 128, 1000, MaxPartitionCount - 1}[random.IntN(6):]
+		fields := []any{
+			&r.Sequence, &r.KeyChecked, &r.FenceToken, &r.FenceToken.LogIndex, &r.CallScope, &r.CallID, &r.Writer.Token, &r.Events[0].Quantity, &r.Partitions,
+			&r.Guards[0].Checked, &r.Guards[1].MaxCount, &r.Guards[1].MinQuantity, &r.IsProvisional, &r.DependsOn, &r.WaitCount,
+		}
+		fillRandomly(random, reflect.ValueOf(fields[random.IntN(len(fields))]).Elem())
+	}
+	reader.Reset(EncodeRequests(requests...))
+	var skippedCount int
+	for len(requests) > 0 {
+		if run := reader.PeekRun(); run != nil && random.IntN(2) == 0 {
+			count := 1 + random.IntN(len(run.Summaries))
+			for index, skipped := range requests[:count] {
+				position, hasToken := run.GetTokenPosition(&run.Summaries[index])
+				require.True(t, hasToken != skipped.FenceToken.IsZero() && (!hasToken || position == skipped.FenceToken.Position) && !run.MaxToken.Precedes(skipped.FenceToken))
+				require.True(t, run.MinSequence <= skipped.Sequence && run.MinChecked <= skipped.Guards[0].Checked && skipped.Guards[0].Checked <= run.MaxChecked)
+			}
+			reader.SkipRequests(count)
+			requests, skippedCount = requests[count:], skippedCount+count
+			continue
+		}
+		require.Equal(t, requests[0], reader.ReadRequest().cloneRequest())
+		requests = requests[1:]
+	}
+	require.Nil(t, reader.ReadRequest())
+	require.Greater(t, skippedCount, 1000)
+}
+
 func TestPeekedTagsCoverTheColumn(t *testing.T) {
 	requests, reader := buildPurchases(100), new(RequestReader)
 	var expected, peeked []Fingerprint
 	reader.Reset(EncodeRequests(requests...))
 	for index := range requests {
 		if index%32 == 0 {
-			_, tags := reader.PeekNames(32)
-			peeked = append(peeked, tags...)
+			_, tags := reader.PeekNames(0, 32)
+			for _, tag := range tags {
+				peeked = append(peeked, tag.Decode())
+			}
 		}
 		expected = append(expected, reader.ReadRequest().Events[0].Tags...)
 		require.Equal(t, expected, peeked[:len(expected)])
@@ -90,9 +126,9 @@ func TestGuardsThatRepeatEarlierListsRoundTrip(t *testing.T) {
 }
 
 func FuzzDecodeRequests(f *testing.F) {
-	list := EncodeRequests(buildPurchases(2)...)
+	list := EncodeRequests(buildPurchases(3)...)
 	for length := range list.Encoded {
-		require.Less(f, len(RequestList{list.Count, list.Encoded[:length]}.Decode()), 2)
+		require.Less(f, len(RequestList{list.Count, list.Encoded[:length]}.Decode()), 3)
 	}
 	f.Add(list.Encoded)
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -145,7 +181,7 @@ func buildPurchases(requestCount int) (requests []CommitRequest) {
 func TestPurchaseRequestIsCompact(t *testing.T) {
 	const requestCount = 128
 	list, reader := EncodeRequests(buildPurchases(requestCount)...), new(RequestReader)
-	require.Less(t, len(list.Encoded), 80*requestCount)
+	require.Less(t, len(list.Encoded), 96*requestCount)
 	require.Zero(t, testing.AllocsPerRun(10, func() { readAllRequests(reader, list) }))
 }
 

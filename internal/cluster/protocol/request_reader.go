@@ -2,7 +2,7 @@ package protocol
 
 import (
 	"encoding/binary"
-	"slices"
+	"math/bits"
 )
 
 const (
@@ -18,25 +18,36 @@ type RequestReader struct {
 	shapes       [shapeSlotCount]requestShape
 	dependencies []uint64
 	partitions   []PartitionID
-	peekedNames  []Fingerprint
+	run          RequestRun
+	// copied holds the latest request that was decoded from a run.
+	copied struct {
+		request    CommitRequest
+		guards     []Guard
+		partitions []PartitionID
+	}
 }
 
-// readerContext is the state of one list. request holds what a row may omit.
+// readerContext is the state of one list.
 type readerContext struct {
-	request CommitRequest
+	requestContext
 	// input has the columns after rowsEnd too, so that 8 bytes can be loaded at any offset of a row.
 	input           requestBytes
 	offset, rowsEnd int
-	// identities and tags are the unread parts of the columns, of which PeekNames has returned all but unpeekedTagBytes.
-	identities, tags []byte
-	unpeekedTagBytes int
-	checked          uint64
-	shape            *requestShape
+	// identities and tags are the unread parts of the columns, of which PeekNames has returned all but unpeekedTagCount.
+	identities       []Identity
+	tags             []EncodedName
+	unpeekedTagCount int
 	// definedSlots has a bit for each shape of this list.
 	definedSlots uint32
-	// previousFlags are those of the previous row.
+	writers      [writerSlotCount]Writer
+}
+
+// requestContext is the previous row outside a run. request holds what a row may omit.
+type requestContext struct {
+	request       CommitRequest
+	checked       uint64
+	shape         *requestShape
 	previousFlags uint64
-	writers       [writerSlotCount]Writer
 }
 
 // requestShape has the events and guards of the latest request with one shape.
@@ -44,10 +55,10 @@ type requestShape struct {
 	flags  byte
 	events []EventSummary
 	guards []Guard
-	// types and tags back those. tagOffsets has the source of each tag within the request's tagBytes of the column.
+	// types and tags back those. tagIndexes has the source of each tag among the request's tagCount tags of the column.
 	types, tags []Fingerprint
-	tagOffsets  []int
-	tagBytes    int
+	tagIndexes  []int
+	tagCount    int
 }
 
 // Decode returns the requests of l, up to a malformed one.
@@ -77,34 +88,30 @@ func (r *CommitRequest) cloneRequest() CommitRequest {
 
 // Reset starts to read list.
 func (r *RequestReader) Reset(list RequestList) {
-	r.readerContext = readerContext{}
+	for slots := r.definedSlots; slots != 0; slots &= slots - 1 {
+		r.run.shapes[bits.TrailingZeros32(slots)] = RunShape{}
+	}
+	r.readerContext, r.run.Summaries = readerContext{}, nil
 	input := requestBytes(list.Encoded)
 	rowBytes, offset := input.readUvarint(0)
 	rowsEnd := offset + input.limitCount(rowBytes)
 	if identitiesEnd := rowsEnd + int(list.Count)*identityBytes; identitiesEnd <= len(input) {
-		r.input, r.offset, r.rowsEnd, r.identities, r.tags = input, offset, rowsEnd, input[rowsEnd:identitiesEnd], input[identitiesEnd:]
-		r.unpeekedTagBytes = len(r.tags)
+		r.input, r.offset, r.rowsEnd, r.identities, r.tags = input, offset, rowsEnd, viewColumn[Identity](input[rowsEnd:identitiesEnd]), viewColumn[EncodedName](input[identitiesEnd:])
+		r.unpeekedTagCount = len(r.tags)
 	}
 }
 
-// PeekNames returns the keys of the next count requests, and about the tags that they name. The results are valid until the next call.
-func (r *RequestReader) PeekNames(count int) (keys, tags []Fingerprint) {
-	unreadCount := len(r.identities) / identityBytes
-	if count = min(count, unreadCount); count == 0 {
+// PeekNames returns the identities of count requests after the next skippedCount, and about the tags that they name.
+func (r *RequestReader) PeekNames(skippedCount, count int) ([]Identity, []EncodedName) {
+	end := min(skippedCount+count, len(r.identities))
+	if end <= skippedCount {
 		return nil, nil
 	}
-	const marginBytes = 4 * fingerprintBytes
-	start := max(len(r.tags)-r.unpeekedTagBytes, 0)
-	tagCount := min(max(min(len(r.tags)*count/unreadCount+marginBytes, len(r.tags))-start, 0)/fingerprintBytes, maxPeekedTags)
-	r.peekedNames, r.unpeekedTagBytes = slices.Grow(r.peekedNames[:0], count+tagCount), len(r.tags)-start-tagCount*fingerprintBytes
-	keys, tags = r.peekedNames[:count], r.peekedNames[count:count+tagCount]
-	for index, column := 0, r.identities; index < len(keys); index++ {
-		keys[index], column = readLiteral(column), column[identityBytes:]
-	}
-	for index, column := 0, r.tags[start:]; index < len(tags); index++ {
-		tags[index], column = readLiteral(column), column[fingerprintBytes:]
-	}
-	return keys, tags
+	const extraTagCount = 4
+	start := max(len(r.tags)-r.unpeekedTagCount, 0)
+	tagCount := min(max(min(len(r.tags)*end/len(r.identities)+extraTagCount, len(r.tags))-start, 0), maxPeekedTags)
+	r.unpeekedTagCount = len(r.tags) - start - tagCount
+	return r.identities[skippedCount:end], r.tags[start : start+tagCount]
 }
 
 func readLiteral(input []byte) Fingerprint {
@@ -114,26 +121,29 @@ func readLiteral(input []byte) Fingerprint {
 // ReadRequest returns the next request, which is valid until the next call and must not be changed.
 // It returns nil from the end of the list on, or from a malformed request on.
 func (r *RequestReader) ReadRequest() *CommitRequest {
-	if len(r.identities) < identityBytes {
+	if len(r.identities) == 0 {
 		return nil
 	}
-	input, request, identity := r.input, &r.request, r.identities[:identityBytes]
-	request.Key, request.Digest, request.CallID = readLiteral(identity), binary.LittleEndian.Uint64(identity[16:]), binary.LittleEndian.Uint32(identity[24:])
-	request.Sequence++
+	input, request := r.input, &r.request
 	flags, offset := input.readUvarint(r.offset)
+	if len(r.run.Summaries) > 0 || flags&requestIsRun != 0 {
+		if r.PeekRun() == nil {
+			r.identities = nil
+			return nil
+		}
+		return r.readRunRequest()
+	}
+	request.Sequence++
 	slot, offset := input.readByte(offset)
 	shape := &r.shapes[slot%shapeSlotCount]
 	if flags|r.previousFlags != 0 || shape != r.shape {
 		offset = r.readHeader(flags, slot%shapeSlotCount, offset)
 	}
-	if offset > r.rowsEnd || shape.tagBytes > len(r.tags) {
+	if offset > r.rowsEnd || shape.tagCount > len(r.tags) {
 		r.identities = nil
 		return nil
 	}
-	column, tags := r.tags, shape.tags[:len(shape.tagOffsets)]
-	for index, tagOffset := range shape.tagOffsets {
-		tags[index] = readLiteral(column[tagOffset : tagOffset+fingerprintBytes])
-	}
+	r.readNames(shape)
 	count, offset := input.readUvarint(offset)
 	if count > uint64(cap(r.partitions)) {
 		r.partitions = make([]PartitionID, input.limitCount(count))
@@ -151,8 +161,18 @@ func (r *RequestReader) ReadRequest() *CommitRequest {
 		r.identities = nil
 		return nil
 	}
-	request.Partitions, r.identities, r.tags = partitions, r.identities[identityBytes:], column[shape.tagBytes:]
+	request.Partitions, r.identities, r.tags = partitions, r.identities[1:], r.tags[shape.tagCount:]
 	return request
+}
+
+// readNames copies the identity and the tags of the next request, which has shape.
+func (r *RequestReader) readNames(shape *requestShape) {
+	request, identity := &r.request, &r.identities[0]
+	request.Key, request.Digest, request.CallID = identity.GetKey(), identity.GetDigest(), binary.LittleEndian.Uint32(identity[fingerprintBytes+8:])
+	column, tags := r.tags, shape.tags[:len(shape.tagIndexes)]
+	for index, source := range shape.tagIndexes {
+		tags[index] = column[source].Decode()
+	}
 }
 
 func (r *RequestReader) readGuards(guards []Guard, offset int) int {
@@ -205,6 +225,9 @@ func (r *RequestReader) readHeader(flags uint64, slot byte, offset int) int {
 	input, request, shape := r.input, &r.request, &r.shapes[slot]
 	if flags&requestHasShape != 0 {
 		offset, r.shape, r.definedSlots = shape.readShape(input, offset), nil, r.definedSlots|1<<slot
+		if r.run.shapes[slot] = (RunShape{}); offset <= r.rowsEnd {
+			r.run.shapes[slot] = shape.getRunShape()
+		}
 	}
 	if r.definedSlots&(1<<slot) == 0 {
 		return len(input) + 1
@@ -264,7 +287,7 @@ func (s *requestShape) readShape(input requestBytes, offset int) int {
 	if max(cap(s.events), cap(s.guards), cap(s.types), cap(s.tags)) > maxRetainedElements {
 		*s = requestShape{}
 	}
-	*s = requestShape{events: s.events[:0], guards: s.guards[:0], types: s.types[:0], tags: s.tags[:0], tagOffsets: s.tagOffsets[:0]}
+	*s = requestShape{events: s.events[:0], guards: s.guards[:0], types: s.types[:0], tags: s.tags[:0], tagIndexes: s.tagIndexes[:0]}
 	var previousType Fingerprint
 	var count, length uint64
 	readType := func() Fingerprint {
@@ -280,8 +303,8 @@ func (s *requestShape) readShape(input requestBytes, offset int) int {
 		for length, offset = input.readUvarint(offset); length > 0 && offset <= len(input); length-- {
 			var index uint64
 			index, offset = input.readUvarint(offset)
-			tagOffset := input.limitCount(index) * fingerprintBytes
-			s.tags, s.tagOffsets, s.tagBytes = append(s.tags, Fingerprint{}), append(s.tagOffsets, tagOffset), max(s.tagBytes, tagOffset+fingerprintBytes)
+			source := input.limitCount(index)
+			s.tags, s.tagIndexes, s.tagCount = append(s.tags, Fingerprint{}), append(s.tagIndexes, source), max(s.tagCount, source+1)
 		}
 		return s.tags[start:]
 	}

@@ -34,6 +34,12 @@ func (l *VerdictList) Add(verdict *Verdict) {
 	l.count++
 }
 
+// AddCommits appends count verdicts, at least one, that commit at consecutive positions from firstPosition.
+func (l *VerdictList) AddCommits(firstPosition uint64, count int) {
+	l.Add(&Verdict{Position: firstPosition})
+	l.count += count - 1
+}
+
 // continueRun returns the position at index, if that is in the run with runIndex.
 func (l *VerdictList) continueRun(runIndex, index int) uint64 {
 	if runIndex < 0 {

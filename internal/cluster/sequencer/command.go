@@ -55,8 +55,15 @@ type recordedBatch struct {
 //	commit = varint(sequence - previous sequence) uvarint(event count)
 //	         uvarint(partition count) uvarint(partition)...
 //
-// A restored commit is preceded by varint(timestamp) uvarint(0).
+// A restored commit is preceded by varint(timestamp) uvarint(0). A run of commits with one event each is
+// varint(change of the previous sequence) uvarint(runFlag + count) protocol.PackedCommit...
 type commitList []byte
+
+const runFlag = 1 << 32
+
+func (l commitList) appendRun(sequenceDifference uint64, commits []protocol.PackedCommit) commitList {
+	return protocol.AppendCommits(binary.AppendUvarint(binary.AppendVarint(l, int64(sequenceDifference)), runFlag+uint64(len(commits))), commits)
+}
 
 func (l commitList) appendCommit(request *protocol.CommitRequest, previousSequence uint64) commitList {
 	l = binary.AppendVarint(l, int64(request.Sequence-previousSequence))

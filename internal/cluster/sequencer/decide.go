@@ -11,8 +11,12 @@ import (
 
 // This file turns commit batches into verdicts.
 
-// The cache misses of requestGroupLength requests overlap.
-const requestGroupLength = 32
+const (
+	// The cache misses of requestGroupLength requests overlap.
+	requestGroupLength = 32
+	// Committing fewer than minRunGain requests of a run together costs more than it saves.
+	minRunGain = 3
+)
 
 func (l *leader) handleCommitBatch(from protocol.Address, batch *protocol.CommitBatch) {
 	tracked := l.leases[batch.Lease]
@@ -81,45 +85,8 @@ func (l *leader) resendVerdicts(to protocol.Address, batch *protocol.CommitBatch
 func (l *leader) decideBatch(from protocol.Address, batch *protocol.CommitBatch, tracked *leaderLease) {
 	tracked.watermarks.advanceWatermarks(getWatermarks(batch))
 	reply := &protocol.VerdictBatch{Lease: batch.Lease, Number: batch.Number}
-	commitsOffset, previousSequence := len(l.openCommits), uint64(0)
-	l.requests.Reset(batch.Requests)
-	for index := range int(batch.Requests.Count) {
-		if index%requestGroupLength == 0 {
-			keys, tags := l.requests.PeekNames(requestGroupLength)
-			l.window.Prefetch(keys, tags)
-			l.fences.prefetchKeys(keys)
-			l.locks.Prefetch(tags)
-		}
-		request := l.requests.ReadRequest()
-		if request == nil {
-			reply.Verdicts.Add(&protocol.Verdict{Code: protocol.VerdictRetry}) // The request is malformed.
-			continue
-		}
-		var restored protocol.RestoredAppend
-		if index < len(batch.Restored) {
-			restored = batch.Restored[index]
-		}
-		l.window.KeyAfter = restored.KeyAfter
-		verdict := protocol.Verdict{Code: protocol.VerdictRestoreMismatch}
-		if l.clusterMap.Restore.AdmitsAppend(restored.Version) && l.checkRequest(request, tracked, batch, &verdict) {
-			verdict.Code, verdict.Position = protocol.VerdictCommitted, l.window.Commit(request)
-		}
-		l.locks.RecordVerdict(batch.Lease, request, &verdict)
-		reply.Verdicts.Add(&verdict)
-		if request.Writer.Chain != 0 {
-			tracked.recordRefusal(request, verdict.Code)
-		}
-		if verdict.Code == protocol.VerdictCommitted {
-			tracked.committed.addSequence(request.Sequence)
-			if len(request.Events) == 0 {
-				continue
-			}
-			if restored.Timestamp != 0 {
-				l.openCommits = l.openCommits.appendTimestamp(restored.Timestamp)
-			}
-			l.openCommits, previousSequence = l.openCommits.appendCommit(request, previousSequence), request.Sequence
-		}
-	}
+	commitsOffset := len(l.openCommits)
+	l.decideRequests(&batchDecision{batch: batch, tracked: tracked, verdicts: &reply.Verdicts})
 	tracked.pendingBatches[batch.Number] = batch.MapVersion
 	l.pendingVerdictCount += reply.Verdicts.Len()
 	l.replies, l.fenceIndexes = append(l.replies, pendingReply{l.nextIndex, from, reply, l.fenceIndexes}), nil
@@ -130,6 +97,108 @@ func (l *leader) decideBatch(from protocol.Address, batch *protocol.CommitBatch,
 		recordedBatch: recordedBatch{batch.Number, bytes.Clone(l.buffer)},
 		commits:       l.openCommits[commitsOffset:],
 	})
+}
+
+// batchDecision is a batch that is being decided.
+type batchDecision struct {
+	batch    *protocol.CommitBatch
+	tracked  *leaderLease
+	verdicts *protocol.VerdictList
+	// previousSequence is that of the batch's latest commit in the commit list.
+	previousSequence uint64
+}
+
+// decideRequests decides the requests in order. Those of a run that are certain to commit do so together, and the others one by one.
+func (l *leader) decideRequests(d *batchDecision) {
+	l.requests.Reset(d.batch.Requests)
+	admitsRuns := l.admitsRuns(d.batch)
+	// No run is tried before retryIndex, and after each failure that pause doubles.
+	prefetchedCount, retryIndex, pauseLength := 0, 0, 0
+	for index := 0; index < int(d.batch.Requests.Count); index = d.verdicts.Len() {
+		var run *protocol.RequestRun
+		end := index + 1
+		if admitsRuns && index >= retryIndex {
+			if run = l.requests.PeekRun(); run != nil {
+				end = index + len(run.Summaries)
+			}
+		}
+		if end > prefetchedCount {
+			keys, tags := l.requests.PeekNames(prefetchedCount-index, max(end-prefetchedCount, requestGroupLength))
+			l.window.Prefetch(prefetchedCount-index, keys, tags)
+			l.fences.prefetchKeys(keys)
+			l.locks.Prefetch(tags)
+			prefetchedCount = max(end, prefetchedCount+requestGroupLength)
+		}
+		if run != nil {
+			count := l.commitRun(d, run)
+			if count >= minRunGain {
+				pauseLength = 0
+			} else if index+count < end {
+				pauseLength = 2*pauseLength + 1
+			}
+			if index+count == end {
+				continue
+			}
+			retryIndex = index + count + pauseLength
+		}
+		l.decideRequest(d, l.requests.ReadRequest())
+	}
+}
+
+// admitsRuns reports whether the requests of batch pass the checks of the map and of its restore.
+func (l *leader) admitsRuns(batch *protocol.CommitBatch) bool {
+	restore := &l.clusterMap.Restore
+	return len(batch.Restored) == 0 && restore.AdmitsAppend(0) && batch.MapVersion >= restore.Version &&
+		(batch.MapVersion >= l.clusterMap.Version || !slices.ContainsFunc(l.clusterMap.Partitions, func(p protocol.Partition) bool { return p.ChangedVersion > batch.MapVersion }))
+}
+
+// commitRun commits the first count requests of run, for which checkRequest is certain to pass.
+func (l *leader) commitRun(d *batchDecision, run *protocol.RequestRun) (count int) {
+	head := l.window.Head()
+	if run.MinSequence < d.tracked.watermarks.sequence || run.MaxPartition >= uint64(len(l.clusterMap.Partitions)) ||
+		!run.MaxToken.Precedes(dcb.FenceToken{Position: head, LogIndex: l.nextIndex}) {
+		return 0
+	}
+	if count = l.window.CommitRun(run, l.fences.countUnfenced(run, l.locks.CountUnlocked(run, len(run.Summaries)))); count > 0 {
+		d.verdicts.AddCommits(head+1, count)
+		l.openCommits = l.openCommits.appendRun(run.PreviousSequence-d.previousSequence, run.Commits[:count])
+		d.previousSequence = d.tracked.committed.addCommits(run.PreviousSequence, run.Commits[:count])
+		l.requests.SkipRequests(count)
+		l.runCommitCount += uint64(count)
+	}
+	return count
+}
+
+// decideRequest decides the next request of the batch, which is nil if it is malformed.
+func (l *leader) decideRequest(d *batchDecision, request *protocol.CommitRequest) {
+	if request == nil {
+		d.verdicts.Add(&protocol.Verdict{Code: protocol.VerdictRetry})
+		return
+	}
+	batch, tracked := d.batch, d.tracked
+	var restored protocol.RestoredAppend
+	if index := d.verdicts.Len(); index < len(batch.Restored) {
+		restored = batch.Restored[index]
+	}
+	l.window.KeyAfter = restored.KeyAfter
+	verdict := protocol.Verdict{Code: protocol.VerdictRestoreMismatch}
+	if l.clusterMap.Restore.AdmitsAppend(restored.Version) && l.checkRequest(request, tracked, batch, &verdict) {
+		verdict.Code, verdict.Position = protocol.VerdictCommitted, l.window.Commit(request)
+	}
+	l.locks.RecordVerdict(batch.Lease, request, &verdict)
+	d.verdicts.Add(&verdict)
+	if request.Writer.Chain != 0 {
+		tracked.recordRefusal(request, verdict.Code)
+	}
+	if verdict.Code != protocol.VerdictCommitted {
+		return
+	}
+	if tracked.committed.addSequence(request.Sequence); len(request.Events) > 0 {
+		if restored.Timestamp != 0 {
+			l.openCommits = l.openCommits.appendTimestamp(restored.Timestamp)
+		}
+		l.openCommits, d.previousSequence = l.openCommits.appendCommit(request, d.previousSequence), request.Sequence
+	}
 }
 
 // recordRefusal records the verdict of a chain member if no further submission of it can commit.

@@ -61,10 +61,10 @@ func (f *fenceIndex) getLastIndex() uint64 {
 }
 
 // prefetchKeys overlaps the cache misses of isFenced.
-func (f *fenceIndex) prefetchKeys(keys []protocol.Fingerprint) {
+func (f *fenceIndex) prefetchKeys(keys []protocol.Identity) {
 	var checksum uint64
 	for index := range keys {
-		checksum += f.latestPositions[keys[index].Low%fenceBucketCount]
+		checksum += f.latestPositions[keys[index].GetKey().Low%fenceBucketCount]
 	}
 	runtime.KeepAlive(checksum)
 }
@@ -97,6 +97,19 @@ func (f *fenceIndex) closeGroup() []fence {
 	}
 	f.isOpen = false
 	return f.groups[len(f.groups)-1].fences
+}
+
+// countUnfenced returns how many of the first maxCount requests of run precede one that may be fenced.
+func (f *fenceIndex) countUnfenced(run *protocol.RequestRun, maxCount int) int {
+	summaries := run.Summaries[:maxCount]
+	for index := range run.Identities[:len(summaries)] {
+		keyHash := run.Identities[index].GetKey().Low
+		if position, hasToken := run.GetTokenPosition(&summaries[index]); position <= max(f.droppedToken.Position, f.latestPositions[keyHash%fenceBucketCount]) &&
+			hasToken && (position == 0 || f.isFenced(keyHash, dcb.FenceToken{Position: position})) {
+			return index
+		}
+	}
+	return maxCount
 }
 
 // isFenced reports whether token may precede a fence of a key.

@@ -74,6 +74,7 @@ type leader struct {
 	// replies wait for their entries to be applied, in index order.
 	replies             []pendingReply
 	pendingVerdictCount int
+	runCommitCount      uint64
 	// fenceIndexes becomes that of the reply to the current batch.
 	fenceIndexes []uint64
 	clocks       followerClocks

@@ -1,5 +1,7 @@
 package sequencer
 
+import "github.com/wildgate/tagstore/internal/cluster/protocol"
+
 // sequenceSetWords lets a lease remember its latest 262,144 sequences.
 const sequenceSetWords = 1 << 12
 
@@ -19,6 +21,15 @@ func (s *sequenceSet) addSequence(sequence uint64) {
 		*word = sequenceWord{number: sequence / 64}
 	}
 	word.bits |= 1 << (sequence % 64)
+}
+
+// addCommits adds the sequences of commits, which follow sequence, and returns the last.
+func (s *sequenceSet) addCommits(sequence uint64, commits []protocol.PackedCommit) uint64 {
+	for index := range commits {
+		sequence += commits[index].GetSequenceDifference()
+		s.addSequence(sequence)
+	}
+	return sequence
 }
 
 func (s sequenceSet) containsAll(sequences []uint64) bool {

@@ -184,10 +184,15 @@ func (s *state) appendCommits(id protocol.LeaseID, commits commitList) (isWellFo
 			commit.Timestamp, s.timestamp = value, max(s.timestamp, value)
 			continue
 		}
-		if eventCount > math.MaxUint32 {
-			return false
+		if commit.Attempt.Sequence += uint64(value); eventCount >= runFlag {
+			packed, count := protocol.ViewCommits(commits), eventCount-runFlag
+			if count > uint64(len(packed)) {
+				return false
+			}
+			s.appendRun(&commit, packed[:count])
+			commits = commits[int(count)*len(protocol.PackedCommit{}):]
+			continue
 		}
-		commit.Attempt.Sequence += uint64(value)
 		commit.Position, commit.ExtraEventCount = s.head+1, eventCount-1
 		if commits, isWellFormed = appendToFeeds(s.feeds, &commit, commits); !isWellFormed {
 			return false
@@ -196,6 +201,19 @@ func (s *state) appendCommits(id protocol.LeaseID, commits commitList) (isWellFo
 		commit.Timestamp = s.timestamp
 	}
 	return true
+}
+
+// appendRun advances commit to the last of run.
+func (s *state) appendRun(commit *protocol.ListedCommit, run []protocol.PackedCommit) {
+	for index := range run {
+		s.head++
+		commit.Position, commit.ExtraEventCount, commit.Attempt.Sequence = s.head, 0, commit.Attempt.Sequence+run[index].GetSequenceDifference()
+		for partition := range run[index].AllPartitions {
+			if int(partition) < len(s.feeds) {
+				s.feeds[partition].appendCommit(commit)
+			}
+		}
+	}
 }
 
 func (s *state) buildConfState() *raftpb.ConfState {

@@ -43,8 +43,9 @@ type Status struct {
 	FeedCommitCount int
 	// TimestampSkew is 0 unless the node leads, and the last timestamp is ahead of the voters' clocks by more than one wrong clock explains.
 	TimestampSkew time.Duration
-	// Locks is zero unless the node leads.
-	Locks contention.Statistics
+	// RunCommitCount and Locks are zero unless the node leads. The former counts the requests that it has committed without decoding them.
+	RunCommitCount uint64
+	Locks          contention.Statistics
 	// UnsurveyedNodes are the nodes and seeds outside the voters whose answer the member awaits.
 	UnsurveyedNodes []protocol.NodeID
 	// Problems and Warnings do not name the node. A warning leaves it ready.
@@ -71,7 +72,7 @@ func (s *Sequencer) Status() Status {
 	}
 	status.Warnings = append(status.Warnings, s.listSeedWarnings()...)
 	if s.leader != nil {
-		status.Locks, status.TimestampSkew = s.leader.locks.GetStatistics(), s.member.getTimestampSkew()
+		status.RunCommitCount, status.Locks, status.TimestampSkew = s.leader.runCommitCount, s.leader.locks.GetStatistics(), s.member.getTimestampSkew()
 		status.Warnings = append(status.Warnings, s.leader.controller.ListWarnings()...)
 	}
 	for index := range s.state.feeds {

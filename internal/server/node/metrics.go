@@ -148,6 +148,7 @@ func (n *Node) collectRoleMetrics(sink metricSink) {
 		sink.addGauge("sequencer_term", "Raft term.", float64(status.Term))
 		sink.addGauge("sequencer_head_position", "Highest position that the voter has applied.", float64(status.Head))
 		sink.addGauge("sequencer_leases", "Live gateway leases.", float64(status.LeaseCount))
+		sink.addCounter("sequencer_run_commits_total", "Appends that the current leader has committed without decoding them.", status.RunCommitCount)
 		sink.addLockMetrics(status.Locks)
 		sink.addGauge("sequencer_feed_commits", "Commits retained for replicas.", float64(status.FeedCommitCount))
 	}

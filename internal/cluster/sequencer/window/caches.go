@@ -64,10 +64,17 @@ func (c *listCaches) createCache(list protocol.Fingerprint, head uint64) *listCa
 // minExtendedCount is the number of new postings in one extension from which a cache is extended by each insertion.
 const minExtendedCount = 32
 
-// addLastPosting requires that cache has all earlier postings of its list.
-func (t *postingTable) addLastPosting(cache *listCache, eventType protocol.Fingerprint) {
-	cache.head = t.end - 1
-	cache.addEvent(t.getElement(cache.head), eventType)
+// updateExtendedCaches adds the tags from posting index to the end, which are in one page, to the caches that are extended by each insertion.
+func (w *Window) updateExtendedCaches(index uint64) {
+	t, extended := &w.postings, &w.caches.extended
+	postings := t.tail[index%pageLength:][:t.end-index]
+	for offset := range postings {
+		entry := &postings[offset]
+		if slot := &extended[entry.fingerprint.High%uint64(len(extended))]; slot.list == entry.fingerprint && slot.cache != nil && entry.getTypeDistance() > 0 {
+			slot.cache.head = index + uint64(offset)
+			slot.cache.addEvent(entry, t.getEventType(slot.cache.head))
+		}
+	}
 }
 
 // extendCache makes cache cover the postings from lowest to head. If the scan

@@ -9,20 +9,14 @@ import (
 // ones would stall a new leader for up to several election timeouts.
 const initialCapacity = 1 << 16
 
-// Most postings extend a chain, while each key takes a slot.
-const (
-	postingsPerBucket = 7
-	keysPerBucket     = 3
-)
+// The slots of each hash table, per event of capacity. Many postings repeat a type or a tag, while each key is new.
+const postingSlotsPerEvent, keySlotsPerEvent = 4, 2
 
-// hashTables are the buckets of both posting tables.
-type hashTables struct{ postings, keys []bucket }
+// hashTables are the slots of both posting tables.
+type hashTables struct{ postings, keys []slot }
 
 func allocateHashTables(capacity uint64) hashTables {
-	return hashTables{
-		postings: allocateTable[bucket](int(capacity)*postingsPerEvent/postingsPerBucket + 1),
-		keys:     allocateTable[bucket](int(capacity)/keysPerBucket + 1),
-	}
+	return hashTables{postings: allocateTable[slot](int(capacity) * postingSlotsPerEvent), keys: allocateTable[slot](int(capacity) * keySlotsPerEvent)}
 }
 
 // GrowIfDue maps memory in the background before the window needs it.
@@ -51,10 +45,12 @@ func (w *Window) growHashTablesIfDue(runInBackground func(work, done func())) {
 	})
 }
 
-func (t *postingTable) rehashInto(buckets []bucket) {
-	t.buckets = buckets
-	for index := t.start; index < t.end; index++ {
-		*t.links.getElement(index) = t.extendChain(t.getElement(index).fingerprint, index)
+func (t *postingTable) rehashInto(slots []slot) {
+	end := t.end
+	t.slots, t.end = slots, t.start
+	for t.startPages(); t.end < end; {
+		entry := t.getElement(t.end)
+		t.insertPosting(entry.fingerprint, entry.location, entry.value)
 	}
 }
 

@@ -100,7 +100,7 @@ type workload struct {
 	tagCount int
 	// One event in typeChangePeriod draws a random type, so that cached lists have one type for long.
 	typeChangePeriod int
-	// lowMask forces fingerprints into few buckets, with few signatures.
+	// lowMask forces fingerprints into few slots, with few signatures.
 	lowMask uint64
 }
 
@@ -166,31 +166,91 @@ func (g workload) generateRequest(m *model) *protocol.CommitRequest {
 	return request
 }
 
+// drawWindow returns an empty window with its capacity and its model, and a workload for them.
+func drawWindow(t *rapid.T) (w *Window, capacity int, expected *model, generator workload) {
+	generator = workload{
+		Rand:             rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)),
+		tagCount:         rapid.SampledFrom([]int{2, 8, 100}).Draw(t, "tagCount"),
+		typeChangePeriod: rapid.SampledFrom([]int{1, 30}).Draw(t, "typeChangePeriod"),
+		lowMask:          rapid.SampledFrom([]uint64{0, 7, 0xff<<48 | 7, math.MaxUint64}).Draw(t, "lowMask"),
+	}
+	capacity = rapid.SampledFrom([]int{1, 3, 40, 700, evictionDivisor}).Draw(t, "capacity")
+	expected = &model{start: rapid.SampledFrom([]uint64{0, pageLength - 1, 1<<32 - 5}).Draw(t, "head")}
+	w = New(expected.start, capacity)
+	// Unused slots then point to live postings.
+	if rapid.Bool().Draw(t, "wrapsIndexes") {
+		for _, table := range []*postingTable{&w.postings, &w.keys} {
+			const firstIndex = 1<<32 - 50
+			maxLength := capacity*postingsPerEvent + maxAppendPostings
+			table.ring, table.links = newRing[posting](firstIndex, maxLength), newRing[link](firstIndex, maxLength)
+		}
+		w.last.postingIndex, w.last.keyIndex = uint32(w.postings.end), uint32(w.keys.end)
+	}
+	return w, capacity, expected, generator
+}
+
+// generatePlainRequest returns a request that a run admits. Its guards are often close to their bounds.
+func (g workload) generatePlainRequest(m *model, checked uint64, shape *rand.Rand) protocol.CommitRequest {
+	tags := g.generateNames(hasher.HashTag, 20*g.tagCount, 1+shape.IntN(8))
+	request := protocol.CommitRequest{
+		Partitions: []protocol.PartitionID{0}, Key: g.generateNames(hasher.HashKey, 20_000, 1)[0], KeyChecked: checked,
+		Events: []protocol.EventSummary{{Type: hasher.HashType(fmt.Sprint(shape.IntN(2))), Tags: tags[:shape.IntN(len(tags)+1)], Quantity: g.Int64N(7) - 3}},
+	}
+	for range shape.IntN(protocol.MaxRunGuards + 1) {
+		start := shape.IntN(len(tags))
+		request.Guards = append(request.Guards, protocol.Guard{
+			Item:    protocol.Item{Types: []protocol.Fingerprint{request.Events[0].Type}[:shape.IntN(2)], Tags: tags[start:min(start+shape.IntN(3), len(tags))]},
+			Checked: checked + g.Uint64N(m.getHead()-checked+1), MaxCount: 1<<g.IntN(20) - 1,
+			IsLimit: shape.IntN(2) == 0, MinQuantity: -1 << g.IntN(20), MaxQuantity: 1 << g.IntN(20),
+		})
+	}
+	if g.IntN(300) == 0 {
+		request.KeyChecked = g.generatePosition(m)
+	}
+	return request
+}
+
+func TestRunsAgreeWithModel(t *testing.T) {
+	var committedCount, removedCount int
+	rapid.Check(t, func(t *rapid.T) {
+		w, _, expected, generator := drawWindow(t)
+		var reader protocol.RequestReader
+		for range rapid.SampledFrom([]int{3, 50}).Draw(t, "listCount") {
+			requests, checked := make([]protocol.CommitRequest, 1+generator.IntN(100)), w.Head()-generator.Uint64N(w.Head()-w.Start()+1)>>generator.IntN(8)
+			for index := range requests {
+				if requests[index] = generator.generatePlainRequest(expected, checked, rand.New(rand.NewPCG(checked, generator.Uint64N(3)))); generator.IntN(30) == 0 {
+					requests[index] = *generator.generateRequest(expected)
+				}
+			}
+			for reader.Reset(protocol.EncodeRequests(requests...)); len(requests) > 0; requests = requests[1:] {
+				if run := reader.PeekRun(); run != nil {
+					head := w.Head()
+					count := w.CommitRun(run, len(run.Summaries))
+					committedCount, removedCount = committedCount+count, removedCount+len(run.Summaries)-count
+					for index := range count {
+						require.Equal(t, protocol.Verdict{Position: head + 1 + uint64(index)}, expected.decideRequest(&requests[index], true))
+					}
+					expected.start, expected.events, requests = w.Start(), expected.events[w.Start()-expected.start:], requests[count:]
+					if reader.SkipRequests(count); len(requests) == 0 {
+						break
+					}
+				}
+				require.Equal(t, expected.decideRequest(&requests[0], true), w.Decide(reader.ReadRequest(), true))
+				expected.start, expected.events = w.Start(), expected.events[w.Start()-expected.start:]
+			}
+			require.Equal(t, expected.getHead(), w.Head())
+		}
+	})
+	require.Greater(t, min(committedCount, removedCount), 1000, "runs must both commit requests and leave them to Check")
+}
+
 func TestWindowAgreesWithModel(t *testing.T) {
 	observedCodes := map[protocol.VerdictCode]bool{}
 	rapid.Check(t, func(t *rapid.T) {
-		generator := workload{
-			Rand:             rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)),
-			tagCount:         rapid.SampledFrom([]int{2, 8, 100}).Draw(t, "tagCount"),
-			typeChangePeriod: rapid.SampledFrom([]int{1, 30}).Draw(t, "typeChangePeriod"),
-			lowMask:          rapid.SampledFrom([]uint64{0, 7, 0xff<<48 | 7, math.MaxUint64}).Draw(t, "lowMask"),
-		}
-		capacity := rapid.SampledFrom([]int{1, 3, 40, 700, evictionDivisor}).Draw(t, "capacity")
-		expected := &model{start: rapid.SampledFrom([]uint64{0, pageLength - 1, 1<<32 - 5}).Draw(t, "head")}
-		w := New(expected.start, capacity)
-		// Unused slots then point to live postings.
-		if rapid.Bool().Draw(t, "wrapsIndexes") {
-			for _, table := range []*postingTable{&w.postings, &w.keys} {
-				const firstIndex = 1<<32 - 50
-				maxLength := capacity*postingsPerEvent + maxAppendPostings
-				table.ring, table.links = newRing[posting](firstIndex, maxLength), newRing[link](firstIndex, maxLength)
-			}
-			w.last.postingIndex, w.last.keyIndex = uint32(w.postings.end), uint32(w.keys.end)
-		}
+		w, capacity, expected, generator := drawWindow(t)
 		scanLimit := rapid.SampledFrom([]uint64{100, 2000, DefaultScanLimit}).Draw(t, "scanLimit")
 		for range rapid.SampledFrom([]int{10, 200, 5000}).Draw(t, "requestCount") {
 			request, dependenciesCommitted := generator.generateRequest(expected), generator.IntN(20) > 0
-			w.Prefetch([]protocol.Fingerprint{request.Key}, request.Events[0].Tags)
 			w.ScanLimit = scanLimit
 			verdict := w.Decide(request, dependenciesCommitted)
 			// An abandoned scan must leave the caches consistent.

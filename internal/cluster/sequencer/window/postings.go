@@ -27,24 +27,12 @@ func (p *posting) getTypeDistance() uint64 { return uint64(uint8(p.location)) }
 type postingTable struct {
 	ring[posting]
 	// links has the same indexes. Its bounds advance only with a page. Most walks need nothing else, and 16 links share a cache line.
-	links   ring[link]
-	buckets []bucket
+	links ring[link]
+	slots []slot
 }
 
 func newPostingTable(maxLength int) postingTable {
 	return postingTable{ring: newRing[posting](1, maxLength), links: newRing[link](1, maxLength)}
-}
-
-// insertPosting takes the location of posting.
-func (t *postingTable) insertPosting(fingerprint protocol.Fingerprint, location uint64, value int64) {
-	index := t.end
-	if index%pageLength == 0 {
-		t.startPage()
-		t.links.start, t.links.end = t.start, index
-		t.links.startPage()
-	}
-	t.tail[index%pageLength], t.end = posting{fingerprint, location, value}, index+1
-	t.links.tail[index%pageLength] = t.extendChain(fingerprint, index)
 }
 
 // widenIndex returns the latest index up to end with the given low bits.
@@ -69,7 +57,16 @@ func (t *postingTable) getEventType(index uint64) protocol.Fingerprint {
 
 // findLatest returns the latest posting of fingerprint, or nil.
 func (t *postingTable) findLatest(fingerprint protocol.Fingerprint) *posting {
-	for index := t.findChain(fingerprint); index >= t.start; index = t.getPrevious(index) {
+	return t.searchChain(fingerprint, t.findChain(fingerprint))
+}
+
+// hasEarlierPosting reports whether a live posting before index has the same fingerprint.
+func (t *postingTable) hasEarlierPosting(index uint64) bool {
+	return t.searchChain(t.getElement(index).fingerprint, t.getPrevious(index)) != nil
+}
+
+func (t *postingTable) searchChain(fingerprint protocol.Fingerprint, index uint64) *posting {
+	for ; index >= t.start; index = t.getPrevious(index) {
 		if entry := t.getElement(index); entry.fingerprint == fingerprint {
 			return entry
 		}

@@ -93,6 +93,9 @@ func (r *ring[T]) reservePagesIfDue(runInBackground func(work, done func())) {
 	})
 }
 
+// countFreeElements returns the number of pushes that start no page.
+func (r *ring[T]) countFreeElements() int { return int(-r.end % pageLength) }
+
 // getTail returns the elements that the next count pushes overwrite, as far as they are in the current page.
 func (r *ring[T]) getTail(count int) []T {
 	page, offset := *r.getPageSlot(r.end / pageLength), int(r.end%pageLength)

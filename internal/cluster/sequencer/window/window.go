@@ -43,6 +43,7 @@ type Window struct {
 	// postings holds types and tags. Keys are separate, so that none shares the chain of a hot tag.
 	postings, keys postingTable
 	caches         listCaches
+	scratch        runScratch
 	// unsummedPosition is the latest event that boundary.magnitude lacks.
 	unsummedPosition uint64
 	// scanCost measures the work on the current request. Beyond ScanLimit, its verdict is VerdictRetry.
@@ -71,7 +72,7 @@ func New(head uint64, capacity int) *Window {
 		ScanLimit:   DefaultScanLimit,
 	}
 	tables := allocateHashTables(w.capacity)
-	w.postings.buckets, w.keys.buckets = tables.postings, tables.keys
+	w.postings.slots, w.keys.slots = tables.postings, tables.keys
 	w.last = w.boundaries.pushElement()
 	w.last.postingIndex, w.last.keyIndex = uint32(w.postings.end), uint32(w.keys.end)
 	return w
@@ -226,9 +227,8 @@ func (w *Window) insertAppend(request *protocol.CommitRequest) {
 		w.postings.insertPosting(event.Type, location, event.Quantity)
 		for _, tag := range event.Tags {
 			location++
-			w.postings.insertPosting(tag, location, event.Quantity)
-			if slot := &w.caches.extended[tag.High%uint64(len(w.caches.extended))]; slot.list == tag && slot.cache != nil {
-				w.postings.addLastPosting(slot.cache, event.Type)
+			if w.postings.insertPosting(tag, location, event.Quantity); w.caches.extended[tag.High%uint64(len(w.caches.extended))].list == tag {
+				w.updateExtendedCaches(w.postings.end - 1)
 			}
 		}
 		magnitude := uint64(max(event.Quantity, -event.Quantity))

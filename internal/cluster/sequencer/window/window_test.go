@@ -64,7 +64,7 @@ func TestLargestAppendCommitsAtAnyCapacity(t *testing.T) {
 			for len(request.Events) < dcb.MaxAppendEvents {
 				request.Events = append(request.Events, request.Events[0])
 			}
-			w.Prefetch([]protocol.Fingerprint{request.Key}, request.Events[0].Tags)
+			w.Prefetch(0, make([]protocol.Identity, 1), make([]protocol.EncodedName, len(tags)))
 			require.Equal(t, protocol.Verdict{Position: round*dcb.MaxAppendEvents + 1}, w.Decide(request, true))
 			require.Equal(t, w.Head()-w.Start(), w.matchItem(&protocol.Item{Tags: hashTags("0", "63")}, w.Start()).total.Count)
 		}

@@ -1,0 +1,113 @@
+package window
+
+import (
+	"math"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// This file is the hash table from a fingerprint to the head of its chain.
+//
+// An insertion or a lookup loads one slot and no posting, and has no unpredictable branch.
+// Fingerprints with the same slot share a chain, and whoever walks a chain compares the full fingerprints.
+//
+// Once the head of a slot is evicted, none of its postings is live. If the slot then stays
+// unused for 2^32 postings, it points into another chain, which matches nothing.
+
+// slot has the low bits of the index of its latest posting. Its high half is a Bloom filter of the live postings of the chain.
+type slot uint64
+
+// signatures has two bits of the filter for each value of a fingerprint's lowest byte.
+var signatures = func() (signatures [256]slot) {
+	for index := range signatures {
+		signatures[index] = 1<<(32+index%32) | 1<<(32+(index+1+index/32)%32)
+	}
+	return signatures
+}()
+
+// getSlotIndex uses the high half of the Low of a fingerprint. slotCount must be below 2^32.
+func getSlotIndex(low uint64, slotCount int) uint64 { return low >> 32 * uint64(slotCount) >> 32 }
+
+func findSlot(slots []slot, fingerprint protocol.Fingerprint) *slot {
+	return &slots[getSlotIndex(fingerprint.Low, len(slots))]
+}
+
+// findChain returns the head of a chain with all live postings of fingerprint. The head may be evicted.
+func (t *postingTable) findChain(fingerprint protocol.Fingerprint) uint64 {
+	if home := t.slots[getSlotIndex(fingerprint.Low, len(t.slots))]; signatures[uint8(fingerprint.Low)]&^home == 0 {
+		return t.end - 1 - uint64(uint32(t.end)-1-uint32(home))
+	}
+	return 0
+}
+
+// pushHead makes the posting with index, which follows the live ones from start on, the head of s. It returns its link.
+func (s *slot) pushHead(signature slot, index, start uint32) link {
+	age, liveCount := index-1-uint32(*s), index-start
+	// The high half of the difference is set if the former head is live.
+	*s = *s&slot(uint64(age)-uint64(liveCount))&^math.MaxUint32 | signature | slot(index)
+	return link(min(age, liveCount) + 1)
+}
+
+// insertPosting adds a posting with the given fields as the head of its chain.
+func (t *postingTable) insertPosting(fingerprint protocol.Fingerprint, location uint64, value int64) {
+	if t.end%pageLength == 0 {
+		t.startPages()
+	}
+	entry := &t.tail[t.end%pageLength]
+	entry.fingerprint, entry.location, entry.value = fingerprint, location, value
+	t.links.tail[t.end%pageLength] = findSlot(t.slots, fingerprint).pushHead(signatures[uint8(fingerprint.Low)], uint32(t.end), uint32(t.start))
+	t.end++
+}
+
+// probe is the part of an insertion that depends only on the fingerprint.
+type probe struct {
+	slotIndex uint64
+	signature slot
+}
+
+// linkPostings inserts the len(probes) postings that have been written after the end, within its page. It overwrites probes, and
+// sets isRecent to 0 for each posting whose fingerprint certainly has no earlier one from lowest on, and otherwise to 1.
+//
+// Each loop has few enough variables for the registers, and the stores to slots have their addresses early, so no load waits for them.
+func (t *postingTable) linkPostings(probes []probe, isRecent []byte, lowest uint64) {
+	postings, slots := t.tail[t.end%pageLength:][:len(probes)], t.slots
+	for count := range probes {
+		low := postings[count].fingerprint.Low
+		probes[count] = probe{getSlotIndex(low, len(slots)), signatures[uint8(low)]}
+	}
+	links, index, start := t.links.tail[t.end%pageLength:][:len(probes)], uint32(t.end), uint32(t.start)
+	for count := range probes {
+		next := &probes[count]
+		home, signature := &slots[next.slotIndex], next.signature
+		next.signature = signature &^ *home
+		links[count] = home.pushHead(signature, index+uint32(count), start)
+	}
+	isRecent = isRecent[:len(probes)]
+	for count, recentCount := 0, t.end-lowest; count < len(probes); count++ {
+		// A bit that the filter lacked exceeds every link.
+		isRecent[count] = countIf(uint64(probes[count].signature)|uint64(links[count]) <= recentCount+uint64(count))
+	}
+	t.end += uint64(len(probes))
+}
+
+func countIf(condition bool) byte {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+// unlinkPostings removes the postings from end on, which must be in one page. Their signatures stay in the filters.
+func (t *postingTable) unlinkPostings(end uint64) {
+	for ; t.end > end; t.end-- {
+		home := findSlot(t.slots, t.getElement(t.end-1).fingerprint)
+		*home = *home&^math.MaxUint32 | slot(uint32(t.getPrevious(t.end-1)))
+	}
+}
+
+// startPages makes the tails of both rings the pages of end.
+func (t *postingTable) startPages() {
+	t.links.start, t.links.end = t.start, t.end
+	t.startPage()
+	t.links.startPage()
+}
