@@ -133,13 +133,8 @@ func (l *Lane) Step(from protocol.Address, message protocol.Message) {
 	switch message := message.(type) {
 	case *protocol.NotLeader:
 		l.leader.handleNotLeader(from.Node)
-	case *protocol.UseRelay:
-		l.leader.handleUseRelay(message.Follower)
-	case *protocol.RelayReplies:
-		l.leader.handleRelayReplies(message)
-		for _, relayed := range message.Messages {
-			l.Step(protocol.Address{Node: message.Sequencer, Actor: protocol.ActorSequencer}, relayed.Message)
-		}
+	case *protocol.UseRouter:
+		l.leader.handleUseRouter(message)
 	case *protocol.LeaseGrant:
 		l.committer.handleLeaseGrant(from.Node, message)
 	case *protocol.LeaseExpired:
@@ -152,7 +147,11 @@ func (l *Lane) Step(from protocol.Address, message protocol.Message) {
 	case *protocol.LockNotices:
 		l.locks.handleNotices(message)
 	case *protocol.HeadReply:
-		l.reader.heads.handleReply(from.Node, message)
+		if message.ID == routeProbeID {
+			l.leader.handleProbeReply(from.Via)
+		} else {
+			l.reader.heads.handleReply(from.Node, message)
+		}
 	case *protocol.EpochReply:
 		l.topology.recordReply(from.Node)
 		if message.HasResults {

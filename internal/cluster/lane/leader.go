@@ -12,9 +12,14 @@ import (
 const (
 	// leaderTimeout is how long the leader may leave all requests unanswered before the lane also asks the other voters.
 	leaderTimeout = 150 * time.Millisecond
-	// minRelayDuration is the least time for which a lane uses relays after the leader said that it was full. It outlasts
+	// minRouteDuration is the least time for which a lane uses routers after the leader said that it was full. It outlasts
 	// an election. The actual time is up to twice as long, so that lanes return to a leader with free slots one by one.
-	minRelayDuration = 3 * time.Second
+	minRouteDuration = 3 * time.Second
+	// Every routeProbeInterval, an active lane sends a head request with routeProbeID through its router and
+	// through another. It changes to that one if its own reply is maxRouterLag later.
+	routeProbeInterval = 200 * time.Millisecond
+	routeProbeID       = 0
+	maxRouterLag       = 15 * time.Millisecond
 )
 
 // leaderLink tracks which voter leads, and the path to it. Only a leader answers
@@ -25,31 +30,32 @@ type leaderLink struct {
 	// announced is the leader of the latest view.
 	announced protocol.NodeID
 	health    peerhealth.Health
-	// pathNumber grows with each change of the leader or the relay. Whatever is unanswered must then be resent.
+	// pathNumber grows with each change of the leader or the router. Whatever is unanswered must then be resent.
 	pathNumber uint64
 	// fallbackRelay is protocol.View.Relay. It takes precedence over route.
 	fallbackRelay protocol.NodeID
-	route         relayRoute
+	route         leaderRoute
 }
 
-// relayRoute is the path to the voters while the leader has too many direct peers.
-type relayRoute struct {
-	// The route applies for duration after renewedAt.
-	renewedAt, duration time.Duration
-	// follower, if set, is the only relay.
-	follower protocol.NodeID
-	// relays are this node's choices in the map with mapVersion. relayIndex selects one.
-	relays     []protocol.NodeID
-	relayIndex int
-	mapVersion uint64
-	// nextSwitchAt is the earliest time at which another relay is tried.
+// leaderRoute is the path to the voters while the leader has too many direct peers.
+type leaderRoute struct {
+	expiresAt time.Duration
+	laneCount uint64
+	// routers are this node's choices in clusterMap, which is nil if they are outdated. routerIndex selects one.
+	routers     []protocol.NodeID
+	routerIndex int
+	clusterMap  *protocol.ClusterMap
+	// nextSwitchAt is the earliest time at which another router is tried because of silence.
 	nextSwitchAt time.Duration
+	// While isProbing, the router has not answered the latest probe. It lags from laggingAt on, unless that is 0.
+	isProbing              bool
+	nextProbeAt, laggingAt time.Duration
 }
 
 func (l *leaderLink) handleView(view *protocol.View) {
 	l.fallbackRelay = view.Relay
 	if view.Leader != "" && view.Leader != l.announced {
-		l.announced = view.Leader
+		l.announced, l.route.clusterMap = view.Leader, nil
 		l.recordReply(view.Leader)
 	}
 }
@@ -70,14 +76,20 @@ func (l *leaderLink) handleNotLeader(from protocol.NodeID) {
 	}
 }
 
-func (l *leaderLink) handleUseRelay(follower protocol.NodeID) {
-	l.route.renewedAt, l.route.follower = l.now, follower
-	l.route.duration = minRelayDuration + time.Duration(l.env.Random().Int64N(int64(minRelayDuration)))
+func (l *leaderLink) handleUseRouter(notice *protocol.UseRouter) {
+	l.route.expiresAt = l.now + minRouteDuration + time.Duration(l.env.Random().Int64N(int64(minRouteDuration)))
+	l.route.laneCount, l.route.clusterMap = notice.LaneCount, nil
 }
 
-func (l *leaderLink) handleRelayReplies(replies *protocol.RelayReplies) {
-	if replies.IsFull {
-		l.route.renewedAt = l.now
+func (l *leaderLink) handleProbeReply(router protocol.NodeID) {
+	switch r := &l.route; {
+	case !r.isProbing:
+	case router == r.routers[r.routerIndex]:
+		if r.isProbing = false; l.now < r.laggingAt {
+			r.laggingAt = 0
+		}
+	case r.laggingAt == 0:
+		r.laggingAt = l.now + maxRouterLag
 	}
 }
 
@@ -102,42 +114,34 @@ func (l *leaderLink) sendToVoter(node protocol.NodeID, message protocol.Message)
 	if node != l.env.Address().Node {
 		l.otherNodes.RecordRequest(l.now)
 	}
-	to := protocol.Address{Node: node, Actor: protocol.ActorSequencer}
-	if relay := l.chooseRelay(); relay != "" {
-		message = &protocol.RelayRequests{Sequencer: node, Messages: []protocol.RelayedMessage{{Gateway: l.env.Address(), Message: message}}}
-		if to.Node = relay; relay != l.route.follower {
-			to.Actor = protocol.ActorMembership
-		}
-	}
-	l.env.Send(to, message)
+	l.env.Send(protocol.Address{Node: node, Actor: protocol.ActorSequencer, Via: l.chooseRouter()}, message)
 }
 
-// chooseRelay returns the relay for the next request, or "" for the direct path. A silent relay looks like a silent leader.
-func (l *leaderLink) chooseRelay() protocol.NodeID {
-	r, clusterMap := &l.route, l.topology.clusterMap
-	if l.fallbackRelay != "" || l.now >= r.renewedAt+r.duration {
+// chooseRouter returns the router for the next request, or "" for the direct path. A silent router looks like a silent leader.
+func (l *leaderLink) chooseRouter() protocol.NodeID {
+	r := &l.route
+	if l.fallbackRelay != "" || l.now >= r.expiresAt {
 		return l.fallbackRelay
 	}
-	if r.follower != "" {
-		if l.isSuspect() || r.follower == l.node {
-			*r = relayRoute{}
-			l.pathNumber++
-		}
-		return r.follower
-	}
-	if r.mapVersion != clusterMap.Version {
-		r.mapVersion = clusterMap.Version
-		if relays := placement.ChooseRequestRelays(clusterMap, l.env.Address().Node); !slices.Equal(relays, r.relays) {
-			r.relays, r.relayIndex = relays, 0
+	if r.clusterMap != l.topology.clusterMap {
+		r.clusterMap = l.topology.clusterMap
+		if routers := placement.ChooseRequestRouters(r.clusterMap, l.announced, l.env.Address().Node, int(r.laneCount)); !slices.Equal(routers, r.routers) {
+			r.routers, r.routerIndex, r.isProbing, r.laggingAt = routers, 0, false, 0
 		}
 	}
-	if len(r.relays) == 0 {
+	if len(r.routers) == 0 {
 		return ""
 	}
-	if l.isSuspect() && l.now >= r.nextSwitchAt {
-		l.env.Probe("gateway.relay_switched")
-		r.relayIndex, r.nextSwitchAt = (r.relayIndex+1)%len(r.relays), l.now+leaderTimeout
+	nextIndex := (r.routerIndex + 1) % len(r.routers)
+	if l.isSuspect() && l.now >= r.nextSwitchAt || r.laggingAt != 0 && l.now >= r.laggingAt {
+		l.env.Probe("gateway.router_switched")
+		r.routerIndex, r.nextSwitchAt, r.isProbing, r.laggingAt = nextIndex, l.now+leaderTimeout, false, 0
 		l.pathNumber++
+	} else if l.now >= r.nextProbeAt && l.node != "" {
+		r.isProbing, r.nextProbeAt = true, l.now+routeProbeInterval
+		for _, index := range []int{r.routerIndex, nextIndex} {
+			l.env.Send(protocol.Address{Node: l.node, Actor: protocol.ActorSequencer, Via: r.routers[index]}, &protocol.HeadRequest{ID: routeProbeID})
+		}
 	}
-	return r.relays[r.relayIndex]
+	return r.routers[r.routerIndex]
 }

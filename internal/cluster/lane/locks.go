@@ -71,7 +71,7 @@ func (l *lockTable) queueOperation(operation protocol.LockOperation) {
 }
 
 // flushOperations sends the operations that no commit batch has taken along. They get a frame of their own
-// at most once per epoch, and at once in an idle lane. A leader with spare capacity or with relays allows more.
+// at most once per epoch, and at once in an idle lane. A leader with spare capacity allows more.
 func (l *lockTable) flushOperations(isIdle bool) {
 	interval := l.preparer.interval
 	if l.maySendOften {

@@ -11,7 +11,6 @@ import (
 
 	"github.com/wildgate/tagstore/internal/cluster/placement"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/cluster/requestrelay"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
 )
 
@@ -83,7 +82,6 @@ type Agent struct {
 	seedPolls      seedPolls
 	upstream       upstream
 	relay          relay
-	requestRelay   *requestrelay.Relay
 	initialization *initialization
 	operations     []pendingOperation
 	attached       attachedMachines
@@ -104,7 +102,6 @@ func New(env machine.Environment, config Config) *Agent {
 		seedPolls:         seedPolls{dueAt: distantPast, nextSeedAt: distantPast, seedIndex: env.Random().IntN(max(len(config.Seeds), 1))},
 		upstream:          upstream{heardAt: distantPast, sentAt: distantPast},
 		relay:             newRelay(env),
-		requestRelay:      requestrelay.New(env),
 	}
 }
 
@@ -145,10 +142,6 @@ func (a *Agent) Step(from protocol.Address, message protocol.Message) {
 		a.handleMapUpdate(from, message)
 	case *protocol.Heartbeat:
 		a.relayHeartbeat(from.Node, message)
-	case *protocol.RelayRequests:
-		a.requestRelay.AddRequests(message)
-	case *protocol.RelayReplies:
-		a.requestRelay.DistributeReplies(message)
 	case *protocol.ProgressReport:
 		a.relay.progress[a.config.Info.ID] = *message
 		// The leader has a bounded number of direct peers, so these need not wait.
@@ -172,7 +165,6 @@ func (a *Agent) sendRoster(to protocol.Address, request *protocol.RecoveryReques
 // Flush implements machine.Machine.
 func (a *Agent) Flush() {
 	a.attached.Flush()
-	a.requestRelay.ForwardIfDue()
 	a.flushOperations()
 	a.flushInitialization()
 	if !a.removed {

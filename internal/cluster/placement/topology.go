@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -18,8 +19,10 @@ const (
 	// the leader. It is near the square root of MaxNodeCount, so that a relay
 	// and the leader have a similar number of peers.
 	MaxRelayCount = 64
-	// MaxRequestRelayCount bounds the relays of commit batches and head requests.
-	MaxRequestRelayCount = 32
+	// The requests of lanesPerRouter lanes to the leader share one of at least minRequestRouterCount routers.
+	lanesPerRouter, minRequestRouterCount = 32, 4
+	// MaxRequestRouterCount bounds those routers.
+	MaxRequestRouterCount = 32
 	// relayChoiceCount is the number of relays that a node fails over between.
 	relayChoiceCount = 4
 	// nodesPerTimeoutStep is the number of nodes for which ScaleTimeout adds the base timeout once.
@@ -129,11 +132,19 @@ func (t RelayTree) GetInviter(id protocol.NodeID) protocol.NodeID {
 	return t.relays[xxhash.Sum64String(string(id))%MaxRelayCount].id
 }
 
-// ChooseRequestRelays returns the nodes through which the gateway id may send
-// requests to the sequencer, best first. They relay heartbeats too, so they add
-// no connection to the leader.
-func ChooseRequestRelays(m *protocol.ClusterMap, id protocol.NodeID) []protocol.NodeID {
-	return chooseRelays(sampleNodes(m, MaxRequestRelayCount, isUp), id)
+// ChooseRequestRouters returns the nodes through which the gateway id may send requests to the sequencer,
+// best first, if laneCount lanes do so. Followers come first, since they serve no clients.
+func ChooseRequestRouters(m *protocol.ClusterMap, leader, id protocol.NodeID, laneCount int) []protocol.NodeID {
+	isVoter := func(node *protocol.Node) bool {
+		return slices.ContainsFunc(m.Voters, func(voter protocol.Voter) bool { return voter.Node == node.ID })
+	}
+	// Powers of two keep most lanes on their routers while laneCount varies.
+	count := min(max(minRequestRouterCount, 1<<bits.Len(uint(max(laneCount-1, 0)/lanesPerRouter))), MaxRequestRouterCount)
+	routers := sampleNodes(m, count, func(node *protocol.Node) bool { return isUp(node) && node.ID != leader && isVoter(node) })
+	if count > len(routers) {
+		routers = append(routers, sampleNodes(m, count-len(routers), func(node *protocol.Node) bool { return isUp(node) && !isVoter(node) })...)
+	}
+	return chooseRelays(routers, id)
 }
 
 func isUp(node *protocol.Node) bool { return !node.Down }

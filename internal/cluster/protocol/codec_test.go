@@ -39,7 +39,7 @@ func fillRandomly(random *rand.Rand, value reflect.Value) {
 	case kind == reflect.String:
 		value.SetString(fmt.Sprint(number)[1:])
 	case kind == reflect.Interface:
-		value.Set(reflect.ValueOf(messageConstructors[1+random.IntN(maxRelayedKind)]()))
+		value.Set(reflect.ValueOf(messageConstructors[1+random.IntN(envelopeKind-1)]()))
 		fillRandomly(random, value.Elem().Elem())
 	case kind == reflect.Pointer:
 		if number != 0 {
@@ -115,7 +115,7 @@ func TestTruncatedAndPaddedMessagesAreRejected(t *testing.T) {
 func TestInvalidValuesAreRejected(t *testing.T) {
 	for name, data := range map[string][]byte{
 		"unknown kind":            {255},
-		"nested relay message":    AppendMessage(nil, &RelayRequests{Messages: []RelayedMessage{{Message: &RelayRequests{}}}}),
+		"nested envelope":         AppendMessage(nil, &Envelope{Parts: []Part{{Message: &Envelope{}}}}),
 		"Bootstrap without a map": AppendMessage(nil, &Bootstrap{}),
 		"partition out of range":  AppendMessage(nil, &ProgressReport{Partitions: []PartitionProgress{{Partition: MaxPartitionCount}}}),
 	} {

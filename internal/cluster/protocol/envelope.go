@@ -12,6 +12,15 @@ type Part struct {
 	Message  Message
 }
 
+// UseRouter tells a lane that the leader has no room for another direct peer.
+type UseRouter struct {
+	// LaneCount is the number of lanes that have recently been told so.
+	LaneCount uint64
+}
+
+// Code implements Codable.
+func (m *UseRouter) Code(c *Codec) { c.Uvarint(&m.LaneCount) }
+
 // Code implements Codable. Consecutive requests with the same block encode it once.
 func (m *Envelope) Code(c *Codec) {
 	m.Router.Code(c)

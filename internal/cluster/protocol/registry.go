@@ -5,9 +5,6 @@ import (
 	"reflect"
 )
 
-// maxRelayedKind is the last kind that a RelayedMessage may contain.
-const maxRelayedKind = 10
-
 const envelopeKind = 11
 
 // messageConstructors is indexed by kind, the first byte of an encoded
@@ -25,10 +22,7 @@ var messageConstructors = [256]func() Codable{
 	10: newMessage[LockNotices],
 
 	envelopeKind: newMessage[Envelope],
-
-	12: newMessage[UseRelay],
-	13: newMessage[RelayRequests],
-	14: newMessage[RelayReplies],
+	12:           newMessage[UseRouter],
 
 	16: newMessage[FeedRequest],
 	17: newMessage[FeedFrame],

@@ -28,20 +28,12 @@ func estimateContentBytes(message Message) int {
 		return elementBytes * message.Verdicts.Len()
 	case *Envelope:
 		return sumSizes(message.Parts, func(part *Part) int { return elementBytes + estimateContentBytes(part.Message) })
-	case *RelayRequests:
-		return sumSizes(message.Messages, estimateRelayedBytes)
-	case *RelayReplies:
-		return sumSizes(message.Messages, estimateRelayedBytes)
 	case *RaftMessage:
 		return len(message.Payload)
 	case *SnapshotChunk:
 		return len(message.Data)
 	}
 	return 0
-}
-
-func estimateRelayedBytes(relayed *RelayedMessage) int {
-	return elementBytes + estimateContentBytes(relayed.Message)
 }
 
 func sumSizes[Element any](elements []Element, getSize func(*Element) int) (total int) {

@@ -10,8 +10,8 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/sequencer/window"
 )
 
-// DefaultMaxDirectGateways covers the preferred gateways, and some that operators' tools use.
-const DefaultMaxDirectGateways = 80
+// DefaultMaxDirectGateways busy gateways send the leader 4,000 frames a second.
+const DefaultMaxDirectGateways = 64
 
 // Config configures a Sequencer. A zero limit or timeout selects its default.
 type Config struct {
@@ -47,9 +47,9 @@ type Config struct {
 	SnapshotChunkBytes int
 	// MaxFrameCommits bounds a feed frame. Each requested partition may still get one commit.
 	MaxFrameCommits int
-	// MaxDirectGateways bounds the gateway nodes that reach the leader without a relay.
+	// MaxDirectGateways bounds the gateway nodes that reach the leader without a router.
 	MaxDirectGateways int
-	// GetBusyTime returns the total time for which the machine has run. If it is nil, the rate of batches alone decides whether followers relay.
+	// GetBusyTime returns the total time for which the machine has run. If it is nil, the machine never counts as busy.
 	GetBusyTime func() time.Duration
 	// ElectionTimeout is the silence after which a follower abandons its leader.
 	// It campaigns after a delay of up to half as much again. In a large

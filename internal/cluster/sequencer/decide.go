@@ -43,7 +43,6 @@ func (l *leader) handleCommitBatch(from protocol.Address, batch *protocol.Commit
 	case l.isOverloaded():
 		l.env.Probe("sequencer_overloaded")
 	default:
-		l.routes.batchCount++
 		l.decideBatch(from, batch, tracked)
 	}
 }
@@ -327,7 +326,7 @@ func (l *leader) sendVerdicts(to protocol.Address, reply *protocol.VerdictBatch,
 	if mapVersion < l.state.clusterMap.Version && len(reply.Verdicts.FindRefusals(protocol.VerdictRetry))+len(reply.Verdicts.FindRefusals(protocol.VerdictRestoreMismatch)) > 0 {
 		reply.Map = l.state.clusterMap
 	}
-	reply.AcceptsFrequentFrames = l.routes.canRelay
+	reply.AcceptsFrequentFrames = l.slots.acceptsFrequentFrames()
 	l.sendLockNotices(reply.Lease)
 	l.env.Send(to, reply)
 }

@@ -37,7 +37,7 @@ const (
 type leader struct {
 	env    machine.Environment
 	member *member
-	routes *gatewayRoutes
+	slots  *gatewaySlots
 	state  *state
 	term   uint64
 
@@ -82,7 +82,6 @@ type leader struct {
 	heads           headRequests
 	controller      *placement.Controller
 	voters          voterChanges
-	delays          followerDelays
 	nextMaintenance deadline
 	// sampledHead is renewed every trimDelay. delayedHead is its previous value.
 	sampledHead, delayedHead uint64
@@ -98,16 +97,15 @@ type pendingReply struct {
 }
 
 // newLeader requires that m leads Raft and has applied its whole log.
-func newLeader(m *member, routes *gatewayRoutes) *leader {
+func newLeader(m *member, slots *gatewaySlots) *leader {
 	s, config := m.state, m.config
 	l := &leader{
-		env: m.env, member: m, routes: routes, state: s, term: s.applied.Term,
+		env: m.env, member: m, slots: slots, state: s, term: s.applied.Term,
 		window:     window.New(s.head, config.WindowCapacity),
 		fences:     newFenceIndex(&s.keyFences),
 		leases:     map[protocol.LeaseID]*leaderLease{},
 		leaseIDs:   map[uint64]protocol.LeaseID{},
 		clusterMap: s.clusterMap,
-		delays:     followerDelays{byMember: map[uint64]followerDelay{}},
 		clocks:     followerClocks{},
 		open:       command{head: s.head, leaderNonce: generateNonce(m.env)},
 		nextIndex:  s.applied.Index + 1,
@@ -173,11 +171,11 @@ func (l *leader) submitPendingWork() {
 	if l.nextMaintenance.renewIfDue(l.env.Now(), maintenanceInterval) && !l.isOverloaded() {
 		l.expireLeases()
 		l.trimFeeds()
-		l.routes.setFollowers(l.listRelayingFollowers())
+		l.slots.measureLoad(l.clusterMap)
 		l.maintainVoters()
 	}
-	// With many gateways a second entry would always be in flight, and double the frames of Raft and of the relays.
-	if count := l.countUncommittedEntries(); count == 0 || count < maxPipelinedEntries && !l.routes.canRelay {
+	// With many gateways a second entry would always be in flight, and double the frames of Raft.
+	if count := l.countUncommittedEntries(); count == 0 || count < maxPipelinedEntries && !l.slots.isShared {
 		l.proposeIfNotEmpty()
 	}
 	// While entries flow, the next one confirms the leadership for head requests too.
@@ -239,7 +237,6 @@ func (l *leader) proposeEntry(propose func() error) {
 		l.env.Probe("sequencer_proposal_dropped")
 		l.proposalDropped = true
 	}
-	*l.delays.findProposalTime(l.nextIndex) = l.env.Now()
 	l.nextIndex++
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/runtime/machine"
 )
 
 // This file connects the lock table to the leader.
@@ -16,7 +15,7 @@ const (
 	// notices. Up to maxNoticeBurst of them leave at once, so a lone handover never waits.
 	noticeFrameInterval = 2 * time.Millisecond
 	maxNoticeBurst      = 8
-	// shortNoticeFrameInterval applies if followers would relay as soon as those frames made the leader busy.
+	// shortNoticeFrameInterval applies while the leader has spare capacity.
 	shortNoticeFrameInterval = noticeFrameInterval / 10
 	// maxGracePeriod bounds a new leader's wait for reclaimed locks. It does not wait for a gateway
 	// whose silence exceeds maxGraceSilence, which is two of its heartbeats.
@@ -74,22 +73,17 @@ func (l *leader) flushLockNotices() {
 	if len(l.notifiedLeases) == 0 {
 		return
 	}
-	// While followers relay, notices share the frames of the next entry.
-	isRelayed, dueAt := len(l.routes.followers) > 0, l.noticesDueAt
-	if isRelayed {
-		dueAt = l.proposedAt + machine.TickInterval
-	}
-	if now < dueAt && (!isRelayed || now != l.proposedAt) {
-		l.env.ScheduleFlush(dueAt)
+	if now < l.noticesDueAt {
+		l.env.ScheduleFlush(l.noticesDueAt)
 		return
 	}
 	interval := noticeFrameInterval
-	if l.routes.canRelay {
+	if l.slots.acceptsFrequentFrames() {
 		interval = shortNoticeFrameInterval
 	}
 	l.noticesDueAt = max(l.noticesDueAt, now-maxNoticeBurst*interval)
 	for _, id := range l.notifiedLeases {
-		if l.sendLockNotices(id) && !isRelayed {
+		if l.sendLockNotices(id) {
 			l.noticesDueAt += interval
 		}
 	}

@@ -13,7 +13,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/cluster/requestrelay"
 	"github.com/wildgate/tagstore/internal/cluster/sequencer/raftlog"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
 	"github.com/wildgate/tagstore/internal/runtime/peerhealth"
@@ -47,7 +46,6 @@ type member struct {
 	state  *state
 	roster *protocol.Roster
 	fences *peerFences
-	relay  *requestrelay.Relay
 	// pendingRecoveries and epochs belong to the Sequencer.
 	pendingRecoveries *protocol.Recoveries
 	epochs            *protocol.Epochs
@@ -96,7 +94,7 @@ type contact struct {
 }
 
 func newMember(s *Sequencer) (*member, error) {
-	m := &member{env: s.env, config: &s.config, log: s.log, state: s.state, roster: &s.roster, fences: s.fences, relay: s.relay, id: s.memberID, contacts: map[uint64]contact{}}
+	m := &member{env: s.env, config: &s.config, log: s.log, state: s.state, roster: &s.roster, fences: s.fences, id: s.memberID, contacts: map[uint64]contact{}}
 	m.pendingRecoveries, m.epochs, m.nextProbeTimes, m.timersAdvancedAt = &s.pendingRecoveries, &s.epochs, map[uint64]time.Duration{}, s.env.Now()
 	m.savedAt, m.clockNonce = s.env.Now(), s.startNonce
 	node, err := raft.NewRawNode(&raft.Config{
@@ -231,10 +229,6 @@ func (m *member) receiveMessage(from protocol.NodeID, message *raftpb.Message, w
 	}
 	if messageType == raftpb.MsgApp {
 		m.truncateAfterPromotion(message)
-		// The leader decides the requests during the sync. With the acknowledgment they would miss the entry that it triggers.
-		if len(message.Entries) > 0 {
-			m.relay.Forward()
-		}
 	}
 	m.hasReceivedAnnouncement = m.hasReceivedAnnouncement || m.isAnnouncement(message)
 	m.stepRaft(message)

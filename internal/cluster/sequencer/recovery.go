@@ -447,11 +447,8 @@ func (s *Sequencer) handleRaftMessage(from protocol.Address, envelope *protocol.
 			return
 		}
 	case raftpb.MsgAppResp:
-		if s.leader != nil && !message.GetReject() {
-			s.leader.recordAcknowledgment(message.GetFrom(), message.GetIndex())
-			if message.GetTerm() == s.leader.term && envelope.Clock != nil {
-				s.leader.clocks.recordReading(message.GetFrom(), message.GetIndex(), s.leader.fences.getLastIndex(), envelope.Clock)
-			}
+		if s.leader != nil && !message.GetReject() && message.GetTerm() == s.leader.term && envelope.Clock != nil {
+			s.leader.clocks.recordReading(message.GetFrom(), message.GetIndex(), s.leader.fences.getLastIndex(), envelope.Clock)
 		}
 	case raftpb.MsgTimeoutNow:
 		if !s.isElectable(s.log.GetLastEntryID()) {

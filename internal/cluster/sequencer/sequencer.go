@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/cluster/requestrelay"
 	"github.com/wildgate/tagstore/internal/cluster/sequencer/raftlog"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
 )
@@ -26,10 +25,8 @@ const maxDeferredRequests = 1024
 // Sequencer is the machine of the sequencer role. It is dormant until its node
 // is a member of the Raft group.
 type Sequencer struct {
-	// env is routes.
 	env    machine.Environment
-	routes *gatewayRoutes
-	relay  *requestrelay.Relay
+	slots  *gatewaySlots
 	config Config
 	// baseElectionTimeout is the configured value, from which adoptMap derives config.ElectionTimeout.
 	baseElectionTimeout time.Duration
@@ -92,10 +89,9 @@ func New(env machine.Environment, config Config) (*Sequencer, error) {
 		return nil, err
 	}
 	config = config.applyDefaults()
-	routes := newGatewayRoutes(env, &config)
-	s := &Sequencer{startNonce: generateNonce(env), env: routes, routes: routes, relay: requestrelay.New(env), config: config, log: log, state: &state{getTime: env.Now}}
+	s := &Sequencer{startNonce: generateNonce(env), env: env, config: config, log: log, state: &state{getTime: env.Now}}
 	s.baseElectionTimeout, s.fences = s.config.ElectionTimeout, newPeerFences(env, &s.roster, &s.epochs)
-	s.seeds = newIdentifiedSeeds()
+	s.seeds, s.slots = newIdentifiedSeeds(), newGatewaySlots(env, &s.config)
 	if err := s.state.loadLog(log); err != nil {
 		return nil, fmt.Errorf("load sequencer state from %s: %w", config.Directory, err)
 	}
@@ -148,17 +144,8 @@ func (s *Sequencer) Step(from protocol.Address, message protocol.Message) {
 	}
 	switch message := message.(type) {
 	case *protocol.CommitBatch, *protocol.LockBatch, *protocol.LeaseRequest, *protocol.HeadRequest:
-		s.routes.recordDirectRequest(from)
+		s.slots.recordRequest(from)
 		s.routeToLeader(from, message)
-	case *protocol.RelayRequests:
-		if message.Sequencer != s.env.Address().Node {
-			s.relay.AddRequests(message)
-			return
-		}
-		for _, relayed := range message.Messages {
-			s.routes.recordRelayedRequest(relayed.Gateway, from.Node)
-			s.routeToLeader(relayed.Gateway, relayed.Message)
-		}
 	case *protocol.Register, *protocol.Heartbeat, *protocol.Drain, *protocol.VersionRaise, *protocol.BarrierRequest, *protocol.RestoreChange, *protocol.PurgeRequest:
 		s.routeToLeader(from, message)
 	case *protocol.FeedRequest:
@@ -204,9 +191,7 @@ func (s *Sequencer) Flush() {
 			return
 		}
 	}
-	s.relay.ForwardIfDue()
-	s.routes.flushReplies()
-	s.routes.expireRoutesIfDue()
+	s.slots.expireSlotsIfDue()
 	s.answerFeedPolls()
 	s.log.SetOnlyCopy(s.state.countVoters() == 1)
 	s.trackDurability()
@@ -275,7 +260,7 @@ func (s *Sequencer) updateLeadership() {
 		s.discardLeader()
 	}
 	if s.leader == nil && mayLead && isApplied {
-		s.leader = newLeader(s.member, s.routes)
+		s.leader = newLeader(s.member, s.slots)
 		s.leader.voters.isNamedBySeeds = s.isNamedBySeeds
 		s.env.Logger().Info("leading the sequencer", "term", s.leader.term, "head", s.state.head)
 	}
@@ -291,7 +276,6 @@ func (s *Sequencer) updateLeadership() {
 func (s *Sequencer) discardLeader() {
 	if previous := s.leader; previous != nil {
 		s.leader = nil
-		s.routes.setFollowers(nil)
 		previous.redirectClients(s.getLeaderHint())
 	}
 }

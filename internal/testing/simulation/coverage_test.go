@@ -17,7 +17,7 @@ var requiredCounters = map[uint64][]string{
 		"sequencer_response_fenced", "sequencer_silent_voter_fenced", "sequencer_slow_leader_disk",
 		"health.degraded", "health.healthy", "health.ready_false", "health.ready_true", "health.unavailable",
 		"sequencer_write_repeated",
-		"gateway.relay_switched", "sequencer_gateway_redirected", "sequencer_scan_abandoned",
+		"gateway.router_bypassed", "gateway.router_switched", "sequencer_gateway_redirected", "sequencer_scan_abandoned",
 		"sequencer_snapshot_installed", "sequencer_vote_below_floor", "sequencer_voter_change", "stop after a disk error",
 		"commit after a handoff", "gateway.conflict_delayed", "gateway.handoff_awaited", "gateway.lock_lost", "gateway.lock_wait_timeout",
 		"lock yield", "lock_append_waited", "lock_appends_timeout", "lock_grant_resent", "lock_handed_off", "lock_handoff_timeout",

@@ -117,6 +117,7 @@ func TestFramesPerNodeStayBounded(t *testing.T) {
 				s.Equal(size.storageCount > lane.DefaultMaxEpochFrames, frames.envelopeCount > 0)
 				s.Less(frames.getMaxRate(gateways), 3200)
 				s.Less(frames.getMaxRate(storage), 5500)
+				s.Less(frames.getMaxRate([]*node{s.findLeader()}), 9000)
 			})
 		})
 	}

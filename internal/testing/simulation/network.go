@@ -99,7 +99,7 @@ func (c *cluster) transmitMessage(sent envelope) {
 	}
 	deliverAfter := func(delay time.Duration) {
 		switch decoded.(type) {
-		case *protocol.CommitBatch, *protocol.RelayRequests, *protocol.Envelope:
+		case *protocol.CommitBatch, *protocol.Envelope:
 			n.lastLeaseRenewal = max(n.lastLeaseRenewal, c.now+delay)
 		}
 		c.scheduleAction(delay, func() { c.deliverMessage(envelope{sent.from, sent.to, decoded}) })

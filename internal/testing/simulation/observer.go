@@ -65,10 +65,6 @@ func (c *cluster) observeMessage(sent envelope) {
 	case *protocol.VerdictBatch:
 		c.observeMap(message.Map)
 		c.observeVerdicts(message)
-	case *protocol.RelayRequests:
-		c.observeRelayed(message.Messages)
-	case *protocol.RelayReplies:
-		c.observeRelayed(message.Messages)
 	case *protocol.FeedFrame:
 		for _, feed := range message.Partitions {
 			for _, commit := range feed.Commits.Decode() {
@@ -77,12 +73,6 @@ func (c *cluster) observeMessage(sent envelope) {
 		}
 	default:
 		c.observeStorageMessage(sent)
-	}
-}
-
-func (c *cluster) observeRelayed(messages []protocol.RelayedMessage) {
-	for _, relayed := range messages {
-		c.observeMessage(envelope{message: relayed.Message})
 	}
 }
 

@@ -41,17 +41,21 @@ func (s scenario) callGateways(gateways []*node) time.Duration {
 type sequencerTraffic struct {
 	// messageCounts covers both directions.
 	messageCounts map[protocol.Address]int
-	voterPeers    map[protocol.Address]bool
+	voterPeers    map[protocol.NodeID]bool
 }
 
 func (s scenario) recordSequencerTraffic(run func()) sequencerTraffic {
-	traffic := sequencerTraffic{map[protocol.Address]int{}, map[protocol.Address]bool{}}
+	traffic := sequencerTraffic{map[protocol.Address]int{}, map[protocol.NodeID]bool{}}
+	leader := s.findLeader().info.ID
 	s.network.intercept = func(sent envelope) bool {
 		switch sent.message.(type) {
-		case *protocol.CommitBatch, *protocol.VerdictBatch, *protocol.HeadRequest, *protocol.HeadReply, *protocol.RelayRequests, *protocol.RelayReplies:
+		case *protocol.CommitBatch, *protocol.VerdictBatch, *protocol.HeadRequest, *protocol.HeadReply, *protocol.Envelope:
+			if sent.to.Via != "" {
+				return false // An envelope will carry it.
+			}
 			for _, ends := range [][2]protocol.Address{{sent.from, sent.to}, {sent.to, sent.from}} {
-				if traffic.messageCounts[ends[0]]++; ends[0].Actor == protocol.ActorSequencer {
-					traffic.voterPeers[ends[1]] = true
+				if traffic.messageCounts[ends[0]]++; ends[0].Node == leader {
+					traffic.voterPeers[ends[1].Node] = true
 				}
 			}
 		}
@@ -72,7 +76,7 @@ func (t sequencerTraffic) findBusiest(actor protocol.Actor) (busiest protocol.No
 	return busiest, messageCount
 }
 
-const maxLeaderPeerCount = sequencer.DefaultMaxDirectGateways + placement.MaxRequestRelayCount
+const maxLeaderPeerCount = sequencer.DefaultMaxDirectGateways + placement.MaxRequestRouterCount
 
 // runRelayedRounds returns the active gateways, and the traffic of their calls after the first.
 func (s scenario) runRelayedRounds(t *testing.T) (active []*node, many sequencerTraffic) {
@@ -80,8 +84,8 @@ func (s scenario) runRelayedRounds(t *testing.T) (active []*node, many sequencer
 	s.extraTimerCount = uint64(*gatewayCountFlag/200) * maxTimerCount
 	s.waitUntilConverged()
 	active = slices.Clone(s.nodes[len(s.nodes)-*activeGatewayCountFlag:])
-	few := s.recordSequencerTraffic(func() { s.callGateways(active[:64]) })
-	s.Len(few.voterPeers, 64)
+	few := s.recordSequencerTraffic(func() { s.callGateways(active[:sequencer.DefaultMaxDirectGateways]) })
+	s.Len(few.voterPeers, sequencer.DefaultMaxDirectGateways)
 	s.Zero(s.counters["sequencer_gateway_redirected"])
 
 	s.callGateways(active)
@@ -98,27 +102,28 @@ func (s scenario) runRelayedRounds(t *testing.T) (active []*node, many sequencer
 func TestRelaysBoundTheLeadersPeers(t *testing.T) {
 	runBootstrapScenario(t, listSeparateRoles(3, 3, *gatewayCountFlag), func(s scenario) {
 		active, many := s.runRelayedRounds(t)
-		for role, actor := range map[string]protocol.Actor{"voter": protocol.ActorSequencer, "relay": protocol.ActorMembership, "gateway": protocol.ActorGateway} {
+		for role, actor := range map[string]protocol.Actor{"voter": protocol.ActorSequencer, "router": protocol.ActorRouter, "gateway": protocol.ActorGateway} {
 			_, messageCount := many.findBusiest(actor)
 			t.Logf("busiest %s: %d messages", role, messageCount)
 		}
 		s.LessOrEqual(len(many.voterPeers), maxLeaderPeerCount)
 
-		relay, _ := many.findBusiest(protocol.ActorMembership)
-		s.killProcess(s.findNode(relay))
+		delete(many.messageCounts, protocol.Address{Node: s.findLeader().info.ID, Actor: protocol.ActorRouter})
+		router, _ := many.findBusiest(protocol.ActorRouter)
+		s.killProcess(s.findNode(router))
 		active = slices.DeleteFunc(active, func(n *node) bool { return n.process == nil })
 		s.Less(s.callGateways(active), time.Second)
-		s.Positive(s.counters["gateway.relay_switched"])
+		s.Positive(s.counters["gateway.router_switched"])
 	})
 }
 
 func TestGatewayLeavesItsRelayOnceTheLeaderHasRoom(t *testing.T) {
 	runScenario(t, listSeparateRoles(3, 3, sequencer.DefaultMaxDirectGateways+1), func(s scenario) {
 		direct, relayed := s.nodes[6:len(s.nodes)-1], s.nodes[len(s.nodes)-1:]
-		listVoterPeers := func() []protocol.Address {
+		listVoterPeers := func() []protocol.NodeID {
 			return slices.Collect(maps.Keys(s.recordSequencerTraffic(func() { s.callGateways(relayed) }).voterPeers))
 		}
-		lane := protocol.Address{Node: relayed[0].info.ID, Actor: protocol.ActorGateway}
+		lane := relayed[0].info.ID
 		s.callGateways(direct)
 		s.callGateways(relayed)
 		s.advanceTime(10 * time.Second)
@@ -129,70 +134,56 @@ func TestGatewayLeavesItsRelayOnceTheLeaderHasRoom(t *testing.T) {
 	})
 }
 
-func TestFollowersRelayOnlyForABusyLeader(t *testing.T) {
-	runScenario(t, listSeparateRoles(5, 3, 8), func(s scenario) {
-		gateways := s.nodes[8:]
+// runRoutedScenario runs script on a cluster whose leader has a direct slot for only one of eight gateways.
+func runRoutedScenario(t *testing.T, script func(s scenario, callFor func(time.Duration) time.Duration, router *node)) {
+	runBootstrapScenario(t, listSeparateRoles(5, 3, 8), func(s scenario) {
+		s.settings.sequencer.MaxDirectGateways = 1
+		for _, voter := range s.nodes[:5] {
+			s.killProcess(voter)
+			s.startProcess(voter)
+		}
+		s.waitUntilConverged()
 		callFor := func(duration time.Duration) (maxLatency time.Duration) {
 			for end := s.now + duration; s.now < end; {
-				maxLatency = max(maxLatency, s.callGateways(gateways))
+				maxLatency = max(maxLatency, s.callGateways(s.nodes[8:]))
 			}
 			return maxLatency
 		}
-		countDirectBatches := func() (count int) {
-			s.network.intercept = func(sent envelope) bool {
-				if batch, isBatch := sent.message.(*protocol.CommitBatch); isBatch && batch.Number != 0 {
-					count++
-				}
-				return false
-			}
-			s.callGateways(gateways)
-			s.network.intercept = nil
-			return count
-		}
-		callFor(400 * time.Millisecond)
-		s.Zero(countDirectBatches())
+		callFor(200 * time.Millisecond)
+		traffic := s.recordSequencerTraffic(func() { callFor(200 * time.Millisecond) })
+		s.Zero(s.counters["gateway.router_switched"])
+		delete(traffic.messageCounts, protocol.Address{Node: s.findLeader().info.ID, Actor: protocol.ActorRouter})
+		router, _ := traffic.findBusiest(protocol.ActorRouter)
+		script(s, callFor, s.findNode(router))
+	})
+}
 
-		follower := s.nodes[slices.IndexFunc(s.nodes, func(n *node) bool { return n != s.findLeader() })]
-		reconnectFollower := s.isolateNodes(follower)
+func TestRoutedGatewaysOutlastTheirRouterAndTheLeader(t *testing.T) {
+	runRoutedScenario(t, func(s scenario, callFor func(time.Duration) time.Duration, router *node) {
+		reconnectRouter := s.isolateNodes(router)
 		s.Less(callFor(700*time.Millisecond), 250*time.Millisecond)
-		s.Zero(countDirectBatches(), "the other followers take over")
 		reconnectLeader := s.isolateNodes(s.findLeader())
 		s.Less(callFor(100*time.Millisecond), time.Second)
-		reconnectFollower()
+		reconnectRouter()
 		reconnectLeader()
-
-		s.advanceTime(7 * time.Second)
-		s.GreaterOrEqual(countDirectBatches(), len(gateways))
 	})
 }
 
-func TestSlowFollowerStopsRelaying(t *testing.T) {
-	runScenario(t, listSeparateRoles(5, 3, 8), func(s scenario) {
+func TestGatewaysLeaveASlowRouter(t *testing.T) {
+	runRoutedScenario(t, func(s scenario, callFor func(time.Duration) time.Duration, router *node) {
 		const delay = 15 * time.Millisecond
-		callFor := func(duration time.Duration) {
-			for end := s.now + duration; s.now < end; {
-				s.callGateways(s.nodes[8:])
-			}
-		}
-		callFor(400 * time.Millisecond)
-		follower := s.nodes[slices.IndexFunc(s.nodes, func(n *node) bool { return n != s.findLeader() })]
-		s.setMachineDelay(follower, delay)
+		s.setMachineDelay(router, delay)
 		callFor(800 * time.Millisecond)
-		relays := map[protocol.NodeID]bool{}
-		interceptMessages(s, func(to protocol.NodeID, requests *protocol.RelayRequests) bool {
-			if to != requests.Sequencer {
-				relays[to] = true
-			}
-			return false
+		withheld := interceptMessages(s, func(_ protocol.NodeID, envelope *protocol.Envelope) bool {
+			return envelope.Router == router.info.ID && slices.ContainsFunc(envelope.Parts, func(part protocol.Part) bool { return hasType[*protocol.CommitBatch](part.Message) })
 		})
 		callFor(50 * time.Millisecond)
-		s.Len(relays, 3)
-		s.NotContains(relays, follower.info.ID)
-		s.setMachineDelay(follower, 0)
+		s.Empty(*withheld)
+		s.setMachineDelay(router, 0)
 	})
 }
 
-func TestFollowersRelayOnlyWhileTheLoopIsBusy(t *testing.T) {
+func TestBusyLeaderAcceptsNoFrequentFrames(t *testing.T) {
 	runBootstrapScenario(t, listSeparateRoles(5, 3, 8), func(s scenario) {
 		var busyTime time.Duration
 		s.settings.sequencer.GetBusyTime = func() time.Duration { return busyTime }
@@ -201,26 +192,21 @@ func TestFollowersRelayOnlyWhileTheLoopIsBusy(t *testing.T) {
 			s.startProcess(voter)
 		}
 		s.waitUntilConverged()
-		relaysAfter := func(duration time.Duration, busyPercent time.Duration) (isRelayed bool) {
-			for end := s.now + duration; s.now < end; {
-				start := s.now
-				if end-start > 500*time.Millisecond {
-					s.advanceTime(50 * time.Millisecond)
-				} else {
-					s.callGateways(s.nodes[8:])
-				}
-				busyTime += (s.now - start) * busyPercent / 100
-			}
-			interceptMessages(s, func(protocol.NodeID, *protocol.RelayRequests) bool {
-				isRelayed = true
+		acceptsAfter := func(duration, busyPercent time.Duration) (isAccepted bool) {
+			interceptMessages(s, func(_ protocol.NodeID, reply *protocol.VerdictBatch) bool {
+				isAccepted = reply.AcceptsFrequentFrames
 				return false
 			})
-			s.callGateways(s.nodes[8:])
-			return isRelayed
+			for end := s.now + duration; s.now < end; {
+				start := s.now
+				s.advanceTime(50 * time.Millisecond)
+				s.callGateways(s.nodes[8:])
+				busyTime += (s.now - start) * busyPercent / 100
+			}
+			return isAccepted
 		}
-		s.False(relaysAfter(time.Second, 45))
-		s.True(relaysAfter(time.Second, 80))
-		s.True(relaysAfter(12*time.Second, 45))
-		s.False(relaysAfter(12*time.Second, 25))
+		s.True(acceptsAfter(time.Second, 35))
+		s.False(acceptsAfter(time.Second, 80))
+		s.True(acceptsAfter(6*time.Second, 25))
 	})
 }
