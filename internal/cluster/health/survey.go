@@ -24,26 +24,16 @@ type survey struct {
 }
 
 func (c *Checker) handleHealthRequest(from protocol.Address, request *protocol.HealthRequest) {
-	for _, target := range request.Targets {
-		if target != c.getNodeID() {
-			c.env.Send(getCheckerAddress(target), &protocol.HealthRequest{ID: request.ID, Origin: request.Origin, Targets: []protocol.NodeID{target}})
-			continue
+	c.addRemoteWaiter(waiter{stagePeers, func(finished *check) {
+		report := c.buildReport(finished)
+		if c.ListDeciders != nil {
+			report.Deciders = selectDeciders(c.ListDeciders())
 		}
-		c.addRemoteWaiter(waiter{stagePeers, func(finished *check) {
-			report := c.buildReport(finished)
-			if c.ListDeciders != nil {
-				report.Deciders = selectDeciders(c.ListDeciders())
-			}
-			c.env.Send(from, &protocol.HealthReply{ID: request.ID, Origin: request.Origin, Report: *report, WallTime: c.env.WallTime().UnixMicro()})
-		}})
-	}
+		c.env.Send(from, &protocol.HealthReply{ID: request.ID, Report: *report, WallTime: c.env.WallTime().UnixMicro()})
+	}})
 }
 
 func (c *Checker) handleHealthReply(reply *protocol.HealthReply) {
-	if reply.Origin != c.getNodeID() {
-		c.env.Send(getCheckerAddress(reply.Origin), reply)
-		return
-	}
 	for _, s := range c.surveys {
 		if s.id == reply.ID && len(s.reports) < placement.MaxNodeCount {
 			s.reports[reply.Report.Node] = &reply.Report
@@ -100,15 +90,11 @@ func (c *Checker) sendHealthRequests(s *survey) {
 			targets = append(targets, node.ID)
 		}
 	}
-	targetsByReceiver := map[protocol.NodeID][]protocol.NodeID{}
 	for _, target := range targets {
-		receiver := target
-		if relay := c.chooseRelay(target, s.sendCount); relay != "" && target != c.getNodeID() {
-			receiver = relay
+		to := getCheckerAddress(target)
+		if target != c.getNodeID() {
+			to.Via = c.chooseRelay(target, s.sendCount)
 		}
-		targetsByReceiver[receiver] = append(targetsByReceiver[receiver], target)
-	}
-	for _, receiver := range slices.Sorted(maps.Keys(targetsByReceiver)) {
-		c.env.Send(getCheckerAddress(receiver), &protocol.HealthRequest{ID: s.id, Origin: c.getNodeID(), Targets: targetsByReceiver[receiver]})
+		c.env.Send(to, &protocol.HealthRequest{ID: s.id})
 	}
 }

@@ -25,18 +25,12 @@ type HealthPing struct {
 	IsReply bool
 }
 
-// HealthRequest asks each of Targets for a HealthReply to Origin. The receiver
-// forwards it to the targets other than itself, and forwards their replies.
-type HealthRequest struct {
-	ID      uint64
-	Origin  NodeID
-	Targets []NodeID
-}
+// HealthRequest asks a node for a HealthReply.
+type HealthRequest struct{ ID uint64 }
 
 // HealthReply answers HealthRequest.
 type HealthReply struct {
 	ID     uint64
-	Origin NodeID
 	Report HealthReport
 	// WallTime is the reporting node's clock, in microseconds since the Unix epoch.
 	WallTime int64
@@ -94,16 +88,11 @@ func (m *HealthPing) Code(c *Codec) {
 }
 
 // Code implements Codable.
-func (m *HealthRequest) Code(c *Codec) {
-	c.Fixed64(&m.ID)
-	m.Origin.Code(c)
-	CodeSlice(c, &m.Targets, (*NodeID).Code)
-}
+func (m *HealthRequest) Code(c *Codec) { c.Fixed64(&m.ID) }
 
 // Code implements Codable.
 func (m *HealthReply) Code(c *Codec) {
 	c.Fixed64(&m.ID)
-	m.Origin.Code(c)
 	m.Report.Code(c)
 	c.Varint(&m.WallTime)
 }

@@ -18,8 +18,8 @@ const (
 	never       = time.Duration(math.MaxInt64)
 )
 
-// Router is the machine that forwards envelopes. Requests leave for all destinations together, at a
-// bounded rate of frames. A reply leaves at once, unless it is part of the answer to an epoch (quorums.go).
+// Router is the machine that forwards envelopes. The requests of lanes leave for all destinations together, at a
+// bounded rate of frames. Any other message leaves at once, unless it is part of the answer to an epoch (quorums.go).
 type Router struct {
 	env           machine.Environment
 	requestsDueAt time.Duration
@@ -60,10 +60,10 @@ func (r *Router) Step(_ protocol.Address, message protocol.Message) {
 			continue
 		}
 		next, dueAt := r.getHop(part.To.Node), r.requestsDueAt
-		if part.To.Actor >= protocol.ActorGateway {
-			dueAt = now + recordReply(next.rounds, part)
-		} else {
+		if part.From.Actor >= protocol.ActorGateway {
 			next.hasRequests = true
+		} else {
+			dueAt = now + recordReply(next.rounds, part)
 		}
 		next.parts, next.dueAt = append(next.parts, part), min(next.dueAt, dueAt)
 		if next.byteCount += protocol.EstimateBytes(part.Message); next.byteCount >= maxHopBytes {

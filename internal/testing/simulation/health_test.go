@@ -173,7 +173,10 @@ func TestSurveyOfALargeClusterUsesTheRelays(t *testing.T) {
 		s.network.intercept = func(sent envelope) bool {
 			switch sent.message.(type) {
 			case *protocol.BarrierRequest, *protocol.Barrier, *protocol.HealthPing, *protocol.HealthRequest, *protocol.HealthReply:
-				requestCount++
+				// A routed message crosses two links.
+				if requestCount++; sent.to.Via != "" {
+					requestCount, sent.to.Node = requestCount+1, sent.to.Via
+				}
 				if sent.to.Actor == protocol.ActorSequencer {
 					leaderPeers[sent.from.Node] = true
 				}
