@@ -36,8 +36,9 @@ type Recorder struct {
 	slowCalls    *rate.Limiter
 	omittedCount atomic.Int64
 
-	mutex sync.Mutex
-	queue []*backend.Observation
+	mutex    sync.Mutex
+	queue    []*backend.Observation
+	isClosed bool
 	// flushMutex lets Close wait for a flush that has taken the queue.
 	flushMutex sync.Mutex
 }
@@ -68,7 +69,7 @@ func (r *Recorder) enqueueCall(call *backend.Observation) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	// The second bound applies while the log blocks.
-	if len(r.queue) >= maxQueueLength && !call.IsSlow || len(r.queue) >= 2*maxQueueLength {
+	if r.isClosed || len(r.queue) >= maxQueueLength && !call.IsSlow || len(r.queue) >= 2*maxQueueLength {
 		return
 	}
 	if r.queue = append(r.queue, call); len(r.queue) == 1 {
@@ -117,6 +118,9 @@ func (r *Recorder) logSlowCall(parent trace.SpanContext, call *backend.Observati
 
 // Close exports what is queued. An unreachable collector is logged, and is no failure of the node.
 func (r *Recorder) Close() {
+	r.mutex.Lock()
+	r.isClosed = true
+	r.mutex.Unlock()
 	if r.flushQueue(); r.provider == nil {
 		return
 	}

@@ -56,13 +56,16 @@ type pod struct {
 }
 
 type probe struct {
-	HTTPGet struct{ Path, Port, Scheme string }
+	HTTPGet                         struct{ Path, Port, Scheme string }
+	PeriodSeconds, FailureThreshold int
 }
 
 type runningPod struct {
 	*container
 	phase   string
 	isReady bool
+	// passedAt is the time of the last successful probes.
+	passedAt time.Time
 }
 
 // kubelet stands in for the kubelets and the DNS of all machines.
@@ -143,11 +146,16 @@ func (k *kubelet) synchronizePod(p *pod) error {
 	phase, settings := "Running", p.Spec.Containers[0]
 	if running.hasExited() {
 		phase = map[bool]string{true: "Succeeded", false: "Failed"}[running.command.ProcessState.Success()]
-		if p.Spec.RestartPolicy != "Never" && running.phase != phase {
+		// The cleanup of the test kills the pods, after its context has ended.
+		if p.Spec.RestartPolicy != "Never" && running.phase != phase && k.t.Context().Err() == nil {
 			k.t.Errorf("pod %s has exited: %s", p.Metadata.Name, running.command.ProcessState)
 		}
 	}
-	isReady := phase == "Running" && running.passesProbe(p, settings.StartupProbe) && running.passesProbe(p, settings.LivenessProbe) && running.passesProbe(p, settings.ReadinessProbe)
+	readiness := settings.ReadinessProbe
+	if running.passesProbe(p, settings.StartupProbe) && running.passesProbe(p, settings.LivenessProbe) && running.passesProbe(p, readiness) {
+		running.passedAt = time.Now()
+	}
+	isReady := phase == "Running" && readiness != nil && time.Since(running.passedAt) < time.Duration(readiness.PeriodSeconds*readiness.FailureThreshold)*time.Second
 	if phase == running.phase && isReady == running.isReady {
 		return nil
 	}

@@ -21,5 +21,5 @@ metadata:
     helm.sh/hook: pre-upgrade,test
     helm.sh/hook-delete-policy: before-hook-creation,hook-succeeded
 spec:
-  backoffLimit: 0
+  backoffLimit: 1
   template: {{- include "tagstore.operatorPod" (dict "root" . "arguments" (list "status" "--require-redundant" (printf "--endpoints=%s:7401" $service))) | nindent 4 }}
