@@ -14,14 +14,14 @@ import (
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
-// A call gets a span only under one that is sampled, so the application's sampler decides, and other calls allocate nothing.
+// A call gets a span only under one that is recording, so the application's sampler decides, and other calls allocate nothing.
 
-// GetSampledSpan returns the span of ctx if the client traces the calls under it, and otherwise nil.
-func (c *Client) GetSampledSpan(ctx context.Context) trace.Span {
+// GetRecordingSpan returns the span of ctx if the client traces the calls under it, and otherwise nil.
+func (c *Client) GetRecordingSpan(ctx context.Context) trace.Span {
 	if c.tracer == nil {
 		return nil
 	}
-	if span := trace.SpanFromContext(ctx); span.SpanContext().IsSampled() {
+	if span := trace.SpanFromContext(ctx); span.IsRecording() {
 		return span
 	}
 	return nil
@@ -29,7 +29,7 @@ func (c *Client) GetSampledSpan(ctx context.Context) trace.Span {
 
 // traceCall starts the span of started, which covers its resends, and names it in message.
 func (c *Client) traceCall(started *call, message *tagstorev1.PipelineCall) {
-	if c.GetSampledSpan(started.ctx) == nil {
+	if c.GetRecordingSpan(started.ctx) == nil {
 		return
 	}
 	var name string

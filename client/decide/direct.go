@@ -160,7 +160,7 @@ func (c *directCall) performSteps() (err error) {
 }
 
 func (c *directCall) runInExecutor() (totals.Step, error) {
-	c.executed = await.NewSignal()
+	c.executed, c.machine.Command.Span = await.NewSignal(), c.client.GetRecordingSpan(c.callContext)
 	if err := c.host.driver.Submit(c.machine.Command); err != nil {
 		return c.machine.Fail(err), nil
 	}

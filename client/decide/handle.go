@@ -173,7 +173,6 @@ func (h *Handle[Command, Result]) DecideAsync(ctx context.Context, key string, c
 // prepareCall marks the start of the call, replaces its value with a copy, and computes its query. If the call is direct, runDirectCall must follow.
 func (h *Handle[Command, Result]) prepareCall(c *call[Command, Result], key string) (isDirect bool, err error) {
 	c.command = core.Command{Value: &c.value, Call: c, Key: key, KeyMayBeUsed: key != "", Hash: core.HasResultBit}
-	c.command.Span = h.client.GetSampledSpan(c.Context)
 	token := h.getFenceToken()
 	if key != "" {
 		h.beginCall(&c.command, token)
@@ -197,7 +196,9 @@ func (h *Handle[Command, Result]) prepareCall(c *call[Command, Result], key stri
 		h.beginCall(&c.command, token)
 		c.command.MarkKeyAsNew()
 	}
-	if isDirect && h.driver != nil {
+	if !isDirect {
+		c.command.Span = h.client.GetRecordingSpan(c.Context)
+	} else if h.driver != nil {
 		return true, h.driver.AdmitCall(&c.command)
 	}
 	return isDirect, nil

@@ -17,8 +17,8 @@ import (
 
 const (
 	// Observations wait for flushDelay, so that a lane wakes no thread for each. Traced ones beyond maxQueueLength are dropped.
-	flushDelay     = 20 * time.Millisecond
-	maxQueueLength = 1024
+	flushDelay     = 100 * time.Millisecond
+	maxQueueLength = 512
 	// The log has slowCallBurst records, and then slowCallRate a second.
 	slowCallRate  = 2
 	slowCallBurst = 20

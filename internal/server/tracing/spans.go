@@ -17,13 +17,18 @@ func parseTraceParent(text string) context.Context {
 	return propagation.TraceContext{}.Extract(context.Background(), propagation.MapCarrier{"traceparent": text})
 }
 
+// remoteSpan is recorded by its own process. The Go client passes on only spans that record.
+type remoteSpan struct{ trace.Span }
+
+func (remoteSpan) IsRecording() bool { return true }
+
 // GetRemoteSpan returns the span that traceParent names if that is sampled, and otherwise nil.
 func GetRemoteSpan(traceParent string) trace.Span {
 	if traceParent == "" {
 		return nil
 	}
 	if span := trace.SpanFromContext(parseTraceParent(traceParent)); span.SpanContext().IsSampled() {
-		return span
+		return remoteSpan{span}
 	}
 	return nil
 }
