@@ -31,7 +31,7 @@ func (c *Client) Append(ctx context.Context, request dcb.AppendRequest) (dcb.App
 // AppendAsync is Append with a callback. Appends reach the gateway in
 // submission order unless they are resent or the gateway is replaced. request
 // may be reused once AppendAsync returns. done runs exactly once, never inside
-// AppendAsync, and must not block. The end of ctx is detected within 100 ms.
+// AppendAsync, and must not block. The end of ctx is detected within 100 ms, or 1 s in a large backlog.
 func (c *Client) AppendAsync(ctx context.Context, request *dcb.AppendRequest, done func(dcb.AppendResult, error)) {
 	c.startAppend(ctx, request, done)
 }

@@ -17,6 +17,8 @@ import (
 
 const (
 	tickInterval = 100 * time.Millisecond
+	// The scan of a large backlog stops the sender and the receiver. So the next one waits scanPauseFactor times as long as it took.
+	scanPauseFactor, maxScanPause = 20, time.Second
 	// maxSilentTicks consecutive ticks without a received byte fail a session.
 	// Counting ticks, not time, tolerates a pause of the client process.
 	maxSilentTicks = 4
@@ -350,6 +352,7 @@ func (c *Client) removeSession(s *session, completed *completions) {
 // runTimeouts checks all calls and sessions at each tick, which is cheaper than
 // a timer and a context registration per call. Its last pass follows Close.
 func (c *Client) runTimeouts() {
+	var nextScanTime time.Time
 	for isClosed, lastTickTime := false, time.Now(); !isClosed; {
 		waitForTick(c.ctx)
 		isClosed = c.ctx.Err() != nil
@@ -358,7 +361,10 @@ func (c *Client) runTimeouts() {
 			isFinished := func(unsent *call) bool { return c.expireUnsentCall(unsent, now, completed) }
 			c.backlog.recordTick(c.countBlockedCalls(now), now.Sub(lastTickTime))
 			lastTickTime = now
-			c.queue, c.backlog.refused = slices.DeleteFunc(c.queue, isFinished), slices.DeleteFunc(c.backlog.refused, isFinished)
+			if isClosed || now.After(nextScanTime) {
+				c.queue, c.backlog.refused = slices.DeleteFunc(c.queue, isFinished), slices.DeleteFunc(c.backlog.refused, isFinished)
+				nextScanTime = now.Add(min(scanPauseFactor*time.Since(now), maxScanPause))
+			}
 			for waiting := range c.delayed {
 				if cause := c.getCancellation(waiting); cause != nil {
 					c.abortCall(waiting, cause, completed)

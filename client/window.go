@@ -2,7 +2,6 @@ package client
 
 import (
 	"cmp"
-	"math"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -17,16 +16,8 @@ const (
 	initialRateLimit = 2048
 	// maxExpectedLatency is the queue delay at which the client limits itself.
 	maxExpectedLatency = 3 * credit.MaxQueueDelay
-	// A backlog that has grown for sheddingTickCount tick intervals although results arrived is neither a burst nor a stall.
-	// Until it is empty, calls that are older than maxBacklogDelay are then refused. If the cluster has recently
-	// served the demand, a machine is slow, which usually ends or is bypassed. slowdownTickCount then applies.
-	sheddingTickCount, slowdownTickCount = 20, 100
-	maxBacklogDelay                      = 3 * tickInterval
-	// callTimeConstant is so long that the late calls of a paused process stay below minDemandExcess.
-	callTimeConstant, resultTimeConstant, peakTimeConstant = 5 * time.Second, time.Second, time.Minute
-	minDemandExcess                                        = 1.5
-	// The scan of a large backlog lengthens a tick. Time beyond maxTickDuration is taken for a pause of the process.
-	maxTickDuration = 4 * tickInterval
+	// In an overload, calls that are older than maxBacklogDelay are refused.
+	maxBacklogDelay = 3 * tickInterval
 	// The resend of an overloaded call costs resendCost. Each other result earns 1, and that of such a resend 2*resendCost.
 	resendCost          = 8
 	resendCreditPerTick = 8 * resendCost
@@ -87,32 +78,11 @@ type backlog struct {
 	// refused wait for resendCredit, so that the cluster's refusals stay proportional to its useful work.
 	refused      []*call
 	resendCredit int
-	// callCount, resultCount and hasOverflowed describe the current tick. An overflow of maxOutstandingBytes counts as growth.
+	// callCount, resultCount and hasOverflowed describe the current tick. The bound that overflows is maxOutstandingBytes.
 	callCount, resultCount int
 	hasOverflowed          bool
-	// peakLength, growthDuration and isShedding are zero while no call waits.
-	peakLength     int
-	growthDuration time.Duration
-	isShedding     bool
-	demand         demandMeter
+	overload               credit.OverloadDetector
 }
-
-// demandMeter compares the rate of new calls with the highest recent rate of results that has left no backlog. The rates are per second.
-type demandMeter struct{ callRate, resultRate, peakResultRate float64 }
-
-func (m *demandMeter) recordCounts(callCount, resultCount int, hasBacklog bool, elapsed time.Duration) {
-	seconds := max(elapsed, tickInterval).Seconds()
-	decayRate := func(rate float64, count int, timeConstant time.Duration) float64 {
-		latest := float64(count) / seconds
-		return latest + (rate-latest)*math.Exp(-seconds/timeConstant.Seconds())
-	}
-	m.callRate, m.resultRate = decayRate(m.callRate, callCount, callTimeConstant), decayRate(m.resultRate, resultCount, resultTimeConstant)
-	if !hasBacklog {
-		m.peakResultRate = max(decayRate(m.peakResultRate, 0, peakTimeConstant), m.resultRate)
-	}
-}
-
-func (m *demandMeter) isExcessive() bool { return m.callRate > minDemandExcess*m.peakResultRate }
 
 // recordResult takes a result other than an overload.
 func (b *backlog) recordResult(answered *call) {
@@ -125,17 +95,9 @@ func (b *backlog) recordResult(answered *call) {
 
 // recordTick takes the number of calls that wait for the window, and the time since the previous tick.
 func (b *backlog) recordTick(blockedCount int, elapsed time.Duration) {
-	length := blockedCount + len(b.refused)
-	if b.demand.recordCounts(b.callCount, b.resultCount, length > 0, elapsed); length == 0 {
-		b.peakLength, b.growthDuration, b.isShedding = 0, 0, false
-	} else if length > b.peakLength || b.hasOverflowed {
-		if b.peakLength = length + length/64; b.resultCount > 0 {
-			b.growthDuration += min(elapsed, maxTickDuration)
-		}
-	}
-	if b.growthDuration >= slowdownTickCount*tickInterval || b.growthDuration >= sheddingTickCount*tickInterval && b.demand.isExcessive() {
-		b.isShedding = true
-	}
+	b.overload.RecordSample(credit.BacklogSample{
+		Duration: elapsed, Length: blockedCount + len(b.refused), CallCount: b.callCount, ResultCount: b.resultCount, HasOverflowed: b.hasOverflowed,
+	})
 	b.callCount, b.resultCount, b.hasOverflowed, b.resendCredit = 0, 0, false, min(b.resendCredit+resendCreditPerTick, maxResendCredit)
 }
 
@@ -153,11 +115,11 @@ func (c *Client) countBlockedCalls(now time.Time) int {
 
 // mustShed reports whether an unsent call must fail as overloaded.
 func (c *Client) mustShed(unsent *call, now time.Time) bool {
-	if c.backlog.peakLength == 0 || c.current == nil || !unsent.usesWindow() && !unsent.sends.WasOverloaded() {
+	if !c.backlog.overload.HasBacklog() || c.current == nil || !unsent.usesWindow() && !unsent.sends.WasOverloaded() {
 		return false
 	}
 	age := c.getAge(unsent, now)
-	return age > maxBacklogDelay && c.backlog.isShedding || age > tickInterval && c.current.window.isTooLate(unsent, now)
+	return age > maxBacklogDelay && c.backlog.overload.IsOverloaded || age > tickInterval && c.current.window.isTooLate(unsent, now)
 }
 
 // resendRefusedCalls queues as many as the credit allows.

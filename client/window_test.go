@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wildgate/tagstore/internal/runtime/credit"
 	"github.com/wildgate/tagstore/internal/runtime/resend"
 )
 
@@ -31,7 +32,7 @@ func TestOnlyASustainedOverloadOrADeadlineShedsCalls(t *testing.T) {
 		mustShed := func(age time.Duration) bool {
 			return c.mustShed(&call{ctx: ctx, deadline: now.Add(-age), sends: resend.Call{IsAppend: true}}, now)
 		}
-		for tick := range 2 * sheddingTickCount {
+		for tick := range int(2 * credit.OverloadDuration / tickInterval) {
 			if c.backlog.callCount, c.backlog.hasOverflowed = 2000, test.overflows; test.hasResults {
 				c.backlog.resultCount = 1000
 			}
@@ -75,6 +76,7 @@ func TestSlowMachineShedsCallsLaterThanARiseOfTheDemand(t *testing.T) {
 		"late calls of a pause": {[]phase{calm, {1, 0, 0, 3 * time.Second}, {30, 4000, 3000, tickInterval}, calm}, 0, 0},
 		"slow for ever":         {[]phase{calm, {300, 2000, 1500, tickInterval}}, 100, 150},
 		"overload":              {[]phase{calm, overload}, 20, 20},
+		"fivefold overload":     {[]phase{calm, {80, 15_000, 3000, tickInterval}}, 5, 7},
 		"second overload":       {[]phase{calm, overload, {100, 2000, 3000, tickInterval}, overload}, 20, 30},
 	} {
 		var b backlog
@@ -83,7 +85,7 @@ func TestSlowMachineShedsCallsLaterThanARiseOfTheDemand(t *testing.T) {
 			for tick := 1; tick <= p.tickCount; tick++ {
 				b.callCount, b.resultCount = p.callCount, min(length+p.callCount, p.capacity)
 				length += b.callCount - b.resultCount
-				if b.recordTick(length, p.tickDuration); !b.isShedding {
+				if b.recordTick(length, p.tickDuration); !b.overload.IsOverloaded {
 					continue
 				}
 				require.NotZero(t, test.maxTick, name)

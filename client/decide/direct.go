@@ -44,6 +44,14 @@ func (h *host) getTime() time.Duration {
 	return h.driver.GetTime()
 }
 
+// checkAdmission returns the time of a call that may start.
+func (h *host) checkAdmission() (time.Duration, error) {
+	if h.driver == nil {
+		return h.getTime(), nil
+	}
+	return h.driver.CheckAdmission()
+}
+
 func (h *host) getFenceToken() dcb.FenceToken {
 	if h.driver == nil {
 		return h.client.GetFenceToken()

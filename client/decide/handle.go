@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/client/internal/await"
@@ -122,12 +123,16 @@ func (h *Handle[Command, Result]) Decide(ctx context.Context, command Command) (
 // a deploy. If that run had another command and other events, the error then has
 // dcb.CodeIdempotencyKeyReused. After a refusal, no earlier call with the key can commit.
 func (h *Handle[Command, Result]) DecideWithKey(ctx context.Context, key string, command Command) (Outcome[Result], error) {
+	admittedAt, err := h.checkAdmission()
+	if err != nil {
+		return Outcome[Result]{}, err
+	}
 	c, isRecycled := h.freeCalls.Get().(*call[Command, Result])
 	if !isRecycled {
 		c = new(call[Command, Result])
 	}
 	c.Context, c.value = ctx, command
-	isDirect, err := h.prepareCall(c, key)
+	isDirect, err := h.prepareCall(c, key, admittedAt)
 	answer := &c.command.Answer
 	switch {
 	case err != nil:
@@ -153,8 +158,13 @@ func (h *Handle[Command, Result]) DecideWithKey(ctx context.Context, key string,
 // done runs exactly once and must not block. It runs within the call if there is no key and command is
 // no value or Query fails, or if the handle is closed or overloaded, and soon after the end of ctx.
 func (h *Handle[Command, Result]) DecideAsync(ctx context.Context, key string, command Command, done func(Outcome[Result], error)) {
+	admittedAt, err := h.checkAdmission()
+	if err != nil {
+		done(Outcome[Result]{}, err)
+		return
+	}
 	c := &call[Command, Result]{Context: ctx, value: command, done: done}
-	isDirect, err := h.prepareCall(c, key)
+	isDirect, err := h.prepareCall(c, key, admittedAt)
 	if err == nil && isDirect {
 		go func() {
 			answer, _ := h.runDirectCall(ctx, &c.command)
@@ -171,8 +181,8 @@ func (h *Handle[Command, Result]) DecideAsync(ctx context.Context, key string, c
 }
 
 // prepareCall marks the start of the call, replaces its value with a copy, and computes its query. If the call is direct, runDirectCall must follow.
-func (h *Handle[Command, Result]) prepareCall(c *call[Command, Result], key string) (isDirect bool, err error) {
-	c.command = core.Command{Value: &c.value, Call: c, Key: key, KeyMayBeUsed: key != "", Hash: core.HasResultBit}
+func (h *Handle[Command, Result]) prepareCall(c *call[Command, Result], key string, admittedAt time.Duration) (isDirect bool, err error) {
+	c.command = core.Command{Value: &c.value, Call: c, Key: key, KeyMayBeUsed: key != "", Hash: core.HasResultBit, AdmittedAt: admittedAt}
 	token := h.getFenceToken()
 	if key != "" {
 		h.beginCall(&c.command, token)

@@ -18,6 +18,7 @@ import (
 func TestLimits(t *testing.T) {
 	runOnCluster(t, map[string]func(*testing.T, *localcluster.Cluster){
 		"UnansweredCommandsAreBounded":  inBothModes(testUnansweredCommandLimit),
+		"HeldCommandsAreAnswered":       testHeldCommands,
 		"OversizedCommandRunsLocally":   testOversizedCommand,
 		"FinalRefusalBehindPausedOwner": testFinalRefusal,
 	})
@@ -37,6 +38,29 @@ func testUnansweredCommandLimit(t *testing.T, cluster *localcluster.Cluster, opt
 	resume()
 	p.handle.Close()
 	require.EqualValues(t, maxUnansweredCount, answerCount.Load(), "Close must answer every command once")
+}
+
+// The commands exceed the window of the admission.
+func testHeldCommands(t *testing.T, cluster *localcluster.Cluster) {
+	const commandCount = 10_000
+	s := newScenario(t, cluster, 1, trustingOptions)
+	p, command := s.processes[0], s.newCommand(1, 0, "sold out")
+	resume := pauseProcess(t, p)
+	canceled, cancel := context.WithCancel(s.ctx)
+	errs := make(chan error, commandCount)
+	for range commandCount - 1 {
+		p.handle.DecideAsync(s.ctx, "", command, func(_ decide.Outcome[receipt], err error) { errs <- err })
+	}
+	lastErr := make(chan error, 1)
+	p.handle.DecideAsync(canceled, "", command, func(_ decide.Outcome[receipt], err error) { lastErr <- err })
+	cancel()
+	resume()
+	require.ErrorIs(t, <-lastErr, context.Canceled)
+	for range commandCount - 1 {
+		if err := <-errs; err != nil {
+			require.Equal(t, dcb.CodeOverloaded, dcb.GetCode(err), "only a slow machine may refuse a command")
+		}
+	}
 }
 
 func testOversizedCommand(t *testing.T, cluster *localcluster.Cluster) {

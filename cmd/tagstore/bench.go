@@ -119,6 +119,7 @@ func (o *benchOptions) registerOnSaleFlags(command *cobra.Command) {
 	flags.Uint32Var(&o.parameters.Seats, "seats", 0, "seats of the hot show (default: they never run out)")
 	flags.Uint32Var(&o.parameters.Buyers, "buyers", 0, "distinct customers of the hot show (default: 2 million, or 40 million above 1.5 million hot arrivals)")
 	flags.IntVar(&o.parameters.FollowerCount, "followers", 0, "subscribers that share the log (default: 1, or one per 100,000/s above 300,000/s)")
+	flags.Float64Var(&o.parameters.SurgeFactor, "surge", 0, "multiply the rate by this factor in the middle half of the run")
 	flags.Float64Var(&o.parameters.HotShare, "hot-share", 0, "fraction of arrivals for the hot show (default or 0: one sixth, at most 100,000/s)")
 	o.registerDecideFlags(command)
 }

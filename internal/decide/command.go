@@ -84,6 +84,8 @@ type Command struct {
 	// The call ends at Deadline, unless that is 0. The command reached this process at ArrivedAt, and
 	// its router at RoutedAt. All three are on the clock of Executor.Flush.
 	Deadline, ArrivedAt, RoutedAt time.Duration
+	// AdmittedAt belongs to the driver of the caller. It is 0 unless the latency of the call counts toward an overload.
+	AdmittedAt time.Duration
 
 	// RouteIndex is the index of the item by which commands are assigned to processes.
 	RouteIndex int

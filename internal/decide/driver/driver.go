@@ -54,6 +54,8 @@ type Driver struct {
 	execution execution
 	sender    sender
 	monitor   monitor
+	admission *admission
+	held      heldCommands
 
 	// lifetime ends after the loops have answered every command. stopped is closed after the last report.
 	lifetime             context.Context
@@ -79,7 +81,7 @@ type Driver struct {
 func Start(config Config) *Driver {
 	d := &Driver{
 		client: config.Client, config: config, loopsClosed: make(chan struct{}),
-		stopped: make(chan struct{}), drained: make(chan struct{}), startedAt: time.Now(),
+		stopped: make(chan struct{}), drained: make(chan struct{}), startedAt: time.Now(), admission: newAdmission(),
 	}
 	d.endDrain = sync.OnceFunc(func() { close(d.drained) })
 	d.lifetime, d.cancel = context.WithCancel(resend.TrustPositions(context.Background()))
@@ -126,11 +128,21 @@ func (d *Driver) Submit(command *core.Command) (err error) {
 	return ErrClosed
 }
 
+// CheckAdmission refuses a new call while this process is overloaded. Otherwise it returns the value for Command.AdmittedAt.
+func (d *Driver) CheckAdmission() (now time.Duration, err error) {
+	if now = d.GetTime(); !d.admission.admitsCall(d.callCount.Load(), now) {
+		d.monitor.recordFailure(errSaturated)
+		return 0, errSaturated
+	}
+	return now, nil
+}
+
 // AdmitCall counts a call for status, for the bound on unanswered commands, and for Close. Unless it fails, EndCall must follow.
 func (d *Driver) AdmitCall(command *core.Command) (err error) {
 	d.monitor.recordCall(command)
 	if d.callCount.Add(1) > core.MaxCommandCount {
 		err = core.ErrOverloaded
+		setFlag(&d.admission.hasOverflowed)
 	} else if d.isClosing.Load() {
 		err = ErrClosed
 	}
@@ -140,8 +152,12 @@ func (d *Driver) AdmitCall(command *core.Command) (err error) {
 	return err
 }
 
-// EndCall uses command only as the identity of the call.
+// EndCall reads only the constant fields of command.
 func (d *Driver) EndCall(command *core.Command, answer *core.Answer) {
+	// Turns of a lock are slow without an overload, and the executor bounds their waits.
+	if command.AdmittedAt != 0 && (d.config.TrustsPeers || command.HasGuards) {
+		d.admission.recordAnswer(answer, d.GetTime()-command.AdmittedAt)
+	}
 	verdict, err := answer.Verdict, answer.Err
 	if verdict == core.Refused {
 		if err = d.config.FindException(answer); err != nil {
@@ -217,7 +233,10 @@ func (d *Driver) routeInputs(inputs []any) (flushAt time.Duration, isPacing bool
 	}
 	d.applyInputs(inputs)
 	now := d.GetTime()
-	flushAt = d.machine.flushRouter(now)
+	releaseAt := d.releaseCommands(now)
+	if flushAt = min(d.machine.flushRouter(now), releaseAt); d.canReleaseCommand() {
+		flushAt = now
+	}
 	d.machine.Router.RecordBusyTime(d.execution.passCommands())
 	if d.machine.shouldStop(now) {
 		d.machine.closeParts(d.closeLoops)
@@ -234,7 +253,7 @@ func (d *Driver) applyInputs(inputs []any) {
 		case receivedFrame:
 			input.applyFrame(d.machine.Router, inputs[i+1:])
 		case *core.Command:
-			d.machine.Submit(input)
+			d.submitCommand(input)
 		case answeredCommand:
 			d.machine.routeAnswers(now, input)
 		case func():
@@ -251,6 +270,7 @@ func (d *Driver) closeLoops() (now time.Duration) {
 	e.loop.stepMutex.Unlock()
 	routerInputs, _ := d.routing.takeInputs(true)
 	d.applyInputs(routerInputs)
+	d.releaseCommands(d.GetTime())
 	e.applyInputs(append(executorInputs, e.submitted...), d.GetTime())
 	return d.GetTime()
 }

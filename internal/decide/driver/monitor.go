@@ -51,8 +51,7 @@ func (m *monitor) recordAnswer(command *core.Command, verdict core.Verdict, err 
 	case core.Refused, core.KeyReused:
 		m.refusedCount.Add(1)
 	case core.Failed, core.TokenOutdated:
-		m.failedCount.Add(1)
-		m.recordError(err)
+		m.recordFailure(err)
 	}
 	if m.sampled.Load() == command {
 		m.mutex.Lock()
@@ -60,6 +59,11 @@ func (m *monitor) recordAnswer(command *core.Command, verdict core.Verdict, err 
 		m.maxDelay = max(m.maxDelay, time.Since(m.sampledAt))
 		m.sampled.Store(nil)
 	}
+}
+
+func (m *monitor) recordFailure(err error) {
+	m.failedCount.Add(1)
+	m.recordError(err)
 }
 
 // recordError keeps the first error of each report, since later ones are often its consequences.

@@ -51,6 +51,9 @@ func (t textReport) writeLine(format string, arguments ...any) {
 
 func (t textReport) writeSetup() {
 	name, load := string(t.Workload), t.printer.Sprintf("%.0f arrivals/s", t.Rate)
+	if t.SurgeFactor != 0 {
+		load += t.printer.Sprintf(" (%g times that in the middle half)", t.SurgeFactor)
+	}
 	if t.ScenarioName != "" {
 		name += " " + t.ScenarioName
 	}

@@ -71,6 +71,8 @@ type Parameters struct {
 	Seed  uint64 `json:"seed"`
 	// Rate is the mean number of arrivals per second over all processes.
 	Rate float64 `json:"offeredPerSecond"`
+	// SurgeFactor, when not 0, multiplies Rate from a quarter to three quarters of Duration.
+	SurgeFactor float64 `json:"surgeFactor,omitempty"`
 	// Concurrency, when not 0, replaces Rate by a closed loop with this many
 	// operations in flight per process.
 	Concurrency  int           `json:"concurrency,omitempty"`
@@ -190,7 +192,11 @@ func (p *Plan) GenerateArrivals(worker uint16) iter.Seq2[uint32, time.Duration] 
 		random := rand.New(rand.NewPCG(p.Seed, mixBits(uint64(worker))))
 		offset := float64(source.From)
 		for sequence := uint32(0); ; sequence++ {
-			offset += random.ExpFloat64() * float64(time.Second) / source.Rate
+			rate := source.Rate
+			if duration := float64(p.Duration); p.SurgeFactor != 0 && offset >= duration/4 && offset < duration*3/4 {
+				rate *= p.SurgeFactor
+			}
+			offset += random.ExpFloat64() * float64(time.Second) / rate
 			if offset >= float64(source.Until) || !yield(sequence, time.Duration(offset)) {
 				return
 			}

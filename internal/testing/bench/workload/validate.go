@@ -44,6 +44,8 @@ func (p Parameters) Validate() error {
 		return fmt.Errorf("concurrency is %d, expected 0 to %d", p.Concurrency, maxConcurrency)
 	case p.Concurrency == 0 && !(p.Rate > 0 && p.Rate*p.Duration.Seconds() <= maxArrivalCount):
 		return fmt.Errorf("rate is %g, expected a positive rate that gives at most %g arrivals", p.Rate, maxArrivalCount)
+	case p.SurgeFactor != 0 && !(p.SurgeFactor >= 1 && p.SurgeFactor*p.Rate*p.Duration.Seconds() <= maxArrivalCount):
+		return fmt.Errorf("surge is %g, expected at least 1, and at most %g arrivals at that rate", p.SurgeFactor, maxArrivalCount)
 	case p.ProcessCount < 1 || p.ProcessCount > maxProcessCount:
 		return fmt.Errorf("processes is %d, expected 1 to %d", p.ProcessCount, maxProcessCount)
 	case p.FollowerCount < 0 || p.FollowerCount > maxFollowerCount:

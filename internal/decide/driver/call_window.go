@@ -1,0 +1,71 @@
+package driver
+
+import (
+	"cmp"
+	"time"
+
+	core "github.com/wildgate/tagstore/internal/decide"
+	"github.com/wildgate/tagstore/internal/runtime/credit"
+)
+
+const minCallWindow, initialCallWindow = 512, 4096
+
+// callWindow finds the number of calls that saturates the path of a process, with a queue delay of at most credit.MaxQueueDelay.
+type callWindow struct {
+	size int64
+	// baseLatency is the least mean of a period, or 0. foreignLatency is a further part that a smaller window has not removed. It decays while the window is full.
+	baseLatency, foreignLatency time.Duration
+	// beforeShrinking is the first sample of the current series of late ones, or zero.
+	beforeShrinking windowSample
+	previousRate    float64
+}
+
+// windowSample describes one period.
+type windowSample struct {
+	// activeCount calls had passed the window at its end. rate is in answers per second.
+	activeCount int64
+	rate        float64
+	meanLatency time.Duration
+	// isLate is set if most answers were late, isFull if the window has stopped a call, and hasNewDemand if more calls arrive than were served before.
+	isLate, isFull, hasNewDemand bool
+}
+
+func (w *callWindow) getLateLatency() time.Duration {
+	if w.baseLatency == 0 {
+		return core.Never
+	}
+	return w.baseLatency + w.foreignLatency + credit.MaxQueueDelay
+}
+
+func (w *callWindow) adjustSize(sample windowSample) {
+	// A period without an answer continues the previous state.
+	if sample.isLate {
+		w.shrinkSize(sample)
+	} else if sample.meanLatency > 0 || w.beforeShrinking == (windowSample{}) {
+		if w.beforeShrinking = (windowSample{}); sample.isFull {
+			w.size, w.foreignLatency = w.size+w.size/8, w.foreignLatency-w.foreignLatency/512
+		}
+	}
+	if sample.meanLatency > 0 {
+		w.baseLatency = min(cmp.Or(w.baseLatency, sample.meanLatency), sample.meanLatency)
+		w.foreignLatency = min(w.foreignLatency, sample.meanLatency-w.baseLatency)
+		// By Little's law, this many calls are just not late. Answers come in bursts, so one period may overstate the rate.
+		w.size = max(w.size, int64(min(sample.rate, w.previousRate)*w.getLateLatency().Seconds()))
+	}
+	w.size, w.previousRate = min(max(w.size, minCallWindow), core.MaxCommandCount), sample.rate
+}
+
+// shrinkSize undoes a halving that has lowered the rate, unless a rise of the demand explains the latency.
+// That latency is then one of a slow machine or network, and no queue of this process.
+func (w *callWindow) shrinkSize(sample windowSample) {
+	w.beforeShrinking = cmp.Or(w.beforeShrinking, sample)
+	before, isMinimal := w.beforeShrinking, w.size == minCallWindow && sample.activeCount <= 2*minCallWindow
+	w.size = min(w.size, sample.activeCount) * 7 / 8
+	if sample.activeCount > before.activeCount/2 && !isMinimal {
+		return
+	}
+	if w.beforeShrinking = sample; sample.isFull && (isMinimal || !sample.hasNewDemand && sample.rate < before.rate*3/4) {
+		w.beforeShrinking = windowSample{}
+		w.size, w.foreignLatency = min(before.activeCount, 2*sample.activeCount), sample.meanLatency-w.baseLatency
+	}
+}

@@ -1,0 +1,30 @@
+# Admission at the caller
+
+## Problem
+
+Beyond its capacity the system lost a part of its rate, and the hot show nearly all of its own. Three causes:
+
+1. **A refusal cost as much as a purchase.** A call was hashed, decided, encoded and queued, and refused 300 ms later. Routed ones were even forwarded, and refused by their owner.
+2. **The backlog grew for 2 s, whatever its size.** At several times the capacity that is 131,072 goroutines and 1.6 GB per process. Collections scan their stacks, and each tick scanned the queue under the client's mutex.
+3. **A deep queue starves a chain.** A trace of the owners showed the hot one with 3,200 appends in flight at 300 ms. Above 200 ms an executor's window is its base size, which hardly follows its demand.
+   Its queue then moved the show to another process, which had to read the history, and whose limit for the route grew from almost nothing by a quarter per second.
+
+## Design
+
+One window per process and decider, in front of all work (`internal/decide/driver/admission.go`). Routed commands wait for it in their order of arrival. In an overload, calls beyond it are refused before their query.
+It knows no items, so shares are kept by construction. The client's rule for the start of an overload is shared with it, and now takes 0.5 s if the backlog is large.
+
+| Version | Result, `decide` style at 400,000/s on five server cores unless stated |
+|---|---|
+| Before | 50,000 to 99,000/s, of which 300 to 9,600 hot. Calls still failed 5 s after the end |
+| Refusal at the entrance, after 2 s | No better. The first seconds had already moved the owner. `totals` recovered in 2 s, not in over 5 |
+| Commands also wait for the window, which shrinks if three quarters of the answers are 200 ms late | 137,000 to 273,000/s, but the hot show got 0 to 15,000 in most seconds |
+| If half are 150 ms late | 201,000 to 359,000/s, 15,000 to 54,000 hot |
+| If half are 100 ms late (kept) | 220,000 to 277,000/s, 37,000 to 43,000 hot: its sixth |
+
+A window that follows the latency would collapse behind a slow network, and stay there. So a halving that also lowers the rate is undone, and that latency becomes the new base.
+My first version of this rule fired on the noise of a saturated machine, and the windows grew to 35,000. It now needs a demand that was served before, or the smallest window.
+
+Turns of a lock without `TrustsPeers` are left out. They are slow without any overload, gain from large batches, and have [their own bounds](bounded-waits.md).
+
+The machine had a load average of 35 to 70 from other work, and each row is one run of `bench onsale --surge`, with pinned processes and every answer checked.
