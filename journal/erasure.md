@@ -69,3 +69,9 @@ One erasure of 1,000,000 events took 8.4 s, its report 0.6 s, and the rewrites a
 - A node that fetches a missing block of the last seconds may get it from a peer that is behind. It then applies the tombstone itself. Refusing that fetch could deadlock three restarting replicas.
 - The keys that imports of data format 5 or earlier derived are [hashes of the data](import-keys.md).
 - The unit of a rewrite is a segment. 1,000 customers spread over years cost up to 64 MiB per event and node.
+
+## In the simulator
+
+A third of the seeds append and erase personal data under all faults. The disks are searched twice: when no erasure is pending, and after a purge. One search after
+the purge would hide bytes that an old disk or a repair has brought back. The first 100 seeds found that a relay could not decode a purge, so an erasure
+without matches failed through a relayed gateway. 1,200 seeds then passed. Seeds detect each of the four mutants of erasure, the unmasked copy after about 50.

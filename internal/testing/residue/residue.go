@@ -52,11 +52,8 @@ func FindSecrets(directories ...string) (paths map[string]string, err error) {
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil
 		}
-		content := decompressFile(path, stored)
-		for _, data := range [][]byte{stored, content, decompressChunks(content)} {
-			for _, secret := range secretPattern.FindAll(data, -1) {
-				paths[string(secret)] = path
-			}
+		for _, secret := range FindSecretsInFile(path, stored) {
+			paths[secret] = path
 		}
 		return err
 	}
@@ -64,6 +61,17 @@ func FindSecrets(directories ...string) (paths map[string]string, err error) {
 		err = errors.Join(err, filepath.WalkDir(directory, searchFile))
 	}
 	return paths, err
+}
+
+// FindSecretsInFile takes the content of the file at path. The result may have repetitions.
+func FindSecretsInFile(path string, stored []byte) (secrets []string) {
+	content := decompressFile(path, stored)
+	for _, data := range [][]byte{stored, content, decompressChunks(content)} {
+		for _, secret := range secretPattern.FindAll(data, -1) {
+			secrets = append(secrets, string(secret))
+		}
+	}
+	return secrets
 }
 
 func decompressFile(path string, stored []byte) []byte {

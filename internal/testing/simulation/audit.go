@@ -47,6 +47,7 @@ func (c *cluster) auditCluster() {
 	c.waitUntil(recoveryTimeout, func() error { return c.checkProcesses((*process).checkFeedTrimmed) })
 	c.waitUntil(answerTimeout, func() error { return c.checkProcesses((*process).checkNoLockWaiters) })
 	c.waitUntil(recoveryTimeout, c.checkReplicaContents)
+	c.auditErasures()
 	c.waitUntil(recoveryTimeout, c.checkHealthRestored)
 	if c.clients.history.HasClockJumped {
 		c.synchronizeClocks()

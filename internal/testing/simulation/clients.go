@@ -27,6 +27,8 @@ type clients struct {
 	head uint64
 	// logChecks cover the answers that the history does not.
 	logChecks []logCheck
+	// persons is nil without erasures. It has each under the first tag of each of its events.
+	persons map[string]*person
 }
 
 // gatewayLane counts the calls that a lane still has to answer.
@@ -193,6 +195,7 @@ func (c *cluster) submitRead(lane *gatewayLane, request *dcb.ReadRequest) *outco
 			return
 		}
 		c.clients.head = max(c.clients.head, page.Head)
+		c.checkPersonalData(start, page.Events)
 		c.clients.history.RecordRead(start, c.now, request, &page)
 		if page.HasMore {
 			c.counters["read continued"]++

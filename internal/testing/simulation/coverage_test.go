@@ -44,6 +44,7 @@ var requiredCounters = map[uint64][]string{
 		"blockstore.segment_rewritten", "blockstore.span_refused", "blockstore.span_requested", "blockstore.span_timeout",
 		"blockstore.write_out_of_space", "gateway.handoff_moved", "gateway.long_check_outlasted_attempt", "gateway.quorum_voided",
 		"gateway.rereads_queued", "gateway.tags_counted", "gateway.total_shared",
+		"erasure", "erased event read", "key.erased", "blockstore.erasure_finished",
 	},
 	5_000: {
 		"blockstore.checkpoint_damaged", "blockstore.checkpoint_rewritten", "blockstore.locators_refreshed",

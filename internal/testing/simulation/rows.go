@@ -52,9 +52,16 @@ func (r *storedRow) hasEventsOf(other *storedRow) bool {
 
 // isStoredBy reports whether row, which may be nil, has all that partition must store of a.
 func (a *attempt) isStoredBy(row *storedRow, partition protocol.PartitionID) bool {
+	if a.erased == nil && a.eventRow.isErasable() {
+		a.erased = &attemptContent{a.keyRow.eraseData(), a.eventRow.eraseData(), a.eventPartitions}
+	}
+	return a.hasRow(row, partition, a.keyPartition) || a.erased != nil && a.erased.hasRow(row, partition, a.keyPartition)
+}
+
+func (a *attemptContent) hasRow(row *storedRow, partition, keyPartition protocol.PartitionID) bool {
 	// A summary without flags is omitted.
 	hasSummary := func() bool { return len(row.header) > 0 || a.eventRow.header[0] == 0 }
-	return row != nil && (partition != a.keyPartition || row.hasKeyOf(a.keyRow) && hasSummary()) &&
+	return row != nil && (partition != keyPartition || row.hasKeyOf(a.keyRow) && hasSummary()) &&
 		(!a.eventPartitions.Contains(partition) || row.hasEventsOf(a.eventRow)) && (partition != a.eventRow.home || bytes.Equal(row.header, a.eventRow.header))
 }
 
@@ -143,6 +150,9 @@ func (c *cluster) checkLayout(known *attempt, request *protocol.CommitRequest) {
 	}
 	known.eventPartitions.Add(eventRow.home)
 	for _, event := range request.Events {
+		for id := protocol.PartitionID(0); event.Type.IsErasureType() && int(id) < c.settings.partitionCount; id++ {
+			known.eventPartitions.Add(id)
+		}
 		for _, tag := range event.Tags {
 			known.eventPartitions.Add(c.observer.latestMap.Hasher.GetPartition(tag))
 		}

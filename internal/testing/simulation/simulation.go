@@ -17,6 +17,8 @@ const (
 	applicationSeedStep = 4
 	// A multiple of totalsSeedStep and the next three seeds send checks, and their applications also compare totals.
 	totalsSeedStep = 2 * applicationSeedStep
+	// A multiple of erasureSeedStep also erases events.
+	erasureSeedStep = 3
 )
 
 // Result describes one simulation.
@@ -46,7 +48,9 @@ func Run(seed uint64, trace io.Writer) Result {
 		if !c.drawOneIn(6) {
 			c.waitUntilReady()
 		}
-		c.startClients()
+		if c.startClients(); seed%erasureSeedStep == 0 {
+			c.startErasures()
+		}
 		hasTotals := seed%totalsSeedStep < applicationSeedStep
 		if hasTotals {
 			c.submitChecks()

@@ -61,7 +61,9 @@ func (a *application) startSubscription(request dcb.SubscribeRequest) {
 		a.reportViolation("the workload generated an invalid subscription: %w", err)
 	}
 	s, record := &clientSubscription{Subscription: resend.NewSubscription(request)}, a.clients.history.BeginSubscription(a.now, &request)
+	start := a.now
 	s.record = func(update *dcb.Update) {
+		a.checkPersonalData(start, update.Events)
 		if update.CaughtUp && s.isCaughtUp {
 			a.reportViolation("the subscription %+v has caught up twice", request)
 		}

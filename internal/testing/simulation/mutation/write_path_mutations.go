@@ -25,6 +25,11 @@ var laneMutations = []mutation{
 }
 
 var storeMutations = []mutation{
+	{"erasure: reads are masked", "cluster/blockstore/erasure_mask.go", "return reply, m.maskEvents(request, reply)", "return reply, nil"},
+	{"erasure: copies are masked", "cluster/blockstore/erasure_mask.go", "return m.rebuildSpans(filter, reply)", "return nil"},
+	{"erasure: blocks are rewritten", "cluster/blockstore/eraser.go", "return erased, true", "_ = erased\nreturn nil, true"},
+	{"erasure: failed attempts are purged", "cluster/blockstore/eraser.go", "e.reclaimer.requestPurge(", "func(done func()) { done() }("},
+
 	forceCondition("store: acknowledgment waits for fsync", "cluster/blockstore/epochs.go", "epoch.logEnd <= q.log.GetDurableEnd()"),
 	{"store: repeated block waits for fsync", "cluster/blockstore/prepared.go", "return stored.extent.getEnd(), nil", "return 0, nil"},
 	forceCondition("store: repeated block covers the same partitions", "cluster/blockstore/prepared.go", "isSubset(block.Partitions, stored.Partitions)"),
