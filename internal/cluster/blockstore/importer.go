@@ -41,7 +41,7 @@ func NewImporter(config Config, path string, clusterMap *protocol.ClusterMap, id
 	}
 	if err == nil {
 		i.log, err = recordlog.Open(recordlog.Config{
-			FS: config.FS, Directory: logPath, Salt: GetLogSalt(clusterMap.Hasher, id), HasCompressedEntries: true, SegmentBytes: config.SegmentBytes,
+			FS: config.FS, Directory: logPath, Salt: GetLogSalt(clusterMap.Hasher, id), HasCompressedEntries: true, SegmentBytes: config.getSegmentFileBytes(),
 		}, 0)
 	}
 	if err != nil {

@@ -23,7 +23,7 @@ type Config struct {
 	MemoryBytes int64
 	// CacheableLogBytes bounds the part of the log that is written through the page cache for the sake of its reads.
 	CacheableLogBytes int64
-	// SegmentBytes is the size of one log file, and the distance between two checkpoints.
+	// SegmentBytes is the greatest size of one log file, and the distance between two checkpoints.
 	SegmentBytes int
 	// CoreCount sizes the groups of writes, and the budget of copies.
 	CoreCount int
@@ -34,6 +34,8 @@ type Config struct {
 	MaxPreparedRows int
 	// MaxTransferBytes is the size of one piece of a copy.
 	MaxTransferBytes int
+	// MaxPiecesAhead bounds the pieces that a copy requests while an earlier one is outstanding, and the running repairs. Any piece may hold the largest append.
+	MaxPiecesAhead int
 	// PageSpanCount spans are listed in one page of the directory, so that memory holds only an entry for each page.
 	PageSpanCount int
 	// Index has the sizes of the index, and may replace its share of MemoryBytes. The store sets the other fields.
@@ -58,11 +60,18 @@ func (c *Config) applyDefaults() {
 	c.MaxFeedLag = cmp.Or(c.MaxFeedLag, 256<<10)
 	c.MaxPreparedRows = cmp.Or(c.MaxPreparedRows, 2<<20)
 	c.MaxTransferBytes = cmp.Or(c.MaxTransferBytes, min(c.CoreCount, 8)*256<<10)
+	c.MaxPiecesAhead = cmp.Or(c.MaxPiecesAhead, 15)
 	c.MaxShortRead = cmp.Or(c.MaxShortRead, 128)
 	c.PageSpanCount = cmp.Or(c.PageSpanCount, 1024)
 	c.MaxUnsyncedBytes = cmp.Or(c.MaxUnsyncedBytes, 64<<20)
 	c.MaxReplayBytes = cmp.Or(c.MaxReplayBytes, max(8*uint64(c.SegmentBytes), 2*uint64(c.MemoryBytes)))
 	c.ScrubInterval = cmp.Or(c.ScrubInterval, 250*time.Millisecond)
+}
+
+// getSegmentFileBytes bounds the memory of a rewrite, which holds a whole file.
+func (c *Config) getSegmentFileBytes() int {
+	const memoryDivisor, minBytes = 8, 8 << 20
+	return min(c.SegmentBytes, max(int(c.MemoryBytes/memoryDivisor), minBytes))
 }
 
 // The kinds of log entries. The values are stored.

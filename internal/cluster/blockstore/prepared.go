@@ -12,8 +12,11 @@ import (
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
 )
 
-// maxSpareBlockCount bounds the dropped blocks whose memory is kept for reuse.
-const maxSpareBlockCount = 1024
+// The dropped blocks that are kept for reuse take 1/spareMemoryDivisor of Config.MemoryBytes, or minSpareBytes.
+const (
+	spareMemoryDivisor = 32
+	minSpareBytes      = 1 << 20
+)
 
 // preparedBlock is a logged block with a row that may still commit.
 type preparedBlock struct {
@@ -26,6 +29,11 @@ type preparedBlock struct {
 	// appliedRowCount counts a row once for each group.
 	appliedRowCount int
 	storedAt        time.Duration
+}
+
+func (b *preparedBlock) estimateMemory() int64 {
+	const fixedBytes, rowBytes, eventBytes = 512, 64, 24
+	return int64(fixedBytes + rowBytes*cap(b.Rows) + eventBytes*cap(b.Events) + format.FingerprintBytes*cap(b.Tags))
 }
 
 func (b *preparedBlock) getFirstSequence() uint64 { return b.Rows[0].Sequence }
@@ -52,8 +60,9 @@ type preparedTable struct {
 	*node
 	leases map[protocol.LeaseID]*leaseBlocks
 	// fences are the latest that any group has applied.
-	fences protocol.Fences
-	spares []*preparedBlock
+	fences     protocol.Fences
+	spares     []*preparedBlock
+	spareBytes int64
 	// rowCount omits the blocks that are fenced, which only a group that lags retains.
 	rowCount         int
 	activeLeaseCount int
@@ -65,6 +74,7 @@ func (t *preparedTable) decodeBlock(encoded format.Block) (*preparedBlock, error
 	var block *preparedBlock
 	if last := len(t.spares) - 1; last >= 0 {
 		block, t.spares = t.spares[last], t.spares[:last]
+		t.spareBytes -= block.estimateMemory()
 	} else {
 		block = new(preparedBlock)
 	}
@@ -217,8 +227,8 @@ func (t *preparedTable) dropBlocks(shouldDrop func(*preparedBlock) bool) {
 				t.rowCount += t.countUnfencedRows(block)
 				return false
 			}
-			if len(t.spares) < maxSpareBlockCount {
-				t.spares = append(t.spares, block)
+			if byteCount := t.spareBytes + block.estimateMemory(); byteCount <= max(t.config.MemoryBytes/spareMemoryDivisor, minSpareBytes) {
+				t.spares, t.spareBytes = append(t.spares, block), byteCount
 			}
 			return true
 		})

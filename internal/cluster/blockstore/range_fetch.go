@@ -19,8 +19,6 @@ const (
 	// A reply that has queued for maxQueueDelay halves the window of its fetch, or else the size of a piece, down to minTransferBytes.
 	maxQueueDelay    = 50 * time.Millisecond
 	minTransferBytes = 16 << 10
-	// maxPiecesAhead are requested while an earlier one is outstanding.
-	maxPiecesAhead = 15
 	// initialRangePositions is the first piece of a fetch from several replica sets.
 	initialRangePositions = 256
 )
@@ -262,7 +260,7 @@ func (c *transferClient) acceptReply(f *rangeFetch, set *setRequest, from protoc
 	case c.maxBytes < c.config.MaxTransferBytes:
 		c.maxBytes = min(2*c.maxBytes, c.config.MaxTransferBytes)
 	case f.positionCount > 0:
-		f.window = min(f.window+1, maxPiecesAhead)
+		f.window = min(f.window+1, c.config.MaxPiecesAhead)
 	}
 }
 

@@ -74,7 +74,7 @@ func (s *Store) openLog(stored *checkpoint) (err error) {
 	}
 	s.log, err = recordlog.Open(recordlog.Config{
 		FS: s.config.FS, Directory: s.getPath("log"), Salt: GetLogSalt(s.view.Map.Hasher, s.env.Address().Node), HasCompressedEntries: true,
-		SegmentBytes: s.config.SegmentBytes, TailBytes: int(s.config.MemoryBytes / 3), CacheableBytes: s.config.CacheableLogBytes,
+		SegmentBytes: s.config.getSegmentFileBytes(), TailBytes: int(s.config.MemoryBytes / 3), CacheableBytes: s.config.CacheableLogBytes,
 		ExtraSkippedBytes: s.env.Random().Uint64N(maxExtraSkippedBytes), IsForeign: isForeign, ConfirmDeviceFailure: confirmFailure,
 	}, stored.logEnd)
 	if err == nil && len(s.log.ListUnusedFiles()) > 0 {

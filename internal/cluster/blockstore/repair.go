@@ -200,7 +200,8 @@ func (r *repairer) scheduleRepairs() {
 	isRunning := func(positions positionRange) bool {
 		return slices.ContainsFunc(r.repairs, func(repair runningRepair) bool { return repair.overlaps(positions) })
 	}
-	hasWaiting := slices.ContainsFunc(damaged, func(positions positionRange) bool { return !isRunning(positions) }) && len(r.repairs) == maxRunningRepairs
+	maxCount := min(maxRunningRepairs, r.config.MaxPiecesAhead)
+	hasWaiting := slices.ContainsFunc(damaged, func(positions positionRange) bool { return !isRunning(positions) }) && len(r.repairs) == maxCount
 	r.repairs = slices.DeleteFunc(r.repairs, func(repair runningRepair) bool {
 		isEnded := !slices.ContainsFunc(damaged, repair.overlaps) || hasWaiting && r.env.Now() >= repair.startedAt+repairTurn
 		if isEnded {
@@ -208,7 +209,7 @@ func (r *repairer) scheduleRepairs() {
 		}
 		return isEnded
 	})
-	for count := 0; count < len(damaged) && len(r.repairs) < maxRunningRepairs; count++ {
+	for count := 0; count < len(damaged) && len(r.repairs) < maxCount; count++ {
 		if r.repairCursor = (r.repairCursor + 1) % len(damaged); !isRunning(damaged[r.repairCursor]) {
 			r.startRepair(damaged[r.repairCursor])
 		}

@@ -6,6 +6,8 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/dcb"
 )
 
 func TestDefaultMemoryFitsTheContainer(t *testing.T) {
@@ -13,4 +15,11 @@ func TestDefaultMemoryFitsTheContainer(t *testing.T) {
 		require.Equal(t, expected, getDefaultMemoryBytes(memlimit.Limit(limit)))
 	}
 	require.EqualValues(t, 2<<30, getDefaultMemoryBytes(func() (uint64, error) { return 0, memlimit.ErrNoLimit }))
+}
+
+func TestBacklogAndCopyOfLargeAppendsFitTheMemory(t *testing.T) {
+	for memoryBytes := int64(minMemoryBytes); memoryBytes <= 8<<30; memoryBytes *= 2 {
+		sizes := newStoreSizes(memoryBytes)
+		require.LessOrEqual(t, int64(sizes.MaxUnsyncedBytes)+int64(1+sizes.MaxPiecesAhead)*dcb.MaxAppendBytes, memoryBytes/4)
+	}
 }

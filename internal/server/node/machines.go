@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wildgate/tagstore/internal/cluster/balance"
-	"github.com/wildgate/tagstore/internal/cluster/blockstore"
 	"github.com/wildgate/tagstore/internal/cluster/conversion"
 	"github.com/wildgate/tagstore/internal/cluster/lane"
 	"github.com/wildgate/tagstore/internal/cluster/membership"
@@ -21,7 +20,6 @@ import (
 	"github.com/wildgate/tagstore/internal/runtime/machine"
 	"github.com/wildgate/tagstore/internal/runtime/transport"
 	"github.com/wildgate/tagstore/internal/server/api"
-	"github.com/wildgate/tagstore/internal/storage/entryindex"
 )
 
 const (
@@ -187,11 +185,11 @@ func (n *Node) startReplica(loop *eventloop.Loop) error {
 	if loop == nil {
 		return nil
 	}
-	opened, err := conversion.NewStore(loop, blockstore.Config{
-		FS: vfs.Default, Directory: n.getPath("replica"), MemoryBytes: getReplicaBytes(n.config.MemoryBytes),
-		CacheableLogBytes: getCacheableLogBytes(), CoreCount: runtime.GOMAXPROCS(0), Sleep: time.Sleep,
-		Index: entryindex.Config{MemoryBytes: cmp.Or(n.config.indexBytes, getIndexBytes(n.config.MemoryBytes))},
-	})
+	config := newStoreSizes(n.config.MemoryBytes)
+	config.FS, config.Directory, config.Sleep = vfs.Default, n.getPath("replica"), time.Sleep
+	config.CacheableLogBytes, config.CoreCount = getCacheableLogBytes(), runtime.GOMAXPROCS(0)
+	config.Index.MemoryBytes = cmp.Or(n.config.indexBytes, config.Index.MemoryBytes)
+	opened, err := conversion.NewStore(loop, config)
 	if err == nil {
 		n.closers = append(n.closers, opened.Close)
 		n.replica = startActor(n, loop, opened)

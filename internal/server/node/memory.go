@@ -5,8 +5,11 @@ import (
 	"runtime/debug"
 	"strings"
 
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/blockstore"
 	"github.com/wildgate/tagstore/internal/runtime/prefault"
 	"github.com/wildgate/tagstore/internal/server/api"
+	"github.com/wildgate/tagstore/internal/storage/entryindex"
 )
 
 // The shares of Config.MemoryBytes. The rest is left for requests in flight and for garbage.
@@ -47,6 +50,17 @@ func getVariableBytes(memoryBytes int64) int64 {
 
 func getReplicaBytes(memoryBytes int64) int64 {
 	return getVariableBytes(memoryBytes) / replicaMemoryDivisor
+}
+
+// newStoreSizes returns the limits of the store.
+func newStoreSizes(memoryBytes int64) blockstore.Config {
+	// A piece of a copy may hold the largest append, as a frame and as a merged block.
+	const pieceBytes, maxPiecesAhead, maxUnsyncedBytes = 2 * dcb.MaxAppendBytes, 15, 64 << 20
+	replicaBytes := getReplicaBytes(memoryBytes)
+	return blockstore.Config{
+		MemoryBytes: replicaBytes, MaxPiecesAhead: int(min(max(replicaBytes/pieceBytes, 1), maxPiecesAhead)),
+		MaxUnsyncedBytes: uint64(min(max(replicaBytes/3, pieceBytes), maxUnsyncedBytes)), Index: entryindex.Config{MemoryBytes: getIndexBytes(memoryBytes)},
+	}
 }
 
 // getIndexBytes adds the cache of the index's pages to its share of getReplicaBytes.

@@ -21,8 +21,11 @@ import (
 
 const (
 	// Small pages get 1/memoryDivisor of the node's memory, up to maxPoolBytes, and the window of full pages as much.
-	memoryDivisor = 12
-	maxPoolBytes  = paging.MaxPagesAhead * FullPageBytes
+	// Beyond minPoolBytes, that window omits fixedMemoryBytes, so that the pages of a small node fit beside its storage.
+	memoryDivisor    = 12
+	fixedMemoryBytes = 192 << 20
+	minPoolBytes     = 4 * FullPageBytes
+	maxPoolBytes     = paging.MaxPagesAhead * FullPageBytes
 	// A small page has smallPageBytes, plus lookupBytes for each lookup that shares it.
 	smallPageBytes = 8 << 10
 	lookupBytes    = 2 << 10
@@ -31,7 +34,7 @@ const (
 	maxGrownPageBytes = 2 << 20
 	// UntaggedLookupCount is assumed for a query that reads every partition.
 	UntaggedLookupCount = 64
-	// FullPageBytes is typical. A full page takes 2 to 5 MiB, or as much as its only append.
+	// FullPageBytes is typical. A full page takes 2 to 5 MiB, one of tiny events up to 10 MiB while it is built, or as much as its only append.
 	FullPageBytes = 3 << 20
 )
 
@@ -43,9 +46,10 @@ type Budget struct {
 
 // New returns an unused budget for a node with memoryBytes.
 func New(memoryBytes int64) *Budget {
-	poolBytes := min(memoryBytes/memoryDivisor, maxPoolBytes)
+	smallPoolBytes := min(memoryBytes/memoryDivisor, maxPoolBytes)
+	poolBytes := min(smallPoolBytes, max((memoryBytes-fixedMemoryBytes)/memoryDivisor, minPoolBytes))
 	return &Budget{
-		smallPages: credit.NewFixedPool("reads", poolBytes), fullPages: credit.NewPool("unsent pages", poolBytes, poolBytes),
+		smallPages: credit.NewFixedPool("reads", smallPoolBytes), fullPages: credit.NewPool("unsent pages", poolBytes, poolBytes),
 		// Pages that are read ahead must not fill the window while they wait for an earlier page.
 		pageReader: paging.Reader{MaxPageCount: max(int(poolBytes/FullPageBytes)-1, 1)},
 	}

@@ -166,3 +166,11 @@ func TestLargeEventDoesNotWaitForPagesOfSlowClients(t *testing.T) {
 		})
 	}
 }
+
+func TestReadAheadOfTinyEventsFitsTheMemory(t *testing.T) {
+	const builtPageBytes = 10 << 20
+	require.Equal(t, paging.MaxPagesAhead-1, New(2<<30).pageReader.MaxPageCount)
+	for _, memoryBytes := range []int64{256 << 20, 512 << 20} {
+		require.Less(t, int64(1+New(memoryBytes).pageReader.MaxPageCount)*builtPageBytes, memoryBytes/6)
+	}
+}

@@ -1,0 +1,53 @@
+package blockstore
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/internal/storage/format"
+	"github.com/wildgate/tagstore/internal/testing/simulation/disk"
+)
+
+func TestSegmentThatARewriteHoldsFitsTheMemory(t *testing.T) {
+	c := newFaultCluster(t, 1, 1)
+	c.config.MemoryBytes, c.config.SegmentBytes = 64<<20, 0
+	c.restartAfterPowerLoss(0)
+	for range 20 {
+		c.a.store.appendEntry(kindFiller, make([]byte, 1<<20))
+	}
+	for _, segment := range c.a.store.log.ListSegments() {
+		require.LessOrEqual(t, int64(segment.End-segment.Start), c.config.MemoryBytes/8)
+	}
+}
+
+func TestCopyRequestsNoMoreThanMaxPiecesAhead(t *testing.T) {
+	c := newFaultCluster(t, 1, 3)
+	c.appendEpochs(100)
+	c.trimFeed()
+	c.config.MaxPiecesAhead, c.config.MaxTransferBytes, c.a.disk = 2, 1000, disk.New(c.random)
+	c.restartAfterPowerLoss(0)
+	maxCount := 0
+	c.runUntil("the copy does not end", func() bool {
+		for _, g := range c.a.store.groups {
+			if g.fetch != nil {
+				maxCount = max(maxCount, len(g.fetch.ahead))
+			}
+		}
+		return c.a.getDurablePosition() == c.head
+	})
+	require.Equal(t, c.config.MaxPiecesAhead, maxCount)
+}
+
+func TestSpareBlocksFitTheMemory(t *testing.T) {
+	c := newFaultCluster(t, 1, 1)
+	table := &c.a.store.prepared
+	for range 100 {
+		block := new(preparedBlock)
+		block.Rows, block.Tags = make([]format.Row, 1), make([]format.Fingerprint, 4096)
+		table.insertBlock(block)
+	}
+	table.dropBlocks(func(*preparedBlock) bool { return true })
+	require.NotEmpty(t, table.spares)
+	require.LessOrEqual(t, len(table.spares)*4096*format.FingerprintBytes, minSpareBytes)
+}
