@@ -17,13 +17,13 @@ const (
 )
 
 // copyPaces has the time between the pieces of a copy, by the higher load of its two ends. A copy does not pause while
-// it has advanced less than minSpeedPercent of the head's advance, so it ends under any load. At 300, that takes half the time that its gap covers.
+// it has advanced less than minSpeedPercent of the head's advance, so it ends under any load. At 250, that takes two thirds of the time that its gap covers.
 var copyPaces = [...]struct {
 	pause           time.Duration
 	minSpeedPercent int64
 }{
 	protocol.LoadLow:       {},
-	protocol.LoadBusy:      {40 * time.Millisecond, 300},
+	protocol.LoadBusy:      {40 * time.Millisecond, 250},
 	protocol.LoadSaturated: {160 * time.Millisecond, 125},
 }
 

@@ -34,7 +34,8 @@ type group struct {
 	fetch *rangeFetch
 	// previousCopyAddress is where the blocks of the latest fetched range start. The next one may repeat some of them.
 	previousCopyAddress uint64
-	mergeAt             time.Duration
+	// No fetch asks for whole blocks before wholeBlocksDueAt.
+	wholeBlocksDueAt, mergeAt time.Duration
 }
 
 func (g *group) getApplied() uint64 { return g.chain.open.through }

@@ -29,6 +29,8 @@ type preparedBlock struct {
 	// appliedRowCount counts a row once for each group.
 	appliedRowCount int
 	storedAt        time.Duration
+	// usedAtLogEnd is the end of the log at the latest run, or 0.
+	usedAtLogEnd uint64
 }
 
 func (b *preparedBlock) estimateMemory() int64 {
@@ -87,7 +89,7 @@ func (t *preparedTable) decodeBlock(encoded format.Block) (*preparedBlock, error
 	if len(block.Rows) == 0 {
 		return nil, fmt.Errorf("block of lease %d has no rows", block.Lease)
 	}
-	block.appliedRowCount, block.storedAt = 0, t.env.Now()
+	block.appliedRowCount, block.storedAt, block.usedAtLogEnd = 0, t.env.Now(), 0
 	return block, nil
 }
 

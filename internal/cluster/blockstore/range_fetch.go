@@ -55,6 +55,8 @@ type rangeFetch struct {
 	isCopy bool
 	// minApplied is as in protocol.SpanRequest.
 	minApplied uint64
+	// heldFrom, unless it is 0, is the first position of a fetch whose blocks stay prepared.
+	heldFrom uint64
 	// requests is nil between two pieces, and until startAt. They were planned at plannedAt.
 	requests           []*setRequest
 	startAt, plannedAt time.Duration
@@ -93,6 +95,13 @@ type transferClient struct {
 	peerCursor       int
 	avoidedUntil     map[protocol.NodeID]time.Duration
 	transferredBytes uint64
+	// loads has the latest load of each peer that has reported one.
+	loads map[protocol.NodeID]reportedLoad
+}
+
+type reportedLoad struct {
+	load      protocol.NodeLoad
+	expiresAt time.Duration
 }
 
 // advanceFetch sends the requests of f that are due. head is the sequencer's.
@@ -200,21 +209,28 @@ func (c *transferClient) planRequests(f *rangeFetch, after, through uint64) (req
 			MaxBytes: uint32(maxBytes), IsCopy: f.isCopy, MinApplied: f.minApplied,
 		}
 	}
+	if len(requests) == 1 {
+		requests[0].request.HeldFrom = f.getHeldFrom(after)
+	}
 	return requests
 }
 
-// choosePeer rotates among those with the fewest failures. It prefers one that has not timed out recently, is not marked down, and is no learner.
+// choosePeer rotates among those with the fewest failures. It prefers one that has not timed out recently, is not marked down, and is no learner,
+// and then the one with the lower load: while this node is behind, each append waits for both.
 func (c *transferClient) choosePeer(set *setRequest) (chosen *peerAttempt) {
 	c.peerCursor++
 	learner, minPenalty := c.view.Map.Partitions[listPartitions(set.request.Partitions)[0]].Learner, math.MaxInt
 	for offset := range set.peers {
 		peer := &set.peers[(c.peerCursor+offset)%len(set.peers)]
-		penalty := 4 * peer.failureCount
+		penalty := 12 * peer.failureCount
 		if c.env.Now() < c.avoidedUntil[peer.id] {
-			penalty++
+			penalty += 3
+		}
+		if reported := c.loads[peer.id]; c.env.Now() < reported.expiresAt {
+			penalty += int(reported.load)
 		}
 		if node := c.view.Map.FindNode(peer.id); node == nil || node.Down || peer.id == learner {
-			penalty++
+			penalty += 3
 		}
 		if penalty < minPenalty {
 			chosen, minPenalty = peer, penalty
@@ -248,6 +264,7 @@ func (c *transferClient) acceptReply(f *rangeFetch, set *setRequest, from protoc
 		return
 	}
 	delete(c.avoidedUntil, from)
+	c.loads[from] = reportedLoad{min(reply.Load, protocol.LoadSaturated), now + busyDuration}
 	c.transferredBytes += countBlockBytes(reply)
 	set.reply, f.budget.load = reply, min(max(reply.Load, c.getLoad()), protocol.LoadSaturated)
 	roundTrip := now - peer.sentAt
@@ -281,11 +298,11 @@ func (c *transferClient) mergePiece(f *rangeFetch) {
 	}
 	// A short piece says little about the density of a long one.
 	f.positionCount = max(1, uint64(min(float64(c.maxBytes)/bytesPerPosition, float64(max(4*length, f.positionCount)))))
-	filter := partitionFilter{c.view.Map.Hasher, f.partitions}
+	filter, mayOmitBlocks := partitionFilter{c.view.Map.Hasher, f.partitions}, f.requests[0].request.HeldFrom > 0
 	f.requests, f.isMerging = nil, true
 	var piece *protocol.SpanReply
 	var err error
-	c.env.RunInBackground(func() { piece, err = filter.mergeFetchedReplies(replies) }, func() {
+	c.env.RunInBackground(func() { piece, err = filter.mergeFetchedReplies(replies, mayOmitBlocks) }, func() {
 		if f.isMerging = false; err != nil {
 			c.env.Logger().Error("a peer has sent an unusable block", "error", err)
 			f.startAt = c.env.Now() + minFetchTimeout

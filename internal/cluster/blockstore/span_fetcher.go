@@ -76,6 +76,9 @@ func (f *spanFetcher) fetchMissing() {
 func (f *spanFetcher) advanceGroup(g *group) {
 	if g.fetch == nil || g.fetch.after != g.getApplied() {
 		g.fetch = &rangeFetch{positionRange: positionRange{g.partitions, g.getApplied(), g.getApplied()}, startAt: f.env.Now() + fetchDelay}
+		if f.env.Now() >= g.wholeBlocksDueAt {
+			g.fetch.heldFrom = g.getApplied() + 1
+		}
 	}
 	// A backlog admits some missing blocks, because the ones that the node has acknowledged may follow them.
 	fetch, index := g.fetch, f.applier.indexer.index
@@ -96,14 +99,15 @@ func (f *spanFetcher) advanceGroup(g *group) {
 		return
 	}
 	if g.hasGap() {
-		// No fence takes effect during a gap.
-		f.prepared.dropBlocks(func(block *preparedBlock) bool {
-			return block.isCopy && block.extent.address < g.previousCopyAddress && hasIntersection(block.Partitions, g.partitions)
-		})
+		f.dropUnusedCopies(g)
 	}
 	g.previousCopyAddress = f.log.GetEnd()
 	f.storeBlocks(piece)
-	if f.applier.applyCommits(g, piece.Commits.Decode(), piece.Covered); fetch.after >= fetch.through && !g.hasGap() {
+	if !f.applier.applyCommits(g, piece.Commits.Decode(), piece.Covered) {
+		f.env.Probe("blockstore.omitted_block_missing")
+		g.wholeBlocksDueAt = f.env.Now() + wholeBlocksPause
+	}
+	if fetch.after >= fetch.through && !g.hasGap() {
 		g.fetch = nil
 	}
 	f.env.ScheduleFlush(f.env.Now())

@@ -112,11 +112,9 @@ func (f partitionFilter) mergeReplies(replies []*protocol.SpanReply) (*protocol.
 func (f partitionFilter) canPassOn(blocks []*peerBlock, usedRowCount int) bool {
 	rowCount := 0
 	for _, block := range blocks {
-		if rowCount += len(block.Rows); !areSetsEqual(block.Partitions, f.partitions) {
-			return false
-		}
+		rowCount += len(block.Rows)
 	}
-	return 4*usedRowCount >= 3*rowCount
+	return f.isCoveredExactly(blocks) && 4*usedRowCount >= 3*rowCount
 }
 
 func decodeBlocks(reply *protocol.SpanReply) (blocks []*peerBlock, err error) {
@@ -141,8 +139,12 @@ func (f partitionFilter) deriveTags(parts []peerRow) error {
 }
 
 // mergeFetchedReplies is mergeReplies for blocks that the machine will store. It restores their tags, which spares that the hashing.
-func (f partitionFilter) mergeFetchedReplies(replies []*protocol.SpanReply) (*protocol.SpanReply, error) {
-	merged, err := f.mergeReplies(replies)
+func (f partitionFilter) mergeFetchedReplies(replies []*protocol.SpanReply, mayOmitBlocks bool) (*protocol.SpanReply, error) {
+	merge := f.mergeReplies
+	if mayOmitBlocks {
+		merge = f.verifyWholeBlocks
+	}
+	merged, err := merge(replies)
 	if err != nil {
 		return nil, err
 	}

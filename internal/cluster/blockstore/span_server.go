@@ -125,10 +125,16 @@ func (n *node) planSpanRead(d *directory, request protocol.SpanRequest) func() (
 	mask := n.erasures.getMask()
 	maxBytes := int(min(cmp.Or(request.MaxBytes, maxReplyBytes), maxReplyBytes)) / max(len(sections), 1)
 	return func() (*protocol.SpanReply, error) {
+		if request.HeldFrom > 0 && len(mask) == 0 && len(sections) == 1 && areSetsEqual(sections[0].open.partitions, request.Partitions) {
+			reader := rangeReader{directoryState: sections[0].directoryState, log: log, after: request.After, through: request.Limit}
+			if reply, err := reader.readWholeBlocks(filter, &request, maxBytes); reply != nil || err != nil {
+				return reply, err
+			}
+		}
 		replies := []*protocol.SpanReply{{After: request.After, Covered: request.After}}
 		for index, next := range sections {
 			reader := rangeReader{directoryState: next.directoryState, log: log, after: request.After, through: request.Limit}
-			reply, err := reader.readSpans(partitionFilter{filter.hasher, next.partitions}, request.Through, maxBytes)
+			reply, err := reader.readSpans(partitionFilter{filter.hasher, next.partitions}, request.Through, maxBytes, nil)
 			if err != nil {
 				return nil, err
 			}
@@ -143,7 +149,8 @@ func (n *node) planSpanRead(d *directory, request protocol.SpanRequest) func() (
 }
 
 // readSpans lists the appends of the range that filter selects. It ends before the first one after target, or after about maxBytes of them.
-func (r *rangeReader) readSpans(filter partitionFilter, target uint64, maxBytes int) (*protocol.SpanReply, error) {
+// If held is not nil, the blocks will be sent as they are, except those that it lists.
+func (r *rangeReader) readSpans(filter partitionFilter, target uint64, maxBytes int, held map[logExtent]bool) (*protocol.SpanReply, error) {
 	reply := &protocol.SpanReply{After: r.after, Covered: r.through}
 	var previous protocol.ListedCommit
 	isSent, byteCount, visitedBytes, hasProgressed := map[logExtent]bool{}, 0, 0, false
@@ -169,8 +176,13 @@ func (r *rangeReader) readSpans(filter partitionFilter, target uint64, maxBytes 
 			if !isWhole && !filter.selectsRow(&block.Columns, &block.Rows[row.index]) {
 				continue
 			}
-			if byteCount += rowBytes; !isSent[block.extent] {
-				isSent[block.extent], reply.Blocks = true, append(reply.Blocks, block.encoded)
+			if held == nil {
+				byteCount += rowBytes
+			}
+			if isHeld := isWhole && held[block.extent]; !isSent[block.extent] && !isHeld {
+				if isSent[block.extent], reply.Blocks = true, append(reply.Blocks, block.encoded); held != nil {
+					byteCount += len(block.encoded)
+				}
 			}
 			attempt := protocol.AttemptID{Lease: protocol.LeaseID(block.Lease), Sequence: block.Rows[row.index].Sequence}
 			next := protocol.ListedCommit{Commit: protocol.Commit{Attempt: attempt, Position: row.position, Timestamp: timestamp}}

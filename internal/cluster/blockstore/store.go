@@ -62,6 +62,7 @@ func New(env machine.Environment, config Config) (*Store, error) {
 	s.applier = applier{node: shared, prepared: &s.prepared, directory: &s.directory, indexer: &s.indexer, table: &s.table}
 	s.fetcher = spanFetcher{writer: &s.writer, prepared: &s.prepared, feed: &s.feed, applier: &s.applier, space: &s.space}
 	s.fetcher.transferClient = transferClient{node: shared, maxBytes: max(config.MaxTransferBytes/8, 1), avoidedUntil: map[protocol.NodeID]time.Duration{}}
+	s.fetcher.loads = map[protocol.NodeID]reportedLoad{}
 	s.comparer = comparer{node: shared, feed: &s.feed}
 	s.server = spanServer{node: shared, comparer: &s.comparer, directory: &s.directory}
 	s.pool = readPool{node: shared}

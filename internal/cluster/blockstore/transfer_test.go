@@ -48,6 +48,93 @@ func TestCatchUpTransfersEachBlockOnceInBoundedReplies(t *testing.T) {
 	require.Len(t, senders, 2)
 }
 
+// commitInterleavedRows commits two rows of each of epochCount blocks, the second one after the first of 6 later blocks.
+func (c *testCluster) commitInterleavedRows(epochCount int) {
+	var delayed []*modelAppend
+	commitRow := func(row *modelAppend) {
+		row.commit.Position = c.head + 1
+		c.head, c.committed = c.head+uint64(max(1, len(row.events))), append(c.committed, row)
+	}
+	for range epochCount {
+		epoch := &modelEpoch{lease: 1}
+		for len(epoch.appends) < 2 {
+			c.sequences[0]++
+			if row := c.drawAppend(c.sequences[0]); row.isStoredInAny(hostedPartitions) {
+				row.commit.Attempt, epoch.appends = protocol.AttemptID{Lease: 1, Sequence: row.Sequence}, append(epoch.appends, row)
+			}
+		}
+		for _, n := range c.nodes {
+			n.store.Step(laneAddress, &protocol.EpochRequest{ID: c.newID(), Block: c.buildBlock(epoch, hostedPartitions)})
+		}
+		if delayed = append(delayed, epoch.appends[1]); len(delayed) > 6 {
+			commitRow(delayed[0])
+			delayed = delayed[1:]
+		}
+		commitRow(epoch.appends[0])
+		// An epoch without a quorum holds back the fence of the lease.
+		c.epochs = []*modelEpoch{{clusterMap: c.clusterMap, lease: 1, appends: delayed, requests: []*protocol.EpochRequest{nil}}}
+		c.runRound()
+	}
+	for _, row := range delayed {
+		commitRow(row)
+	}
+	c.epochs = nil
+}
+
+// startCopyOfInterleavedRows has just replaced the disk of node a. Each piece has about 4 blocks.
+func startCopyOfInterleavedRows(t *testing.T) (c *testCluster, blockCount int) {
+	c, blockCount = newTestCluster(t, 1), 300
+	c.waitUntilCurrent()
+	c.commitInterleavedRows(blockCount)
+	c.waitUntilCurrent()
+	c.runFor(2 * progressInterval)
+	c.config.MaxTransferBytes, c.nodes[0].disk = 4*len(c.buildBlock(&modelEpoch{lease: 1, appends: c.committed[:40]}, hostedPartitions))/20, disk.New(c.random)
+	c.restartAfterPowerLoss(0)
+	return c, blockCount
+}
+
+func TestBlockWhoseRowsCommitApartIsSentOnceAsItIs(t *testing.T) {
+	c, blockCount := startCopyOfInterleavedRows(t)
+	sentCount := 0
+	c.filterMessage = func(next testMessage) bool {
+		if reply, isReply := next.message.(*protocol.SpanReply); isReply {
+			blocks, err := decodeBlocks(reply)
+			require.NoError(t, err)
+			// A rebuilt block has the rows of several.
+			sentCount += len(slices.DeleteFunc(blocks, func(block *peerBlock) bool { return len(block.Rows) != 2 }))
+		}
+		return true
+	}
+	c.requireWholeHistory()
+	require.InEpsilon(t, blockCount, sentCount, 0.15)
+	require.Zero(t, c.probes["blockstore.omitted_block_missing"])
+}
+
+func TestCopyContinuesIfAnOmittedBlockIsMissing(t *testing.T) {
+	c, _ := startCopyOfInterleavedRows(t)
+	n := c.nodes[0]
+	c.runUntil("the copy has not started", func() bool { return n.store.getApplied(hostedPartitions) > c.head/3 })
+	n.store.prepared.dropBlocks(func(*preparedBlock) bool { return true })
+	c.requireWholeHistory()
+	require.Equal(t, 1, c.probes["blockstore.omitted_block_missing"])
+}
+
+func TestCopyPrefersThePeerWithTheLowerLoad(t *testing.T) {
+	c, _ := startClusterWithEmptyNode(t)
+	counts := map[protocol.NodeID]int{}
+	c.filterMessage = func(next testMessage) bool {
+		if _, isRequest := next.message.(*protocol.SpanRequest); isRequest {
+			counts[next.to.Node]++
+		}
+		return true
+	}
+	c.runUntil("the node has not caught up", func() bool {
+		c.nodes[1].store.load.recordDelay(2*busyRequestDelay, c.now)
+		return c.nodes[0].store.GetHealth().Ready
+	})
+	require.Greater(t, counts["c"], 3*counts["b"])
+}
+
 func TestNodeWithAGapInAllPartitionsLogsNoBlocks(t *testing.T) {
 	c, _ := startClusterWithEmptyNode(t)
 	c.filterMessage = func(next testMessage) bool {

@@ -177,6 +177,8 @@ type SpanRequest struct {
 	Commits      CommitList
 	// MinApplied is a position that the peer must have applied, so that it has erased what the sender has.
 	MinApplied uint64
+	// HeldFrom, unless it is 0, lets the reply omit the blocks of the appends in [HeldFrom, After], and send the others with all their rows.
+	HeldFrom uint64
 }
 
 // NodeLoad says how much a storage node delays its acknowledgments.

@@ -113,6 +113,7 @@ func (m *SpanRequest) Code(c *Codec) {
 	c.Bool(&m.IsCopy, &m.IsComparison)
 	m.Commits.Code(c)
 	c.Position(&m.MinApplied)
+	c.Position(&m.HeldFrom)
 }
 
 // Code implements Codable.

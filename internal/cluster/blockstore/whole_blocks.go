@@ -1,0 +1,77 @@
+package blockstore
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/format"
+)
+
+// The rows of a block commit at different times while any replica set is slow, and so belong to several pieces. Rebuilding
+// blocks for each piece would double a peer's work. So a peer with the same partitions sends each block once, as it is, and the group keeps it.
+// If the group lacks an omitted block after all, it applies the commits before that one and fetches again. See journal/zone-outage.md.
+
+const (
+	// A request declares the blocks of the heldPieceCount previous pieces as held.
+	// A block stays for retainedPieceCount pieces after its latest run, since the length of a piece is an estimate.
+	heldPieceCount, retainedPieceCount = 8, 24
+	// wholeBlocksPause follows a missing block. The peers then differ in their blocks, or one rebuilds them.
+	wholeBlocksPause = 10 * time.Second
+)
+
+// getHeldFrom returns protocol.SpanRequest.HeldFrom for the piece that follows after.
+func (f *rangeFetch) getHeldFrom(after uint64) uint64 {
+	if f.heldFrom == 0 {
+		return 0
+	}
+	return max(f.heldFrom, after+1-min(after, heldPieceCount*f.positionCount))
+}
+
+// dropUnusedCopies is for a gap, during which no fence takes effect.
+func (f *spanFetcher) dropUnusedCopies(g *group) {
+	retainedBytes := uint64(retainedPieceCount * f.maxBytes)
+	f.prepared.dropBlocks(func(block *preparedBlock) bool {
+		isUnused := block.extent.address < g.previousCopyAddress && block.usedAtLogEnd+retainedBytes < f.log.GetEnd()
+		return block.isCopy && isUnused && hasIntersection(block.Partitions, g.partitions)
+	})
+}
+
+// readWholeBlocks answers request from the blocks as they are stored. It returns nil if one covers other partitions than filter.
+func (r *rangeReader) readWholeBlocks(filter partitionFilter, request *protocol.SpanRequest, maxBytes int) (*protocol.SpanReply, error) {
+	held := map[logExtent]bool{}
+	if request.HeldFrom <= request.After {
+		earlier := rangeReader{directoryState: r.directoryState, log: r.log, after: request.HeldFrom - 1, through: request.After}
+		// A failure only causes repeated blocks.
+		_ = earlier.visitListedRuns(func(listed *run) (bool, error) {
+			held[listed.block] = held[listed.block] || listed.getFirstPosition() >= request.HeldFrom
+			return true, nil
+		})
+	}
+	reply, err := r.readSpans(filter, request.Through, maxBytes, held)
+	if err != nil {
+		return nil, err
+	}
+	blocks, err := decodeBlocks(reply)
+	if err != nil || !filter.isCoveredExactly(blocks) {
+		return nil, err
+	}
+	return reply, verifyChunks(blocks)
+}
+
+func (f partitionFilter) isCoveredExactly(blocks []*peerBlock) bool {
+	return !slices.ContainsFunc(blocks, func(block *peerBlock) bool { return !areSetsEqual(block.Partitions, f.partitions) })
+}
+
+// verifyWholeBlocks replaces mergeReplies for a reply that may omit blocks.
+func (f partitionFilter) verifyWholeBlocks(replies []*protocol.SpanReply) (*protocol.SpanReply, error) {
+	blocks, err := decodeBlocks(replies[0])
+	if err != nil {
+		return nil, err
+	}
+	if !f.isCoveredExactly(blocks) {
+		return nil, fmt.Errorf("a block covers other partitions than %v: %w", listPartitions(f.partitions), format.ErrCorrupt)
+	}
+	return replies[0], verifyChunks(blocks)
+}

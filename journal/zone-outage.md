@@ -1,0 +1,43 @@
+# A zone lost at peak
+
+## Problem
+
+On 48 machines at 310,000/s, one zone was paused for 60 s ([the run](columnar-on-48-machines.md)). 3.3 million calls failed, in every second until the end, and the mean wait
+for a quorum rose from 8 ms to 24 during the pause and to 48 after it. No test on one machine had shown that: there, with 15 to 21 processes, a zone cost one second with a p99 of about 500 ms.
+
+The difference was the hosts. They took over half of the time of both remaining replicas of one set, and a quorum needed both. `SIGSTOP` for random intervals, with a mean of 50 ms on and
+50 ms off, reproduces it on one machine. All local runs below are single ones in the `totals` style, on a machine with a load average of 20 to 55.
+
+## Causes
+
+| Cause | Change | Its own gain |
+|---|---|---|
+| The Go client refused its backlog after 2 s of growth, whatever had caused that. Every failed call was such a refusal | 10 s, unless the calls exceed 1.5 times the best recent rate of answers | The only gateway at 5% of its speed for 5 s, 40,000/s: 126,138 failed calls before, 0 after |
+| A set's window shrank at each stall of 100 ms. The refused appends then kept the client's backlog from ending | Rows of up to 2 KiB may queue for 400 ms | Zone paused, one set starved, 110,000/s: 347,000 refusals by gateways before, 0 after; maximum 2.9 s and 0.64 s. The two builds also differ in the first change |
+| With a slow set, the rows of a block commit over 100 ms and more, while a piece covers 30 ms. Peers then rebuilt nearly all blocks: half of their time went to the copy, and half of that to rebuilding | Each block travels once, as it is | The same scenario: serving took 1.23 s of a peer's 3 s profile before, and 0.18 s after. Its whole process rose by 0.31 cores and by 0.10 to 0.15; the copies took 7.3 and 6.1 s |
+| Pieces alternated between the peers, whatever their load | The less loaded peer comes first | Measured only with the row above |
+| A busy peer served at 3 times the head's speed | 2.5 times, which ends 60 s of lag in 40 s | The same |
+| The heaviest client of every gateway had the same fallback, which could be in the same zone | A zone's clients get distinct gateways of the other zones | Counted in a test only |
+| A follower that had just returned answered polls as if the feed were idle, which paused a replica for 500 ms. After an election, replicas polled the lost leader | Both are avoided, and voters that are down come last | Found by reading; tests only |
+
+## Wrong guesses
+
+- **A stalled client causes the failed calls.** Stopping the whole client for 2.5 s, or for 92 to 97% of up to 7 s, failed none: its arrivals stall with it. A slow path to the cluster does cause them.
+- **The handovers were needless.** Each of those under load had left a leader with three times the round trip of its successor.
+- The first rule for the client compared two averages over 5 s. It still refused 36,063 calls of a client that had run for only 5 s. With a decay during the backlog, it also took a constant demand for a rise.
+
+## Rejected without building
+
+| Option | Reason |
+|---|---|
+| The client sends its newest calls first, and refuses none | It reorders calls, and keeps 10 s of them in every overload |
+| A floor of 4,096 rows for a set's window | On a slow cluster that is a queue of seconds |
+| Pieces of 4 MiB, so that fewer blocks span two | On a 2-core machine, such a reply delays the acknowledgments on the same link |
+| A returning replica acknowledges new blocks during its copy | It would restore the third vote at once, and halve the copy. But the node must keep a minute of prepared blocks across crashes and erasures, and a lookup still could not use it |
+
+## Left
+
+- While a zone is down, a starved replica sets the latency of a third of the appends. No third copy exists to bypass it.
+- Two saturated peers serve a copy at 1.25 times the head's speed, which ends 60 s of lag in 240 s.
+- A waiting call takes 9 KB in the client, 4 of them its goroutine's stack, and 2.5 page faults. With a backlog, one core answered 30,000 to 40,000 calls a second, and 54,000 or more at its end.
+  A client whose machine loses half its time can therefore stay behind until it refuses its backlog.
