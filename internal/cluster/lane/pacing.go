@@ -27,10 +27,21 @@ type pacer struct {
 	// While an idle lane collects rows, it had collectedCount of them when it chose quietAt. Otherwise that is 0.
 	collectedCount int
 	quietAt        time.Duration
+	// releasedAt is the latest time at which rows of an epoch became ready.
+	releasedAt time.Duration
 }
 
 func (p *pacer) recordFrames(now, interval time.Duration) {
-	*p = pacer{nextAt: now + interval, interval: interval}
+	*p = pacer{nextAt: now + interval, interval: interval, releasedAt: p.releasedAt}
+}
+
+// getSearchTime returns when the ready rows of the incomplete epoch e may commit. A routed
+// epoch is often late, and each of its replies would otherwise send the leader a frame.
+func (p *pacer) getSearchTime(e *epoch) time.Duration {
+	if e.isRouted {
+		return max(e.searchAt, p.releasedAt+p.interval)
+	}
+	return e.searchAt
 }
 
 // getStartTime returns the earliest start of the next epoch, for which rowCount rows wait. extraWait is for an incomplete epoch.

@@ -98,15 +98,15 @@ func (p *preparer) finishChecks(e *epoch, set *replicaSet, checks *setChecks, me
 // releaseReadyRows outputs all rows of the complete epochs, and the ready rows of the late ones.
 func (p *preparer) releaseReadyRows() {
 	p.incomplete = slices.DeleteFunc(p.incomplete, func(e *epoch) bool {
-		switch {
+		switch searchAt := p.getSearchTime(e); {
 		case e.pendingSetCount == 0:
 			for _, index := range e.preparing {
 				p.ready = append(p.ready, attempt{e, index})
 			}
 			e.preparing, e.releasedAt = nil, p.now
 		case !e.hasProgressed:
-		case p.now < e.searchAt:
-			p.env.ScheduleFlush(e.searchAt)
+		case p.now < searchAt:
+			p.env.ScheduleFlush(searchAt)
 		default:
 			e.hasProgressed, e.releasedAt = false, p.now
 			e.removePreparing(func(a attempt, r *row) bool {
@@ -118,7 +118,7 @@ func (p *preparer) releaseReadyRows() {
 				return true
 			})
 		}
-		if len(e.preparing) > 0 {
+		if p.releasedAt = max(p.releasedAt, e.releasedAt); len(e.preparing) > 0 {
 			return false
 		}
 		p.closeEpoch(e)

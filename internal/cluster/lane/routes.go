@@ -14,9 +14,13 @@ import (
 const (
 	// DefaultMaxEpochFrames is the default of Config.MaxEpochFrames.
 	DefaultMaxEpochFrames = 24
-	// minRouteTimeout bounds the time after which the requests that a router has left unanswered are sent directly.
-	minRouteTimeout = 25 * time.Millisecond
+	minRouteTimeout       = 25 * time.Millisecond
 )
+
+// getMinRouteTimeout bounds the time for which a node may be silent, or a routed request unanswered. Smaller machines batch longer.
+func (c *Config) getMinRouteTimeout() time.Duration {
+	return max(minRouteTimeout, c.FrameInterval*time.Duration(c.MaxEpochFrames)*3/2)
+}
 
 // formRouteGroups divides the host groups into at most maxCount route groups of about equal size. All lanes form the
 // same ones, so a router has few peers among the storage nodes. nodeHash spreads the lanes over the sets of each.
@@ -43,14 +47,15 @@ func (p *preparer) shouldRoute(e *epoch) bool {
 
 // chooseRouter returns the first replica by rank that has answered recently, or else the least silent one.
 func (t *lookupTable) chooseRouter(set *replicaSet) *peer {
+	maxSilence := t.config.getMinRouteTimeout()
 	getPenalty := func(p *peer) time.Duration {
 		switch silence := p.GetSilence(t.now); {
 		case p.isDown:
 			return math.MaxInt64
 		case p.IsAvoided(t.now):
 			// The replicas behind a failed router are as silent as it is, but only the router is avoided.
-			return max(silence, minRouteTimeout) + 1
-		case silence < minRouteTimeout || t.now-p.requestedAt >= avoidDuration:
+			return max(silence, maxSilence) + 1
+		case silence < maxSilence || t.now-p.requestedAt >= avoidDuration:
 			return 0
 		default:
 			return silence
@@ -68,7 +73,7 @@ func (p *preparer) routeDeliveries(e *epoch) {
 		for index := range members {
 			d := &members[index]
 			// The timeout follows the node's own latency, so a saturated one gets no second copies.
-			d.router, d.bypassAt = router, p.now+d.host.GetTimeout(minRouteTimeout, prepareResendDelay)
+			d.router, d.bypassAt = router, p.now+d.host.GetTimeout(p.config.getMinRouteTimeout(), prepareResendDelay)
 			// Only a whole replica set can spare an answer.
 			if len(members) == len(first.group.routerSet.peers) {
 				d.request.QuorumID = first.request.ID
@@ -93,6 +98,10 @@ func (p *preparer) bypassLateRouters() {
 					d.router.failedAt = p.now
 					d.router.RecordFailure(p.now, minAvoidDuration, maxAvoidDuration)
 					p.env.ScheduleFlush(p.now)
+				}
+				// The router's delay must not enter the latency of checks, which would postpone the hedges that a failure needs.
+				if l := p.lookups.byID[d.request.ID]; l != nil && d.host.peer != d.router {
+					l.sentAt = p.now
 				}
 				p.env.Send(d.host.address, d.request)
 			}

@@ -79,3 +79,12 @@ func TestEveryMachineStoresIfTheOperatorHasDividedTheRoles(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, 16, countStorageMachines(m))
 }
+
+func TestPreferredGatewaysOfALargeClusterHaveSeparateMachines(t *testing.T) {
+	m, machines := newTestMap(t, 64, 3000, 1000, 3), machineSet{}
+	for _, id := range ChoosePreferredGateways(m, m.Voters[0].Node) {
+		machines.addNode(m, id)
+	}
+	require.Len(t, machines, MaxPreferredGatewayCount)
+	require.Equal(t, 64*ReplicaCount, countStorageMachines(m))
+}

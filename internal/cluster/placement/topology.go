@@ -77,14 +77,26 @@ func listIDs(nodes []rankedNode) []protocol.NodeID {
 // ChoosePreferredGateways returns the stable, bounded set of live gateways
 // that clients should use, sorted.
 func ChoosePreferredGateways(m *protocol.ClusterMap, leader protocol.NodeID) []protocol.NodeID {
-	sampleGateways := func(excluded machineSet) []protocol.NodeID {
+	sampleGateways := func(excluded machineSet, isOnePerMachine bool) []protocol.NodeID {
+		used := machineSet{}
 		return listIDs(sampleNodes(m, MaxPreferredGatewayCount, func(node *protocol.Node) bool {
-			return isEligible(node, protocol.RoleGateway) && !excluded[getFailureDomain(node)]
+			machine := getFailureDomain(node)
+			if !isEligible(node, protocol.RoleGateway) || excluded[machine] || used[machine] {
+				return false
+			}
+			used[machine] = isOnePerMachine
+			return true
 		}))
 	}
-	gateways := sampleGateways(findMachinesWithoutGateways(m, leader))
+	excluded := findMachinesWithoutGateways(m, leader)
+	gateways := sampleGateways(excluded, false)
 	if len(gateways) == 0 {
-		gateways = sampleGateways(nil)
+		gateways = sampleGateways(nil, false)
+	} else if len(gateways) == MaxPreferredGatewayCount {
+		// Two gateways on one machine would share its cores while another is idle.
+		if separate := sampleGateways(excluded, true); len(separate) == len(gateways) {
+			gateways = separate
+		}
 	}
 	slices.Sort(gateways)
 	return gateways

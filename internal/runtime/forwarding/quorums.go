@@ -11,8 +11,10 @@ import (
 // a majority, and each lookup its results. Later ones share the frame of the next epoch. Only timing depends on this.
 
 const (
-	// maxReplyDelay exceeds the interval between the epochs of a busy lane.
+	// maxReplyDelay bounds the wait for the quorums.
 	maxReplyDelay = 30 * time.Millisecond
+	// maxSpareReplyDelay applies afterwards. It exceeds the interval between the epochs of a busy lane with one core.
+	maxSpareReplyDelay = 50 * time.Millisecond
 	// maxResultDelay bounds the wait of complete quorums for a lookup, which the lane may repeat on another replica.
 	maxResultDelay = 5 * time.Millisecond
 	// roundTimeout ends the wait for a lost reply.
@@ -88,7 +90,9 @@ func recordReply(rounds []*round, part protocol.Part) time.Duration {
 		request.needsAcknowledgment = request.needsAcknowledgment && !reply.HasAcknowledgment
 		request.needsResults = request.needsResults && !reply.HasResults
 		switch {
-		case wasUsable || !open.hasQuorums():
+		case wasUsable:
+			return maxSpareReplyDelay
+		case !open.hasQuorums():
 			return maxReplyDelay
 		case open.isUsable():
 			return 0

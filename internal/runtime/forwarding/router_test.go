@@ -105,7 +105,7 @@ func TestOneFrameAnswersAnEpoch(t *testing.T) {
 	require.Zero(t, f.countReplies(buildAcknowledgment(21)))
 	require.Equal(t, 3, f.countReplies(buildAcknowledgment(22)))
 	require.Zero(t, f.countReplies(buildAcknowledgment(20)))
-	require.Equal(t, 1, f.flushAfter(maxReplyDelay)[lane.Node])
+	require.Equal(t, 1, f.flushAfter(maxSpareReplyDelay)[lane.Node])
 }
 
 func TestQuorumWaitsBrieflyForALookup(t *testing.T) {

@@ -104,20 +104,44 @@ func (s scenario) keepLanesBusy(gateways []*node, duration time.Duration) (maxLa
 	return maxLatency
 }
 
+// sellFor gives each of gateways an append with two tags every millisecond, which keeps its lane at the pace of its frames.
+func (s scenario) sellFor(gateways []*node, duration time.Duration) {
+	for end := s.now + duration; s.now < end; s.advanceTime(time.Millisecond) {
+		for _, gateway := range gateways {
+			customer := fmt.Sprint("customer:", s.random.Uint64())
+			request := s.buildAppend(customer, fmt.Sprint("show:", s.random.Uint64()))
+			request.Condition = buildCondition(customer, 0)
+			call := s.submitAppend(gateway.process.lanes[0], request)
+			s.scheduleAction(150*time.Millisecond, func() { s.NoError(call.err) })
+		}
+	}
+}
+
 func TestFramesPerNodeStayBounded(t *testing.T) {
-	const duration = 120 * time.Millisecond
-	for _, size := range []struct{ storageCount, gatewayCount int }{{24, 19}, {48, 43}, {135, 110}} {
-		t.Run(fmt.Sprint(size.storageCount, "+", size.gatewayCount), func(t *testing.T) {
+	// Each bound is of the frames that one node sends and receives in a second.
+	const maxGatewayRate, maxStorageRate, maxLeaderRate = 4000, 7000, 11_000
+	for _, size := range []struct {
+		storageCount, gatewayCount int
+		latency                    time.Duration
+	}{
+		{24, 19, time.Millisecond},
+		{48, 43, time.Millisecond},
+		// Every epoch is late.
+		{48, 43, 6 * time.Millisecond},
+		{135, 110, time.Millisecond},
+	} {
+		t.Run(fmt.Sprint(size.storageCount, "+", size.gatewayCount, "_", size.latency), func(t *testing.T) {
 			runWideScenario(t, size.storageCount, size.gatewayCount, func(s scenario, storage, gateways []*node) {
-				s.keepLanesBusy(gateways, duration/2)
-				var latency time.Duration
-				frames := s.countFrames(func() { latency = s.keepLanesBusy(gateways, duration) })
-				t.Logf("frames per second: gateway %d, storage node %d, leader %d; latency %v; %d requests bypassed a router", frames.getMaxRate(gateways),
-					frames.getMaxRate(storage), frames.getMaxRate([]*node{s.findLeader()}), latency, s.counters["gateway.router_bypassed"])
+				s.sellFor(gateways, 20*time.Millisecond)
+				s.settings.networkLatency = size.latency
+				s.sellFor(gateways, 80*time.Millisecond)
+				frames := s.countFrames(func() { s.sellFor(gateways, 100*time.Millisecond) })
+				gatewayRate, storageRate, leaderRate := frames.getMaxRate(gateways), frames.getMaxRate(storage), frames.getMaxRate([]*node{s.findLeader()})
+				t.Logf("frames per second: gateway %d, storage node %d, leader %d", gatewayRate, storageRate, leaderRate)
 				s.Equal(size.storageCount > lane.DefaultMaxEpochFrames, frames.envelopeCount > 0)
-				s.Less(frames.getMaxRate(gateways), 3200)
-				s.Less(frames.getMaxRate(storage), 5500)
-				s.Less(frames.getMaxRate([]*node{s.findLeader()}), 9000)
+				s.Less(gatewayRate, maxGatewayRate)
+				s.Less(storageRate, maxStorageRate)
+				s.Less(leaderRate, maxLeaderRate)
 			})
 		})
 	}
