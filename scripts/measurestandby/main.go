@@ -151,6 +151,10 @@ func printLags(source, follower *headSampler, start, end time.Time) {
 		head, lag := measureLag(source, follower, moment)
 		heads, lags = append(heads, head), append(lags, lag.Round(time.Millisecond))
 	}
+	for second := range slices.Chunk(lags, int(time.Second/sampleInterval)) {
+		fmt.Print(slices.Max(second), " ")
+	}
+	fmt.Println("(the highest lag of each second)")
 	slices.Sort(lags)
 	fmt.Printf("%.0f events/s; lag p50 %v, p99 %v, max %v\n",
 		float64(heads[len(heads)-1]-heads[0])/end.Sub(start).Seconds(), lags[len(lags)/2], lags[len(lags)*99/100], lags[len(lags)-1])

@@ -83,8 +83,6 @@ func (r *RestoreRequest) Validate() error {
 type (
 	// RecordReadCall reads one page of whole appends.
 	RecordReadCall = Call[RecordRange, RecordPage]
-	// RestoreCall commits one append of a restore or an import.
-	RestoreCall = Call[*RestoreRequest, dcb.AppendResult]
 	// KeyUseCall looks up the key of an append at a linearizable head, also during a restore.
 	KeyUseCall = Call[*RestoreRequest, KeyUse]
 	// RestoreChangeCall applies its change, unless that is nil or void, and returns the state afterwards.
@@ -97,7 +95,9 @@ type (
 // rules of Backend apply.
 type Archive interface {
 	SubmitRecordReads(calls []RecordReadCall)
-	SubmitRestores(calls []RestoreCall)
+	// PrepareRestores copies the appends of a restore or an import, and submit starts them. Only the calls of submit must be in the
+	// order of their chain. sink gets each result with the index of its request as the ID.
+	PrepareRestores(requests []RestoreRequest, sink ResultSink) (submit func(), err error)
 	SubmitKeyUses(calls []KeyUseCall)
 	SubmitRestoreChanges(calls []RestoreChangeCall)
 	SubmitPurges(calls []PurgeCall)

@@ -1,7 +1,6 @@
 package lane
 
 import (
-	"slices"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -30,23 +29,25 @@ func (r *row) getRestored() *restoredRow {
 	return r.member.restored
 }
 
-func (e entry) SubmitRestores(calls []backend.RestoreCall) {
-	for calls := range slices.Chunk(calls, maxCallbackRows) {
-		sink := &callbackSink[dcb.AppendResult]{make([]func(dcb.AppendResult, error), len(calls)), func(result *backend.BatchedResult) dcb.AppendResult { return result.Result }}
-		b := e.openBatch(backend.BatchSource{Sink: sink, ExpectedBytes: len(calls) * minClassBytes})
-		restored := make([]restoredRow, len(calls))
-		for index, call := range calls {
-			if sink.callbacks[index] = call.Done; b == nil {
-				call.Done(dcb.AppendResult{}, translate.NewNotJoinedError())
-				continue
+func (e entry) PrepareRestores(requests []backend.RestoreRequest, sink backend.ResultSink) (submit func(), _ error) {
+	var batches []*batch
+	restored := make([]restoredRow, len(requests))
+	for index := range requests {
+		if index%maxCallbackRows == 0 {
+			opened := e.openBatch(backend.BatchSource{Sink: sink, ExpectedBytes: min(len(requests)-index, maxCallbackRows) * minClassBytes})
+			if batches = append(batches, opened); opened == nil {
+				return nil, translate.NewNotJoinedError()
 			}
-			b.AddAppend(&call.Request.Append, backend.BatchedCall{Label: backend.CallLabel{ID: uint64(index)}})
-			b.rows[index].markRestored(call.Request, &restored[index])
 		}
-		if b != nil {
+		b := batches[len(batches)-1]
+		b.AddAppend(&requests[index].Append, backend.BatchedCall{Label: backend.CallLabel{ID: uint64(index)}})
+		b.rows[len(b.rows)-1].markRestored(&requests[index], &restored[index])
+	}
+	return func() {
+		for _, b := range batches {
 			b.Submit(time.Time{}, 0, false)
 		}
-	}
+	}, nil
 }
 
 // markRestored stores what request adds to its append in restored.

@@ -19,7 +19,7 @@ import (
 
 // maxPendingBatches bounds the submitted batches that one WriteAppends stream
 // queues for an answer. At the bound the stream stops receiving.
-const maxPendingBatches = 4
+const maxPendingBatches = 16
 
 type backupService struct {
 	tagstorev1.UnimplementedBackupServer
@@ -152,11 +152,10 @@ func (b *backupService) receiveBatches(stream tagstorev1.Backup_WriteAppendsServ
 		if err != nil {
 			return err
 		}
-		requests, err := b.admitBatch(getCaller(ctx), message)
-		if err != nil {
+		if err := b.admitBatch(getCaller(ctx), message); err != nil {
 			return tagstorev1.ToGRPCError(err)
 		}
-		batch, err := chain.SubmitBatch(ctx, requests)
+		batch, err := chain.SubmitBatch(ctx, message.Appends, message.RestoreVersion)
 		if err == nil {
 			err = transfer.SendValue(ctx, pending, batch)
 		}
@@ -166,18 +165,12 @@ func (b *backupService) receiveBatches(stream tagstorev1.Backup_WriteAppendsServ
 	}
 }
 
-func (b *backupService) admitBatch(caller *Token, message *tagstorev1.AppendBatch) ([]backend.RestoreRequest, error) {
-	count := len(message.Appends)
-	if count == 0 || count > tagstorev1.MaxBatchAppends {
-		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "appends has %d entries; expected 1 to %d", count, tagstorev1.MaxBatchAppends)
+// admitBatch leaves the validation of the appends to transfer.ConvertAppends.
+func (b *backupService) admitBatch(caller *Token, message *tagstorev1.AppendBatch) error {
+	if count := len(message.Appends); count == 0 || count > tagstorev1.MaxBatchAppends {
+		return dcb.Errorf(dcb.CodeInvalidArgument, "appends has %d entries; expected 1 to %d", count, tagstorev1.MaxBatchAppends)
 	}
-	requests := transfer.ConvertAppends(message.Appends, message.RestoreVersion)
-	for index := range requests {
-		if err := b.server.admitRequest(caller, RightAdmin, &requests[index]); err != nil {
-			return nil, err
-		}
-	}
-	return requests, nil
+	return b.server.admitRequest(caller, RightAdmin, validRequest{})
 }
 
 func (b *backupService) FindKeys(stream tagstorev1.Backup_FindKeysServer) error {
@@ -200,7 +193,10 @@ func (b *backupService) FindKeys(stream tagstorev1.Backup_FindKeysServer) error 
 }
 
 func (b *backupService) findKeyUses(caller *Token, message *tagstorev1.AppendBatch) ([]*tagstorev1.KeyUse, error) {
-	requests, err := b.admitBatch(caller, message)
+	if err := b.admitBatch(caller, message); err != nil {
+		return nil, err
+	}
+	requests, err := transfer.ConvertAppends(message.Appends, message.RestoreVersion)
 	if err != nil {
 		return nil, err
 	}

@@ -19,7 +19,7 @@ import (
 )
 
 // interruptibleCount exceeds the appends that a write has in flight.
-const interruptibleCount = (maxUnacknowledgedBatches + 2) * maxBatchAppends
+const interruptibleCount = (maxExclusiveBatches + 2) * maxBatchAppends
 
 // restartableNode is a one-node cluster.
 type restartableNode struct {

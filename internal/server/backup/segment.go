@@ -118,9 +118,9 @@ func readSegment(path string, expected segment, visit func(*storedAppend) error)
 	}
 	defer decompressor.Close()
 	input := bufio.NewReader(decompressor)
-	var buffer []byte
+	var decoder segmentDecoder
 	for position := expected.After; position != expected.Through; {
-		stored, err := decodeAppend(input, &buffer)
+		stored, err := decoder.readAppend(input)
 		if err == nil {
 			err = transfer.AdvancePosition(&position, []*storedAppend{stored})
 		}
@@ -137,7 +137,15 @@ func readSegment(path string, expected segment, visit func(*storedAppend) error)
 	return nil
 }
 
-func decodeAppend(input *bufio.Reader, buffer *[]byte) (*storedAppend, error) {
+// segmentSlabBytes are allocated together for the encodings of appends, which those alias.
+const segmentSlabBytes = 256 << 10
+
+type segmentDecoder struct {
+	tagstorev1.AppendDecoder
+	unused []byte
+}
+
+func (d *segmentDecoder) readAppend(input *bufio.Reader) (*storedAppend, error) {
 	size, err := binary.ReadUvarint(input)
 	if err != nil {
 		return nil, err
@@ -145,10 +153,13 @@ func decodeAppend(input *bufio.Reader, buffer *[]byte) (*storedAppend, error) {
 	if size > tagstorev1.MaxMessageBytes {
 		return nil, fmt.Errorf("an append has %d bytes; the maximum is %d", size, tagstorev1.MaxMessageBytes)
 	}
-	*buffer = slices.Grow((*buffer)[:0], int(size))[:size]
-	if _, err := io.ReadFull(input, *buffer); err != nil {
+	if int(size) > len(d.unused) {
+		d.unused = make([]byte, max(size, segmentSlabBytes))
+	}
+	encoded := d.unused[:size]
+	d.unused = d.unused[size:]
+	if _, err := io.ReadFull(input, encoded); err != nil {
 		return nil, err
 	}
-	stored := new(storedAppend)
-	return stored, stored.UnmarshalVT(*buffer)
+	return d.DecodeAppend(encoded)
 }

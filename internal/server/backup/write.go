@@ -15,12 +15,13 @@ const (
 	// maxBatchAppends, maxBatchTags and tagstorev1.MaxBatchBytes bound a batch of several appends.
 	maxBatchAppends = 1024
 	maxBatchTags    = 4096
-	// maxUnacknowledgedBatches and maxUnacknowledgedBytes keep one writer at a
-	// fraction of a gateway lane's quota.
-	maxUnacknowledgedBatches = 8
-	maxUnacknowledgedBytes   = 8 << 20
+	// maxOnlineBatches and maxUnacknowledgedBytes keep one writer at a fraction of a
+	// gateway lane's quota. One that has the cluster to itself sends maxExclusiveBatches.
+	maxOnlineBatches       = 8
+	maxExclusiveBatches    = 24
+	maxUnacknowledgedBytes = 8 << 20
 	// maxQueuedBatches bounds the batches that are built but not yet sent.
-	maxQueuedBatches = 4
+	maxQueuedBatches = 16
 )
 
 type batch struct {
@@ -122,7 +123,11 @@ func (w *batchWriter) dequeueBatch() bool {
 	for _, sent := range w.unacknowledged {
 		byteCount += sent.byteCount
 	}
-	if len(w.unacknowledged) >= maxUnacknowledgedBatches || byteCount >= maxUnacknowledgedBytes || len(w.queue) == 0 {
+	maxBatchCount := maxExclusiveBatches
+	if w.restoreVersion == 0 {
+		maxBatchCount = maxOnlineBatches
+	}
+	if len(w.unacknowledged) >= maxBatchCount || byteCount >= maxUnacknowledgedBytes || len(w.queue) == 0 {
 		return false
 	}
 	w.unacknowledged = append(w.unacknowledged, <-w.queue)

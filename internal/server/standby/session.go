@@ -3,7 +3,6 @@ package standby
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,7 +25,7 @@ const (
 	memoryBytesPerRange          = 32 << 20
 	minRangeCount, maxRangeCount = 4, 48
 	maxBatchAppends              = 1024
-	maxUnacknowledgedBatches     = 16
+	maxUnacknowledgedBatches     = 24
 )
 
 var errOtherCopier = errors.New("another node has copied the same appends")
@@ -176,13 +175,8 @@ func (s *session) waitForSourceHead(ctx context.Context, position uint64) (uint6
 
 func (s *session) submitPage(ctx context.Context, chain *transfer.Chain, page []*tagstorev1.StoredAppend, submitted chan<- submittedBatch) error {
 	for appends := range slices.Chunk(page, maxBatchAppends) {
-		requests, last := transfer.ConvertAppends(appends, s.state.Version), appends[len(appends)-1]
-		for index := range requests {
-			if err := requests[index].Validate(); err != nil {
-				return fmt.Errorf("the source's append at position %d: %w", requests[index].Position, err)
-			}
-		}
-		batch, err := chain.SubmitBatch(ctx, requests)
+		last := appends[len(appends)-1]
+		batch, err := chain.SubmitBatch(ctx, appends, s.state.Version)
 		if err == nil {
 			err = transfer.SendValue(ctx, submitted, submittedBatch{batch, last.GetLastPosition(), last.TimestampUnixMicros})
 		}

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -42,73 +41,125 @@ func NewWriter(lifetime context.Context, archive backend.Archive) *Writer {
 
 // Chain is a sequence of batches. No append of it commits before all earlier ones have.
 type Chain struct {
-	writer *Writer
-	// link is that of the next append.
-	link   dcb.ChainLink
+	writer        *Writer
+	id, nextIndex uint64
+	// latest is nil before the first batch.
 	latest *Batch
 }
 
 // OpenChain returns an empty chain, for use by one goroutine.
-func (w *Writer) OpenChain() *Chain {
-	return &Chain{writer: w, link: dcb.ChainLink{ID: rand.Uint64() | 1, Index: 1}}
-}
+func (w *Writer) OpenChain() *Chain { return &Chain{writer: w, id: rand.Uint64() | 1, nextIndex: 1} }
 
-// ConvertAppends returns the requests that commit appends in the restore with restoreVersion. It does not validate them.
-func ConvertAppends(appends []*storedAppend, restoreVersion uint64) []backend.RestoreRequest {
+// ConvertAppends returns the valid requests that commit appends in the restore with restoreVersion.
+func ConvertAppends(appends []*storedAppend, restoreVersion uint64) ([]backend.RestoreRequest, error) {
 	requests := make([]backend.RestoreRequest, len(appends))
 	for index, stored := range appends {
 		requests[index] = backend.RestoreRequest{Append: stored.ToDCB(), Position: stored.Position, Timestamp: stored.TimestampUnixMicros, RestoreVersion: restoreVersion}
+		if err := requests[index].Validate(); err != nil {
+			return nil, err
+		}
 	}
-	return requests
+	return requests, nil
 }
 
-// Batch is a submitted part of a chain.
+// Batch is a part of a chain. It implements backend.ResultSink.
 type Batch struct {
-	requests     []backend.RestoreRequest
-	results      []dcb.AppendResult
-	errs         []error
-	pendingCount atomic.Int64
-	finished     chan struct{}
+	writer   *Writer
+	appends  []*storedAppend
+	tagCount int64
+	// submitted is closed once the lane has the batch and all earlier ones. finished is closed once the results are final.
+	submitted, finished chan struct{}
+
+	// Only the lane's goroutine uses the remaining fields between the two.
+	pendingCount int
+	// isDuplicate is parallel to appends.
+	isDuplicate []bool
+	// committedCount appends precede the first that has failed, with err.
+	committedCount int
+	err            error
+	// lastPosition is the highest that has committed.
+	lastPosition uint64
 }
 
-// SubmitBatch takes at least one valid request. It waits while the indexes are too far behind.
-func (c *Chain) SubmitBatch(ctx context.Context, requests []backend.RestoreRequest) (*Batch, error) {
-	tagCount := min(countTags(requests), maxUnindexedTags-probeIntervalTags)
-	if err := c.writer.unindexedTags.Acquire(ctx, tagCount); err != nil {
+// SubmitBatch takes at least one append. It waits while the indexes are too far behind. Batches are
+// validated and encoded in parallel, so the caller must bound those that are unfinished.
+func (c *Chain) SubmitBatch(ctx context.Context, appends []*storedAppend, restoreVersion uint64) (*Batch, error) {
+	count := len(appends)
+	batch := &Batch{
+		writer: c.writer, appends: appends, tagCount: min(countTags(appends), maxUnindexedTags-probeIntervalTags),
+		submitted: make(chan struct{}), finished: make(chan struct{}), pendingCount: count, isDuplicate: make([]bool, count), committedCount: count,
+	}
+	if err := c.writer.unindexedTags.Acquire(ctx, batch.tagCount); err != nil {
 		return nil, context.Cause(ctx)
 	}
-	if c.latest != nil && c.latest.hasSucceeded() {
-		c.link.DependsOn = nil // A lane forgets an idle chain.
+	previous, first := c.latest, dcb.ChainLink{ID: c.id, Index: c.nextIndex}
+	// A lane forgets an idle chain, so a dependency that is already met is omitted.
+	if previous != nil && !previous.hasSucceeded() {
+		first.DependsOn = []uint64{first.Index - 1}
 	}
-	count := len(requests)
-	batch := &Batch{requests: requests, results: make([]dcb.AppendResult, count), errs: make([]error, count), finished: make(chan struct{})}
-	batch.pendingCount.Store(int64(count))
-	calls := make([]backend.RestoreCall, count)
-	for index := range requests {
-		requests[index].Link = c.link
-		c.link.Index, c.link.DependsOn = c.link.Index+1, []uint64{c.link.Index}
-		calls[index] = backend.RestoreCall{Request: &requests[index], Done: func(result dcb.AppendResult, err error) {
-			if batch.results[index], batch.errs[index] = result, err; batch.pendingCount.Add(-1) == 0 {
-				close(batch.finished)
-				c.writer.releaseTags(tagCount, batch.results[0].FirstPosition)
-			}
-		}}
-	}
-	c.latest = batch
-	c.writer.archive.SubmitRestores(calls)
+	c.latest, c.nextIndex = batch, c.nextIndex+uint64(count)
+	go func() {
+		submit := batch.prepareAppends(first, restoreVersion)
+		if previous != nil {
+			<-previous.submitted
+		}
+		submit()
+		close(batch.submitted)
+	}()
 	return batch, nil
 }
 
-func countTags(requests []backend.RestoreRequest) (tagCount int64) {
-	for index := range requests {
-		for _, event := range requests[index].Append.Events {
+func countTags(appends []*storedAppend) (tagCount int64) {
+	for _, stored := range appends {
+		for _, event := range stored.Events {
 			tagCount += int64(len(event.Tags))
 		}
 	}
 	return tagCount
 }
 
-// releaseTags returns tagCount once a finished batch is indexed. position is its first one, or 0 if it has committed nothing. It does not block.
+// prepareAppends returns the function that starts b, or that fails it.
+func (b *Batch) prepareAppends(first dcb.ChainLink, restoreVersion uint64) (submit func()) {
+	requests, err := ConvertAppends(b.appends, restoreVersion)
+	if err == nil {
+		indexes := make([]uint64, len(requests))
+		for index, link := 0, first; index < len(requests); index++ {
+			requests[index].Link, indexes[index] = link, link.Index
+			link.Index, link.DependsOn = link.Index+1, indexes[index:index+1]
+		}
+		submit, err = b.writer.archive.PrepareRestores(requests, b)
+	}
+	if err != nil {
+		b.committedCount, b.err = 0, err
+		return b.finishBatch
+	}
+	return submit
+}
+
+// AcceptResults implements backend.ResultSink.
+func (b *Batch) AcceptResults(results []backend.BatchedResult) {
+	for resultIndex := range results {
+		result := &results[resultIndex]
+		index, failure := int(result.Label.ID), result.Err
+		if stored := b.appends[index]; failure == nil && stored.Position != 0 && result.Result.FirstPosition != stored.Position {
+			failure = dcb.Errorf(dcb.CodeIdempotencyKeyReused, "idempotency key %q is at position %d; expected position %d", stored.IdempotencyKey, result.Result.FirstPosition, stored.Position)
+		}
+		if failure != nil && index < b.committedCount {
+			b.committedCount, b.err = index, failure
+		}
+		b.isDuplicate[index], b.lastPosition = result.Result.Duplicate, max(b.lastPosition, result.Result.LastPosition)
+	}
+	if b.pendingCount -= len(results); b.pendingCount == 0 {
+		b.finishBatch()
+	}
+}
+
+func (b *Batch) finishBatch() {
+	b.writer.releaseTags(b.tagCount, b.lastPosition)
+	close(b.finished)
+}
+
+// releaseTags returns tagCount once a finished batch is indexed. position is its last one, or 0 if it has committed nothing. It does not block.
 func (w *Writer) releaseTags(tagCount int64, position uint64) {
 	if position == 0 {
 		w.unindexedTags.Release(tagCount)
@@ -122,7 +173,7 @@ func (w *Writer) releaseTags(tagCount int64, position uint64) {
 	}
 }
 
-// probeIndexes reads the append at position. To answer any read, a replica of each partition must have indexed all commits.
+// probeIndexes reads at position. To answer any read, a replica of each partition must have indexed all commits.
 func (w *Writer) probeIndexes(tagCount int64, position uint64) {
 	defer w.unindexedTags.Release(tagCount)
 	for w.lifetime.Err() == nil {
@@ -135,8 +186,12 @@ func (w *Writer) probeIndexes(tagCount int64, position uint64) {
 }
 
 func (b *Batch) hasSucceeded() bool {
-	return b.pendingCount.Load() == 0 && !slices.ContainsFunc(b.errs, func(err error) bool { return err != nil }) &&
-		!slices.ContainsFunc(b.results, func(result dcb.AppendResult) bool { return result.Duplicate })
+	select {
+	case <-b.finished:
+		return b.err == nil && !slices.Contains(b.isDuplicate, true)
+	default:
+		return false
+	}
 }
 
 // Outcome describes the committed prefix of a batch.
@@ -153,18 +208,11 @@ func (b *Batch) AwaitOutcome(ctx context.Context) (outcome Outcome, err error) {
 	case <-ctx.Done():
 		return outcome, dcb.Errorf(dcb.CodeOutcomeUnknown, "%v", context.Cause(ctx))
 	}
-	for index, result := range b.results {
-		request := &b.requests[index]
-		switch {
-		case b.errs[index] != nil:
-			return outcome, b.errs[index]
-		case request.Position != 0 && result.FirstPosition != request.Position:
-			return outcome, dcb.Errorf(dcb.CodeIdempotencyKeyReused, "idempotency key %q is at position %d; expected position %d",
-				request.Append.IdempotencyKey, result.FirstPosition, request.Position)
-		case result.Duplicate:
-			outcome.DuplicateEventCount += uint64(len(request.Append.Events))
+	for index, stored := range b.appends[:b.committedCount] {
+		if b.isDuplicate[index] {
+			outcome.DuplicateEventCount += uint64(len(stored.Events))
 		}
-		outcome.AppendCount++
 	}
-	return outcome, nil
+	outcome.AppendCount = b.committedCount
+	return outcome, b.err
 }

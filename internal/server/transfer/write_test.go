@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
 // laggingArchive commits appends at once, and indexes them only when a read needs them.
@@ -20,14 +22,16 @@ type laggingArchive struct {
 	links                             []dcb.ChainLink
 }
 
-func (a *laggingArchive) SubmitRestores(calls []backend.RestoreCall) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	for _, call := range calls {
-		a.head, a.links = a.head+1, append(a.links, call.Request.Link)
-		call.Done(dcb.AppendResult{FirstPosition: a.head, LastPosition: a.head}, nil)
-	}
-	a.maxBacklog = max(a.maxBacklog, a.head-a.indexedPosition)
+func (a *laggingArchive) PrepareRestores(requests []backend.RestoreRequest, sink backend.ResultSink) (func(), error) {
+	return func() {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		for index, request := range requests {
+			a.head, a.links = a.head+1, append(a.links, request.Link)
+			sink.AcceptResults([]backend.BatchedResult{{Label: backend.CallLabel{ID: uint64(index)}, Result: dcb.AppendResult{FirstPosition: a.head, LastPosition: a.head}}})
+		}
+		a.maxBacklog = max(a.maxBacklog, a.head-a.indexedPosition)
+	}, nil
 }
 
 func (a *laggingArchive) SubmitRecordReads(calls []backend.RecordReadCall) {
@@ -37,15 +41,12 @@ func (a *laggingArchive) SubmitRecordReads(calls []backend.RecordReadCall) {
 	calls[0].Done(backend.RecordPage{}, nil)
 }
 
-func newTaggedRequests(appendCount, tagCount int) []backend.RestoreRequest {
-	event, requests := dcb.Event{Type: "Sold"}, make([]backend.RestoreRequest, appendCount)
+func newTaggedAppends(appendCount, tagCount int) []*storedAppend {
+	event := &tagstorev1.Event{Type: "Sold"}
 	for index := range tagCount {
 		event.Tags = append(event.Tags, strconv.Itoa(index))
 	}
-	for index := range requests {
-		requests[index].Append.Events = []dcb.Event{event}
-	}
-	return requests
+	return slices.Repeat([]*storedAppend{{IdempotencyKey: "key", Events: []*tagstorev1.Event{event}}}, appendCount)
 }
 
 func TestWriteBoundsTheBacklogOfTheIndexes(t *testing.T) {
@@ -54,7 +55,7 @@ func TestWriteBoundsTheBacklogOfTheIndexes(t *testing.T) {
 	writer := NewWriter(t.Context(), archive)
 	for range batchCount {
 		// A restore opens a new stream whenever its input is late.
-		batch, err := writer.OpenChain().SubmitBatch(t.Context(), newTaggedRequests(batchLength, tagCount))
+		batch, err := writer.OpenChain().SubmitBatch(t.Context(), newTaggedAppends(batchLength, tagCount), 0)
 		require.NoError(t, err)
 		outcome, err := batch.AwaitOutcome(t.Context())
 		require.NoError(t, err)
@@ -71,9 +72,44 @@ func TestBatchDoesNotDependOnOneThatHasCommitted(t *testing.T) {
 	archive := &laggingArchive{}
 	chain := NewWriter(t.Context(), archive).OpenChain()
 	for range 2 {
-		_, err := chain.SubmitBatch(t.Context(), newTaggedRequests(2, 1))
+		batch, err := chain.SubmitBatch(t.Context(), newTaggedAppends(2, 1), 0)
+		require.NoError(t, err)
+		_, err = batch.AwaitOutcome(t.Context())
 		require.NoError(t, err)
 	}
 	require.Empty(t, archive.links[2].DependsOn)
 	require.Equal(t, []uint64{archive.links[2].Index}, archive.links[3].DependsOn)
+}
+
+func TestBatchesReachTheLaneInOrder(t *testing.T) {
+	archive := &laggingArchive{}
+	chain := NewWriter(t.Context(), archive).OpenChain()
+	var last *Batch
+	for _, length := range []int{2000, 1, 1000, 1} {
+		var err error
+		last, err = chain.SubmitBatch(t.Context(), newTaggedAppends(length, 8), 0)
+		require.NoError(t, err)
+	}
+	_, err := last.AwaitOutcome(t.Context())
+	require.NoError(t, err)
+	require.Len(t, archive.links, 3002)
+	for index, link := range archive.links {
+		require.EqualValues(t, index+1, link.Index)
+	}
+}
+
+func TestInvalidBatchCommitsNothingAndBindsItsSuccessor(t *testing.T) {
+	archive := &laggingArchive{}
+	chain := NewWriter(t.Context(), archive).OpenChain()
+	invalid, err := chain.SubmitBatch(t.Context(), append(newTaggedAppends(1, 1), &storedAppend{}), 0)
+	require.NoError(t, err)
+	outcome, err := invalid.AwaitOutcome(t.Context())
+	require.Equal(t, dcb.CodeInvalidArgument, dcb.GetCode(err))
+	require.Zero(t, outcome)
+
+	successor, err := chain.SubmitBatch(t.Context(), newTaggedAppends(1, 1), 0)
+	require.NoError(t, err)
+	_, err = successor.AwaitOutcome(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, []dcb.ChainLink{{ID: chain.id, Index: 3, DependsOn: []uint64{2}}}, archive.links)
 }

@@ -77,6 +77,10 @@ func (Codec) Unmarshal(data mem.BufferSlice, message any) error {
 	case *mem.Buffer:
 		*message = data.MaterializeToBuffer(bufferPool)
 		return nil
+	case *ReadAppendsResponse:
+		return decodeAppends(data.Materialize(), message, &message.Appends)
+	case *AppendBatch:
+		return decodeAppends(data.Materialize(), message, &message.Appends)
 	case unmarshaler:
 		buffer := data.MaterializeToBuffer(bufferPool)
 		defer buffer.Free()
