@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -62,11 +63,14 @@ func reportCopy(command *cobra.Command, verb string, run func(onProgress func(do
 }
 
 func newBackupCommand() *cobra.Command {
-	return newCopyCommand(&cobra.Command{
+	command := &cobra.Command{
 		Use:   "backup DIRECTORY",
 		Short: "Create or extend a backup of a running cluster",
 		Long:  "Copy the events up to the current head into DIRECTORY. Repeat the command to add later events, or to resume.",
-	}, "Backed up", func(ctx context.Context, store *backup.Store, path string) (backup.Summary, error) {
+	}
+	maxReadAge := command.Flags().Duration("reread-after", backup.DefaultMaxReadAge, "read every earlier segment whose last read is older; 0 reads all")
+	return newCopyCommand(command, "Backed up", func(ctx context.Context, store *backup.Store, path string) (backup.Summary, error) {
+		store.MaxReadAge = cmp.Or(*maxReadAge, -1)
 		startTime := time.Now()
 		summary, err := store.WriteBackup(ctx, path)
 		if err == nil {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,13 +17,15 @@ import (
 	"github.com/wildgate/tagstore/internal/storage/durablefs"
 )
 
+const lockName = "LOCK"
+
 // WriteBackup extends the backup in path, which it creates if necessary, to the current head.
-// It succeeds only if the segments of earlier runs are intact too.
+// It succeeds only if the segments of earlier runs pass verifyEarlierSegments.
 func (s *Store) WriteBackup(ctx context.Context, path string) (Summary, error) {
 	if err := durablefs.CreateRootDirectory(vfs.Default, path); err != nil {
 		return Summary{}, err
 	}
-	lock, err := vfs.Default.Lock(filepath.Join(path, "LOCK"))
+	lock, err := vfs.Default.Lock(filepath.Join(path, lockName))
 	if err != nil {
 		return Summary{}, fmt.Errorf("cannot lock %s, which another backup may be using: %w", path, err)
 	}
@@ -51,7 +54,7 @@ func (s *Store) beginBackup(ctx context.Context, path string) (*directory, error
 	if !exists && slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return strings.HasSuffix(entry.Name(), segmentSuffix) }) {
 		return nil, fmt.Errorf("%s has segments but no %s; use an empty directory", path, manifestName)
 	}
-	if err := d.verifyChecksums(ctx, 0, d.getEnd()); err != nil {
+	if err := d.verifyEarlierSegments(ctx, cmp.Or(s.MaxReadAge, DefaultMaxReadAge), cmp.Or(s.minRereadBytes, defaultMinRereadBytes)); err != nil {
 		return nil, fmt.Errorf("%w; replace that file with an intact copy, or back up into an empty directory", err)
 	}
 	source, err := s.getSourceState(ctx)

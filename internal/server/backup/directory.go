@@ -138,9 +138,13 @@ func (d *directory) selectSegments(after, through uint64) []segment {
 
 // verifyChecksums checks each segment that has an event in (after, through], without decoding it.
 func (d *directory) verifyChecksums(ctx context.Context, after, through uint64) error {
+	return d.verifySegments(ctx, d.selectSegments(after, through))
+}
+
+func (d *directory) verifySegments(ctx context.Context, segments []segment) error {
 	var group errgroup.Group
 	group.SetLimit(checksumWorkerCount)
-	for _, listed := range d.selectSegments(after, through) {
+	for _, listed := range segments {
 		group.Go(func() error {
 			if err := context.Cause(ctx); err != nil {
 				return err

@@ -42,10 +42,12 @@ type Store struct {
 	// OnProgress, if set, receives the event counts of the running operation.
 	// totalCount is 0 while an import validates its input.
 	OnProgress func(doneCount, totalCount uint64)
+	// MaxReadAge, unless 0, replaces DefaultMaxReadAge. If it is negative, a backup reads all its segments.
+	MaxReadAge time.Duration
 	// gatewayIndex is the argument of selectAddress. A failure advances it.
 	gatewayIndex atomic.Uint64
-	// checkpointBytes is 0 except in tests.
-	checkpointBytes int64
+	// checkpointBytes and minRereadBytes are 0 except in tests.
+	checkpointBytes, minRereadBytes int64
 }
 
 // Summary describes a completed operation.
