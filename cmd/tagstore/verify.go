@@ -62,6 +62,7 @@ func (o *verifyOptions) registerFlags(command *cobra.Command) {
 	flags.IntVar(&config.Rate, "rate", verify.DefaultRate, "maximum operations per second")
 	flags.IntVar(&config.WorkerCount, "concurrency", verify.DefaultWorkerCount, "maximum concurrent operations")
 	flags.BoolVar(&config.Erases, "erasures", false, "also erase events, and search the nodes' files for their bytes")
+	flags.BoolVar(&config.HasStandby, "standby", false, "also run a standby under faults, promote it, and check the history against its log")
 	flags.DurationVar(&config.Duration, "duration", 0, "time to run after the last fault (default with --endpoints: 1m)")
 	flags.DurationVar(&config.RecoveryTimeout, "recovery-timeout", verify.DefaultRecoveryTimeout, "time without progress that counts as a stall")
 	flags.StringVar(&o.outputDirectory, "output-dir", "", "new `directory` for the history, logs and data (default: temporary, kept after a failure)")
@@ -69,7 +70,7 @@ func (o *verifyOptions) registerFlags(command *cobra.Command) {
 	flags.BoolVar(&o.useJSON, "json", false, "print the report as JSON")
 	flags.StringSliceVar(&o.connection.endpoints, "endpoints", nil, "gRPC addresses of an existing empty cluster, as `HOST:PORT,...`")
 	o.connection.registerCredentials(command)
-	for _, name := range []string{"faults", "fault-kinds", "nodes", "partitions", "erasures"} {
+	for _, name := range []string{"faults", "fault-kinds", "nodes", "partitions", "erasures", "standby"} {
 		command.MarkFlagsMutuallyExclusive("endpoints", "check", name)
 	}
 }

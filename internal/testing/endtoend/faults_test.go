@@ -107,3 +107,11 @@ func TestVerifyCommandChecksExistingCluster(t *testing.T) {
 		t.Errorf("verify on a store with events returned %v; expected a refusal:\n%s", err, output)
 	}
 }
+
+// The test is not parallel, because it runs two clusters.
+func TestPromotedStandbyHasTheWholeHistory(t *testing.T) {
+	report := runFaults(t, verify.Config{Schedule: buildLeaderFaults("kill", "pause", "kill-all"), Erases: true, HasStandby: true})
+	if report.FaultCounts["standby"] == 0 || report.ErasureCount == 0 {
+		t.Errorf("the run had %d faults of the standby and %d erasures; expected both", report.FaultCounts["standby"], report.ErasureCount)
+	}
+}

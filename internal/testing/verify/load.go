@@ -140,11 +140,11 @@ func (l *load) followQuery(ctx context.Context, store *client.Client, request *d
 }
 
 // recordFinalLog requires that the traffic has stopped.
-func (l *load) recordFinalLog(ctx context.Context) error {
+func (l *load) recordFinalLog(ctx context.Context, store *client.Client) error {
 	var request dcb.ReadRequest
 	for hasMore := true; hasMore; {
 		err := waitUntil(ctx, l.config.RecoveryTimeout, "the final log is readable", func(ctx context.Context) error {
-			for page, err := range l.applications[0].client.ReadPages(ctx, request) {
+			for page, err := range store.ReadPages(ctx, request) {
 				if err == nil {
 					l.history.RecordLog(page.Events)
 					request, hasMore = request.ContinueAfter(&page), page.HasMore

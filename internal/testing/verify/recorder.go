@@ -18,6 +18,8 @@ type recorder struct {
 	origin  time.Time
 	// head is the highest position in any answer.
 	head atomic.Uint64
+	// isReadOnly is set once a promotion may have made the cluster so.
+	isReadOnly atomic.Bool
 }
 
 func (r *recorder) getTime() time.Duration { return time.Since(r.origin) }
@@ -90,6 +92,9 @@ func (r *recorder) sendCheck(ctx context.Context, store *client.Client, request 
 func (r *recorder) beginDecision(start time.Duration, key, command string) func(decide.Outcome[string], error) {
 	finish := r.history.BeginDecision(start, key, command)
 	return func(outcome decide.Outcome[string], err error) {
+		if dcb.GetCode(err) == dcb.CodeReadOnly && r.isReadOnly.Load() {
+			err = dcb.Errorf(dcb.CodeUnavailable, "%v", err) // The checker allows that, and also requires that nothing commits.
+		}
 		finish(r.getTime(), history.Outcome{
 			Result: outcome.Result, Committed: outcome.Committed,
 			FirstPosition: outcome.FirstPosition, LastPosition: outcome.LastPosition, DecidedAt: outcome.DecidedAt,

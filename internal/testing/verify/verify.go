@@ -47,6 +47,8 @@ type Config struct {
 	IsolatesDeciders bool
 	// Erases adds appends of personal data and their erasures. It requires a local cluster, whose files it searches at the end.
 	Erases bool
+	// HasStandby adds a standby with faults of its own, and promotes it at the end. It requires a local cluster.
+	HasStandby bool
 	// RecoveryTimeout is the time without a required progress that counts as a stall.
 	RecoveryTimeout time.Duration
 	// HistoryPath, if set, receives the history as gzip-compressed JSON Lines.
@@ -96,29 +98,42 @@ func Run(ctx context.Context, config Config) (Report, error) {
 		defer faults.cluster.Stop()
 		config.Client.Endpoints = faults.cluster.GRPCEndpoints()
 	}
+	var follower *standbyRun
+	if config.HasStandby && faults != nil {
+		var err error
+		if follower, err = startStandbyRun(ctx, faults); err != nil {
+			return report, err
+		}
+		defer follower.stopRun()
+	}
 	defer traffic.closeClients()
 	if err := traffic.connectClients(ctx); err != nil {
 		return report, err
 	}
 
-	progressErr := runTraffic(ctx, traffic, faults, report.FaultCounts)
+	progressErr := runTraffic(ctx, traffic, faults, follower, report.FaultCounts)
+	var directories []string
+	finalStore := traffic.applications[0].client
+	if follower != nil && progressErr == nil {
+		progressErr = follower.compareLogs(ctx, finalStore)
+		directories, finalStore, report.FaultCounts["standby"] = follower.listDirectories(), follower.client, follower.faultCount
+	}
 	if config.Erases && faults != nil && progressErr == nil {
-		var directories []string
 		for _, member := range faults.members {
 			directories = append(directories, faults.cluster.Nodes()[member].DataDirectory)
 		}
 		report.ErasureCount, progressErr = traffic.eraser.checkErasures(ctx, directories)
 	}
 	fmt.Fprintln(config.Progress, "reading the log and checking the history")
-	logErr := traffic.recordFinalLog(ctx)
+	logErr := traffic.recordFinalLog(ctx, finalStore)
 	if logErr == nil {
 		report.Report = traffic.history.Check(workload.TransferRule{})
 	}
 	return report, errors.Join(report.Err(), progressErr, logErr, writeHistoryFile(config.HistoryPath, traffic.history))
 }
 
-// runTraffic returns the first stall. faults is nil for an existing cluster.
-func runTraffic(ctx context.Context, traffic *load, faults *injector, faultCounts map[string]int) error {
+// runTraffic returns the first stall. faults is nil for an existing cluster, and follower without a standby.
+func runTraffic(ctx context.Context, traffic *load, faults *injector, follower *standbyRun, faultCounts map[string]int) error {
 	traffic.startTraffic(ctx)
 	defer traffic.stopTraffic()
 	if faults != nil {
@@ -132,6 +147,11 @@ func runTraffic(ctx context.Context, traffic *load, faults *injector, faultCount
 	}
 	if err := traffic.waitForApplications(ctx); err != nil || faults == nil {
 		return err
+	}
+	if follower != nil {
+		if err := follower.promoteStandby(ctx); err != nil {
+			return err
+		}
 	}
 	traffic.stopTraffic()
 	return faults.waitForSettlement(ctx)
