@@ -207,7 +207,7 @@ func (p *purchase) buildRequest(random *rand.Rand, sequence, head uint64) protoc
 // reportAllDurable stands in for replicas that have applied everything, so that the feed is trimmed.
 func reportAllDurable(s *Sequencer) {
 	report := &protocol.ProgressReport{}
-	for partition := range protocol.PartitionID(benchmarkHasher.PartitionCount) {
+	for partition := range protocol.PartitionID(len(s.state.clusterMap.Partitions)) {
 		report.Partitions = append(report.Partitions, protocol.PartitionProgress{Partition: partition, Durable: s.state.head})
 	}
 	for _, node := range s.state.clusterMap.Nodes {

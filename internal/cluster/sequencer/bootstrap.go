@@ -42,7 +42,7 @@ func (s *Sequencer) storeInitialMap(clusterMap *protocol.ClusterMap, isFirstStar
 		s.env.Fail(err)
 		return
 	}
-	*s.state = state{getTime: s.env.Now, applied: bootstrapEntry, clusterMap: clusterMap, feeds: make([]partitionFeed, len(clusterMap.Partitions))}
+	*s.state = state{getTime: s.env.Now, applied: bootstrapEntry, clusterMap: clusterMap, feed: newCommitFeed(len(clusterMap.Partitions))}
 	snapshot := raftlog.Snapshot{Index: bootstrapEntry.Index, Term: bootstrapEntry.Term, Data: s.state.encodeValue(nil, s.state)}
 	if err := s.log.InstallSnapshot(snapshot); err != nil {
 		s.env.Fail(err)

@@ -49,8 +49,8 @@ type recordedBatch struct {
 	verdicts []byte
 }
 
-// commitList holds the committed attempts of a batch, in position order. Every
-// member reads it for every commit, so it is used in place and never decoded:
+// commitList holds the committed attempts of a batch, in position order. It is
+// used in place:
 //
 //	commit = varint(sequence - previous sequence) uvarint(event count)
 //	         uvarint(partition count) uvarint(partition)...
@@ -78,6 +78,57 @@ func (l commitList) appendCommit(request *protocol.CommitRequest, previousSequen
 // appendTimestamp gives the next commit its own timestamp.
 func (l commitList) appendTimestamp(timestamp int64) commitList {
 	return append(binary.AppendVarint(l, timestamp), 0)
+}
+
+// commitRecord is a timestamp, a run or a single commit.
+type commitRecord struct {
+	isTimestamp, isRun bool
+	// value is the timestamp, or the change of the sequence.
+	value int64
+	// eventCount covers all commits of the record.
+	eventCount uint64
+	run        []protocol.PackedCommit
+	// partitions are those of a single commit, without their count.
+	partitions commitList
+}
+
+// readRecord decodes the first record into record. A single commit is malformed unless its partitions ascend and are below partitionCount.
+func (l commitList) readRecord(record *commitRecord, partitionCount int) (rest commitList, isWellFormed bool) {
+	zigzag, rest := l.readUvarint()
+	count, rest := rest.readUvarint()
+	record.isTimestamp, record.isRun, record.value = count == 0, count >= runFlag, int64(zigzag>>1)^-int64(zigzag&1)
+	record.eventCount, record.run, record.partitions = count, record.run[:0], record.partitions[:0]
+	if record.isTimestamp {
+		return rest, true
+	}
+	if record.isRun {
+		run := protocol.ViewCommits(rest)
+		if record.eventCount -= runFlag; record.eventCount > uint64(len(run)) {
+			return nil, false
+		}
+		record.run = run[:record.eventCount]
+		return rest[len(record.run)*len(protocol.PackedCommit{}):], true
+	}
+	count, partitions := rest.readUvarint()
+	rest = partitions
+	var partition uint64
+	for minPartition := uint64(0); count > 0; count, minPartition = count-1, partition+1 {
+		if partition, rest = rest.readUvarint(); partition < minPartition || partition >= uint64(partitionCount) {
+			return nil, false
+		}
+	}
+	record.partitions = partitions[:len(partitions)-len(rest)]
+	return rest, true
+}
+
+// allPartitions iterates over those of a single commit.
+func (r *commitRecord) allPartitions(yield func(uint64) bool) {
+	var partition uint64
+	for rest := r.partitions; len(rest) > 0; {
+		if partition, rest = rest.readUvarint(); !yield(partition) {
+			return
+		}
+	}
 }
 
 // readUvarint returns the first field and the remaining list. A malformed field

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/prefetch"
 )
 
 // This file turns commit batches into verdicts.
@@ -109,10 +110,13 @@ type batchDecision struct {
 
 // decideRequests decides the requests in order. Those of a run that are certain to commit do so together, and the others one by one.
 func (l *leader) decideRequests(d *batchDecision) {
+	// Another core has received the batch, and the processor would notice each of its columns too late.
+	prefetch.AddElements(&l.window.PrefetchQueue, d.batch.Requests.Encoded)
+	l.window.PrefetchQueue.Flush()
 	l.requests.Reset(d.batch.Requests)
 	admitsRuns := l.admitsRuns(d.batch)
 	// No run is tried before retryIndex, and after each failure that pause doubles.
-	prefetchedCount, retryIndex, pauseLength := 0, 0, 0
+	readyCount, prefetchedCount, retryIndex, pauseLength := 0, 0, 0, 0
 	for index := 0; index < int(d.batch.Requests.Count); index = d.verdicts.Len() {
 		var run *protocol.RequestRun
 		end := index + 1
@@ -121,12 +125,11 @@ func (l *leader) decideRequests(d *batchDecision) {
 				end = index + len(run.Summaries)
 			}
 		}
-		if end > prefetchedCount {
-			keys, tags := l.requests.PeekNames(prefetchedCount-index, max(end-prefetchedCount, requestGroupLength))
-			l.window.Prefetch(prefetchedCount-index, keys, tags)
-			l.fences.prefetchKeys(keys)
-			l.locks.Prefetch(tags)
-			prefetchedCount = max(end, prefetchedCount+requestGroupLength)
+		if end > readyCount {
+			// The loads for these requests were queued during earlier ones, unless the batch or a long run has just started.
+			prefetchedCount = l.prefetchRequests(index, prefetchedCount, end)
+			l.window.PrefetchQueue.Flush()
+			readyCount, prefetchedCount = prefetchedCount, l.prefetchRequests(index, prefetchedCount, prefetchedCount+max(end-index, requestGroupLength))
 		}
 		if run != nil {
 			count := l.commitRun(d, run)
@@ -142,6 +145,15 @@ func (l *leader) decideRequests(d *batchDecision) {
 		}
 		l.decideRequest(d, l.requests.ReadRequest())
 	}
+}
+
+// prefetchRequests queues the loads for the requests from start to end, of which index is the next to be decided. It returns the later bound.
+func (l *leader) prefetchRequests(index, start, end int) int {
+	keys, tags := l.requests.PeekNames(start-index, end-start)
+	l.window.Prefetch(start-index, keys, tags)
+	l.fences.prefetchKeys(&l.window.PrefetchQueue, keys)
+	l.locks.Prefetch(tags)
+	return max(start, end)
 }
 
 // admitsRuns reports whether the requests of batch pass the checks of the map and of its restore.

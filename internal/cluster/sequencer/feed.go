@@ -1,177 +1,179 @@
 package sequencer
 
 import (
-	"encoding/binary"
 	"math"
+	"slices"
+	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/storage/search"
 )
 
-// feedChunkBytes holds about 200 commits. A search decodes up to one chunk.
-const feedChunkBytes = 1024
+const (
+	// maxBacklogAge exceeds the time after which a healthy cluster trims a commit. It bounds the
+	// backlog that a failed partition retains, and the delay of the first poll that a voter gets.
+	maxBacklogAge = 1500 * time.Millisecond
+	// maxIndexedPositions take about 3 ms.
+	maxIndexedPositions = 1 << 15
+)
 
-// partitionFeed is the queue of a partition's commits that a majority of its replicas has not durably
-// applied yet. Every voter adds every commit to several feeds. They hold the records of a protocol.CommitList,
-// so their ends stay in the processor's cache. A record is never overwritten, so frames and snapshots may alias it.
-type partitionFeed struct {
-	last protocol.ListedCommit
-	// count includes the trimmed commits.
-	count uint64
-	tail  feedChunk
-	// chunks precede tail. The first one may start with trimmed commits.
-	chunks []feedChunk
-	// trimmed is the last position of the first trimmedCount commits, which were removed.
-	trimmed, trimmedCount uint64
+// commitFeed holds the commits that replicas may still poll.
+//
+// Adding a commit to the feeds of its partitions takes a third as long as deciding it, and the leader of a large cluster gets no polls.
+// So applied batches wait in a backlog until a poll needs them, and are dropped from there once all partitions have trimmed them.
+// Whenever the backlog is indexed, partitions equal what they would be without it.
+type commitFeed struct {
+	partitions []partitionFeed
+	backlog    []appliedBatch
 }
 
-type feedChunk struct {
-	records []byte
-	// previous is the last of the previousCount commits before records.
-	previous      protocol.ListedCommit
-	previousCount uint64
+// appliedBatch has the commits in (after, through]. Those without a timestamp of their own have at least timestamp.
+type appliedBatch struct {
+	lease          protocol.LeaseID
+	commits        commitList
+	after, through uint64
+	timestamp      int64
+	appliedAt      time.Duration
 }
 
-// feedCursor is the rest of the chunk with chunkIndex.
-type feedCursor struct {
-	feedChunk
-	chunkIndex int
+func newCommitFeed(partitionCount int) commitFeed {
+	return commitFeed{partitions: make([]partitionFeed, partitionCount)}
 }
 
-// appendToFeeds adds commit to the feeds of the partitions with which commits starts.
-func appendToFeeds(feeds []partitionFeed, commit *protocol.ListedCommit, commits commitList) (rest commitList, isWellFormed bool) {
-	remainingCount, commits := commits.readUvarint()
-	offset := 0
-	for minPartition := uint64(0); remainingCount > 0; remainingCount-- {
-		if offset >= len(commits) {
-			return nil, false
+// addBatch sets batch.through, and returns the latest timestamp of batch.
+func (f *commitFeed) addBatch(batch *appliedBatch) (timestamp int64, isWellFormed bool) {
+	batch.through, timestamp = batch.after, batch.timestamp
+	var record commitRecord
+	for rest := batch.commits; len(rest) > 0; {
+		if rest, isWellFormed = rest.readRecord(&record, len(f.partitions)); !isWellFormed {
+			return 0, false
 		}
-		partition := uint64(commits[offset])
-		if offset++; partition >= 0x80 {
-			partition, commits = commits[offset-1:].readUvarint()
-			offset = 0
+		if batch.through += record.eventCount; record.isTimestamp {
+			timestamp = max(timestamp, record.value)
 		}
-		if partition < minPartition || partition >= uint64(len(feeds)) {
-			return nil, false
-		}
-		minPartition = partition + 1
-		// A call for a short record would take longer than the record.
-		f := &feeds[partition]
-		record, length := f.last.GetShortRecord(commit), len(f.tail.records)
-		if record == 0 || length+4 > cap(f.tail.records) {
-			f.appendCommit(commit)
-			continue
-		}
-		f.last.Position, f.last.Attempt.Sequence, f.count = commit.Position, commit.Attempt.Sequence, f.count+1
-		f.tail.records = f.tail.records[:length+4]
-		binary.LittleEndian.PutUint32(f.tail.records[length:length+4], record)
 	}
-	return commits[offset:], true
-}
-
-func (f *partitionFeed) appendCommit(commit *protocol.ListedCommit) {
-	if cap(f.tail.records)-len(f.tail.records) < protocol.MaxCommitRecordBytes {
-		f.startChunk(make([]byte, 0, feedChunkBytes))
+	if batch.through > batch.after {
+		f.backlog = append(f.backlog, *batch)
 	}
-	f.tail.records = f.tail.records[:len(f.last.AppendRecord(f.tail.records, commit))]
-	f.count++
+	return timestamp, true
 }
 
-func (f *partitionFeed) startChunk(buffer []byte) {
-	if len(f.tail.records) > 0 {
-		f.chunks = append(f.chunks, f.tail)
+// indexBacklog indexes the batches that were applied by the time appliedBy, until it has passed maxPositionCount positions. It reports whether none of them remains.
+func (f *commitFeed) indexBacklog(appliedBy time.Duration, maxPositionCount uint64) (isComplete bool) {
+	count := 0
+	for ; count < len(f.backlog) && f.backlog[count].appliedAt <= appliedBy && f.backlog[count].after-f.backlog[0].after < maxPositionCount; count++ {
+		f.indexBatch(&f.backlog[count])
 	}
-	f.tail = feedChunk{buffer, f.last, f.count}
-}
-
-func (f *partitionFeed) getChunk(index int) *feedChunk {
-	if index == len(f.chunks) {
-		return &f.tail
-	}
-	return &f.chunks[index]
-}
-
-// findCursor skips the commits that end at or before position, but no more than the first maxCount.
-func (f *partitionFeed) findCursor(position, maxCount uint64) feedCursor {
-	if position = max(position, f.trimmed); position >= f.last.GetLastPosition() && maxCount >= f.count {
-		return feedCursor{feedChunk{nil, f.last, f.count}, len(f.chunks)}
-	}
-	index := search.FindNear(0, len(f.chunks), len(f.chunks)-1, func(index int) bool {
-		next := f.getChunk(index + 1)
-		return next.previous.GetLastPosition() > position || next.previousCount > maxCount
-	})
-	cursor := feedCursor{*f.getChunk(index), index}
-	for next := cursor.previous; cursor.previousCount < maxCount; cursor.previousCount++ {
-		length := next.ReadRecord(cursor.records, 0)
-		if next.GetLastPosition() > position {
-			break
-		}
-		cursor.records, cursor.previous = cursor.records[length:], next
-	}
-	return cursor
-}
-
-// countThrough counts the commits that are trimmed, or end at or before position.
-func (f *partitionFeed) countThrough(position uint64) uint64 {
-	return f.findCursor(position, f.count).previousCount
-}
-
-// findLastPosition returns the last position of the first count commits.
-func (f *partitionFeed) findLastPosition(count uint64) uint64 {
-	cursor := f.findCursor(f.getEndPosition(), count)
-	return cursor.previous.GetLastPosition()
-}
-
-// getEndPosition returns the last position of the latest commit, trimmed or not.
-func (f *partitionFeed) getEndPosition() uint64 { return max(f.trimmed, f.last.GetLastPosition()) }
-
-// listCommits returns the commits that end in (after, through].
-func (f *partitionFeed) listCommits(after, through uint64) protocol.CommitList {
-	if after >= f.last.GetLastPosition() {
-		return protocol.CommitList{}
-	}
-	start, end := f.findCursor(after, f.count), f.findCursor(through, f.count)
-	records := start.records[:len(start.records):len(start.records)]
-	for index := start.chunkIndex + 1; index <= end.chunkIndex; index++ {
-		records = append(records, f.getChunk(index).records...)
-	}
-	// The next poll then starts at a chunk, and its search decodes nothing.
-	f.startChunk(f.tail.records[len(f.tail.records):])
-	return protocol.CommitList{Previous: start.previous, Records: records[:len(records)-len(end.records)], Count: end.previousCount - start.previousCount}
-}
-
-// canTrimThrough reports whether a commit ends at or before position.
-func (f *partitionFeed) canTrimThrough(position uint64) bool {
-	return position > f.trimmed && f.findCursor(position, f.trimmedCount+1).previousCount > f.trimmedCount
-}
-
-// trimThrough removes the commits that end at or before position.
-func (f *partitionFeed) trimThrough(position uint64) {
-	if cursor := f.findCursor(position, f.count); cursor.previousCount > f.trimmedCount {
-		clear(f.chunks[:cursor.chunkIndex])
-		f.chunks, f.trimmed, f.trimmedCount = f.chunks[cursor.chunkIndex:], cursor.previous.GetLastPosition(), cursor.previousCount
-	}
-}
-
-// Code writes each commit after its event count, and ends the list with a count of 0.
-func (f *partitionFeed) Code(c *protocol.Codec) {
-	c.Uvarint(&f.trimmed)
-	for index := range len(f.chunks) + 1 {
-		chunk := *f.getChunk(index)
-		for commit, offset := chunk.previous, 0; offset < len(chunk.records); {
-			if offset = commit.ReadRecord(chunk.records, offset); commit.Position > f.trimmed {
-				c.Uvarint(new(commit.ExtraEventCount + 1))
-				commit.Code(c)
+	if count > 0 {
+		for index := range f.partitions {
+			if partition := &f.partitions[index]; partition.trimTarget > f.backlog[0].after {
+				partition.trimThrough(partition.trimTarget)
 			}
 		}
+		f.removeBatches(count)
 	}
-	for eventCount := uint32(0); ; {
-		if protocol.CodeUint(c, &eventCount); eventCount == 0 {
-			return
+	return len(f.backlog) == 0 || f.backlog[0].appliedAt > appliedBy
+}
+
+func (f *commitFeed) indexAll() { f.indexBacklog(math.MaxInt64, math.MaxUint64) }
+
+func (f *commitFeed) removeBatches(count int) {
+	if clear(f.backlog[:count]); count == len(f.backlog) {
+		f.backlog = f.backlog[:0]
+	} else {
+		f.backlog = f.backlog[count:]
+	}
+}
+
+func (f *commitFeed) indexBatch(batch *appliedBatch) {
+	commit := protocol.ListedCommit{Commit: protocol.Commit{Attempt: protocol.AttemptID{Lease: batch.lease}, Position: batch.after, Timestamp: batch.timestamp}}
+	var record commitRecord
+	for rest, head, timestamp := batch.commits, batch.after, batch.timestamp; len(rest) > 0; head += record.eventCount {
+		if rest, _ = rest.readRecord(&record, len(f.partitions)); record.isTimestamp {
+			commit.Timestamp, timestamp = record.value, max(timestamp, record.value)
+			continue
 		}
-		decoded := protocol.ListedCommit{ExtraEventCount: uint64(eventCount - 1)}
-		decoded.Code(c)
-		c.Require(f.getEndPosition() < decoded.Position && decoded.Position <= math.MaxUint64-uint64(eventCount))
-		f.appendCommit(&decoded)
+		if commit.Attempt.Sequence += uint64(record.value); record.isRun {
+			commit.Position, commit.ExtraEventCount, commit.Timestamp = head, 0, timestamp
+			appendRun(f.partitions, &commit, record.run)
+			continue
+		}
+		commit.Position, commit.ExtraEventCount = head+1, record.eventCount-1
+		for partition := range record.allPartitions {
+			f.partitions[partition].appendCommit(&commit)
+		}
+		commit.Timestamp = timestamp
 	}
+}
+
+// canTrimThrough reports whether partition may have a commit that ends at or before position.
+func (f *commitFeed) canTrimThrough(partition protocol.PartitionID, position uint64) bool {
+	feed := &f.partitions[partition]
+	return position > feed.trimTarget && (len(f.backlog) > 0 && f.backlog[0].after < position || feed.canTrimThrough(position))
+}
+
+// applyTrims removes the commits of each partition that end at or before its durable position, or head if that is lower.
+func (f *commitFeed) applyTrims(trims []protocol.PartitionProgress, head uint64) {
+	for _, trim := range trims {
+		partition := &f.partitions[trim.Partition]
+		partition.trimTarget = max(partition.trimTarget, min(trim.Durable, head))
+		partition.trimThrough(partition.trimTarget)
+	}
+	minTarget := head
+	for index := range f.partitions {
+		minTarget = min(minTarget, f.partitions[index].trimTarget)
+	}
+	count := 0
+	for count < len(f.backlog) && f.backlog[count].through <= minTarget {
+		count++
+	}
+	// Only the latest dropped commit of each partition matters, and under load the last batch has them all.
+	for index := count - 1; index >= 0 && slices.ContainsFunc(f.partitions, func(p partitionFeed) bool { return p.trimmed <= f.backlog[index].through }); index-- {
+		f.markTrimmed(&f.backlog[index])
+	}
+	f.removeBatches(count)
+}
+
+// markTrimmed raises the trimmed position of each partition to its last commit in batch.
+func (f *commitFeed) markTrimmed(batch *appliedBatch) {
+	var record commitRecord
+	for rest, head := batch.commits, batch.after; len(rest) > 0; head += record.eventCount {
+		rest, _ = rest.readRecord(&record, len(f.partitions))
+		for index := range record.run {
+			for partition := range record.run[index].AllPartitions {
+				if int(partition) < len(f.partitions) {
+					f.partitions[partition].trimmed = max(f.partitions[partition].trimmed, head+1+uint64(index))
+				}
+			}
+		}
+		for partition := range record.allPartitions {
+			f.partitions[partition].trimmed = max(f.partitions[partition].trimmed, head+record.eventCount)
+		}
+	}
+}
+
+// countCommits sums the untrimmed commits of all partitions. It counts each position of the backlog once.
+func (f *commitFeed) countCommits() (count uint64) {
+	for index := range f.partitions {
+		count += f.partitions[index].count - f.partitions[index].trimmedCount
+	}
+	if len(f.backlog) > 0 {
+		count += f.backlog[len(f.backlog)-1].through - f.backlog[0].after
+	}
+	return count
+}
+
+// cloneFeed returns a copy that another goroutine may use while f changes. It shares the stored commits, which are immutable.
+func (f *commitFeed) cloneFeed() commitFeed {
+	frozen := commitFeed{slices.Clone(f.partitions), slices.Clone(f.backlog)}
+	for index := range frozen.partitions {
+		partition := &frozen.partitions[index]
+		partition.chunks, partition.tail.records = slices.Clone(partition.chunks), slices.Clip(partition.tail.records)
+	}
+	return frozen
+}
+
+// Code indexes the backlog first.
+func (f *commitFeed) Code(c *protocol.Codec) {
+	f.indexAll()
+	protocol.CodeSlice(c, &f.partitions, (*partitionFeed).Code)
 }

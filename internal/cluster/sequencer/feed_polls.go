@@ -61,6 +61,11 @@ func (s *Sequencer) isStalledFollower() bool {
 func (s *Sequencer) answerFeedPolls() {
 	polls, now := &s.polls, s.env.Now()
 	if len(polls.waiting) == 0 || s.state.head <= polls.lowestAfter && now < polls.waiting[0].expiryTime {
+		s.state.feed.indexBacklog(now-maxBacklogAge, maxIndexedPositions)
+		return
+	}
+	if !s.state.feed.indexBacklog(now, maxIndexedPositions) {
+		s.env.ScheduleFlush(now)
 		return
 	}
 	polls.lowestAfter = s.state.head
@@ -75,14 +80,15 @@ func (s *Sequencer) answerFeedPolls() {
 	})
 }
 
+// buildFrame requires that the feed has no backlog.
 func (s *state) buildFrame(request *protocol.FeedRequest, maxCommits int) *protocol.FeedFrame {
 	frame := &protocol.FeedFrame{ID: request.ID, From: request.After, To: s.chooseFrameEnd(request, maxCommits), Head: s.head, Timestamp: s.timestamp}
 	if frame.Span = s.findSpan(frame.To); s.contradicts(request) {
 		return &protocol.FeedFrame{ID: request.ID, Head: s.head, IsDivergent: true}
 	}
 	frame.EarlierSpans = s.listEarlierSpans(request.Reached.Position, frame.To)
-	for index := range s.feeds {
-		partition, feed := protocol.PartitionID(index), &s.feeds[index]
+	for index := range s.feed.partitions {
+		partition, feed := protocol.PartitionID(index), &s.feed.partitions[index]
 		if !request.Partitions.Contains(partition) {
 			continue
 		}
@@ -111,11 +117,11 @@ func countPartitions(partitions protocol.PartitionSet) (count int) {
 // let one hot partition hold a replica below the commit rate.
 func (s *state) chooseFrameEnd(request *protocol.FeedRequest, maxCommits int) uint64 {
 	end := max(s.head, request.After)
-	for (end-request.After)*uint64(len(s.feeds)) > uint64(maxCommits) {
+	for (end-request.After)*uint64(countPartitions(request.Partitions)) > uint64(maxCommits) {
 		// middle is the position that halves the commits of the busiest partition.
 		totalCount, maxCount, middle := uint64(0), uint64(1), end
-		for index := range s.feeds {
-			if feed := &s.feeds[index]; request.Partitions.Contains(protocol.PartitionID(index)) {
+		for index := range s.feed.partitions {
+			if feed := &s.feed.partitions[index]; request.Partitions.Contains(protocol.PartitionID(index)) {
 				start := feed.countThrough(request.After)
 				count := feed.countThrough(end) - start
 				if totalCount += count; count > maxCount {

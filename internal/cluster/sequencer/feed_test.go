@@ -105,6 +105,66 @@ func TestPartitionFeedMatchesSliceModel(t *testing.T) {
 	})
 }
 
+func TestBacklogDoesNotChangeTheFeed(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		actual, expected, head := newCommitFeed(3), newCommitFeed(3), uint64(0)
+		t.Repeat(map[string]func(*rapid.T){
+			"apply": func(t *rapid.T) {
+				batch, partitions := appliedBatch{lease: 1, after: head}, []protocol.PartitionID{0, 1, 2}[rapid.IntRange(0, 2).Draw(t, "firstPartition"):]
+				batch.commits = batch.commits.appendCommit(&protocol.CommitRequest{Partitions: partitions[:1], Events: make([]protocol.EventSummary, 2)}, 0)
+				batch.commits = batch.commits.appendRun(1, slices.Repeat([]protocol.PackedCommit{{byte(partitions[len(partitions)/2])}}, rapid.IntRange(0, 3).Draw(t, "runLength")))
+				actual.addBatch(&batch)
+				expected.addBatch(&batch)
+				expected.indexAll()
+				head = batch.through
+			},
+			"trim": func(t *rapid.T) {
+				var trims []protocol.PartitionProgress
+				for partition := range protocol.PartitionID(3) {
+					position := head - rapid.Uint64Range(0, head).Draw(t, "distance")
+					expected.partitions[partition].trimThrough(position)
+					if actual.canTrimThrough(partition, position) {
+						trims = append(trims, protocol.PartitionProgress{Partition: partition, Durable: position})
+					}
+				}
+				actual.applyTrims(trims, head)
+			},
+			"index": func(t *rapid.T) { actual.indexBacklog(0, rapid.Uint64Range(0, 5).Draw(t, "maxPositionCount")) },
+			"": func(t *rapid.T) {
+				require.Equal(t, protocol.Encode(nil, &expected), protocol.Encode(nil, new(actual.cloneFeed())))
+			},
+		})
+	})
+}
+
+func TestVoterWithoutPollsIndexesOnlyOldCommits(t *testing.T) {
+	c := startCluster(t, 1, Config{})
+	feed := &c.nodes[0].state.feed
+	c.commitEvents(2)
+	reportAllDurable(c.nodes[0].Sequencer)
+	c.runFor(2 * maintenanceInterval)
+	require.Zero(t, feed.countCommits())
+	require.Equal(t, partitionFeed{trimmed: 2, trimTarget: 2}, feed.partitions[0], "the commits must be dropped from the backlog")
+	c.commitEvents(1)
+	require.Len(t, feed.backlog, 1)
+	c.runFor(maxBacklogAge)
+	require.Empty(t, feed.backlog)
+	require.EqualValues(t, 1, feed.countCommits())
+}
+
+func TestPollWaitsForTheWholeBacklog(t *testing.T) {
+	c := startCluster(t, 1, Config{})
+	const batchCount = 3
+	s := c.nodes[0].state
+	for range batchCount {
+		batch := decidedBatch{lease: c.grantLease(), commits: commitList(nil).appendRun(1, make([]protocol.PackedCommit, maxIndexedPositions))}
+		require.NoError(t, s.applyBatch(&batch))
+		c.nodes[0].discardLeader()
+	}
+	frame := callNode[*protocol.FeedFrame](c, c.nodes[0], buildFeedRequest(0))
+	require.EqualValues(t, batchCount*maxIndexedPositions, frame.Partitions[0].Commits.Count)
+}
+
 func TestOnlyAConfirmedLeaderReportsItsHeadToAPollBeyondIt(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	c.commitEvents(3)

@@ -24,7 +24,7 @@ func buildFuzzCommand(head uint64) *command {
 func buildFuzzSnapshot(f *testing.F) raftlog.Snapshot {
 	clusterMap, err := placement.NewInitialMap(testClusterID, protocol.Hasher{PartitionCount: testPartitionCount}, []protocol.NodeInfo{buildNodeInfo("node0")})
 	require.NoError(f, err)
-	initial := &state{getTime: getZeroTime, clusterMap: clusterMap, leases: []lease{{id: fuzzLease}}, feeds: make([]partitionFeed, testPartitionCount)}
+	initial := &state{getTime: getZeroTime, clusterMap: clusterMap, leases: []lease{{id: fuzzLease}}, feed: newCommitFeed(testPartitionCount)}
 	require.NoError(f, initial.applyCommand(buildFuzzCommand(0)))
 	return raftlog.Snapshot{Index: 3, Term: 1, Data: protocol.Encode(nil, initial)}
 }
@@ -53,6 +53,7 @@ func FuzzApplyEntry(f *testing.F) {
 		{head: 1, expired: []protocol.LeaseID{fuzzLease}, grantNonce: new(uint64(9)), mapChange: registration},
 		{head: 1, trims: []protocol.PartitionProgress{{Durable: 1}, {Partition: testPartitionCount}}},
 		{head: 1, batches: []decidedBatch{{lease: fuzzLease, commits: commitList{2, 1, 2, 0, 0}}}},
+		{head: 1, batches: []decidedBatch{{lease: fuzzLease, commits: commitList(nil).appendRun(1, []protocol.PackedCommit{{1, 8}, {0xff, 3}})}}},
 	} {
 		f.Add(false, protocol.Encode(nil, seed))
 	}

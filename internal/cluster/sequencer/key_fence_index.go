@@ -1,11 +1,11 @@
 package sequencer
 
 import (
-	"runtime"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/prefetch"
 )
 
 const (
@@ -61,12 +61,12 @@ func (f *fenceIndex) getLastIndex() uint64 {
 }
 
 // prefetchKeys overlaps the cache misses of isFenced.
-func (f *fenceIndex) prefetchKeys(keys []protocol.Identity) {
-	var checksum uint64
+func (f *fenceIndex) prefetchKeys(q *prefetch.Queue, keys []protocol.Identity) {
+	addresses := q.Addresses
 	for index := range keys {
-		checksum += f.latestPositions[keys[index].GetKey().Low%fenceBucketCount]
+		addresses = append(addresses, prefetch.GetAddress(&f.latestPositions[keys[index].GetKey().Low%fenceBucketCount]))
 	}
-	runtime.KeepAlive(checksum)
+	q.Addresses = addresses
 }
 
 // indexKey links the next fence of the last group.

@@ -199,10 +199,10 @@ func (l *leader) trimFeeds() {
 		l.delayedHead, l.sampledHead = l.sampledHead, l.state.head
 	}
 	l.open.trims = nil
-	for index := range l.state.feeds {
+	for index := range l.state.feed.partitions {
 		partition := protocol.PartitionID(index)
 		durable := min(l.controller.GetDurablePosition(partition), max(l.delayedHead, l.controller.GetLowestDurablePosition(partition)))
-		if l.state.feeds[index].canTrimThrough(durable) {
+		if l.state.feed.canTrimThrough(partition, durable) {
 			l.open.trims = append(l.open.trims, protocol.PartitionProgress{Partition: partition, Durable: durable})
 		}
 	}

@@ -121,6 +121,8 @@ func (s *chainedSale) buildBatches(owner *saleOwner) []protocol.Message {
 type limitedSale struct {
 	random *rand.Rand
 	types  []protocol.Fingerprint
+	// spareSeatCount is the distance of each show from its limit.
+	spareSeatCount int64
 	// head counts the requests that commit.
 	head uint64
 }
@@ -139,10 +141,11 @@ func (s *limitedSale) buildRequest(owner *saleOwner, checked uint64) protocol.Co
 		}
 	}
 	owner.sequence++
+	soldCount := 1 + s.head/12/(rank+1)
 	request := protocol.CommitRequest{
 		Sequence: owner.sequence, Key: buildFingerprint(s.random.Uint64()), Digest: s.random.Uint64(), KeyChecked: checked, IsProvisional: true,
 		FenceToken: dcb.FenceToken{Position: checked, LogIndex: 1}, CallScope: owner.index + 1, CallID: uint32(owner.sequence), Writer: protocol.Writer{Token: 1},
-		Guards: []protocol.Guard{buildLimit(tags[:1], 1+s.head/12/(rank+1), math.MaxUint64, math.MaxUint32), buildLimit([]protocol.Fingerprint{tags[1], tags[0]}, 1, math.MaxUint64, 6)},
+		Guards: []protocol.Guard{buildLimit(tags[:1], soldCount, math.MaxUint64, min(int64(soldCount)*quantity+s.spareSeatCount, math.MaxUint32)), buildLimit([]protocol.Fingerprint{tags[1], tags[0]}, 1, math.MaxUint64, 6)},
 	}
 	if s.random.IntN(10) == 0 {
 		tags = append(tags, buildFingerprint(1<<20+uint64(promoCount*math.Pow(s.random.Float64(), 2.5))))
@@ -184,10 +187,13 @@ func BenchmarkLeaderLoop(b *testing.B) {
 		sale := &chainedSale{random: rand.New(rand.NewPCG(1, 2)), positions: map[protocol.Fingerprint][]uint64{}, isLocked: map[protocol.Fingerprint]bool{}, types: types}
 		measureLeaderLoop(b, sale.buildBatches, &sale.head)
 	})
-	b.Run("totals", func(b *testing.B) {
-		sale := &limitedSale{random: rand.New(rand.NewPCG(1, 2)), types: types}
-		measureLeaderLoop(b, sale.buildBatches, &sale.head)
-	})
+	// With few seats, the limit of a show does not hold for all recent events together.
+	for name, spareSeatCount := range map[string]int64{"totals": math.MaxUint32, "few-seats": 20_000} {
+		b.Run(name, func(b *testing.B) {
+			sale := &limitedSale{random: rand.New(rand.NewPCG(1, 2)), types: types, spareSeatCount: spareSeatCount}
+			measureLeaderLoop(b, sale.buildBatches, &sale.head)
+		})
+	}
 }
 
 // measureLeaderLoop reports the median of the rounds, which a preempted round does not change.

@@ -33,7 +33,7 @@ type state struct {
 	downSince map[protocol.NodeID]time.Duration
 	// leases is sorted by id.
 	leases []lease
-	feeds  []partitionFeed
+	feed   commitFeed
 	// termStarts is sorted by position.
 	termStarts     []termStart
 	generationEnds generationEnds
@@ -139,10 +139,12 @@ func (s *state) applyCommand(c *command) error {
 		s.recordDownNodes()
 	}
 	for _, trim := range c.trims {
-		if int(trim.Partition) >= len(s.feeds) {
-			return fmt.Errorf("entry %d trims partition %d of %d: %w", s.applied.Index, trim.Partition, len(s.feeds), protocol.ErrMalformedEncoding)
+		if int(trim.Partition) >= len(s.feed.partitions) {
+			return fmt.Errorf("entry %d trims partition %d of %d: %w", s.applied.Index, trim.Partition, len(s.feed.partitions), protocol.ErrMalformedEncoding)
 		}
-		s.feeds[trim.Partition].trimThrough(trim.Durable)
+	}
+	if len(c.trims) > 0 {
+		s.feed.applyTrims(c.trims, s.head)
 	}
 	if len(c.recoveries) > 0 {
 		s.startHistory(c.recoveries, c.timestamp)
@@ -166,54 +168,13 @@ func (s *state) applyBatch(batch *decidedBatch) error {
 		index, _ := holder.searchBatch(holder.watermarks.batch)
 		holder.batches = slices.Delete(holder.batches, 0, index)
 	}
-	if !s.appendCommits(batch.lease, batch.commits) {
+	applied := appliedBatch{lease: batch.lease, commits: batch.commits, after: s.head, timestamp: s.timestamp, appliedAt: s.getTime()}
+	timestamp, isWellFormed := s.feed.addBatch(&applied)
+	if !isWellFormed {
 		return fmt.Errorf("decode commits of entry %d: %w", s.applied.Index, protocol.ErrMalformedEncoding)
 	}
+	s.head, s.timestamp = applied.through, timestamp
 	return nil
-}
-
-// appendCommits gives commits the next positions and adds them to their partitions' feeds.
-func (s *state) appendCommits(id protocol.LeaseID, commits commitList) (isWellFormed bool) {
-	commit := protocol.ListedCommit{Commit: protocol.Commit{Attempt: protocol.AttemptID{Lease: id}, Timestamp: s.timestamp}}
-	for len(commits) > 0 {
-		var zigzag, eventCount uint64
-		zigzag, commits = commits.readUvarint()
-		eventCount, commits = commits.readUvarint()
-		value := int64(zigzag>>1) ^ -int64(zigzag&1)
-		if eventCount == 0 {
-			commit.Timestamp, s.timestamp = value, max(s.timestamp, value)
-			continue
-		}
-		if commit.Attempt.Sequence += uint64(value); eventCount >= runFlag {
-			packed, count := protocol.ViewCommits(commits), eventCount-runFlag
-			if count > uint64(len(packed)) {
-				return false
-			}
-			s.appendRun(&commit, packed[:count])
-			commits = commits[int(count)*len(protocol.PackedCommit{}):]
-			continue
-		}
-		commit.Position, commit.ExtraEventCount = s.head+1, eventCount-1
-		if commits, isWellFormed = appendToFeeds(s.feeds, &commit, commits); !isWellFormed {
-			return false
-		}
-		s.head += eventCount
-		commit.Timestamp = s.timestamp
-	}
-	return true
-}
-
-// appendRun advances commit to the last of run.
-func (s *state) appendRun(commit *protocol.ListedCommit, run []protocol.PackedCommit) {
-	for index := range run {
-		s.head++
-		commit.Position, commit.ExtraEventCount, commit.Attempt.Sequence = s.head, 0, commit.Attempt.Sequence+run[index].GetSequenceDifference()
-		for partition := range run[index].AllPartitions {
-			if int(partition) < len(s.feeds) {
-				s.feeds[partition].appendCommit(commit)
-			}
-		}
-	}
 }
 
 func (s *state) buildConfState() *raftpb.ConfState {
@@ -235,12 +196,9 @@ func (s *state) buildConfState() *raftpb.ConfState {
 // shares the stored commits and verdicts, which are immutable.
 func (s *state) cloneState() *state {
 	frozen := *s
-	frozen.leases, frozen.feeds, frozen.keyFences = slices.Clone(s.leases), slices.Clone(s.feeds), s.keyFences.cloneFences()
+	frozen.leases, frozen.feed, frozen.keyFences = slices.Clone(s.leases), s.feed.cloneFeed(), s.keyFences.cloneFences()
 	for index := range frozen.leases {
 		frozen.leases[index].batches = slices.Clone(s.leases[index].batches)
-	}
-	for index := range frozen.feeds {
-		frozen.feeds[index].chunks = slices.Clone(s.feeds[index].chunks)
 	}
 	return &frozen
 }
@@ -258,7 +216,7 @@ func (s *state) Code(c *protocol.Codec) {
 	c.Varint(&s.timestamp)
 	protocol.CodeOptional(c, &s.clusterMap, (*protocol.ClusterMap).CodePlacement)
 	protocol.CodeSlice(c, &s.leases, (*lease).Code)
-	protocol.CodeSlice(c, &s.feeds, (*partitionFeed).Code)
+	s.feed.Code(c)
 	if version >= 2 {
 		protocol.CodeSlice(c, &s.termStarts, (*termStart).Code)
 	}
@@ -277,9 +235,9 @@ func (s *state) Code(c *protocol.Codec) {
 			c.Fixed64(&s.termStarts[index].nonce)
 		}
 	}
-	c.Require(s.clusterMap != nil && len(s.feeds) == len(s.clusterMap.Partitions))
-	for index := range s.feeds {
-		c.Require(s.feeds[index].getEndPosition() <= s.head)
+	c.Require(s.clusterMap != nil && len(s.feed.partitions) == len(s.clusterMap.Partitions))
+	for index := range s.feed.partitions {
+		c.Require(s.feed.partitions[index].getEndPosition() <= s.head)
 	}
 }
 

@@ -39,7 +39,7 @@ type Status struct {
 	DurableIndex uint64
 	Head         uint64
 	LeaseCount   int
-	// FeedCommitCount sums the untrimmed commits of all partitions.
+	// FeedCommitCount is about the sum of the untrimmed commits of all partitions.
 	FeedCommitCount int
 	// TimestampSkew is 0 unless the node leads, and the last timestamp is ahead of the voters' clocks by more than one wrong clock explains.
 	TimestampSkew time.Duration
@@ -75,9 +75,7 @@ func (s *Sequencer) Status() Status {
 		status.RunCommitCount, status.Locks, status.TimestampSkew = s.leader.runCommitCount, s.leader.locks.GetStatistics(), s.member.getTimestampSkew()
 		status.Warnings = append(status.Warnings, s.leader.controller.ListWarnings()...)
 	}
-	for index := range s.state.feeds {
-		status.FeedCommitCount += int(s.state.feeds[index].count - s.state.feeds[index].trimmedCount)
-	}
+	status.FeedCommitCount = int(s.state.feed.countCommits())
 	return status
 }
 

@@ -34,7 +34,9 @@ type listCache struct {
 	// tail is where the walk of the list's chain continues.
 	head, tail uint64
 	isUsed     bool
-	all        runningTotals
+	// maxMagnitude bounds the absolute quantities.
+	maxMagnitude uint64
+	all          runningTotals
 	// byType is nil while every event has firstType.
 	byType    map[protocol.Fingerprint]*runningTotals
 	firstType protocol.Fingerprint
@@ -70,7 +72,7 @@ func (w *Window) updateExtendedCaches(index uint64) {
 	postings := t.tail[index%pageLength:][:t.end-index]
 	for offset := range postings {
 		entry := &postings[offset]
-		if slot := &extended[entry.fingerprint.High%uint64(len(extended))]; slot.list == entry.fingerprint && slot.cache != nil && entry.getTypeDistance() > 0 {
+		if slot := &extended[entry.fingerprint.High%uint64(len(extended))]; slot.list == entry.fingerprint && slot.cache != nil && entry.getTypeDistance() > 0 && index+uint64(offset) > slot.cache.head {
 			slot.cache.head = index + uint64(offset)
 			slot.cache.addEvent(entry, t.getEventType(slot.cache.head))
 		}
@@ -109,6 +111,7 @@ func (c *listCache) addEvent(entry *posting, eventType protocol.Fingerprint) {
 		c.byType = map[protocol.Fingerprint]*runningTotals{c.firstType: c.all.cloneTotals()}
 	}
 	c.all.addEvent(entry)
+	c.maxMagnitude = max(c.maxMagnitude, entry.getMagnitude())
 	if c.byType != nil {
 		totals := c.byType[eventType]
 		if totals == nil {

@@ -19,6 +19,8 @@ func (p *posting) getPosition() uint64 { return p.location >> 8 }
 
 func (p *posting) getTypeDistance() uint64 { return uint64(uint8(p.location)) }
 
+func (p *posting) getMagnitude() uint64 { return uint64(max(p.value, -p.value)) }
+
 // postingTable maps each fingerprint to a chain of postings, latest first.
 //
 // Every link points to an older posting. Eviction is therefore one assignment

@@ -4,30 +4,37 @@ import (
 	"runtime"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/prefetch"
 )
 
-// Prefetch is a hint that requests with keys and tags are decided after the next skippedCount. It loads their slots, and the memory that they would fill.
-//
-// Cache and TLB misses cost a tenth as much when a short loop of independent loads lets the processor overlap them.
+// Prefetch is a hint that requests with keys and tags are decided after the next skippedCount. It adds their slots,
+// and the memory that they would fill, to PrefetchQueue. The window starts those loads while it decides the earlier requests.
 func (w *Window) Prefetch(skippedCount int, keys []protocol.Identity, tags []protocol.EncodedName) {
-	var checksum uint64
+	if len(keys) == 0 {
+		return
+	}
+	q := &w.PrefetchQueue
+	postingCount := len(keys) + len(tags)
+	skippedPostingCount := skippedCount * postingCount / len(keys)
+	w.keys.prefetchRange(q, w.keys.end+uint64(skippedCount), len(keys))
+	w.postings.prefetchRange(q, w.postings.end+uint64(skippedPostingCount), postingCount)
+	w.boundaries.prefetchRange(q, w.boundaries.end+uint64(skippedCount), len(keys))
+	w.keys.links.prefetchRange(q, w.keys.end+uint64(skippedCount), len(keys))
+	w.postings.links.prefetchRange(q, w.postings.end+uint64(skippedPostingCount), postingCount)
+	addresses := q.Addresses
 	for index, slots := 0, w.keys.slots; index < len(keys); index++ {
-		checksum += uint64(*findSlot(slots, keys[index].GetKey()))
+		addresses = append(addresses, prefetch.GetAddress(findSlot(slots, keys[index].GetKey())))
 	}
 	for index, slots := 0, w.postings.slots; index < len(tags); index++ {
-		checksum += uint64(*findSlot(slots, tags[index].Decode()))
+		addresses = append(addresses, prefetch.GetAddress(findSlot(slots, tags[index].Decode())))
 	}
-	// Stores that miss the cache would wait for each other.
-	count := skippedCount + len(keys)
-	for _, tail := range [...][]posting{w.keys.getTail(count), w.postings.getTail(count + count*len(tags)/max(len(keys), 1))} {
-		for index := 0; index < len(tail); index += 2 {
-			checksum += tail[index].location
-		}
-	}
-	for index, tail := 0, w.boundaries.getTail(count); index < len(tail); index += 2 {
-		checksum += tail[index].magnitude
-	}
-	runtime.KeepAlive(checksum)
+	q.Addresses = addresses
+}
+
+// prefetchRange adds count elements from index on, as far as they are in one allocated page.
+func (r *ring[T]) prefetchRange(q *prefetch.Queue, index uint64, count int) {
+	page, offset := *r.getPageSlot(index / pageLength), int(index%pageLength)
+	prefetch.AddElements(q, page[min(offset, len(page)):min(offset+count, len(page))])
 }
 
 // loadChain loads the next postings of a chain, down to lowest, with those of their types. It returns the index that follows them.

@@ -12,14 +12,6 @@ import (
 // The first two insert all requests, as if each had passed. That links every key and tag to its previous posting,
 // which is all that the third needs to check the requests in order. The first one that is not certain to pass is removed again, with all later ones.
 
-// runScratch has a byte for each posting of a run, which is 1 if its name may have occurred since the position of the check.
-type runScratch struct {
-	isKeyRecent [protocol.MaxRunLength]byte
-	// The last bytes are only loaded.
-	isNameRecent [protocol.MaxRunLength*(1+protocol.MaxRunTags) + 8]byte
-	probes       [protocol.MaxRunLength * (1 + protocol.MaxRunTags)]probe
-}
-
 // CommitRun commits the first count requests of run, of at most maxCount, for which Check is certain to pass.
 // The result is the same as that of Commit for each of them.
 func (w *Window) CommitRun(run *protocol.RequestRun, maxCount int) (count int) {
@@ -35,18 +27,18 @@ func (w *Window) CommitRun(run *protocol.RequestRun, maxCount int) (count int) {
 		return 0
 	}
 	lowest := w.findPostingAfter(run.MinChecked)
-	w.keys.linkPostings(w.scratch.probes[:writtenCount], w.scratch.isKeyRecent[:writtenCount], w.keys.start)
-	w.postings.linkPostings(w.scratch.probes[:postingCount], w.scratch.isNameRecent[:postingCount], lowest)
+	w.linkPostings(&w.keys, &w.runKeys, writtenCount, w.keys.start)
+	w.linkPostings(&w.postings, &w.runNames, postingCount, lowest)
 	magnitude := w.boundaries.getElement(head+uint64(writtenCount)).magnitude - w.boundaries.getElement(run.MinChecked).magnitude
 	weightCode := uint32(bits.Len64(head + uint64(writtenCount) - run.MinChecked + magnitude))
 	if run.MinChecked < w.unsummedPosition {
 		weightCode = 64
 	}
-	count = w.checkRun(run, writtenCount, runRange{firstKey, firstPosting, lowest, weightCode})
+	count = w.checkRun(run, writtenCount, runRange{firstKey, firstPosting, rangeStart{run.MinChecked, lowest}, weightCode})
 	w.boundaries.end += uint64(count)
 	w.last = w.boundaries.getElement(w.Head())
-	w.keys.unlinkPostings(firstKey + uint64(count))
-	w.postings.unlinkPostings(w.postings.widenIndex(w.last.postingIndex))
+	w.keys.unlinkPostings(&w.runKeys, firstKey, firstKey+uint64(count))
+	w.postings.unlinkPostings(&w.runNames, firstPosting, w.postings.widenIndex(w.last.postingIndex))
 	if w.updateExtendedCaches(firstPosting); w.isOverfull(0) {
 		w.evictEvents()
 	}
@@ -63,6 +55,9 @@ func (w *Window) writeRun(run *protocol.RequestRun, maxCount, maxPostingCount in
 	}
 	postings, tagOffset := w.postings.getTail(maxPostingCount), 0
 	for ; count < maxCount; count++ {
+		if count%4 == 0 {
+			w.PrefetchQueue.StartBurst()
+		}
 		summary := &run.Summaries[count]
 		shape, quantity := run.GetShape(summary), summary.GetQuantity()
 		end := postingCount + 1 + int(shape.EventTagCount)
@@ -92,10 +87,19 @@ func (w *Window) writeRun(run *protocol.RequestRun, maxCount, maxPostingCount in
 	return count, postingCount
 }
 
-// runRange locates an inserted run. The postings after its checked position start at lowest, and their events' weight has at most weightCode bits.
+// linkPostings is that of t, interleaved with prefetches.
+func (w *Window) linkPostings(t *postingTable, result *runLinks, count int, lowest uint64) {
+	for offset := 0; offset < count; offset += maxLinkedCount {
+		w.PrefetchQueue.StartBurst()
+		t.linkPostings(result, offset, min(count-offset, maxLinkedCount), lowest)
+	}
+}
+
+// runRange locates an inserted run. The weight of the events from its checked position to its end has at most weightCode bits.
 type runRange struct {
-	firstKey, firstPosting, lowest uint64
-	weightCode                     uint32
+	firstKey, firstPosting uint64
+	checked                rangeStart
+	weightCode             uint32
 }
 
 // checkRun returns the index of the first of count inserted requests that is not certain to pass. It tests the guards of a request at once, a byte each.
@@ -103,16 +107,19 @@ func (w *Window) checkRun(run *protocol.RequestRun, count int, inserted runRange
 	const lowBits, highBits, gatherFactor = 0x01010101, 0x80808080, 0x0102040810204080
 	postingOffset, tagOffset, minMargins := 0, 0, (inserted.weightCode+1)*lowBits
 	for index := range run.Summaries[:count] {
+		if index%4 == 0 {
+			w.PrefetchQueue.StartBurst()
+		}
 		summary := &run.Summaries[index]
 		shape := run.GetShape(summary)
-		recentTags := uint32(binary.LittleEndian.Uint64(w.scratch.isNameRecent[postingOffset+1:][:8]) * gatherFactor >> 56)
+		recentTags := uint32(binary.LittleEndian.Uint64(w.runNames.isRecent[postingOffset+1:][:8]) * gatherFactor >> 56)
 		idleTags := shape.GuardTags & ((1<<(shape.EventTagCount%32) - 1) &^ recentTags * lowBits)
 		// A guard holds if one of its tags is idle, or if its margin covers all recent events.
 		if uncertainGuards := highBits &^ (idleTags | (idleTags&^highBits + ^uint32(highBits)) | (summary.GetMargins() | highBits - minMargins)); uncertainGuards != 0 &&
-			!w.coverChains(run.Tags[tagOffset:], shape, summary.GetMargins(), uncertainGuards, inserted.firstPosting+uint64(postingOffset), inserted.lowest) {
+			!w.coverChains(run.Tags[tagOffset:], shape, summary.GetMargins(), uncertainGuards, inserted.firstPosting+uint64(postingOffset), inserted.checked) {
 			return index
 		}
-		if w.scratch.isKeyRecent[index%protocol.MaxRunLength] != 0 && w.keys.hasEarlierPosting(inserted.firstKey+uint64(index)) {
+		if w.runKeys.isRecent[index%protocol.MaxRunLength] != 0 && w.keys.hasEarlierPosting(inserted.firstKey+uint64(index)) {
 			return index
 		}
 		postingOffset, tagOffset = postingOffset+1+int(shape.EventTagCount), tagOffset+int(shape.TagCount)
@@ -120,8 +127,8 @@ func (w *Window) checkRun(run *protocol.RequestRun, count int, inserted runRange
 	return count
 }
 
-// coverChains reports whether the margin of each of guards covers the postings of one of its tags, from lowest up to the request's first, typeIndex.
-func (w *Window) coverChains(tags []protocol.EncodedName, shape *protocol.RunShape, margins, guards uint32, typeIndex, lowest uint64) bool {
+// coverChains reports whether the margin of each of guards covers the postings of one of its tags, from checked up to the request's first, typeIndex.
+func (w *Window) coverChains(tags []protocol.EncodedName, shape *protocol.RunShape, margins, guards uint32, typeIndex uint64, checked rangeStart) bool {
 	for t := &w.postings; guards != 0; guards &= guards - 1 {
 		shift, isCovered := bits.TrailingZeros32(guards)-7, false
 		margin := uint64(1) << uint8(margins>>shift) >> 1
@@ -137,7 +144,7 @@ func (w *Window) coverChains(tags []protocol.EncodedName, shape *protocol.RunSha
 			for index >= typeIndex {
 				index = t.getPrevious(index)
 			}
-			isCovered = t.coversChain(margin, tag, index, lowest)
+			isCovered = w.coversList(margin, tag, index, checked)
 		}
 		if !isCovered {
 			return false
@@ -146,12 +153,26 @@ func (w *Window) coverChains(tags []protocol.EncodedName, shape *protocol.RunSha
 	return true
 }
 
+// coversList reports whether margin covers the weight of the events with tag, from checked up to head, which is in its chain.
+func (w *Window) coversList(margin uint64, tag protocol.Fingerprint, head uint64, checked rangeStart) bool {
+	if cache := w.caches.findCache(tag); cache != nil && head >= checked.postingIndex {
+		w.scanCost = 0
+		w.extendCache(cache, tag, head, checked.postingIndex)
+		// The count of the whole cache needs no search.
+		maxCount := margin / max(cache.maxMagnitude, 1)
+		if w.scanCost <= w.ScanLimit && (uint64(len(cache.all.older)+len(cache.all.newer)) <= maxCount || cache.all.sumEvents(checked.after).total.Count <= maxCount) {
+			return true
+		}
+	}
+	return w.postings.coversChain(margin, tag, head, checked.postingIndex)
+}
+
 // coversChain reports whether margin covers the weight of the postings of tag, from index down to lowest. It gives up after maxLinkCount.
 func (t *postingTable) coversChain(margin uint64, tag protocol.Fingerprint, index, lowest uint64) bool {
 	for count := 0; index >= lowest; count, index = count+1, t.getPrevious(index) {
 		entry, weight := t.getElement(index), uint64(0)
 		if entry.fingerprint == tag {
-			weight = max(uint64(max(entry.value, -entry.value)), 1)
+			weight = max(entry.getMagnitude(), 1)
 		}
 		if count == maxLinkCount || weight > margin {
 			return false

@@ -59,35 +59,44 @@ func (t *postingTable) insertPosting(fingerprint protocol.Fingerprint, location 
 	t.end++
 }
 
-// probe is the part of an insertion that depends only on the fingerprint.
-type probe struct {
-	slotIndex uint64
-	signature slot
+const (
+	maxRunPostings = protocol.MaxRunLength * (1 + protocol.MaxRunTags)
+	// maxLinkedCount postings take about as long as a burst of prefetches.
+	maxLinkedCount = 24
+)
+
+// runLinks has an element for each posting of a run.
+type runLinks struct {
+	// isRecent is 0 if the fingerprint certainly has no earlier posting after the position of the check, and otherwise 1.
+	isRecent [maxRunPostings + 8]byte
+	// addedBits are those that the posting has added to its filter.
+	addedBits [maxRunPostings]slot
 }
 
-// linkPostings inserts the len(probes) postings that have been written after the end, within its page. It overwrites probes, and
-// sets isRecent to 0 for each posting whose fingerprint certainly has no earlier one from lowest on, and otherwise to 1.
+// linkPostings inserts the count postings that have been written after the end, within its page. It sets the elements of result from offset on.
+// Postings from lowest on are recent.
 //
 // Each loop has few enough variables for the registers, and the stores to slots have their addresses early, so no load waits for them.
-func (t *postingTable) linkPostings(probes []probe, isRecent []byte, lowest uint64) {
-	postings, slots := t.tail[t.end%pageLength:][:len(probes)], t.slots
-	for count := range probes {
-		low := postings[count].fingerprint.Low
-		probes[count] = probe{getSlotIndex(low, len(slots)), signatures[uint8(low)]}
+func (t *postingTable) linkPostings(result *runLinks, offset, count int, lowest uint64) {
+	var buffer [maxLinkedCount]uint32
+	slotIndexes, bits := buffer[:count], result.addedBits[offset:][:count]
+	postings, slots := t.tail[t.end%pageLength:][:count], t.slots
+	for index := range postings {
+		low := postings[index].fingerprint.Low
+		slotIndexes[index], bits[index] = uint32(getSlotIndex(low, len(slots))), signatures[uint8(low)]
 	}
-	links, index, start := t.links.tail[t.end%pageLength:][:len(probes)], uint32(t.end), uint32(t.start)
-	for count := range probes {
-		next := &probes[count]
-		home, signature := &slots[next.slotIndex], next.signature
-		next.signature = signature &^ *home
-		links[count] = home.pushHead(signature, index+uint32(count), start)
+	links, end, start := t.links.tail[t.end%pageLength:][:count], uint32(t.end), uint32(t.start)
+	for index := range links {
+		home, signature := &slots[slotIndexes[index]], bits[index]
+		bits[index] = signature &^ *home
+		links[index] = home.pushHead(signature, end+uint32(index), start)
 	}
-	isRecent = isRecent[:len(probes)]
-	for count, recentCount := 0, t.end-lowest; count < len(probes); count++ {
+	isRecent, recentCount := result.isRecent[offset:][:count], t.end-lowest
+	for index := range isRecent {
 		// A bit that the filter lacked exceeds every link.
-		isRecent[count] = countIf(uint64(probes[count].signature)|uint64(links[count]) <= recentCount+uint64(count))
+		isRecent[index] = countIf(uint64(bits[index])|uint64(links[index]) <= recentCount+uint64(index))
 	}
-	t.end += uint64(len(probes))
+	t.end += uint64(count)
 }
 
 func countIf(condition bool) byte {
@@ -97,11 +106,11 @@ func countIf(condition bool) byte {
 	return 0
 }
 
-// unlinkPostings removes the postings from end on, which must be in one page. Their signatures stay in the filters.
-func (t *postingTable) unlinkPostings(end uint64) {
+// unlinkPostings removes the postings from end on. They belong to the run that starts at first, and has linked.
+func (t *postingTable) unlinkPostings(linked *runLinks, first, end uint64) {
 	for ; t.end > end; t.end-- {
 		home := findSlot(t.slots, t.getElement(t.end-1).fingerprint)
-		*home = *home&^math.MaxUint32 | slot(uint32(t.getPrevious(t.end-1)))
+		*home = *home&^(linked.addedBits[t.end-1-first]|math.MaxUint32) | slot(uint32(t.getPrevious(t.end-1)))
 	}
 }
 

@@ -5,6 +5,7 @@ package window
 import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/prefetch"
 )
 
 const (
@@ -43,7 +44,10 @@ type Window struct {
 	// postings holds types and tags. Keys are separate, so that none shares the chain of a hot tag.
 	postings, keys postingTable
 	caches         listCaches
-	scratch        runScratch
+	// runKeys and runNames belong to CommitRun.
+	runKeys, runNames runLinks
+	// PrefetchQueue is advanced by every check.
+	PrefetchQueue prefetch.Queue
 	// unsummedPosition is the latest event that boundary.magnitude lacks.
 	unsummedPosition uint64
 	// scanCost measures the work on the current request. Beyond ScanLimit, its verdict is VerdictRetry.
@@ -93,6 +97,7 @@ func (w *Window) Head() uint64 { return w.boundaries.end - 1 }
 // Check reports whether request may commit at the head, and otherwise sets
 // refusal. The request must respect the size limits of package dcb.
 func (w *Window) Check(request *protocol.CommitRequest, dependenciesCommitted bool, refusal *protocol.Verdict) bool {
+	w.PrefetchQueue.StartBurst()
 	// The key comes first: any refusal would be wrong for an append that has
 	// already committed, and a guard could fail on that append's own events.
 	if !w.CheckKey(request, refusal) {

@@ -1,0 +1,23 @@
+#include "textflag.h"
+
+TEXT ·StartLine(SB), NOSPLIT, $0-8
+	MOVD address+0(FP), R0
+	PRFM (R0), PLDL1KEEP
+	RET
+
+TEXT ·StartLinePair(SB), NOSPLIT, $0-8
+	MOVD address+0(FP), R0
+	PRFM (R0), PLDL1KEEP
+	PRFM 64(R0), PLDL1KEEP
+	RET
+
+TEXT ·startLines(SB), NOSPLIT, $0-24
+	MOVD addresses_base+0(FP), R1
+	MOVD addresses_len+8(FP), R2
+
+next:
+	MOVD.P 8(R1), R0
+	PRFM   (R0), PLDL1KEEP
+	SUB    $1, R2
+	CBNZ   R2, next
+	RET

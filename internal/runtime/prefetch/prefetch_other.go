@@ -1,0 +1,11 @@
+//go:build !amd64 && !arm64
+
+package prefetch
+
+// StartLine does nothing on this processor.
+func StartLine(uintptr) {}
+
+// StartLinePair does nothing on this processor.
+func StartLinePair(uintptr) {}
+
+func startLines([]uintptr) {}

@@ -1,0 +1,19 @@
+package prefetch
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestQueueStartsEachLineOnceAndIgnoresInvalidAddresses(t *testing.T) {
+	q, elements := Queue{Addresses: []uintptr{0}}, make([]uint64, burstLength*LineBytes/8)
+	AddElements(&q, elements)
+	require.Equal(t, GetAddress(&elements[len(elements)-LineBytes/8]), q.Addresses[burstLength])
+	for _, expectedCount := range []int{burstLength, burstLength + 1, burstLength + 1} {
+		q.StartBurst()
+		require.Equal(t, expectedCount, q.startedCount)
+	}
+	q.Flush()
+	require.Empty(t, q.Addresses)
+}

@@ -1,7 +1,0 @@
-//go:build !amd64 && !arm64
-
-package entryindex
-
-func prefetchLine(uintptr) {}
-
-func prefetchLinePair(uintptr) {}
