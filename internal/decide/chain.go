@@ -38,12 +38,20 @@ type Append struct {
 	refusalError error
 	// stamp is also the ID of the versions that the member creates.
 	stamp uint64
+	// readers are the members that depend on a write of this one, and write only other items.
+	readers []memberReference
 	// isCut is set once the member's writes have been removed from its entries.
 	isCut, isAnswered bool
 	// isProbe is set for a member that has events and cannot commit (limit_probe.go).
 	isProbe bool
 	// hasLocks is set if a lock may refer to the member after its reply.
 	hasLocks bool
+}
+
+// memberReference is outdated if member has another stamp, since a committed one is reused.
+type memberReference struct {
+	member *Append
+	stamp  uint64
 }
 
 // effect is a member's condition on one item, and the item's version after the member.

@@ -406,3 +406,24 @@ func TestNarrowItemIsAdvancedAfterAnotherWriterHeldItsRoute(t *testing.T) {
 	require.Equal(t, []uint64{14, 14}, getCondition(member).ItemAfter, "an append on the narrow state at position 13 would conflict")
 	require.Equal(t, 6, getNarrowCount(member), "the events at positions 10 to 14, and that of the member")
 }
+
+// Otherwise two commands that read each other's item would depend on each other's failing member for ever.
+func TestCutRemovesTheWritesOfAMemberThatOnlyReadTheItem(t *testing.T) {
+	h := newHarness(t)
+	h.SetPeerCount(0)
+	for _, written := range []string{"first", "second"} {
+		command := h.newSale(unlimited, "first", "second")
+		command.Value = sale{capacity: unlimited, tags: []string{written}}
+		h.Submit(command)
+	}
+	h.flushAll()
+	h.answerRead(9)
+	members := takeRequests[*Append](h)
+	require.Equal(t, []uint64{members[0].index}, members[1].dependsOn)
+
+	h.failAppend(members[0], dcb.CodeDependencyFailed)
+	repeated := takeRequest[*Append](h)
+	require.Empty(t, repeated.dependsOn)
+	h.failAppend(members[1], dcb.CodeDependencyFailed)
+	require.Equal(t, []uint64{repeated.index}, takeRequest[*Append](h).dependsOn)
+}

@@ -60,6 +60,11 @@ func (e *Executor) startAppend(d *decision, run *Run) {
 			key := &f.entry.narrowKey
 			key.knownAt, key.knownEventCount, key.hasWriteFailed = m.stamp, f.entry.committed.eventCount, false
 		}
+		if f := &m.effects[i]; !f.isWrite() && len(run.Events) > 0 {
+			if last := f.entry.getLastWriter(); last != nil {
+				last.readers = append(last.readers, memberReference{m, m.stamp})
+			}
+		}
 		// A query may name an item twice.
 		if f := &m.effects[i]; f.isWrite() && f.entry.getLastWriter() != m {
 			e.items.addTentativeWrite(m, f)

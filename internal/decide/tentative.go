@@ -67,6 +67,11 @@ func (s *itemStore) cutMember(failed *Append) {
 			continue
 		}
 		m.isCut = true
+		for _, reader := range m.readers {
+			if reader.member.stamp == reader.stamp && !reader.member.isAnswered {
+				pending = append(pending, reader.member)
+			}
+		}
 		for i := range m.effects {
 			item := m.effects[i].entry
 			index, isWriter := item.findWrite(m.stamp)
