@@ -60,7 +60,7 @@ type laneContext struct {
 	// topology is nil until the first view.
 	topology *topology
 	history  knownHistory
-	// otherNodes treats all other nodes as one peer.
+	// otherNodes treats all other nodes as one peer. Replies of topology.zoneNodes do not count.
 	otherNodes peerhealth.Health
 	contended  contentionTable
 }
@@ -120,7 +120,7 @@ func New(env machine.Environment, config Config) *Lane {
 // Step implements machine.Machine.
 func (l *Lane) Step(from protocol.Address, message protocol.Message) {
 	l.now = l.env.Now()
-	if from.Node != l.env.Address().Node {
+	if from.Node != l.env.Address().Node && (l.topology == nil || !l.topology.zoneNodes[from.Node]) {
 		l.otherNodes.RecordReply()
 	}
 	if view, isView := message.(*protocol.View); isView {

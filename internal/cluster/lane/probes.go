@@ -9,7 +9,7 @@ import (
 )
 
 // This file sends empty requests to storage nodes. They keep the connections of an idle node open, and tell a lost
-// peer from a node that is cut off from all. That node then refers its clients to others, long before their calls time out.
+// peer from a node that is cut off, alone or with its zone. That node then refers its clients to others, long before their calls time out.
 
 const (
 	// isolationRoundCount unanswered rounds of probes, one per sweepInterval, mean isolation.
@@ -53,11 +53,36 @@ func (t *topology) listRunningPeers() (peers []*peer) {
 	return peers
 }
 
+// findZoneNodes returns those in the zone of localNode, or nil unless most voters and most storage nodes are elsewhere.
+func (t *topology) findZoneNodes(localNode protocol.NodeID) map[protocol.NodeID]bool {
+	local := t.clusterMap.FindNode(localNode)
+	if local == nil {
+		return nil
+	}
+	nodes, hostCount, voterCount := map[protocol.NodeID]bool{}, 0, 0
+	for index := range t.clusterMap.Nodes {
+		if node := &t.clusterMap.Nodes[index]; node.Zone == local.Zone {
+			if nodes[node.ID] = true; t.peers[node.ID] != nil {
+				hostCount++
+			}
+		}
+	}
+	for _, voter := range t.clusterMap.Voters {
+		if nodes[voter.Node] {
+			voterCount++
+		}
+	}
+	if 2*hostCount >= len(t.peers) || 2*voterCount >= len(t.clusterMap.Voters) {
+		return nil
+	}
+	return nodes
+}
+
 // probeIfSilent runs every sweepInterval.
 func (p *prober) probeIfSilent() {
 	var peers []*peer
 	if p.otherNodes.GetSilence(p.now) >= leaderTimeout && len(p.topology.peers) >= probesPerRound {
-		peers = p.topology.listRunningPeers()
+		peers = slices.DeleteFunc(p.topology.listRunningPeers(), func(target *peer) bool { return p.topology.zoneNodes[target.address.Node] })
 	}
 	if len(peers) == 0 {
 		p.isolationRounds = 0

@@ -1,11 +1,14 @@
 package lane
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
@@ -22,6 +25,30 @@ func TestLaneIsIsolatedOnlyWhileNoNodeAnswers(t *testing.T) {
 	for _, node.isIsolated = range []bool{true, false} {
 		c.runFor(600 * time.Millisecond)
 		require.Equal(t, node.isIsolated, node.lane.Status().IsIsolated)
+	}
+}
+
+func TestLaneThatIsCutOffWithItsZoneIsIsolated(t *testing.T) {
+	c := startCluster(t, 1, 6, Config{})
+	zones := map[protocol.NodeID]string{}
+	for index, node := range c.nodes {
+		node.info.Zone = fmt.Sprint("zone", index%3)
+		zones[node.info.ID] = node.info.Zone
+		c.startNode(node)
+		c.waitUntil(func() bool { return c.getMap().FindNode(node.info.ID).Zone != "" })
+	}
+	c.runFor(2 * time.Second)
+	for _, cutZone := range []string{"zone0", "", "zone1", "", "zone2"} {
+		c.filterPacket = func(sent *packet) bool { return (zones[sent.from.Node] == cutZone) == (zones[sent.to.Node] == cutZone) }
+		for range 70 {
+			for _, gateway := range c.gateways {
+				gateway.backend.SubmitAppends([]backend.AppendCall{{Request: c.newRequestOn(0), Done: func(dcb.AppendResult, error) {}}})
+			}
+			c.runFor(10 * time.Millisecond)
+		}
+		for _, gateway := range c.gateways {
+			require.Equal(t, gateway.info.Zone == cutZone, gateway.lane.Status().IsIsolated, "gateway in %s, cut %q", gateway.info.Zone, cutZone)
+		}
 	}
 }
 

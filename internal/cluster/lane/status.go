@@ -11,7 +11,7 @@ import (
 type Status struct {
 	// Ready is true once the lane knows the cluster map.
 	Ready bool
-	// IsIsolated is set while no other node answers the lane, or ProbeStorage reports that it is cut off.
+	// IsIsolated is set while no other node, or none of another zone, answers the lane, or ProbeStorage reports that it is cut off.
 	IsIsolated bool
 	HotTags    []dcb.HotTag
 	Stages     StageHistograms

@@ -88,6 +88,8 @@ type topology struct {
 	groups        []hostGroup
 	sets          []*replicaSet
 	locations     []location
+	// zoneNodes may be cut off together with this node, so their answers do not show that it reaches the cluster.
+	zoneNodes map[protocol.NodeID]bool
 }
 
 // newTopology takes the peers of previous, which may be nil.
@@ -118,6 +120,7 @@ func newTopology(clusterMap *protocol.ClusterMap, previous *topology, localNode 
 	for _, node := range nodes {
 		t.addHost(node, hosted[node])
 	}
+	t.zoneNodes = t.findZoneNodes(localNode)
 	return t
 }
 
