@@ -19,6 +19,7 @@ The difference was the hosts. They took over half of the time of both remaining 
 | A busy peer served at 3 times the head's speed | 2.5 times, which ends 60 s of lag in 40 s | The same |
 | The heaviest client of every gateway had the same fallback, which could be in the same zone | A zone's clients get distinct gateways of the other zones | Counted in a test only |
 | A follower that had just returned answered polls as if the feed were idle, which paused a replica for 500 ms. After an election, replicas polled the lost leader | Both are avoided, and voters that are down come last | Found by reading; tests only |
+| A gateway that was cut off with its zone still heard that zone's replicas, and stayed ready | Only answers from other zones count | Found by reading; in virtual time it is not ready within 700 ms |
 
 ## Wrong guesses
 
