@@ -75,3 +75,6 @@ One erasure of 1,000,000 events took 8.4 s, its report 0.6 s, and the rewrites a
 A third of the seeds append and erase personal data under all faults. The disks are searched twice: when no erasure is pending, and after a purge. One search after
 the purge would hide bytes that an old disk or a repair has brought back. The first 100 seeds found that a relay could not decode a purge, so an erasure
 without matches failed through a relayed gateway. 1,200 seeds then passed. Seeds detect each of the four mutants of erasure, the unmasked copy after about 50.
+
+One of 3,000 further seeds found a leak. A torn write had lost the header of its first frame, so its other sectors lay behind the last frame and had no address.
+The purge saw neither garbage nor damage, and kept the file. Non-zero bytes there now count as damage (`TestRewriteRemovesATornWriteThatHasLostItsFrameHeader`).

@@ -77,6 +77,7 @@ func (c *Compaction) rewriteSegment() (err error) {
 	defer segmentBuffers.Put(buffer)
 	readable, skipper := source.skipUnreadableBlocks()
 	*buffer, err = readable.readSegment(*buffer)
+	hasTornEnd := source.hasTornEnd()
 	if err = errors.Join(err, source.file.Close()); err != nil {
 		return err
 	}
@@ -85,7 +86,7 @@ func (c *Compaction) rewriteSegment() (err error) {
 	if source.unlocated != nil {
 		loss = source.unlocated.cause
 	}
-	if !c.editSegment(*buffer, source.omissions) && loss == nil || c.rewrite.IsOptional && !c.isComplete {
+	if !c.editSegment(*buffer, source.omissions, hasTornEnd) && loss == nil || c.rewrite.IsOptional && !c.isComplete {
 		return nil
 	}
 	if loss != nil && !c.isComplete {

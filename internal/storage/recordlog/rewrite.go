@@ -90,7 +90,7 @@ func (l *Log) StartRewrite(address uint64, rewrite Rewrite) *Compaction {
 }
 
 // editSegment applies c.rewrite to data, fills c.garbage, and reports whether the result needs a file.
-func (c *Compaction) editSegment(data []byte, omissions []omission) (isChanged bool) {
+func (c *Compaction) editSegment(data []byte, omissions []omission, hasTornEnd bool) (isChanged bool) {
 	base, size := c.target.base, uint32(len(data))
 	var damaged []span
 	var zeroedBytes int
@@ -136,6 +136,6 @@ func (c *Compaction) editSegment(data []byte, omissions []omission) (isChanged b
 	if isCompactedSuffix(c.sourceSuffix) {
 		storedBytes = min(storedBytes, int(c.sourceBytes))
 	}
-	isWorthwhile := freedBytes > 0 && freedBytes*garbageDivisor >= storedBytes || c.isComplete && len(damaged) > 0
+	isWorthwhile := freedBytes > 0 && freedBytes*garbageDivisor >= storedBytes || c.isComplete && (len(damaged) > 0 || hasTornEnd)
 	return isWorthwhile || isChanged && !c.rewrite.IsOptional
 }

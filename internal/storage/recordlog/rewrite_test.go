@@ -111,3 +111,28 @@ func TestRewriteKeepsAnotherFileWithAnEntryThatTheLogLacks(t *testing.T) {
 	path, _, _ := strings.Cut(err.Error(), " ")
 	require.True(t, bytes.Equal(l.intact, readFile(t, path)))
 }
+
+func TestRewriteRemovesATornWriteThatHasLostItsFrameHeader(t *testing.T) {
+	for _, intactCount := range []int{0, 1} {
+		directory := t.TempDir()
+		log := openLog(t, vfs.Default, directory, 0)
+		for range intactCount {
+			appendEntry(log, blockBytes-100)
+			require.NoError(t, writeLog(log))
+		}
+		torn := appendRandomEntry(log, blockBytes-100)
+		require.NoError(t, writeLog(log))
+		path, _, _ := log.DescribeSegment(torn.Address)
+		require.NoError(t, log.Close())
+		content := readFile(t, path)
+		offset := bytes.Index(content, torn.Payload[100:200])
+		clear(content[offset-offset%blockBytes : offset])
+		writeFile(t, path, content)
+
+		log = openLog(t, vfs.Default, directory, 0)
+		require.NoError(t, rewriteSegment(log, torn.Address, Rewrite{Edit: func(Entry) ([]byte, bool) { return nil, true }, IsComplete: func() bool { return true }}))
+		path, _, _ = log.DescribeSegment(torn.Address)
+		require.False(t, bytes.Contains(readFile(t, path), torn.Payload[100:200]))
+		require.NoError(t, log.Close())
+	}
+}

@@ -1,6 +1,7 @@
 package recordlog
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -126,6 +127,21 @@ func (f *segmentFile) locateFrames(frames frameCodec, known *blockOffsets, known
 	}
 	f.setBlocks(&compressedContent{stored: f.content, offsets: f.frameOffsets, frames: &frames, unlocated: f.unlocated})
 	return nil
+}
+
+// hasTornEnd reports whether bytes other than zeros or a footer may follow the last frame. They have no address, but can hold the data of a torn write.
+func (f *segmentFile) hasTornEnd() bool {
+	if f.frameOffsets == nil || f.content.(*compressedContent).frames.readFooter(f.file, f.storedBytes) != nil {
+		return false
+	}
+	offsets, buffer := *f.frameOffsets.Load(), make([]byte, maxExtentBytes)
+	for offset := int64(offsets[len(offsets)-1]); offset < f.storedBytes; offset += maxExtentBytes {
+		part := buffer[:min(maxExtentBytes, f.storedBytes-offset)]
+		if readFull(f.file, part, offset) != nil || bytes.Count(part, []byte{0}) < len(part) {
+			return true
+		}
+	}
+	return false
 }
 
 func (f *segmentFile) setBlocks(blocks *compressedContent) {
