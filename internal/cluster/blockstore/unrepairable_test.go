@@ -2,6 +2,7 @@ package blockstore
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/storage/format"
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 // damageColumns flips a bit of their checksum, and returns a function that puts the intact file back.
@@ -162,4 +164,22 @@ func TestDamagedTombstoneOfASingleNodeRevealsNoErasedEvent(t *testing.T) {
 			c.requireComplete()
 		}
 	}
+}
+
+func TestSingleNodeWithADamagedSpanInItsReplayServesTheLaterEvents(t *testing.T) {
+	c := newFaultCluster(t, 1, 1)
+	c.appendEpochs(2)
+	intactAfter, entries := c.head, listAllReferences(c.a).entries
+	c.appendEpochs(2)
+	c.trimFeed()
+	c.damageEntry(c.a, entries[0].extent)
+	c.replaceFile(c.a, c.a.store.getPath(checkpointName), nil)
+	c.restartAfterPowerLoss(0)
+	c.waitForProblem("put an intact copy")
+	c.runRounds(100)
+	var checkError error
+	if !c.canReadTags(intactAfter) {
+		checkError = errors.New("the read of intact positions is refused")
+	}
+	knownbug.Expect(t, "is refused", checkError)
 }
