@@ -1,6 +1,9 @@
 package protocol
 
-import "sort"
+import (
+	"slices"
+	"sort"
+)
 
 // VerdictList holds the verdicts of a batch. Most of them commit at the position after the previous one's, and take no memory.
 type VerdictList struct {
@@ -25,6 +28,12 @@ func ListVerdicts(verdicts ...Verdict) (list VerdictList) {
 
 // Len returns the number of verdicts.
 func (l *VerdictList) Len() int { return l.count }
+
+// Reserve makes room for count further verdicts, of which the usual share are refusals.
+func (l *VerdictList) Reserve(count int) {
+	const verdictsPerRun = 24
+	l.runs = slices.Grow(l.runs, count/verdictsPerRun)
+}
 
 // Add appends a copy of verdict.
 func (l *VerdictList) Add(verdict *Verdict) {

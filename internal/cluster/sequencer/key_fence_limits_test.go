@@ -94,7 +94,7 @@ func TestSummarizedFencesOutlastALeaderAndARestart(t *testing.T) {
 		call.lease, call.batchNumber = c.grantLease(), 0
 		require.True(t, call.sendRequest(refusedKey, callID{1, 1}, false).IsFenceAssumed)
 		leader, _ := c.waitForLeader()
-		require.False(t, leader.leader.fences.isFenced(uint64(unrefusedKey), call.fence.Token))
+		require.False(t, leader.leader.decider.fences.isFenced(uint64(unrefusedKey), call.fence.Token))
 	}
 }
 

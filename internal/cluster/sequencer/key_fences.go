@@ -186,32 +186,32 @@ func codeFences(fences *[]fence, c *protocol.Codec) {
 }
 
 // fenceKey requires that the key of request is unused.
-func (l *leader) fenceKey(request *protocol.CommitRequest) {
-	l.fences.addFence(fence{request.Key.Low, getCallID(request)}, dcb.FenceToken{Position: l.open.head, LogIndex: l.nextIndex}, l.env.Now())
+func (d *decider) fenceKey(request *protocol.CommitRequest) {
+	d.fences.addFence(fence{request.Key.Low, getCallID(request)}, d.openToken, d.env.Now())
 }
 
 // fenceProvisionalKey reports whether it has fenced the unused key of request, whose call may still decide to append.
 // That call must be able to pass its own fence, which needs a scope. A call that is fenced
 // itself fences nothing, so two calls that both append afterwards do not stop each other.
-func (l *leader) fenceProvisionalKey(request *protocol.CommitRequest) bool {
-	if request.CallScope == 0 || request.CallID == 0 || l.fences.isFenced(request.Key.Low, request.FenceToken) {
+func (d *decider) fenceProvisionalKey(request *protocol.CommitRequest) bool {
+	if request.CallScope == 0 || request.CallID == 0 || d.fences.isFenced(request.Key.Low, request.FenceToken) {
 		return false
 	}
-	l.env.Probe("sequencer_provisional_fence")
-	l.fenceKey(request)
+	d.env.Probe("sequencer_provisional_fence")
+	d.fenceKey(request)
 	return true
 }
 
 // refuseAsFenced returns a token that passes no fence which follows this decision.
 // The age is that at time 0, until dateFences adds the time of the reply.
-func (l *leader) refuseAsFenced(request *protocol.CommitRequest) protocol.Verdict {
-	l.env.Probe("sequencer_key_fenced")
-	verdict := protocol.Verdict{Code: protocol.VerdictKeyFenced, Position: l.open.head, LogIndex: l.nextIndex - 1, FenceAge: ownFenceAge}
-	other, hasSkipped := l.fences.findFence(request.Key.Low, request.FenceToken, getCallID(request))
+func (d *decider) refuseAsFenced(request *protocol.CommitRequest) protocol.Verdict {
+	d.env.Probe("sequencer_key_fenced")
+	verdict := protocol.Verdict{Code: protocol.VerdictKeyFenced, Position: d.openToken.Position, LogIndex: d.openToken.LogIndex - 1, FenceAge: ownFenceAge}
+	other, hasSkipped := d.fences.findFence(request.Key.Low, request.FenceToken, getCallID(request))
 	var fenceIndex uint64
 	if verdict.IsFenceAssumed, verdict.HasEqualCallID = true, request.CallScope == 0 && hasSkipped; other != nil {
 		verdict.FenceAge, verdict.IsFenceAssumed, fenceIndex = -other.knownAt, !other.isTimeExact, other.token.LogIndex
 	}
-	l.fenceIndexes = append(l.fenceIndexes, fenceIndex)
+	d.fenceIndexes = append(d.fenceIndexes, fenceIndex)
 	return verdict
 }

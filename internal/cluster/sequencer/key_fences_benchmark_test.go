@@ -63,7 +63,7 @@ func BenchmarkRefusals(b *testing.B) {
 	require.True(b, index.isFenced(requests[0].Key.Low, oldToken))
 
 	heapBytes := measureLiveHeap()
-	leader.leader.fences, leader.state.keyFences = nil, keyFences{}
+	leader.leader.decider.fences, leader.state.keyFences = nil, keyFences{}
 	b.ReportMetric((heapBytes-measureLiveHeap())/1e6, "leader-MB")
 	runtime.KeepAlive(c)
 }

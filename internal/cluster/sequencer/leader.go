@@ -31,7 +31,7 @@ const (
 	trimDelay = 600 * time.Millisecond
 )
 
-// leader decides requests during one term. Its window, leases and clusterMap
+// leader decides requests during one term. Its decider, leases and clusterMap
 // are speculative: they equal what the state will be once every proposal and
 // the open command have been applied. Nothing derived from them is sent before then.
 type leader struct {
@@ -41,14 +41,11 @@ type leader struct {
 	state  *state
 	term   uint64
 
-	window     *window.Window
-	fences     *fenceIndex
+	decider    decider
 	leases     map[protocol.LeaseID]*leaderLease
 	leaseIDs   map[uint64]protocol.LeaseID // by nonce
 	clusterMap *protocol.ClusterMap
 
-	generation uint64
-	locks      *contention.Table
 	// graceEndsAt is not 0 during the grace period of locks.
 	graceEndsAt time.Duration
 	// notifiedLeases may have unsent lock notices, which are due at noticesDueAt.
@@ -63,8 +60,7 @@ type leader struct {
 	barrierIndex uint64
 	// proposedAt is the time of the latest proposal.
 	proposedAt time.Duration
-	// openCommits backs the commit lists of open. It, requests and buffer are reused.
-	requests    protocol.RequestReader
+	// openCommits backs the commit lists of open. It and buffer are reused.
 	openCommits commitList
 	buffer      []byte
 	// proposalDropped means that the speculative state is wrong. The leader
@@ -74,10 +70,7 @@ type leader struct {
 	// replies wait for their entries to be applied, in index order.
 	replies             []pendingReply
 	pendingVerdictCount int
-	runCommitCount      uint64
-	// fenceIndexes becomes that of the reply to the current batch.
-	fenceIndexes []uint64
-	clocks       followerClocks
+	clocks              followerClocks
 
 	heads           headRequests
 	controller      *placement.Controller
@@ -101,8 +94,10 @@ func newLeader(m *member, slots *gatewaySlots) *leader {
 	s, config := m.state, m.config
 	l := &leader{
 		env: m.env, member: m, slots: slots, state: s, term: s.applied.Term,
-		window:     window.New(s.head, config.WindowCapacity),
-		fences:     newFenceIndex(&s.keyFences),
+		decider: decider{
+			env: m.env, window: window.New(s.head, config.WindowCapacity), fences: newFenceIndex(&s.keyFences),
+			generation: m.getNextGeneration(), generationEnds: &s.generationEnds,
+		},
 		leases:     map[protocol.LeaseID]*leaderLease{},
 		leaseIDs:   map[uint64]protocol.LeaseID{},
 		clusterMap: s.clusterMap,
@@ -113,14 +108,13 @@ func newLeader(m *member, slots *gatewaySlots) *leader {
 			Term: s.applied.Term, DownTimeout: config.DownTimeout, DeadTimeout: config.DeadTimeout, DownSince: s.downSince,
 		}, s.clusterMap),
 	}
-	l.window.ScanLimit = config.ScanLimit
-	l.generation, l.locks = m.getNextGeneration(), contention.NewTable(lockHost{l})
+	l.decider.window.ScanLimit, l.decider.locks = config.ScanLimit, contention.NewTable(lockHost{l})
 	for index := range s.leases {
 		l.trackLease(&s.leases[index])
 		l.leases[s.leases[index].id].mayReclaim = true
 	}
 	l.graceEndsAt = l.env.Now() + maxGracePeriod
-	l.locks.SetGracePeriod(true)
+	l.decider.locks.SetGracePeriod(true)
 	return l
 }
 
@@ -182,12 +176,12 @@ func (l *leader) submitPendingWork() {
 	if len(l.open.batches) == 0 && l.countUncommittedEntries() == 0 || l.env.Now()-l.proposedAt >= machine.TickInterval {
 		l.heads.startRound(l.member)
 	}
-	l.window.GrowIfDue(l.env.RunInBackground)
+	l.decider.window.GrowIfDue(l.env.RunInBackground)
 }
 
 func (l *leader) proposeMapChange(change protocol.MapChange) {
 	change.Nodes = placement.DropRefusedDrains(l.clusterMap, change.Nodes)
-	changed := placement.Apply(l.clusterMap, change, l.nextIndex, l.window.Head())
+	changed := placement.Apply(l.clusterMap, change, l.nextIndex, l.decider.window.Head())
 	if changed != l.clusterMap && !l.isOverloaded() {
 		l.clusterMap, l.open.mapChange = changed, &change
 		l.proposeCommand()
@@ -217,7 +211,7 @@ func (l *leader) proposeIfNotEmpty() {
 // proposeCommand proposes the open command and opens the next one.
 func (l *leader) proposeCommand() {
 	l.open.timestamp, l.proposedAt = max(l.open.timestamp, l.member.getTimestamp()), l.env.Now()
-	l.open.fences, l.open.generation = l.fences.closeGroup(), l.generation
+	l.open.fences, l.open.generation = l.decider.fences.closeGroup(), l.decider.generation
 	if len(l.open.batches) > 0 {
 		for _, request := range l.heads.takeWaiting() {
 			l.replies = append(l.replies, pendingReply{index: l.nextIndex, to: request.from, message: &protocol.HeadReply{ID: request.id}})
@@ -226,7 +220,7 @@ func (l *leader) proposeCommand() {
 	// Raft copies the data, so the buffer is reusable.
 	l.buffer = l.state.encodeValue(l.buffer[:0], &l.open)
 	l.proposeEntry(func() error { return l.member.node.Propose(l.buffer) })
-	l.open, l.openBytes = command{head: l.window.Head(), batches: l.open.batches[:0]}, 0
+	l.open, l.openBytes = command{head: l.decider.window.Head(), batches: l.open.batches[:0]}, 0
 	l.openCommits = l.openCommits[:0]
 }
 

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -27,6 +28,35 @@ type leaderLease struct {
 	address     protocol.Address
 	notices     []protocol.LockNotice
 	noticeBytes int
+}
+
+// recordRefusal records the verdict of a chain member if no further submission of it can commit.
+func (t *leaderLease) recordRefusal(request *protocol.CommitRequest, code protocol.VerdictCode) {
+	switch code {
+	case protocol.VerdictDuplicate, protocol.VerdictKeyReused:
+		if request.HasGeneratedKey {
+			t.refused.addSequence(request.Sequence)
+			return
+		}
+	case protocol.VerdictDependencyFailed:
+		if !slices.ContainsFunc(request.DependsOn, t.hasFailed) {
+			return
+		}
+	case protocol.VerdictGuardFailed, protocol.VerdictLeaderChanged, protocol.VerdictBeyondHead:
+	default:
+		return
+	}
+	t.refused.addSequence(request.Sequence)
+	t.failed.addSequence(request.Sequence)
+}
+
+// hasFailed reports whether no dependent of sequence can commit. No attempt has sequence 0.
+func (t *leaderLease) hasFailed(sequence uint64) bool {
+	return sequence == 0 || t.failed.containsAll([]uint64{sequence})
+}
+
+func (t *leaderLease) isDecided(sequence uint64) bool {
+	return t.committed.containsAll([]uint64{sequence}) || t.refused.containsAll([]uint64{sequence})
 }
 
 func (l *leader) trackLease(granted *lease) {

@@ -55,15 +55,15 @@ func (l *leader) advanceLocks() {
 		return tracked != nil && tracked.mayReclaim && tracked.silence <= maxGraceSilence
 	})) {
 		l.graceEndsAt = 0
-		l.locks.SetGracePeriod(false)
+		l.decider.locks.SetGracePeriod(false)
 	}
-	l.locks.Advance()
+	l.decider.locks.Advance()
 }
 
 func (l *leader) handleLockBatch(from protocol.Address, batch *protocol.LockBatch) {
 	if tracked := l.leases[batch.Lease]; tracked != nil {
 		tracked.address = from
-		l.locks.Apply(batch)
+		l.decider.locks.Apply(batch)
 	}
 }
 
@@ -96,7 +96,7 @@ func (l *leader) sendLockNotices(id protocol.LeaseID) bool {
 	if tracked == nil || len(tracked.notices) == 0 {
 		return false
 	}
-	l.env.Send(tracked.address, &protocol.LockNotices{Lease: id, Generation: l.generation, Notices: tracked.notices})
+	l.env.Send(tracked.address, &protocol.LockNotices{Lease: id, Generation: l.decider.generation, Notices: tracked.notices})
 	tracked.notices, tracked.noticeBytes = make([]protocol.LockNotice, 0, len(tracked.notices)*3/2), 0
 	return true
 }
@@ -109,11 +109,11 @@ func (h lockHost) Now() time.Duration { return h.leader.env.Now() }
 func (h lockHost) Probe(name string) { h.leader.env.Probe(name) }
 
 func (h lockHost) GetHeads() (committed, decided uint64) {
-	return h.leader.state.head, h.leader.window.Head()
+	return h.leader.state.head, h.leader.decider.window.Head()
 }
 
 func (h lockHost) BoundLatestPosition(name protocol.Fingerprint) uint64 {
-	return h.leader.window.BoundLatestPosition(name)
+	return h.leader.decider.window.BoundLatestPosition(name)
 }
 
 func (h lockHost) HasLease(id protocol.LeaseID) bool { return h.leader.leases[id] != nil }

@@ -226,7 +226,7 @@ func measureLeaderLoop(b *testing.B, buildBatches func(*saleOwner) []protocol.Me
 		count := float64(*expectedHead - previousHead)
 		stepTimes, flushTimes = append(stepTimes, float64(stepTime)/count), append(flushTimes, float64(time.Since(start)-stepTime)/count)
 	}
-	require.Equal(b, *expectedHead, leader.leader.window.Head(), "every purchase within its limits must commit")
+	require.Equal(b, *expectedHead, leader.leader.decider.window.Head(), "every purchase within its limits must commit")
 	for unit, times := range map[string][]float64{"decide-ns/purchase": stepTimes, "flush-ns/purchase": flushTimes} {
 		slices.Sort(times)
 		b.ReportMetric(times[len(times)/2], unit)

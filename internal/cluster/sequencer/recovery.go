@@ -448,7 +448,7 @@ func (s *Sequencer) handleRaftMessage(from protocol.Address, envelope *protocol.
 		}
 	case raftpb.MsgAppResp:
 		if s.leader != nil && !message.GetReject() && message.GetTerm() == s.leader.term && envelope.Clock != nil {
-			s.leader.clocks.recordReading(message.GetFrom(), message.GetIndex(), s.leader.fences.getLastIndex(), envelope.Clock)
+			s.leader.clocks.recordReading(message.GetFrom(), message.GetIndex(), s.leader.decider.fences.getLastIndex(), envelope.Clock)
 		}
 	case raftpb.MsgTimeoutNow:
 		if !s.isElectable(s.log.GetLastEntryID()) {

@@ -10,7 +10,7 @@ import (
 // This file proposes and applies the changes of protocol.Restore.
 
 func (l *leader) proposeRestoreChange(change *protocol.RestoreChange) {
-	changed := l.clusterMap.ApplyRestoreChange(change, l.nextIndex, l.window.Head())
+	changed := l.clusterMap.ApplyRestoreChange(change, l.nextIndex, l.decider.window.Head())
 	if changed == l.clusterMap || l.isOverloaded() {
 		return
 	}
@@ -20,8 +20,8 @@ func (l *leader) proposeRestoreChange(change *protocol.RestoreChange) {
 	l.clusterMap, l.open.restoreChange = changed, change
 	if l.proposeCommand(); change.IsPromotion() {
 		// No request reaches the fences before the entry is applied, since none can name its map.
-		l.fences = newFenceIndex(new(newPromotionFences(&changed.Restore, l.env.Now())))
-		l.fences.applied = &l.state.keyFences
+		l.decider.fences = newFenceIndex(new(newPromotionFences(&changed.Restore, l.env.Now())))
+		l.decider.fences.applied = &l.state.keyFences
 	}
 }
 

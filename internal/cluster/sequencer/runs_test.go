@@ -119,3 +119,23 @@ func TestRunsGetTheVerdictsOfTheSerialOrder(t *testing.T) {
 	require.Greater(t, actual.nodes[0].Status().RunCommitCount, load.leader.state.head/3)
 	require.Zero(t, expected.nodes[0].Status().RunCommitCount)
 }
+
+// A malformed list must get a verdict for each request, and must not put a malformed entry into the log.
+func FuzzDecideBatch(f *testing.F) {
+	load, requests := mixedLoad{Rand: rand.New(rand.NewPCG(1, 2)), tokens: make([]dcb.FenceToken, 1), fencedKeys: make([]protocol.Fingerprint, 1)}, make([]protocol.CommitRequest, 6)
+	for index := range requests {
+		requests[index] = load.buildRequest(0)
+	}
+	list := protocol.EncodeRequests(requests...)
+	for offset := range 200 {
+		damaged := slices.Clone(list.Encoded)
+		damaged[offset] ^= 1 << (offset % 8)
+		f.Add(damaged)
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		c := startCluster(t, 1, Config{})
+		batch := &protocol.CommitBatch{Lease: c.grantLease(), Number: 1, MapVersion: 1, Requests: protocol.RequestList{Count: list.Count, Encoded: encoded}}
+		require.Equal(t, len(requests), callLeader[*protocol.VerdictBatch](c, batch).Verdicts.Len())
+		requireUsableState(t, c.nodes[0].state)
+	})
+}

@@ -72,7 +72,7 @@ func (s *Sequencer) Status() Status {
 	}
 	status.Warnings = append(status.Warnings, s.listSeedWarnings()...)
 	if s.leader != nil {
-		status.RunCommitCount, status.Locks, status.TimestampSkew = s.leader.runCommitCount, s.leader.locks.GetStatistics(), s.member.getTimestampSkew()
+		status.RunCommitCount, status.Locks, status.TimestampSkew = s.leader.decider.runCommitCount, s.leader.decider.locks.GetStatistics(), s.member.getTimestampSkew()
 		status.Warnings = append(status.Warnings, s.leader.controller.ListWarnings()...)
 	}
 	status.FeedCommitCount = int(s.state.feed.countCommits())
