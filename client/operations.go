@@ -25,18 +25,48 @@ var appendBuffers = sync.Pool{New: func() any { return new(tagstorev1.AppendBuff
 // request.IdempotencyKey and repeat the call. After a conflict or an exceeded
 // limit, no earlier call with the key can commit, unless request.IsProvisional is set.
 func (c *Client) Append(ctx context.Context, request dcb.AppendRequest) (dcb.AppendResult, error) {
-	return awaitCall(ctx, c, &request, c.startAppend)
+	b := freeBlockingAppends.Get().(*blockingAppend)
+	b.request = request
+	c.startAppend(ctx, &b.call, &b.request, b.recordAnswer)
+	c.waitForCall(ctx, &b.call, b.finished)
+	if b.err != nil {
+		// A timer or a session may still refer to the call.
+		return dcb.AppendResult{}, b.err
+	}
+	result := b.result
+	freeBlockingAppends.Put(b)
+	return result, nil
 }
+
+// blockingAppend is the reusable memory of Append.
+type blockingAppend struct {
+	call         call
+	result       dcb.AppendResult
+	err          error
+	finished     await.Signal
+	recordAnswer func(dcb.AppendResult, error)
+	request      dcb.AppendRequest
+}
+
+var freeBlockingAppends = sync.Pool{New: func() any {
+	b := &blockingAppend{finished: await.NewSignal()}
+	b.recordAnswer = func(result dcb.AppendResult, err error) {
+		b.result, b.err = result, err
+		b.finished.Send()
+	}
+	return b
+}}
 
 // AppendAsync is Append with a callback. Appends reach the gateway in
 // submission order unless they are resent or the gateway is replaced. request
 // may be reused once AppendAsync returns. done runs exactly once, never inside
 // AppendAsync, and must not block. The end of ctx is detected within 100 ms, or 1 s in a large backlog.
 func (c *Client) AppendAsync(ctx context.Context, request *dcb.AppendRequest, done func(dcb.AppendResult, error)) {
-	c.startAppend(ctx, request, done)
+	c.startAppend(ctx, new(call), request, done)
 }
 
-func (c *Client) startAppend(ctx context.Context, request *dcb.AppendRequest, done func(dcb.AppendResult, error)) *call {
+// startAppend overwrites started.
+func (c *Client) startAppend(ctx context.Context, started *call, request *dcb.AppendRequest, done func(dcb.AppendResult, error)) {
 	buffer := appendBuffers.Get().(*tagstorev1.AppendBuffer)
 	defer appendBuffers.Put(buffer)
 	message := buffer.Convert(request)
@@ -58,7 +88,7 @@ func (c *Client) startAppend(ctx context.Context, request *dcb.AppendRequest, do
 			callerDone(result, err)
 		}
 	}
-	started := &call{ctx: ctx, sends: resend.Call{IsAppend: true, IsProvisional: request.IsProvisional, IsChained: message.Condition.GetChain() != nil}, done: appendCallback(done)}
+	*started = call{ctx: ctx, sends: resend.Call{IsAppend: true, IsProvisional: request.IsProvisional, IsChained: message.Condition.GetChain() != nil}, done: appendCallback(done)}
 	// A lookup can fence any key of the caller. A generated key has a token so that the client, unlike the gateway, always renews it.
 	isGenerated := request.IdempotencyKey == ""
 	if request.FenceToken.IsZero() && !started.sends.IsChained && (!isGenerated || !c.config.DisableRetries || request.NeedsFence()) {
@@ -66,7 +96,7 @@ func (c *Client) startAppend(ctx context.Context, request *dcb.AppendRequest, do
 		buffer.SetFenceToken(started.sends.Fence.Token)
 		message.CallScope, message.CallId = c.callIDs.AllocateID()
 	}
-	return c.submitCall(started, request, &tagstorev1.PipelineCall{Append: message})
+	c.submitCall(started, request, &tagstorev1.PipelineCall{Append: message})
 }
 
 // Read returns all selected events as one page. Its Position is safe as the
@@ -191,9 +221,15 @@ func awaitCall[Request, Result any](
 		answer.result, answer.err = result, err
 		finished.Send()
 	})
+	c.waitForCall(ctx, started, finished)
+	finished.Recycle()
+	return answer.result, answer.err
+}
+
+// waitForCall receives finished, which the callback of started sends. It aborts started at the end of ctx.
+func (c *Client) waitForCall(ctx context.Context, started *call, finished await.Signal) {
 	if cause := finished.Wait(ctx); cause != nil {
 		c.updateCalls(func(completed *completions) { c.abortCall(started, cause, completed) })
 		<-finished
 	}
-	return answer.result, answer.err
 }

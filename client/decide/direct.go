@@ -59,9 +59,9 @@ func (h *host) getFenceToken() dcb.FenceToken {
 	return h.client.GetFenceToken().Max(h.driver.GetFenceToken())
 }
 
-func (h *host) beginCall(command *core.Command, token dcb.FenceToken) {
+func (h *host) beginCall(command *core.Command, token dcb.FenceToken, startedAt time.Duration) {
 	scope, id := h.client.AllocateCallID()
-	command.BeginCall(token, scope, id, h.getTime())
+	command.BeginCall(token, scope, id, startedAt)
 }
 
 // callContext is the context of a direct call's requests.
@@ -110,6 +110,8 @@ var freeDirectCalls = sync.Pool{New: func() any { return new(directCall) }}
 //go:noinline
 func (h *host) newDirectCall(ctx context.Context, command *core.Command) *directCall {
 	c := freeDirectCalls.Get().(*directCall)
+	// The memory is cleared here, where it must be fetched anyway.
+	*c = directCall{}
 	c.callContext, c.host, c.items, c.states = &callContext{ctx, h.driver}, h, command.Items, c.inlineStates[:0]
 	c.machine.Command, c.machine.Estimates, c.machine.Totals = command, h.estimates, c.inlineTotals[:0]
 	command.Call, command.HasGuards, command.Items = c, true, nil
@@ -131,7 +133,6 @@ func (h *host) runDirectCall(ctx context.Context, command *core.Command) (answer
 		return &core.Answer{Err: err}, true
 	}
 	if isShared = c.executed != nil; !isShared {
-		*c = directCall{}
 		freeDirectCalls.Put(c)
 	}
 	h.rules.decodeStoredAnswer(command.Key, &command.Answer)
@@ -175,6 +176,7 @@ func (c *directCall) runInExecutor() (totals.Step, error) {
 	if err := c.executed.Wait(c.Context); err != nil {
 		return totals.StepDone, err
 	}
+	c.executed.Recycle()
 	return c.machine.CompleteExecution(), nil
 }
 
@@ -184,8 +186,12 @@ func (c *directCall) sendAppend() totals.Step {
 	if err == nil && !result.Duplicate && m.GetBefore() == 0 {
 		c.foldCache.applyCommit(c.folds, result.LastPosition)
 	}
-	c.observeFailure(m.Append.Condition, err)
-	return m.CompleteAppend(result, err, c.getTime())
+	var now time.Duration
+	if err != nil {
+		now = c.getTime()
+		c.observeFailure(m.Append.Condition, err)
+	}
+	return m.CompleteAppend(result, err, now)
 }
 
 func (c *directCall) sendCheck() totals.Step {

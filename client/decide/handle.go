@@ -145,7 +145,9 @@ func (h *Handle[Command, Result]) DecideWithKey(ctx context.Context, key string,
 	default:
 		c.answered = await.NewSignal()
 		if err = h.driver.Submit(&c.command); err == nil {
-			err = c.answered.Wait(ctx)
+			if err = c.answered.Wait(ctx); err == nil {
+				c.answered.Recycle()
+			}
 		}
 	}
 	if err != nil {
@@ -185,7 +187,7 @@ func (h *Handle[Command, Result]) prepareCall(c *call[Command, Result], key stri
 	c.command = core.Command{Value: &c.value, Call: c, Key: key, KeyMayBeUsed: key != "", Hash: core.HasResultBit, AdmittedAt: admittedAt}
 	token := h.getFenceToken()
 	if key != "" {
-		h.beginCall(&c.command, token)
+		h.beginCall(&c.command, token, admittedAt)
 		c.command.Hash = hashCommand(h.rules.name, &c.value)
 	} else {
 		var buffer [2 * keyPrefixLength]byte
@@ -203,7 +205,7 @@ func (h *Handle[Command, Result]) prepareCall(c *call[Command, Result], key stri
 		return false, err
 	}
 	if isDirect = h.driver == nil || slices.ContainsFunc(c.command.Items, isTotal); isDirect && key == "" {
-		h.beginCall(&c.command, token)
+		h.beginCall(&c.command, token, admittedAt)
 		c.command.MarkKeyAsNew()
 	}
 	if !isDirect {

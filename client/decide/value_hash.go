@@ -46,7 +46,8 @@ func listContentFields(t reflect.Type) []contentField {
 		return castValue[[]contentField](cached)
 	}
 	var fields []contentField
-	for field := range t.Fields() {
+	for index := range t.NumField() {
+		field := t.Field(index)
 		if !isProtobufCache(t, field) {
 			fields = append(fields, contentField{field.Index[0], xxhash.Sum64String(field.Name)})
 		}
@@ -121,8 +122,9 @@ func (h *valueHasher) hashComposite(value reflect.Value, depth int) (hash uint64
 			}
 		}
 	case reflect.Map:
-		for key, element := range value.Seq2() {
-			hash += combineHashes(h.hashValue(copyValue(key), depth), h.hashValue(copyValue(element), depth))
+		// A range over a function would move h and hash to the heap, for every kind.
+		for entry := value.MapRange(); entry.Next(); {
+			hash += combineHashes(h.hashValue(copyValue(entry.Key()), depth), h.hashValue(copyValue(entry.Value()), depth))
 		}
 	case reflect.Slice, reflect.Array:
 		if value.Type().Elem().Kind() == reflect.Uint8 && value.Len() > 0 {

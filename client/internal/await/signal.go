@@ -11,7 +11,7 @@ import (
 // a client's CPU time. This much in the waiting frame keeps the average true, and the call has already grown the stack by more.
 const reservedStackBytes = 768
 
-// Signal is sent once and received once.
+// Signal is received once per Send.
 type Signal chan struct{}
 
 var freeSignals = sync.Pool{New: func() any { return make(Signal, 1) }}
@@ -22,13 +22,15 @@ func NewSignal() Signal { return freeSignals.Get().(Signal) }
 // Send does not block.
 func (s Signal) Send() { s <- struct{}{} }
 
-// Wait returns the error of ctx, or nil after Send. It has then recycled s.
+// Recycle requires that s has been received.
+func (s Signal) Recycle() { freeSignals.Put(s) }
+
+// Wait returns the error of ctx, or nil after Send.
 func (s Signal) Wait(ctx context.Context) error {
 	var reserved [reservedStackBytes]byte
 	keepOnStack(&reserved)
 	select {
 	case <-s:
-		freeSignals.Put(s)
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()

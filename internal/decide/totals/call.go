@@ -279,7 +279,7 @@ func (c *Call) isConfirmedByReport() bool {
 	return !slices.ContainsFunc(c.Totals, func(t Total) bool { return t.isGuarded() && (!t.isInLastReport || !t.allows(t.report.total)) })
 }
 
-// CompleteAppend takes the reply to Append.
+// CompleteAppend takes the reply to Append. It needs now only with an error.
 func (c *Call) CompleteAppend(result dcb.AppendResult, err error, now time.Duration) Step {
 	code := dcb.GetCode(err)
 	switch {
