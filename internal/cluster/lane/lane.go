@@ -46,7 +46,7 @@ type Config struct {
 	FrameInterval time.Duration
 	// MaxEpochWait bounds how long an incomplete epoch delays the next one, and its own complete rows.
 	MaxEpochWait time.Duration
-	// MaxEpochFrames is the number of storage nodes beyond which an epoch uses routers. 0 selects DefaultMaxEpochFrames.
+	// MaxEpochFrames bounds the frames of an epoch in a cluster with over twice as many storage nodes. 0 selects DefaultMaxEpochFrames.
 	MaxEpochFrames int
 	// KeepaliveInterval, unless 0, is the period of the messages that keep the connections of an idle node open.
 	KeepaliveInterval time.Duration

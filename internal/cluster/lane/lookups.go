@@ -111,7 +111,7 @@ func (t *lookupTable) isPreferred(p *peer) bool {
 
 // choosePeer returns the replica of set that is likely to answer first.
 func (t *lookupTable) choosePeer(set *replicaSet) *peer {
-	if len(t.topology.peers) > t.config.MaxEpochFrames {
+	if t.usesRouters() {
 		return t.chooseRouter(set)
 	}
 	index := slices.IndexFunc(set.peers, t.isPreferred)

@@ -40,9 +40,13 @@ func (t *topology) formRouteGroups(maxCount int, nodeHash uint64) {
 	}
 }
 
+// usesRouters is false as long as direct epochs are at most twice as long as routed ones. Forwarding
+// costs storage nodes more than it then gains, and those of a hot partition limit the cluster.
+func (c *laneContext) usesRouters() bool { return len(c.topology.peers) > 2*c.config.MaxEpochFrames }
+
 // shouldRoute exempts an epoch with large rows, for which frames are not the cost.
 func (p *preparer) shouldRoute(e *epoch) bool {
-	return len(e.deliveries) > p.config.MaxEpochFrames && !e.rows[0].isLarge()
+	return p.usesRouters() && len(e.deliveries) > p.config.MaxEpochFrames && !e.rows[0].isLarge()
 }
 
 // chooseRouter returns the first replica by rank that has answered recently, or else the least silent one.

@@ -127,7 +127,7 @@ func TestFramesPerNodeStayBounded(t *testing.T) {
 		{24, 19, time.Millisecond},
 		{48, 43, time.Millisecond},
 		// Every epoch is late.
-		{48, 43, 6 * time.Millisecond},
+		{66, 57, 6 * time.Millisecond},
 		{135, 110, time.Millisecond},
 	} {
 		t.Run(fmt.Sprint(size.storageCount, "+", size.gatewayCount, "_", size.latency), func(t *testing.T) {
@@ -138,7 +138,7 @@ func TestFramesPerNodeStayBounded(t *testing.T) {
 				frames := s.countFrames(func() { s.sellFor(gateways, 100*time.Millisecond) })
 				gatewayRate, storageRate, leaderRate := frames.getMaxRate(gateways), frames.getMaxRate(storage), frames.getMaxRate([]*node{s.findLeader()})
 				t.Logf("frames per second: gateway %d, storage node %d, leader %d", gatewayRate, storageRate, leaderRate)
-				s.Equal(size.storageCount > lane.DefaultMaxEpochFrames, frames.envelopeCount > 0)
+				s.Equal(size.storageCount > 2*lane.DefaultMaxEpochFrames, frames.envelopeCount > 0)
 				s.Less(gatewayRate, maxGatewayRate)
 				s.Less(storageRate, maxStorageRate)
 				s.Less(leaderRate, maxLeaderRate)
