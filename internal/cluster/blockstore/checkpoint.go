@@ -36,6 +36,7 @@ type checkpoint struct {
 
 // Code implements protocol.Codable.
 func (k *checkpoint) Code(c *protocol.Codec) {
+	c.CodeVersion()
 	c.Uvarint(&k.replayFrom)
 	c.Uvarint(&k.logEnd)
 	protocol.CodeSlice(c, &k.chains, (*chain).Code)

@@ -48,7 +48,10 @@ func (e *directoryEntry) Code(c *protocol.Codec) {
 type directoryPage []directoryEntry
 
 // Code implements protocol.Codable.
-func (p *directoryPage) Code(c *protocol.Codec) { protocol.CodeSlice(c, p, (*directoryEntry).Code) }
+func (p *directoryPage) Code(c *protocol.Codec) {
+	c.CodeVersion()
+	protocol.CodeSlice(c, p, (*directoryEntry).Code)
+}
 
 // describePage returns the entry of p, which is logged at extent.
 func (p directoryPage) describePage(extent logExtent) directoryEntry {

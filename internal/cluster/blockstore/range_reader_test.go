@@ -8,6 +8,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/format"
 )
 
 // startClusterAfterMoves returns the index of a node that has copied its partitions one at a time. All payloads are events.
@@ -87,5 +88,22 @@ func TestOnlyTheFirstMemberOfAGroupLoadsBlocks(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, c.listExpectedEvents(request), c.decodeEvents(reply))
 		require.Equal(t, member == 0, reader.block != nil)
+	}
+}
+
+func TestCopyBuildsSmallBlocksOfSparseRows(t *testing.T) {
+	const rowCount = 4 * minMergedRows
+	for gap, expectedCount := range map[uint64]int{1: 1, maxMergedPositions: rowCount / minMergedRows} {
+		var builder format.Builder
+		var commits []protocol.Commit
+		builder.Reset(1, protocol.PartitionSet{0b11})
+		for sequence := uint64(1); sequence <= rowCount; sequence++ {
+			builder.AddRow(format.RowHeader{Sequence: sequence, HasKey: true}, nil)
+			commits = append(commits, protocol.Commit{Attempt: protocol.AttemptID{Lease: 1, Sequence: sequence}, Position: sequence * gap})
+		}
+		filter := partitionFilter{protocol.Hasher{PartitionCount: 2}, protocol.PartitionSet{0b01}}
+		merged, err := filter.mergeReplies([]*protocol.SpanReply{{Covered: rowCount * gap, Commits: protocol.EncodeCommits(commits...), Blocks: []format.Block{builder.Finish()}}})
+		require.NoError(t, err)
+		require.Len(t, merged.Blocks, expectedCount)
 	}
 }

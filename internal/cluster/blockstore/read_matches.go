@@ -44,7 +44,7 @@ func readMatches(log *recordlog.Reader, request *protocol.EventRequest, reply *p
 	items, limit := itemReaders.Get().(*itemReader), newReplyLimit(request)
 	defer items.releaseBuffers()
 	writer := &items.writer
-	items.log = log
+	items.log, items.readsEvents = log, request.Key == nil
 	finishChunk := func() { reply.Chunks = append(reply.Chunks, writer.AppendChunk(nil)) }
 	var header protocol.EventHeader
 	var appendStart uint64
@@ -109,9 +109,10 @@ func (b matchBounds) coverReply(request *protocol.EventRequest, reply *protocol.
 
 // itemReader reads items by their locators, and keeps the latest chunk.
 type itemReader struct {
-	log     *recordlog.Reader
-	address uint64
-	// byteCount sums the chunks that were read.
+	log         *recordlog.Reader
+	readsEvents bool
+	address     uint64
+	// byteCount sums the chunks that were copied.
 	byteCount       int
 	stored, decoded []byte
 	chunk           format.ChunkReader
@@ -131,14 +132,10 @@ func (r *itemReader) releaseBuffers() {
 // readItem returns an item that is valid until the next call.
 func (r *itemReader) readItem(source locator) (format.Item, error) {
 	if address := source.getChunkAddress(); address != r.address {
-		chunk, err := r.readChunk(address)
-		if err == nil {
-			err = r.chunk.Open(chunk)
-		}
-		if err != nil {
+		if err := r.openChunk(address); err != nil {
 			return format.Item{}, &addressError{address, err}
 		}
-		r.address, r.byteCount = address, r.byteCount+len(chunk)
+		r.address = address
 	}
 	decoded, item, err := r.chunk.ReadItem(r.decoded[:0], source.getOrdinal())
 	if r.decoded = decoded; err != nil || len(item.Data) == 0 {
@@ -147,15 +144,23 @@ func (r *itemReader) readItem(source locator) (format.Item, error) {
 	return item, nil
 }
 
-func (r *itemReader) readChunk(address uint64) (format.Chunk, error) {
+func (r *itemReader) openChunk(address uint64) error {
 	var header [format.ChunkHeaderBytes]byte
 	if err := r.log.Read(address, header[:]); err != nil {
-		return nil, err
+		return err
 	}
 	length, err := format.MeasureChunk(header[:])
-	if chunk := r.log.FindInTail(address, length); err != nil || chunk != nil {
-		return chunk, err
+	if err != nil {
+		return err
 	}
-	r.stored = slices.Grow(r.stored[:0], length)[:length]
-	return r.stored, r.log.Read(address, r.stored)
+	if chunk := r.log.FindInOwnTail(address, length); chunk != nil && r.readsEvents {
+		// The gateway verifies each event's own checksum. That of the chunk would cost more than the rest of a scattered read.
+		r.chunk.OpenUnverified(chunk)
+		return nil
+	}
+	r.stored, r.byteCount = slices.Grow(r.stored[:0], length)[:length], r.byteCount+length
+	if err := r.log.Read(address, r.stored); err != nil {
+		return err
+	}
+	return r.chunk.Open(r.stored)
 }

@@ -37,6 +37,7 @@ type span struct {
 
 // Code implements protocol.Codable.
 func (s *span) Code(c *protocol.Codec) {
+	c.CodeVersion()
 	s.partitions.Code(c)
 	c.Position(&s.after)
 	c.Position(&s.through)

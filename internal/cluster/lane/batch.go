@@ -147,10 +147,10 @@ func (b *batch) Submit(startTime time.Time, delay time.Duration, isLight bool) {
 	b.startTime, b.delay, b.isLight = startTime, delay, isLight
 	// The lane may reuse b as soon as it is queued.
 	target := b.entry
-	if isFirst := target.lane.intake.arrivals.addBatch(b); startTime.IsZero() {
+	if shouldWake := target.lane.intake.arrivals.addBatch(b); startTime.IsZero() {
 		// Its calls start when the lane takes them, so it must not wait for the next epoch.
 		target.post(target.lane.acceptArrivals)
-	} else if isFirst {
+	} else if shouldWake {
 		target.post(wakeLane)
 	}
 }

@@ -152,3 +152,17 @@ func TestHotTagsHaveExactRatesAndOmitTagsWithOneAppend(t *testing.T) {
 	}
 	require.Equal(t, []dcb.HotTag{{Tag: "show", AppendsPerSecond: 332}}, sampler.published)
 }
+
+func TestLargeRowsDoNotWaitForTheIncompleteEpoch(t *testing.T) {
+	h := newEpochHarness(t)
+	h.submitAppend(newRequest("", "first"))
+	h.takePrepares()
+	large := newRequest("", "large")
+	large.Events[0].Data = make([]byte, maxWaitingLargeBytes/2)
+	for range 2 {
+		h.submitAppend(large)
+		require.Empty(t, h.takePrepares())
+		h.submitAppend(large)
+		require.Len(t, h.decodeBlock(h.takePrepares()[0].Message.Block).Rows, 2)
+	}
+}

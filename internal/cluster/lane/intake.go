@@ -3,6 +3,7 @@ package lane
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -32,14 +33,24 @@ type arrivalQueue struct {
 	mutex    sync.Mutex
 	batches  []*batch
 	rowCount int
+	// largeBytes sums the large rows since the start of the latest epoch.
+	largeBytes atomic.Int64
 }
 
-func (q *arrivalQueue) addBatch(b *batch) (isFirst bool) {
+func (q *arrivalQueue) addBatch(b *batch) (shouldWake bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.batches, q.rowCount = append(q.batches, b), q.rowCount+len(b.rows)
-	return len(q.batches) == 1
+	for index := range b.rows {
+		if r := &b.rows[index]; r.isLarge() {
+			q.largeBytes.Add(int64(len(r.events)))
+		}
+	}
+	return len(q.batches) == 1 || q.outweighsFrames()
 }
+
+// outweighsFrames reports whether a wait for further rows would save little, and leave the links and the disks idle.
+func (q *arrivalQueue) outweighsFrames() bool { return q.largeBytes.Load() >= maxWaitingLargeBytes }
 
 func (q *arrivalQueue) getRowCount() int {
 	q.mutex.Lock()

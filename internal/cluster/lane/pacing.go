@@ -8,7 +8,8 @@ import "time"
 //   - when this one is complete, but not before Config.FrameInterval has passed for each of its frames;
 //   - at the latest Config.MaxEpochWait after that, so a partition without a quorum delays no others;
 //   - at once, if nothing that was sent is unanswered, so a lone caller never waits. But if many rows have
-//     arrived meanwhile, only when no further ones do: callers that wait for their answers stop, and others do not.
+//     arrived meanwhile, only when no further ones do: callers that wait for their answers stop, and others do not;
+//   - at once, if maxWaitingLargeBytes of large rows wait.
 //
 // No safety property depends on any of this.
 

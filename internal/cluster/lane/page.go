@@ -228,7 +228,7 @@ func (r *itemReader) readItem(location *protocol.EventLocation) (item format.Ite
 		r.openEnd = location.Chunk + 1
 	}
 	if r.buffer == nil {
-		r.buffer = make([]byte, 0, min(r.bufferBytes, 2*pageBytes))
+		r.buffer = make([]byte, 0, min(r.bufferBytes, pageBytes*9/8))
 	}
 	r.buffer, item, err = r.chunk.ReadItem(r.buffer, location.Item)
 	return item, err

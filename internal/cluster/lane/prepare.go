@@ -17,6 +17,8 @@ const (
 	maxEpochBytes = 2 << 20
 	// Rows of minLargeRowBytes have separate epochs. Small rows then neither wait for their transfer nor share their refusal.
 	minLargeRowBytes = 64 << 10
+	// maxWaitingLargeBytes of such rows start an epoch at once.
+	maxWaitingLargeBytes = 256 << 10
 	// refusalSlots sizes the direct-mapped cache of limits that have refused a row within refusalLifetime.
 	refusalSlots    = 1 << 10
 	refusalLifetime = time.Second
@@ -64,12 +66,13 @@ func (p *preparer) isEpochDue(isIdle bool) bool {
 	if p.now < startAt && rowCount+len(p.lookups.unsent)+len(p.reader.heads.waiters) > 0 {
 		p.env.ScheduleFlush(startAt)
 	}
-	return p.now >= startAt
+	return p.now >= startAt || p.intake.arrivals.outweighsFrames()
 }
 
 // startEpochs sends all waiting rows and lookups.
 func (p *preparer) startEpochs() {
 	p.frameNumber, p.frameCount = p.frameNumber+1, 0
+	p.intake.arrivals.largeBytes.Store(0)
 	firstNew, hasWork := len(p.incomplete), len(p.lookups.unsent) > 0
 	if waiting := p.intake.waiting; p.lease != 0 && len(waiting) > 0 {
 		var large []*row

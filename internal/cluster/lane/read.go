@@ -64,7 +64,10 @@ func newPageQuery(names *fingerprinter, call backend.ReadCall) query {
 }
 
 func (q *pageQuery) addItem(item readItem) {
-	merged := slices.IndexFunc(q.items, func(other readItem) bool { return len(item.Tags)+len(other.Tags) == 0 && other.after == item.after })
+	merged := -1
+	if len(item.Tags) == 0 {
+		merged = slices.IndexFunc(q.items, func(other readItem) bool { return len(other.Tags) == 0 && other.after == item.after })
+	}
 	if merged < 0 {
 		q.items = append(q.items, item)
 	} else {

@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"encoding/json"
-	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -13,12 +12,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/internal/testing/golden"
 )
-
-var updatesGolden = flag.Bool("update-golden", false, "rewrite the golden file of the highest cluster version, which must be unreleased")
-
-// isGoldenKind omits the messages of the write path, whose encodings are not final.
-func isGoldenKind(kind int) bool { return 24 <= kind && kind < 32 || 48 <= kind && kind < 80 }
 
 // goldenMessage pins the encoding of one kind at one cluster version.
 type goldenMessage struct {
@@ -32,6 +28,8 @@ type goldenMessage struct {
 func addSetFields(fields map[string]bool, path string, value reflect.Value) {
 	switch kind := value.Kind(); {
 	case value.IsZero():
+	case value.Type() == reflect.TypeFor[RequestList]():
+		addSetFields(fields, path, reflect.ValueOf(value.Interface().(RequestList).Decode()))
 	case kind == reflect.Pointer:
 		addSetFields(fields, path, value.Elem())
 	case kind == reflect.Slice:
@@ -50,12 +48,12 @@ func addSetFields(fields map[string]bool, path string, value reflect.Value) {
 // describeEncodings omits a kind that cannot be decoded at version. Each example is the one with the most fields.
 func describeEncodings(t *testing.T, version ClusterVersion) map[string]goldenMessage {
 	described := map[string]goldenMessage{}
-	for kind, constructor := range messageConstructors {
-		if constructor == nil || !isGoldenKind(kind) {
+	for _, constructor := range messageConstructors {
+		if constructor == nil {
 			continue
 		}
 		random, allFields, maxFieldCount := rand.New(rand.NewPCG(1, 2)), map[string]bool{}, -1
-		var golden goldenMessage
+		var example goldenMessage
 		for range 200 {
 			message := constructor()
 			fillRandomly(random, reflect.ValueOf(message).Elem())
@@ -66,13 +64,13 @@ func describeEncodings(t *testing.T, version ClusterVersion) map[string]goldenMe
 			}
 			addSetFields(fields, "", reflect.ValueOf(decoded))
 			if maps.Copy(allFields, fields); len(fields) > maxFieldCount {
-				maxFieldCount, golden.Encoding = len(fields), encoding
-				golden.Value, err = json.Marshal(decoded)
+				maxFieldCount, example.Encoding = len(fields), encoding
+				example.Value, err = json.Marshal(decoded)
 				require.NoError(t, err)
 			}
 		}
-		if golden.Fields = slices.Sorted(maps.Keys(allFields)); golden.Encoding != nil {
-			described[reflect.TypeOf(constructor()).Elem().Name()] = golden
+		if example.Fields = slices.Sorted(maps.Keys(allFields)); example.Encoding != nil {
+			described[reflect.TypeOf(constructor()).Elem().Name()] = example
 		}
 	}
 	return described
@@ -93,7 +91,7 @@ func TestEncodingsMatchTheirGoldenFiles(t *testing.T) {
 	const advice = "%s has changed at cluster version %d: gate the change by a new version, or pass -update-golden if this one is unreleased; see docs/versions.md"
 	for version := SupportedVersions.Min; version <= SupportedVersions.Max; version++ {
 		path, described := fmt.Sprintf("testdata/messages-%d.json", version), describeEncodings(t, version)
-		if *updatesGolden && version == SupportedVersions.Max {
+		if *golden.ShouldUpdate && version == SupportedVersions.Max {
 			writeGoldenFile(t, path, described)
 		}
 		content, err := os.ReadFile(path)
@@ -101,11 +99,11 @@ func TestEncodingsMatchTheirGoldenFiles(t *testing.T) {
 		var goldens map[string]goldenMessage
 		require.NoError(t, json.Unmarshal(content, &goldens))
 		require.ElementsMatch(t, slices.Collect(maps.Keys(goldens)), slices.Collect(maps.Keys(described)), advice, "the set of kinds", version)
-		for name, golden := range goldens {
-			require.Equal(t, golden.Fields, described[name].Fields, advice, name, version)
+		for name, example := range goldens {
+			require.Equal(t, example.Fields, described[name].Fields, advice, name, version)
 			expected := messageConstructors[described[name].Encoding[0]]()
-			require.NoError(t, json.Unmarshal(golden.Value, expected), advice, name, version)
-			require.Equal(t, golden.Encoding, AppendMessageAt(nil, version, expected), advice, name, version)
+			require.NoError(t, json.Unmarshal(example.Value, expected), advice, name, version)
+			require.Equal(t, example.Encoding, AppendMessageAt(nil, version, expected), advice, name, version)
 		}
 	}
 }

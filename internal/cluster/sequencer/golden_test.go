@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"flag"
 	"fmt"
 	"os"
 	"testing"
@@ -9,9 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/testing/golden"
 )
-
-var updatesGolden = flag.Bool("update-golden", false, "rewrite the golden files of the highest cluster version, which must be unreleased")
 
 func TestEncodingsMatchTheirGoldenFiles(t *testing.T) {
 	const advice = "the encoding in %s has changed: gate the change by a new cluster version, or pass -update-golden if this one is unreleased; see docs/versions.md"
@@ -26,15 +24,15 @@ func TestEncodingsMatchTheirGoldenFiles(t *testing.T) {
 			"command": {&example, new(command)}, "snapshot": {c.nodes[0].state, new(state)},
 		} {
 			path := fmt.Sprintf("testdata/%s-%d.bin", name, version)
-			if *updatesGolden && version == protocol.SupportedVersions.Max {
+			if *golden.ShouldUpdate && version == protocol.SupportedVersions.Max {
 				require.NoError(t, os.WriteFile(path, protocol.EncodeAt(nil, version, values.example), 0o600))
 			}
-			golden, err := os.ReadFile(path)
+			stored, err := os.ReadFile(path)
 			require.NoError(t, err)
-			require.NoError(t, protocol.Decode(golden, values.decoded), advice, path)
-			require.Equal(t, golden, protocol.EncodeAt(nil, version, values.decoded), advice, path)
+			require.NoError(t, protocol.Decode(stored, values.decoded), advice, path)
+			require.Equal(t, stored, protocol.EncodeAt(nil, version, values.decoded), advice, path)
 			if name == "command" {
-				require.Equal(t, golden, protocol.EncodeAt(nil, version, values.example), advice, path)
+				require.Equal(t, stored, protocol.EncodeAt(nil, version, values.example), advice, path)
 			}
 		}
 	}

@@ -8,9 +8,10 @@ import (
 	"github.com/klauspost/compress/s2"
 )
 
-// The body of a chunk is a series of items, each of which can be decoded without the others:
+// Each item of a chunk can be found and decoded without the others:
 //
-//	item = uvarint(4 × encoding + flags) [uvarint(index in the append)] uvarint(length of data) data
+//	body = offset of an item in the body(2)... item...
+//	item = uvarint(4 × encoding + flags) [uvarint(index in the append)] data
 const (
 	// ChunkHeaderBytes precede the body of a chunk.
 	ChunkHeaderBytes = 13
@@ -24,9 +25,10 @@ const (
 	lengthOffset, decodedBytesOffset, versionOffset = 4, 8, 12
 	chunkVersion                                    = 1
 
-	flagEndsAppend = 1
-	flagHasIndex   = 2
-	itemFlagCount  = 2
+	itemOffsetBytes = 2
+	flagEndsAppend  = 1
+	flagHasIndex    = 2
+	itemFlagCount   = 2
 )
 
 // The encodings of an item. The values are stored.
@@ -80,9 +82,9 @@ func (c Chunk) Decode(buffer []byte, items []Item) ([]byte, []Item, error) {
 		buffer = slices.Grow(buffer, c.GetDecodedBytes()+DecodeSlackBytes)
 	}
 	maxLength := len(buffer) + c.GetDecodedBytes()
-	for ordinal := 0; err == nil && reader.offsets[ordinal] < uint32(len(reader.body)); ordinal++ {
+	for ordinal := 0; err == nil && ordinal < reader.itemCount; ordinal++ {
 		var item Item
-		if ordinal == MaxChunkItems || len(buffer) > maxLength {
+		if len(buffer) > maxLength {
 			err = ErrCorrupt
 		} else if buffer, item, err = reader.ReadItem(buffer, uint8(ordinal)); err == nil {
 			items = append(items, item)
@@ -95,47 +97,53 @@ func (c Chunk) Decode(buffer []byte, items []Item) ([]byte, []Item, error) {
 type ChunkReader struct {
 	body         []byte
 	decodedBytes int
-	// offsets has the starts of the first locatedCount + 1 items in body.
-	offsets      [MaxChunkItems + 1]uint32
-	locatedCount int
+	itemCount    int
 	// base is the data of the item before baseEnd, unless that is 0.
 	base, baseBuffer []byte
 	baseEnd          int
 }
 
-// Open verifies c, which must not change while r is used.
+// Open verifies c, which must not change while r is used. After an error r has no items.
 func (r *ChunkReader) Open(c Chunk) error {
-	r.body, r.locatedCount, r.baseEnd = nil, 0, 0
 	err := c.Verify()
-	if err == nil {
-		r.body, r.decodedBytes = slices.Clip(c[ChunkHeaderBytes:]), c.GetDecodedBytes()
+	if err != nil {
+		c = nil
 	}
+	r.OpenUnverified(c)
 	return err
 }
 
-// parseItem returns the item with its stored data. All earlier ones must be located.
+// OpenUnverified is Open for a chunk that cannot be damaged. It loads no byte of an item that is not read.
+func (r *ChunkReader) OpenUnverified(c Chunk) {
+	if *r = (ChunkReader{baseBuffer: r.baseBuffer}); len(c) >= ChunkHeaderBytes+itemOffsetBytes {
+		r.body, r.decodedBytes = slices.Clip(c[ChunkHeaderBytes:]), c.GetDecodedBytes()
+		r.itemCount = min(min(int(binary.LittleEndian.Uint16(r.body)), len(r.body))/itemOffsetBytes, MaxChunkItems)
+	}
+}
+
+// parseItem returns the item with its stored data, whose capacity reaches the end of the chunk.
 func (r *ChunkReader) parseItem(ordinal int) (item Item, encoding int, isValid bool) {
-	fields := fieldReader{data: r.body, offset: int(r.offsets[ordinal])}
+	if ordinal >= r.itemCount {
+		return Item{}, 0, false
+	}
+	start, end := int(binary.LittleEndian.Uint16(r.body[ordinal*itemOffsetBytes:])), len(r.body)
+	if ordinal+1 < r.itemCount {
+		end = int(binary.LittleEndian.Uint16(r.body[(ordinal+1)*itemOffsetBytes:]))
+	}
+	if start > end || end > len(r.body) {
+		return Item{}, 0, false
+	}
+	fields := fieldReader{data: r.body[start:end]}
 	flags := fields.readUvarint()
 	if item.EndsAppend = flags&flagEndsAppend != 0; flags&flagHasIndex != 0 {
 		item.IndexInAppend = uint16(fields.readUvarint())
 	}
-	length := len(fields.readBytes(fields.readUvarint()))
-	// The capacity stays, for applyDelta.
-	if item.Data = r.body[fields.offset-length : fields.offset]; fields.failed || flags>>itemFlagCount >= uint64(firstDeltaEncoding+ordinal) {
-		return Item{}, 0, false
-	}
-	r.offsets[ordinal+1], r.locatedCount = uint32(fields.offset), max(r.locatedCount, ordinal+1)
-	return item, int(flags >> itemFlagCount), true
+	item.Data = fields.data[fields.offset:]
+	return item, int(flags >> itemFlagCount), !fields.failed && flags>>itemFlagCount < uint64(firstDeltaEncoding+ordinal)
 }
 
 // ReadItem returns an item that aliases either the chunk or the bytes that it appends to buffer.
 func (r *ChunkReader) ReadItem(buffer []byte, ordinal uint8) ([]byte, Item, error) {
-	for r.locatedCount < int(ordinal) {
-		if _, _, isValid := r.parseItem(r.locatedCount); !isValid {
-			return buffer, Item{}, ErrCorrupt
-		}
-	}
 	item, encoding, isValid := r.parseItem(int(ordinal))
 	start := len(buffer)
 	switch {
@@ -160,7 +168,7 @@ func (r *ChunkReader) ReadItem(buffer []byte, ordinal uint8) ([]byte, Item, erro
 	return buffer, item, nil
 }
 
-// loadBase takes a located item, and reports whether it is a valid base.
+// loadBase reports whether the item with ordinal is a valid base.
 func (r *ChunkReader) loadBase(ordinal int) bool {
 	if r.baseEnd == ordinal+1 {
 		return true

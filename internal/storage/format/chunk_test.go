@@ -20,7 +20,7 @@ func drawSimilarItems(t *rapid.T) (items []Item) {
 	templates := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) []byte {
 		return bytes.Repeat(slices.Concat(rapid.SliceOfN(text, 1, 4).Draw(t, "parts")...), rapid.IntRange(1, 3).Draw(t, "repeats"))
 	}), 1, 2*maxBaseCount).Draw(t, "templates")
-	for range rapid.IntRange(1, 40).Draw(t, "itemCount") {
+	for byteCount, count := 0, rapid.IntRange(1, 40).Draw(t, "itemCount"); len(items) < count && byteCount < targetDecodedBytes; byteCount += len(items[len(items)-1].Data) {
 		data := slices.Clone(rapid.SampledFrom(templates).Draw(t, "template"))
 		for range rapid.IntRange(0, 5).Draw(t, "editCount") {
 			start, added := rapid.IntRange(0, len(data)).Draw(t, "start"), text.Draw(t, "added")

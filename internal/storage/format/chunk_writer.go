@@ -2,6 +2,7 @@ package format
 
 import (
 	"encoding/binary"
+	"fmt"
 	"hash/crc32"
 	"math"
 	"slices"
@@ -14,6 +15,7 @@ const (
 	targetChunkBytes   = 6000
 	targetDecodedBytes = 24000
 	minCompressedBytes = 16
+	maxItemStart       = math.MaxUint16 - MaxChunkItems*itemOffsetBytes
 	// An item above maxDeltaItemBytes is compressed alone.
 	maxDeltaItemBytes = 2000
 	// An item of minBaseBytes becomes one of maxBaseCount bases unless 1/minCopiedDivisor of it is in another. Shorter ones need one such base.
@@ -27,8 +29,10 @@ type ChunkWriter struct {
 	// ShouldCompress must not change while the chunk has items.
 	ShouldCompress bool
 
-	body                    []byte
-	itemCount, decodedBytes int
+	// starts has the offset of each item in items.
+	items        []byte
+	starts       []uint16
+	decodedBytes int
 	// bases refer to baseData.
 	bases                       []deltaBase
 	baseData, delta, compressed []byte
@@ -36,22 +40,25 @@ type ChunkWriter struct {
 
 // AddItem returns the ordinal of item. The chunk must not be full.
 func (w *ChunkWriter) AddItem(item Item) uint8 {
+	if len(w.items) > maxItemStart {
+		panic(fmt.Sprintf("format: a chunk with %d bytes has got a further item, expected at most %d", len(w.items), maxItemStart))
+	}
 	encoding, data := encodingNone, item.Data
 	if w.ShouldCompress && len(data) >= minCompressedBytes {
 		encoding, data = w.compressData(data)
 	}
+	w.starts = append(w.starts, uint16(len(w.items)))
 	flags := uint64(encoding) << itemFlagCount
 	if item.EndsAppend {
 		flags |= flagEndsAppend
 	}
 	if item.IndexInAppend == 0 {
-		w.body = binary.AppendUvarint(w.body, flags)
+		w.items = binary.AppendUvarint(w.items, flags)
 	} else {
-		w.body = binary.AppendUvarint(binary.AppendUvarint(w.body, flags|flagHasIndex), uint64(item.IndexInAppend))
+		w.items = binary.AppendUvarint(binary.AppendUvarint(w.items, flags|flagHasIndex), uint64(item.IndexInAppend))
 	}
-	w.body = append(binary.AppendUvarint(w.body, uint64(len(data))), data...)
-	w.itemCount, w.decodedBytes = w.itemCount+1, w.decodedBytes+len(item.Data)
-	return uint8(w.itemCount - 1)
+	w.items, w.decodedBytes = append(w.items, data...), w.decodedBytes+len(item.Data)
+	return uint8(len(w.starts) - 1)
 }
 
 // compressData returns data, or a result that is valid until its next call.
@@ -60,7 +67,7 @@ func (w *ChunkWriter) compressData(data []byte) (encoding int, stored []byte) {
 	if len(data) <= maxDeltaItemBytes {
 		if base := w.encodeDelta(data); base == nil {
 			w.baseData = append(w.baseData, data...)
-			w.bases = append(w.bases, deltaBase{ordinal: w.itemCount, start: len(w.baseData) - len(data), end: len(w.baseData)})
+			w.bases = append(w.bases, deltaBase{ordinal: len(w.starts), start: len(w.baseData) - len(data), end: len(w.baseData)})
 		} else if len(w.delta) < len(data) {
 			encoding, stored = firstDeltaEncoding+base.ordinal, w.delta
 		}
@@ -96,25 +103,29 @@ func (w *ChunkWriter) encodeDelta(data []byte) (best *deltaBase) {
 }
 
 // IsEmpty reports whether the chunk has no item.
-func (w *ChunkWriter) IsEmpty() bool { return w.itemCount == 0 }
+func (w *ChunkWriter) IsEmpty() bool { return len(w.starts) == 0 }
 
 // IsFull reports whether the chunk must end before an item of itemBytes.
 func (w *ChunkWriter) IsFull(itemBytes int) bool {
-	return w.itemCount == MaxChunkItems || w.itemCount > 0 && (len(w.body)+itemBytes > targetChunkBytes || w.decodedBytes+itemBytes > targetDecodedBytes)
+	return len(w.starts) == MaxChunkItems || len(w.starts) > 0 && (len(w.items)+itemBytes > targetChunkBytes || w.decodedBytes+itemBytes > targetDecodedBytes)
 }
 
 // AppendChunk appends the chunk to buffer, and empties w.
 func (w *ChunkWriter) AppendChunk(buffer []byte) []byte {
-	start := len(buffer)
-	buffer = binary.LittleEndian.AppendUint64(slices.Grow(buffer, ChunkHeaderBytes+len(w.body)), uint64(len(w.body))<<32)
-	buffer = append(append(binary.LittleEndian.AppendUint32(buffer, uint32(w.decodedBytes)), chunkVersion), w.body...)
+	start, tableBytes := len(buffer), len(w.starts)*itemOffsetBytes
+	buffer = binary.LittleEndian.AppendUint64(slices.Grow(buffer, ChunkHeaderBytes+tableBytes+len(w.items)), uint64(tableBytes+len(w.items))<<32)
+	buffer = append(binary.LittleEndian.AppendUint32(buffer, uint32(w.decodedBytes)), chunkVersion)
+	for _, itemStart := range w.starts {
+		buffer = binary.LittleEndian.AppendUint16(buffer, uint16(tableBytes)+itemStart)
+	}
+	buffer = append(buffer, w.items...)
 	binary.LittleEndian.PutUint32(buffer[start:], crc32.Checksum(buffer[start+lengthOffset:], castagnoliTable))
 	w.dropItems()
 	return buffer
 }
 
 func (w *ChunkWriter) dropItems() {
-	w.body, w.bases, w.baseData, w.itemCount, w.decodedBytes = w.body[:0], w.bases[:0], w.baseData[:0], 0, 0
+	w.items, w.bases, w.baseData, w.starts, w.decodedBytes = w.items[:0], w.bases[:0], w.baseData[:0], w.starts[:0], 0
 }
 
 // encodeChunk may return a larger chunk than one with longer items: those may have been the bases of the others.

@@ -10,9 +10,7 @@ type ItemReader struct {
 }
 
 // Reset must precede the items of another block.
-func (r *ItemReader) Reset() {
-	r.chunkNumbers, r.readers[0].body, r.readers[0].base, r.readers[1].body, r.readers[1].base = [2]int{}, nil, nil, nil, nil
-}
+func (r *ItemReader) Reset() { r.chunkNumbers = [2]int{} }
 
 // ReadItem returns an item of b that is valid until the next call. c holds the columns of b.
 func (r *ItemReader) ReadItem(b Block, c *Columns, location ItemLocation) (item Item, err error) {

@@ -39,6 +39,14 @@ func (r *Reader) FindInTail(address uint64, length int) []byte {
 	return r.chunks[index].data[address-r.chunks[index].address:][:length:length]
 }
 
+// FindInOwnTail is FindInTail for bytes that this process has appended, and that no disk can have damaged.
+func (r *Reader) FindInOwnTail(address uint64, length int) []byte {
+	if address < r.startAddress {
+		return nil
+	}
+	return r.FindInTail(address, length)
+}
+
 // Read fills buffer with unverified bytes, within one entry, at address. Every
 // error wraps either ErrDamaged or durablefs.ErrReadFailed.
 func (r *Reader) Read(address uint64, buffer []byte) error {

@@ -7,7 +7,6 @@ import (
 	"encoding/base32"
 	"encoding/binary"
 	"errors"
-	"hash/crc32"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -131,10 +130,8 @@ func decompressChunks(content []byte) (bodies []byte) {
 	for offset := range max(len(content)-format.ChunkHeaderBytes, 0) {
 		rest := content[offset:]
 		if length, err := format.MeasureChunk(rest); err == nil && length <= min(len(rest), maxChunkBytes) {
-			chunk := bytes.Clone(rest[:length])
-			binary.LittleEndian.PutUint32(chunk, crc32.Checksum(chunk[4:], crc32.MakeTable(crc32.Castagnoli)))
 			var reader format.ChunkReader
-			_ = reader.Open(chunk) // The checksum is right.
+			reader.OpenUnverified(rest[:length])
 			for ordinal := range format.MaxChunkItems {
 				_, item, _ := reader.ReadItem(nil, uint8(ordinal)) // Most candidates are no chunks.
 				bodies = append(bodies, item.Data...)
