@@ -2,6 +2,7 @@ package blockstore
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -213,5 +214,34 @@ func TestRewriteOfASegmentThatHasLostOnlyGarbageSucceedsWhenItIsRepeated(t *test
 		c.a.store.reclaimer.requestRewrite(extent.address, func(recordlog.Entry) ([]byte, bool) { return nil, true }, func(err error) { results = append(results, err) })
 		c.runRounds(200)
 		require.Equal(t, isExpectedToFail, results[0] != nil, results[0])
+	}
+}
+
+func TestPurgeFindsARefusedRowThatAnEarlierRewriteCouldNotRemove(t *testing.T) {
+	var builder format.Builder
+	builder.Reset(1, protocol.PartitionSet{1})
+	refused := make([]byte, 400)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(refused)
+	// Each committed row is a copy from the refused one, and they have little in common.
+	payloads := [][]byte{refused, refused[:200], refused[150:350], slices.Concat(refused[300:], refused[:50], refused[200:250])}
+	for index, payload := range payloads {
+		builder.AddRow(format.RowHeader{Sequence: uint64(index + 1), EventCount: 1}, nil)
+		builder.AddEvent(format.Fingerprint{}, 1, nil, payload)
+	}
+	block, columns := builder.Finish(), new(format.Columns)
+	require.NoError(t, block.Decode(columns))
+	extent, positions := logExtent{1, uint32(len(block))}, positionRange{columns.Partitions, 0, 3}
+	logged := span{through: positions.through}
+	logged.addRun(run{lastPosition: 3, block: extent, blockID: getBlockID(columns), blockRowCount: 4}, []committedRow{{1, 1}, {2, 2}, {3, 3}})
+	runs, err := logged.listRuns(nil, 0, positions.through)
+	require.NoError(t, err)
+	for _, isPurge := range []bool{false, true, true} {
+		edit := segmentEdit{filter: partitionFilter{protocol.Hasher{PartitionCount: 1}, columns.Partitions}, isPurge: isPurge}
+		edit.unseen = map[logExtent][]reference{extent: {{extent: extent, positionRange: positions, run: &runs[0]}}}
+		if edited, _ := edit.editEntry(recordlog.Entry{Address: extent.address, Kind: kindBlock, Payload: block}); edited != nil {
+			block = edited
+		}
+		require.NoError(t, edit.err)
+		require.Equal(t, isPurge, len(edit.grown) == 1, "a purge relocates the block")
 	}
 }

@@ -6,6 +6,7 @@ import (
 )
 
 // ErrChunkGrows reports a chunk that is larger without some of its items, because others were compressed against those.
+// The block must then keep its rows: only they show a later purge that it has such items.
 var ErrChunkGrows = errors.New("a chunk does not fit its extent without the removed items")
 
 // RowFate is what RemoveRows does to a row.
@@ -22,8 +23,7 @@ const (
 
 // RemoveRows returns a block of the same length for partitions, a subset of c.Partitions, in which zeros replace the keys, events and
 // items of some rows. c holds the columns of b with their tags, and fates has an element for each row. All rows keep their indexes, and all chunks their offsets.
-// With ErrChunkGrows the result is valid too, but those chunks are unchanged.
-func (b Block) RemoveRows(c *Columns, partitions []uint64, fates []RowFate) (result Block, err error) {
+func (b Block) RemoveRows(c *Columns, partitions []uint64, fates []RowFate) (Block, error) {
 	builder := Builder{takesLocations: true}
 	builder.Reset(c.Lease, partitions)
 	builder.HasDerivableTags = c.HasDerivableTags
@@ -53,12 +53,12 @@ func (b Block) RemoveRows(c *Columns, partitions []uint64, fates []RowFate) (res
 	}
 	result, chunksStart := make(Block, len(b)), BlockHeaderBytes+binary.LittleEndian.Uint32(b[1:])
 	for index, extent := range c.Chunks {
-		chunk, chunkError := b.GetChunk(extent).keepItems(&isKept[index])
-		if chunkError != nil {
-			return nil, chunkError
+		chunk, err := b.GetChunk(extent).keepItems(&isKept[index])
+		if err != nil {
+			return nil, err
 		}
 		if len(chunk) > int(extent.Length) {
-			chunk, err = b.GetChunk(extent), ErrChunkGrows
+			return nil, ErrChunkGrows
 		}
 		copy(result[extent.Offset:], chunk)
 		builder.extents = append(builder.extents, ChunkExtent{extent.Offset - chunksStart, extent.Length})
@@ -71,7 +71,7 @@ func (b Block) RemoveRows(c *Columns, partitions []uint64, fates []RowFate) (res
 	copy(result, columns)
 	putBlockHeader(result[:chunksStart])
 	copy(result[c.chunksEnd:], appendTagColumn(nil, builder.tags))
-	return result, err
+	return result, nil
 }
 
 // keepItems returns a chunk in which all other items are empty.

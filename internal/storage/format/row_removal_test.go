@@ -18,7 +18,10 @@ func TestRemovalOfRowsKeepsAllOthersAtTheirAddresses(t *testing.T) {
 			require.NoError(t, block.Decode(&before))
 			fates := rapid.SliceOfN(rapid.SampledFrom([]RowFate{RowKept, RowUnstored, RowRemoved}), len(rows), len(rows)).Draw(t, "fates")
 			edited, err := block.RemoveRows(&before, testPartitions, fates)
-			require.True(t, err == nil || errors.Is(err, ErrChunkGrows), err)
+			if errors.Is(err, ErrChunkGrows) {
+				continue
+			}
+			require.NoError(t, err)
 			for index, row := range rows {
 				if fates[index] != RowKept {
 					isRemoved := row.IsRemoved || fates[index] == RowRemoved && (row.HasKey || row.EventCount > 0)
