@@ -3,6 +3,7 @@ package blockstore
 import (
 	"slices"
 
+	"github.com/wildgate/tagstore/internal/storage/entryindex"
 	"github.com/wildgate/tagstore/internal/storage/format"
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
 )
@@ -31,9 +32,11 @@ type rangeReader struct {
 	unfinished      map[logExtent]*loadedBlock
 	unfinishedBytes int
 
+	// These are only kept for their memory, the last two by a memberRead.
 	runs    []run
 	rows    []committedRow
 	slotted []slottedEvent
+	matches []entryindex.Match
 }
 
 // loadedBlock is a block from the log with its columns.

@@ -89,7 +89,6 @@ type memberRead struct {
 	request *protocol.EventRequest
 	cache   *slotCache
 	hasSlot [dcb.MaxGroupMembers]bool
-	matches []entryindex.Match
 	// visitedBytes sums the blocks of the runs.
 	visitedBytes int
 	header       protocol.EventHeader

@@ -215,7 +215,8 @@ func runReadJob(log *recordlog.Reader, job readJob) (*protocol.EventReply, error
 	reader := rangeReaders.Get().(*rangeReader)
 	reader.log = log
 	reply, err := job(reader)
-	if *reader = (rangeReader{block: reader.block, rows: reader.rows, slotted: reader.slotted}); reader.block != nil {
+	clear(reader.runs[:cap(reader.runs)])
+	if *reader = (rangeReader{block: reader.block, runs: reader.runs, rows: reader.rows, slotted: reader.slotted, matches: reader.matches[:0]}); reader.block != nil {
 		*reader.block = loadedBlock{Columns: reader.block.Columns}
 	}
 	rangeReaders.Put(reader)
