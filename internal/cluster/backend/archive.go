@@ -1,6 +1,8 @@
 package backend
 
 import (
+	"context"
+
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
@@ -45,6 +47,9 @@ type RestoreRequest struct {
 	Timestamp int64
 	// RestoreVersion is the version of the restore in progress, or 0 for an import that runs beside other clients.
 	RestoreVersion uint64
+	// AwaitsHead is set if another lane commits the position before. The append is stored at once, and its
+	// commit request waits until a RestoreChangeCall of the same lane finds that position committed.
+	AwaitsHead bool
 }
 
 // KeyUse describes the committed append that holds the key of a RestoreRequest.
@@ -96,8 +101,8 @@ type (
 type Archive interface {
 	SubmitRecordReads(calls []RecordReadCall)
 	// PrepareRestores copies the appends of a restore or an import, and submit starts them. Only the calls of submit must be in the
-	// order of their chain. sink gets each result with the index of its request as the ID.
-	PrepareRestores(requests []RestoreRequest, sink ResultSink) (submit func(), err error)
+	// order of their chain. sink gets each result with the index of its request as the ID. ctx is as Call.Context.
+	PrepareRestores(ctx context.Context, requests []RestoreRequest, sink ResultSink) (submit func(), err error)
 	SubmitKeyUses(calls []KeyUseCall)
 	SubmitRestoreChanges(calls []RestoreChangeCall)
 	SubmitPurges(calls []PurgeCall)

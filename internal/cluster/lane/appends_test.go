@@ -299,7 +299,7 @@ func TestChainsShareABoundedNumberOfSlots(t *testing.T) {
 func TestRestoreStreamsHaveSeparateChains(t *testing.T) {
 	h := newHarness(t)
 	for _, link := range []dcb.ChainLink{{ID: 1, Index: 1}, {ID: 2, Index: 1}, {ID: 2, Index: 2, DependsOn: []uint64{1}}} {
-		submit, err := entry{lane: h.lane, post: func(func()) {}}.PrepareRestores([]backend.RestoreRequest{{Append: *newRequest("", "x"), Link: link}}, nil)
+		submit, err := entry{lane: h.lane, post: func(func()) {}}.PrepareRestores(t.Context(), []backend.RestoreRequest{{Append: *newRequest("", "x"), Link: link}}, nil)
 		require.NoError(t, err)
 		submit()
 	}

@@ -28,7 +28,7 @@ func (q *queryCall[Request, Result]) awaitArchiveHead(handleHead func(uint64)) {
 func (e entry) SubmitRestoreChanges(calls []backend.RestoreChangeCall) {
 	for _, call := range calls {
 		submitQuery(e, call, func(_ *fingerprinter, call backend.RestoreChangeCall) query {
-			q := new(restoreChangeQuery)
+			q := &restoreChangeQuery{chains: &e.lane.chains}
 			q.call = call
 			return q
 		})
@@ -38,6 +38,7 @@ func (e entry) SubmitRestoreChanges(calls []backend.RestoreChangeCall) {
 // restoreChangeQuery requests heads until one shows that its change has taken effect or is void.
 type restoreChangeQuery struct {
 	queryCall[*protocol.RestoreChange, backend.RestoreState]
+	chains *chainTable
 }
 
 func (q *restoreChangeQuery) startQuery(r *reader) {
@@ -46,6 +47,7 @@ func (q *restoreChangeQuery) startQuery(r *reader) {
 }
 
 func (q *restoreChangeQuery) handleHead(head uint64) {
+	q.chains.wakeHeadWaiters()
 	switch change := q.call.Request; {
 	case change == nil || !q.heads.restore.AdmitsChange(change, head):
 		q.finishCall(backend.RestoreState{Restore: q.heads.restore, Head: head}, nil)

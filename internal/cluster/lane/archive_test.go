@@ -114,3 +114,23 @@ func TestPagesOfSmallAndLargeAppendsCoverTheLog(t *testing.T) {
 	}
 	require.Equal(t, expected, actual)
 }
+
+func TestRestoredAppendIsStoredButNotSubmittedBeforeItsPredecessor(t *testing.T) {
+	h := newHarness(t)
+	archive := NewArchive(h.lane, func(step func()) { step() })
+	submit, err := archive.PrepareRestores(t.Context(), []backend.RestoreRequest{
+		{Append: *newRequest("first", "x"), Link: dcb.ChainLink{ID: 1, Index: 1}, Position: initialHead + 11, Timestamp: 1, AwaitsHead: true},
+		{Append: *newRequest("second", "x"), Link: dcb.ChainLink{ID: 1, Index: 2, DependsOn: []uint64{1}}, Position: initialHead + 12, Timestamp: 1},
+	}, nil)
+	require.NoError(t, err)
+	submit()
+	h.flushLane()
+	h.acknowledgePrepares("a", "b")
+	for _, head := range []uint64{initialHead + 9, initialHead + 10} {
+		require.Empty(t, h.takeCommitRequests())
+		archive.SubmitRestoreChanges([]backend.RestoreChangeCall{{Done: func(backend.RestoreState, error) {}}})
+		h.answerReadHeads(head)
+		h.flushLane()
+	}
+	require.Len(t, h.takeCommitRequests(), 2)
+}

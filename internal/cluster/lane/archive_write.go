@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"context"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -17,6 +18,7 @@ import (
 type restoredRow struct {
 	protocol.RestoredAppend
 	commandHash uint64
+	awaitsHead  bool
 	// positionGuard is used if Timestamp is not 0.
 	positionGuard [1]protocol.Guard
 }
@@ -29,12 +31,12 @@ func (r *row) getRestored() *restoredRow {
 	return r.member.restored
 }
 
-func (e entry) PrepareRestores(requests []backend.RestoreRequest, sink backend.ResultSink) (submit func(), _ error) {
+func (e entry) PrepareRestores(ctx context.Context, requests []backend.RestoreRequest, sink backend.ResultSink) (submit func(), _ error) {
 	var batches []*batch
 	restored := make([]restoredRow, len(requests))
 	for index := range requests {
 		if index%maxCallbackRows == 0 {
-			opened := e.openBatch(backend.BatchSource{Sink: sink, ExpectedBytes: min(len(requests)-index, maxCallbackRows) * minClassBytes})
+			opened := e.openBatch(backend.BatchSource{Context: ctx, Sink: sink, ExpectedBytes: min(len(requests)-index, maxCallbackRows) * minClassBytes})
 			if batches = append(batches, opened); opened == nil {
 				return nil, translate.NewNotJoinedError()
 			}
@@ -53,11 +55,28 @@ func (e entry) PrepareRestores(requests []backend.RestoreRequest, sink backend.R
 // markRestored stores what request adds to its append in restored.
 func (r *row) markRestored(request *backend.RestoreRequest, restored *restoredRow) {
 	restored.Version, restored.Timestamp, restored.commandHash = request.RestoreVersion, request.Timestamp, request.Append.Receipt.CommandHash
-	if request.Position != 0 {
+	if restored.awaitsHead = request.AwaitsHead; request.Position != 0 {
 		restored.KeyAfter, restored.positionGuard[0].Checked, r.commit.KeyChecked = request.Position-1, request.Position-1, request.Position-1
 	}
 	r.batch.addMember(r, &request.Link)
 	r.member.restored, r.commitBytes = restored, r.commitBytes+commitEntryBytes
+}
+
+// awaitHead reports whether m must wait for another lane's commit of the position before its own.
+func (t *chainTable) awaitHead(m *member) bool {
+	if m.restored == nil || !m.restored.awaitsHead || t.history.head >= m.restored.KeyAfter {
+		return false
+	}
+	t.awaitingHead = append(t.awaitingHead, m)
+	return true
+}
+
+// wakeHeadWaiters returns them to the committer, which submits, fails or parks each again.
+func (t *chainTable) wakeHeadWaiters() {
+	for _, m := range t.awaitingHead {
+		t.wakeMember(m)
+	}
+	t.awaitingHead = nil
 }
 
 // ignoresKeyUse reports whether r may take its key although the append at position has it. A history may have a key twice.

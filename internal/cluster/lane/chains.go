@@ -166,6 +166,8 @@ type chainTable struct {
 	ready *[]attempt
 	// retryBarrier is the first batch after a member was last retried for a reason of its own. Members in earlier batches may be retried because of it.
 	retryBarrier uint64
+	// awaitingHead has the parked members with backend.RestoreRequest.AwaitsHead.
+	awaitingHead []*member
 	// request and dependsOn are the memory of the latest commit request.
 	request   protocol.CommitRequest
 	dependsOn []uint64
@@ -215,7 +217,7 @@ func (t *chainTable) parkIfBlocked(m *member) bool {
 	m.recordFailedDependencies()
 	isAwaited := func(earlier *member) bool { return t.awaitSubmission(m, earlier) }
 	m.isParked = m.isWaiting || !m.hasFailedDependency &&
-		(m.undecidedHandoffCount > 0 || slices.ContainsFunc(m.dependencies, isAwaited) || m.predecessor != nil && isAwaited(m.predecessor))
+		(m.undecidedHandoffCount > 0 || t.awaitHead(m) || slices.ContainsFunc(m.dependencies, isAwaited) || m.predecessor != nil && isAwaited(m.predecessor))
 	return m.isParked
 }
 

@@ -83,11 +83,11 @@ func (m *ClusterMap) ApplyRestoreChange(change *RestoreChange, index, head uint6
 		return m
 	}
 	next := *m
-	if next.Version, next.Restore.Version = index, index; change.Standby != nil {
-		next.Restore.applyStandbyChange(change.Standby, head, m.FormatHistoryID())
+	if next.Version = index; change.Standby != nil {
+		next.Restore.applyStandbyChange(change.Standby, index, head, m.FormatHistoryID())
 		return &next
 	}
-	next.Restore.SourceID = change.SourceID
+	next.Restore.Version, next.Restore.SourceID = index, change.SourceID
 	if !m.Restore.IsInProgress() || !m.Restore.isContinuedBy(change.SourceID) {
 		next.Restore.Position = head
 	}

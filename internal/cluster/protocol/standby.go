@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -18,7 +19,12 @@ type Standby struct {
 	// SourceID is the history that is followed.
 	SourceID string
 	Link     SourceLink
+	// Copiers are the gateways that share the copying. No guarantee depends on them, so their changes keep Restore.Version.
+	Copiers []NodeID
 }
+
+// MaxCopierCount bounds Standby.Copiers.
+const MaxCopierCount = 8
 
 // SourceLink is what a node needs to read from the source.
 type SourceLink struct {
@@ -45,6 +51,9 @@ const (
 	ActionSetSuccessor
 	// ActionFence only voids the changes of a standby that are in flight.
 	ActionFence
+	// ActionAddCopier and ActionRemoveCopier apply to Copier.
+	ActionAddCopier
+	ActionRemoveCopier
 )
 
 // StandbyChange is the content of a RestoreChange that concerns a standby or its source.
@@ -55,7 +64,8 @@ type StandbyChange struct {
 	SourceHead uint64
 	Histories  dcb.Histories
 	// Link, if set for ActionFollow, replaces that of the standby.
-	Link *SourceLink
+	Link   *SourceLink
+	Copier NodeID
 }
 
 // ListHistories returns the histories that a standby of the source continues.
@@ -112,27 +122,38 @@ func (r *Restore) admitsStandbyChange(change *StandbyChange, head uint64) bool {
 		return r.Standby != nil
 	case ActionSetSuccessor:
 		return r.Standby == nil && !r.IsInProgress()
+	case ActionAddCopier:
+		return r.Standby != nil && len(r.Standby.Copiers) < MaxCopierCount && !slices.Contains(r.Standby.Copiers, change.Copier)
+	case ActionRemoveCopier:
+		return r.Standby != nil && slices.Contains(r.Standby.Copiers, change.Copier)
 	}
 	return false
 }
 
-// applyStandbyChange requires that change is admitted. ownID is the cluster's history.
-func (r *Restore) applyStandbyChange(change *StandbyChange, head uint64, ownID string) {
+// applyStandbyChange requires that change is admitted. index is that of its log entry, and ownID the cluster's history.
+func (r *Restore) applyStandbyChange(change *StandbyChange, index, head uint64, ownID string) {
 	switch change.Action {
 	case ActionFollow:
 		link := change.Link
 		if link == nil {
 			link = &r.Standby.Link
 		}
-		*r = Restore{Version: r.Version, Position: head, Histories: r.MergeHistories(change, head, ownID), Standby: &Standby{SourceID: change.ClusterID, Link: *link}}
+		*r = Restore{Version: index, Position: head, Histories: r.MergeHistories(change, head, ownID), Standby: &Standby{SourceID: change.ClusterID, Link: *link}}
 	case ActionPromote:
 		r.Histories = r.MergeHistories(change, head, ownID)
 		fallthrough
 	case ActionPromoteWithLoss:
-		*r = Restore{Version: r.Version, Position: head, Histories: r.Histories.Truncate(head), PredecessorID: r.Standby.SourceID}
+		*r = Restore{Version: index, Position: head, Histories: r.Histories.Truncate(head), PredecessorID: r.Standby.SourceID}
 	case ActionSetSuccessor:
-		r.SuccessorID = change.ClusterID
+		r.Version, r.SuccessorID = index, change.ClusterID
 	case ActionFence:
+		r.Version = index
+	case ActionAddCopier, ActionRemoveCopier:
+		r.Standby = new(*r.Standby)
+		r.Standby.Copiers = slices.DeleteFunc(slices.Clone(r.Standby.Copiers), func(id NodeID) bool { return id == change.Copier })
+		if change.Action == ActionAddCopier {
+			r.Standby.Copiers = append(r.Standby.Copiers, change.Copier)
+		}
 	}
 }
 
@@ -148,6 +169,7 @@ type StandbyReport struct {
 func (s *Standby) Code(c *Codec) {
 	CodeString(c, &s.SourceID)
 	s.Link.Code(c)
+	CodeSlice(c, &s.Copiers, (*NodeID).Code)
 }
 
 // Code implements Codable.
@@ -165,6 +187,7 @@ func (m *StandbyChange) Code(c *Codec) {
 	c.Uvarint(&m.SourceHead)
 	codeHistories(&m.Histories, c)
 	CodeOptional(c, &m.Link, (*SourceLink).Code)
+	m.Copier.Code(c)
 }
 
 // Code implements Codable.

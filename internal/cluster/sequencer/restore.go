@@ -14,7 +14,7 @@ func (l *leader) proposeRestoreChange(change *protocol.RestoreChange) {
 	if changed == l.clusterMap || l.isOverloaded() {
 		return
 	}
-	if !changed.Restore.IsInProgress() && (l.clusterMap.Restore.KeepsPositions() || len(changed.Restore.Histories) > 0) {
+	if !changed.Restore.IsInProgress() && changed.Restore.Standby == nil && (l.clusterMap.Restore.KeepsPositions() || len(changed.Restore.Histories) > 0) {
 		l.open.timestamp = l.member.getForkTimestamp()
 	}
 	l.clusterMap, l.open.restoreChange = changed, change

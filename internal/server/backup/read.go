@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/wildgate/tagstore/internal/server/transfer"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
@@ -9,13 +10,23 @@ import (
 
 const maxPrefetchedRanges = 8
 
-// readAppends passes the appends in (after, through] to visit, in order and in non-empty pages. Both positions must end an append.
+// readAppends passes the appends in (after, through] to visit, in order and in non-empty pages.
+// Both positions must end an append. It fails unless every position is delivered exactly once.
 func (s *Store) readAppends(ctx context.Context, after, through uint64, visit func([]*storedAppend) error) error {
-	reader := transfer.RangeReader{ReadPage: s.readPage, MaxRangeCount: maxPrefetchedRanges, GetEnd: func(context.Context, uint64) (uint64, error) { return through, nil }}
-	return reader.ReadAppends(ctx, after, func(page []*storedAppend) error {
-		s.reportProgress(page[len(page)-1].GetLastPosition()-after, through-after)
+	reader := transfer.RangeReader{ReadPage: s.readPage, MaxRangeCount: maxPrefetchedRanges}
+	reader.GetNextRange = func(_ context.Context, position uint64) (uint64, uint64, error) { return position, through, nil }
+	position := after
+	err := reader.ReadAppends(ctx, after, func(page []*storedAppend) error {
+		if err := transfer.AdvancePosition(&position, page); err != nil {
+			return err
+		}
+		s.reportProgress(position-after, through-after)
 		return visit(page)
 	})
+	if err == nil && position != through {
+		return fmt.Errorf("the appends end at position %d; expected %d", position, through)
+	}
+	return err
 }
 
 func (s *Store) readPage(ctx context.Context, after, through uint64) (page *tagstorev1.ReadAppendsResponse, err error) {

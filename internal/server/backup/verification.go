@@ -22,7 +22,7 @@ const (
 	verificationsName = "verified.json"
 	// The budget is rereadFactor times the bytes of the new and changed segments, and at least defaultMinRereadBytes.
 	rereadFactor          = 4
-	defaultMinRereadBytes = 256 << 20
+	defaultMinRereadBytes = 64 << 20
 	// minSegmentCost stands for the latency of opening a file.
 	minSegmentCost = 256 << 10
 )

@@ -28,7 +28,7 @@ func (n *Node) startFollower(archive backend.Archive) *transfer.Writer {
 	return writer
 }
 
-func (n *Node) getStandbyState() *backend.RestoreState {
+func (n *Node) getStandbyState() *standby.State {
 	if follower := n.follower.Load(); follower != nil {
 		return follower.GetState()
 	}

@@ -1,7 +1,7 @@
 // Package standby makes a cluster follow another, and promotes it. See docs/standby.md.
 //
 // All durable state is in protocol.Restore and the events. Each append commits at its position or not at all, and only under the
-// version of that state, so any number of nodes may copy at once. The choice of one is only an optimization.
+// version of that state, so any number of nodes may copy at once. The division of the work is only an optimization.
 package standby
 
 import (
@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,8 +25,6 @@ const (
 	viewPollInterval = 250 * time.Millisecond
 	// statePollInterval separates the requests of a gateway for the head of its own cluster.
 	statePollInterval = 50 * time.Millisecond
-	// watcherCount gateways watch the source. One of them copies, and the next takes over if the head stops.
-	watcherCount = 3
 	// A failure is a problem once it has lasted for failureTolerance, and a lag from maxHealthyLag on.
 	failureTolerance = 5 * time.Second
 	maxHealthyLag    = time.Minute
@@ -42,15 +41,22 @@ type Config struct {
 	Logger      *slog.Logger
 }
 
+// State is that of a standby, at a head that it had at PolledAt or later.
+type State struct {
+	backend.RestoreState
+	PolledAt time.Time
+}
+
 // Follower runs on each gateway. It is idle unless the cluster is a standby.
 type Follower struct {
 	config Config
 	// state is the latest linearizable one, or nil if that is not a standby.
-	state atomic.Pointer[backend.RestoreState]
+	state atomic.Pointer[State]
 
 	mutex      sync.Mutex
 	isWatching bool
 	lag        lagTracker
+	rate       rateTracker
 	// failure is the latest one since failedAt. The standby has neither advanced nor been current since then.
 	failure  error
 	failedAt time.Time
@@ -62,7 +68,7 @@ func NewFollower(config Config) *Follower {
 }
 
 // GetState returns a recent state of the standby with its head, or nil.
-func (f *Follower) GetState() *backend.RestoreState { return f.state.Load() }
+func (f *Follower) GetState() *State { return f.state.Load() }
 
 // Run returns when ctx has ended.
 func (f *Follower) Run(ctx context.Context) {
@@ -81,12 +87,13 @@ func (f *Follower) superviseSessions(ctx context.Context) {
 		f.state.Store(nil)
 	}()
 	for ; ctx.Err() == nil && f.config.GetView().Map.Restore.Standby != nil; _ = waitFor(ctx, statePollInterval) {
+		polledAt := time.Now()
 		state, err := f.changeState(ctx, nil)
 		if err != nil || state.Standby == nil {
 			continue
 		}
-		f.state.Store(&state)
-		isWatcher := f.getRank() < watcherCount
+		f.state.Store(&State{state, polledAt})
+		isWatcher := f.getRank() < protocol.MaxCopierCount || slices.Contains(state.Standby.Copiers, f.config.Node)
 		if running != nil && (!isWatcher || running.state.Version != state.Version) {
 			running.stopSession()
 			running = nil
@@ -135,12 +142,18 @@ func (f *Follower) recordOwnHead(head uint64) {
 			f.failure = nil
 		}
 		f.lag.recordOwnHead(head)
+		f.rate.recordHead(f.lag.ownHead, time.Now())
 	})
+}
+
+func (f *Follower) countRecentPositions() (count uint64) {
+	f.updateLocked(func() { count = f.rate.countRecentPositions() })
+	return count
 }
 
 func (f *Follower) recordSample(sample headSample) {
 	f.updateLocked(func() {
-		if f.lag.addSample(sample); sample.head == f.lag.ownHead {
+		if f.lag.addSample(sample); sample.head == f.lag.ownHead && !errors.Is(f.failure, errDiverged) {
 			f.failure = nil
 		}
 	})

@@ -47,3 +47,25 @@ func (t *lagTracker) getLag(now time.Time) (lag time.Duration, isKnown bool) {
 	}
 	return 0, false
 }
+
+// rateInterval separates the heads that a rateTracker keeps.
+const rateInterval = 500 * time.Millisecond
+
+// rateTracker measures the advance of the standby's head.
+type rateTracker struct {
+	// latest followed previous by at least rateInterval.
+	previous, latest headSample
+	head             uint64
+}
+
+func (t *rateTracker) recordHead(head uint64, now time.Time) {
+	if t.head = head; now.Sub(t.latest.requestedAt) >= 2*rateInterval {
+		t.latest.head = head
+	}
+	if now.Sub(t.latest.requestedAt) >= rateInterval {
+		t.previous, t.latest = t.latest, headSample{head, now}
+	}
+}
+
+// countRecentPositions covers between one and three times rateInterval before the latest head.
+func (t *rateTracker) countRecentPositions() uint64 { return t.head - min(t.previous.head, t.head) }

@@ -17,7 +17,7 @@ import (
 // Pages are read only from those whose latest poll has succeeded.
 
 const (
-	// All endpoints together are polled once per copyPollInterval by the node that copies, and per watchPollInterval by the others.
+	// All endpoints together are polled once per copyPollInterval by a copier, and per watchPollInterval by the others.
 	copyPollInterval  = 25 * time.Millisecond
 	watchPollInterval = 250 * time.Millisecond
 	// pollTimeout ends the use of an endpoint. pageTimeout matters only behind a load balancer, where a poll may reach another node.
@@ -128,7 +128,7 @@ func (s *session) watchEndpoint(ctx context.Context, index int) {
 		if !s.source.recordPoll(ctx, polled, err) {
 			s.recordFailure(fmt.Errorf("%s: %w", polled.address, err))
 		}
-		if err == nil && (s.isCopying.Load() || s.getRank() == 0) {
+		if err == nil && s.isCopier.Load() {
 			interval = copyPollInterval
 		}
 		if err == nil {

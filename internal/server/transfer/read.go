@@ -44,44 +44,33 @@ type RangeReader struct {
 	ReadPage PageReader
 	// MaxRangeCount bounds the ranges that are read ahead.
 	MaxRangeCount int
-	// GetEnd returns the position through which the read continues after position, or position itself to end the read. It may wait.
-	GetEnd      func(ctx context.Context, position uint64) (uint64, error)
-	rangeLength atomic.Uint64
+	// GetNextRange returns the positions in (after, through] with which the read continues after position. It may wait. An empty range ends the read.
+	GetNextRange func(ctx context.Context, position uint64) (after, through uint64, err error)
+	rangeLength  atomic.Uint64
 }
 
-// ReadAppends passes the appends that follow after to visit, in order and in non-empty pages.
-// after and the last end must each end an append. It fails unless every position is delivered exactly once.
-func (r *RangeReader) ReadAppends(ctx context.Context, after uint64, visit func([]*storedAppend) error) error {
+// ReadAppends passes the appends that start in the ranges after position to visit, in order and in non-empty pages.
+func (r *RangeReader) ReadAppends(ctx context.Context, position uint64, visit func([]*storedAppend) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	ranges, requested, position := make(chan chan []*storedAppend, r.MaxRangeCount), after, after
+	ranges := make(chan chan []*storedAppend, r.MaxRangeCount)
 	group.Go(func() error {
 		defer close(ranges)
 		for {
-			through, err := r.GetEnd(ctx, requested)
-			if err != nil || through <= requested {
+			after, through, err := r.GetNextRange(ctx, position)
+			if err != nil || through <= after {
 				return err
 			}
 			pages := make(chan []*storedAppend, maxPrefetchedPages)
 			if err := SendValue(ctx, ranges, pages); err != nil {
 				return err
 			}
-			start, end := requested, min(through, requested+max(1, r.rangeLength.Load()))
-			group.Go(func() error { return r.readRange(ctx, start, end, pages) })
-			requested = end
+			through = min(through, after+max(1, r.rangeLength.Load()))
+			group.Go(func() error { return r.readRange(ctx, after, through, pages) })
+			position = through
 		}
 	})
-	group.Go(func() error {
-		return visitPages(ctx, ranges, func(page []*storedAppend) error {
-			if err := AdvancePosition(&position, page); err != nil {
-				return err
-			}
-			return visit(page)
-		})
-	})
-	if err := group.Wait(); err != nil || position == requested {
-		return err
-	}
-	return fmt.Errorf("the appends end at position %d; expected %d", position, requested)
+	group.Go(func() error { return visitPages(ctx, ranges, visit) })
+	return group.Wait()
 }
 
 func visitPages(ctx context.Context, ranges <-chan chan []*storedAppend, visit func([]*storedAppend) error) error {

@@ -81,9 +81,15 @@ type Batch struct {
 	lastPosition uint64
 }
 
+// BatchOptions has fields of backend.RestoreRequest. AwaitsHead applies to the first append.
+type BatchOptions struct {
+	RestoreVersion uint64
+	AwaitsHead     bool
+}
+
 // SubmitBatch takes at least one append. It waits while the indexes are too far behind. Batches are
 // validated and encoded in parallel, so the caller must bound those that are unfinished.
-func (c *Chain) SubmitBatch(ctx context.Context, appends []*storedAppend, restoreVersion uint64) (*Batch, error) {
+func (c *Chain) SubmitBatch(ctx context.Context, appends []*storedAppend, options BatchOptions) (*Batch, error) {
 	count := len(appends)
 	batch := &Batch{
 		writer: c.writer, appends: appends, tagCount: min(countTags(appends), maxUnindexedTags-probeIntervalTags),
@@ -99,7 +105,7 @@ func (c *Chain) SubmitBatch(ctx context.Context, appends []*storedAppend, restor
 	}
 	c.latest, c.nextIndex = batch, c.nextIndex+uint64(count)
 	go func() {
-		submit := batch.prepareAppends(first, restoreVersion)
+		submit := batch.prepareAppends(ctx, first, options)
 		if previous != nil {
 			<-previous.submitted
 		}
@@ -119,15 +125,16 @@ func countTags(appends []*storedAppend) (tagCount int64) {
 }
 
 // prepareAppends returns the function that starts b, or that fails it.
-func (b *Batch) prepareAppends(first dcb.ChainLink, restoreVersion uint64) (submit func()) {
-	requests, err := ConvertAppends(b.appends, restoreVersion)
+func (b *Batch) prepareAppends(ctx context.Context, first dcb.ChainLink, options BatchOptions) (submit func()) {
+	requests, err := ConvertAppends(b.appends, options.RestoreVersion)
 	if err == nil {
+		requests[0].AwaitsHead = options.AwaitsHead
 		indexes := make([]uint64, len(requests))
 		for index, link := 0, first; index < len(requests); index++ {
 			requests[index].Link, indexes[index] = link, link.Index
 			link.Index, link.DependsOn = link.Index+1, indexes[index:index+1]
 		}
-		submit, err = b.writer.archive.PrepareRestores(requests, b)
+		submit, err = b.writer.archive.PrepareRestores(ctx, requests, b)
 	}
 	if err != nil {
 		b.committedCount, b.err = 0, err

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"context"
 	"slices"
 	"strconv"
 	"sync"
@@ -22,7 +23,7 @@ type laggingArchive struct {
 	links                             []dcb.ChainLink
 }
 
-func (a *laggingArchive) PrepareRestores(requests []backend.RestoreRequest, sink backend.ResultSink) (func(), error) {
+func (a *laggingArchive) PrepareRestores(_ context.Context, requests []backend.RestoreRequest, sink backend.ResultSink) (func(), error) {
 	return func() {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
@@ -55,7 +56,7 @@ func TestWriteBoundsTheBacklogOfTheIndexes(t *testing.T) {
 	writer := NewWriter(t.Context(), archive)
 	for range batchCount {
 		// A restore opens a new stream whenever its input is late.
-		batch, err := writer.OpenChain().SubmitBatch(t.Context(), newTaggedAppends(batchLength, tagCount), 0)
+		batch, err := writer.OpenChain().SubmitBatch(t.Context(), newTaggedAppends(batchLength, tagCount), BatchOptions{})
 		require.NoError(t, err)
 		outcome, err := batch.AwaitOutcome(t.Context())
 		require.NoError(t, err)
@@ -72,7 +73,7 @@ func TestBatchDoesNotDependOnOneThatHasCommitted(t *testing.T) {
 	archive := &laggingArchive{}
 	chain := NewWriter(t.Context(), archive).OpenChain()
 	for range 2 {
-		batch, err := chain.SubmitBatch(t.Context(), newTaggedAppends(2, 1), 0)
+		batch, err := chain.SubmitBatch(t.Context(), newTaggedAppends(2, 1), BatchOptions{})
 		require.NoError(t, err)
 		_, err = batch.AwaitOutcome(t.Context())
 		require.NoError(t, err)
@@ -87,7 +88,7 @@ func TestBatchesReachTheLaneInOrder(t *testing.T) {
 	var last *Batch
 	for _, length := range []int{2000, 1, 1000, 1} {
 		var err error
-		last, err = chain.SubmitBatch(t.Context(), newTaggedAppends(length, 8), 0)
+		last, err = chain.SubmitBatch(t.Context(), newTaggedAppends(length, 8), BatchOptions{})
 		require.NoError(t, err)
 	}
 	_, err := last.AwaitOutcome(t.Context())
@@ -101,13 +102,13 @@ func TestBatchesReachTheLaneInOrder(t *testing.T) {
 func TestInvalidBatchCommitsNothingAndBindsItsSuccessor(t *testing.T) {
 	archive := &laggingArchive{}
 	chain := NewWriter(t.Context(), archive).OpenChain()
-	invalid, err := chain.SubmitBatch(t.Context(), append(newTaggedAppends(1, 1), &storedAppend{}), 0)
+	invalid, err := chain.SubmitBatch(t.Context(), append(newTaggedAppends(1, 1), &storedAppend{}), BatchOptions{})
 	require.NoError(t, err)
 	outcome, err := invalid.AwaitOutcome(t.Context())
 	require.Equal(t, dcb.CodeInvalidArgument, dcb.GetCode(err))
 	require.Zero(t, outcome)
 
-	successor, err := chain.SubmitBatch(t.Context(), newTaggedAppends(1, 1), 0)
+	successor, err := chain.SubmitBatch(t.Context(), newTaggedAppends(1, 1), BatchOptions{})
 	require.NoError(t, err)
 	_, err = successor.AwaitOutcome(t.Context())
 	require.NoError(t, err)

@@ -1,0 +1,82 @@
+package standby
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+func TestStripesCoverEveryPositionOnce(t *testing.T) {
+	copiers := []protocol.NodeID{"a", "b", "c"}
+	for _, position := range []uint64{0, 1, stripeLength - 1, stripeLength, 7*stripeLength + 5} {
+		for _, node := range copiers {
+			after, through := findStripe(copiers, node, position)
+			require.Equal(t, node == findCopier(copiers, position+1), after == position)
+			require.Equal(t, []protocol.NodeID{node, node}, []protocol.NodeID{findCopier(copiers, after+1), findCopier(copiers, through)})
+			require.NotEqual(t, node, findCopier(copiers, through+1))
+			require.Less(t, after, position+uint64(len(copiers))*stripeLength)
+		}
+	}
+}
+
+// plannerHarness is the gateway "a" of a standby whose head is in the stripe of "b".
+type plannerHarness struct {
+	copierPlanner
+	copierObservation
+}
+
+func newPlannerHarness() *plannerHarness {
+	h := &plannerHarness{copierPlanner{node: "a"}, copierObservation{
+		now: time.Unix(1e9, 0), clusterMap: &protocol.ClusterMap{}, copiers: []protocol.NodeID{"a", "b", "c"}, ownHead: stripeLength, sourceHead: 2 * stripeLength, canCopy: true,
+	}}
+	for _, id := range h.copierObservation.copiers {
+		h.clusterMap.Nodes = append(h.clusterMap.Nodes, protocol.Node{NodeInfo: protocol.NodeInfo{ID: id}})
+	}
+	h.planAfter(0)
+	return h
+}
+
+func (h *plannerHarness) planAfter(duration time.Duration) *protocol.StandbyChange {
+	h.now = h.now.Add(duration)
+	return h.planChange(h.copierObservation)
+}
+
+func TestStalledCopierIsRemovedWithAGrowingTimeout(t *testing.T) {
+	h := newPlannerHarness()
+	require.Nil(t, h.planAfter(minStallTimeout/2))
+	require.Equal(t, &protocol.StandbyChange{Action: protocol.ActionRemoveCopier, Copier: "b"}, h.planAfter(minStallTimeout/2))
+	h.copierObservation.copiers = []protocol.NodeID{"a", "c"}
+	require.Nil(t, h.planAfter(0))
+	require.Nil(t, h.planAfter(minStallTimeout))
+	require.Equal(t, &protocol.StandbyChange{Action: protocol.ActionRemoveCopier, Copier: "c"}, h.planAfter(minStallTimeout))
+	h.copierObservation.copiers = []protocol.NodeID{"a"}
+	require.Nil(t, h.planAfter(0))
+	require.Nil(t, h.planAfter(2*maxStallTimeout))
+}
+
+func TestNoCopierIsRemovedWithoutEvidence(t *testing.T) {
+	for name, change := range map[string]func(*plannerHarness){
+		"the source is idle":        func(h *plannerHarness) { h.sourceHead = h.ownHead },
+		"the source is unreachable": func(h *plannerHarness) { h.canCopy = false },
+		"the head advances":         func(h *plannerHarness) { h.ownHead++ },
+	} {
+		h := newPlannerHarness()
+		change(h)
+		require.Nil(t, h.planAfter(maxStallTimeout), name)
+	}
+}
+
+func TestDownCopierIsRemovedAtOnceAndARemovedOneWaits(t *testing.T) {
+	h := newPlannerHarness()
+	h.sourceHead, h.clusterMap.Nodes[2].Down = h.ownHead, true
+	require.Equal(t, &protocol.StandbyChange{Action: protocol.ActionRemoveCopier, Copier: "c"}, h.planAfter(0))
+	added := &protocol.StandbyChange{Action: protocol.ActionAddCopier, Copier: "a"}
+	h.copierObservation.copiers = nil
+	require.Equal(t, added, h.planAfter(0))
+	h.copierObservation.copiers = []protocol.NodeID{"b"}
+	require.Nil(t, h.planAfter(0))
+	require.Equal(t, added, h.planAfter(rejoinDelay))
+}
