@@ -21,6 +21,12 @@ The difference was the hosts. They took over half of the time of both remaining 
 | A follower that had just returned answered polls as if the feed were idle, which paused a replica for 500 ms. After an election, replicas polled the lost leader | Both are avoided, and voters that are down come last | Found by reading; tests only |
 | A gateway that was cut off with its zone still heard that zone's replicas, and stayed ready | Only answers from other zones count | Found by reading; in virtual time it is not ready within 700 ms |
 
+## A leak beside it
+
+A block that travels as it is also has rows that did not commit. A purge without tombstones has no mask, so a node that was behind could finish it and then copy
+such rows from a peer that had not. That was found by reading, and needs no whole blocks: the former rule passed on up to a quarter of such rows.
+A request now names its sender's purge, and a new purge restarts all fetches (`TestCopyAfterAPurgeBringsNoFailedAttemptsOfPeersThatPurgeLater`).
+
 ## Wrong guesses
 
 - **A stalled client causes the failed calls.** Stopping the whole client for 2.5 s, or for 92 to 97% of up to 7 s, failed none: its arrivals stall with it. A slow path to the cluster does cause them.

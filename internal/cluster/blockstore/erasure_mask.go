@@ -117,14 +117,7 @@ func (m erasureMask) maskEvents(request *protocol.EventRequest, reply *protocol.
 	return nil
 }
 
-// maskSpans rebuilds the blocks of reply from its commits. As they are stored, any of them may also have a failed attempt of an erased append.
-func (m erasureMask) maskSpans(filter partitionFilter, reply *protocol.SpanReply) error {
-	if len(m) == 0 {
-		return nil
-	}
-	return m.rebuildSpans(filter, reply)
-}
-
+// rebuildSpans replaces the blocks of reply with ones that have only its commits.
 func (m erasureMask) rebuildSpans(filter partitionFilter, reply *protocol.SpanReply) error {
 	blocks, err := decodeBlocks(reply)
 	var parts []peerRow

@@ -274,6 +274,34 @@ func (c *erasureCluster) writeFirstSegment(old map[string][]byte) {
 	c.replaceFile(c.a, path, old[path])
 }
 
+func TestCopyAfterAPurgeBringsNoFailedAttemptsOfPeersThatPurgeLater(t *testing.T) {
+	t.Parallel()
+	c := newErasureCluster(t, 1)
+	c.waitUntilCurrent()
+	c.a.isIsolated = true
+	for range 40 {
+		c.startEpoch()
+		c.runUntil("an epoch has not committed", func() bool { return len(c.epochs) == 0 })
+	}
+	c.runFor(2 * progressInterval)
+	for _, peer := range c.nodes[1:] {
+		peer.store.eraser.round = &eraseRound{isWorking: true}
+	}
+	c.filterMessage = func(next testMessage) bool {
+		_, isTransfer := next.message.(*protocol.SpanReply)
+		return !isTransfer
+	}
+	c.a.isIsolated = false
+	c.changeMap(func(next *protocol.ClusterMap) { next.PurgeVersion = next.Version })
+	c.runUntil("the node has not purged", func() bool { return c.a.store.erasures.purgedVersion == c.clusterMap.PurgeVersion })
+	c.filterMessage = nil
+	c.waitUntilCurrent()
+	for _, peer := range c.nodes[1:] {
+		peer.store.eraser.round = nil
+	}
+	c.requireErased()
+}
+
 func TestMergeSkipsARemovedCopyOfACommittedRow(t *testing.T) {
 	var builder format.Builder
 	buildBlock := func(sequences ...uint64) format.Block {

@@ -206,7 +206,7 @@ func (c *transferClient) planRequests(f *rangeFetch, after, through uint64) (req
 	for _, set := range requests {
 		set.request = protocol.SpanRequest{
 			ID: c.newRequestID(), After: after, Through: through, Limit: f.through, Partitions: set.request.Partitions,
-			MaxBytes: uint32(maxBytes), IsCopy: f.isCopy, MinApplied: f.minApplied,
+			MaxBytes: uint32(maxBytes), IsCopy: f.isCopy, MinApplied: f.minApplied, PurgeVersion: c.view.Map.PurgeVersion,
 		}
 	}
 	if len(requests) == 1 {

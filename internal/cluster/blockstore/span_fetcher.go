@@ -19,6 +19,10 @@ type replacement struct {
 	done func()
 }
 
+func (r *replacement) restartFetch(partitions protocol.PartitionSet) {
+	r.rangeFetch = &rangeFetch{positionRange: positionRange{partitions, r.after, r.through}, isCopy: true, minApplied: r.minApplied}
+}
+
 // spanFetcher requests what a group lacks from peers that have applied it: a missing block, or a range that the sequencer has trimmed.
 //
 // No cycle of waits exists. Take the lowest position at which any group is stalled. Each partition that stores that append
@@ -46,7 +50,16 @@ func (f *spanFetcher) handleSpanReply(from protocol.NodeID, reply *protocol.Span
 }
 
 // restartRequests repeats those for which the map now names other peers than previous.
+// After a new purge request it also drops the pieces that have arrived, which could bring failed attempts after the purge.
 func (f *spanFetcher) restartRequests(previous *protocol.ClusterMap) {
+	if f.view.Map.PurgeVersion != previous.PurgeVersion {
+		for _, g := range f.groups {
+			g.fetch = nil
+		}
+		for _, r := range f.replacements {
+			r.restartFetch(r.partitions)
+		}
+	}
 	restart := func(fetch *rangeFetch) {
 		if fetch != nil && slices.ContainsFunc(listPartitions(fetch.partitions), func(id protocol.PartitionID) bool {
 			return !slices.Equal(listHosts(&previous.Partitions[id]), listHosts(&f.view.Map.Partitions[id]))
@@ -175,7 +188,7 @@ func (f *spanFetcher) advanceReplacements() {
 	for index := 0; index < len(f.replacements); index++ {
 		r := f.replacements[index]
 		if !isSubset(r.partitions, f.hosted) {
-			r.rangeFetch = &rangeFetch{positionRange: positionRange{intersectSets(r.partitions, f.hosted), r.after, r.through}, isCopy: true, minApplied: r.minApplied}
+			r.restartFetch(intersectSets(r.partitions, f.hosted))
 		}
 		if r.piece != nil && f.writer.admitTransfer() {
 			f.replacePiece(r.partitions, r.takePiece())

@@ -123,9 +123,11 @@ func (n *node) planSpanRead(d *directory, request protocol.SpanRequest) func() (
 	}
 	log, filter := n.log.NewSnapshot(), partitionFilter{n.view.Map.Hasher, request.Partitions}
 	mask := n.erasures.getMask()
+	// As they are stored, the blocks may also have a failed attempt of an erased append.
+	mustRebuild := len(mask) > 0 || request.PurgeVersion != 0 && request.PurgeVersion != n.erasures.purgedVersion
 	maxBytes := int(min(cmp.Or(request.MaxBytes, maxReplyBytes), maxReplyBytes)) / max(len(sections), 1)
 	return func() (*protocol.SpanReply, error) {
-		if request.HeldFrom > 0 && len(mask) == 0 && len(sections) == 1 && areSetsEqual(sections[0].open.partitions, request.Partitions) {
+		if request.HeldFrom > 0 && !mustRebuild && len(sections) == 1 && areSetsEqual(sections[0].open.partitions, request.Partitions) {
 			reader := rangeReader{directoryState: sections[0].directoryState, log: log, after: request.After, through: request.Limit}
 			if reply, err := reader.readWholeBlocks(filter, &request, maxBytes); reply != nil || err != nil {
 				return reply, err
@@ -141,10 +143,10 @@ func (n *node) planSpanRead(d *directory, request protocol.SpanRequest) func() (
 			replies, request.Limit = append(replies[:index], reply), reply.Covered
 		}
 		merged, err := filter.mergeReplies(replies)
-		if err != nil {
-			return nil, err
+		if err != nil || !mustRebuild {
+			return merged, err
 		}
-		return merged, mask.maskSpans(filter, merged)
+		return merged, mask.rebuildSpans(filter, merged)
 	}
 }
 

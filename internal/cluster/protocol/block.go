@@ -179,6 +179,8 @@ type SpanRequest struct {
 	MinApplied uint64
 	// HeldFrom, unless it is 0, lets the reply omit the blocks of the appends in [HeldFrom, After], and send the others with all their rows.
 	HeldFrom uint64
+	// PurgeVersion is that of the sender's map. A peer that has not finished that purge sends only committed rows.
+	PurgeVersion uint64
 }
 
 // NodeLoad says how much a storage node delays its acknowledgments.

@@ -114,6 +114,7 @@ func (m *SpanRequest) Code(c *Codec) {
 	m.Commits.Code(c)
 	c.Position(&m.MinApplied)
 	c.Position(&m.HeldFrom)
+	c.Uvarint(&m.PurgeVersion)
 }
 
 // Code implements Codable.

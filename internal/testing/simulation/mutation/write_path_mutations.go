@@ -26,7 +26,8 @@ var laneMutations = []mutation{
 
 var storeMutations = []mutation{
 	{"erasure: reads are masked", "cluster/blockstore/erasure_mask.go", "return reply, m.maskEvents(request, reply)", "return reply, nil"},
-	{"erasure: copies are masked", "cluster/blockstore/erasure_mask.go", "return m.rebuildSpans(filter, reply)", "return nil"},
+	{"erasure: copies are masked", "cluster/blockstore/span_server.go", "len(mask) > 0 || ", ""},
+	{"erasure: copies await the purge", "cluster/blockstore/span_server.go", "request.PurgeVersion != n.erasures.purgedVersion", "false"},
 	{"erasure: blocks are rewritten", "cluster/blockstore/eraser.go", "return erased, true", "_ = erased\nreturn nil, true"},
 	{"erasure: failed attempts are purged", "cluster/blockstore/eraser.go", "e.reclaimer.requestPurge(", "func(done func()) { done() }("},
 
