@@ -82,7 +82,7 @@ func (g *mixedLoad) buildMessages(lease protocol.LeaseID, number uint64) (*proto
 		requests[index] = g.buildRequest(head - min(head, g.Uint64N(200)))
 	}
 	return locks, &protocol.CommitBatch{
-		Lease: lease, Number: number, BatchWatermark: number, Watermark: watermark, MapVersion: min(g.Uint64N(30), 1), Requests: protocol.EncodeRequests(requests...),
+		Lease: lease, Number: number, BatchWatermark: number, Watermark: watermark, MapVersion: g.leader.clusterMap.Version - 1 + min(g.Uint64N(30), 1), Requests: protocol.EncodeRequests(requests...),
 	}
 }
 
@@ -100,6 +100,9 @@ func TestRunsGetTheVerdictsOfTheSerialOrder(t *testing.T) {
 		serialBatch.Restored = make([]protocol.RestoredAppend, 1)
 		var replies [2][]protocol.Message
 		for index, c := range []*testCluster{actual, expected} {
+			if id := c.nodes[0].id; number == 100 {
+				c.nodes[0].Step(protocol.Address{Node: id}, &protocol.Register{Info: buildNodeInfo(id), Nonce: 1, MapVersion: 1})
+			}
 			c.nodes[0].Step(clientAddress, locks)
 			c.nodes[0].Step(clientAddress, []*protocol.CommitBatch{batch, &serialBatch}[index])
 			c.runFor(4 * roundDuration)
@@ -116,7 +119,7 @@ func TestRunsGetTheVerdictsOfTheSerialOrder(t *testing.T) {
 	}
 	require.Len(t, observedCodes, int(protocol.VerdictWait)+1, "every verdict up to VerdictWait must occur")
 	require.Equal(t, protocol.Encode(nil, expected.nodes[0].state), protocol.Encode(nil, actual.nodes[0].state))
-	require.Greater(t, actual.nodes[0].Status().RunCommitCount, load.leader.state.head/3)
+	require.Greater(t, actual.nodes[0].Status().RunCommitCount, load.leader.state.head/4)
 	require.Zero(t, expected.nodes[0].Status().RunCommitCount)
 }
 

@@ -191,7 +191,7 @@ func drawWindow(t *rapid.T) (w *Window, capacity int, expected *model, generator
 
 // generatePlainRequest returns a request that a run admits. Its guards are often close to their bounds.
 func (g workload) generatePlainRequest(m *model, checked uint64, shape *rand.Rand) protocol.CommitRequest {
-	tags := g.generateNames(hasher.HashTag, 20*g.tagCount, 1+shape.IntN(8))
+	tags := g.generateNames(hasher.HashTag, g.tagCount<<(5*g.IntN(2)), 1+shape.IntN(8))
 	request := protocol.CommitRequest{
 		Partitions: []protocol.PartitionID{0}, Key: g.generateNames(hasher.HashKey, 20_000, 1)[0], KeyChecked: checked,
 		Events: []protocol.EventSummary{{Type: hasher.HashType(fmt.Sprint(shape.IntN(2))), Tags: tags[:shape.IntN(len(tags)+1)], Quantity: g.Int64N(7) - 3}},
@@ -205,7 +205,7 @@ func (g workload) generatePlainRequest(m *model, checked uint64, shape *rand.Ran
 		})
 	}
 	if g.IntN(300) == 0 {
-		request.KeyChecked = g.generatePosition(m)
+		request.KeyChecked = []uint64{max(m.start, 1) - 1, m.getHead() + 1000}[g.IntN(2)]
 	}
 	return request
 }

@@ -61,7 +61,7 @@ type Window struct {
 
 // New returns an empty window at position head. It retains about the latest capacity
 // events, or fewer before GrowIfDue has completed or if they average more than
-// six tags. When full it takes 189 bytes per event of capacity and 36 per tag,
+// six tags. When full it takes 152 bytes per event of capacity and 36 per tag,
 // and about 100 more for each tag or type whose totals are cached.
 func New(head uint64, capacity int) *Window {
 	capacity = min(max(capacity, 1), maxCapacity)

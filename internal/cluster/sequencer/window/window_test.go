@@ -146,6 +146,25 @@ func TestAbandonedSumOfAHotTagResumesInTheNextRequest(t *testing.T) {
 	require.Zero(t, w.scanCost)
 }
 
+func TestRunCountsAHotTagInItsCacheOnce(t *testing.T) {
+	w, item := New(0, 1000), protocol.Item{Tags: hashTags("hot")}
+	for _, count := range []int{2 * maxUncachedCount, minExtendedCount} {
+		for range count {
+			w.Decide(newRequest(w, fmt.Sprint(w.Head()), "hot"), true)
+		}
+		w.matchItem(&item, 0)
+	}
+	requests, reader := make([]protocol.CommitRequest, 10), new(protocol.RequestReader)
+	for index := range requests {
+		requests[index] = *newRequest(w, fmt.Sprint("run", index), "hot")
+		requests[index].Guards = []protocol.Guard{{Item: item, MaxCount: 64}}
+	}
+	reader.Reset(protocol.EncodeRequests(requests...))
+	w.Decide(reader.ReadRequest(), true)
+	require.Equal(t, len(requests)-1, w.CommitRun(reader.PeekRun(), len(requests)-1))
+	require.Equal(t, w.Head(), w.matchItem(&item, 0).total.Count)
+}
+
 func TestExpensiveIntersectionsShareOneBudget(t *testing.T) {
 	const eventCount = 1000
 	w := New(0, 4*eventCount)

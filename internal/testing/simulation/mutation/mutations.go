@@ -38,7 +38,7 @@ var clusterMutations = []mutation{
 	disableCondition("run: attempt watermark", "cluster/sequencer/decider.go", "run.MinSequence < d.tracked.watermarks.sequence"),
 	disableCondition("run: restart or move voids a quorum", "cluster/sequencer/decider.go", "p.ChangedVersion > batch.MapVersion"),
 	disableCondition("run: fence stops earlier tokens", "cluster/sequencer/key_fence_index.go", "f.isFenced(keyHash, dcb.FenceToken{Position: position})"),
-	disableCondition("run: lock sees the commit", "cluster/contention/index.go", "t.locks.findLock(tags[index].Decode()) != nil"),
+	{"run: lock sees the commit", "cluster/sequencer/decider.go", "d.locks.CountUnlocked(run, len(run.Summaries))", "len(run.Summaries)"},
 	forceCondition("guard with an idle tag tests its base", "cluster/sequencer/window/match.go", "guard.Admits(guard.Base)"),
 	{"follower's clock confirms the age of a fence", "cluster/sequencer/follower_clocks.go", "min(verdict.FenceAge, l.clocks.getAge(index))", "verdict.FenceAge + 0"},
 	{"leader's clock confirms the age of a fence", "cluster/sequencer/follower_clocks.go", "min(verdict.FenceAge, l.clocks.getAge(index))", "l.clocks.getAge(index)"},
