@@ -263,12 +263,25 @@ func (r *storedRow) isErasable() bool {
 	return protocol.EncodedEvent(r.payloads[0]).DecodeHeader(&header) == nil && header.Type == history.ErasableType
 }
 
-// eraseData returns the row of a person after its erasure. The row is intact, so no step fails.
-func (r *storedRow) eraseData() *storedRow {
+// listErasedContents includes the mixtures, because a copy may merge the parts of peers of which only one has applied the tombstones.
+func (a *attemptContent) listErasedContents() []attemptContent {
+	keyRow, eventRow := a.keyRow.eraseReceipt(), a.eventRow.eraseEvents()
+	return []attemptContent{
+		{keyRow, eventRow.eraseReceipt(), a.eventPartitions}, {a.keyRow, eventRow, a.eventPartitions}, {keyRow, a.eventRow.eraseReceipt(), a.eventPartitions},
+	}
+}
+
+// eraseReceipt and eraseEvents take an intact row of a person, so no step fails.
+func (r *storedRow) eraseReceipt() *storedRow {
 	erased := *r
 	erased.header, _ = protocol.EraseRowReceipt(r.header)
+	return &erased
+}
+
+func (r *storedRow) eraseEvents() *storedRow {
+	erased := *r
 	erased.payloads = slices.Clone(r.payloads)
-	for index := range min(erasableEventCount, len(r.payloads)) {
+	for index := range erasableEventCount {
 		erased.payloads[index], _ = protocol.EraseEvent(r.payloads[index])
 	}
 	return &erased

@@ -26,8 +26,8 @@ type observer struct {
 type attempt struct {
 	id protocol.AttemptID
 	attemptContent
-	// erased is the content after an erasure. It is set on first use, and only for a person.
-	erased *attemptContent
+	// erased has the contents during and after an erasure. It is set on first use, and only for a person.
+	erased []attemptContent
 	// keyPartition is set with partitions.
 	keyPartition    protocol.PartitionID
 	preparedAt      time.Duration

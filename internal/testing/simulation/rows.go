@@ -53,9 +53,11 @@ func (r *storedRow) hasEventsOf(other *storedRow) bool {
 // isStoredBy reports whether row, which may be nil, has all that partition must store of a.
 func (a *attempt) isStoredBy(row *storedRow, partition protocol.PartitionID) bool {
 	if a.erased == nil && a.eventRow.isErasable() {
-		a.erased = &attemptContent{a.keyRow.eraseData(), a.eventRow.eraseData(), a.eventPartitions}
+		a.erased = a.listErasedContents()
 	}
-	return a.hasRow(row, partition, a.keyPartition) || a.erased != nil && a.erased.hasRow(row, partition, a.keyPartition)
+	return a.hasRow(row, partition, a.keyPartition) || slices.ContainsFunc(a.erased, func(erased attemptContent) bool {
+		return erased.hasRow(row, partition, a.keyPartition)
+	})
 }
 
 func (a *attemptContent) hasRow(row *storedRow, partition, keyPartition protocol.PartitionID) bool {
