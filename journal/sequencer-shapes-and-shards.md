@@ -1,5 +1,7 @@
 # Less work per commit request, and why the window has no shards
 
+The leader now [commits runs](sequencer-runs.md) of requests without decoding them.
+
 ## Problem
 
 On [48 machines of 2 cores](columnar-on-48-machines.md) the leader's loop is 0.46 to 0.62 busy at 310,000/s, so it saturates first. The aims were half of that load,
