@@ -4,7 +4,7 @@
 
 The leader was the first limit of [48 machines](columnar-on-48-machines.md). The aims were 3,000,000 requests/s on 8 cores, and half the load on 2 cores.
 In a profile of a 2-core leader at 310,000/s, the loop took 860 ns per request: 580 to decide, 90 for the feed, and 190 for Raft and replies. Waiting for memory was only a sixth of the first part.
-The disassembly showed the rest: about 1,300 instructions per request, in many small functions.
+The rest was instructions in many small functions, about 1,300 per request by an estimate from the disassembly.
 
 [The earlier design](sequencer-shapes-and-shards.md#shards) would have spread those over cores, and added half as many again. That cannot help 2 cores, so the work was removed instead.
 
@@ -69,7 +69,7 @@ One run each of `bench onsale` at 300,000/s, with 3 voters of 2 threads, 15 stor
 | Processor time of the leader's process | 1,570 | 1,430 |
 | The same, for two followers | 775, 733 | 909, 850 |
 
-**The loop is half as busy, but the process saves only a tenth**: at that round trip of 0.02 ms, a faster loop makes more entries. A request grew from 84 to 99 bytes, and its commit from 6 to 8 in the log.
+**The loop is half as busy, but the process saves only a tenth**: at that round trip of 0.02 ms, a faster loop probably makes more entries. A request grew from 84 to 99 bytes, and its commit from 6 to 8 in the log.
 A gateway takes 185 ns to encode it instead of 150.
 
 ## Roofline

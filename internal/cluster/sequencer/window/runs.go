@@ -7,10 +7,10 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
-// This file commits a run of requests in three short loops, which take a quarter of the instructions of Check and Commit.
+// This file commits a run of requests in short loops, which take far fewer instructions than Check and Commit.
 //
-// The first two insert all requests, as if each had passed. That links every key and tag to its previous posting,
-// which is all that the third needs to check the requests in order. The first one that is not certain to pass is removed again, with all later ones.
+// The first ones insert all requests, as if each had passed. That links every key and tag to its previous posting,
+// which is all that the last needs to check the requests in order. The first one that is not certain to pass is removed again, with all later ones.
 
 // CommitRun commits the first count requests of run, of at most maxCount, for which Check is certain to pass.
 // The result is the same as that of Commit for each of them.
