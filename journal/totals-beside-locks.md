@@ -34,3 +34,9 @@ Three nodes on one shared machine, 20,000 purchases a second on totals for 6 s, 
 The second pair ran at a load average of 80. With one folding client or none, the totals had 17 to 52 ms before, and 20 to 24 ms after.
 
 A writer that always needs more than 50 ms still delays the totals by its own time, at each of its turns. A plain writer that abandons its hold delays them by 100 ms.
+
+## An append that waited twice
+
+The first scenario later failed in 5 of 24 seeds, with 105 to 131 ms. The doubled timeout was suspected, because each such seed had a preemption.
+A trace showed another cause. A wait can outlast the conflict window, so the resubmitted append got `retry`, left its group, and came back to the next holder.
+It now keeps its turn until its next verdict, or the group's timeout of 100 ms. All 24 seeds then passed, and the longest purchase took 60 to 90 ms.

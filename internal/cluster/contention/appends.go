@@ -176,7 +176,8 @@ func (t *Table) RecordVerdict(lease protocol.LeaseID, request *protocol.CommitRe
 	if request.EndsHold {
 		t.recordHandoffVerdict(*t.handoffs.findLink(lease, request.Sequence), verdict.Code, lastPosition)
 	}
-	if request.WaitCount > 0 && verdict.Code != protocol.VerdictWait {
+	// A wait can outdate the checks of an attempt. It keeps its turn while its gateway renews them, or else it could wait for ever new holders.
+	if request.WaitCount > 0 && verdict.Code != protocol.VerdictWait && verdict.Code != protocol.VerdictRetry {
 		t.leaveGroups(attempt)
 	}
 }

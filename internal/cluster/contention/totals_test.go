@@ -27,6 +27,17 @@ func TestProvisionalAppendWaitsForOneHolderOnly(t *testing.T) {
 	h.expectNotices("2: granted, unchanged in (101, 101], contended")
 }
 
+func TestOutdatedCheckKeepsTheTurnOfAnAppend(t *testing.T) {
+	h := newHarness(t)
+	h.holdLock(1, "show")
+	h.acquireLock(2, "show")
+	a := newProvisionalAppend(9)
+	h.False(h.submitAttempt(a))
+	h.releaseLock(1, "show", "", nil)
+	h.RecordVerdict(a.lease, &a.CommitRequest, &protocol.Verdict{Code: protocol.VerdictRetry})
+	h.True(h.submitAttempt(a))
+}
+
 func TestEachPreemptionDoublesTheTimeOfTheNextHolder(t *testing.T) {
 	h := newHarness(t)
 	measureWait := func(chain uint64) time.Duration {
