@@ -52,7 +52,8 @@ type copierPlanner struct {
 
 // copierObservation is the input of a copierPlanner.
 type copierObservation struct {
-	now                 time.Time
+	// sampledAt is the time of the latest request that the source has answered. A stall counts only until then, since the whole link may have failed.
+	now, sampledAt      time.Time
 	clusterMap          *protocol.ClusterMap
 	copiers             []protocol.NodeID
 	ownHead, sourceHead uint64
@@ -76,7 +77,7 @@ func (p *copierPlanner) planChange(o copierObservation) *protocol.StandbyChange 
 		return &protocol.StandbyChange{Action: protocol.ActionRemoveCopier, Copier: o.copiers[downIndex]}
 	case len(o.copiers) == 0 || len(o.copiers) < protocol.MaxCopierCount && !slices.Contains(o.copiers, p.node) && !o.now.Before(p.mayJoinAt):
 		return &protocol.StandbyChange{Action: protocol.ActionAddCopier, Copier: p.node}
-	case o.now.Sub(p.stalledAt) >= p.stallTimeout && findCopier(o.copiers, o.ownHead+1) != p.node:
+	case o.sampledAt.Sub(p.stalledAt) >= p.stallTimeout && findCopier(o.copiers, o.ownHead+1) != p.node:
 		return &protocol.StandbyChange{Action: protocol.ActionRemoveCopier, Copier: findCopier(o.copiers, o.ownHead+1)}
 	}
 	return nil
@@ -111,7 +112,8 @@ func (s *session) maintainCopiers(ctx context.Context) {
 		}
 		o := copierObservation{now: time.Now(), clusterMap: s.config.GetView().Map, copiers: state.Standby.Copiers, canCopy: s.source.isReachable()}
 		s.updateLocked(func() {
-			o.ownHead, o.sourceHead, o.canCopy = s.lag.ownHead, s.lag.sourceHead, o.canCopy && !errors.Is(s.failure, errDiverged)
+			o.ownHead, o.sourceHead, o.sampledAt = s.lag.ownHead, s.lag.sourceHead, s.lag.sampledAt
+			o.canCopy = o.canCopy && !errors.Is(s.failure, errDiverged)
 		})
 		if !slices.Equal(planner.copiers, o.copiers) {
 			stopCopy()

@@ -26,10 +26,11 @@ func TestStripesCoverEveryPositionOnce(t *testing.T) {
 type plannerHarness struct {
 	copierPlanner
 	copierObservation
+	isLinkCut bool
 }
 
 func newPlannerHarness() *plannerHarness {
-	h := &plannerHarness{copierPlanner{node: "a"}, copierObservation{
+	h := &plannerHarness{copierPlanner: copierPlanner{node: "a"}, copierObservation: copierObservation{
 		now: time.Unix(1e9, 0), clusterMap: &protocol.ClusterMap{}, copiers: []protocol.NodeID{"a", "b", "c"}, ownHead: stripeLength, sourceHead: 2 * stripeLength, canCopy: true,
 	}}
 	for _, id := range h.copierObservation.copiers {
@@ -40,7 +41,9 @@ func newPlannerHarness() *plannerHarness {
 }
 
 func (h *plannerHarness) planAfter(duration time.Duration) *protocol.StandbyChange {
-	h.now = h.now.Add(duration)
+	if h.now = h.now.Add(duration); !h.isLinkCut {
+		h.sampledAt = h.now
+	}
 	return h.planChange(h.copierObservation)
 }
 
@@ -61,6 +64,7 @@ func TestNoCopierIsRemovedWithoutEvidence(t *testing.T) {
 	for name, change := range map[string]func(*plannerHarness){
 		"the source is idle":        func(h *plannerHarness) { h.sourceHead = h.ownHead },
 		"the source is unreachable": func(h *plannerHarness) { h.canCopy = false },
+		"the link has just failed":  func(h *plannerHarness) { h.isLinkCut = true },
 		"the head advances":         func(h *plannerHarness) { h.ownHead++ },
 	} {
 		h := newPlannerHarness()

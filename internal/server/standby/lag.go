@@ -17,6 +17,8 @@ type headSample struct {
 // lagTracker finds the latest time at which the source had no event that the standby lacks now. It needs no clock of the source.
 type lagTracker struct {
 	ownHead, sourceHead uint64
+	// sampledAt is that of the latest sample.
+	sampledAt time.Time
 	// samples are beyond ownHead.
 	samples []headSample
 	// currentAt is zero until ownHead has reached a sample. The timestamp of an event of the standby, lastEventAt, serves until then.
@@ -25,6 +27,7 @@ type lagTracker struct {
 
 func (t *lagTracker) addSample(sample headSample) {
 	t.samples, t.sourceHead = append(t.samples[:min(len(t.samples), maxSampleCount-1)], sample), max(t.sourceHead, sample.head)
+	t.sampledAt = sample.requestedAt
 	t.recordOwnHead(t.ownHead)
 }
 
