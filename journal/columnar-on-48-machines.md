@@ -101,3 +101,8 @@ One machine cannot run 24 storage nodes at the peak beside their clients, and ha
 - The catch-up was over within 35 s in most sets. The quorum stage stayed long, and one starved client never recovered: it used 2 cores for a fifth of its traffic.
 - In 330 s without a fault, 191,000 calls failed, all in the one client whose host took half of its cores. The error is the client's own `overloaded`, and the burst began with a leader's handover.
 - The commit stage took 12 ms before followers began to relay, and 18 to 38 ms afterwards, while their hosts took up to half of their time.
+
+## Questions for one-request refusals, routers and runs
+
+1. Do the limits hold at the peak, and through a zone's pause, with refusals in one request and without follower relays?
+2. Which role limits 1,000,000/s on 96 machines, where blocks pass through routers? No smaller cluster has routers under such a load.
