@@ -17,6 +17,9 @@ and any such index that travels with a backup is the leak.
 Files of one shape differ by a number, which the cluster's ID qualifies so that two stores' exports never collide. The import tries each such file of the store, and the keyed digests of the
 key lookups tell whether it is this one. Concurrent and interrupted imports of one file choose the same number.
 
-**What is weaker.** Two concurrent online imports of different files no longer stop at an equal event. An erased event equals every line of its shape, so `skip` refuses a file in which two lines could be it.
+**What is weaker.** Two concurrent online imports of different files no longer stop at an equal event. An erased event may equal any line of its shape, so such a line is refused. That includes the repetition of a file after an erasure and a restore, which used to succeed.
+
+**The first version was wrong in five ways**, which an independent tester (a model) found. It skipped a line that might be an erased one, and so dropped new data after a restore. It let a file adopt the keys of one that had skipped lines.
+And three repetitions stored erased data again. Guessing in either direction loses or leaks, so the import now refuses.
 
 **Not fixed.** Stored keys of earlier releases. Their erased lines could lose the key, but the file's hash on all other lines would remain, so that would not be exact.

@@ -71,9 +71,20 @@ func TestFilesOfOneShapeAreDistinct(t *testing.T) {
 	}
 }
 
+func TestFileDoesNotAdoptTheKeysOfOneThatSkippedLines(t *testing.T) {
+	formatPair := func(first, second int) string {
+		return formatLines(`{"type":"Sold","data":%d}`, first, first) + formatLines(`{"type":"Sold","data":%d}`, second, second)
+	}
+	store := startStore(t)
+	requireImport(t, store, formatPair(1, 2), ImportOptions{}, Summary{EventCount: 2, Position: 2})
+	requireImport(t, store, formatPair(1, 3), skipEqual, Summary{EventCount: 1, SkippedCount: 1, Position: 3})
+	requireRefusedImport(t, store, formatPair(4, 3), ImportOptions{}, "line 2: an import of another file")
+	requireImport(t, store, formatPair(4, 3), ImportOptions{EqualEvents: AppendEqualEvents}, Summary{EventCount: 2, Position: 5})
+}
+
 func importAsFifthRelease(t *testing.T, store *Store, text string) {
 	plan := planOnEmptyStore(t, store, text, onlineImport)
-	plan.keyScheme = plan.file.newContentKeyAssigner
+	plan.keyScheme = keyScheme{newAssigner: plan.file.newContentKeyAssigner}
 	_, err := store.writeLines(t.Context(), plan, 0)
 	require.NoError(t, err)
 }

@@ -143,10 +143,30 @@ func TestRepeatedImportAddsNothingAfterAnErasure(t *testing.T) {
 	writeTestBackup(t, source, path)
 	_, err := restored.RestoreBackup(t.Context(), path, RestoreOptions{})
 	require.NoError(t, err)
-	for _, store := range []*Store{source, restored} {
-		for _, action := range []string{"", SkipEqualEvents} {
-			requireImport(t, store, personLine, ImportOptions{EqualEvents: action}, Summary{SkippedCount: 1, Position: 2})
-		}
+	for _, action := range []string{"", SkipEqualEvents, AppendEqualEvents} {
+		requireImport(t, source, personLine, ImportOptions{EqualEvents: action}, Summary{SkippedCount: 1, Position: 2})
+		// The restored store cannot tell the erased line from a new one.
+		requireRefusedImport(t, restored, personLine, ImportOptions{EqualEvents: action}, erasedLineError)
+	}
+}
+
+const erasedLineError = "the store has an erased event"
+
+func TestRepeatedSkipDoesNotBringAClientsErasedEventBack(t *testing.T) {
+	store := startStore(t)
+	_, err := store.Client.Append(t.Context(), dcb.AppendRequest{Events: []dcb.Event{{Type: "Registered", Tags: []string{"person:1"}, Data: []byte(`"Ada"`)}}})
+	require.NoError(t, err)
+	requireImport(t, store, personLine, skipEqual, Summary{SkippedCount: 1, Position: 1})
+	eraseTag(t, store, "person:1")
+	requireRefusedImport(t, store, personLine, skipEqual, erasedLineError)
+}
+
+func TestFileOfTheFifthReleaseAddsNothingAfterItsFirstLineIsErased(t *testing.T) {
+	store, lines := startStore(t), personLine+"\n"+sharedLine
+	importAsFifthRelease(t, store, lines)
+	eraseTag(t, store, "person:1")
+	for _, action := range []string{"", SkipEqualEvents, AppendEqualEvents} {
+		requireImport(t, store, lines, ImportOptions{EqualEvents: action}, Summary{SkippedCount: 2, Position: 3})
 	}
 }
 
@@ -184,12 +204,12 @@ func TestEditedFileDoesNotBringAnErasedLineBack(t *testing.T) {
 	store, sameShape := startStore(t), strings.Replace(personLine, "Ada", "Eve", 1)
 	requireImport(t, store, personLine, ImportOptions{}, Summary{EventCount: 1, Position: 1})
 	eraseTag(t, store, "person:1")
-	requireRefusedImport(t, store, sharedLine+personLine, ImportOptions{}, "line 2: an import of another file")
-	requireRefusedImport(t, store, sameShape, ImportOptions{}, "line 1: an import of another file")
-	requireRefusedImport(t, store, sameShape+"\n"+personLine, skipEqual, "line 2: an imported event with this type")
-	requireImport(t, store, sharedLine+personLine, skipEqual, Summary{EventCount: 1, SkippedCount: 1, Position: 3})
-	requireImport(t, store, sameShape, ImportOptions{EqualEvents: AppendEqualEvents}, Summary{EventCount: 1, Position: 4})
-	requireImport(t, store, sameShape, ImportOptions{}, Summary{SkippedCount: 1, Position: 4})
+	for _, options := range []ImportOptions{{}, skipEqual} {
+		requireRefusedImport(t, store, sharedLine+personLine, options, "line 2: "+erasedLineError)
+		requireRefusedImport(t, store, sameShape, options, "line 1: "+erasedLineError)
+	}
+	requireImport(t, store, sameShape, ImportOptions{EqualEvents: AppendEqualEvents}, Summary{EventCount: 1, Position: 3})
+	requireImport(t, store, sameShape, ImportOptions{}, Summary{SkippedCount: 1, Position: 3})
 }
 
 // Data formats 1 to 5 admit any type.

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"crypto/sha256"
+	"strconv"
 	"strings"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -21,8 +22,8 @@ type storedEvents struct {
 	fileKeys fileKeys
 	// fileNames lists the imported files of the same shape, as their keys name them.
 	fileNames []string
-	// hasDataByFile is false for those whose lines are all erased.
-	hasDataByFile map[string]bool
+	// erasedByFile marks, for each of them, the indexes of the erased lines.
+	erasedByFile map[string]map[int]bool
 }
 
 func digestEvent(event *tagstorev1.Event) [16]byte {
@@ -60,12 +61,14 @@ func (e *storedEvents) countThrough(ctx context.Context, store *Store, head uint
 }
 
 func (e *storedEvents) addFile(stored *storedAppend) {
-	name := stored.IdempotencyKey[:strings.LastIndexByte(stored.IdempotencyKey, ':')]
-	hasData, isListed := e.hasDataByFile[name]
-	if !isListed {
-		e.fileNames = append(e.fileNames, name)
+	separator := strings.LastIndexByte(stored.IdempotencyKey, ':')
+	name := stored.IdempotencyKey[:separator]
+	if e.erasedByFile[name] == nil {
+		e.fileNames, e.erasedByFile[name] = append(e.fileNames, name), map[int]bool{}
 	}
-	e.hasDataByFile[name] = hasData || !stored.Events[0].Erased
+	if number, err := strconv.Atoi(stored.IdempotencyKey[separator+1:]); err == nil && stored.Events[0].Erased {
+		e.erasedByFile[name][number-1] = true
+	}
 }
 
 func (e *storedEvents) countAppend(stored *storedAppend) {
@@ -74,24 +77,21 @@ func (e *storedEvents) countAppend(stored *storedAppend) {
 	}
 	for _, event := range stored.Events {
 		digest := digestEvent(event)
-		if count, exists := e.counts[digest]; exists && (!event.Erased || strings.HasPrefix(stored.IdempotencyKey, "import:")) {
+		if count, exists := e.counts[digest]; exists {
 			e.counts[digest] = count + 1
 		}
 	}
 }
 
-// matchEqualEvent reports whether the store has an event that equals parsed, or an erased one that may, which no earlier line has matched.
-// Otherwise isAmbiguous is set if an earlier line has matched an erased event that may be this line's.
+// matchEqualEvent reports whether the store has an event that equals parsed, and that no earlier line has matched.
+// Otherwise isAmbiguous is set if such an event may have been erased.
 func (p *importPlanner) matchEqualEvent(parsed parsedAppend) (isMatched, isAmbiguous bool) {
 	if len(p.unmatchedCounts) == 0 {
 		return false, false
 	}
-	shape := digestShape(parsed.Events[0])
-	for _, digest := range [][16]byte{digestEvent(parsed.Events[0]), shape} {
-		if p.unmatchedCounts[digest] > 0 {
-			p.unmatchedCounts[digest]--
-			return true, false
-		}
+	if digest := digestEvent(parsed.Events[0]); p.unmatchedCounts[digest] > 0 {
+		p.unmatchedCounts[digest]--
+		return true, false
 	}
-	return false, p.file.storedEvents.counts[shape] > 0
+	return false, p.file.storedEvents.counts[digestShape(parsed.Events[0])] > 0
 }

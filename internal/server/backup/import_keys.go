@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"strings"
 
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
@@ -14,21 +15,36 @@ import (
 // A line without a key gets the key import:SHAPE.FILE:INDEX, so that no import repeats it.
 // An erasure keeps keys, so no part may depend on data, metadata or receipts. SHAPE is the digest of the rest of the file.
 // FILE distinguishes the files of one shape, by the cluster that imported them first and their order there.
+// It ends in skippingSuffix for an import that may skip lines, so that no other file takes a skipped line for a missing one of its own.
+
+const skippingSuffix = "-skip"
 
 // comparedKeyPattern matches the derived keys whose events another file may not repeat. It omits those of imports with positions.
-var comparedKeyPattern = regexp.MustCompile(`^import:([0-9a-f]{24}\.[0-9a-f]{16}:|[0-9a-f]{32}#)`)
+var comparedKeyPattern = regexp.MustCompile(`^import:([0-9a-f]{24}\.[0-9a-f]{16}(-skip)?:|[0-9a-f]{32}#)`)
 
-// keyScheme returns a function that assigns a key. That must see each append without a key once, in order.
-type keyScheme func() func(parsedAppend)
+// keyScheme gives keys to the lines without one.
+type keyScheme struct {
+	// newAssigner returns a function that must see each append without a key once, in order.
+	newAssigner func() func(parsedAppend)
+	// isReadOnly makes the scheme another file's unless the store lacks no line.
+	isReadOnly bool
+	// unverifiable marks, by index, the lines that are erased in a store which has no digest of them.
+	unverifiable map[int]bool
+}
 
 func newIndexScheme(fileName string) keyScheme {
-	return func() func(parsedAppend) {
+	return keyScheme{newAssigner: func() func(parsedAppend) {
 		return func(parsed parsedAppend) { parsed.IdempotencyKey = fmt.Sprintf("%s:%d", fileName, parsed.index+1) }
-	}
+	}}
 }
 
 func (f *importFile) formatShapePrefix() string {
 	return fmt.Sprintf("import:%x.", f.shapeDigest[:12])
+}
+
+func (f *importFile) formatName(clusterID string, number int) string {
+	digest := sha256.Sum256(fmt.Append(nil, clusterID, " ", number))
+	return fmt.Sprintf("%s%x", f.formatShapePrefix(), digest[:8])
 }
 
 // listKeySchemes returns the schemes with which the store may have f already, and then a new one.
@@ -42,18 +58,25 @@ func (s *Store) listKeySchemes(ctx context.Context, f *importFile, state *tagsto
 		return nil, err
 	}
 	if f.firstUnkeyed.storedAppend != nil {
-		if scheme, err := s.findReleasedScheme(ctx, f); err != nil || scheme != nil {
-			return []keyScheme{scheme}, err
+		if schemes, err = s.listReleasedSchemes(ctx, f); err != nil {
+			return nil, err
 		}
 	}
-	for _, name := range stored.fileNames {
-		// After a restore, an erased line equals every line of its shape.
-		if stored.hasDataByFile[name] || f.options.EqualEvents != AppendEqualEvents {
-			schemes = append(schemes, newIndexScheme(name))
+	isSkipping, isLocal := f.options.EqualEvents == SkipEqualEvents, map[string]bool{}
+	for number, name := range stored.fileNames {
+		isLocal[f.formatName(state.ClusterId, number)] = true
+		baseName, hasSkipped := strings.CutSuffix(name, skippingSuffix)
+		scheme := newIndexScheme(name)
+		if scheme.isReadOnly = hasSkipped != isSkipping; !isLocal[baseName] {
+			scheme.unverifiable = stored.erasedByFile[name]
 		}
+		schemes = append(schemes, scheme)
 	}
-	digest := sha256.Sum256(fmt.Append(nil, state.ClusterId, " ", len(stored.fileNames)))
-	return append(schemes, newIndexScheme(fmt.Sprintf("%s%x", f.formatShapePrefix(), digest[:8]))), nil
+	name := f.formatName(state.ClusterId, len(stored.fileNames))
+	if isSkipping {
+		name += skippingSuffix
+	}
+	return append(schemes, newIndexScheme(name)), nil
 }
 
 // findKeys returns the use of the key of each of appends, which must fit in a batch.

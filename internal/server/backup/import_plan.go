@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -18,8 +19,8 @@ const takenPositionFormat = "position %d holds another event"
 var errEqualEvent = errors.New("an import of another file has added an equal event, and neither line had an idempotencyKey; " +
 	"pass --equal-events " + SkipEqualEvents + " if such lines are the same events, or --equal-events " + AppendEqualEvents + " if they are new ones")
 
-var errAmbiguousErasure = errors.New("an imported event with this type, tags and quantity has been erased, and this line or an earlier one may be that event; " +
-	"remove its line, and give the others an idempotencyKey")
+var errAmbiguousErasure = errors.New("the store has an erased event with the same type, tags and quantity, which this line may repeat; " +
+	"remove the line if it does, and otherwise give it an idempotencyKey")
 
 // errOtherFile means that a key scheme belongs to a file with the same shape and other data.
 var errOtherFile = errors.New("another import has taken the derived keys; repeat this import")
@@ -64,7 +65,7 @@ func (p *importPlan) listHistories(state *tagstorev1.RestoreState) dcb.Histories
 
 // visitAppends passes each append to visit, with a key.
 func (p *importPlan) visitAppends(visit func(parsedAppend) error) error {
-	assignKey := p.keyScheme()
+	assignKey := p.keyScheme.newAssigner()
 	return p.file.parseInput(func(parsed parsedAppend) error {
 		if parsed.hasDerivedKey = parsed.IdempotencyKey == ""; parsed.hasDerivedKey {
 			assignKey(parsed)
@@ -92,6 +93,8 @@ type importPlanner struct {
 	head  uint64
 	// unmatchedCounts starts as a copy of storedEvents.counts.
 	unmatchedCounts map[[16]byte]uint64
+	// ambiguity refuses the file, unless a later line shows that the key scheme is another file's.
+	ambiguity error
 }
 
 // planImport fails with a lineError unless a store in state can take every line. It also works during a restore.
@@ -137,7 +140,7 @@ func (s *Store) planWithKeys(ctx context.Context, file *importFile, state *tagst
 		}
 	}
 	p.histories = p.listHistories(state)
-	return &p.importPlan, err
+	return &p.importPlan, cmp.Or(err, p.ambiguity)
 }
 
 // checkBatch takes the same appends in two forms.
@@ -172,8 +175,8 @@ func (p *importPlanner) addNewAppend(parsed parsedAppend) {
 // checkMovableAppend checks an append to which the store assigns the position.
 func (p *importPlanner) checkMovableAppend(parsed parsedAppend, use *tagstorev1.KeyUse) error {
 	action, hasContentKey := p.file.options.EqualEvents, parsed.hasContentKey()
-	// An erasure removes the command hash that names the file. Only AppendEqualEvents may then add the data again.
-	isErased := use.CommandHash == 0 && action != AppendEqualEvents
+	// An erasure removes the command hash that names the file. Only an export with AppendEqualEvents may then add the data again.
+	isErased := use.CommandHash == 0 && (parsed.hasDerivedKey || action != AppendEqualEvents)
 	isOfOtherFile := hasContentKey && use.HasSameEvents && use.CommandHash != parsed.CommandHash && !isErased
 	var isMatched, isAmbiguous bool
 	if action != AppendEqualEvents && (parsed.hasDerivedKey || use.Position == 0 && comparedKeyPattern.MatchString(parsed.IdempotencyKey)) {
@@ -185,9 +188,11 @@ func (p *importPlanner) checkMovableAppend(parsed parsedAppend, use *tagstorev1.
 	case use.Position == 0 && isMatched && action == SkipEqualEvents:
 		p.isShifted = true
 		return nil
+	case (use.Position == 0 || isOfOtherFile) && parsed.hasDerivedKey && p.keyScheme.isReadOnly:
+		return errOtherFile
 	case use.Position == 0 && isMatched:
 		return refuseLine(parsed, "%w", errEqualEvent)
-	case use.Position == 0 && isAmbiguous && action == SkipEqualEvents:
+	case use.Position == 0 && isAmbiguous:
 		return refuseLine(parsed, "%w", errAmbiguousErasure)
 	case use.Position == 0 || isOfOtherFile && isDistinct:
 		// Beside an online import, another one may take the key at any time.
@@ -209,6 +214,8 @@ func (p *importPlanner) checkMovableAppend(parsed parsedAppend, use *tagstorev1.
 		return refuseLine(parsed, "%w", dcb.Errorf(dcb.CodeIdempotencyKeyReused, "the store has idempotencyKey %q for other events, at position %d", parsed.IdempotencyKey, use.Position))
 	case isOfOtherFile && action != SkipEqualEvents:
 		return refuseLine(parsed, "%w", errEqualEvent)
+	case p.keyScheme.unverifiable[parsed.index] && !parsed.Events[0].Erased && p.ambiguity == nil:
+		p.ambiguity = refuseLine(parsed, "%w", errAmbiguousErasure)
 	}
 	p.isShifted = p.isShifted || parsed.linePosition != use.Position
 	// An earlier run may still commit appends after head was read. The next new append follows them.

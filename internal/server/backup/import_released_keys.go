@@ -42,7 +42,6 @@ func (a *parsedAppend) getAlternateKey() string {
 	return base + formatQualifier(a.CommandHash)
 }
 
-// newContentKeyAssigner is a keyScheme.
 func (f *importFile) newContentKeyAssigner() func(parsedAppend) {
 	counts, fileID := map[[16]byte]uint64{}, binary.BigEndian.Uint64(f.digest[:])|1
 	return func(parsed parsedAppend) {
@@ -58,21 +57,26 @@ func (f *importFile) newContentKeyAssigner() func(parsedAppend) {
 	}
 }
 
-// findReleasedScheme returns the scheme with which an earlier release has imported f, or nil.
-func (s *Store) findReleasedScheme(ctx context.Context, f *importFile) (keyScheme, error) {
+// listReleasedSchemes returns the schemes with which an earlier release may have imported f.
+func (s *Store) listReleasedSchemes(ctx context.Context, f *importFile) (schemes []keyScheme, err error) {
 	// The fourth release and earlier ones derived file keys from eventsDigest.
 	for _, scheme := range []keyScheme{
-		newIndexScheme(fmt.Sprintf("import:%x", f.digest[:16])), newIndexScheme(fmt.Sprintf("import:%x", f.eventsDigest[:16])), f.newContentKeyAssigner,
+		newIndexScheme(fmt.Sprintf("import:%x", f.digest[:16])), newIndexScheme(fmt.Sprintf("import:%x", f.eventsDigest[:16])), {newAssigner: f.newContentKeyAssigner},
 	} {
 		first := f.firstUnkeyed
 		first.storedAppend = &storedAppend{Events: first.Events, Result: first.Result, CommandHash: first.CommandHash}
-		scheme()(first)
+		scheme.newAssigner()(first)
 		uses, err := s.findOwnUses(ctx, []parsedAppend{first}, []*storedAppend{first.storedAppend})
-		if err != nil || uses[0].Position != 0 && (!first.hasContentKey() || uses[0].CommandHash == first.CommandHash) {
-			return scheme, err
+		if err != nil {
+			return nil, err
+		}
+		// An erasure removes the command hash that names the file.
+		scheme.isReadOnly = first.hasContentKey() && uses[0].CommandHash != first.CommandHash
+		if uses[0].Position != 0 && (!scheme.isReadOnly || uses[0].CommandHash == 0) {
+			schemes = append(schemes, scheme)
 		}
 	}
-	return nil, nil
+	return schemes, nil
 }
 
 // findOwnUses is findKeys, but returns the use of a line's alternate key if only that comes from the line's file.
