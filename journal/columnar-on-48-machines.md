@@ -106,3 +106,21 @@ One machine cannot run 24 storage nodes at the peak beside their clients, and ha
 
 1. Do the limits hold at the peak, and through a zone's pause, with refusals in one request and without follower relays?
 2. Which role limits 1,000,000/s on 96 machines, where blocks pass through routers? No smaller cluster has routers under such a load.
+
+## One-request refusals, runs and smaller blocks (8af10761)
+
+One run each, with 16 of 22 client machines chosen for little stolen time. No violation. The 96 machines had five voters of 8 cores, 56 client processes, and routed epochs.
+
+| Run | Purchases/s | p50, p99 ms | Failed calls | Server µs | Disk bytes | Epoch, check, quorum, commit ms |
+|---|--:|--:|--:|--:|--:|---|
+| `totals`, 25 s | 302,100 | 44, 155 | 0 | 64 | 1,288 | 9, 16, 1, 8 |
+| `totals`, 110 s, a zone paused for 60 s | 305,600 | 55, 239 | 0 | 62 | 1,348 | 11, 18, 17, 10 in the pause |
+| `decide`, 25 s | 301,000 | 87, 453 | 19,482 | 68 | 1,285 | 9, 16, 2, 12 |
+| `totals`, one show | 299,600 | 44, 211 | 0 | 63 | 1,222 | 9, 15, 1, 8 |
+| `totals`, 620,000/s | 601,200 | 57, 6,914 | 0 | 48 | 1,318 | 10, 22, 5, 11 |
+| 96 machines, 1,030,000/s | 1,010,100 | 99, 602 | 47,604 | 56 | 1,373 | 11, 49, 10, 14 |
+| 96 machines, 1,500,000/s | 1,200,400 | 322, calls fail | 3,053,557 | 58 | 1,348 | 12, 95, 34, 22 |
+
+- Refusals are now as fast as purchases. The leader's loop is 24% busy at the peak and 34% at 620,000/s, but 62% in the `decide` style, whose chains form no runs.
+- The choice of client machines did not last: one that passed the probe lost 2 of its 4 cores a minute later. At 620,000/s its two processes had a p99 of 7 to 9 s, and the median process 113 ms.
+- The check is the longest stage, and routers triple it. No machine was saturated at 1,030,000/s.
