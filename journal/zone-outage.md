@@ -6,7 +6,7 @@ On 48 machines at 310,000/s, one zone was paused for 60 s ([the run](columnar-on
 for a quorum rose from 8 ms to 24 during the pause and to 48 after it. No test on one machine had shown that: there, with 15 to 21 processes, a zone cost one second with a p99 of about 500 ms.
 
 The difference was the hosts. They took over half of the time of both remaining replicas of one set, and a quorum needed both. `SIGSTOP` for random intervals, with a mean of 50 ms on and
-50 ms off, reproduces it on one machine. All local runs below are single ones in the `totals` style, on a machine with a load average of 20 to 55.
+50 ms off, reproduces it on one machine (`measure.py --starved-nodes 2 pause-zone`). All local runs below are single ones in the `totals` style, on a machine with a load average of 20 to 55.
 
 ## Causes
 

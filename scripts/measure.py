@@ -14,6 +14,7 @@ import collections
 import concurrent.futures
 import contextlib
 import datetime
+import functools
 import json
 import os
 import random
@@ -37,7 +38,7 @@ READY_TIMEOUT_SECONDS = 300
 # A node is current once it is ready and has applied the head of this long ago.
 MAX_LAG_SECONDS = 0.25
 ZONE_COUNT = 3
-SLOW_PAUSE_SECONDS = SLOW_RUN_SECONDS = 0.05
+MEAN_PAUSE_SECONDS = 0.05
 
 
 def find_free_addresses(count):
@@ -254,12 +255,12 @@ def pause_processes(pids, seconds):
         os.kill(pid, signal.SIGCONT)
 
 
-def slow_processes(pids, seconds):
-    """Halve the speed of pids, as a host does that gives their cores to other machines."""
+def slow_processes(pids, seconds, speed):
+    """Let pids run for the share speed of the time, at random, as a host does that gives their cores to other machines."""
     deadline = time.monotonic() + seconds
     while time.monotonic() < deadline:
-        pause_processes(pids, SLOW_PAUSE_SECONDS)
-        time.sleep(SLOW_RUN_SECONDS)
+        pause_processes(pids, random.expovariate(1 / MEAN_PAUSE_SECONDS))
+        time.sleep(random.expovariate((1 - speed) / speed / MEAN_PAUSE_SECONDS))
 
 
 def restart_nodes(nodes, seconds):
@@ -287,7 +288,8 @@ def measure_outage(exit_stack, options):
     """Pause, slow down or restart a part of a cluster of three zones, whose nodes are those of separate-roles."""
     cluster = start_separate_roles(exit_stack, options, has_zones=True)
     action, target = options.scenario.split("-", 1)
-    disturb_processes = slow_processes if action == "slow" else pause_processes
+    disturb_processes = functools.partial(slow_processes, speed=options.speed) if action == "slow" else pause_processes
+    starving = exit_stack.enter_context(concurrent.futures.ThreadPoolExecutor(len(cluster.nodes)))
 
     def run_outage(bench_pid):
         if target == "client":
@@ -299,6 +301,8 @@ def measure_outage(exit_stack, options):
             "zone": cluster.nodes[(leader_index + 1) % ZONE_COUNT :: ZONE_COUNT],
             "leader-zone": cluster.nodes[leader_index % ZONE_COUNT :: ZONE_COUNT],
         }.get(target) or [cluster.find_node(target)]
+        for node in [node for node in cluster.nodes if node not in nodes][::-1][: options.starved_nodes]:
+            starving.submit(slow_processes, [node.process.pid], 2 * options.outage_seconds, options.speed)
         if action == "restart":
             restart_nodes(nodes, options.outage_seconds)
         else:
@@ -433,6 +437,8 @@ def main():
     parser.add_argument("--gateway-nodes", type=int, default=8, help="gateway nodes of separate-roles")
     parser.add_argument("--serve-flags", default="", help="further flags of the nodes of tls and separate-roles")
     parser.add_argument("--outage-seconds", type=float, default=20, help="length of the outage of catch-up, and of the pause-, slow- and restart- scenarios")
+    parser.add_argument("--speed", type=float, default=0.5, help="share of the time for which a slow or starved process runs")
+    parser.add_argument("--starved-nodes", type=int, default=0, help="storage nodes outside an outage that are slow for twice its length")
     parser.add_argument("scenario", choices=SCENARIOS)
     parser.add_argument("arguments", nargs=argparse.REMAINDER)
     options = parser.parse_args()
