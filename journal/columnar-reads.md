@@ -1,5 +1,7 @@
 # Queries on the columnar path
 
+[Smaller blocks](block-bytes.md) and [group reads](group-reads.md) have since replaced the chunks and the group cache of this entry.
+
 ## Problem
 
 The first slice refused totals without tags, visited every block for a read by type, and ran all index reads on the storage machine's loop. Its index
