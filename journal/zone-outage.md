@@ -3,7 +3,7 @@
 ## Problem
 
 On 48 machines at 310,000/s, one zone was paused for 60 s ([the run](columnar-on-48-machines.md)). 3.3 million calls failed, in every second until the end, and the mean wait
-for a quorum rose from 8 ms to 24 during the pause and to 48 after it. No test on one machine had shown that: there, with 15 to 21 processes, a zone cost one second with a p99 of about 500 ms.
+for a quorum rose from 8 ms to 24 during the pause and to 48 after it. No test on one machine had shown that: there, with 15 to 24 processes, a zone cost one second with a p99 of about 500 ms.
 
 The difference was the hosts. They took over half of the time of both remaining replicas of one set, and a quorum needed both. `SIGSTOP` for random intervals, with a mean of 50 ms on and
 50 ms off, reproduces it on one machine (`measure.py --starved-nodes 2 pause-zone`). All local runs below are single ones in the `totals` style, on a machine with a load average of 20 to 55.
@@ -20,6 +20,15 @@ The difference was the hosts. They took over half of the time of both remaining 
 | The heaviest client of every gateway had the same fallback, which could be in the same zone | A zone's clients get distinct gateways of the other zones | Counted in a test only |
 | A follower that had just returned answered polls as if the feed were idle, which paused a replica for 500 ms. After an election, replicas polled the lost leader | Both are avoided, and voters that are down come last | Found by reading; tests only |
 | A gateway that was cut off with its zone still heard that zone's replicas, and stayed ready | Only answers from other zones count | Found by reading; in virtual time it is not ready within 700 ms |
+
+## All changes together
+
+No call failed in these runs, and none had a violation. None was at the peak, or had an outage of 60 s.
+
+| Scenario | Processes, arrivals/s | p99 per second, ms | Current after |
+|---|---|---|--:|
+| The leader's zone paused for 12 s; the hot show sold out | 24, 150,000 | 463 in the first second, then at most 72; at most 60 after the return | 4.4 s |
+| A zone paused for 12 s, and both other replicas of one set starved | 18, 110,000 | 444, then 150 to 383 until the copy had ended | 6.0 s |
 
 ## A leak beside it
 
