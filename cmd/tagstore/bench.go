@@ -135,9 +135,6 @@ func (o *benchOptions) registerScenarioFlags(command *cobra.Command) {
 func (o *benchOptions) registerDecideFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.BoolVar(&o.parameters.TrustsPeers, "trust-peers", false, "decide style with Options.TrustsPeers: processes forward commands and exchange states")
-	flags.BoolVar(&o.worker.Decide.DisableChains, "disable-chains", false, "decide style without chains")
-	flags.BoolVar(&o.worker.Decide.DisableForwarding, "disable-forwarding", false, "decide style without command forwarding")
-	flags.BoolVar(&o.worker.Decide.DisableTurns, "disable-turns", false, "decide style without advisory locks")
 }
 
 func (o *benchOptions) registerMachineFlags(command *cobra.Command) {

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/client"
-	"github.com/wildgate/tagstore/client/decide"
 	"github.com/wildgate/tagstore/internal/testing/bench/load"
 	"github.com/wildgate/tagstore/internal/testing/bench/measure"
 	"github.com/wildgate/tagstore/internal/testing/bench/record"
@@ -23,7 +22,6 @@ import (
 // WorkerConfig holds the settings that a worker takes from its command line.
 type WorkerConfig struct {
 	Client client.Config
-	Decide decide.Options
 	// ProfileDirectory, if not empty, receives a CPU profile of the run.
 	ProfileDirectory string
 }
@@ -38,7 +36,7 @@ func RunWorker(ctx context.Context, config WorkerConfig, input io.Reader, output
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(task.ThreadCount)
 	}
-	config.Client.Endpoints, config.Decide.TrustsPeers = task.Endpoints, task.Parameters.TrustsPeers
+	config.Client.Endpoints = task.Endpoints
 	worker := &load.Worker{Plan: workload.NewPlan(task.Parameters), Index: task.Worker, Sink: newWorkerSink(output)}
 	disconnect, err := connectWorker(ctx, worker, config)
 	if err != nil {
@@ -54,7 +52,7 @@ func RunWorker(ctx context.Context, config WorkerConfig, input io.Reader, output
 // connectWorker connects to the store and sets the worker's driver.
 func connectWorker(ctx context.Context, worker *load.Worker, config WorkerConfig) (disconnect func(), err error) {
 	if worker.Plan.Scenario != nil {
-		return worker.StartScenario(ctx, config.Client, config.Decide)
+		return worker.StartScenario(ctx, config.Client)
 	}
 	connection, err := client.Connect(ctx, config.Client)
 	if err != nil {
@@ -66,7 +64,7 @@ func connectWorker(ctx context.Context, worker *load.Worker, config WorkerConfig
 		store, err = worker.SelectStore(ctx, connection, config.Client)
 		worker.Driver = load.NewPlainDriver(worker.Plan, store)
 	} else {
-		releaseDecider, err = worker.RegisterDecider(connection, config.Decide)
+		releaseDecider, err = worker.RegisterDecider(connection)
 	}
 	if err != nil {
 		return nil, errors.Join(err, connection.Close())

@@ -23,8 +23,9 @@ func addQuantity(sum int64, event *dcb.Event) int64 { return sum + event.GetQuan
 
 // RegisterDecider sets the worker's driver to the client's Decide, with the
 // on-sale's rules. The returned function releases the decider.
-func (w *Worker) RegisterDecider(connection *client.Client, options decide.Options) (func(), error) {
+func (w *Worker) RegisterDecider(connection *client.Client) (func(), error) {
 	// The observer only feeds the check for false conflicts.
+	options := decide.Options{TrustsPeers: w.Plan.TrustsPeers}
 	options.OnConflict = func(command any, condition *dcb.AppendCondition, position uint64) {
 		w.recordConflict(command.(workload.Purchase).ID, condition, position)
 	}

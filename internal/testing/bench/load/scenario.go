@@ -41,9 +41,10 @@ type application struct {
 
 // StartScenario connects to the store and sets the worker's driver to its writers
 // in the plan's scenario. The returned function disconnects.
-func (w *Worker) StartScenario(ctx context.Context, config client.Config, options decide.Options) (release func(), err error) {
+func (w *Worker) StartScenario(ctx context.Context, config client.Config) (release func(), err error) {
 	config.DisableDiscovery = config.DisableDiscovery || w.Plan.Scenario.UsesLoadBalancer
-	a := &application{worker: w, writer: w.Plan.GetWriter(w.Plan.Sources[w.Index].Kind), config: config, options: options}
+	a := &application{worker: w, writer: w.Plan.GetWriter(w.Plan.Sources[w.Index].Kind), config: config}
+	a.options.TrustsPeers = w.Plan.TrustsPeers
 	if a.current, err = a.startInstance(ctx, a.writer.Version); err != nil {
 		return nil, err
 	}
