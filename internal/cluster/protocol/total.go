@@ -1,34 +1,22 @@
 package protocol
 
 import (
-	"math/bits"
-
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/storage/format"
 )
 
-// Total is an event count and a 128-bit two's complement sum of quantities.
-// The sum cannot wrap, so leaving the 64-bit range is always detected.
-type Total struct {
-	Count        uint64
-	QuantityLow  uint64
-	QuantityHigh int64
-}
+// Total is a format.Total in a message. Its sum cannot wrap, so leaving the 64-bit range is always detected.
+type Total format.Total
 
 // NewTotal returns the total of one event with quantity.
-func NewTotal(quantity int64) Total {
-	return Total{Count: 1, QuantityLow: uint64(quantity), QuantityHigh: quantity >> 63}
-}
+func NewTotal(quantity int64) Total { return Total(format.NewTotal(quantity)) }
 
 // Add returns t + other.
-func (t Total) Add(other Total) Total {
-	low, carry := bits.Add64(t.QuantityLow, other.QuantityLow, 0)
-	return Total{t.Count + other.Count, low, t.QuantityHigh + other.QuantityHigh + int64(carry)}
-}
+func (t Total) Add(other Total) Total { return Total(format.Total(t).Add(format.Total(other))) }
 
 // Subtract returns t - other.
 func (t Total) Subtract(other Total) Total {
-	low, borrow := bits.Sub64(t.QuantityLow, other.QuantityLow, 0)
-	return Total{t.Count - other.Count, low, t.QuantityHigh - other.QuantityHigh - int64(borrow)}
+	return Total(format.Total(t).Subtract(format.Total(other)))
 }
 
 // Narrow converts t to a public total. ok is false if the sum overflows int64.
