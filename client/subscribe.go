@@ -175,7 +175,7 @@ func (c *Client) retryOnGateway(ctx context.Context, operation func(context.Cont
 // gRPC reports the status of a response that is not its own only as text.
 var clientErrorPattern = regexp.MustCompile(`unexpected HTTP status code received from server: (4\d\d)`)
 
-// isProxyRefusal reports whether err has an HTTP status that blames the request itself.
+// isProxyRefusal reports whether err has an HTTP status of a client error.
 func isProxyRefusal(err error) bool {
 	match := clientErrorPattern.FindStringSubmatch(err.Error())
 	return match != nil && match[1] != "408" && match[1] != "429"

@@ -65,19 +65,19 @@ func TestSlowMachineShedsCallsLaterThanARiseOfTheDemand(t *testing.T) {
 		tickCount, callCount, capacity int
 		tickDuration                   time.Duration
 	}
-	calm, overload := phase{300, 2000, 3000, tickInterval}, phase{80, 6000, 3000, tickInterval}
+	steady, overload := phase{300, 2000, 3000, tickInterval}, phase{80, 6000, 3000, tickInterval}
 	for name, test := range map[string]struct {
 		phases []phase
 		// Shedding starts in the last phase, between these ticks. Both are 0 if it must not start.
 		minTick, maxTick int
 	}{
-		"slow for 6 s":          {[]phase{calm, {60, 2000, 600, tickInterval}, calm}, 0, 0},
-		"slow after the start":  {[]phase{{40, 2000, 3000, tickInterval}, {60, 2000, 600, tickInterval}, calm}, 0, 0},
-		"late calls of a pause": {[]phase{calm, {1, 0, 0, 3 * time.Second}, {30, 4000, 3000, tickInterval}, calm}, 0, 0},
-		"slow for ever":         {[]phase{calm, {300, 2000, 1500, tickInterval}}, 100, 150},
-		"overload":              {[]phase{calm, overload}, 20, 20},
-		"fivefold overload":     {[]phase{calm, {80, 15_000, 3000, tickInterval}}, 5, 7},
-		"second overload":       {[]phase{calm, overload, {100, 2000, 3000, tickInterval}, overload}, 20, 30},
+		"slow for 6 s":          {[]phase{steady, {60, 2000, 600, tickInterval}, steady}, 0, 0},
+		"slow after the start":  {[]phase{{40, 2000, 3000, tickInterval}, {60, 2000, 600, tickInterval}, steady}, 0, 0},
+		"late calls of a pause": {[]phase{steady, {1, 0, 0, 3 * time.Second}, {30, 4000, 3000, tickInterval}, steady}, 0, 0},
+		"slow for ever":         {[]phase{steady, {300, 2000, 1500, tickInterval}}, 100, 150},
+		"overload":              {[]phase{steady, overload}, 20, 20},
+		"fivefold overload":     {[]phase{steady, {80, 15_000, 3000, tickInterval}}, 5, 7},
+		"second overload":       {[]phase{steady, overload, {100, 2000, 3000, tickInterval}, overload}, 20, 30},
 	} {
 		var b backlog
 		length, sheddingTick := 0, 0

@@ -9,6 +9,6 @@ voters and replicas of the first cluster.
 
 **Fix.** The agent takes those peers apart from the configured seeds, and drops each one that a map lacks.
 
-**Test.** `membership.TestDrainedAddressIsInvitedOnlyIfItIsAConfiguredSeed`. The tester's case passes.
+**Test.** `membership.TestDrainedAddressIsContactedOnlyIfItIsAConfiguredSeed`. The tester's case passes.
 
 **Cost.** None. A configured seed is still invited, since that is how an emptied first node is found again. A node that was down during the drain may still ask that address until it receives a map.

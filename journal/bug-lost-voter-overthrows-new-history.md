@@ -13,6 +13,6 @@ It stops as divergent, or installs a snapshot.
 
 A history that an earlier release started keeps its low terms.
 
-**Test.** `sequencer.TestVoterOfTheLostHistoryCannotOverthrowTheNewOne`.
+**Test.** `sequencer.TestVoterOfTheLostHistoryCannotReplaceTheNewOne`.
 
 **Cost.** One more election during a forced recovery, and `tagstore_sequencer_term` jumps. No format changes.

@@ -11,6 +11,6 @@ without intersecting the majorities of the real one.
 **Fix.** A report names the roster that follows from the sender's whole log. The recovering member needs a quorum of reports in the applied
 roster and in every pending one. If a change has committed, one reporter of the previous roster has logged it, so by induction the member reaches the latest.
 
-**Test.** `TestRemovedVoterDoesNotVouchForAnEmptiedOne` and `TestVoterAwaitsTheVotersOfAPendingRoster`, in `internal/cluster/sequencer`.
+**Test.** `TestRemovedVoterDoesNotConfirmTheRecoveryOfAnEmptiedOne` and `TestVoterAwaitsTheVotersOfAPendingRoster`, in `internal/cluster/sequencer`.
 
 **Cost.** While a reporter's log has an unapplied change, a restart may wait for one more voter. Peer wire version 10. Speed was not measured.

@@ -100,12 +100,12 @@ func testBadInput(t *testing.T, cluster *localcluster.Cluster) {
 	require.ErrorContains(t, err, "Decider.Name")
 
 	// The fold panics on an event without data.
-	poisoned := s.newCommand(1, 9, "poisoned")
-	_, err = s.observer.Append(s.ctx, dcb.AppendRequest{Events: []dcb.Event{{Type: "Reserved", Tags: poisoned.Tags}}})
+	malformed := s.newCommand(1, 9, "poisoned")
+	_, err = s.observer.Append(s.ctx, dcb.AppendRequest{Events: []dcb.Event{{Type: "Reserved", Tags: malformed.Tags}}})
 	require.NoError(t, err)
 	stop := s.startLoad(s.processes, func() reservation { return s.newCommand(1, 9, s.newHotCommand().ID) })
 	s.waitForCommits(100)
-	_, err = p.handle.Decide(s.ctx, poisoned)
+	_, err = p.handle.Decide(s.ctx, malformed)
 	require.ErrorAs(t, err, new(*decide.PanicError))
 	for _, tags := range [][]string{nil, {""}} {
 		_, err = p.handle.Decide(s.ctx, reservation{Tags: tags})

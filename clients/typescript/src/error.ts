@@ -111,7 +111,7 @@ export class HttpStatusError extends Error {
   }
 }
 
-/** Reports whether `error` has no code of the server, and an HTTP status that blames the request itself. */
+/** Reports whether `error` has no code of the server, and an HTTP status of a client error. */
 export function isProxyRefusal({ cause }: TagstoreError): boolean {
   return cause instanceof HttpStatusError && cause.status < 500 && cause.status !== 408 && cause.status !== 429;
 }

@@ -45,12 +45,12 @@ func (w *delayWindow) addSample(roundTrip, round time.Duration) {
 	w.sampleCount++
 }
 
-// delayRange bounds most of the recent round trips to a peer. A node is judged
+// delayRange bounds most of the recent round trips to a peer. A node is evaluated
 // by its low end against the high end of others. A change that reaches all nodes
 // thus makes none slow, even though they observe it in different rounds.
 type delayRange struct{ low, high time.Duration }
 
-// estimateDelay takes the utilization of the node that is judged. The more of
+// estimateDelay takes the utilization of the node that is evaluated. The more of
 // its delays that can explain, the more rounds must be late for a high low end.
 func (w *delayWindow) estimateDelay(utilization protocol.Utilization) delayRange {
 	sorted, lowIndex := w.samples, 0

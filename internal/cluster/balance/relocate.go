@@ -21,7 +21,7 @@ const (
 	maxIdleUtilization = protocol.FullUtilization * 35 / 100
 )
 
-// relocateClient relieves at most one gateway per round, the busiest. The target is the idlest that qualifies.
+// relocateClient moves a client off at most one gateway per round, the busiest. The target is the idlest that qualifies.
 func (b *Balancer) relocateClient(gateways []*plannedGateway) {
 	now := b.env.Now()
 	if now < b.mayRelocateAt {

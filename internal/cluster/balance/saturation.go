@@ -60,7 +60,7 @@ func (b *Balancer) describeLoad(report *protocol.LoadReport) {
 		b.env.Probe("balance.shedding")
 	}
 	if isShedding {
-		// The relief must not make the gateway a target for clients.
+		// The lower utilization must not make the gateway a target for clients.
 		report.MachineUtilization = max(report.MachineUtilization, overloadUtilization)
 	}
 }

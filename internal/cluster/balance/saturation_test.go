@@ -33,12 +33,12 @@ func TestOnlyAGatewayFarBusierThanOthersSheds(t *testing.T) {
 		others               protocol.Utilization
 		isShedding, expected bool
 	}{
-		"saturated alone":      {loadMeter{utilization: 850, saturatedRoundCount: 2}, 600, false, true},
-		"for one round":        {loadMeter{utilization: 850, saturatedRoundCount: 1}, 600, false, false},
-		"all are saturated":    {loadMeter{utilization: 850, saturatedRoundCount: 9}, 800, false, false},
-		"relieved by shedding": {loadMeter{utilization: 550}, 600, true, true},
-		"fast again":           {loadMeter{utilization: 400}, 500, true, false},
-		"others saturate":      {loadMeter{utilization: 550}, 800, true, false},
+		"saturated alone":     {loadMeter{utilization: 850, saturatedRoundCount: 2}, 600, false, true},
+		"for one round":       {loadMeter{utilization: 850, saturatedRoundCount: 1}, 600, false, false},
+		"all are saturated":   {loadMeter{utilization: 850, saturatedRoundCount: 9}, 800, false, false},
+		"lowered by shedding": {loadMeter{utilization: 550}, 600, true, true},
+		"fast again":          {loadMeter{utilization: 400}, 500, true, false},
+		"others saturate":     {loadMeter{utilization: 550}, 800, true, false},
 	} {
 		table := slices.Repeat([]protocol.GatewayLoad{{Utilization: test.others}}, 8)
 		require.Equal(t, test.expected, shouldShed(&test.load, table, test.isShedding), name)

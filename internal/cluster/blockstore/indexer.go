@@ -82,7 +82,7 @@ type indexer struct {
 	dropCount int
 	// mayBeDamaged is set by a failure of the index.
 	mayBeDamaged bool
-	indexUpkeep
+	indexFaultState
 	// entryCount is that of the interval which ends at busyDueAt.
 	entryCount int
 	busyDueAt  time.Duration

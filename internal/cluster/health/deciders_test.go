@@ -10,7 +10,7 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
-func TestFailuresAreJudgedOverAllGateways(t *testing.T) {
+func TestFailuresAreEvaluatedOverAllGateways(t *testing.T) {
 	first, second := &protocol.HealthReport{}, &protocol.HealthReport{}
 	addDecider := func(report *protocol.HealthReport, name string, committedCount, failedCount uint64) {
 		report.Deciders = append(report.Deciders, protocol.DeciderReport{Name: name, Counts: protocol.DeciderCounts{Committed: committedCount, Failed: failedCount}})

@@ -47,7 +47,7 @@ func (e *evidence) recordSnapshot(snapshot *Snapshot) {
 	e.snapshot = snapshot
 }
 
-// buildReport judges node id as if its check, which may last for timeout, ended now.
+// buildReport evaluates node id as if its check, which may last for timeout, ended now.
 func (e *evidence) buildReport(id protocol.NodeID, timeout time.Duration) *protocol.HealthReport {
 	report := &protocol.HealthReport{Node: id, UnreachablePeers: slices.Clone(e.unreachablePeers)}
 	if e.barrier != nil {
@@ -67,8 +67,8 @@ func (e *evidence) buildReport(id protocol.NodeID, timeout time.Duration) *proto
 	}
 	if view := s.Membership.View; view != nil {
 		report.Incarnation = view.Incarnation
-		e.judgeReplica(report, view.Map, timeout)
-		e.judgeBarrier(report, view.Map, timeout)
+		e.evaluateReplica(report, view.Map, timeout)
+		e.evaluateBarrier(report, view.Map, timeout)
 		if view.Map.Restore.IsInProgress() {
 			addProblem(report, RestoreProblem,
 				"wait for it, or repeat its command if it was interrupted. `tagstore cancel-restore` accepts the incomplete history instead")
@@ -89,7 +89,7 @@ func addProblem(report *protocol.HealthReport, description, action string) {
 	report.Problems = append(report.Problems, protocol.HealthProblem{Description: description, Action: action})
 }
 
-func (e *evidence) judgeBarrier(report *protocol.HealthReport, clusterMap *protocol.ClusterMap, timeout time.Duration) {
+func (e *evidence) evaluateBarrier(report *protocol.HealthReport, clusterMap *protocol.ClusterMap, timeout time.Duration) {
 	s := e.snapshot
 	switch {
 	case e.barrier == nil && len(s.Membership.Problems)+len(s.Sequencer.Problems) > 0:
@@ -106,9 +106,9 @@ func (e *evidence) judgeBarrier(report *protocol.HealthReport, clusterMap *proto
 	}
 }
 
-// judgeReplica takes the hosted partitions from clusterMap, so that one which
+// evaluateReplica takes the hosted partitions from clusterMap, so that one which
 // the replica has not opened yet counts as behind.
-func (e *evidence) judgeReplica(report *protocol.HealthReport, clusterMap *protocol.ClusterMap, timeout time.Duration) {
+func (e *evidence) evaluateReplica(report *protocol.HealthReport, clusterMap *protocol.ClusterMap, timeout time.Duration) {
 	state := &e.snapshot.Replica
 	isStalled := state.DurableLogEnd < e.logEnd
 	behindCount, lagAction := 0, "keep their other replicas running until it has caught up; if it does not advance, check that its `roles` include storage"

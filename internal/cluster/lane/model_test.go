@@ -190,15 +190,15 @@ func (w *workload) injectFaults() {
 // injectFault runs load while one kind of fault lasts, and for a while afterwards.
 func (w *workload) injectFault(kind int) {
 	leader := w.findNode(w.gateways[0].view.Leader)
-	switch victim := []*testNode{leader, w.stores[w.random.IntN(len(w.stores))], w.gateways[1], leader, nil}[kind]; kind {
+	switch target := []*testNode{leader, w.stores[w.random.IntN(len(w.stores))], w.gateways[1], leader, nil}[kind]; kind {
 	case 0, 1:
-		victim.cutPower()
+		target.cutPower()
 		w.runLoad(time.Duration(w.random.IntN(900)) * time.Millisecond)
-		w.startNode(victim)
+		w.startNode(target)
 	case 2, 3:
-		victim.isIsolated = true
+		target.isIsolated = true
 		w.runLoad(1200 * time.Millisecond)
-		victim.isIsolated = false
+		target.isIsolated = false
 	default:
 		w.lossRate = 0.1
 		w.runLoad(time.Second)

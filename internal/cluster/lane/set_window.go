@@ -13,7 +13,7 @@ const (
 	minSetWindow    = 256
 	maxSetWindow    = 1 << 17
 	// Rows with up to maxSmallRowBytes of events may queue for smallRowExtraDelay longer. They take little credit, and their refusal
-	// hardly relieves a replica, whose cost is per frame. While one replica is down, each stall of another is one of the set.
+	// hardly reduces the load of a replica, whose cost is per frame. While one replica is down, each stall of another is one of the set.
 	maxSmallRowBytes   = 2 << 10
 	smallRowExtraDelay = 3 * credit.MaxQueueDelay
 )

@@ -222,7 +222,7 @@ func (a *Agent) expireInitialMap() {
 	}
 }
 
-// forgetRemovedPeers ends the invitations to the addresses of former members, which another cluster may reuse.
+// forgetRemovedPeers ends the discovery of the addresses of former members, which another cluster may reuse.
 func (a *Agent) forgetRemovedPeers() {
 	a.config.Seeds = slices.DeleteFunc(a.config.Seeds, func(id protocol.NodeID) bool {
 		return slices.Contains(a.config.KnownPeers, id) && a.clusterMap.FindNode(id) == nil
@@ -273,7 +273,7 @@ func (a *Agent) handleMapUpdate(from protocol.Address, update *protocol.MapUpdat
 		}
 	}
 	if next != nil && next.Version > a.getMapVersion() {
-		// The first map enables the registration and invitations.
+		// The first map enables the registration and the discovery of absent nodes.
 		if a.clusterMap == nil {
 			a.upstream.urgent, a.discovery.dueAt = true, distantPast
 		}

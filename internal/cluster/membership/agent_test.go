@@ -165,7 +165,7 @@ func TestDrainedNodeIsRemovedUntilItRestarts(t *testing.T) {
 	require.Equal(t, dcb.CodeOutcomeUnknown, dcb.GetCode(drainNode(added.info.ID)))
 }
 
-func TestDrainedAddressIsInvitedOnlyIfItIsAConfiguredSeed(t *testing.T) {
+func TestDrainedAddressIsContactedOnlyIfItIsAConfiguredSeed(t *testing.T) {
 	for _, isSeed := range []bool{false, true} {
 		c := newRunningCluster(t, 3)
 		leader, drained := c.nodes[1], c.addNode()

@@ -15,8 +15,8 @@ const (
 	// The interval between discovery rounds doubles from the minimum to the maximum.
 	minDiscoveryInterval = 50 * time.Millisecond
 	maxDiscoveryInterval = time.Second
-	// maxInvitationCount bounds the nodes that an agent invites per round.
-	maxInvitationCount = 32
+	// maxAbsentTargetCount bounds the absent nodes that an agent contacts per round.
+	maxAbsentTargetCount = 32
 	// maxSeedClientCount is the expected number of members that contact their
 	// seeds per round during an election. A seed is often a voter.
 	maxSeedClientCount = 64
@@ -34,8 +34,8 @@ type discovery struct {
 	chosenVoters [][]protocol.NodeID
 	// isStoring is set during Config.StoreInitializers and Config.StoreChosenVoters.
 	isStoring bool
-	// invitationIndex is the index in the map of the node considered last for an invitation.
-	invitationIndex int
+	// absentTargetIndex is the index in the map of the node considered last as a target.
+	absentTargetIndex int
 	// foreignNode is the latest node that named another cluster.
 	foreignNode protocol.NodeID
 }
@@ -146,7 +146,7 @@ func (a *Agent) flushDiscovery() {
 }
 
 // chooseDiscoveryTargets covers both directions: a node without a leader looks
-// for the cluster, and the cluster invites the nodes that a busy seed has told
+// for the cluster, and the cluster contacts the nodes that a busy seed has told
 // to wait, or that restarted without a live seed.
 func (a *Agent) chooseDiscoveryTargets() []protocol.NodeID {
 	switch {
@@ -160,22 +160,22 @@ func (a *Agent) chooseDiscoveryTargets() []protocol.NodeID {
 		}
 		return targets
 	case a.leader == a.config.Info.ID:
-		return append(a.chooseInvitees(), a.config.Seeds...)
+		return append(a.chooseAbsentTargets(), a.config.Seeds...)
 	case a.upstream.address.Actor == protocol.ActorSequencer:
-		return a.chooseInvitees()
+		return a.chooseAbsentTargets()
 	default:
 		return nil
 	}
 }
 
-// chooseInvitees returns the next of this node's share of the absent nodes, in rotation.
-func (a *Agent) chooseInvitees() []protocol.NodeID {
+// chooseAbsentTargets returns the next of this node's share of the absent nodes, in rotation.
+func (a *Agent) chooseAbsentTargets() []protocol.NodeID {
 	var ids []protocol.NodeID
 	nodes := a.clusterMap.Nodes
-	for remaining := len(nodes); remaining > 0 && len(ids) < maxInvitationCount; remaining-- {
-		a.discovery.invitationIndex = (a.discovery.invitationIndex + 1) % len(nodes)
-		node := &nodes[a.discovery.invitationIndex]
-		if (node.Down || node.Incarnation == 0) && cmp.Or(a.tree.GetInviter(node.ID), a.leader) == a.config.Info.ID {
+	for remaining := len(nodes); remaining > 0 && len(ids) < maxAbsentTargetCount; remaining-- {
+		a.discovery.absentTargetIndex = (a.discovery.absentTargetIndex + 1) % len(nodes)
+		node := &nodes[a.discovery.absentTargetIndex]
+		if (node.Down || node.Incarnation == 0) && cmp.Or(a.tree.GetDiscoverySender(node.ID), a.leader) == a.config.Info.ID {
 			ids = append(ids, node.ID)
 		}
 	}

@@ -190,8 +190,8 @@ func isMoveValid(m *protocol.ClusterMap, move protocol.Move) bool {
 	switch move.Kind {
 	case protocol.MoveStart:
 		learner := m.FindNode(move.Learner)
-		hasVacancy := slices.Contains(partition.Replicas, move.Source) || move.Source == "" && len(partition.Replicas) < ReplicaCount
-		return hasVacancy && !isMoving(partition) &&
+		hasFreeReplicaSlot := slices.Contains(partition.Replicas, move.Source) || move.Source == "" && len(partition.Replicas) < ReplicaCount
+		return hasFreeReplicaSlot && !isMoving(partition) &&
 			learner != nil && isEligible(learner, protocol.RoleStorage) && !slices.Contains(partition.Replicas, move.Learner)
 	case protocol.MoveCancel, protocol.MoveSwap:
 		return move.Learner != "" && partition.Learner == move.Learner && partition.Source == move.Source

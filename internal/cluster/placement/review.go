@@ -113,7 +113,7 @@ func (p *movePlanner) listSteps(m *protocol.ClusterMap, index int, space *spaceT
 		return nil
 	}
 	for _, source := range sources {
-		for _, id := range slices.Concat(goal, space.listRoomiestNodes()) {
+		for _, id := range slices.Concat(goal, space.listNodesByFreeSpace()) {
 			if learner := m.FindNode(id); isEligible(learner, protocol.RoleStorage) && !slices.Contains(replicas, learner.ID) {
 				if next := p.newStep(m, index, source, learner); next.isNeeded() || next.isInGoal && next.overlapChange == 0 {
 					steps = append(steps, next)

@@ -13,8 +13,8 @@ const (
 	// merges. A learner is canceled once less than half of that is left.
 	headroomDivisor = 4
 	// A review runs on the leader's commit path, so it considers only this many nodes outside the goal.
-	maxRoomiestCount        = 32
-	maxRoomiestCountPerZone = 8
+	maxRankedNodeCount        = 32
+	maxRankedNodeCountPerZone = 8
 )
 
 // spaceTable estimates from the progress reports which moves fit on which disks.
@@ -28,8 +28,8 @@ type spaceTable struct {
 	batches       map[protocol.NodeID]copyBatch
 	reservedBytes map[protocol.NodeID]int64
 	partitions    []protocol.Partition
-	// listRoomiestNodes returns the running nodes with the most room, in descending order.
-	listRoomiestNodes func() []protocol.NodeID
+	// listNodesByFreeSpace returns the running nodes with the most free space, in descending order.
+	listNodesByFreeSpace func() []protocol.NodeID
 }
 
 // copyBatch is the learners that start together on one node. They copy each record once, so they
@@ -58,11 +58,11 @@ func newSpaceTable(m *protocol.ClusterMap, progress progressTable) *spaceTable {
 			t.reservedBytes[partition.Learner] += max(copyBytes, 0)
 		}
 	}
-	t.listRoomiestNodes = sync.OnceValue(func() []protocol.NodeID { return t.findRoomiestNodes(m) })
+	t.listNodesByFreeSpace = sync.OnceValue(func() []protocol.NodeID { return t.rankNodesByFreeSpace(m) })
 	return t
 }
 
-func (t *spaceTable) findRoomiestNodes(m *protocol.ClusterMap) (roomiest []protocol.NodeID) {
+func (t *spaceTable) rankNodesByFreeSpace(m *protocol.ClusterMap) (ranked []protocol.NodeID) {
 	type candidate struct {
 		*protocol.Node
 		room int64
@@ -76,11 +76,11 @@ func (t *spaceTable) findRoomiestNodes(m *protocol.ClusterMap) (roomiest []proto
 	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.room, a.room) })
 	zoneCounts := map[string]int{}
 	for _, node := range candidates {
-		if zoneCounts[node.Zone]++; zoneCounts[node.Zone] <= maxRoomiestCountPerZone && len(roomiest) < maxRoomiestCount {
-			roomiest = append(roomiest, node.ID)
+		if zoneCounts[node.Zone]++; zoneCounts[node.Zone] <= maxRankedNodeCountPerZone && len(ranked) < maxRankedNodeCount {
+			ranked = append(ranked, node.ID)
 		}
 	}
-	return roomiest
+	return ranked
 }
 
 func (t *spaceTable) addLearner(id protocol.NodeID, partition int) {

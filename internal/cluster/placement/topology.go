@@ -136,8 +136,8 @@ func (t RelayTree) isDirect(id protocol.NodeID) bool {
 	return isDirect || len(t.relays) < MaxRelayCount
 }
 
-// GetInviter returns the relay that contacts node id while it is absent, or "" for the leader.
-func (t RelayTree) GetInviter(id protocol.NodeID) protocol.NodeID {
+// GetDiscoverySender returns the relay that contacts node id while it is absent, or "" for the leader.
+func (t RelayTree) GetDiscoverySender(id protocol.NodeID) protocol.NodeID {
 	if t.isDirect(id) {
 		return ""
 	}

@@ -63,7 +63,7 @@ func (c *testCluster) waitForRemoval(voter *testNode) {
 }
 
 // The removed voter has logged its removal, but never learns that it has committed.
-func TestRemovedVoterDoesNotVouchForAnEmptiedOne(t *testing.T) {
+func TestRemovedVoterDoesNotConfirmTheRecoveryOfAnEmptiedOne(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	emptied, followers := c.waitForLeader()
 	lagging, removed := followers[0], followers[1]

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestVoterOfTheLostHistoryCannotOverthrowTheNewOne(t *testing.T) {
+func TestVoterOfTheLostHistoryCannotReplaceTheNewOne(t *testing.T) {
 	for _, snapshotInterval := range []int{0, 4} {
 		t.Run(fmt.Sprint("SnapshotInterval=", snapshotInterval), func(t *testing.T) {
 			c := startCluster(t, 3, Config{SnapshotInterval: snapshotInterval})

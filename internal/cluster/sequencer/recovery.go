@@ -170,7 +170,7 @@ func countRequiredReports(otherCount int) int { return min(otherCount, otherCoun
 
 // listAwaitedVoters returns the voters without a usable report, in the sets that need more
 // reports, and whether all sets have enough. Two members that both lost their logs cannot
-// vouch for each other, unless no voter has ever stored an entry, or this is the first start of the
+// confirm each other's recovery, unless no voter has ever stored an entry, or this is the first start of the
 // member. It then needs the reports of all voters, which include every commit unless a majority has lost it.
 func (s *Sequencer) listAwaitedVoters() (awaited []protocol.NodeID, hasQuorum bool) {
 	isNewCluster := !s.isLogIntact() && s.recovery.getFloor().Compare(bootstrapEntry) <= 0 && !s.isClusterFormed()

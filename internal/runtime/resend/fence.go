@@ -15,7 +15,7 @@ const maxFencedCount = 3
 // The token is the latest that the process knew when the call began. A fence that follows it either
 // came during the call, and must end it, or came before it and was unknown to the process. No
 // message can tell these apart, so the call continues only if it is younger than the fence. A clock
-// that jumps can thus let a running call count as a later one. It cannot revive a call that has ended.
+// that jumps can thus let a running call count as a later one. It cannot restart a call that has ended.
 //
 // The call's own lost refusals have no part in the age. Without a scope its ID may be that of another call, so those end it too.
 type Fence struct {

@@ -59,7 +59,7 @@ func TestNodeIsFoundAmongUnresponsiveAndForeignAddresses(t *testing.T) {
 	sender, other, expected := startTestNode(t, 1, record.installResolver), startTestNode(t, 1), startTestNode(t, 1, setNamedID)
 	_, unresponsive := openListener(t)
 	record.setAddresses(unresponsive, other.address, expected.address)
-	// Without a configured seed, this is an invitation for one member.
+	// Without a configured seed, this is the discovery of one member.
 	sender.Send(protocol.ActorMembership, namedAddress, &protocol.Discover{})
 	expected.receiveDelivery(t)
 	require.Empty(t, other.deliveries)

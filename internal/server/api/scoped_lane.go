@@ -8,8 +8,8 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 )
 
-// maxKeyScreeningCount bounds the concurrent reads of screenKey, each of which holds a whole append without credit.
-const maxKeyScreeningCount = 8
+// maxKeyAuthorizationCount bounds the concurrent reads of authorizeKey, each of which holds a whole append without credit.
+const maxKeyAuthorizationCount = 8
 
 // scopedLane withholds the parts of results that may describe events outside the caller's scope, although the request is within it.
 // For the positions and the receipt of a committed idempotency key, it reads that append.
@@ -29,15 +29,15 @@ func (s *Server) restrictLane(ctx context.Context, lane backend.Backend) backend
 }
 
 func (l *scopedLane) SubmitAppends(calls []backend.AppendCall) {
-	l.Backend.SubmitAppends(screenCalls(l, calls, func(dcb.AppendResult) dcb.KeyStatus { return dcb.KeyStatus{} }))
+	l.Backend.SubmitAppends(authorizeKeyResults(l, calls, func(dcb.AppendResult) dcb.KeyStatus { return dcb.KeyStatus{} }))
 }
 
 func (l *scopedLane) SubmitChecks(calls []backend.CheckCall) {
-	l.Backend.SubmitChecks(screenCalls(l, calls, func(result dcb.CheckResult) dcb.KeyStatus { return result.Key }))
+	l.Backend.SubmitChecks(authorizeKeyResults(l, calls, func(result dcb.CheckResult) dcb.KeyStatus { return result.Key }))
 }
 
 func (l *scopedLane) SubmitKeyLookups(calls []backend.KeyCall) {
-	l.Backend.SubmitKeyLookups(screenCalls(l, calls, func(status dcb.KeyStatus) dcb.KeyStatus { return status }))
+	l.Backend.SubmitKeyLookups(authorizeKeyResults(l, calls, func(status dcb.KeyStatus) dcb.KeyStatus { return status }))
 }
 
 // SubmitLocks replaces LockGrant.ChangedAt with its upper bound, since it may be the position of an event of another type, or of a tombstone.
@@ -53,7 +53,7 @@ func (l *scopedLane) SubmitLocks(calls []backend.LockCall) {
 	l.Backend.SubmitLocks(calls)
 }
 
-func screenCalls[Request, Result any](l *scopedLane, calls []backend.Call[Request, Result], getKey func(Result) dcb.KeyStatus) []backend.Call[Request, Result] {
+func authorizeKeyResults[Request, Result any](l *scopedLane, calls []backend.Call[Request, Result], getKey func(Result) dcb.KeyStatus) []backend.Call[Request, Result] {
 	for index := range calls {
 		done := calls[index].Done
 		calls[index].Done = func(result Result, err error) {
@@ -64,7 +64,7 @@ func screenCalls[Request, Result any](l *scopedLane, calls []backend.Call[Reques
 			}
 			go func() {
 				var zero Result
-				if refusal := l.screenKey(status, err); refusal != nil {
+				if refusal := l.authorizeKey(status, err); refusal != nil {
 					done(zero, refusal)
 				} else {
 					done(result, nil)
@@ -96,18 +96,18 @@ func (s scopedSink) AcceptResults(results []backend.BatchedResult) {
 		if result := &results[index]; result.Key != nil || result.Err != nil && result.Err.Code == dcb.CodeIdempotencyKeyReused {
 			s.sink.AcceptResults(results[start:index])
 			start = index + 1
-			go s.screenResult(*result)
+			go s.authorizeKeyResult(*result)
 		}
 	}
 	s.sink.AcceptResults(results[start:])
 }
 
-func (s scopedSink) screenResult(result backend.BatchedResult) {
+func (s scopedSink) authorizeKeyResult(result backend.BatchedResult) {
 	var refusal *dcb.Error
 	if result.Err != nil {
-		refusal = s.lane.screenKey(dcb.KeyStatus{}, result.Err)
+		refusal = s.lane.authorizeKey(dcb.KeyStatus{}, result.Err)
 	} else {
-		refusal = s.lane.screenKey(*result.Key, nil)
+		refusal = s.lane.authorizeKey(*result.Key, nil)
 	}
 	if refusal != nil {
 		result = backend.BatchedResult{Label: result.Label, StartTime: result.StartTime, Err: refusal}
@@ -115,8 +115,8 @@ func (s scopedSink) screenResult(result backend.BatchedResult) {
 	s.sink.AcceptResults([]backend.BatchedResult{result})
 }
 
-// screenKey takes a committed status, or else the error of a reused key. It returns the error for the caller, or nil if that may have status.
-func (l *scopedLane) screenKey(status dcb.KeyStatus, reuse error) *dcb.Error {
+// authorizeKey takes a committed status, or else the error of a reused key. It returns the error for the caller, or nil if that may have status.
+func (l *scopedLane) authorizeKey(status dcb.KeyStatus, reuse error) *dcb.Error {
 	if reuse != nil {
 		original := dcb.ConvertError(reuse)
 		if isVisible, _ := l.isAppendVisible(original.Position, original.LastPosition); isVisible {
@@ -136,10 +136,10 @@ func (l *scopedLane) screenKey(status dcb.KeyStatus, reuse error) *dcb.Error {
 }
 
 func (l *scopedLane) isAppendVisible(firstPosition, lastPosition uint64) (bool, error) {
-	if l.server.keyScreenings.Acquire(l.ctx, 1) != nil {
+	if l.server.keyAuthorizations.Acquire(l.ctx, 1) != nil {
 		return false, backend.ErrCallEnded
 	}
-	defer l.server.keyScreenings.Release(1)
+	defer l.server.keyAuthorizations.Release(1)
 	// The read keeps its permit until it ends, also if the caller has left.
 	page, err := backend.Await(context.Background(), l.SubmitReads, &dcb.ReadRequest{After: firstPosition - 1, Before: lastPosition + 1}, dcb.CodeUnavailable)
 	isComplete := uint64(len(page.Events)) == lastPosition-firstPosition+1

@@ -81,19 +81,19 @@ type Config struct {
 
 // Server implements the public API. Register further services and routes before serving.
 type Server struct {
-	clusterID      atomic.Pointer[string]
-	config         Config
-	authenticator  *authenticator
-	audit          *auditLog
-	keyScreenings  *semaphore.Weighted
-	metrics        *metrics
-	subscriberLags subscriberLags
-	hub            *subscription.Hub
-	readBudget     *readbudget.Budget
-	pools          pools
-	info           gatewayInfoCache
-	clients        balance.Registry
-	grpcServer     *grpc.Server
+	clusterID         atomic.Pointer[string]
+	config            Config
+	authenticator     *authenticator
+	audit             *auditLog
+	keyAuthorizations *semaphore.Weighted
+	metrics           *metrics
+	subscriberLags    subscriberLags
+	hub               *subscription.Hub
+	readBudget        *readbudget.Budget
+	pools             pools
+	info              gatewayInfoCache
+	clients           balance.Registry
+	grpcServer        *grpc.Server
 	// grpcRights is keyed by full method name or by service name.
 	grpcRights map[string]Right
 	mux        *http.ServeMux
@@ -131,15 +131,15 @@ func New(config Config) *Server {
 	}
 	config.MemoryBytes = cmp.Or(config.MemoryBytes, DefaultMemoryBytes)
 	s := &Server{
-		config:        config,
-		authenticator: newAuthenticator(config.Tokens),
-		audit:         &auditLog{logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), rates: map[auditKey]*auditRate{}},
-		keyScreenings: semaphore.NewWeighted(maxKeyScreeningCount),
-		metrics:       newMetrics(config.Registry),
-		hub:           subscription.NewHub(config.Lanes),
-		readBudget:    readbudget.New(config.MemoryBytes),
-		pools:         newPools(config.MemoryBytes, len(config.Lanes)),
-		mux:           http.NewServeMux(),
+		config:            config,
+		authenticator:     newAuthenticator(config.Tokens),
+		audit:             &auditLog{logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), rates: map[auditKey]*auditRate{}},
+		keyAuthorizations: semaphore.NewWeighted(maxKeyAuthorizationCount),
+		metrics:           newMetrics(config.Registry),
+		hub:               subscription.NewHub(config.Lanes),
+		readBudget:        readbudget.New(config.MemoryBytes),
+		pools:             newPools(config.MemoryBytes, len(config.Lanes)),
+		mux:               http.NewServeMux(),
 		grpcRights: map[string]Right{
 			tagstorev1.EventStore_Append_FullMethodName:       RightAppend,
 			tagstorev1.EventStore_Erase_FullMethodName:        RightAdmin,

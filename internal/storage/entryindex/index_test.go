@@ -326,7 +326,7 @@ func TestPageCacheFollowsItsCapacity(t *testing.T) {
 func TestSlotTableMatchesAMap(t *testing.T) {
 	t.Parallel()
 	random, table, expected := rand.New(rand.NewPCG(1, 1)), newSlotTable(0), map[uint32]uint32{}
-	// The hashes crowd both ends of the table, so that probes wrap around.
+	// The hashes collide at both ends of the table, so that probes wrap around.
 	hashes := slices.Repeat([]uint32{0}, 40)
 	for index := range hashes {
 		hashes[index] = uint32(index-20) << 24

@@ -42,12 +42,12 @@ func (f *fixture) sendBatch(sender *broker.Session, recipientID uint64, size int
 
 func TestAnotherTokenSeesAndReachesNothing(t *testing.T) {
 	f := newFixture(t)
-	first, peer, stranger := f.openSession(1, "a"), f.openSession(2, "a"), f.openSession(1, "b")
+	first, peer, otherGroupMember := f.openSession(1, "a"), f.openSession(2, "a"), f.openSession(1, "b")
 	require.NoError(t, first.Err())
 	firstID := f.takeNextFrame(peer).Joined[0].SessionId
-	f.sendBatch(stranger, firstID, 1)
-	f.Receive(stranger, &tagstorev1.MemberFrame{Position: 7}, f.now)
-	require.Empty(t, f.takeNextFrame(stranger).Joined)
+	f.sendBatch(otherGroupMember, firstID, 1)
+	f.Receive(otherGroupMember, &tagstorev1.MemberFrame{Position: 7}, f.now)
+	require.Empty(t, f.takeNextFrame(otherGroupMember).Joined)
 	frame := f.takeNextFrame(first)
 	require.Len(t, frame.Joined, 1)
 	require.Empty(t, frame.Batches)

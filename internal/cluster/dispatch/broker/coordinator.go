@@ -279,7 +279,7 @@ func (c *coordinator) updateTable(shouldMoveSlots bool) {
 			m.queue.saturatedTicks = 0
 		}
 	}
-	relieveOwner(c.members, next.Owners, rates)
+	replaceOverloadedOwner(c.members, next.Owners, rates)
 	next.Relays, next.ActiveRelayCount = c.relays.chooseRelays(c.broker.gateways, c.table, c.sumAppendRates(next, rates), len(next.Owners))
 	if !slices.Equal(next.Owners, c.table.Owners) || !slices.Equal(next.Slots, c.table.Slots) || next.IsRouting != c.table.IsRouting ||
 		next.ActiveRelayCount != c.table.ActiveRelayCount || !slices.EqualFunc(next.Relays, c.table.Relays, isSameGateway) {

@@ -19,7 +19,7 @@ const (
 	penaltyTicks            = 300
 )
 
-// latencyMonitor judges one member or relay. Members take the time on their stream's
+// latencyMonitor evaluates one member or relay. Members take the time on their stream's
 // goroutine, so an owner that is merely busy is not slow: its successor would be as busy.
 type latencyMonitor struct{ exceededTicks, remainingPenaltyTicks int }
 

@@ -27,7 +27,7 @@ type Hello struct {
 	ClusterID uint64
 	// Node is the advertised peer address.
 	Node string
-	// IsShared invites the accepting end to send its control messages on this connection.
+	// IsShared permits the accepting end to send its control messages on this connection.
 	IsShared bool
 	Process  Process
 	// DialedNode is empty at the accepting end. DialedIncarnation is its registration in the sender's map, or 0.

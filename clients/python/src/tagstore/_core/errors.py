@@ -44,7 +44,7 @@ class TagstoreError(Exception):
 
     @property
     def is_proxy_refusal(self) -> bool:
-        """True for a response without an error code, whose HTTP status blames the request itself."""
+        """True for a response without an error code, whose HTTP status is that of a client error."""
         status = int(self.details.get("httpStatus", 500))
         return status < 500 and status not in (408, 429)
 

@@ -26,7 +26,7 @@ type queueMonitor struct {
 	// meanBusyTime is that of one report, with the wait for the router. It is 0 until the member has had a command.
 	delay, meanBusyTime time.Duration
 	saturatedTicks      int
-	// remainingPenaltyTicks is positive for a member that was relieved recently.
+	// remainingPenaltyTicks is positive for a member that recently lost its slots for its queue delay.
 	remainingPenaltyTicks int
 }
 
@@ -49,8 +49,8 @@ func (q *queueMonitor) handleTick() {
 	}
 }
 
-// relieveOwner exchanges at most one element of owners, whose rates are given, with another member.
-func relieveOwner(members []*member, owners []uint64, rates []float64) {
+// replaceOverloadedOwner exchanges at most one element of owners, whose rates are given, with another member.
+func replaceOverloadedOwner(members []*member, owners []uint64, rates []float64) {
 	requiredTicks := minSaturatedTicks
 	for _, m := range members {
 		if m.queue.remainingPenaltyTicks > 0 {

@@ -26,7 +26,7 @@ func TestHotSlotsGoToTheFastestMemberWithIncreasingDelays(t *testing.T) {
 				m.queue.recordReport(report)
 				m.queue.handleTick()
 			}
-			relieveOwner(members, owners, rates)
+			replaceOverloadedOwner(members, owners, rates)
 		}
 	}
 	for _, step := range []struct {

@@ -12,8 +12,8 @@ import (
 // mergeRetryDelay follows a merge that has found no space. Each attempt fills the disk for a moment.
 const mergeRetryDelay = 10 * time.Second
 
-// indexUpkeep is the state with which an indexer outlasts the faults of its disk.
-type indexUpkeep struct {
+// indexFaultState is the state with which an indexer outlasts the faults of its disk.
+type indexFaultState struct {
 	// unreadable is a read that the device has failed at every attempt. At unreadableUntil that counts as damage.
 	unreadable                   *entryindex.ReadError
 	unreadableUntil, rereadDueAt time.Duration
