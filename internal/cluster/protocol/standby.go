@@ -78,8 +78,15 @@ func (m *StandbyChange) ListHistories() dcb.Histories {
 }
 
 // MergeHistories returns the list of the cluster ownID after change, which has a source, at head.
+// The source's entries come first and unchanged, so that each event has the same dcb.SequencedEvent.HistoryID in both clusters.
 func (r *Restore) MergeHistories(change *StandbyChange, head uint64, ownID string) dcb.Histories {
-	return r.Histories.Truncate(head).Merge(change.ListHistories()...).Remove(ownID)
+	merged := change.ListHistories()
+	for _, own := range r.Histories.Truncate(head) {
+		if _, exists := merged.Find(own.ClusterID); !exists {
+			merged = append(merged, own)
+		}
+	}
+	return merged.Remove(ownID)
 }
 
 // IsPromotion reports whether m ends a standby.
@@ -115,7 +122,8 @@ func (r *Restore) admitsStandbyChange(change *StandbyChange, head uint64) bool {
 	case ActionFollow:
 		// The list of a source that is a standby itself has a fork beyond its head.
 		isPrefix := hasSameSource || head <= min(change.SourceHead, r.Histories.FindSharedPosition(change.ListHistories()))
-		return isPrefix && (change.Link != nil || r.Standby != nil)
+		// A source names its successor for good, so a cluster that has taken part in a promotion could be promoted twice.
+		return isPrefix && r.PredecessorID == "" && r.SuccessorID == "" && (change.Link != nil || r.Standby != nil)
 	case ActionPromote:
 		return hasSameSource && head == change.SourceHead
 	case ActionPromoteWithLoss, ActionFence:

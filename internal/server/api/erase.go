@@ -2,6 +2,10 @@ package api
 
 import (
 	"context"
+	"maps"
+	"math"
+	"slices"
+	"strings"
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
@@ -48,7 +52,10 @@ func (s *Server) eraseEvents(ctx context.Context, request *dcb.EraseRequest) (re
 // runErasePass advances result to a fresh head.
 func (s *Server) runErasePass(ctx context.Context, request *dcb.EraseRequest, result *dcb.EraseResult) error {
 	lane := s.selectLane(&s.unaryCallCount)
-	for read := (dcb.ReadRequest{Query: dcb.Query{Items: request.Query.Items}, After: result.Position}); ; {
+	// An event through copiedThrough may have been copied after its erasure, without the tombstone that deletes its other copies.
+	// orphans has a tombstone for each such event, until the read finds one.
+	copiedThrough, orphans := s.findLatestFork(), map[uint64]dcb.Event{}
+	for read := (dcb.ReadRequest{Query: dcb.Query{Items: request.Query.Items, IncludesErasures: copiedThrough > result.Position}, After: result.Position}); ; {
 		if s.lifetime.Err() != nil {
 			return newShutdownError()
 		}
@@ -58,20 +65,55 @@ func (s *Server) runErasePass(ctx context.Context, request *dcb.EraseRequest, re
 		}
 		var tombstones []dcb.Event
 		for index := range page.Events {
-			if event := &page.Events[index]; event.Erased {
-				result.AlreadyErasedCount++
-			} else if result.EventCount++; request.Confirm {
+			event := &page.Events[index]
+			switch erasure, isTombstone := event.GetErasure(); {
+			case isTombstone && read.Query.IncludesErasures:
+				delete(orphans, erasure.Position)
+			case !event.Erased:
 				tombstones = append(tombstones, dcb.NewTombstone(event))
+			default:
+				if result.AlreadyErasedCount++; event.Position <= copiedThrough {
+					orphans[event.Position] = cloneTombstone(event)
+				}
 			}
 		}
-		if err := s.appendTombstones(ctx, lane, tombstones); err != nil {
-			return err
+		if !page.HasMore {
+			for _, position := range slices.Sorted(maps.Keys(orphans)) {
+				tombstones, result.AlreadyErasedCount = append(tombstones, orphans[position]), result.AlreadyErasedCount-1
+			}
+		}
+		if result.EventCount += uint64(len(tombstones)); request.Confirm {
+			if err := s.appendTombstones(ctx, lane, tombstones); err != nil {
+				return err
+			}
 		}
 		if result.Position = page.Position; !page.HasMore {
 			return nil
 		}
 		read = read.ContinueAfter(&page)
 	}
+}
+
+// findLatestFork returns a position beyond which this cluster has committed every event itself.
+func (s *Server) findLatestFork() (position uint64) {
+	histories, _, isFinal := s.config.GetHistories()
+	if !isFinal {
+		return math.MaxUint64
+	}
+	for _, history := range histories {
+		position = max(position, history.ForkPosition)
+	}
+	return position
+}
+
+// cloneTombstone is dcb.NewTombstone without a reference to the page of event.
+func cloneTombstone(event *dcb.SequencedEvent) dcb.Event {
+	tombstone := dcb.NewTombstone(event)
+	tombstone.Tags = slices.Clone(tombstone.Tags)
+	for index, tag := range tombstone.Tags {
+		tombstone.Tags[index] = strings.Clone(tag)
+	}
+	return tombstone
 }
 
 func (s *Server) appendTombstones(ctx context.Context, lane backend.Backend, tombstones []dcb.Event) error {

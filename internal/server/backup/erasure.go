@@ -92,7 +92,7 @@ func (d *directory) applyErasures(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return d.removeUnlistedSegments()
+	return errors.Join(d.removeUnlistedVerifications(), d.removeUnlistedSegments())
 }
 
 func (d *directory) replaceSegment(ctx context.Context, index int, positions []uint64) error {

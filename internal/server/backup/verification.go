@@ -3,6 +3,8 @@ package backup
 import (
 	"context"
 	"errors"
+	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -90,4 +92,21 @@ func (d *directory) verifyEarlierSegments(ctx context.Context, maxReadAge time.D
 		}
 	}
 	return errors.Join(err, jsonfile.Write(path, current))
+}
+
+// removeUnlistedVerifications forgets the checksums of replaced segments, which would confirm a guess of their erased data.
+func (d *directory) removeUnlistedVerifications() error {
+	var stored map[string]verification
+	path := filepath.Join(d.path, verificationsName)
+	if _, err := jsonfile.Read(path, &stored); err != nil {
+		return os.Remove(path)
+	}
+	isListed, storedCount := map[string]bool{}, len(stored)
+	for _, listed := range d.Segments {
+		isListed[listed.SHA256] = true
+	}
+	if maps.DeleteFunc(stored, func(checksum string, _ verification) bool { return !isListed[checksum] }); len(stored) == storedCount {
+		return nil
+	}
+	return jsonfile.Write(path, stored)
 }

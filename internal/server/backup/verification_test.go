@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/storage/jsonfile"
 )
 
@@ -101,4 +102,13 @@ func TestSuccessiveBackupsFindSilentDamageAndKeepFailing(t *testing.T) {
 	for range 2 {
 		require.ErrorContains(t, b.runBackup(), "is damaged")
 	}
+}
+
+func TestBackupForgetsTheChecksumOfASegmentWithErasedData(t *testing.T) {
+	b := newVerifiedBackup(t)
+	_, err := b.store.Client.Erase(t.Context(), dcb.EraseRequest{Query: dcb.Query{Items: []dcb.QueryItem{{Types: []string{"Type1"}}}}, Confirm: true})
+	require.NoError(t, err)
+	replaced := b.Segments[0].SHA256
+	require.NotEqual(t, replaced, writeTestBackup(t, b.store, b.path).Segments[0].SHA256)
+	require.NotContains(t, b.loadVerifications(), replaced)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/server/backup"
 	"github.com/wildgate/tagstore/internal/server/standby"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
@@ -177,4 +178,60 @@ func TestFinalRefusalOfTheSourceOutlastsThePromotion(t *testing.T) {
 		follower.startNode()
 	}
 	require.NoError(t, getError(follower.Append(t.Context(), newPurchase("refused"))))
+}
+
+func TestClusterIsPromotedOnlyOnce(t *testing.T) {
+	t.Parallel()
+	source := startCluster(t)
+	source.addPurchases("first", 1)
+	second := startStandby(t, source.clientConfig.Endpoints)
+	require.NoError(t, getError(second.promote(standby.PromoteOptions{})))
+	require.ErrorContains(t, second.followSource(source.getLink()), "has been promoted")
+	third := startStandby(t, second.clientConfig.Endpoints)
+	require.NoError(t, getError(third.promote(standby.PromoteOptions{})))
+	for _, other := range []*testCluster{source, third} {
+		require.ErrorContains(t, second.followSource(other.getLink()), "has been promoted")
+		state := other.getState()
+		require.Nil(t, second.changeState(&tagstorev1.ChangeStandbyStateRequest{
+			ExpectedVersion: second.getState().Version, Action: tagstorev1.ChangeStandbyStateRequest_ACTION_FOLLOW,
+			ClusterId: state.ClusterId, SourceHead: state.Head, Histories: state.Histories, Link: &tagstorev1.SourceLink{Endpoints: other.clientConfig.Endpoints},
+		}).Standby)
+	}
+}
+
+func TestEventsKeepTheirHistoryIDWhenTheSourceGetsEarlierHistories(t *testing.T) {
+	t.Parallel()
+	origin, source := startCluster(t), startCluster(t)
+	origin.addPurchases("first", 2)
+	middle := startStandby(t, source.clientConfig.Endpoints)
+	leaf := startStandby(t, middle.clientConfig.Endpoints)
+	source.restoreBackup(origin.writeBackup())
+	source.addPurchases("second", 2)
+	leaf.requireSameLog(source)
+
+	successor := startStandby(t, source.clientConfig.Endpoints)
+	require.NoError(t, getError(successor.promote(standby.PromoteOptions{})))
+	require.NoError(t, middle.followSource(successor.getLink()))
+	successor.addPurchases("third", 2)
+	leaf.requireSameLog(successor)
+}
+
+// A standby that is promoted with loss can be in the same state as this restored cluster.
+func TestRepeatedErasureAddsATombstoneThatTheCopyLacks(t *testing.T) {
+	t.Parallel()
+	source, copied := startCluster(t), startCluster(t)
+	source.addPurchases("key", 2)
+	erase := func(c *testCluster, tag string, isConfirmed bool) dcb.EraseResult {
+		result, err := c.Erase(t.Context(), dcb.EraseRequest{Query: dcb.Query{Items: []dcb.QueryItem{{Tags: []string{tag}}}}, Confirm: isConfirmed})
+		require.NoError(t, err)
+		return result
+	}
+	erase(source, "customer:key0", true)
+	erase(source, "customer:key1", true)
+	require.NoError(t, getError((&backup.Store{Client: copied.Client}).RestoreBackup(t.Context(), source.writeBackup(), backup.RestoreOptions{Through: 5})))
+
+	require.Equal(t, dcb.EraseResult{Position: 5, EventCount: 1, AlreadyErasedCount: 1}, erase(copied, "show:1", false))
+	require.Equal(t, dcb.EraseResult{Position: 6, EventCount: 1, AlreadyErasedCount: 1}, erase(copied, "show:1", true))
+	require.Equal(t, source.readLog()[5].Event, copied.readLog()[5].Event)
+	require.Equal(t, dcb.EraseResult{Position: 6, AlreadyErasedCount: 2}, erase(copied, "show:1", true))
 }

@@ -79,6 +79,8 @@ func checkStart(own, source *tagstorev1.RestoreState) error {
 		return fmt.Errorf("--endpoints and --source-endpoints both lead to cluster %s", own.ClusterId)
 	case source.Standby.GetSourceId() == own.ClusterId:
 		return fmt.Errorf("the source %s is itself a standby of cluster %s; exchange --endpoints and --source-endpoints", source.ClusterId, own.ClusterId)
+	case own.PredecessorId != "" || own.SuccessorId != "":
+		return fmt.Errorf("cluster %s has been promoted, or a standby has taken over from it; start the standby on an empty cluster", own.ClusterId)
 	case shared < own.Head:
 		return fmt.Errorf("cluster %s has events through position %d, but they are known to be those of the source %s only through position %d; start the standby on an empty cluster",
 			own.ClusterId, own.Head, source.ClusterId, shared)
