@@ -1,0 +1,55 @@
+# A standby in another region
+
+**Problem.** A loop of backup and restore lost 471 purchases on a tiny store, served nothing meanwhile, and had no way to stop the source.
+
+**Design.** A standby is a restore that has no end and serves reads. Its source, its link and its list of histories are in the sequencer's log, and its progress is its head.
+Each append commits at its position or not at all, so no copier needs a lease: two at once only waste work.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| What is copied | Whole appends, through the `Backup` service | Blocks or the Raft log. They would tie both clusters to one partition count, secret and format |
+| Transport | Polls of the head, and reads of ranges ahead over all endpoints | A pushing stream. It saves one round trip of a lag that is a quarter of the limit, and is bound to one gateway and one TCP window |
+| Cluster ID | Its own, with the source as a history whose fork is open | The source's. After a promotion with loss, one ID would name two histories |
+| A position of the source beyond the head | `unavailable`, checked against a list and a head of one moment | The node's map. It can be older than the head, which may then have passed the fork |
+| Refusal | The new code `read_only`, from the sequencer | `unavailable`: clients would retry for 10 s and leave their gateway. A refusal by the lane: its map is stale just after a promotion |
+| Key fences | A promotion sets the floor, which stops every earlier token | Copying them. They are not events, and a promotion with loss would lack the last ones anyway |
+| Credentials | The `backup` token in the log, where the data that it can read is too. The `admin` token only in the command | Settings of each node: `start` would need a restart, and nodes could disagree |
+| Failing back | An empty cluster | Reusing the old source. Its ID would name events of two clusters, and calls that it delayed could commit |
+
+## Copiers
+
+The first version had one copier. It reached 300,000 purchases a second on three nodes, but its lane was busy for 1.2 to 2.4 µs per append, and 3.1 µs with nine nodes.
+So up to eight gateways take stripes of 32,768 positions. Each stores its stripe ahead, and its lane submits it once a head shows the position before.
+
+All figures are from one machine that other work loaded (load average 20 to 60 on 32 cores), with 80 ms from a proxy. Each cell is one run.
+
+| | One copier | Stripes of 32,768 | Stripes of 8,192 |
+|---|---|---|---|
+| 3,434,278 purchases from an idle source, 3 nodes | 13.5 s | 7.7 s | |
+| The same, 9 nodes of 2 cores | 16.8 s | 12.1 s | |
+| Lag at 300,000/s, p50 | 275 ms | 237 ms | 238 ms |
+| Catch-up after an outage of 2 s, at 300,000/s | 7.5 s | 2.5 s | 3.0 s |
+
+At a load average of about 100, the median lag was 2 to 3 s with either design, and one run of each never caught up.
+What remains serial is the encoding of commit requests, their decision, and one commit and one head per stripe.
+
+The list of copiers is replicated. Deriving it from the map would keep a gateway that runs but cannot reach the source, and each of its stripes would stall.
+A first rule removed a copier one second after the whole link had failed, before the polls had timed out. A stall now counts only until the source's last answer.
+
+## The shared write path
+
+The same 3,434,278 purchases, restored into three nodes. The block format changed between the rows, and made the lane slower.
+
+| Change | Time |
+|---|---|
+| Before | 10.9 to 12.7 s |
+| The node waits for the indexes beside the writes, instead of the command between them | 11.5 s, one run |
+| Batches are validated and hashed in parallel, decoded in place, and 24 instead of 8 are in flight | 7.7 to 8.6 s |
+
+I expected the pauses for the indexes to be the limit. It was the one goroutine that decoded and hashed. A restore still uses one lane, which is now 75% busy.
+
+## What an independent tester (a model) found
+
+- A cluster that had been promoted could become a standby of its old source again, which still named it as its successor. Two clusters then accepted appends. Now no cluster follows after a promotion.
+- New histories of the source were listed after the open one, so events got another `historyId`. The source's order now wins.
+- An event can be copied as erased before its tombstone. After a promotion with loss, a repeated erasure skipped it, and other copies kept the data. An erasure now looks for the tombstones of copied events.
