@@ -19,7 +19,7 @@ for platform in ${PLATFORMS:-linux/amd64 linux/arm64 darwin/amd64 darwin/arm64};
   name=tagstore-$version-${platform/\//-}
   CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} go build -trimpath \
     -ldflags "-s -w -X main.releaseVersion=$version" -o "$staging_directory/$name/tagstore" ./cmd/tagstore
-  git archive HEAD -- CHANGELOG.md LICENSE README.md deploy docs examples '*.proto' | tar -x -C "$staging_directory/$name"
+  git archive HEAD -- CHANGELOG.md LICENSE README.md deploy docs examples clients/python/{examples,benchmarks} clients/vectors/README.md '*.proto' | tar -x -C "$staging_directory/$name"
   tar -czf "$output_directory/$name.tar.gz" -C "$staging_directory" "$name"
   echo "$output_directory/$name.tar.gz"
 done
