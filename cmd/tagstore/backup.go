@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wildgate/tagstore/client"
-	"github.com/wildgate/tagstore/internal/server/backup"
+	"github.com/wildgate/tagstore/internal/backup"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 

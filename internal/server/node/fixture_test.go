@@ -20,7 +20,7 @@ import (
 
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/server/backup"
+	"github.com/wildgate/tagstore/internal/backup"
 )
 
 // A fixture, testdata/format-N.zip, holds a data directory and its backup as

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/server/backup"
+	"github.com/wildgate/tagstore/internal/backup"
 	"github.com/wildgate/tagstore/internal/server/standby"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )

@@ -8,7 +8,7 @@ import (
 
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/server/backup"
+	"github.com/wildgate/tagstore/internal/backup"
 	"github.com/wildgate/tagstore/internal/testing/localcluster"
 	"github.com/wildgate/tagstore/internal/testing/localcluster/clustertest"
 )
