@@ -44,3 +44,7 @@ posting could land exactly on a new, valid event. Each start therefore skips 16 
 In an on-sale run at 80,000 arrivals/s, a node's log grew by 420 bytes per purchase, padding and applied batches included.
 
 The log has since been compressed, which also replaced the repair in place: see [compressed-segments.md](compressed-segments.md).
+
+## Real power loss
+
+Killing a process keeps the page cache, and the simulated disk is a model. Does the log keep every acknowledged append when all machines really lose their unsynced writes at once? Six small machines answer that, with two replica sets.
