@@ -48,3 +48,6 @@ The log has since been compressed, which also replaced the repair in place: see 
 ## Real power loss
 
 Killing a process keeps the page cache, and the simulated disk is a model. Does the log keep every acknowledged append when all machines really lose their unsynced writes at once? Six small machines answer that, with two replica sets.
+
+At 6480cd03, `tagstore verify --endpoints` ran for 225 s through 13 power losses of all six machines and 11 of one. Its 308,848 operations had no violation.
+The disks there drop unsynced writes, but tear no block of 4 KiB, and any sync saves all creations and renames.
