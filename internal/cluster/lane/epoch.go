@@ -40,6 +40,8 @@ type setProgress struct {
 	// rowCount is charged to the set's window while pendingCount is not 0. It includes the row with lastSequence.
 	rowCount     int32
 	lastSequence uint64
+	// checks is nil unless they are part of a delivery.
+	checks *lookup
 }
 
 // delivery is the request of one epoch to one node.

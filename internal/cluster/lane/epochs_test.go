@@ -70,6 +70,22 @@ func TestIncompleteEpochDelaysOtherAppendsOnlyForMaxEpochWait(t *testing.T) {
 	require.Len(t, h.takeCommitBatch().Requests, 1)
 }
 
+func TestReadyRowsOfALateEpochDoNotWaitForALongInterval(t *testing.T) {
+	h := newEpochHarness(t)
+	h.lane.config.FrameInterval = 2 * minHedgeDelays[checkClass]
+	h.submitAppend(newRequest("", "starts the first epoch"))
+	h.takePrepares()
+	h.submitAppend(newRequest("key whose lookup stays unanswered", "x"))
+	h.submitAppend(newRequest("", "ready"))
+	h.runScheduledFlush()
+	startedAt := h.env.Time
+	h.acknowledgePrepares("a", "b")
+	require.Empty(t, h.takeCommitBatches())
+	h.runScheduledFlush()
+	require.Equal(t, minHedgeDelays[checkClass], h.env.Time-startedAt)
+	require.Len(t, h.takeCommitBatch().Requests, 1)
+}
+
 func TestStagesAddUpToTheLatency(t *testing.T) {
 	h := newEpochHarness(t)
 	h.submitAppend(newRequest("", "starts the first epoch"))

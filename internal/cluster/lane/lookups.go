@@ -43,6 +43,8 @@ const (
 	idleRequestCount = 256
 	// Beyond maxLateLookups, a lookup of a lost set does not wait, because its call holds credit that others need.
 	maxLateLookups = 8
+	// quorumHedgeDelay is how long the replica with the checks of an epoch may be behind a quorum of the others.
+	quorumHedgeDelay = 3 * time.Millisecond
 )
 
 // errMapChanged fails a lookup whose partitions may have moved. Its owner starts again.
@@ -76,6 +78,13 @@ type lookup struct {
 	sentAt, resendAt time.Duration
 }
 
+// plannedHedge is a copy of lookup that peer gets at dueAt, unless the first has been answered.
+type plannedHedge struct {
+	lookup *lookup
+	peer   *peer
+	dueAt  time.Duration
+}
+
 // lookupTable tracks the outstanding lookups.
 type lookupTable struct {
 	*laneContext
@@ -85,6 +94,7 @@ type lookupTable struct {
 	// open has the lookups in the order of their start, and may include answered ones. unsent waits for the next epoch.
 	open, unsent []*lookup
 	openCount    int
+	planned      []plannedHedge
 	// lateCount counts the open lookups that were late at hedgedAt.
 	lateCount   int
 	hedgedAt    time.Duration
@@ -99,6 +109,11 @@ func (t *lookupTable) takeID() uint64 {
 
 func (t *lookupTable) getHedgeDelay(class lookupClass) time.Duration {
 	return t.latencies[class].GetTimeout(minHedgeDelays[class], maxHedgeDelays[class])
+}
+
+// getLateEpochDelay returns the time after which an epoch probably waits for a stalled replica.
+func (t *lookupTable) getLateEpochDelay() time.Duration {
+	return max(minHedgeDelays[checkClass], 2*t.latencies[checkClass].GetLatency())
 }
 
 // queueLookup starts l with the next epoch. Its set belongs to the topology with l.layoutVersion.
@@ -202,9 +217,31 @@ func (t *lookupTable) chooseNextPeer(l *lookup) *peer {
 	return peers[(current+1)%len(peers)]
 }
 
+// planHedge repeats the checks l on p, which has completed their set's quorum and so is known to run.
+// Checks that are slow on all replicas raise the usual latency, and are not repeated.
+func (t *lookupTable) planHedge(l *lookup, p *peer) {
+	t.planned = append(t.planned, plannedHedge{l, p, max(t.now+quorumHedgeDelay, l.sentAt+t.latencies[checkClass].GetLatency()*3/2)})
+}
+
+func (t *lookupTable) sendPlannedHedges() {
+	t.planned = slices.DeleteFunc(t.planned, func(hedge plannedHedge) (hasEnded bool) {
+		switch l := hedge.lookup; {
+		case l.done == nil || l.sendCount > 1:
+		case t.now < hedge.dueAt:
+			t.env.ScheduleFlush(hedge.dueAt)
+			return false
+		default:
+			t.env.Probe("gateway.lookup_hedged")
+			t.sendCopy(l, hedge.peer)
+			l.resendAt = t.now + t.getHedgeDelay(checkClass)
+		}
+		return true
+	})
+}
+
 // hedgeLookups repeats the late lookups, and fails those that timed out.
 func (t *lookupTable) hedgeLookups() {
-	if t.now-t.hedgedAt < machine.TickInterval/2 {
+	if t.sendPlannedHedges(); t.now-t.hedgedAt < machine.TickInterval/2 {
 		return
 	}
 	t.hedgedAt, t.lateCount = t.now, 0

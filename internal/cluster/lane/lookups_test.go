@@ -38,6 +38,21 @@ func TestSilentReplicaIsHedgedEarlyAndAvoidedUntilItAnswers(t *testing.T) {
 	require.Equal(t, []protocol.NodeID{"a"}, h.takeCheckTargets())
 }
 
+func TestChecksAreHedgedSoonAfterAQuorumOfOtherReplicas(t *testing.T) {
+	for usualLatency, expectedDelay := range map[time.Duration]time.Duration{0: quorumHedgeDelay, 8 * time.Millisecond: 12 * time.Millisecond} {
+		h := newHarness(t)
+		for range 200 {
+			h.lane.lookups.latencies[checkClass].RecordLatency(usualLatency)
+		}
+		h.submitAppend(newRequest("k", "x"))
+		h.acknowledgePrepares("b", "c")
+		require.Equal(t, []protocol.NodeID{"a"}, h.takeCheckTargets())
+		h.runScheduledFlush()
+		require.InDelta(t, expectedDelay, h.env.Time, float64(time.Microsecond))
+		require.Equal(t, []protocol.NodeID{"c"}, h.takeCheckTargets())
+	}
+}
+
 func TestAnsweringReplicaIsAvoidedOnlyAfterItLostToAHedge(t *testing.T) {
 	h := newHarness(t)
 	h.submitAppend(newRequest("k", "x"))

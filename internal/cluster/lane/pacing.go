@@ -36,13 +36,13 @@ func (p *pacer) recordFrames(now, interval time.Duration) {
 	*p = pacer{nextAt: now + interval, interval: interval, releasedAt: p.releasedAt}
 }
 
-// getSearchTime returns when the ready rows of the incomplete epoch e may commit. A routed
-// epoch is often late, and each of its replies would otherwise send the leader a frame.
+// getSearchTime returns when the ready rows of the incomplete epoch e may commit. Each of its
+// replies would otherwise send the leader a frame. Routed epochs are often late, so they share one limit.
 func (p *pacer) getSearchTime(e *epoch) time.Duration {
 	if e.isRouted {
 		return max(e.searchAt, p.releasedAt+p.interval)
 	}
-	return e.searchAt
+	return max(e.searchAt, e.releasedAt+p.interval/2)
 }
 
 // getStartTime returns the earliest start of the next epoch, for which rowCount rows wait. extraWait is for an incomplete epoch.

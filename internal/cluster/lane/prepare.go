@@ -105,7 +105,7 @@ func (p *preparer) startEpochs() {
 	}
 	for _, e := range p.incomplete[firstNew:] {
 		// Rows that need no answer are ready at once.
-		if e.searchAt = p.nextAt + p.config.MaxEpochWait; e.pendingSetCount == 0 {
+		if e.searchAt = min(p.nextAt+p.config.MaxEpochWait, p.now+p.lookups.getLateEpochDelay()); e.pendingSetCount == 0 {
 			p.env.ScheduleFlush(p.now)
 		}
 	}
@@ -268,6 +268,7 @@ func (p *preparer) startChecks(e *epoch, set *replicaSet, checks *setChecks) {
 	carrier := e.deliveries[index].request
 	carrier.MinApplied, carrier.Keys, carrier.Totals, carrier.Names = checks.request.MinApplied, checks.request.Keys, checks.request.Totals, checks.request.Names
 	p.lookups.attachLookup(l, carrier.ID)
+	e.sets[set.index].checks = l
 }
 
 // refusalCache remembers the totals with which limits have recently refused rows. The first attempt

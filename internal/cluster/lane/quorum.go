@@ -50,11 +50,20 @@ func (p *preparer) countAcknowledgment(d *delivery, ready protocol.PartitionSet)
 			partition := 64*index + bits.TrailingZeros64(added)
 			if count := &e.missingCounts[partition]; *count > 0 {
 				if *count--; *count == 0 {
-					e.hasProgressed = true
-					e.completePart(e.topology.locations[partition].set, p.now)
+					p.completeQuorum(d, e.topology.locations[partition].set)
 				}
 			}
 		}
+	}
+}
+
+// completeQuorum records that d has completed a quorum in set. If that then lacks only the checks of a replica that has not acknowledged, they are hedged.
+func (p *preparer) completeQuorum(d *delivery, set *replicaSet) {
+	e := d.epoch
+	e.hasProgressed = true
+	e.completePart(set, p.now)
+	if progress := &e.sets[set.index]; progress.pendingCount == 1 && progress.checks != nil && p.deliveries[progress.checks.carrierID].counted == nil {
+		p.lookups.planHedge(progress.checks, d.host.peer)
 	}
 }
 

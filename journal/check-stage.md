@@ -1,0 +1,59 @@
+# The check stage at the peak
+
+## Problem
+
+On 48 machines with a round trip of 2 ms, the mean stages of a purchase were 9 ms (epoch), 16 (check), 1 (quorum) and 8 (commit), and the p99 was 80 to 160 ms.
+
+## Method
+
+A temporary simulator scenario: 64 partitions, two cores, 1.2 ms each way, syncs of 1 ms, and 1,000 appends/s per gateway with a key and two checked tags.
+Each storage node pauses for the share of time that hosts had taken from one of the 24 real ones (0 to 50%), in pauses of 0.5 to 50 ms with a mean of 5.
+With gateways and followers paused too, it gives stages of 8.5, 13.6, 1.5 and 9.2 ms. It has no processor time, so costs are counts. One seed per row; a p99 varies by about 2 ms.
+
+## Where the 13.6 ms go
+
+| Part | ms | Found by |
+|---|--:|---|
+| Round trip and flushes | 3.3 | Sending results at once, without pauses |
+| The sync, and the slowest quorum of eight | 3.0 | Writing each block at once |
+| Waiting for the group commit | 3.6 | The default, without pauses |
+| Pauses | 3.7 | The default |
+
+The stage is mostly the quorum under another name, because one frame carries results and acknowledgment.
+
+## Options
+
+24 storage nodes and 17 gateways, each change alone. Frames are those that a node sends and receives in a second.
+
+| Change | p50, p99 in ms | Cost |
+|---|---|---|
+| None | 32.6, 62.9 | Frames: gateway 2,910, leader 2,280. 125 syncs/s |
+| Results are sent at once | 30.4, 60.4 | 19% more frames |
+| Two replicas get each check | 29.4, 57.8 | Twice the lookups, which are a sixth of a storage node's time |
+| The same, only if the first is unsteady | 30.4, 59.1 | 61% more lookups |
+| A hedge as soon as the others have a quorum | 30.2, 59.3 | 25% more lookups, 11% more frames, also without pauses |
+| **The same, 2 ms later** | 30.9, 59.6 | 8% more lookups, 6% more frames |
+| Writes after 4 ms or a quarter of the lanes | 30.0, 59.3 | Twice the syncs |
+| Replicas are ranked by mean and deviation | 32.3, 61.6 | None |
+| An incomplete epoch does not delay the next | 31.8, 61.1 | 8% more frames |
+| **Ready rows commit after 12 ms** | 30.7, 61.6 | 35% more frames at the leader |
+
+We kept the two in bold, with delays of 3 and 15 ms that grow with the usual latency. Earlier writes had [lost on real machines](columnar-on-48-machines.md), where each wakeup waits for the host.
+
+Here only storage nodes pause, and one pause in a hundred is 80 ms longer:
+
+| Storage nodes + gateways | Before: check; p50, p99 | After | Frames: gateway, leader | Lookups |
+|---|---|---|---|---|
+| 24 + 17 | 13.1; 31.8, 51.1 | 11.7; 30.0, 45.9 | +5%, +3% | +3% |
+| 48 + 43, direct | 18.9; 45.3, 74.1 | 13.8; 39.9, 61.2 | +2%, +21% | +4% |
+| 48 + 43, routed | 20.8; 39.5, 66.9 | 20.5; 39.2, 65.7 | 0, −1% | 0 |
+
+## What did not help
+
+- **With a zone down** each set needs both remaining replicas, so the p99 is the length of their pauses. No option moved it by more than 5 of 81 ms.
+- **Routed epochs.** Lowering the rank of a bypassed router gained nothing. The scenario has a check stage of 21 ms where 96 machines had 49, so it lacks their cause, probably the queue for a starved router's cores.
+
+## A wrong guess
+
+We took the replicas for the cause of the p99. But in the same real run, the p99 of the 17 client processes ranged from 58 to 618 ms, and four were below 70.
+All share the replicas and the leader, so the rest of the tail arises on single client machines and gateways, from which hosts took up to half of the time.
