@@ -128,7 +128,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		gateways:     slices.Compact(slices.Sorted(slices.Values(config.Endpoints))),
 		failureTimes: map[string]time.Time{},
 		moveSignal:   make(chan struct{}, 1),
-		ranges:       rangeRouter{failureTimes: map[string]time.Time{}, busyTimes: map[string]time.Time{}},
+		ranges:       rangeRouter{failureTimes: map[string]time.Time{}},
 	}
 	if config.TracerProvider != nil {
 		c.tracer = config.TracerProvider.Tracer("github.com/wildgate/tagstore/client")

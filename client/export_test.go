@@ -56,16 +56,6 @@ func SetHeartbeatTimeout(t *testing.T, timeout time.Duration) {
 	t.Cleanup(func() { initialHeartbeatTimeout = original })
 }
 
-// ListBusyGateways returns the gateways that have asked to be spared.
-func (c *Client) ListBusyGateways() (addresses []string) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for address := range c.ranges.busyTimes {
-		addresses = append(addresses, address)
-	}
-	return addresses
-}
-
 // CountDelayedCalls returns the number of calls that wait for the timer of a resend.
 func (c *Client) CountDelayedCalls() int {
 	c.mutex.Lock()

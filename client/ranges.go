@@ -22,7 +22,6 @@ const (
 	silenceCheckInterval = 50 * time.Millisecond
 	// lateRangeTimeout is how long a request that lost to its hedge may still show that its gateway works.
 	lateRangeTimeout = time.Second
-	busyPenalty      = 3 * time.Second
 )
 
 // rangeSilenceTimeouts gives, for each gateway that a range tries, the time without a received
@@ -34,8 +33,6 @@ type rangeRouter struct {
 	requestCount int
 	// failureTimes is separate from Client.failureTimes, so that a slow range does not move the session.
 	failureTimes map[string]time.Time
-	// busyTimes holds when each gateway last asked to be spared.
-	busyTimes map[string]time.Time
 }
 
 // rangeResult is the answer to one attempt of readRange.
@@ -120,7 +117,7 @@ func (c *Client) selectRangeGateway(failedAddress string) string {
 		return !isAllowed || address == failedAddress
 	})
 	working := slices.DeleteFunc(slices.Clone(addresses), func(address string) bool {
-		return time.Since(c.ranges.failureTimes[address]) < failurePenalty || time.Since(c.ranges.busyTimes[address]) < busyPenalty
+		return time.Since(c.ranges.failureTimes[address]) < failurePenalty
 	})
 	// If most gateways failed, the cause is behind them, and the remaining ones would be overloaded.
 	if 2*len(working) >= len(addresses) {
@@ -153,11 +150,6 @@ func (c *Client) readPageFrom(ctx context.Context, address string, request *dcb.
 	}
 	response, err := stream.Recv()
 	gateway.negotiateCompression(stream)
-	if header, _ := stream.Header(); len(header.Get(tagstorev1.BusyHeader)) > 0 {
-		c.mutex.Lock()
-		c.ranges.busyTimes[address] = time.Now()
-		c.mutex.Unlock()
-	}
 	return response.ToDCB(), err
 }
 

@@ -48,15 +48,6 @@ func TestLongReadIgnoresFailuresOfMostGateways(t *testing.T) {
 	require.Positive(t, gateways[1].readCount.Load())
 }
 
-func TestLongReadSparesABusyGateway(t *testing.T) {
-	var store apitest.Store
-	gateways, addresses := startGateways(t, &store)
-	gateways[2].server.Clients().SetShedding(true)
-	c := apitest.Connect(t, client.Config{}, addresses...)
-	readWholeStore(t, &store, c)
-	require.Equal(t, addresses[2:3], c.ListBusyGateways())
-}
-
 func TestLongReadWithoutDiscoveryUsesOneGateway(t *testing.T) {
 	var store apitest.Store
 	gateways, addresses := startGateways(t, &store)

@@ -17,6 +17,7 @@ package balance
 import (
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/placement"
@@ -33,20 +34,16 @@ const (
 	reportTimeout = 3 * RoundInterval
 	// tableTimeout is how long a gateway uses a table. It outlasts an election.
 	tableTimeout = placement.DefaultDownTimeout
+	// maxTablePartSize bounds the gateways that learn each other's load. The leader's traffic would otherwise grow with the square of their number.
+	maxTablePartSize = 48
 )
 
 // Config configures a Balancer. Its functions must not block.
 type Config struct {
 	Registry  *Registry
 	CoreCount int
-	// GetProcessorTime returns the processor time that the process has used.
-	GetProcessorTime func() time.Duration
-	// MeasureProcessor and GetSequencerBusyTime tell which voter should lead; see speed.go.
-	MeasureProcessor, GetSequencerBusyTime func() time.Duration
-	// GetLaneBusyTime returns the mean time for which the loops of the lanes have run. If it is nil, GetMachineBusyTime is unused.
-	GetLaneBusyTime func() time.Duration
-	// GetMachineBusyTime returns the mean time for which the machine's cores were not idle, or 0 if that is unknown.
-	GetMachineBusyTime func() time.Duration
+	// GetBusyTimes leaves BusyTimes.Machine 0 unless includesMachine is set.
+	GetBusyTimes func(includesMachine bool) BusyTimes
 	// IsReady reports whether the node accepts clients.
 	IsReady func() bool
 	// HandOver asks the local sequencer to pass the leadership to one of successors, best first.
@@ -76,13 +73,9 @@ type Balancer struct {
 	// mayLeadAt follows this node's latest handover by slownessPenalty.
 	mayLeadAt time.Duration
 
-	meter utilizationMeter
-	speed speedMeter
-	load  loadMeter
-	// ownsMachine is set if no other node of the map shares the machine.
-	ownsMachine bool
-	// mayRelocateAt follows the latest move from a saturated gateway by relocationInterval.
-	mayRelocateAt time.Duration
+	meter loadMeter
+	// ownsMachine reports whether no other node of the map shares the machine. Nodes that nobody probes never evaluate it.
+	ownsMachine func() bool
 }
 
 // peer is what this node knows of a node that it probes.
@@ -95,8 +88,6 @@ type peer struct {
 	slowUntil time.Duration
 	// mayReturnEarlyAt follows an early end of slowUntil by twice slownessPenalty.
 	mayReturnEarlyAt time.Duration
-	// mayBeTargetAt follows the move from this saturated gateway by saturationPenalty.
-	mayBeTargetAt time.Duration
 	// Until settledAt the reports do not yet reflect a move, and planned replaces them.
 	settledAt time.Duration
 	planned   protocol.GatewayLoad
@@ -161,7 +152,7 @@ func (b *Balancer) sendToNode(id protocol.NodeID, message protocol.Message) {
 func (b *Balancer) adoptView(view *protocol.View) {
 	wasLeading := len(b.gateways) > 0
 	b.view, b.voters, b.gateways = view, nil, nil
-	b.ownsMachine = isOnlyNodeOnMachine(view.Map, b.getNodeID())
+	b.ownsMachine = sync.OnceValue(func() bool { return isOnlyNodeOnMachine(view.Map, b.getNodeID()) })
 	isVoter := false
 	for _, voter := range view.Map.Voters {
 		if voter.Node == b.getNodeID() {
@@ -202,14 +193,19 @@ func (b *Balancer) inheritSlowGateways() {
 func (b *Balancer) startRound() {
 	b.roundStartedAt = max(b.roundStartedAt+RoundInterval, b.env.Now()-maxRoundLateness)
 	b.isRoundOpen = len(b.gateways) > 0
-	b.measureUtilization()
-	b.measureSpeed()
-	probe := &protocol.LoadProbe{SentAt: b.roundStartedAt}
-	if b.isRoundOpen {
-		probe.Gateways = b.table
+	b.measureLoad()
+	probes := make([]protocol.LoadProbe, max(1, (len(b.gateways)+maxTablePartSize-1)/maxTablePartSize))
+	getPartIndex := func(id protocol.NodeID) int {
+		index, _ := slices.BinarySearch(b.gateways, id)
+		return index % len(probes)
+	}
+	for index := range probes {
+		if probes[index].SentAt = b.roundStartedAt; b.isRoundOpen {
+			probes[index].Gateways = slices.DeleteFunc(slices.Clone(b.table), func(g protocol.GatewayLoad) bool { return !g.IsSlow && getPartIndex(g.Node) != index })
+		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(b.peers)) {
-		b.sendToNode(id, probe)
+		b.sendToNode(id, &probes[getPartIndex(id)])
 	}
 }
 
@@ -231,12 +227,11 @@ func (b *Balancer) handleProbe(from protocol.Address, probe *protocol.LoadProbe)
 	}
 	report := &protocol.LoadReport{ProbeSentAt: probe.SentAt, CoreCount: uint32(b.config.CoreCount)}
 	if from.Node == b.view.Leader {
-		report.Utilization, report.IsReady = b.measureUtilization(), b.config.IsReady()
-		b.describeLoad(report)
+		b.measureLoad()
+		report.Utilization, report.MachineUtilization, report.IsReady = b.meter.process, b.meter.machine, b.config.IsReady()
 		report.ClientCount, report.Clients = b.config.Registry.sampleClients(report.GetLoad(), b.env.Now())
 		quorumDelay, isKnown := b.estimateQuorumDelay()
 		report.QuorumDelay, report.CanLead = quorumDelay.high, isKnown && b.env.Now() >= b.mayLeadAt
-		report.BenchmarkTime = b.speed.getBenchmarkTime()
 	}
 	b.env.Send(from, report)
 }
@@ -283,7 +278,6 @@ func (b *Balancer) balanceGateways() {
 	if planMoves(gateways); lacksCapacity(gateways) {
 		b.readmitGateway()
 	}
-	b.relocateClient(gateways)
 	table := make([]protocol.GatewayLoad, len(gateways))
 	for index, gateway := range gateways {
 		table[index] = gateway.GatewayLoad
@@ -296,28 +290,4 @@ func (b *Balancer) balanceGateways() {
 		}
 	}
 	b.adoptTable(table)
-}
-
-// maxSmoothedRise bounds the lag of a utilizationMeter, so that the start of a load shows in one round.
-const maxSmoothedRise = protocol.FullUtilization / 5
-
-// utilizationMeter smooths the processor use of the process over about two rounds.
-type utilizationMeter struct {
-	measuredAt, processorTime time.Duration
-	utilization               protocol.Utilization
-}
-
-func (b *Balancer) measureUtilization() protocol.Utilization {
-	m, now := &b.meter, b.env.Now()
-	if elapsed := now - m.measuredAt; elapsed >= RoundInterval/2 {
-		processorTime := b.config.GetProcessorTime()
-		share := float64(processorTime-m.processorTime) / float64(elapsed) / float64(b.config.CoreCount)
-		*m = utilizationMeter{measuredAt: now, processorTime: processorTime, utilization: smoothUtilization(m.utilization, share)}
-	}
-	return m.utilization
-}
-
-func smoothUtilization(previous protocol.Utilization, share float64) protocol.Utilization {
-	latest := protocol.Utilization(min(share, 1) * float64(protocol.FullUtilization))
-	return max((previous+latest)/2, latest-maxSmoothedRise)
 }

@@ -77,7 +77,7 @@ func (b *Balancer) selectDelay(ids []protocol.NodeID, getRank func(knownCount in
 	var lows, highs []time.Duration
 	for _, id := range ids {
 		if b.isDelayKnown(id) {
-			delay := b.peers[id].roundTrips.estimateDelay(b.meter.utilization)
+			delay := b.peers[id].roundTrips.estimateDelay(b.meter.process)
 			lows, highs = append(lows, delay.low), append(highs, delay.high)
 		}
 	}
@@ -139,31 +139,32 @@ func (b *Balancer) readmitGateway() {
 	}
 }
 
-// handOverIfSlow requires the leader to be far from the gateways too. Otherwise
-// a successor would only exchange a long commit for a long path to the leader.
+// handOverIfSlow requires a late leader to be far from the gateways too. Otherwise a successor would only exchange
+// a long commit for a long path to the leader. A starved leader requires a successor on another machine that is not busy.
 func (b *Balancer) handOverIfSlow() {
 	quorumDelay, _ := b.estimateQuorumDelay()
-	delay := min(quorumDelay.low, b.estimateGatewayDelay().low)
-	successors := slices.DeleteFunc(b.listSuccessors(), func(id protocol.NodeID) bool { return !isClearlySlower(delay, b.peers[id].report.QuorumDelay) })
-	slices.SortStableFunc(successors, func(x, y protocol.NodeID) int {
-		return cmp.Compare(b.peers[x].report.QuorumDelay, b.peers[y].report.QuorumDelay)
+	delay, isStarved := min(quorumDelay.low, b.estimateGatewayDelay().low), b.meter.starvedRoundCount >= delaySampleCount
+	successors := slices.DeleteFunc(slices.Clone(b.voters), func(id protocol.NodeID) bool {
+		report := &b.peers[id].report
+		hasSpareProcessor := report.GetLoad() < busyUtilization && !b.sharesMachine(id) && !isClearlySlower(report.QuorumDelay, delay)
+		isFaster := isClearlySlower(delay, report.QuorumDelay) || isStarved && hasSpareProcessor
+		return !b.isResponsive(b.peers[id]) || !report.CanLead || !isFaster
 	})
-	if len(successors) == 0 {
-		successors = slices.DeleteFunc(b.findFasterVoters(), func(id protocol.NodeID) bool { return isClearlySlower(b.peers[id].report.QuorumDelay, delay) })
-	}
 	if len(successors) == 0 {
 		return
 	}
-	if report := &b.peers[successors[0]].report; b.env.Now() >= b.mayLeadAt {
+	slices.SortStableFunc(successors, func(x, y protocol.NodeID) int {
+		return cmp.Compare(b.peers[x].report.QuorumDelay, b.peers[y].report.QuorumDelay)
+	})
+	if b.env.Now() >= b.mayLeadAt {
 		b.env.Probe("balance.slow_leader")
-		b.env.Logger().Warn("this leader is slower than other voters", "round_trip", delay, "their_round_trip", report.QuorumDelay,
-			"benchmark_time", b.speed.getBenchmarkTime(), "their_benchmark_time", report.BenchmarkTime)
+		b.env.Logger().Warn("this leader is slower than other voters", "round_trip", delay, "their_round_trip", b.peers[successors[0]].report.QuorumDelay, "is_starved", isStarved)
 	}
 	b.mayLeadAt = b.env.Now() + slownessPenalty
 	b.config.HandOver(successors)
 }
 
-// listSuccessors returns the voters that are willing to lead.
-func (b *Balancer) listSuccessors() []protocol.NodeID {
-	return slices.DeleteFunc(slices.Clone(b.voters), func(id protocol.NodeID) bool { return !b.isResponsive(b.peers[id]) || !b.peers[id].report.CanLead })
+func (b *Balancer) sharesMachine(id protocol.NodeID) bool {
+	own, other := b.view.Map.FindNode(b.getNodeID()), b.view.Map.FindNode(id)
+	return own == nil || other == nil || own.Machine == other.Machine
 }

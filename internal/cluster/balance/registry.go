@@ -16,8 +16,7 @@ const (
 	maxReportedClients = 32
 	// moveTimeout is how long a client that was told to move counts as gone. One
 	// that cannot reach other gateways thus leaves the moves to the other clients.
-	moveTimeout         = 10 * time.Second
-	usualRateRoundCount = 32
+	moveTimeout = 10 * time.Second
 )
 
 // Mobility is what a client has declared about following advice.
@@ -45,8 +44,6 @@ type Gateway struct {
 // Registry holds the clients of a node and the latest table. It connects the
 // API to the Balancer, and is safe for concurrent use. The zero value is empty.
 type Registry struct {
-	isShedding atomic.Bool
-
 	mutex   sync.Mutex
 	clients map[uint64]*Client
 	lastID  uint64
@@ -70,10 +67,8 @@ type Client struct {
 	callCount atomic.Int64
 
 	// registry.mutex guards the fields below. callRate is smoothed like the utilization.
-	callRate int64
-	// usualCallRate averages callRate over usualRateRoundCount rounds. It shows the demand that a slowed gateway no longer serves.
-	usualCallRate int64
-	leavingUntil  time.Duration
+	callRate     int64
+	leavingUntil time.Duration
 	// rank is the number of movable clients that are heavier.
 	rank int
 }
@@ -128,17 +123,10 @@ func (r *Registry) isStaying(client *Client) bool {
 	return client.isMovable && r.sampledAt >= client.leavingUntil
 }
 
-// IsShedding reports whether this gateway has far less spare processor time than the others.
-func (r *Registry) IsShedding() bool { return r.isShedding.Load() }
-
-// SetShedding reports whether it changed the result of IsShedding.
-func (r *Registry) SetShedding(isShedding bool) bool {
-	return r.isShedding.Swap(isShedding) != isShedding
-}
-
 // GetGateways returns the preferred gateways that answer the leader, idlest
 // first. The caller must not modify them. Only preferred gateways and voters
-// have this table. It is at most a few rounds old, or else empty.
+// have this table, or beyond maxTablePartSize gateways a part
+// of it with all slow ones. It is at most a few rounds old, or else empty.
 func (r *Registry) GetGateways() []Gateway {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -164,7 +152,6 @@ func (r *Registry) sampleClients(utilization protocol.Utilization, now time.Dura
 	totalRate := int64(0)
 	for _, client := range r.clients {
 		client.callRate = client.callRate/2 + client.callCount.Swap(0)
-		client.usualCallRate += (client.callRate - client.usualCallRate) / usualRateRoundCount
 		totalRate += client.callRate
 	}
 	clients := slices.SortedFunc(maps.Values(r.clients), func(a, b *Client) int {
@@ -186,22 +173,6 @@ func (r *Registry) sampleClients(utilization protocol.Utilization, now time.Dura
 		candidates = slices.Concat(candidates[:maxReportedClients/2], candidates[len(candidates)-maxReportedClients/2:])
 	}
 	return stayingCount, candidates
-}
-
-// findMainClient returns the ID of the movable client that makes over three quarters of the calls, or 0.
-func (r *Registry) findMainClient() (id, callRate uint64) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	totalRate := int64(0)
-	for _, client := range r.clients {
-		totalRate += client.callRate
-	}
-	for _, client := range r.clients {
-		if r.isStaying(client) && 4*client.callRate > 3*totalRate {
-			return client.id, uint64(max(client.callRate, client.usualCallRate))
-		}
-	}
-	return 0, 0
 }
 
 func (r *Registry) moveClient(id uint64, address string, now time.Duration) {

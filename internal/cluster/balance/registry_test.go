@@ -73,18 +73,3 @@ func TestClientsOfAZoneFallBackToDistinctGatewaysOfOtherZones(t *testing.T) {
 	}
 	require.Equal(t, map[string]int{"b": 1, "c": 1, "e": 1, "f": 1, "h": 1, "i": 1, "k": 1, "l": 1}, counts)
 }
-
-func TestMainClientKeepsItsRateWhileTheGatewayIsSlow(t *testing.T) {
-	var registry Registry
-	client, _ := registry.AddClient(Assigned)
-	runRounds := func(roundCount, callCount int) (callRate uint64) {
-		for range roundCount {
-			client.AddCalls(callCount)
-			registry.sampleClients(0, time.Second)
-		}
-		_, callRate = registry.findMainClient()
-		return callRate
-	}
-	usualRate := runRounds(100, 10_000)
-	require.Greater(t, runRounds(delaySampleCount, 3000), usualRate*3/4)
-}

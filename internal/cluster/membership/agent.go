@@ -43,8 +43,6 @@ type Config struct {
 	StoreChosenVoters func(voterSets [][]protocol.NodeID, done func(error))
 	// Nonce identifies this process start in the map. If it is 0, the agent chooses one.
 	Nonce uint64
-	// BenchmarkTime is that of protocol.DiscoverReply.
-	BenchmarkTime time.Duration
 	// OnView is called, as a step of the agent, once the process has registered
 	// and whenever the map or the leader changes. It must not block.
 	OnView func(*protocol.View)

@@ -94,7 +94,7 @@ func (a *Agent) recordInitializer(id protocol.NodeID, answer func()) {
 }
 
 func (a *Agent) buildDiscoverReply(receiver protocol.NodeID, includesPeers bool) *protocol.DiscoverReply {
-	reply := &protocol.DiscoverReply{Advertisement: a.buildAdvertisement(receiver), IncludesPeers: includesPeers, BenchmarkTime: a.config.BenchmarkTime}
+	reply := &protocol.DiscoverReply{Advertisement: a.buildAdvertisement(receiver), IncludesPeers: includesPeers}
 	if includesPeers {
 		if call := a.initialization; call != nil && call.initialMap != nil {
 			reply.IsCheckingInitializers = len(call.uncheckedInitializers) > 0

@@ -1,7 +1,6 @@
 package membership
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -215,7 +214,7 @@ func (call *initialization) listPreferredVoters() []protocol.NodeID {
 			return found[:1]
 		}
 	}
-	return call.findFastVoter()
+	return nil
 }
 
 func (call *initialization) listVoterNodes() (nodes []protocol.NodeID) {
@@ -223,25 +222,6 @@ func (call *initialization) listVoterNodes() (nodes []protocol.NodeID) {
 		nodes = append(nodes, voter.Node)
 	}
 	return nodes
-}
-
-// findFastVoter returns the fastest node that may vote, if its machine is clearly faster than the median one. Every append passes through
-// the leader, and machines of one type can have different processors. With only one such node, concurrent calls still have a voter in common.
-func (call *initialization) findFastVoter() []protocol.NodeID {
-	candidates := slices.DeleteFunc(slices.Collect(maps.Values(call.replies)), func(reply *protocol.DiscoverReply) bool {
-		return reply.Info.Roles&protocol.RoleSequencer == 0 || reply.BenchmarkTime == 0
-	})
-	if len(candidates) == 0 {
-		return nil
-	}
-	slices.SortFunc(candidates, func(a, b *protocol.DiscoverReply) int {
-		return cmp.Or(cmp.Compare(a.BenchmarkTime, b.BenchmarkTime), cmp.Compare(a.Info.ID, b.Info.ID))
-	})
-	fastest, median := candidates[0], candidates[len(candidates)/2]
-	if fastest.BenchmarkTime > median.BenchmarkTime*4/5 || fastest.Info.Machine == median.Info.Machine {
-		return nil
-	}
-	return []protocol.NodeID{fastest.Info.ID}
 }
 
 // sendBootstrap asks the first voter alone until it confirms. Of two concurrent

@@ -38,6 +38,8 @@ type voterCandidate struct {
 	membership int
 	// storageRank is 1 for a node outside the group whose machine has replicas, which a voter's machine may have to give up.
 	storageRank int
+	// coreCount ranks last, since any voter may come to lead, and every append passes through the leader.
+	coreCount int
 }
 
 type voterSet []voterCandidate
@@ -89,7 +91,7 @@ func (s voterSet) selectVoters(voterCount int) (chosen voterSet) {
 		}
 		best := slices.MinFunc(s, func(a, b voterCandidate) int {
 			return cmp.Or(getRank(a)-getRank(b), a.domain.measureOverlap(domains)-b.domain.measureOverlap(domains),
-				a.membership-b.membership, a.health-b.health, a.storageRank-b.storageRank)
+				a.membership-b.membership, a.health-b.health, a.storageRank-b.storageRank, b.coreCount-a.coreCount)
 		})
 		chosen, domains = append(chosen, best), append(domains, best.domain)
 		s = s.deleteNodes(func(c voterCandidate) bool { return c.id == best.id })
@@ -135,7 +137,7 @@ func listVoterCandidates(m *protocol.ClusterMap) (candidates voterSet, memberOrE
 	hosts.addHosts(m)
 	for index := range m.Nodes {
 		node := &m.Nodes[index]
-		candidate := voterCandidate{id: node.ID, domain: getFailureDomain(node), health: getVoterHealth(node), membership: getMembership(m, node.ID)}
+		candidate := voterCandidate{id: node.ID, domain: getFailureDomain(node), health: getVoterHealth(node), membership: getMembership(m, node.ID), coreCount: int(node.CoreCount)}
 		// A dead learner is never promoted, so the voter that it replaces could never leave.
 		if candidate.membership == membershipNone && candidate.health >= healthDown || candidate.membership == membershipLearner && node.Dead {
 			continue

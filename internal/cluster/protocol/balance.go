@@ -16,7 +16,7 @@ type Utilization int64
 type LoadProbe struct {
 	// SentAt is when the probe was due, on the sender's clock.
 	SentAt time.Duration
-	// Gateways is set by the leader. It lists the preferred gateways that answer and are ready.
+	// Gateways is set by the leader. It lists the preferred gateways that answer and are ready, or some of many, and all slow ones.
 	Gateways []GatewayLoad
 }
 
@@ -42,14 +42,8 @@ type LoadReport struct {
 	// the sender. It is meaningful only if CanLead is set.
 	QuorumDelay time.Duration
 	CanLead     bool
-	// BenchmarkTime is how long a fixed computation takes on the sender, or 0 if that is unknown.
-	BenchmarkTime time.Duration
 	// MachineUtilization is that of the gateway's lanes or of its whole machine, whichever is higher.
 	MachineUtilization Utilization
-	// IsSaturated is set while the lanes cannot keep up.
-	IsSaturated bool
-	// MainClientID, unless 0, is the client that makes most calls, about CallRate in two rounds.
-	MainClientID, CallRate uint64
 }
 
 // GetLoad returns the utilization of whichever resource limits the gateway.
@@ -96,12 +90,8 @@ func (m *LoadReport) Code(c *Codec) {
 	CodeUint(c, &m.ClientCount)
 	CodeUint(c, &m.CoreCount)
 	c.Bool(&m.IsReady, &m.CanLead)
-	c.Bool(&m.IsSaturated)
-	c.Uvarint(&m.MainClientID)
-	c.Uvarint(&m.CallRate)
 	CodeSlice(c, &m.Clients, (*ClientLoad).Code)
 	c.Varint((*int64)(&m.QuorumDelay))
-	c.Varint((*int64)(&m.BenchmarkTime))
 }
 
 // Code implements Codable.

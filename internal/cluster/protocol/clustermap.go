@@ -39,6 +39,8 @@ type NodeInfo struct {
 	// Release names the binary, which supports Versions.
 	Release  string
 	Versions VersionRange
+	// CoreCount is the number of cores that the process may use, or 0 if that is unknown.
+	CoreCount uint32
 }
 
 // Node is a registered member of the cluster.

@@ -1,7 +1,5 @@
 package protocol
 
-import "time"
-
 // This file holds the messages of the membership agents.
 
 // Register asks the leader for a new incarnation. The sender learns the
@@ -130,8 +128,6 @@ type DiscoverReply struct {
 	// EarlierVoters has the voters of each ended initialization of the sender that may have claimed one.
 	EarlierVoters [][]NodeID
 	Nonce         uint64
-	// BenchmarkTime is as in LoadReport, but measured once at the start of the process.
-	BenchmarkTime time.Duration
 }
 
 // MapChange is a batch of changes to the cluster map, stored in one log entry.

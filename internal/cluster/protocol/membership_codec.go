@@ -34,6 +34,7 @@ func (n *NodeInfo) Code(c *Codec) {
 		CodeString(c, &n.Release)
 		CodeUint(c, &n.Versions.Min)
 		CodeUint(c, &n.Versions.Max)
+		CodeUint(c, &n.CoreCount)
 	}
 }
 
@@ -180,7 +181,6 @@ func (m *DiscoverReply) Code(c *Codec) {
 	CodeUint(c, &m.RetryDelayMilliseconds)
 	CodeSlice(c, &m.InitialVoters, (*NodeID).Code)
 	CodeSlice(c, &m.EarlierVoters, func(voters *[]NodeID, c *Codec) { CodeSlice(c, voters, (*NodeID).Code) })
-	c.Varint((*int64)(&m.BenchmarkTime))
 }
 
 // Code implements Codable.

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
@@ -79,7 +78,7 @@ func (s *Server) buildGatewayInfo() *tagstorev1.GatewayInfo {
 	return info
 }
 
-// Clients returns the registry of the Pipeline streams, which also has the load of every preferred gateway.
+// Clients returns the registry of the Pipeline streams, which also has the load of other gateways.
 func (s *Server) Clients() *balance.Registry { return &s.clients }
 
 // AcceptsClients returns the readiness that clients were last told. It never waits.
@@ -96,11 +95,5 @@ func getMobility(ctx context.Context) balance.Mobility {
 		return balance.Assigned
 	default:
 		return balance.Pinned
-	}
-}
-
-func (s *Server) reportBusy(stream grpc.ServerStream) {
-	if s.clients.IsShedding() {
-		_ = stream.SetHeader(metadata.Pairs(tagstorev1.BusyHeader, "true")) // It fails only once the header was sent.
 	}
 }

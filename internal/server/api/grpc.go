@@ -61,7 +61,6 @@ func (e *eventStoreService) Read(message *tagstorev1.ReadRequest, stream tagstor
 }
 
 func (e *eventStoreService) ReadPage(message *tagstorev1.ReadPageRequest, stream tagstorev1.EventStore_ReadPageServer) error {
-	e.server.reportBusy(stream)
 	offerCompression(stream)
 	if expected, actual := cursor.RemoveSignature(message.ClusterId), e.server.config.GetClusterID(); expected != "" && expected != actual {
 		return tagstorev1.ToGRPCError(dcb.Errorf(dcb.CodeUnavailable, "clusterId is %.40q, but this node belongs to cluster %q", expected, actual))

@@ -14,21 +14,11 @@ import (
 
 // startBalancer reports the clients of server to the leader, and plans the moves while this node leads.
 func (n *Node) startBalancer(server *api.Server) {
-	startTime := time.Now()
 	balancer := balance.New(n.membership.loop, balance.Config{
-		Registry:         server.Clients(),
-		CoreCount:        runtime.GOMAXPROCS(0),
-		GetProcessorTime: getProcessorTime,
-		MeasureProcessor: balance.IncludeStolenTime(balance.MeasureProcessor, getStolenTime, func() time.Duration { return time.Since(startTime) }),
-		GetSequencerBusyTime: func() time.Duration {
-			if n.sequencer.loop == nil {
-				return 0
-			}
-			return n.sequencer.loop.BusyTime()
-		},
-		GetLaneBusyTime:    n.getLaneBusyTime,
-		GetMachineBusyTime: getMachineBusyTime,
-		IsReady:            server.AcceptsClients,
+		Registry:     server.Clients(),
+		CoreCount:    runtime.GOMAXPROCS(0),
+		GetBusyTimes: n.getBusyTimes,
+		IsReady:      server.AcceptsClients,
 		HandOver: func(successors []protocol.NodeID) {
 			if n.sequencer.loop != nil {
 				n.sequencer.loop.Post(func() { n.sequencer.machine.StartHandoverTo(successors) })
@@ -44,19 +34,8 @@ func getProcessorTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// getMachineBusyTime includes the time that a hypervisor withheld.
+// getMachineBusyTime includes the time that a hypervisor withheld. It returns 0 without Linux's /proc.
 func getMachineBusyTime() time.Duration {
-	return readTimePerCore(func(total procfs.CPUStat) float64 {
-		return total.User + total.Nice + total.System + total.IRQ + total.SoftIRQ + total.Steal
-	})
-}
-
-func getStolenTime() time.Duration {
-	return readTimePerCore(func(total procfs.CPUStat) float64 { return total.Steal })
-}
-
-// readTimePerCore returns 0 without Linux's /proc.
-func readTimePerCore(selectSeconds func(procfs.CPUStat) float64) time.Duration {
 	fs, err := procfs.NewDefaultFS()
 	if err != nil {
 		return 0
@@ -65,12 +44,21 @@ func readTimePerCore(selectSeconds func(procfs.CPUStat) float64) time.Duration {
 	if err != nil {
 		return 0
 	}
-	return time.Duration(selectSeconds(statistics.CPUTotal) * float64(time.Second) / float64(max(len(statistics.CPU), 1)))
+	total := statistics.CPUTotal
+	seconds := total.User + total.Nice + total.System + total.IRQ + total.SoftIRQ + total.Steal
+	return time.Duration(seconds * float64(time.Second) / float64(max(len(statistics.CPU), 1)))
 }
 
-func (n *Node) getLaneBusyTime() (mean time.Duration) {
+func (n *Node) getBusyTimes(includesMachine bool) balance.BusyTimes {
+	times := balance.BusyTimes{Process: getProcessorTime()}
 	for _, gateway := range n.lanes {
-		mean += gateway.loop.BusyTime() / time.Duration(len(n.lanes))
+		times.Lane += gateway.loop.BusyTime() / time.Duration(len(n.lanes))
 	}
-	return mean
+	if n.sequencer.loop != nil {
+		times.Sequencer = n.sequencer.loop.BusyTime()
+	}
+	if includesMachine {
+		times.Machine = getMachineBusyTime()
+	}
+	return times
 }

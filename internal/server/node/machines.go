@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/wildgate/tagstore/internal/cluster/balance"
 	"github.com/wildgate/tagstore/internal/cluster/conversion"
 	"github.com/wildgate/tagstore/internal/cluster/lane"
 	"github.com/wildgate/tagstore/internal/cluster/membership"
@@ -93,7 +92,7 @@ func (n *Node) startMachines() error {
 		n.publishView(view)
 	}
 	agent := membership.New(loop, membership.Config{
-		Info: n.info, ClusterID: n.identity.ClusterID, Seeds: n.listConfiguredSeeds(), OnView: onView, BenchmarkTime: balance.MeasureBestTime(),
+		Info: n.info, ClusterID: n.identity.ClusterID, Seeds: n.listConfiguredSeeds(), OnView: onView,
 		IdentifySeed: func(seed protocol.NodeID, done func([]protocol.NodeID)) {
 			n.newSeedIdentifier(loop)(seed, protocol.SeedMajority, done)
 		},

@@ -4,6 +4,7 @@ package node
 
 import (
 	"errors"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -71,7 +72,7 @@ func Start(config Config) (*Node, error) {
 	}
 	n := &Node{
 		config:         config,
-		info:           protocol.NodeInfo{Zone: config.Zone, Machine: config.Machine, Roles: roles, Release: config.Version, Versions: protocol.SupportedVersions},
+		info:           protocol.NodeInfo{Zone: config.Zone, Machine: config.Machine, Roles: roles, Release: config.Version, Versions: protocol.SupportedVersions, CoreCount: uint32(runtime.GOMAXPROCS(0))},
 		probes:         newProbeCounter(),
 		deciders:       monitoring.NewRegistry(),
 		failures:       make(chan error, 1),

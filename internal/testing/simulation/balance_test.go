@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -35,7 +36,7 @@ func (s scenario) runModelClients(clients []*modelClient, duration time.Duration
 	for end := s.now + duration; s.now < end; s.advanceTime(loadStep) {
 		for _, client := range clients {
 			client.registered.AddCalls(client.loadPercent)
-			client.gateway.processorTime += loadStep * time.Duration(client.loadPercent) / 100
+			client.gateway.busyTimes.Process += loadStep * time.Duration(client.loadPercent) / 100
 			select {
 			case address := <-client.registered.Moves:
 				client.registered.Close()
@@ -283,55 +284,56 @@ func TestCommitsResumeWithinASecondOfALeaderLoss(t *testing.T) {
 	})
 }
 
-func TestFastestVoterLeadsUntilItIsStarved(t *testing.T) {
-	runScenario(t, listSeparateRoles(5, 3, 1), func(s scenario) {
-		followers := slices.DeleteFunc(slices.Clone(s.nodes[:5]), func(n *node) bool { return n == s.findLeader() })
-		for _, voter := range s.nodes[:5] {
-			voter.benchmarkTime = 80 * time.Microsecond
+// addBusyTimes adds the busy times of each 100 ms for 3 s.
+func (s scenario) addBusyTimes(timesByNode map[*node]balance.BusyTimes) {
+	for range 30 {
+		for n, times := range timesByNode {
+			totals := &n.process.busyTimes
+			totals.Process, totals.Sequencer, totals.Machine = totals.Process+times.Process, totals.Sequencer+times.Sequencer, totals.Machine+times.Machine
 		}
-		followers[2].benchmarkTime, followers[1].benchmarkTime = 40*time.Microsecond, 42*time.Microsecond
-		s.advanceTime(3 * time.Second)
-		s.Same(followers[2], s.findLeader())
-		s.advanceTime(5 * time.Second)
-		s.Equal(1, s.counters["balance.slow_leader"])
-		for range 30 {
-			followers[2].sequencerBusyTime += 100 * time.Millisecond
-			s.advanceTime(100 * time.Millisecond)
-		}
-		s.Same(followers[1], s.findLeader())
-	})
+		s.advanceTime(100 * time.Millisecond)
+	}
 }
 
 func TestBusyLeaderHandsOverOnlyIfItLacksProcessorTime(t *testing.T) {
-	runScenario(t, listSeparateRoles(3, 3, 1), func(s scenario) {
-		leader := s.findLeader()
-		for _, voter := range s.nodes[:3] {
-			voter.benchmarkTime = 60 * time.Microsecond
-		}
-		leader.benchmarkTime = 45 * time.Microsecond
-		for _, processorTime := range []time.Duration{80 * time.Millisecond, 40 * time.Millisecond} {
-			s.Same(leader, s.findLeader())
-			for range 30 {
-				leader.sequencerBusyTime, leader.process.processorTime = leader.sequencerBusyTime+75*time.Millisecond, leader.process.processorTime+processorTime
-				s.advanceTime(100 * time.Millisecond)
-			}
-		}
-		s.NotSame(leader, s.findLeader())
-	})
+	const percent = time.Millisecond
+	for name, test := range map[string]struct{ busy, starved balance.BusyTimes }{
+		"preempted loop": {balance.BusyTimes{Process: 80 * percent, Sequencer: 75 * percent}, balance.BusyTimes{Process: 40 * percent, Sequencer: 75 * percent}},
+		"taken machine":  {balance.BusyTimes{Process: 50 * percent, Machine: 100 * percent}, balance.BusyTimes{Process: 26 * percent, Machine: 100 * percent}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, listSeparateRoles(3, 3, 1), func(s scenario) {
+				leader := s.findLeader()
+				followers := slices.DeleteFunc(slices.Clone(s.nodes[:3]), func(n *node) bool { return n == leader })
+				s.addBusyTimes(map[*node]balance.BusyTimes{leader: test.busy})
+				s.addBusyTimes(map[*node]balance.BusyTimes{leader: test.starved, followers[0]: test.busy, followers[1]: test.busy})
+				s.Same(leader, s.findLeader())
+				s.addBusyTimes(map[*node]balance.BusyTimes{leader: test.starved, followers[0]: test.busy})
+				s.Same(followers[1], s.findLeader())
+				s.Equal(1, s.counters["balance.slow_leader"])
+			})
+		})
+	}
 }
 
-func TestFastestMachineOfANewClusterLeads(t *testing.T) {
-	runBootstrapScenario(t, repeatRoles(allRoles, 8), func(s scenario) {
-		fastest := s.nodes[len(s.nodes)-1]
-		for _, n := range s.nodes {
-			if n.benchmarkTime = 60 * time.Microsecond; n == fastest {
-				n.benchmarkTime = 35 * time.Microsecond
-			}
-			s.killProcess(n)
-			s.startProcess(n)
-		}
-		s.waitUntilConverged()
-		s.advanceTime(4 * time.Second)
-		s.Same(fastest, s.findLeader())
-	})
+func TestHeavyClientsGetOneGatewayEach(t *testing.T) {
+	for _, size := range []struct{ gatewayCount, clientCount int }{{19, 16}, {110, 100}} {
+		t.Run(fmt.Sprint(size.gatewayCount), func(t *testing.T) {
+			runScenario(t, listSeparateRoles(3, 3, size.gatewayCount), func(s scenario) {
+				s.advanceTime(warmUpTime)
+				var clients []*modelClient
+				for range size.clientCount {
+					clients = append(clients, s.connectModelClient(drawElement(s.random, s.nodes[6:]...)))
+					clients[len(clients)-1].loadPercent = 36
+				}
+				s.runModelClients(clients, 2*balance.RoundInterval+loadStep)
+				s.Equal(size.clientCount, countUsedGateways(clients))
+				s.runModelClients(clients, 3*time.Second)
+				for _, client := range clients {
+					s.LessOrEqual(client.moveCount, 1)
+					s.NotContains([]string{"", client.gateway.node.info.GRPCAddress}, client.registered.GetFallback())
+				}
+			})
+		})
+	}
 }

@@ -65,8 +65,6 @@ type node struct {
 
 	wallClockOffset  time.Duration
 	extraSyncLatency time.Duration
-	// benchmarkTime and sequencerBusyTime are what the balancer measures.
-	benchmarkTime, sequencerBusyTime time.Duration
 	// startupChangesUntilCrash becomes changesUntilCrash of the next process.
 	startupChangesUntilCrash int
 

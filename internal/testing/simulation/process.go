@@ -47,8 +47,8 @@ type process struct {
 	routing *routingService
 	// tail is nil while the gateway has no subscriber that has caught up.
 	tail *subscriptionTail
-	// processorTime advances only if a script adds to it.
-	processorTime time.Duration
+	// busyTimes advances only if a script adds to it.
+	busyTimes balance.BusyTimes
 	// view is the latest one that all machines have received.
 	view *protocol.View
 
@@ -111,15 +111,13 @@ func (p *process) createMachines() (err error) {
 	env := p.addEnvironment(protocol.ActorRouter)
 	env.machine = forwarding.NewRouter(env)
 	env = p.addEnvironment(protocol.ActorMembership)
-	p.agent = membership.New(env, membership.Config{Info: p.node.info, Seeds: p.cluster.listSeeds(), IdentifySeed: p.identifySeed, OnView: p.publishView, BenchmarkTime: p.node.benchmarkTime})
+	p.agent = membership.New(env, membership.Config{Info: p.node.info, Seeds: p.cluster.listSeeds(), IdentifySeed: p.identifySeed, OnView: p.publishView})
 	env.machine, p.checker = p.agent, health.New(env, p.takeSnapshot)
 	p.agent.AttachMachine(p.checker)
 	p.agent.AttachMachine(balance.New(env, balance.Config{
 		Registry: &p.clients, CoreCount: 1,
-		GetProcessorTime:     func() time.Duration { return p.processorTime },
-		IsReady:              func() bool { return len(p.lanes) > 0 },
-		MeasureProcessor:     func() time.Duration { return p.node.benchmarkTime },
-		GetSequencerBusyTime: func() time.Duration { return p.node.sequencerBusyTime },
+		GetBusyTimes: func(bool) balance.BusyTimes { return p.busyTimes },
+		IsReady:      func() bool { return len(p.lanes) > 0 },
 		HandOver: func(successors []protocol.NodeID) {
 			p.environments[protocol.ActorSequencer].postStep(func() { p.sequencer.StartHandoverTo(successors) })
 		},

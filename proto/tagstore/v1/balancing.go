@@ -11,6 +11,3 @@ const (
 	// BalancingAssigned is for a stream that follows advice or replaces a failed one.
 	BalancingAssigned = "assigned"
 )
-
-// BusyHeader is a response header of ReadPage. It asks the client to prefer other gateways for further pages.
-const BusyHeader = "tagstore-busy"
