@@ -123,7 +123,7 @@ func (c *Checker) scaleTimeout(base time.Duration) time.Duration {
 	if c.view == nil {
 		return base
 	}
-	return placement.ScaleTimeout(base, c.view.Map)
+	return placement.ScaleTimeout(base, len(c.view.Map.Nodes))
 }
 
 // chooseRelay returns the relay of node id for a request that was sent

@@ -119,7 +119,12 @@ func (a *Agent) listHeartbeatTargets() []protocol.Address {
 		// Including the best contact makes the agent return to it after a failover.
 		return append(append(targets, a.upstream.address), contacts[:min(1, len(contacts))]...)
 	}
-	targets = slices.Concat(targets, contacts, a.upstream.hints)
+	hints := a.upstream.hints
+	if a.clusterMap == nil && len(hints) > 1 {
+		// Each would answer with the whole map.
+		hints = hints[int((a.env.Now()-a.upstream.firstHintAt)/failoverTimeout)%len(hints):][:1]
+	}
+	targets = slices.Concat(targets, contacts, hints)
 	if a.clusterMap == nil {
 		// After a restart of all nodes, only the sequencers know the cluster.
 		if a.config.Info.Roles&protocol.RoleSequencer != 0 {
@@ -137,6 +142,9 @@ func (a *Agent) listHeartbeatTargets() []protocol.Address {
 				targets = append(targets, getAgentAddress(voter.Node))
 			}
 		}
+	} else {
+		// A lost zone may include all contacts. Only a new map names others, and that needs a relay.
+		targets = append(targets, getAgentAddress(a.tree.DrawRelay(a.env.Random())), getAgentAddress(a.tree.DrawRelay(a.env.Random())))
 	}
 	return targets
 }

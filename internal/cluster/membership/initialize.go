@@ -16,8 +16,9 @@ const (
 	initializeTimeout = time.Minute
 	// initializeRetryInterval is the time between resends of Discover and Bootstrap.
 	initializeRetryInterval = 100 * time.Millisecond
-	// maxQueriesPerInterval bounds the rate at which the initializer opens connections.
-	maxQueriesPerInterval = 32
+	// queryWindow bounds the connections that the initializer opens at once. Each first answer
+	// admits another query, and each initializeRetryInterval admits as many as were not answered in it.
+	queryWindow = 32
 	// peerReplyTimeout is how long a known node that is not needed for the
 	// expected count may take to report an existing cluster.
 	peerReplyTimeout = 2 * time.Second
@@ -41,6 +42,8 @@ type initialization struct {
 	lastFoundAt time.Duration
 	// unqueried are the remaining targets of the current round of queries.
 	unqueried []protocol.NodeID
+	// answerCount counts the first answers in the current initializeRetryInterval.
+	answerCount int
 	// initialMap is nil during discovery.
 	initialMap *protocol.ClusterMap
 	// uncheckedInitializers are the other initializers that have not answered since initialMap was chosen; see concurrent_initialization.go.
@@ -105,6 +108,10 @@ func (a *Agent) recordDiscoveredNode(reply *protocol.DiscoverReply) {
 	}
 	if call.isMissing(reply.Info.ID) {
 		call.lastFoundAt = a.env.Now()
+		if len(call.unqueried) > 0 {
+			call.answerCount++
+			a.sendQueries(call, 1)
+		}
 	}
 	call.replies[reply.Info.ID] = reply
 	for _, seed := range reply.Seeds {
@@ -153,7 +160,12 @@ func (a *Agent) discoverInitialNodes() {
 	if len(call.unqueried) == 0 {
 		a.startQueryRound()
 	}
-	queryCount := min(len(call.unqueried), maxQueriesPerInterval)
+	a.sendQueries(call, max(queryWindow-call.answerCount, 0))
+	call.answerCount = 0
+}
+
+func (a *Agent) sendQueries(call *initialization, maxCount int) {
+	queryCount := min(len(call.unqueried), maxCount)
 	for _, id := range call.unqueried[:queryCount] {
 		a.sendDiscover(id, true)
 	}

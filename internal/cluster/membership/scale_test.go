@@ -89,6 +89,49 @@ func TestProgressReachesLeaderInHeartbeatsOfRelays(t *testing.T) {
 	require.Equal(t, expected, received)
 }
 
+func TestLostRelaysAndHostsAreDetectedWithoutDelayOrMistake(t *testing.T) {
+	c := newTestCluster(t, 1000)
+	require.NoError(t, c.initializeFrom(c.nodes[0], 8, len(c.nodes)))
+	c.electLeader(c.nodes[1])
+	c.onDelivery = c.shareMap
+	c.waitUntilConverged()
+	tree := placement.NewRelayTree(c.clusterMap)
+	hosts := slices.DeleteFunc(slices.Concat(c.clusterMap.Partitions[1].Replicas, c.clusterMap.Partitions[2].Replicas), func(id protocol.NodeID) bool { return tree.GetRelays(id) == nil })
+	stopped := append(tree.GetRelays(hosts[0]), hosts[1])
+	for _, id := range stopped {
+		c.stopNode(c.byID[id])
+	}
+	version := c.clusterMap.Version
+	c.runFor(placement.DefaultDownTimeout + 2*placement.HeartbeatInterval)
+	for _, id := range stopped {
+		require.True(t, c.clusterMap.FindNode(id).Down, id)
+	}
+	for ; version <= c.clusterMap.Version; version++ {
+		require.False(t, c.versions[version].FindNode(hosts[0]).Down, "map %d marks the host whose relays are lost as down", version)
+	}
+}
+
+func TestLateMapIsNotRepeatedAtEachHeartbeat(t *testing.T) {
+	c := newTestCluster(t, 1500)
+	require.NoError(t, c.initializeFrom(c.nodes[0], 8, len(c.nodes)))
+	c.electLeader(c.nodes[1])
+	mapCount, receivers := 0, map[protocol.NodeID]bool{}
+	c.isDropped = func(p *packet) bool {
+		update, isUpdate := p.message.(*protocol.MapUpdate)
+		if isUpdate && update.Map != nil && p.from.Actor == protocol.ActorMembership {
+			mapCount++
+			receivers[p.to.Node] = true
+			return true
+		}
+		return false
+	}
+	c.waitUntil(func() bool { return mapCount >= 100 })
+	c.runFor(placement.HeartbeatInterval * 3 / 2)
+	require.Len(t, receivers, mapCount)
+	c.isDropped, c.onDelivery = func(*packet) bool { return false }, c.shareMap
+	c.waitUntilConverged()
+}
+
 func TestSeedsAreNotOverwhelmedByASimultaneousStart(t *testing.T) {
 	// A one-core node accepts maxSeedRate messages a second here, and drops the others.
 	const nodeCount, seedCount, maxSeedRate = 3000, 3, 400
@@ -126,6 +169,7 @@ func TestSeedsAreNotOverwhelmedByASimultaneousStart(t *testing.T) {
 	registrationDuration := c.waitUntilConverged()
 	t.Logf("per seed: %d messages in 15 s, then %d/s; initialization %v, registration %v", startCount/seedCount, steadyRate, initializationDuration, registrationDuration)
 	require.Less(t, steadyRate, maxSeedRate)
+	require.Less(t, initializationDuration, 4*time.Second)
 	require.Less(t, registrationDuration, 10*time.Second)
 }
 

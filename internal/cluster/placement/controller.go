@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -98,7 +99,7 @@ func NewController(env machine.Environment, config ControllerConfig, m *protocol
 		c.liveness[id] = liveness{since: env.Now(), priorDowntime: env.Now() - since}
 	}
 	for _, id := range c.tree.direct {
-		c.publisher.addSubscriber(id, m.Version)
+		c.publisher.addSubscriber(id, subscription{mapVersion: m.Version})
 	}
 	c.publisher.Publish(m, env.Address().Node, config.Term)
 	return c
@@ -221,7 +222,9 @@ func (c *Controller) getPlanDelay() time.Duration {
 
 func (c *Controller) planNodeChanges(now time.Duration) []protocol.NodeChange {
 	var changes []protocol.NodeChange
-	downTimeout := ScaleTimeout(c.config.DownTimeout, c.clusterMap)
+	// Nothing waits for a node without work, and a false detection would cost every node a new map.
+	busyTimeout, idleTimeout := ScaleTimeout(c.config.DownTimeout, CountStartingNodes(c.clusterMap)), ScaleTimeout(c.config.DownTimeout, len(c.clusterMap.Nodes))
+	isBusy := c.newBusyFilter()
 	for index := range c.clusterMap.Nodes {
 		node := &c.clusterMap.Nodes[index]
 		state, tracked := c.liveness[node.ID]
@@ -230,7 +233,11 @@ func (c *Controller) planNodeChanges(now time.Duration) []protocol.NodeChange {
 			c.liveness[node.ID] = state
 		}
 		change := protocol.NodeChange{Node: node.ID, Incarnation: node.Incarnation}
-		switch age := now - state.since; {
+		age, downTimeout := now-state.since, busyTimeout
+		if age >= busyTimeout && !node.Down && !isBusy(node.ID) {
+			downTimeout = idleTimeout
+		}
+		switch {
 		case c.drains[node.ID] && !node.Draining && CheckDrain(c.clusterMap, node.ID) == nil:
 			change.Kind = protocol.NodeDraining
 		case isDrained(c.clusterMap, node):
@@ -248,6 +255,14 @@ func (c *Controller) planNodeChanges(now time.Duration) []protocol.NodeChange {
 		changes = append(changes, change)
 	}
 	return changes
+}
+
+// newBusyFilter returns a function that reports whether a node votes, relays heartbeats, stores or is a preferred gateway.
+func (c *Controller) newBusyFilter() func(protocol.NodeID) bool {
+	listGateways := sync.OnceValue(func() []protocol.NodeID { return ChoosePreferredGateways(c.clusterMap, c.env.Address().Node) })
+	return func(id protocol.NodeID) bool {
+		return c.tree.isDirect(id) || c.clusterMap.HostsReplicas(id) || slices.Contains(listGateways(), id)
+	}
 }
 
 // ListWarnings describes the moves that the cluster needs, and for which no disk has room.

@@ -31,9 +31,11 @@ type Publisher struct {
 }
 
 type subscription struct {
-	// mapVersion assumes that every update arrived. The next heartbeat corrects it.
+	// mapVersion assumes that every update arrived. A heartbeat after resendAt corrects it.
 	mapVersion uint64
 	deadline   time.Duration
+	// resendAt is when a heartbeat with an earlier version means that an update was lost, and not that it is in flight.
+	resendAt time.Duration
 }
 
 // NewPublisher returns a publisher without a map. Publish must be called first.
@@ -54,27 +56,40 @@ func (p *Publisher) Publish(m *protocol.ClusterMap, leader protocol.NodeID, term
 	p.clusterMap, p.leader, p.term = m, leader, term
 	clear(p.updates)
 	for _, id := range slices.Sorted(maps.Keys(p.subscribers)) {
-		subscriber := p.subscribers[id]
-		p.sendUpdate(id, subscriber.mapVersion)
-		subscriber.mapVersion = m.Version
-		p.subscribers[id] = subscriber
+		p.subscribers[id] = p.sendUpdate(id, p.subscribers[id])
 	}
 }
 
 // AnswerHeartbeat updates node id, which has mapVersion, and subscribes it.
 func (p *Publisher) AnswerHeartbeat(id protocol.NodeID, mapVersion uint64) {
-	p.sendUpdate(id, mapVersion)
-	p.addSubscriber(id, max(mapVersion, p.clusterMap.Version))
+	subscriber := p.subscribers[id]
+	if mapVersion > subscriber.mapVersion || p.env.Now() >= subscriber.resendAt {
+		subscriber.mapVersion = mapVersion
+	}
+	p.addSubscriber(id, p.sendUpdate(id, subscriber))
 }
 
-func (p *Publisher) addSubscriber(id protocol.NodeID, mapVersion uint64) {
+func (p *Publisher) addSubscriber(id protocol.NodeID, subscriber subscription) {
 	if _, subscribed := p.subscribers[id]; subscribed || len(p.subscribers) < MaxNodeCount {
-		p.subscribers[id] = subscription{mapVersion: mapVersion, deadline: p.env.Now() + subscriptionTimeout}
+		subscriber.deadline = p.env.Now() + subscriptionTimeout
+		p.subscribers[id] = subscriber
 	}
 }
 
-func (p *Publisher) sendUpdate(id protocol.NodeID, baseVersion uint64) {
-	p.env.Send(protocol.Address{Node: id, Actor: protocol.ActorMembership}, p.buildUpdate(baseVersion))
+// sendUpdate returns subscriber as it is once the update has arrived.
+func (p *Publisher) sendUpdate(id protocol.NodeID, subscriber subscription) subscription {
+	update := p.buildUpdate(subscriber.mapVersion)
+	p.env.Send(protocol.Address{Node: id, Actor: protocol.ActorMembership}, update)
+	nodeCount := 0
+	if update.Map != nil {
+		nodeCount = len(update.Map.Nodes)
+	} else if update.Delta != nil {
+		nodeCount = len(update.Delta.Nodes)
+	}
+	// A large update can take longer than a heartbeat interval, and repeating it would delay it further.
+	subscriber.resendAt = max(subscriber.resendAt, p.env.Now()+ScaleTimeout(HeartbeatInterval, nodeCount)-HeartbeatInterval)
+	subscriber.mapVersion = max(subscriber.mapVersion, p.clusterMap.Version)
+	return subscriber
 }
 
 func (p *Publisher) buildUpdate(baseVersion uint64) *protocol.MapUpdate {

@@ -80,11 +80,55 @@ func TestEveryMachineStoresIfTheOperatorHasDividedTheRoles(t *testing.T) {
 	require.Equal(t, 16, countStorageMachines(m))
 }
 
-func TestPreferredGatewaysOfALargeClusterHaveSeparateMachines(t *testing.T) {
-	m, machines := newTestMap(t, 64, 3000, 1000, 3), machineSet{}
-	for _, id := range ChoosePreferredGateways(m, m.Voters[0].Node) {
+func TestBusyRolesOfALargeClusterHaveSeparateMachines(t *testing.T) {
+	const machineCount, largeMachineInterval = 1000, 200
+	var nodes []protocol.NodeInfo
+	for index := range 3 * machineCount {
+		info := newNodeInfo(index, machineCount, 3)
+		if info.CoreCount = 1; index%largeMachineInterval == largeMachineInterval-1 {
+			info.CoreCount = 8
+		}
+		nodes = append(nodes, info)
+	}
+	m, err := NewInitialMap(7, protocol.Hasher{PartitionCount: 64}, nodes)
+	require.NoError(t, err)
+	leader := m.Voters[0].Node
+	gateways, machines, routers := ChoosePreferredGateways(m, leader), findVoterMachines(m), map[protocol.NodeID]bool{}
+	for _, voter := range m.Voters {
+		require.EqualValues(t, 8, m.FindNode(voter.Node).CoreCount)
+	}
+	machines.addHosts(m)
+	for _, id := range gateways {
 		machines.addNode(m, id)
 	}
-	require.Len(t, machines, MaxPreferredGatewayCount)
-	require.Equal(t, 64*ReplicaCount, countStorageMachines(m))
+	require.Len(t, machines, largeVoterCount+64*ReplicaCount+MaxPreferredGatewayCount)
+	for _, id := range gateways {
+		routers[ChooseRequestRouters(m, leader, id, 8*lanesPerRouter)[0]] = true
+	}
+	require.Len(t, routers, 8)
+	for id := range routers {
+		require.Equal(t, getMembership(m, id) == membershipVoter, machines[getFailureDomain(m.FindNode(id))])
+	}
+}
+
+// BenchmarkMapChange measures the work of one change of a large map.
+func BenchmarkMapChange(b *testing.B) {
+	var nodes []protocol.NodeInfo
+	for index := range 3000 {
+		nodes = append(nodes, newNodeInfo(index, 1000, 3))
+	}
+	m, err := NewInitialMap(7, protocol.Hasher{PartitionCount: 64}, nodes)
+	require.NoError(b, err)
+	for name, run := range map[string]func(){
+		"every node": func() { NewRelayTree(ApplyDelta(m, &protocol.MapDelta{BaseVersion: m.Version})) },
+		"gateways":   func() { ChoosePreferredGateways(m, "") },
+		"voters":     func() { ChooseVoters(m) },
+		"layout":     func() { planLayout(m, getHostLimits(m, nil)) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				run()
+			}
+		})
+	}
 }

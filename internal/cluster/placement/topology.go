@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"math/bits"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -29,11 +30,19 @@ const (
 	nodesPerTimeoutStep = 750
 )
 
-// ScaleTimeout returns the failure detection timeout for the size of m. In a
-// large cluster the bursts of work on one node last longer, and a false
-// detection causes another burst, since every node is told of it.
-func ScaleTimeout(base time.Duration, m *protocol.ClusterMap) time.Duration {
-	return base + base/nodesPerTimeoutStep*time.Duration(max(0, len(m.Nodes)-MaxRelayCount))
+// ScaleTimeout extends base for the bursts of work that nodeCount nodes can cause on one node.
+func ScaleTimeout(base time.Duration, nodeCount int) time.Duration {
+	return base + base/nodesPerTimeoutStep*time.Duration(max(0, nodeCount-MaxRelayCount))
+}
+
+// CountStartingNodes returns the number of initial nodes that are still expected to register.
+func CountStartingNodes(m *protocol.ClusterMap) (count int) {
+	for index := range m.Nodes {
+		if node := &m.Nodes[index]; node.Incarnation == 0 && !node.Down {
+			count++
+		}
+	}
+	return count
 }
 
 // rankedNode is a node with a pseudo-random rank.
@@ -136,6 +145,11 @@ func (t RelayTree) isDirect(id protocol.NodeID) bool {
 	return isDirect || len(t.relays) < MaxRelayCount
 }
 
+// DrawRelay returns any relay of a tree that has some.
+func (t RelayTree) DrawRelay(random *rand.Rand) protocol.NodeID {
+	return t.relays[random.IntN(len(t.relays))].id
+}
+
 // GetDiscoverySender returns the relay that contacts node id while it is absent, or "" for the leader.
 func (t RelayTree) GetDiscoverySender(id protocol.NodeID) protocol.NodeID {
 	if t.isDirect(id) {
@@ -145,7 +159,7 @@ func (t RelayTree) GetDiscoverySender(id protocol.NodeID) protocol.NodeID {
 }
 
 // ChooseRequestRouters returns the nodes through which the gateway id may send requests to the sequencer,
-// best first, if laneCount lanes do so. Followers come first, since they serve no clients.
+// best first, if laneCount lanes do so. Followers come first, since they serve no clients, and then idle machines.
 func ChooseRequestRouters(m *protocol.ClusterMap, leader, id protocol.NodeID, laneCount int) []protocol.NodeID {
 	isVoter := func(node *protocol.Node) bool {
 		return slices.ContainsFunc(m.Voters, func(voter protocol.Voter) bool { return voter.Node == node.ID })
@@ -154,7 +168,17 @@ func ChooseRequestRouters(m *protocol.ClusterMap, leader, id protocol.NodeID, la
 	count := min(max(minRequestRouterCount, 1<<bits.Len(uint(max(laneCount-1, 0)/lanesPerRouter))), MaxRequestRouterCount)
 	routers := sampleNodes(m, count, func(node *protocol.Node) bool { return isUp(node) && node.ID != leader && isVoter(node) })
 	if count > len(routers) {
-		routers = append(routers, sampleNodes(m, count-len(routers), func(node *protocol.Node) bool { return isUp(node) && !isVoter(node) })...)
+		busy := findVoterMachines(m)
+		busy.addHosts(m)
+		for _, gateway := range ChoosePreferredGateways(m, leader) {
+			busy.addNode(m, gateway)
+		}
+		if !busy.canReserve(m, protocol.RoleGateway, 2*count) {
+			busy = nil
+		}
+		routers = append(routers, sampleNodes(m, count-len(routers), func(node *protocol.Node) bool {
+			return isUp(node) && !isVoter(node) && !busy[getFailureDomain(node)]
+		})...)
 	}
 	return chooseRelays(routers, id)
 }

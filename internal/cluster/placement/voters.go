@@ -194,7 +194,7 @@ func (c *Controller) MarkUnreachableNodes(m *protocol.ClusterMap) *protocol.Clus
 	for id, since := range c.relayedSince {
 		if node := marked.FindNode(id); node != nil {
 			elapsed := c.env.Now() - since
-			node.Down = node.Down || elapsed >= ScaleTimeout(c.config.DownTimeout, m) || getMembership(m, id) != membershipVoter
+			node.Down = node.Down || elapsed >= ScaleTimeout(c.config.DownTimeout, len(m.Nodes)) || getMembership(m, id) != membershipVoter
 			if elapsed >= c.config.DeadTimeout {
 				node.Down, node.Dead = true, true
 			}

@@ -52,8 +52,8 @@ type Config struct {
 	// GetBusyTime returns the total time for which the machine has run. If it is nil, the machine never counts as busy.
 	GetBusyTime func() time.Duration
 	// ElectionTimeout is the silence after which a follower abandons its leader.
-	// It campaigns after a delay of up to half as much again. In a large
-	// cluster placement.ScaleTimeout extends it.
+	// It campaigns after a delay of up to half as much again. While a large
+	// cluster forms, placement.ScaleTimeout extends it.
 	ElectionTimeout time.Duration
 	// LeaseTimeout is the silence after which a gateway's lease expires.
 	LeaseTimeout time.Duration

@@ -38,7 +38,7 @@ func (s *Sequencer) isInRoster() bool {
 
 func (s *Sequencer) adoptMap(clusterMap *protocol.ClusterMap) {
 	if clusterMap != nil {
-		s.config.ElectionTimeout = placement.ScaleTimeout(s.baseElectionTimeout, clusterMap)
+		s.config.ElectionTimeout = placement.ScaleTimeout(s.baseElectionTimeout, placement.CountStartingNodes(clusterMap))
 		s.adoptRoster(clusterMap.GetRoster())
 	}
 }
