@@ -2,6 +2,7 @@ package node
 
 import (
 	"strconv"
+	"sync"
 
 	"github.com/wildgate/tagstore/internal/cluster/health"
 	"github.com/wildgate/tagstore/internal/cluster/lane"
@@ -11,9 +12,14 @@ import (
 
 func (n *Node) newWorkerHost() *worker.Host {
 	formatID := func(node protocol.NodeID) string { return strconv.FormatUint(getGatewayID(node), 36) }
+	var mutex sync.Mutex
+	var cachedView *protocol.View
+	var addresses map[string]string
 	getGateways := func() map[string]string {
-		addresses := map[string]string{}
-		if view := n.view.Load(); view != nil && view.Map != nil {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if view := n.view.Load(); view != cachedView && view.Map != nil {
+			cachedView, addresses = view, map[string]string{}
 			for _, node := range view.Map.Nodes {
 				if node.Roles&protocol.RoleGateway != 0 && !node.Down {
 					addresses[formatID(node.ID)] = node.HTTPAddress

@@ -38,7 +38,7 @@ type Config struct {
 	GatewayID string
 	// GRPCAddress is where this process can dial its own gRPC listener.
 	GRPCAddress string
-	// GetGateways returns the HTTP addresses of the live gateways by ID. It is safe for concurrent use.
+	// GetGateways returns the HTTP addresses of the live gateways by ID, which must not be modified. It is safe for concurrent use.
 	GetGateways func() map[string]string
 	// ProbeStorage reports whether this node is cut off from most running replicas of every partition. It is safe for concurrent use.
 	ProbeStorage func() (isCutOff bool)
@@ -111,6 +111,7 @@ func (h *Host) handleRegistration(writer http.ResponseWriter, request *http.Requ
 	}
 	defer s.stop()
 	h.storeSession(id, s)
+	h.peers.announceWorker(s.lifetime, request, registration.Decider)
 	s.streamMessages(writer)
 	return nil
 }
@@ -182,6 +183,13 @@ func (h *Host) handleCommand(writer http.ResponseWriter, request *http.Request) 
 }
 
 func (h *Host) handleDecider(writer http.ResponseWriter, request *http.Request) error {
+	if gatewayID := request.Header.Get(workerGatewayHeader); gatewayID != "" {
+		if _, exists := h.config.GetGateways()[gatewayID]; !exists {
+			return dcb.Errorf(dcb.CodeUnavailable, "gateway %.60q of header %s is not live", gatewayID, workerGatewayHeader)
+		}
+		h.peers.directory.recordAnnouncement(getDeciderKey(request), gatewayID)
+		return nil
+	}
 	s := h.findWorker(request)
 	if s == nil {
 		return h.peers.forwardToDecider(writer, request, nil)

@@ -24,7 +24,7 @@ const (
 	forwardedHeader = "Tagstore-Forwarded"
 	// noWorkerHeader marks the answer to a forwarded request for a decider that has no worker at that node.
 	noWorkerHeader = "Tagstore-No-Worker"
-	// searchTimeout bounds the search for a decider, and searchResultLifetime the use of its result.
+	// searchTimeout bounds each request of the search for a decider, and searchResultLifetime the use of the result.
 	searchTimeout          = time.Second
 	searchResultLifetime   = time.Second
 	maxIdleConnectionCount = 64
@@ -39,9 +39,14 @@ type peers struct {
 	transport *http.Transport
 	// addresses maps a deciderKey to a gateway that has recently had such a worker.
 	addresses sync.Map
+	directory directory
 }
 
 type deciderKey struct{ callerIdentity, decider string }
+
+func getDeciderKey(request *http.Request) deciderKey {
+	return deciderKey{api.GetCallerIdentity(request.Context()), request.PathValue("name")}
+}
 
 func newPeers(config Config) *peers {
 	p := &peers{config: config, scheme: "http", transport: &http.Transport{
@@ -105,7 +110,7 @@ func (p *peers) waitUntilDown(ctx context.Context, address string) error {
 
 // forwardToDecider forwards request with body to a gateway that has a worker of its decider.
 func (p *peers) forwardToDecider(writer http.ResponseWriter, request *http.Request, body []byte) error {
-	key := deciderKey{api.GetCallerIdentity(request.Context()), request.PathValue("name")}
+	key := getDeciderKey(request)
 	for !isForwarded(request) {
 		address := p.findGateway(request, key)
 		if address == "" {
@@ -120,6 +125,7 @@ func (p *peers) forwardToDecider(writer http.ResponseWriter, request *http.Reque
 	}
 	if isForwarded(request) {
 		writer.Header().Set(noWorkerHeader, "true")
+		writer.Header()[workerGatewayHeader] = p.directory.listGatewayIDs(key)
 	}
 	return dcb.Errorf(dcb.CodeUnavailable, "no worker has registered decider %.200q with this token", key.decider)
 }
@@ -129,7 +135,7 @@ func (p *peers) findGateway(request *http.Request, key deciderKey) string {
 	if address, exists := p.addresses.Load(key); exists {
 		return address.(string)
 	}
-	address := p.searchGateways(request)
+	address := p.searchGateways(request, key.decider)
 	if address != "" {
 		if _, exists := p.addresses.LoadOrStore(key, address); !exists {
 			time.AfterFunc(searchResultLifetime, func() { p.addresses.Delete(key) })
@@ -138,33 +144,61 @@ func (p *peers) findGateway(request *http.Request, key deciderKey) string {
 	return address
 }
 
-// searchGateways returns the first gateway that reports a worker for request, or "".
-func (p *peers) searchGateways(request *http.Request) string {
-	ctx, cancel := context.WithTimeout(request.Context(), searchTimeout)
+// searchGateways asks the directories of decider, and the gateways that they name. It returns the first that reports a worker, or "".
+func (p *peers) searchGateways(request *http.Request, decider string) string {
+	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
-	gateways := p.config.GetGateways()
-	found := make(chan string, len(gateways))
-	for _, address := range gateways {
-		probe := &http.Request{
-			Method: http.MethodGet, Header: copyCredentials(request),
-			URL: &url.URL{Scheme: p.scheme, Host: address, Path: request.URL.Path, RawPath: request.URL.RawPath},
+	gateways, header := p.config.GetGateways(), copyCredentials(request)
+	answers, isAsked := make(chan probeAnswer), map[string]bool{}
+	startProbe := func(address string) {
+		if address != "" && !isAsked[address] {
+			isAsked[address] = true
+			go func() {
+				select {
+				case answers <- p.probeGateway(ctx, address, decider, header):
+				case <-ctx.Done():
+				}
+			}()
 		}
-		go func() {
-			response, err := p.transport.RoundTrip(probe.WithContext(ctx))
-			if err == nil {
-				_, _ = io.Copy(io.Discard, response.Body) // It only allows the connection to be reused.
-				_ = response.Body.Close()
-			}
-			if err != nil || response.StatusCode != http.StatusOK {
-				address = ""
-			}
-			found <- address
-		}()
 	}
-	for range gateways {
-		if address := <-found; address != "" {
-			return address
+	for _, address := range chooseDirectories(gateways, decider) {
+		startProbe(address)
+	}
+	for answerCount := 0; answerCount < len(isAsked); answerCount++ {
+		select {
+		case answer := <-answers:
+			if answer.isAccepted {
+				return answer.address
+			}
+			for _, id := range answer.gatewayIDs {
+				startProbe(gateways[id])
+			}
+		case <-ctx.Done():
+			return ""
 		}
 	}
 	return ""
+}
+
+type probeAnswer struct {
+	address    string
+	isAccepted bool
+	gatewayIDs []string
+}
+
+// probeGateway requests the registration of decider, and waits for at most searchTimeout.
+func (p *peers) probeGateway(ctx context.Context, address, decider string, header http.Header) probeAnswer {
+	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
+	defer cancel()
+	const prefix = "/v1/deciders/"
+	probe := &http.Request{
+		Method: http.MethodGet, Header: header, URL: &url.URL{Scheme: p.scheme, Host: address, Path: prefix + decider, RawPath: prefix + url.PathEscape(decider)},
+	}
+	response, err := p.transport.RoundTrip(probe.WithContext(ctx))
+	if err != nil {
+		return probeAnswer{address: address}
+	}
+	_, _ = io.Copy(io.Discard, response.Body) // It only allows the connection to be reused.
+	_ = response.Body.Close()
+	return probeAnswer{address, response.StatusCode == http.StatusOK, response.Header.Values(workerGatewayHeader)}
 }
