@@ -124,7 +124,7 @@ func (p *reporter) buildReport(intakeDelay, queueDelay time.Duration) *tagstorev
 	}
 	for _, s := range p.network.sessions {
 		if s.isLive() && p.network.isGatewayNeeded(s.gateway) {
-			report.RoundTrips = append(report.RoundTrips, &tagstorev1.RoundTrip{GatewayId: s.gateway.Id, Nanoseconds: int64(s.roundTrip)})
+			report.RoundTrips = append(report.RoundTrips, &tagstorev1.RoundTrip{GatewayId: s.gateway.Id, Nanoseconds: int64(s.roundTrip), ExpectedNanoseconds: int64(s.expectedRoundTrip)})
 		}
 	}
 	return report

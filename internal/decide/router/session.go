@@ -26,8 +26,8 @@ type session struct {
 	// links is sorted by the peers' session IDs. busyLinks are those with payloads.
 	links, busyLinks []*link
 
-	// roundTrip is 0 until it is measured.
-	roundTrip, meanRoundTrip time.Duration
+	// roundTrip is 0 until it is measured. expectedRoundTrip is that of a frame that is sent at a random time.
+	roundTrip, meanRoundTrip, expectedRoundTrip time.Duration
 	// pacer has the earliest time of the next frame, and heartbeatAt is the latest. messageCount counts its messages.
 	pacer        tagstorev1.FramePacer
 	heartbeatAt  time.Duration
@@ -41,6 +41,7 @@ func (s *session) hasPayloads() bool { return len(s.busyLinks) > 0 }
 func (s *session) measureRoundTrip(frame *Frame) {
 	if echo := frame.message.Echo; echo != nil {
 		s.roundTrip = max(frame.ReceivedAt-time.Duration(echo.SentAt+frame.message.SentAt-echo.ReceivedAt), 1)
+		s.expectedRoundTrip = s.roundTrip + time.Duration(echo.MeanDelayOffsetNanoseconds)
 		s.meanRoundTrip += (min(s.roundTrip, 4*tagstorev1.MaxFrameInterval) - s.meanRoundTrip) / 16
 	}
 }

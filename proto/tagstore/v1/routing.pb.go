@@ -510,9 +510,11 @@ type RoundTrip struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	GatewayId uint64                 `protobuf:"fixed64,1,opt,name=gateway_id,json=gatewayId,proto3" json:"gateway_id,omitempty"`
 	// 0 until it is measured.
-	Nanoseconds   int64 `protobuf:"varint,2,opt,name=nanoseconds,proto3" json:"nanoseconds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Nanoseconds int64 `protobuf:"varint,2,opt,name=nanoseconds,proto3" json:"nanoseconds,omitempty"`
+	// The same with FrameEcho.mean_delay_offset_nanoseconds, which includes the pauses of the gateway.
+	ExpectedNanoseconds int64 `protobuf:"varint,3,opt,name=expected_nanoseconds,json=expectedNanoseconds,proto3" json:"expected_nanoseconds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RoundTrip) Reset() {
@@ -555,6 +557,13 @@ func (x *RoundTrip) GetGatewayId() uint64 {
 func (x *RoundTrip) GetNanoseconds() int64 {
 	if x != nil {
 		return x.Nanoseconds
+	}
+	return 0
+}
+
+func (x *RoundTrip) GetExpectedNanoseconds() int64 {
+	if x != nil {
+		return x.ExpectedNanoseconds
 	}
 	return 0
 }
@@ -763,11 +772,13 @@ func (x *GatewayFrame) GetSnapshots() []*StateSnapshot {
 }
 
 type FrameEcho struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SentAt        int64                  `protobuf:"varint,1,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
-	ReceivedAt    int64                  `protobuf:"varint,2,opt,name=received_at,json=receivedAt,proto3" json:"received_at,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	SentAt     int64                  `protobuf:"varint,1,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`
+	ReceivedAt int64                  `protobuf:"varint,2,opt,name=received_at,json=receivedAt,proto3" json:"received_at,omitempty"`
+	// The mean delay of the member's frames of about the last 100 ms, minus that of this one.
+	MeanDelayOffsetNanoseconds int64 `protobuf:"zigzag64,3,opt,name=mean_delay_offset_nanoseconds,json=meanDelayOffsetNanoseconds,proto3" json:"mean_delay_offset_nanoseconds,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *FrameEcho) Reset() {
@@ -810,6 +821,13 @@ func (x *FrameEcho) GetSentAt() int64 {
 func (x *FrameEcho) GetReceivedAt() int64 {
 	if x != nil {
 		return x.ReceivedAt
+	}
+	return 0
+}
+
+func (x *FrameEcho) GetMeanDelayOffsetNanoseconds() int64 {
+	if x != nil {
+		return x.MeanDelayOffsetNanoseconds
 	}
 	return 0
 }
@@ -1540,11 +1558,12 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\"\n" +
 	"\n" +
 	"linked_key\x18\x02 \x01(\x06H\x00R\tlinkedKey\x88\x01\x01B\r\n" +
-	"\v_linked_key\"L\n" +
+	"\v_linked_key\"\x7f\n" +
 	"\tRoundTrip\x12\x1d\n" +
 	"\n" +
 	"gateway_id\x18\x01 \x01(\x06R\tgatewayId\x12 \n" +
-	"\vnanoseconds\x18\x02 \x01(\x03R\vnanoseconds\"Q\n" +
+	"\vnanoseconds\x18\x02 \x01(\x03R\vnanoseconds\x121\n" +
+	"\x14expected_nanoseconds\x18\x03 \x01(\x03R\x13expectedNanoseconds\"Q\n" +
 	"\rStateSnapshot\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
@@ -1563,11 +1582,12 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"session_id\x18\r \x01(\x04R\tsessionId\x12!\n" +
 	"\fmember_count\x18\b \x01(\rR\vmemberCount\x12/\n" +
 	"\x05table\x18\t \x01(\v2\x19.tagstore.v1.RoutingTableR\x05table\x128\n" +
-	"\tsnapshots\x18\v \x03(\v2\x1a.tagstore.v1.StateSnapshotR\tsnapshots\"E\n" +
+	"\tsnapshots\x18\v \x03(\v2\x1a.tagstore.v1.StateSnapshotR\tsnapshots\"\x88\x01\n" +
 	"\tFrameEcho\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x1f\n" +
 	"\vreceived_at\x18\x02 \x01(\x03R\n" +
-	"receivedAt\"I\n" +
+	"receivedAt\x12A\n" +
+	"\x1dmean_delay_offset_nanoseconds\x18\x03 \x01(\x12R\x1ameanDelayOffsetNanoseconds\"I\n" +
 	"\vPeerSession\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x1b\n" +

@@ -406,6 +406,11 @@ func (m *RoundTrip) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExpectedNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpectedNanoseconds))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Nanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Nanoseconds))
 		i--
@@ -651,6 +656,11 @@ func (m *FrameEcho) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MeanDelayOffsetNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.MeanDelayOffsetNanoseconds)<<1)^uint64((m.MeanDelayOffsetNanoseconds>>63))))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.ReceivedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReceivedAt))
@@ -1416,6 +1426,9 @@ func (m *RoundTrip) SizeVT() (n int) {
 	if m.Nanoseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Nanoseconds))
 	}
+	if m.ExpectedNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpectedNanoseconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1515,6 +1528,9 @@ func (m *FrameEcho) SizeVT() (n int) {
 	}
 	if m.ReceivedAt != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReceivedAt))
+	}
+	if m.MeanDelayOffsetNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(m.MeanDelayOffsetNanoseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2727,6 +2743,25 @@ func (m *RoundTrip) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedNanoseconds", wireType)
+			}
+			m.ExpectedNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpectedNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3361,6 +3396,27 @@ func (m *FrameEcho) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MeanDelayOffsetNanoseconds", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.MeanDelayOffsetNanoseconds = int64(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -197,7 +197,8 @@ func (b *Broker) Receive(s *Session, frame *tagstorev1.MemberFrame, now time.Dur
 	}
 	g := s.group
 	g.detector.RecordDelay(s.missedHeartbeats)
-	s.missedHeartbeats, s.echo = 0, &tagstorev1.FrameEcho{SentAt: frame.SentAt, ReceivedAt: int64(now)}
+	s.missedHeartbeats = 0
+	s.recordArrival(frame.SentAt, int64(now))
 	g.position, s.isIdle = max(g.position, frame.Position), frame.IsIdle
 	s.roundTrip = time.Duration(frame.RoundTripMicroseconds) * time.Microsecond
 	for _, batch := range frame.Batches {

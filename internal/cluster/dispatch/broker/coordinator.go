@@ -3,6 +3,7 @@ package broker
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/wildgate/tagstore/dcb"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
@@ -58,7 +59,7 @@ func (m *member) isFit() bool { return m.hasReachedRelay && !m.isLeaving && !m.l
 func newCoordinator(b *Broker, seed string) *coordinator {
 	return &coordinator{
 		broker: b, table: &tagstorev1.RoutingTable{IsRouting: true},
-		relays:    relayChooser{seed: seed, monitors: map[uint64]*latencyMonitor{}},
+		relays:    relayChooser{seed: seed, monitors: map[uint64]*latencyMonitor{}, delays: relayDelays{means: map[uint64]time.Duration{}}},
 		snapshots: snapshotStore{gatewayBytes: &b.snapshotBytes},
 	}
 }
@@ -216,18 +217,20 @@ func (c *coordinator) monitorMembers() {
 func (c *coordinator) getBestRoundTrip(m *member) int64 {
 	best := int64(unreachable)
 	for _, relay := range c.table.Relays {
-		best = min(best, m.getRoundTrip(relay.Id))
+		latest, _ := m.getRoundTrip(relay.Id)
+		best = min(best, latest)
 	}
 	return best
 }
 
-func (m *member) getRoundTrip(gatewayID uint64) int64 {
+// getRoundTrip returns the latest round trip, and the one that includes the gateway's pauses.
+func (m *member) getRoundTrip(gatewayID uint64) (latest, expected int64) {
 	for _, roundTrip := range m.roundTrips {
 		if roundTrip.GatewayId == gatewayID {
-			return max(roundTrip.Nanoseconds, 0)
+			return max(roundTrip.Nanoseconds, 0), max(roundTrip.ExpectedNanoseconds, 0)
 		}
 	}
-	return unreachable
+	return unreachable, unreachable
 }
 
 // chooseOwners keeps the current owners that are fit, and adds the newest other members,

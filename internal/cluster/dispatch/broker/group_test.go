@@ -210,6 +210,20 @@ func TestSlowRelayLosesItsTrafficAndNoItemMoves(t *testing.T) {
 	require.Same(t, owner, n.getOwner("hot"))
 }
 
+func TestRelayWithShortPausesLosesItsTraffic(t *testing.T) {
+	for _, meanPause := range []time.Duration{15 * time.Millisecond, 30 * time.Millisecond} {
+		n, owner := startHotTag(t)
+		calmLatency, relay := n.totalLatency/time.Duration(n.answerCount), n.listUsedRelays()[0]
+		relay.meanPause = meanPause
+		n.run(6 * time.Second)
+		n.run(5 * time.Second)
+		require.NotContains(t, n.listUsedRelays(), relay, "meanPause %v", meanPause)
+		require.Less(t, n.totalLatency/time.Duration(n.answerCount), calmLatency+time.Millisecond)
+		require.Zero(t, n.resentCount)
+		require.Same(t, owner, n.getOwner("hot"))
+	}
+}
+
 func TestRelaysFollowTheBytesAndAvoidTheGatewayOfTheHotOwner(t *testing.T) {
 	n := newNetwork(t, 5, 7, func() string { return "hot" })
 	n.arrivalInterval = stepDuration

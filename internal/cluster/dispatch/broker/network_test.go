@@ -66,6 +66,8 @@ type gateway struct {
 	address      *tagstorev1.GatewayAddress
 	broker       *broker.Broker
 	relayedBytes int
+	// Unless meanPause is 0, the gateway alternates between pauses and runs of that mean duration.
+	meanPause time.Duration
 }
 
 type member struct {
@@ -187,6 +189,9 @@ func (n *network) run(duration time.Duration) {
 	}
 	for end := n.now + duration; n.now < end; n.now += stepDuration {
 		for _, g := range n.gateways {
+			if g.meanPause > 0 && n.random.Int64N(int64(g.meanPause)) < int64(stepDuration) {
+				g.isPaused = !g.isPaused
+			}
 			if g.isTickDue(n.now) {
 				g.broker.Tick()
 			}

@@ -24,13 +24,14 @@ const (
 	minOwnerRate = baseAppendRate * 5 / 4
 )
 
-// relayChooser picks the gateways through which the group sends the fewest appends.
+// relayChooser picks the gateways through which the group sends the fewest appends, unless those delay its frames.
 type relayChooser struct {
 	seed string
 	// byteRate follows an increase within one tick, since an on-sale starts at its full rate.
 	byteRate, tickByteCount float64
 	// monitors has the listed relays and the slow former ones, by ID.
 	monitors map[uint64]*latencyMonitor
+	delays   relayDelays
 }
 
 func (r *relayChooser) recordBytes(byteCount uint64) { r.tickByteCount += float64(byteCount) }
@@ -39,12 +40,14 @@ func (r *relayChooser) recordBytes(byteCount uint64) { r.tickByteCount += float6
 func (r *relayChooser) handleTick(relays []*tagstorev1.GatewayAddress, members []*member) {
 	r.byteRate, r.tickByteCount = max(r.byteRate+r.tickByteCount, r.tickByteCount/(1-rateDecay))*rateDecay, 0
 	medians, roundTrips := make([]int64, len(relays)), make([]int64, len(members))
+	expectedMedians, expectedRoundTrips := make([]int64, len(relays)), make([]int64, len(members))
 	for i, relay := range relays {
 		for j, m := range members {
-			roundTrips[j] = m.getRoundTrip(relay.Id)
+			roundTrips[j], expectedRoundTrips[j] = m.getRoundTrip(relay.Id)
 		}
-		medians[i] = getLowerMedian(roundTrips)
+		medians[i], expectedMedians[i] = getLowerMedian(roundTrips), getLowerMedian(expectedRoundTrips)
 	}
+	r.delays.recordRoundTrips(relays, expectedMedians)
 	maps.DeleteFunc(r.monitors, func(id uint64, monitor *latencyMonitor) bool {
 		if indexOfGateway(relays, id) >= 0 {
 			return false
@@ -69,7 +72,7 @@ func (r *relayChooser) chooseRelays(
 		gateway *tagstorev1.GatewayAddress
 		cost    float64
 	}
-	candidates, fitCount := make([]candidate, len(gateways)), 0
+	candidates, fitCount, unusedCount := make([]candidate, len(gateways)), 0, 0
 	for i, gateway := range gateways {
 		cost := appendRates[gateway.Address] + baseAppendRate
 		switch index := indexOfGateway(current.Relays, gateway.Id); {
@@ -80,7 +83,10 @@ func (r *relayChooser) chooseRelays(
 		case index >= 0:
 			cost /= 2
 		}
-		candidates[i], fitCount = candidate{gateway, cost}, fitCount+1
+		if cost <= baseAppendRate {
+			unusedCount++
+		}
+		candidates[i], fitCount = candidate{gateway, cost + r.delays.getCost(gateway.Id)}, fitCount+1
 	}
 	slices.SortFunc(candidates, func(a, b candidate) int {
 		if a.cost != b.cost {
@@ -90,7 +96,6 @@ func (r *relayChooser) chooseRelays(
 	})
 	needed := r.byteRate / relayByteRate
 	count := int(min(max(math.Ceil(needed), min(float64(current.ActiveRelayCount), math.Ceil(needed/relayShrinkRatio))), tagstorev1.MaxRelayCount-1))
-	unusedCount := len(slices.DeleteFunc(slices.Clone(candidates), func(c candidate) bool { return c.cost > baseAppendRate }))
 	count = max(count, min(ownerCount/ownersPerRelay, unusedCount))
 	count = min(max(min(count, fitCount), 1), len(candidates))
 	for _, chosen := range candidates[:min(count+1, len(candidates))] {

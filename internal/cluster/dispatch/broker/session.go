@@ -54,6 +54,20 @@ func (s *Session) editFrame() *tagstorev1.GatewayFrame {
 	return s.frame
 }
 
+// recordArrival replaces the echo. A gateway that is paused answers nothing, and afterwards echoes only the latest
+// frame, so round trips miss its pauses. The mean delay weights each frame with the time since the previous one was sent.
+func (s *Session) recordArrival(sentAt, receivedAt int64) {
+	const period = float64(tagstorev1.RoutingHeartbeatInterval)
+	echo := &tagstorev1.FrameEcho{SentAt: sentAt, ReceivedAt: receivedAt}
+	if previous := s.echo; previous != nil {
+		gap := sentAt - previous.SentAt
+		delayIncrease := receivedAt - previous.ReceivedAt - gap
+		weight := min(max(float64(gap)/period, 0), 1)
+		echo.MeanDelayOffsetNanoseconds = int64(float64(previous.MeanDelayOffsetNanoseconds-delayIncrease) * (1 - weight))
+	}
+	s.echo = echo
+}
+
 func (s *Session) announcePeer(peer *Session) {
 	frame := s.editFrame()
 	frame.Joined = append(frame.Joined, &tagstorev1.PeerSession{SessionId: peer.id, MemberId: peer.memberID})
