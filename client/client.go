@@ -23,9 +23,9 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/runtime/cursor"
-	"github.com/wildgate/tagstore/internal/runtime/paging"
-	"github.com/wildgate/tagstore/internal/runtime/resend"
+	"github.com/wildgate/tagstore/internal/contract/cursor"
+	"github.com/wildgate/tagstore/internal/contract/paging"
+	"github.com/wildgate/tagstore/internal/contract/resend"
 )
 
 const defaultRetryTimeout = 10 * time.Second

@@ -16,8 +16,8 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/contract/resend"
 	"github.com/wildgate/tagstore/internal/runtime/compression"
-	"github.com/wildgate/tagstore/internal/runtime/resend"
 	"github.com/wildgate/tagstore/internal/runtime/tcp"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/runtime/cursor"
+	"github.com/wildgate/tagstore/internal/contract/cursor"
 	"github.com/wildgate/tagstore/internal/server/api/apitest"
 	"github.com/wildgate/tagstore/tagstoretest"
 )

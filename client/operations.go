@@ -8,9 +8,9 @@ import (
 
 	"github.com/wildgate/tagstore/client/internal/await"
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/runtime/cursor"
-	"github.com/wildgate/tagstore/internal/runtime/paging"
-	"github.com/wildgate/tagstore/internal/runtime/resend"
+	"github.com/wildgate/tagstore/internal/contract/cursor"
+	"github.com/wildgate/tagstore/internal/contract/paging"
+	"github.com/wildgate/tagstore/internal/contract/resend"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/runtime/cursor"
-	"github.com/wildgate/tagstore/internal/runtime/paging"
-	"github.com/wildgate/tagstore/internal/runtime/resend"
+	"github.com/wildgate/tagstore/internal/contract/cursor"
+	"github.com/wildgate/tagstore/internal/contract/paging"
+	"github.com/wildgate/tagstore/internal/contract/resend"
 )
 
 // One gateway receives and sends every byte of a subscription's stream, besides

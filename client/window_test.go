@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wildgate/tagstore/internal/contract/resend"
 	"github.com/wildgate/tagstore/internal/runtime/credit"
-	"github.com/wildgate/tagstore/internal/runtime/resend"
 )
 
 func TestOnlyASustainedOverloadOrADeadlineShedsCalls(t *testing.T) {

@@ -14,11 +14,11 @@ import (
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/client/internal/await"
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/contract/resend"
 	core "github.com/wildgate/tagstore/internal/decide"
 	"github.com/wildgate/tagstore/internal/decide/driver"
 	"github.com/wildgate/tagstore/internal/decide/router"
 	"github.com/wildgate/tagstore/internal/decide/totals"
-	"github.com/wildgate/tagstore/internal/runtime/resend"
 )
 
 const (

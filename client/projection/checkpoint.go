@@ -8,7 +8,7 @@ import (
 
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/runtime/resend"
+	"github.com/wildgate/tagstore/internal/contract/resend"
 )
 
 // CheckpointType is the event type of checkpoints.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/runtime/cursor"
+	"github.com/wildgate/tagstore/internal/contract/cursor"
 )
 
 // Each member of a group has its own checkpoints, which are valid only for one

@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/wildgate/tagstore/internal/runtime/cursor"
+	"github.com/wildgate/tagstore/internal/contract/cursor"
 )
 
 // positionFlag is a pflag.Value for POSITION or POSITION@CLUSTER_ID.

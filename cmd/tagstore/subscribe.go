@@ -12,7 +12,7 @@ import (
 
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/runtime/cursor"
+	"github.com/wildgate/tagstore/internal/contract/cursor"
 	"github.com/wildgate/tagstore/internal/server/jsonapi"
 )
 

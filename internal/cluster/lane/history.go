@@ -10,7 +10,7 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/runtime/cursor"
+	"github.com/wildgate/tagstore/internal/contract/cursor"
 )
 
 // minTokenCount tokens are remembered. A call that is older than all gets the

@@ -8,7 +8,7 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/cluster/translate"
-	"github.com/wildgate/tagstore/internal/runtime/resend"
+	"github.com/wildgate/tagstore/internal/contract/resend"
 )
 
 // This file checks the guards that one reply cannot: those without tags, and those that a replica has summed only in part.

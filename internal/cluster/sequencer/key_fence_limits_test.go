@@ -9,7 +9,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/runtime/resend"
+	"github.com/wildgate/tagstore/internal/contract/resend"
 )
 
 // delayedCall has begun a second before the first request to its cluster.

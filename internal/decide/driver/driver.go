@@ -11,9 +11,9 @@ import (
 
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/contract/resend"
 	core "github.com/wildgate/tagstore/internal/decide"
 	"github.com/wildgate/tagstore/internal/decide/router"
-	"github.com/wildgate/tagstore/internal/runtime/resend"
 )
 
 // maxStepDuration is the time after which a loop counts as blocked. The streams then stop their heartbeats.

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/runtime/cursor"
-	"github.com/wildgate/tagstore/internal/runtime/paging"
+	"github.com/wildgate/tagstore/internal/contract/cursor"
+	"github.com/wildgate/tagstore/internal/contract/paging"
 	"github.com/wildgate/tagstore/internal/server/readbudget"
 )
 

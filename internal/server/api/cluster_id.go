@@ -9,7 +9,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
-	"github.com/wildgate/tagstore/internal/runtime/cursor"
+	"github.com/wildgate/tagstore/internal/contract/cursor"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 

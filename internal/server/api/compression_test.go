@@ -12,8 +12,8 @@ import (
 
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/contract/paging"
 	"github.com/wildgate/tagstore/internal/runtime/compression"
-	"github.com/wildgate/tagstore/internal/runtime/paging"
 	"github.com/wildgate/tagstore/internal/server/api"
 	"github.com/wildgate/tagstore/internal/server/api/apitest"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"

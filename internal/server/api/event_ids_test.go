@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/runtime/cursor"
+	"github.com/wildgate/tagstore/internal/contract/cursor"
 )
 
 func TestEventsThatAreEncodedInParallelHaveTheirOwnIDs(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/runtime/cursor"
-	"github.com/wildgate/tagstore/internal/runtime/paging"
+	"github.com/wildgate/tagstore/internal/contract/cursor"
+	"github.com/wildgate/tagstore/internal/contract/paging"
 	"github.com/wildgate/tagstore/internal/server/readbudget"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )

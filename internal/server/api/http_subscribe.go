@@ -10,7 +10,7 @@ import (
 	"strings"
 
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/runtime/cursor"
+	"github.com/wildgate/tagstore/internal/contract/cursor"
 	"github.com/wildgate/tagstore/internal/server/jsonapi"
 )
 

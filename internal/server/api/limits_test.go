@@ -17,7 +17,7 @@ import (
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
-	"github.com/wildgate/tagstore/internal/runtime/paging"
+	"github.com/wildgate/tagstore/internal/contract/paging"
 	"github.com/wildgate/tagstore/internal/server/api"
 	"github.com/wildgate/tagstore/internal/server/api/apitest"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"

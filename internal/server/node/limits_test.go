@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/runtime/resend"
+	"github.com/wildgate/tagstore/internal/contract/resend"
 	"github.com/wildgate/tagstore/internal/server/node"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 	"github.com/wildgate/tagstore/tagstoretest"

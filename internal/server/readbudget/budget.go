@@ -15,8 +15,8 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/contract/paging"
 	"github.com/wildgate/tagstore/internal/runtime/credit"
-	"github.com/wildgate/tagstore/internal/runtime/paging"
 )
 
 const (

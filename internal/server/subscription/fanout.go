@@ -2,7 +2,7 @@ package subscription
 
 import (
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/runtime/paging"
+	"github.com/wildgate/tagstore/internal/contract/paging"
 )
 
 // QueueLimits bound the queue of one follower.

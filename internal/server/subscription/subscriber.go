@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/runtime/paging"
+	"github.com/wildgate/tagstore/internal/contract/paging"
 	"github.com/wildgate/tagstore/internal/server/readbudget"
 )
 

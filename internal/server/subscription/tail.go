@@ -8,7 +8,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
-	"github.com/wildgate/tagstore/internal/runtime/paging"
+	"github.com/wildgate/tagstore/internal/contract/paging"
 )
 
 // maxTailLag is the distance to the head, in positions, at which the tail restarts there.

@@ -10,8 +10,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/contract/resend"
 	"github.com/wildgate/tagstore/internal/decide"
-	"github.com/wildgate/tagstore/internal/runtime/resend"
 	"github.com/wildgate/tagstore/internal/testing/verify/workload"
 )
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/runtime/resend"
+	"github.com/wildgate/tagstore/internal/contract/resend"
 )
 
 // subscriptionTickCount is the mean number of an application's ticks for which it keeps a subscription.

@@ -37,7 +37,7 @@ var totalsMutations = []mutation{
 	{"totals: duplicate is no commit", callFile, "err == nil && !result.Duplicate", "err == nil"},
 	{"totals: replay counts before the original", keyFile, "dcb.CountRequest{Before: original.FirstPosition}", "dcb.CountRequest{Before: original.FirstPosition + 1}"},
 	{"totals: executor checks the guards of a refusal", "decide/member.go", "m.request.Limits = run.CheckGuards", ""},
-	{"totals: provisional failure leaves a send in doubt", "runtime/resend/resend.go", " && !c.IsProvisional", ""},
+	{"totals: provisional failure leaves a send in doubt", "contract/resend/resend.go", " && !c.IsProvisional", ""},
 	{"totals: store tests the guards of a check", "cluster/sequencer/decider.go", " && len(request.Guards) == 0:", ":"},
 	{"totals: store reports the head", windowFile, "refusal.Position, refusal.Totals = w.Head(), ", "refusal.Totals = "},
 	{"totals: store reports all at one position", windowFile, "guard.Base.Add(w.matchItem(&guard.Item, guard.Checked).total)", "guard.Base"},
