@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/wildgate/tagstore/internal/cluster/dispatch/broker"
+	"github.com/wildgate/tagstore/internal/contract/pacing"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -65,7 +66,7 @@ func (s *Service) Register(registrar grpc.ServiceRegistrar) {
 func (s *Service) Close() { s.cancel() }
 
 func (s *Service) runTicks() {
-	ticker := time.NewTicker(tagstorev1.RoutingHeartbeatInterval)
+	ticker := time.NewTicker(pacing.HeartbeatInterval)
 	defer ticker.Stop()
 	for {
 		select {

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/wildgate/tagstore/internal/contract/pacing"
 	"github.com/wildgate/tagstore/internal/decide/router"
-	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
 // lingerTimeout bounds how long Close waits for the gateways to take the last replies.
@@ -27,7 +27,7 @@ type group struct {
 }
 
 func newGroup(d *Driver) *group {
-	g := &group{driver: d, streams: map[router.SessionID]*stream{}, ticker: time.NewTicker(tagstorev1.RoutingHeartbeatInterval)}
+	g := &group{driver: d, streams: map[router.SessionID]*stream{}, ticker: time.NewTicker(pacing.HeartbeatInterval)}
 	g.lifetime, g.cancel = context.WithCancel(context.Background())
 	return g
 }

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/grpc/mem"
 
+	"github.com/wildgate/tagstore/internal/contract/pacing"
 	"github.com/wildgate/tagstore/internal/decide/router"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
@@ -116,7 +117,7 @@ func (f receivedFrame) applyFrame(r *router.Router, laterInputs []any) {
 // sendFrames leaves a failure to be reported by the stream's Recv. It adds heartbeats while the loop
 // is late: a process that is merely busy must keep its items, since moving them makes every process busier.
 func (g *group) sendFrames(attached tagstorev1.Routing_AttachClient, frames <-chan *tagstorev1.MemberFrame) {
-	const maxInterval = tagstorev1.RoutingHeartbeatInterval * 5 / 4
+	const maxInterval = pacing.HeartbeatInterval * 5 / 4
 	heartbeat := time.NewTimer(maxInterval)
 	defer heartbeat.Stop()
 	for isOpen := true; isOpen; {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wildgate/tagstore/internal/contract/pacing"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -24,7 +25,7 @@ type network struct {
 	linksByMember map[uint64][]*link
 	endedLinks    []*link
 	hasDirectPath bool
-	detector      tagstorev1.FailureDetector
+	detector      pacing.FailureDetector
 	// coordinators is empty until a node has named them. The standby is second.
 	coordinators []*tagstorev1.GatewayAddress
 	// isCoordinatorLost is set from the end of a session with the first of them until the next is established.
@@ -167,9 +168,9 @@ func (n *network) handleFrame(s *session, frame *Frame) {
 
 func (n *network) getTickInterval() time.Duration {
 	if n.isDormant() {
-		return tagstorev1.DormantTickCount * tagstorev1.RoutingHeartbeatInterval
+		return pacing.DormantTickCount * pacing.HeartbeatInterval
 	}
-	return tagstorev1.RoutingHeartbeatInterval
+	return pacing.HeartbeatInterval
 }
 
 // sendFrames outputs the frames that are due.
@@ -179,7 +180,7 @@ func (n *network) sendFrames() {
 			continue
 		}
 		if n.now >= s.getFrameTime() {
-			s.pacer.RecordFrame(n.now, tagstorev1.GetFrameInterval(n.countSenders(s), s.meanRoundTrip), s.messageCount)
+			s.pacer.RecordFrame(n.now, pacing.GetFrameInterval(n.countSenders(s), s.meanRoundTrip), s.messageCount)
 			s.heartbeatAt = n.now + n.getTickInterval()
 			s.takeFrames(func() *tagstorev1.MemberFrame {
 				frame := &tagstorev1.MemberFrame{SentAt: int64(n.now), Position: n.config.Executor.GetPosition(), IsIdle: n.isIdle()}

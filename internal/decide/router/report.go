@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wildgate/tagstore/internal/contract/pacing"
 	"github.com/wildgate/tagstore/internal/decide"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
@@ -69,7 +70,7 @@ func (p *reporter) queueReports() {
 		return
 	}
 	if slices.ContainsFunc(p.network.sessions, func(s *session) bool { return s.isLive() && s.report != nil }) {
-		p.output.FlushAt = p.now + tagstorev1.MaxFrameInterval
+		p.output.FlushAt = p.now + pacing.MaxFrameInterval
 		return
 	}
 	p.dueAt, p.network.needsReport = p.now+p.network.getTickInterval(), false
@@ -94,10 +95,10 @@ func (p *reporter) takeDelays() (intakeDelay, delay time.Duration) {
 	intakeDelay = (intake.Total - p.intake.Total) / time.Duration(max(intake.Count-p.intake.Count, 1))
 	delay = intakeDelay
 	// Answers come in bursts, so one interval says little.
-	p.busyFraction += (float64(p.busyTime)/float64(max(p.now-p.reportedAt, tagstorev1.RoutingHeartbeatInterval)) - p.busyFraction) / smoothedReportCount
+	p.busyFraction += (float64(p.busyTime)/float64(max(p.now-p.reportedAt, pacing.HeartbeatInterval)) - p.busyFraction) / smoothedReportCount
 	if isCatchingUp := p.finishedCount > p.startedCount+p.startedCount/10; isCatchingUp || !p.canHandOver {
 		delay = 0
-	} else if p.busyFraction > 2.0/3 || intakeDelay > tagstorev1.MaxFrameInterval {
+	} else if p.busyFraction > 2.0/3 || intakeDelay > pacing.MaxFrameInterval {
 		delay += p.config.Executor.GetQueueDelay()
 	}
 	p.intake, p.reportedAt = intake, p.now

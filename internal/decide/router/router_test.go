@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/contract/pacing"
 	"github.com/wildgate/tagstore/internal/decide"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
@@ -124,7 +125,7 @@ func (f *fixture) receiveReply(reply *tagstorev1.RoutedReply) {
 }
 
 func (f *fixture) flushEpoch() *Output {
-	f.now += 2 * tagstorev1.MaxFrameInterval
+	f.now += 2 * pacing.MaxFrameInterval
 	return f.Flush(f.now)
 }
 
@@ -569,7 +570,7 @@ func TestSaturatedOwnerReportsItsQueueAlthoughAnswersComeInBursts(t *testing.T) 
 	f := newFixture(t)
 	f.reporter.canHandOver = true
 	for index := range 40 {
-		f.SetTime(f.Router.now + tagstorev1.RoutingHeartbeatInterval)
+		f.SetTime(f.Router.now + pacing.HeartbeatInterval)
 		f.reporter.startedCount += 5000
 		f.reporter.finishedCount += 3000 + index%2*4000
 		f.RecordBusyTime(time.Duration(60+index%2*40) * time.Millisecond)

@@ -3,6 +3,7 @@ package router
 import (
 	"time"
 
+	"github.com/wildgate/tagstore/internal/contract/pacing"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -29,7 +30,7 @@ type session struct {
 	// roundTrip is 0 until it is measured. expectedRoundTrip is that of a frame that is sent at a random time.
 	roundTrip, meanRoundTrip, expectedRoundTrip time.Duration
 	// pacer has the earliest time of the next frame, and heartbeatAt is the latest. messageCount counts its messages.
-	pacer        tagstorev1.FramePacer
+	pacer        pacing.FramePacer
 	heartbeatAt  time.Duration
 	messageCount int
 }
@@ -42,7 +43,7 @@ func (s *session) measureRoundTrip(frame *Frame) {
 	if echo := frame.message.Echo; echo != nil {
 		s.roundTrip = max(frame.ReceivedAt-time.Duration(echo.SentAt+frame.message.SentAt-echo.ReceivedAt), 1)
 		s.expectedRoundTrip = s.roundTrip + time.Duration(echo.MeanDelayOffsetNanoseconds)
-		s.meanRoundTrip += (min(s.roundTrip, 4*tagstorev1.MaxFrameInterval) - s.meanRoundTrip) / 16
+		s.meanRoundTrip += (min(s.roundTrip, 4*pacing.MaxFrameInterval) - s.meanRoundTrip) / 16
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/contract/pacing"
 	"github.com/wildgate/tagstore/internal/decide"
 	"github.com/wildgate/tagstore/internal/decide/driver"
 	"github.com/wildgate/tagstore/internal/decide/router"
@@ -128,7 +129,7 @@ func (a *application) runTicks() {
 		}
 	}
 	a.maintainSubscriptions()
-	a.scheduleStep(tagstorev1.RoutingHeartbeatInterval, a.runTicks)
+	a.scheduleStep(pacing.HeartbeatInterval, a.runTicks)
 }
 
 func (a *application) scheduleFlush(at time.Duration) {

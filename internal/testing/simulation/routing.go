@@ -10,6 +10,7 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/dispatch/broker"
 	"github.com/wildgate/tagstore/internal/cluster/placement"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/contract/pacing"
 	"github.com/wildgate/tagstore/internal/decide/router"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
@@ -53,7 +54,7 @@ func (r *routingService) runTicks() {
 		r.broker.SetGateways(gateways)
 	}
 	if r.broker.Tick(); !r.cluster.applications.areClosed {
-		r.scheduleWork(tagstorev1.RoutingHeartbeatInterval, r.runTicks)
+		r.scheduleWork(pacing.HeartbeatInterval, r.runTicks)
 	}
 }
 

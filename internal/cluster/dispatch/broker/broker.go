@@ -18,6 +18,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/contract/pacing"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -58,7 +59,7 @@ type group struct {
 	position uint64
 	// recipientCount is the number of sessions that got batches in the last tick.
 	recipientCount int
-	detector       tagstorev1.FailureDetector
+	detector       pacing.FailureDetector
 	// dormantTicks counts the ticks for which all sessions have been idle.
 	dormantTicks int
 	// coordinator is set only if this gateway is one of coordinators.
@@ -221,12 +222,12 @@ func (b *Broker) Receive(s *Session, frame *tagstorev1.MemberFrame, now time.Dur
 	g.coordinator.handleReport(s, frame.Report)
 }
 
-// Tick must be called every tagstorev1.RoutingHeartbeatInterval.
+// Tick must be called every pacing.HeartbeatInterval.
 func (b *Broker) Tick() {
 	for _, g := range slices.Clone(b.groups) {
 		if g.dormantTicks++; slices.ContainsFunc(g.sessions, func(s *Session) bool { return !s.isIdle }) {
 			g.dormantTicks = 0
-		} else if g.dormantTicks%tagstorev1.DormantTickCount != 1 {
+		} else if g.dormantTicks%pacing.DormantTickCount != 1 {
 			continue
 		}
 		g.recipientCount = 0

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/cluster/dispatch/broker"
+	"github.com/wildgate/tagstore/internal/contract/pacing"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -31,7 +32,7 @@ func (f *fixture) openSession(memberID uint64, credentials string) *broker.Sessi
 }
 
 func (f *fixture) takeNextFrame(s *broker.Session) *tagstorev1.GatewayFrame {
-	f.now += tagstorev1.MaxFrameInterval
+	f.now += pacing.MaxFrameInterval
 	frame, _ := f.TakeFrame(s, f.now)
 	return frame
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/dispatch/broker"
+	"github.com/wildgate/tagstore/internal/contract/pacing"
 	"github.com/wildgate/tagstore/internal/decide"
 	"github.com/wildgate/tagstore/internal/decide/router"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
@@ -125,7 +126,7 @@ func newNetwork(t *testing.T, gatewayCount, memberCount int, newCommand func() s
 }
 
 func (n *network) newHost() host {
-	return host{phase: time.Duration(n.random.IntN(int(tagstorev1.RoutingHeartbeatInterval/stepDuration))) * stepDuration}
+	return host{phase: time.Duration(n.random.IntN(int(pacing.HeartbeatInterval/stepDuration))) * stepDuration}
 }
 
 func (n *network) publishGateways(live []*gateway) {
@@ -208,7 +209,7 @@ func (n *network) run(duration time.Duration) {
 }
 
 func (h *host) isTickDue(now time.Duration) bool {
-	return !h.isPaused && (now+h.phase)%tagstorev1.RoutingHeartbeatInterval == 0
+	return !h.isPaused && (now+h.phase)%pacing.HeartbeatInterval == 0
 }
 
 func (n *network) getArrivalTime(m *member, s *stream) time.Duration {

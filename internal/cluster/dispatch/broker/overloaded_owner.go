@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wildgate/tagstore/internal/contract/pacing"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -39,7 +40,7 @@ func (q *queueMonitor) recordReport(report *tagstorev1.MemberReport) {
 
 // getRank is lowest for the best successor. A member of unknown speed comes after those that are known to keep up.
 func (q *queueMonitor) getRank() time.Duration {
-	return cmp.Or(q.meanBusyTime, tagstorev1.RoutingHeartbeatInterval/2)
+	return cmp.Or(q.meanBusyTime, pacing.HeartbeatInterval/2)
 }
 
 func (q *queueMonitor) handleTick() {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wildgate/tagstore/internal/contract/pacing"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -31,7 +32,7 @@ type Session struct {
 	frame            *tagstorev1.GatewayFrame
 	batches          []*tagstorev1.RelayedBatch
 	queuedBytes      int
-	pacer            tagstorev1.FramePacer
+	pacer            pacing.FramePacer
 	echo             *tagstorev1.FrameEcho
 	roundTrip        time.Duration
 	missedHeartbeats int
@@ -57,7 +58,7 @@ func (s *Session) editFrame() *tagstorev1.GatewayFrame {
 // recordArrival replaces the echo. A gateway that is paused answers nothing, and afterwards echoes only the latest
 // frame, so round trips miss its pauses. The mean delay weights each frame with the time since the previous one was sent.
 func (s *Session) recordArrival(sentAt, receivedAt int64) {
-	const period = float64(tagstorev1.RoutingHeartbeatInterval)
+	const period = float64(pacing.HeartbeatInterval)
 	echo := &tagstorev1.FrameEcho{SentAt: sentAt, ReceivedAt: receivedAt}
 	if previous := s.echo; previous != nil {
 		gap := sentAt - previous.SentAt
@@ -114,7 +115,7 @@ func (b *Broker) TakeFrame(s *Session, now time.Duration) (frame *tagstorev1.Gat
 		s.frame, s.batches, frame.LeftSessionIds = &tagstorev1.GatewayFrame{LeftSessionIds: frame.LeftSessionIds}, s.batches[count:], nil
 	} else {
 		s.frame, s.batches = nil, nil
-		s.pacer.RecordFrame(now, tagstorev1.GetFrameInterval(cmp.Or(s.group.recipientCount, len(s.group.sessions)), s.roundTrip), count)
+		s.pacer.RecordFrame(now, pacing.GetFrameInterval(cmp.Or(s.group.recipientCount, len(s.group.sessions)), s.roundTrip), count)
 	}
 	return frame, 0
 }
