@@ -83,7 +83,7 @@ func (s scenario) measureAppendLatency() (longest time.Duration) {
 	return longest
 }
 
-// requireStableFor fails if the term changes, or a node is judged slow, while disturb runs repeatedly for duration.
+// requireStableFor fails if the term changes, or a node is marked slow, while disturb runs repeatedly for duration.
 func (s scenario) requireStableFor(duration time.Duration, disturb func()) {
 	leader := s.findLeader()
 	term := leader.process.sequencer.Status().Term

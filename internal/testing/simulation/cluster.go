@@ -206,7 +206,7 @@ func (c *cluster) killProcess(n *node) {
 	p.hasEnded, n.process = true, nil
 	p.mount.Detach()
 	c.endedProcesses = append(c.endedProcesses, p)
-	c.reviveAwaitedVoters(n)
+	c.restoreAwaitedVoters(n)
 }
 
 // restartNode kills n and starts it after a random delay.

@@ -132,10 +132,10 @@ func (c *cluster) destroyNode(target *node) {
 	c.addNode(target.info.Roles)
 }
 
-// reviveAwaitedVoters turns the destruction of a voter into an outage if the
+// restoreAwaitedVoters turns the destruction of a voter into an outage if the
 // voter stopped stops before it is replaced. A restarted voter must hear from
 // both others of three, so that state would require the operator's override.
-func (c *cluster) reviveAwaitedVoters(stopped *node) {
+func (c *cluster) restoreAwaitedVoters(stopped *node) {
 	for _, n := range c.nodes {
 		if n.isDestroyed && c.isVoter(n) && c.isVoter(stopped) {
 			n.isRetired, n.isDestroyed = false, false
