@@ -73,6 +73,7 @@ func TestSlowMachineShedsCallsLaterThanARiseOfTheDemand(t *testing.T) {
 	}{
 		"slow for 6 s":          {[]phase{steady, {60, 2000, 600, tickInterval}, steady}, 0, 0},
 		"slow after the start":  {[]phase{{40, 2000, 3000, tickInterval}, {60, 2000, 600, tickInterval}, steady}, 0, 0},
+		"slow start":            {[]phase{{1, 20, 3000, tickInterval}, {15, 2000, 100, tickInterval}, steady}, 0, 0},
 		"late calls of a pause": {[]phase{steady, {1, 0, 0, 3 * time.Second}, {30, 4000, 3000, tickInterval}, steady}, 0, 0},
 		"slow for ever":         {[]phase{steady, {300, 2000, 1500, tickInterval}}, 100, 150},
 		"overload":              {[]phase{steady, overload}, 20, 20},

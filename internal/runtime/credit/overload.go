@@ -64,10 +64,12 @@ func (d *OverloadDetector) RecordSample(sample BacklogSample) {
 			d.growthDuration += min(sample.Duration, maxSampleDuration)
 		}
 	}
-	requiredDuration := OverloadDuration
+	requiredDuration, length := OverloadDuration, float64(sample.Length)
+	bestRate := max(d.peakResultRate, d.resultRate, float64(sample.ResultCount)/seconds)
 	if !d.ExceedsServedRate(0) {
 		requiredDuration = slowdownDuration
-	} else if bestRate := max(d.peakResultRate, d.resultRate, float64(sample.ResultCount)/seconds); float64(sample.Length) > bestRate*OverloadDuration.Seconds() {
+	} else if length > bestRate*OverloadDuration.Seconds() && length < d.peakResultRate*slowdownDuration.Seconds() {
+		// Without the second bound, the few results of a slow start would pass for the capacity.
 		requiredDuration = minGrowthDuration
 	}
 	d.IsOverloaded = d.IsOverloaded || d.growthDuration >= requiredDuration
