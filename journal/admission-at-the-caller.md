@@ -27,4 +27,19 @@ My first version of this rule fired on the noise of a saturated machine, and the
 
 Turns of a lock without `TrustsPeers` are left out. They are slow without any overload, gain from large batches, and have [their own bounds](bounded-waits.md).
 
-The machine had a load average of 35 to 70 from other work, and each row is one run of `bench onsale --surge`, with pinned processes and every answer checked.
+The rule of 0.5 s first failed 27,000 calls in a slow start, whose few results passed for the capacity. It now needs a client that has served a tenth of its backlog per second before.
+
+## Measured
+
+The machine had a load average of 25 to 70 from other work. Each figure is from one run of `bench onsale --surge`, with every answer checked.
+The rates are those of the single seconds of a surge of 8 s, in thousands.
+
+| Load | Before | After |
+|---|---|---|
+| `totals`, 900,000/s; nodes and clients share 20 cores | 163 to 257; no recovery within 4 s | 310 and 387, then 451 to 611; 16% hot; p99 12 ms in the second second after it |
+| `totals`, 1,000,000/s on three server cores | | 124 and 188, then 196 to 223; 16% hot; p99 85 ms in that second |
+| `decide`, 400,000/s on two server cores | 49 to 96; 5% hot; no recovery | 79 to 112; 14% hot; p99 141 ms in that second |
+| `decide`, 600,000/s; 20 shared cores | | 321 to 451; 13% hot, but 5% in one second; p99 25 ms in that second |
+
+The first two seconds of a surge are still slower, while the heaps grow. The hot show's share in the `decide` style is 16.5% without an overload, so it is not quite kept.
+With one node stopped for 85% of 5 s, and then one client process for 3 s, no call failed in either style.

@@ -86,3 +86,9 @@ by a hash, except in the first 128 after a new set and in one of 32. A receiver 
 | Equal folds counted as different, because an encoding depends on which constants a worker has seen change | The evidence hashes a canonical encoding |
 
 A Go map of 80,000 seats costs 36 µs per decision against 6.3 for a counter (`BenchmarkResoldSeats`, 2,000 calls in flight), with both copies hashed in parallel once per batch.
+
+## Totals: fewer allocations
+
+A blocking append now reuses its call, the command hash no longer escapes to the heap, a recycled call is cleared when it is taken, and a purchase reads the clock twice less.
+`BenchmarkTotals` went from 24 to 15 allocations. Three alternating runs at 200,000/s on a busy machine took 25.5, 23.7 and 25.2 µs per purchase before, and 22.4, 23.0 and 24.9 after, which is within the noise.
+One run at 450,000/s took 20.2 µs. The largest remaining parts are the scheduler (8%), the `select` on the caller's context (7%), collections, and the first access to each call's 2 KB.
