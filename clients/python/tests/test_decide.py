@@ -1,6 +1,7 @@
 """Decisions against a node."""
 
 import asyncio
+import itertools
 import threading
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -138,6 +139,8 @@ def test_failed_evolve_leaves_no_partial_state(store: Client, tag: str) -> None:
 @pytest.mark.parametrize(
     ("rule", "message"),
     [
+        (lambda _total, _events: 1 / 0, "ZeroDivisionError"),
+        (lambda total, _events: list(iter(lambda: total.exceeds(0), True)), "more than 1000000 times"),
         (lambda total, _events: total == 0, "a total has no value"),
         (lambda total, _events: total.exceeds(1.5), "expected an int"),
         (lambda _total, events: events, "expected a Decision"),
@@ -151,6 +154,30 @@ def test_faulty_rule_writes_nothing(store: Client, tag: str, rule: Any, message:
     with pytest.raises(TagstoreError, match=f"^decider_failed.*{message}"):
         store.decide(decider, None)
     assert store.read([QueryItem(tags=[tag])]).events == []
+
+
+def test_rule_that_meets_ever_new_totals_is_overloaded(store: Client, url: str, tag: str) -> None:
+    with Client([url], **LONG_TIMEOUTS) as other:
+
+        def read_exact_count(_command: None, states: Sequence[Any]) -> Decision[int]:
+            count = next(bound for bound in itertools.count() if not states[0].count_exceeds(bound))
+            other.append([Event("Sold", [tag])])
+            return Decision(count, [Event("Counted", [tag])])
+
+        with pytest.raises(TagstoreError, match=r"^overloaded.*has run 32 times"):
+            store.decide(Decider("exact", lambda _command: [tickets.select(tag)], read_exact_count), None)
+    assert store.read([QueryItem(["Counted"], [tag])]).events == []
+
+
+def test_copies_of_a_command_and_a_result_share_no_list(store: Client) -> None:
+    def change_first_list(command: list[list[int]], _states: Sequence[Any]) -> Decision[list[list[int]]]:
+        command[0].append(1)
+        return Decision([command[1]] * 2)
+
+    shared: list[int] = []
+    first, second = store.decide(Decider("lists", lambda _command: [], change_first_list), [shared, shared]).result
+    assert first == second == shared == []
+    assert first is not second
 
 
 def test_values_that_cannot_be_copied_are_refused(store: Client) -> None:

@@ -72,7 +72,7 @@ class Batcher:
         try:
             async with aclosing(self._send_batch(body)) as stream:
                 async for lines in stream:
-                    for answer in map(json.loads, filter(None, lines)):
+                    for answer in json.loads(b"[%b]" % b",".join(filter(None, lines))):
                         _deliver_answer(batch[answer["index"]], answer)
         except TagstoreError as error:
             failure = error

@@ -5,7 +5,6 @@ everything that it has seen. clients/vectors/totals.json fixes the sequence of r
 """
 
 import asyncio
-import json
 from collections.abc import Sequence
 from typing import Any, NamedTuple, NoReturn
 
@@ -19,6 +18,7 @@ from .reads import count_items
 from .rules import Command, EncodedDecision
 from .session import Session
 from .totals import ZERO_TOTAL, ComparedTotal, Estimate, Guard, TotalItem
+from .values import restore_value
 
 _MAX_EXECUTION_COUNT = 32
 # Bounds the work of one iteration of the event loop, which would otherwise outlast the timeouts of requests.
@@ -273,7 +273,7 @@ class CommandCall:
                 fold.min_position = max(fold.min_position, commit.last_position)
         if isinstance(answer, TagstoreError):
             raise answer
-        return Outcome(json.loads(answer.result_text), commit, decided_at, self._execution_count)
+        return Outcome(restore_value(answer.result_snapshot), commit, decided_at, self._execution_count)
 
     def _record_failed_guard(self, error: TagstoreError) -> None:
         guarded = [index for index, total in enumerate(self._totals) if total.guard.is_bounded]
@@ -434,7 +434,7 @@ class CommandCall:
             raise TagstoreError("idempotency_key_reused", message, details)
         if replayed and receipt.command_hash is None and result is None:
             # A plain append may have stored no result.
-            result = json.loads(replayed.result_text)
+            result = restore_value(replayed.result_snapshot)
         commit = AppendResult(first, last, True, self._session.cluster.cluster_id)
         return Outcome(result, commit, first - 1, self._execution_count)
 

@@ -121,7 +121,7 @@ class CachedFold:
             try:
                 for fields in events:
                     if not _is_tombstone(fields):
-                        self._apply_event(fields)
+                        self.apply_event(fields)
             except BaseException as cause:
                 self._reset_state()
                 if not isinstance(cause, Exception):
@@ -131,7 +131,7 @@ class CachedFold:
             self.position = max(self.position, position)
         self.is_outdated = False
 
-    def _apply_event(self, fields: Fields) -> None:
+    def apply_event(self, fields: Fields) -> None:
         fold = self._fold
         self.version += 1
         if not fold.clone and not fold.trusts_decide:

@@ -10,7 +10,7 @@ from .errors import TagstoreError
 from .folds import FoldItem
 from .model import Decision, Event, ResultT
 from .totals import TotalItem
-from .values import encode_canonical, hash_command
+from .values import encode_canonical, hash_command, restore_value, snapshot_value
 
 CommandT = TypeVar("CommandT")
 
@@ -32,7 +32,7 @@ class EncodedDecision:
     events: Sequence[Event]
     # The JSON object with the events and the result.
     body: bytes
-    result_text: bytes
+    result_snapshot: bytes
     limits: list[Fields]
 
 
@@ -45,21 +45,21 @@ class Command:
             self.hash = hash_command(decider.name, value)
         except (TypeError, ValueError, RecursionError) as cause:
             raise TagstoreError("invalid_argument", f"the command is not a JSON value: {cause}") from cause
-        self._text = encode_json(value).decode()
+        self._snapshot = snapshot_value(value)
 
     def select_items(self) -> list[TotalItem | FoldItem]:
-        items = list(self.decider.query(json.loads(self._text)))
+        items = list(self.decider.query(restore_value(self._snapshot)))
         for index, item in enumerate(items):
-            if not isinstance(item, TotalItem | FoldItem):
+            if not isinstance(item, (TotalItem, FoldItem)):
                 raise TypeError(f"item {index} of the query is {item!r}; expected Total.select() or Fold.select()")
         return items
 
     def run_rule(self, states: Sequence[Any], default_cluster_id: str) -> EncodedDecision:
-        decision = self.decider.decide(json.loads(self._text), states)
+        decision = self.decider.decide(restore_value(self._snapshot), states)
         if not isinstance(decision, Decision):
             raise TypeError(f"decide has returned a {type(decision).__name__}; expected a Decision")
         encode_canonical(decision.result)  # Raises unless a repeated key would get an equal result.
         events = list(decision.events)
         body = encode_json({"events": [encode_event(event) for event in events], "result": decision.result})
         limits = [json.loads(encode_json(encode_limit(limit, default_cluster_id))) for limit in decision.limits]
-        return EncodedDecision(events, body, encode_json(decision.result), limits)
+        return EncodedDecision(events, body, snapshot_value(decision.result), limits)

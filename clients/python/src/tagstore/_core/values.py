@@ -1,5 +1,6 @@
 """Commands and results are JSON values. Their canonical text is the one that the TypeScript client hashes."""
 
+import marshal
 import math
 from decimal import Decimal
 from json.encoder import encode_basestring
@@ -8,6 +9,15 @@ from typing import Any
 from xxhash import xxh64_intdigest
 
 _MAX_SAFE_INTEGER = 2**53 - 1
+
+
+def snapshot_value(value: Any) -> bytes:
+    """Takes a value that encode_canonical accepts. `restore_value` copies it three times as fast as `json.loads`."""
+    # Later versions would restore one list for two references to it, which JSON does not.
+    return marshal.dumps(value, 2)
+
+
+restore_value = marshal.loads
 
 
 def hash_command(decider_name: str, command: Any) -> str:
@@ -24,9 +34,7 @@ def encode_canonical(value: Any) -> str:
     if value_type is int:
         return str(value)
     if value_type is dict:
-        fields = (
-            f"{encode_basestring(name)}:{encode_canonical(value[name])}" for name in sorted(value, key=_rank_name)
-        )
+        fields = [f"{encode_basestring(name)}:{encode_canonical(value[name])}" for name in _sort_names(value)]
         return "{" + ",".join(fields) + "}"
     if value_type is list:
         return "[" + ",".join(map(encode_canonical, value)) + "]"
@@ -39,11 +47,12 @@ def encode_canonical(value: Any) -> str:
     raise TypeError(f"a value has the type {value_type.__name__}; expected dict, list, str, int, float, bool or None")
 
 
-def _rank_name(name: Any) -> bytes:
+def _sort_names(fields: dict[Any, Any]) -> list[str]:
     """JavaScript sorts by UTF-16 code units."""
-    if type(name) is not str:
-        raise TypeError(f"a dict has the key {name!r}; expected a str")
-    return name.encode("utf-16-be")
+    for name in fields:
+        if type(name) is not str:
+            raise TypeError(f"a dict has the key {name!r}; expected a str")
+    return sorted(fields, key=None if "".join(fields).isascii() else lambda name: name.encode("utf-16-be"))
 
 
 def _encode_float(value: float) -> str:
