@@ -53,3 +53,7 @@ I expected the pauses for the indexes to be the limit. It was the one goroutine 
 - A cluster that had been promoted could become a standby of its old source again, which still named it as its successor. Two clusters then accepted appends. Now no cluster follows after a promotion.
 - New histories of the source were listed after the open one, so events got another `historyId`. The source's order now wins.
 - An event can be copied as erased before its tombstone. After a promotion with loss, a repeated erasure skipped it, and other copies kept the data. An erasure now looks for the tombstones of copied events.
+
+## Separate machines
+
+One machine carries two clusters and the checked on-sale only at 120,000/s. Does the standby keep up with the real peak across 80 ms? Two clusters of six machines with 8 cores answer that.
