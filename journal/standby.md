@@ -57,3 +57,6 @@ I expected the pauses for the indexes to be the limit. It was the one goroutine 
 ## Separate machines
 
 One machine carries two clusters and the checked on-sale only at 120,000/s. Does the standby keep up with the real peak across 80 ms? Two clusters of six machines with 8 cores answer that.
+
+At 6ae569b6, without TLS, the `totals` on-sale rose from nothing to 300,000/s at once, and had no violation. In two runs the lag jumped to 4.7 and 3.2 s in the first second.
+It was still 2.5 s after 55 s in one, and 0.55 to 0.75 s from second 23 on in the other. The standby's machines used about 2 cores. A promotion after the load took 0.7 s.
