@@ -116,6 +116,7 @@ The files `bug-*.md` are not listed. Each has one bug's symptom, cause, fix and 
 - [Ownership: who runs a contended command, and how it gets there](ownership.md)
 - [Owners under continuing load: outages, slow machines and moves](owners-under-load.md)
 - [To the owner and back](relays.md)
+- [Relays are chosen by their delays too](relay-delays.md)
 - [Hot tags from TypeScript: batches and workers](workers.md)
 
 ## Values and states of rules

@@ -84,6 +84,6 @@ The router now has parts that own their state: `network`, `forwarder`, `responde
 ## Open
 
 - Relays are the gateways that no client uses, which are now often those with 20 to 60% stolen processor time. Transit was then 20 to 25 / 45 to 60 ms.
-  A relay's share does not follow its speed.
+  [Their delays now count](relay-delays.md).
 - A moved hot item stays below the peak's rate until its successor has read the history, which takes longer as the sale goes on.
 - The first second still has a 99th percentile of 240 to 450 ms, mostly in the appends of the hot item.
