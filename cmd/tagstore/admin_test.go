@@ -19,7 +19,7 @@ import (
 
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/runtime/transport/handshake"
+	"github.com/wildgate/tagstore/internal/cluster/transport/handshake"
 	"github.com/wildgate/tagstore/internal/server/admin"
 	"github.com/wildgate/tagstore/internal/server/node"
 	"github.com/wildgate/tagstore/internal/testing/localcluster"

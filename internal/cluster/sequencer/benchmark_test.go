@@ -17,11 +17,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/eventloop"
 	"github.com/wildgate/tagstore/internal/cluster/placement"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/runtime/eventloop"
+	"github.com/wildgate/tagstore/internal/cluster/transport"
 	"github.com/wildgate/tagstore/internal/runtime/prefault"
-	"github.com/wildgate/tagstore/internal/runtime/transport"
 )
 
 // loadShape is the offered load: each generator keeps pipelineDepth batches outstanding.

@@ -4,9 +4,9 @@ import (
 	"context"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/eventloop"
 	"github.com/wildgate/tagstore/internal/cluster/health"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/runtime/eventloop"
 )
 
 // getClusterID returns "" until the node has registered.

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/runtime/transport"
+	"github.com/wildgate/tagstore/internal/cluster/transport"
 	"github.com/wildgate/tagstore/internal/server/api"
 	"github.com/wildgate/tagstore/internal/server/certificates"
 )

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/wildgate/tagstore/internal/runtime/eventloop"
+	"github.com/wildgate/tagstore/internal/cluster/eventloop"
 )
 
 const (

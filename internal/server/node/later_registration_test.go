@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wildgate/tagstore/internal/runtime/transport/handshake"
+	"github.com/wildgate/tagstore/internal/cluster/transport/handshake"
 )
 
 func TestOnlyVoterStopsAtTheHelloOfAPeerThatRefusesIt(t *testing.T) {

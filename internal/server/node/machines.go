@@ -10,14 +10,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wildgate/tagstore/internal/cluster/conversion"
+	"github.com/wildgate/tagstore/internal/cluster/eventloop"
+	"github.com/wildgate/tagstore/internal/cluster/forwarding"
 	"github.com/wildgate/tagstore/internal/cluster/lane"
 	"github.com/wildgate/tagstore/internal/cluster/membership"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/cluster/sequencer"
-	"github.com/wildgate/tagstore/internal/runtime/eventloop"
-	"github.com/wildgate/tagstore/internal/runtime/forwarding"
+	"github.com/wildgate/tagstore/internal/cluster/transport"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
-	"github.com/wildgate/tagstore/internal/runtime/transport"
 	"github.com/wildgate/tagstore/internal/server/api"
 )
 

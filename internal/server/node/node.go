@@ -12,13 +12,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/wildgate/tagstore/internal/cluster/conversion"
+	"github.com/wildgate/tagstore/internal/cluster/eventloop"
 	"github.com/wildgate/tagstore/internal/cluster/health"
 	"github.com/wildgate/tagstore/internal/cluster/lane"
 	"github.com/wildgate/tagstore/internal/cluster/membership"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/cluster/sequencer"
-	"github.com/wildgate/tagstore/internal/runtime/eventloop"
-	"github.com/wildgate/tagstore/internal/runtime/transport"
+	"github.com/wildgate/tagstore/internal/cluster/transport"
 	"github.com/wildgate/tagstore/internal/server/monitoring"
 	"github.com/wildgate/tagstore/internal/server/standby"
 )

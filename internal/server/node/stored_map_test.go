@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wildgate/tagstore/internal/runtime/transport/handshake"
+	"github.com/wildgate/tagstore/internal/cluster/transport/handshake"
 )
 
 func TestRestartedVoterRefusesAProcessThatItsLogHasReplaced(t *testing.T) {

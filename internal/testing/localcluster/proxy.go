@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/wildgate/tagstore/internal/runtime/transport/handshake"
+	"github.com/wildgate/tagstore/internal/cluster/transport/handshake"
 )
 
 // link is one direction between two peer addresses.

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wildgate/tagstore/internal/cluster/forwarding"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/runtime/forwarding"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
 )
 

@@ -5,7 +5,7 @@ package simulation
 
 import (
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/runtime/transport/handshake"
+	"github.com/wildgate/tagstore/internal/cluster/transport/handshake"
 )
 
 // seedName has one address per member, like a headless service of Kubernetes.

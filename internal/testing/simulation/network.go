@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wildgate/tagstore/internal/cluster/forwarding"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/runtime/forwarding"
 )
 
 // maxMessageDelay exceeds every timeout of the protocol.

@@ -15,7 +15,7 @@ func forceCondition(guard, file, condition string) mutation {
 var mutations = slices.Concat(clusterMutations, laneMutations, storeMutations, applicationMutations, totalsMutations)
 
 var clusterMutations = []mutation{
-	disableCondition("dialer checks the peer's ID", "runtime/transport/handshake/handshake.go", "h.Node != string(expected)"),
+	disableCondition("dialer checks the peer's ID", "cluster/transport/handshake/handshake.go", "h.Node != string(expected)"),
 
 	disableCondition("key check reaches the window", "cluster/sequencer/window/window.go", "request.KeyChecked < w.Start()"),
 	disableCondition("guard check reaches the window", "cluster/sequencer/window/window.go", "!reachesWindow"),

@@ -8,7 +8,7 @@ import (
 	"fmt"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/runtime/transport/handshake"
+	"github.com/wildgate/tagstore/internal/cluster/transport/handshake"
 )
 
 // VersionStore holds the highest cluster version that a node has learned. It is safe for concurrent use.

@@ -20,8 +20,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/transport/handshake"
 	"github.com/wildgate/tagstore/internal/runtime/tcp"
-	"github.com/wildgate/tagstore/internal/runtime/transport/handshake"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"sync"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/runtime/transport/handshake"
+	"github.com/wildgate/tagstore/internal/cluster/transport/handshake"
 )
 
 // unregisteredRank is that of a process without a known incarnation. It has started

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/runtime/transport/handshake"
+	"github.com/wildgate/tagstore/internal/cluster/transport/handshake"
 )
 
 // closeProcess returns once the node has dropped the connection.
