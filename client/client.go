@@ -31,7 +31,7 @@ import (
 const defaultRetryTimeout = 10 * time.Second
 
 // ErrClosed is wrapped by the error of every call that Close interrupts or precedes.
-var ErrClosed = errors.New("client is closed")
+var ErrClosed = resend.ErrClientClosed
 
 // Config configures Connect.
 type Config struct {

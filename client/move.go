@@ -11,7 +11,7 @@ import (
 const maxMoveDelay = 300 * time.Millisecond
 
 // MoveWatcher is a writer of chains, whose dependencies and locks are valid only at one gateway.
-type MoveWatcher interface {
+type MoveWatcher = interface {
 	// Suspend must not block. The writer closes idle once it has released its locks and has no chained append in flight.
 	Suspend() (idle <-chan struct{})
 	// Resume follows the move.

@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/contract/resend"
 	core "github.com/wildgate/tagstore/internal/decide"
@@ -21,7 +20,7 @@ const maxStepDuration = 2 * time.Second
 
 // Config configures a Driver.
 type Config struct {
-	Client *client.Client
+	Client Client
 	// The drivers with equal Name, Version, CodeHash, TrustsPeers and token form a group.
 	Name, Version string
 	CodeHash      uint64
@@ -46,7 +45,7 @@ type Config struct {
 // Driver connects the executor of one decider to the client, the group and the application's code.
 // One loop owns the executor. Another owns the rest of the machine, and the group.
 type Driver struct {
-	client    *client.Client
+	client    Client
 	config    Config
 	machine   *Machine
 	group     *group

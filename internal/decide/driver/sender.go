@@ -7,8 +7,8 @@ import (
 
 	"go.opentelemetry.io/otel/trace"
 
-	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/contract/resend"
 	core "github.com/wildgate/tagstore/internal/decide"
 )
 
@@ -103,7 +103,7 @@ func (s *sender) submitRequest(request core.Request) {
 }
 
 func (d *Driver) postReply(request core.Request, err error) {
-	if err != nil && errors.Is(err, client.ErrClosed) {
+	if err != nil && errors.Is(err, resend.ErrClientClosed) {
 		// No retry can succeed.
 		d.isClientClosed.Store(true)
 		d.execution.loop.addInputs(true, func() { d.machine.Executor.Close(err) })
