@@ -71,8 +71,8 @@ type Run struct {
 	IsMismatch bool
 	// probe has the Events and Limits of a run that will probably exceed a limit. Evaluate then leaves Events empty.
 	probe *dcb.AppendRequest
-	// screensLimits makes the run a probe also if the total of a limit is unknown.
-	screensLimits bool
+	// probesLimits makes the run a probe also if the total of a limit is unknown.
+	probesLimits bool
 }
 
 // Input connects a run to a slot.

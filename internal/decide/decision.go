@@ -69,7 +69,7 @@ type decision struct {
 
 	// refold is the last private entry that the decision has waited for. That wait ends before a page's last slice is folded.
 	refold *entry
-	// requiredTags are those of the decision's lookups (screening.go).
+	// requiredTags are those of the decision's lookups (precheck.go).
 	requiredTags []string
 	// original is set while the decision is replayed on the log before the append that holds its key.
 	original *dcb.KeyStatus
@@ -97,7 +97,7 @@ func (e *Executor) Submit(command *Command) {
 	assert(command.Key != "" && (command.RouteIndex < len(command.Items) || command.QueryError != nil), "a command has no Key or no route item")
 	d := e.freeDecisions.take()
 	d.command, d.arrivedAt, d.queuedAt, d.chain, d.executionCount = command, e.takeStamp(), Never, &e.chains[0], command.Answer.ExecutionCount
-	e.screening.screenCommand(d, e.now)
+	e.precheck.requireCommandLookup(d, e.now)
 	e.scheduler.window.recordArrival()
 	isOverloaded := e.scheduler.isOverloaded(e.now)
 	if e.scheduler.addDecision(d); isOverloaded {
@@ -161,7 +161,7 @@ func (e *Executor) startAttempt(d *decision) {
 	if !e.scheduler.admitDecision(d) {
 		return
 	}
-	if e.screening.screenTags(d, nil, e.now); d.needsLookup {
+	if e.precheck.requireTagLookups(d, nil, e.now); d.needsLookup {
 		e.sendLookup(&Lookup{Request: dcb.KeyRequest{IdempotencyKey: d.command.Key, RequiredTags: d.requiredTags}, decision: d})
 		return
 	}
@@ -236,7 +236,7 @@ func (e *Executor) loadInputs(d *decision) {
 		return
 	}
 	// A run that is discarded for a missing lookup would invalidate the later runs of its batch.
-	if e.screening.screenTags(d, nil, e.now); d.needsLookup {
+	if e.precheck.requireTagLookups(d, nil, e.now); d.needsLookup {
 		e.restartDecision(d)
 		return
 	}

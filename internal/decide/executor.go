@@ -105,7 +105,7 @@ type Executor struct {
 	// errorToken is the latest token of a fenced error.
 	errorToken dcb.FenceToken
 	hasPeers   bool
-	screening  screening
+	precheck   precheck
 	// excessError is the last error of refuseExcess, for the route with excessTags.
 	excessError *dcb.Error
 	excessTags  []string

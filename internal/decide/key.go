@@ -189,7 +189,7 @@ func (l *Lookup) applyReply(e *Executor) {
 	case d.state == stateFinished:
 	case l.Request.RequiredTags != nil && dcb.GetCode(l.Err) == dcb.CodeUnavailable:
 		// The commands that wait for a quorum must leave room for the others.
-		if e.screening.recordFailure(l.Err, e.now); len(e.scheduler.delayed) >= e.getScreenedRetryLimit() {
+		if e.precheck.recordFailure(l.Err, e.now); len(e.scheduler.delayed) >= e.getPrecheckRetryLimit() {
 			d.failureCount = maxFailureCount
 		}
 		d.failureCount = max(d.failureCount, slowRetryFailureCount)

@@ -36,11 +36,11 @@ func sumMatches(item dcb.QueryItem, events []dcb.Event) (total dcb.Total) {
 
 // buildProbeLimits returns nil unless the events of run will probably exceed one of its limits.
 func (totals knownTotals) buildProbeLimits(run *Run) []dcb.Limit {
-	for i := 0; i < len(run.Limits) && run.GuardedCall == nil && (len(totals) > 0 || run.screensLimits); i++ {
+	for i := 0; i < len(run.Limits) && run.GuardedCall == nil && (len(totals) > 0 || run.probesLimits); i++ {
 		limit := &run.Limits[i]
 		known, isKnown := totals[hashLimit(limit)]
 		own := sumMatches(limit.Item, run.Events)
-		if own.Count == 0 || !isKnown && !run.screensLimits || isKnown && limit.Admits(dcb.Total{Count: known.Count + own.Count, Quantity: known.Quantity + own.Quantity}) {
+		if own.Count == 0 || !isKnown && !run.probesLimits || isKnown && limit.Admits(dcb.Total{Count: known.Count + own.Count, Quantity: known.Quantity + own.Quantity}) {
 			continue
 		}
 		limits := append(slices.Clip(run.Limits), dcb.Limit{Item: limit.Item, After: limit.After, ClusterID: limit.ClusterID, MaxCount: new(uint64)})

@@ -79,7 +79,7 @@ func TestUnknownLimitsAreProbedAfterRepeatedCuts(t *testing.T) {
 	require.False(t, m.isProbe)
 	h.commitAppend(m, 11)
 
-	h.time += limitScreeningDuration
+	h.time += limitPrecheckDuration
 	h.submitLimitedSale("d")
 	h.flushAll()
 	require.False(t, takeRequest[*Append](h).isProbe)

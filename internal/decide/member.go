@@ -31,7 +31,7 @@ func (e *Executor) startAppend(d *decision, run *Run) {
 		e.recordProbe("decide.unexpected_write")
 		d.lockPolicy = lockAll
 	}
-	if e.screening.screenTags(d, run.Events, e.now); lacksLock || d.needsLookup {
+	if e.precheck.requireTagLookups(d, run.Events, e.now); lacksLock || d.needsLookup {
 		e.runner.discardRun(run)
 		e.restartDecision(d)
 		return
@@ -198,7 +198,7 @@ func (e *Executor) handleFailure(m *Append, hadSuccessors bool) {
 			return
 		}
 		if hadSuccessors && d.cutCount > 0 && !m.isProbe {
-			e.screening.limitsUntil = e.now + limitScreeningDuration
+			e.precheck.limitsUntil = e.now + limitPrecheckDuration
 		}
 		e.runner.batch.totals.recordRefusal(m, dcb.ConvertError(m.Err))
 		e.refuseDecision(d, Answer{Verdict: Refused, Err: m.Err})
@@ -214,13 +214,13 @@ func (e *Executor) handleFailure(m *Append, hadSuccessors bool) {
 			return
 		}
 		if hadSuccessors {
-			e.screening.keysUntil = e.now + keyScreeningDuration
+			e.precheck.keysUntil = e.now + keyPrecheckDuration
 		}
 		e.restartDecision(d)
 	default:
-		e.screening.recordFailure(m.Err, e.now)
+		e.precheck.recordFailure(m.Err, e.now)
 		d.requiredTags = nil
-		e.screening.screenTags(d, m.request.Events, e.now)
+		e.precheck.requireTagLookups(d, m.request.Events, e.now)
 		e.retryAfterError(d, m.Err)
 	}
 }

@@ -94,7 +94,7 @@ func (e *Executor) addRun(d *decision) {
 	r.decisions = append(r.decisions, d)
 	r.batch.Runs = append(r.batch.Runs, Run{
 		Command: d.command.Value, Inputs: r.inputs[start:len(r.inputs):len(r.inputs)],
-		screensLimits: e.now < e.screening.limitsUntil && !d.hasPassedProbe && !d.isDetached() && !e.config.HasRemoteHost,
+		probesLimits: e.now < e.precheck.limitsUntil && !d.hasPassedProbe && !d.isDetached() && !e.config.HasRemoteHost,
 	})
 	if d.command.HasGuards {
 		r.batch.Runs[len(r.batch.Runs)-1].GuardedCall = d.command.Call

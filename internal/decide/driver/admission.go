@@ -20,8 +20,8 @@ const (
 	admissionPeriod = credit.SamplePeriod
 	// Fewer calls than minBacklogLength are no backlog.
 	minBacklogLength = 1024
-	// An overload ends after calmDuration without a refusal.
-	calmDuration = time.Second
+	// An overload ends after overloadEndDelay without a refusal.
+	overloadEndDelay = time.Second
 )
 
 var errSaturated = credit.NewRefusal("this process gets more commands than it and the cluster answer")
@@ -103,7 +103,7 @@ func (a *admission) advanceTime(callCount int64, now time.Duration) {
 	if hasRefused || !a.overload.IsOverloaded {
 		a.lastRefusalAt = now
 	}
-	if a.overload.IsOverloaded && now-a.lastRefusalAt < calmDuration || callCount >= minBacklogLength && (answerCount == 0 || sample.isLate || hasHeld) {
+	if a.overload.IsOverloaded && now-a.lastRefusalAt < overloadEndDelay || callCount >= minBacklogLength && (answerCount == 0 || sample.isLate || hasHeld) {
 		backlog.Length = int(max(callCount, 1))
 	}
 	a.overload.RecordSample(backlog)
