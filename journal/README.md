@@ -33,6 +33,7 @@ The files `bug-*.md` are not listed. Each has one bug's symptom, cause, fix and 
 - [One chain on several gateways](chain-gateways.md)
 - [Hedging lookups](hedging.md)
 - [Long lookups and large reads](long-lookups.md)
+- [The check stage at the peak](check-stage.md)
 
 ## Sequencer and voters
 
@@ -116,6 +117,7 @@ The files `bug-*.md` are not listed. Each has one bug's symptom, cause, fix and 
 - [Ownership: who runs a contended command, and how it gets there](ownership.md)
 - [Owners under continuing load: outages, slow machines and moves](owners-under-load.md)
 - [To the owner and back](relays.md)
+- [The latency of routed decisions with round trips](decide-latency-with-round-trips.md)
 - [Relays are chosen by their delays too](relay-delays.md)
 - [Hot tags from TypeScript: batches and workers](workers.md)
 
@@ -142,7 +144,9 @@ The files `bug-*.md` are not listed. Each has one bug's symptom, cause, fix and 
 
 - [Backup and restore](backup.md)
 - [Backups and exports carry the list of histories](backup-histories.md)
+- [What an incremental backup reads](backup-rereads.md)
 - [Derived keys that survive an erasure](import-keys.md)
+- [A standby in another region](standby.md)
 - [Health reports](health.md)
 - [Showing a stalled decider](decider-status.md)
 - [Traces and the log of slow requests](tracing.md)
