@@ -27,7 +27,9 @@ const (
 	sampleInterval = 10 * time.Millisecond
 	// A standby counts as current below this lag.
 	maxCurrentLag = time.Second
-	clientCount   = 6
+	// The load starts at once after idleDuration, and the measurement includes that start.
+	idleDuration = 2 * time.Second
+	clientCount  = 6
 	// Each client has at most this many unanswered appends, so an overloaded source lowers the rate.
 	maxPendingCount = 16 << 10
 	showCount       = 200_000
@@ -66,11 +68,15 @@ func runMeasurement(ctx context.Context) error {
 	if _, err := standby.Start(ctx, standbyConfig, link); err != nil {
 		return err
 	}
-	if err := errors.Join(source.startSampling(ctx, sourceConfig), follower.startSampling(ctx, standbyConfig), startLoad(ctx, sourceConfig)); err != nil {
+	if err := errors.Join(source.startSampling(ctx, sourceConfig), follower.startSampling(ctx, standbyConfig)); err != nil {
 		return err
 	}
 	fmt.Printf("caught up after %v\n", waitUntilCurrent(&source, &follower))
+	time.Sleep(idleDuration)
 	start := time.Now()
+	if err := startLoad(ctx, sourceConfig); err != nil {
+		return err
+	}
 	time.Sleep(*duration)
 	printLags(&source, &follower, start, time.Now())
 	if *outage > 0 {

@@ -14,7 +14,7 @@ import (
 // startFollower returns the writer that the follower shares with restores.
 func (n *Node) startFollower(archive backend.Archive) *transfer.Writer {
 	ctx, cancel := context.WithCancel(context.Background())
-	writer := transfer.NewWriter(ctx, archive)
+	writer := transfer.NewWriter(ctx, archive, n.config.MemoryBytes)
 	follower := standby.NewFollower(standby.Config{
 		Node: n.info.ID, Archive: archive, Writer: writer, GetView: n.view.Load, MemoryBytes: n.config.MemoryBytes, Logger: n.config.Logger,
 	})

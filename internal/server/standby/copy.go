@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -16,11 +17,15 @@ import (
 )
 
 const (
-	// The ranges that are read ahead, at about 1 MiB each, must cover the round trip, and the unacknowledged batches a stripe.
-	// The window allows one of each for every memoryBytesPerWindowUnit of the node's memory.
+	// The ranges that are read ahead, at about 1 MiB each, must cover the round trip. The unacknowledged batches should cover two stripes,
+	// so that a slow copier stores its next one while the previous commits.
+	// The window allows one full range and one full batch for every memoryBytesPerWindowUnit of the node's memory.
 	memoryBytesPerWindowUnit     = 32 << 20
-	minWindowSize, maxWindowSize = 4, 48
+	minWindowSize, maxWindowSize = 4, 96
 	maxBatchAppends              = 1024
+	// A batch is full with maxBatchAppends or fullBatchBytes, and counts as at least 1/maxBatchesPerUnit of that.
+	fullBatchBytes    = 1 << 20
+	maxBatchesPerUnit = 32
 	// No standby commits a position faster than minCommitTime, so a copier polls for its turn accordingly.
 	minCommitTime       = 500 * time.Nanosecond
 	minTurnPollInterval = time.Millisecond
@@ -67,6 +72,8 @@ type copyRun struct {
 	tasks     *errgroup.Group
 	chain     *transfer.Chain
 	submitted chan submittedBatch
+	// window has the getBatchWeight of each unacknowledged batch.
+	window *semaphore.Weighted
 	// submittedPosition is the last one of the latest batch, or the head before the first.
 	submittedPosition uint64
 }
@@ -75,6 +82,7 @@ type submittedBatch struct {
 	*transfer.Batch
 	lastPosition  uint64
 	lastTimestamp int64
+	weight        int64
 }
 
 // copyAppends follows the source until it fails. An outage of the source ends it, so the comparison is repeated afterwards.
@@ -94,7 +102,8 @@ func (s *session) copyAppends(ctx context.Context, copiers []protocol.NodeID) er
 		}
 	})
 	windowSize := int(min(max(s.config.MemoryBytes/memoryBytesPerWindowUnit, minWindowSize), maxWindowSize))
-	r := &copyRun{session: s, copiers: copiers, chain: s.config.Writer.OpenChain(), submitted: make(chan submittedBatch, windowSize), submittedPosition: state.Head}
+	r := &copyRun{session: s, copiers: copiers, chain: s.config.Writer.OpenChain(), submittedPosition: state.Head}
+	r.window, r.submitted = semaphore.NewWeighted(int64(windowSize)*fullBatchBytes), make(chan submittedBatch, windowSize*maxBatchesPerUnit)
 	r.tasks, ctx = errgroup.WithContext(ctx)
 	s.reader.ReadPage, s.reader.GetNextRange, s.reader.MaxRangeCount = s.source.readPage, r.waitForRange, windowSize
 	r.tasks.Go(func() error {
@@ -131,15 +140,27 @@ func (r *copyRun) submitPage(ctx context.Context, page []*tagstorev1.StoredAppen
 			// These polls also show the lane that it may commit.
 			r.tasks.Go(func() error { return r.pollHead(ctx, precedingPosition, func() uint64 { return 0 }) })
 		}
-		batch, err := r.chain.SubmitBatch(ctx, appends, transfer.BatchOptions{RestoreVersion: r.state.Version, AwaitsHead: followsOtherCopier})
-		if r.submittedPosition = last.GetLastPosition(); err == nil {
-			err = transfer.SendValue(ctx, r.submitted, submittedBatch{batch, r.submittedPosition, last.TimestampUnixMicros})
+		weight := getBatchWeight(appends)
+		if r.window.Acquire(ctx, weight) != nil {
+			return context.Cause(ctx)
 		}
+		batch, err := r.chain.SubmitBatch(ctx, appends, transfer.BatchOptions{RestoreVersion: r.state.Version, AwaitsHead: followsOtherCopier})
 		if err != nil {
 			return err
 		}
+		r.submittedPosition = last.GetLastPosition()
+		r.submitted <- submittedBatch{batch, r.submittedPosition, last.TimestampUnixMicros, weight}
 	}
 	return nil
+}
+
+// getBatchWeight returns the part of fullBatchBytes that appends take of the window.
+func getBatchWeight(appends []*tagstorev1.StoredAppend) int64 {
+	byteCount := 0
+	for _, stored := range appends {
+		byteCount += max(stored.SizeVT(), fullBatchBytes/maxBatchAppends)
+	}
+	return int64(min(max(byteCount, fullBatchBytes/maxBatchesPerUnit), fullBatchBytes))
 }
 
 // pollHead returns once the standby's head is at most the result of getMargin before position.
@@ -173,6 +194,7 @@ func (r *copyRun) awaitBatches(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		r.window.Release(batch.weight)
 		r.recordOwnHead(batch.lastPosition)
 		r.recordTimestamp(batch.lastTimestamp)
 	}

@@ -52,7 +52,7 @@ func (t *lagTracker) getLag(now time.Time) (lag time.Duration, isKnown bool) {
 }
 
 // rateInterval separates the heads that a rateTracker keeps.
-const rateInterval = 500 * time.Millisecond
+const rateInterval = 750 * time.Millisecond
 
 // rateTracker measures the advance of the standby's head.
 type rateTracker struct {

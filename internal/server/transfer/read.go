@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
@@ -18,6 +19,8 @@ const (
 	// A range is sized from the latest page to hold about rangeBytes, so that
 	// it usually takes one request.
 	rangeBytes = 1 << 20
+	// minRangeBytes is the least that a range takes of the window, which bounds their count.
+	minRangeBytes = rangeBytes / 32
 	// MaxRangePositions bounds the length of a range.
 	MaxRangePositions = 8192
 )
@@ -42,17 +45,26 @@ func ConvertPage(page backend.RecordPage) *tagstorev1.ReadAppendsResponse {
 // RangeReader reads consecutive position ranges concurrently.
 type RangeReader struct {
 	ReadPage PageReader
-	// MaxRangeCount bounds the ranges that are read ahead.
+	// MaxRangeCount bounds the full ranges that are read ahead. A smaller one counts by its size once it
+	// has been read, so that ranges that were sized for other events cannot fill the window.
 	MaxRangeCount int
 	// GetNextRange returns the positions in (after, through] with which the read continues after position. It may wait. An empty range ends the read.
 	GetNextRange func(ctx context.Context, position uint64) (after, through uint64, err error)
 	rangeLength  atomic.Uint64
 }
 
+// pendingRange has been requested and not yet visited.
+type pendingRange struct {
+	pages chan []*storedAppend
+	// windowBytes is its share of the window, and is set before pages is closed.
+	windowBytes int64
+}
+
 // ReadAppends passes the appends that start in the ranges after position to visit, in order and in non-empty pages.
 func (r *RangeReader) ReadAppends(ctx context.Context, position uint64, visit func([]*storedAppend) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	ranges := make(chan chan []*storedAppend, r.MaxRangeCount)
+	windowBytes := int64(r.MaxRangeCount+1) * rangeBytes // One is being visited.
+	window, ranges := semaphore.NewWeighted(windowBytes), make(chan *pendingRange, windowBytes/minRangeBytes)
 	group.Go(func() error {
 		defer close(ranges)
 		for {
@@ -60,25 +72,26 @@ func (r *RangeReader) ReadAppends(ctx context.Context, position uint64, visit fu
 			if err != nil || through <= after {
 				return err
 			}
-			pages := make(chan []*storedAppend, maxPrefetchedPages)
-			if err := SendValue(ctx, ranges, pages); err != nil {
-				return err
+			if window.Acquire(ctx, rangeBytes) != nil {
+				return context.Cause(ctx)
 			}
+			pending := &pendingRange{pages: make(chan []*storedAppend, maxPrefetchedPages)}
+			ranges <- pending
 			through = min(through, after+max(1, r.rangeLength.Load()))
-			group.Go(func() error { return r.readRange(ctx, after, through, pages) })
+			group.Go(func() error { return r.readRange(ctx, after, through, pending, window) })
 			position = through
 		}
 	})
-	group.Go(func() error { return visitPages(ctx, ranges, visit) })
+	group.Go(func() error { return visitPages(ctx, ranges, window, visit) })
 	return group.Wait()
 }
 
-func visitPages(ctx context.Context, ranges <-chan chan []*storedAppend, visit func([]*storedAppend) error) error {
-	for pages := range ranges {
+func visitPages(ctx context.Context, ranges <-chan *pendingRange, window *semaphore.Weighted, visit func([]*storedAppend) error) error {
+	for pending := range ranges {
 		for isOpen := true; isOpen; {
 			var page []*storedAppend
 			select {
-			case page, isOpen = <-pages:
+			case page, isOpen = <-pending.pages:
 			case <-ctx.Done():
 			}
 			err := context.Cause(ctx)
@@ -89,12 +102,14 @@ func visitPages(ctx context.Context, ranges <-chan chan []*storedAppend, visit f
 				return err
 			}
 		}
+		window.Release(pending.windowBytes)
 	}
 	return context.Cause(ctx)
 }
 
-// readRange closes pages only on success, so a failed range never looks complete.
-func (r *RangeReader) readRange(ctx context.Context, after, through uint64, pages chan<- []*storedAppend) error {
+// readRange closes pending.pages only on success, so a failed range never looks complete.
+func (r *RangeReader) readRange(ctx context.Context, after, through uint64, pending *pendingRange, window *semaphore.Weighted) error {
+	byteCount := 0
 	for after < through {
 		page, err := r.ReadPage(ctx, after, through)
 		if err != nil {
@@ -103,12 +118,16 @@ func (r *RangeReader) readRange(ctx context.Context, after, through uint64, page
 		if after = page.Covered; len(page.Appends) == 0 {
 			continue
 		}
-		r.rangeLength.Store(min(MaxRangePositions, rangeBytes*CountEvents(page.Appends)/uint64(page.SizeVT())))
-		if err := SendValue(ctx, pages, page.Appends); err != nil {
+		pageBytes := page.SizeVT()
+		byteCount += max(pageBytes, int(CountEvents(page.Appends))*(rangeBytes/MaxRangePositions))
+		r.rangeLength.Store(min(MaxRangePositions, rangeBytes*CountEvents(page.Appends)/uint64(pageBytes)))
+		if err := SendValue(ctx, pending.pages, page.Appends); err != nil {
 			return err
 		}
 	}
-	close(pages)
+	pending.windowBytes = int64(min(max(byteCount, minRangeBytes), rangeBytes))
+	window.Release(rangeBytes - pending.windowBytes)
+	close(pending.pages)
 	return nil
 }
 

@@ -14,11 +14,12 @@ import (
 )
 
 const (
-	// maxUnindexedTags bounds the tags that are submitted and not known to be indexed. A commit is acknowledged
+	// The node's memory bounds the tags that are submitted and not known to be indexed. A commit is acknowledged
 	// before it is indexed, and until then each of its tags may keep a queue entry in a replica's memory.
-	maxUnindexedTags = 128 << 10
+	memoryBytesPerTag        = 8 << 10
+	minTagLimit, maxTagLimit = 128 << 10, 256 << 10
 	// probeIntervalTags is the distance between two reads that wait for the indexes.
-	probeIntervalTags = maxUnindexedTags / 4
+	probeIntervalTags = minTagLimit / 4
 	probeRetryDelay   = 100 * time.Millisecond
 )
 
@@ -35,8 +36,9 @@ type Writer struct {
 }
 
 // NewWriter returns a writer that stops its background reads when lifetime ends.
-func NewWriter(lifetime context.Context, archive backend.Archive) *Writer {
-	return &Writer{lifetime: lifetime, archive: archive, unindexedTags: semaphore.NewWeighted(maxUnindexedTags)}
+func NewWriter(lifetime context.Context, archive backend.Archive, memoryBytes int64) *Writer {
+	tagLimit := min(max(memoryBytes/memoryBytesPerTag, minTagLimit), maxTagLimit)
+	return &Writer{lifetime: lifetime, archive: archive, unindexedTags: semaphore.NewWeighted(tagLimit)}
 }
 
 // Chain is a sequence of batches. No append of it commits before all earlier ones have.
@@ -92,7 +94,7 @@ type BatchOptions struct {
 func (c *Chain) SubmitBatch(ctx context.Context, appends []*storedAppend, options BatchOptions) (*Batch, error) {
 	count := len(appends)
 	batch := &Batch{
-		writer: c.writer, appends: appends, tagCount: min(countTags(appends), maxUnindexedTags-probeIntervalTags),
+		writer: c.writer, appends: appends, tagCount: min(countTags(appends), minTagLimit-probeIntervalTags),
 		submitted: make(chan struct{}), finished: make(chan struct{}), pendingCount: count, isDuplicate: make([]bool, count), committedCount: count,
 	}
 	if err := c.writer.unindexedTags.Acquire(ctx, batch.tagCount); err != nil {
