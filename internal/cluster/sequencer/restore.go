@@ -30,7 +30,17 @@ func (s *state) applyRestoreChange(change *protocol.RestoreChange) {
 	if changed != s.clusterMap && change.IsPromotion() {
 		s.keyFences = newPromotionFences(&changed.Restore, s.getTime())
 	}
+	if token := getSourceToken(s.clusterMap); token != "" && token != getSourceToken(changed) {
+		s.tokenRemovalIndex = s.applied.Index
+	}
 	s.clusterMap = changed
+}
+
+func getSourceToken(clusterMap *protocol.ClusterMap) string {
+	if standby := clusterMap.Restore.Standby; standby != nil {
+		return standby.Link.Token
+	}
+	return ""
 }
 
 // newPromotionFences fences every key against the calls that began before a promotion. A standby does not get the fences of its source.

@@ -77,7 +77,12 @@ func lacksReserve(snapshot raftlog.Snapshot) bool {
 func (m *member) compactIfDue() {
 	previous := m.log.GetSnapshot()
 	entryCount := m.state.applied.Index - previous.Index
-	isDue := m.snapshotRequested || entryCount >= uint64(m.config.SnapshotInterval*m.compactionPercent/100) ||
+	if index := m.state.tokenRemovalIndex; index != 0 && index <= previous.Index {
+		// The log file keeps the entries before its snapshot until the next write, which an idle cluster would not start.
+		m.log.StoreCommitIndex()
+		m.state.tokenRemovalIndex = 0
+	}
+	isDue := m.snapshotRequested || m.state.tokenRemovalIndex != 0 || entryCount >= uint64(m.config.SnapshotInterval*m.compactionPercent/100) ||
 		m.log.GetAppendedBytes() >= max(m.config.SnapshotBytes/100*m.compactionPercent, len(previous.Data)/maxSnapshotAmplification)
 	if !isDue || entryCount == 0 || !m.log.CanCompact() {
 		return

@@ -24,7 +24,9 @@ type state struct {
 	applied   raftlog.EntryID
 	// voterChangeIndex is the latest voter change applied since the last restore, or 0.
 	voterChangeIndex uint64
-	head             uint64
+	// tokenRemovalIndex is that of the latest entry that has removed the token of a standby's source, or 0 once a snapshot covers it.
+	tokenRemovalIndex uint64
+	head              uint64
 	// timestamp never decreases, whatever the leaders' clocks do.
 	timestamp int64
 	// clusterMap is nil until the first snapshot is installed.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -220,6 +221,27 @@ func TestStandbyStopsAtASourceThatReturnsWithOlderDisks(t *testing.T) {
 	link.Heal()
 	follower.waitForProblem("the appends at position 21 differ")
 	require.EqualValues(t, 22, follower.getState().Head)
+}
+
+func TestFormerTokensLeaveTheDisk(t *testing.T) {
+	t.Parallel()
+	source, directory := startCluster(t), t.TempDir()
+	follower, link := startConfiguredCluster(t, node.NewStandaloneConfig(directory), client.Config{}), source.getLink()
+	isStored := func(token string) (isFound bool) {
+		require.NoError(t, filepath.WalkDir(directory, func(path string, _ os.DirEntry, _ error) error {
+			content, _ := os.ReadFile(path) // Directories and replaced files have none.
+			isFound = isFound || strings.Contains(string(content), token)
+			return nil
+		}))
+		return isFound
+	}
+	for _, link.Token = range []string{"the-first-token", "the-second-token"} {
+		require.NoError(t, follower.followSource(link))
+		waitUntil(t, "the token is on the disk", func() bool { return isStored(link.Token) })
+	}
+	waitUntil(t, "the replaced token has left the disk", func() bool { return !isStored("the-first-token") })
+	require.NoError(t, getError(follower.promote(standby.PromoteOptions{})))
+	waitUntil(t, "the last token has left the disk", func() bool { return !isStored(link.Token) })
 }
 
 func TestStandbyUsesTLSAndATokenThatNoResponseHas(t *testing.T) {
