@@ -84,7 +84,10 @@ Processes on 20 cores at a load average of 160 to 180, three per named machine, 
 | From the first start to all ready | 3.8 s | 7.4 s |
 | Sent per second by the leader: idle; under load | 1,637 messages, 0.7 MB; 4,860, 1.5 MB | 1,962, 1.1 MB; 2,600, 1.3 MB |
 | Idle median node: messages sent per second; cores | 9; 0.003 | 3; 0.004 |
-| Longest pause of commits after the leader was frozen | 474 ms | 354 ms |
+| Longest pause of commits after the leader was frozen | 348, 474 and 599 ms | 354 ms |
+
+All four runs of 300 nodes, whose epochs are routed, had 1 to 6 s at a time with a p99 near 1 s, with and without a fault. In the two that recorded it, the machine then had 230 to 590 runnable threads
+and the cluster got its usual 8 cores. That suggests other work on the machine, but only separate machines can exclude a cause in the cluster.
 
 ## Idle cost
 
