@@ -23,6 +23,7 @@ The files `bug-*.md` are not listed. Each has one bug's symptom, cause, fix and 
 - [The gateway's cost per append](gateway.md)
 - [Group commit across lanes](group-commit.md)
 - [The latency of an append at the peak](append-latency.md)
+- [The check stage and the tail at the peak](check-stage.md)
 - [Pages and updates that end between appends](append-boundaries.md)
 - [Checks and provisional appends](checks-and-provisional-appends.md)
 - [Key entries](key-entries.md)

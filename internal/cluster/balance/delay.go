@@ -18,6 +18,11 @@ import (
 const (
 	// delaySampleCount is the number of rounds that a judgment covers.
 	delaySampleCount = 8
+	// A gateway that stalls often answers most probes in time, so finding it takes jitterSampleCount rounds and minJitterExcess.
+	jitterSampleCount = 24
+	minJitterExcess   = 4 * time.Millisecond
+	// At most one in unsteadyDivisor gateways is slow by its jitter alone.
+	unsteadyDivisor = 4
 	// minDelayExcess keeps noise from making a node slow among peers with short round trips.
 	minDelayExcess = 25 * time.Millisecond
 	// slownessPenalty is how long a node that was slow gets neither clients nor
@@ -30,18 +35,18 @@ const (
 // delayWindow holds the shortest round trip that ended in each of the latest
 // rounds. The reports that one pause held back thus count once.
 type delayWindow struct {
-	samples     [delaySampleCount]time.Duration
+	samples     [jitterSampleCount]time.Duration
 	sampleCount int
 	latestRound time.Duration
 }
 
 func (w *delayWindow) addSample(roundTrip, round time.Duration) {
 	if w.sampleCount > 0 && round == w.latestRound {
-		latest := &w.samples[(w.sampleCount-1)%delaySampleCount]
+		latest := &w.samples[(w.sampleCount-1)%jitterSampleCount]
 		*latest = min(*latest, roundTrip)
 		return
 	}
-	w.samples[w.sampleCount%delaySampleCount], w.latestRound = roundTrip, round
+	w.samples[w.sampleCount%jitterSampleCount], w.latestRound = roundTrip, round
 	w.sampleCount++
 }
 
@@ -53,14 +58,28 @@ type delayRange struct{ low, high time.Duration }
 // estimateDelay takes the utilization of the node that is evaluated. The more of
 // its delays that can explain, the more rounds must be late for a high low end.
 func (w *delayWindow) estimateDelay(utilization protocol.Utilization) delayRange {
-	sorted, lowIndex := w.samples, 0
+	var sorted [delaySampleCount]time.Duration
+	for age := range min(delaySampleCount, w.sampleCount) {
+		sorted[age] = w.samples[(w.sampleCount-1-age)%jitterSampleCount]
+	}
 	slices.Sort(sorted[:])
+	lowIndex := 0
 	if utilization < busyUtilization {
 		lowIndex = delaySampleCount / 2
 	} else if utilization < saturatedUtilization {
 		lowIndex = delaySampleCount / 4
 	}
 	return delayRange{low: sorted[lowIndex], high: sorted[delaySampleCount-2]}
+}
+
+// estimateJitter returns the mean excess over the shortest round trip, so distance does not count.
+// Each excess is at most minDelayExcess, so a few long pauses count little.
+func (w *delayWindow) estimateJitter() time.Duration {
+	shortest, sum := slices.Min(w.samples[:]), time.Duration(0)
+	for _, sample := range w.samples {
+		sum += min(sample-shortest, minDelayExcess)
+	}
+	return sum / jitterSampleCount
 }
 
 func isClearlySlower(delay, reference time.Duration) bool {
@@ -101,17 +120,36 @@ func (b *Balancer) estimateQuorumDelay() (delay delayRange, isKnown bool) {
 	return b.selectDelay(b.voters, func(int) int { return (len(b.voters) + 1) / 2 })
 }
 
+// listUnsteadyGateways returns those whose jitter is clearly above the median, and is not explained by their own load.
+func (b *Balancer) listUnsteadyGateways() []protocol.NodeID {
+	known := slices.DeleteFunc(slices.Clone(b.gateways), func(id protocol.NodeID) bool {
+		return !b.isDelayKnown(id) || b.peers[id].roundTrips.sampleCount < jitterSampleCount
+	})
+	if len(known) < unsteadyDivisor {
+		return nil
+	}
+	getJitter := func(id protocol.NodeID) time.Duration { return b.peers[id].roundTrips.estimateJitter() }
+	slices.SortStableFunc(known, func(x, y protocol.NodeID) int { return cmp.Compare(getJitter(y), getJitter(x)) })
+	maxJitter := getJitter(known[len(known)/2])*3/2 + minJitterExcess
+	return slices.DeleteFunc(known[:len(known)/unsteadyDivisor], func(id protocol.NodeID) bool {
+		return getJitter(id) <= maxJitter || b.peers[id].report.Utilization >= busyUtilization
+	})
+}
+
 // markSlowGateways leaves at least half of the gateways unmarked.
 func (b *Balancer) markSlowGateways() {
 	now := b.env.Now()
-	typicalDelay := b.estimateGatewayDelay().high
+	typicalDelay, unsteady := b.estimateGatewayDelay().high, b.listUnsteadyGateways()
 	var marked []*peer
 	for _, id := range b.gateways {
 		p := b.peers[id]
-		if delay := p.roundTrips.estimateDelay(p.report.Utilization); b.isDelayKnown(id) && isClearlySlower(delay.low, typicalDelay) {
+		// A gateway that has returned early is needed, so jitter does not mark it again.
+		isUnsteady := slices.Contains(unsteady, id) && now >= p.mayReturnEarlyAt
+		if delay := p.roundTrips.estimateDelay(p.report.Utilization); isUnsteady || b.isDelayKnown(id) && isClearlySlower(delay.low, typicalDelay) {
 			if now >= p.slowUntil {
 				b.env.Probe("balance.slow_gateway")
-				b.env.Logger().Warn("directing clients away from a slow gateway", "gateway", id, "round_trip", delay.low, "typical_round_trip", typicalDelay)
+				b.env.Logger().Warn("directing clients away from a slow gateway", "gateway", id, "round_trip", delay.low, "typical_round_trip", typicalDelay,
+					"jitter", p.roundTrips.estimateJitter())
 			}
 			p.slowUntil = now + slownessPenalty
 		}

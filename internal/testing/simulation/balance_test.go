@@ -207,6 +207,20 @@ func TestSlowGatewayStaysMarkedAcrossAChangeOfLeader(t *testing.T) {
 	})
 }
 
+func TestGatewayWithFrequentShortStallsIsSlow(t *testing.T) {
+	runScenario(t, listSeparateRoles(3, 3, 5), func(s scenario) {
+		distant, stalling := s.nodes[6], s.nodes[7]
+		s.setMachineDelay(distant, 15*time.Millisecond)
+		for end := s.now + 15*time.Second; s.now < end; s.advanceTime(s.addJitter(25 * time.Millisecond)) {
+			resume := stalling.process.pauseProcess()
+			s.advanceTime(s.addJitter(25 * time.Millisecond))
+			resume()
+		}
+		s.Equal([]protocol.NodeID{stalling.info.ID}, s.listSlowGateways())
+		s.setMachineDelay(distant, 0)
+	})
+}
+
 func TestRecoveredGatewayReturnsEarlyOnlyIfItIsNeeded(t *testing.T) {
 	runScenario(t, listSeparateRoles(3, 3, 3), func(s scenario) {
 		s.setMachineDelay(s.nodes[6], slowMachineDelay)
