@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/forwarding"
+	"github.com/wildgate/tagstore/internal/cluster/machine"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/runtime/machine"
 )
 
 // maxGroupDuration bounds the steps between two flushes, so that a backlog

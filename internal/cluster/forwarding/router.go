@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wildgate/tagstore/internal/cluster/machine"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/runtime/machine"
 )
 
 const (

@@ -3,8 +3,8 @@ package membership
 import (
 	"time"
 
+	"github.com/wildgate/tagstore/internal/cluster/machine"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/runtime/machine"
 )
 
 // AttachedMachine is a machine that shares the agent's address and loop. It receives

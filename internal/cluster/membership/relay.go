@@ -4,9 +4,9 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/wildgate/tagstore/internal/cluster/machine"
 	"github.com/wildgate/tagstore/internal/cluster/placement"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/runtime/machine"
 )
 
 // relay batches other nodes' heartbeats into the agent's own, and forwards map

@@ -4,8 +4,8 @@ import (
 	"maps"
 	"time"
 
+	"github.com/wildgate/tagstore/internal/cluster/machine"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/runtime/machine"
 )
 
 const (

@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/contention"
+	"github.com/wildgate/tagstore/internal/cluster/machine"
 	"github.com/wildgate/tagstore/internal/cluster/placement"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/cluster/sequencer/window"
-	"github.com/wildgate/tagstore/internal/runtime/machine"
 )
 
 const (

@@ -13,9 +13,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/wildgate/tagstore/internal/cluster/machine"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/cluster/sequencer/raftlog"
-	"github.com/wildgate/tagstore/internal/runtime/machine"
 )
 
 // maxDeferredRequests bounds the requests that wait for a newly elected leader

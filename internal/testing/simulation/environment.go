@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/forwarding"
+	"github.com/wildgate/tagstore/internal/cluster/machine"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/runtime/machine"
 )
 
 // wallClockOrigin is the wall time at which every simulation starts.
