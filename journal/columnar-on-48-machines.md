@@ -124,3 +124,7 @@ One run each, with 16 of 22 client machines chosen for little stolen time. No vi
 - Refusals are now as fast as purchases. The leader's loop is 24% busy at the peak and 34% at 620,000/s, but 62% in the `decide` style, whose chains form no runs.
 - The choice of client machines did not last: one that passed the probe lost 2 of its 4 cores a minute later. At 620,000/s its two processes had a p99 of 7 to 9 s, and the median process 113 ms.
 - The check is the longest stage, and routers triple it. No machine was saturated at 1,030,000/s.
+
+## Questions for hedges at the quorum and direct epochs on 96 machines
+
+The models predict a shorter check stage, shorter transit in the `decide` style, and that 48 storage nodes are faster without routers. Do machines with real stolen time agree, and does the smaller balancer still leave slow gateways?
