@@ -128,3 +128,19 @@ One run each, with 16 of 22 client machines chosen for little stolen time. No vi
 ## Questions for hedges at the quorum and direct epochs on 96 machines
 
 The models predict a shorter check stage, shorter transit in the `decide` style, and that 48 storage nodes are faster without routers. Do machines with real stolen time agree, and does the smaller balancer still leave slow gateways?
+
+## Hedges at the quorum and direct epochs (1a8b00cf)
+
+One run each, of 20 to 25 s, with chosen client machines. No violation, and only the `decide` run had failed calls (3,000).
+
+| Machines, style | Purchases/s | p50, p99 ms | p99 of the best and the median client process | Server µs | Epoch, check, quorum, commit ms |
+|---|--:|--:|--:|--:|---|
+| 12, `totals` | 157,000 | 64, 197 | 180, 187 | 40 | 5, 12, 15, 33 |
+| 24, `totals` | 302,000 | 55, 218 | 110, 129 | 43 | 7, 15, 4, 15 |
+| 48, `totals` | 302,300 | 57, 200 | 138, 146 | 61 | 10, 17, 9, 11 |
+| 48 others, `totals` | 301,900 | 42, 248 | 65, 87 | 61 | 9, 13, 1, 7 |
+| 48, `decide` | 301,800 | 70, 791 | 328, 338 | 66 | 9, 15, 1, 15 |
+| 96, `totals` | 1,010,800 | 90, 578 | 309, 336 | 54 | 18, 35, 28, 15 |
+
+- Direct epochs on 96 machines are about as slow as routed ones, with the wait moved from the check to the epoch and the quorum.
+- A starved storage node served the followers of its set, and a starved gateway kept its client. One client machine per run again lost half of its cores after passing the probe.
