@@ -1,4 +1,4 @@
-# The check stage at the peak
+# The check stage and the tail at the peak
 
 ## Problem
 
@@ -56,4 +56,32 @@ Here only storage nodes pause, and one pause in a hundred is 80 ms longer:
 ## A wrong guess
 
 We took the replicas for the cause of the p99. But in the same real run, the p99 of the 17 client processes ranged from 58 to 618 ms, and four were below 70.
-All share the replicas and the leader, so the rest of the tail arises on single client machines and gateways, from which hosts took up to half of the time.
+All share the replicas and the leader, so the rest of the tail must arise on single client machines and gateways, from which hosts took up to half of the time.
+
+## Gateways that stall often
+
+Gateways that lost over half of their time kept their clients, since the balancer needed half of the probes to be 25 ms late. It now also compares the mean
+excess over each gateway's own shortest round trip, for 24 probes. That ignores distance, and counts a long pause as 25 ms.
+
+Nine processes on one shared machine, 12,000 purchases/s from six clients. One of six gateways was stopped for half of the time, in random pauses with a mean of 15 ms.
+
+| Load starts after | p99 before, ms | After |
+|---|--:|--:|
+| 6 s | 46, 55 | 11, 17 |
+| 3 s | 47 | 33, and 13 to 38 in each second after the gateway was found |
+
+That gateway's jitter was 6.2 to 6.8 ms when it was marked, so milder stalls stay unnoticed. The rule has not run on separate machines.
+
+## Light load
+
+Three nodes with TLS on 20 shared threads, 1,000 purchases/s, runs of 6 s in alternation, at load averages of 85 to 227. The variant pauses feed polls for 10 ms unless
+a request has waited within 1 s, and announces commits to followers at most every 10 ms if all nodes vote.
+
+| | Frames per purchase | Cores |
+|---|---|---|
+| As it is | 9.5 to 12.1 | 1.60 to 1.85 |
+| The variant | 6.9 to 9.1 | 1.56 to 1.77 |
+
+A further run of the variant met a stalled disk, and is omitted. A fifth fewer frames saved no time that this machine could show. In a profile the Go scheduler has 19%,
+the two logs' writes 17% and the peer sockets 19%. The variant also failed two tests, for reasons that were not found, and was dropped:
+seed 45 of the recovery from a deploy, and the count of whole blocks in a copy. What remains is to batch concurrent callers, which adds to their latency.
