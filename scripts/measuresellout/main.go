@@ -33,13 +33,13 @@ const (
 )
 
 var (
-	endpoints   = flag.String("endpoints", "", "gRPC addresses, as HOST:PORT,...")
-	rate        = flag.Float64("rate", 200_000, "mean buyers per second")
-	duration    = flag.Duration("duration", 5*time.Second, "length of the sale")
-	seatCount   = flag.Int64("seats", 60_000, "seats of the show")
-	clientCount = flag.Int("clients", 16, "clients in this process, each with its own connection and estimates")
-	refundShare = flag.Float64("refund-share", 0, "fraction of the purchases that are refunded within a second")
-	hasFolder   = flag.Bool("fold", false, "add a client that buys a ticket every 100 ms with a rule that folds the show")
+	endpoints     = flag.String("endpoints", "", "gRPC addresses, as HOST:PORT,...")
+	rate          = flag.Float64("rate", 200_000, "mean buyers per second")
+	duration      = flag.Duration("duration", 5*time.Second, "length of the sale")
+	seatCount     = flag.Int64("seats", 60_000, "seats of the show")
+	clientCount   = flag.Int("clients", 16, "clients in this process, each with its own connection and estimates")
+	refundShare   = flag.Float64("refund-share", 0, "fraction of the purchases that are refunded within a second")
+	hasFoldWriter = flag.Bool("fold", false, "add a client that buys a ticket every 100 ms with a rule that folds the show")
 
 	show = "show:" + strconv.FormatUint(rand.Uint64(), 36)
 )
@@ -218,7 +218,7 @@ func auditAnswers(ctx context.Context, store *client.Client, answers []answer) (
 }
 
 func printLatencies(answers []answer) {
-	latenciesByKind := map[string][]time.Duration{}
+	latenciesByKind, executionCounts := map[string][]time.Duration{}, map[string]int{}
 	for _, a := range answers {
 		kind, _, _ := strings.Cut(a.Result, " at ")
 		if a.err != nil {
@@ -228,12 +228,14 @@ func printLatencies(answers []answer) {
 			kind = "fold: " + kind
 		}
 		latenciesByKind[kind] = append(latenciesByKind[kind], a.latency)
+		executionCounts[kind] += a.ExecutionCount
 	}
 	for _, kind := range slices.Sorted(maps.Keys(latenciesByKind)) {
 		latencies := latenciesByKind[kind]
 		slices.Sort(latencies)
 		getQuantile := func(perMille int) int64 { return latencies[len(latencies)*perMille/1000].Milliseconds() }
-		fmt.Printf("%s: %d answers, p50 %d ms, p99 %d ms, p99.9 %d ms\n", kind, len(latencies), getQuantile(500), getQuantile(990), getQuantile(999))
+		fmt.Printf("%s: %d answers, %.2f executions each, p50 %d ms, p99 %d ms, p99.9 %d ms\n",
+			kind, len(latencies), float64(executionCounts[kind])/float64(len(latencies)), getQuantile(500), getQuantile(990), getQuantile(999))
 	}
 }
 
@@ -242,7 +244,7 @@ func runSale(ctx context.Context) error {
 		return errors.New("-rate and -clients must be positive")
 	}
 	var groups []*buyerGroup
-	for index := 0; index < *clientCount || *hasFolder && index == *clientCount; index++ {
+	for index := 0; index < *clientCount || *hasFoldWriter && index == *clientCount; index++ {
 		group, err := connectGroup(ctx, index == *clientCount)
 		if err != nil {
 			return err
