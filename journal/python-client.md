@@ -49,4 +49,4 @@ The first guess for the failures was too many requests at the node, and a lower 
 runs its rule before it waits, so that iterations of the event loop grow until they outlast the timeout of a request. With a bound on commands, the backlog
 only adds latency. The load of the machine fell between these runs, so the run at 80,000 buyers/s is the evidence, and not that at 30,000.
 
-The CPU per answer falls as batches grow. The client has not been profiled.
+The CPU per answer falls as batches grow. [A later entry](totals-in-three-clients.md) has the profile.
