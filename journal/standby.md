@@ -60,3 +60,26 @@ One machine carries two clusters and the checked on-sale only at 120,000/s. Does
 
 At 6ae569b6, without TLS, the `totals` on-sale rose from nothing to 300,000/s at once, and had no violation. In two runs the lag jumped to 4.7 and 3.2 s in the first second.
 It was still 2.5 s after 55 s in one, and 0.55 to 0.75 s from second 23 on in the other. The standby's machines used about 2 cores. A promotion after the load took 0.7 s.
+
+## The sudden start
+
+A reader's first ranges have one position each, and its window counted ranges. A copier blocks at its first page until its turn is near, so it had read 49 positions of its stripe by then.
+The copiers therefore opened their TCP windows one after another; the source's sockets had been limited by the receiver's window for up to 744 ms. Both windows now count bytes.
+
+While it caught up, the lane of one starved gateway was 50% busy, and its appends waited 54 ms for their turn, against 250 to 300 ms on the others. Its window held little more than one stripe, so the latency of that stripe set the rate.
+With 2 GiB, the window and the limit of unindexed tags now hold two stripes, and a stripe may start 0.75 instead of 0.5 s ahead. I did not measure these changes separately, nor with a starved copier.
+Removing a slow copier was rejected, since each change of the list restarts all copies.
+
+One machine at a load average of 50 to 160, 3 source and 6 standby nodes of 2 GiB, 80 ms from the proxy. Each figure is one run.
+
+| | Before | After |
+|---|---|---|
+| Highest lag in the first 2 s, at 200,000/s | 1.07, 0.66, 0.33 s | 0.68, 0.35, 0.81 s |
+| The same at 300,000/s | 1.45 s | 1.00 s |
+| The same at 250,000/s, with a temporary proxy whose window doubles from 64 KiB to 1.1 MiB | 1.74 s | 1.00 s |
+| Catch-up from an idle source | 6.4, 5.5 s | 6.7, 5.5 s |
+| Catch-up after an outage of 3 s, at 200,000/s | 2.8, 1.7 s | **4.3, 7.2 s** |
+| The same after 2 s, at 300,000/s | 17.5 s | **Not within the run**, which had about 19 s left |
+
+The last two rows are unexplained. From an idle source, both versions took 20.5 to 20.8 s of processor time, and a smaller window of ranges (4.7, 6.3 s) or of batches (5.3, 6.3 s) changed nothing beyond the noise.
+One slow start of TCP remains, and takes about two more round trips with packets of 1,500 bytes.
