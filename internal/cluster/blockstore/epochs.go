@@ -70,6 +70,9 @@ func (q *epochQueue) addRequest(lane protocol.Address, request *protocol.EpochRe
 	epoch := &waitingEpoch{
 		lane: lane, request: request, receivedAt: q.env.Now(), needsAcknowledgment: true, needsResults: len(request.Keys)+len(request.Totals) > 0,
 	}
+	if len(request.Block) > 0 {
+		q.stalls.recordRequest(epoch.receivedAt)
+	}
 	isQueueFull := len(q.waiting) >= maxWaitingEpochs
 	if status := q.storeBlock(epoch, isQueueFull); status != protocol.PrepareStored {
 		epoch.acknowledge(status)
@@ -79,8 +82,7 @@ func (q *epochQueue) addRequest(lane protocol.Address, request *protocol.EpochRe
 	}
 	// Refusals wait for nothing, so that the lane can ask another replica.
 	if epoch.reply != nil {
-		q.env.Send(lane, epoch.reply)
-		epoch.reply = nil
+		q.sendReply(epoch)
 	}
 	if epoch.needsResults {
 		q.awaitedPosition = max(q.awaitedPosition, request.MinApplied)
@@ -88,6 +90,12 @@ func (q *epochQueue) addRequest(lane protocol.Address, request *protocol.EpochRe
 	if epoch.needsAcknowledgment || epoch.needsResults {
 		q.waiting = append(q.waiting, epoch)
 	}
+}
+
+func (q *epochQueue) sendReply(epoch *waitingEpoch) {
+	epoch.reply.StallLevel = q.stalls.getLevel()
+	q.env.Send(epoch.lane, epoch.reply)
+	epoch.reply = nil
 }
 
 func (q *epochQueue) storeBlock(epoch *waitingEpoch, isQueueFull bool) protocol.PrepareStatus {
@@ -190,8 +198,7 @@ func (q *epochQueue) answerRequests() {
 		if sendAt := q.getSendTime(epoch); now < sendAt {
 			q.env.ScheduleFlush(sendAt)
 		} else {
-			q.env.Send(epoch.lane, epoch.reply)
-			epoch.reply = nil
+			q.sendReply(epoch)
 		}
 	}
 	q.waiting = slices.DeleteFunc(q.waiting, func(epoch *waitingEpoch) bool {

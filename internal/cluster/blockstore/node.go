@@ -128,6 +128,7 @@ type node struct {
 	// storedRowCount counts the rows that lanes have sent since the start.
 	storedRowCount int
 	sizeCounter    sizeCounter
+	stalls         stallMeter
 	erasures       erasureState
 
 	history historyTracker

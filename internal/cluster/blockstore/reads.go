@@ -57,6 +57,9 @@ type readQueue struct {
 
 func (q *readQueue) addEventRequest(from protocol.Address, request *protocol.EventRequest) {
 	read := waitingRead{from: from, events: request, position: max(request.Through, request.MinApplied), receivedAt: q.env.Now()}
+	if request.Group != nil {
+		q.stalls.recordRequest(read.receivedAt)
+	}
 	if q.view != nil {
 		read.partitions = q.findSelectedPartitions(request)
 	}
@@ -83,7 +86,7 @@ func (n *node) findSelectedPartitions(request *protocol.EventRequest) (partition
 }
 
 func (q *readQueue) refuseRead(read waitingRead) {
-	q.env.Send(read.from, &protocol.EventReply{ID: read.events.ID, Status: protocol.LookupUnavailable})
+	q.env.Send(read.from, &protocol.EventReply{ID: read.events.ID, Status: protocol.LookupUnavailable, StallLevel: q.stalls.getLevel()})
 }
 
 func (q *readQueue) startReads() {
@@ -233,6 +236,7 @@ func (q *readQueue) sendReply(read waitingRead, reply *protocol.EventReply, err 
 		q.reportReadFailure(err)
 		q.refuseRead(read)
 	} else {
+		reply.StallLevel = q.stalls.getLevel()
 		q.env.Send(read.from, reply)
 	}
 }

@@ -140,6 +140,7 @@ func (s *Store) Flush() {
 	if s.view == nil || s.hasFailed {
 		return
 	}
+	s.stalls.recordFlush(s.env.Now())
 	// The disk and the sequencer work while the index does.
 	isSpanDue := s.directory.closeSpanIfDue(s.writer.isWriteDue(), s.fetcher.isCopyAwaitingFlush())
 	s.checkpoints.advanceCheckpoint(isSpanDue)
@@ -174,7 +175,7 @@ func (s *Store) GetIdleDuration() time.Duration {
 		return machine.MaxIdleDuration
 	}
 	waitingCount := len(s.comparer.comparisons) + len(s.epochs.waiting) + len(s.reads.ahead) + len(s.server.transfers) + len(s.fetcher.replacements) + len(s.directory.unlogged)
-	if waitingCount > 0 || s.log.GetDurableEnd() < s.log.GetEnd() || s.indexer.lagging != nil || s.checkpoints.isOutdated() || s.reclaimer.hasRequests() || !s.eraser.isIdle() ||
+	if waitingCount > 0 || s.stalls.isTicking || s.log.GetDurableEnd() < s.log.GetEnd() || s.indexer.lagging != nil || s.checkpoints.isOutdated() || s.reclaimer.hasRequests() || !s.eraser.isIdle() ||
 		len(s.groups) > 1 || slices.ContainsFunc(s.groups, func(g *group) bool { return g.isStalled || !g.isCaughtUp }) {
 		return 0
 	}

@@ -154,6 +154,7 @@ func (l *Lane) Step(from protocol.Address, message protocol.Message) {
 		}
 	case *protocol.EpochReply:
 		l.topology.recordReply(from.Node)
+		l.topology.recordStallLevel(from.Node, message.StallLevel, l.now)
 		if message.HasResults {
 			l.lookups.handleReply(from.Node, message.ID, message, message.IsUnavailable)
 		}
@@ -162,6 +163,7 @@ func (l *Lane) Step(from protocol.Address, message protocol.Message) {
 		}
 	case *protocol.EventReply:
 		l.topology.recordReply(from.Node)
+		l.topology.recordStallLevel(from.Node, message.StallLevel, l.now)
 		l.lookups.handleReply(from.Node, message.ID, message, message.Status == protocol.LookupUnavailable)
 	}
 }

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -141,7 +142,7 @@ func (t *lookupTable) openLookup(l *lookup) {
 	t.hedgeBudget.RecordRequests(1)
 	l.firstPeer = t.choosePeer(l.set)
 	for _, p := range l.set.peers {
-		if l.affinity != 0 && t.isPreferred(p) && l.weighPeer(p) > l.weighPeer(l.firstPeer) {
+		if l.affinity != 0 && t.isPreferred(p) && l.comparePeers(p, l.firstPeer, t.now) < 0 {
 			l.firstPeer = p
 		}
 	}
@@ -149,6 +150,11 @@ func (t *lookupTable) openLookup(l *lookup) {
 	l.sentAt, l.resendAt = t.now, t.now+t.getHedgeDelay(l.class)
 	t.byID[l.id], t.open = l, append(t.open, l)
 	t.openCount++
+}
+
+// comparePeers orders the replicas for a lookup with affinity, best first. It uses no measurement of this lane, so all lanes agree.
+func (l *lookup) comparePeers(a, b *peer, now time.Duration) int {
+	return cmp.Or(cmp.Compare(a.getStallLevel(now), b.getStallLevel(now)), cmp.Compare(l.weighPeer(b), l.weighPeer(a)))
 }
 
 // weighPeer is the weight of rendezvous hashing. The set counts, so that a node of several is not chosen for all.

@@ -257,3 +257,29 @@ func TestAllLanesSendAGroupsReadsToOneReplicaUnlessItIsAvoided(t *testing.T) {
 	}
 	require.Len(t, targets, 1)
 }
+
+func TestAllLanesMoveAGroupsReadsToTheReplicaThatStallsLeast(t *testing.T) {
+	var expected []protocol.NodeID
+	for _, node := range []protocol.NodeID{"a", "b", "c", "gateway"} {
+		h := newHarnessOn(t, node)
+		readPage := func(stallLevel uint8) protocol.NodeID {
+			h.startRead(dcb.ReadRequest{Group: &dcb.Group{TagPrefix: "x", MemberCount: 3}}, 0)
+			h.answerHeads(initialHead)
+			sent := machinetest.TakeMessages[*protocol.EventRequest](h.env)[0]
+			h.deliverMessage(sent.To.Node, &protocol.EventReply{ID: sent.Message.ID, StallLevel: stallLevel})
+			return sent.To.Node
+		}
+		targets := []protocol.NodeID{readPage(4), readPage(1), readPage(3)}
+		require.ElementsMatch(t, []protocol.NodeID{"a", "b", "c"}, targets)
+		if expected == nil {
+			expected = targets
+		}
+		require.Equal(t, expected, targets)
+		require.Equal(t, targets[1], readPage(1), "all replicas stall")
+
+		h.deliverMessage(targets[2], &protocol.EpochReply{})
+		require.Equal(t, targets[2], readPage(0), "a reply to an epoch has lowered its level")
+		h.lane.topology.peers[targets[0]].repliedAt -= stallLevelTimeout
+		require.Equal(t, targets[0], readPage(0), "its level has expired")
+	}
+}

@@ -11,6 +11,8 @@ import (
 	"github.com/wildgate/tagstore/internal/runtime/peerhealth"
 )
 
+const stallLevelTimeout = 5 * time.Second
+
 // peer is what the lane knows about a storage node. It outlives maps.
 type peer struct {
 	address protocol.Address
@@ -28,6 +30,17 @@ type peer struct {
 	failedAt time.Duration
 	// framedEpoch is the latest epoch that has sent the node a message.
 	framedEpoch uint64
+	// stallLevel is that of the node's latest reply, at repliedAt.
+	stallLevel uint8
+	repliedAt  time.Duration
+}
+
+// getStallLevel forgets an old level, so that a lane without appends asks the node again.
+func (p *peer) getStallLevel(now time.Duration) uint8 {
+	if now-p.repliedAt >= stallLevelTimeout {
+		return 0
+	}
+	return p.stallLevel
 }
 
 func (p *peer) recordRequest(now time.Duration) {
@@ -177,6 +190,12 @@ func (t *topology) recordReply(node protocol.NodeID) {
 	if p := t.peers[node]; p != nil {
 		p.RecordReply()
 		p.hasAnswered = true
+	}
+}
+
+func (t *topology) recordStallLevel(node protocol.NodeID, level uint8, now time.Duration) {
+	if p := t.peers[node]; p != nil {
+		p.stallLevel, p.repliedAt = level, now
 	}
 }
 

@@ -54,6 +54,8 @@ const (
 // gets results. Both share a reply unless one of them is late.
 type EpochReply struct {
 	ID uint64
+	// StallLevel is the share of time, in tenths, for which the sender has recently stalled.
+	StallLevel uint8
 	// HasAcknowledgment validates Status, Incarnation and Ready.
 	HasAcknowledgment bool
 	Status            PrepareStatus
@@ -135,6 +137,8 @@ const (
 // EventReply answers an EventRequest.
 type EventReply struct {
 	ID uint64
+	// StallLevel is that of EpochReply.
+	StallLevel uint8
 	// A partial reply covers at least one position, and has all matches of each
 	// of its appends. Without tags it ends between two appends. With tags it may end inside one, after its last match.
 	Status  LookupStatus

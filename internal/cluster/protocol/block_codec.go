@@ -41,7 +41,10 @@ func (l *TotalLookup) Code(c *Codec) {
 // Code implements Codable.
 func (m *EpochReply) Code(c *Codec) {
 	c.Uvarint(&m.ID)
-	c.Bool(&m.HasAcknowledgment, &m.HasResults, &m.IsUnavailable)
+	hasStalled := m.StallLevel != 0
+	if c.Bool(&m.HasAcknowledgment, &m.HasResults, &m.IsUnavailable, &hasStalled); hasStalled {
+		c.codeByte(&m.StallLevel)
+	}
 	CodeUint(c, &m.Status)
 	c.Uvarint(&m.Incarnation)
 	m.Ready.Code(c)
@@ -87,7 +90,10 @@ func (m *EventReply) Code(c *Codec) {
 	CodeUint(c, &m.Status)
 	c.Position(&m.Covered)
 	CodeUint(c, &m.NextEventBytes)
-	c.Bool(&m.IsLongRead)
+	hasStalled := m.StallLevel != 0
+	if c.Bool(&m.IsLongRead, &hasStalled); hasStalled {
+		c.codeByte(&m.StallLevel)
+	}
 	CodeSlice(c, &m.Chunks, func(chunk *format.Chunk, c *Codec) { CodeBytes(c, chunk) })
 	CodeSlice(c, &m.Events, (*EventLocation).Code)
 	c.Uvarint(&m.KeyPosition)
