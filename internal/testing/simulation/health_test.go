@@ -120,6 +120,23 @@ func TestReplicasThatCannotWriteMakeTheClusterUnavailable(t *testing.T) {
 	})
 }
 
+func TestAnotherKindOfFullDiskRestartsTheDetectionTimeout(t *testing.T) {
+	runScenario(t, repeatRoles(allRoles, 1), func(s scenario) {
+		full := s.nodes[0]
+		defer func() { full.disk.Space = disk.SpaceAmple }()
+		s.limitSpace(full.disk, disk.SpaceLow)
+		previous := s.captureTruth(nil)
+		s.advanceTime(fullDiskDetectionTimeout)
+		s.limitSpace(full.disk, disk.SpaceLow)
+		s.True(s.hadFullDisk(full, s.captureTruth(previous)))
+		s.limitSpace(full.disk, disk.SpaceOverQuota)
+		previous = s.captureTruth(previous)
+		s.False(s.hadFullDisk(full, previous))
+		s.advanceTime(fullDiskDetectionTimeout)
+		s.True(s.hadFullDisk(full, s.captureTruth(previous)))
+	})
+}
+
 func TestForcedRecoveryIsAdvisedOnlyAfterTheAwaitedVoterIsDead(t *testing.T) {
 	runScenario(t, repeatRoles(allRoles, 3), func(s scenario) {
 		survivor, followers := s.findLeader(), s.listFollowers()
