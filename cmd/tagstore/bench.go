@@ -100,6 +100,7 @@ func newWorkloadCommand(defaults workload.Parameters, description string) *cobra
 	if defaults.Workload == workload.Storm {
 		flags.StringVar(&o.parameters.Interface, "interface", workload.InterfaceGo, "interface of the contenders: go, grpc (unary calls) or http")
 		flags.BoolVar(&o.parameters.Rereads, "reread", false, "read the whole tag before each attempt")
+		flags.BoolVar(&o.parameters.ObeysRetryDelay, "obey-retry-delay", false, "make each loop of --concurrency a separate client, which waits as long as a refusal suggests")
 	}
 	o.registerMachineFlags(command)
 	return command

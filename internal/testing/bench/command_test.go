@@ -75,6 +75,7 @@ func TestCommandsShareOneCluster(t *testing.T) {
 		"onsale --rate 600 --seats 20 --buyers 10 --style decide", "onsale --rate 600 --seats 20 --buyers 10 --trust-peers",
 		"onsale --rate 600 --seats 20 --buyers 10 --style limit", "storm --rate 500", "unique --concurrency 2",
 		"storm --concurrency 2 --interface grpc --reread", "storm --concurrency 2 --interface http",
+		"storm --concurrency 20 --interface http --obey-retry-delay",
 	} {
 		t.Run(arguments, func(t *testing.T) { requireCleanReport(t, startBench(t, arguments+flags)()) })
 	}

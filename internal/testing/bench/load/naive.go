@@ -1,11 +1,13 @@
 package load
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/testing/bench/record"
 	"github.com/wildgate/tagstore/internal/testing/bench/workload"
 )
 
@@ -21,6 +23,8 @@ type naiveClient struct {
 	mutex  sync.Mutex
 	shows  []cachedTotal
 	promos []cachedTotal
+	// resumed has the totals of the closed loops that are starting their next attempt, if the plan ObeysRetryDelay.
+	resumed []cachedTotal
 }
 
 // naiveCall reads, decides and appends. A purchase repeats that at once after
@@ -49,14 +53,53 @@ func newNaiveDriver(store Store) Driver {
 		c.condition.FailIfEventsMatch = c.BuildQuery(&c.items)
 		if operation.Kind == workload.KindUnique {
 			c.sendAppend()
-		} else {
-			c.sendRead()
+			return
 		}
+		if worker.Plan.ObeysRetryDelay {
+			c.takeResumedTotal()
+		}
+		c.sendRead()
 	}
 }
 
-// exchangeTotals leaves both the call and the cache with the newer of their totals.
+// takeResumedTotal continues from the previous attempt of a closed loop, if there was one.
+func (c *naiveCall) takeResumedTotal() {
+	c.client.mutex.Lock()
+	defer c.client.mutex.Unlock()
+	if last := len(c.client.resumed) - 1; last >= 0 {
+		resumed := c.client.resumed[last]
+		c.positions[workload.ShowItem], c.totals[workload.ShowItem], c.client.resumed = resumed.position, resumed.total, c.client.resumed[:last]
+	}
+}
+
+// finishAttempt records answer. If the plan ObeysRetryDelay, the closed loop keeps its total, and continues after the delay of err.
+func (c *naiveCall) finishAttempt(answer record.Record, err error) {
+	worker := c.worker
+	if answer.Attempts = c.attempts; !worker.Plan.ObeysRetryDelay || c.Kind != workload.KindContended {
+		worker.recordOutcome(c.Operation, c.arrival, answer)
+		return
+	}
+	remaining := worker.Plan.Sources[worker.Index].Until - worker.addRecord(c.Operation, c.arrival, answer)
+	resumeLoop := func() {
+		if !worker.Plan.Rereads {
+			c.client.mutex.Lock()
+			c.client.resumed = append(c.client.resumed, cachedTotal{position: c.positions[workload.ShowItem], total: c.totals[workload.ShowItem]})
+			c.client.mutex.Unlock()
+		}
+		worker.finishOperation(time.Since(worker.start))
+	}
+	if refusal, isRefusal := errors.AsType[*dcb.Error](err); isRefusal {
+		time.AfterFunc(min(refusal.RetryAfter, remaining), resumeLoop)
+	} else {
+		resumeLoop()
+	}
+}
+
+// exchangeTotals leaves both the call and the cache with the newer of their totals. Separate clients share no cache.
 func (c *naiveCall) exchangeTotals() {
+	if c.worker.Plan.ObeysRetryDelay {
+		return
+	}
 	exchange := func(item int, cached *cachedTotal) {
 		if c.positions[item] > cached.position {
 			*cached = cachedTotal{position: c.positions[item], total: c.totals[item]}
@@ -82,7 +125,7 @@ func (c *naiveCall) sendRead() {
 
 func (c *naiveCall) handlePage(page dcb.ReadPage, err error) {
 	if err != nil {
-		c.recordFailure(err)
+		c.finishAttempt(c.worker.convertFailure(err), err)
 		return
 	}
 	c.foldPage(&page)
@@ -131,13 +174,13 @@ func (c *naiveCall) sendAppend() {
 func (c *naiveCall) handleVerdict(result dcb.AppendResult, err error) {
 	switch conflict := findStoreError(err, dcb.CodeConflict); {
 	case err == nil:
-		c.recordOutcome(workload.Committed, result.FirstPosition, 0)
+		c.finishAttempt(record.Record{Outcome: workload.Committed, Position: result.FirstPosition}, nil)
 	case conflict == nil:
-		c.recordFailure(err)
+		c.finishAttempt(c.worker.convertFailure(err), err)
 	case c.Kind.IsPurchase():
 		c.recordOutcome(workload.RetriedConflict, conflict.Position, getItemMask(&c.condition, conflict.Position))
 		c.sendRead()
 	default:
-		c.recordOutcome(workload.Conflict, conflict.Position, getItemMask(&c.condition, conflict.Position))
+		c.finishAttempt(record.Record{Outcome: workload.Conflict, Position: conflict.Position, ItemMask: getItemMask(&c.condition, conflict.Position)}, err)
 	}
 }

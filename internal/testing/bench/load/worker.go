@@ -191,22 +191,25 @@ func (c *call) recordOutcome(outcome workload.Outcome, position uint64, itemMask
 }
 
 func (w *Worker) recordOutcome(operation workload.Operation, arrival time.Duration, answer record.Record) {
+	if now := w.addRecord(operation, arrival, answer); answer.Outcome != workload.RetriedConflict {
+		w.finishOperation(now)
+	}
+}
+
+// addRecord returns the offset of the answer.
+func (w *Worker) addRecord(operation workload.Operation, arrival time.Duration, answer record.Record) time.Duration {
 	now := time.Since(w.start)
 	answer.Worker, answer.Sequence, answer.Kind = operation.Worker, operation.Sequence, operation.Kind
 	answer.Arrival, answer.Latency = record.ToMicros(arrival), record.ToMicros(now-arrival)
 	w.mutex.Lock()
 	w.records = append(w.records, answer)
 	w.mutex.Unlock()
-	if answer.Outcome != workload.RetriedConflict {
-		w.continueClosedLoop(now)
-		w.inFlight.Add(-1)
-	}
+	return now
 }
 
-// recordFailure finishes the call without an answer. The client has already
-// resent whatever it could.
-func (c *call) recordFailure(err error) {
-	c.worker.recordOutcome(c.Operation, c.arrival, c.worker.convertFailure(err))
+func (w *Worker) finishOperation(now time.Duration) {
+	w.continueClosedLoop(now)
+	w.inFlight.Add(-1)
 }
 
 // convertFailure counts err, and returns the record of a call without an answer.

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -160,5 +161,6 @@ func (h httpStore) postJSON(ctx context.Context, path string, body, result any) 
 	if err := json.UnmarshalRead(response.Body, &refusal); err != nil {
 		return fmt.Errorf("POST %s: %s: %w", path, response.Status, err)
 	}
-	return &dcb.Error{Code: refusal.Error.Code, Message: refusal.Error.Message, Position: refusal.Error.Position}
+	retryAfter := time.Duration(refusal.Error.RetryAfterMilliseconds * float64(time.Millisecond))
+	return &dcb.Error{Code: refusal.Error.Code, Message: refusal.Error.Message, Position: refusal.Error.Position, RetryAfter: retryAfter}
 }

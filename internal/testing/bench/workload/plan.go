@@ -90,6 +90,8 @@ type Parameters struct {
 	// Interface is that of a storm's contenders. With Rereads, each attempt reads the whole tag.
 	Interface string `json:"interface,omitempty"`
 	Rereads   bool   `json:"rereads,omitempty"`
+	// ObeysRetryDelay makes each closed loop of a storm a separate client, which waits for the delay that a refusal suggests.
+	ObeysRetryDelay bool `json:"obeysRetryDelay,omitempty"`
 }
 
 func (p Parameters) getHotShare() float64 {

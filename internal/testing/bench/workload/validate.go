@@ -42,6 +42,8 @@ func (p Parameters) Validate() error {
 		return fmt.Errorf("duration is %v, expected %v to %v", p.Duration, minDuration, maxDuration)
 	case p.Concurrency < 0 || p.Concurrency > maxConcurrency:
 		return fmt.Errorf("concurrency is %d, expected 0 to %d", p.Concurrency, maxConcurrency)
+	case p.ObeysRetryDelay && p.Concurrency == 0:
+		return fmt.Errorf("concurrency is %d, expected at least 1 with obey-retry-delay", p.Concurrency)
 	case p.Concurrency == 0 && !(p.Rate > 0 && p.Rate*p.Duration.Seconds() <= maxArrivalCount):
 		return fmt.Errorf("rate is %g, expected a positive rate that gives at most %g arrivals", p.Rate, maxArrivalCount)
 	case p.SurgeFactor != 0 && !(p.SurgeFactor >= 1 && p.SurgeFactor*p.Rate*p.Duration.Seconds() <= maxArrivalCount):
