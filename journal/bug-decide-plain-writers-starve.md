@@ -89,3 +89,35 @@ An exact fix needs an identity of a writer across its attempts. These attempts w
 **An earlier attempt.** The last winner's next attempt sometimes commits in the hold of a writer with the same lease, which then waits for a second pass.
 With 10 seeds in place of two, one of 20 runs exceeded the test's 1 s, and six missed the sale's goodput. Delaying that grant until the winner had queued again lengthened every pass:
 7 of 28 runs exceeded 1 s, so it was not kept.
+
+## Writers that are answered without a grant
+
+The test failed 3 of 48 seeds with one process and 3 of 48 with four: half missed the sale's goodput (89%), and half waited up to 1.27 s. The lock is near its capacity for both limits.
+A chain holds it for about 33 ms and a plain writer for 27, so each plain hold per pass of the four chains trades the sale's latency against the plain writers' wait. Traces showed these causes:
+
+| Cause | Fix |
+|---|---|
+| The last winner, or a writer whose short timeout forced an early reply, was still reading when the next grant arrived, and took that hold | The lane counts such writers and delays the grant until their rows have arrived, for at most the length of the last hold. Replies that would become urgent during the hold go first |
+| A grant found no waiting reply, and expired while other replies waited. The shared hold that followed lost the order | The next conflict uses the grant, or the oldest waiting reply if the lane expects no row |
+| A writer changed gateways after an early reply, and its claim expired in the same way | The lane withdraws a claim whose writer has been absent for 100 ms |
+| An append that another lane's commit had doomed waited for a whole pass before its writer could queue | The leader resubmits it at the next hold |
+| Up to five plain holds fell into one chain's wait, and none into the next | The budget belongs to each queued chain |
+
+Each row adds to those above it, on 48 seeds (64 at 38 ms). A cell has the lowest goodput in percent, and the median and maximum of the longest waits in ms.
+
+| Step | One process | Four processes |
+|---|---|---|
+| Budget per chain of 50 ms, and grants wait for the winner only | 88, 777, 1,315 | |
+| The same with 70 ms | 83, 705, 1,036 | |
+| The same with 30 ms | 92, 911, 1,497 | |
+| Grants also wait after early replies, and a new claim follows one chain; 48 ms | 89, 734, 1,240 | |
+| Unused grants pass on; 45 ms | 91, 788, 912 | 88, 876, 1,560 |
+| Withdrawal, and resubmission by the leader; 45 ms | 89, 750, 856 | 88, 715, 959 |
+| The same with 38 ms | 91, 817, 961 | 92, 785, 1,375 |
+| Urgent replies go first; 40 ms (kept) | 91, 793, 929 | 92, 774, 916 |
+
+My wrong guess was that the winner took most holds: grants waited for it twice in 3,275 holds. All three traced failures after that step followed an early reply.
+The margin stays small, and the open case above remains, since a writer still has no identity.
+
+The same campaign found a deadlock of 1 s in `TestNoCommandStarvesBehindRepeatedLimits`, in 1 of 10 seeds. The leader remembered only the lock of a chain's latest waiting member, and so missed a cycle through an earlier one.
+With all of them counted, 0 of 40 seeds fail. Resubmitting a new holder's own waiting members was my first guess, and left 2 of 20.

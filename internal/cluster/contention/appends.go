@@ -22,14 +22,28 @@ type match struct {
 type appendWait struct {
 	chain  chainID
 	groups []appendGroup
+	// lock is that of the latest wait.
+	lock *lock
 }
 
 // chainWait exists while members of a chain wait.
 type chainWait struct {
-	memberCount int
-	startedAt   time.Duration
-	// lock is that of the latest wait.
-	lock *lock
+	startedAt time.Duration
+	// memberCounts counts them by the lock of their latest wait.
+	memberCounts map[*lock]int
+}
+
+// removeMember accepts a nil lock.
+func (w *chainWait) removeMember(l *lock) {
+	if w.memberCounts[l]--; w.memberCounts[l] <= 0 {
+		delete(w.memberCounts, l)
+	}
+}
+
+// contender is a plain append that waits for a lock, whose changedAt it has seen.
+type contender struct {
+	attempt   protocol.AttemptID
+	changedAt uint64
 }
 
 type appendGroup struct {
@@ -98,22 +112,46 @@ func (t *Table) joinGroup(l *lock, chain chainID, request *protocol.CommitReques
 	if wait == nil {
 		wait = &appendWait{chain: chain}
 		t.waits[attempt] = wait
-		if chain.writer.Chain != 0 {
-			if t.waitingChains[chain] == nil {
-				t.waitingChains[chain] = &chainWait{startedAt: t.host.Now()}
-			}
-			t.waitingChains[chain].memberCount++
+		if chain.writer.Chain != 0 && t.waitingChains[chain] == nil {
+			t.waitingChains[chain] = &chainWait{startedAt: t.host.Now(), memberCounts: map[*lock]int{}}
 		}
 	}
 	if waiting := t.waitingChains[chain]; waiting != nil {
-		waiting.lock = l
+		waiting.removeMember(wait.lock)
+		waiting.memberCounts[l]++
 	}
+	wait.lock = l
 	if group := (appendGroup{l, c}); !slices.Contains(wait.groups, group) {
 		wait.groups = append(wait.groups, group)
 		c.pendingCount++
 		t.addMember(c, chain.lease, request.Sequence)
+		if request.WaitCount == 0 && chain.writer.Chain == 0 && l.hasConditionOf(request) {
+			c.contenders = append(c.contenders, contender{attempt, l.changedAt})
+		}
 	}
 	t.advanceLock(l)
+}
+
+// hasConditionOf reports whether every event that matches l fails a condition of request.
+func (l *lock) hasConditionOf(request *protocol.CommitRequest) bool {
+	for index := range request.Guards {
+		guard := &request.Guards[index]
+		if item := &guard.Item; !guard.IsLimit && len(item.Tags) == 1 && item.Tags[0] == l.name && (len(item.Types) == 0 || slices.Equal(item.Types, l.types)) {
+			return true
+		}
+	}
+	return false
+}
+
+// resubmitLosers ends the waits of the appends that are sure to conflict. Their writers
+// would otherwise wait for one pass of the queue to learn that, and only then queue for a hold.
+func (t *Table) resubmitLosers(l *lock) {
+	c := l.findQueuedClaim(ClaimAppends)
+	for ; c != nil && len(c.contenders) > 0 && c.contenders[0].changedAt < l.changedAt; c.contenders = c.contenders[1:] {
+		if attempt := c.contenders[0].attempt; t.waits[attempt] != nil {
+			t.host.Notify(attempt.Lease, protocol.LockNotice{Kind: protocol.NoticeResubmit, ID: attempt.Sequence})
+		}
+	}
 }
 
 func (t *Table) startAppendsHold(l *lock, c *claim) {
@@ -145,7 +183,7 @@ func (t *Table) dissolveGroup(c *claim) {
 func (t *Table) removeWait(attempt protocol.AttemptID, wait *appendWait) {
 	delete(t.waits, attempt)
 	if waiting := t.waitingChains[wait.chain]; waiting != nil {
-		if waiting.memberCount--; waiting.memberCount == 0 {
+		if waiting.removeMember(wait.lock); len(waiting.memberCounts) == 0 {
 			delete(t.waitingChains, wait.chain)
 		}
 	}

@@ -56,10 +56,10 @@ func (t *Table) moveHandoff(lease protocol.LeaseID, sequence, newSequence uint64
 	}
 }
 
-// findBlockingLock returns the lock for which members of chain have waited for longer than a holder needs to yield, or nil.
-func (t *Table) findBlockingLock(chain chainID) *lock {
+// findBlockingLocks returns the locks for which members of chain wait, once it has had such members for deadlockTimeout.
+func (t *Table) findBlockingLocks(chain chainID) map[*lock]int {
 	if wait := t.waitingChains[chain]; wait != nil && t.host.Now()-wait.startedAt >= deadlockTimeout {
-		return wait.lock
+		return wait.memberCounts
 	}
 	return nil
 }
@@ -74,7 +74,7 @@ func (l *lock) dependsOnLease(lease protocol.LeaseID) bool {
 // appends, or a set. Other writers keep waiting, since each of them would conflict with those attempts.
 func (t *Table) isDrained(l *lock) bool {
 	for _, h := range l.draining {
-		if t.findBlockingLock(h.chain) == nil || !slices.ContainsFunc(l.queue, func(c *claim) bool { return c.kind == ClaimAppends || c.isInSet }) {
+		if t.findBlockingLocks(h.chain) == nil || !slices.ContainsFunc(l.queue, func(c *claim) bool { return c.kind == ClaimAppends || c.isInSet }) {
 			return false
 		}
 	}
@@ -162,8 +162,12 @@ func (t *Table) failBlockedHandoffs() {
 	for index := 0; index < len(t.handoffQueue) && len(t.waitingChains) > 0; index++ {
 		h := t.handoffQueue[index]
 		if slices.ContainsFunc(h.followers, func(follower member) bool {
-			blocking := t.findBlockingLock(h.chain)
-			return blocking != nil && blocking.dependsOnLease(follower.lease)
+			for blocking := range t.findBlockingLocks(h.chain) {
+				if blocking.dependsOnLease(follower.lease) {
+					return true
+				}
+			}
+			return false
 		}) {
 			t.finishHandoff(h, 0)
 		}

@@ -36,7 +36,7 @@ type lock struct {
 	enqueuedAt time.Duration
 	// hasServedChain is set if a chain has held the lock since the last retry claim.
 	hasServedChain bool
-	// retryDuration sums the exclusive retry holds since their claim was last at the end of the queue.
+	// retryDuration sums the exclusive retry holds that have ended in a commit.
 	retryDuration time.Duration
 	// A condition that starts in [raceStart, raceEnd) was current in the last exclusive retry hold, and has lost to its commit.
 	raceStart, raceEnd uint64
@@ -92,11 +92,15 @@ type claim struct {
 	members []member
 	// deadline, when not 0, ends the hold.
 	deadline time.Duration
+	// initialRetryDuration is the retryDuration of the lock when the claim was queued.
+	initialRetryDuration time.Duration
 
 	// chain is the request of a ClaimChain.
 	chain chainRequest
 	// pendingCount counts the members of a ClaimAppends that are undecided.
 	pendingCount int
+	// contenders has the members of a ClaimAppends that the next matching event will fail, oldest first.
+	contenders []contender
 	// hasPriority is set for a ClaimAppends from prioritizedAt on; see totals.go.
 	hasPriority   bool
 	prioritizedAt time.Duration
@@ -140,7 +144,7 @@ func (t *Table) enqueueClaim(l *lock, kind ClaimKind, owner chainID, isInSet boo
 	} else {
 		added = new(claim)
 	}
-	*added = claim{kind: kind, owner: owner, isInSet: isInSet, round: l.round + 1, hasWaited: l.holder != nil || len(l.draining) > 0}
+	*added = claim{kind: kind, owner: owner, isInSet: isInSet, round: l.round + 1, initialRetryDuration: l.retryDuration, hasWaited: l.holder != nil || len(l.draining) > 0}
 	if added.members = added.inlineMember[:0]; isInSet {
 		t.queuedSetCounts[owner]++
 	}
@@ -218,6 +222,7 @@ func (t *Table) startHold(l *lock, c *claim) {
 			t.setProgressTimes[waiter.owner] = now
 		}
 	}
+	t.resubmitLosers(l)
 	switch c.kind {
 	case ClaimChain:
 		t.startChainHold(l, c)

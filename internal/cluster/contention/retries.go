@@ -10,6 +10,8 @@ import (
 const (
 	// retryHoldTimeout covers one read and one append of a plain writer.
 	retryHoldTimeout = 100 * time.Millisecond
+	// maxChainDelay is the total duration of exclusive holds from which no further one overtakes a queued chain.
+	maxChainDelay = 40 * time.Millisecond
 	// retryBlockDuration limits writers that conflict but never retry to a tenth of a lock's time.
 	retryBlockDuration = 9 * retryHoldTimeout
 )
@@ -56,6 +58,9 @@ func (t *Table) acquireForRetry(lease protocol.LeaseID, operation *protocol.Lock
 	if c == nil {
 		c = t.enqueueClaim(l, ClaimRetry, chainID{lease, operation.Writer}, false)
 		c.types = slices.Clone(operation.Item.Types)
+		if !hasPredecessor {
+			l.promoteRetryClaim(0)
+		}
 	} else if !slices.Equal(c.types, operation.Item.Types) {
 		c.types = nil
 	}
@@ -91,12 +96,37 @@ func (t *Table) promoteRaceLoser(lease protocol.LeaseID, operation *protocol.Loc
 	if c == nil {
 		return
 	}
-	if index := slices.IndexFunc(c.members, func(m member) bool { return m.lease == lease && m.id == operation.ID }); index >= 0 {
+	if index := c.findMember(lease, operation.ID); index >= 0 {
 		loser := c.members[index]
 		loser.isPromoted = true
 		copy(c.members[1:], c.members[:index])
 		c.members[0], l.raceEnd = loser, 0
 	}
+}
+
+// withdrawRetryClaim applies a protocol.LockWithdrawRetry. A hold that has started ends by its timeout.
+func (t *Table) withdrawRetryClaim(lease protocol.LeaseID, operation *protocol.LockOperation) {
+	l := t.chooseRetryLock(&operation.Item)
+	if l == nil {
+		return
+	}
+	c := l.findQueuedClaim(ClaimRetry)
+	if c == nil {
+		return
+	}
+	switch index := c.findMember(lease, operation.ID); {
+	case index < 0:
+	case len(c.members) == 1:
+		t.dequeueClaim(l, slices.Index(l.queue, c))
+		t.advanceLock(l)
+	default:
+		c.members = slices.Delete(c.members, index, index+1)
+		t.statistics.Queues[ClaimRetry].WaiterCount--
+	}
+}
+
+func (c *claim) findMember(lease protocol.LeaseID, id uint64) int {
+	return slices.IndexFunc(c.members, func(m member) bool { return m.lease == lease && m.id == id })
 }
 
 // recordRetryTimeout follows a hold of c without a commit. If only its one member has failed, all others share the next hold.
@@ -184,15 +214,18 @@ func (t *Table) recordRetryCommit(l *lock, position uint64) {
 	}
 }
 
-// promoteRetryClaim follows an exclusive hold of holdDuration. Until such holds have taken retryHoldTimeout, the next follows after one chain.
-// It never follows at once: the last writer's next attempt would race with it, and may have the same lease.
+// promoteRetryClaim follows an exclusive hold of holdDuration. The next follows after one chain, and after each that has waited for such holds
+// for maxChainDelay. It never follows at once: the last writer's next attempt would race with it, and may have the same lease.
 func (l *lock) promoteRetryClaim(holdDuration time.Duration) {
-	chainIndex := slices.IndexFunc(l.queue, func(c *claim) bool { return c.kind == ClaimChain })
-	index := slices.IndexFunc(l.queue, func(c *claim) bool { return c.kind == ClaimRetry })
-	if l.retryDuration += holdDuration; l.retryDuration >= retryHoldTimeout || chainIndex < 0 || index < chainIndex {
-		l.retryDuration = 0
-		return
+	l.retryDuration += holdDuration
+	index, lastChainIndex := slices.IndexFunc(l.queue, func(c *claim) bool { return c.kind == ClaimRetry }), -1
+	for chainIndex, c := range l.queue[:max(index, 0)] {
+		if c.kind == ClaimChain && (lastChainIndex < 0 || l.retryDuration-c.initialRetryDuration >= maxChainDelay) {
+			lastChainIndex = chainIndex
+		}
 	}
-	rest := l.queue[index]
-	rest.round, l.queue = l.queue[chainIndex].round, slices.Insert(slices.Delete(l.queue, index, index+1), chainIndex+1, rest)
+	if lastChainIndex >= 0 {
+		rest := l.queue[index]
+		rest.round, l.queue = l.queue[lastChainIndex].round, slices.Insert(slices.Delete(l.queue, index, index+1), lastChainIndex+1, rest)
+	}
 }

@@ -2,6 +2,7 @@ package contention
 
 import (
 	"testing"
+	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
@@ -43,4 +44,52 @@ func TestOnlyTheLoserOfAnExclusiveHoldGetsTheNextOne(t *testing.T) {
 		h.releaseLock(5, "show", "", nil)
 		h.expectNotices(expected)
 	}
+}
+
+func TestWithdrawnRetryClaimGetsNoHold(t *testing.T) {
+	h := startExclusiveHold(t)
+	for _, lease := range []protocol.LeaseID{3, 4} {
+		h.applyOperation(lease, &protocol.LockOperation{Kind: protocol.LockWithdrawRetry, Item: protocol.Item{Tags: hashTags([]string{"show"})}})
+	}
+	h.Zero(h.GetStatistics().Queues[ClaimRetry].WaiterCount)
+	h.True(h.submitAttempt(newConditionalAppend(2, "show")))
+	h.commitAll()
+	h.notices = nil
+	h.releaseLock(5, "show", "", nil)
+	h.expectNotices()
+}
+
+func TestPlainWritersOvertakeAChainUntilItHasWaitedForThem(t *testing.T) {
+	for holdDuration, expected := range map[time.Duration]string{maxChainDelay / 2: "3: retry, contended", maxChainDelay: "7: granted, unchanged in (101, 101], contended"} {
+		h := newHarness(t)
+		h.holdLock(1, "show")
+		h.acquireLock(5, "show")
+		h.acquireLock(6, "show")
+		h.acquireLock(7, "show")
+		h.acquireForRetry(2, "show")
+		h.acquireForRetry(3, "show")
+		h.releaseLock(1, "show", "", nil)
+		h.notices = nil
+		h.releaseLock(5, "show", "", nil)
+		h.expectNotices("2: retry, contended")
+		h.acquireLock(8, "show")
+		h.advanceTime(holdDuration)
+		h.True(h.submitAttempt(newConditionalAppend(2, "show")))
+		h.commitAll()
+		h.notices = nil
+		h.releaseLock(6, "show", "", nil)
+		h.expectNotices(expected)
+	}
+}
+
+func TestWaitingAppendIsResubmittedOnceItIsSureToConflict(t *testing.T) {
+	h := newHarness(t)
+	h.holdLock(1, "show")
+	h.acquireLock(5, "show")
+	h.False(h.submitAttempt(newConditionalAppend(2, "show")))
+	h.False(h.submitAttempt(newAppend(3, "show")))
+	h.True(h.submitAttempt(newMember(1, "show")))
+	h.notices = nil
+	h.releaseLock(1, "show", "", nil)
+	h.expectNotices("2: resubmit")
 }

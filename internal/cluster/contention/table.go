@@ -148,6 +148,8 @@ func (t *Table) applyOperation(lease protocol.LeaseID, operation *protocol.LockO
 		t.acquireForRetry(lease, operation)
 	case protocol.LockReportConflict:
 		t.promoteRaceLoser(lease, operation)
+	case protocol.LockWithdrawRetry:
+		t.withdrawRetryClaim(lease, operation)
 	case protocol.LockRelease:
 		t.releaseForChain(lease, operation)
 	case protocol.LockReclaim:

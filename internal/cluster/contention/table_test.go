@@ -238,6 +238,22 @@ func TestChainsThatWriteToEachOthersItemsDoNotDeadlock(t *testing.T) {
 	h.expectNotices("1: resubmit", "2: resubmit")
 }
 
+func TestDeadlockIsFoundBehindAnEarlierWaitingMember(t *testing.T) {
+	h := newHarness(t)
+	h.holdLock(1, "promo")
+	h.holdLock(2, "show")
+	h.holdLock(3, "other")
+	later, last := newMember(1, "other"), newMember(1, "promo")
+	later.Sequence, last.Sequence = 2, 3
+	h.releaseLock(1, "promo", "one", last)
+	h.acquireLock(2, "promo", withHandoff)
+	h.False(h.submitAttempt(newMember(1, "show")))
+	h.False(h.submitAttempt(later))
+	h.notices = nil
+	h.advanceTime(maxDeadlockDuration)
+	h.expectNotices("2: handoff decided at 0")
+}
+
 func TestHandoffBehindAWaitingMemberDoesNotDeadlock(t *testing.T) {
 	h := newHarness(t)
 	h.holdLock(1, "promo")

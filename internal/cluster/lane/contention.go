@@ -38,8 +38,8 @@ type contendedItem struct {
 	refusedAt time.Duration
 	// lastMatch is the latest known committed event that matches the item.
 	lastMatch uint64
-	// lastRetryAt is the latest retry time that a conflict has suggested to a writer of the item.
-	lastRetryAt time.Duration
+	// retrySchedule has the writers of the item.
+	retrySchedule
 	// window counts the unfinished contenders. progressedAt is the latest time at which one finished, or there was none.
 	window       credit.Window
 	progressedAt time.Duration
@@ -86,6 +86,8 @@ type contentionTable struct {
 	retryClaims map[uint64]*retryClaim
 	// delayedReplies has the claims whose replies may still be waiting, oldest first.
 	delayedReplies []delayedReply
+	// delayedGrants has the claims with isGranted. It may include finished ones.
+	delayedGrants []*retryClaim
 }
 
 // isContended takes the translate.SumNames of an item.
@@ -120,7 +122,7 @@ func (t *contentionTable) admitRow(r *row) {
 		}
 		busiest.window.Used += int64(r.getWindowCost())
 		r.contender = &contender{row: r, item: busiest, guardIndex: guardIndex}
-		r.commit.IsOutOfTurn, busiest.awaitsWinner = busiest.awaitsWinner, false
+		r.commit.IsOutOfTurn = busiest.takeOutOfTurnWriter()
 		t.startContender(r.contender)
 	}
 }
@@ -180,7 +182,7 @@ func (t *contentionTable) leaveItem(c *contender, firstPosition uint64) {
 	item.window.Used, item.progressedAt = item.window.Used-int64(r.getWindowCost()), t.now
 	item.window.RecordLatency(t.now - r.batch.startedAt)
 	if index := r.findOwnMatch(c.guardIndex); firstPosition != 0 && index >= 0 {
-		item.hasGrant, item.hasUnusedGrant, item.awaitsWinner = false, false, item.hasGrant
+		item.recordWinner(t.now)
 		t.recordMatch(item, firstPosition+uint64(index))
 	}
 	if item.candidate == c {
@@ -255,14 +257,25 @@ func (t *contentionTable) refuseConflict(r *row, guardIndex int) {
 func (t *contentionTable) chooseRetryDelay(item *contendedItem, isWriter bool) time.Duration {
 	spread := min(retryDelayPerContender*time.Duration(item.window.Used+1), maxRetryDelay)
 	delay := retryDelayPerContender + time.Duration(t.env.Random().Int64N(int64(spread)))
-	switch {
-	case !isWriter:
+	if !isWriter {
 		return delay
-	case item.lastRetryAt-t.now >= maxRetryBacklog:
-		return delay + time.Duration(t.env.Random().Int64N(int64(maxRetryBacklog)))
 	}
-	item.lastRetryAt = max(item.lastRetryAt+retryInterval, t.now)
-	return max(delay, item.lastRetryAt-t.now)
+	return item.reserveRetry(t.laneContext, delay, retryInterval)
+}
+
+// retrySchedule spreads the retries of refused callers. Its length follows the number of those that wait.
+type retrySchedule struct {
+	// lastRetryAt is the latest retry time that a refusal has suggested.
+	lastRetryAt time.Duration
+}
+
+// reserveRetry returns a delay of at least minDelay, which ends interval after the previous one.
+func (s *retrySchedule) reserveRetry(lane *laneContext, minDelay, interval time.Duration) time.Duration {
+	if s.lastRetryAt-lane.now >= maxRetryBacklog {
+		return minDelay + time.Duration(lane.env.Random().Int64N(int64(maxRetryBacklog)))
+	}
+	s.lastRetryAt = max(s.lastRetryAt+interval, lane.now)
+	return max(minDelay, s.lastRetryAt-lane.now)
 }
 
 // sweepItems runs every sweepInterval.

@@ -45,6 +45,16 @@ type rereadQueue struct {
 	running           *pageQuery
 	startedAt, nextAt time.Duration
 	pauseFactor       int
+	// retrySchedule has the refused reads. They return readInterval apart, as fast as the latest turn has served them.
+	retrySchedule
+	readInterval time.Duration
+}
+
+// refuseRead returns the result of continueCall.
+func (queue *rereadQueue) refuseRead(q *pageQuery) bool {
+	refusal := *errTooManyRereads
+	refusal.RetryAfter = queue.reserveRetry(q.laneContext, refusal.RetryAfter, max(queue.readInterval, retryInterval))
+	return q.continueCall(&refusal)
 }
 
 // iterateWholeItems yields the sum of the names of each item that q may read at length from its start.
@@ -91,7 +101,7 @@ func (q *pageQuery) joinRereads() bool {
 	case len(queue.waiting) < maxWaitingRereads:
 		queue.waiting = append(queue.waiting, q)
 	default:
-		q.continueCall(errTooManyRereads)
+		queue.refuseRead(q)
 	}
 	return true
 }
@@ -128,6 +138,7 @@ func (r *reader) advanceRereads() {
 		if queue.running != nil && queue.running.isFinished {
 			// A read that has waited for a failover says nothing about its cost.
 			queue.running, queue.nextAt = nil, r.now+min(r.now-queue.startedAt, minHedgeDelays[readClass])*time.Duration(queue.pauseFactor)
+			queue.readInterval = min(queue.nextAt-queue.startedAt, maxRereadWait) / time.Duration(queue.turnLength)
 		}
 		switch {
 		case queue.running != nil || len(queue.waiting) == 0:
@@ -137,7 +148,7 @@ func (r *reader) advanceRereads() {
 			queue.running, queue.startedAt = queue.waiting[0], r.now
 			queue.startReads(min(queue.turnLength, len(queue.waiting)))
 			queue.waiting = slices.DeleteFunc(queue.waiting, func(q *pageQuery) bool {
-				return r.now-q.startedAt >= maxRereadWait && !q.continueCall(errTooManyRereads)
+				return r.now-q.startedAt >= maxRereadWait && !queue.refuseRead(q)
 			})
 		}
 		return false

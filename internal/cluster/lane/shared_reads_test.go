@@ -140,6 +140,17 @@ func TestRereadsOfAContendedItemRunInTurnAtFreshHeads(t *testing.T) {
 	require.Empty(t, h.lane.reader.rereads)
 }
 
+func TestRetryDelayOfRereadsFollowsTheRefusedReaders(t *testing.T) {
+	const refusedCount = 1000
+	h := newHarness(t)
+	reread := h.startRereads()
+	var last *outcome[dcb.ReadPage]
+	for range 1 + maxWaitingRereads + refusedCount {
+		last = h.startRead(reread, 1000)
+	}
+	require.InEpsilon(t, refusedCount*retryInterval, dcb.ConvertError(last.err).RetryAfter, 0.1)
+}
+
 func TestReadThatNeedsALostPartitionTakesNoTurn(t *testing.T) {
 	h := newHarness(t)
 	reread := h.startRereads()

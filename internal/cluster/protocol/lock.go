@@ -61,6 +61,8 @@ const (
 	LockReportConflict
 	// LockMoveAttempt states that the append of the attempt with Sequence, which a release or a reclaim named, now has the sequence Position.
 	LockMoveAttempt
+	// LockWithdrawRetry ends retry claim ID on Item, whose writer has not returned.
+	LockWithdrawRetry
 )
 
 // LockOperation has the fields that its kind defines.
