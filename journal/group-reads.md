@@ -39,4 +39,40 @@ Three storage nodes with 300,000 events from six lanes were drained to three new
 | 100 events | 3.0 | 4.3 | 2.0 | 3.1 |
 
 After such moves, 300 clients overloaded the nodes with reads of groups that share nothing. Four subscribers then caught up by 0 to 16,000 events in 11 s, and now by 20,000 to 131,000.
-Most of the overloading reads fail in both builds. The [mixed load with faults](columnar-reads.md#overload-after-moves) that stalled subscribers for 60 s was not repeated.
+Most of the overloading reads fail in both builds.
+
+## The stall remains
+
+[The overload after moves](columnar-reads.md#overload-after-moves) was repeated on 7 nodes with two cores and 512 MiB each, after three had been dead in turn.
+For 70 s, 400 clients read the whole log as members of a group of 64. Two reads completed and 40,226 failed, and none of 64 subscribers received an event.
+
+Processor ms of all nodes per sequential read of one member, with their background work. One run each, at a load average above 100:
+
+| | 30,000 events | 118,000 events |
+|---|--:|--:|
+| 512 MiB, no moves | 18 | 217 |
+| 512 MiB, moves before the second column | 16, 20 | 1,118, 1,080 |
+| 3 GiB, the same moves | | 266, then 186 |
+
+The guess was that the moves alone had raised the cost per event 16 times. It triples without them, and memory removes most of the rest.
+At 2,000 appends/s on seven lanes a run has few events, and takes over 256 bytes of a cache of 8 MiB. A scan that exceeds the cache evicts each run before the next member needs it.
+Each miss decompresses a block of a segment, which was 30% of the profile. Compaction after the moves was 21%.
+
+From the code, and not proved: one request then walks the whole log, a replica drops it after 1 s in its queue, and a page needs a reply from every set.
+Under overload each set serves other pages, so none completes. Untried: a bound on the runs per request, admission of long pages at the lane, and an eviction that resists scans.
+
+## A starved replica
+
+On 96 machines, the chosen replica of a set lost half of its time to its host, and the followers' p99 lag was 6.3 s at 1,000,000/s. A lane left it only while it was silent or had lost to a hedge, alone, and for under a second.
+Reads were 30% of that node's profile. They already ran outside its loop and on half of its cores, and a starved node without them had a loop as busy (54% against 60%). So only moving them can spare its acknowledgments.
+
+| Option | Verdict |
+|---|---|
+| Each replica measures the share of time by which its flushes are late, and reports it in tenths in its replies. Lanes choose the lowest level, and then by hash | Chosen. All lanes compare the same numbers. A level rises within 0.5 s and halves in about 2.5 s |
+| Each lane compares the latencies of acknowledgments | Not built. Lanes disagree, one without appends has no samples, and an acknowledgment after the end of its epoch is not timed |
+| A flag above a fixed threshold | Not built. It cannot choose among three loaded replicas |
+
+With 3 storage nodes, 4 gateways and 8 members at 40,000/s, the chosen replica was stopped for half of 10 s, in pauses of 50 ms on average. Both builds ran at the same time, three times.
+It served 19, 10 and 17% of the long reads before the change, and 3, 3 and 2% after it. The lag was below 320 ms in all six runs, so this does not reproduce that of the 96 machines.
+
+The level misses stalls shorter than a tick of 10 ms, and a slow disk or network. A lane without appends forgets a level after 5 s, and then sends that replica reads until one is answered.

@@ -1,7 +1,10 @@
 package blockstore
 
 import (
+	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,6 +12,7 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/storage/format"
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 // startClusterAfterMoves returns the index of a node that has copied its partitions one at a time. All payloads are events.
@@ -89,6 +93,28 @@ func TestOnlyTheFirstMemberOfAGroupLoadsBlocks(t *testing.T) {
 		require.Equal(t, c.listExpectedEvents(request), c.decodeEvents(reply))
 		require.Equal(t, member == 0, reader.block != nil)
 	}
+}
+
+// See journal/group-reads.md.
+func TestMembersOfAGroupShareARangeBeyondTheCache(t *testing.T) {
+	c, index := startClusterAfterMoves(t)
+	cache := &slotCache{maxBytes: 1 << 30}
+	readRange := func(member uint32) {
+		reader, sections := openRangeReader(c.nodes[index])
+		request := protocol.EventRequest{Through: c.head, Homes: hostedPartitions, Group: &dcb.Group{TagPrefix: "x", MemberCount: 2, MemberIndex: member}}
+		_, err := reader.readMemberEvents(cache, sections, &request)
+		require.NoError(t, err)
+	}
+	readRange(0)
+	cache = &slotCache{maxBytes: cache.byteCount * 2 / 3}
+	readRange(0)
+	firstRuns := slices.AppendSeq(slices.Collect(maps.Values(cache.current)), maps.Values(cache.previous))
+	readRange(1)
+	var checkError error
+	if !slices.ContainsFunc(slices.AppendSeq(slices.Collect(maps.Values(cache.current)), maps.Values(cache.previous)), func(cached *slottedRun) bool { return slices.Contains(firstRuns, cached) }) {
+		checkError = errors.New("the second member has replaced every cached run")
+	}
+	knownbug.Expect(t, "replaced every cached run", checkError)
 }
 
 func TestCopyBuildsSmallBlocksOfSparseRows(t *testing.T) {
