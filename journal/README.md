@@ -102,6 +102,7 @@ The files `bug-*.md` are not listed. Each has one bug's symptom, cause, fix and 
 
 - [Compared totals in the Go client](compared-totals.md)
 - [Compared totals in the TypeScript client](typescript-totals.md)
+- [Totals in three clients: profiles, and a sell-out with refunds](totals-in-three-clients.md)
 - [A refusal in one request](refusal-in-one-request.md)
 - [Decisions on totals beside a writer that folds the same show](totals-beside-locks.md)
 
