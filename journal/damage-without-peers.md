@@ -23,3 +23,17 @@ of the cases. The running node now adopts the file, and continues above it, as a
 
 **Conversion.** An old record has no columns, so a hole would have stopped the appends that the earlier release still took. Its old index runs have the key, types,
 tags and quantities. A single node builds a block from those, and logs it as damaged. That reads each run that overlaps the batch, once per damaged MiB.
+
+**A span with discarded blocks.** A relocation supersedes a span, and the purge then discards its blocks. A replay without the checkpoint took that span for damaged,
+and let it count if it reached further than the first of the relocation's spans. The purge then removed the only copy of 57 events.
+
+| Option | Result |
+|---|---|
+| A damaged span counts only where no intact one does, whatever their ranges | Chosen. It becomes the first chain |
+| Purge nothing while an only replica has damage | Rejected. One flipped bit would stop every erasure for good |
+| Purge nothing while a damaged span counts that an unusable one may have superseded | Chosen as well, for the case that the relocation's span is lost. The checkpoint keeps that flag |
+
+**A learner is no peer.** It may never pass the damage, so it does not change how the only replica replays.
+
+**An intact copy beside a rewritten file.** The start used the highest generation, which kept the damage. It now takes an earlier one that has all
+its intact entries and a damaged one too, and repeats the erasures as after any reverted segment.

@@ -16,6 +16,10 @@ type chain struct {
 	after uint64
 }
 
+func newChain(partitions protocol.PartitionSet, after uint64) *chain {
+	return &chain{directoryState{open: span{partitions: partitions, after: after, through: after}}, after}
+}
+
 // Code implements protocol.Codable. It omits the open span, which must be empty.
 func (h *chain) Code(c *protocol.Codec) {
 	h.open.partitions.Code(c)
@@ -52,7 +56,7 @@ func (d *directory) openChain(partitions protocol.PartitionSet, after, through u
 			break
 		}
 	}
-	d.chains = append(d.chains, &chain{directoryState{open: span{partitions: partitions, after: after, through: after}}, after})
+	d.chains = append(d.chains, newChain(partitions, after))
 	return d.chains[len(d.chains)-1]
 }
 
@@ -122,27 +126,50 @@ func (d *directory) restoreChains(chains []chain) {
 	}
 }
 
-// restoreSpan adds a replayed span, whose blocks are intact, for those of its partitions that have reached its start.
-// It returns the others. With onlyExtends, it ignores the partitions that have reached its end.
-func (d *directory) restoreSpan(found foundSpan, onlyExtends bool) (unreached protocol.PartitionSet) {
-	var continued protocol.PartitionSet
-	for id := range iteratePartitions(found.partitions) {
+// selectReachedPartitions divides those of positions by whether they have reached its start. With onlyExtends, it ignores those that have reached its end.
+func (d *directory) selectReachedPartitions(positions positionRange, onlyExtends bool) (reached, unreached protocol.PartitionSet) {
+	for id := range iteratePartitions(positions.partitions) {
 		switch {
-		case int(id) >= len(d.partitions) || onlyExtends && d.partitions[id].logged >= found.through:
-		case d.partitions[id].logged >= found.after:
-			continued.Add(id)
+		case int(id) >= len(d.partitions) || onlyExtends && d.partitions[id].logged >= positions.through:
+		case d.partitions[id].logged >= positions.after:
+			reached.Add(id)
 		default:
 			unreached.Add(id)
 		}
 	}
-	if continued != nil {
-		d.supersedeRange(positionRange{continued, found.after, found.through})
-		d.addSpan(d.openChain(continued, found.after, found.through), found.entry)
-		if found.history.reached.Position >= d.history.point.reached.Position {
-			d.history.point = found.history
-		}
+	return reached, unreached
+}
+
+// restoreSpan adds a replayed span, whose blocks are intact, for those of its partitions that have reached its start. It returns the others.
+func (d *directory) restoreSpan(found foundSpan) protocol.PartitionSet {
+	reached, unreached := d.selectReachedPartitions(found.positionRange, false)
+	if reached != nil {
+		d.supersedeRange(positionRange{reached, found.after, found.through})
+		d.addReplayedSpan(d.openChain(reached, found.after, found.through), found)
 	}
 	return unreached
+}
+
+// restoreFallbackSpan adds a replayed span that counts only where no present chain does. It reports false, and adds nothing, if those cover it.
+func (d *directory) restoreFallbackSpan(found foundSpan) bool {
+	countPositions := func(positions positionRange) uint64 {
+		return uint64(len(listPartitions(positions.partitions))) * (positions.through - positions.after)
+	}
+	uncoveredCount := countPositions(found.positionRange)
+	for _, covered := range d.listSections(found.partitions, found.after, found.through) {
+		uncoveredCount -= countPositions(covered.positionRange)
+	}
+	if uncoveredCount > 0 {
+		d.chains = slices.Insert(d.chains, 0, newChain(found.partitions, found.after))
+		d.addReplayedSpan(d.chains[0], found)
+	}
+	return uncoveredCount > 0
+}
+
+func (d *directory) addReplayedSpan(h *chain, found foundSpan) {
+	if d.addSpan(h, found.entry); found.history.reached.Position >= d.history.point.reached.Position {
+		d.history.point = found.history
+	}
 }
 
 // restorePage takes a replayed page, if it lists the spans with which a chain continues its pages.

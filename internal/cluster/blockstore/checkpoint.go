@@ -26,9 +26,10 @@ type checkpoint struct {
 	suspects []recordlog.AddressRange
 	// missingBases lists the segments among those whose files may still return.
 	missingBases []uint64
-	// searchFrom, scrubCursor and reclaiming are the state of their stages.
+	// searchFrom, scrubCursor, reclaiming and mayLackSpans are the state of their stages.
 	searchFrom, scrubCursor uint64
 	reclaiming              reclaimProgress
+	mayLackSpans            bool
 
 	// encoded is the content of the file, once it is written or read.
 	encoded []byte
@@ -58,6 +59,7 @@ func (k *checkpoint) Code(c *protocol.Codec) {
 	for _, address := range []*uint64{&k.searchFrom, &k.scrubCursor, &k.reclaiming.sweptEnd, &k.reclaiming.inspectionEnd, &k.reclaiming.purgedEnd} {
 		c.Uvarint(address)
 	}
+	c.Bool(&k.mayLackSpans)
 }
 
 func codeAddressRange(addresses *recordlog.AddressRange, c *protocol.Codec) {

@@ -35,6 +35,8 @@ type eraser struct {
 	activity     activityMeter
 	round        *eraseRound
 	replayDueAt  time.Duration
+	// repeatedTargets has those that the previous round has not finished, in order.
+	repeatedTargets []format.Target
 }
 
 type eraseRound struct {
@@ -91,13 +93,26 @@ func (e *eraser) advanceErasure() {
 	case len(r.grown) > 0:
 		e.relocateGrownBlocks(r)
 	default:
-		r.isWorking = true
-		e.reclaimer.requestPurge(func() {
-			e.env.Probe("blockstore.erasure_finished")
-			e.erasures.waiting, e.erasures.active, e.round = e.erasures.waiting.addTargets(r.unfinished), nil, nil
-			e.erasures.purgedVersion = r.purgeVersion
-		})
+		e.finishRound(r)
 	}
+}
+
+// finishRound omits the purge, which seals a segment, if the round has only repeated the failures of the previous one.
+func (e *eraser) finishRound(r *eraseRound) {
+	slices.Sort(r.unfinished)
+	r.unfinished, r.isWorking = slices.Compact(r.unfinished), true
+	finish := func() {
+		e.erasures.waiting, e.erasures.active, e.round = e.erasures.waiting.addTargets(slices.Clone(r.unfinished)), nil, nil
+		e.erasures.purgedVersion, e.repeatedTargets = r.purgeVersion, r.unfinished
+	}
+	if len(r.unfinished) > 0 && slices.Equal(r.unfinished, r.mask[0]) && slices.Equal(r.unfinished, e.repeatedTargets) && r.purgeVersion == e.erasures.purgedVersion && !e.needsPurge() {
+		finish()
+		return
+	}
+	e.reclaimer.requestPurge(func() {
+		e.env.Probe("blockstore.erasure_finished")
+		finish()
+	})
 }
 
 func (e *eraser) startRoundIfDue() {

@@ -37,6 +37,8 @@ type logSearcher struct {
 	repairer *repairer
 	// searchFrom is the lowest address that a start has replayed since the node last had all commits, or maxAddress.
 	searchFrom uint64
+	// mayLackSpans keeps searchFrom, and so all blocks above it, until no range is suspect. See Store.mayBeSuperseded.
+	mayLackSpans bool
 
 	// A search scans the segments from cursor on. It is repeated for as long as a fetch fails, since any file may be replaced.
 	cursor    uint64
@@ -64,8 +66,9 @@ func (s *logSearcher) listFetches() (fetches []*rangeFetch) {
 }
 
 func (s *logSearcher) advanceSearch() {
+	s.mayLackSpans = s.mayLackSpans && len(s.repairer.suspects) > 0
 	// A node without partitions polls no feed, so nothing confirms its history.
-	if s.searchFrom != maxAddress && (s.isHistoryConfirmed || s.hosted == nil) && !slices.ContainsFunc(s.groups, func(g *group) bool { return !g.isCaughtUp && !s.isLearner(listPartitions(g.partitions)[0]) }) {
+	if s.searchFrom != maxAddress && !s.mayLackSpans && (s.isHistoryConfirmed || s.hosted == nil) && !slices.ContainsFunc(s.groups, func(g *group) bool { return !g.isCaughtUp && !s.isLearner(listPartitions(g.partitions)[0]) }) {
 		s.searchFrom = maxAddress
 	}
 	if s.searchFrom == maxAddress && len(s.repairer.suspects) == 0 {

@@ -86,7 +86,7 @@ func (s *Store) openLog(stored *checkpoint) (err error) {
 // addStageState is the inverse of restoreStages.
 func (s *Store) addStageState(next *checkpoint) {
 	s.reclaimer.noteGarbage()
-	next.erasures = s.erasures
+	next.erasures, next.mayLackSpans = s.erasures, s.searcher.mayLackSpans
 	next.suspects, next.missingBases = s.repairer.listSuspects(), slices.Clone(s.repairer.missingBases)
 	next.searchFrom, next.scrubCursor, next.reclaiming = s.searcher.searchFrom, s.scrubber.cursor, s.reclaimer.reclaimProgress
 }
@@ -94,7 +94,7 @@ func (s *Store) addStageState(next *checkpoint) {
 // restoreStages also makes each segment suspect whose file is not as stored lists it.
 func (s *Store) restoreStages(stored *checkpoint) error {
 	s.checkpoints.durable, s.reclaimer.reclaimProgress = stored, stored.reclaiming
-	s.erasures = stored.erasures
+	s.erasures, s.searcher.mayLackSpans = stored.erasures, stored.mayLackSpans
 	s.searcher.searchFrom, s.scrubber.cursor = min(stored.searchFrom, stored.replayFrom), stored.scrubCursor
 	isMissing := func(base uint64) bool { return s.log.FindSegment(base).Start != base }
 	s.repairer.missingBases = slices.DeleteFunc(slices.Clone(stored.missingBases), func(base uint64) bool { return !isMissing(base) })
@@ -172,6 +172,7 @@ func (s *Store) replayLog(stored *checkpoint) error {
 	s.sizeCounter.restoreSizes(stored.sizes, len(d.partitions))
 	// unreached lists the spans that follow a gap. The repair of that gap may have been logged later.
 	var unreached []foundSpan
+	var failed []positionRange
 	var tombstoneAddresses []recordlog.AddressRange
 	var readError error
 	reader := rangeReader{log: &s.log.Reader}
@@ -197,13 +198,14 @@ func (s *Store) replayLog(stored *checkpoint) error {
 			if found.partitions, err = reader.findIntactPartitions(logged); err != nil && !isLogDamage(err) {
 				readError = err
 			} else if err != nil {
+				failed = append(failed, positionRange{logged.partitions, logged.after, logged.through})
 				if blocks, isDurable := listDurableBlocks(logged); isDurable {
 					damaged := found
 					damaged.partitions, damaged.damagedBlocks = s.selectUnreplicated(logged.partitions), blocks
 					unreached = append(unreached, damaged)
 				}
 			}
-			if found.partitions = d.restoreSpan(found, false); found.partitions != nil {
+			if found.partitions = d.restoreSpan(found); found.partitions != nil {
 				unreached = append(unreached, found)
 			}
 			// The feed may still list the commits of a gap. Beyond the limit, the searcher finds their blocks.
@@ -212,7 +214,7 @@ func (s *Store) replayLog(stored *checkpoint) error {
 			}
 		}
 	})
-	readError = cmp.Or(readError, s.restoreUnreachedSpans(unreached))
+	readError = cmp.Or(readError, s.restoreUnreachedSpans(unreached, failed))
 	// Without further commits, no checkpoint would spare the next start this replay.
 	s.isCheckpointRequested = s.isCheckpointRequested || s.log.FindSegment(stored.logEnd).End < s.log.GetEnd()
 	d.lineage.finishReplay()
@@ -240,24 +242,30 @@ func (s *Store) replayLog(stored *checkpoint) error {
 	return cmp.Or(err, readError, replayError)
 }
 
-// restoreUnreachedSpans adds those that extend the directory. One with damaged blocks does so only where no intact one has.
-func (s *Store) restoreUnreachedSpans(unreached []foundSpan) error {
-	slices.SortStableFunc(unreached, func(a, b foundSpan) int {
-		return cmp.Or(cmp.Compare(a.after, b.after), len(a.damagedBlocks)-len(b.damagedBlocks))
-	})
+// restoreUnreachedSpans adds those that extend the directory. One with damaged blocks counts only where no intact one does, whatever their ranges.
+// failed has the ranges of all spans whose blocks are not intact.
+func (s *Store) restoreUnreachedSpans(unreached []foundSpan, failed []positionRange) error {
+	slices.SortStableFunc(unreached, func(a, b foundSpan) int { return cmp.Compare(a.after, b.after) })
+	d := &s.directory
 	var reported protocol.PartitionSet
 	var damaged []foundSpan
 	for _, found := range unreached {
-		if found.damagedBlocks != nil && slices.ContainsFunc(listPartitions(found.partitions), func(id protocol.PartitionID) bool {
-			return found.after <= s.directory.partitions[id].logged && s.directory.partitions[id].logged < found.through
-		}) {
+		onlyExtends := !slices.ContainsFunc(damaged, func(other foundSpan) bool { return other.overlaps(found.positionRange) })
+		continued, lacking := d.selectReachedPartitions(found.positionRange, onlyExtends)
+		if found.partitions = continued; found.damagedBlocks == nil {
+			d.restoreSpan(found)
+		} else if continued != nil {
 			damaged = append(damaged, found)
+			d.recordLoggedPosition(continued, found.through)
 		}
-		if partitions := s.directory.restoreSpan(found, true); partitions != nil && !isSubset(partitions, reported) {
-			reported = uniteSets(reported, partitions)
-			s.env.Logger().Warn("the replay lacks a span or a block before this position", "partitions", listPartitions(partitions), "position", found.after)
+		if !isSubset(lacking, reported) {
+			reported = uniteSets(reported, lacking)
+			s.env.Logger().Warn("the replay lacks a span or a block before this position", "partitions", listPartitions(lacking), "position", found.after)
 		}
 	}
+	slices.SortFunc(damaged, func(a, b foundSpan) int { return cmp.Compare(b.entry.extent.address, a.entry.extent.address) })
+	damaged = slices.DeleteFunc(damaged, func(found foundSpan) bool { return !d.restoreFallbackSpan(found) })
+	s.searcher.mayLackSpans = s.searcher.mayLackSpans || slices.ContainsFunc(damaged, func(found foundSpan) bool { return s.mayBeSuperseded(found, failed) })
 	for _, found := range damaged {
 		for _, addresses := range found.damagedBlocks {
 			s.repairer.addSuspect(addresses)

@@ -269,9 +269,9 @@ func (r *repairer) listProblems() (problems []dcb.Problem) {
 	return problems
 }
 
-// describeRemedy returns withPeers unless the node is the only host of partitions.
+// describeRemedy returns withPeers unless the node is the only replica of partitions.
 func (n *node) describeRemedy(partitions protocol.PartitionSet, withPeers string) string {
-	if slices.ContainsFunc(listPartitions(partitions), func(id protocol.PartitionID) bool { return len(listHosts(&n.view.Map.Partitions[id])) > 1 }) {
+	if !isSubset(partitions, n.selectUnreplicated(partitions)) {
 		return withPeers
 	}
 	action := "put an intact copy of the damaged or missing file into " + n.getPath("log")

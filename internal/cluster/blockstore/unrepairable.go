@@ -11,13 +11,13 @@ import (
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
 )
 
-// No peer repairs a partition with one host, so its replay and its index continue behind damage. The columns of a damaged block have their own
+// No peer repairs a partition with one replica, so its replay and its index continue behind damage. The columns of a damaged block have their own
 // checksum. If they are lost too, the index has a hole, and refuses each lookup that starts before its end. See journal/damage-without-peers.md.
 
-// selectUnreplicated returns those of partitions that only this node hosts.
+// selectUnreplicated returns those of partitions whose only replica is this node. A learner does not count, since it may lack any position.
 func (n *node) selectUnreplicated(partitions protocol.PartitionSet) (selected protocol.PartitionSet) {
 	for id := range iteratePartitions(partitions) {
-		if int(id) < len(n.view.Map.Partitions) && slices.Equal(listHosts(&n.view.Map.Partitions[id]), []protocol.NodeID{n.env.Address().Node}) {
+		if placements := n.view.Map.Partitions; int(id) < len(placements) && placements[id].Outgoing == "" && slices.Equal(placements[id].Replicas, []protocol.NodeID{n.env.Address().Node}) {
 			selected.Add(id)
 		}
 	}
@@ -47,6 +47,16 @@ func listDurableBlocks(logged *span) (addresses []recordlog.AddressRange, isDura
 		addresses = append(addresses, next.block.getAddresses())
 	}
 	return slices.Compact(addresses), err == nil
+}
+
+// mayBeSuperseded reports whether a span that the replay could not use may have replaced the damaged span found, so that blocks
+// without a reference may have the only copies of its rows. That is so if a rewrite may have discarded its blocks, or if another element of failed overlaps it.
+func (s *Store) mayBeSuperseded(found foundSpan, failed []positionRange) bool {
+	own := slices.IndexFunc(failed, found.overlaps)
+	return slices.ContainsFunc(failed[own+1:], found.overlaps) || slices.ContainsFunc(found.damagedBlocks, func(block recordlog.AddressRange) bool {
+		path, _, isCompacted := s.log.DescribeSegment(block.Start)
+		return isCompacted || path == ""
+	})
 }
 
 // holeTagLow is arbitrary. Fingerprints are keyed hashes, so no caller can choose a tag that has it.

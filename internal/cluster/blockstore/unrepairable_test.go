@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -182,4 +183,139 @@ func TestSingleNodeWithADamagedSpanInItsReplayServesTheLaterEvents(t *testing.T)
 		checkError = errors.New("the read of intact positions is refused")
 	}
 	knownbug.Expect(t, "is refused", checkError)
+}
+
+// relocateFirstSpan logs its rows again as two spans, purges the old blocks, and puts the old span's entry back into the log.
+// That is the state of a log whose purge has not reached the segment of that span. It returns the entries of the new spans.
+func (c *faultCluster) relocateFirstSpan() (relocated []reference) {
+	store := c.a.store
+	var old span
+	var middle uint64
+	for _, entry := range listAllReferences(c.a).entries {
+		if entry.hidden.End > 0 {
+			continue
+		}
+		require.NoError(c.t, entry.extent.decodePayload(store.log.NewSnapshot(), &old))
+		if runs, _ := old.listRuns(nil, old.after, old.through); len(runs) > 1 {
+			middle = runs[0].lastPosition
+			break
+		}
+	}
+	require.NotZero(c.t, middle)
+	old.runs = slices.Clone(old.runs)
+	// The second half is first, so that the replay has not reached it.
+	logEnd := store.log.GetEnd()
+	for _, positions := range []positionRange{{old.partitions, middle, old.through}, {old.partitions, old.after, middle}} {
+		isDone := false
+		store.fetcher.relocateRanges([]positionRange{positions}, func(err error) { isDone = err == nil })
+		c.runUntil("the relocation does not end", func() bool { return isDone && len(store.directory.unlogged) == 0 })
+	}
+	for _, entry := range listAllReferences(c.a).entries {
+		if entry.hidden.End == 0 && entry.extent.address >= logEnd && entry.through <= old.through {
+			relocated = append(relocated, entry)
+		}
+	}
+	require.Len(c.t, relocated, 2)
+	require.True(c.t, c.runPurge())
+	store.appendEntry(kindSpan, protocol.Encode(nil, &old))
+	c.appendEpochs(3)
+	c.trimFeed()
+	return relocated
+}
+
+// runPurge reports whether a purge of the whole log has ended within 500 rounds.
+func (c *faultCluster) runPurge() (isDone bool) {
+	c.a.store.reclaimer.requestPurge(func() { isDone = true })
+	for round := 0; round < 500 && !isDone; round++ {
+		c.runRound()
+	}
+	return isDone
+}
+
+func TestReplayPrefersRelocatedRowsToASpanWithDiscardedBlocks(t *testing.T) {
+	c := newFaultCluster(t, 1, 1)
+	c.appendEpochs(20)
+	c.relocateFirstSpan()
+	c.replaceFile(c.a, c.a.store.getPath(checkpointName), nil)
+	c.restartAfterPowerLoss(0)
+	require.True(t, c.runPurge())
+	c.requireSelfSufficient()
+	require.Zero(t, c.probes["blockstore.log_repair_started"])
+}
+
+func TestPurgeKeepsTheBlocksOfALostRelocationSpan(t *testing.T) {
+	c := newFaultCluster(t, 1, 1)
+	c.appendEpochs(20)
+	lost := c.relocateFirstSpan()[0].extent
+	path, _, _ := c.a.store.log.DescribeSegment(lost.address)
+	intact := c.readFiles(c.a, "log")[path]
+	c.damageEntry(c.a, lost)
+	c.replaceFile(c.a, c.a.store.getPath(checkpointName), nil)
+	// The second start has a checkpoint, which lists the old span.
+	for range 2 {
+		c.restartWithDamage()
+		files := c.listSegments(c.a)
+		require.False(t, c.runPurge())
+		require.Subset(t, c.listSegments(c.a), files)
+	}
+	c.replaceFile(c.a, path, intact)
+	c.restartAfterPowerLoss(0)
+	c.requireComplete()
+	require.True(t, c.runPurge())
+	c.requireSelfSufficient()
+}
+
+func TestLearnerDoesNotStopTheReplayOfADamagedOnlyReplica(t *testing.T) {
+	c := newFaultCluster(t, 1, 1)
+	c.appendEpochs(5)
+	intactAfter := c.head
+	c.appendEpochs(5)
+	c.damageEntry(c.a, listAllReferences(c.a).runs[0].extent)
+	c.isolatePeers(true)
+	c.changeMap(func(next *protocol.ClusterMap) {
+		for id := range iteratePartitions(hostedPartitions) {
+			next.Partitions[id].Learner = "b"
+		}
+	})
+	c.replaceFile(c.a, c.a.store.getPath(checkpointName), nil)
+	c.restartWithDamage()
+	require.True(t, c.canReadTags(intactAfter))
+}
+
+func TestStartUsesAnIntactCopyOfASegmentThatAnErasureHasRewrittenWithItsDamage(t *testing.T) {
+	c := addErasures(newFaultCluster(t, 1, 1))
+	c.appendEpochs(20)
+	damaged := listAllReferences(c.a).runs[0].extent
+	c.runUntil("the segment is not sealed", func() bool { return c.a.store.reclaimer.sealSegment(damaged.address) })
+	path, _, _ := c.a.store.log.DescribeSegment(damaged.address)
+	intact := c.readFiles(c.a, "log")[path]
+	c.damageEntry(c.a, damaged)
+	c.appendTombstones(10)
+	c.runUntil("no round of the erasure ends", func() bool { return c.probes["blockstore.erasure_finished"] > 0 })
+	require.NotContains(t, c.listSegments(c.a), path)
+	c.replaceFile(c.a, path, intact)
+	c.trimFeed()
+	c.restartAfterPowerLoss(0)
+	c.requireComplete()
+	c.runUntil("the erasure does not end", c.a.store.eraser.isIdle)
+	require.Equal(t, c.listLiveSecrets(), c.findSecrets(c.a))
+	c.requireSelfSufficient()
+}
+
+func TestErasureThatCannotFinishAddsNoSegments(t *testing.T) {
+	c := addErasures(newFaultCluster(t, 1, 1))
+	c.appendEpochs(5)
+	runs := listAllReferences(c.a).runs
+	c.appendTombstones(10)
+	for index, next := range runs {
+		if index == 0 || next.extent != runs[index-1].extent {
+			c.damageEntry(c.a, next.extent)
+		}
+	}
+	countSegments := func(roundCount int) int {
+		c.runUntil("the erasure is not repeated", func() bool { return c.a.store.erasures.roundCount >= roundCount })
+		return len(c.listSegments(c.a))
+	}
+	require.Equal(t, countSegments(3), countSegments(8))
+	require.Positive(t, c.a.store.Status().PendingErasureCount)
 }

@@ -51,23 +51,24 @@ func (s *segmentSet) reattachFiles(names []string) error {
 	return nil
 }
 
-// removeRedundantCompactedFiles removes each compacted file among names whose original holds all its entries, and
-// returns the other names. It never removes an original, since nothing shows that a compaction has read that very file.
+// removeRedundantCompactedFiles removes each compacted file among names whose original holds all its entries, or that an earlier
+// generation repairs, and returns the other names. It never removes an original, since nothing shows that a compaction has read that very file.
 func (s *segmentSet) removeRedundantCompactedFiles(names []string) (remaining []string, err error) {
-	for _, name := range names {
+	for nameIndex, name := range names {
 		base, suffix, parseError := parseFileName(name)
 		if parseError != nil || !isCompactedSuffix(suffix) {
 			remaining = append(remaining, name)
 			continue
 		}
-		originalSuffixes := []string{framedSuffix, plainSuffix}
-		index := slices.IndexFunc(originalSuffixes, func(originalSuffix string) bool {
-			_, exists := slices.BinarySearchFunc(names, s.fs.PathBase(s.getPath(base, originalSuffix)), compareFileNames)
-			return exists && s.holdsCompactedEntries(base, originalSuffix, suffix)
+		following := names[nameIndex+1:]
+		index := slices.IndexFunc(following, func(other string) bool {
+			otherBase, otherSuffix, otherError := parseFileName(other)
+			return otherError == nil && otherBase == base && isSegmentSuffix(otherSuffix) && parseGeneration(otherSuffix) < parseGeneration(suffix) &&
+				(isOriginalSuffix(otherSuffix) && s.holdsCompactedEntries(base, otherSuffix, suffix) || s.repairsCompactedEntries(base, otherSuffix, suffix))
 		})
 		if index < 0 {
 			remaining = append(remaining, name)
-		} else if err = makeDurable(s.fs, s.getPath(base, originalSuffixes[index])); err == nil {
+		} else if err = makeDurable(s.fs, s.fs.PathJoin(s.directory, following[index])); err == nil {
 			err = s.fs.Remove(s.getPath(base, suffix))
 		}
 		if err != nil {
@@ -93,6 +94,32 @@ func (s *segmentSet) holdsCompactedEntries(base uint64, originalSuffix, compacte
 		copy(compacted[omitted.Start:omitted.End], original[omitted.Start:])
 	}
 	return bytes.HasPrefix(original, compacted)
+}
+
+// repairsCompactedEntries reports whether the file with earlierSuffix has each intact entry of the compacted one, and also one that is damaged there.
+// Its entries may precede an edit. The owner sees that from SegmentSize.Generation, and repeats the edit.
+func (s *segmentSet) repairsCompactedEntries(base uint64, earlierSuffix, compactedSuffix string) bool {
+	compacted, err := s.openFile(base, compactedSuffix)
+	if err != nil {
+		return false
+	}
+	defer compacted.releaseFile()
+	earlier, err := s.openFile(base, earlierSuffix)
+	if err != nil {
+		return false
+	}
+	defer earlier.releaseFile()
+	unmatchedLengths, hasRepair := map[uint64]int{}, false
+	compactedError := s.codec.scanFile(compacted, base, func(entry Entry) { unmatchedLengths[entry.Address] = len(entry.Payload) })
+	earlierError := s.codec.scanFile(earlier, base, func(entry Entry) {
+		if length, isIntact := unmatchedLengths[entry.Address]; !isIntact {
+			_, omittedError := compacted.translateOffset(entry.Address-base, HeaderBytes+len(entry.Payload))
+			hasRepair = hasRepair || omittedError == nil
+		} else if length == len(entry.Payload) {
+			delete(unmatchedLengths, entry.Address)
+		}
+	})
+	return compactedError == nil && earlierError == nil && hasRepair && len(unmatchedLengths) == 0 && earlier.getSegmentBytes() >= compacted.getSegmentBytes()
 }
 
 // removeSupersededFiles removes the files of the segment base but that with usedSuffix. Unless isComplete is set,
