@@ -258,9 +258,10 @@ func (c *cluster) checkPersonsInLog(log []dcb.SequencedEvent) error {
 	return nil
 }
 
-func (r *storedRow) isErasable() bool {
+// hasTombstones reports whether row has the events of a person for whom any were submitted.
+func (c *cluster) hasTombstones(row *storedRow) bool {
 	var header protocol.EventHeader
-	return protocol.EncodedEvent(r.payloads[0]).DecodeHeader(&header) == nil && header.Type == history.ErasableType
+	return protocol.EncodedEvent(row.payloads[0]).DecodeHeader(&header) == nil && header.Type == history.ErasableType && c.clients.persons[header.Tags[0]].hasTombstones
 }
 
 // listErasedContents includes the mixtures, because a copy may merge the parts of peers of which only one has applied the tombstones.

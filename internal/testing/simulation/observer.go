@@ -26,7 +26,7 @@ type observer struct {
 type attempt struct {
 	id protocol.AttemptID
 	attemptContent
-	// erased has the contents during and after an erasure. It is set on first use, and only for a person.
+	// erased has the contents during and after an erasure. It is set on first use, and only for a person with tombstones.
 	erased []attemptContent
 	// keyPartition is set with partitions.
 	keyPartition    protocol.PartitionID

@@ -51,7 +51,7 @@ func (c *cluster) checkMajorityDurability(committed *attempt) {
 		missingCount := len(replicas)/2 + 1
 		for _, id := range replicas {
 			isValid := func(a acknowledgment) bool {
-				return a.node == id && a.incarnation == clusterMap.FindNode(id).Incarnation && a.ready.Contains(partition) && committed.isStoredBy(a.part, partition)
+				return a.node == id && a.incarnation == clusterMap.FindNode(id).Incarnation && a.ready.Contains(partition) && c.isStoredBy(committed, a.part, partition)
 			}
 			if n := c.findNode(id); missingCount > 0 && slices.ContainsFunc(committed.acknowledgments, isValid) &&
 				(c.settings.trustsAcknowledgments || n.mayHaveLostDataSince(committed.preparedAt) || c.holdsDurably(n, committed, partition)) {

@@ -174,11 +174,16 @@ func TestGatewaysLeaveASlowRouter(t *testing.T) {
 		const delay = 15 * time.Millisecond
 		s.setMachineDelay(router, delay)
 		callFor(800 * time.Millisecond)
-		withheld := interceptMessages(s, func(_ protocol.NodeID, envelope *protocol.Envelope) bool {
-			return envelope.Router == router.info.ID && slices.ContainsFunc(envelope.Parts, func(part protocol.Part) bool { return hasType[*protocol.CommitBatch](part.Message) })
+		usedRouters := map[protocol.NodeID]bool{}
+		interceptMessages(s, func(_ protocol.NodeID, envelope *protocol.Envelope) bool {
+			if slices.ContainsFunc(envelope.Parts, func(part protocol.Part) bool { return hasType[*protocol.CommitBatch](part.Message) }) {
+				usedRouters[envelope.Router] = true
+			}
+			return false
 		})
 		callFor(50 * time.Millisecond)
-		s.Empty(*withheld)
+		s.NotContains(usedRouters, router.info.ID)
+		s.Len(usedRouters, 3)
 		s.setMachineDelay(router, 0)
 	})
 }

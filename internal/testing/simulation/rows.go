@@ -50,9 +50,9 @@ func (r *storedRow) hasEventsOf(other *storedRow) bool {
 		slices.EqualFunc(r.payloads, other.payloads, bytes.Equal) && reflect.DeepEqual(r.events, other.events)
 }
 
-// isStoredBy reports whether row, which may be nil, has all that partition must store of a.
-func (a *attempt) isStoredBy(row *storedRow, partition protocol.PartitionID) bool {
-	if a.erased == nil && a.eventRow.isErasable() {
+// isStoredBy reports whether row, which may be nil, has all that partition must store of a. It may be erased only once a has tombstones.
+func (c *cluster) isStoredBy(a *attempt, row *storedRow, partition protocol.PartitionID) bool {
+	if a.erased == nil && c.hasTombstones(a.eventRow) {
 		a.erased = a.listErasedContents()
 	}
 	return a.hasRow(row, partition, a.keyPartition) || slices.ContainsFunc(a.erased, func(erased attemptContent) bool {
@@ -198,7 +198,7 @@ func parseSegment(hasher protocol.Hasher, segment []byte) segmentContent {
 // holdsDurably reports whether the synced bytes of n's disk contain all that partition must store of committed.
 func (c *cluster) holdsDurably(n *node, committed *attempt, partition protocol.PartitionID) bool {
 	return n.hasDurableFile(func(name string, stored []byte) bool {
-		return slices.ContainsFunc(c.decodeFile(n, name, stored).content[committed.id], func(row *storedRow) bool { return committed.isStoredBy(row, partition) })
+		return slices.ContainsFunc(c.decodeFile(n, name, stored).content[committed.id], func(row *storedRow) bool { return c.isStoredBy(committed, row, partition) })
 	})
 }
 
@@ -228,7 +228,7 @@ func (c *cluster) checkReplicaContent(n *node, partition protocol.PartitionID, e
 				c.reportViolation("%s served %+v for partition %d, which is not its next commit", n.info.ID, served, partition)
 				return c.err
 			}
-			if !slices.ContainsFunc(rows[served.Attempt], func(row *storedRow) bool { return committed.isStoredBy(row, partition) }) {
+			if !slices.ContainsFunc(rows[served.Attempt], func(row *storedRow) bool { return c.isStoredBy(committed, row, partition) }) {
 				c.reportViolation("%s served %s at position %d of partition %d, expected %s", n.info.ID, describeRows(rows[served.Attempt]...), served.Position, partition,
 					describeRows(committed.keyRow, committed.eventRow))
 				return c.err

@@ -2,9 +2,14 @@ package simulation
 
 import (
 	"slices"
+	"testing"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/storage/format"
+	"github.com/wildgate/tagstore/internal/testing/history"
 )
 
 var (
@@ -59,4 +64,19 @@ func (s scenario) countTransferredBytes(n *node) *int {
 		return false
 	})
 	return &byteCount
+}
+
+func TestErasedRowCountsOnlyForAPersonWithTombstones(t *testing.T) {
+	const prefixBytes = 2 // The count, and a length below 128.
+	const tagPartition, home = 1, 2
+	payload := protocol.AppendEvents(nil, []dcb.Event{{Type: history.ErasableType, Tags: []string{"account:1"}, Data: []byte("secret")}})[prefixBytes:]
+	row := &storedRow{home: home, payloads: [][]byte{payload, payload}}
+	committed := &attempt{attemptContent: attemptContent{keyRow: row, eventRow: row}}
+	committed.eventPartitions.Add(tagPartition)
+	owner, c := new(person), new(cluster)
+	c.clients.persons = map[string]*person{"account:1": owner}
+	require.True(t, c.isStoredBy(committed, row, tagPartition))
+	require.False(t, c.isStoredBy(committed, row.eraseEvents(), tagPartition))
+	owner.hasTombstones = true
+	require.True(t, c.isStoredBy(committed, row.eraseEvents(), tagPartition))
 }
