@@ -7,7 +7,7 @@
 // period and on one clock:
 //
 //   - each gateway's processor utilization and clients, from which it plans moves (plan.go);
-//   - round trips, from which it finds slow gateways and a better leader (delay.go).
+//   - round trips and stalls (stall.go), from which it finds slow gateways and a better leader (delay.go).
 //
 // One node plans all moves, so two gateways never choose the same idle target.
 // The next probe carries the resulting table, with which each gateway places new
@@ -74,6 +74,8 @@ type Balancer struct {
 	mayLeadAt time.Duration
 
 	meter loadMeter
+	// stalls runs while the leader probes this node.
+	stalls stallMeter
 	// ownsMachine reports whether no other node of the map shares the machine. Nodes that nobody probes never evaluate it.
 	ownsMachine func() bool
 }
@@ -137,6 +139,9 @@ func (b *Balancer) Flush() {
 	}
 	if len(b.peers) > 0 {
 		b.env.ScheduleFlush(b.roundStartedAt + RoundInterval)
+	}
+	if b.stalls.addSamples(now); b.stalls.isRunning() {
+		b.env.ScheduleFlush(b.stalls.dueAt)
 	}
 }
 
@@ -230,6 +235,7 @@ func (b *Balancer) handleProbe(from protocol.Address, probe *protocol.LoadProbe)
 		b.measureLoad()
 		report.Utilization, report.MachineUtilization, report.IsReady = b.meter.process, b.meter.machine, b.config.IsReady()
 		report.ClientCount, report.Clients = b.config.Registry.sampleClients(report.GetLoad(), b.env.Now())
+		report.StallDelay = b.stalls.takeDelay(b.env.Now())
 		quorumDelay, isKnown := b.estimateQuorumDelay()
 		report.QuorumDelay, report.CanLead = quorumDelay.high, isKnown && b.env.Now() >= b.mayLeadAt
 	}
@@ -254,7 +260,7 @@ func (b *Balancer) handleReport(from protocol.NodeID, report *protocol.LoadRepor
 		return
 	}
 	p.report, p.reportedAt = *report, now
-	p.roundTrips.addSample(now-report.ProbeSentAt, b.roundStartedAt)
+	p.roundTrips.addSample(now-report.ProbeSentAt, report.StallDelay, b.roundStartedAt)
 }
 
 // balanceGateways plans and sends the moves of one round, and builds the table.

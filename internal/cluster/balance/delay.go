@@ -18,11 +18,9 @@ import (
 const (
 	// delaySampleCount is the number of rounds that a judgment covers.
 	delaySampleCount = 8
-	// A gateway that stalls often answers most probes in time, so finding it takes jitterSampleCount rounds and minJitterExcess.
-	jitterSampleCount = 24
-	minJitterExcess   = 4 * time.Millisecond
-	// At most one in unsteadyDivisor gateways is slow by its jitter alone.
-	unsteadyDivisor = 4
+	// stallWeight converts a gateway's mean stall delay into a round trip that costs its clients as much. An append
+	// waits for the gateway in each of its stages, and its tail latency follows the longest pauses.
+	stallWeight = 16
 	// minDelayExcess keeps noise from making a node slow among peers with short round trips.
 	minDelayExcess = 25 * time.Millisecond
 	// slownessPenalty is how long a node that was slow gets neither clients nor
@@ -33,20 +31,22 @@ const (
 )
 
 // delayWindow holds the shortest round trip that ended in each of the latest
-// rounds. The reports that one pause held back thus count once.
+// rounds, and the stall delay reported in it. The reports that one pause held back thus count once.
 type delayWindow struct {
-	samples     [jitterSampleCount]time.Duration
+	samples     [delaySampleCount]delaySample
 	sampleCount int
 	latestRound time.Duration
 }
 
-func (w *delayWindow) addSample(roundTrip, round time.Duration) {
+type delaySample struct{ roundTrip, stallDelay time.Duration }
+
+func (w *delayWindow) addSample(roundTrip, stallDelay, round time.Duration) {
 	if w.sampleCount > 0 && round == w.latestRound {
-		latest := &w.samples[(w.sampleCount-1)%jitterSampleCount]
-		*latest = min(*latest, roundTrip)
+		latest := &w.samples[(w.sampleCount-1)%delaySampleCount]
+		*latest = delaySample{min(latest.roundTrip, roundTrip), latest.stallDelay + stallDelay}
 		return
 	}
-	w.samples[w.sampleCount%jitterSampleCount], w.latestRound = roundTrip, round
+	w.samples[w.sampleCount%delaySampleCount], w.latestRound = delaySample{roundTrip, stallDelay}, round
 	w.sampleCount++
 }
 
@@ -57,10 +57,12 @@ type delayRange struct{ low, high time.Duration }
 
 // estimateDelay takes the utilization of the node that is evaluated. The more of
 // its delays that can explain, the more rounds must be late for a high low end.
-func (w *delayWindow) estimateDelay(utilization protocol.Utilization) delayRange {
+func (w *delayWindow) estimateDelay(utilization protocol.Utilization, includesStalls bool) delayRange {
 	var sorted [delaySampleCount]time.Duration
-	for age := range min(delaySampleCount, w.sampleCount) {
-		sorted[age] = w.samples[(w.sampleCount-1-age)%jitterSampleCount]
+	for index, sample := range w.samples {
+		if sorted[index] = sample.roundTrip; includesStalls {
+			sorted[index] += stallWeight * sample.stallDelay
+		}
 	}
 	slices.Sort(sorted[:])
 	lowIndex := 0
@@ -70,16 +72,6 @@ func (w *delayWindow) estimateDelay(utilization protocol.Utilization) delayRange
 		lowIndex = delaySampleCount / 4
 	}
 	return delayRange{low: sorted[lowIndex], high: sorted[delaySampleCount-2]}
-}
-
-// estimateJitter returns the mean excess over the shortest round trip, so distance does not count.
-// Each excess is at most minDelayExcess, so a few long pauses count little.
-func (w *delayWindow) estimateJitter() time.Duration {
-	shortest, sum := slices.Min(w.samples[:]), time.Duration(0)
-	for _, sample := range w.samples {
-		sum += min(sample-shortest, minDelayExcess)
-	}
-	return sum / jitterSampleCount
 }
 
 func isClearlySlower(delay, reference time.Duration) bool {
@@ -92,11 +84,11 @@ func (b *Balancer) isDelayKnown(id protocol.NodeID) bool {
 }
 
 // selectDelay returns the known delay of ids that has rank, counted from 1, or else false.
-func (b *Balancer) selectDelay(ids []protocol.NodeID, getRank func(knownCount int) int) (selected delayRange, isKnown bool) {
+func (b *Balancer) selectDelay(ids []protocol.NodeID, includesStalls bool, getRank func(knownCount int) int) (selected delayRange, isKnown bool) {
 	var lows, highs []time.Duration
 	for _, id := range ids {
 		if b.isDelayKnown(id) {
-			delay := b.peers[id].roundTrips.estimateDelay(b.meter.process)
+			delay := b.peers[id].roundTrips.estimateDelay(b.meter.process, includesStalls)
 			lows, highs = append(lows, delay.low), append(highs, delay.high)
 		}
 	}
@@ -110,50 +102,65 @@ func (b *Balancer) selectDelay(ids []protocol.NodeID, getRank func(knownCount in
 }
 
 // estimateGatewayDelay returns the lower median over the gateways, or zero.
-func (b *Balancer) estimateGatewayDelay() delayRange {
-	delay, _ := b.selectDelay(b.gateways, func(knownCount int) int { return (knownCount + 1) / 2 })
+func (b *Balancer) estimateGatewayDelay(includesStalls bool) delayRange {
+	delay, _ := b.selectDelay(b.gateways, includesStalls, func(knownCount int) int { return (knownCount + 1) / 2 })
 	return delay
 }
 
 // estimateQuorumDelay returns the round trip that a commit would take with this node as the leader.
 func (b *Balancer) estimateQuorumDelay() (delay delayRange, isKnown bool) {
-	return b.selectDelay(b.voters, func(int) int { return (len(b.voters) + 1) / 2 })
+	return b.selectDelay(b.voters, false, func(int) int { return (len(b.voters) + 1) / 2 })
 }
 
-// listUnsteadyGateways returns those whose jitter is clearly above the median, and is not explained by their own load.
-func (b *Balancer) listUnsteadyGateways() []protocol.NodeID {
-	known := slices.DeleteFunc(slices.Clone(b.gateways), func(id protocol.NodeID) bool {
-		return !b.isDelayKnown(id) || b.peers[id].roundTrips.sampleCount < jitterSampleCount
-	})
-	if len(known) < unsteadyDivisor {
-		return nil
+// listKnownGateways returns those whose delay is known, shortest delay first.
+func (b *Balancer) listKnownGateways() []protocol.NodeID {
+	var known []protocol.NodeID
+	delays := map[protocol.NodeID]time.Duration{}
+	for _, id := range b.gateways {
+		if b.isDelayKnown(id) {
+			known, delays[id] = append(known, id), b.peers[id].roundTrips.estimateDelay(0, true).low
+		}
 	}
-	getJitter := func(id protocol.NodeID) time.Duration { return b.peers[id].roundTrips.estimateJitter() }
-	slices.SortStableFunc(known, func(x, y protocol.NodeID) int { return cmp.Compare(getJitter(y), getJitter(x)) })
-	maxJitter := getJitter(known[len(known)/2])*3/2 + minJitterExcess
-	return slices.DeleteFunc(known[:len(known)/unsteadyDivisor], func(id protocol.NodeID) bool {
-		return getJitter(id) <= maxJitter || b.peers[id].report.Utilization >= busyUtilization
-	})
+	slices.SortStableFunc(known, func(x, y protocol.NodeID) int { return cmp.Compare(delays[x], delays[y]) })
+	return known
+}
+
+// sumSpareCapacity returns the load that the gateways that are not slow can add before they reach overloadUtilization on average.
+func (b *Balancer) sumSpareCapacity() (spare protocol.Utilization) {
+	for _, id := range b.gateways {
+		if p := b.peers[id]; b.env.Now() >= p.slowUntil && b.isResponsive(p) {
+			spare += overloadUtilization - p.report.GetLoad()
+		} else if b.isResponsive(p) && p.report.ClientCount > 0 {
+			// No other report includes the clients that have yet to leave.
+			spare -= p.report.GetLoad()
+		}
+	}
+	return spare
 }
 
 // markSlowGateways leaves at least half of the gateways unmarked.
 func (b *Balancer) markSlowGateways() {
-	now := b.env.Now()
-	typicalDelay, unsteady := b.estimateGatewayDelay().high, b.listUnsteadyGateways()
-	var marked []*peer
-	for _, id := range b.gateways {
+	now, spareCapacity := b.env.Now(), b.sumSpareCapacity()
+	typicalRoundTrip, typicalDelay := b.estimateGatewayDelay(false).high, b.estimateGatewayDelay(true).high
+	for _, id := range slices.Backward(b.listKnownGateways()) {
 		p := b.peers[id]
-		// A gateway that has returned early is needed, so jitter does not mark it again.
-		isUnsteady := slices.Contains(unsteady, id) && now >= p.mayReturnEarlyAt
-		if delay := p.roundTrips.estimateDelay(p.report.Utilization); isUnsteady || b.isDelayKnown(id) && isClearlySlower(delay.low, typicalDelay) {
+		roundTrip, delay := p.roundTrips.estimateDelay(p.report.Utilization, false).low, p.roundTrips.estimateDelay(p.report.Utilization, true).low
+		// A gateway that has returned early is needed, and the stalls of a busy one would follow its clients.
+		isStalling := isClearlySlower(delay, typicalDelay) && now >= p.mayReturnEarlyAt && p.report.Utilization < busyUtilization
+		isDispensable := now < p.slowUntil || spareCapacity > overloadUtilization
+		if isClearlySlower(roundTrip, typicalRoundTrip) || isStalling && isDispensable {
 			if now >= p.slowUntil {
+				spareCapacity -= overloadUtilization
 				b.env.Probe("balance.slow_gateway")
-				b.env.Logger().Warn("directing clients away from a slow gateway", "gateway", id, "round_trip", delay.low, "typical_round_trip", typicalDelay,
-					"jitter", p.roundTrips.estimateJitter())
+				b.env.Logger().Warn("directing clients away from a slow gateway", "gateway", id, "round_trip", roundTrip, "typical_round_trip", typicalRoundTrip,
+					"delay_with_stalls", delay, "typical_delay_with_stalls", typicalDelay)
 			}
 			p.slowUntil = now + slownessPenalty
 		}
-		if now < p.slowUntil {
+	}
+	var marked []*peer
+	for _, id := range b.gateways {
+		if p := b.peers[id]; now < p.slowUntil {
 			marked = append(marked, p)
 		}
 	}
@@ -163,14 +170,14 @@ func (b *Balancer) markSlowGateways() {
 	}
 }
 
-// readmitGateway ends the penalty of one gateway that answers quickly again, since a
+// readmitGateway ends the penalty of the best gateway that answers quickly again, since a
 // brief delay must not cost capacity that is needed. If the gateway is slow
 // again under load, it serves the whole penalty.
 func (b *Balancer) readmitGateway() {
-	now, typicalDelay := b.env.Now(), b.estimateGatewayDelay().high
-	for _, id := range b.gateways {
+	now, typicalDelay := b.env.Now(), b.estimateGatewayDelay(false).high
+	for _, id := range b.listKnownGateways() {
 		p := b.peers[id]
-		if now < p.slowUntil && now >= p.mayReturnEarlyAt && b.isDelayKnown(id) && !isClearlySlower(p.roundTrips.estimateDelay(0).high, typicalDelay) {
+		if now < p.slowUntil && now >= p.mayReturnEarlyAt && !isClearlySlower(p.roundTrips.estimateDelay(0, false).high, typicalDelay) {
 			p.slowUntil, p.mayReturnEarlyAt = now, now+2*slownessPenalty
 			return
 		}
@@ -181,7 +188,7 @@ func (b *Balancer) readmitGateway() {
 // a long commit for a long path to the leader. A starved leader requires a successor on another machine that is not busy.
 func (b *Balancer) handOverIfSlow() {
 	quorumDelay, _ := b.estimateQuorumDelay()
-	delay, isStarved := min(quorumDelay.low, b.estimateGatewayDelay().low), b.meter.starvedRoundCount >= delaySampleCount
+	delay, isStarved := min(quorumDelay.low, b.estimateGatewayDelay(false).low), b.meter.starvedRoundCount >= delaySampleCount
 	successors := slices.DeleteFunc(slices.Clone(b.voters), func(id protocol.NodeID) bool {
 		report := &b.peers[id].report
 		hasSpareProcessor := report.GetLoad() < busyUtilization && !b.sharesMachine(id) && !isClearlySlower(report.QuorumDelay, delay)

@@ -44,6 +44,8 @@ type LoadReport struct {
 	CanLead     bool
 	// MachineUtilization is that of the gateway's lanes or of its whole machine, whichever is higher.
 	MachineUtilization Utilization
+	// StallDelay is the mean time for which work had to wait until the process ran, over the round since its previous report.
+	StallDelay time.Duration
 }
 
 // GetLoad returns the utilization of whichever resource limits the gateway.
@@ -92,6 +94,7 @@ func (m *LoadReport) Code(c *Codec) {
 	c.Bool(&m.IsReady, &m.CanLead)
 	CodeSlice(c, &m.Clients, (*ClientLoad).Code)
 	c.Varint((*int64)(&m.QuorumDelay))
+	c.Varint((*int64)(&m.StallDelay))
 }
 
 // Code implements Codable.

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/wildgate/tagstore/internal/cluster/balance"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 const (
@@ -219,6 +221,84 @@ func TestGatewayWithFrequentShortStallsIsSlow(t *testing.T) {
 		s.Equal([]protocol.NodeID{stalling.info.ID}, s.listSlowGateways())
 		s.setMachineDelay(distant, 0)
 	})
+}
+
+// runWithStalls runs clients for duration, while each of stalling is paused for half of the time, 15 ms on average.
+func (s scenario) runWithStalls(clients []*modelClient, stalling []*node, duration time.Duration) {
+	resumes := map[*node]func(){}
+	for end := s.now + duration; s.now < end; s.runModelClients(clients, loadStep) {
+		for _, n := range stalling {
+			if s.random.IntN(3) == 0 {
+				continue
+			}
+			if resume := resumes[n]; resume != nil {
+				resume()
+				delete(resumes, n)
+			} else {
+				resumes[n] = n.process.pauseProcess()
+			}
+		}
+	}
+	for _, n := range stalling {
+		if resume := resumes[n]; resume != nil {
+			resume()
+		}
+	}
+}
+
+func (s scenario) connectClientPerGateway(gateways []*node, loadPercent int) (clients []*modelClient) {
+	for _, gateway := range gateways {
+		clients = append(clients, s.connectModelClient(gateway))
+		clients[len(clients)-1].loadPercent = loadPercent
+	}
+	return clients
+}
+
+func TestStallingGatewayIsFoundQuicklyAndStaysSlowWhileIdle(t *testing.T) {
+	runScenario(t, listSeparateRoles(3, 3, 5), func(s scenario) {
+		stalling, clients := s.nodes[10], s.connectClientPerGateway(s.nodes[6:], 35)
+		s.runModelClients(clients, warmUpTime)
+		s.runWithStalls(clients, []*node{stalling}, 1600*time.Millisecond)
+		s.Equal([]protocol.NodeID{stalling.info.ID}, s.listSlowGateways())
+		clients[4].registered.Close()
+		s.runWithStalls(clients[:4], []*node{stalling}, 35*time.Second)
+		s.Equal([]protocol.NodeID{stalling.info.ID}, s.listSlowGateways())
+		s.Equal(1, s.counters["balance.slow_gateway"])
+	})
+}
+
+func TestStallingGatewaysAreAvoidedOnlyAsFarAsOthersHaveCapacity(t *testing.T) {
+	for name, test := range map[string]struct{ stallingCount, loadPercent, expectedSlowCount int }{
+		"all stall":        {8, 20, 0},
+		"capacity for all": {3, 35, 3},
+		"capacity for one": {3, 72, 1},
+		"no capacity":      {3, 90, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, listSeparateRoles(3, 3, 8), func(s scenario) {
+				stalling, clients := s.nodes[14-test.stallingCount:], s.connectClientPerGateway(s.nodes[6:], test.loadPercent)
+				for _, client := range clients[8-test.stallingCount:] {
+					client.loadPercent = min(test.loadPercent, 40)
+				}
+				s.runModelClients(clients, warmUpTime)
+				s.runWithStalls(clients, stalling, 5*time.Second)
+				s.Equal(test.expectedSlowCount, s.counters["balance.slow_gateway"])
+			})
+		})
+	}
+}
+
+// See journal/gateway-stalls.md.
+func TestKnownBugLeaderWithShortStallsHandsOver(t *testing.T) {
+	var checkError error
+	runScenario(t, listSeparateRoles(3, 3, 3), func(s scenario) {
+		s.advanceTime(warmUpTime)
+		stalling := s.findLeader()
+		if s.runWithStalls(nil, []*node{stalling}, 5*time.Second); s.findLeader() == stalling {
+			checkError = errors.New("the stalling voter still leads")
+		}
+	})
+	knownbug.Expect(t, "still leads", checkError)
 }
 
 func TestRecoveredGatewayReturnsEarlyOnlyIfItIsNeeded(t *testing.T) {
