@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/server/transfer"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
@@ -41,8 +42,11 @@ type batchWriter struct {
 	queue          <-chan batch
 	// unacknowledged is sent first on each new stream.
 	unacknowledged []batch
-	summary        Summary
-	onProgress     func(doneCount uint64)
+	// window bounds the batches in flight. It is 1 after a failure, and each acknowledged batch adds one. Otherwise slow
+	// replicas would time out on every attempt, behind the batches of the earlier ones.
+	window     int
+	summary    Summary
+	onProgress func(doneCount uint64)
 }
 
 // writeAppends commits, in order, the appends that produce emits. totalCount is
@@ -50,7 +54,7 @@ type batchWriter struct {
 func (s *Store) writeAppends(ctx context.Context, restoreVersion, totalCount uint64, produce func(emit func(*storedAppend) error) error) (Summary, error) {
 	group, ctx := errgroup.WithContext(ctx)
 	queue := make(chan batch, maxQueuedBatches)
-	writer := &batchWriter{restoreVersion: restoreVersion, queue: queue, onProgress: func(doneCount uint64) { s.reportProgress(doneCount, totalCount) }}
+	writer := &batchWriter{restoreVersion: restoreVersion, queue: queue, window: maxExclusiveBatches, onProgress: func(doneCount uint64) { s.reportProgress(doneCount, totalCount) }}
 	group.Go(func() error { return buildBatches(ctx, produce, queue) })
 	group.Go(func() error {
 		// No timeout runs during the wait for produce.
@@ -87,13 +91,18 @@ func buildBatches(ctx context.Context, produce func(emit func(*storedAppend) err
 	return transfer.SendValue(ctx, queue, open)
 }
 
-func (w *batchWriter) runStream(ctx context.Context, service tagstorev1.BackupClient, markProgress func()) error {
+func (w *batchWriter) runStream(ctx context.Context, service tagstorev1.BackupClient, markProgress func()) (err error) {
+	defer func() {
+		if err != nil && dcb.GetCode(tagstorev1.FromGRPCError(err)) != dcb.CodeDependencyFailed {
+			w.window = 1
+		}
+	}()
 	stream, err := service.WriteAppends(ctx)
 	if err != nil {
 		return err
 	}
 	for sentCount := 0; ; {
-		for ; sentCount < len(w.unacknowledged) || w.dequeueBatch(); sentCount++ {
+		for ; sentCount < w.window && (sentCount < len(w.unacknowledged) || w.dequeueBatch()); sentCount++ {
 			// After io.EOF, Recv returns the remaining responses and then the cause.
 			err := stream.Send(&tagstorev1.AppendBatch{Appends: w.unacknowledged[sentCount].appends, RestoreVersion: w.restoreVersion})
 			if err != nil && !errors.Is(err, io.EOF) {
@@ -111,7 +120,7 @@ func (w *batchWriter) runStream(ctx context.Context, service tagstorev1.BackupCl
 			markProgress()
 		}
 		if w.acknowledgeAppends(response) {
-			sentCount--
+			sentCount, w.window = sentCount-1, min(w.window+1, maxExclusiveBatches)
 		}
 	}
 }
