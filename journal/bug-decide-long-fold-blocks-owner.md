@@ -52,3 +52,19 @@ A first version of 4 required a snapshot. A mutable state has none while it is i
 
 **A slice could shrink to 16 events beside slow runs**, whose time counted as the fold's. An independent tester (a model) then waited over 20 s for an item with 3,000 events, and 5 s before that change.
 A slice now has at least one event per run of its batch.
+
+## Open: a discarded state doubles the recovery
+
+With the feed paced at light load, seed 45 had half of its goodput for all 12 s. The guesses, a stall in the feed or in the locks, were wrong:
+
+| Time | The hot show's new owner |
+|---|---|
+| 3.6 to 9.5 s | Folds the history into a mutable state |
+| 9.49 s | Starts its first runs. The simulated decider has no exact copy of this state (1 in 5), so they modify the only one. The sixth run discards it (1 in 31) |
+| From 9.63 s | Folds again from the last immutable state, at position 256 |
+
+The sale is steady after 14 s, and after 9 s if that one discard is suppressed. Only a loss before the first commit of an immutable state costs this much, so timing merely selects the seed.
+`TestSaleRecoversFromADeployWhoseFirstRunDiscardsTheState` forces the loss without any pacing. It expects the bound of 10 s to be missed, and requires a recovery after the second fold.
+
+Two remedies were not tried. A second copy doubles the time of every first fold. Checkpoints at the immutable states of a copy update would help the simulated decider,
+whose states are immutable at random, but not a large state that stays mutable.

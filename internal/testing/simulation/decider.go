@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/cespare/xxhash/v2"
@@ -52,6 +53,8 @@ type decider struct {
 	name, version string
 	codeHash      uint64
 	folds         [foldKindCount]decide.Fold
+	// While discardedTag is set, folds return mutable states without exact copies. The first run on that tag discards its state, and clears the field.
+	discardedTag string
 }
 
 func (c *cluster) newDecider(name, version string) *decider {
@@ -172,21 +175,24 @@ func (call *decisionCall) fillRun(run *decide.Run, states []uint64, totals []com
 }
 
 // CopyState implements decide.Rules. One state in five has no exact copy.
-func (*decider) CopyState(_ *decide.Fold, state any) (copied any, isExact bool) {
-	return new(getStateHash(state)), getStateHash(state)%5 != 0
+func (d *decider) CopyState(_ *decide.Fold, state any) (copied any, isExact bool) {
+	return new(getStateHash(state)), getStateHash(state)%5 != 0 && d.discardedTag == ""
 }
 
 // ApplyEvent implements decide.Rules.
-func (*decider) ApplyEvent(fold *decide.Fold, state any, event decide.FoldEvent) (any, error) {
+func (d *decider) ApplyEvent(fold *decide.Fold, state any, event decide.FoldEvent) (any, error) {
 	hash := foldEvent(getStateHash(state), event.Event)
 	if isMutableState(state) {
 		*state.(*uint64) = hash
+	}
+	if d.discardedTag != "" && fold.IsMutable != nil {
+		return &hash, nil
 	}
 	return newState(fold, hash), nil
 }
 
 // Decide implements decide.Rules. It rarely discards a state instead, once per call and state.
-func (*decider) Decide(run *decide.Run) {
+func (d *decider) Decide(run *decide.Run) {
 	call, states := run.Command.(*decisionCall), make([]uint64, len(run.Inputs))
 	for index, input := range run.Inputs {
 		states[index] = getStateHash(input.State)
@@ -198,7 +204,11 @@ func (*decider) Decide(run *decide.Run) {
 		call.direct.plan.GuardRun(run)
 		run.CheckGuards = call.direct.plan.BuildCheckGuards()
 	}
-	if input, hash := &run.Inputs[0], run.Result.(decisionResult).hash; isMutableState(input.State) && hash%31 == 0 && hash != call.discardedHash {
+	isForced := d.discardedTag != "" && slices.Contains(call.items[0].tags, d.discardedTag)
+	if isForced {
+		d.discardedTag = ""
+	}
+	if input, hash := &run.Inputs[0], run.Result.(decisionResult).hash; isMutableState(input.State) && (isForced || hash%31 == 0 && hash != call.discardedHash) {
 		*input.State.(*uint64), input.State, call.discardedHash = 0, decide.NoState, hash
 		*run = decide.Run{Command: run.Command, Inputs: run.Inputs, IsSkipped: true}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/decide"
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 // newCuttingBasket is newCuttingPurchase, with a second show in one of four cases.
@@ -84,6 +85,24 @@ func TestNoCommandIsOvertakenBehindUnpredictableCutsInABurst(t *testing.T) {
 // The history fits into one page, which takes the new owner of the hot show over 5 s to fold.
 func TestSaleWithBasketsAndAHistoryRecoversFromADeploy(t *testing.T) {
 	runScenario(t, repeatRoles(allRoles, 3), func(s scenario) { requireRecoveryFromDeploy(t, s) })
+}
+
+// The new owner's first run discards the only copy of the state, so it folds the history twice.
+func TestSaleRecoversFromADeployWhoseFirstRunDiscardsTheState(t *testing.T) {
+	t.Parallel()
+	cluster := newScenario(t, 0, repeatRoles(allRoles, 3))
+	cluster.NoError(cluster.runScript(func() {
+		cluster.waitUntilConverged()
+		s := deployAfterHistory(cluster)
+		rules := s.applications.running[0].decider
+		fold := &rules.folds[salesFold]
+		fold.IsMutable, fold.HasExactEquality, rules.discardedTag = isMutableState, false, "show:hot"
+		_, err := s.measureRecovery()
+		s.Empty(rules.discardedTag)
+		knownbug.Expect(t, "no recovery", err)
+		s.requireRecovery(t)
+		s.clients.isRunning = false
+	}).Err)
 }
 
 func requireRecoveryFromDeploy(t *testing.T, cluster scenario) {
