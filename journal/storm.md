@@ -81,3 +81,26 @@ Three nodes on one shared machine. Each HTTP client has its own connection, read
 
 The bystanders still suffer, probably because every client reads every event, at any delay. When the clients read only the latest one, their p99 was 10 ms in one run.
 The cost falls on a client that obeys beside a storm of others that do not: it sleeps for 4 s on average.
+
+## Obedient clients that start from a long history
+
+`tagstore bench storm --duration 12s --interface http --obey-retry-delay --concurrency 188` repeats that experiment, but its 3,008 clients start behind the lone writer's 2,000 events.
+Their first reads were refused with a constant delay of 50 ms, so most of them never got as far as a conflict. Refused rereads now get times from a schedule like that of the writers, as far apart as the last turn took per read.
+
+Single runs on three nodes and 20 cores, which other work kept at a load average above 100:
+
+| Clients | Commits/s | Lone writer | Reads that ended `overloaded` |
+|---|--:|--:|--:|
+| 10 | 507 | 435 | 0 |
+| 3,008, before | 216 | 394 | 263,787 |
+| 3,008, after | 230 | 330 | 133 |
+
+## What the bystanders wait for on the block write path
+
+One run of 12 s at 50,000 attempts/s on that machine had a ratio of 3.9: a p99 of 34.6 ms against 8.9. By half second, their calm median was 3.3 to 4.0 ms, and their p99 mostly 6 to 11.
+
+- The storm's first half second had a median of 17 ms and a p99 of 35. It is 4% of the run, so it sets the p99. Probably every attempt reads the whole tag, 2,700 events, until its process has cached a total.
+  A lane opens its reread queue only after a conflict, which follows those first reads. Opening it when identical long reads join each other was not tried.
+- One later half second had a median of 23 ms, for an unknown reason. The others had a median of 3.4 to 6.6 ms, and a p99 of 6 to 24.
+- The mean stages of committed appends grew from 1.5 to 4.5 ms: `epoch` 0.13 to 0.45, `check` 0.53 to 1.34, `quorum` 0.10 to 0.58 and `commit` 0.71 to 2.09. That window includes the slow half second.
+  Pacing is thus the smallest part. The three nodes used under 4 cores together.
