@@ -129,3 +129,18 @@ func TestIsolatedSaleWithBasketsKeepsTheGoodputOfTrustingPeers(t *testing.T) {
 		knownbug.Expect(t, "the goodput without a disturbance", err)
 	})
 }
+
+func TestSuspendedExecutorBecomesIdleBeforeItsMove(t *testing.T) {
+	const maxMoveCount = 400
+	runScenario(t, repeatRoles(allRoles, 3), func(cluster scenario) {
+		s := &sale{scenario: cluster, isIsolated: true, hasPromos: true, hasBaskets: true}
+		s.startSale()
+		var err error
+		for index := 0; index < maxMoveCount && err == nil; index++ {
+			s.advanceTime(100 * time.Millisecond)
+			err = s.moveToAnotherGateway(s.applications.running[index%len(s.applications.running)])
+		}
+		s.clients.isRunning = false
+		knownbug.Expect(t, "still busy", err)
+	})
+}

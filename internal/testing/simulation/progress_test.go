@@ -138,24 +138,28 @@ func (s *sale) replaceProcesses(successor *decider) {
 	}
 }
 
-// moveToAnotherGateway does what the client does on a gateway's advice.
-func (s *sale) moveToAnotherGateway(a *application) {
+// moveToAnotherGateway does what the client does on a gateway's advice. It returns an error if the executor was still busy.
+func (s *sale) moveToAnotherGateway(a *application) (err error) {
+	const maxMoveDelay = 300 * time.Millisecond
 	a.runStep(a.executor.Suspend)
-	for deadline := s.now + 300*time.Millisecond; ; {
+	for deadline := s.now + maxMoveDelay; err == nil; {
 		if s.advanceTime(10 * time.Millisecond); a.executor.IsIdle() {
 			break
 		}
-		s.Less(s.now, deadline)
+		if s.now >= deadline {
+			err = fmt.Errorf("the suspended executor is still busy after %v", maxMoveDelay)
+		}
 	}
 	a.runStep(func() {
 		a.replaceSession()
 		a.executor.Resume()
 	})
+	return err
 }
 
 func (s *sale) moveAllProcesses() {
 	for _, a := range slices.Repeat(s.applications.running, 3) {
-		s.moveToAnotherGateway(a)
+		s.NoError(s.moveToAnotherGateway(a))
 		s.advanceTime(100 * time.Millisecond)
 	}
 }
