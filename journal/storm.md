@@ -94,6 +94,9 @@ Single runs on three nodes and 20 cores, which other work kept at a load average
 | 10 | 507 | 435 | 0 |
 | 3,008, before | 216 | 394 | 263,787 |
 | 3,008, after | 230 | 330 | 133 |
+| 3,008, after, beside a compilation | 147 | 285 | 2,804 |
+
+The refusals fell, but these runs show no gain in the rate: 55% of the lone writer before, and 70 and 52% after.
 
 ## What the bystanders wait for on the block write path
 
