@@ -75,11 +75,13 @@ One machine at a load average of 50 to 160, 3 source and 6 standby nodes of 2 Gi
 | | Before | After |
 |---|---|---|
 | Highest lag in the first 2 s, at 200,000/s | 1.07, 0.66, 0.33 s | 0.68, 0.35, 0.81 s |
+| The same at a load average of 150 to 195 | 1.96, 1.92 s | 1.03, 0.97 s |
 | The same at 300,000/s | 1.45 s | 1.00 s |
 | The same at 250,000/s, with a temporary proxy whose window doubles from 64 KiB to 1.1 MiB | 1.74 s | 1.00 s |
 | Catch-up from an idle source | 6.4, 5.5 s | 6.7, 5.5 s |
 | Catch-up after an outage of 3 s, at 200,000/s | 2.8, 1.7 s | **4.3, 7.2 s** |
+| The same at a load average of 150 to 195 | Not within about 17 s, 10.2 s | **Neither within about 17 s** |
 | The same after 2 s, at 300,000/s | 17.5 s | **Not within the run**, which had about 19 s left |
 
-The last two rows are unexplained. From an idle source, both versions took 20.5 to 20.8 s of processor time, and a smaller window of ranges (4.7, 6.3 s) or of batches (5.3, 6.3 s) changed nothing beyond the noise.
+The last three rows are unexplained. From an idle source, both versions took 20.5 to 20.8 s of processor time, and a smaller window of ranges (4.7, 6.3 s) or of batches (5.3, 6.3 s) changed nothing beyond the noise.
 One slow start of TCP remains, and takes about two more round trips with packets of 1,500 bytes.
