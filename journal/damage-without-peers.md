@@ -31,7 +31,8 @@ and let it count if it reached further than the first of the relocation's spans.
 |---|---|
 | A damaged span counts only where no intact one does, whatever their ranges | Chosen. It becomes the first chain |
 | Purge nothing while an only replica has damage | Rejected. One flipped bit would stop every erasure for good |
-| Purge nothing while a damaged span counts that an unusable one may have superseded | Chosen as well, for the case that the relocation's span is lost. The checkpoint keeps that flag |
+| Purge nothing while a damaged span counts that an unusable one may have superseded | Chosen as well, for the case that the relocation's span is lost. The checkpoint keeps those ranges |
+| Audit the segments that were rewritten after the checkpoint, before any purge | Chosen as well, since an old checkpoint can refer to discarded blocks too. An only replica writes a checkpoint after each rewrite, so a start usually audits nothing |
 
 **A learner is no peer.** It may never pass the damage, so it does not change how the only replica replays.
 

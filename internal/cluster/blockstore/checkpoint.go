@@ -26,10 +26,10 @@ type checkpoint struct {
 	suspects []recordlog.AddressRange
 	// missingBases lists the segments among those whose files may still return.
 	missingBases []uint64
-	// searchFrom, scrubCursor, reclaiming and mayLackSpans are the state of their stages.
+	// searchFrom, scrubCursor, reclaiming and uncertainRanges are the state of their stages.
 	searchFrom, scrubCursor uint64
 	reclaiming              reclaimProgress
-	mayLackSpans            bool
+	uncertainRanges         []recordlog.AddressRange
 
 	// encoded is the content of the file, once it is written or read.
 	encoded []byte
@@ -50,16 +50,14 @@ func (k *checkpoint) Code(c *protocol.Codec) {
 		c.Varint(&size.FileBytes)
 		c.Varint(&size.NonzeroEnd)
 		c.Varint(&size.LossCount)
-		if k.erasures.lastTombstone > 0 {
-			c.Uvarint(&size.Generation)
-		}
+		c.Uvarint(&size.Generation)
 	})
 	protocol.CodeSlice(c, &k.suspects, codeAddressRange)
 	protocol.CodeSlice(c, &k.missingBases, func(base *uint64, c *protocol.Codec) { c.Uvarint(base) })
 	for _, address := range []*uint64{&k.searchFrom, &k.scrubCursor, &k.reclaiming.sweptEnd, &k.reclaiming.inspectionEnd, &k.reclaiming.purgedEnd} {
 		c.Uvarint(address)
 	}
-	c.Bool(&k.mayLackSpans)
+	protocol.CodeSlice(c, &k.uncertainRanges, codeAddressRange)
 }
 
 func codeAddressRange(addresses *recordlog.AddressRange, c *protocol.Codec) {

@@ -37,8 +37,8 @@ type logSearcher struct {
 	repairer *repairer
 	// searchFrom is the lowest address that a start has replayed since the node last had all commits, or maxAddress.
 	searchFrom uint64
-	// mayLackSpans keeps searchFrom, and so all blocks above it, until no range is suspect. See Store.mayBeSuperseded.
-	mayLackSpans bool
+	// uncertainRanges have blocks that a span outside the directory may have superseded. They keep searchFrom, and so all blocks above it, while they are suspect.
+	uncertainRanges []recordlog.AddressRange
 
 	// A search scans the segments from cursor on. It is repeated for as long as a fetch fails, since any file may be replaced.
 	cursor    uint64
@@ -66,9 +66,9 @@ func (s *logSearcher) listFetches() (fetches []*rangeFetch) {
 }
 
 func (s *logSearcher) advanceSearch() {
-	s.mayLackSpans = s.mayLackSpans && len(s.repairer.suspects) > 0
+	s.uncertainRanges = slices.DeleteFunc(s.uncertainRanges, func(addresses recordlog.AddressRange) bool { return !s.repairer.isSuspect(addresses) })
 	// A node without partitions polls no feed, so nothing confirms its history.
-	if s.searchFrom != maxAddress && !s.mayLackSpans && (s.isHistoryConfirmed || s.hosted == nil) && !slices.ContainsFunc(s.groups, func(g *group) bool { return !g.isCaughtUp && !s.isLearner(listPartitions(g.partitions)[0]) }) {
+	if s.searchFrom != maxAddress && len(s.uncertainRanges) == 0 && (s.isHistoryConfirmed || s.hosted == nil) && !slices.ContainsFunc(s.groups, func(g *group) bool { return !g.isCaughtUp && !s.isLearner(listPartitions(g.partitions)[0]) }) {
 		s.searchFrom = maxAddress
 	}
 	if s.searchFrom == maxAddress && len(s.repairer.suspects) == 0 {

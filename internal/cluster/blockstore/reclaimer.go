@@ -312,6 +312,8 @@ func (r *reclaimer) startRewrite(address uint64, rewrite recordlog.Rewrite, done
 		}
 		if path, _, _ := r.log.DescribeSegment(address); path != previousPath {
 			r.env.Probe("blockstore.segment_rewritten")
+			// This spares the next start an audit. See suspectRewrittenSegments.
+			r.isCheckpointRequested = r.isCheckpointRequested || r.selectUnreplicated(r.hosted) != nil
 		}
 		r.env.RunInBackground(func() { err = job.RemoveOriginal() }, func() { finish(err) })
 	})

@@ -86,7 +86,7 @@ func (s *Store) openLog(stored *checkpoint) (err error) {
 // addStageState is the inverse of restoreStages.
 func (s *Store) addStageState(next *checkpoint) {
 	s.reclaimer.noteGarbage()
-	next.erasures, next.mayLackSpans = s.erasures, s.searcher.mayLackSpans
+	next.erasures, next.uncertainRanges = s.erasures, slices.Clone(s.searcher.uncertainRanges)
 	next.suspects, next.missingBases = s.repairer.listSuspects(), slices.Clone(s.repairer.missingBases)
 	next.searchFrom, next.scrubCursor, next.reclaiming = s.searcher.searchFrom, s.scrubber.cursor, s.reclaimer.reclaimProgress
 }
@@ -94,7 +94,7 @@ func (s *Store) addStageState(next *checkpoint) {
 // restoreStages also makes each segment suspect whose file is not as stored lists it.
 func (s *Store) restoreStages(stored *checkpoint) error {
 	s.checkpoints.durable, s.reclaimer.reclaimProgress = stored, stored.reclaiming
-	s.erasures, s.searcher.mayLackSpans = stored.erasures, stored.mayLackSpans
+	s.erasures, s.searcher.uncertainRanges = stored.erasures, slices.Clone(stored.uncertainRanges)
 	s.searcher.searchFrom, s.scrubber.cursor = min(stored.searchFrom, stored.replayFrom), stored.scrubCursor
 	isMissing := func(base uint64) bool { return s.log.FindSegment(base).Start != base }
 	s.repairer.missingBases = slices.DeleteFunc(slices.Clone(stored.missingBases), func(base uint64) bool { return !isMissing(base) })
@@ -117,6 +117,7 @@ func (s *Store) restoreStages(stored *checkpoint) error {
 		}
 		s.repairer.addSuspect(addresses)
 	}
+	s.suspectRewrittenSegments(stored)
 	return nil
 }
 
@@ -265,8 +266,10 @@ func (s *Store) restoreUnreachedSpans(unreached []foundSpan, failed []positionRa
 	}
 	slices.SortFunc(damaged, func(a, b foundSpan) int { return cmp.Compare(b.entry.extent.address, a.entry.extent.address) })
 	damaged = slices.DeleteFunc(damaged, func(found foundSpan) bool { return !d.restoreFallbackSpan(found) })
-	s.searcher.mayLackSpans = s.searcher.mayLackSpans || slices.ContainsFunc(damaged, func(found foundSpan) bool { return s.mayBeSuperseded(found, failed) })
 	for _, found := range damaged {
+		if s.mayBeSuperseded(found, failed) {
+			s.searcher.uncertainRanges = append(s.searcher.uncertainRanges, found.damagedBlocks...)
+		}
 		for _, addresses := range found.damagedBlocks {
 			s.repairer.addSuspect(addresses)
 		}

@@ -59,6 +59,21 @@ func (s *Store) mayBeSuperseded(found foundSpan, failed []positionRange) bool {
 	})
 }
 
+// suspectRewrittenSegments has an only replica audit the segments that were rewritten after stored, before it frees any block.
+// If stored is an old copy, a rewrite may have discarded blocks that it refers to, and the spans that have superseded those may be lost.
+func (s *Store) suspectRewrittenSegments(stored *checkpoint) {
+	if !slices.ContainsFunc(stored.chains, func(h chain) bool { return s.selectUnreplicated(h.open.partitions) != nil }) {
+		return
+	}
+	for _, present := range s.log.ListSegmentSizes() {
+		if index, isListed := slices.BinarySearchFunc(stored.segments, present.Base, compareSegmentBase); isListed && present.Generation > stored.segments[index].Generation {
+			segment := s.log.FindSegment(present.Base)
+			s.repairer.addSuspect(segment)
+			s.searcher.uncertainRanges = append(s.searcher.uncertainRanges, segment)
+		}
+	}
+}
+
 // holeTagLow is arbitrary. Fingerprints are keyed hashes, so no caller can choose a tag that has it.
 const holeTagLow = 0x486f6c6554616731
 

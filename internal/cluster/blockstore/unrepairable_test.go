@@ -185,9 +185,9 @@ func TestSingleNodeWithADamagedSpanInItsReplayServesTheLaterEvents(t *testing.T)
 	knownbug.Expect(t, "is refused", checkError)
 }
 
-// relocateFirstSpan logs its rows again as two spans, purges the old blocks, and puts the old span's entry back into the log.
-// That is the state of a log whose purge has not reached the segment of that span. It returns the entries of the new spans.
-func (c *faultCluster) relocateFirstSpan() (relocated []reference) {
+// relocateFirstSpan logs its rows again as two spans, and purges the old blocks. It returns the entries of the new spans.
+// keepsOldSpan logs the old span again, as if the purge had not reached its segment.
+func (c *faultCluster) relocateFirstSpan(keepsOldSpan bool) (relocated []reference) {
 	store := c.a.store
 	var old span
 	var middle uint64
@@ -217,7 +217,9 @@ func (c *faultCluster) relocateFirstSpan() (relocated []reference) {
 	}
 	require.Len(c.t, relocated, 2)
 	require.True(c.t, c.runPurge())
-	store.appendEntry(kindSpan, protocol.Encode(nil, &old))
+	if keepsOldSpan {
+		store.appendEntry(kindSpan, protocol.Encode(nil, &old))
+	}
 	c.appendEpochs(3)
 	c.trimFeed()
 	return relocated
@@ -235,7 +237,7 @@ func (c *faultCluster) runPurge() (isDone bool) {
 func TestReplayPrefersRelocatedRowsToASpanWithDiscardedBlocks(t *testing.T) {
 	c := newFaultCluster(t, 1, 1)
 	c.appendEpochs(20)
-	c.relocateFirstSpan()
+	c.relocateFirstSpan(true)
 	c.replaceFile(c.a, c.a.store.getPath(checkpointName), nil)
 	c.restartAfterPowerLoss(0)
 	require.True(t, c.runPurge())
@@ -246,7 +248,7 @@ func TestReplayPrefersRelocatedRowsToASpanWithDiscardedBlocks(t *testing.T) {
 func TestPurgeKeepsTheBlocksOfALostRelocationSpan(t *testing.T) {
 	c := newFaultCluster(t, 1, 1)
 	c.appendEpochs(20)
-	lost := c.relocateFirstSpan()[0].extent
+	lost := c.relocateFirstSpan(true)[0].extent
 	path, _, _ := c.a.store.log.DescribeSegment(lost.address)
 	intact := c.readFiles(c.a, "log")[path]
 	c.damageEntry(c.a, lost)
@@ -318,4 +320,25 @@ func TestErasureThatCannotFinishAddsNoSegments(t *testing.T) {
 	}
 	require.Equal(t, countSegments(3), countSegments(8))
 	require.Positive(t, c.a.store.Status().PendingErasureCount)
+}
+
+func TestOldCheckpointKeepsTheBlocksOfALostRelocationSpan(t *testing.T) {
+	c := newFaultCluster(t, 1, 1)
+	c.appendEpochs(20)
+	c.runRounds(500)
+	c.waitForCheckpoint(c.a)
+	checkpointPath := c.a.store.getPath(checkpointName)
+	old := c.readFiles(c.a, "")[checkpointPath]
+	lost := c.relocateFirstSpan(false)[0].extent
+	path, _, _ := c.a.store.log.DescribeSegment(lost.address)
+	intact := c.readFiles(c.a, "log")[path]
+	c.damageEntry(c.a, lost)
+	c.replaceFile(c.a, checkpointPath, old)
+	c.restartAfterPowerLoss(0)
+	require.False(t, c.runPurge())
+	c.replaceFile(c.a, path, intact)
+	c.restartAfterPowerLoss(0)
+	c.requireComplete()
+	require.True(t, c.runPurge())
+	c.requireSelfSufficient()
 }
