@@ -82,6 +82,7 @@ The files `bug-*.md` are not listed. Each has one bug's symptom, cause, fix and 
 - [Membership and placement](membership-and-placement.md)
 - [Replica placement: one goal, and one rule for reaching it](replica-placement.md)
 - [Assigning clients to gateways, and slow machines](balancing.md)
+- [Fewer balancing rules](fewer-balancing-rules.md)
 - [Gateways measure their own stalls](gateway-stalls.md)
 - [Large clusters](large-clusters.md)
 - [Scaling out, and what limits the design next](scale-out.md)

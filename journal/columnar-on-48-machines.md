@@ -144,3 +144,12 @@ One run each, of 20 to 25 s, with chosen client machines. No violation, and only
 
 - Direct epochs on 96 machines are about as slow as routed ones, with the wait moved from the check to the epoch and the quorum.
 - A starved storage node served the followers of its set, and a starved gateway kept its client. One client machine per run again lost half of its cores after passing the probe.
+
+## Gateways that report their stalls (6450be2b)
+
+The questions: do clients now leave starved gateways, does a zone's pause keep the limits with a sold-out show, and what do ten minutes cost? The round trip was at least 3 ms. [The manual](../docs/scale.md) has the results.
+
+- In `totals`, 14 of 17 client processes had a p99 of 59 to 88 ms, and one had 467 ms. The first second again had 500 ms.
+- In `decide`, the median fell to 60 ms and no call failed. The leader's loop is 76% busy there.
+- The zone's pause itself kept the limits. The catch-up did not: it raised the median storage machine from 0.7 to 1.2 cores, and the check and quorum stages from 14 and 2 ms to 23 and 9.
+  It took about 20 s where 60 are allowed, so a slower one is the next thing to try.

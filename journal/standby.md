@@ -85,3 +85,7 @@ One machine at a load average of 50 to 160, 3 source and 6 standby nodes of 2 Gi
 
 The last three rows are unexplained. From an idle source, both versions took 20.5 to 20.8 s of processor time, and a smaller window of ranges (4.7, 6.3 s) or of batches (5.3, 6.3 s) changed nothing beyond the noise.
 One slow start of TCP remains, and takes about two more round trips with packets of 1,500 bytes.
+
+With windows that count bytes (d6678eee), one such run had a lag of 1.9 s in the first second, p50 0.9 s and p99 2.4 s. The source was overloaded in it, with a p99 of 4.5 s, and no run without a standby served as a control.
+
+The slower catch-up after an outage did not reproduce on a quiet machine. In three alternating pairs at 300,000/s, 6ae569b6 needed 10.8, 5.9 and 7.7 s, and 6450be2b 4.4, 7.4 and 7.6 s. The p99 lag fell from 592–724 ms to 301–313.
