@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -132,4 +133,27 @@ func TestCopyBuildsSmallBlocksOfSparseRows(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, merged.Blocks, expectedCount)
 	}
+}
+
+func TestReadOfAMemberEndsAfterABoundedNumberOfRuns(t *testing.T) {
+	c, index := startClusterAfterMoves(t)
+	for range 2 * maxVisitedRuns {
+		c.startEpoch()
+		c.runUntil("the epoch does not end", func() bool { return len(c.epochs) == 0 })
+	}
+	c.runFor(time.Second)
+	request := protocol.EventRequest{Through: c.head, Homes: hostedPartitions, Group: &dcb.Group{TagPrefix: "x", MemberCount: 1}}
+	expected, requestCount := c.listExpectedEvents(request), 0
+	for actual := expected[:0:0]; ; requestCount++ {
+		reader, sections := openRangeReader(c.nodes[index])
+		cache := &slotCache{maxBytes: 1 << 30}
+		reply, err := reader.readMemberEvents(cache, sections, &request)
+		require.NoError(t, err)
+		require.LessOrEqual(t, len(cache.current), len(sections)*maxVisitedRuns)
+		if actual, request.After = append(actual, c.decodeEvents(reply)...), reply.Covered; reply.Status == protocol.LookupComplete {
+			require.Equal(t, expected, actual)
+			break
+		}
+	}
+	require.Positive(t, requestCount)
 }

@@ -22,6 +22,8 @@ const (
 	slotCacheTimeout = 10 * time.Second
 	// groupSpanFactor multiplies the range up to which a read by type walks the spans, and does not use the index.
 	groupSpanFactor = 64
+	// maxVisitedRuns ends a read of small runs, so that it takes a fraction of lookupTimeout even if none is cached.
+	maxVisitedRuns = 1024
 	// slottedRunBytes estimates a cached run without its slices, and slottedEventBytes is the size of a slottedEvent.
 	slottedRunBytes   = 256
 	slottedEventBytes = 16
@@ -115,9 +117,10 @@ func (r *rangeReader) readMemberEvents(cache *slotCache, sections []section, req
 		// Only the first position of a run is known to be the boundary of an append: a row without events may be its last.
 		var previousStart uint64
 		maxLength := min(len(m.matches), maxCount) + scaleLimit(maxCount, next.partitions, request.Homes)
+		remainingRuns := scaleLimit(maxVisitedRuns, next.partitions, request.Homes)
 		err := r.visitListedRuns(func(listed *run) (bool, error) {
 			start := listed.getFirstPosition()
-			if previousStart != 0 && (len(m.matches) >= maxLength || m.visitedBytes > maxVisitedBytes*request.Group.GetMemberCount()) {
+			if previousStart != 0 && (remainingRuns <= 0 || len(m.matches) >= maxLength || m.visitedBytes > maxVisitedBytes*request.Group.GetMemberCount()) {
 				if bounds = (matchBounds{resume: max(start, previousStart) - 1}); request.IsBackward {
 					rest.after = bounds.resume
 				} else {
@@ -125,7 +128,7 @@ func (r *rangeReader) readMemberEvents(cache *slotCache, sections []section, req
 				}
 				return false, nil
 			}
-			previousStart = start
+			previousStart, remainingRuns = start, remainingRuns-1
 			err := m.addMatches(listed, next.partitions)
 			return err == nil, err
 		})

@@ -3,6 +3,7 @@ package lane
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -49,6 +50,9 @@ type pageQuery struct {
 	draft *pageDraft
 	// joined are identical reads that get a copy of the page.
 	joined []*pageQuery
+	// maxLatency is that of the slowest request.
+	maxLatency time.Duration
+	isInWindow bool
 }
 
 func newPageQuery(names *fingerprinter, call backend.ReadCall) query {
@@ -94,7 +98,7 @@ func (q *pageQuery) startQuery(r *reader) {
 func (q *pageQuery) handleHead(head uint64) {
 	if q.continueCall(translate.CheckReadPositions(q.call.Request, head)) {
 		if q.head, q.knownHead = cmp.Or(q.call.Request.Head, head), head; !q.joinRunningRead() {
-			q.startDraft()
+			q.admitPage()
 		}
 	}
 }
@@ -230,13 +234,13 @@ func (q *pageQuery) estimateVisitedEvents(request *protocol.EventRequest) uint64
 }
 
 func (q *pageQuery) sendRequest(s *source) {
-	d, request, class := q.draft, s.request, readClass
+	d, request, class, sentAt := q.draft, s.request, readClass, q.now
 	if q.estimateVisitedEvents(&request) > maxShortSpan {
 		class = longClass
 	}
 	d.pendingCount++
 	l := q.requestEvents(&request, s.set, class, func(reply *protocol.EventReply, err *dcb.Error) {
-		switch {
+		switch q.maxLatency = max(q.maxLatency, q.now-sentAt); {
 		case !q.continueRead(d, err):
 		case reply.Status == protocol.LookupTooCommon:
 			q.chooseRarerTag(s)

@@ -19,6 +19,7 @@ type reader struct {
 	contended   *contentionTable
 	frequencies tagFrequencies
 	running     runningReads
+	window      pageWindow
 	rereads     []*rereadQueue
 }
 

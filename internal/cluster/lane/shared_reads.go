@@ -48,6 +48,7 @@ func (q *pageQuery) isSameRead(other *pageQuery) bool {
 
 // finishRead answers q, which has a draft, and the reads that have joined it.
 func (q *pageQuery) finishRead(page dcb.ReadPage, err *dcb.Error) {
+	defer q.leaveWindow()
 	if slot := q.findSlot(); *slot == q {
 		*slot = nil
 	}
