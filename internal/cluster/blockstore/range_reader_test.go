@@ -89,9 +89,14 @@ func TestOnlyTheFirstMemberOfAGroupLoadsBlocks(t *testing.T) {
 	for member := range uint32(3) {
 		reader, sections := openRangeReader(c.nodes[index])
 		request := protocol.EventRequest{Through: c.head, Homes: hostedPartitions, Group: &dcb.Group{TagPrefix: "x", MemberCount: 3, MemberIndex: member}}
-		reply, err := reader.readMemberEvents(cache, sections, &request)
-		require.NoError(t, err)
-		require.Equal(t, c.listExpectedEvents(request), c.decodeEvents(reply))
+		expected, actual := c.listExpectedEvents(request), []readEvent(nil)
+		for request.After < request.Through {
+			reader.matches = reader.matches[:0]
+			reply, err := reader.readMemberEvents(cache, sections, &request)
+			require.NoError(t, err)
+			actual, request.After = append(actual, c.decodeEvents(reply)...), reply.Covered
+		}
+		require.Equal(t, expected, actual)
 		require.Equal(t, member == 0, reader.block != nil)
 	}
 }

@@ -139,9 +139,16 @@ func estimateReadCost(request *dcb.ReadRequest) int {
 // runCall submits one request, and holds its cost in pool until the result arrives.
 func runCall[Request, Result any](
 	ctx context.Context, pool *credit.Pool, cost int, submit func([]backend.Call[Request, Result]), request Request, interruptedCode dcb.Code,
+) (Result, error) {
+	return runCallWithCreditTimeout(ctx, pool, cost, creditTimeout, submit, request, interruptedCode)
+}
+
+// runCallWithCreditTimeout is runCall, and waits for credit until ctx ends if timeout is 0.
+func runCallWithCreditTimeout[Request, Result any](
+	ctx context.Context, pool *credit.Pool, cost int, timeout time.Duration, submit func([]backend.Call[Request, Result]), request Request, interruptedCode dcb.Code,
 ) (result Result, err error) {
 	account, receivedAt := pool.OpenAccount(newClient(ctx, nil)), time.Now()
-	if err := account.Acquire(ctx, int64(cost), creditTimeout); err != nil {
+	if err := account.Acquire(ctx, int64(cost), timeout); err != nil {
 		account.Close()
 		return result, err
 	}

@@ -145,9 +145,19 @@ func (s *Server) readFirstPage(ctx context.Context, account *readbudget.Account,
 	return account.DeliverPage(page, deliver)
 }
 
+// newPageReader refuses a read for lack of credit only until it has a page. Otherwise no read of many pages would complete under overload.
 func (s *Server) newPageReader(ctx context.Context, account *readbudget.Account) paging.ReadPageFunc {
+	var hasPage atomic.Bool
 	return func(request *dcb.ReadRequest) (dcb.ReadPage, error) {
-		return runCall(ctx, s.pools.reads, estimateReadCost(request), account.BindLane(s.selectLane(&s.unaryCallCount)), request, dcb.CodeUnavailable)
+		timeout, submit := creditTimeout, account.BindLane(s.selectLane(&s.unaryCallCount))
+		if hasPage.Load() {
+			timeout = 0
+		}
+		page, err := runCallWithCreditTimeout(ctx, s.pools.reads, estimateReadCost(request), timeout, submit, request, dcb.CodeUnavailable)
+		if err == nil {
+			hasPage.Store(true)
+		}
+		return page, err
 	}
 }
 
