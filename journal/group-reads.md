@@ -41,7 +41,7 @@ Three storage nodes with 300,000 events from six lanes were drained to three new
 After such moves, 300 clients overloaded the nodes with reads of groups that share nothing. Four subscribers then caught up by 0 to 16,000 events in 11 s, and now by 20,000 to 131,000.
 Most of the overloading reads fail in both builds.
 
-## The stall remains
+## The stall
 
 [The overload after moves](columnar-reads.md#overload-after-moves) was repeated on 7 nodes with two cores and 512 MiB each, after three had been dead in turn.
 For 70 s, 400 clients read the whole log as members of a group of 64. Two reads completed and 40,226 failed, and none of 64 subscribers received an event.
@@ -59,7 +59,27 @@ At 2,000 appends/s on seven lanes a run has few events, and takes over 256 bytes
 Each miss decompresses a block of a segment, which was 30% of the profile. Compaction after the moves was 21%.
 
 From the code, and not proved: one request then walks the whole log, a replica drops it after 1 s in its queue, and a page needs a reply from every set.
-Under overload each set serves other pages, so none completes. Untried: a bound on the runs per request, admission of long pages at the lane, and an eviction that resists scans.
+Under overload each set serves other pages, so none completes.
+
+| Change | Reason |
+|---|---|
+| A member's request visits about 1,024 runs | Its cost no longer follows the length of the log |
+| After a request of 1 s, a lane queues long pages without tags. A slow page is replaced by none, and a fast one by two | The sets serve the same pages. A fixed limit would also bind followers without overload. In the lane's test, 8, 64 and 256 clients complete 593, 539 and 512 of 600 possible pages |
+| Only the first page of a read is refused for lack of credit | The guess was that the first two suffice. With only those, over 700 reads in 30 s failed after a page, and none completed |
+
+The same load, with 64 subscribers that repeat their catch-up, one run each. The script had resumed subscribers with a bare position, which a group refuses; these runs pass the cursor.
+
+| In 70 s | Before | After |
+|---|--:|--:|
+| Longest wait of a subscriber for an event: median, maximum | 67 s, 67 s | 11 s, 17 s |
+| Reads, and subscriptions, that were `unavailable` before an event | 7,480, 621 | 10, 2 |
+| Reads that were `overloaded` | 14,864 | 6,599 |
+| **Completed reads**, and catch-ups | 24, 12 | **5**, 17 |
+
+**Fewer reads completed.** The admitted ones take turns, so most were probably unfinished at the end; no longer run has checked that. With 32 readers for 20 s, 8 reads and 30 catch-ups completed and none failed.
+A sequential read took 1,350 processor ms with the first two changes, so its cost remains. The first two were not measured separately.
+A replica that is slow for another reason also shrinks the window, and the shared tail of subscriptions waits in it once it is 1,024 positions behind.
+Untried: an eviction that resists scans, and serving the oldest read first.
 
 ## A starved replica
 
