@@ -15,7 +15,7 @@ import (
 
 const (
 	// maxOutstandingBytes bounds the unfinished calls, each of which costs its
-	// encoding plus callOverheadBytes. Further calls fail as overloaded.
+	// encoding plus callOverheadBytes. Further calls fail as overloaded, except follow-ups (resend.FollowUpKey).
 	maxOutstandingBytes = 256 << 20
 	callOverheadBytes   = 512
 )
@@ -128,7 +128,7 @@ func (c *Client) admitCall(started *call, message *tagstorev1.PipelineCall) (err
 	if cause := c.getCancellation(started); cause != nil {
 		return fmt.Errorf("%w (%w)", c.buildUnsentError(), cause)
 	}
-	if c.backlog.callCount++; c.outstandingBytes >= maxOutstandingBytes {
+	if c.backlog.callCount++; c.outstandingBytes >= maxOutstandingBytes && !resend.IsFollowUp(started.ctx) {
 		c.backlog.hasOverflowed = true
 		return errOverflow
 	}

@@ -62,3 +62,10 @@ func (c *Client) CountDelayedCalls() int {
 	defer c.mutex.Unlock()
 	return len(c.delayed)
 }
+
+// FillBacklog makes the unfinished calls exceed maxOutstandingBytes for the rest of the test.
+func (c *Client) FillBacklog() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.outstandingBytes += maxOutstandingBytes
+}

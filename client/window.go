@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/contract/resend"
 	"github.com/wildgate/tagstore/internal/runtime/credit"
 )
 
@@ -119,7 +120,8 @@ func (c *Client) mustShed(unsent *call, now time.Time) bool {
 		return false
 	}
 	age := c.getAge(unsent, now)
-	return age > maxBacklogDelay && c.backlog.overload.IsOverloaded || age > tickInterval && c.current.window.isTooLate(unsent, now)
+	isLate := age > maxBacklogDelay && c.backlog.overload.IsOverloaded || age > tickInterval && c.current.window.isTooLate(unsent, now)
+	return isLate && !resend.IsFollowUp(unsent.ctx)
 }
 
 // resendRefusedCalls queues as many as the credit allows.

@@ -39,6 +39,8 @@ func TestOnlyASustainedOverloadOrADeadlineShedsCalls(t *testing.T) {
 			c.backlog.recordTick(10_000+tick*test.growthPerTick, tickInterval)
 		}
 		require.Equal(t, test.expected, mustShed(time.Second), name)
+		followUp := &call{ctx: context.WithValue(ctx, resend.FollowUpKey{}, true), deadline: now.Add(-time.Second), sends: resend.Call{IsCheck: true}}
+		require.False(t, c.mustShed(followUp, now), "%s: the call is a follow-up", name)
 		require.False(t, mustShed(0), "%s: the call has not waited", name)
 		c.backlog.recordTick(0, tickInterval)
 		require.False(t, mustShed(time.Second), "%s: the backlog has ended", name)

@@ -3,11 +3,13 @@ package decide
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/client/internal/await"
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/contract/resend"
 	core "github.com/wildgate/tagstore/internal/decide"
 	"github.com/wildgate/tagstore/internal/decide/driver"
 	"github.com/wildgate/tagstore/internal/decide/totals"
@@ -68,6 +70,16 @@ func (h *host) beginCall(command *core.Command, token dcb.FenceToken, startedAt 
 type callContext struct {
 	context.Context
 	driver *driver.Driver
+	// isFollowUp is set once the call has had an answer from the store or the executor.
+	isFollowUp atomic.Bool
+}
+
+// Value also answers resend.FollowUpKey.
+func (c *callContext) Value(key any) any {
+	if key == (resend.FollowUpKey{}) && c.isFollowUp.Load() {
+		return true
+	}
+	return c.Context.Value(key)
 }
 
 // Err also reports Handle.Close, which does not close Done. The client polls it.
@@ -83,7 +95,7 @@ func (c *callContext) detach() *callContext {
 	if c.driver == nil {
 		return c
 	}
-	return &callContext{context.WithoutCancel(c.Context), c.driver}
+	return &callContext{Context: context.WithoutCancel(c), driver: c.driver}
 }
 
 // directCall is the core.Call of its command. It is recycled, unless an executor has seen it.
@@ -112,7 +124,7 @@ func (h *host) newDirectCall(ctx context.Context, command *core.Command) *direct
 	c := freeDirectCalls.Get().(*directCall)
 	// The memory is cleared here, where it must be fetched anyway.
 	*c = directCall{}
-	c.callContext, c.host, c.items, c.states = &callContext{ctx, h.driver}, h, command.Items, c.inlineStates[:0]
+	c.callContext, c.host, c.items, c.states = &callContext{Context: ctx, driver: h.driver}, h, command.Items, c.inlineStates[:0]
 	c.machine.Command, c.machine.Estimates, c.machine.Totals = command, h.estimates, c.inlineTotals[:0]
 	command.Call, command.HasGuards, command.Items = c, true, nil
 	for _, item := range c.items {
@@ -177,12 +189,14 @@ func (c *directCall) runInExecutor() (totals.Step, error) {
 		return totals.StepDone, err
 	}
 	c.executed.Recycle()
+	c.isFollowUp.Store(true)
 	return c.machine.CompleteExecution(), nil
 }
 
 func (c *directCall) sendAppend() totals.Step {
 	m := &c.machine
 	result, err := c.client.Append(c.callContext, m.Append)
+	c.isFollowUp.Store(true)
 	if err == nil && !result.Duplicate && m.GetBefore() == 0 {
 		c.foldCache.applyCommit(c.folds, result.LastPosition)
 	}
@@ -196,6 +210,7 @@ func (c *directCall) sendAppend() totals.Step {
 
 func (c *directCall) sendCheck() totals.Step {
 	result, err := c.client.Check(c.callContext, c.machine.Check)
+	c.isFollowUp.Store(true)
 	c.observeFailure(c.machine.Check.Condition, err)
 	return c.machine.CompleteCheck(result, err)
 }
