@@ -45,7 +45,20 @@ The spare states and blocked steps of the worker looked unnecessary beside total
 
 A refund fails the guard of every check in flight, and the sale of its seat fails them again. So the executions per refusal grow with the latency, and the latency of a busy client with them.
 In those overloads the servers used 0.7 to 1.5 cores. The client spent a quarter of its time collecting garbage, mostly on the stacks of waiting goroutines. `GOGC=800` did not help.
-Up to 7% of the buyers then got `outcome_unknown`, probably because the client sheds the check that must follow a failed append. This is open. It has not been run with enough cores for the clients.
+Up to 7% of the buyers then got `outcome_unknown`. The messages showed why: the client shed the check or append that follows a failed append, whose duplicate may commit until the key is fenced.
+It now sheds no request of a command that has had an answer (`resend.FollowUpKey`). At 200,000 buyers/s, about 800,000 per run, with a load average of 53 to 83:
+
+| Refunded purchases | Follow-ups | `outcome_unknown` | `overloaded`, % | p99 of refusals, ms |
+|---|---|---|---|---|
+| 1% | shed | 6,031 | 16 | 7,313 |
+| 1% | sent | 0; 0; 0 | 9; 0; 0 | 8,088; 99; 1,082 |
+| 20% | shed | 22,347 | 8 | 8,442 |
+| 20% | sent | 0; 0; 0 | 18; 9; 14 | 6,981; 6,465; 1,803 |
+| 20%, with the writer | shed | 30; 69 | 5; 11 | 8,391; 9,307 |
+| 20%, with the writer | sent | 2,450; 0; 0; 0 | 0; 8; 3; 6 | 12,406; 8,899; 8,345; 1,310 |
+
+Each run sold exactly 60,000. None of the 2,450 was shed: their sessions ended with "the gateway stopped responding", and the retry timeout expired. Why the sessions ended is not known.
+The change does not remove the overload. A plain append whose send was lost can still be shed, and is then `outcome_unknown`. The sale has not been run on an idle machine.
 
 Beside 50,000 purchases/s on a show that does not sell out, all 50 commands of the folding writer committed, at a p99 of 91 ms, and the buyers' p99 was 58 ms.
 
