@@ -134,3 +134,33 @@ func TestRestoredAppendIsStoredButNotSubmittedBeforeItsPredecessor(t *testing.T)
 	}
 	require.Len(t, h.takeCommitRequests(), 2)
 }
+
+type resultRecorder struct{ codes []dcb.Code }
+
+func (r *resultRecorder) AcceptResults(results []backend.BatchedResult) {
+	for _, result := range results {
+		if result.Err != nil {
+			r.codes = append(r.codes, result.Err.Code)
+		}
+	}
+}
+
+// The sequencer tests a key before the dependencies, and a restored key is checked at the position before its own.
+func TestRestoredAppendIsBeyondTheHeadOnlyAfterItsPredecessorHasCommitted(t *testing.T) {
+	for predecessorVerdict, isRefused := range map[protocol.VerdictCode]bool{
+		protocol.VerdictRetry: false, protocol.VerdictRestoreMismatch: false, protocol.VerdictCommitted: true,
+	} {
+		h, results := newHarness(t), &resultRecorder{}
+		submit, err := NewArchive(h.lane, func(step func()) { step() }).PrepareRestores(t.Context(), []backend.RestoreRequest{
+			{Append: *newRequest("first", "x"), Link: dcb.ChainLink{ID: 1, Index: 1}, Position: initialHead + 1, Timestamp: 1},
+			{Append: *newRequest("second", "x"), Link: dcb.ChainLink{ID: 1, Index: 2, DependsOn: []uint64{1}}, Position: initialHead + 3, Timestamp: 1},
+		}, results)
+		require.NoError(t, err)
+		submit()
+		h.flushLane()
+		h.acknowledgePrepares("a", "b")
+		h.decideBatch(h.takeCommitBatch(), protocol.Verdict{Code: predecessorVerdict, Position: initialHead + 1}, protocol.Verdict{Code: protocol.VerdictBeyondHead, Position: initialHead})
+		h.flushLane()
+		require.Equal(t, isRefused, slices.Contains(results.codes, dcb.CodeInvalidArgument), "verdict %d: %v", predecessorVerdict, results.codes)
+	}
+}

@@ -2,6 +2,7 @@ package lane
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -98,6 +99,11 @@ func (c *committer) failRestoredRow(a attempt, verdict *protocol.Verdict) bool {
 	r := a.getRow()
 	if r.getRestored() == nil {
 		return false
+	}
+	// The sequencer tests the key before the dependencies, and the key's position is that of the predecessor.
+	isUncommitted := func(m *member) bool { return m.lastPosition == 0 }
+	if verdict.Code == protocol.VerdictBeyondHead && (r.member.hasFailedDependency || slices.ContainsFunc(r.member.dependencies, isUncommitted)) {
+		verdict.Code = protocol.VerdictDependencyFailed
 	}
 	err := r.member.restored.explainVerdict(r, verdict, &c.history)
 	if err != nil {
