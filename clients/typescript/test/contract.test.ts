@@ -159,6 +159,7 @@ async function checkAnswers(
   tag: string,
   callerCount: number,
   runCommand: (command: Command) => Promise<Outcome<string>>,
+  extraEventCount = 0,
 ): Promise<Outcome<string>[]> {
   const outcomes: Outcome<string>[] = [];
   const commands = COMMANDS.values();
@@ -171,7 +172,8 @@ async function checkAnswers(
   };
   await Promise.all(Array.from({ length: callerCount }, runCommands));
   const { events } = await client.read({ query: { items: [{ tags: [tag] }] } });
-  assert.equal(events.length, COMMANDS.filter(({ kind }) => kind === "write").length + COMMAND_COUNT / 10);
+  const writeCount = COMMANDS.filter(({ kind }) => kind === "write").length;
+  assert.equal(events.length, writeCount + COMMAND_COUNT / 10 + extraEventCount);
   for (const { result, decidedAt, commit } of outcomes) {
     const end = commit ? commit.firstPosition - 1 : decidedAt;
     const history = structuredClone(events.filter(({ position }) => position <= end));
@@ -186,9 +188,18 @@ for (const [name, program] of Object.entries(PROGRAMS)) {
       const [client, tag] = [createClient<Changed>(), crypto.randomUUID()];
       const { definition, options, decide } = defineRules(program, mode, tag);
       const query = { items: [{ tags: [tag] }] };
-      const outcomes = await checkAnswers(client, program, tag, 2, (command) =>
-        client.decide({ ...definition, query, decide: async (state) => decide(command, state) }, options),
-      );
+      // The two callers need not overlap, so the first write causes its own conflict.
+      let hasConflict = false;
+      const runRule = async (command: Command, state: unknown) => {
+        if (command.kind === "write" && !hasConflict) {
+          hasConflict = true;
+          await client.append({ events: [buildEvent(tag, 99)] });
+        }
+        return decide(command, state);
+      };
+      const runCommand = (command: Command) =>
+        client.decide({ ...definition, query, decide: (state) => runRule(command, state) }, options);
+      const outcomes = await checkAnswers(client, program, tag, 2, runCommand, 1);
       assert.ok(outcomes.some(({ executionCount }) => executionCount > 1));
     });
 
