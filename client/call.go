@@ -34,19 +34,23 @@ func readClock(at time.Time) (milliseconds uint64) {
 type call struct {
 	ctx context.Context
 	id  uint64
-	// encoded is the result of encodeCall until the call finishes, so a resend is independent of the caller's memory.
+	// encoded is the result of encodeMessage until the call finishes, so a resend is independent of the caller's memory.
 	encoded  []byte
 	deadline time.Time
 	// hasNoResult marks a call that is finished once it is sent.
 	hasNoResult bool
 	done        callback
+	// blocking is nil unless the call is a part of it.
+	blocking *blockingAppend
 
 	// Client.mutex guards the fields below.
 	isFinished bool
 	// hasLostSession is set once a session has ended while the call was pending.
 	hasLostSession bool
-	sends          resend.Call
-	sendTime       time.Time
+	// watchSlot is 0 unless the call is in Client.watch.
+	watchSlot int32
+	sends     resend.Call
+	sendTime  time.Time
 }
 
 // callback converts a result, which it must not retain, for the caller's
@@ -63,6 +67,14 @@ type (
 
 func (done appendCallback) deliverResult(result *tagstorev1.PipelineResult, err error) {
 	done(result.GetAppend().ToDCB(), err)
+}
+
+func (done appendCallback) receiveAppend(result dcb.AppendResult, err error) { done(result, err) }
+
+// appendReceiver is the callback of an append.
+type appendReceiver interface {
+	callback
+	receiveAppend(result dcb.AppendResult, err error)
 }
 
 func (done readCallback) deliverResult(result *tagstorev1.PipelineResult, err error) {
@@ -99,10 +111,9 @@ func (c *Client) updateCalls(update func(*completions)) {
 	completionBuffers.Put(completed)
 }
 
-// submitCall validates request, queues its message as started, and returns started.
-func (c *Client) submitCall(started *call, request interface{ Validate() error }, message *tagstorev1.PipelineCall) *call {
+// submitCall queues message as started, unless its validation has failed with err. It returns started.
+func (c *Client) submitCall(started *call, err error, message *tagstorev1.PipelineCall) *call {
 	c.traceCall(started, message)
-	err := request.Validate()
 	if err == nil {
 		err = c.admitCall(started, message)
 	}
@@ -120,7 +131,7 @@ func (c *Client) admitCall(started *call, message *tagstorev1.PipelineCall) (err
 		// Rounding up lets the context end first.
 		message.DeadlineMs = readClock(deadline) + 2
 	}
-	if started.encoded, err = encodeCall(message); err != nil {
+	if err = started.encodeMessage(message); err != nil {
 		return err
 	}
 	c.mutex.Lock()
@@ -133,6 +144,9 @@ func (c *Client) admitCall(started *call, message *tagstorev1.PipelineCall) (err
 		return errOverflow
 	}
 	c.outstandingBytes += len(started.encoded) + callOverheadBytes
+	if started.blocking != nil {
+		started.blocking.isWatched = c.watchCall(started)
+	}
 	c.enqueueCall(started)
 	return nil
 }
@@ -164,8 +178,8 @@ func (c *Client) finishCall(finished *call, result *tagstorev1.PipelineResult, e
 	}
 	finished.isFinished = true
 	c.outstandingBytes -= len(finished.encoded) + callOverheadBytes
-	recycleEncoding(finished.encoded)
-	finished.encoded = nil
+	c.watch.removeCall(finished)
+	finished.releaseEncoding()
 	*completed = append(*completed, completion{finished.done, result, err})
 }
 

@@ -34,7 +34,7 @@ func (c *channel) waitForPeer(ctx context.Context) {
 	}
 }
 
-// reserveChannel returns a channel that has room for a stream. With isExclusive, the
+// reserveChannel returns a channel that has capacity for a stream. With isExclusive, the
 // channel's readCount reflects only the gateway of that stream. release may be called repeatedly.
 func (c *connection) reserveChannel(isExclusive bool) (reserved *channel, release func(), err error) {
 	if !c.isProxy() {

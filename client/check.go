@@ -25,7 +25,7 @@ func (c *Client) startCheck(ctx context.Context, request *dcb.CheckRequest, done
 	message := buffer.Convert(request.ToAppend())
 	c.nameAppendHistories(ctx, message)
 	started := &call{ctx: ctx, sends: resend.Call{IsCheck: true}, done: checkCallback(done)}
-	return c.submitCall(started, request, &tagstorev1.PipelineCall{Check: message.ToCheck()})
+	return c.submitCall(started, request.Validate(), &tagstorev1.PipelineCall{Check: message.ToCheck()})
 }
 
 type checkCallback func(dcb.CheckResult, error)

@@ -1,9 +1,3 @@
-// Package client is the Go client of tagstore.
-//
-// A Client sends all calls on one pipelined stream to one gateway, batching
-// those that arrive together. It replaces a failed gateway and resends the
-// affected calls, which idempotency keys make safe. Failures are *dcb.Error
-// values; classify them with dcb.GetCode.
 package client
 
 import (
@@ -11,7 +5,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"hash/maphash"
 	"net"
 	"slices"
 	"strings"
@@ -62,21 +55,13 @@ type Config struct {
 
 // Client is a connection to a cluster. It is safe for concurrent use.
 type Client struct {
+	clusterHistory
 	config      Config
 	connections *connectionPool
-	rankingSeed maphash.Seed
 	pageReader  paging.Reader
 	tracer      trace.Tracer
 	lastCallID  atomic.Uint64
 	callIDs     resend.CallIDs
-	// clusterID is set once, to the cluster that executes all of the client's calls.
-	clusterID atomic.Pointer[string]
-	// seenPosition is a committed position from a recent result.
-	seenPosition atomic.Uint64
-	// latestToken is the latest fence token of an error or a heartbeat, or nil.
-	latestToken atomic.Pointer[dcb.FenceToken]
-	// moveSignal wakes superviseSessions when assignedGateway has changed.
-	moveSignal chan struct{}
 	// ctx ends with Close.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -91,16 +76,13 @@ type Client struct {
 	queue   []*call
 	backlog backlog
 	batches openBatches
+	watch   contextWatch
 	// delayed holds the calls that wait for the timer of a resend.
 	delayed map[*call]struct{}
 	// outstandingBytes is the cost of all unfinished calls.
 	outstandingBytes int
-	gateways         []string
-	failureTimes     map[string]time.Time
-	ranges           rangeRouter
-	// assignedGateway and then fallbackGateway rank before the other gateways. The first
-	// is where the cluster has sent the client, or where it went after a failure.
-	assignedGateway, fallbackGateway string
+	gatewayRanking
+	ranges rangeRouter
 	// lockWatchers holds the arguments of WatchLocks by chain ID.
 	lockWatchers map[uint64]func(dcb.LockName)
 	moveWatchers map[MoveWatcher]struct{}
@@ -121,20 +103,18 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	config.ClusterID = cursor.RemoveSignature(config.ClusterID)
 	config.RetryTimeout = cmp.Or(config.RetryTimeout, defaultRetryTimeout)
 	c := &Client{
-		config:       config,
-		rankingSeed:  maphash.MakeSeed(),
-		sessions:     map[*session]struct{}{},
-		delayed:      map[*call]struct{}{},
-		gateways:     slices.Compact(slices.Sorted(slices.Values(config.Endpoints))),
-		failureTimes: map[string]time.Time{},
-		moveSignal:   make(chan struct{}, 1),
-		ranges:       rangeRouter{failureTimes: map[string]time.Time{}},
+		config:   config,
+		sessions: map[*session]struct{}{},
+		delayed:  map[*call]struct{}{},
+		ranges:   rangeRouter{failureTimes: map[string]time.Time{}},
 	}
 	if config.TracerProvider != nil {
 		c.tracer = config.TracerProvider.Tracer("github.com/wildgate/tagstore/client")
 	}
+	c.configuredClusterID = config.ClusterID
 	c.pinClusterID(config.ClusterID)
 	c.connections = newConnectionPool(config, c.ClusterID)
+	c.gatewayRanking = newGatewayRanking(c.connections, !config.DisableDiscovery)
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	first, err := c.connectToAny(ctx, config.Endpoints, false)
 	if err != nil {
@@ -170,22 +150,6 @@ func validateEndpoints(endpoints []string) error {
 func (c *Client) Close() error {
 	c.cancel(ErrClosed)
 	return c.connections.closeAll()
-}
-
-// ClusterID returns the ID of the cluster, or "" until a node that has joined one
-// has answered. From then on no other cluster executes the client's calls. If
-// one takes over the endpoints, calls fail with dcb.CodeClusterChanged.
-func (c *Client) ClusterID() string {
-	if clusterID := c.clusterID.Load(); clusterID != nil {
-		return *clusterID
-	}
-	return ""
-}
-
-func (c *Client) pinClusterID(clusterID string) {
-	if clusterID != "" {
-		c.clusterID.CompareAndSwap(nil, &clusterID)
-	}
 }
 
 // Gateways returns the sorted gRPC addresses of the live preferred gateways that are

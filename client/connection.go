@@ -40,7 +40,9 @@ func (c *connection) addChannel(interceptors ...grpc.DialOption) (added *channel
 	added = new(channel)
 	isFirst := len(c.channels) == 0
 	options := []grpc.DialOption{
-		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return c.dialSocket(ctx, isFirst) }),
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+			return c.dialSocket(ctx, &added.peerState, isFirst)
+		}),
 		grpc.WithTransportCredentials(monitoredCredentials{c.transport, &added.peerState}),
 	}
 	name, _ := splitAddress(c.address)
@@ -83,7 +85,7 @@ func (c *connection) compressStream(
 	return openStream(ctx, description, target, method, options...)
 }
 
-func (c *connection) dialSocket(ctx context.Context, isFirstChannel bool) (net.Conn, error) {
+func (c *connection) dialSocket(ctx context.Context, peer *peerState, isFirstChannel bool) (net.Conn, error) {
 	_, socketAddress := splitAddress(c.address)
 	var dialer net.Dialer
 	if c.isTuned {
@@ -92,6 +94,9 @@ func (c *connection) dialSocket(ctx context.Context, isFirstChannel bool) (net.C
 	socket, err := dialer.DialContext(ctx, "tcp", socketAddress)
 	if err != nil {
 		return nil, err
+	}
+	if raw, err := socket.(*net.TCPConn).SyscallConn(); err == nil { // It fails only for a nil socket.
+		peer.socket.Store(&raw)
 	}
 	if isFirstChannel {
 		c.isCompressed.Store(false)

@@ -1,11 +1,8 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"hash/maphash"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -26,8 +23,6 @@ const (
 	switchTimeout = time.Second
 	// attemptDelay is how long an unanswered address delays the attempt on the next.
 	attemptDelay = 250 * time.Millisecond
-	// failurePenalty is how long a failed address ranks behind all others.
-	failurePenalty = 10 * time.Second
 	// maxUnhealthyTicks is how long the client stays with an unhealthy gateway
 	// before it tries up to maxAlternatives others.
 	maxUnhealthyTicks = 3
@@ -65,19 +60,6 @@ func (c *Client) applyGatewayInfo(info *tagstorev1.GatewayInfo) {
 	}
 }
 
-// applyAdvice records what the current gateway has said about other gateways.
-func (c *Client) applyAdvice(response *tagstorev1.PipelineResponse) {
-	c.fallbackGateway = cmp.Or(response.FallbackGateway, c.fallbackGateway)
-	// A failed gateway ranks last, so advice for it would move the client to its fallback, after which the advice repeats.
-	if response.MoveTo != "" && c.failureTimes[response.MoveTo].IsZero() {
-		c.assignedGateway = response.MoveTo
-		select {
-		case c.moveSignal <- struct{}{}:
-		default:
-		}
-	}
-}
-
 // declareBalancing adds the header that makes a gateway send advice.
 func (c *Client) declareBalancing(ctx context.Context) context.Context {
 	if c.config.DisableDiscovery {
@@ -90,30 +72,6 @@ func (c *Client) declareBalancing(ctx context.Context) context.Context {
 		value = tagstorev1.BalancingUnassigned
 	}
 	return metadata.AppendToOutgoingContext(ctx, tagstorev1.BalancingHeader, value)
-}
-
-// rankAddresses returns all known addresses, best first. Without advice, gateways
-// are ordered by a per-client hash (rendezvous hashing), so that clients spread.
-func (c *Client) rankAddresses() []string {
-	var ranked []string
-	if !c.config.DisableDiscovery {
-		favorites := []string{c.assignedGateway, c.fallbackGateway}
-		if c.assignedGateway == "" {
-			favorites = nil
-		}
-		if len(c.config.Endpoints) > 1 {
-			favorites = append(favorites, c.config.Endpoints[0])
-		}
-		// The conversion ranks an address that is not a favorite last.
-		getRank := func(address string) uint { return uint(slices.Index(favorites, address)) }
-		ranked = slices.SortedFunc(slices.Values(c.gateways), func(a, b string) int {
-			return cmp.Or(cmp.Compare(getRank(a), getRank(b)), cmp.Compare(maphash.String(c.rankingSeed, a), maphash.String(c.rankingSeed, b)))
-		})
-	}
-	ranked = c.connections.appendEndpoints(ranked)
-	maps.DeleteFunc(c.failureTimes, func(_ string, failureTime time.Time) bool { return time.Since(failureTime) > failurePenalty })
-	slices.SortStableFunc(ranked, func(a, b string) int { return c.failureTimes[a].Compare(c.failureTimes[b]) })
-	return ranked
 }
 
 // superviseSessions maintains a session with the best gateway until Close.

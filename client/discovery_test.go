@@ -1,7 +1,6 @@
 package client
 
 import (
-	"hash/maphash"
 	"testing"
 	"time"
 
@@ -10,10 +9,17 @@ import (
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
+func newUnconnectedClient(endpoints, gateways []string) *Client {
+	c := &Client{config: Config{Endpoints: endpoints}}
+	c.connections = newConnectionPool(c.config, c.ClusterID)
+	c.gatewayRanking = newGatewayRanking(c.connections, true)
+	c.gateways = gateways
+	return c
+}
+
 func TestAdvisedGatewaysRankFirst(t *testing.T) {
 	gateways := []string{"a:1", "b:1", "c:1", "d:1"}
-	c := &Client{config: Config{Endpoints: gateways}, gateways: gateways, rankingSeed: maphash.MakeSeed(), failureTimes: map[string]time.Time{}}
-	c.connections = newConnectionPool(c.config, c.ClusterID)
+	c := newUnconnectedClient(gateways, gateways)
 	c.applyAdvice(&tagstorev1.PipelineResponse{FallbackGateway: "d:1"})
 	require.Equal(t, "a:1", c.rankAddresses()[0], "a fallback is no reason to move")
 
@@ -30,15 +36,14 @@ func TestAdvisedGatewaysRankFirst(t *testing.T) {
 
 func TestAdviceForAFailedGatewayCausesNoMove(t *testing.T) {
 	gateways := []string{"a:1", "b:1", "c:1"}
-	c := &Client{gateways: gateways, assignedGateway: "a:1", rankingSeed: maphash.MakeSeed(), failureTimes: map[string]time.Time{"c:1": time.Now()}}
-	c.connections = newConnectionPool(c.config, c.ClusterID)
+	c := newUnconnectedClient(nil, gateways)
+	c.assignedGateway, c.failureTimes["c:1"] = "a:1", time.Now()
 	c.applyAdvice(&tagstorev1.PipelineResponse{MoveTo: "c:1", FallbackGateway: "b:1"})
 	require.Equal(t, gateways, c.rankAddresses())
 }
 
 func TestFailedAppendAloneCausesNoMoveToAFailedGateway(t *testing.T) {
-	c := &Client{gateways: []string{"a:1", "b:1"}, rankingSeed: maphash.MakeSeed(), failureTimes: map[string]time.Time{}}
-	c.connections = newConnectionPool(c.config, c.ClusterID)
+	c := newUnconnectedClient(nil, []string{"a:1", "b:1"})
 	selectAlternatives := func(isReady, hasLatestCallFailed bool) []string {
 		return c.selectAlternatives(&session{
 			connection: &connection{address: "a:1"}, info: &tagstorev1.GatewayInfo{Ready: isReady}, unhealthyTicks: maxUnhealthyTicks,

@@ -13,23 +13,26 @@ const smallCallBytes = 640
 
 var smallCallBuffers = sync.Pool{New: func() any { return new([smallCallBytes]byte) }}
 
-// encodeCall returns a PipelineRequest with only message. Concatenated encodings form a batch.
-func encodeCall(message *tagstorev1.PipelineCall) (encoded []byte, err error) {
+// encodeMessage sets k.encoded to a PipelineRequest with only message. Concatenated encodings form a batch.
+func (k *call) encodeMessage(message *tagstorev1.PipelineCall) error {
 	batch := tagstorev1.PipelineRequest{Calls: []*tagstorev1.PipelineCall{message}}
-	if size := batch.SizeVT(); size <= smallCallBytes {
-		encoded = smallCallBuffers.Get().(*[smallCallBytes]byte)[:size]
-	} else {
-		encoded = make([]byte, size)
+	switch size := batch.SizeVT(); {
+	case size > smallCallBytes:
+		k.encoded = make([]byte, size)
+	case k.blocking != nil:
+		k.encoded = k.blocking.encoding[:size]
+	default:
+		k.encoded = smallCallBuffers.Get().(*[smallCallBytes]byte)[:size]
 	}
-	_, err = batch.MarshalToSizedBufferVT(encoded)
-	return encoded, err
+	_, err := batch.MarshalToSizedBufferVT(k.encoded)
+	return err
 }
 
-// recycleEncoding takes a result of encodeCall.
-func recycleEncoding(encoded []byte) {
-	if cap(encoded) == smallCallBytes {
-		smallCallBuffers.Put((*[smallCallBytes]byte)(encoded[:smallCallBytes]))
+func (k *call) releaseEncoding() {
+	if k.blocking == nil && cap(k.encoded) == smallCallBytes {
+		smallCallBuffers.Put((*[smallCallBytes]byte)(k.encoded[:smallCallBytes]))
 	}
+	k.encoded = nil
 }
 
 // joinEncodings returns the batch of calls, of size bytes. gRPC may read it after the calls have finished, so it shares no recycled memory.

@@ -8,9 +8,11 @@ import (
 	"math"
 	"net"
 	"sync/atomic"
+	"syscall"
 
 	"google.golang.org/grpc/credentials"
 
+	"github.com/wildgate/tagstore/internal/runtime/tcp"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -29,6 +31,15 @@ type peerState struct {
 	readCount atomic.Uint64
 	// streamLimit is 0 until the first settings have arrived.
 	streamLimit atomic.Uint32
+	// socket is the latest one that was dialed.
+	socket atomic.Pointer[syscall.RawConn]
+}
+
+// hasUnreadBytes reports that this process is behind, so that an unchanged readCount proves nothing about the peer.
+// Call it before loading readCount, or a read between the two is missed.
+func (p *peerState) hasUnreadBytes() bool {
+	socket := p.socket.Load()
+	return socket != nil && tcp.IsReadable(*socket)
 }
 
 // isProxy reports whether the streams of the connection may end at different gateways.

@@ -23,7 +23,7 @@ func (c *Client) startKeyLookup(ctx context.Context, request *dcb.KeyRequest, do
 	started := &call{ctx: ctx, done: keyCallback(done)}
 	// Such a lookup stands in for a chain member, whose writer handles the failure.
 	started.sends.IsChained = request.RequiredTags != nil
-	return c.submitCall(started, request, &tagstorev1.PipelineCall{LookupKey: tagstorev1.FromKeyRequest(request)})
+	return c.submitCall(started, request.Validate(), &tagstorev1.PipelineCall{LookupKey: tagstorev1.FromKeyRequest(request)})
 }
 
 type keyCallback func(dcb.KeyStatus, error)
@@ -34,20 +34,3 @@ func (done keyCallback) deliverResult(result *tagstorev1.PipelineResult, err err
 
 // AllocateCallID returns a CallScope and CallID for one call whose FenceToken the caller supplies.
 func (c *Client) AllocateCallID() (scope uint64, id uint32) { return c.callIDs.AllocateID() }
-
-// recordFenceToken requires Client.mutex. message may be nil.
-func (c *Client) recordFenceToken(message *tagstorev1.FenceToken) {
-	if token := message.ToDCB(); c.GetFenceToken().Precedes(token) {
-		c.latestToken.Store(new(token))
-		c.seenPosition.Store(token.Position)
-	}
-}
-
-// GetFenceToken returns the latest token that the client knows, for a call that begins now. It passes the fences of the client's refused appends.
-func (c *Client) GetFenceToken() dcb.FenceToken {
-	token := dcb.NewFenceToken(c.seenPosition.Load())
-	if latestToken := c.latestToken.Load(); latestToken != nil {
-		return token.Max(*latestToken)
-	}
-	return token
-}

@@ -18,7 +18,7 @@ func (c *Client) AcquireLockAsync(ctx context.Context, request *dcb.LockRequest,
 		c.markPage(grant.Missed)
 		done(grant, err)
 	})}
-	c.submitCall(started, request, &tagstorev1.PipelineCall{AcquireLock: message})
+	c.submitCall(started, request.Validate(), &tagstorev1.PipelineCall{AcquireLock: message})
 }
 
 // ReleaseLock gives up a lock, in order with the appends that were submitted

@@ -11,6 +11,7 @@ import (
 	"github.com/wildgate/tagstore/internal/contract/cursor"
 	"github.com/wildgate/tagstore/internal/contract/paging"
 	"github.com/wildgate/tagstore/internal/contract/resend"
+	"github.com/wildgate/tagstore/internal/runtime/prefetch"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -25,10 +26,15 @@ var appendBuffers = sync.Pool{New: func() any { return new(tagstorev1.AppendBuff
 // request.IdempotencyKey and repeat the call. After a conflict or an exceeded
 // limit, no earlier call with the key can commit, unless request.IsProvisional is set.
 func (c *Client) Append(ctx context.Context, request dcb.AppendRequest) (dcb.AppendResult, error) {
-	b := freeBlockingAppends.Get().(*blockingAppend)
-	b.request = request
-	c.startAppend(ctx, &b.call, &b.request, b.recordAnswer)
-	c.waitForCall(ctx, &b.call, b.finished)
+	b := freeBlockingAppends.Get()
+	if b.call, b.isWatched = (call{blocking: b}), false; b.finished == nil {
+		b.finished = await.NewSignal()
+	}
+	if c.startAppend(ctx, &b.call, &request, b); b.isWatched {
+		b.answered.Wait()
+	} else {
+		c.waitForCall(ctx, &b.call, b.finished)
+	}
 	if b.err != nil {
 		// A timer or a session may still refer to the call.
 		return dcb.AppendResult{}, b.err
@@ -38,57 +44,65 @@ func (c *Client) Append(ctx context.Context, request dcb.AppendRequest) (dcb.App
 	return result, nil
 }
 
-// blockingAppend is the reusable memory of Append.
+// blockingAppend is the reusable memory of Append. It is one object, since each further one costs cache misses in three goroutines.
 type blockingAppend struct {
-	call         call
-	result       dcb.AppendResult
-	err          error
-	finished     await.Signal
-	recordAnswer func(dcb.AppendResult, error)
-	request      dcb.AppendRequest
+	call   call
+	result dcb.AppendResult
+	err    error
+	// isWatched is the result of Client.watchCall. The answer then sends answered, and otherwise finished.
+	isWatched bool
+	answered  await.Latch
+	finished  await.Signal
+	encoding  [smallCallBytes]byte
 }
 
-var freeBlockingAppends = sync.Pool{New: func() any {
-	b := &blockingAppend{finished: await.NewSignal()}
-	b.recordAnswer = func(result dcb.AppendResult, err error) {
-		b.result, b.err = result, err
+var freeBlockingAppends prefetch.Pool[blockingAppend]
+
+func (b *blockingAppend) deliverResult(result *tagstorev1.PipelineResult, err error) {
+	b.receiveAppend(result.GetAppend().ToDCB(), err)
+}
+
+func (b *blockingAppend) receiveAppend(result dcb.AppendResult, err error) {
+	if b.result, b.err = result, err; b.isWatched {
+		b.answered.Send()
+	} else {
 		b.finished.Send()
 	}
-	return b
-}}
+}
 
 // AppendAsync is Append with a callback. Appends reach the gateway in
 // submission order unless they are resent or the gateway is replaced. request
 // may be reused once AppendAsync returns. done runs exactly once, never inside
 // AppendAsync, and must not block. The end of ctx is detected within 100 ms, or 1 s in a large backlog.
 func (c *Client) AppendAsync(ctx context.Context, request *dcb.AppendRequest, done func(dcb.AppendResult, error)) {
-	c.startAppend(ctx, new(call), request, done)
+	c.startAppend(ctx, new(call), request, appendCallback(done))
 }
 
-// startAppend overwrites started.
-func (c *Client) startAppend(ctx context.Context, started *call, request *dcb.AppendRequest, done func(dcb.AppendResult, error)) {
+// startAppend requires that started is zero, except for its field blocking.
+func (c *Client) startAppend(ctx context.Context, started *call, request *dcb.AppendRequest, done appendReceiver) {
 	buffer := appendBuffers.Get().(*tagstorev1.AppendBuffer)
 	defer appendBuffers.Put(buffer)
 	message := buffer.Convert(request)
 	if message.IdempotencyKey == "" {
 		message.IdempotencyKey, message.IsNewKey = resend.GenerateKey(cryptorand.Text()[:keyNameLength], c.ClusterID(), c.seenPosition.Load()), true
 		callerDone := done
-		done = func(result dcb.AppendResult, err error) {
+		done = appendCallback(func(result dcb.AppendResult, err error) {
 			// Only this call knows a generated key, so no earlier call used it.
 			result.Duplicate = false
-			callerDone(result, err)
-		}
+			callerDone.receiveAppend(result, err)
+		})
 	}
 	if c.nameAppendHistories(ctx, message); request.ReturnMissedEvents {
 		callerDone := done
-		done = func(result dcb.AppendResult, err error) {
+		done = appendCallback(func(result dcb.AppendResult, err error) {
 			if err != nil {
 				c.markPage(dcb.ConvertError(err).Missed)
 			}
-			callerDone(result, err)
-		}
+			callerDone.receiveAppend(result, err)
+		})
 	}
-	*started = call{ctx: ctx, sends: resend.Call{IsAppend: true, IsProvisional: request.IsProvisional, IsChained: message.Condition.GetChain() != nil}, done: appendCallback(done)}
+	started.ctx, started.done = ctx, done
+	started.sends = resend.Call{IsAppend: true, IsProvisional: request.IsProvisional, IsChained: message.Condition.GetChain() != nil}
 	// A lookup can fence any key of the caller. A generated key has a token so that the client, unlike the gateway, always renews it.
 	isGenerated := request.IdempotencyKey == ""
 	if request.FenceToken.IsZero() && !started.sends.IsChained && (!isGenerated || !c.config.DisableRetries || request.NeedsFence()) {
@@ -96,7 +110,7 @@ func (c *Client) startAppend(ctx context.Context, started *call, request *dcb.Ap
 		buffer.SetFenceToken(started.sends.Fence.Token)
 		message.CallScope, message.CallId = c.callIDs.AllocateID()
 	}
-	c.submitCall(started, request, &tagstorev1.PipelineCall{Append: message})
+	c.submitCall(started, request.Validate(), &tagstorev1.PipelineCall{Append: message})
 }
 
 // Read returns all selected events as one page. Its Position is safe as the
@@ -165,7 +179,7 @@ func (c *Client) startRead(ctx context.Context, request *dcb.ReadRequest, done f
 		c.markPage(&page)
 		done(page, err)
 	})}
-	return c.submitCall(started, request, &tagstorev1.PipelineCall{Read: c.convertRead(ctx, request)})
+	return c.submitCall(started, request.Validate(), &tagstorev1.PipelineCall{Read: c.convertRead(ctx, request)})
 }
 
 // Count returns the total of each item of request, all at one position.
@@ -185,7 +199,7 @@ func (c *Client) startCount(ctx context.Context, request *dcb.CountRequest, done
 		result.ClusterID = c.ClusterID()
 		done(result, err)
 	})}
-	return c.submitCall(started, request, &tagstorev1.PipelineCall{Count: message})
+	return c.submitCall(started, request.Validate(), &tagstorev1.PipelineCall{Count: message})
 }
 
 // Head returns the position of the last committed event, or 0 for an empty store.

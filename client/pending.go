@@ -24,6 +24,14 @@ func (t pendingTable) addCall(sent *call) {
 	page.callCount++
 }
 
+// findCall returns the call with id, or nil.
+func (t pendingTable) findCall(id uint64) *call {
+	if page := t[id/callsPerPage]; page != nil {
+		return page.calls[id%callsPerPage]
+	}
+	return nil
+}
+
 // takeCall removes and returns the call with id, or returns nil.
 func (t pendingTable) takeCall(id uint64) (taken *call) {
 	page := t[id/callsPerPage]

@@ -153,7 +153,7 @@ func (c *Client) readPageFrom(ctx context.Context, address string, request *dcb.
 	return response.ToDCB(), err
 }
 
-// watchForSilence counts intervals, so a pause of this process is not taken for silence.
+// watchForSilence counts intervals, so a pause or a backlog of this process is not taken for silence.
 func watchForSilence(ctx context.Context, reserved *channel, timeout time.Duration, onSilence func()) {
 	for silence := time.Duration(0); silence < timeout; {
 		readCount := reserved.readCount.Load()
@@ -162,7 +162,10 @@ func watchForSilence(ctx context.Context, reserved *channel, timeout time.Durati
 			return
 		case <-time.After(silenceCheckInterval):
 		}
-		if silence += silenceCheckInterval; reserved.readCount.Load() != readCount {
+		if !reserved.hasUnreadBytes() {
+			silence += silenceCheckInterval
+		}
+		if reserved.readCount.Load() != readCount {
 			silence = 0
 		}
 	}

@@ -8,10 +8,12 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"google.golang.org/grpc/mem"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/runtime/prefetch"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -20,7 +22,7 @@ const (
 	// The scan of a large backlog stops the sender and the receiver. So the next one waits scanPauseFactor times as long as it took.
 	scanPauseFactor, maxScanPause = 20, time.Second
 	// maxSilentTicks consecutive ticks without a received byte fail a session.
-	// Counting ticks, not time, tolerates a pause of the client process.
+	// Counting ticks, and only those with an empty socket, tolerates a pause or a backlog of the client process.
 	maxSilentTicks = 4
 	// responseTimeout fails a session that sends heartbeats but no result.
 	responseTimeout = 20 * time.Second
@@ -30,6 +32,12 @@ const (
 	largeBatchBytes  = 256 << 10
 	sendPauseDivisor = 8
 	maxSendPause     = 3 * time.Millisecond
+	// From minBusyCallCount appends in flight on, the pause has these values instead.
+	minBusyCallCount = 128
+	busyPauseDivisor = 2
+	maxBusyPause     = 6 * time.Millisecond
+	// A loop over calls starts to load the one that is prefetchDistance ahead.
+	prefetchDistance = 4
 )
 
 var (
@@ -171,8 +179,14 @@ func (c *Client) notifySender() {
 func (c *Client) sendCalls(s *session) {
 	for s.ctx.Err() == nil {
 		var batch mem.Buffer
-		var latency time.Duration
-		c.updateCalls(func(completed *completions) { batch, latency = c.takeBatch(s, completed), s.window.latency })
+		var pause time.Duration
+		c.updateCalls(func(completed *completions) {
+			// The batch itself does not count, so callers that wait for one another's answers are not busy.
+			inFlightCount := s.window.inFlightCount
+			if batch = c.takeBatch(s, completed); batch != nil {
+				pause = getSendPause(batch.Len(), inFlightCount, s.window.latency)
+			}
+		})
 		if batch == nil {
 			select {
 			case <-s.sendSignal:
@@ -180,7 +194,6 @@ func (c *Client) sendCalls(s *session) {
 			}
 			continue
 		}
-		pause := getSendPause(batch.Len(), latency)
 		header, _ := (&tagstorev1.PipelineRequest{ClockMs: readClock(time.Now()), ClusterId: c.ClusterID()}).MarshalVT() // Cannot fail.
 		if s.stream.SendMsg(mem.BufferSlice{mem.SliceBuffer(header), batch}) != nil {
 			return // receiveResults gets the stream's error.
@@ -189,14 +202,18 @@ func (c *Client) sendCalls(s *session) {
 	}
 }
 
-// getSendPause trades a small part of an append's latency for fewer packets, each of which
-// costs a small gateway as much as ten appends. See journal/append-latency.md.
-func getSendPause(batchBytes int, latency time.Duration) time.Duration {
-	// Timers may round a shorter pause up to a millisecond.
-	if pause := latency / sendPauseDivisor; pause >= time.Millisecond && batchBytes < largeBatchBytes {
-		return min(pause, maxSendPause)
+// getSendPause trades a part of an append's least latency for fewer messages, each of which costs
+// a small gateway, and the client itself, as much as ten appends. See journal/client-cpu.md.
+func getSendPause(batchBytes, inFlightCount int, latency time.Duration) time.Duration {
+	pause := min(latency/sendPauseDivisor, maxSendPause)
+	if inFlightCount >= minBusyCallCount {
+		pause = min(latency/busyPauseDivisor, maxBusyPause)
 	}
-	return 0
+	// Timers may round a shorter pause up to a millisecond.
+	if pause < time.Millisecond || batchBytes >= largeBatchBytes {
+		return 0
+	}
+	return pause
 }
 
 // takeBatch moves calls from the queue to s.pending and returns their message, or nil.
@@ -206,7 +223,10 @@ func (c *Client) takeBatch(s *session, completed *completions) mem.Buffer {
 	}
 	sent := c.queue[:0]
 	now, batchBytes, takenCount := time.Now(), 0, 0
-	for _, next := range c.queue {
+	for index, next := range c.queue {
+		if index+prefetchDistance < len(c.queue) {
+			prefetch.StartValue(c.queue[index+prefetchDistance])
+		}
 		if len(sent) == maxBatchCalls || batchBytes > 0 && batchBytes+len(next.encoded) > tagstorev1.MaxBatchBytes {
 			break
 		}
@@ -221,6 +241,7 @@ func (c *Client) takeBatch(s *session, completed *completions) mem.Buffer {
 			s.window.inFlightCount++
 		}
 		next.sends.RecordSend()
+		prefetch.StartRange(prefetch.GetAddress(unsafe.SliceData(next.encoded)), uintptr(min(len(next.encoded), smallCallBytes)))
 		sent, batchBytes = append(sent, next), batchBytes+len(next.encoded)
 	}
 	var batch mem.Buffer
@@ -271,7 +292,10 @@ func (c *Client) handleResponse(s *session, response *tagstorev1.PipelineRespons
 	*completed = slices.Grow(*completed, len(response.Results))
 	position, now, wasFull := c.seenPosition.Load(), time.Now(), s.window.isFull()
 	s.window.size = cmp.Or(int(response.AppendWindow), s.window.size)
-	for _, result := range response.Results {
+	for index, result := range response.Results {
+		if index+prefetchDistance < len(response.Results) {
+			prefetch.StartRange(prefetch.GetAddress(s.pending.findCall(response.Results[index+prefetchDistance].Id)), unsafe.Offsetof(blockingAppend{}.encoding))
+		}
 		answered := s.pending.takeCall(result.Id)
 		if answered == nil {
 			continue
@@ -375,6 +399,9 @@ func (c *Client) runTimeouts() {
 			for s := range c.sessions {
 				c.checkSession(s, now, completed)
 			}
+			if isClosed {
+				c.watch.stopWatching()
+			}
 		})
 	}
 }
@@ -388,7 +415,9 @@ func waitForTick(ctx context.Context) {
 
 func (c *Client) checkSession(s *session, now time.Time, completed *completions) {
 	s.window.recordTick()
-	s.silentTicks++
+	if !s.channel.hasUnreadBytes() {
+		s.silentTicks++
+	}
 	if readCount := s.channel.readCount.Load(); readCount != s.lastReadCount {
 		s.silentTicks, s.lastReadCount = 0, readCount
 	}

@@ -87,11 +87,11 @@ type backlog struct {
 
 // recordResult takes a result other than an overload.
 func (b *backlog) recordResult(answered *call) {
-	earned := 1
+	addedCredit := 1
 	if answered.sends.WasOverloaded() {
-		earned = 2 * resendCost
+		addedCredit = 2 * resendCost
 	}
-	b.resultCount, b.resendCredit = b.resultCount+1, min(b.resendCredit+earned, maxResendCredit)
+	b.resultCount, b.resendCredit = b.resultCount+1, min(b.resendCredit+addedCredit, maxResendCredit)
 }
 
 // recordTick takes the number of calls that wait for the window, and the time since the previous tick.

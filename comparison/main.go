@@ -1,6 +1,6 @@
 // Command comparison runs tagstore's benchmarks, with their answer checks, on
 // tagstore, PostgreSQL, Valkey, etcd and NATS JetStream in turn.
-// See docs/benchmarks.md.
+// See README.md.
 package main
 
 import (

@@ -18,7 +18,7 @@ func CheckClusterID(expectedID, actualID string) error {
 	case expectedID == "" || expectedID == actualID:
 		return nil
 	case actualID == "":
-		return Errorf(CodeUnavailable, "the node has not joined a cluster yet; expected cluster %.40q", expectedID)
+		return Errorf(CodeUnavailable, "the node has not reached a leader since its start; expected cluster %.40q", expectedID)
 	}
 	return Errorf(CodeClusterChanged, "the node belongs to cluster %q; expected cluster %.40q, whose positions may name other events here", actualID, expectedID)
 }

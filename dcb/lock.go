@@ -9,7 +9,7 @@ const (
 	// MaxLockNoteBytes bounds LockNote.Data.
 	MaxLockNoteBytes = 64 << 10
 	// LockYieldTimeout is how long a chain may keep a lock that another writer waits for.
-	// docs/architecture.md lists the cases with more time, and the one with less: a token that has just exceeded it.
+	// Package internal/cluster/contention lists the cases with more time, and the one with less: a token that has just exceeded it.
 	LockYieldTimeout = 500 * time.Millisecond
 	// LockRequestTimeout ends a request without a grant. An equal request within LockYieldTimeout keeps its position in the queue.
 	LockRequestTimeout = 3 * time.Second

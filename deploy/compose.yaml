@@ -1,5 +1,6 @@
 # Three nodes for development, without TLS or tokens. Start them in a checkout:
 #   docker compose --file deploy/compose.yaml up --build
+# The host reaches the first node on the usual ports. Set DisableDiscovery in Go clients there.
 name: tagstore
 
 x-node: &node

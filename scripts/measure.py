@@ -288,12 +288,12 @@ def measure_outage(exit_stack, options):
     """Pause, slow down or restart a part of a cluster of three zones, whose nodes are those of separate-roles."""
     cluster = start_separate_roles(exit_stack, options, has_zones=True)
     action, target = options.scenario.split("-", 1)
-    disturb_processes = functools.partial(slow_processes, speed=options.speed) if action == "slow" else pause_processes
+    inject_faults = functools.partial(slow_processes, speed=options.speed) if action == "slow" else pause_processes
     starving = exit_stack.enter_context(concurrent.futures.ThreadPoolExecutor(len(cluster.nodes)))
 
     def run_outage(bench_pid):
         if target == "client":
-            disturb_processes([find_busiest_child(bench_pid)], options.outage_seconds)
+            inject_faults([find_busiest_child(bench_pid)], options.outage_seconds)
             return
         leader_index = cluster.nodes.index(cluster.find_node("leader"))
         nodes = {
@@ -306,7 +306,7 @@ def measure_outage(exit_stack, options):
         if action == "restart":
             restart_nodes(nodes, options.outage_seconds)
         else:
-            disturb_processes([node.process.pid for node in nodes], options.outage_seconds)
+            inject_faults([node.process.pid for node in nodes], options.outage_seconds)
         if target != "all":
             wait_until_current(cluster, nodes)
 

@@ -1,7 +1,3 @@
-// Package decide runs read-decide-append loops that stay fast on contended tags. The application describes its rules as a Decider.
-// A rule that compares a [Total] takes one round trip from the caller's goroutine. For a [Fold], the package caches states, pipelines
-// appends in chains, and coordinates with the other processes that registered the same decider. The store checks every
-// answer, so no result depends on a cache or on that coordination. See docs/contention.md.
 package decide
 
 import (

@@ -2,7 +2,6 @@ package decide
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,6 +12,7 @@ import (
 	core "github.com/wildgate/tagstore/internal/decide"
 	"github.com/wildgate/tagstore/internal/decide/driver"
 	"github.com/wildgate/tagstore/internal/decide/totals"
+	"github.com/wildgate/tagstore/internal/runtime/prefetch"
 )
 
 // A direct call runs on its caller's goroutine, and performs the steps of a totals.Call.
@@ -115,13 +115,13 @@ type directCall struct {
 	inlineStates [3]State
 }
 
-var freeDirectCalls = sync.Pool{New: func() any { return new(directCall) }}
+var freeDirectCalls prefetch.Pool[directCall]
 
 // newDirectCall is not inlined, since each frame below the rule counts toward the stack that a new goroutine must grow.
 //
 //go:noinline
 func (h *host) newDirectCall(ctx context.Context, command *core.Command) *directCall {
-	c := freeDirectCalls.Get().(*directCall)
+	c := freeDirectCalls.Get()
 	// The memory is cleared here, where it must be fetched anyway.
 	*c = directCall{}
 	c.callContext, c.host, c.items, c.states = &callContext{Context: ctx, driver: h.driver}, h, command.Items, c.inlineStates[:0]
@@ -194,9 +194,13 @@ func (c *directCall) runInExecutor() (totals.Step, error) {
 }
 
 func (c *directCall) sendAppend() totals.Step {
-	m := &c.machine
-	result, err := c.client.Append(c.callContext, m.Append)
-	c.isFollowUp.Store(true)
+	m, ctx, command := &c.machine, c.callContext, c.machine.Command
+	result, err := c.client.Append(ctx, m.Append)
+	// The memory of the call has left the cache during the wait.
+	prefetch.StartValue(ctx)
+	prefetch.StartValue(command)
+	prefetch.StartValue(c)
+	ctx.isFollowUp.Store(true)
 	if err == nil && !result.Duplicate && m.GetBefore() == 0 {
 		c.foldCache.applyCommit(c.folds, result.LastPosition)
 	}

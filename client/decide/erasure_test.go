@@ -118,3 +118,35 @@ func runDonations(t *testing.T, decider decide.Decider[int, string], options dec
 	require.ErrorIs(t, err, decide.ErrResultUnavailable)
 	require.True(t, outcome.Committed)
 }
+
+func TestFoldsReceiveTheErasedFlag(t *testing.T) {
+	store := tagstoretest.Start(t).Client
+	_, err := store.Append(t.Context(), dcb.AppendRequest{Events: []dcb.Event{
+		{Type: "Sold", Tags: []string{"show", "customer:1"}, Data: []byte("1")}, {Type: "Sold", Tags: []string{"show", "customer:2"}},
+	}})
+	require.NoError(t, err)
+	_, err = store.Erase(t.Context(), dcb.EraseRequest{Query: dcb.Query{Items: []dcb.QueryItem{{Tags: []string{"customer:1"}}}}, Confirm: true})
+	require.NoError(t, err)
+
+	text := decide.NewFold(func(flags string, event *dcb.Event) string { return fmt.Sprint(flags, event.Erased, " ") }, "Sold")
+	list := decide.NewFold(func(flags []bool, event *dcb.Event) []bool { return append(flags, event.Erased) }, "Sold")
+	decider := decide.Decider[string, string]{
+		Name:  "flags",
+		Query: func(show string) []decide.Item { return []decide.Item{text.Select(show), list.Select(show)} },
+		Decide: func(_ string, states []decide.State) ([]dcb.Event, string, error) {
+			return nil, fmt.Sprint(text.Get(states[0]), list.Get(states[1])), nil
+		},
+	}
+	const expected = "true false [true false]"
+	for _, trustsPeers := range []bool{false, true} {
+		handle, err := decide.Register(store, decider, decide.Options{TrustsPeers: trustsPeers})
+		require.NoError(t, err)
+		outcome, err := handle.Decide(t.Context(), "show")
+		handle.Close()
+		require.NoError(t, err)
+		require.Equal(t, expected, outcome.Result, "TrustsPeers %v", trustsPeers)
+	}
+	outcome, err := decide.RunCommand(t.Context(), store, decider, "key", "show")
+	require.NoError(t, err)
+	require.Equal(t, expected, outcome.Result)
+}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"slices"
 	"strconv"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,6 +18,7 @@ import (
 	"github.com/wildgate/tagstore/internal/decide/driver"
 	"github.com/wildgate/tagstore/internal/decide/router"
 	"github.com/wildgate/tagstore/internal/decide/totals"
+	"github.com/wildgate/tagstore/internal/runtime/prefetch"
 )
 
 const (
@@ -42,7 +42,7 @@ type Handle[Command, Result any] struct {
 	unregister func()
 	keyPrefix  string
 	// freeCalls has blocking direct calls that have ended.
-	freeCalls sync.Pool
+	freeCalls prefetch.Pool[call[Command, Result]]
 	keyCount  atomic.Uint64
 }
 
@@ -127,10 +127,7 @@ func (h *Handle[Command, Result]) DecideWithKey(ctx context.Context, key string,
 	if err != nil {
 		return Outcome[Result]{}, err
 	}
-	c, isRecycled := h.freeCalls.Get().(*call[Command, Result])
-	if !isRecycled {
-		c = new(call[Command, Result])
-	}
+	c := h.freeCalls.Get()
 	c.Context, c.value = ctx, command
 	isDirect, err := h.prepareCall(c, key, admittedAt)
 	answer := &c.command.Answer

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 	"unsafe"
 
@@ -24,7 +25,7 @@ type rules struct {
 	decide        func(command any, run *core.Run, states []State)
 	codecs
 	counters *counters
-	stateKeeper
+	stateManager
 	// states is the reused argument of decide.
 	states []State
 	// isBatchFull leaves the remaining runs of the current batch to the next one.
@@ -70,26 +71,30 @@ func eraseDecider[Command, Result any](decider Decider[Command, Result], options
 			}
 		},
 	}
-	r.stateKeeper = stateKeeper{trustsDecide: options.TrustsDecide, events: eventCache{maxByteCount: options.CacheEventBytes}, stats: stats}
+	r.stateManager = stateManager{trustsDecide: options.TrustsDecide, events: eventCache{maxByteCount: options.CacheEventBytes}, stats: stats}
 	r.codecs = newCodecs(&decider, commands, results, stats)
 	return r, nil
 }
 
 var limitsCoder = compileTypedCoder[[]dcb.Limit](true)
 
+var validationRequests = sync.Pool{New: func() any { return new(dcb.ReadRequest) }}
+
 // unwrapItems validates items, since the executor neither reads nor locks all of them through the store.
 func unwrapItems(items []Item) ([]core.Item, error) {
 	if len(items) == 0 || len(items) > dcb.MaxQueryItems {
 		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "Decider.Query returned %d items; expected 1 to %d", len(items), dcb.MaxQueryItems)
 	}
-	query := dcb.Query{Items: make([]dcb.QueryItem, len(items))}
+	request := validationRequests.Get().(*dcb.ReadRequest)
+	defer validationRequests.Put(request)
+	request.Query.Items = request.Query.Items[:0]
 	for i, item := range items {
 		if item.item.Fold == nil {
 			return nil, dcb.Errorf(dcb.CodeInvalidArgument, "item %d of Decider.Query was not made by Fold.Select or Total.Select", i)
 		}
-		query.Items[i] = dcb.QueryItem{Types: item.item.Fold.Types, Tags: item.item.Tags}
+		request.Query.Items = append(request.Query.Items, dcb.QueryItem{Types: item.item.Fold.Types, Tags: item.item.Tags})
 	}
-	if err := (&dcb.ReadRequest{Query: query}).Validate(); err != nil {
+	if err := request.Validate(); err != nil {
 		return nil, err
 	}
 	// An Item has no other field.

@@ -217,7 +217,7 @@ func BenchmarkTransfers(b *testing.B) {
 	}
 }
 
-// BenchmarkShapes varies one parameter of a load of transfers at a time. docs/decision-engine.md has its results.
+// BenchmarkShapes varies one parameter of a load of transfers at a time. journal/decision-engine.md has its results.
 func BenchmarkShapes(b *testing.B) {
 	var s shape
 	for _, axis := range []struct {

@@ -274,7 +274,7 @@ func TestRepeatedItemHasOneState(t *testing.T) {
 	})
 }
 
-func TestSlowRefoldIsLoggedOnceWithBothRemedies(t *testing.T) {
+func TestSlowRefoldIsLoggedOnceWithBothRecommendations(t *testing.T) {
 	c := tagstoretest.Start(t).Client
 	appendSeats(t, c, 2000)
 	for name, source := range stateSources {

@@ -36,8 +36,8 @@ func isOwnedState(state any) bool {
 	return isOwned
 }
 
-// stateKeeper folds and copies the states of one handle. It belongs to the goroutine that evaluates the batches.
-type stateKeeper struct {
+// stateManager folds and copies the states of one handle. It belongs to the goroutine that evaluates the batches.
+type stateManager struct {
 	trustsDecide bool
 	events       eventCache
 	stats        *counters
@@ -45,7 +45,7 @@ type stateKeeper struct {
 }
 
 // ApplyEvent implements core.Rules.
-func (k *stateKeeper) ApplyEvent(fold *core.Fold, state any, event core.FoldEvent) (next any, err error) {
+func (k *stateManager) ApplyEvent(fold *core.Fold, state any, event core.FoldEvent) (next any, err error) {
 	defer recoverFoldPanic(&err, event)
 	functions := getFunctions(fold)
 	if !functions.hasReferences && functions.hasStrings {
@@ -76,7 +76,7 @@ func (f *foldFunctions) applyCopyOfEvent(state any, event *dcb.Event) any {
 }
 
 // CopyState implements core.Rules.
-func (k *stateKeeper) CopyState(fold *core.Fold, state any) (copied any, isExact bool) {
+func (k *stateManager) CopyState(fold *core.Fold, state any) (copied any, isExact bool) {
 	original, isOwned := state.(*ownedState)
 	if !isOwned {
 		return state, true
@@ -95,7 +95,7 @@ func (k *stateKeeper) CopyState(fold *core.Fold, state any) (copied any, isExact
 }
 
 // copyValue reports false if the fold has no clone function, and the cache has evicted the events of state.
-func (k *stateKeeper) copyValue(fold *core.Fold, state *ownedState) (value any, isCopied bool, err error) {
+func (k *stateManager) copyValue(fold *core.Fold, state *ownedState) (value any, isCopied bool, err error) {
 	defer recoverPanic(&err)
 	functions := getFunctions(fold)
 	if functions.cloneState != nil {
@@ -121,7 +121,7 @@ func refoldEvents(fold *core.Fold, events []*dcb.Event, stats *counters) any {
 }
 
 // dropUncopyableStates reports whether an input has no copy for a decision. The executor then reads its item again, which gives a spare.
-func (k *stateKeeper) dropUncopyableStates(inputs []core.Input) (hasDropped bool) {
+func (k *stateManager) dropUncopyableStates(inputs []core.Input) (hasDropped bool) {
 	for i := range inputs {
 		if owned, isOwned := inputs[i].State.(*ownedState); isOwned && !k.trustsDecide && !owned.canCopy() {
 			inputs[i].State, hasDropped = core.NoState, true
@@ -131,7 +131,7 @@ func (k *stateKeeper) dropUncopyableStates(inputs []core.Input) (hasDropped bool
 }
 
 // appendStates appends the arguments of Decider.Decide for inputs, which all have a copy, to states. An item that the query repeats has one state.
-func (k *stateKeeper) appendStates(states []State, inputs []core.Input) (_ []State, hasCopies bool, err error) {
+func (k *stateManager) appendStates(states []State, inputs []core.Input) (_ []State, hasCopies bool, err error) {
 	start := len(states)
 	for i, input := range inputs {
 		state := State{fold: input.Fold, value: input.State}
@@ -155,7 +155,7 @@ func (k *stateKeeper) appendStates(states []State, inputs []core.Input) (_ []Sta
 }
 
 // EncodeState implements core.StateCodec.
-func (k *stateKeeper) EncodeState(fold *core.Fold, state any) ([]byte, error) {
+func (k *stateManager) EncodeState(fold *core.Fold, state any) ([]byte, error) {
 	data, err := getFunctions(fold).writeState(state)
 	if err != nil {
 		k.stats.states.recordUse(err)
@@ -164,7 +164,7 @@ func (k *stateKeeper) EncodeState(fold *core.Fold, state any) ([]byte, error) {
 }
 
 // DecodeState implements core.StateCodec.
-func (k *stateKeeper) DecodeState(fold *core.Fold, data []byte) (any, error) {
+func (k *stateManager) DecodeState(fold *core.Fold, data []byte) (any, error) {
 	state, err := getFunctions(fold).readState(data)
 	if err != nil {
 		k.stats.states.recordUse(err)

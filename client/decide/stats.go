@@ -13,11 +13,13 @@ import (
 // Stats counts what has left the fast path in this process. Answers are the same there.
 // Options.Logger gets the first case of each kind with its cause, except for conflicts.
 type Stats struct {
-	// UnencodedCommandCount counts the commands that could not be forwarded to their owner.
+	// UnencodedCommandCount counts the commands that could not be forwarded to their owner, and so ran where they arrived: those with over 256 KiB, a
+	// constant, a time in a loaded location or an interface that holds no basic type, and those for which the owner computed other items.
 	UnencodedCommandCount uint64
-	// UnencodedResultCount counts the results that could not be stored or sent to another process.
+	// UnencodedResultCount counts the results that could not be stored or sent to another process, because they exceed 64 KiB or JSON would change them.
 	UnencodedResultCount uint64
-	// UnsharedStateCount counts the states that the next writer of an item had to compute from its events.
+	// UnsharedStateCount counts the states that the next writer of an item had to compute from its events: those of a fold that captures
+	// variables, and those that an assignment does not copy, have a time in a loaded location or exceed 64 KiB.
 	UnsharedStateCount uint64
 	// ConflictCount counts the appends that met an event which their decision had not seen.
 	ConflictCount uint64

@@ -75,7 +75,7 @@ func hasTime(t reflect.Type) bool {
 
 // hashUnstoredResult returns core.Run.ResultHash.
 func hashUnstoredResult[T any](result any) uint64 {
-	return combineHashes(xxhash.Sum64String(reflect.TypeFor[T]().String()), hashWith(&valueHasher{namesLocations: true}, new(castValue[T](result))))
+	return core.CombineHashes(xxhash.Sum64String(reflect.TypeFor[T]().String()), hashWith(&valueHasher{namesLocations: true}, new(castValue[T](result))))
 }
 
 // isPlainJSON reports whether every value of t with valid UTF-8 survives a JSON round trip, which then needs no check.

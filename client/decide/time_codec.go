@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	core "github.com/wildgate/tagstore/internal/decide"
 )
 
 // The == operator and map keys compare the three fields of a time.Time, so the encoding reproduces each:
@@ -68,7 +70,7 @@ func decodeTime(r *valueReader, value reflect.Value) {
 var hashLocalZone = sync.OnceValue(func() (hash uint64) {
 	for instant := time.Unix(0, 0); instant.Year() < 2100; instant = instant.Add(7 * 24 * time.Hour) {
 		name, offset := instant.Zone()
-		hash = combineHashes(hash, xxhash.Sum64String(name)+uint64(offset))
+		hash = core.CombineHashes(hash, xxhash.Sum64String(name)+uint64(offset))
 	}
 	return hash
 })

@@ -1,7 +1,6 @@
 package decide
 
 import (
-	"encoding/binary"
 	"math"
 	"math/rand/v2"
 	"reflect"
@@ -15,7 +14,7 @@ import (
 
 // hashCommand returns the command hash of a receipt, which defines the equality of commands. Other releases compare it, so it must not change.
 func hashCommand[Command any](deciderName string, command *Command) uint64 {
-	return combineHashes(xxhash.Sum64String(deciderName), hashWith(&valueHasher{ignoresEmptiness: true, ignoresZones: true}, command)) | core.HasResultBit
+	return core.CombineHashes(xxhash.Sum64String(deciderName), hashWith(&valueHasher{ignoresEmptiness: true, ignoresZones: true}, command)) | core.HasResultBit
 }
 
 // hashWith hashes *value, unexported fields included. It ignores the order of fields and those with zero values, which lets a deploy
@@ -25,11 +24,6 @@ func hashWith[T any](h *valueHasher, value *T) uint64 {
 		return hash
 	}
 	return rand.Uint64()
-}
-
-func combineHashes(first, second uint64) uint64 {
-	var buffer [16]byte
-	return xxhash.Sum64(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer[:0], first), second))
 }
 
 // contentField is a field of a struct that holds a part of its content.
@@ -97,13 +91,13 @@ func isUTC(instant time.Time) bool {
 }
 
 func (h *valueHasher) hashTime(instant *time.Time) uint64 {
-	hash := combineHashes(uint64(instant.Unix()), uint64(instant.Nanosecond()))
+	hash := core.CombineHashes(uint64(instant.Unix()), uint64(instant.Nanosecond()))
 	if h.ignoresZones || isUTC(*instant) {
 		return hash
 	}
 	h.hasZonedTime = true
 	_, offset := instant.Zone()
-	return combineHashes(hash, xxhash.Sum64String(instant.Location().String())+uint64(offset))
+	return core.CombineHashes(hash, xxhash.Sum64String(instant.Location().String())+uint64(offset))
 }
 
 func (h *valueHasher) hashComposite(value reflect.Value, depth int) (hash uint64) {
@@ -112,26 +106,26 @@ func (h *valueHasher) hashComposite(value reflect.Value, depth int) (hash uint64
 		if h.namesLocations && value.Type() == locationType {
 			return xxhash.Sum64String(castValue[*time.Location](value.Interface()).String())
 		}
-		return combineHashes(1, h.hashValue(value.Elem(), depth))
+		return core.CombineHashes(1, h.hashValue(value.Elem(), depth))
 	case reflect.Interface:
-		return combineHashes(xxhash.Sum64String(value.Elem().Type().String()), h.hashValue(copyValue(value.Elem()), depth))
+		return core.CombineHashes(xxhash.Sum64String(value.Elem().Type().String()), h.hashValue(copyValue(value.Elem()), depth))
 	case reflect.Struct:
 		for _, field := range listContentFields(value.Type()) {
 			if fieldHash := h.hashValue(accessField(value, field.index), depth); fieldHash != 0 {
-				hash += combineHashes(field.nameHash, fieldHash)
+				hash += core.CombineHashes(field.nameHash, fieldHash)
 			}
 		}
 	case reflect.Map:
 		// A range over a function would move h and hash to the heap, for every kind.
 		for entry := value.MapRange(); entry.Next(); {
-			hash += combineHashes(h.hashValue(copyValue(entry.Key()), depth), h.hashValue(copyValue(entry.Value()), depth))
+			hash += core.CombineHashes(h.hashValue(copyValue(entry.Key()), depth), h.hashValue(copyValue(entry.Value()), depth))
 		}
 	case reflect.Slice, reflect.Array:
 		if value.Type().Elem().Kind() == reflect.Uint8 && value.Len() > 0 {
 			return xxhash.Sum64(value.Bytes())
 		}
 		for i := range value.Len() {
-			hash = combineHashes(hash, h.hashValue(value.Index(i), depth))
+			hash = core.CombineHashes(hash, h.hashValue(value.Index(i), depth))
 		}
 	default:
 		h.hasFailed = true

@@ -1,9 +1,19 @@
 // Package projection follows a query and appends the events derived from it
-// exactly once. See docs/projections.md.
+// exactly once. See docs/clients.md.
 //
 // The checkpoint is itself an event, committed in the same append as the derived
 // events, on the condition that no later checkpoint exists. Of several instances
 // that handle the same events, only one can therefore commit.
+//
+// A checkpoint has the tag tagstore.projection:NAME, or tagstore.memberINDEX:NAME in a
+// group, and the data {"position": POSITION}. One is written after 1,024 handled events or
+// 1 s of calls, and at low rates for each append. An import takes checkpoints only if it
+// keeps their positions, and a token with another namespace has its own.
+//
+// The results for the events of one append commit together, unless they exceed one append.
+// After a failure of Handle, the next Run starts at the failed event's append. The result of
+// one call must fit in an append with a checkpoint: 4,095 events and just under 8 MiB. It is
+// copied, so Handle may reuse its memory.
 package projection
 
 import (
@@ -207,7 +217,7 @@ func cloneEvent(event dcb.Event) dcb.Event {
 	return event
 }
 
-// fitsInAppend reports whether derived events leave room for a checkpoint.
+// fitsInAppend reports whether derived events leave capacity for a checkpoint.
 func fitsInAppend(eventCount, byteCount int) bool {
 	return eventCount < dcb.MaxAppendEvents && byteCount+maxCheckpointBytes <= dcb.MaxAppendBytes
 }

@@ -124,7 +124,7 @@ func (s *Store) planWithKeys(ctx context.Context, file *importFile, state *tagst
 			return nil
 		}
 		size := parsed.SizeVT()
-		if !open.hasRoom(size) {
+		if !open.hasCapacity(size) {
 			err = p.checkBatch(ctx, pending, open.appends)
 			open, pending = batch{}, pending[:0]
 		}

@@ -1,5 +1,5 @@
 // Package backup copies a store to and from backup directories and JSON Lines
-// files, through the public Backup service. See docs/backup.md.
+// files, through the public Backup service. See docs/operations.md, and docs/architecture.md for the format.
 package backup
 
 import (

@@ -31,8 +31,8 @@ type batch struct {
 	tagCount  int
 }
 
-// hasRoom reports whether an append of byteCount bytes may join b.
-func (b *batch) hasRoom(byteCount int) bool {
+// hasCapacity reports whether an append of byteCount bytes may join b.
+func (b *batch) hasCapacity(byteCount int) bool {
 	return len(b.appends) == 0 || len(b.appends) < maxBatchAppends && b.byteCount+byteCount <= tagstorev1.MaxBatchBytes
 }
 
@@ -78,7 +78,7 @@ func buildBatches(ctx context.Context, produce func(emit func(*storedAppend) err
 		for _, event := range stored.Events {
 			tagCount += len(event.Tags)
 		}
-		if !open.hasRoom(size) || len(open.appends) > 0 && open.tagCount+tagCount > maxBatchTags {
+		if !open.hasCapacity(size) || len(open.appends) > 0 && open.tagCount+tagCount > maxBatchTags {
 			err = transfer.SendValue(ctx, queue, open)
 			open = batch{}
 		}

@@ -99,7 +99,7 @@ func TestNarrowVersionLastsUntilTheNextEventWithItsTag(t *testing.T) {
 	require.Less(t, evictedCount, customerCount/500)
 }
 
-func TestItemsThatShareAWriteStampAreToldApart(t *testing.T) {
+func TestItemsThatShareAWriteStampAreDistinguished(t *testing.T) {
 	table := newVersionTable()
 	first, second := tagHash{high: 1}, tagHash{high: 1 + writeStampCount}
 	table.removeVersion(first, 5)

@@ -41,14 +41,15 @@ func (r *runner) recordFoldDurations(batchDuration time.Duration) {
 }
 
 // startCatchUp may have the entries of l, which is being requested, read while it waits. It reports whether they will miss too many events for a grant to repeat.
-func (e *Executor) startCatchUp(l *lock) bool {
+// With expectsNote it reads nothing: the note replaces those events, and folding them would delay the use of the grant.
+func (e *Executor) startCatchUp(l *lock, expectsNote bool) bool {
 	eventCount, foldDuration := 0, time.Duration(0)
 	for _, item := range l.entries {
 		eventCount, foldDuration = eventCount+item.readEventCount, foldDuration+item.foldDuration
 		item.readEventCount, item.foldDuration = 0, 0
 	}
 	isNeeded := eventCount >= minCatchUpEventCount || eventCount >= minSlowFoldEventCount && foldDuration >= minCatchUpFoldDuration
-	if isNeeded && !slices.Contains(e.catchingUp, l) {
+	if isNeeded && !expectsNote && !slices.Contains(e.catchingUp, l) {
 		e.catchingUp = append(e.catchingUp, l)
 	}
 	return eventCount >= minCatchUpEventCount

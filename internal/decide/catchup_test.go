@@ -52,3 +52,39 @@ func TestEntryWithASlowFoldIsReadWhileItsLockIsRequested(t *testing.T) {
 		require.Len(t, takeRequests[*Read](h), expectedReadCount)
 	}
 }
+
+func TestEntryIsReadWhileItsLockIsRequestedOnlyAfterAGrantWithoutItsNote(t *testing.T) {
+	const changedAt = 20
+	for name, test := range map[string]struct {
+		notePosition      uint64
+		isLockForgotten   bool
+		expectedReadCount int
+	}{
+		"CurrentNote":   {notePosition: changedAt},
+		"OutdatedNote":  {notePosition: changedAt - 1, expectedReadCount: 1},
+		"NoNote":        {expectedReadCount: 1},
+		"ForgottenLock": {isLockForgotten: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			h.submitSale(unlimited, "show")
+			h.answerRead(10, newEvent(10, "show"))
+			h.failAppend(takeRequest[*Append](h), dcb.CodeConflict)
+			missed := dcb.ReadPage{Events: []dcb.SequencedEvent{newEvent(changedAt-1, "show"), newEvent(changedAt, "show")}, Position: changedAt}
+			grant := dcb.LockGrant{ChangedAt: changedAt, Position: changedAt, Missed: &missed, MustYield: true}
+			if test.notePosition != 0 {
+				grant.Note = dcb.LockNote{Data: h.encodeCount("show", 3-int(changedAt-test.notePosition)), Position: test.notePosition}
+			}
+			h.grantLock(grant)
+			h.commitAppend(takeRequest[*Append](h), changedAt+1)
+			for index := 0; test.isLockForgotten && index <= retainedTickCount; index++ {
+				h.time += maintenanceInterval
+				h.flushAll()
+			}
+			h.items.cache.findEntry(newItem("show")).readEventCount = minCatchUpEventCount
+			h.submitSale(unlimited, "show")
+			takeRequest[*Acquisition](h)
+			require.Len(t, takeRequests[*Read](h), test.expectedReadCount)
+		})
+	}
+}

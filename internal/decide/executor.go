@@ -1,31 +1,3 @@
-// Package decide is the decision engine: state machines without goroutines, clocks or sockets.
-//
-// The Executor turns commands into conditional appends. A read-decide-append loop
-// commits once per round trip on one item. The executor avoids that limit in four ways:
-//
-//   - It caches the folded state of each item (entry.go), and a commit advances that
-//     state without a read. An item inside another one needs no read either (narrow.go).
-//   - A decision sees the events of its predecessors that are still in flight, and its
-//     append depends on theirs (chain.go). When one fails, its dependents run again.
-//   - Before it writes to an item that others write, it takes that item's lock in the
-//     sequencer (lock.go). The previous holder's state comes with the lock (note.go).
-//   - It reaches the application's code in batches (batch.go, run.go), and bounds its work in
-//     flight (scheduler.go, window.go).
-//
-// A decision is in exactly one state, in which it waits for one thing (decision.go):
-//
-//	queued -> locking -> loading -> running -> appending -> finished
-//	                                       \-> confirming -> finished
-//
-// A conflict or a failed dependency leads back to locking, and a
-// transient error does so through delayed. A key that may be used adds lookingUp (key.go).
-//
-// All of this only predicts that an append will succeed. Safety rests on three rules:
-//
-//  1. An entry's committed version is the fold of exactly the matching events through its position.
-//  2. An append's condition names that position and the in-flight events that the decision
-//     saw. So it commits only if the decision saw exactly the log before it.
-//  3. A refusal is answered only after the sequencer has checked the same condition (refusal.go).
 package decide
 
 import (
@@ -58,7 +30,7 @@ const (
 	ProbeRefold         = "decide.refold"
 )
 
-// ErrOverloaded answers a command that the executor has no room for.
+// ErrOverloaded answers a command that the executor has no capacity for.
 var ErrOverloaded = &dcb.Error{Code: dcb.CodeOverloaded, Message: "the decider has too many unanswered commands", RetryAfter: maintenanceInterval}
 
 // Config configures an Executor.

@@ -188,7 +188,7 @@ func (l *Lookup) applyReply(e *Executor) {
 	switch d := l.decision; {
 	case d.state == stateFinished:
 	case l.Request.RequiredTags != nil && dcb.GetCode(l.Err) == dcb.CodeUnavailable:
-		// The commands that wait for a quorum must leave room for the others.
+		// The commands that wait for a quorum must leave capacity for the others.
 		if e.precheck.recordFailure(l.Err, e.now); len(e.scheduler.delayed) >= e.getPrecheckRetryLimit() {
 			d.failureCount = maxFailureCount
 		}

@@ -21,7 +21,7 @@ type knownTotals map[uint64]dcb.Total
 
 // hashLimit identifies the events that limit counts.
 func hashLimit(limit *dcb.Limit) uint64 {
-	return combineHashes(NewItem(nil, limit.Item.Types).Key+limit.After, NewItem(nil, limit.Item.Tags).Key)
+	return CombineHashes(NewItem(nil, limit.Item.Types).Key+limit.After, NewItem(nil, limit.Item.Tags).Key)
 }
 
 // sumMatches may overflow, which only causes a wrong prediction.

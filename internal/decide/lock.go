@@ -210,7 +210,7 @@ func (e *Executor) restartAfterConflict(d *decision, conflicting *input) {
 }
 
 func (e *Executor) sendAcquisition(l *lock, continuesSet bool) {
-	request := dcb.LockRequest{ChainID: l.chain.id, Name: l.name, NoteFormat: e.config.CodeHash, ReturnMissedEvents: !e.startCatchUp(l), ContinuesSet: continuesSet}
+	request := dcb.LockRequest{ChainID: l.chain.id, Name: l.name, NoteFormat: e.config.CodeHash, ReturnMissedEvents: true, ContinuesSet: continuesSet}
 	request.IncludesErasures = true
 	request.AcceptsHandoff = !l.needsCommittedNote && !e.config.DisableHandoffs && !e.config.DisableChains
 	hasAllTypes := l.name.Tag == ""
@@ -227,6 +227,9 @@ func (e *Executor) sendAcquisition(l *lock, continuesSet bool) {
 		}
 		request.AcceptsHandoff = request.AcceptsHandoff && request.NoteFormat != 0 && item.tracking == nil
 	}
+	if e.startCatchUp(l, request.NoteFormat != 0 && !l.wasNoteMissing) {
+		request.ReturnMissedEvents = false
+	}
 	slices.Sort(request.Types)
 	if request.Types = slices.Compact(request.Types); hasAllTypes || len(request.Types) > dcb.MaxItemTypes {
 		request.Types = nil
@@ -237,7 +240,7 @@ func (e *Executor) sendAcquisition(l *lock, continuesSet bool) {
 		awaitsVerdictUntil += contentionDuration
 	}
 	request.AwaitsVerdict = l.servesLongChain && !l.isInSet || e.now < awaitsVerdictUntil
-	l.needsCommittedNote, l.servesLongChain = false, false
+	l.needsCommittedNote, l.servesLongChain, l.wasNoteMissing = false, false, false
 	e.acquisitionCount++
 	l.acquisition = &Acquisition{Request: request, lock: l, stamp: e.takeStamp(), sentAt: e.now}
 	e.sendRequest(l.acquisition)

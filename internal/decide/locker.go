@@ -70,6 +70,8 @@ type lock struct {
 	remainingTickCount int
 	// needsCommittedNote declines a handoff in the next request, and servesLongChain an undecided one.
 	needsCommittedNote, servesLongChain bool
+	// wasNoteMissing is set if the last grant had no note with the latest state of an entry.
+	wasNoteMissing bool
 	// isChanged and isInSet are set while the lock is in locker.changed and locker.set.
 	isChanged, isInSet bool
 
@@ -105,6 +107,8 @@ type locker struct {
 	deferred []*decision
 	// setWaitCount counts the decisions that have used several contended locks.
 	setWaitCount uint64
+	// isSuspended defers all requests, since each may take a pass of its queue.
+	isSuspended bool
 }
 
 func newLocker(host lockHost, c *chain) *locker {
@@ -241,8 +245,10 @@ func (k *locker) resumeWaiters(l *lock) {
 }
 
 func (k *locker) requestLock(l *lock, continuesSet bool) {
-	l.state = lockRequested
-	k.host.sendAcquisition(l, continuesSet)
+	if !k.isSuspended {
+		l.state = lockRequested
+		k.host.sendAcquisition(l, continuesSet)
+	}
 }
 
 // grantLock takes the reply to the request for l.
@@ -354,7 +360,7 @@ func (k *locker) updateLocks() {
 		k.updateLock(l)
 	}
 	k.changed = truncate(k.changed)
-	if k.ungrantedCount == 0 && !slices.ContainsFunc(k.set, func(l *lock) bool { return l.state != lockIdle }) {
+	if k.ungrantedCount == 0 && !k.isSuspended && !slices.ContainsFunc(k.set, func(l *lock) bool { return l.state != lockIdle }) {
 		k.ungrantedCount = len(k.set)
 		for i, l := range k.set {
 			k.requestLock(l, i < len(k.set)-1)

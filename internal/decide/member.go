@@ -1,10 +1,6 @@
 package decide
 
-import (
-	"slices"
-
-	"github.com/wildgate/tagstore/dcb"
-)
+import "github.com/wildgate/tagstore/dcb"
 
 // This file takes a decision from its run to the reply to its member.
 
@@ -93,11 +89,8 @@ func (e *Executor) sendAppend(m *Append) {
 func (m *Append) applyReply(e *Executor) { e.answeredMembers = append(e.answeredMembers, m) }
 
 func (e *Executor) completeMembers() {
-	for members := range slices.Chunk(e.answeredMembers, prefetchCount) {
-		e.prefetchMembers(members)
-		for _, m := range members {
-			e.completeMember(m)
-		}
+	for _, m := range e.answeredMembers {
+		e.completeMember(m)
 	}
 	e.answeredMembers = truncate(e.answeredMembers)
 }

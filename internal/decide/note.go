@@ -129,6 +129,7 @@ func (s *itemStore) applyGrant(item *entry, l *lock) {
 	a, grant := l.acquisition, &l.acquisition.Grant
 	noted, hasNote := s.notes.findRecord(grant.Note.Data, item.Item)
 	hasHandoff := hasNote && grant.Note.HandoffID != 0
+	l.wasNoteMissing = l.wasNoteMissing || !hasNote || !hasHandoff && grant.Note.Position < grant.ChangedAt
 	isNoteNewer := hasNote && noted.eventCount > item.getLatestVersion().eventCount
 	lockedItem := a.Request.GetItem()
 	// isPredictive: the grant tells whether the item has changed.

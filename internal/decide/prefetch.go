@@ -2,7 +2,7 @@ package decide
 
 import "runtime"
 
-// The time of a hot owner goes mostly into cache misses: on tables, and on objects that were last used a round trip ago or
+// The time of a hot owner goes mostly into cache misses: on tables, and on objects that were last used
 // by another core. So the executor first loads the memory of several decisions in short loops, in which those misses overlap.
 
 const prefetchCount = 32
@@ -39,29 +39,4 @@ func (e *Executor) prepareDecisions(queued []*decision) {
 		e.items.pinInputs(d)
 	}
 	e.items.filter.prefetchWords(prepared)
-}
-
-func (e *Executor) prefetchMembers(members []*Append) {
-	var checksum uint64
-	for _, m := range members {
-		checksum += m.Result.LastPosition + m.stamp + m.index + m.inlineEffects[1].after + m.request.Receipt.CommandHash
-	}
-	for _, m := range members {
-		d := m.decision
-		checksum += d.arrivedAt + d.startedAt + d.keyHash + uint64(d.executionCount)
-		for i := range m.effects {
-			item := m.effects[i].entry
-			checksum += item.Key + item.position + item.loadedAt + item.before + uint64(len(item.waiters))
-		}
-	}
-	for _, m := range members {
-		if checksum += e.keys.lastUsers.prefetchSlot(m.decision.keyHash); m.decision.command != nil {
-			checksum += m.decision.command.Answer.DecidedAt
-		}
-		for i := range m.effects {
-			item := &m.effects[i].entry.Item
-			checksum += e.items.cache.selectTable(item).prefetchSlot(hashItem(item))
-		}
-	}
-	runtime.KeepAlive(checksum)
 }

@@ -157,6 +157,23 @@ func TestRefoldStartsAtTheLastImmutableState(t *testing.T) {
 	require.Equal(t, 2, item.findCommittedState().state)
 }
 
+func TestRefoldStartsAtAnImmutableStateOfTheCommittedCopy(t *testing.T) {
+	h := newHarness(t)
+	h.loadShow()
+	item := h.items.cache.findEntry(newItem("show"))
+	item.replaceVersion(version{NoState, 2, h.takeStamp()}, 20)
+	item.copies.committed = &stateCopy{isInBatch: true}
+	h.items.returnCopies(&slotSource{entry: item, source: item.copies.committed, isCopyUpdate: true}, &Slot{State: 2})
+	item.replaceVersion(version{NoState, 3, h.takeStamp()}, 30)
+	item.copies.committed = nil
+	h.items.loadState(item)
+	h.flushAll()
+	require.Equal(t, []uint64{20}, h.requests[0].(*Read).Request.ItemAfter)
+	h.answerRead(30, newEvent(30, "show"))
+	require.Nil(t, h.items.loadState(item))
+	require.Equal(t, 3, item.findCommittedState().state)
+}
+
 func TestSlowRunsDoNotShrinkTheSlicesOfAFold(t *testing.T) {
 	var sizer sliceSizer
 	sizer.recordLocalSlice(defaultMaxRunCount*time.Millisecond, defaultMaxRunCount+maxFoldEventCount, defaultMaxRunCount)

@@ -27,7 +27,8 @@ type RecordedRun struct {
 	Result  any
 }
 
-func combineHashes(first, second uint64) uint64 {
+// CombineHashes depends on the order of its arguments. Receipts store its results, so it must not change.
+func CombineHashes(first, second uint64) uint64 {
 	var buffer [16]byte
 	return xxhash.Sum64(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer[:0], first), second))
 }

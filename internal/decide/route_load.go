@@ -58,8 +58,12 @@ func (item *entry) getPendingCount() int {
 	return int(item.admittedCount) + item.backlog.restarted.getLength() + item.backlog.queued.getLength()
 }
 
-// openRouteLoad returns nil for a route that has always had few decisions.
+// openRouteLoad returns nil for a route that has always had few decisions, and for an owned one that takes no turns.
+// The slowest commands of that wait for the locks of other items, and a limit would not shorten their waits.
 func (d *decision) openRouteLoad(now time.Duration) *routeLoad {
+	if d.command.IsOwned && d.route.lockCount == 0 {
+		return nil
+	}
 	if d.route.load == nil && d.hasLongChain() {
 		d.route.load = &routeLoad{startedAt: now}
 	}

@@ -24,9 +24,18 @@ func TestRouteLimitGrowsOnlyIfEachHoldServesAllDecisions(t *testing.T) {
 	for missesTurn, expectedLimit := range map[bool]int{false: 500, true: 400} {
 		load := &routeLoad{answerCount: 400, maxLatency: maxQueueDelay}
 		if load.setLimit(400, 0); missesTurn {
-			(&decision{route: &entry{load: load}}).recordMissedTurn(maxQueueDelay)
+			(&decision{command: &Command{}, route: &entry{load: load}}).recordMissedTurn(maxQueueDelay)
 		}
 		load.startPeriod(maxQueueDelay)
 		require.Equal(t, expectedLimit, load.limit)
+	}
+}
+
+func TestMissedTurnOfAnotherLockLimitsNoOwnedRoute(t *testing.T) {
+	for _, lockCount := range []int32{0, 1} {
+		d := &decision{command: &Command{IsOwned: true}, route: &entry{admittedCount: minWindowSize, lockCount: lockCount}}
+		d.recordMissedTurn(maxQueueDelay)
+		next := &decision{command: d.command, route: d.route}
+		require.Equal(t, lockCount > 0, next.exceedsRouteLimit(maxQueueDelay), "lockCount %d", lockCount)
 	}
 }

@@ -146,17 +146,17 @@ func (s *scheduler) resumeDelayedDecisions(now time.Duration) {
 // chooseQueue returns the queue of the next decision, or nil if none is ready or if the
 // store may get no further request beside those of runCount runs.
 func (s *scheduler) chooseQueue(runCount int) *decisionQueue {
-	room := s.window.getSize() - s.requestCount - runCount
+	capacity := s.window.getSize() - s.requestCount - runCount
 	switch {
 	case runCount >= s.maxRunCount:
 		return nil
 	case !s.urgent.isEmpty():
 		return &s.urgent
-	case room <= 0:
+	case capacity <= 0:
 		return nil
 	case !s.resumed.isEmpty():
 		return &s.resumed
-	case room <= s.acquisitionCount || s.isSuspended:
+	case capacity <= s.acquisitionCount || s.isSuspended:
 		// Acquisitions do not stop resumed decisions, since other writers may wait for their locks.
 		return nil
 	case !s.restarted.isEmpty():

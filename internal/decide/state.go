@@ -32,7 +32,7 @@ type stateCopies struct {
 	handoffState any
 	// updateErr is the error of the last copy update that failed.
 	updateErr error
-	// lastImmutable is the latest committed version that had a state, unless that is the initial one. A refold starts there.
+	// lastImmutable is the latest committed version known to have an immutable state, unless that is the initial one. A refold starts there.
 	lastImmutable checkpoint
 	// isQueued is set while the entry is in runner.unfolded.
 	isQueued bool
@@ -178,6 +178,9 @@ func (s *itemStore) returnCopies(source *slotSource, slot *Slot) {
 	switch base.isInBatch = false; {
 	case source.isCopyUpdate && isIntact:
 		base.state = slot.State
+		if found := item.findCommittedState(); hasState(found.state) && !item.Fold.isMutable(found.state) {
+			item.copies.lastImmutable = found
+		}
 	case slot.PreservesState:
 		s.addEvents(item, base, nil)
 	case base == item.copies.working:

@@ -7,11 +7,12 @@ import "github.com/wildgate/tagstore/dcb"
 
 var errAcquisitionCanceled = dcb.Errorf(dcb.CodeUnavailable, "the lock request was canceled before a move to another gateway")
 
-// Suspend starts no further attempts until Resume, and gives up all locks and the requests for them.
+// Suspend starts no further attempts and requests no lock until Resume, and gives up all locks and the requests for them.
 func (e *Executor) Suspend() {
 	e.scheduler.isSuspended = true
 	for i := range e.chains {
 		locker := e.chains[i].locker
+		locker.isSuspended = true
 		for _, l := range locker.listLocks() {
 			if l.state == lockRequested {
 				e.cancelAcquisition(l)
@@ -22,7 +23,16 @@ func (e *Executor) Suspend() {
 }
 
 // Resume ends a Suspend.
-func (e *Executor) Resume() { e.scheduler.isSuspended = false }
+func (e *Executor) Resume() {
+	e.scheduler.isSuspended = false
+	for i := range e.chains {
+		locker := e.chains[i].locker
+		locker.isSuspended = false
+		for _, l := range locker.listLocks() {
+			locker.markChanged(l)
+		}
+	}
+}
 
 // IsIdle reports whether the last Flush has left no request in flight and no decision that can advance.
 func (e *Executor) IsIdle() bool {

@@ -29,3 +29,21 @@ func TestSuspendedExecutorLeavesNothingAtItsGateway(t *testing.T) {
 	require.Empty(t, getCondition(takeRequest[*Append](h)).Chain.DependsOn)
 	h.takeLockRequests("promo")
 }
+
+func TestSuspendedExecutorDefersItsLockRequests(t *testing.T) {
+	h := newHarness(t)
+	h.loadShow()
+	h.submitSale(unlimited, "show", "first", "second")
+	acquisitions := takeRequests[*Acquisition](h)
+	require.Len(t, acquisitions, 2)
+	h.Suspend()
+	for _, acquisition := range acquisitions {
+		h.completeRequest(acquisition)
+	}
+	require.Empty(t, takeRequests[*Acquisition](h))
+	require.True(t, h.IsIdle())
+
+	h.Resume()
+	h.flushAll()
+	require.Len(t, takeRequests[*Acquisition](h), 2)
+}

@@ -1,5 +1,5 @@
 // Command measurestandby makes an empty cluster follow another through a delaying proxy. It reports the lag under load,
-// the recovery from an outage of the link, and the duration of a promotion. See docs/standby.md.
+// the recovery from an outage of the link, and the duration of a promotion. journal/standby.md has its results.
 package main
 
 import (

@@ -1,6 +1,8 @@
 """Sells one show from several processes at Poisson arrivals, and compares every answer with the rule on the log.
 
 Latency counts from each buyer's scheduled arrival.
+
+    python clients/python/benchmarks/hot_show.py URL... --rate 10500 --seconds 5
 """
 
 import argparse

@@ -54,3 +54,16 @@ def test_pure_rule_passes_and_sees_the_matching_events(options: dict[str, Any]) 
 def test_impure_rule_is_reported(options: dict[str, Any]) -> None:
     with pytest.raises(AssertionError, match="decider 'seat' is impure"):
         check_decider(define_decider(**options), ["a", "b"])
+
+
+def test_fold_gets_tags_as_from_a_read() -> None:
+    tags: Fold[str] = Fold(initial_state="", evolve=lambda _, event: ",".join(event.tags))
+    seen: list[str] = []
+
+    def record_tags(_: int, states: Sequence[Any]) -> Decision[None]:
+        seen.append(states[0])
+        return Decision(None)
+
+    decider: Decider[int, None] = Decider("tags", lambda _: [tags.select("a")], record_tags)
+    check_decider(decider, [1], [Event("Tagged", ["\U0001f600", "b", "\uff21", "a", "b"])])
+    assert set(seen) == {"a,b,\uff21,\U0001f600"}

@@ -49,7 +49,15 @@ import { Worker } from "./worker.js";
 
 const DEFAULT_MAX_STATE_BYTES = 256 << 20;
 
-/** A client of one cluster. E is the application's union of events. Calls may be concurrent. */
+/**
+ * A client of one cluster. E is the application's union of events, which is checked at compile time only.
+ *
+ * A request is copied at the call, and an unknown field in it is an error. Concurrent calls share batch requests, and
+ * have no order. Beyond 4,096 unanswered appends or 16 MiB, and as many reads, calls wait in the process, and fail with
+ * `overloaded` if that takes longer than both timeouts. Calls that need a partition without a quorum do not stop the
+ * others. An abort throws the signal's reason, except that it ends a subscription normally, and gives `outcome_unknown`
+ * for a call that may commit.
+ */
 export class Client<E extends Event = Event> {
   readonly #transport: Transport;
   readonly #estimates = new Estimates();
@@ -167,13 +175,23 @@ export class Client<E extends Event = Event> {
   /**
    * Runs `command` in this process until it commits or is refused, without a registration. It commits at most once, and
    * any error except `outcome_unknown` means that this call never commits it.
+   *
+   * A committed key returns its original positions and result with `commit.duplicate`, also after a deploy. With another
+   * command and other events, it gives `idempotency_key_reused`. `decider_failed` follows an exception, an invalid event
+   * or result, a bound or sum that is no safe integer, and a million comparisons of one total. `overloaded` follows 32
+   * executions. A decider runs 2,048 commands at a time, and 1,024 may wait to write one folded item. Waiting commands
+   * fail with `overloaded` after both timeouts.
    */
   decide<Command, Items extends readonly Item[], Result>(
     decider: CommandDecider<E, Command, Items, Result> & Defined,
     command: NoInfer<Command>,
     options?: CommandOptions,
   ): Promise<Outcome<Result>>;
-  /** Reads, decides, and appends on the condition that nothing matching has committed since. Repeats after a conflict. */
+  /**
+   * Reads, decides, and appends on the condition that nothing matching has committed since. Repeats after a conflict.
+   * It has no key of its own: after `outcome_unknown`, append the error's `request` again, since a second call would make
+   * a second decision.
+   */
   decide<State, Result>(decider: Decider<E, State, Result>, options?: DecideOptions): Promise<Outcome<Result>>;
   async decide(decider: any, commandOrOptions?: any, options?: CommandOptions): Promise<Outcome<unknown>> {
     if (typeof decider?.query !== "function") return runDecision(this, decider, commandOrOptions ?? {});
@@ -205,7 +223,14 @@ export class Client<E extends Event = Event> {
     return decider as typeof decider & Defined;
   }
 
-  /** With `folds`, makes this process a worker of `decider` until the handle is closed. With `trustsPeers` it may also run the commands of others. */
+  /**
+   * With `folds`, makes this process a worker of `decider` until the handle is closed. A command whose query has a total
+   * still runs in the caller. After a lost gateway, the worker registers at the next endpoint and resends its commands.
+   * If that is refused, commands fail with that error, and it is tried every second.
+   *
+   * With `trustsPeers`, the worker may also run the commands of others. Change `version` with any setting that the rules
+   * read, and with any WebAssembly, `node:vm` or `eval` code that they call. Without `node:inspector`, set `codeId`.
+   */
   async register<Command, const Items extends readonly Item[], Result>(
     decider: CommandDecider<E, Command, Items, Result> &
       NoInfer<[Extract<Command, object>] extends [never] ? unknown : Defined>,

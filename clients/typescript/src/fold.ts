@@ -83,13 +83,20 @@ export function selectEvents<E extends Event>(
   );
 }
 
+/** Gives the store's order, that of UTF-8. The operator < compares UTF-16, which differs from U+E000 on. */
+function compareNames(first: string, second: string): number {
+  let index = 0;
+  while (index < first.length && first.charCodeAt(index) === second.charCodeAt(index)) index++;
+  return (first.codePointAt(index) ?? -1) - (second.codePointAt(index) ?? -1);
+}
+
 /** Returns the distinct tags in order. For the few tags of an event, insertion is faster than sort. */
 function sortTags(tags: readonly string[] = []): string[] {
   const sorted: string[] = [];
   for (const tag of tags) {
     if (sorted.includes(tag)) continue;
     let index = sorted.length;
-    for (; index > 0 && sorted[index - 1]! > tag; index--) sorted[index] = sorted[index - 1]!;
+    for (; index > 0 && compareNames(sorted[index - 1]!, tag) > 0; index--) sorted[index] = sorted[index - 1]!;
     sorted[index] = tag;
   }
   return sorted;
@@ -103,7 +110,7 @@ function normalizeEvent(wireEvent: WireEvent): FoldedEvent {
   const event: FoldedEvent = { type, tags: sortTags(tags), quantity: quantity ?? 1 };
   if (erased) event.erased = true;
   if (data !== undefined) event.data = data;
-  const names = metadata && Object.keys(metadata).sort();
+  const names = metadata && Object.keys(metadata).sort(compareNames);
   if (names?.length) event.metadata = Object.fromEntries(names.map((name) => [name, metadata![name]!]));
   return event;
 }

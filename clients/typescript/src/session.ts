@@ -7,7 +7,7 @@ import type { Call, Transport } from "./transport.js";
 
 type Message = { workerId: string; fenceToken: string } | (Task & { taskId: number }) | { error: object };
 
-/** One registration of a worker at one gateway; see docs/workers.md. It ends with its stream, or if a reply is refused. */
+/** One registration of a worker at one gateway; see docs/openapi.yaml. It ends with its stream, or if a reply is refused. */
 export class Session {
   /** Settles with the first heartbeat, or with the failure before it. */
   readonly opened: Promise<void>;

@@ -1,4 +1,4 @@
-// The worker's side of the tasks of docs/workers.md.
+// The worker's side of the tasks of docs/openapi.yaml.
 
 import { FULL_BATCH_LENGTH } from "./batcher.js";
 import { encodeJSON, type WireEvent } from "./codec.js";

@@ -4,10 +4,15 @@ import type { OpenTelemetry } from "./tracing.js";
 export interface Event {
   type: string;
   tags?: readonly string[];
-  /** A JSON value, or a Uint8Array. Bytes that are valid JSON are read back as the JSON value. */
+  /**
+   * A JSON value, or a Uint8Array. Bytes that are valid JSON are read back as the JSON value, and zero bytes as
+   * `undefined`. An integer that a number would round is read as a `bigint`. Writing `NaN`, `Infinity`, a `bigint`, a
+   * `Map`, a `Set` or an `Error` is `invalid_argument`, and so is an object with getters of its class or inherited
+   * fields, and no `toJSON`.
+   */
   data?: unknown;
   metadata?: Readonly<Record<string, string>>;
-  /** The signed integer that limits and counts sum. Default 1. */
+  /** The signed integer that limits and counts sum. Default 1. A quantity or total beyond 2^53 is `invalid_argument`. */
   quantity?: number;
 }
 
@@ -222,13 +227,16 @@ export interface ClientOptions {
   token?: string;
   /** The only cluster that the client uses, and the history of every position whose request names none. */
   clusterId?: string;
-  /** Time without response bytes after which one send fails. Default 3,000. */
+  /** Time without response bytes after which one send fails, including its upload. Default 3,000. */
   attemptTimeoutMs?: number;
-  /** Time after which a call is no longer resent; 0 disables resends. Default 10,000. */
+  /**
+   * Time after which a call is no longer resent; 0 disables resends. Default 10,000. A subscription that has connected
+   * once reconnects indefinitely, unless a proxy refuses it for this long with a status 4xx other than 408 and 429.
+   */
   retryTimeoutMs?: number;
   /** Time without response bytes after which a subscription reconnects. Default 10,000; heartbeats come every 3,000. */
   subscriptionIdleTimeoutMs?: number;
-  /** Replaces node:http or the global `fetch`, for example to add a certificate authority. */
+  /** Replaces node:http or the global `fetch`, for example to add a certificate authority. It must not resend requests. */
   fetch?: typeof fetch;
   /** The module `@opentelemetry/api`. Calls under a sampled span are then traced. */
   openTelemetry?: OpenTelemetry;

@@ -1,4 +1,8 @@
 // Sells one show from several processes at Poisson arrivals, and checks every answer against the log.
+// Latency counts from each buyer's scheduled arrival. Without --endpoints, it starts three nodes.
+//
+//   npm run bench -- --style totals --processes 8 --rate 54000
+//   npm run bench -- --style decide --trust-peers --trust-decide --rate 22000 --seat-map 80000
 
 import { fork } from "node:child_process";
 import { randomBytes, randomUUID } from "node:crypto";

@@ -20,9 +20,9 @@ before(() => {
 });
 after(() => rmSync(projectDirectory, { recursive: true }));
 
-function readDocumentedExample(): string {
+function readDocumentedExample(index: number): string {
   const readme = readFileSync(join(projectDirectory, "node_modules/@wildgate/tagstore/README.md"), "utf8");
-  return /```ts\n(.*?)```/s.exec(readme)![1]!;
+  return [...readme.matchAll(/```ts\n(.*?)```/gs)][index]![1]!;
 }
 
 const readExample = (name: string) => readFileSync(resolvePath(`../../examples/${name}.ts`), "utf8");
@@ -59,8 +59,16 @@ test("the documented decider commits once, and lets its process end", async (con
   const cluster = new Cluster();
   context.after(() => cluster.stop());
   await cluster.start(1);
-  const runExample = compileExample(cluster, readDocumentedExample());
+  const runExample = compileExample(cluster, readDocumentedExample(0));
   assert.deepEqual([runExample(), runExample()], ["bought false\n", "bought true\n"]);
+});
+
+test("the documented worker folds earlier reservations, and lets its process end", async (context) => {
+  const cluster = new Cluster();
+  context.after(() => cluster.stop());
+  await cluster.start(1);
+  const runExample = compileExample(cluster, readDocumentedExample(1));
+  assert.deepEqual([runExample(), runExample()], ["seat 1\n", "seat 2\n"]);
 });
 
 test("the purchase example sells, refuses and repeats an order", async (context) => {

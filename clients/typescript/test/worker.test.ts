@@ -164,6 +164,22 @@ test("a fold sees one form of an event, and its state keeps its types", async (c
   );
 });
 
+test("a fold gets tags and metadata in the order of a read", async () => {
+  const client = createClient<Event>();
+  const names = ["😁", "\uff21", "😀", "byte-order2", "byte-order"];
+  const metadata = Object.fromEntries(names.map((name) => [name, "1"]));
+  await client.append({ events: [{ type: "Named", tags: names, metadata }] });
+  const listNames = (event: Event) => [event.tags, Object.keys(event.metadata!)].join();
+  const fold = client.defineFold({ initialState: "", evolve: (_, event) => listNames(event) });
+  const decider = client.defineDecider({
+    name: "byte-order",
+    query: (tag: string) => [fold.select(tag)],
+    decide: (_, [state]) => ({ result: state }),
+  });
+  const { events } = await client.read({ query: { items: [{ tags: ["byte-order"] }] } });
+  assert.equal((await client.decide(decider, "byte-order")).result, listNames(events[0]!));
+});
+
 test("a send that is delayed past its call's refusal never commits", async (context) => {
   let deliverSend: (() => Promise<Response>) | undefined;
   const delayFirstSend: typeof fetch = async (url, init) => {

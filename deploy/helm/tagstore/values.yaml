@@ -1,3 +1,7 @@
+# `helm upgrade` starts only if the cluster is redundant, unless you pass --no-hooks. It also renews the certificate,
+# for which no pod restarts. A disruption budget lets one pod be evicted at a time, while the others have caught up.
+# `helm uninstall` keeps the volumes and the authority, but not the tokens.
+
 # Required: an image built from the repository's Dockerfile, as REPOSITORY:TAG.
 image: ""
 imagePullSecrets: []
@@ -32,16 +36,21 @@ env: []
 
 tls:
   # A Secret with ca.crt, tls.crt and tls.key. If it is empty, the chart creates an authority.
+  # Set it and existingTokensSecret with Argo CD or `helm template`, which would replace generated Secrets at each run.
+  # The certificate must name *.RELEASE-nodes.NAMESPACE.svc.cluster.local and RELEASE.NAMESPACE.svc.cluster.local,
+  # and allow server and client authentication. Its authority must sign nothing else.
   existingSecret: ""
   # Further names in the certificate that the chart issues.
   extraNames: []
 
 # The entries of the tokens file by name, without `secret`. The chart adds the admin token "operator".
+# To replace a secret, add a token, move the clients, and remove the old one.
 tokens:
   application: { rights: "read,append" }
   monitoring: { rights: monitor }
   backup: { rights: backup }
 # Replaces `tokens`: a Secret with tokens.yaml, and an admin token's secret in operator-token.
+# After a change to that Secret, run `kubectl rollout restart`.
 existingTokensSecret: ""
 
 # A PodMonitor for the Prometheus operator.

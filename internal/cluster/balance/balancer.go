@@ -74,8 +74,9 @@ type Balancer struct {
 	mayLeadAt time.Duration
 
 	meter loadMeter
-	// stalls runs while the leader probes this node.
-	stalls stallMeter
+	// stalls runs while this node leads, or the leader probes it. leaderStalls has its samples since this node became the leader.
+	stalls       stallMeter
+	leaderStalls delayWindow
 	// ownsMachine reports whether no other node of the map shares the machine. Nodes that nobody probes never evaluate it.
 	ownsMachine func() bool
 }
@@ -182,6 +183,7 @@ func (b *Balancer) adoptView(view *protocol.View) {
 		}
 	}
 	if !wasLeading && len(b.gateways) > 0 {
+		b.leaderStalls = delayWindow{}
 		b.inheritSlowGateways()
 	}
 }
@@ -197,7 +199,9 @@ func (b *Balancer) inheritSlowGateways() {
 
 func (b *Balancer) startRound() {
 	b.roundStartedAt = max(b.roundStartedAt+RoundInterval, b.env.Now()-maxRoundLateness)
-	b.isRoundOpen = len(b.gateways) > 0
+	if b.isRoundOpen = len(b.gateways) > 0; b.isRoundOpen {
+		b.leaderStalls.addSample(0, b.stalls.takeDelay(b.env.Now()), b.roundStartedAt)
+	}
 	b.measureLoad()
 	probes := make([]protocol.LoadProbe, max(1, (len(b.gateways)+maxTablePartSize-1)/maxTablePartSize))
 	getPartIndex := func(id protocol.NodeID) int {
@@ -235,7 +239,9 @@ func (b *Balancer) handleProbe(from protocol.Address, probe *protocol.LoadProbe)
 		b.measureLoad()
 		report.Utilization, report.MachineUtilization, report.IsReady = b.meter.process, b.meter.machine, b.config.IsReady()
 		report.ClientCount, report.Clients = b.config.Registry.sampleClients(report.GetLoad(), b.env.Now())
-		report.StallDelay = b.stalls.takeDelay(b.env.Now())
+		if from.Node != b.getNodeID() {
+			report.StallDelay = b.stalls.takeDelay(b.env.Now())
+		}
 		quorumDelay, isKnown := b.estimateQuorumDelay()
 		report.QuorumDelay, report.CanLead = quorumDelay.high, isKnown && b.env.Now() >= b.mayLeadAt
 	}

@@ -18,8 +18,8 @@ import (
 const (
 	// delaySampleCount is the number of rounds that a judgment covers.
 	delaySampleCount = 8
-	// stallWeight converts a gateway's mean stall delay into a round trip that costs its clients as much. An append
-	// waits for the gateway in each of its stages, and its tail latency follows the longest pauses.
+	// stallWeight converts a node's mean stall delay into a round trip that costs its clients as much. An append
+	// waits for its gateway in each of its stages, and its tail latency follows the longest pauses.
 	stallWeight = 16
 	// minDelayExcess keeps noise from making a node slow among peers with short round trips.
 	minDelayExcess = 25 * time.Millisecond
@@ -147,8 +147,8 @@ func (b *Balancer) markSlowGateways() {
 		roundTrip, delay := p.roundTrips.estimateDelay(p.report.Utilization, false).low, p.roundTrips.estimateDelay(p.report.Utilization, true).low
 		// A gateway that has returned early is needed, and the stalls of a busy one would follow its clients.
 		isStalling := isClearlySlower(delay, typicalDelay) && now >= p.mayReturnEarlyAt && p.report.Utilization < busyUtilization
-		isDispensable := now < p.slowUntil || spareCapacity > overloadUtilization
-		if isClearlySlower(roundTrip, typicalRoundTrip) || isStalling && isDispensable {
+		mayExclude := now < p.slowUntil || spareCapacity > overloadUtilization
+		if isClearlySlower(roundTrip, typicalRoundTrip) || isStalling && mayExclude {
 			if now >= p.slowUntil {
 				spareCapacity -= overloadUtilization
 				b.env.Probe("balance.slow_gateway")
@@ -184,26 +184,36 @@ func (b *Balancer) readmitGateway() {
 	}
 }
 
+// estimateSuccessorDelay returns the round trip of a commit with the voter id as the leader, with the cost of its stalls.
+func (b *Balancer) estimateSuccessorDelay(id protocol.NodeID) time.Duration {
+	p := b.peers[id]
+	return p.report.QuorumDelay + p.roundTrips.estimateDelay(0, true).high - p.roundTrips.estimateDelay(0, false).high
+}
+
 // handOverIfSlow requires a late leader to be far from the gateways too. Otherwise a successor would only exchange
 // a long commit for a long path to the leader. A starved leader requires a successor on another machine that is not busy.
 func (b *Balancer) handOverIfSlow() {
 	quorumDelay, _ := b.estimateQuorumDelay()
 	delay, isStarved := min(quorumDelay.low, b.estimateGatewayDelay(false).low), b.meter.starvedRoundCount >= delaySampleCount
+	// The stalls of a busy leader would follow the leadership. A handover delays all commits, so it takes more late rounds than a move of clients.
+	if b.meter.process < busyUtilization {
+		delay += b.leaderStalls.estimateDelay(busyUtilization, true).low
+	}
 	successors := slices.DeleteFunc(slices.Clone(b.voters), func(id protocol.NodeID) bool {
-		report := &b.peers[id].report
-		hasSpareProcessor := report.GetLoad() < busyUtilization && !b.sharesMachine(id) && !isClearlySlower(report.QuorumDelay, delay)
-		isFaster := isClearlySlower(delay, report.QuorumDelay) || isStarved && hasSpareProcessor
+		report, successorDelay := &b.peers[id].report, b.estimateSuccessorDelay(id)
+		hasSpareProcessor := report.GetLoad() < busyUtilization && !b.sharesMachine(id) && !isClearlySlower(successorDelay, delay)
+		isFaster := isClearlySlower(delay, successorDelay) || isStarved && hasSpareProcessor
 		return !b.isResponsive(b.peers[id]) || !report.CanLead || !isFaster
 	})
 	if len(successors) == 0 {
 		return
 	}
 	slices.SortStableFunc(successors, func(x, y protocol.NodeID) int {
-		return cmp.Compare(b.peers[x].report.QuorumDelay, b.peers[y].report.QuorumDelay)
+		return cmp.Compare(b.estimateSuccessorDelay(x), b.estimateSuccessorDelay(y))
 	})
 	if b.env.Now() >= b.mayLeadAt {
 		b.env.Probe("balance.slow_leader")
-		b.env.Logger().Warn("this leader is slower than other voters", "round_trip", delay, "their_round_trip", b.peers[successors[0]].report.QuorumDelay, "is_starved", isStarved)
+		b.env.Logger().Warn("this leader is slower than other voters", "delay_with_stalls", delay, "their_delay_with_stalls", b.estimateSuccessorDelay(successors[0]), "is_starved", isStarved)
 	}
 	b.mayLeadAt = b.env.Now() + slownessPenalty
 	b.config.HandOver(successors)

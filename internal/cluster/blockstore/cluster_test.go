@@ -352,7 +352,7 @@ func (c *testCluster) buildFrame(request *protocol.FeedRequest) *protocol.FeedFr
 		frame.Partitions = append(frame.Partitions, feed)
 	}
 	if request.IncludeFences {
-		frame.Fences = &protocol.Fences{Index: uint64(c.now)}
+		frame.Fences = &protocol.LeaseFences{Index: uint64(c.now)}
 		for index, sequence := range c.sequences {
 			fence := protocol.LeaseFence{Lease: protocol.LeaseID(index + 1), Watermark: sequence + 1}
 			for _, epoch := range c.epochs {

@@ -34,8 +34,8 @@ type comparison struct {
 	answers map[protocol.NodeID]*comparedRows
 	// peerRequest is nil until the feed has confirmed the node's own rows.
 	peerRequest *protocol.SpanRequest
-	// isDisputed is set while a peer has other rows, and no peer has the same.
-	isDisputed bool
+	// hasMismatch is set while a peer has other rows, and no peer has the same.
+	hasMismatch bool
 }
 
 // comparer runs all comparisons at the same time.
@@ -102,9 +102,9 @@ func (k *comparer) hasCompared(partitions protocol.PartitionSet, through uint64)
 	return !slices.ContainsFunc(k.comparisons, func(c *comparison) bool { return c.after < through && hasIntersection(c.partitions, partitions) })
 }
 
-func (k *comparer) findDisputedPartitions() (partitions protocol.PartitionSet) {
+func (k *comparer) findMismatchedPartitions() (partitions protocol.PartitionSet) {
 	for _, c := range k.comparisons {
-		if c.isDisputed {
+		if c.hasMismatch {
 			partitions = uniteSets(partitions, c.partitions)
 		}
 	}
@@ -251,7 +251,7 @@ func (k *comparer) compareWithPeers(c *comparison) {
 	case differingCount > 1:
 		k.stopComparedNode("in partition %d, this node has other records than %v between positions %d and %d", ids[0], peers, c.after+1, c.peerRequest.Through)
 	case differingCount == 1:
-		c.isDisputed = true
+		c.hasMismatch = true
 	default:
 		// A majority has applied each trimmed commit, and has prepared each other one. If the lacking peer has not, this node is in that majority.
 		k.acceptRange(c, c.peerRequest.Through)

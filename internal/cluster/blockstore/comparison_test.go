@@ -109,7 +109,7 @@ func TestReplicaWithReusedPositionsStopsIfItReturnsAfterTheUpgrade(t *testing.T)
 	}
 }
 
-func TestDisputeOfTwoReplicasAwaitsTheThirdAcrossRestarts(t *testing.T) {
+func TestMismatchOfTwoReplicasAwaitsTheThirdAcrossRestarts(t *testing.T) {
 	c := newUpgradedCluster(t)
 	c.trimmed[0] = c.head
 	c.upgradeNodes(importedHistory{applied: c.listWithLostCommit()}, importedHistory{applied: c.committed})
@@ -159,13 +159,13 @@ func TestFeedContradictsTwoReplicasWithTheSameLostCommit(t *testing.T) {
 
 // In each case node c stays absent, and the feed is trimmed beyond the first commits.
 func TestUpgradeWithoutLostCommitsNeedsNoThirdReplica(t *testing.T) {
-	for _, peerState := range []string{"current", "lagging", "stuck", "empty", "damaged", "drained"} {
+	for _, peerState := range []string{"current", "lagging", "blocked", "empty", "damaged", "drained"} {
 		t.Run(peerState, func(t *testing.T) {
 			c := newUpgradedCluster(t)
 			c.trimmed[0] = 12
 			running := []int{0, 1}
 			c.upgradeNodes(importedHistory{applied: c.committed}, map[string]importedHistory{
-				"current": {applied: c.committed}, "lagging": {applied: c.committed[:8]}, "stuck": {applied: c.committed[:8], prepared: c.committed[15:]},
+				"current": {applied: c.committed}, "lagging": {applied: c.committed[:8]}, "blocked": {applied: c.committed[:8], prepared: c.committed[15:]},
 				"damaged": {applied: c.committed, lostIndex: 3},
 			}[peerState])
 			if peerState == "drained" {

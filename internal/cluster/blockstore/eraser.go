@@ -124,7 +124,7 @@ func (e *eraser) startRoundIfDue() {
 	if e.waitingSince == 0 {
 		e.waitingSince, e.activity = now, activityMeter{e.log.GetEnd(), now + eraseDelay}
 	}
-	if !e.hasBeenQuiet(&e.activity, eraseDelay) && now < e.waitingSince+maxBusyEraseDelay {
+	if !e.hasBeenQuiet(&e.activity, eraseDelay, 1) && now < e.waitingSince+maxBusyEraseDelay {
 		return
 	}
 	targets := e.erasures.waiting.listTargets()

@@ -10,8 +10,8 @@ import (
 const (
 	// fenceInterval is the least time between two lease tables.
 	fenceInterval = 100 * time.Millisecond
-	// headPollInterval separates the polls of a group that can queue no further commits.
-	headPollInterval = 50 * time.Millisecond
+	// headPollInterval separates the polls of a group that can queue no further commits. Its copy advances in steps of that length.
+	headPollInterval = 20 * time.Millisecond
 )
 
 // feedFollower polls the sequencer for each group, and queues the commits.

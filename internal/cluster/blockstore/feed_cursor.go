@@ -15,7 +15,7 @@ const maxSlotsPerCommit = 32
 // listedFrame has the commits up to position. Its fences, which may be nil, take effect once that is applied.
 type listedFrame struct {
 	position   uint64
-	fences     *protocol.Fences
+	fences     *protocol.LeaseFences
 	partitions []protocol.PartitionFeed
 }
 
@@ -78,7 +78,7 @@ func (c *feedCursor) countPending(position uint64) int {
 }
 
 // dropApplied removes the commits and frames through position. It returns the latest fences of those frames, or nil.
-func (c *feedCursor) dropApplied(position uint64) (fences *protocol.Fences) {
+func (c *feedCursor) dropApplied(position uint64) (fences *protocol.LeaseFences) {
 	if count := c.countPending(position); 2*count >= len(c.pending) {
 		c.pending = c.pending[:copy(c.pending, c.pending[count:])]
 	} else {

@@ -177,7 +177,7 @@ func TestRowIsInDoubtUntilItsFenceAndIsNotLoggedAfterIt(t *testing.T) {
 func TestBlockIsFencedOnlyWithItsLastRow(t *testing.T) {
 	block := &preparedBlock{Columns: format.Columns{Lease: 1, Rows: []format.Row{{RowHeader: format.RowHeader{Sequence: 1}}, {RowHeader: format.RowHeader{Sequence: 3}}}}}
 	for watermark, expected := range map[uint64]bool{1: false, 2: false, 3: false, 4: true} {
-		require.Equal(t, expected, isFenced(block, &protocol.Fences{Index: 1, Leases: []protocol.LeaseFence{{Lease: 1, Watermark: watermark}}}), watermark)
+		require.Equal(t, expected, isFenced(block, &protocol.LeaseFences{Index: 1, Leases: []protocol.LeaseFence{{Lease: 1, Watermark: watermark}}}), watermark)
 	}
 }
 

@@ -2,10 +2,12 @@ package blockstore
 
 import (
 	"errors"
+	"log/slog"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -51,7 +53,7 @@ func TestFullReplicasThatEachMissedMoreThanTheReserveAnswerReads(t *testing.T) {
 	}
 	knownbug.Expect(t, "no replica answers", checkError)
 	for _, n := range c.nodes {
-		n.disk.Space = disk.SpaceAmple
+		n.disk.Space = disk.SpaceSufficient
 	}
 	c.requireWholeHistory()
 }
@@ -67,7 +69,7 @@ func TestReplicasWithoutAnySpaceServeTheBlocksThatEachMissed(t *testing.T) {
 		c.requirePartitionsAnswer(index, hostedPartitions)
 		_, err := n.mount.Stat(n.store.getPath(reserveName))
 		require.Error(t, err)
-		n.disk.Space = disk.SpaceAmple
+		n.disk.Space = disk.SpaceSufficient
 	}
 	c.runLoad(200, func() {})
 	c.requireWholeHistory()
@@ -117,4 +119,25 @@ func TestMergeWithoutSpaceStopsNeitherFlushesNorAppends(t *testing.T) {
 	require.False(t, c.a.store.GetHealth().DiskFull)
 	require.Greater(t, c.a.store.indexer.index.GetFlushedPosition(0), flushed)
 	require.Equal(t, previousCount, failureCount)
+}
+
+func TestFullDiskAndItsEndAreLoggedOnce(t *testing.T) {
+	c := newTestCluster(t, 1)
+	var output strings.Builder
+	n := c.nodes[0]
+	n.env.LogHandler = slog.NewTextHandler(&output, nil)
+	runFor := func(duration time.Duration) {
+		for end := n.env.Time + duration; n.env.Time < end; {
+			c.runRound()
+		}
+	}
+	n.disk.Space = disk.SpaceExhausted
+	c.runLoad(50, func() {})
+	runFor(5 * progressInterval)
+	require.NotContains(t, output.String(), "free space again")
+	n.disk.Space = disk.SpaceSufficient
+	c.requireWholeHistory()
+	runFor(5 * progressInterval)
+	require.Equal(t, 1, strings.Count(output.String(), "the disk is full"), output.String())
+	require.Equal(t, 1, strings.Count(output.String(), "free space again"), output.String())
 }

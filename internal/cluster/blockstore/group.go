@@ -21,7 +21,7 @@ type group struct {
 	chain *chain
 	feed  feedCursor
 	// fences are those that the group has applied last. It has applied every fenced attempt that committed.
-	fences protocol.Fences
+	fences protocol.LeaseFences
 	// retainedEnd bounds the addresses of the blocks that stay prepared until fences cover them. It is above each acknowledged one.
 	retainedEnd uint64
 

@@ -283,7 +283,7 @@ func TestLearnerLeavesSpaceForAppendsAndReportsIt(t *testing.T) {
 	c.runLoad(300, func() {})
 	require.Zero(t, learner.store.Status().TransferredBytes)
 
-	learner.disk.Space = disk.SpaceAmple
+	learner.disk.Space = disk.SpaceSufficient
 	c.runLoadUntil("the move has not ended", func() bool { return c.advanceMove(1) })
 	require.Positive(t, learner.report.SpareBytes)
 }

@@ -150,7 +150,7 @@ func (x *indexer) startJobs(getDurablePosition func(partition int) uint64) {
 	if x.env.Now() < x.retryAt {
 		return
 	}
-	for job := x.index.StartJobWithin(getDurablePosition); job != nil; job = x.index.StartJobWithin(getDurablePosition) {
+	for job := x.index.StartJob(getDurablePosition); job != nil; job = x.index.StartJob(getDurablePosition) {
 		x.runJob(job)
 	}
 	x.maintainIndex()

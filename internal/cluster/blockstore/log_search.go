@@ -80,8 +80,8 @@ func (s *logSearcher) advanceSearch() {
 	}
 	isFailing := false
 	for _, f := range s.listFetches() {
-		if f.findFailingPartitions(searchFailureCount) != nil || f.after == f.suppliedThrough && f.after > 0 {
-			if s.startSupply(f) {
+		if f.findFailingPartitions(searchFailureCount) != nil || f.after == f.localCopyThrough && f.after > 0 {
+			if s.startLocalCopy(f) {
 				return
 			}
 			isFailing = true
@@ -165,13 +165,13 @@ func (s *logSearcher) handleFrame(frame *protocol.FeedFrame) {
 	s.unconfirmed, s.poll, s.dueAt = nil, nil, 0
 }
 
-// startSupply reports whether the found spans continue all partitions of f.
-func (s *logSearcher) startSupply(f *rangeFetch) bool {
+// startLocalCopy reports whether the found spans continue all partitions of f.
+func (s *logSearcher) startLocalCopy(f *rangeFetch) bool {
 	var covered protocol.PartitionSet
 	for _, next := range s.found.listSections(f.partitions, f.after, f.after+1) {
 		covered = uniteSets(covered, next.partitions)
 	}
-	if !areSetsEqual(covered, f.partitions) || s.env.Now() < f.supplyDueAt {
+	if !areSetsEqual(covered, f.partitions) || s.env.Now() < f.localCopyDueAt {
 		return false
 	}
 	var piece *protocol.SpanReply
@@ -180,10 +180,10 @@ func (s *logSearcher) startSupply(f *rangeFetch) bool {
 	s.isRunning = true
 	s.env.RunInBackground(func() { piece, err = read() }, func() {
 		if s.isRunning = false; err != nil || piece.Covered <= piece.After {
-			f.supplyDueAt = s.env.Now() + s.getMaintenanceInterval()
+			f.localCopyDueAt = s.env.Now() + s.getMaintenanceInterval()
 		} else if f.after == piece.After && f.piece == nil && !f.isMerging {
 			s.env.Probe("blockstore.range_found_in_log")
-			f.piece, f.requests, f.suppliedThrough = piece, nil, piece.Covered
+			f.piece, f.requests, f.localCopyThrough = piece, nil, piece.Covered
 		}
 	})
 	return true

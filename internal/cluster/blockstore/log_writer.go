@@ -37,6 +37,8 @@ type logWriter struct {
 	groupDueAt, retryAt time.Duration
 	// isOutOfSpace is set from a write that found no space until one succeeds.
 	isOutOfSpace bool
+	// hasLoggedFullDisk is the latest state in the node's log.
+	hasLoggedFullDisk bool
 	// transferEnd is the address at which transfers stop while space is short.
 	transferEnd uint64
 }
@@ -118,10 +120,22 @@ func (n *node) measureFreeSpace() {
 	}
 }
 
+func (w *logWriter) logDiskState() {
+	if w.isDiskFull() == w.hasLoggedFullDisk {
+		return
+	}
+	if w.hasLoggedFullDisk = !w.hasLoggedFullDisk; w.hasLoggedFullDisk {
+		w.env.Logger().Error("the disk is full, so this replica refuses appends", "directory", w.config.Directory, "min_free_bytes", w.getMinFreeBytes())
+	} else {
+		w.env.Logger().Info("the disk has free space again", "directory", w.config.Directory)
+	}
+}
+
 // maintainFiles also renews the reserve once there is space.
 func (w *logWriter) maintainFiles() {
 	w.log.CloseIdleFiles()
 	w.measureFreeSpace()
+	w.logDiskState()
 	if w.admitTransfer(); w.disk.hasReserve || w.isDiskFull() {
 		return
 	}

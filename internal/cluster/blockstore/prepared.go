@@ -62,7 +62,7 @@ type preparedTable struct {
 	*node
 	leases map[protocol.LeaseID]*leaseBlocks
 	// fences are the latest that any group has applied.
-	fences     protocol.Fences
+	fences     protocol.LeaseFences
 	spares     []*preparedBlock
 	spareBytes int64
 	// rowCount omits the blocks that are fenced, which only a group that lags retains.
@@ -171,7 +171,7 @@ func (t *preparedTable) findRow(attempt protocol.AttemptID, partitions protocol.
 }
 
 // isFenced reports whether all attempts of block are below their watermark.
-func isFenced(block *preparedBlock, fences *protocol.Fences) bool {
+func isFenced(block *preparedBlock, fences *protocol.LeaseFences) bool {
 	index, found := slices.BinarySearchFunc(fences.Leases, protocol.LeaseID(block.Lease), func(fence protocol.LeaseFence, lease protocol.LeaseID) int {
 		return cmp.Compare(fence.Lease, lease)
 	})
@@ -182,7 +182,7 @@ func isFenced(block *preparedBlock, fences *protocol.Fences) bool {
 }
 
 // applyFences takes those that a group has applied, and drops the blocks that no group needs any more.
-func (t *preparedTable) applyFences(fences *protocol.Fences) {
+func (t *preparedTable) applyFences(fences *protocol.LeaseFences) {
 	if fences.Index >= t.fences.Index {
 		t.fences = *fences
 	}

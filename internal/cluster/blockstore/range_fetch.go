@@ -51,8 +51,9 @@ func (s *setRequest) recordFailure() {
 // rangeFetch obtains a range from one peer of each replica set, one piece after another. after advances with each.
 type rangeFetch struct {
 	positionRange
-	// isCopy is set for a range that no request waits for, and that is therefore paced.
-	isCopy bool
+	// isCopy is set for a range that no request waits for. followsCopy is set once a copy has
+	// reached the commits that the sequencer still lists, whose blocks the node has refused meanwhile.
+	isCopy, followsCopy bool
 	// minApplied is as in protocol.SpanRequest.
 	minApplied uint64
 	// heldFrom, unless it is 0, is the first position of a fetch whose blocks stay prepared.
@@ -70,10 +71,12 @@ type rangeFetch struct {
 	positionCount uint64
 	minRoundTrip  time.Duration
 	budget        copyBudget
-	// suppliedThrough is the end of the latest piece from the node's own log, and supplyDueAt follows a failure of that.
-	suppliedThrough uint64
-	supplyDueAt     time.Duration
+	// localCopyThrough is the end of the latest piece from the node's own log, and localCopyDueAt follows a failure of that.
+	localCopyThrough uint64
+	localCopyDueAt   time.Duration
 }
+
+func (f *rangeFetch) isPaced() bool { return f.isCopy || f.followsCopy }
 
 // findFailingPartitions returns those whose request has failed at least minCount times.
 func (f *rangeFetch) findFailingPartitions(minCount int) (partitions protocol.PartitionSet) {
@@ -111,7 +114,7 @@ func (c *transferClient) advanceFetch(f *rangeFetch, head uint64) {
 		c.startPiece(f, head)
 	}
 	for last := f.getLastRequests(); last != nil && len(f.ahead) < f.window && last[0].request.Through < f.through; last = f.getLastRequests() {
-		if f.isCopy && !f.budget.admitPiece(now, head) {
+		if f.isPaced() && !f.budget.admitPiece(now, head) {
 			c.env.ScheduleFlush(now + fetchDelay/2)
 			break
 		}
@@ -152,7 +155,7 @@ func (c *transferClient) startPiece(f *rangeFetch, head uint64) {
 	switch f.plannedAt = now; {
 	case through <= f.after:
 		f.requests, f.ahead = f.ahead[0], f.ahead[1:]
-	case now < f.startAt || f.isCopy && len(f.ahead) == 0 && !f.budget.admitPiece(now, head):
+	case now < f.startAt || f.isPaced() && len(f.ahead) == 0 && !f.budget.admitPiece(now, head):
 		c.env.ScheduleFlush(max(f.startAt, now+fetchDelay/2))
 	default:
 		f.requests = c.planRequests(f, f.after, through)
@@ -270,7 +273,7 @@ func (c *transferClient) acceptReply(f *rangeFetch, set *setRequest, from protoc
 	roundTrip := now - peer.sentAt
 	c.roundTrip, f.minRoundTrip = min(max(roundTrip, c.roundTrip*7/8), maxFetchDelay), min(cmp.Or(f.minRoundTrip, roundTrip), roundTrip)
 	switch isQueued := roundTrip > f.minRoundTrip+maxQueueDelay; {
-	case f.budget.load != protocol.LoadLow && f.isCopy && !f.budget.isOverdue() || isQueued && f.window > 0:
+	case f.budget.load != protocol.LoadLow && f.isPaced() && !f.budget.isOverdue() || isQueued && f.window > 0:
 		f.window /= 2
 	case isQueued:
 		c.maxBytes = max(c.maxBytes/2, min(minTransferBytes, c.config.MaxTransferBytes))
@@ -298,6 +301,7 @@ func (c *transferClient) mergePiece(f *rangeFetch) {
 	}
 	// A short piece says little about the density of a long one.
 	f.positionCount = max(1, uint64(min(float64(c.maxBytes)/bytesPerPosition, float64(max(4*length, f.positionCount)))))
+	f.budget.bytesPerCore, f.budget.positionCount = bytesPerPosition*float64(f.positionCount)/float64(c.config.CoreCount), f.positionCount
 	filter, mayOmitBlocks := partitionFilter{c.view.Map.Hasher, f.partitions}, f.requests[0].request.HeldFrom > 0
 	f.requests, f.isMerging = nil, true
 	var piece *protocol.SpanReply

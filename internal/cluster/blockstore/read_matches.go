@@ -39,6 +39,21 @@ func (l *replyLimit) isReached(reply *protocol.EventReply) bool {
 	return len(reply.Events) >= l.maxEvents || l.byteCount >= l.maxBytes
 }
 
+const prefetchedMatches = 16
+
+// prefetchItems overlaps the cache misses of those matches that are in the tail: first on the offsets of their items, and then on the items.
+func prefetchItems(log *recordlog.Reader, matches []entryindex.Match) {
+	var starts [prefetchedMatches]format.ChunkStart
+	for index, match := range matches {
+		source := locator(match.Locator)
+		starts[index] = log.FindInTail(source.getChunkAddress(), format.MeasureChunkStart(source.getOrdinal()))
+		starts[index].PrefetchOffsets()
+	}
+	for _, start := range starts[:len(matches)] {
+		start.PrefetchItem()
+	}
+}
+
 // readMatches adds the items of matches to reply, in new chunks that hold nothing else.
 func readMatches(log *recordlog.Reader, request *protocol.EventRequest, reply *protocol.EventReply, matches []entryindex.Match, bounds matchBounds) error {
 	items, limit := itemReaders.Get().(*itemReader), newReplyLimit(request)
@@ -49,7 +64,10 @@ func readMatches(log *recordlog.Reader, request *protocol.EventRequest, reply *p
 	var header protocol.EventHeader
 	var appendStart uint64
 	reply.Events = make([]protocol.EventLocation, 0, min(len(matches), limit.maxEvents))
-	for _, match := range matches {
+	for index, match := range matches {
+		if index%prefetchedMatches == 0 {
+			prefetchItems(log, matches[index:min(index+prefetchedMatches, len(matches))])
+		}
 		item, err := items.readItem(locator(match.Locator))
 		if err == nil && request.Group != nil {
 			err = protocol.EncodedEvent(item.Data).DecodeHeader(&header)

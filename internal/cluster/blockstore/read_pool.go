@@ -32,7 +32,7 @@ type readTask struct {
 	receivedAt time.Duration
 	work       int
 	run        func()
-	// finish is a step of the machine. A task has not run if it has timed out or found no room.
+	// finish is a step of the machine. A task has not run if it has timed out or found no capacity.
 	finish func(hasRun bool)
 }
 
@@ -68,8 +68,8 @@ type readPool struct {
 	queues [readClassCount]taskQueue
 }
 
-// hasRoom reports whether a task of class would start at once.
-func (p *readPool) hasRoom(class readClass) bool {
+// hasCapacity reports whether a task of class would start at once.
+func (p *readPool) hasCapacity(class readClass) bool {
 	// Each running read may hold a reply, and its buffers.
 	maxCount := min(max(int(p.config.MemoryBytes/(4*maxReplyBytes)), 4), maxRunningReads)
 	if class == longClass {
@@ -91,7 +91,7 @@ func (p *readPool) addTask(class readClass, task readTask) {
 }
 
 func (p *readPool) startTasks(class readClass) {
-	for q := &p.queues[class]; len(q.waiting) > 0 && p.hasRoom(class); {
+	for q := &p.queues[class]; len(q.waiting) > 0 && p.hasCapacity(class); {
 		now := p.env.Now()
 		task := q.takeTask(now)
 		if now >= task.receivedAt+lookupTimeout {

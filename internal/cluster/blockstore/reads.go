@@ -19,7 +19,8 @@ const (
 	maxReplyBytes  = 4 << 20
 	maxReplyEvents = 64 << 10
 	// minEventBytes estimates how many matches can fit into a reply.
-	minEventBytes = 128
+	minEventBytes    = 128
+	tailUseIntervals = 10
 )
 
 // rangeReaders keeps the buffers of reads.
@@ -50,6 +51,8 @@ type readQueue struct {
 	// ahead is visited when checkedPosition, the sum of the applied positions, has changed, and at timeoutDueAt.
 	checkedPosition uint64
 	timeoutDueAt    time.Duration
+	// tailUsedUntil is tailUseIntervals maintenance intervals after the latest read.
+	tailUsedUntil time.Duration
 
 	slotCache       *slotCache
 	slotCacheUsedAt time.Duration
@@ -109,7 +112,7 @@ func (q *readQueue) startReads() {
 			return true
 		})
 	}
-	for count := 0; len(q.ready) > 0 && q.pool.hasRoom(shortClass); count++ {
+	for count := 0; len(q.ready) > 0 && q.pool.hasCapacity(shortClass); count++ {
 		if count == maxStartedReads {
 			q.env.ScheduleFlush(now)
 			break
@@ -129,6 +132,7 @@ type readJob func(reader *rangeReader) (*protocol.EventReply, error)
 
 func (q *readQueue) startRead(read waitingRead) {
 	request := read.events
+	q.tailUsedUntil = q.env.Now() + tailUseIntervals*q.getMaintenanceInterval()
 	span := int(min(request.Through-min(request.After, request.Through), math.MaxInt32))
 	maxWalkedSpan := 8 * q.config.MaxShortRead
 	if request.Group != nil {

@@ -19,20 +19,31 @@ const garbageDivisor = 4
 // A node is quiet if no request has queued, and its log has grown by at most 1/quietGrowthDivisor of a segment in an interval.
 const quietGrowthDivisor = 16
 
+// A machine with up to maxSmallCoreCount cores has none to spare, and in a wide cluster is saturated by frames while its log grows slowly.
+const maxSmallCoreCount, smallGrowthDivisor = 2, 16
+
+// getLoadGrowthDivisor divides the growth of the log from which optional work yields to appends.
+func (n *node) getLoadGrowthDivisor() int {
+	if n.config.CoreCount <= maxSmallCoreCount {
+		return smallGrowthDivisor
+	}
+	return 1
+}
+
 // activityMeter has the end of the log at the start of an interval, which ends at dueAt.
 type activityMeter struct {
 	logEnd uint64
 	dueAt  time.Duration
 }
 
-// hasBeenQuiet is false until the interval has ended, and then starts the next one.
-func (n *node) hasBeenQuiet(meter *activityMeter, interval time.Duration) bool {
+// hasBeenQuiet is false until the interval has ended, and then starts the next one. growthDivisor lowers the allowed growth.
+func (n *node) hasBeenQuiet(meter *activityMeter, interval time.Duration, growthDivisor int) bool {
 	if !n.isDue(&meter.dueAt, interval) {
 		return false
 	}
 	grownBytes := n.log.GetEnd() - meter.logEnd
 	meter.logEnd += grownBytes
-	return grownBytes <= uint64(n.config.SegmentBytes/quietGrowthDivisor) && !n.isBusy()
+	return grownBytes <= uint64(n.config.SegmentBytes/quietGrowthDivisor/growthDivisor) && !n.isBusy()
 }
 
 // reclaimProgress holds addresses.
@@ -66,6 +77,8 @@ type reclaimer struct {
 	searcher    *logSearcher
 	checkpoints *checkpointer
 	fetcher     *spanFetcher
+	indexer     *indexer
+	reads       *readQueue
 
 	reclaimProgress
 	// partitions has those that the log may store. generation voids the progress of a job during which garbage has arisen.
@@ -176,9 +189,15 @@ func (r *reclaimer) advanceReclaiming() {
 	}
 }
 
+// mayPurgeAhead is false while reads use the tail's copy of the next segment, since a rewrite evicts that.
+func (r *reclaimer) mayPurgeAhead() bool {
+	isTailInUse := r.env.Now() < r.reads.tailUsedUntil && r.log.FindInTail(r.log.FindSegment(r.purgedEnd).Start, 1) != nil
+	return r.hasBeenQuiet(&r.activity, r.getMaintenanceInterval(), r.getLoadGrowthDivisor()) && !isTailInUse && r.indexer.lagging == nil
+}
+
 // purgeIfQuiet works ahead by one segment per interval, so that the purge of an erasure covers only the recent log.
 func (r *reclaimer) purgeIfQuiet() {
-	if segment := r.log.FindSegment(r.purgedEnd); r.hasBeenQuiet(&r.activity, r.getMaintenanceInterval()) &&
+	if segment := r.log.FindSegment(r.purgedEnd); r.mayPurgeAhead() &&
 		r.purgedEnd < segment.End && segment.End <= r.sweptEnd && segment.End <= r.getLimit() && !r.checkpoints.isOutdated() && !r.repairer.isSuspect(segment) {
 		r.startReclaiming(segment, reclaimAll, func() { r.purgedEnd = segment.End })
 	}

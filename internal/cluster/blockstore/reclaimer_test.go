@@ -153,7 +153,7 @@ func TestSpaceOfPartitionsThatHaveLeftIsReclaimedWithoutAppends(t *testing.T) {
 			return progress.inspectionEnd > 0 && progress.sweptEnd >= min(progress.inspectionEnd, c.a.store.log.FindSegment(c.a.store.searcher.searchFrom).Start)
 		})
 		require.Less(t, c.countStoredRows(), rowCount/2, state)
-		c.a.disk.Space = disk.SpaceAmple
+		c.a.disk.Space = disk.SpaceSufficient
 		c.isolatePeers(false)
 		c.requireSelfSufficient()
 	}
@@ -244,4 +244,39 @@ func TestPurgeFindsARefusedRowThatAnEarlierRewriteCouldNotRemove(t *testing.T) {
 		require.NoError(t, edit.err)
 		require.Equal(t, isPurge, len(edit.grown) == 1, "a purge relocates the block")
 	}
+}
+
+func (c *faultCluster) mayPurgeAheadAfterQuietInterval() bool {
+	c.a.store.reclaimer.activity = activityMeter{logEnd: c.a.store.log.GetEnd()}
+	return c.a.store.reclaimer.mayPurgeAhead()
+}
+
+func TestPurgeAheadSparesOnlyATailThatIsRead(t *testing.T) {
+	c := newFaultCluster(t, 1, 3)
+	c.config.MemoryBytes = 512 << 10
+	c.restartAfterPowerLoss(0)
+	c.fillStore()
+	store := c.a.store
+	segments := store.log.ListSegments()
+	oldest, newest := segments[0].Start, segments[len(segments)-1].Start
+	require.Nil(t, store.log.FindInTail(oldest, 1))
+	require.NotNil(t, store.log.FindInTail(newest, 1))
+	mayPurge := func(address uint64) bool {
+		store.reclaimer.purgedEnd = address
+		return c.mayPurgeAheadAfterQuietInterval()
+	}
+	c.requireComplete()
+	require.True(t, mayPurge(oldest))
+	require.False(t, mayPurge(newest))
+	c.a.env.Time += tailUseIntervals * store.getMaintenanceInterval()
+	require.True(t, mayPurge(newest))
+}
+
+func TestPurgeAheadWaitsForTheIndex(t *testing.T) {
+	c := newFaultCluster(t, 1, 3)
+	c.appendEpochs(10)
+	c.restartWithoutIndex()
+	require.False(t, c.mayPurgeAheadAfterQuietInterval())
+	c.runUntil("the index lags", func() bool { return c.a.store.indexer.lagging == nil })
+	require.True(t, c.mayPurgeAheadAfterQuietInterval())
 }

@@ -15,6 +15,8 @@ import (
 const (
 	// maxReindexedEntries ends a step after the run that reaches it.
 	maxReindexedEntries = 8192
+	// maxConcurrentSteps, or the core count, read consecutive ranges at once. Their reading takes seven times as long as their application.
+	maxConcurrentSteps = 4
 )
 
 // reindexer applies the node's own log to the partitions of the index that are behind the
@@ -25,8 +27,12 @@ type reindexer struct {
 	indexer   *indexer
 	repairer  *repairer
 
-	isRunning bool
-	retryAt   time.Duration
+	runningCount int
+	// stepLength is the number of positions that fill three quarters of a step, or 0 if that is unknown.
+	stepLength uint64
+	// batches are only kept for their memory.
+	batches [maxConcurrentSteps]entryBatch
+	retryAt time.Duration
 	// unreadableUntil is 0 unless the device has failed every step since deviceFailureTimeout before it.
 	unreadableUntil time.Duration
 }
@@ -58,7 +64,9 @@ type reindexStep struct {
 	partitions protocol.PartitionSet
 	reader     rangeReader
 	through    uint64
-	err        error
+	// The step ends before the first append that starts above lastStart. That position may lie inside an append, unlike through.
+	lastStart uint64
+	err       error
 }
 
 func (r *reindexer) advanceReindexing() {
@@ -73,22 +81,67 @@ func (r *reindexer) advanceReindexing() {
 	if x.mayBeDamaged {
 		r.findLaggingPartitions()
 	}
-	if x.lagging == nil || r.isRunning || r.env.Now() < r.retryAt || x.index.IsBacklogged() {
+	if x.lagging == nil || r.runningCount > 0 || r.env.Now() < r.retryAt || x.index.IsBacklogged() {
 		return
 	}
-	step, dropCount := r.planStep(), x.dropCount
-	r.isRunning = true
-	r.env.RunInBackground(step.readEntries, func() {
-		if r.isRunning = false; x.dropCount != dropCount {
-			return
+	steps, dropCount := r.splitStep(r.planStep()), x.dropCount
+	r.runningCount = len(steps)
+	for _, step := range steps {
+		r.env.RunInBackground(step.readEntries, func() {
+			if r.runningCount--; r.runningCount == 0 {
+				r.applySteps(steps, dropCount)
+			}
+		})
+	}
+}
+
+// splitStep returns consecutive steps, of which the first is first.
+func (r *reindexer) splitStep(first *reindexStep) []*reindexStep {
+	steps := []*reindexStep{first}
+	for len(steps) < min(maxConcurrentSteps, r.config.CoreCount) && r.stepLength > 0 {
+		previous := steps[len(steps)-1]
+		boundary := previous.reader.after + r.stepLength
+		if boundary >= previous.through {
+			break
 		}
-		// The directory has advanced meanwhile, so only a step of the machine can reach it. That one reads the log's tail.
-		if r.applyStep(step); step.err == nil && step.through == step.reader.through && x.lagging != nil {
-			step = r.planStep()
-			step.readEntries()
-			r.applyStep(step)
+		next := *previous
+		previous.lastStart, next.reader.after = boundary, boundary
+		steps = append(steps, &next)
+	}
+	for index, step := range steps {
+		step.entryBatch = entryBatch{r.batches[index].keys[:0], r.batches[index].events[:0]}
+	}
+	return steps
+}
+
+// applySteps ends after the first incomplete step. Only the first step reports its error, since only its range starts between two appends.
+func (r *reindexer) applySteps(steps []*reindexStep, dropCount int) {
+	x := r.indexer
+	for index, step := range steps {
+		if x.dropCount != dropCount || index > 0 && (step.err != nil || x.index.IsBacklogged()) {
+			break
 		}
-	})
+		if r.applyStep(step); step.err != nil {
+			break
+		}
+		if step.through == step.reader.through {
+			// The directory has advanced meanwhile, so only a step of the machine can reach it. That one reads the log's tail.
+			if x.lagging != nil {
+				last := r.planStep()
+				last.readEntries()
+				r.applyStep(last)
+			}
+			break
+		}
+		const targetEntries = maxReindexedEntries * 3 / 4
+		r.stepLength = (step.through - step.reader.after) * targetEntries / uint64(max(step.getLength(), targetEntries/2))
+		if r.batches[index] = step.entryBatch; step.through < step.lastStart {
+			break
+		}
+	}
+	if x.lagging == nil {
+		r.stepLength, r.batches = 0, [maxConcurrentSteps]entryBatch{}
+	}
 }
 
 // planStep continues the partition that is furthest behind, and the lagging ones that share its section.
@@ -101,7 +154,7 @@ func (r *reindexer) planStep() *reindexStep {
 	sections := r.directory.listSections(x.lagging, after, maxPosition)
 	next := sections[slices.IndexFunc(sections, func(next section) bool { return next.after == after && next.partitions.Contains(last) })]
 	reader := rangeReader{directoryState: next.directoryState, log: r.log.NewSnapshot(), after: after, through: next.through, needsOnlyColumns: true}
-	return &reindexStep{hasher: r.view.Map.Hasher, partitions: next.partitions, reader: reader, through: next.through}
+	return &reindexStep{hasher: r.view.Map.Hasher, partitions: next.partitions, reader: reader, through: next.through, lastStart: next.through}
 }
 
 func (s *reindexStep) readEntries() {
@@ -110,9 +163,13 @@ func (s *reindexStep) readEntries() {
 		if rows = slices.DeleteFunc(rows, func(row committedRow) bool { return row.position > s.through }); len(rows) == 0 {
 			return false
 		}
-		if s.getLength() >= maxReindexedEntries {
+		if s.getLength() >= maxReindexedEntries || rows[0].position > s.lastStart {
 			s.through = rows[0].position - 1
 			return false
+		}
+		excessIndex := slices.IndexFunc(rows, func(row committedRow) bool { return row.position > s.lastStart })
+		if excessIndex > 0 {
+			s.through, rows = rows[excessIndex].position-1, rows[:excessIndex]
 		}
 		if s.err = block.extent.wrapError(s.hasher.DeriveTags(block.encoded, &block.Columns)); s.err != nil {
 			s.reader.failedAfter = rows[0].position - 1
@@ -122,7 +179,7 @@ func (s *reindexStep) readEntries() {
 		columns := block.Columns
 		columns.Tags = slices.Clone(columns.Tags)
 		s.addRows(&columns, block.extent, timestamp, rows)
-		return true
+		return excessIndex < 0
 	})
 	s.err = cmp.Or(err, s.err)
 }

@@ -256,7 +256,7 @@ func (r *repairer) listProblems() (problems []dcb.Problem) {
 		if s.Start <= first.extent.address && r.isMissing(s.Start) || source == "" {
 			source = fmt.Sprintf("the missing segment %016x of %s", s.Start, r.getPath("log"))
 		}
-		action := r.describeRemedy(first.partitions, "keep their other replicas running until the repair ends, and check the disk")
+		action := r.describeAction(first.partitions, "keep their other replicas running until the repair ends, and check the disk")
 		problems = append(problems, dcb.Problem{Action: action, Description: fmt.Sprintf("partitions %v have damaged data in %s, between the positions %d and %d: %v",
 			listPartitions(first.partitions), source, first.after+1, max(first.through, last.through), first.err)})
 	}
@@ -269,8 +269,8 @@ func (r *repairer) listProblems() (problems []dcb.Problem) {
 	return problems
 }
 
-// describeRemedy returns withPeers unless the node is the only replica of partitions.
-func (n *node) describeRemedy(partitions protocol.PartitionSet, withPeers string) string {
+// describeAction returns withPeers unless the node is the only replica of partitions.
+func (n *node) describeAction(partitions protocol.PartitionSet, withPeers string) string {
 	if !isSubset(partitions, n.selectUnreplicated(partitions)) {
 		return withPeers
 	}

@@ -422,7 +422,7 @@ func TestLostAndReturnedSegmentsDoNotWaitForTheScrub(t *testing.T) {
 		}
 		c.waitForProblem("have damaged data in " + paths[2])
 		c.waitForProblem(c.a.mount.PathBase(paths[0])[:16])
-		c.a.disk.Space = disk.SpaceAmple
+		c.a.disk.Space = disk.SpaceSufficient
 		for _, path := range []string{paths[0], paths[2]} {
 			c.replaceFile(c.a, path, files[path])
 		}

@@ -22,3 +22,19 @@ func TestScrubStepCoversSeveralSmallSegments(t *testing.T) {
 		require.Less(t, c.now, deadline, "the step has ended at address %d", scrubber.cursor)
 	}
 }
+
+func TestSlowGrowthPostponesTheScrubAndThePurgeOnlyOnASmallMachine(t *testing.T) {
+	for coreCount, isBusy := range map[int]bool{1: true, 2: true, 8: false} {
+		c := newFaultCluster(t, 1, 3)
+		c.config.CoreCount = coreCount
+		c.fillStore()
+		c.restartAfterPowerLoss(0)
+		c.requireComplete()
+		store := c.a.store
+		store.reclaimer.activity = activityMeter{logEnd: store.log.GetEnd() - uint64(store.config.SegmentBytes/quietGrowthDivisor/4)}
+		require.Equal(t, !isBusy, store.reclaimer.mayPurgeAhead(), "%d cores", coreCount)
+
+		store.scrubber.stepLogEnd = store.log.GetEnd() - uint64(scrubBudget.byteCount/4)
+		require.Equal(t, isBusy, store.scrubber.takeBudget() != scrubBudget, "%d cores", coreCount)
+	}
+}

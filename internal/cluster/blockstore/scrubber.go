@@ -17,7 +17,7 @@ const (
 	maintenanceSteps = 4
 	// A pass of the scrub takes at least minPassSteps, so that a small store is not read all the time.
 	minPassSteps = 40
-	// busyScrubDivisor divides the budget while the log grows faster than the scrub reads.
+	// busyScrubDivisor divides the budget while the log grows faster than the scrub reads, or a small machine is under load.
 	busyScrubDivisor = 8
 	// segmentBlockCost is what the listing of a segment's references takes from the blockCount of a step.
 	segmentBlockCost = 16
@@ -72,12 +72,17 @@ func (s *scrubber) advanceScrub() {
 		}
 		s.current = &audit{addresses: s.log.FindSegment(s.cursor)}
 	}
+	s.current.startStep(s.directory, s.takeBudget(), s.finishStep)
+}
+
+// takeBudget returns that of the step that starts now.
+func (s *scrubber) takeBudget() auditBudget {
 	budget := scrubBudget
-	if s.log.GetEnd()-s.stepLogEnd > uint64(budget.byteCount) {
+	if s.log.GetEnd()-s.stepLogEnd > uint64(budget.byteCount/s.getLoadGrowthDivisor()) {
 		budget = auditBudget{budget.byteCount / busyScrubDivisor, budget.blockCount / busyScrubDivisor}
 	}
 	s.stepLogEnd = s.log.GetEnd()
-	s.current.startStep(s.directory, budget, s.finishStep)
+	return budget
 }
 
 func (s *scrubber) finishStep() {

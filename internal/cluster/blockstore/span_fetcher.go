@@ -121,7 +121,9 @@ func (f *spanFetcher) advanceGroup(g *group) {
 		g.wholeBlocksDueAt = f.env.Now() + wholeBlocksPause
 	}
 	if fetch.after >= fetch.through && !g.hasGap() {
-		g.fetch = nil
+		if fetch.followsCopy = fetch.isPaced(); !fetch.followsCopy {
+			g.fetch = nil
+		}
 	}
 	f.env.ScheduleFlush(f.env.Now())
 }

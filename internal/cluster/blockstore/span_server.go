@@ -89,7 +89,7 @@ func (s *spanServer) mayLackTombstones(request *protocol.SpanRequest) bool {
 	applied := s.getApplied(request.Partitions)
 	// If no peer can supply this node either, all replicas may have gaps, and only their parts together are complete.
 	return applied < request.MinApplied || request.IsCopy && applied < s.getStartPosition() && !slices.ContainsFunc(s.groups, func(g *group) bool {
-		return g.fetch != nil && s.env.Now() >= g.fetch.plannedAt+stuckDuration && hasIntersection(g.fetch.findFailingPartitions(splitFailureCount), request.Partitions)
+		return g.fetch != nil && s.env.Now() >= g.fetch.plannedAt+noProgressTimeout && hasIntersection(g.fetch.findFailingPartitions(splitFailureCount), request.Partitions)
 	})
 }
 

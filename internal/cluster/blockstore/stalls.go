@@ -12,7 +12,7 @@ const (
 	stallDecayDivisor = 8
 	// stallObservationTimeout is how long after a request the machine keeps ticking, and so can measure.
 	stallObservationTimeout = 100 * time.Millisecond
-	percentPerStallLevel    = 10
+	percentPerStallLevel    = 5
 )
 
 // stallMeter measures the share of time by which the flushes of a busy machine are late.

@@ -40,7 +40,7 @@ func TestRepliesReportRecentStallsButNoIdleTime(t *testing.T) {
 	n.env.Time += time.Minute
 	require.Zero(t, runRequests(machine.TickInterval, time.Second), "the machine was idle")
 
-	require.EqualValues(t, 5, runRequests(2*machine.TickInterval, 3*stallWindow))
+	require.EqualValues(t, 10, runRequests(2*machine.TickInterval, 3*stallWindow))
 	require.NotZero(t, runRequests(machine.TickInterval, 2*time.Second))
 	require.Zero(t, runRequests(machine.TickInterval, 6*time.Second))
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/wildgate/tagstore/internal/storage/durablefs"
 )
 
-// stuckDuration without a usable reply to a transfer is reported as a problem.
-const stuckDuration = 3 * time.Second
+// noProgressTimeout without a usable reply to a transfer is reported as a problem.
+const noProgressTimeout = 3 * time.Second
 
 // Health is the part of Status whose cost does not depend on the load.
 type Health struct {
@@ -110,21 +110,21 @@ func (s *Store) listProblems() (problems []dcb.Problem) {
 			problems = append(problems, dcb.Problem{Description: fmt.Sprintf("partitions %v %s", listPartitions(partitions), description), Action: action})
 		}
 	}
-	var stuck, catchingUp, learners protocol.PartitionSet
-	addStuck := func(fetch *rangeFetch) {
-		if fetch != nil && s.env.Now() >= fetch.plannedAt+stuckDuration {
-			stuck = uniteSets(stuck, fetch.findFailingPartitions(splitFailureCount))
+	var blocked, catchingUp, learners protocol.PartitionSet
+	addBlocked := func(fetch *rangeFetch) {
+		if fetch != nil && s.env.Now() >= fetch.plannedAt+noProgressTimeout {
+			blocked = uniteSets(blocked, fetch.findFailingPartitions(splitFailureCount))
 		}
 	}
 	for _, g := range s.groups {
-		addStuck(g.fetch)
+		addBlocked(g.fetch)
 		// An outgoing replica may have held one of only two copies of an append. Until it has that again, no other disk may be lost.
 		if !s.isCurrent(g) {
 			catchingUp = uniteSets(catchingUp, g.partitions)
 		}
 	}
 	for _, r := range s.fetcher.replacements {
-		addStuck(r.rangeFetch)
+		addBlocked(r.rangeFetch)
 	}
 	for _, id := range slices.DeleteFunc(listPartitions(s.hosted), func(id protocol.PartitionID) bool { return !s.isLearner(id) }) {
 		learners.Add(id)
@@ -132,10 +132,10 @@ func (s *Store) listProblems() (problems []dcb.Problem) {
 	if problems = s.repairer.listProblems(); len(s.erasures.unreadAddresses) > 0 {
 		addProblem(s.hosted, "serve no events that precede the damaged part of the log, because that may have their tombstones", "wait until that damage is repaired")
 	}
-	disputed := s.comparer.findDisputedPartitions()
-	addProblem(subtractSets(s.uncompared, disputed), "are comparing the records of an earlier data format with their other replicas", "wait, and start those replicas or drain the lost ones")
-	addProblem(disputed, "have other records than another replica, because the voters lost commits under an earlier release", "start their third replica, so that the replica in the minority stops")
-	addProblem(stuck, "need records that no reachable replica has", s.describeRemedy(stuck, "start or reconnect their other replicas"))
+	mismatched := s.comparer.findMismatchedPartitions()
+	addProblem(subtractSets(s.uncompared, mismatched), "are comparing the records of an earlier data format with their other replicas", "wait, and start those replicas or drain the lost ones")
+	addProblem(mismatched, "have other records than another replica, because the voters lost commits under an earlier release", "start their third replica, so that the replica in the minority stops")
+	addProblem(blocked, "need records that no reachable replica has", s.describeAction(blocked, "start or reconnect their other replicas"))
 	addProblem(subtractSets(uniteSets(catchingUp, s.indexer.lagging), learners), "are catching up", "wait, and keep their other replicas running")
 	return problems
 }

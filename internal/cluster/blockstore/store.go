@@ -1,6 +1,3 @@
-// Package blockstore is the state machine of a storage node. It logs
-// blocks as it receives them, applies the commit feed to them, and answers lookups and reads.
-// docs/replica.md describes it.
 package blockstore
 
 import (
@@ -74,7 +71,7 @@ func New(env machine.Environment, config Config) (*Store, error) {
 	s.scrubber = scrubber{node: shared, writer: &s.writer, directory: &s.directory, repairer: &s.repairer, searcher: &s.searcher, checkpoints: &s.checkpoints}
 	s.reclaimer = reclaimer{
 		node: shared, writer: &s.writer, prepared: &s.prepared, directory: &s.directory, repairer: &s.repairer, searcher: &s.searcher, checkpoints: &s.checkpoints,
-		fetcher: &s.fetcher,
+		fetcher: &s.fetcher, indexer: &s.indexer, reads: &s.reads,
 	}
 	s.eraser = eraser{node: shared, directory: &s.directory, fetcher: &s.fetcher, reclaimer: &s.reclaimer, repairer: &s.repairer}
 	return s, nil

@@ -150,6 +150,6 @@ func TestFullDiskRefusesBlocksAndResumes(t *testing.T) {
 	c.nodes[0].disk.Space = disk.SpaceExhausted
 	c.runLoad(200, func() {})
 	require.True(t, c.nodes[0].store.GetHealth().DiskFull)
-	c.nodes[0].disk.Space = disk.SpaceAmple
+	c.nodes[0].disk.Space = disk.SpaceSufficient
 	c.requireWholeHistory()
 }

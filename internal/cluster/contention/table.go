@@ -1,20 +1,3 @@
-// Package contention is the lock queue for contended items. The sequencer leader
-// runs one Table as soft state, and a new leader starts with the locks that gateways reclaim (reclaims.go).
-//
-// A lock is named by a tag or a type. It has one queue for three kinds of claims:
-//
-//   - A chain acquires it explicitly, and keeps it until somebody else waits (chains.go).
-//   - Appends that met a held lock wait as one group, and are resubmitted together (appends.go, totals.go).
-//   - Plain writers whose condition failed share one claim, during which they
-//     read and retry undisturbed. Beside chains, each hold serves the oldest of them (retries.go).
-//
-// A chain releases a lock without waiting for its appends. The lock then drains:
-// other writers wait until the chain's last attempt is decided, except a chain
-// that continues from the tentative state after that attempt (handoffs.go).
-//
-// Locks are advisory. Every hold that others wait for has a timeout, so a lost
-// message or a stopped client only delays them. Clients do rely on the facts in a
-// grant, which is why the table sees every commit.
 package contention
 
 import (

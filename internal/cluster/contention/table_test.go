@@ -256,11 +256,7 @@ func TestDeadlockIsFoundBehindAnEarlierWaitingMember(t *testing.T) {
 
 func TestHandoffBehindAWaitingMemberDoesNotDeadlock(t *testing.T) {
 	h := newHarness(t)
-	h.holdLock(1, "promo")
-	h.holdLock(2, "show")
-	last := newMember(1, "promo")
-	last.Sequence++
-	h.releaseLock(1, "promo", "one", last)
+	h.releaseBehindSecondMember()
 	h.acquireLock(2, "promo", withHandoff)
 	h.False(h.submitAttempt(newMember(1, "show")))
 	h.advanceTime(timerInterval)
@@ -383,11 +379,7 @@ func TestLockDrainsLongerForAResponsiveGateway(t *testing.T) {
 
 func TestBlockedChainKeepsItsLocksFromUninvolvedWriters(t *testing.T) {
 	h := newHarness(t)
-	h.holdLock(1, "promo")
-	h.holdLock(2, "show")
-	last := newMember(1, "promo")
-	last.Sequence++
-	h.releaseLock(1, "promo", "one", last)
+	h.releaseBehindSecondMember()
 	h.acquireLock(3, "promo", withHandoff)
 	h.releaseLock(3, "promo", "", nil)
 	h.acquireLock(4, "promo")
@@ -437,4 +429,13 @@ func TestSetKeepsItsLocksWhileAQueueAdvances(t *testing.T) {
 		h.releaseLock(chain, "show", "", nil)
 	}
 	h.True(h.submitAttempt(newMember(writerCount+1, "promo", "show")))
+}
+
+// releaseBehindSecondMember gives "show" to writer 2, and has writer 1 release "promo" with a note that awaits its second member.
+func (h *harness) releaseBehindSecondMember() {
+	h.holdLock(1, "promo")
+	h.holdLock(2, "show")
+	last := newMember(1, "promo")
+	last.Sequence++
+	h.releaseLock(1, "promo", "one", last)
 }

@@ -102,7 +102,7 @@ func TestConversionWithoutSpaceChangesNothing(t *testing.T) {
 
 	n.wrapFS, n.disk.Space = nil, disk.SpaceOverQuota
 	require.ErrorIs(t, n.startStore(0), syscall.EDQUOT)
-	n.disk.Space = disk.SpaceAmple
+	n.disk.Space = disk.SpaceSufficient
 	n.requireWholeConversion(expected)
 }
 

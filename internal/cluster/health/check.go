@@ -100,12 +100,12 @@ func (c *Checker) listPeers() (peers []protocol.NodeID) {
 	}
 	clusterMap, self := c.view.Map, c.getNodeID()
 	isSmall := len(clusterMap.Nodes) <= SmallClusterNodeCount
-	if !isSmall && !isVoter(clusterMap, self) {
+	if !isSmall && !clusterMap.HasVote(self) {
 		return nil
 	}
 	for index := range clusterMap.Nodes {
 		node := &clusterMap.Nodes[index]
-		if node.ID != self && !node.Down && (isVoter(clusterMap, node.ID) || isSmall && node.Roles&protocol.RoleStorage != 0) {
+		if node.ID != self && !node.Down && (clusterMap.HasVote(node.ID) || isSmall && node.Roles&protocol.RoleStorage != 0) {
 			peers = append(peers, node.ID)
 		}
 	}
@@ -149,7 +149,7 @@ func (c *Checker) buildReport(k *check) *protocol.HealthReport {
 
 func (c *Checker) sendCheckRequests(k *check) {
 	for _, peer := range k.unreachablePeers {
-		c.env.Send(getCheckerAddress(peer), &protocol.HealthPing{ID: k.id})
+		c.env.Send(protocol.GetAgentAddress(peer), &protocol.HealthPing{ID: k.id})
 	}
 	if k.barrier != nil {
 		return
@@ -157,12 +157,12 @@ func (c *Checker) sendCheckRequests(k *check) {
 	request := &protocol.BarrierRequest{ID: k.id}
 	// A relayed request is not relayed again, so nodes with different maps form no cycle.
 	if relay := c.chooseRelay(c.getNodeID(), k.sendCount); relay != "" && !k.hasWaiter(stageBarrier) {
-		c.env.Send(getCheckerAddress(relay), request)
+		c.env.Send(protocol.GetAgentAddress(relay), request)
 		return
 	}
 	for _, voter := range c.view.Map.Voters {
 		if voter.Node == c.view.Leader || k.sendCount > 0 {
-			c.env.Send(protocol.Address{Node: voter.Node, Actor: protocol.ActorSequencer}, request)
+			c.env.Send(protocol.GetSequencerAddress(voter.Node), request)
 		}
 	}
 }

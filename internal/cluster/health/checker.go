@@ -115,10 +115,6 @@ func (c *Checker) GetIdleDuration() time.Duration {
 
 func (c *Checker) getNodeID() protocol.NodeID { return c.env.Address().Node }
 
-func getCheckerAddress(id protocol.NodeID) protocol.Address {
-	return protocol.Address{Node: id, Actor: protocol.ActorMembership}
-}
-
 func (c *Checker) scaleTimeout(base time.Duration) time.Duration {
 	if c.view == nil {
 		return base

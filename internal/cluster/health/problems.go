@@ -25,7 +25,7 @@ func listClusterProblems(clusterMap *protocol.ClusterMap, status *dcb.Status, av
 	}
 	if status.Leader == "" {
 		addProblem(fmt.Sprintf("The cluster is unavailable through node %s: no sequencer leader commits its requests.", status.Node),
-			fmt.Sprintf("Resolve the problems of the voters %v and of that node.", listVoters(clusterMap)))
+			fmt.Sprintf("Resolve the problems of the voters %v and of that node.", clusterMap.ListVotingNodes()))
 	}
 	if unavailable := listPartitions(status, dcb.HealthUnavailable); len(unavailable) > 0 {
 		addProblem(fmt.Sprintf("Partitions %s have no quorum, so appends to them are refused.", formatList(unavailable)),

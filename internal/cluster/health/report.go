@@ -96,11 +96,11 @@ func (e *evidence) evaluateBarrier(report *protocol.HealthReport, clusterMap *pr
 		// Those problems state the cause.
 	case e.barrier == nil:
 		addProblem(report, fmt.Sprintf("no sequencer leader committed its request within %v", timeout),
-			fmt.Sprintf("check that a majority of the voters %v is running, reachable and has free disk space", listVoters(clusterMap)))
+			fmt.Sprintf("check that a majority of the voters %v is running, reachable and has free disk space", clusterMap.ListVotingNodes()))
 	case clusterMap.Version < e.barrier.MapVersion:
 		addProblem(report, fmt.Sprintf("it has version %d of the cluster map, and the leader has %d", clusterMap.Version, e.barrier.MapVersion),
 			"wait; if it persists, check its connection to the leader")
-	case isVoter(clusterMap, report.Node) && s.Sequencer.DurableIndex < e.barrier.Index:
+	case clusterMap.HasVote(report.Node) && s.Sequencer.DurableIndex < e.barrier.Index:
 		addProblem(report, fmt.Sprintf("its sequencer log is %d entries behind the leader's", e.barrier.Index-s.Sequencer.DurableIndex),
 			"keep the other voters running; if it persists, check its disk and its connection to the leader")
 	}
@@ -138,18 +138,4 @@ func (e *evidence) evaluateReplica(report *protocol.HealthReport, clusterMap *pr
 	if behindCount > 0 && (report.Lag > 0 || len(state.Problems) == 0) {
 		addProblem(report, fmt.Sprintf("%d of its partitions are up to %d events behind", behindCount, report.Lag), lagAction)
 	}
-}
-
-func isVoter(clusterMap *protocol.ClusterMap, id protocol.NodeID) bool {
-	return slices.ContainsFunc(clusterMap.Voters, func(voter protocol.Voter) bool { return voter.Node == id && !voter.Learner })
-}
-
-// listVoters omits the learners.
-func listVoters(clusterMap *protocol.ClusterMap) (voters []protocol.NodeID) {
-	for _, voter := range clusterMap.Voters {
-		if !voter.Learner {
-			voters = append(voters, voter.Node)
-		}
-	}
-	return voters
 }

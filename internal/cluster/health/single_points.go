@@ -26,23 +26,23 @@ var (
 	}}
 )
 
-// remedy ends the dependence of a group of voters or replicas on a domain. A higher one takes precedence.
-type remedy int
+// action ends the dependence of a group of voters or replicas on a domain. A higher one takes precedence.
+type action int
 
 const (
-	remedyAwaitMoves remedy = iota
-	remedyStartNodes
-	remedyAddNodes
+	actionAwaitMoves action = iota
+	actionStartNodes
+	actionAddNodes
 )
 
 // singlePoint is what the loss of one domain would stop.
 type singlePoint struct {
 	stopsSequencer bool
 	partitionCount int
-	remedy         remedy
+	action         action
 	// lackingRoles are those that too few domains have.
 	lackingRoles protocol.Roles
-	// awaitsMoves is set if any of its groups has remedyAwaitMoves.
+	// awaitsMoves is set if any of its groups has actionAwaitMoves.
 	awaitsMoves bool
 }
 
@@ -62,7 +62,7 @@ func listSinglePoints(clusterMap *protocol.ClusterMap, reports reportTable) (lis
 			point := points[domain]
 			listed = append(listed, dcb.SinglePointOfFailure{
 				Zone: domain.zone, Machine: domain.machine, StopsSequencer: point.stopsSequencer, PartitionCount: point.partitionCount,
-				Description: point.describeLoss(domain), Action: point.describeRemedy(kind),
+				Description: point.describeLoss(domain), Action: point.describeAction(kind),
 			})
 			if point.awaitsMoves {
 				avoidable = append(avoidable, domain.String())
@@ -75,14 +75,14 @@ func listSinglePoints(clusterMap *protocol.ClusterMap, reports reportTable) (lis
 func (k domainKind) findSinglePoints(clusterMap *protocol.ClusterMap, reports reportTable) map[failureDomain]*singlePoint {
 	points := map[failureDomain]*singlePoint{}
 	addGroups := func(role protocol.Roles, groups ...[]protocol.NodeID) {
-		majorityRemedy := k.chooseMajorityRemedy(clusterMap, role)
+		majorityAction := k.chooseMajorityAction(clusterMap, role)
 		for _, group := range groups {
 			for domain, isDueToAbsence := range k.findRequiredDomains(clusterMap, group, reports) {
-				point, groupRemedy := cmp.Or(points[domain], &singlePoint{}), majorityRemedy
+				point, groupAction := cmp.Or(points[domain], &singlePoint{}), majorityAction
 				if isDueToAbsence {
-					groupRemedy = remedyStartNodes
+					groupAction = actionStartNodes
 				}
-				if groupRemedy == remedyAddNodes {
+				if groupAction == actionAddNodes {
 					point.lackingRoles |= role
 				}
 				if role == protocol.RoleSequencer {
@@ -90,7 +90,7 @@ func (k domainKind) findSinglePoints(clusterMap *protocol.ClusterMap, reports re
 				} else {
 					point.partitionCount++
 				}
-				point.remedy, point.awaitsMoves = max(point.remedy, groupRemedy), point.awaitsMoves || groupRemedy == remedyAwaitMoves
+				point.action, point.awaitsMoves = max(point.action, groupAction), point.awaitsMoves || groupAction == actionAwaitMoves
 				points[domain] = point
 			}
 		}
@@ -99,7 +99,7 @@ func (k domainKind) findSinglePoints(clusterMap *protocol.ClusterMap, reports re
 	for index := range replicaSets {
 		replicaSets[index] = clusterMap.Partitions[index].Replicas
 	}
-	addGroups(protocol.RoleSequencer, listVoters(clusterMap))
+	addGroups(protocol.RoleSequencer, clusterMap.ListVotingNodes())
 	addGroups(protocol.RoleStorage, replicaSets...)
 	return points
 }
@@ -125,8 +125,8 @@ func (k domainKind) findRequiredDomains(clusterMap *protocol.ClusterMap, group [
 	return required
 }
 
-// chooseMajorityRemedy returns the remedy for a group with role that has half of its members or more in one domain.
-func (k domainKind) chooseMajorityRemedy(clusterMap *protocol.ClusterMap, role protocol.Roles) remedy {
+// chooseMajorityAction returns the action for a group with role that has half of its members or more in one domain.
+func (k domainKind) chooseMajorityAction(clusterMap *protocol.ClusterMap, role protocol.Roles) action {
 	domains, runningDomains := map[failureDomain]bool{}, map[failureDomain]bool{}
 	for index := range clusterMap.Nodes {
 		if node := &clusterMap.Nodes[index]; node.Roles&role != 0 && !node.Draining {
@@ -137,11 +137,11 @@ func (k domainKind) chooseMajorityRemedy(clusterMap *protocol.ClusterMap, role p
 	}
 	switch {
 	case len(runningDomains) >= minRedundantCount:
-		return remedyAwaitMoves
+		return actionAwaitMoves
 	case len(domains) >= minRedundantCount:
-		return remedyStartNodes
+		return actionStartNodes
 	default:
-		return remedyAddNodes
+		return actionAddNodes
 	}
 }
 
@@ -168,11 +168,11 @@ func (p *singlePoint) describeLoss(domain failureDomain) string {
 	return fmt.Sprintf("The loss of %s would stop %s.", domain, stopped)
 }
 
-func (p *singlePoint) describeRemedy(kind domainKind) string {
-	switch p.remedy {
-	case remedyAddNodes:
+func (p *singlePoint) describeAction(kind domainKind) string {
+	switch p.action {
+	case actionAddNodes:
 		return fmt.Sprintf("Add nodes with the roles %v, until %d %s have them.", p.lackingRoles.ListNames(), minRedundantCount, kind.pluralName)
-	case remedyStartNodes:
+	case actionStartNodes:
 		return "Start or replace the nodes that do not answer."
 	default:
 		return awaitMovesAction

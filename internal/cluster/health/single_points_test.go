@@ -14,7 +14,7 @@ import (
 )
 
 // The voters are a, b and c. The partitions are on a, b, c and on b, c, d.
-func TestStatusNamesEachSinglePointOfFailureAndItsRemedy(t *testing.T) {
+func TestStatusNamesEachSinglePointOfFailureAndItsAction(t *testing.T) {
 	for name, test := range map[string]struct {
 		// zones and machines have a character per node.
 		zones, machines string

@@ -97,7 +97,7 @@ func DescribeNodes(view *protocol.View) []dcb.NodeStatus {
 			MaxClusterVersion: int(versions.Max),
 			State:             dcb.NodeUnknown,
 			Alive:             !node.Down,
-			Voter:             isVoter(view.Map, node.ID),
+			Voter:             view.Map.HasVote(node.ID),
 			Draining:          node.Draining,
 			PreferredGateway:  slices.Contains(preferred, node.ID),
 		}
@@ -159,6 +159,6 @@ func listPartitions(status *dcb.Status, health dcb.Health) (partitions []int) {
 }
 
 func isRedundant(clusterMap *protocol.ClusterMap) bool {
-	return len(listVoters(clusterMap)) >= minRedundantCount &&
+	return len(clusterMap.ListVotingNodes()) >= minRedundantCount &&
 		!slices.ContainsFunc(clusterMap.Partitions, func(partition protocol.Partition) bool { return len(partition.Replicas) < minRedundantCount })
 }

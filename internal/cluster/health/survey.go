@@ -91,7 +91,7 @@ func (c *Checker) sendHealthRequests(s *survey) {
 		}
 	}
 	for _, target := range targets {
-		to := getCheckerAddress(target)
+		to := protocol.GetAgentAddress(target)
 		if target != c.getNodeID() {
 			to.Via = c.chooseRelay(target, s.sendCount)
 		}

@@ -76,7 +76,7 @@ func (q *appendsQuery) requestFromSet(index int, isStrict bool) {
 	})
 }
 
-// requestWithheldAppends requests those that the page has room for, in the order of their positions, and reports whether there are any.
+// requestWithheldAppends requests those that the page has capacity for, in the order of their positions, and reports whether there are any.
 func (q *appendsQuery) requestWithheldAppends() bool {
 	if !slices.Equal(q.sets, q.topology.sets) {
 		q.requestAppends()

@@ -164,3 +164,17 @@ func TestRestoredAppendIsBeyondTheHeadOnlyAfterItsPredecessorHasCommitted(t *tes
 		require.Equal(t, isRefused, slices.Contains(results.codes, dcb.CodeInvalidArgument), "verdict %d: %v", predecessorVerdict, results.codes)
 	}
 }
+
+func TestRestoredAppendWhosePredecessorFailedEarlierIsNotBeyondTheHead(t *testing.T) {
+	h, results := newHarness(t), &resultRecorder{}
+	submit, err := NewArchive(h.lane, func(step func()) { step() }).PrepareRestores(t.Context(), []backend.RestoreRequest{
+		{Append: *newRequest("second", "x"), Link: dcb.ChainLink{ID: 1, Index: 2, DependsOn: []uint64{1}}, Position: initialHead + 2, Timestamp: 1},
+	}, results)
+	require.NoError(t, err)
+	submit()
+	h.flushLane()
+	h.acknowledgePrepares("a", "b")
+	h.decideBatch(h.takeCommitBatch(), protocol.Verdict{Code: protocol.VerdictBeyondHead, Position: initialHead})
+	h.flushLane()
+	require.Equal(t, []dcb.Code{dcb.CodeDependencyFailed}, results.codes)
+}

@@ -20,10 +20,8 @@ type entry struct {
 }
 
 // NewBackend returns the entry point of l. post must run its argument as a step of the machine, in the order of the calls.
-func NewBackend(l *Lane, post func(func())) backend.Backend { return entry{lane: l, post: post} }
-
-// NewObservedBackend is NewBackend, and reports traced and slow calls to observer.
-func NewObservedBackend(l *Lane, post func(func()), observer *backend.Observer) backend.Backend {
+// observer, which may be nil, receives traced and slow calls.
+func NewBackend(l *Lane, post func(func()), observer *backend.Observer) backend.Backend {
 	return entry{lane: l, post: post, observer: observer}
 }
 

@@ -89,7 +89,7 @@ func BenchmarkPurchase(b *testing.B) {
 			env := machinetest.NewEnvironment(protocol.Address{Node: "gateway", Actor: protocol.ActorGateway}, 1)
 			l, sink := New(env, Config{}), new(countingSink)
 			l.Step(env.Address(), &protocol.View{Map: clusterMap, Leader: "0"})
-			batcher, submittedCount := NewBackend(l, func(step func()) { step() }).(backend.Batcher), 0
+			batcher, submittedCount := NewBackend(l, func(step func()) { step() }, nil).(backend.Batcher), 0
 			b.ReportAllocs()
 			for submittedCount < b.N {
 				for range 16 {

@@ -130,7 +130,7 @@ func (c *testCluster) startNode(node *testNode) {
 	default:
 		role.env = newEnvironment(protocol.ActorGateway)
 		node.lane = New(role.env, c.config)
-		role.Machine, node.backend = node.lane, NewBackend(node.lane, func(step func()) { step() })
+		role.Machine, node.backend = node.lane, NewBackend(node.lane, func(step func()) { step() }, nil)
 	}
 	require.NoError(c.t, err)
 	env := newEnvironment(protocol.ActorMembership)

@@ -92,7 +92,10 @@ func (c *committer) flushSession() (hasSubmitted bool) {
 	if c.preparer.ready = c.preparer.ready[:0]; c.now-c.sentAt >= heartbeatInterval || c.sentGeneration != c.locks.generation {
 		c.sendBatch(&commitBatch{mapVersion: c.topology.clusterMap.Version})
 	}
-	return c.lastNumber > previousNumber
+	if hasSubmitted = c.lastNumber > previousNumber; hasSubmitted && len(c.reader.heads.waiters) == 0 {
+		c.reader.requestDeferredHeads()
+	}
+	return hasSubmitted
 }
 
 func (c *committer) requestLease() {

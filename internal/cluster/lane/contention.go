@@ -248,6 +248,10 @@ func (t *contentionTable) refuseConflict(r *row, guardIndex int) {
 	conflict := translate.NewConflictError(r.getItemIndex(guardIndex), position, t.history.getToken())
 	// Rows that only read the item do not refuse each other, and a chain queues for the lock instead.
 	conflict.RetryAfter = t.chooseRetryDelay(item, !r.isInChain() && r.findOwnMatch(guardIndex) >= 0)
+	if known == nil && !r.isInChain() && r.commit.WaitCount > 0 && t.items[key] == item {
+		// The writer has just changed gateways, or is new. With an immediate reply it would race with the holder for which its row has waited.
+		known, item.isLocked = item, true
+	}
 	isDelayed := known != nil && r.batch.Caller.MayRead && t.claimForRetry(r, guardIndex, item, conflict)
 	if t.intake.releaseRow(r, dcb.AppendResult{}); !isDelayed {
 		t.intake.addResult(r, dcb.AppendResult{}, conflict)

@@ -29,7 +29,7 @@ func (h *harness) runScheduledFlush() {
 	h.flushLane()
 }
 
-func TestLoneCallerNeverWaitsForAnEpoch(t *testing.T) {
+func TestSingleCallerNeverWaitsForAnEpoch(t *testing.T) {
 	h := newEpochHarness(t)
 	for index := range uint64(3) {
 		appended := h.submitAppend(newRequest("", "x"))

@@ -128,7 +128,7 @@ func (o *outcome[Result]) recordResult(result Result, err error) {
 func newHarnessOn(t testing.TB, node protocol.NodeID) *harness {
 	env := machinetest.NewEnvironment(protocol.Address{Node: node, Actor: protocol.ActorGateway}, 1)
 	h := &harness{TB: t, env: env, lane: New(env, Config{}), clusterMap: &protocol.ClusterMap{Voters: []protocol.Voter{{Node: "a"}, {Node: "b"}, {Node: "c"}}}}
-	h.backend = NewBackend(h.lane, func(step func()) { step() })
+	h.backend = NewBackend(h.lane, func(step func()) { step() }, nil)
 	h.setReplicas("abc")
 	first := h.submitAppend(newRequest("", "setup"))
 	h.grantLease(firstLease)

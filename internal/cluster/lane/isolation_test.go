@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wildgate/tagstore/internal/cluster/machine/machinetest"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
@@ -82,4 +83,36 @@ func TestOnlyPreferredGatewayKeepsItsLinksOpen(t *testing.T) {
 		}
 		require.Len(t, h.takePrepares(), 3*expectedRoundCount, node)
 	}
+}
+
+func TestKeepalivesCoverRoutersAndVotersButNotEachMapChange(t *testing.T) {
+	h := newHarnessOn(t, "origin")
+	h.lane.config.MaxEpochFrames = 1
+	h.setReplicas("abc", "def")
+	h.changeMap(func(next *protocol.ClusterMap) {
+		next.Nodes = append(next.Nodes, protocol.Node{NodeInfo: protocol.NodeInfo{ID: "origin", Roles: protocol.RoleGateway}, Incarnation: 1})
+	})
+	h.lane.config.KeepaliveInterval = time.Minute
+	// takePaths returns the router, if any, and the destination of each keepalive that is not answered.
+	takePaths := func() (paths []string) {
+		h.env.Sent = nil
+		h.lane.prober.keepLinksOpen("a")
+		for _, sent := range machinetest.TakeMessages[*protocol.HeadRequest](h.env) {
+			require.Equal(t, protocol.ActorRouter, sent.To.Actor)
+			paths = append(paths, string(sent.To.Via+sent.To.Node))
+		}
+		return paths
+	}
+	paths := takePaths()
+	require.Len(t, h.takePrepares(), 6)
+	require.Subset(t, paths, []string{"a", "b", "c"})
+	require.Len(t, paths, 3+3*5, "three voters, and five destinations for each replica of the routing set")
+
+	h.changeMap(func(*protocol.ClusterMap) {})
+	require.Empty(t, takePaths())
+	require.Empty(t, h.takePrepares())
+
+	h.changeMap(func(next *protocol.ClusterMap) { next.FindNode("e").Incarnation++ })
+	require.NotEmpty(t, takePaths())
+	require.Len(t, h.takePrepares(), 1)
 }

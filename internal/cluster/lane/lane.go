@@ -153,6 +153,9 @@ func (l *Lane) Step(from protocol.Address, message protocol.Message) {
 			l.reader.heads.handleReply(from.Node, message)
 		}
 	case *protocol.EpochReply:
+		if router := l.topology.idleRouters[from.Via]; router != nil {
+			router.RecordReply()
+		}
 		l.topology.recordReply(from.Node)
 		l.topology.recordStallLevel(from.Node, message.StallLevel, l.now)
 		if message.HasResults {
@@ -179,7 +182,10 @@ func (l *Lane) installMap(clusterMap *protocol.ClusterMap) {
 		l.preparer.visitMembers(l.chains.wakeMember)
 	}
 	l.topology.formRouteGroups(l.config.MaxEpochFrames, xxhash.Sum64String(string(l.env.Address().Node)))
-	l.topology.rankPeers(l.env.Random())
+	if l.usesRouters() {
+		l.topology.addIdleRouters(previous, l.env.Address().Node)
+	}
+	l.topology.rankPeers(l.env.Random(), l.now)
 	l.history.recordRestore(&clusterMap.Restore)
 	l.identity.Store(&identity{clusterMap.Hasher, l.topology.historyID})
 }
@@ -192,7 +198,7 @@ func (l *Lane) Flush() {
 	}
 	if l.now-l.sweptAt >= sweepInterval {
 		l.sweptAt = l.now
-		l.topology.rankPeers(l.env.Random())
+		l.topology.rankPeers(l.env.Random(), l.now)
 		l.intake.sweepRows()
 		l.preparer.sweepEpochs()
 		l.preparer.longChecks.sweepChecks()
@@ -225,7 +231,7 @@ func (l *Lane) Flush() {
 	// A busy lane lets head requests and reads share the frames of its appends.
 	l.reader.heads.flushRequests(hasCommitted || isDue, l.committer.needsLeader())
 	if isDue {
-		l.preparer.startEpochs()
+		l.preparer.startEpochs(isIdle)
 	}
 	if l.locks.flushOperations(isIdle); len(l.preparer.ready)+len(l.contended.resumed) > 0 {
 		l.env.ScheduleFlush(l.now)

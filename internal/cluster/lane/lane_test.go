@@ -107,7 +107,7 @@ func TestCommitWithLostVerdictIsUnknownUntilItsKeySettlesIt(t *testing.T) {
 	require.Positive(t, c.probes["gateway.lease_expired"])
 }
 
-func TestLoneCallerDoesNotWaitForTheNextEpoch(t *testing.T) {
+func TestSingleCallerDoesNotWaitForTheNextEpoch(t *testing.T) {
 	c := startCluster(t, 1, 3, Config{FrameInterval: time.Second})
 	c.runAppend(c.newRequestOn(0))
 	startedAt := c.now

@@ -362,6 +362,21 @@ func TestRetryGrantServesAWriterWhoseAppendWaitsForTheSameLock(t *testing.T) {
 	}
 }
 
+func TestFirstConflictOfARowThatHasWaitedAwaitsItsGrant(t *testing.T) {
+	h := newLockHarness(t)
+	result := &outcome[dcb.AppendResult]{}
+	h.backend.SubmitAppends([]backend.AppendCall{{Request: newConditionalRequest("hot", initialHead), Done: result.recordResult, Caller: backend.Caller{MayRead: true}}})
+	h.flushLane()
+	h.acknowledgePrepares("a", "b")
+	batch := h.takeCommitBatch()
+	h.decideBatch(batch, protocol.Verdict{Code: protocol.VerdictWait, LogIndex: firstGeneration})
+	h.deliverNotices(firstGeneration, protocol.LockNotice{Kind: protocol.NoticeResubmit, ID: batch.Requests[0].Sequence})
+	h.decideBatch(h.takeCommitBatch(), protocol.Verdict{Code: protocol.VerdictGuardFailed, Position: initialHead + 1})
+	require.False(t, result.isDone())
+	h.deliverNotices(firstGeneration, protocol.LockNotice{Kind: protocol.NoticeRetryGranted, ID: h.takeLockOperations()[0].ID, IsContended: true})
+	require.Equal(t, dcb.CodeConflict, dcb.GetCode(result.err))
+}
+
 func TestDrainingLockFollowsItsMemberToANewAttempt(t *testing.T) {
 	for _, isLeaseExpired := range []bool{false, true} {
 		h := newLockHarness(t)

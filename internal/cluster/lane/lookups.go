@@ -128,7 +128,7 @@ func (t *lookupTable) isPreferred(p *peer) bool {
 // choosePeer returns the replica of set that is likely to answer first.
 func (t *lookupTable) choosePeer(set *replicaSet) *peer {
 	if t.usesRouters() {
-		return t.chooseRouter(set)
+		return t.chooseRouter(set.peers)
 	}
 	index := slices.IndexFunc(set.peers, t.isPreferred)
 	if index < 0 {

@@ -136,7 +136,7 @@ func TestLookupsGoToTheFastestReplica(t *testing.T) {
 		h.answerPrepare(prepares[0], protocol.PrepareStored)
 		h.answerPrepare(prepares[1], protocol.PrepareStored)
 	}
-	h.lane.topology.rankPeers(h.env.Random())
+	h.lane.topology.rankPeers(h.env.Random(), h.lane.now)
 	require.EqualValues(t, "c", h.lane.topology.sets[0].peers[0].address.Node)
 }
 

@@ -5,7 +5,7 @@ import "time"
 // This file decides when the next epoch starts. A frame costs far more than a row in it, so work is batched once, here.
 // An epoch starts with one frame to each storage node that the waiting work needs. The next one starts
 //
-//   - when this one is complete, but not before Config.FrameInterval has passed for each of its frames;
+//   - when this one is complete, but not before Config.FrameInterval has passed for each of its frames, nor before getBusyInterval;
 //   - at the latest Config.MaxEpochWait after that, so a partition without a quorum delays no others;
 //   - at once, if nothing that was sent is unanswered, so a lone caller never waits. But if many rows have
 //     arrived meanwhile, only when no further ones do: callers that wait for their answers stop, and others do not;
@@ -18,7 +18,21 @@ const (
 	minCollectedRows = 8
 	// Rows have stopped arriving if none has come for the interval of an epoch, divided by quietDivisor.
 	quietDivisor = 4
+	// Each row lengthens the interval of its epoch by maxRowInterval, or by Config.FrameInterval if that is less, up to maxBusyInterval.
+	maxRowInterval  = 20 * time.Microsecond
+	maxBusyInterval = 6 * time.Millisecond
 )
+
+// getBusyInterval returns the least interval of the epoch of the waiting rows, whose syncs and wakeups cost as much with few frames as with many.
+// It shrinks to 0 below one row per maxRowInterval, and is bounded by the latency of earlier epochs. See journal/roofline.md.
+func (p *preparer) getBusyInterval() time.Duration {
+	for _, e := range p.epochs {
+		if e.liveCount > 0 {
+			return min(time.Duration(len(p.intake.waiting))*min(maxRowInterval, p.config.FrameInterval), (p.now-e.startedAt)*3/2, maxBusyInterval)
+		}
+	}
+	return 0
+}
 
 // pacer holds the timing of the latest group of frames.
 type pacer struct {

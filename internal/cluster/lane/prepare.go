@@ -47,6 +47,8 @@ type preparer struct {
 	// frameNumber counts the groups of frames, and frameCount those of the latest.
 	frameNumber uint64
 	frameCount  int
+	// lookupsDueAt is the earliest time at which a busy lane sends lookups that belong to no epoch.
+	lookupsDueAt time.Duration
 	pacer
 
 	blocks     blockWriter
@@ -69,11 +71,12 @@ func (p *preparer) isEpochDue(isIdle bool) bool {
 	return p.now >= startAt || p.intake.arrivals.outweighsFrames()
 }
 
-// startEpochs sends all waiting rows and lookups.
-func (p *preparer) startEpochs() {
+// startEpochs sends all waiting rows, and the lookups if they are due.
+func (p *preparer) startEpochs(isIdle bool) {
 	p.frameNumber, p.frameCount = p.frameNumber+1, 0
 	p.intake.arrivals.largeBytes.Store(0)
-	firstNew, hasWork := len(p.incomplete), len(p.lookups.unsent) > 0
+	firstNew, hasWork := len(p.incomplete), len(p.lookups.unsent) > 0 && (isIdle || p.now >= p.lookupsDueAt)
+	sendsLookups, busyInterval := hasWork, p.getBusyInterval()
 	if waiting := p.intake.waiting; p.lease != 0 && len(waiting) > 0 {
 		var large []*row
 		small := slices.DeleteFunc(waiting, func(r *row) bool {
@@ -91,23 +94,35 @@ func (p *preparer) startEpochs() {
 		p.intake.waiting, hasWork = waiting[:0], true
 		p.longChecks.startSums()
 	}
-	for _, l := range p.lookups.unsent {
-		p.lookups.openLookup(l)
-		p.sendRequest(l.peer, nil, l.request)
+	if sendsLookups {
+		p.sendLookups()
 	}
-	clear(p.lookups.unsent)
-	if p.lookups.unsent = p.lookups.unsent[:0]; hasWork {
+	if hasWork {
 		// More frequent epochs would have smaller blocks than the direct ones that they replace.
 		if slices.ContainsFunc(p.incomplete[firstNew:], func(e *epoch) bool { return e.isRouted }) {
 			p.frameCount = max(p.frameCount, p.config.MaxEpochFrames)
 		}
-		p.recordFrames(p.now, time.Duration(p.frameCount)*p.config.FrameInterval)
+		p.recordFrames(p.now, max(time.Duration(p.frameCount)*p.config.FrameInterval, busyInterval))
 	}
 	for _, e := range p.incomplete[firstNew:] {
 		// Rows that need no answer are ready at once.
 		if e.searchAt = min(p.nextAt+p.config.MaxEpochWait, p.now+p.lookups.getLateEpochDelay()); e.pendingSetCount == 0 {
 			p.env.ScheduleFlush(p.now)
 		}
+	}
+}
+
+// sendLookups uses no routers, so a page may need a frame for each replica set. Beyond
+// Config.MaxEpochFrames, those frames delay only the next lookups, and not the next epoch.
+func (p *preparer) sendLookups() {
+	maxFrameCount := max(p.frameCount, p.config.MaxEpochFrames)
+	for _, l := range p.lookups.unsent {
+		p.lookups.openLookup(l)
+		p.sendRequest(l.peer, nil, l.request)
+	}
+	clear(p.lookups.unsent)
+	if p.lookups.unsent = p.lookups.unsent[:0]; p.usesRouters() && p.frameCount > maxFrameCount {
+		p.lookupsDueAt, p.frameCount = p.now+time.Duration(p.frameCount-maxFrameCount)*p.config.FrameInterval, maxFrameCount
 	}
 }
 
@@ -118,6 +133,9 @@ func (p *preparer) sendRequest(target, router *peer, request protocol.Message) {
 	next, to := target, target.address
 	if router != nil {
 		next, to = router, to.WithRouter(router.address.Node)
+		if p.topology.idleRouters[to.Via] != nil {
+			router.recordRequest(p.now)
+		}
 	}
 	if next.framedEpoch != p.frameNumber && !next.isLocal {
 		next.framedEpoch = p.frameNumber

@@ -29,9 +29,10 @@ type prober struct {
 	// storageRounds counts the rounds of ProbeStorage since the lane last reached a replica set.
 	storageRounds      int
 	nextStorageRoundAt time.Duration
-	// The next keepalives are due at keepaliveAt, or once the map is not that with keepaliveMapVersion.
+	// The next keepalives are due at keepaliveAt. isPreferred is set if the map with keepaliveMapVersion prefers this gateway.
 	keepaliveAt         time.Duration
 	keepaliveMapVersion uint64
+	isPreferred         bool
 }
 
 // sendProbes uses the ID 0, which no other request has.
@@ -97,16 +98,46 @@ func (p *prober) isIsolated() bool {
 	return p.otherNodes.GetSilence(p.now) > 0 && p.isolationRounds >= isolationRoundCount || p.storageRounds > storageRoundCount
 }
 
-// keepLinksOpen spares a sudden load a TLS handshake between every preferred gateway and every storage node.
+// keepLinksOpen spares a sudden load the TLS handshakes on all paths of a preferred gateway. After a change of the
+// map it probes only new processes, since a fault changes the map often, and the other nodes then have no time to spare.
 func (p *prober) keepLinksOpen(leader protocol.NodeID) {
-	clusterMap := p.topology.clusterMap
+	clusterMap, wasPreferred := p.topology.clusterMap, p.isPreferred
 	if p.config.KeepaliveInterval == 0 || p.now < p.keepaliveAt && p.keepaliveMapVersion == clusterMap.Version {
 		return
 	}
-	p.keepaliveAt, p.keepaliveMapVersion = p.now+p.config.KeepaliveInterval, clusterMap.Version
-	if slices.Contains(placement.ChoosePreferredGateways(clusterMap, leader), p.env.Address().Node) {
-		p.sendProbes(p.topology.listRunningPeers())
+	p.keepaliveMapVersion, p.isPreferred = clusterMap.Version, slices.Contains(placement.ChoosePreferredGateways(clusterMap, leader), p.env.Address().Node)
+	isDue := p.now >= p.keepaliveAt || !wasPreferred
+	if isDue {
+		p.keepaliveAt = p.now + p.config.KeepaliveInterval
 	}
+	if !p.isPreferred {
+		return
+	}
+	for _, group := range p.topology.groups {
+		for _, member := range group.hosts {
+			if member.isDown || member.isLocal || !isDue && member.probedIncarnation == member.incarnation {
+				continue
+			}
+			member.probedIncarnation = member.incarnation
+			p.sendProbes([]*peer{member.peer})
+			for _, router := range group.route.listRouters() {
+				if p.usesRouters() && router != member.peer && !router.isDown {
+					p.sendKeepalive(member.address.Node, router.address.Node)
+				}
+			}
+		}
+	}
+	// Followers route requests to a leader with many gateways, and any may come to lead.
+	for _, voter := range clusterMap.Voters {
+		if isDue {
+			p.sendKeepalive(voter.Node, "")
+		}
+	}
+}
+
+// sendKeepalive addresses the router machine of node, which answers nothing.
+func (p *prober) sendKeepalive(node, router protocol.NodeID) {
+	p.env.Send(protocol.Address{Node: node, Actor: protocol.ActorRouter, Via: router}, &protocol.HeadRequest{})
 }
 
 // isReached reports whether at least half of the running replicas, and at least one, have answered.

@@ -33,6 +33,7 @@ func (p *preparer) handleAcknowledgment(from protocol.NodeID, reply *protocol.Ep
 	}
 	d.host.storedID, d.host.storedAt = max(d.host.storedID, reply.ID), p.now
 	d.host.RecordLatency(p.now - d.epoch.startedAt)
+	d.recordRouterLatency(p.now)
 	if reply.Incarnation == d.host.incarnation {
 		p.countAcknowledgment(d, reply.Ready)
 	}
@@ -106,16 +107,20 @@ func (p *preparer) finishChecks(e *epoch, set *replicaSet, checks *setChecks, me
 
 // releaseReadyRows outputs all rows of the complete epochs, and the ready rows of the late ones.
 func (p *preparer) releaseReadyRows() {
+	// The rows of all epochs share a commit batch. Otherwise the last rows of one would hold back the next for a whole interval.
+	isReleasing := slices.ContainsFunc(p.incomplete, func(e *epoch) bool {
+		return e.pendingSetCount == 0 || e.hasProgressed && p.now >= p.getSearchTime(e)
+	})
 	p.incomplete = slices.DeleteFunc(p.incomplete, func(e *epoch) bool {
-		switch searchAt := p.getSearchTime(e); {
+		switch {
 		case e.pendingSetCount == 0:
 			for _, index := range e.preparing {
 				p.ready = append(p.ready, attempt{e, index})
 			}
 			e.preparing, e.releasedAt = nil, p.now
 		case !e.hasProgressed:
-		case p.now < searchAt:
-			p.env.ScheduleFlush(searchAt)
+		case !isReleasing || p.now < e.searchAt:
+			p.env.ScheduleFlush(p.getSearchTime(e))
 		default:
 			e.hasProgressed, e.releasedAt = false, p.now
 			e.removePreparing(func(a attempt, r *row) bool {

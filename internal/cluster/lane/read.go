@@ -33,6 +33,8 @@ const (
 	maxPageRounds = 6
 	// maxPendingRequests of one read are outstanding, so that it does not stand before the lookups of others.
 	maxPendingRequests = 128
+	// maxHeadlessPages bounds reader.headlessPages in a lane without appends.
+	maxHeadlessPages = 256
 )
 
 type readItem struct {
@@ -53,6 +55,8 @@ type pageQuery struct {
 	// maxLatency is that of the slowest request.
 	maxLatency time.Duration
 	isInWindow bool
+	// pendingPartCount belongs to startEmptinessProbe.
+	pendingPartCount int
 }
 
 func newPageQuery(names *fingerprinter, call backend.ReadCall) query {
@@ -90,8 +94,61 @@ func uniteNames(names, added []protocol.Fingerprint) []protocol.Fingerprint {
 func (q *pageQuery) startQuery(r *reader) {
 	q.openCall(r)
 	// A request that names its head also needs a fresh one, since any later tombstone may erase its events.
-	if !q.joinRereads() {
+	switch {
+	case q.isFirstReadAtKnownHead():
+		q.startEmptinessProbe()
+	case !q.joinRereads():
 		q.awaitHead(q.handleHead)
+	}
+}
+
+// isFirstReadAtKnownHead reports whether q reads whole items with tags up to a head that has committed, as a decider does for an item that it has not cached.
+func (q *pageQuery) isFirstReadAtKnownHead() bool {
+	request := q.call.Request
+	return request.Query.IncludesErasures && request.Head != 0 && request.Head <= q.history.head && request.After == 0 && q.call.BarePosition == 0 &&
+		!q.history.restore.IsInProgress() && !slices.ContainsFunc(q.items, func(item readItem) bool { return item.after != 0 || len(item.Tags) == 0 })
+}
+
+// startEmptinessProbe reads one event without a fresh head. An empty page has no data to erase, so it answers q one epoch and one round trip earlier.
+// In case it is not empty, the next commit batch takes the request for a head along, which costs the leader no frame.
+func (q *pageQuery) startEmptinessProbe() {
+	if len(q.headlessPages) >= maxHeadlessPages {
+		q.requestDeferredHeads()
+	}
+	q.headlessPages, q.pendingPartCount = append(q.headlessPages, q), 2
+	request := *q.call.Request
+	probe := &pageQuery{queryCall: q.queryCall, items: q.items, head: request.Head, knownHead: request.Head}
+	request.Limit, probe.call.Request = 1, &request
+	probe.call.Done = func(page dcb.ReadPage, err error) {
+		switch {
+		case err != nil:
+			q.finishCall(page, dcb.ConvertError(err))
+		case len(page.Events) == 0 && !page.HasMore:
+			q.finishCall(page, nil)
+		case slices.Contains(q.headlessPages, q):
+			q.requestDeferredHeads()
+		}
+		q.completePart()
+	}
+	probe.startDraft()
+}
+
+func (r *reader) requestDeferredHeads() {
+	for _, q := range r.headlessPages {
+		if !q.isFinished {
+			q.awaitHead(func(head uint64) {
+				q.knownHead = head
+				q.completePart()
+			})
+		}
+	}
+	r.headlessPages = nil
+}
+
+// completePart follows the probe of q, and its fresh head.
+func (q *pageQuery) completePart() {
+	if q.pendingPartCount--; q.pendingPartCount == 0 {
+		q.handleHead(q.knownHead)
 	}
 }
 

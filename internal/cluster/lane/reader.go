@@ -21,6 +21,10 @@ type reader struct {
 	running     runningReads
 	window      pageWindow
 	rereads     []*rereadQueue
+	// sharedQueueAllowedAt is the earliest time at which an item without a conflict may join rereads.
+	sharedQueueAllowedAt time.Duration
+	// headlessPages have started a probe, and have not requested a head. Some may have finished.
+	headlessPages []*pageQuery
 }
 
 // query is a read, a count or a key lookup.

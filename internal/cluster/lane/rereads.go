@@ -25,6 +25,11 @@ const (
 	maxRereadWait     = time.Second
 	maxWaitingRereads = 256
 	maxRereadItems    = 64
+	// A storm's first conflict follows its first reads. So identical reads of a long history also open a queue,
+	// which refuses none of them, and starts them all if no conflict has come after firstConflictTimeout.
+	// They then open none for sharedQueuePause, since the readers of an item without writers would wait again and again.
+	firstConflictTimeout = 250 * time.Millisecond
+	sharedQueuePause     = 30 * time.Second
 	// An item has few replicas however many gateways read it. So after each turn, a lane
 	// pauses for that turn's duration per gatewaysPerPause other gateways, up to maxPauseFactor times.
 	gatewaysPerPause = 3
@@ -36,6 +41,8 @@ var errTooManyRereads = credit.NewRefusal("too many reads of the whole history o
 // rereadQueue orders the reads of one item.
 type rereadQueue struct {
 	item protocol.Fingerprint
+	// The queue stays open until conflictDueAt, which is 0 from the first conflict on, and then while the item is contended.
+	conflictDueAt time.Duration
 	// waiting starts with the reads that have a full page, whose number the node's memory bounds.
 	// The others return in that form if their page overflows, and must not lose a second turn.
 	waiting []*pageQuery
@@ -98,7 +105,7 @@ func (q *pageQuery) joinRereads() bool {
 	case q.call.MaxResultBytes == 0:
 		fullCount := sort.Search(len(queue.waiting), func(index int) bool { return queue.waiting[index].call.MaxResultBytes != 0 })
 		queue.waiting = slices.Insert(queue.waiting, fullCount, q)
-	case len(queue.waiting) < maxWaitingRereads:
+	case len(queue.waiting) < maxWaitingRereads || !q.contended.isContended(queue.item):
 		queue.waiting = append(queue.waiting, q)
 	default:
 		queue.refuseRead(q)
@@ -106,9 +113,10 @@ func (q *pageQuery) joinRereads() bool {
 	return true
 }
 
-// detectRereads opens a queue if page is the long history of a contended item.
+// detectRereads opens a queue if page is the long history of a contended item, or of one that several callers read at once.
 func (q *pageQuery) detectRereads(page *dcb.ReadPage) {
-	if len(page.Events) < minRereadEvents || len(q.contended.items) == 0 {
+	isShared := len(q.joined) > 0 && len(page.Events) >= turnEventCount && q.now >= q.sharedQueueAllowedAt
+	if len(page.Events) < minRereadEvents || len(q.contended.items)+len(q.rereads) == 0 && !isShared {
 		return
 	}
 	turnLength := max(turnEventCount/len(page.Events), 1)
@@ -119,10 +127,12 @@ func (q *pageQuery) detectRereads(page *dcb.ReadPage) {
 		return
 	}
 	for item := range q.iterateWholeItems {
-		if q.contended.isContended(item) && len(q.rereads) < maxRereadItems {
+		if (isShared || q.contended.isContended(item)) && len(q.rereads) < maxRereadItems {
 			q.env.Probe("gateway.rereads_queued")
 			gatewayCount := len(placement.ChoosePreferredGateways(q.topology.clusterMap, q.heads.leader.announced))
-			q.rereads = append(q.rereads, &rereadQueue{item: item, turnLength: turnLength, pauseFactor: min((gatewayCount-1)/gatewaysPerPause, maxPauseFactor)})
+			q.rereads = append(q.rereads, &rereadQueue{
+				item: item, conflictDueAt: q.now + firstConflictTimeout, turnLength: turnLength, pauseFactor: min((gatewayCount-1)/gatewaysPerPause, maxPauseFactor),
+			})
 			return
 		}
 	}
@@ -131,7 +141,12 @@ func (q *pageQuery) detectRereads(page *dcb.ReadPage) {
 // advanceRereads starts the reads that are due, and closes the queues of items that are no longer contended.
 func (r *reader) advanceRereads() {
 	r.rereads = slices.DeleteFunc(r.rereads, func(queue *rereadQueue) (isClosed bool) {
-		if !r.contended.isContended(queue.item) {
+		if r.contended.isContended(queue.item) {
+			queue.conflictDueAt = 0
+		} else if r.now >= queue.conflictDueAt {
+			if queue.conflictDueAt != 0 {
+				r.sharedQueueAllowedAt = r.now + sharedQueuePause
+			}
 			queue.startReads(len(queue.waiting))
 			return true
 		}

@@ -177,3 +177,58 @@ func TestReadTellsTheContentionTableItsLatestMatch(t *testing.T) {
 	}
 	require.Len(t, h.lane.contended.items, 1)
 }
+
+func buildFirstRead() dcb.ReadRequest {
+	query := newTagQuery("x")
+	query.IncludesErasures = true
+	return dcb.ReadRequest{Query: query, Head: initialHead}
+}
+
+// startFirstRead makes initialHead known to the lane before it starts request.
+func (h *harness) startFirstRead(request dcb.ReadRequest) *outcome[dcb.ReadPage] {
+	h.lane.history.head = initialHead
+	page := h.startRead(request, 0)
+	h.flushLane()
+	return page
+}
+
+func TestEmptyFirstReadNeedsNoFreshHead(t *testing.T) {
+	h := newHarness(t)
+	page := h.startFirstRead(buildFirstRead())
+	require.NotZero(t, h.answerHistory(0))
+	require.True(t, page.isDone())
+	require.Equal(t, dcb.ReadPage{Events: []dcb.SequencedEvent{}, Head: initialHead, Position: initialHead}, page.result)
+	require.Empty(t, machinetest.TakeMessages[*protocol.HeadRequest](h.env))
+}
+
+func TestFirstReadWithEventsRequiresTheTombstonesOfAFreshHead(t *testing.T) {
+	for _, isHeadFirst := range []bool{false, true} {
+		h := newHarness(t)
+		page := h.startFirstRead(buildFirstRead())
+		if isHeadFirst {
+			h.backend.SubmitAppends([]backend.AppendCall{{Request: newConditionalRequest("y", initialHead), Done: new(outcome[dcb.AppendResult]).recordResult}})
+			h.flushLane()
+			h.acknowledgePrepares("a", "b")
+			h.answerReadHeads(initialHead + 5)
+		}
+		if require.NotZero(t, h.answerHistory(1)); !isHeadFirst {
+			h.answerReadHeads(initialHead + 5)
+		}
+		h.flushLane()
+		require.False(t, page.isDone())
+		requests := machinetest.TakeMessages[*protocol.EventRequest](h.env)
+		require.NotEmpty(t, requests)
+		for _, sent := range requests {
+			require.EqualValues(t, initialHead+5, sent.Message.MinApplied)
+		}
+	}
+}
+
+func TestFirstReadBeyondTheKnownHeadReachesNoReplica(t *testing.T) {
+	h, request := newHarness(t), buildFirstRead()
+	request.Head++
+	page := h.startFirstRead(request)
+	h.answerReadHeads(initialHead)
+	require.Zero(t, h.answerHistory(0))
+	require.Equal(t, dcb.CodeInvalidArgument, dcb.GetCode(page.err))
+}

@@ -13,7 +13,7 @@ import (
 
 const stallLevelTimeout = 5 * time.Second
 
-// peer is what the lane knows about a storage node. It outlives maps.
+// peer is what the lane knows about a storage node or a router. It outlives maps.
 type peer struct {
 	address protocol.Address
 	peerhealth.Health
@@ -26,8 +26,10 @@ type peer struct {
 	// storedID is the latest request that the node has stored, at storedAt.
 	storedID uint64
 	storedAt time.Duration
-	// failedAt is the latest time at which the node was late as a router.
-	failedAt time.Duration
+	// failedAt is the latest time at which the node was late as a router, and sampledAt the start of the latest epoch that has timed it.
+	failedAt, sampledAt time.Duration
+	// probedIncarnation is the process that has received the latest keepalive.
+	probedIncarnation uint64
 	// framedEpoch is the latest epoch that has sent the node a message.
 	framedEpoch uint64
 	// stallLevel is that of the node's latest reply, at repliedAt.
@@ -58,8 +60,7 @@ type host struct {
 type hostGroup struct {
 	partitions protocol.PartitionSet
 	hosts      []host
-	// routerSet is the same for all host groups of one route group. Its preferred replica is their router.
-	routerSet *replicaSet
+	route      *routeGroup
 }
 
 // replicaSet is the partitions that have the same replicas, any of which can answer their lookups.
@@ -101,6 +102,8 @@ type topology struct {
 	groups        []hostGroup
 	sets          []*replicaSet
 	locations     []location
+	routes        []*routeGroup
+	idleRouters   map[protocol.NodeID]*peer
 	// zoneNodes may be cut off together with this node, so their answers do not show that it reaches the cluster.
 	zoneNodes map[protocol.NodeID]bool
 }
@@ -138,8 +141,8 @@ func newTopology(clusterMap *protocol.ClusterMap, previous *topology, localNode 
 }
 
 func (t *topology) findOrCreatePeer(node, localNode protocol.NodeID) *peer {
-	if t != nil && t.peers[node] != nil {
-		return t.peers[node]
+	if t != nil && cmp.Or(t.peers[node], t.idleRouters[node]) != nil {
+		return cmp.Or(t.peers[node], t.idleRouters[node])
 	}
 	return &peer{address: protocol.Address{Node: node, Actor: protocol.ActorReplica}, isLocal: node == localNode}
 }
@@ -171,18 +174,30 @@ func (t *topology) addHost(node protocol.NodeID, partitions protocol.PartitionSe
 	t.groups[groupIndex].hosts = append(t.groups[groupIndex].hosts, added)
 }
 
-// rankPeers orders each set's replicas by their recent latency. The random factor
-// keeps all lanes from choosing the same one among about equal replicas.
-func (t *topology) rankPeers(random *rand.Rand) {
+// rankPeers orders each set's replicas, and each group's routers, by their recent latency. The random factor
+// keeps all lanes from choosing the same one among about equal replicas. The stall level
+// counts too, since a router returns the replies of a set together, which makes their latencies alike.
+func (t *topology) rankPeers(random *rand.Rand, now time.Duration) {
+	drawRank := func(p *peer, latency time.Duration) {
+		if !p.isLocal {
+			p.rank = uint64(float64(latency+time.Millisecond) * (1 + random.Float64()/2) * (1 + float64(p.getStallLevel(now))))
+		}
+	}
+	compareRanks := func(a, b *peer) int { return cmp.Compare(a.rank, b.rank) }
 	for _, group := range t.groups {
 		for _, member := range group.hosts {
-			if !member.isLocal {
-				member.rank = uint64(float64(member.GetLatency()+time.Millisecond) * (1 + random.Float64()/2))
-			}
+			drawRank(member.peer, member.GetLatency())
 		}
 	}
 	for _, set := range t.sets {
-		slices.SortStableFunc(set.peers, func(a, b *peer) int { return cmp.Compare(a.rank, b.rank) })
+		slices.SortStableFunc(set.peers, compareRanks)
+	}
+	for _, route := range t.routes {
+		for _, router := range route.idleRouters {
+			// It reports no stall level, but its stalls raise the deviation.
+			drawRank(router, router.GetTimeout(0, prepareResendDelay))
+		}
+		slices.SortStableFunc(route.idleRouters, compareRanks)
 	}
 }
 

@@ -98,21 +98,13 @@ func New(env machine.Environment, config Config) *Agent {
 		awaitingSequencer: config.Info.Roles&protocol.RoleSequencer != 0,
 		discovery:         discovery{peers: map[protocol.NodeID]bool{}, initializers: slices.Clone(config.Initializers), chosenVoters: config.ChosenVoters, dueAt: distantPast},
 		seedPolls:         seedPolls{dueAt: distantPast, nextSeedAt: distantPast, seedIndex: env.Random().IntN(max(len(config.Seeds), 1))},
-		upstream:          upstream{heardAt: distantPast, sentAt: distantPast},
+		upstream:          upstream{lastReplyAt: distantPast, sentAt: distantPast},
 		relay:             newRelay(env),
 	}
 }
 
 // generateID returns a random non-zero number.
 func generateID(env machine.Environment) uint64 { return env.Random().Uint64N(math.MaxUint64) + 1 }
-
-func getAgentAddress(id protocol.NodeID) protocol.Address {
-	return protocol.Address{Node: id, Actor: protocol.ActorMembership}
-}
-
-func getSequencerAddress(id protocol.NodeID) protocol.Address {
-	return protocol.Address{Node: id, Actor: protocol.ActorSequencer}
-}
 
 // Step implements machine.Machine.
 func (a *Agent) Step(from protocol.Address, message protocol.Message) {
@@ -214,7 +206,7 @@ func (a *Agent) switchClusterUnlessBound(clusterID uint64) {
 // expireInitialMap makes the agent look for a cluster again if the leader fell
 // silent before any node registered. The voters may abandon such a cluster.
 func (a *Agent) expireInitialMap() {
-	if a.getMapVersion() == placement.InitialMapVersion && a.env.Now()-a.upstream.heardAt >= placement.DefaultDownTimeout {
+	if a.getMapVersion() == placement.InitialMapVersion && a.env.Now()-a.upstream.lastReplyAt >= placement.DefaultDownTimeout {
 		a.clusterMap, a.tree, a.leader, a.term = nil, placement.RelayTree{}, "", 0
 		a.upstream.contacts, a.relay = nil, newRelay(a.env)
 	}

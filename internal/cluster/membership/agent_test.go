@@ -105,7 +105,7 @@ func TestClusterRecoversFromARestartOfAllNodesDespiteLoss(t *testing.T) {
 	}
 }
 
-func TestReplayedMessagesDoNotDisturbARestartedNode(t *testing.T) {
+func TestReplayedMessagesDoNotAffectARestartedNode(t *testing.T) {
 	c := newRunningCluster(t, 3)
 	var recorded []packet
 	c.onDelivery = func(p *packet) { recorded = append(recorded, *p) }
@@ -127,7 +127,7 @@ func TestNewLeaderIsPushedAndADeposedOneIgnored(t *testing.T) {
 	deposed := &protocol.MapUpdate{ClusterID: c.clusterMap.ClusterID, Leader: c.leader, Term: c.term}
 	c.electLeader(c.nodes[2])
 	require.LessOrEqual(t, c.waitUntilConverged(), 3*machine.TickInterval, "one flush and two network hops")
-	c.nodes[0].agent.Step(getSequencerAddress(deposed.Leader), deposed)
+	c.nodes[0].agent.Step(protocol.GetSequencerAddress(deposed.Leader), deposed)
 	require.Equal(t, c.leader, c.nodes[0].view.Leader)
 }
 
@@ -136,7 +136,7 @@ func TestStatusReportsALostLeaderAndAForeignCluster(t *testing.T) {
 	c.stopNode(c.nodes[1])
 	c.runFor(5 * time.Second)
 	agent := c.nodes[0].agent
-	agent.Step(getSequencerAddress("foreign:1"), &protocol.MapUpdate{ClusterID: 1, Leader: "foreign:1", Term: 99, Map: &protocol.ClusterMap{ClusterID: 1, Version: 99}})
+	agent.Step(protocol.GetSequencerAddress("foreign:1"), &protocol.MapUpdate{ClusterID: 1, Leader: "foreign:1", Term: 99, Map: &protocol.ClusterMap{ClusterID: 1, Version: 99}})
 	status := agent.Status()
 	require.False(t, status.Connected)
 	require.Equal(t, c.clusterMap, status.View.Map)

@@ -85,7 +85,7 @@ func (c *testCluster) addNode() *testNode {
 }
 
 func (c *testCluster) startNode(node *testNode) {
-	node.env, node.view = machinetest.NewEnvironment(getAgentAddress(node.info.ID), c.random.Uint64()), nil
+	node.env, node.view = machinetest.NewEnvironment(protocol.GetAgentAddress(node.info.ID), c.random.Uint64()), nil
 	node.env.Time = c.now
 	node.agent = New(node.env, Config{Info: node.info, Seeds: node.seeds, KnownPeers: node.knownPeers, OnView: func(view *protocol.View) {
 		require.Equal(c.t, view.Incarnation, view.Map.FindNode(node.info.ID).Incarnation)
@@ -106,7 +106,7 @@ func (c *testCluster) stopNode(node *testNode) {
 
 func (c *testCluster) electLeader(node *testNode) {
 	c.term, c.leader = c.term+1, node.info.ID
-	c.leaderEnv = machinetest.NewEnvironment(getSequencerAddress(c.leader), c.term)
+	c.leaderEnv = machinetest.NewEnvironment(protocol.GetSequencerAddress(c.leader), c.term)
 	c.leaderEnv.Time = c.now
 	c.controller = placement.NewController(c.leaderEnv, placement.ControllerConfig{Term: c.term}, c.clusterMap)
 }

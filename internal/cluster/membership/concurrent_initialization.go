@@ -15,17 +15,16 @@ import (
 )
 
 // listOtherInitializers returns the nodes that have begun an initialization, according to any reply.
-func (a *Agent) listOtherInitializers() (ids []protocol.NodeID) {
-	for _, reply := range a.initialization.replies {
+func (call *initialization) listOtherInitializers() (ids []protocol.NodeID) {
+	for _, reply := range call.replies {
 		ids = append(ids, reply.Initializers...)
 	}
 	slices.Sort(ids)
-	return slices.DeleteFunc(slices.Compact(ids), func(id protocol.NodeID) bool { return id == a.config.Info.ID })
+	return slices.DeleteFunc(slices.Compact(ids), func(id protocol.NodeID) bool { return id == call.agent.config.Info.ID })
 }
 
 // checkSingleCluster fails if, according to the replies of the discovery, another call could succeed too.
-func (a *Agent) checkSingleCluster(voters []protocol.Voter) error {
-	call := a.initialization
+func (call *initialization) checkSingleCluster(voters []protocol.Voter) error {
 	for _, id := range slices.Sorted(maps.Keys(call.replies)) {
 		if err := checkCommonVoter(call.replies[id], voters); err != nil {
 			return err
@@ -49,8 +48,9 @@ func checkCommonVoter(reply *protocol.DiscoverReply, voters []protocol.Voter) er
 }
 
 // storeChosenVoters reports whether the voters of the call are durable, and otherwise starts that write.
-func (a *Agent) storeChosenVoters() (areStored bool) {
-	call, d := a.initialization, &a.discovery
+func (call *initialization) storeChosenVoters() (areStored bool) {
+	a := call.agent
+	d := &a.discovery
 	voters := call.listVoterNodes()
 	if slices.ContainsFunc(d.chosenVoters, func(stored []protocol.NodeID) bool { return slices.Equal(stored, voters) }) {
 		return true
@@ -73,10 +73,9 @@ func (a *Agent) storeChosenVoters() (areStored bool) {
 	return false
 }
 
-func (a *Agent) queryInitializers() {
-	call := a.initialization
+func (call *initialization) queryInitializers() {
 	for _, id := range call.uncheckedInitializers {
-		a.env.Send(getAgentAddress(id), &protocol.Discover{Advertisement: a.buildAdvertisement(id), IncludePeers: true, Nonce: call.initialMap.ClusterID})
+		call.agent.env.Send(protocol.GetAgentAddress(id), &protocol.Discover{Advertisement: call.agent.buildAdvertisement(id), IncludePeers: true, Nonce: call.initialMap.ClusterID})
 	}
 }
 

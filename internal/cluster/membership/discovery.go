@@ -51,7 +51,7 @@ func (a *Agent) buildAdvertisement(receiver protocol.NodeID) protocol.Advertisem
 
 func (a *Agent) sendDiscover(id protocol.NodeID, includePeers bool) {
 	if id != a.config.Info.ID {
-		a.env.Send(getAgentAddress(id), &protocol.Discover{Advertisement: a.buildAdvertisement(id), IncludePeers: includePeers})
+		a.env.Send(protocol.GetAgentAddress(id), &protocol.Discover{Advertisement: a.buildAdvertisement(id), IncludePeers: includePeers})
 	}
 }
 
@@ -138,7 +138,7 @@ func (a *Agent) flushDiscovery() {
 	}
 	a.discovery.dueAt = now + a.discovery.backoff.IncreaseDelay(minDiscoveryInterval, maxDiscoveryInterval)
 	if a.clusterMap == nil && a.config.Info.Roles&protocol.RoleSequencer != 0 {
-		a.env.Send(getSequencerAddress(a.config.Info.ID), &protocol.ClusterQuery{})
+		a.env.Send(protocol.GetSequencerAddress(a.config.Info.ID), &protocol.ClusterQuery{})
 	}
 	for _, id := range a.chooseDiscoveryTargets() {
 		a.sendDiscover(id, false)

@@ -22,7 +22,7 @@ func (a *Agent) Drain(id protocol.NodeID, done func(error)) {
 		}
 		if now >= resendAt {
 			resendAt = now + placement.HeartbeatInterval
-			a.env.Send(getSequencerAddress(a.leader), request)
+			a.env.Send(protocol.GetSequencerAddress(a.leader), request)
 		}
 		return false, nil
 	})

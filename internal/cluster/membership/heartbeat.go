@@ -19,9 +19,9 @@ const (
 
 // upstream is the agent's link towards the leader.
 type upstream struct {
-	// address answered last, at heardAt: the leader's sequencer or a relay's agent.
-	address protocol.Address
-	heardAt time.Duration
+	// address answered last, at lastReplyAt: the leader's sequencer or a relay's agent.
+	address     protocol.Address
+	lastReplyAt time.Duration
 	// contacts are where the map says to send heartbeats, best first.
 	contacts []protocol.Address
 	// hints are contacts learned from other nodes, which may have a newer map.
@@ -37,16 +37,18 @@ type upstream struct {
 	urgent bool
 }
 
-func (a *Agent) isUpstreamResponsive() bool { return a.env.Now()-a.upstream.heardAt < failoverTimeout }
+func (a *Agent) isUpstreamResponsive() bool {
+	return a.env.Now()-a.upstream.lastReplyAt < failoverTimeout
+}
 
 // listContacts returns where node id should send its heartbeats, best first.
 func (a *Agent) listContacts(id protocol.NodeID) []protocol.Address {
 	var contacts []protocol.Address
 	for _, relayID := range a.tree.GetRelays(id) {
-		contacts = append(contacts, getAgentAddress(relayID))
+		contacts = append(contacts, protocol.GetAgentAddress(relayID))
 	}
 	if len(contacts) == 0 && a.leader != "" {
-		contacts = append(contacts, getSequencerAddress(a.leader))
+		contacts = append(contacts, protocol.GetSequencerAddress(a.leader))
 	}
 	return contacts
 }
@@ -57,7 +59,7 @@ func (a *Agent) recordUpstream(address protocol.Address) {
 	// The conversion ranks an address that is not a contact last.
 	getRank := func(address protocol.Address) uint { return uint(slices.Index(a.upstream.contacts, address)) }
 	if address == a.upstream.address || !a.isUpstreamResponsive() || getRank(address) < getRank(a.upstream.address) {
-		a.upstream.address, a.upstream.heardAt = address, a.env.Now()
+		a.upstream.address, a.upstream.lastReplyAt = address, a.env.Now()
 	}
 }
 
@@ -112,7 +114,7 @@ func (a *Agent) flushHeartbeat() {
 func (a *Agent) listHeartbeatTargets() []protocol.Address {
 	var targets []protocol.Address
 	if a.upstream.redirect != "" {
-		targets = append(targets, getSequencerAddress(a.upstream.redirect))
+		targets = append(targets, protocol.GetSequencerAddress(a.upstream.redirect))
 	}
 	contacts := a.upstream.contacts
 	if a.isUpstreamResponsive() {
@@ -128,23 +130,23 @@ func (a *Agent) listHeartbeatTargets() []protocol.Address {
 	if a.clusterMap == nil {
 		// After a restart of all nodes, only the sequencers know the cluster.
 		if a.config.Info.Roles&protocol.RoleSequencer != 0 {
-			targets = append(targets, getSequencerAddress(a.config.Info.ID))
+			targets = append(targets, protocol.GetSequencerAddress(a.config.Info.ID))
 		}
 		// Only the link to the leader may be cut. The node that named the leader then relays.
 		if u := &a.upstream; u.advertiser != "" && a.env.Now()-u.firstHintAt >= failoverTimeout {
-			targets = append(targets, getAgentAddress(u.advertiser))
+			targets = append(targets, protocol.GetAgentAddress(u.advertiser))
 		}
 	} else if a.tree.GetRelays(a.config.Info.ID) == nil {
 		for _, voter := range a.clusterMap.Voters {
-			targets = append(targets, getSequencerAddress(voter.Node))
+			targets = append(targets, protocol.GetSequencerAddress(voter.Node))
 			// If only the link to the leader is cut, the agents of the other voters relay.
 			if voter.Node != a.leader && voter.Node != a.config.Info.ID {
-				targets = append(targets, getAgentAddress(voter.Node))
+				targets = append(targets, protocol.GetAgentAddress(voter.Node))
 			}
 		}
 	} else {
 		// A lost zone may include all contacts. Only a new map names others, and that needs a relay.
-		targets = append(targets, getAgentAddress(a.tree.DrawRelay(a.env.Random())), getAgentAddress(a.tree.DrawRelay(a.env.Random())))
+		targets = append(targets, protocol.GetAgentAddress(a.tree.DrawRelay(a.env.Random())), protocol.GetAgentAddress(a.tree.DrawRelay(a.env.Random())))
 	}
 	return targets
 }

@@ -29,6 +29,7 @@ var ErrAlreadyInitialized = errors.New("the cluster is already initialized")
 
 // initialization is a call of Initialize in progress.
 type initialization struct {
+	agent             *Agent
 	partitionCount    int
 	expectedNodeCount int
 	done              func(clusterID uint64, err error)
@@ -67,7 +68,7 @@ func (a *Agent) Initialize(partitionCount, expectedNodeCount int, done func(clus
 		a.finishInitialization(0, errors.New("initialization was replaced by a later request"))
 	}
 	a.initialization = &initialization{
-		partitionCount: partitionCount, expectedNodeCount: expectedNodeCount, done: done,
+		agent: a, partitionCount: partitionCount, expectedNodeCount: expectedNodeCount, done: done,
 		startedAt: a.env.Now(), resendAt: distantPast, voterNonces: map[protocol.NodeID]uint64{},
 		replies: map[protocol.NodeID]*protocol.DiscoverReply{}, seedIdentities: map[protocol.NodeID]seedIdentity{},
 	}
@@ -110,7 +111,7 @@ func (a *Agent) recordDiscoveredNode(reply *protocol.DiscoverReply) {
 		call.lastFoundAt = a.env.Now()
 		if len(call.unqueried) > 0 {
 			call.answerCount++
-			a.sendQueries(call, 1)
+			call.sendQueries(1)
 		}
 	}
 	call.replies[reply.Info.ID] = reply
@@ -135,9 +136,9 @@ func (a *Agent) flushInitialization() {
 	case now >= call.resendAt && !a.awaitingSequencer:
 		call.resendAt = now + initializeRetryInterval
 		if call.initialMap == nil {
-			a.discoverInitialNodes()
+			call.discoverInitialNodes()
 		} else {
-			a.sendBootstrap()
+			call.sendBootstrap()
 		}
 	}
 }
@@ -155,34 +156,33 @@ func (call *initialization) describeTimeout() error {
 
 // discoverInitialNodes queries the nodes that have not answered, and bootstraps the
 // cluster once enough have.
-func (a *Agent) discoverInitialNodes() {
-	call := a.initialization
+func (call *initialization) discoverInitialNodes() {
 	if len(call.unqueried) == 0 {
-		a.startQueryRound()
+		call.startQueryRound()
 	}
-	a.sendQueries(call, max(queryWindow-call.answerCount, 0))
+	call.sendQueries(max(queryWindow-call.answerCount, 0))
 	call.answerCount = 0
 }
 
-func (a *Agent) sendQueries(call *initialization, maxCount int) {
+func (call *initialization) sendQueries(maxCount int) {
 	queryCount := min(len(call.unqueried), maxCount)
 	for _, id := range call.unqueried[:queryCount] {
-		a.sendDiscover(id, true)
+		call.agent.sendDiscover(id, true)
 	}
 	call.unqueried = call.unqueried[queryCount:]
 }
 
-func (a *Agent) startQueryRound() {
-	call := a.initialization
+func (call *initialization) startQueryRound() {
+	a := call.agent
 	a.recordDiscoveredNode(a.buildDiscoverReply(a.config.Info.ID, true))
 	for _, seed := range slices.Sorted(maps.Keys(call.seedIdentities)) {
-		a.identifySeed(seed)
+		call.identifySeed(seed)
 	}
 	now, peers := a.env.Now(), slices.Sorted(maps.Keys(a.discovery.peers))
 	unanswered := slices.DeleteFunc(slices.Clone(peers), func(id protocol.NodeID) bool { return !call.isMissing(id) })
 	if len(call.replies) >= call.expectedNodeCount && (len(unanswered) == 0 && call.hasFoundAllSeeds() || now-call.startedAt >= peerReplyTimeout) {
 		if err := call.checkSeedQuorums(); err == nil {
-			a.bootstrapCluster()
+			call.bootstrapCluster()
 			return
 		} else if now-call.lastFoundAt >= seedQuorumTimeout {
 			a.finishInitialization(0, err)
@@ -199,24 +199,24 @@ func (a *Agent) startQueryRound() {
 	call.unqueried = slices.Compact(targets)
 }
 
-func (a *Agent) bootstrapCluster() {
-	call, random := a.initialization, a.env.Random()
+func (call *initialization) bootstrapCluster() {
+	random := call.agent.env.Random()
 	hasher := protocol.Hasher{Secret: [2]uint64{random.Uint64(), random.Uint64()}, PartitionCount: uint16(call.partitionCount)}
 	var nodes []protocol.NodeInfo
 	for _, reply := range call.replies {
 		nodes = append(nodes, reply.Info)
 	}
-	initialMap, err := placement.NewInitialMap(generateID(a.env), hasher, nodes, call.listPreferredVoters()...)
+	initialMap, err := placement.NewInitialMap(generateID(call.agent.env), hasher, nodes, call.listPreferredVoters()...)
 	if err == nil {
-		err = a.checkSingleCluster(initialMap.Voters)
+		err = call.checkSingleCluster(initialMap.Voters)
 	}
 	if err != nil {
-		a.finishInitialization(0, err)
+		call.agent.finishInitialization(0, err)
 		return
 	}
 	call.initialMap, call.pendingVoters = initialMap, slices.Clone(initialMap.Voters)
-	call.uncheckedInitializers = a.listOtherInitializers()
-	a.sendBootstrap()
+	call.uncheckedInitializers = call.listOtherInitializers()
+	call.sendBootstrap()
 }
 
 // listPreferredVoters keeps a voter of an earlier call, without which checkSingleCluster would refuse this one.
@@ -239,13 +239,12 @@ func (call *initialization) listVoterNodes() (nodes []protocol.NodeID) {
 // sendBootstrap asks the first voter alone until it confirms. Of two concurrent
 // initializations of the same nodes, one is thus refused before it has
 // claimed any voter.
-func (a *Agent) sendBootstrap() {
-	call := a.initialization
+func (call *initialization) sendBootstrap() {
 	if len(call.uncheckedInitializers) > 0 {
-		a.queryInitializers()
+		call.queryInitializers()
 		return
 	}
-	if !a.storeChosenVoters() {
+	if !call.storeChosenVoters() {
 		return
 	}
 	voters := call.pendingVoters
@@ -253,7 +252,7 @@ func (a *Agent) sendBootstrap() {
 		voters = voters[:1]
 	}
 	for _, voter := range voters {
-		a.env.Send(getSequencerAddress(voter.Node), &protocol.Bootstrap{Map: call.initialMap, Nonce: call.voterNonces[voter.Node]})
+		call.agent.env.Send(protocol.GetSequencerAddress(voter.Node), &protocol.Bootstrap{Map: call.initialMap, Nonce: call.voterNonces[voter.Node]})
 	}
 }
 

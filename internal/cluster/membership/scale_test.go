@@ -30,7 +30,7 @@ func (c *testCluster) measureTraffic(phase string, run func()) traffic {
 	peers, agentCounts := map[protocol.NodeID]bool{}, map[protocol.NodeID]int{}
 	c.onDelivery = func(p *packet) {
 		for _, ends := range [][2]protocol.Address{{p.from, p.to}, {p.to, p.from}} {
-			if ends[0] == getSequencerAddress(c.leader) {
+			if ends[0] == protocol.GetSequencerAddress(c.leader) {
 				buffer = protocol.AppendMessage(buffer[:0], p.message)
 				result.leaderMessageCount++
 				result.leaderByteCount += len(buffer)
@@ -75,7 +75,7 @@ func TestProgressReachesLeaderInHeartbeatsOfRelays(t *testing.T) {
 	c.waitUntilConverged()
 	expected, received := map[protocol.NodeID]uint64{}, map[protocol.NodeID]uint64{}
 	c.onDelivery = func(p *packet) {
-		if heartbeat, ok := p.message.(*protocol.Heartbeat); ok && p.to == getSequencerAddress(c.leader) {
+		if heartbeat, ok := p.message.(*protocol.Heartbeat); ok && p.to == protocol.GetSequencerAddress(c.leader) {
 			for _, progress := range heartbeat.Progress {
 				received[progress.Node] = progress.Report.Incarnation
 			}
@@ -89,7 +89,7 @@ func TestProgressReachesLeaderInHeartbeatsOfRelays(t *testing.T) {
 	require.Equal(t, expected, received)
 }
 
-func TestLostRelaysAndHostsAreDetectedWithoutDelayOrMistake(t *testing.T) {
+func TestLostRelaysAndHostsAreDetectedWithoutDelayOrFalsePositive(t *testing.T) {
 	c := newTestCluster(t, 1000)
 	require.NoError(t, c.initializeFrom(c.nodes[0], 8, len(c.nodes)))
 	c.electLeader(c.nodes[1])
@@ -132,7 +132,7 @@ func TestLateMapIsNotRepeatedAtEachHeartbeat(t *testing.T) {
 	c.waitUntilConverged()
 }
 
-func TestSeedsAreNotOverwhelmedByASimultaneousStart(t *testing.T) {
+func TestSeedsAreNotOverloadedByASimultaneousStart(t *testing.T) {
 	// A one-core node accepts maxSeedRate messages a second here, and drops the others.
 	const nodeCount, seedCount, maxSeedRate = 3000, 3, 400
 	c := newTestCluster(t, nodeCount)

@@ -57,8 +57,8 @@ func (call *initialization) checkSeedQuorums() error {
 }
 
 // identifySeed finds the nodes behind a seed, which may be an alias or a name for several.
-func (a *Agent) identifySeed(seed protocol.NodeID) {
-	call := a.initialization
+func (call *initialization) identifySeed(seed protocol.NodeID) {
+	a := call.agent
 	if a.config.IdentifySeed == nil {
 		a.addPeer(seed)
 		return

@@ -57,7 +57,7 @@ func (a *Agent) delaySeedPolls(reply *protocol.DiscoverReply) {
 	polls.dueAt = max(polls.dueAt, a.env.Now()+a.addJitter(time.Duration(reply.RetryDelayMilliseconds)*time.Millisecond))
 }
 
-// reserveSeedPoll returns the delay before this node has room for another poll.
+// reserveSeedPoll returns the delay before this node has capacity for another poll.
 func (a *Agent) reserveSeedPoll() time.Duration {
 	now := a.env.Now()
 	delay := min(max(a.seedPolls.reservedUntil-now, 0)+seedPollSpacing, maxRetryDelay)

@@ -29,7 +29,7 @@ func (a *Agent) Status() Status {
 	status := Status{
 		ClusterID:  a.clusterID,
 		Registered: a.view != nil,
-		Connected:  !a.removed && a.env.Now()-a.upstream.heardAt < placement.DefaultDownTimeout,
+		Connected:  !a.removed && a.env.Now()-a.upstream.lastReplyAt < placement.DefaultDownTimeout,
 		Removed:    a.removed,
 		View:       a.view,
 	}

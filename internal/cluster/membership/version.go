@@ -22,7 +22,7 @@ func (a *Agent) RaiseVersion(version protocol.ClusterVersion, done func(error)) 
 		}
 		if now >= resendAt || sentMapVersion != a.clusterMap.Version {
 			resendAt, sentMapVersion = now+placement.HeartbeatInterval, a.clusterMap.Version
-			a.env.Send(getSequencerAddress(a.leader), &protocol.VersionRaise{Version: version, MapVersion: sentMapVersion})
+			a.env.Send(protocol.GetSequencerAddress(a.leader), &protocol.VersionRaise{Version: version, MapVersion: sentMapVersion})
 		}
 		return false, nil
 	})

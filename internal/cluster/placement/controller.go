@@ -265,7 +265,7 @@ func (c *Controller) newBusyFilter() func(protocol.NodeID) bool {
 	}
 }
 
-// ListWarnings describes the moves that the cluster needs, and for which no disk has room.
+// ListWarnings describes the moves that the cluster needs, and for which no disk has capacity.
 func (c *Controller) ListWarnings() []dcb.Problem { return c.planner.listWarnings() }
 
 // GetDurablePosition returns the position up to which a majority of the

@@ -12,18 +12,18 @@ import (
 // hostLimits bounds the nodes and the machines of a layout.
 type hostLimits struct{ nodeCount, machineCount int }
 
-// getHostLimits allows as many machines as previous has, so growth never lowers the capacity.
-// previous should be no layout between two goals, since that has the machines of both.
+// getHostLimits allows as many nodes and machines as previous has, so growth never lowers the capacity.
+// previous should be no layout between two target layouts, since that has the machines of both.
 func getHostLimits(m *protocol.ClusterMap, previous layout) hostLimits {
-	machineCount := findMachinesWithoutStorage(m).countOthers(m, protocol.RoleStorage, MaxNodeCount)
+	nodeCount, machineCount := len(m.Partitions)*ReplicaCount, findMachinesWithoutStorage(m).countOthers(m, protocol.RoleStorage, MaxNodeCount)
 	if limit, isLimited := getMaxStorageMachineCount(m); isLimited {
-		machines := machineSet{}
-		for id := range previous.countReplicas() {
+		nodes, machines := previous.countReplicas(), machineSet{}
+		for id := range nodes {
 			machines.addNode(m, id)
 		}
-		machineCount = min(machineCount, max(limit, len(machines)))
+		nodeCount, machineCount = min(nodeCount, max(maxDefaultHostCount, len(nodes))), min(machineCount, max(limit, len(machines)))
 	}
-	return hostLimits{len(m.Partitions) * ReplicaCount, machineCount}
+	return hostLimits{nodeCount, machineCount}
 }
 
 // domain is a zone, a machine or a node.

@@ -1,5 +1,3 @@
-// Package placement decides which nodes hold replicas, vote and relay, and
-// maintains and distributes the cluster map that records those decisions.
 package placement
 
 import (

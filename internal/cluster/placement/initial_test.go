@@ -86,11 +86,12 @@ func measureImbalance(m *protocol.ClusterMap) int {
 	}
 	hosts := machineSet{}
 	hosts.addHosts(m)
-	if maxCount, isLimited := getMaxStorageMachineCount(m); isLimited && len(hosts) >= maxCount {
+	maxCount, isLimited := getMaxStorageMachineCount(m)
+	if isLimited && len(hosts) >= maxCount {
 		maps.DeleteFunc(loads, func(id protocol.NodeID, _ int) bool { return !hosts[getFailureDomain(m.FindNode(id))] })
 	}
 	sorted := slices.Sorted(maps.Values(loads))
-	for len(sorted) > len(m.Partitions)*ReplicaCount && sorted[0] == 0 {
+	for (len(sorted) > len(m.Partitions)*ReplicaCount || isLimited && len(sorted) > maxDefaultHostCount) && sorted[0] == 0 {
 		sorted = sorted[1:]
 	}
 	return sorted[len(sorted)-1] - sorted[0]

@@ -94,9 +94,9 @@ func TestRepairThatWouldFillTheDisksIsWithheldUntilANodeIsAdded(t *testing.T) {
 }
 
 func TestLearnersAreCanceledWhenTheirDiskFills(t *testing.T) {
-	f := newFixtureWithData(t, ampleDiskBytes)
+	f := newFixtureWithData(t, sufficientDiskBytes)
 	added := getNodeID(4)
-	f.diskBytes[added], f.stalled[added] = ampleDiskBytes, true
+	f.diskBytes[added], f.stalled[added] = sufficientDiskBytes, true
 	f.startNode(newNodeInfo(4, 5, 1))
 	f.runFor(5 * time.Second)
 	require.Positive(t, f.getStoredBytes(added))
@@ -107,7 +107,7 @@ func TestLearnersAreCanceledWhenTheirDiskFills(t *testing.T) {
 }
 
 func TestRepairOfPartitionsThatShareMostRecordsStartsOnlyWhereItFits(t *testing.T) {
-	// A survivor has room for 6.4 MiB, and each copy takes a third of a node's 48 MiB.
+	// A survivor has capacity for 6.4 MiB, and each copy takes a third of a node's 48 MiB.
 	f := newFixtureWithData(t, 20<<20)
 	f.sharingFactor, f.stopped[getNodeID(3)] = 16, true
 	f.runFor(3 * testDeadTimeout)
@@ -121,14 +121,14 @@ func TestRepairOfPartitionsThatShareMostRecordsStartsOnlyWhereItFits(t *testing.
 	require.GreaterOrEqual(t, f.getStoredBytes(added), int64(48<<20))
 }
 
-func TestGoalThatNamesARemovedNodeIsReplaced(t *testing.T) {
+func TestTargetLayoutThatNamesARemovedNodeIsReplaced(t *testing.T) {
 	f := newFixture(t, newTestMap(t, 8, 2, 1, 1))
 	f.runFor(time.Second)
 	planner := &f.controller.planner
-	for index, replicas := range planner.goal {
-		planner.goal[index] = append(slices.Clone(replicas), "removed:1")
+	for index, replicas := range planner.targetLayout {
+		planner.targetLayout[index] = append(slices.Clone(replicas), "removed:1")
 	}
-	planner.goalVersion--
+	planner.targetLayoutVersion--
 	require.Empty(t, planner.reviewLayout(f.clusterMap))
-	require.NotContains(t, planner.goal.countReplicas(), protocol.NodeID("removed:1"))
+	require.NotContains(t, planner.targetLayout.countReplicas(), protocol.NodeID("removed:1"))
 }

@@ -40,10 +40,10 @@ type movePlanner struct {
 	diskFullUntil map[protocol.NodeID]time.Duration
 	// targets is indexed by partition.
 	targets []catchUpTarget
-	// goal is the layout that the moves lead to. It is nil until the first review, and valid for the map goalVersion.
-	goal        layout
-	goalVersion uint64
-	reviewDueAt time.Duration
+	// targetLayout is the layout that the moves lead to. It is nil until the first review, and valid for the map targetLayoutVersion.
+	targetLayout        layout
+	targetLayoutVersion uint64
+	reviewDueAt         time.Duration
 	// withheld lists the partitions that need a repair or a wider spread, and fit on no node. They need up to withheldBytes each.
 	withheld      []int
 	withheldBytes int64
@@ -120,10 +120,10 @@ func (p *movePlanner) planMoves(m *protocol.ClusterMap, now time.Duration) []pro
 	return moves
 }
 
-// isObsolete reports whether a move leads away from the goal, and neither repairs nor spreads its partition.
+// isObsolete reports whether a move leads away from the target layout, and neither repairs nor spreads its partition.
 func (p *movePlanner) isObsolete(m *protocol.ClusterMap, id protocol.PartitionID) bool {
 	partition := &m.Partitions[id]
-	return !slices.Contains(p.goal[id], partition.Learner) && !p.newStep(m, int(id), partition.Source, m.FindNode(partition.Learner)).isNeeded()
+	return !slices.Contains(p.targetLayout[id], partition.Learner) && !p.newStep(m, int(id), partition.Source, m.FindNode(partition.Learner)).isNeeded()
 }
 
 // isBlockingRepair reports whether the move replaces a live replica while a

@@ -18,7 +18,7 @@ var historyCount = flag.Int("histories", 20, "number of seeds of each property t
 const (
 	meanPartitionBytes  = 1 << 20
 	maxExtraSetsPerNode = 12
-	ampleDiskBytes      = 1 << 40
+	sufficientDiskBytes = 1 << 40
 )
 
 // history applies random changes to a cluster.
@@ -41,7 +41,7 @@ func startHistory(t *testing.T, seed int, hasSmallDisks bool) *history {
 	}
 	m, err := NewInitialMap(7, protocol.Hasher{PartitionCount: uint16(partitionCount)}, nodes)
 	require.NoError(t, err)
-	h.fixture, h.chooseDiskBytes = newFixture(t, m), func() int64 { return ampleDiskBytes }
+	h.fixture, h.chooseDiskBytes = newFixture(t, m), func() int64 { return sufficientDiskBytes }
 	h.diskBytes = map[protocol.NodeID]int64{}
 	for range partitionCount {
 		h.partitionBytes = append(h.partitionBytes, meanPartitionBytes/2+random.Int64N(meanPartitionBytes))
@@ -262,13 +262,13 @@ func TestMovesOverfillNoDiskAndWithheldRepairsAreReported(t *testing.T) {
 				}
 				for _, id := range listNodeIDs(h.clusterMap, func(node protocol.Node) bool { return isHealthy(node) && !slices.Contains(partition.Replicas, node.ID) }) {
 					neededBytes := h.getStoredBytes(id) + h.sharingFactor*h.partitionBytes[index]
-					require.Greater(t, neededBytes+neededBytes/headroomDivisor+headroomDivisor, h.diskBytes[id], "%s has room for partition %d", id, index)
+					require.Greater(t, neededBytes+neededBytes/headroomDivisor+headroomDivisor, h.diskBytes[id], "%s has capacity for partition %d", id, index)
 					require.Contains(t, h.controller.planner.withheld, index)
 				}
 			}
 		}
 		for id := range h.diskBytes {
-			h.diskBytes[id] = ampleDiskBytes
+			h.diskBytes[id] = sufficientDiskBytes
 		}
 		h.restartNodes()
 		h.runUntilSettled()
@@ -296,7 +296,7 @@ func BenchmarkReviewLayout(b *testing.B) {
 				}
 				for b.Loop() {
 					if state == "dead zone" {
-						f.controller.planner.goal = nil
+						f.controller.planner.targetLayout = nil
 					}
 					f.controller.planner.reviewLayout(m)
 				}

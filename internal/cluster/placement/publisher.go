@@ -79,7 +79,7 @@ func (p *Publisher) addSubscriber(id protocol.NodeID, subscriber subscription) {
 // sendUpdate returns subscriber as it is once the update has arrived.
 func (p *Publisher) sendUpdate(id protocol.NodeID, subscriber subscription) subscription {
 	update := p.buildUpdate(subscriber.mapVersion)
-	p.env.Send(protocol.Address{Node: id, Actor: protocol.ActorMembership}, update)
+	p.env.Send(protocol.GetAgentAddress(id), update)
 	nodeCount := 0
 	if update.Map != nil {
 		nodeCount = len(update.Map.Nodes)

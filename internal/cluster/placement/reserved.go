@@ -14,6 +14,9 @@ const (
 	minDividedMachineCount = 12
 	// storageCost machines that store and gatewayCost that serve are equally busy. See journal/columnar-on-48-machines.md.
 	storageCost, gatewayCost = 24, 19
+	// maxDefaultHostCount bounds the nodes that store unless the operator has divided the roles. More
+	// need routers, which cost latency and processor time. See journal/bounded-fan-out.md.
+	maxDefaultHostCount = 48
 	// minGatewayMachineCount is the least number of machines to which clients are confined.
 	minGatewayMachineCount = 4
 )
@@ -78,7 +81,7 @@ func getMaxStorageMachineCount(m *protocol.ClusterMap) (maxCount int, isLimited 
 	}
 	count := max(len(machineRoles)/2, (len(machineRoles)-largeVoterCount)*storageCost/(storageCost+gatewayCost))
 	// A multiple of ReplicaCount loads three zones equally.
-	return count / ReplicaCount * ReplicaCount, isLimited
+	return min(count/ReplicaCount*ReplicaCount, maxDefaultHostCount), isLimited
 }
 
 // findMachinesWithoutStorage returns the machines that should give up their replicas.

@@ -18,8 +18,8 @@ func TestRolesSeparateAsMachinesAreAdded(t *testing.T) {
 		{32, 1, 15, 12, 0},
 		{48, 1, 24, 19, 0},
 		{96, 1, 48, 43, 0},
-		{250, 1, 135, 110, 0},
-		{400, 3, 192, MaxPreferredGatewayCount, 0},
+		{250, 1, 48, MaxPreferredGatewayCount, 0},
+		{400, 3, 48, MaxPreferredGatewayCount, 0},
 	} {
 		m := newTestMap(t, 64, test.machineCount*test.nodesPerMachine, test.machineCount, 1)
 		voters, storage, gateways, shared := findVoterMachines(m), machineSet{}, machineSet{}, machineSet{}
@@ -80,6 +80,32 @@ func TestEveryMachineStoresIfTheOperatorHasDividedTheRoles(t *testing.T) {
 	require.Equal(t, 16, countStorageMachines(m))
 }
 
+// newDividedMap returns a cluster in which the first machine only serves clients.
+func newDividedMap(t *testing.T, nodeCount, machineCount int) *protocol.ClusterMap {
+	var nodes []protocol.NodeInfo
+	for index := range nodeCount {
+		if nodes = append(nodes, newNodeInfo(index, machineCount, 3)); index%machineCount == 0 {
+			nodes[index].Roles = protocol.RoleGateway
+		}
+	}
+	m, err := NewInitialMap(7, protocol.Hasher{PartitionCount: 64}, nodes)
+	require.NoError(t, err)
+	return m
+}
+
+func TestDefaultRolesBoundTheStorageNodesButKeepExistingOnes(t *testing.T) {
+	require.Len(t, getLayout(newTestMap(t, 64, 540, 180, 3)).countReplicas(), maxDefaultHostCount)
+
+	m := newDividedMap(t, 540, 180)
+	require.Len(t, getLayout(m).countReplicas(), 64*ReplicaCount)
+	for index := range m.Nodes {
+		m.Nodes[index].Roles = allRoles
+	}
+	f := newFixture(t, m)
+	f.runFor(10 * time.Second)
+	require.Zero(t, f.countMoves(protocol.MoveStart))
+}
+
 func TestBusyRolesOfALargeClusterHaveSeparateMachines(t *testing.T) {
 	const machineCount, largeMachineInterval = 1000, 200
 	var nodes []protocol.NodeInfo
@@ -101,7 +127,7 @@ func TestBusyRolesOfALargeClusterHaveSeparateMachines(t *testing.T) {
 	for _, id := range gateways {
 		machines.addNode(m, id)
 	}
-	require.Len(t, machines, largeVoterCount+64*ReplicaCount+MaxPreferredGatewayCount)
+	require.Len(t, machines, largeVoterCount+maxDefaultHostCount+MaxPreferredGatewayCount)
 	for _, id := range gateways {
 		routers[ChooseRequestRouters(m, leader, id, 8*lanesPerRouter)[0]] = true
 	}

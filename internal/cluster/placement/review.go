@@ -11,17 +11,17 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
-// This file starts the moves that lead from the map to the goal.
+// This file starts the moves that lead from the map to the target layout.
 
 // step replaces source, or adds a replica if that is empty.
 type step struct {
 	source, learner protocol.NodeID
 	// overlapChange is negative if the step spreads the partition further. That of a repair is the learner's overlap.
-	overlapChange      int
-	isRepair, isInGoal bool
+	overlapChange              int
+	isRepair, isInTargetLayout bool
 }
 
-// isNeeded reports whether the step lets the partition survive more faults. It may then use a node outside the goal.
+// isNeeded reports whether the step lets the partition survive more faults. It may then use a node outside the target layout.
 func (s step) isNeeded() bool { return s.isRepair || s.overlapChange < 0 }
 
 func (p *movePlanner) newStep(m *protocol.ClusterMap, index int, source protocol.NodeID, learner *protocol.Node) step {
@@ -33,7 +33,7 @@ func (p *movePlanner) newStep(m *protocol.ClusterMap, index int, source protocol
 	}
 	next := step{
 		source: source, learner: learner.ID, overlapChange: getFailureDomain(learner).measureOverlap(remaining),
-		isRepair: source == "" || needsReplacement(m.FindNode(source)), isInGoal: slices.Contains(p.goal[index], learner.ID),
+		isRepair: source == "" || needsReplacement(m.FindNode(source)), isInTargetLayout: slices.Contains(p.targetLayout[index], learner.ID),
 	}
 	if !next.isRepair {
 		next.overlapChange -= getFailureDomain(m.FindNode(source)).measureOverlap(remaining)
@@ -41,17 +41,17 @@ func (p *movePlanner) newStep(m *protocol.ClusterMap, index int, source protocol
 	return next
 }
 
-// reviewLayout replaces the goal if the nodes have changed, and returns the moves to start. Each one repairs a partition, or spreads it further, or
-// brings it nearer to the goal without narrowing its spread, so the moves end. Repairs come first, and while one lacks space no move merely balances.
+// reviewLayout replaces the target layout if the nodes have changed, and returns the moves to start. Each one repairs a partition, or spreads it further, or
+// brings it nearer to the target layout without narrowing its spread, so the moves end. Repairs come first, and while one lacks space no move merely balances.
 func (p *movePlanner) reviewLayout(m *protocol.ClusterMap) (moves []protocol.Move) {
-	if p.goal == nil {
-		p.goal = planLayout(m, getHostLimits(m, getLayout(m)))
-	} else if p.goalVersion != m.Version {
-		if limits := getHostLimits(m, p.goal); !p.goal.isValid(m, limits) {
-			p.goal = planLayout(m, limits)
+	if p.targetLayout == nil {
+		p.targetLayout = planLayout(m, getHostLimits(m, getLayout(m)))
+	} else if p.targetLayoutVersion != m.Version {
+		if limits := getHostLimits(m, p.targetLayout); !p.targetLayout.isValid(m, limits) {
+			p.targetLayout = planLayout(m, limits)
 		}
 	}
-	p.goalVersion = m.Version
+	p.targetLayoutVersion = m.Version
 	space, isRepairWithheld := newSpaceTable(m, p.progress), false
 	p.withheld, p.withheldBytes = nil, 0
 	for _, isRepairPass := range []bool{true, false} {
@@ -75,16 +75,16 @@ func (p *movePlanner) reviewLayout(m *protocol.ClusterMap) (moves []protocol.Mov
 	return moves
 }
 
-// chooseStep returns the best step whose learner has room, or nil. It waits for a better learner
+// chooseStep returns the best step whose learner has capacity, or nil. It waits for a better learner
 // that has other copies to finish, since their sizes are upper estimates. isWithheld is set if a needed step fits nowhere.
 func (p *movePlanner) chooseStep(m *protocol.ClusterMap, index int, space *spaceTable) (next *step, isWithheld bool) {
 	steps := p.listSteps(m, index, space)
 	slices.SortStableFunc(steps, func(a, b step) int {
-		return cmp.Or(a.overlapChange-b.overlapChange, compareBools(b.isInGoal, a.isInGoal))
+		return cmp.Or(a.overlapChange-b.overlapChange, compareBools(b.isInTargetLayout, a.isInTargetLayout))
 	})
 	for _, candidate := range steps {
 		learnerCount := len(space.learners[candidate.learner])
-		if p.canLearn(m.FindNode(candidate.learner)) && space.hasRoom(candidate.learner, index) && learnerCount < maxLearnersPerNode {
+		if p.canLearn(m.FindNode(candidate.learner)) && space.hasCapacity(candidate.learner, index) && learnerCount < maxLearnersPerNode {
 			return &candidate, false
 		} else if learnerCount > 0 {
 			return nil, false
@@ -105,17 +105,17 @@ func findRepair(m *protocol.ClusterMap, replicas []protocol.NodeID) (source prot
 
 // listSteps returns the allowed moves of a partition to running nodes. While a replica is down, only a repair is allowed.
 func (p *movePlanner) listSteps(m *protocol.ClusterMap, index int, space *spaceTable) (steps []step) {
-	replicas, goal := m.Partitions[index].Replicas, p.goal[index]
-	sources := slices.DeleteFunc(slices.Clone(replicas), func(id protocol.NodeID) bool { return slices.Contains(goal, id) })
+	replicas, targetLayout := m.Partitions[index].Replicas, p.targetLayout[index]
+	sources := slices.DeleteFunc(slices.Clone(replicas), func(id protocol.NodeID) bool { return slices.Contains(targetLayout, id) })
 	if source, isRepair := findRepair(m, replicas); isRepair {
 		sources = []protocol.NodeID{source}
 	} else if slices.ContainsFunc(replicas, func(id protocol.NodeID) bool { return m.FindNode(id).Down }) {
 		return nil
 	}
 	for _, source := range sources {
-		for _, id := range slices.Concat(goal, space.listNodesByFreeSpace()) {
+		for _, id := range slices.Concat(targetLayout, space.listNodesByFreeSpace()) {
 			if learner := m.FindNode(id); isEligible(learner, protocol.RoleStorage) && !slices.Contains(replicas, learner.ID) {
-				if next := p.newStep(m, index, source, learner); next.isNeeded() || next.isInGoal && next.overlapChange == 0 {
+				if next := p.newStep(m, index, source, learner); next.isNeeded() || next.isInTargetLayout && next.overlapChange == 0 {
 					steps = append(steps, next)
 				}
 			}

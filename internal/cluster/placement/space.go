@@ -12,7 +12,7 @@ const (
 	// A move leaves a node at least its stored bytes divided by headroomDivisor, for appends and index
 	// merges. A learner is canceled once less than half of that is left.
 	headroomDivisor = 4
-	// A review runs on the leader's commit path, so it considers only this many nodes outside the goal.
+	// A review runs on the leader's commit path, so it considers only this many nodes outside the target layout.
 	maxRankedNodeCount        = 32
 	maxRankedNodeCountPerZone = 8
 )
@@ -65,15 +65,15 @@ func newSpaceTable(m *protocol.ClusterMap, progress progressTable) *spaceTable {
 func (t *spaceTable) rankNodesByFreeSpace(m *protocol.ClusterMap) (ranked []protocol.NodeID) {
 	type candidate struct {
 		*protocol.Node
-		room int64
+		capacity int64
 	}
 	var candidates []candidate
 	for index := range m.Nodes {
 		if node := &m.Nodes[index]; isEligible(node, protocol.RoleStorage) {
-			candidates = append(candidates, candidate{node, t.getRoom(node.ID) - t.batches[node.ID].getBytes()})
+			candidates = append(candidates, candidate{node, t.getCapacity(node.ID) - t.batches[node.ID].getBytes()})
 		}
 	}
-	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.room, a.room) })
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.capacity, a.capacity) })
 	zoneCounts := map[string]int{}
 	for _, node := range candidates {
 		if zoneCounts[node.Zone]++; zoneCounts[node.Zone] <= maxRankedNodeCountPerZone && len(ranked) < maxRankedNodeCount {
@@ -105,18 +105,18 @@ func (t *spaceTable) extendBatch(batch copyBatch, partition int) copyBatch {
 	return batch
 }
 
-// getRoom returns the bytes that node id can receive beside the learners of earlier reviews, as if those had copied nothing yet.
-func (t *spaceTable) getRoom(id protocol.NodeID) int64 {
+// getCapacity returns the bytes that node id can receive beside the learners of earlier reviews, as if those had copied nothing yet.
+func (t *spaceTable) getCapacity(id protocol.NodeID) int64 {
 	report := t.progress[id]
 	return (headroomDivisor*report.spareBytes-report.storedBytes)/(headroomDivisor+1) - t.reservedBytes[id]
 }
 
-// hasRoom admits one learner on a node that has not reported yet, which makes it report.
-func (t *spaceTable) hasRoom(id protocol.NodeID, partition int) bool {
+// hasCapacity admits one learner on a node that has not reported yet, which makes it report.
+func (t *spaceTable) hasCapacity(id protocol.NodeID, partition int) bool {
 	if _, hasReported := t.progress[id]; !hasReported {
 		return len(t.learners[id]) == 0
 	}
-	return t.extendBatch(t.batches[id], partition).getBytes() <= t.getRoom(id)
+	return t.extendBatch(t.batches[id], partition).getBytes() <= t.getCapacity(id)
 }
 
 // lacksHeadroom reports whether the learners of node id must stop.

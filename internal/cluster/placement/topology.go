@@ -168,11 +168,7 @@ func ChooseRequestRouters(m *protocol.ClusterMap, leader, id protocol.NodeID, la
 	count := min(max(minRequestRouterCount, 1<<bits.Len(uint(max(laneCount-1, 0)/lanesPerRouter))), MaxRequestRouterCount)
 	routers := sampleNodes(m, count, func(node *protocol.Node) bool { return isUp(node) && node.ID != leader && isVoter(node) })
 	if count > len(routers) {
-		busy := findVoterMachines(m)
-		busy.addHosts(m)
-		for _, gateway := range ChoosePreferredGateways(m, leader) {
-			busy.addNode(m, gateway)
-		}
+		busy := findBusyMachines(m, leader)
 		if !busy.canReserve(m, protocol.RoleGateway, 2*count) {
 			busy = nil
 		}

@@ -185,7 +185,7 @@ func getMembership(m *protocol.ClusterMap, id protocol.NodeID) int {
 // MarkUnreachableNodes returns m as if the heartbeats of the nodes that cannot reach the
 // leader were not relayed. Raft's messages are not, so such a node cannot be a voter.
 // A node that reports a full disk becomes one only if there is no other candidate, which it could block as a learner.
-// That report starts at the replica's MinFreeBytes, so the Raft log may still fit.
+// That report starts while the replica still has two segments free, so the Raft log may still fit.
 func (c *Controller) MarkUnreachableNodes(m *protocol.ClusterMap) *protocol.ClusterMap {
 	if len(c.relayedSince)+len(c.planner.diskFullUntil) == 0 {
 		return m

@@ -1,9 +1,12 @@
-// Package protocol defines the messages between state machines and their
-// versioned encoding.
 package protocol
+
+import "github.com/cespare/xxhash/v2"
 
 // NodeID identifies a node by its advertised peer address, "host:port".
 type NodeID string
+
+// GetGatewayID returns the number, never 0, by which deciders know node's gateway.
+func GetGatewayID(node NodeID) uint64 { return xxhash.Sum64String(string(node)) | 1 }
 
 // Actor identifies a state machine within a node.
 type Actor uint8
@@ -24,6 +27,12 @@ type Address struct {
 	// Via, if set, is the router through which messages travel. It is not encoded. See package forwarding.
 	Via NodeID
 }
+
+// GetSequencerAddress returns the address of node's sequencer.
+func GetSequencerAddress(node NodeID) Address { return Address{Node: node, Actor: ActorSequencer} }
+
+// GetAgentAddress returns the address of node's membership agent, and of the machines that are attached to it.
+func GetAgentAddress(node NodeID) Address { return Address{Node: node, Actor: ActorMembership} }
 
 // WithRouter returns the address of the same machine with Via set to router.
 func (a Address) WithRouter(router NodeID) Address {

@@ -54,7 +54,7 @@ const (
 // gets results. Both share a reply unless one of them is late.
 type EpochReply struct {
 	ID uint64
-	// StallLevel is the share of time, in tenths, for which the sender has recently stalled.
+	// StallLevel is the share of time, in twentieths, for which the sender has recently stalled.
 	StallLevel uint8
 	// HasAcknowledgment validates Status, Incarnation and Ready.
 	HasAcknowledgment bool

@@ -113,6 +113,21 @@ func (m *ClusterMap) FindNode(id NodeID) *Node {
 	return &m.Nodes[index]
 }
 
+// ListVotingNodes returns the nodes of Voters, without the learners.
+func (m *ClusterMap) ListVotingNodes() (nodes []NodeID) {
+	for _, voter := range m.Voters {
+		if !voter.Learner {
+			nodes = append(nodes, voter.Node)
+		}
+	}
+	return nodes
+}
+
+// HasVote reports whether ListVotingNodes includes id.
+func (m *ClusterMap) HasVote(id NodeID) bool {
+	return slices.ContainsFunc(m.Voters, func(voter Voter) bool { return voter.Node == id && !voter.Learner })
+}
+
 // View is delivered reliably and in order to every other machine of a node
 // when the node has registered, and whenever a field changes. It never crosses
 // the network.

@@ -12,7 +12,7 @@ type Part struct {
 	Message  Message
 }
 
-// UseRouter tells a lane that the leader has no room for another direct peer.
+// UseRouter tells a lane that the leader has no capacity for another direct peer.
 type UseRouter struct {
 	// LaneCount is the number of lanes that have recently been told so.
 	LaneCount uint64

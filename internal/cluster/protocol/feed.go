@@ -57,7 +57,7 @@ type FeedFrame struct {
 	// Partitions omits those with no commits in the range and no gap.
 	Partitions []PartitionFeed
 	// Fences is set only on request, and only when To equals Head.
-	Fences *Fences
+	Fences *LeaseFences
 }
 
 // PartitionFeed is one partition's part of a FeedFrame.
@@ -78,14 +78,13 @@ type Commit struct {
 	Timestamp int64
 }
 
-// Fences is the lease table at the frame's To: a fenced attempt either
+// LeaseFences is the lease table at the frame's To: a fenced attempt either
 // committed at or before To, or never commits.
-type Fences struct {
+type LeaseFences struct {
 	// Index is the applied log index plus History.LeaseOffset. A lease at or below it that is absent
 	// from Leases has expired.
 	Index uint64
-	// MapVersion is the map at Index. A replica with an older map delays
-	// dropping records, since it may host partitions unknown to it.
+	// MapVersion is the map at Index. It is part of the encoding, but no receiver depends on it.
 	MapVersion uint64
 	// Leases is sorted by Lease.
 	Leases []LeaseFence

@@ -37,7 +37,7 @@ func (m *FeedFrame) Code(c *Codec) {
 	c.Bool(&m.IsDivergent)
 	m.Leader.Code(c)
 	CodeSlice(c, &m.Partitions, (*PartitionFeed).Code)
-	CodeOptional(c, &m.Fences, (*Fences).Code)
+	CodeOptional(c, &m.Fences, (*LeaseFences).Code)
 }
 
 // Code implements Codable.
@@ -55,7 +55,7 @@ func (m *Commit) Code(c *Codec) {
 }
 
 // Code implements Codable.
-func (f *Fences) Code(c *Codec) {
+func (f *LeaseFences) Code(c *Codec) {
 	c.Uvarint(&f.Index)
 	c.Uvarint(&f.MapVersion)
 	CodeSlice(c, &f.Leases, (*LeaseFence).Code)

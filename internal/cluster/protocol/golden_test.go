@@ -88,7 +88,7 @@ func writeGoldenFile(t *testing.T, path string, described map[string]goldenMessa
 }
 
 func TestEncodingsMatchTheirGoldenFiles(t *testing.T) {
-	const advice = "%s has changed at cluster version %d: gate the change by a new version, or pass -update-golden if this one is unreleased; see docs/versions.md"
+	const advice = "%s has changed at cluster version %d: gate the change by a new version, or pass -update-golden if this one is unreleased; see docs/contributing.md"
 	for version := SupportedVersions.Min; version <= SupportedVersions.Max; version++ {
 		path, described := fmt.Sprintf("testdata/messages-%d.json", version), describeEncodings(t, version)
 		if *golden.ShouldUpdate && version == SupportedVersions.Max {

@@ -15,7 +15,7 @@ type RaftMessage struct {
 	// PendingRecoveries are the forced recoveries that the sender knows of, and that its map lacks.
 	PendingRecoveries Recoveries
 	// Epochs are those that the sender knows, including its own.
-	Epochs Epochs
+	Epochs ProcessEpochs
 	// WallTime is the sender's clock, in microseconds since the Unix epoch.
 	WallTime int64
 	// Clock is set in an acknowledgment of entries.
@@ -65,7 +65,7 @@ type RecoveryRequest struct {
 	// request is only a query.
 	Reporters []NodeID
 	// Epochs is as in RaftMessage.
-	Epochs Epochs
+	Epochs ProcessEpochs
 	// IsReplaced is set if the sender has left Raft for a higher epoch of its node.
 	IsReplaced bool
 	// AcceptsUnstoredEpoch permits a reply before the receiver has stored the sender's epoch and process.
@@ -103,7 +103,7 @@ type RecoveryReply struct {
 	InitialMap *ClusterMap
 	// PendingRecoveries and Epochs are as in RaftMessage.
 	PendingRecoveries Recoveries
-	Epochs            Epochs
+	Epochs            ProcessEpochs
 }
 
 // KnownNodes names the nodes that may have replaced the voters of the sender's roster.

@@ -29,7 +29,7 @@ func ListVerdicts(verdicts ...Verdict) (list VerdictList) {
 // Len returns the number of verdicts.
 func (l *VerdictList) Len() int { return l.count }
 
-// Reserve makes room for count further verdicts, of which the usual share are refusals.
+// Reserve allocates capacity for count further verdicts, of which the usual share are refusals.
 func (l *VerdictList) Reserve(count int) {
 	const verdictsPerRun = 24
 	l.runs = slices.Grow(l.runs, count/verdictsPerRun)

@@ -6,7 +6,7 @@ import (
 )
 
 // ClusterVersion selects the encodings that nodes send and write. It is replicated
-// in the map, and only an operator raises it. See docs/versions.md.
+// in the map, and only an operator raises it. The package comment has the rules for a new one.
 type ClusterVersion uint16
 
 // FirstClusterVersion continues the numbers of data formats 1 to 5, whose releases could not run together.

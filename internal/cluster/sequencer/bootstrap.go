@@ -14,9 +14,6 @@ var bootstrapEntry = raftlog.EntryID{Term: 1, Index: 1}
 // A node must register that way before it serves, so until then there is no event.
 func hasFormed(roster *protocol.Roster) bool { return roster.Version > bootstrapEntry.Index }
 
-// isClusterFormed also takes the evidence of the node's identity, which names a cluster only after a registration.
-func (s *Sequencer) isClusterFormed() bool { return hasFormed(&s.roster) || s.config.ClusterID != 0 }
-
 // handleBootstrap installs the first snapshot. It does not let the node vote: an
 // initialization may outlast a wipe of this voter, so recovery follows as after
 // any start.

@@ -93,7 +93,7 @@ func (c *testCluster) addNode() *testNode {
 }
 
 func (c *testCluster) startNode(node *testNode, fs *vfs.MemFS) {
-	node.fs, node.env = fs, machinetest.NewEnvironment(getSequencerAddress(node.id), c.random.Uint64())
+	node.fs, node.env = fs, machinetest.NewEnvironment(protocol.GetSequencerAddress(node.id), c.random.Uint64())
 	node.env.Time = c.now
 	config := c.config
 	if config.FS = fs; node.injectFault != nil {

@@ -137,8 +137,8 @@ func (s *state) chooseFrameEnd(request *protocol.FeedRequest, maxCommits int) ui
 	return end
 }
 
-func (s *state) buildFences() *protocol.Fences {
-	fences := &protocol.Fences{Index: uint64(s.getLeaseID(s.applied.Index)), MapVersion: s.clusterMap.Version, Leases: make([]protocol.LeaseFence, len(s.leases))}
+func (s *state) buildFences() *protocol.LeaseFences {
+	fences := &protocol.LeaseFences{Index: uint64(s.getLeaseID(s.applied.Index)), MapVersion: s.clusterMap.Version, Leases: make([]protocol.LeaseFence, len(s.leases))}
 	for index := range s.leases {
 		fences.Leases[index] = protocol.LeaseFence{Lease: s.leases[index].id, Watermark: s.leases[index].watermarks.sequence}
 	}

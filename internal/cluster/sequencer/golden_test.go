@@ -12,7 +12,7 @@ import (
 )
 
 func TestEncodingsMatchTheirGoldenFiles(t *testing.T) {
-	const advice = "the encoding in %s has changed: gate the change by a new cluster version, or pass -update-golden if this one is unreleased; see docs/versions.md"
+	const advice = "the encoding in %s has changed: gate the change by a new cluster version, or pass -update-golden if this one is unreleased; see docs/contributing.md"
 	c := startCluster(t, 1, Config{})
 	c.registerClient()
 	c.commitEvents(3)

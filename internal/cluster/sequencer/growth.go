@@ -17,49 +17,45 @@ import (
 // seedIdentificationInterval separates two calls of Config.IdentifySeed for one seed.
 const seedIdentificationInterval = time.Second
 
-// identifiedSeeds accumulates the results of Config.IdentifySeed for protocol.SeedDirect: the nodes that every survey awaits.
-type identifiedSeeds struct {
+// seedResolver accumulates the results of Config.IdentifySeed for protocol.SeedDirect: the nodes that every survey awaits.
+type seedResolver struct {
+	*localNode
 	isNodeNamed map[protocol.NodeID]bool
 	// isIdentified and isPending have seeds as keys.
 	isIdentified, isPending map[protocol.NodeID]bool
 	nextIdentification      deadline
 }
 
-func newIdentifiedSeeds() identifiedSeeds {
-	return identifiedSeeds{isNodeNamed: map[protocol.NodeID]bool{}, isIdentified: map[protocol.NodeID]bool{}, isPending: map[protocol.NodeID]bool{}}
+func newSeedResolver(node *localNode) seedResolver {
+	return seedResolver{localNode: node, isNodeNamed: map[protocol.NodeID]bool{}, isIdentified: map[protocol.NodeID]bool{}, isPending: map[protocol.NodeID]bool{}}
 }
 
 // isNamedBySeeds is false for the own node.
-func (s *Sequencer) isNamedBySeeds(node protocol.NodeID) bool {
-	return node != s.env.Address().Node && (s.seeds.isNodeNamed[node] || slices.Contains(s.config.Seeds, node))
-}
-
-func (s *Sequencer) listOtherSeeds() []protocol.NodeID {
-	return slices.DeleteFunc(slices.Clone(s.config.Seeds), func(seed protocol.NodeID) bool { return seed == s.env.Address().Node })
+func (r *seedResolver) isNamedBySeeds(node protocol.NodeID) bool {
+	return node != r.env.Address().Node && (r.isNodeNamed[node] || slices.Contains(r.config.Seeds, node))
 }
 
 // identifySeedsIfDue finds the nodes behind the seeds that are not the ID of a member.
-func (s *Sequencer) identifySeedsIfDue() {
-	seeds := &s.seeds
-	if !seeds.nextIdentification.renewIfDue(s.env.Now(), seedIdentificationInterval) || s.config.IdentifySeed == nil {
+func (r *seedResolver) identifySeedsIfDue(isGrowthRefused bool) {
+	if !r.nextIdentification.renewIfDue(r.env.Now(), seedIdentificationInterval) || r.config.IdentifySeed == nil {
 		return
 	}
-	if !s.isGrowthRefused() && !s.lacksSequencerSeed() {
+	if !isGrowthRefused && !r.lacksSequencerSeed() {
 		return
 	}
-	for _, seed := range s.listOtherSeeds() {
-		if seeds.isPending[seed] || s.findMapNode(seed) != nil {
+	for _, seed := range r.listOtherSeeds() {
+		if r.isPending[seed] || r.findMapNode(seed) != nil {
 			continue
 		}
-		seeds.isPending[seed] = true
-		s.config.IdentifySeed(seed, protocol.SeedDirect, func(nodes []protocol.NodeID) {
-			seeds.isPending[seed], seeds.isIdentified[seed] = false, nodes != nil
+		r.isPending[seed] = true
+		r.config.IdentifySeed(seed, protocol.SeedDirect, func(nodes []protocol.NodeID) {
+			r.isPending[seed], r.isIdentified[seed] = false, nodes != nil
 			// The survey accepts the answer of a node for the seed that is its ID, whatever other addresses that has.
 			if slices.Contains(nodes, seed) {
 				nodes = []protocol.NodeID{seed}
 			}
 			for _, node := range nodes {
-				seeds.isNodeNamed[node] = true
+				r.isNodeNamed[node] = true
 			}
 		})
 	}
@@ -95,35 +91,35 @@ func HasLaterInitialVoter(voters []protocol.Voter) bool {
 }
 
 // mayHaveOutgrownOnlyVote reports whether the roster has other voters, and this node may once have been the only one.
-func (s *Sequencer) mayHaveOutgrownOnlyVote() bool {
-	firstVoter := findMemberNode(s.roster.Voters, 1)
-	return len(s.listOtherVoters()) > 0 && !s.config.HasSeveralInitialVoters && !HasLaterInitialVoter(s.roster.Voters) &&
-		(firstVoter == "" || firstVoter == s.env.Address().Node)
+func (n *localNode) mayHaveOutgrownOnlyVote() bool {
+	firstVoter := findMemberNode(n.roster.Voters, 1)
+	return len(n.listOtherVoters()) > 0 && !n.config.HasSeveralInitialVoters && !HasLaterInitialVoter(n.roster.Voters) &&
+		(firstVoter == "" || firstVoter == n.env.Address().Node)
 }
 
 // CheckSeeds returns an error if an old copy of this node's disk could lead alone under Config.Seeds, because an
 // earlier release has added the voters, or the seeds were removed since. It must precede the first step of the machine.
-func (s *Sequencer) CheckSeeds() error {
-	if !s.mayHaveOutgrownOnlyVote() || len(s.listOtherSeeds()) > 0 {
+func (n *localNode) CheckSeeds() error {
+	if !n.mayHaveOutgrownOnlyVote() || len(n.listOtherSeeds()) > 0 {
 		return nil
 	}
-	return fmt.Errorf("join names no other node, so a copy of this data directory from a time with one voter could lead alone: add one of the voters %v to join", s.listOtherVoters())
+	return fmt.Errorf("join names no other node, so a copy of this data directory from a time with one voter could lead alone: add one of the voters %v to join", n.listOtherVoters())
 }
 
 // lacksSequencerSeed reports whether this node may once have been the only voter, and its seeds are not known to name
 // another member with the sequencer role. Each such member stores the current voters before it is ready.
-func (s *Sequencer) lacksSequencerSeed() bool {
-	return s.mayHaveOutgrownOnlyVote() && s.state.clusterMap != nil && !slices.ContainsFunc(s.state.clusterMap.Nodes, func(node protocol.Node) bool {
-		return node.Roles&protocol.RoleSequencer != 0 && s.isNamedBySeeds(node.ID)
+func (r *seedResolver) lacksSequencerSeed() bool {
+	return r.mayHaveOutgrownOnlyVote() && r.state.clusterMap != nil && !slices.ContainsFunc(r.state.clusterMap.Nodes, func(node protocol.Node) bool {
+		return node.Roles&protocol.RoleSequencer != 0 && r.isNamedBySeeds(node.ID)
 	})
 }
 
 // hasOnlyUnsuitableSeeds covers what CheckSeeds cannot see. It does not stop the node, since a DNS record may be incomplete for a while.
 // A seed that does not answer is suitable, because the survey awaits it.
-func (s *Sequencer) hasOnlyUnsuitableSeeds() bool {
-	seeds := s.listOtherSeeds()
-	return len(seeds) > 0 && s.lacksSequencerSeed() &&
-		!slices.ContainsFunc(seeds, func(seed protocol.NodeID) bool { return !s.seeds.isIdentified[seed] && s.findMapNode(seed) == nil })
+func (r *seedResolver) hasOnlyUnsuitableSeeds() bool {
+	seeds := r.listOtherSeeds()
+	return len(seeds) > 0 && r.lacksSequencerSeed() &&
+		!slices.ContainsFunc(seeds, func(seed protocol.NodeID) bool { return !r.isIdentified[seed] && r.findMapNode(seed) == nil })
 }
 
 func (s *Sequencer) listSeedWarnings() []dcb.Problem {
@@ -134,7 +130,7 @@ func (s *Sequencer) listSeedWarnings() []dcb.Problem {
 			Description: "its sequencer is the only voter, and adds no other until its join names a running member with the sequencer role by its advertised address",
 			Action:      fmt.Sprintf(action, s.leader.voters.refused),
 		}}
-	case s.isInRoster() && s.hasOnlyUnsuitableSeeds():
+	case s.isInRoster() && s.seeds.hasOnlyUnsuitableSeeds():
 		return []dcb.Problem{{
 			Description: "its join names no other member with the sequencer role by its advertised address, so a copy of its data directory from a time with one voter could lead alone",
 			Action:      fmt.Sprintf(action, s.listOtherVoters()),

@@ -77,7 +77,7 @@ func TestSummarizedFencesOutlastALeaderAndARestart(t *testing.T) {
 	c := startCluster(t, 3, Config{SnapshotInterval: 20})
 	call := &delayedCall{testCluster: c, lease: c.grantLease(), fence: resend.Fence{Token: dcb.NewFenceToken(0)}}
 	refusedKey := call.refuseOtherKeys(3 * minFenceCount)
-	for unrefusedKey, disturb := range []func(){
+	for unrefusedKey, injectFault := range []func(){
 		func() {
 			leader, _ := c.waitForLeader()
 			leader.cutPower()
@@ -90,7 +90,7 @@ func TestSummarizedFencesOutlastALeaderAndARestart(t *testing.T) {
 			}
 		},
 	} {
-		disturb()
+		injectFault()
 		call.lease, call.batchNumber = c.grantLease(), 0
 		require.True(t, call.sendRequest(refusedKey, callID{1, 1}, false).IsFenceAssumed)
 		leader, _ := c.waitForLeader()
@@ -157,7 +157,7 @@ func TestCallIsFencedOnlyIfItsClockDatesItBeforeTheRefusal(t *testing.T) {
 }
 
 func TestOneVotersClockCannotAdmitAnEarlierCall(t *testing.T) {
-	for name, disturb := range map[string]func(c *testCluster, leader *testNode, followers []*testNode){
+	for name, injectFault := range map[string]func(c *testCluster, leader *testNode, followers []*testNode){
 		"leader gains": func(_ *testCluster, leader *testNode, _ []*testNode) { leader.env.Time += 1500 * time.Millisecond },
 		"follower gains": func(_ *testCluster, _ *testNode, followers []*testNode) {
 			followers[0].env.Time += 1500 * time.Millisecond
@@ -178,7 +178,7 @@ func TestOneVotersClockCannotAdmitAnEarlierCall(t *testing.T) {
 			call.sendRequest(1, callID{1, 1}, true)
 			refusedAt := c.now
 			leader, _ := c.waitForLeader()
-			disturb(c, leader, slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return node == leader }))
+			injectFault(c, leader, slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return node == leader }))
 			require.NotEmpty(t, call.runCall(callID{1, 2}, call.getAge), "an earlier call must end")
 			call.startTime = refusedAt + roundDuration
 			require.Empty(t, call.runCall(callID{1, 3}, call.getAge), "a later call must continue")

@@ -59,7 +59,7 @@ func (s *fenceSummary) mayContain(keyHash uint64) bool {
 	return isFound
 }
 
-// addKeys returns the fences for which s has no room.
+// addKeys returns the fences for which s has no capacity.
 func (s *fenceSummary) addKeys(fences []fence) (rest []fence) {
 	for ; len(fences) > 0 && !s.isFull(); fences = fences[1:] {
 		if slot, isFound := s.findSlot(fences[0].keyHash); !isFound {

@@ -48,7 +48,7 @@ type member struct {
 	fences *peerFences
 	// pendingRecoveries and epochs belong to the Sequencer.
 	pendingRecoveries *protocol.Recoveries
-	epochs            *protocol.Epochs
+	epochs            *protocol.ProcessEpochs
 	// isReplaced drops the messages that still await a sync, since they would name the epoch of the replacement.
 	isReplaced bool
 
@@ -315,7 +315,7 @@ func (m *member) sendMessage(message *raftpb.Message) {
 		m.env.Fail(fmt.Errorf("encode Raft message %s: %w", message.GetType(), err))
 		return
 	}
-	m.env.Send(getSequencerAddress(node), &protocol.RaftMessage{
+	m.env.Send(protocol.GetSequencerAddress(node), &protocol.RaftMessage{
 		ClusterID: m.roster.ClusterID, Payload: payload, PendingRecoveries: *m.pendingRecoveries, Epochs: *m.epochs, WallTime: m.env.WallTime().UnixMicro(), Clock: clock,
 	})
 }

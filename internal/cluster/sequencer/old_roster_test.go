@@ -261,7 +261,7 @@ func restartWithUnappliedMap(t *testing.T) (*testCluster, protocol.Roster) {
 
 func TestOnlyVoterAcceptsItsOwnRosterBeforeItHasAppliedIt(t *testing.T) {
 	c, roster := restartWithUnappliedMap(t)
-	c.nodes[0].Step(getSequencerAddress("seed"), &protocol.RecoveryReply{Roster: roster})
+	c.nodes[0].Step(protocol.GetSequencerAddress("seed"), &protocol.RecoveryReply{Roster: roster})
 	c.requireConvergedHead(2)
 }
 
@@ -275,7 +275,7 @@ func TestOnlyVoterStopsBeforeItLeadsIfItsLogDoesNotYieldARoster(t *testing.T) {
 			c, roster := restartWithUnappliedMap(t)
 			voter := c.nodes[0]
 			changeRoster(&roster)
-			voter.Step(getSequencerAddress("seed"), &protocol.RecoveryReply{Roster: roster})
+			voter.Step(protocol.GetSequencerAddress("seed"), &protocol.RecoveryReply{Roster: roster})
 			for range 1000 {
 				voter.env.Time += roundDuration
 				voter.env.CompleteTasks()

@@ -2,7 +2,6 @@ package sequencer
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -20,172 +19,6 @@ import (
 // and no later voter reaches it in time, the start is indistinguishable from that of a one-node cluster.
 // The member then leads, and stops as divergent at the first contact, before it can affect the others.
 
-// contactTimeouts, in election timeouts, is how long the only voter listens for a leader. It exceeds
-// the transport's longest redial delay plus the interval of heartbeats.
-const contactTimeouts = 2
-
-// rosterSurvey is the search for a newer roster outside the known one. For several voters, see unlogged_nodes.go.
-type rosterSurvey struct {
-	// hasAnswered has a key for each node that has answered, has sent a leader's message, or is a voter according to an answer.
-	hasAnswered map[protocol.NodeID]bool
-	// isUnreachable marks the nodes for which dialOtherMembers has failed.
-	isUnreachable map[protocol.NodeID]bool
-	// seedNodes holds the latest result of Config.IdentifySeed for seedScope, and pendingSeeds the unfinished calls.
-	seedNodes    map[protocol.NodeID][]protocol.NodeID
-	pendingSeeds map[protocol.NodeID]bool
-	seedScope    protocol.SeedScope
-}
-
-func newRosterSurvey() rosterSurvey {
-	return rosterSurvey{
-		hasAnswered: map[protocol.NodeID]bool{}, isUnreachable: map[protocol.NodeID]bool{},
-		seedNodes: map[protocol.NodeID][]protocol.NodeID{}, pendingSeeds: map[protocol.NodeID]bool{},
-	}
-}
-
-func (s *Sequencer) isOnlyVoterOfRoster() bool {
-	return s.isInRoster() && len(s.listOtherVoters()) == 0
-}
-
-// needsSurvey reports whether the member is the only voter, has not joined Raft, and may have an old disk.
-func (s *Sequencer) needsSurvey() bool {
-	return s.member == nil && !s.hasStoredInitialMap && s.isOnlyVoterOfRoster()
-}
-
-// isBehindRoster reports whether the log lacks the entry that made the roster, or the term in which
-// that was committed, as when the log file is missing. The only voter has stored both.
-func (s *Sequencer) isBehindRoster() bool {
-	return s.roster.Version > s.log.GetLastEntryID().Index || s.isClusterFormed() && !s.isLogIntact()
-}
-
-// findMapNode returns id in the applied map, or nil.
-func (s *Sequencer) findMapNode(id protocol.NodeID) *protocol.Node {
-	if s.state.clusterMap == nil {
-		return nil
-	}
-	return s.state.clusterMap.FindNode(id)
-}
-
-func (s *Sequencer) lacksSequencerRole(id protocol.NodeID) bool {
-	node := s.findMapNode(id)
-	return node != nil && node.Roles&protocol.RoleSequencer == 0
-}
-
-// isUnlikelyVoter reports whether the map has declared id dead, or lists it without the sequencer role. Either may have changed since.
-func (s *Sequencer) isUnlikelyVoter(id protocol.NodeID) bool {
-	node := s.findMapNode(id)
-	return node != nil && node.Dead || s.lacksSequencerRole(id)
-}
-
-// isUnsurveyed reports whether the answer of node is still needed. The voters send reports instead.
-func (s *Sequencer) isUnsurveyed(node protocol.NodeID) bool {
-	return node != s.env.Address().Node && !s.recovery.survey.hasAnswered[node] && !s.recovery.round.hasVoter(node)
-}
-
-// listKnownNodes returns the nodes that the disk names.
-func (s *Sequencer) listKnownNodes() []protocol.NodeID {
-	nodes := slices.Clone(s.config.KnownPeers)
-	if clusterMap := s.state.clusterMap; clusterMap != nil {
-		for index := range clusterMap.Nodes {
-			nodes = append(nodes, clusterMap.Nodes[index].ID)
-		}
-	}
-	return nodes
-}
-
-func (s *Sequencer) listSeedsAndKnownVoters() []protocol.NodeID {
-	return slices.Concat(s.config.Seeds, s.config.KnownVoters)
-}
-
-// listSurveyTargets includes those that have answered.
-func (s *Sequencer) listSurveyTargets() (nodes, seeds []protocol.NodeID) {
-	if s.needsSurvey() {
-		return slices.DeleteFunc(s.listKnownNodes(), s.isUnlikelyVoter), s.listSeedsAndKnownVoters()
-	}
-	return s.listPossibleSuccessors()
-}
-
-// listUnsurveyedNodes returns the nodes and seeds whose answer the member awaits.
-func (s *Sequencer) listUnsurveyedNodes() []protocol.NodeID {
-	nodes, seeds := s.listSurveyTargets()
-	if len(nodes)+len(seeds) == 0 && !s.needsSurvey() {
-		return nil
-	}
-	nodes = slices.AppendSeq(nodes, maps.Keys(s.recovery.survey.hasAnswered))
-	for _, seed := range seeds {
-		if identified := s.recovery.survey.seedNodes[seed]; len(identified) > 0 {
-			nodes = append(nodes, identified...)
-		} else {
-			nodes = append(nodes, seed)
-		}
-	}
-	nodes = slices.DeleteFunc(nodes, func(node protocol.NodeID) bool { return !s.isUnsurveyed(node) })
-	slices.Sort(nodes)
-	return slices.Compact(nodes)
-}
-
-func (s *Sequencer) isSurveyComplete() bool {
-	return len(s.listUnsurveyedNodes()) == 0 && len(s.listUnsurveyedOtherMembers()) == 0 &&
-		(!s.needsSurvey() || !s.isBehindRoster() && s.env.Now()-s.recovery.round.startTime >= contactTimeouts*s.config.ElectionTimeout)
-}
-
-// mayBeAlias reports whether seed is not known to be the ID of a node.
-func (s *Sequencer) mayBeAlias(seed protocol.NodeID) bool {
-	return s.config.IdentifySeed != nil && len(s.recovery.survey.seedNodes[seed]) == 0 && !slices.Contains(s.listKnownNodes(), seed)
-}
-
-// sendSurveyRequests also asks the membership agents, which answer for nodes without the sequencer role.
-// The requests omit the voters, so that no node adopts a roster that may be old.
-func (s *Sequencer) sendSurveyRequests() {
-	request := &protocol.RecoveryRequest{Nonce: s.recovery.round.nonce, Roster: protocol.Roster{ClusterID: s.roster.ClusterID}}
-	if !s.needsSurvey() {
-		request.KnownVersion = protocol.Roster{RecoveryCount: s.roster.RecoveryCount, Version: s.roster.Version}
-	}
-	_, seeds := s.listSurveyTargets()
-	otherMembers := s.listUnsurveyedOtherMembers()
-	s.dialOtherMembers(otherMembers)
-	for _, node := range slices.Concat(s.listUnsurveyedNodes(), otherMembers) {
-		if !slices.Contains(seeds, node) || !s.mayBeAlias(node) {
-			s.env.Send(getSequencerAddress(node), request)
-			s.env.Send(protocol.Address{Node: node, Actor: protocol.ActorMembership}, request)
-		}
-	}
-	if s.config.IdentifySeed == nil {
-		return
-	}
-	survey, scope := s.recovery.survey, protocol.SeedMajority
-	if s.needsSurvey() {
-		// Any one node of a name may have become the second voter.
-		scope = protocol.SeedAll
-	}
-	if survey.seedScope != scope {
-		survey.seedNodes, survey.pendingSeeds, survey.seedScope = map[protocol.NodeID][]protocol.NodeID{}, map[protocol.NodeID]bool{}, scope
-		s.recovery.survey = survey
-	}
-	for _, seed := range seeds {
-		nodes := survey.seedNodes[seed]
-		if !survey.pendingSeeds[seed] && s.isUnsurveyed(seed) && (len(nodes) == 0 || slices.ContainsFunc(nodes, s.isUnsurveyed)) {
-			survey.pendingSeeds[seed] = true
-			s.config.IdentifySeed(seed, scope, func(nodes []protocol.NodeID) { survey.seedNodes[seed], survey.pendingSeeds[seed] = nodes, false })
-		}
-	}
-}
-
-// recordSurveyAnswer takes the roster of a node that need not be a voter, nor belong to a cluster. An agent
-// without a map names the voters that its node remembers, with version 0.
-func (s *Sequencer) recordSurveyAnswer(node protocol.NodeID, roster *protocol.Roster) {
-	survey := &s.recovery.survey
-	survey.hasAnswered[node] = true
-	if !s.adoptRoster(*roster) {
-		return
-	}
-	for _, voter := range s.listOtherVotersOf(roster) {
-		if roster.Version == 0 && !survey.hasAnswered[voter] {
-			survey.hasAnswered[voter] = false
-		}
-	}
-}
-
 // hasOnlyVote reports whether the member has joined Raft as the only voter, and has logged no change of the voters since.
 func (s *Sequencer) hasOnlyVote() bool {
 	return s.member != nil && s.state.countVoters() == 1 && s.isOnlyVoterOfRoster() && s.findPendingRoster().Version == 0
@@ -198,7 +31,7 @@ func (s *Sequencer) admitLeaderMessage(from protocol.NodeID, message *raftpb.Mes
 	case s.hasOnlyVote():
 		s.stopOnlyVoter(fmt.Sprintf("%s leads in term %d", from, message.GetTerm()))
 		return false
-	case s.needsSurvey() && !s.recovery.survey.hasAnswered[from]:
+	case s.recovery != nil && s.recovery.needsSurvey() && !s.recovery.survey.hasAnswered[from]:
 		s.recovery.survey.hasAnswered[from] = false
 	}
 	return true

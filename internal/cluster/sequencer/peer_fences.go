@@ -33,7 +33,7 @@ const rosterQueryInterval = time.Second
 type peerFences struct {
 	env    machine.Environment
 	roster *protocol.Roster
-	epochs *protocol.Epochs
+	epochs *protocol.ProcessEpochs
 	// fences lacks the nodes that are fenced and have not been queried yet.
 	fences map[protocol.NodeID]*peerFence
 	// roundNonces holds the latest recovery round of each member, so that a
@@ -49,7 +49,7 @@ type peerFence struct {
 	firstReplyTime time.Duration
 }
 
-func newPeerFences(env machine.Environment, roster *protocol.Roster, epochs *protocol.Epochs) *peerFences {
+func newPeerFences(env machine.Environment, roster *protocol.Roster, epochs *protocol.ProcessEpochs) *peerFences {
 	return &peerFences{env: env, roster: roster, epochs: epochs, fences: map[protocol.NodeID]*peerFence{}, roundNonces: map[protocol.NodeID]uint64{}}
 }
 
@@ -113,7 +113,7 @@ func (p *peerFences) admitMessage(node protocol.NodeID, message *raftpb.Message)
 }
 
 func (p *peerFences) sendQuery(node protocol.NodeID) {
-	p.env.Send(getSequencerAddress(node), &protocol.RecoveryRequest{Nonce: p.getFence(node).nonce, Roster: *p.roster, Epochs: *p.epochs})
+	p.env.Send(protocol.GetSequencerAddress(node), &protocol.RecoveryRequest{Nonce: p.getFence(node).nonce, Roster: *p.roster, Epochs: *p.epochs})
 }
 
 func (p *peerFences) queryRosterIfDue() {

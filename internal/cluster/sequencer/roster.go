@@ -2,11 +2,7 @@ package sequencer
 
 import (
 	"fmt"
-	"math"
 	"slices"
-
-	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/wildgate/tagstore/internal/cluster/placement"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -30,35 +26,11 @@ func findMemberNode(voters []protocol.Voter, memberID uint64) protocol.NodeID {
 	return ""
 }
 
-// isInRoster is false for a removed member. That member still answers Raft
-// messages, because voters that have not applied its removal may need its vote.
-func (s *Sequencer) isInRoster() bool {
-	return findMemberID(s.roster.Voters, s.env.Address().Node) != 0
-}
-
 func (s *Sequencer) adoptMap(clusterMap *protocol.ClusterMap) {
 	if clusterMap != nil {
 		s.config.ElectionTimeout = placement.ScaleTimeout(s.baseElectionTimeout, placement.CountStartingNodes(clusterMap))
 		s.adoptRoster(clusterMap.GetRoster())
 	}
-}
-
-// findPendingRoster returns the roster after the voter changes that are logged and not applied. Without any, its version is 0.
-func (s *Sequencer) findPendingRoster() (pending protocol.Roster) {
-	// The only possible error is ErrUnavailable, for a log without entries.
-	entries, _ := s.log.Entries(s.state.applied.Index+1, s.log.GetLastEntryID().Index+1, math.MaxUint64)
-	clusterMap := s.state.clusterMap
-	for _, entry := range entries {
-		if entry.GetType() != raftpb.EntryConfChange || clusterMap == nil {
-			continue
-		}
-		// An undecodable change stops the node when it is applied.
-		if change := new(raftpb.ConfChange); proto.Unmarshal(entry.GetData(), change) == nil {
-			clusterMap = applyVoterChange(clusterMap, change, entry.GetIndex())
-			pending = clusterMap.GetRoster()
-		}
-	}
-	return pending
 }
 
 // mayJoin reports whether the node belongs to roster's cluster, or is free to.
@@ -89,7 +61,7 @@ func (s *Sequencer) adoptRoster(roster protocol.Roster) bool {
 	s.roster = roster
 	s.config.HasSeveralInitialVoters = s.config.HasSeveralInitialVoters || hasFormed(&roster) && HasLaterInitialVoter(roster.Voters)
 	if memberID := findMemberID(roster.Voters, s.env.Address().Node); memberID > s.memberID {
-		s.memberID, s.member, s.leader, s.recovery = memberID, nil, nil, newRecovery()
+		s.memberID, s.member, s.leader, s.recovery = memberID, nil, nil, newRecovery(&s.localNode)
 	}
 	return true
 }

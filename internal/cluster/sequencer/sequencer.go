@@ -1,12 +1,3 @@
-// Package sequencer checks, orders and commits appends through one Raft group.
-//
-// A Sequencer has three layers, each with a shorter life than the previous one:
-//
-//   - state is what the committed log determines: head, leases, feed and map.
-//   - member is this node's Raft instance. It starts only after recovery has
-//     compared the local log with the other voters'.
-//   - leader decides requests against the state plus its own uncommitted
-//     proposals. It is discarded whenever those might not commit.
 package sequencer
 
 import (
@@ -25,31 +16,15 @@ const maxDeferredRequests = 1024
 // Sequencer is the machine of the sequencer role. It is dormant until its node
 // is a member of the Raft group.
 type Sequencer struct {
-	env    machine.Environment
-	slots  *gatewaySlots
-	config Config
+	localNode
 	// baseElectionTimeout is the configured value, from which adoptMap derives config.ElectionTimeout.
 	baseElectionTimeout time.Duration
-	log                 *raftlog.Log
-	state               *state
-	// roster is the newest membership known from any source. It may be ahead of state.
-	roster      protocol.Roster
-	stored      storedRoster
-	storedPeers storedPeers
-	epochs      protocol.Epochs
-	// isReplaced is set from abandonEpoch until the member joins Raft again.
-	isReplaced bool
-	// startNonce identifies this process start to an initialization, and in its epochs.
-	startNonce uint64
-	// hasStoredInitialMap is set if this process has created the log, which then cannot be an old copy.
-	hasStoredInitialMap bool
-	// isFirstStart is set if it has done so before the first election, as far as the sender of the map knew.
-	isFirstStart bool
+	rosterFile          rosterFile
+	peersFile           peersFile
+	seeds               seedResolver
+	slots               *gatewaySlots
 	// deferredRoster, unless its version is 0, is set by deferRoster.
 	deferredRoster protocol.Roster
-	// unloggedNodes is the result of findUnloggedNodes.
-	unloggedNodes []protocol.NodeID
-	seeds         identifiedSeeds
 	// isStopped is set by stopOnlyVoter.
 	isStopped bool
 	// abandonedClusterID is set by yieldToCluster, and refused until abandonedUntil.
@@ -58,8 +33,6 @@ type Sequencer struct {
 	// viewLeader is the leader according to the node's membership agent.
 	viewLeader protocol.NodeID
 
-	// memberID is 0 while the node is dormant.
-	memberID uint64
 	// recovery is nil once the member holds all that it may have acknowledged.
 	recovery *recovery
 	member   *member
@@ -89,9 +62,10 @@ func New(env machine.Environment, config Config) (*Sequencer, error) {
 		return nil, err
 	}
 	config = config.applyDefaults()
-	s := &Sequencer{startNonce: generateNonce(env), env: env, config: config, log: log, state: &state{getTime: env.Now}}
+	s := &Sequencer{localNode: localNode{startNonce: generateNonce(env), env: env, config: config, log: log, state: &state{getTime: env.Now}}}
+	s.rosterFile.localNode, s.peersFile.localNode = &s.localNode, &s.localNode
 	s.baseElectionTimeout, s.fences = s.config.ElectionTimeout, newPeerFences(env, &s.roster, &s.epochs)
-	s.seeds, s.slots = newIdentifiedSeeds(), newGatewaySlots(env, &s.config)
+	s.seeds, s.slots = newSeedResolver(&s.localNode), newGatewaySlots(env, &s.config)
 	if err := s.state.loadLog(log); err != nil {
 		return nil, fmt.Errorf("load sequencer state from %s: %w", config.Directory, err)
 	}
@@ -104,10 +78,10 @@ func New(env machine.Environment, config Config) (*Sequencer, error) {
 		env.Probe("sequencer_log_damaged")
 		env.Logger().Warn("sequencer log is damaged; it can be recovered only from other voters", "directory", config.Directory)
 	}
-	if s.stored.roster, err = log.LoadRoster(); err != nil {
+	if s.rosterFile.stored, err = log.LoadRoster(); err != nil {
 		return nil, fmt.Errorf("load the roster from %s: %w", config.Directory, err)
 	}
-	if err = s.loadPeers(); err != nil {
+	if err = s.peersFile.loadPeers(); err != nil {
 		return nil, fmt.Errorf("load the processes of the voters from %s: %w", config.Directory, err)
 	}
 	if s.state.clusterMap != nil {
@@ -116,17 +90,16 @@ func New(env machine.Environment, config Config) (*Sequencer, error) {
 		}
 	}
 	s.adoptMap(s.state.clusterMap)
-	if hasFormed(&s.stored.roster) {
-		s.adoptRoster(s.stored.roster)
+	if hasFormed(&s.rosterFile.stored) {
+		s.adoptRoster(s.rosterFile.stored)
 	}
 	if config.ClusterID != 0 && hasFormed(&s.roster) && s.roster.ClusterID != config.ClusterID {
 		return nil, fmt.Errorf("%s belongs to cluster %016x, but this node to cluster %016x: put its own directory back, or remove this one",
 			config.Directory, s.roster.ClusterID, config.ClusterID)
 	}
 	s.unloggedNodes = s.findUnloggedNodes()
-	if s.recovery != nil {
-		s.recovery.forced = config.IsLogCurrent && s.isLogIntact()
-		s.recovery.hasEpoch = s.recovery.forced && s.getOwnEpoch().Number != 0
+	if s.recovery != nil && config.IsLogCurrent && s.isLogIntact() {
+		s.recovery.resumeFromOwnLog()
 	}
 	return s, nil
 }
@@ -172,7 +145,7 @@ func (s *Sequencer) Step(from protocol.Address, message protocol.Message) {
 		// A view follows a registration, so its map is newer than anything on the disk.
 		s.viewLeader, s.unloggedNodes = message.Leader, nil
 		s.adoptMap(message.Map)
-		s.storeRosterIfDue()
+		s.rosterFile.storeRosterIfDue()
 	}
 }
 
@@ -181,10 +154,10 @@ func (s *Sequencer) Flush() {
 	if s.isStopped {
 		return
 	}
-	s.storeRosterIfDue()
+	s.rosterFile.storeRosterIfDue()
 	s.advanceRecovery()
-	s.storeEpochsIfChanged()
-	s.repairPeersFile()
+	s.peersFile.storeEpochsIfChanged()
+	s.peersFile.repairIfNeeded()
 	if s.member != nil {
 		if err := s.advanceMember(); err != nil {
 			s.env.Fail(fmt.Errorf("sequencer stopped after log index %d: %w", s.state.applied.Index, err))
@@ -209,7 +182,7 @@ func (s *Sequencer) GetIdleDuration() time.Duration {
 func (s *Sequencer) advanceMember() error {
 	if s.isInRoster() {
 		s.fences.queryRosterIfDue()
-		s.identifySeedsIfDue()
+		s.seeds.identifySeedsIfDue(s.isGrowthRefused())
 	}
 	s.member.advanceTimers(s.isInRoster() && s.isElectable(s.log.GetLastEntryID()))
 	// Applying first frees pipeline slots for the proposals of this flush.
@@ -261,7 +234,7 @@ func (s *Sequencer) updateLeadership() {
 	}
 	if s.leader == nil && mayLead && isApplied {
 		s.leader = newLeader(s.member, s.slots)
-		s.leader.voters.isNamedBySeeds = s.isNamedBySeeds
+		s.leader.voters.isNamedBySeeds = s.seeds.isNamedBySeeds
 		s.env.Logger().Info("leading the sequencer", "term", s.leader.term, "head", s.state.head)
 	}
 	if s.leader != nil || !s.member.isRaftLeader() {
@@ -302,8 +275,4 @@ func (s *Sequencer) getLeaderHint() protocol.NodeID {
 		return ""
 	}
 	return hint
-}
-
-func getSequencerAddress(node protocol.NodeID) protocol.Address {
-	return protocol.Address{Node: node, Actor: protocol.ActorSequencer}
 }

@@ -156,7 +156,7 @@ func (m *member) isDownloading(source protocol.NodeID, index uint64) bool {
 
 func (m *member) requestSnapshotChunk() {
 	snapshot := m.download.message.Snapshot
-	m.env.Send(getSequencerAddress(m.download.source), &protocol.SnapshotRequest{Index: snapshot.GetMetadata().GetIndex(), Offset: uint64(len(snapshot.Data))})
+	m.env.Send(protocol.GetSequencerAddress(m.download.source), &protocol.SnapshotRequest{Index: snapshot.GetMetadata().GetIndex(), Offset: uint64(len(snapshot.Data))})
 }
 
 func (m *member) handleSnapshotChunk(from protocol.Address, chunk *protocol.SnapshotChunk) {

@@ -1,14 +1,12 @@
 package sequencer
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/contention"
-	"github.com/wildgate/tagstore/internal/cluster/placement"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
@@ -55,17 +53,14 @@ type Status struct {
 // Status returns the current status. It must be called as a step of the machine.
 func (s *Sequencer) Status() Status {
 	status := Status{
-		Phase: s.getPhase(), Ready: (!s.isRecoveringLog() || !s.isInRoster()) && !s.mustStoreRoster(), IsLeader: s.leader != nil,
+		Phase: s.getPhase(), Ready: (!s.isRecoveringLog() || !s.isInRoster()) && !s.rosterFile.mustStoreRoster(), IsLeader: s.leader != nil,
 		Term: s.log.GetHardState().Term, AppliedIndex: s.state.applied.Index, Head: s.state.head, LeaseCount: len(s.state.leases),
-		DurableIndex: s.durability.index, UnsurveyedNodes: s.listUnsurveyedNodes(), Problems: s.listProblems(),
+		DurableIndex: s.durability.index, Problems: s.listProblems(),
 	}
-	if writers := s.listAwaitedEpochWriters(); s.isInRoster() && len(writers) > 0 {
-		status.Warnings = []dcb.Problem{{
-			Description: fmt.Sprintf("its sequencer votes, but the voters %v have not stored its restart", writers),
-			Action:      "check the disks of those voters, or start or reconnect them",
-		}}
+	if s.recovery != nil {
+		status.UnsurveyedNodes, status.Warnings = s.recovery.listUnsurveyedNodes(), s.recovery.listWarnings()
 	}
-	if err := s.storedPeers.err; err != nil && s.isInRoster() {
+	if err := s.peersFile.err; err != nil && s.isInRoster() {
 		status.Warnings = append(status.Warnings, dcb.Problem{
 			Description: "its sequencer cannot store the restarts of the voters: " + err.Error(), Action: "free disk space, or remove the cause of that error",
 		})
@@ -112,7 +107,7 @@ func (s *Sequencer) trackDurability() {
 func (s *Sequencer) listBlockingVoters() []protocol.NodeID {
 	switch phase := s.getPhase(); {
 	case phase == PhaseVerifying:
-		awaited, _ := s.listAwaitedVoters()
+		awaited, _ := s.recovery.listAwaitedVoters()
 		return awaited
 	case phase == PhaseCatchingUp && s.member.leaderID == 0:
 		return slices.DeleteFunc(s.listOtherVoters(), func(node protocol.NodeID) bool {
@@ -120,38 +115,6 @@ func (s *Sequencer) listBlockingVoters() []protocol.NodeID {
 		})
 	}
 	return nil
-}
-
-// getUnresponsiveDuration returns for how long node has not answered the recovery.
-func (s *Sequencer) getUnresponsiveDuration(node protocol.NodeID) time.Duration {
-	return s.env.Now() - max(s.recovery.round.startTime, s.recovery.reports[node].receiveTime)
-}
-
-// needsForcedRecovery requires that waiting cannot help: each blocking voter
-// has lost its log, or has been absent for as long as makes a node dead.
-// ForceRecovery must also be necessary and able to help: a majority answers,
-// and none of it has a leader.
-func (s *Sequencer) needsForcedRecovery() bool {
-	blocking := s.listBlockingVoters()
-	if len(blocking) == 0 {
-		return false
-	}
-	voters, responsiveCount := s.listOtherVoters(), 1
-	for _, node := range voters {
-		duration := s.getUnresponsiveDuration(node)
-		isResponsive := s.recovery.hasReported(node) && duration < s.config.ElectionTimeout
-		if isResponsive && s.recovery.reports[node].hasLeader {
-			return false
-		}
-		if isResponsive {
-			responsiveCount++
-		}
-		isLost := isResponsive && !s.recovery.reports[node].intact || duration >= cmp.Or(s.config.DeadTimeout, placement.DefaultDeadTimeout)
-		if !isLost && slices.Contains(blocking, node) {
-			return false
-		}
-	}
-	return responsiveCount > (len(voters)+1)/2
 }
 
 // listUnresponsiveVoters requires a member without a leader. It returns the voters that have sent nothing for longer than the interval of its campaigns.
@@ -174,36 +137,22 @@ func (s *Sequencer) listProblems() []dcb.Problem {
 	if isFormerVoter := s.roster.Version != 0 && !s.isInRoster(); s.log.IsDamaged() && !isFormerVoter {
 		addProblem("the sequencer log in "+s.config.Directory+" is damaged", "keep the other voters running: they repair it. If there are none, restore a backup")
 	}
-	if s.mustStoreRoster() {
+	if s.rosterFile.mustStoreRoster() {
 		description := "its sequencer has not stored the list of voters in " + s.config.Directory
-		if s.stored.err != nil {
-			description += ": " + s.stored.err.Error()
+		if s.rosterFile.err != nil {
+			description += ": " + s.rosterFile.err.Error()
 		}
 		addProblem(description, "if it persists, free disk space or check the disk")
 	}
 	if s.log.IsDiskFull() {
 		addProblem("the disk of the sequencer log in "+s.config.Directory+" is full", "free disk space; the sequencer then resumes")
 	}
-	switch phase, blocking := s.getPhase(), s.listBlockingVoters(); {
-	case s.needsSurvey() && s.isBehindRoster() && !s.log.IsDamaged():
-		addProblem(fmt.Sprintf("its sequencer is the only voter, and its log in %s is old or missing: it ends at index %d", s.config.Directory, s.log.GetLastEntryID().Index),
-			"put its current data directory back, or reconnect the other voters if there are any. Otherwise restore a backup")
-	case s.needsSurvey() && len(s.listUnsurveyedNodes()) > 0:
-		addProblem(fmt.Sprintf("its sequencer is the only voter that its disk names, and may not lead until %v have confirmed that the cluster has no others", s.listUnsurveyedNodes()),
-			"start or reconnect those nodes. If the cluster has other voters, reconnect one of them. Only if it has none, start an empty node at the address of a lost one, or remove it from join and restart this node")
-	case len(blocking) > 0:
-		action := "start or reconnect those voters, with their data directories intact"
-		if s.needsForcedRecovery() {
-			action += ". Only if that is impossible, restore a backup or run `tagstore recover-sequencer --accept-data-loss` against the waiting node. " +
-				"That can lose data: the confirmed commits that only those voters held"
+	if s.recovery != nil {
+		if problem := s.recovery.findProblem(s.listBlockingVoters()); problem != nil {
+			return append(problems, *problem)
 		}
-		addProblem(fmt.Sprintf("its sequencer may not vote until it has compared its log with an intact one from the voters %v", blocking), action)
-	case len(s.listUnsurveyedNodes()) > 0:
-		addProblem(fmt.Sprintf("its sequencer log may predate a change of the voters, so it may not vote until %v have answered or the others have a leader", s.listUnsurveyedNodes()),
-			"start or reconnect those nodes; an empty node at the address of a lost one counts. If one is not a member, remove it from join and restart each voter that names it")
-	case len(s.listUnsurveyedOtherMembers()) > 0:
-		addProblem(fmt.Sprintf("its sequencer log may predate a change of the voters, so it may not vote until %v have answered or are unreachable", s.listUnsurveyedOtherMembers()),
-			"wait 10 s, then restart or stop those nodes")
+	}
+	switch phase := s.getPhase(); {
 	case phase != PhaseDormant && s.isRecoveringLog():
 		addProblem(fmt.Sprintf("its sequencer is catching up from log index %d", s.log.GetLastEntryID().Index), "keep the other voters running")
 	case phase == PhaseFollowing && s.member.leaderID == 0:

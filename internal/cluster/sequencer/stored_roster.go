@@ -15,34 +15,34 @@ import (
 
 const rosterRetryInterval = 500 * time.Millisecond
 
-// storedRoster is the state of the roster file.
-type storedRoster struct {
-	roster protocol.Roster
+// rosterFile stores the roster of a node outside it.
+type rosterFile struct {
+	*localNode
+	stored protocol.Roster
 	// err is the result of the latest write.
 	err       error
 	nextWrite deadline
 }
 
-func (s *Sequencer) mustStoreRoster() bool {
-	stored := &s.stored.roster
-	return hasFormed(&s.roster) && !s.isInRoster() && (s.roster.RecoveryCount != stored.RecoveryCount || !slices.Equal(s.roster.Voters, stored.Voters))
+func (f *rosterFile) mustStoreRoster() bool {
+	return hasFormed(&f.roster) && !f.isInRoster() && (f.roster.RecoveryCount != f.stored.RecoveryCount || !slices.Equal(f.roster.Voters, f.stored.Voters))
 }
 
 // storeRosterIfDue blocks the loop, which has no other work on such a node. A voter writes only to repair
 // the file, with the stored value: that is the zero value if the file was damaged at the start.
-func (s *Sequencer) storeRosterIfDue() {
-	stored, roster := &s.stored, &s.stored.roster
-	mustStore := s.mustStoreRoster()
+func (f *rosterFile) storeRosterIfDue() {
+	roster := &f.stored
+	mustStore := f.mustStoreRoster()
 	if mustStore {
-		roster = &s.roster
+		roster = &f.roster
 	}
-	if !mustStore && !s.log.HasDamagedRoster() || stored.err != nil && !stored.nextWrite.renewIfDue(s.env.Now(), rosterRetryInterval) {
+	if !mustStore && !f.log.HasDamagedRoster() || f.err != nil && !f.nextWrite.renewIfDue(f.env.Now(), rosterRetryInterval) {
 		return
 	}
-	switch stored.err = s.log.StoreRoster(roster); {
-	case stored.err == nil:
-		stored.roster = *roster
-	case !durablefs.IsOutOfSpace(stored.err) && !durablefs.IsOutOfResources(stored.err):
-		s.env.Fail(fmt.Errorf("store the roster in %s: %w", s.config.Directory, stored.err))
+	switch f.err = f.log.StoreRoster(roster); {
+	case f.err == nil:
+		f.stored = *roster
+	case !durablefs.IsOutOfSpace(f.err) && !durablefs.IsOutOfResources(f.err):
+		f.env.Fail(fmt.Errorf("store the roster in %s: %w", f.config.Directory, f.err))
 	}
 }

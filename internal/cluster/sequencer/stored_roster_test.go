@@ -21,7 +21,7 @@ func TestVoterRepairsItsRosterFile(t *testing.T) {
 			require.NoError(t, voter.log.StoreRoster(&voter.roster))
 			c.startNode(voter, voter.copyDisk())
 			c.commitEvents(1)
-			path, expected := voter.fs.PathJoin(voter.config.Directory, "roster"), voter.stored.roster
+			path, expected := voter.fs.PathJoin(voter.config.Directory, "roster"), voter.rosterFile.stored
 			require.True(t, hasFormed(&expected))
 			damaged, err := durablefs.ReadFile(voter.fs, path, math.MaxInt)
 			require.NoError(t, err)
@@ -46,7 +46,7 @@ func TestVoterRepairsItsRosterFile(t *testing.T) {
 			repaired, err := durablefs.ReadFile(voter.fs, path, math.MaxInt)
 			require.NoError(t, err)
 			require.NotEqual(t, damaged, repaired)
-			require.Equal(t, protocol.Encode(nil, &expected), protocol.Encode(nil, &voter.stored.roster))
+			require.Equal(t, protocol.Encode(nil, &expected), protocol.Encode(nil, &voter.rosterFile.stored))
 		})
 	}
 }

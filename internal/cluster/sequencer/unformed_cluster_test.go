@@ -71,3 +71,18 @@ func TestEmptiedVotersOfAFormedClusterAreNotAtTheirFirstStart(t *testing.T) {
 	c.nodes[0].Step(clientAddress, &protocol.Bootstrap{Map: c.initialMap, Nonce: c.nodes[0].startNonce})
 	c.requireNoLeaderFor(5 * time.Second)
 }
+
+// A roster has version 0 until its map is durable, and a crash could still erase that cluster.
+func TestUnformedClusterYieldsOnlyToADurableOne(t *testing.T) {
+	c := startClusterWithoutLastVoter(t)
+	voter := c.nodes[2]
+	receiveForeignRoster := func(version uint64) {
+		voter.Step(protocol.GetSequencerAddress(c.nodes[0].id), &protocol.RecoveryReply{
+			Nonce: voter.recovery.round.nonce, Roster: protocol.Roster{ClusterID: testClusterID + 1, Version: version},
+		})
+	}
+	receiveForeignRoster(0)
+	require.Equal(t, PhaseVerifying, voter.Status().Phase)
+	receiveForeignRoster(placement.InitialMapVersion)
+	require.Equal(t, PhaseDormant, voter.Status().Phase)
+}

@@ -18,66 +18,66 @@ import (
 
 // findUnloggedNodes returns the known voters that the loaded roster lacks. An identity of format 4 lists the voters among
 // its peers. Those count too, except unlikely voters: a lost node that was never drained would block the upgrade.
-func (s *Sequencer) findUnloggedNodes() []protocol.NodeID {
-	nodes := slices.Clone(s.config.KnownVoters)
+func (n *localNode) findUnloggedNodes() []protocol.NodeID {
+	nodes := slices.Clone(n.config.KnownVoters)
 	if len(nodes) == 0 {
-		nodes = slices.DeleteFunc(slices.Clone(s.config.KnownPeers), s.isUnlikelyVoter)
+		nodes = slices.DeleteFunc(slices.Clone(n.config.KnownPeers), n.isUnlikelyVoter)
 	}
-	voters := append(s.listOtherVoters(), s.env.Address().Node)
+	voters := append(n.listOtherVoters(), n.env.Address().Node)
 	return slices.DeleteFunc(nodes, func(node protocol.NodeID) bool { return slices.Contains(voters, node) })
 }
 
 // buildKnownNodes returns what this node's disk and settings name.
-func (s *Sequencer) buildKnownNodes() protocol.KnownNodes {
-	known := protocol.KnownNodes{Seeds: s.listSeedsAndKnownVoters(), Members: slices.DeleteFunc(s.listKnownNodes(), s.lacksSequencerRole)}
-	known.OtherMembers = slices.DeleteFunc(s.listKnownNodes(), func(node protocol.NodeID) bool { return !s.lacksSequencerRole(node) })
+func (n *localNode) buildKnownNodes() protocol.KnownNodes {
+	known := protocol.KnownNodes{Seeds: n.listSeedsAndKnownVoters(), Members: slices.DeleteFunc(n.listKnownNodes(), n.lacksSequencerRole)}
+	known.OtherMembers = slices.DeleteFunc(n.listKnownNodes(), func(node protocol.NodeID) bool { return !n.lacksSequencerRole(node) })
 	// After a failed write, as on a full disk, the identity is older than the log and may name drained nodes.
-	if version := &s.config.KnownVersion; version.Version == 0 || version.IsNewerThan(&s.roster) {
-		known.UnloggedVoters = s.unloggedNodes
+	if version := &n.config.KnownVersion; version.Version == 0 || version.IsNewerThan(&n.roster) {
+		known.UnloggedVoters = n.unloggedNodes
 	}
 	return known
 }
 
 // listPossibleSuccessors returns the nodes and seeds that a member of a roster with several voters surveys.
-func (s *Sequencer) listPossibleSuccessors() (nodes, seeds []protocol.NodeID) {
-	if !s.mayHaveSuccessors() {
+func (r *recovery) listPossibleSuccessors() (nodes, seeds []protocol.NodeID) {
+	if !r.mayHaveSuccessors() {
 		return nil, nil
 	}
-	lacksIntactQuorum := s.needsLostLog()
+	lacksIntactQuorum := r.needsLostLog()
 	addNodes := func(known protocol.KnownNodes) {
 		if nodes = append(nodes, known.UnloggedVoters...); lacksIntactQuorum {
 			nodes, seeds = append(nodes, known.Members...), append(seeds, known.Seeds...)
 		}
 	}
-	addNodes(s.buildKnownNodes())
-	for _, voter := range mergeVoterSets(s.listVoterSets()) {
-		addNodes(s.recovery.reports[voter].knownNodes)
+	addNodes(r.buildKnownNodes())
+	for _, voter := range mergeVoterSets(r.listVoterSets()) {
+		addNodes(r.reports[voter].knownNodes)
 	}
 	return nodes, seeds
 }
 
-func (s *Sequencer) mayHaveSuccessors() bool {
-	return s.member == nil && s.isInRoster() && !s.hasMajorityReportedLeader()
+func (r *recovery) mayHaveSuccessors() bool {
+	return !r.hasJoinedRaft() && r.isInRoster() && !r.hasMajorityReportedLeader()
 }
 
 // needsLostLog reports whether the cluster has had a leader, and a quorum includes an empty or damaged log.
-func (s *Sequencer) needsLostLog() bool {
-	hasHadLeader := s.isClusterFormed() || s.recovery.getFloor().Compare(bootstrapEntry) > 0
-	return hasHadLeader && slices.ContainsFunc(s.listVoterSets(), s.lacksIntactQuorum)
+func (r *recovery) needsLostLog() bool {
+	hasHadLeader := r.isClusterFormed() || r.getFloor().Compare(bootstrapEntry) > 0
+	return hasHadLeader && slices.ContainsFunc(r.listVoterSets(), r.lacksIntactQuorum)
 }
 
 // hasMajorityReportedLeader does not rely on one report: a former voter that was paused still names its leader.
-func (s *Sequencer) hasMajorityReportedLeader() bool {
-	others := s.listOtherVoters()
+func (r *recovery) hasMajorityReportedLeader() bool {
+	others := r.listOtherVoters()
 	requiredCount := countRequiredReports(len(others))
-	return len(slices.DeleteFunc(others, func(node protocol.NodeID) bool { return !s.recovery.reports[node].hasLeader })) >= requiredCount
+	return len(slices.DeleteFunc(others, func(node protocol.NodeID) bool { return !r.reports[node].hasLeader })) >= requiredCount
 }
 
 // lacksIntactQuorum reports whether a quorum of this member and others would include a log that is not intact.
-func (s *Sequencer) lacksIntactQuorum(others []protocol.NodeID) bool {
-	logCounts := map[bool]int{s.isLogIntact(): 1}
+func (r *recovery) lacksIntactQuorum(others []protocol.NodeID) bool {
+	logCounts := map[bool]int{r.isLogIntact(): 1}
 	for _, node := range others {
-		if report, found := s.recovery.reports[node]; found {
+		if report, found := r.reports[node]; found {
 			logCounts[report.intact]++
 		}
 	}

@@ -21,7 +21,7 @@ var ErrPartitionOverloaded = credit.NewRefusal("the replicas of a partition of t
 
 // NewNotJoinedError refuses a call before the lane has a map.
 func NewNotJoinedError() *dcb.Error {
-	return dcb.Errorf(dcb.CodeUnavailable, "this node has not joined a cluster yet")
+	return dcb.Errorf(dcb.CodeUnavailable, "this node has not reached a leader since its start; `tagstore status` shows what it waits for")
 }
 
 // NewSequencerUnavailableError reports a late lease, head or verdict.

@@ -1,9 +1,3 @@
-// Package transport carries protocol messages between nodes over TCP.
-//
-// A link carries one class of messages to one peer, on a connection that is opened
-// on demand. Its goroutine encodes everything pending into one checksummed frame,
-// and never waits for more: the state machines decide when to send. Delivery is
-// best effort: a full queue or a broken connection drops messages.
 package transport
 
 import (

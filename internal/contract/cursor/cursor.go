@@ -26,7 +26,7 @@ import (
 )
 
 const (
-	// maxCursorBytes has room for the marks of the largest group with the longest prefix and signature.
+	// maxCursorBytes has capacity for the marks of the largest group with the longest prefix and signature.
 	maxCursorBytes = 512 << 10
 	// signatureSeparator precedes a Signature, and the range of positions for which it holds.
 	signatureSeparator = "~"

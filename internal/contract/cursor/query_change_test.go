@@ -55,13 +55,13 @@ func TestChangingQueriesAndGroupsSkipNoEvent(t *testing.T) {
 			var cursors []string
 			for division.MemberIndex = range division.MemberCount {
 				member := new(division)
-				isOwed := func(event dcb.SequencedEvent) bool {
+				isExpected := func(event dcb.SequencedEvent) bool {
 					return event.Position > origin && query.Matches(&event.Event) && member.Includes(event.Tags) && !isDelivered[event.Position-1]
 				}
 				start, err := Resume(previous.Marks, member)
 				require.NoError(t, err)
 				isRefused := findSkippedEvent(start.ApplyQuery(query), events)
-				wouldSkip := slices.ContainsFunc(events, func(event dcb.SequencedEvent) bool { return isOwed(event) && start.isDelivered(event) })
+				wouldSkip := slices.ContainsFunc(events, func(event dcb.SequencedEvent) bool { return isExpected(event) && start.isDelivered(event) })
 				// A later generation may be refused for an event that only a query before the previous one has delivered.
 				if generation < 2 || !isRefused {
 					require.Equal(t, wouldSkip, isRefused, "seed %d, generation %d", seed, generation)
@@ -71,7 +71,7 @@ func TestChangingQueriesAndGroupsSkipNoEvent(t *testing.T) {
 					continue
 				}
 				update := dcb.Update{Position: min(start.Start+random.Uint64N(eventCount/2), eventCount)}
-				update.Events = slices.DeleteFunc(slices.Clone(events[start.Start:update.Position]), func(event dcb.SequencedEvent) bool { return !isOwed(event) })
+				update.Events = slices.DeleteFunc(slices.Clone(events[start.Start:update.Position]), func(event dcb.SequencedEvent) bool { return !isExpected(event) })
 				update = start.CompleteUpdate(update, "c")
 				for _, event := range update.Events {
 					isDelivered[event.Position-1] = true

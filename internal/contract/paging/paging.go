@@ -30,6 +30,9 @@ const (
 	targetPageBytes = 1536 << 10
 	// matchAllSpan fits in one page if events have up to 500 bytes.
 	matchAllSpan = 4096
+	// A member of a group multiplies that by the number of members, up to maxSpanFactor. Each range costs
+	// a request to every replica set, so the requests of a group would otherwise grow with its members.
+	maxSpanFactor = 16
 	// EventOverheadBytes is the memory of a decoded event besides dcb.Event.GetSize.
 	EventOverheadBytes = 128
 )
@@ -121,8 +124,9 @@ func getLastPosition(request *dcb.ReadRequest, head uint64) uint64 {
 // estimateSpan returns 0 if a first page must measure the density or take the
 // head. A match-all subscriber needs neither, which halves its lag when it is behind.
 func estimateSpan(request *dcb.ReadRequest) uint64 {
-	if last := getLastPosition(request, request.Head); len(request.Query.Items) == 0 && last > matchAllSpan && last-matchAllSpan > request.After {
-		return matchAllSpan
+	span := matchAllSpan * uint64(min(request.Group.GetMemberCount(), maxSpanFactor))
+	if last := getLastPosition(request, request.Head); len(request.Query.Items) == 0 && last > span && last-span > request.After {
+		return span
 	}
 	return 0
 }

@@ -169,3 +169,19 @@ func TestEveryPageAdvancesWhenARangeHasOnlyOneAppend(t *testing.T) {
 	}
 	require.Len(t, store.GetEvents(), int(position))
 }
+
+func TestGroupRequestsAsManyRangesAsOneReader(t *testing.T) {
+	const head = 1 << 17
+	countRanges := func(group *dcb.Group) int {
+		var rangeCount atomic.Int64
+		source := paging.Source{Depth: 64, ReadPage: func(request *dcb.ReadRequest) (dcb.ReadPage, error) {
+			rangeCount.Add(1)
+			return dcb.ReadPage{Head: head, Position: request.Before - 1}, nil
+		}}
+		for _, err := range new(paging.Reader).IteratePages(dcb.ReadRequest{Group: group, Head: head}, source) {
+			require.NoError(t, err)
+		}
+		return int(rangeCount.Load())
+	}
+	require.Equal(t, countRanges(nil), 8*countRanges(&dcb.Group{TagPrefix: "x", MemberCount: 8}))
+}

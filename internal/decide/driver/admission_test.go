@@ -97,7 +97,7 @@ func TestOverloadIsRefusedAtFullRateWithAShortQueue(t *testing.T) {
 }
 
 func TestNoCallIsRefusedWithoutASustainedOverload(t *testing.T) {
-	for name, disturb := range map[string]func(*modelProcess) modelResult{
+	for name, injectFault := range map[string]func(*modelProcess) modelResult{
 		"burst": func(p *modelProcess) modelResult { return p.runLoad(500, 200*time.Millisecond) },
 		"stall": func(p *modelProcess) modelResult {
 			defer func() { p.capacity = 25 }()
@@ -114,7 +114,7 @@ func TestNoCallIsRefusedWithoutASustainedOverload(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runModels(t, func(t *testing.T, p *modelProcess) {
-				require.Zero(t, disturb(p).refusalCount)
+				require.Zero(t, injectFault(p).refusalCount)
 				require.Zero(t, p.runLoad(20, 30*time.Second).refusalCount)
 				require.Less(t, p.heldCount, int64(5000))
 			})

@@ -21,7 +21,7 @@ func (n *network) findCoordinatorSession() *session {
 // acceptsTables trusts the standby before the coordinator's session has timed
 // out here, since the standby acts as soon as that has happened to most members.
 func (n *network) acceptsTables(s *session) bool {
-	index := indexOfGateway(n.coordinators, s.gateway)
+	index := tagstorev1.FindGatewayIndex(n.coordinators, s.gateway.GetId())
 	if index <= 0 {
 		return index == 0
 	}
@@ -41,8 +41,4 @@ func (n *network) followCoordinators(gateways []*tagstorev1.GatewayAddress) {
 	}
 	n.endIdleness()
 	n.openMissingSessions()
-}
-
-func indexOfGateway(gateways []*tagstorev1.GatewayAddress, gateway *tagstorev1.GatewayAddress) int {
-	return slices.IndexFunc(gateways, func(other *tagstorev1.GatewayAddress) bool { return other.Id == gateway.GetId() })
 }

@@ -60,7 +60,7 @@ func (n *network) isGatewayNeeded(gateway *tagstorev1.GatewayAddress) bool {
 	if gateway == nil {
 		return n.findCoordinatorSession() == nil
 	}
-	return indexOfGateway(n.listGateways(), gateway) >= 0
+	return tagstorev1.FindGatewayIndex(n.listGateways(), gateway.GetId()) >= 0
 }
 
 // openMissingSessions does not replace one that has ended before the next tick.
@@ -101,7 +101,7 @@ func (n *network) handleTick() {
 	// A node may have restarted with another address.
 	gateways := n.listGateways()
 	for i, s := range n.sessions {
-		if index := indexOfGateway(gateways, s.gateway); s.hasEnded && index >= 0 {
+		if index := tagstorev1.FindGatewayIndex(gateways, s.gateway.GetId()); s.hasEnded && index >= 0 {
 			// Attempts alternate between the two paths, unless the advertised addresses are known to work.
 			n.sessions[i] = n.openSession(gateways[index], !n.hasDirectPath && !s.usesProxy)
 		}
@@ -116,7 +116,7 @@ func (n *network) endSession(s *session) {
 	}
 	s.hasEnded = true
 	n.output.Closed = append(n.output.Closed, s.id)
-	if indexOfGateway(n.coordinators, s.gateway) == 0 && !n.isCoordinatorLost {
+	if tagstorev1.FindGatewayIndex(n.coordinators, s.gateway.GetId()) == 0 && !n.isCoordinatorLost {
 		n.isCoordinatorLost, n.needsReport = true, true
 	}
 	n.endLinks(s, func(*link) bool { return true })
@@ -159,7 +159,7 @@ func (n *network) handleFrame(s *session, frame *Frame) {
 	}
 	s.isDormant = message.IsDormant
 	s.measureRoundTrip(frame)
-	n.isCoordinatorLost = n.isCoordinatorLost && indexOfGateway(n.coordinators, s.gateway) != 0
+	n.isCoordinatorLost = n.isCoordinatorLost && tagstorev1.FindGatewayIndex(n.coordinators, s.gateway.GetId()) != 0
 	for _, peer := range message.Joined {
 		l := newLink(s, peer)
 		s.links, n.linksByMember[l.memberID] = append(s.links, l), append(n.linksByMember[l.memberID], l)

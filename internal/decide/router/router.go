@@ -1,16 +1,3 @@
-// Package router sends each command to the process that owns its route item. It is a
-// state machine without goroutines, clocks or sockets, in front of a decide.Executor.
-//
-// The processes that run one decider are the members of a group. A member asks any node
-// for the group's coordinator and its standby, two gateways, and reports a sample of its
-// route items to both (report.go). The coordinator answers with a table of owners and relays.
-// The member keeps a session with each relay (network.go), and through it a link
-// to each other member (relays.go). Links carry commands (forward.go) and replies (inbound.go). A new
-// owner waits for the previous one to finish (handover.go), and a command for a link (wait.go).
-//
-// A link either delivers in order or ends, and its commands are then routed again as
-// possible duplicates. No answer depends on the table: any member may run any
-// command, the store checks every append, and idempotency keys make a resend safe.
 package router
 
 import (

@@ -31,8 +31,7 @@ type fakeExecutor struct {
 	submitted   []*decide.Command
 	isWithdrawn func(*decide.Command) bool
 	snapshot    decide.Snapshot
-	// token is the current one, and minToken the earliest that is not outdated.
-	token dcb.FenceToken
+	token       dcb.FenceToken
 }
 
 func (e *fakeExecutor) Submit(command *decide.Command)                 { e.submitted = append(e.submitted, command) }
@@ -258,7 +257,7 @@ func TestLostLinkResendsInOrderAndEndsTheCallsOfItsPeer(t *testing.T) {
 	require.False(t, unsent.MayHaveCommitted)
 }
 
-func TestCommandThatCannotTravelRunsAtItsOrigin(t *testing.T) {
+func TestCommandThatCannotBeRoutedRunsAtItsOrigin(t *testing.T) {
 	f := newFixture(t)
 	f.submitCommand(t.Context(), "invalid")
 	f.submitCommand(t.Context(), strings.Repeat("x", MaxPayloadBytes+1))

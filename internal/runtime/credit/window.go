@@ -1,8 +1,3 @@
-// Package credit is the admission control of a node.
-//
-// A Window bounds unfinished work, and shrinks while that work queues. A Pool
-// shares a window fairly between tokens and their connections, within a static
-// bound. A pool whose window has a fixed size is a plain memory bound.
 package credit
 
 import (

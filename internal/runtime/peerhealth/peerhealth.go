@@ -101,16 +101,18 @@ const (
 )
 
 // RetryBudget keeps retries from overloading peers that are late because they are saturated.
-type RetryBudget struct{ debt int }
+type RetryBudget struct{ usedCredit int }
 
 // RecordRequests earns the retries for requestCount first sends.
-func (b *RetryBudget) RecordRequests(requestCount int) { b.debt = max(b.debt-requestCount, 0) }
+func (b *RetryBudget) RecordRequests(requestCount int) {
+	b.usedCredit = max(b.usedCredit-requestCount, 0)
+}
 
 // AdmitRetry reports whether a retry may be sent, and if so counts it.
 func (b *RetryBudget) AdmitRetry() bool {
-	if b.debt >= maxRetryBurst*requestsPerRetry {
+	if b.usedCredit >= maxRetryBurst*requestsPerRetry {
 		return false
 	}
-	b.debt += requestsPerRetry
+	b.usedCredit += requestsPerRetry
 	return true
 }

@@ -20,6 +20,9 @@ type Queue struct {
 // GetAddress returns that of value.
 func GetAddress[T any](value *T) uintptr { return uintptr(unsafe.Pointer(value)) }
 
+// StartValue starts to load *value, for writing.
+func StartValue[T any](value *T) { StartRange(GetAddress(value), unsafe.Sizeof(*value)) }
+
 // AddElements adds the cache lines of elements to q.
 func AddElements[T any](q *Queue, elements []T) {
 	addresses, start := q.Addresses, GetAddress(unsafe.SliceData(elements))

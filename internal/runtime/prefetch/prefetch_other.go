@@ -8,4 +8,7 @@ func StartLine(uintptr) {}
 // StartLinePair does nothing on this processor.
 func StartLinePair(uintptr) {}
 
+// StartRange does nothing on this processor.
+func StartRange(_, _ uintptr) {}
+
 func startLines([]uintptr) {}

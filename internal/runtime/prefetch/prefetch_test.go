@@ -17,3 +17,17 @@ func TestQueueStartsEachLineOnceAndIgnoresInvalidAddresses(t *testing.T) {
 	q.Flush()
 	require.Empty(t, q.Addresses)
 }
+
+func TestPoolGivesEachValueToOneCaller(t *testing.T) {
+	var pool Pool[[300]byte]
+	for range 3 {
+		taken := map[*[300]byte]bool{}
+		for range 100 {
+			taken[pool.Get()] = true
+		}
+		require.Len(t, taken, 100)
+		for value := range taken {
+			pool.Put(value)
+		}
+	}
+}

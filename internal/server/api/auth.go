@@ -168,6 +168,6 @@ func (s *Server) authorizeMethod(ctx context.Context, info *tap.Info) (context.C
 	if err != nil {
 		return ctx, tagstorev1.ToGRPCError(err)
 	}
-	ctx, err = s.checkClusterIDs(ctx, info.Header.Get(dcb.ClusterIDHeader))
+	ctx, err = s.history.checkClusterIDs(ctx, info.Header.Get(dcb.ClusterIDHeader))
 	return ctx, tagstorev1.ToGRPCError(err)
 }

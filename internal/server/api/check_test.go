@@ -186,11 +186,7 @@ func requireComparedTotals(t *testing.T, tested guardInterface, show string, sta
 }
 
 func TestCheckRequiresReadAndWithAKeyAlsoAppend(t *testing.T) {
-	tokens := []api.Token{
-		{Name: "reader", Secret: "reader", Rights: api.RightRead},
-		{Name: "writer", Secret: "writer", Rights: api.RightAppend},
-		{Name: "both", Secret: "both", Rights: api.RightRead | api.RightAppend},
-	}
+	tokens := listReadAndAppendTokens()
 	server := apitest.StartServer(t, new(apitest.Store).NewLane(), api.Config{Tokens: tokens})
 	for _, token := range tokens {
 		store := apitest.Connect(t, client.Config{Token: token.Secret}, server.GRPCAddress)
@@ -223,4 +219,12 @@ func TestClientsWithoutCallsLearnARecentFenceToken(t *testing.T) {
 	var token dcb.FenceToken
 	require.NoError(t, token.UnmarshalText([]byte(response.Header.Get(dcb.FenceTokenHeader))))
 	require.Equal(t, result.LastPosition, token.Position)
+}
+
+func listReadAndAppendTokens() []api.Token {
+	return []api.Token{
+		{Name: "reader", Secret: "reader", Rights: api.RightRead},
+		{Name: "writer", Secret: "writer", Rights: api.RightAppend},
+		{Name: "both", Secret: "both", Rights: api.RightRead | api.RightAppend},
+	}
 }

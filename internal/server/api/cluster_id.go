@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
@@ -19,13 +20,20 @@ import (
 // which no application stores. A Server keeps its cluster ID until it closes, so one check at the
 // start of a call covers a stream too.
 
+// historyGuard admits the positions and cluster IDs of requests.
+type historyGuard struct {
+	config *Config
+	// clusterID is nil until the node has joined a cluster.
+	clusterID atomic.Pointer[string]
+}
+
 type namedClusterKey struct{}
 
 // checkClusterIDs checks the values of a request's dcb.ClusterIDHeader, and records them for getNamedCluster.
-func (s *Server) checkClusterIDs(ctx context.Context, expectedIDs []string) (context.Context, error) {
+func (g *historyGuard) checkClusterIDs(ctx context.Context, expectedIDs []string) (context.Context, error) {
 	for _, expectedID := range expectedIDs {
 		expectedID = cursor.RemoveSignature(expectedID)
-		if err := dcb.CheckClusterID(expectedID, s.getClusterID()); err != nil {
+		if err := dcb.CheckClusterID(expectedID, g.getClusterID()); err != nil {
 			return ctx, err
 		}
 		if expectedID != "" {
@@ -44,7 +52,7 @@ func getNamedCluster(ctx context.Context) string {
 // CheckFenceToken refuses a token in the request of ctx that may come from another history.
 func (s *Server) CheckFenceToken(ctx context.Context, token dcb.FenceToken) error {
 	bound := cursor.NewFenceTokenBound(token, getNamedCluster(ctx))
-	barePosition, err := s.checkBounds([]cursor.Bound{bound})
+	barePosition, err := s.history.checkBounds([]cursor.Bound{bound})
 	if _, _, isFinal := s.config.GetHistories(); barePosition > 0 && !isFinal {
 		return backend.NewRestoreInProgressError()
 	}
@@ -52,43 +60,43 @@ func (s *Server) CheckFenceToken(ctx context.Context, token dcb.FenceToken) erro
 }
 
 // getClusterID caches Config.GetClusterID, which every conditional append needs.
-func (s *Server) getClusterID() string {
-	if cached := s.clusterID.Load(); cached != nil {
+func (g *historyGuard) getClusterID() string {
+	if cached := g.clusterID.Load(); cached != nil {
 		return *cached
 	}
-	clusterID := s.config.GetClusterID()
+	clusterID := g.config.GetClusterID()
 	if clusterID != "" {
-		s.clusterID.Store(new(clusterID))
+		g.clusterID.Store(new(clusterID))
 	}
 	return clusterID
 }
 
 // exchangeClusterID is checkClusterIDs for HTTP. It names the node's cluster in the response, with a fence token of it.
-func (s *Server) exchangeClusterID(ctx context.Context, writer http.ResponseWriter, request *http.Request) (context.Context, error) {
-	ctx, err := s.checkClusterIDs(ctx, request.Header.Values(dcb.ClusterIDHeader))
-	if clusterID := s.getClusterID(); clusterID != "" {
+func (g *historyGuard) exchangeClusterID(ctx context.Context, writer http.ResponseWriter, request *http.Request) (context.Context, error) {
+	ctx, err := g.checkClusterIDs(ctx, request.Header.Values(dcb.ClusterIDHeader))
+	if clusterID := g.getClusterID(); clusterID != "" {
 		writer.Header().Set(dcb.ClusterIDHeader, clusterID)
-		if token := s.config.GetFenceToken(); err == nil && !token.IsZero() {
+		if token := g.config.GetFenceToken(); err == nil && !token.IsZero() {
 			writer.Header().Set(dcb.FenceTokenHeader, token.String())
 		}
 	}
 	if err == nil && request.Header.Get(dcb.CallScopeHeader) != "" {
-		writer.Header().Set(dcb.CallScopeHeader, strconv.FormatUint(s.config.IssueCallScope(), 10))
+		writer.Header().Set(dcb.CallScopeHeader, strconv.FormatUint(g.config.IssueCallScope(), 10))
 	}
 	return ctx, err
 }
 
 // checkBounds refuses a position that may name other events in this cluster. A position of an earlier history stays
 // valid once it is, because the cluster only appends. A restore may still make barePosition ambiguous, so it is for backend.Call.
-func (s *Server) checkBounds(bounds []cursor.Bound) (barePosition uint64, err error) {
+func (g *historyGuard) checkBounds(bounds []cursor.Bound) (barePosition uint64, err error) {
 	for _, bound := range bounds {
-		if bound.IsValidEverywhere() || bound.ClusterID != "" && bound.ClusterID == s.getClusterID() {
+		if bound.IsValidEverywhere() || bound.ClusterID != "" && bound.ClusterID == g.getClusterID() {
 			continue
 		}
 		if bound.ClusterID == "" {
 			barePosition = max(barePosition, bound.Position)
 		}
-		if histories, firmPosition, isFinal := s.config.GetHistories(); isFinal {
+		if histories, firmPosition, isFinal := g.config.GetHistories(); isFinal {
 			if refusal := bound.Check(histories); refusal != nil {
 				return 0, refusal
 			}
@@ -108,16 +116,16 @@ func (s *Server) admitPositions(caller *Token, tokenClusterID string, right Righ
 	if err := s.admitRequest(caller, right, request); err != nil {
 		return 0, err
 	}
-	return s.checkPositions(tokenClusterID, request)
+	return s.history.checkPositions(tokenClusterID, request)
 }
 
-func (s *Server) checkPositions(tokenClusterID string, request interface{ Validate() error }) (barePosition uint64, err error) {
+func (g *historyGuard) checkPositions(tokenClusterID string, request interface{ Validate() error }) (barePosition uint64, err error) {
 	var buffer [5]cursor.Bound
 	bounds := cursor.AppendBounds(buffer[:0], request)
 	if appended, isAppend := request.(*dcb.AppendRequest); isAppend {
 		bounds = append(bounds, cursor.NewFenceTokenBound(appended.FenceToken, tokenClusterID))
 	}
-	return s.checkBounds(bounds)
+	return g.checkBounds(bounds)
 }
 
 // admitUnaryPositions is admitPositions for the caller of ctx. It returns the context for the calls to a lane.
@@ -127,11 +135,11 @@ func (s *Server) admitUnaryPositions(ctx context.Context, right Right, request i
 }
 
 // addClusterID returns info, or a copy if the node has since learned its cluster ID.
-func (s *Server) addClusterID(info *tagstorev1.GatewayInfo) *tagstorev1.GatewayInfo {
-	if info.ClusterId != "" || s.getClusterID() == "" {
+func (g *historyGuard) addClusterID(info *tagstorev1.GatewayInfo) *tagstorev1.GatewayInfo {
+	if info.ClusterId != "" || g.getClusterID() == "" {
 		return info
 	}
 	updated := proto.CloneOf(info)
-	updated.ClusterId = s.getClusterID()
+	updated.ClusterId = g.getClusterID()
 	return updated
 }

@@ -97,7 +97,7 @@ func (s *Server) Handle(pattern string, right Right, handler http.Handler) {
 		defer countRefusal(ctx, &err)
 		ctx, err = s.authorizeCaller(ctx, pattern, request.Header.Get("Authorization"), right)
 		if err == nil && right != RightNone {
-			ctx, err = s.exchangeClusterID(ctx, writer, request)
+			ctx, err = s.history.exchangeClusterID(ctx, writer, request)
 		}
 		if err != nil {
 			return err

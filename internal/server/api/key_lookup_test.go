@@ -13,11 +13,7 @@ import (
 )
 
 func TestKeyLookupRequiresReadAndFenceAlsoAppend(t *testing.T) {
-	tokens := []api.Token{
-		{Name: "reader", Secret: "reader", Rights: api.RightRead},
-		{Name: "writer", Secret: "writer", Rights: api.RightAppend},
-		{Name: "both", Secret: "both", Rights: api.RightRead | api.RightAppend},
-	}
+	tokens := listReadAndAppendTokens()
 	server := apitest.StartServer(t, new(apitest.Store).NewLane(), api.Config{Tokens: tokens})
 	for _, token := range tokens {
 		c := apitest.Connect(t, client.Config{Token: token.Secret}, server.GRPCAddress)

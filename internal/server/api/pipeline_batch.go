@@ -110,7 +110,7 @@ func (p *pipeline) prepareBatchedRequest(right Right, request interface{ Validat
 	if err := p.server.prepareRequest(p.caller, right, request); err != nil {
 		return 0, err
 	}
-	return p.server.checkPositions(p.namedClusterID, request)
+	return p.server.history.checkPositions(p.namedClusterID, request)
 }
 
 // submitBatch waits for credit. If the stream is ending, it drops the batch, and no later call is admitted either.

@@ -62,7 +62,7 @@ func (p *pipeline) startCalls(ctx context.Context, batch []byte) error {
 	p.receivedAt, p.clockOrigin = p.now, p.now.Add(-convertClock(findVarint(batch, clockFieldNumber)))
 	if p.namedClusterID == "" {
 		named := string(findField(batch, clusterFieldNumber))
-		if err := dcb.CheckClusterID(named, p.server.getClusterID()); err != nil {
+		if err := dcb.CheckClusterID(named, p.server.history.getClusterID()); err != nil {
 			// The stream ends without an Error detail, which would apply to its unanswered calls.
 			return status.Error(codes.FailedPrecondition, err.Error())
 		}

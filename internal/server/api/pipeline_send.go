@@ -68,7 +68,7 @@ func (p *pipeline) takeFinished(buffer []*pipelineCall) (calls []*pipelineCall, 
 
 func (p *pipeline) sendResponses(ctx context.Context) error {
 	cachedInfo := p.server.info.getFresh()
-	sentInfo := p.server.addClusterID(cachedInfo)
+	sentInfo := p.server.history.addClusterID(cachedInfo)
 	client, redirect := p.server.clients.AddClient(getMobility(ctx))
 	defer client.Close()
 	callScope, sentToken := p.server.config.IssueCallScope(), p.server.config.GetFenceToken()
@@ -85,7 +85,7 @@ func (p *pipeline) sendResponses(ctx context.Context) error {
 			calls, notices = p.takeFinished(calls)
 			p.takeBatched(&batched)
 			// A client needs the history of a position before the position.
-			if info := p.server.addClusterID(sentInfo); info != sentInfo {
+			if info := p.server.history.addClusterID(sentInfo); info != sentInfo {
 				sentInfo, err = info, p.sendResponse(&tagstorev1.PipelineResponse{Gateway: info})
 			}
 			if err = cmp.Or(err, p.sendBatched(&batched), p.sendResults(calls)); err == nil && len(notices) > 0 {
@@ -105,7 +105,7 @@ func (p *pipeline) sendResponses(ctx context.Context) error {
 				sentToken, heartbeat.FenceToken = token, new(tagstorev1.FenceToken).SetToken(token)
 			}
 			if info := p.server.info.latest.Load(); info != cachedInfo {
-				cachedInfo, sentInfo = info, p.server.addClusterID(info)
+				cachedInfo, sentInfo = info, p.server.history.addClusterID(info)
 				heartbeat.Gateway = sentInfo
 			}
 			p.server.info.startRefresh()

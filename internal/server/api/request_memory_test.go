@@ -156,7 +156,7 @@ func TestStalledUploadYieldsItsMemory(t *testing.T) {
 	require.EqualValues(t, 2, response.Results[0].GetAppend().GetLastPosition())
 }
 
-func TestSubscriptionsAreBoundedAndLeaveRoomForCalls(t *testing.T) {
+func TestSubscriptionsAreBoundedAndLeaveCapacityForCalls(t *testing.T) {
 	server, store := startSmallServer(t, new(apitest.Store).NewLane())
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()

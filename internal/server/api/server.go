@@ -81,8 +81,8 @@ type Config struct {
 
 // Server implements the public API. Register further services and routes before serving.
 type Server struct {
-	clusterID         atomic.Pointer[string]
 	config            Config
+	history           historyGuard
 	authenticator     *authenticator
 	audit             *auditLog
 	keyAuthorizations *semaphore.Weighted
@@ -151,7 +151,7 @@ func New(config Config) *Server {
 		},
 	}
 	config.Registry.MustRegister(&s.subscriberLags)
-	s.info.build = s.buildGatewayInfo
+	s.history.config, s.info.build = &s.config, s.buildGatewayInfo
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.grpcServer = grpc.NewServer(s.buildGRPCOptions()...)
 	tagstorev1.RegisterEventStoreServer(s.Registrar(RightRead), &eventStoreService{server: s})

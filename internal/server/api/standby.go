@@ -24,7 +24,7 @@ var standbyActions = map[tagstorev1.ChangeStandbyStateRequest_Action]protocol.St
 }
 
 func (b *backupService) ChangeStandbyState(ctx context.Context, request *tagstorev1.ChangeStandbyStateRequest) (state *tagstorev1.RestoreState, err error) {
-	change, err := decodeStandbyChange(request, b.server.getClusterID())
+	change, err := decodeStandbyChange(request, b.server.history.getClusterID())
 	if err != nil {
 		return nil, tagstorev1.ToGRPCError(err)
 	}

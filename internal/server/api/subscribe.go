@@ -25,10 +25,10 @@ func (s *Server) resolveStart(ctx context.Context, request *dcb.SubscribeRequest
 	if err != nil {
 		return nil, err
 	}
-	if s.getClusterID() != "" && slices.ContainsFunc(parsed.Bounds, func(bound cursor.Bound) bool { return bound.ClusterID == "" }) {
+	if s.history.getClusterID() != "" && slices.ContainsFunc(parsed.Bounds, func(bound cursor.Bound) bool { return bound.ClusterID == "" }) {
 		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "the cursor %.60q has an empty cluster ID", request.Cursor)
 	}
-	if _, err := s.checkBounds(parsed.Bounds); err != nil {
+	if _, err := s.history.checkBounds(parsed.Bounds); err != nil {
 		return nil, err
 	}
 	return cursor.Resume(parsed.Marks, request.Group)
@@ -40,7 +40,7 @@ func (s *Server) resolvePosition(position uint64, group *dcb.Group) (*cursor.Res
 		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "after is the bare position %d, which does not tell for which group it is valid; pass the member's cursor, "+
 			"or %[1]d@CLUSTER_ID if all of this member's events through it were handled", position)
 	}
-	if _, err := s.checkBounds([]cursor.Bound{{Field: "after", Position: position}}); err != nil {
+	if _, err := s.history.checkBounds([]cursor.Bound{{Field: "after", Position: position}}); err != nil {
 		return nil, err
 	}
 	start, err := cursor.Resume([]cursor.Mark{{Position: position}}, group)

@@ -36,7 +36,7 @@ func (s *Server) findRange(ctx context.Context, account *readbudget.Account, tim
 		}
 		return page.Events[0].Timestamp, nil
 	})
-	positions.ClusterID = s.getClusterID()
+	positions.ClusterID = s.history.getClusterID()
 	return positions, err
 }
 

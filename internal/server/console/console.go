@@ -1,5 +1,8 @@
 // Package console serves the web console: static assets, and the two JSON
 // routes from which it derives cluster-wide health and rates.
+//
+// The assets are ES modules that are served unchanged. .ci/web checks their JSDoc types, and runs the browser tests.
+// That needs Node.js 20, and chromium on PATH or a browser in CHROMIUM_BINARY; without either it installs Debian's package.
 package console
 
 import (

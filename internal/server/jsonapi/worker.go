@@ -10,7 +10,7 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 )
 
-// This file holds the messages of the worker protocol; see docs/workers.md.
+// This file holds the messages of the worker protocol; see docs/openapi.yaml.
 
 // CodeDeciderFailed is the code of an error in a worker's code. The command has not committed.
 const CodeDeciderFailed = dcb.CodeDeciderFailed

@@ -28,11 +28,11 @@ func (n *Node) limitConnections() {
 	anonymousBytes := n.config.MemoryBytes / anonymousMemoryDivisor
 	l := &n.listeners
 	l.clientLimiter = connlimit.New(connlimit.Config{
-		MaxCount: descriptorLimit - reservedCount, AnonymousBytes: anonymousBytes, AuthenticatedBytes: n.config.MemoryBytes / authenticatedMemoryDivisor, UsesTLS: n.usesTLS(),
+		MaxCount: descriptorLimit - reservedCount, AnonymousBytes: anonymousBytes, AuthenticatedBytes: n.config.MemoryBytes / authenticatedMemoryDivisor, UsesTLS: n.credentials.usesTLS(),
 		UsesRawSyscalls: true,
 	})
 	peerLimiter := connlimit.New(connlimit.Config{
-		MaxCount: reservedCount / peerHandshakeDivisor, AnonymousBytes: anonymousBytes / peerHandshakeDivisor, UsesTLS: n.usesTLS(), UsesRawSyscalls: true,
+		MaxCount: reservedCount / peerHandshakeDivisor, AnonymousBytes: anonymousBytes / peerHandshakeDivisor, UsesTLS: n.credentials.usesTLS(), UsesRawSyscalls: true,
 	})
 	l.grpc = tcp.WithUserTimeout(l.grpc, grpcUserTimeout)
 	l.http, l.grpc, l.peer = l.clientLimiter.WrapListener(l.http), l.clientLimiter.WrapListener(l.grpc), peerLimiter.WrapListener(l.peer)

@@ -15,12 +15,11 @@ import (
 // warningInterval separates the log records of an unchanged problem.
 const warningInterval = time.Hour
 
-// listCredentialProblems does not block. The caller must not modify the result.
-func (n *Node) listCredentialProblems() []dcb.Problem { return *n.credentials.problems.Load() }
+// listProblems does not block. The caller must not modify the result.
+func (c *credentials) listProblems() []dcb.Problem { return *c.problems.Load() }
 
-func (n *Node) updateCredentialProblems() {
-	c := &n.credentials
-	problems := n.listCertificateProblems()
+func (c *credentials) updateProblems() {
+	problems := c.listCertificateProblems()
 	if c.tlsError != nil {
 		problems = append(problems, dcb.Problem{
 			Description: fmt.Sprintf("it cannot reload its certificates and keeps the previous ones: %v", c.tlsError),
@@ -40,12 +39,12 @@ func (n *Node) updateCredentialProblems() {
 	}
 	c.warningTime = time.Now()
 	for _, problem := range problems {
-		n.config.Logger.Warn("this node has a problem with its credentials", "problem", problem.Description, "action", problem.Action)
+		c.config.Logger.Warn("this node has a problem with its credentials", "problem", problem.Description, "action", problem.Action)
 	}
 }
 
-func (n *Node) listCertificateProblems() (problems []dcb.Problem) {
-	state, now := n.credentials.tls.Load(), time.Now()
+func (c *credentials) listCertificateProblems() (problems []dcb.Problem) {
+	state, now := c.tls.Load(), time.Now()
 	if state == nil {
 		return nil
 	}
@@ -64,7 +63,7 @@ func (n *Node) listCertificateProblems() (problems []dcb.Problem) {
 	}
 	checkExpiry(state.GetNodeCertificate(), "certificate", "run `tagstore certs --renew`, and replace its tls-cert file; it needs no restart")
 	checkExpiry(state.GetAuthority(), "certificate authority", "run `tagstore certs --renew`, and replace ca.crt on each node and client; nodes need no restart")
-	if err := n.verifyCertificate(state.Loaded); err != nil && len(problems) == 0 {
+	if err := c.verifyCertificate(state.Loaded); err != nil && len(problems) == 0 {
 		problems = append(problems, dcb.Problem{
 			Description: fmt.Sprintf("peers cannot accept its certificate: %v", err),
 			Action:      "install a certificate that tls-ca signs and that names the host of advertise-address, and check the clock",
@@ -73,8 +72,8 @@ func (n *Node) listCertificateProblems() (problems []dcb.Problem) {
 	return problems
 }
 
-func (n *Node) collectCertificateMetrics(sink metricSink) {
-	state := n.credentials.tls.Load()
+func (c *credentials) collectMetrics(sink metricSink) {
+	state := c.tls.Load()
 	if state == nil {
 		return
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/cluster/transport"
 	"github.com/wildgate/tagstore/internal/server/api"
 	"github.com/wildgate/tagstore/internal/server/certificates"
@@ -20,12 +21,16 @@ import (
 // them, a renewal that nobody signals would not prevent the expiry.
 const certificatePollInterval = 2 * time.Second
 
-// credentials is empty for a node without TLS and tokens.
+// credentials loads and reloads the TLS files and the tokens, each of which may be absent.
 type credentials struct {
+	config *Config
+	// node and replaceTokens are set by startReloading.
+	node          protocol.NodeID
+	replaceTokens func([]api.Token) error
+
 	tls atomic.Pointer[tlsState]
 	// initialTokens are those of the start. Reloaded ones go to replaceTokens.
 	initialTokens []api.Token
-	replaceTokens func([]api.Token) error
 	// problems is replaced after each reload.
 	problems atomic.Pointer[[]dcb.Problem]
 
@@ -48,80 +53,81 @@ func newTLSState(loaded *certificates.Loaded) *tlsState {
 	return state
 }
 
-func (n *Node) usesTLS() bool { return n.config.TLSCertificateFile != "" }
+func (c *credentials) usesTLS() bool { return c.config.TLSCertificateFile != "" }
 
-// loadCredentials accepts a certificate that peers would refuse, and reports it
+// loadFiles accepts a certificate that peers would refuse, and reports it
 // as a problem. The node then recovers by itself when the file is replaced.
-func (n *Node) loadCredentials() (err error) {
-	n.credentials.problems.Store(new([]dcb.Problem))
-	if n.credentials.initialTokens, err = n.readTokens(); err != nil || !n.usesTLS() {
+func (c *credentials) loadFiles() (err error) {
+	c.problems.Store(new([]dcb.Problem))
+	if c.initialTokens, err = c.readTokens(); err != nil || !c.usesTLS() {
 		return err
 	}
-	loaded, err := n.readCertificates()
+	loaded, err := c.readCertificates()
 	if err == nil {
-		n.credentials.tls.Store(newTLSState(loaded))
+		c.tls.Store(newTLSState(loaded))
 	}
 	return err
 }
 
-func (n *Node) readTokens() ([]api.Token, error) {
-	if n.config.TokensFile == "" {
+func (c *credentials) readTokens() ([]api.Token, error) {
+	if c.config.TokensFile == "" {
 		return nil, nil
 	}
-	tokens, err := loadTokens(n.config.TokensFile)
+	tokens, err := loadTokens(c.config.TokensFile)
 	if err != nil {
-		return nil, fmt.Errorf("tokens-file %s: %w", n.config.TokensFile, err)
+		return nil, fmt.Errorf("tokens-file %s: %w", c.config.TokensFile, err)
 	}
 	return tokens, nil
 }
 
-func (n *Node) readCertificates() (*certificates.Loaded, error) {
-	return certificates.Load(certificates.Files{Certificate: n.config.TLSCertificateFile, Key: n.config.TLSKeyFile, Authority: n.config.TLSAuthorityFile})
+func (c *credentials) readCertificates() (*certificates.Loaded, error) {
+	return certificates.Load(certificates.Files{Certificate: c.config.TLSCertificateFile, Key: c.config.TLSKeyFile, Authority: c.config.TLSAuthorityFile})
 }
 
 // newClientTLS returns the configuration of the client listeners, or nil. It authenticates the node only.
-func (n *Node) newClientTLS() *tls.Config {
-	if !n.usesTLS() {
+func (c *credentials) newClientTLS() *tls.Config {
+	if !c.usesTLS() {
 		return nil
 	}
 	return &tls.Config{
 		MinVersion:     tls.VersionTLS12,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &n.credentials.tls.Load().KeyPair, nil },
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &c.tls.Load().KeyPair, nil },
 	}
 }
 
 // newConsoleTLS returns the configuration with which the console dials other nodes, or nil.
-func (n *Node) newConsoleTLS() *tls.Config {
-	if !n.usesTLS() {
+func (c *credentials) newConsoleTLS() *tls.Config {
+	if !c.usesTLS() {
 		return nil
 	}
 	config := &tls.Config{MinVersion: tls.VersionTLS13}
-	transport.AcceptAnyPeer(config, func() *x509.CertPool { return n.credentials.tls.Load().PeerTLS.RootCAs })
+	transport.AcceptAnyPeer(config, func() *x509.CertPool { return c.tls.Load().PeerTLS.RootCAs })
 	return config
 }
 
 // newPeerTLS returns transport.Config.TLS.
-func (n *Node) newPeerTLS() func() (*tls.Config, context.Context) {
-	if !n.usesTLS() {
+func (c *credentials) newPeerTLS() func() (*tls.Config, context.Context) {
+	if !c.usesTLS() {
 		return nil
 	}
 	return func() (*tls.Config, context.Context) {
-		state := n.credentials.tls.Load()
+		state := c.tls.Load()
 		return state.PeerTLS, state.trust
 	}
 }
 
-// watchCertificates reloads the TLS files until the node stops. Tokens wait for
+// startReloading polls the TLS files until stop is called. Tokens wait for
 // ReloadCredentials, because a partly written list of them can be valid.
-func (n *Node) watchCertificates() {
-	if !n.usesTLS() {
-		return
+func (c *credentials) startReloading(node protocol.NodeID, replaceTokens func([]api.Token) error) (stop func()) {
+	c.node, c.replaceTokens = node, replaceTokens
+	if !c.usesTLS() {
+		return func() {}
 	}
 	checkFiles := func() {
-		n.credentials.mutex.Lock()
-		defer n.credentials.mutex.Unlock()
-		n.credentials.tlsError = n.reloadCertificates()
-		n.updateCredentialProblems()
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.tlsError = c.reloadCertificates()
+		c.updateProblems()
 	}
 	checkFiles()
 	ctx, cancel := context.WithCancel(context.Background())
@@ -135,51 +141,52 @@ func (n *Node) watchCertificates() {
 			}
 		}
 	})
-	n.addCleanup(func() {
+	return func() {
 		cancel()
 		watcher.Wait()
-	})
+	}
 }
 
 // ReloadCredentials reads the TLS files and the tokens again. If either fails,
 // the node keeps its previous content, and reports a problem until a reload succeeds.
-func (n *Node) ReloadCredentials() {
-	c := &n.credentials
+func (n *Node) ReloadCredentials() { n.credentials.reloadFiles() }
+
+func (c *credentials) reloadFiles() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if n.usesTLS() {
-		c.tlsError = n.reloadCertificates()
+	if c.usesTLS() {
+		c.tlsError = c.reloadCertificates()
 	}
 	var tokens []api.Token
-	if tokens, c.tokensError = n.readTokens(); len(tokens) > 0 {
+	if tokens, c.tokensError = c.readTokens(); len(tokens) > 0 {
 		if c.tokensError = c.replaceTokens(tokens); c.tokensError == nil {
-			n.config.Logger.Info("reloaded the tokens", "count", len(tokens))
+			c.config.Logger.Info("reloaded the tokens", "count", len(tokens))
 		}
 	}
 	c.warningTime = time.Time{}
-	n.updateCredentialProblems()
+	c.updateProblems()
 }
 
-func (n *Node) reloadCertificates() error {
-	current := n.credentials.tls.Load()
-	loaded, err := n.readCertificates()
+func (c *credentials) reloadCertificates() error {
+	current := c.tls.Load()
+	loaded, err := c.readCertificates()
 	if err != nil || loaded.Equal(current.Loaded) {
 		return err
 	}
-	if err := n.verifyCertificate(loaded); err != nil && n.verifyCertificate(current.Loaded) == nil {
+	if err := c.verifyCertificate(loaded); err != nil && c.verifyCertificate(current.Loaded) == nil {
 		return fmt.Errorf("tls-cert and tls-ca: %w", err)
 	}
 	if loaded.TrustsAuthoritiesOf(current.Loaded) {
-		n.credentials.tls.Store(&tlsState{loaded, current.trust, current.endTrust})
+		c.tls.Store(&tlsState{loaded, current.trust, current.endTrust})
 	} else {
-		n.credentials.tls.Store(newTLSState(loaded))
+		c.tls.Store(newTLSState(loaded))
 		current.endTrust()
 	}
-	n.config.Logger.Info("reloaded the certificates", "node_expiry", loaded.GetNodeCertificate().NotAfter, "authority_expiry", loaded.GetAuthority().NotAfter)
+	c.config.Logger.Info("reloaded the certificates", "node_expiry", loaded.GetNodeCertificate().NotAfter, "authority_expiry", loaded.GetAuthority().NotAfter)
 	return nil
 }
 
-func (n *Node) verifyCertificate(loaded *certificates.Loaded) error {
-	host, _, _ := net.SplitHostPort(string(n.info.ID)) // openListeners has built it.
+func (c *credentials) verifyCertificate(loaded *certificates.Loaded) error {
+	host, _, _ := net.SplitHostPort(string(c.node)) // Node.openListeners has built it.
 	return loaded.Verify(host, time.Now())
 }

@@ -2,16 +2,15 @@ package node
 
 import (
 	"fmt"
-	"path/filepath"
+	"log/slog"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/wildgate/tagstore/internal/cluster/conversion"
+	"github.com/wildgate/tagstore/internal/cluster/eventloop"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/cluster/sequencer"
-	"github.com/wildgate/tagstore/internal/storage/divergence"
-	"github.com/wildgate/tagstore/internal/storage/durablefs"
 )
 
 const (
@@ -51,129 +50,105 @@ type identity struct {
 	ChosenVoters [][]protocol.NodeID `json:"chosenVoters,omitempty"`
 }
 
-// openDataDirectory locks the directory and loads or creates its identity.
-func (n *Node) openDataDirectory() error {
-	directory := n.config.DataDirectory
-	if err := durablefs.CreateRootDirectory(vfs.Default, directory); err != nil {
-		return fmt.Errorf("data-dir: %w", err)
-	}
-	lock, err := vfs.Default.Lock(n.getPath("LOCK"))
-	if err != nil {
-		return fmt.Errorf("data-dir: cannot lock %s, which another node may be using: %w", directory, err)
-	}
-	n.closers = append(n.closers, lock.Close)
+// identityStore keeps the identity files equal to the latest view. It belongs to the membership loop once that runs.
+type identityStore struct {
+	// identity is what the files hold.
+	identity
+	directory string
+	logger    *slog.Logger
+	view      *atomic.Pointer[protocol.View]
+	// loop is set before the first write in the background.
+	loop      *eventloop.Loop
+	isWriting bool
+}
 
-	n.versionMarker = &versionMarker{fileSystem: vfs.Default, directory: directory, supported: protocol.SupportedVersions, onFailure: n.reportFailure}
-	if err := n.versionMarker.loadVersion(); err != nil {
-		return fmt.Errorf("data-dir: %s: %w", directory, err)
-	}
-	// The replica checks this only after the node has registered, which would disturb the cluster at each restart.
-	if err := divergence.Check(vfs.Default, n.getPath("replica")); err != nil {
-		return fmt.Errorf("data-dir: %w", err)
-	}
-	// The previous release can still open a directory that this check refuses.
-	if err := conversion.CheckSpace(vfs.Default, n.getPath("replica")); err != nil {
-		return fmt.Errorf("data-dir: %w", err)
-	}
-	n.identity = identity{FormatVersion: formatVersion, Node: n.info.ID}
-	exists, needsWrite, err := n.readIdentity(vfs.Default)
+// loadIdentity creates the files if the directory has none, and refuses those of another node than node.
+func (s *identityStore) loadIdentity(node protocol.NodeID) error {
+	directory := s.directory
+	s.identity = identity{FormatVersion: formatVersion, Node: node}
+	exists, needsWrite, err := s.readIdentity(vfs.Default)
 	switch {
 	case err != nil:
 		return fmt.Errorf("data-dir: %w", err)
 	case !exists:
-		return writeIdentity(directory, n.identity)
-	case n.identity.FormatVersion < oldestFormatVersion || n.identity.FormatVersion > formatVersion:
+		return writeIdentity(directory, s.identity)
+	case s.FormatVersion < oldestFormatVersion || s.FormatVersion > formatVersion:
 		return fmt.Errorf("data-dir: %s has format version %d, but this binary reads versions %d to %d",
-			directory, n.identity.FormatVersion, oldestFormatVersion, formatVersion)
-	case n.identity.Node != n.info.ID:
-		return fmt.Errorf("data-dir: %s belongs to node %s, not %s; restore advertise-address or use an empty directory", directory, n.identity.Node, n.info.ID)
-	case n.identity.FormatVersion < formatVersion && !protocol.SupportedVersions.Contains(protocol.FirstClusterVersion):
+			directory, s.FormatVersion, oldestFormatVersion, formatVersion)
+	case s.Node != node:
+		return fmt.Errorf("data-dir: %s belongs to node %s, not %s; restore advertise-address or use an empty directory", directory, s.Node, node)
+	case s.FormatVersion < formatVersion && !protocol.SupportedVersions.Contains(protocol.FirstClusterVersion):
 		return fmt.Errorf("data-dir: %s: %w", directory, protocol.SupportedVersions.CheckVersion(protocol.FirstClusterVersion))
-	case needsWrite || n.identity.FormatVersion < formatVersion:
-		return n.rewriteIdentity()
+	case needsWrite || s.FormatVersion < formatVersion:
+		return s.rewriteIdentity()
 	}
 	return nil
+}
+
+func (s *identityStore) getKnownVersion() protocol.Roster {
+	return protocol.Roster{RecoveryCount: s.RecoveryCount, Version: s.MapVersion}
 }
 
 // rewriteIdentity fails only in an upgrade. Under the old version number, the
 // previous binary would open the directory and ignore the newer files.
-func (n *Node) rewriteIdentity() error {
-	directory, storedVersion := n.config.DataDirectory, n.identity.FormatVersion
-	n.identity.FormatVersion = formatVersion
-	if err := writeIdentity(directory, n.identity); err != nil {
+func (s *identityStore) rewriteIdentity() error {
+	directory, storedVersion := s.directory, s.FormatVersion
+	s.FormatVersion = formatVersion
+	if err := writeIdentity(directory, s.identity); err != nil {
 		if storedVersion < formatVersion {
 			return fmt.Errorf("data-dir: cannot upgrade %s from format version %d to %d: %w", directory, storedVersion, formatVersion, err)
 		}
-		n.config.Logger.Warn("cannot repair the identity file", "error", err)
+		s.logger.Warn("cannot repair the identity file", "error", err)
 	}
 	return nil
 }
 
-func (n *Node) getPath(name string) string { return filepath.Join(n.config.DataDirectory, name) }
-
-func (n *Node) listConfiguredSeeds() (seeds []protocol.NodeID) {
-	for _, seed := range n.config.Seeds {
-		seeds = append(seeds, protocol.NodeID(seed))
-	}
-	slices.Sort(seeds)
-	return slices.Compact(seeds)
-}
-
 // updateIdentity runs as a step of the membership machine. A failed write, as
 // on a full disk, does not stop the node, and is repeated with the next view.
-func (n *Node) updateIdentity() {
-	clusterMap := n.view.Load().Map
-	updated := n.identity
-	updated.ClusterID, updated.KnownPeers, updated.KnownVoters = clusterMap.ClusterID, listKnownPeers(clusterMap), listKnownVoters(clusterMap)
+func (s *identityStore) updateIdentity() {
+	clusterMap := s.view.Load().Map
+	updated := s.identity
+	updated.ClusterID, updated.KnownPeers, updated.KnownVoters = clusterMap.ClusterID, listKnownPeers(clusterMap), clusterMap.ListVotingNodes()
 	updated.HasSeveralInitialVoters = updated.HasSeveralInitialVoters || sequencer.HasLaterInitialVoter(clusterMap.Voters)
-	if n.isWritingIdentity || updated.ClusterID == n.identity.ClusterID && slices.Equal(updated.KnownPeers, n.identity.KnownPeers) &&
-		slices.Equal(updated.KnownVoters, n.identity.KnownVoters) && updated.HasSeveralInitialVoters == n.identity.HasSeveralInitialVoters {
+	if s.isWriting || updated.ClusterID == s.ClusterID && slices.Equal(updated.KnownPeers, s.KnownPeers) &&
+		slices.Equal(updated.KnownVoters, s.KnownVoters) && updated.HasSeveralInitialVoters == s.HasSeveralInitialVoters {
 		return
 	}
 	updated.RecoveryCount, updated.MapVersion = clusterMap.GetRoster().RecoveryCount, clusterMap.Version
 	updated.Initializers, updated.ChosenVoters = nil, nil
-	n.storeIdentity(updated, func(err error) {
+	s.storeIdentity(updated, func(err error) {
 		if err != nil {
-			n.config.Logger.Warn("cannot update the identity file", "error", err)
+			s.logger.Warn("cannot update the identity file", "error", err)
 		}
 	})
 }
 
 // storeInitializers implements membership.Config.StoreInitializers. An agent without a cluster has no view, so no other write is running.
-func (n *Node) storeInitializers(initializers []protocol.NodeID, done func(error)) {
-	updated := n.identity
+func (s *identityStore) storeInitializers(initializers []protocol.NodeID, done func(error)) {
+	updated := s.identity
 	updated.Initializers = initializers
-	n.storeIdentity(updated, done)
+	s.storeIdentity(updated, done)
 }
 
 // storeChosenVoters implements membership.Config.StoreChosenVoters, under the conditions of storeInitializers.
-func (n *Node) storeChosenVoters(voterSets [][]protocol.NodeID, done func(error)) {
-	updated := n.identity
+func (s *identityStore) storeChosenVoters(voterSets [][]protocol.NodeID, done func(error)) {
+	updated := s.identity
 	updated.ChosenVoters = voterSets
-	n.storeIdentity(updated, done)
+	s.storeIdentity(updated, done)
 }
 
 // storeIdentity calls done as a step of the membership machine. A success is followed by the update for the latest view.
-func (n *Node) storeIdentity(updated identity, done func(error)) {
-	n.isWritingIdentity = true
+func (s *identityStore) storeIdentity(updated identity, done func(error)) {
+	s.isWriting = true
 	var err error
-	n.loops[protocol.ActorMembership].RunInBackground(func() { err = writeIdentity(n.config.DataDirectory, updated) }, func() {
-		if n.isWritingIdentity = false; err == nil {
-			n.identity = updated
+	s.loop.RunInBackground(func() { err = writeIdentity(s.directory, updated) }, func() {
+		if s.isWriting = false; err == nil {
+			s.identity = updated
 		}
-		if done(err); err == nil && n.view.Load() != nil {
-			n.updateIdentity()
+		if done(err); err == nil && s.view.Load() != nil {
+			s.updateIdentity()
 		}
 	})
-}
-
-func listKnownVoters(clusterMap *protocol.ClusterMap) (voters []protocol.NodeID) {
-	for _, voter := range clusterMap.Voters {
-		if !voter.Learner {
-			voters = append(voters, voter.Node)
-		}
-	}
-	return voters
 }
 
 func listKnownPeers(clusterMap *protocol.ClusterMap) (peers []protocol.NodeID) {

@@ -47,24 +47,24 @@ func extractIdentity(content []byte) []byte {
 	return encoded.Bytes()
 }
 
-// readIdentity sets n.identity from the first intact copy. Without one, the node
+// readIdentity sets s.identity from the first intact copy. Without one, the node
 // joins through its seeds; the sequencer's and the replica's files name their
 // cluster themselves. needsWrite reports a missing, damaged, unreadable or outdated copy.
-func (n *Node) readIdentity(fileSystem vfs.FS) (exists, needsWrite bool, err error) {
+func (s *identityStore) readIdentity(fileSystem vfs.FS) (exists, needsWrite bool, err error) {
 	var intact []byte
 	var deviceError error
 	for _, name := range identityNames {
 		// The page cache would hide a damaged copy until a reboot.
-		content, err := durablefs.ReadFile(durablefs.DeviceFS{FS: fileSystem}, n.getPath(name), math.MaxInt)
+		content, err := durablefs.ReadFile(durablefs.DeviceFS{FS: fileSystem}, filepath.Join(s.directory, name), math.MaxInt)
 		if durablefs.IsDeviceError(err) {
 			deviceError = err
-			n.config.Logger.Error("the identity file is unreadable; check the disk", "error", err)
+			s.logger.Error("the identity file is unreadable; check the disk", "error", err)
 		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return false, false, err
 		}
 		encoded := extractIdentity(content)
 		if err == nil && encoded == nil {
-			n.config.Logger.Error("the identity file is damaged and will be rewritten; check the disk", "path", n.getPath(name))
+			s.logger.Error("the identity file is damaged and will be rewritten; check the disk", "path", filepath.Join(s.directory, name))
 		}
 		if intact == nil {
 			intact = encoded
@@ -75,5 +75,5 @@ func (n *Node) readIdentity(fileSystem vfs.FS) (exists, needsWrite bool, err err
 		// An unreadable copy may be the last intact one.
 		return exists, needsWrite, deviceError
 	}
-	return exists, needsWrite, json.Unmarshal(intact, &n.identity)
+	return exists, needsWrite, json.Unmarshal(intact, &s.identity)
 }

@@ -48,7 +48,7 @@ func TestDamagedIdentityIsRepaired(t *testing.T) {
 		n := &Node{config: config, info: protocol.NodeInfo{ID: testIdentity.Node}}
 		require.NoError(t, n.openDataDirectory())
 		require.NoError(t, n.Stop())
-		return n.identity
+		return n.identity.identity
 	}
 	for _, name := range identityNames {
 		require.Equal(t, testIdentity, openWithTornFiles(name))
@@ -57,11 +57,10 @@ func TestDamagedIdentityIsRepaired(t *testing.T) {
 }
 
 func TestUnwritableIdentityFailsOnlyAnUpgrade(t *testing.T) {
-	n := &Node{config: newTestConfig(t), identity: testIdentity}
-	n.config.DataDirectory = filepath.Join(t.TempDir(), "absent")
-	require.NoError(t, n.rewriteIdentity())
-	n.identity.FormatVersion = oldestFormatVersion
-	require.ErrorContains(t, n.rewriteIdentity(), "from format version 1")
+	store := &identityStore{identity: testIdentity, directory: filepath.Join(t.TempDir(), "absent"), logger: slog.New(slog.DiscardHandler)}
+	require.NoError(t, store.rewriteIdentity())
+	store.FormatVersion = oldestFormatVersion
+	require.ErrorContains(t, store.rewriteIdentity(), "from format version 1")
 }
 
 func TestDivergentNodeDoesNotStart(t *testing.T) {
@@ -75,16 +74,16 @@ func TestDivergentNodeDoesNotStart(t *testing.T) {
 
 func TestUnreadableIdentityIsReplacedOnlyFromAnIntactCopy(t *testing.T) {
 	for index, name := range identityNames {
-		n := &Node{config: Config{DataDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}}
-		storeTestIdentity(t, n.config.DataDirectory)
-		fileSystem := &disk.UnreadableBlockFS{FS: vfs.Default, Path: n.getPath(name)}
-		exists, needsWrite, err := n.readIdentity(fileSystem)
+		store := &identityStore{directory: t.TempDir(), logger: slog.New(slog.DiscardHandler)}
+		storeTestIdentity(t, store.directory)
+		fileSystem := &disk.UnreadableBlockFS{FS: vfs.Default, Path: filepath.Join(store.directory, name)}
+		exists, needsWrite, err := store.readIdentity(fileSystem)
 		require.NoError(t, err)
 		require.True(t, exists && needsWrite)
-		require.Equal(t, testIdentity, n.identity)
+		require.Equal(t, testIdentity, store.identity)
 
-		require.NoError(t, os.Remove(n.getPath(identityNames[1-index])))
-		_, _, err = n.readIdentity(fileSystem)
+		require.NoError(t, os.Remove(filepath.Join(store.directory, identityNames[1-index])))
+		_, _, err = store.readIdentity(fileSystem)
 		require.ErrorIs(t, err, syscall.EIO)
 	}
 }
@@ -99,11 +98,11 @@ func TestIdentityRecordsSeveralInitialVoters(t *testing.T) {
 			startTestNode(t, joined)
 		}
 		require.NoError(t, first.Initialize(t.Context(), admin.InitRequest{NodeCount: nodeCount, PartitionCount: 1}))
-		reader := &Node{config: config}
+		reader := &identityStore{directory: config.DataDirectory, logger: config.Logger}
 		require.Eventually(t, func() bool {
 			_, _, err := reader.readIdentity(vfs.Default)
-			return err == nil && reader.identity.ClusterID != 0
+			return err == nil && reader.ClusterID != 0
 		}, testTimeout, testPollInterval)
-		require.Equal(t, nodeCount > 1, reader.identity.HasSeveralInitialVoters)
+		require.Equal(t, nodeCount > 1, reader.HasSeveralInitialVoters)
 	}
 }

@@ -52,7 +52,7 @@ func TestRestartedInitializerRemembersItsVoters(t *testing.T) {
 	defer func() { require.NoError(t, absentVoter.Stop()) }()
 	stored := make(chan error)
 	initializer.membership.loop.Post(func() {
-		initializer.storeChosenVoters([][]protocol.NodeID{{absentVoter.Info().ID}}, func(err error) { stored <- err })
+		initializer.identity.storeChosenVoters([][]protocol.NodeID{{absentVoter.Info().ID}}, func(err error) { stored <- err })
 	})
 	require.NoError(t, <-stored)
 	require.NoError(t, initializer.Stop())

@@ -52,7 +52,7 @@ func (n *Node) openListener(setting, address string) (net.Listener, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", setting, err)
 	}
-	isSecured := n.usesTLS() && len(n.credentials.initialTokens) > 0
+	isSecured := n.credentials.usesTLS() && len(n.credentials.initialTokens) > 0
 	if !resolved.IP.IsLoopback() && !isSecured && !n.config.Insecure {
 		return nil, fmt.Errorf("%s: %q is beyond loopback, which requires tls-cert, tls-key, tls-ca and tokens-file "+
 			"(`tagstore certs` creates them), or --insecure on a trusted network", setting, address)

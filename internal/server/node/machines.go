@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -51,6 +52,7 @@ func getActorName(id protocol.Actor) string {
 // a machine that is still opening its files.
 func (n *Node) startMachines() error {
 	n.createLoops()
+	n.identity.loop = n.loops[protocol.ActorMembership]
 	nonce := rand.Uint64() | 1
 	n.transport = transport.Start(transport.Config{
 		Node:      n.info.ID,
@@ -58,7 +60,7 @@ func (n *Node) startMachines() error {
 		ClusterID: n.identity.ClusterID,
 		Nonce:     nonce,
 		Seeds:     n.config.Seeds,
-		TLS:       n.newPeerTLS(),
+		TLS:       n.credentials.newPeerTLS(),
 		Logger:    n.config.Logger,
 		Deliver:   n.deliverMessage,
 
@@ -97,16 +99,20 @@ func (n *Node) startMachines() error {
 			n.newSeedIdentifier(loop)(seed, protocol.SeedMajority, done)
 		},
 		Nonce: nonce, KnownPeers: n.identity.KnownPeers, KnownVoters: n.identity.KnownVoters,
-		KnownVersion: n.getKnownVersion(),
-		Initializers: n.identity.Initializers, StoreInitializers: n.storeInitializers,
-		ChosenVoters: n.identity.ChosenVoters, StoreChosenVoters: n.storeChosenVoters,
+		KnownVersion: n.identity.getKnownVersion(),
+		Initializers: n.identity.Initializers, StoreInitializers: n.identity.storeInitializers,
+		ChosenVoters: n.identity.ChosenVoters, StoreChosenVoters: n.identity.storeChosenVoters,
 	})
 	n.membership = startActor(n, loop, agent)
 	return nil
 }
 
-func (n *Node) getKnownVersion() protocol.Roster {
-	return protocol.Roster{RecoveryCount: n.identity.RecoveryCount, Version: n.identity.MapVersion}
+func (n *Node) listConfiguredSeeds() (seeds []protocol.NodeID) {
+	for _, seed := range n.config.Seeds {
+		seeds = append(seeds, protocol.NodeID(seed))
+	}
+	slices.Sort(seeds)
+	return slices.Compact(seeds)
 }
 
 // newSeedIdentifier returns the IdentifySeed function of the machine on loop.
@@ -161,7 +167,7 @@ func (n *Node) startSequencer(loop *eventloop.Loop) error {
 		Seeds:          n.listConfiguredSeeds(),
 		KnownVoters:    n.identity.KnownVoters,
 		KnownPeers:     n.identity.KnownPeers,
-		KnownVersion:   n.getKnownVersion(),
+		KnownVersion:   n.identity.getKnownVersion(),
 		IdentifySeed:   n.newSeedIdentifier(loop),
 
 		AdoptVersion:            n.versionMarker.AdoptVersion,
@@ -239,5 +245,5 @@ func (n *Node) publishView(view *protocol.View) {
 			loop.PostMessage(protocol.Address{Node: n.info.ID, Actor: protocol.ActorMembership}, view)
 		}
 	}
-	n.updateIdentity()
+	n.identity.updateIdentity()
 }

@@ -49,10 +49,7 @@ type Node struct {
 	follower atomic.Pointer[standby.Follower]
 
 	versionMarker *versionMarker
-
-	// identity and isWritingIdentity belong to the membership loop once it runs.
-	identity          identity
-	isWritingIdentity bool
+	identity      identityStore
 
 	failures chan error
 	// historyChanges is separate from failures, so that it never displaces a fatal error.
@@ -78,7 +75,8 @@ func Start(config Config) (*Node, error) {
 		failures:       make(chan error, 1),
 		historyChanges: make(chan error, 1),
 	}
-	for _, runPhase := range []func() error{n.loadCredentials, n.openListeners, n.openDataDirectory, n.startMachines, n.startChecker, n.startServers} {
+	n.credentials.config = &n.config
+	for _, runPhase := range []func() error{n.credentials.loadFiles, n.openListeners, n.openDataDirectory, n.startMachines, n.startChecker, n.startServers} {
 		if err := runPhase(); err != nil {
 			return nil, errors.Join(err, n.Stop())
 		}

@@ -99,6 +99,9 @@ func TestNodeIsReadyOnlyAfterItsSingleInitialization(t *testing.T) {
 	require.NoError(t, operator.CheckHealth(ctx))
 	require.ErrorContains(t, operator.CheckReadiness(ctx), "503")
 	require.Contains(t, node.GetStatus().Problems[0].Action, "tagstore init")
+	// A restarted member gives the same answer, which must not suggest that it has lost its cluster.
+	_, refusal := fetchPath(t, node, "/v1/head")
+	require.Contains(t, refusal, "has not reached a leader since its start")
 
 	require.ErrorContains(t, operator.Initialize(ctx, admin.InitRequest{NodeCount: 1}), "partition count 0")
 	request := admin.InitRequest{NodeCount: 1, PartitionCount: 4}

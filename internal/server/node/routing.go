@@ -1,15 +1,11 @@
 package node
 
 import (
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/wildgate/tagstore/internal/cluster/dispatch"
 	"github.com/wildgate/tagstore/internal/cluster/placement"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
-
-func getGatewayID(node protocol.NodeID) uint64 { return xxhash.Sum64String(string(node)) | 1 }
 
 func (n *Node) newRoutingService() *dispatch.Service {
 	// The service serializes the calls of GetGateways.
@@ -19,10 +15,10 @@ func (n *Node) newRoutingService() *dispatch.Service {
 		if view := n.view.Load(); view != cachedView {
 			cachedView, gateways = view, nil
 			for _, id := range placement.ChoosePreferredGateways(view.Map, view.Leader) {
-				gateways = append(gateways, &tagstorev1.GatewayAddress{Id: getGatewayID(id), Address: view.Map.FindNode(id).GRPCAddress})
+				gateways = append(gateways, &tagstorev1.GatewayAddress{Id: protocol.GetGatewayID(id), Address: view.Map.FindNode(id).GRPCAddress})
 			}
 		}
 		return gateways
 	}
-	return dispatch.New(dispatch.Config{GatewayID: getGatewayID(n.info.ID), GetGateways: getGateways, PeerTLS: n.newConsoleTLS()})
+	return dispatch.New(dispatch.Config{GatewayID: protocol.GetGatewayID(n.info.ID), GetGateways: getGateways, PeerTLS: n.credentials.newConsoleTLS()})
 }

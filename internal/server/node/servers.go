@@ -44,14 +44,14 @@ func (n *Node) startServers() error {
 		IsReady:           n.IsReady,
 		Tokens:            n.credentials.initialTokens,
 		Logger:            n.config.Logger,
-		TLS:               n.newClientTLS(),
+		TLS:               n.credentials.newClientTLS(),
 		Registry:          n.newRegistry(),
 		GetRouting:        n.getRouting,
 		HealthMetrics:     n.newHealthRegistry(),
 		AllowedHosts:      []string{advertisedHost},
 	}
 	for _, started := range n.lanes {
-		config.Lanes = append(config.Lanes, lane.NewObservedBackend(started.machine, started.loop.Post, &recorder.Observer))
+		config.Lanes = append(config.Lanes, lane.NewBackend(started.machine, started.loop.Post, &recorder.Observer))
 	}
 	if len(n.lanes) > 0 {
 		config.IssueCallScope, config.GetFenceToken = n.issueCallScope, n.getFenceToken
@@ -59,10 +59,10 @@ func (n *Node) startServers() error {
 		config.Writer = n.startFollower(config.Archive)
 	}
 	server := api.New(config)
-	n.credentials.replaceTokens, n.listEndpoints = server.ReplaceTokens, server.ListEndpoints
-	n.watchCertificates()
+	n.listEndpoints = server.ListEndpoints
+	n.addCleanup(n.credentials.startReloading(n.info.ID, server.ReplaceTokens))
 	config.Registry.MustRegister(prometheus.CollectorFunc(func(sink chan<- prometheus.Metric) {
-		n.collectCertificateMetrics(sink)
+		n.credentials.collectMetrics(sink)
 		n.collectConnectionMetrics(sink)
 	}))
 	routing := n.newRoutingService()
@@ -71,7 +71,7 @@ func (n *Node) startServers() error {
 	workers := n.newWorkerHost()
 	workers.Register(server)
 	n.registerAdminHandlers(server)
-	webConsole := console.New(console.Config{GetStatus: n.GetStatus, GetLocalFigures: n.getLocalFigures, Metrics: config.Registry, PeerTLS: n.newConsoleTLS()})
+	webConsole := console.New(console.Config{GetStatus: n.GetStatus, GetLocalFigures: n.getLocalFigures, Metrics: config.Registry, PeerTLS: n.credentials.newConsoleTLS()})
 	webConsole.Register(server)
 	n.addCleanup(webConsole.Close)
 	if n.config.EnablePprof {

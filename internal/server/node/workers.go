@@ -11,7 +11,7 @@ import (
 )
 
 func (n *Node) newWorkerHost() *worker.Host {
-	formatID := func(node protocol.NodeID) string { return strconv.FormatUint(getGatewayID(node), 36) }
+	formatID := func(node protocol.NodeID) string { return strconv.FormatUint(protocol.GetGatewayID(node), 36) }
 	var mutex sync.Mutex
 	var cachedView *protocol.View
 	var addresses map[string]string
@@ -29,7 +29,7 @@ func (n *Node) newWorkerHost() *worker.Host {
 		return addresses
 	}
 	return worker.NewHost(worker.Config{
-		GatewayID: formatID(n.info.ID), GRPCAddress: n.listeners.grpc.Addr().String(), GetGateways: getGateways, PeerTLS: n.newConsoleTLS(),
+		GatewayID: formatID(n.info.ID), GRPCAddress: n.listeners.grpc.Addr().String(), GetGateways: getGateways, PeerTLS: n.credentials.newConsoleTLS(),
 		MemoryBytes: n.config.MemoryBytes, ProbeStorage: n.probeStorage,
 	})
 }

@@ -67,10 +67,7 @@ func (p *copierPlanner) planChange(o copierObservation) *protocol.StandbyChange 
 	if !o.canCopy || o.ownHead >= o.sourceHead || o.ownHead != p.stalledHead {
 		p.stalledHead, p.stalledAt = o.ownHead, o.now
 	}
-	downIndex := slices.IndexFunc(o.copiers, func(id protocol.NodeID) bool {
-		node := o.clusterMap.FindNode(id)
-		return id != p.node && (node == nil || node.Down)
-	})
+	downIndex := slices.IndexFunc(o.copiers, func(id protocol.NodeID) bool { return id != p.node && isDown(o.clusterMap, id) })
 	switch {
 	case !o.canCopy:
 	case downIndex >= 0:
@@ -81,6 +78,11 @@ func (p *copierPlanner) planChange(o copierObservation) *protocol.StandbyChange 
 		return &protocol.StandbyChange{Action: protocol.ActionRemoveCopier, Copier: findCopier(o.copiers, o.ownHead+1)}
 	}
 	return nil
+}
+
+func isDown(clusterMap *protocol.ClusterMap, id protocol.NodeID) bool {
+	node := clusterMap.FindNode(id)
+	return node == nil || node.Down
 }
 
 func (p *copierPlanner) observeCopiers(copiers []protocol.NodeID, now time.Time) {
@@ -98,6 +100,16 @@ func (p *copierPlanner) observeCopiers(copiers []protocol.NodeID, now time.Time)
 	if !slices.Equal(p.copiers, copiers) {
 		p.copiers, p.stalledAt = copiers, now
 	}
+}
+
+// confirmStall reports whether the standby is still at head after the source has served the next position.
+// An overloaded source answers for its head long before it serves a page, and a removal would restart every copy.
+func (s *session) confirmStall(ctx context.Context, head uint64) bool {
+	if _, err := s.source.readPage(ctx, head, head+1); err != nil {
+		return false
+	}
+	ownHead, _ := s.getHeads()
+	return ownHead == head
 }
 
 // maintainCopiers runs the planner, and a copy for each list of copiers that has this gateway.
@@ -121,6 +133,9 @@ func (s *session) maintainCopiers(ctx context.Context) {
 		}
 		if change := planner.planChange(o); change != nil {
 			if change.Action == protocol.ActionRemoveCopier {
+				if !isDown(o.clusterMap, change.Copier) && !s.confirmStall(ctx, o.ownHead) {
+					continue
+				}
 				s.config.Logger.Warn("removing a copier of the standby, because it is down or the head has stopped", "node", change.Copier, "head", o.ownHead)
 			}
 			_, _ = s.changeState(ctx, &protocol.RestoreChange{ExpectedVersion: s.state.Version, Standby: change}) // The next round repeats it.

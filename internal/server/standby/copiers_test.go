@@ -1,12 +1,18 @@
 package standby
 
 import (
+	"context"
+	"log/slog"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
+	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
 func TestStripesCoverEveryPositionOnce(t *testing.T) {
@@ -83,4 +89,54 @@ func TestDownCopierIsRemovedAtOnceAndARemovedOneWaits(t *testing.T) {
 	h.copierObservation.copiers = []protocol.NodeID{"b"}
 	require.Nil(t, h.planAfter(0))
 	require.Equal(t, added, h.planAfter(rejoinDelay))
+}
+
+// slowSource serves a page after pageDelay.
+type slowSource struct {
+	tagstorev1.BackupClient
+	pageDelay time.Duration
+}
+
+func (s slowSource) ReadAppends(ctx context.Context, _ *tagstorev1.ReadAppendsRequest, _ ...grpc.CallOption) (*tagstorev1.ReadAppendsResponse, error) {
+	return &tagstorev1.ReadAppendsResponse{}, waitFor(ctx, s.pageDelay)
+}
+
+// removalRecorder applies no change.
+type removalRecorder struct {
+	backend.Archive
+	hasRemoved bool
+}
+
+func (r *removalRecorder) SubmitRestoreChanges(calls []backend.RestoreChangeCall) {
+	for _, call := range calls {
+		r.hasRemoved = r.hasRemoved || call.Request.Standby.Action == protocol.ActionRemoveCopier
+		call.Done(backend.RestoreState{}, nil)
+	}
+}
+
+func TestCopierIsRemovedOnlyIfItIsSlowerThanTheSource(t *testing.T) {
+	const commitInterval = 3 * minStallTimeout
+	for pageDelay, isRemoved := range map[time.Duration]bool{commitInterval: false, time.Millisecond: true} {
+		synctest.Test(t, func(t *testing.T) {
+			// The list of copiers is full, so the gateway only watches.
+			state, view, archive := backend.RestoreState{Restore: protocol.Restore{Standby: &protocol.Standby{}}}, &protocol.View{Map: &protocol.ClusterMap{}}, &removalRecorder{}
+			for index := range protocol.MaxCopierCount {
+				id := protocol.NodeID(rune('b' + index))
+				state.Standby.Copiers, view.Map.Nodes = append(state.Standby.Copiers, id), append(view.Map.Nodes, protocol.Node{NodeInfo: protocol.NodeInfo{ID: id}})
+			}
+			s := &session{Follower: NewFollower(Config{Node: "a", Archive: archive, GetView: func() *protocol.View { return view }, Logger: slog.New(slog.DiscardHandler)})}
+			ctx, cancel := context.WithTimeout(t.Context(), 5*commitInterval)
+			defer cancel()
+			s.source.recordPoll(ctx, &endpoint{BackupClient: slowSource{pageDelay: pageDelay}}, nil)
+			go func() {
+				for start := time.Now(); ctx.Err() == nil; _ = waitFor(ctx, copyPollInterval) {
+					s.Follower.state.Store(&State{state, time.Now()})
+					s.recordSample(headSample{stripeLength, time.Now()})
+					s.recordOwnHead(uint64(time.Since(start) / commitInterval))
+				}
+			}()
+			s.maintainCopiers(ctx)
+			require.Equal(t, isRemoved, archive.hasRemoved, "pageDelay %v", pageDelay)
+		})
+	}
 }

@@ -1,4 +1,4 @@
-// Package standby makes a cluster follow another, and promotes it. See docs/standby.md.
+// Package standby makes a cluster follow another, and promotes it. See docs/operations.md.
 //
 // All durable state is in protocol.Restore and the events. Each append commits at its position or not at all, and only under the
 // version of that state, so any number of nodes may copy at once. The division of the work is only an optimization.

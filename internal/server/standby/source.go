@@ -122,19 +122,28 @@ func (s *session) watchEndpoint(ctx context.Context, index int) {
 		return
 	}
 	defer polled.connection.Close()
-	for delay := time.Duration(index) * copyPollInterval; waitFor(ctx, delay) == nil; {
-		startTime, interval := time.Now(), watchPollInterval
+	s.repeatPoll(ctx, index, len(link.Endpoints), func() error {
 		err := s.pollEndpoint(ctx, polled)
 		if !s.source.recordPoll(ctx, polled, err) {
 			s.recordFailure(fmt.Errorf("%s: %w", polled.address, err))
 		}
-		if err == nil && s.isCopier.Load() {
-			interval = copyPollInterval
+		return err
+	})
+}
+
+// repeatPoll calls poll in the turns of the endpoint at index. A gateway that is no copier skips most turns
+// instead of sleeping longer, so that it has the source's head as soon as it gets a stripe.
+func (s *session) repeatPoll(ctx context.Context, index, endpointCount int, poll func() error) {
+	const turnsPerWatch = int(watchPollInterval / copyPollInterval)
+	round, nextTime := time.Duration(endpointCount)*copyPollInterval, time.Now().Add(time.Duration(index)*copyPollInterval)
+	for turn, isUsable := index, false; waitFor(ctx, time.Until(nextTime)) == nil; turn++ {
+		startTime := time.Now()
+		if !isUsable || s.isCopier.Load() || turn%turnsPerWatch == 0 {
+			isUsable = poll() == nil
 		}
-		if err == nil {
-			interval *= time.Duration(len(link.Endpoints))
+		if nextTime = startTime.Add(round); !isUsable {
+			nextTime = startTime.Add(watchPollInterval)
 		}
-		delay = interval - time.Since(startTime)
 	}
 }
 

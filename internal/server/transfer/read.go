@@ -2,6 +2,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync/atomic"
@@ -21,6 +22,8 @@ const (
 	rangeBytes = 1 << 20
 	// minRangeBytes is the least that a range takes of the window, which bounds their count.
 	minRangeBytes = rangeBytes / 32
+	// Until a page shows the size of the events, one range is read at a time. The first has firstRangePositions, and each next one twice as many.
+	firstRangePositions = 64
 	// MaxRangePositions bounds the length of a range.
 	MaxRangePositions = 8192
 )
@@ -50,7 +53,8 @@ type RangeReader struct {
 	MaxRangeCount int
 	// GetNextRange returns the positions in (after, through] with which the read continues after position. It may wait. An empty range ends the read.
 	GetNextRange func(ctx context.Context, position uint64) (after, through uint64, err error)
-	rangeLength  atomic.Uint64
+	// rangeLength is 0 before the first page.
+	rangeLength atomic.Uint64
 }
 
 // pendingRange has been requested and not yet visited.
@@ -67,7 +71,7 @@ func (r *RangeReader) ReadAppends(ctx context.Context, position uint64, visit fu
 	window, ranges := semaphore.NewWeighted(windowBytes), make(chan *pendingRange, windowBytes/minRangeBytes)
 	group.Go(func() error {
 		defer close(ranges)
-		for {
+		for probeLength := uint64(firstRangePositions); ; {
 			after, through, err := r.GetNextRange(ctx, position)
 			if err != nil || through <= after {
 				return err
@@ -77,9 +81,14 @@ func (r *RangeReader) ReadAppends(ctx context.Context, position uint64, visit fu
 			}
 			pending := &pendingRange{pages: make(chan []*storedAppend, maxPrefetchedPages)}
 			ranges <- pending
-			through = min(through, after+max(1, r.rangeLength.Load()))
-			group.Go(func() error { return r.readRange(ctx, after, through, pending, window) })
-			position = through
+			length := r.rangeLength.Load()
+			through = min(through, after+cmp.Or(length, probeLength))
+			if position = through; length != 0 {
+				group.Go(func() error { return r.readRange(ctx, after, through, pending, window) })
+			} else if err := r.readRange(ctx, after, through, pending, window); err != nil {
+				return err
+			}
+			probeLength = min(2*probeLength, MaxRangePositions)
 		}
 	})
 	group.Go(func() error { return visitPages(ctx, ranges, window, visit) })
@@ -120,7 +129,7 @@ func (r *RangeReader) readRange(ctx context.Context, after, through uint64, pend
 		}
 		pageBytes := page.SizeVT()
 		byteCount += max(pageBytes, int(CountEvents(page.Appends))*(rangeBytes/MaxRangePositions))
-		r.rangeLength.Store(min(MaxRangePositions, rangeBytes*CountEvents(page.Appends)/uint64(pageBytes)))
+		r.rangeLength.Store(min(MaxRangePositions, max(1, rangeBytes*CountEvents(page.Appends)/uint64(pageBytes))))
 		if err := SendValue(ctx, pending.pages, page.Appends); err != nil {
 			return err
 		}

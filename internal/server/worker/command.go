@@ -48,7 +48,7 @@ type call struct {
 	index   uint64
 	// hasTokenOfSend is set if the worker gives each send its latest fence token, so that a resend passes the fence.
 	hasTokenOfSend bool
-	// answered has room for all calls of the request.
+	// answered has capacity for all calls of the request.
 	answered chan<- *call
 }
 

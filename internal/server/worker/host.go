@@ -1,4 +1,4 @@
-// Package worker runs deciders for applications in other languages; see docs/workers.md.
+// Package worker runs deciders for applications in other languages; see docs/openapi.yaml.
 //
 // For each registered worker, the gateway runs what a Go process runs: a driver with an executor
 // and a router, on a client of this node that has the worker's token. Only the rules are
@@ -116,7 +116,7 @@ func (h *Host) handleRegistration(writer http.ResponseWriter, request *http.Requ
 	return nil
 }
 
-// storeSession reports false if id is new and there is no room for it.
+// storeSession reports false if id is new and there is no capacity for it.
 func (h *Host) storeSession(id string, s *session) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

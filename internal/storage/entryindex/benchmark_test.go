@@ -114,14 +114,14 @@ func (n *benchmarkNode) applyBatch(keys []Key, events []Event) {
 	var job *Job
 	n.measurePhase("apply", func() error {
 		n.index.Apply(n.hosted, keys, events, n.head)
-		job = n.index.StartJob(n.head)
+		job = n.index.startJobThrough(n.head)
 		return nil
 	})
 	for job != nil {
 		n.measurePhase(jobPhases[job.kind], func() error {
 			job.Run()
 			err := n.index.FinishJob(job)
-			job = n.index.StartJob(n.head)
+			job = n.index.startJobThrough(n.head)
 			return err
 		})
 	}
@@ -311,7 +311,7 @@ func BenchmarkEmptyBatch(b *testing.B) {
 	for b.Loop() {
 		n.head++
 		n.index.Apply(n.hosted, nil, nil, n.head)
-		n.index.StartJob(n.head)
+		n.index.startJobThrough(n.head)
 	}
 }
 

@@ -315,7 +315,7 @@ func TestFullDiskCausesABacklogAndNoWrongAnswer(t *testing.T) {
 	require.NoError(t, f.runJobs())
 	require.False(t, f.index.IsBacklogged())
 	require.NoError(t, f.checkAll())
-	require.Nil(t, f.index.StartJob(math.MaxUint64))
+	require.Nil(t, f.index.startJobThrough(math.MaxUint64))
 }
 
 // failEachOperation calls check with a new fixture for each file operation of prepare's jobs. That operation and all later ones have failed.
@@ -374,7 +374,7 @@ func TestDropWaitsForPendingJobsAndRemovesTheTagListsLast(t *testing.T) {
 	f.head++
 	f.index.Apply([]uint64{1}, nil, nil, f.head)
 	f.index.RequestFlush()
-	late := f.index.StartJob(f.head)
+	late := f.index.startJobThrough(f.head)
 	f.index.DropPartition(AllPartitions)
 	require.NoError(t, f.runJobs())
 	require.True(t, f.index.IsDropPending(0))
@@ -387,7 +387,7 @@ func TestDropWaitsForPendingJobsAndRemovesTheTagListsLast(t *testing.T) {
 	require.Empty(t, readFiles(t, f.openAfterCrash(fs, 0).config.FS, f.config.Directory))
 }
 
-func TestScrubIsNotDisturbedByAMerge(t *testing.T) {
+func TestScrubIsNotAffectedByAMerge(t *testing.T) {
 	t.Parallel()
 	f := newFlushedFixture(t, vfs.NewMem())
 	f.config.MergeFanIn = 2
@@ -437,7 +437,7 @@ func TestFailedReadOfATagListLosesAndRepeatsNoMatch(t *testing.T) {
 	f.applyEvents(2*maxChainSteps, func(uint64) Event { return Event{Tags: f.tags[:maxNarrowTags+1]} })
 	// Only the tag lists are flushed, because no position is durable.
 	f.index.RequestFlush()
-	f.jobs = append(f.jobs, f.index.StartJob(0))
+	f.jobs = append(f.jobs, f.index.startJobThrough(0))
 	require.NoError(t, f.finishJob(0))
 	readCount := 0
 	intercept = func(errorfs.Op) error {

@@ -75,7 +75,7 @@ type sealedFile struct {
 	seed     uint32
 	size     int
 	reader   vfs.File
-	// isOversized marks a file that the page cache has no room for. The mutex of that cache guards it.
+	// isOversized marks a file that the page cache has no capacity for. The mutex of that cache guards it.
 	isOversized bool
 }
 

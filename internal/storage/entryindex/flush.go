@@ -24,7 +24,6 @@ type jobBuffers struct {
 // flush writes a frozen memtable as a run and its routing table.
 type flush struct {
 	*jobBuffers
-	memtable *memtable
 	// entries is the memtable's arena, followed by the saved totals.
 	entries arena
 	kinds   []kind
@@ -38,7 +37,7 @@ func (d *shardDirectory) writeFlush(m *memtable, totals []cachedTotal, blockByte
 			return nil, nil, err
 		}
 	}
-	f := &flush{jobBuffers: buffers, memtable: m, entries: m.forkArena()}
+	f := &flush{jobBuffers: buffers, entries: m.forkArena()}
 	advanceTotals(totals, m, &f.entries)
 	header := runHeader{base: m.base, types: slices.SortedFunc(slices.Values(m.types), compareNames)}
 	f.kinds = header.mapKinds(m.types)

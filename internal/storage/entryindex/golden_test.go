@@ -27,7 +27,7 @@ func TestFilesMatchTheirGoldenFile(t *testing.T) {
 	events[0].Tags = append(events[0].Tags, newName(6), newName(7), newName(8))
 	index.Apply([]uint64{1}, []Key{{newName(9), KeyResult{Position: 1, Digest: 1 << 60, Locator: 300}}}, events, eventCount)
 	index.RequestFlush()
-	for job := index.StartJob(eventCount); job != nil; job = index.StartJob(eventCount) {
+	for job := index.startJobThrough(eventCount); job != nil; job = index.startJobThrough(eventCount) {
 		job.Run()
 		require.NoError(t, index.FinishJob(job))
 	}

@@ -1,13 +1,3 @@
-// Package entryindex maps the idempotency keys and the tags of a node's partitions to positions, totals
-// and locations in the log. It has no write-ahead log: after a restart, the caller applies again all
-// that follows GetFlushedPosition.
-//
-// Each partition is a shard with files of its own. Entries go to its memtable, and from there to immutable
-// sorted runs. A constant number of routing tables say which runs hold a name, so an absent one costs the
-// same in a store of any size. journal/entry-index.md has the reasons and the measurements.
-//
-// An Index has a single owner and starts no goroutines. Disk writes happen in a Job, and reads in a Reader, which
-// the owner starts, runs on any goroutine, and finishes. The same calls always give the same files and results.
 package entryindex
 
 import (

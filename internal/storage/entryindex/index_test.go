@@ -36,8 +36,8 @@ func TestFlushWaitsForTheDurablePosition(t *testing.T) {
 	f := newFixture(t, newSmallConfig(vfs.NewMem()), 1)
 	f.index.Apply(allTestPartitions, nil, nil, 10)
 	f.index.RequestFlush()
-	require.Nil(t, f.index.StartJob(9))
-	require.NotNil(t, f.index.StartJob(10))
+	require.Nil(t, f.index.startJobThrough(9))
+	require.NotNil(t, f.index.startJobThrough(10))
 }
 
 func TestEqualCallsWriteEqualFiles(t *testing.T) {

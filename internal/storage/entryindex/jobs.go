@@ -60,13 +60,8 @@ func (x *Index) newJob(kind jobKind, s *shard, work func(*jobBuffers) error, com
 	return job
 }
 
-// StartJob returns a job that is due, or nil. Several may be pending at once. A flush covers no position above durablePosition.
-func (x *Index) StartJob(durablePosition uint64) *Job {
-	return x.StartJobWithin(func(int) uint64 { return durablePosition })
-}
-
-// StartJobWithin is StartJob with a durable position for each partition.
-func (x *Index) StartJobWithin(getDurablePosition func(partition int) uint64) *Job {
+// StartJob returns a job that is due, or nil. Several may be pending at once. A flush covers no position above the durable one of its partition.
+func (x *Index) StartJob(getDurablePosition func(partition int) uint64) *Job {
 	if x.isClosed {
 		return nil
 	}
@@ -144,8 +139,8 @@ func (x *Index) startFlush(getDurablePosition func(partition int) uint64) *Job {
 		}
 	}
 	// Small flushes mostly wait for the disk, so several run at once. Large ones would take several cores.
-	hasRoom := x.frozenCount < 2 || x.frozenCount < maxPendingJobs[jobFlush] && x.frozenBytes < maxMemtableBytes
-	if largest != nil && x.activeBytes > x.budget.memtableBytes && hasRoom {
+	hasCapacity := x.frozenCount < 2 || x.frozenCount < maxPendingJobs[jobFlush] && x.frozenBytes < maxMemtableBytes
+	if largest != nil && x.activeBytes > x.budget.memtableBytes && hasCapacity {
 		x.freezeMemtable(largest)
 	}
 	if x.frozenCount == 0 {

@@ -147,7 +147,7 @@ func (f *fixture) openIndex() {
 // runJobs runs all pending and due jobs, and returns the first error.
 func (f *fixture) runJobs() error {
 	for {
-		if job := f.index.StartJob(f.head); job != nil {
+		if job := f.index.startJobThrough(f.head); job != nil {
 			f.jobs = append(f.jobs, job)
 		}
 		if len(f.jobs) == 0 {

@@ -61,7 +61,7 @@ func (c *pageCache) getFrame(frame uint32) page {
 // pageReader reads pages through the cache on any goroutine, and collects them for pageCache.admitPages.
 type pageReader struct {
 	cache *pageCache
-	// hits were cached. buffer has the page of each of misses, and then room for one more.
+	// hits were cached. buffer has the page of each of misses, and then capacity for one more.
 	hits, misses []*pageReference
 	buffer       []byte
 	readCount    uint64

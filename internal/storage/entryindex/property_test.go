@@ -58,7 +58,7 @@ func (f *fixture) runRandomOperation() {
 	case choice < 110:
 		require.NoError(f.t, f.checkRandomLookups())
 	case choice < 135:
-		for job := f.index.StartJob(f.head); job != nil; job = f.index.StartJob(f.head) {
+		for job := f.index.startJobThrough(f.head); job != nil; job = f.index.startJobThrough(f.head) {
 			f.jobs = append(f.jobs, job)
 		}
 	case choice < 170 && len(f.jobs) > 0:
@@ -128,7 +128,7 @@ func TestJobsAndReadersRunConcurrentlyWithLookups(t *testing.T) {
 	f := newFixture(t, newSmallConfig(vfs.NewMem()), 1)
 	for range 100 {
 		var group sync.WaitGroup
-		for job := f.index.StartJob(f.head); job != nil; job = f.index.StartJob(f.head) {
+		for job := f.index.startJobThrough(f.head); job != nil; job = f.index.startJobThrough(f.head) {
 			f.jobs = append(f.jobs, job)
 		}
 		if job := f.index.StartScrubJob(); job != nil {

@@ -137,11 +137,6 @@ func (x *Index) runReader(addLookups func(*Reader)) error {
 	return r.Close()
 }
 
-// LookupKeys is Reader.AddKeys for an owner that can wait for the disk.
-func (x *Index) LookupKeys(keys []Fingerprint, results []KeyResult) error {
-	return x.runReader(func(r *Reader) { r.AddKeys(keys, results) })
-}
-
 // LookupTotals is Reader.AddTotals, through the applied position, for an owner that can wait for the disk.
 func (x *Index) LookupTotals(queries []Query, results []TotalResult) error {
 	partial := make([]PartialTotal, len(queries))
@@ -150,11 +145,4 @@ func (x *Index) LookupTotals(queries []Query, results []TotalResult) error {
 		results[index] = partial[index].TotalResult
 	}
 	return err
-}
-
-// Scan is Reader.AddScan for an owner that can wait for the disk. It appends the matches to buffer.
-func (x *Index) Scan(query ScanQuery, buffer []Match) (matches []Match, resume uint64, err error) {
-	var result ScanResult
-	err = x.runReader(func(r *Reader) { r.AddScan(query, 0, &result) })
-	return append(buffer, result.Matches...), result.Resume, err
 }

@@ -86,15 +86,15 @@ func (r *Reader) AddScan(query ScanQuery, overrun uint64, result *ScanResult) {
 func (x *searcher) completeScan(cold *coldScan) error {
 	query, result := &cold.query, cold.result
 	found, err := x.scanPart(cold.snapshot, query, cold.overrun, (*scan).scanRuns)
-	switch room := query.MaxCount - len(found.Matches); {
-	case query.MayDecline && len(query.Tags) > 1 && room > 0 && found.Resume != query.getEnd():
+	switch capacity := query.MaxCount - len(found.Matches); {
+	case query.MayDecline && len(query.Tags) > 1 && capacity > 0 && found.Resume != query.getEnd():
 		*result = ScanResult{IsDeclined: true}
 	case query.IsBackward:
 		*result = ScanResult{Matches: append(result.Matches, found.Matches...), Resume: found.Resume}
-	case found.Resume != query.Through || room <= 0 && result.Resume != query.Through:
+	case found.Resume != query.Through || capacity <= 0 && result.Resume != query.Through:
 		*result = found
-	case cold.overrun == 0 && len(result.Matches) > max(room, 0):
-		*result = ScanResult{Matches: append(found.Matches, result.Matches[:room]...), Resume: result.Matches[room-1].Position}
+	case cold.overrun == 0 && len(result.Matches) > max(capacity, 0):
+		*result = ScanResult{Matches: append(found.Matches, result.Matches[:capacity]...), Resume: result.Matches[capacity-1].Position}
 	default:
 		result.Matches = append(found.Matches, result.Matches...)
 	}

@@ -159,7 +159,7 @@ func unpackLiterals(output, packed []byte) {
 	base64.RawURLEncoding.Encode(output, packed)
 }
 
-// deltaBuffer has room for the longest item.
+// deltaBuffer has capacity for the longest item.
 type deltaBuffer [maxDeltaItemBytes + wordBytes + slackBytes]byte
 
 // applyDelta returns the length of the item, which it puts into output. It may load bytes of the capacities of delta and base.

@@ -19,7 +19,7 @@ func mountNewDisk(seed uint64) (*disk.Disk, *disk.Mount) {
 }
 
 func TestRestartAfterFailedWritebackReplaysOnlyDurableEntries(t *testing.T) {
-	for _, space := range []disk.Space{disk.SpaceAmple, disk.SpaceExhausted, disk.SpaceOverQuota} {
+	for _, space := range []disk.Space{disk.SpaceSufficient, disk.SpaceExhausted, disk.SpaceOverQuota} {
 		for seed := range uint64(20) {
 			device, mount := mountNewDisk(seed)
 			log := openLog(t, mount, "/", 0)

@@ -136,6 +136,6 @@ func (c *Compaction) editSegment(data []byte, omissions []omission, hasTornEnd b
 	if isCompactedSuffix(c.sourceSuffix) {
 		storedBytes = min(storedBytes, int(c.sourceBytes))
 	}
-	isWorthwhile := freedBytes > 0 && freedBytes*garbageDivisor >= storedBytes || c.isComplete && (len(damaged) > 0 || hasTornEnd)
-	return isWorthwhile || isChanged && !c.rewrite.IsOptional
+	isRewriteUseful := freedBytes > 0 && freedBytes*garbageDivisor >= storedBytes || c.isComplete && (len(damaged) > 0 || hasTornEnd)
+	return isRewriteUseful || isChanged && !c.rewrite.IsOptional
 }

@@ -27,18 +27,13 @@ func (fs adviceIgnoringFS) OpenReadWrite(path string, category vfs.DiskWriteCate
 }
 
 func TestRestartOnFullDiskDoesNotRelyOnEviction(t *testing.T) {
-	// With ample space, only an overwrite succeeds. Otherwise no write does.
-	for _, space := range []disk.Space{disk.SpaceAmple, disk.SpaceExhausted} {
+	// With sufficient space, only an overwrite succeeds. Otherwise no write does.
+	for _, space := range []disk.Space{disk.SpaceSufficient, disk.SpaceExhausted} {
 		t.Run(fmt.Sprint("space ", space), func(t *testing.T) {
 			refusalCount := 0
 			for seed := range uint64(20) {
 				device, mount := mountNewDisk(seed)
-				log := openLog(t, mount, "/", 0)
-				appendEntry(log, 100)
-				require.NoError(t, writeLog(log))
-				appendRandomEntry(log, 3000)
-				mount.FailsNextSync = true
-				require.ErrorIs(t, writeLog(log), durablefs.ErrSyncFailed)
+				log := openLogWithFailedSync(t, mount)
 
 				device.Space = space
 				config := log.config
@@ -108,4 +103,15 @@ func TestRecoveryHoldsNoWholeSegmentInMemory(t *testing.T) {
 	require.Empty(t, log.ListReplayGaps())
 	require.LessOrEqual(t, maxReadLength, maxUnsyncedFileBytes)
 	require.NoError(t, log.Close())
+}
+
+// openLogWithFailedSync returns a log with one durable entry, and another whose sync has failed.
+func openLogWithFailedSync(t *testing.T, mount *disk.Mount) *Log {
+	log := openLog(t, mount, "/", 0)
+	appendEntry(log, 100)
+	require.NoError(t, writeLog(log))
+	appendRandomEntry(log, 3000)
+	mount.FailsNextSync = true
+	require.ErrorIs(t, writeLog(log), durablefs.ErrSyncFailed)
+	return log
 }

@@ -142,12 +142,7 @@ func TestCompactionRefusesASegmentWithUnlocatedFrames(t *testing.T) {
 func TestStartWithAnUnreadableBlockMakesTheOtherBlocksDurable(t *testing.T) {
 	for seed := range uint64(20) {
 		device, mount := mountNewDisk(seed)
-		log := openLog(t, mount, "/", 0)
-		appendEntry(log, 100)
-		require.NoError(t, writeLog(log))
-		appendRandomEntry(log, 3000)
-		mount.FailsNextSync = true
-		require.ErrorIs(t, writeLog(log), durablefs.ErrSyncFailed)
+		log := openLogWithFailedSync(t, mount)
 		path := log.segments.getPath(log.activeSegment, framedSuffix)
 		cached, err := durablefs.ReadFile(mount, path, math.MaxInt)
 		require.NoError(t, err)

@@ -19,7 +19,7 @@ import (
 	"github.com/wildgate/tagstore/internal/testing/bench/workload"
 )
 
-// minWorkerThreads leaves a worker that owns a hot tag room for its extra work.
+// minWorkerThreads leaves a worker that owns a hot tag capacity for its extra work.
 const minWorkerThreads = 3
 
 // assignment is the first JSON value on a worker's standard input. The second

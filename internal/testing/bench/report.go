@@ -14,7 +14,7 @@ import (
 // followerLagLimit bounds the 99th percentile of the follower's lag.
 const followerLagLimit measure.Milliseconds = 1000
 
-// Report is the result of a run. docs/benchmarks.md defines its figures.
+// Report is the result of a run. `tagstore bench --help` defines its figures.
 type Report struct {
 	workload.Parameters
 	// OnSaleFigures and StormFigures are set for their workloads.

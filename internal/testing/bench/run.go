@@ -1,6 +1,6 @@
 // Package bench runs a workload against a store, merges the records of its
 // client processes, checks every answer and reports the figures. It reaches
-// tagstore only through the public client. See docs/benchmarks.md.
+// tagstore only through the public client. See `tagstore bench --help`.
 package bench
 
 import (

@@ -1,4 +1,4 @@
-// Package golden compares encodings with the files that pin them. See docs/versions.md.
+// Package golden compares encodings with the files that pin them. See docs/contributing.md.
 package golden
 
 import (
@@ -24,7 +24,7 @@ func RequireEqual(t *testing.T, path string, encoded []byte) {
 	}
 	expected, err := os.ReadFile(path)
 	require.NoError(t, err)
-	require.Equal(t, expected, encoded, "the encoding in %s has changed: gate the change by a new cluster version, or pass -update-golden if this one is unreleased; see docs/versions.md", path)
+	require.Equal(t, expected, encoded, "the encoding in %s has changed: gate the change by a new cluster version, or pass -update-golden if this one is unreleased; see docs/contributing.md", path)
 }
 
 // ReadFiles returns the path and the content of each file under directory, in a fixed order.

@@ -5,6 +5,9 @@
 // answer is correct for one range of heads, and the history is linearizable if
 // those ranges agree with real time.
 //
+// Its tests plant violations, each beside a correct twin that must pass, and compare its
+// verdict with Porcupine's on random histories of reads and guarded appends.
+//
 // A workload must meet these preconditions:
 //   - Every event is unique, except in appends that repeat a key and all its events.
 //   - Sums of quantities fit in an int64.

@@ -16,7 +16,7 @@ const (
 // Kind names the promise that a violation breaks.
 type Kind string
 
-// The kinds of violations. docs/testing.md defines each.
+// The kinds of violations. The comment of package endtoend defines each.
 const (
 	KindDensity        Kind = "density"
 	KindTimestampOrder Kind = "timestamp_order"

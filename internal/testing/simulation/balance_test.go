@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/wildgate/tagstore/internal/cluster/balance"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 const (
@@ -85,12 +83,12 @@ func (s scenario) measureAppendLatency() (longest time.Duration) {
 	return longest
 }
 
-// requireStableFor fails if the term changes, or a node is marked slow, while disturb runs repeatedly for duration.
-func (s scenario) requireStableFor(duration time.Duration, disturb func()) {
+// requireStableFor fails if the term changes, or a node is marked slow, while injectFault runs repeatedly for duration.
+func (s scenario) requireStableFor(duration time.Duration, injectFault func()) {
 	leader := s.findLeader()
 	term := leader.process.sequencer.Status().Term
 	for end := s.now + duration; s.now < end; {
-		disturb()
+		injectFault()
 	}
 	s.Equal(term, leader.process.sequencer.Status().Term)
 	s.Zero(s.counters["balance.slow_leader"] + s.counters["balance.slow_gateway"])
@@ -288,17 +286,40 @@ func TestStallingGatewaysAreAvoidedOnlyAsFarAsOthersHaveCapacity(t *testing.T) {
 	}
 }
 
-// See journal/gateway-stalls.md.
-func TestKnownBugLeaderWithShortStallsHandsOver(t *testing.T) {
-	var checkError error
-	runScenario(t, listSeparateRoles(3, 3, 3), func(s scenario) {
-		s.advanceTime(warmUpTime)
-		stalling := s.findLeader()
-		if s.runWithStalls(nil, []*node{stalling}, 5*time.Second); s.findLeader() == stalling {
-			checkError = errors.New("the stalling voter still leads")
-		}
+func TestLeaderWithShortStallsHandsOverToAVoterWithout(t *testing.T) {
+	for name, roles := range map[string][]protocol.Roles{"shared roles": repeatRoles(allRoles, 3), "separate roles": listSeparateRoles(5, 3, 3)} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, roles, func(s scenario) {
+				s.advanceTime(warmUpTime)
+				leader := s.findLeader()
+				followers := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return n == leader || n.process.sequencer == nil })
+				stalling := append(followers[:len(followers)/2-1], leader)
+				s.runWithStalls(nil, stalling, 3*time.Second)
+				successor := s.findLeader()
+				s.NotContains(append(stalling, nil), successor)
+				s.runWithStalls(nil, stalling, 35*time.Second)
+				s.Same(successor, s.findLeader())
+				s.Equal(1, s.counters["balance.slow_leader"])
+			})
+		})
+	}
+}
+
+func TestLeaderStaysIfItsStallsWouldFollowTheLeadership(t *testing.T) {
+	t.Run("all voters stall", func(t *testing.T) {
+		runScenario(t, listSeparateRoles(3, 3, 3), func(s scenario) {
+			s.advanceTime(warmUpTime)
+			s.requireStableFor(10*time.Second, func() { s.runWithStalls(nil, s.nodes[:3], 10*time.Second) })
+		})
 	})
-	knownbug.Expect(t, "still leads", checkError)
+	t.Run("the leader is busy", func(t *testing.T) {
+		runScenario(t, listSeparateRoles(3, 3, 3), func(s scenario) {
+			leader := s.findLeader()
+			load := s.connectClientPerGateway([]*node{leader}, 80)
+			s.runModelClients(load, warmUpTime)
+			s.requireStableFor(10*time.Second, func() { s.runWithStalls(load, []*node{leader}, 10*time.Second) })
+		})
+	})
 }
 
 func TestRecoveredGatewayReturnsEarlyOnlyIfItIsNeeded(t *testing.T) {

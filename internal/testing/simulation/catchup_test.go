@@ -1,12 +1,14 @@
 package simulation
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/blockstore"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
@@ -15,13 +17,18 @@ func runCopyScenario(t *testing.T, storageCount, transferBytes int, script func(
 	runBootstrapScenario(t, listSeparateRoles(1, storageCount, 1), func(s scenario) {
 		s.waitUntilConverged()
 		s.settings.replica.MaxTransferBytes = transferBytes
-		for _, n := range s.nodes[1 : 1+storageCount] {
-			s.killProcess(n)
-			s.startProcess(n)
-			s.waitUntilConverged()
-		}
+		s.restartStorageNodes(storageCount)
 		script(s)
 	})
+}
+
+// restartStorageNodes applies settings.replica in a cluster with one voter.
+func (s scenario) restartStorageNodes(storageCount int) {
+	for _, n := range s.nodes[1 : 1+storageCount] {
+		s.killProcess(n)
+		s.startProcess(n)
+		s.waitUntilConverged()
+	}
 }
 
 // startAppends submits an append from build at each interval, until stop is called.
@@ -128,4 +135,31 @@ func (s scenario) listHosted(n *node) (hosted []protocol.PartitionID) {
 		}
 	}
 	return hosted
+}
+
+// The load per core is that of a storage node at the peak. The peers are never late, so only its byte rate can pace the copy.
+func TestCopyUnderAHighLoadIsEven(t *testing.T) {
+	const outageDuration, sampleInterval, appendInterval, appendBytes = time.Second, 200 * time.Millisecond, 4 * time.Millisecond, 20 << 10
+	runScenario(t, listSeparateRoles(1, 3, 1), func(s scenario) {
+		s.settings.replica = blockstore.Config{MemoryBytes: 64 << 20, SegmentBytes: 1 << 20, CoreCount: 1}
+		s.restartStorageNodes(3)
+		target := s.listReplicas(0)[0]
+		reconnect := s.isolateNodes(target)
+		defer s.startAppends(appendInterval, func() *dcb.AppendRequest {
+			request := s.buildAppend()
+			for range appendBytes / 8 {
+				request.Events[0].Data = binary.LittleEndian.AppendUint64(request.Events[0].Data, s.random.Uint64())
+			}
+			return request
+		})()
+		s.advanceTime(outageDuration)
+		reconnect()
+		receivedBytes := s.countTransferredBytes(target)
+		for end := s.now + outageDuration; target.process.replica.Status().AppliedPosition+20 < s.clients.head; {
+			s.Less(s.now, end)
+			head, previousBytes := s.clients.head, *receivedBytes
+			s.advanceTime(sampleInterval)
+			s.Less(*receivedBytes-previousBytes, 3*int(s.clients.head-head)*appendBytes)
+		}
+	})
 }

@@ -146,7 +146,7 @@ func (c *cluster) restoreAwaitedVoters(stopped *node) {
 
 // replaceAwaitedNodes follows the advice of status. Voters that have no leader after a loss of data await
 // every possible successor, so the operator starts an empty node at the address of a retired one.
-// It ends only the waits that docs/deployment.md lists, so that any other is still a timeout.
+// It ends only the waits that `tagstore recover-sequencer --help` lists, so that any other is still a timeout.
 func (c *cluster) replaceAwaitedNodes() {
 	if !c.mayReplaceAwaitedNodes || c.findLeader() != nil || !slices.ContainsFunc(c.listMembers(), (*node).mayHaveLostRaftLog) {
 		return

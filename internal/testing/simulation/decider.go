@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -131,24 +130,19 @@ func (d *decider) convertItems(sources []commandItem) (items []decide.Item) {
 	return items
 }
 
-func combineHashes(first, second uint64) uint64 {
-	var buffer [16]byte
-	return xxhash.Sum64(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer[:0], first), second))
-}
-
 func foldEvent(state uint64, event *dcb.Event) uint64 {
-	return combineHashes(state, xxhash.Sum64(event.Data))
+	return decide.CombineHashes(state, xxhash.Sum64(event.Data))
 }
 
 // applyRule returns no events for a refusal.
 func (call *decisionCall) applyRule(states []uint64, totals []comparedTotal) (events []dcb.Event, result decisionResult, err error) {
 	result = decisionResult{xxhash.Sum64String(call.key), call.hasLocalResult}
 	for _, state := range states {
-		result.hash = combineHashes(result.hash, state)
+		result.hash = decide.CombineHashes(result.hash, state)
 	}
 	results, isRefused := call.compareTotals(totals)
 	if len(totals) > 0 {
-		result.hash = combineHashes(result.hash, results)
+		result.hash = decide.CombineHashes(result.hash, results)
 	}
 	if isRefused || call.refusalRarity != 0 && result.hash%call.refusalRarity == 0 {
 		if call.refusesWithError {

@@ -67,10 +67,10 @@ type damageAuditor struct{ *environment }
 func (a damageAuditor) Probe(name string) {
 	a.environment.Probe(name)
 	// A jump of the clock can make a brief EIO look permanent.
-	isExcused := a.hasEnded || a.node.hasFlippedBits || a.hasClockJumped && a.mount.HasTransientError
+	isExempt := a.hasEnded || a.node.hasFlippedBits || a.hasClockJumped && a.mount.HasTransientError
 	pathPart, isRepair := repairProbes[name]
 	isNeedlessRepair := isRepair && !slices.ContainsFunc(a.mount.DeviceErrorPaths, func(path string) bool { return strings.Contains(path, pathPart) })
-	if !isExcused && (slices.Contains(damageProbes, name) || isNeedlessRepair) {
+	if !isExempt && (slices.Contains(damageProbes, name) || isNeedlessRepair) {
 		a.cluster.reportViolation("%s reached %s, but its disk is intact", a.node.info.ID, name)
 	}
 }

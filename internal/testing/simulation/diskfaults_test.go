@@ -27,7 +27,7 @@ func restartAfterFailedLogSync(s scenario, space disk.Space) {
 		for storage.process.view == nil && s.err == nil {
 			s.advanceTime(100 * time.Microsecond)
 		}
-		storage.disk.Space = disk.SpaceAmple
+		storage.disk.Space = disk.SpaceSufficient
 		s.waitUntilConverged()
 		s.advanceTime(time.Second)
 		s.restartNode(storage, true)
@@ -37,7 +37,7 @@ func restartAfterFailedLogSync(s scenario, space disk.Space) {
 }
 
 func TestRestartAfterFailedSyncAcknowledgesNothingFromThePageCache(t *testing.T) {
-	runScenario(t, listSeparateRoles(1, 1, 1), func(s scenario) { restartAfterFailedLogSync(s, disk.SpaceAmple) })
+	runScenario(t, listSeparateRoles(1, 1, 1), func(s scenario) { restartAfterFailedLogSync(s, disk.SpaceSufficient) })
 }
 
 func TestRestartOnFullDiskAcknowledgesNothingFromThePageCache(t *testing.T) {
@@ -95,7 +95,7 @@ func TestExhaustedQuotaStopsNoNode(t *testing.T) {
 		full.Space = disk.SpaceOverQuota
 		s.waitForCounter("sequencer_disk_full", 1)
 		s.waitForCounter("blockstore.write_out_of_space", 1)
-		full.Space = disk.SpaceAmple
+		full.Space = disk.SpaceSufficient
 		s.Zero(s.counters["stop after a disk error"])
 	})
 }

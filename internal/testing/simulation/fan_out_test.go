@@ -11,6 +11,7 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/blockstore"
 	"github.com/wildgate/tagstore/internal/cluster/lane"
+	"github.com/wildgate/tagstore/internal/cluster/placement"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
@@ -178,4 +179,78 @@ func TestFailedRouterCostsOnlyAShortDelay(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestPagesOfTheWholeLogDoNotLengthenRoutedEpochs(t *testing.T) {
+	runWideScenario(t, 192, 1, func(s scenario, _, gateways []*node) {
+		const duration = 500 * time.Millisecond
+		gateway := gateways[0].process.lanes[0]
+		measureEpochWait := func() time.Duration {
+			getSum := func() time.Duration {
+				return gateways[0].process.environments[protocol.ActorGateway].machine.(*lane.Lane).Status().Stages[lane.StageEpoch].Sum
+			}
+			before := getSum()
+			s.sellFor(gateways, duration)
+			return (getSum() - before) / (duration / time.Millisecond)
+		}
+		s.sellFor(gateways, 100*time.Millisecond)
+		calmWait, pageCount, end := measureEpochWait(), 0, s.now+duration
+		var followLog func(after uint64)
+		followLog = func(after uint64) {
+			submitCall(s.cluster, gateway, gateway.SubmitReads, &dcb.ReadRequest{After: after}, func(page dcb.ReadPage, err error) {
+				s.NoError(err)
+				if pageCount++; s.now < end {
+					s.scheduleAction(0, func() { followLog(page.Position) })
+				}
+			})
+		}
+		followLog(s.clients.head - 1)
+		wait := measureEpochWait()
+		t.Logf("an append waits %v for its epoch, and %v beside %d pages", calmWait, wait, pageCount)
+		s.GreaterOrEqual(pageCount, 6)
+		s.Less(wait, calmWait*5/4)
+	})
+}
+
+func TestIdleMachinesRouteAndMayAllFail(t *testing.T) {
+	const storageCount, groupCount, laneCount = 96, 16, 16
+	runWideScenario(t, storageCount, placement.MaxPreferredGatewayCount+3*groupCount, func(s scenario, storage, _ []*node) {
+		var gateways, routers []*node
+		for _, id := range placement.ChoosePreferredGateways(s.observer.latestMap, "")[:laneCount] {
+			gateways = append(gateways, s.findNode(id))
+		}
+		groups := placement.ChooseEpochRouters(s.observer.latestMap, groupCount)
+		for _, router := range groups[0] {
+			routers = append(routers, s.findNode(router.ID))
+		}
+		s.sellFor(gateways, 100*time.Millisecond)
+		frames := s.countFrames(func() { s.sellFor(gateways, 100*time.Millisecond) })
+		t.Logf("frames per second: storage node %d, router %d", frames.getMaxRate(storage), frames.getMaxRate(routers))
+		s.Less(frames.getMaxRate(storage), frames.getMaxRate(routers)/2)
+
+		// Every answer now takes longer than the least timeout.
+		s.settings.networkLatency = 10 * time.Millisecond
+		s.keepLanesBusy(gateways[:2], time.Second)
+		bypassCount := s.counters["gateway.router_bypassed"]
+		s.keepLanesBusy(gateways[:2], 300*time.Millisecond)
+		s.Less(s.counters["gateway.router_bypassed"]-bypassCount, 2*storageCount, "at most one epoch's requests per lane")
+		s.settings.networkLatency, gateways = time.Millisecond, gateways[2:]
+
+		s.isolateNodes(routers[0])
+		s.Less(s.keepLanesBusy(gateways, 300*time.Millisecond), 100*time.Millisecond)
+		s.isolateNodes(routers...)
+		s.Less(s.keepLanesBusy(gateways, 300*time.Millisecond), 100*time.Millisecond)
+
+		s.waitForCondition("the routers are down", func() bool {
+			clusterMap := gateways[0].process.view.Map
+			return !slices.ContainsFunc(routers, func(n *node) bool { return !clusterMap.FindNode(n.info.ID).Down })
+		})
+		s.advanceTime(time.Second)
+		bypassCount = s.counters["gateway.router_bypassed"]
+		s.keepLanesBusy(gateways, 100*time.Millisecond)
+		s.Equal(bypassCount, s.counters["gateway.router_bypassed"], "replicas route instead")
+		for _, route := range s.network.links {
+			route.cutCount = 0
+		}
+	})
 }

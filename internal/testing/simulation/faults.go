@@ -190,12 +190,12 @@ func (c *cluster) startHandover(p *process) {
 func (c *cluster) fillDisk(target *node) {
 	filled := target.disk
 	c.limitSpace(filled, drawElement(c.random, disk.SpaceLow, disk.SpaceExhausted, disk.SpaceOverQuota))
-	c.scheduleFaultEnd(func() { filled.Space = disk.SpaceAmple })
+	c.scheduleFaultEnd(func() { filled.Space = disk.SpaceSufficient })
 }
 
 // limitSpace ends a fault of another kind on filled. Their symptoms differ, so a node has to detect the new one afresh.
 func (c *cluster) limitSpace(filled *disk.Disk, space disk.Space) {
-	if filled.Space != disk.SpaceAmple && filled.Space != space {
+	if filled.Space != disk.SpaceSufficient && filled.Space != space {
 		c.faultEndCount++
 	}
 	filled.Space = space

@@ -58,7 +58,7 @@ func (c *cluster) captureTruth(previous *truth) *truth {
 	}
 	for _, n := range c.nodes {
 		t.processes[n], t.paused[n] = n.process, n.process != nil && n.process.pauseCount > 0
-		if n.disk.Space != disk.SpaceAmple {
+		if n.disk.Space != disk.SpaceSufficient {
 			t.fullSince[n.disk] = c.now
 		}
 	}

@@ -109,7 +109,7 @@ func TestReplicasThatCannotWriteMakeTheClusterUnavailable(t *testing.T) {
 	runScenario(t, listSeparateRoles(3, 3, 1), func(s scenario) {
 		full, stalled := s.nodes[3], s.nodes[4]
 		full.disk.Space = disk.SpaceLow
-		defer func() { full.disk.Space, stalled.extraSyncLatency = disk.SpaceAmple, 0 }()
+		defer func() { full.disk.Space, stalled.extraSyncLatency = disk.SpaceSufficient, 0 }()
 		s.advanceTime(fullDiskDetectionTimeout)
 		s.True(s.probeReadiness(full), "a load balancer must keep sending reads")
 		s.requireProblem(s.nodes[0], dcb.HealthDegraded, "Node n3: the disk")
@@ -123,7 +123,7 @@ func TestReplicasThatCannotWriteMakeTheClusterUnavailable(t *testing.T) {
 func TestAnotherKindOfFullDiskRestartsTheDetectionTimeout(t *testing.T) {
 	runScenario(t, repeatRoles(allRoles, 1), func(s scenario) {
 		full := s.nodes[0]
-		defer func() { full.disk.Space = disk.SpaceAmple }()
+		defer func() { full.disk.Space = disk.SpaceSufficient }()
 		s.limitSpace(full.disk, disk.SpaceLow)
 		previous := s.captureTruth(nil)
 		s.advanceTime(fullDiskDetectionTimeout)

@@ -39,7 +39,7 @@ func TestIsolatedApplicationsAnswerExactlyUnderFaults(t *testing.T) {
 }
 
 func TestIsolatedSaleRecoversWhileTheLoadContinues(t *testing.T) {
-	for name, disturb := range map[string]func(s *sale){
+	for name, injectFault := range map[string]func(s *sale){
 		"Outage": func(s *sale) { s.stopAllNodes(3 * time.Second) },
 		"Crash":  func(s *sale) { s.findHotOwner().endApplication(false) },
 		"Pause": func(s *sale) {
@@ -69,7 +69,7 @@ func TestIsolatedSaleRecoversWhileTheLoadContinues(t *testing.T) {
 				s.startSale()
 				s.advanceTime(time.Second)
 				s.GreaterOrEqual(s.measureGoodput(), 90, "goodput in percent before the disturbance")
-				disturb(s)
+				injectFault(s)
 				s.requireRecovery(t)
 				maxRunCount := maxRepeatedRunCount
 				if name == "Outage" {
@@ -141,6 +141,6 @@ func TestSuspendedExecutorBecomesIdleBeforeItsMove(t *testing.T) {
 			err = s.moveToAnotherGateway(s.applications.running[index%len(s.applications.running)])
 		}
 		s.clients.isRunning = false
-		knownbug.Expect(t, "still busy", err)
+		s.NoError(err)
 	})
 }

@@ -156,14 +156,14 @@ func (c *cluster) observeVerdicts(reply *protocol.VerdictBatch) {
 // observeCommit checks that attempts and positions correspond one to one. It
 // returns nil after a violation.
 func (c *cluster) observeCommit(id protocol.AttemptID, position uint64) *attempt {
-	committed, occupant := c.observer.attempts[id], c.observer.commits[position]
+	committed, previous := c.observer.attempts[id], c.observer.commits[position]
 	switch {
 	case committed == nil || committed.partitions == nil:
 		c.reportViolation("attempt %v committed at position %d without a prepare and a commit request", id, position)
 	case committed.position != 0 && committed.position != position:
 		c.reportViolation("attempt %v committed at positions %d and %d", id, committed.position, position)
-	case occupant != nil && occupant != committed:
-		c.reportViolation("attempts %v and %v committed at position %d", occupant.id, id, position)
+	case previous != nil && previous != committed:
+		c.reportViolation("attempts %v and %v committed at position %d", previous.id, id, position)
 	default:
 		committed.position, c.observer.commits[position] = position, committed
 		return committed

@@ -94,7 +94,7 @@ func TestSaleRecoversFromADeployWhoseFirstRunDiscardsTheState(t *testing.T) {
 	cluster.NoError(cluster.runScript(func() {
 		cluster.waitUntilConverged()
 		s := deployAfterHistory(cluster)
-		rules := s.applications.running[0].decider
+		rules := s.applications.running[len(s.applications.running)-1].decider
 		fold := &rules.folds[salesFold]
 		fold.IsMutable, fold.HasExactEquality, rules.discardedTag = isMutableState, false, "show:hot"
 		_, err := s.measureRecovery()

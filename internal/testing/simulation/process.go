@@ -106,7 +106,7 @@ func (p *process) createMachines() (err error) {
 	for index := 0; index < settings.laneCount && roles&protocol.RoleGateway != 0; index++ {
 		env := p.addEnvironment(protocol.ActorGateway + protocol.Actor(index))
 		created := lane.New(env, settings.gateway)
-		env.machine, p.lanes = created, append(p.lanes, &gatewayLane{Backend: lane.NewBackend(created, env.postStep)})
+		env.machine, p.lanes = created, append(p.lanes, &gatewayLane{Backend: lane.NewBackend(created, env.postStep, nil)})
 	}
 	env := p.addEnvironment(protocol.ActorRouter)
 	env.machine = forwarding.NewRouter(env)

@@ -166,28 +166,28 @@ func (s *sale) moveAllProcesses() {
 
 func TestSaleRecoversWhileTheLoadContinues(t *testing.T) {
 	for name, test := range map[string]struct {
-		disturb               func(s *sale)
+		injectFault           func(s *sale)
 		hasBaskets, hasPromos bool
 		// forbidsCuts is set if no process fails and no item gets a second writer.
 		forbidsCuts bool
 	}{
-		"Outage":     {disturb: func(s *sale) { s.stopAllNodes(3 * time.Second) }},
-		"OwnerCrash": {disturb: func(s *sale) { s.findHotOwner().endApplication(false) }},
-		"SlowOwner":  {disturb: func(s *sale) { s.findHotOwner().runCost *= 3 }},
-		"OwnerPause": {disturb: func(s *sale) {
+		"Outage":     {injectFault: func(s *sale) { s.stopAllNodes(3 * time.Second) }},
+		"OwnerCrash": {injectFault: func(s *sale) { s.findHotOwner().endApplication(false) }},
+		"SlowOwner":  {injectFault: func(s *sale) { s.findHotOwner().runCost *= 3 }},
+		"OwnerPause": {injectFault: func(s *sale) {
 			defer s.findHotOwner().pauseProcess()()
 			s.advanceTime(2 * time.Second)
 		}},
-		"GatewayPause": {disturb: func(s *sale) {
+		"GatewayPause": {injectFault: func(s *sale) {
 			defer s.findHotOwner().client.current.gateway.pauseProcess()()
 			s.advanceTime(2 * time.Second)
 		}},
-		"GatewayMoves": {hasPromos: true, disturb: func(s *sale) {
+		"GatewayMoves": {hasPromos: true, injectFault: func(s *sale) {
 			runCount := s.countRepeatedRuns()
 			s.moveAllProcesses()
 			s.Equal(runCount, s.countRepeatedRuns())
 		}},
-		"Burst": {forbidsCuts: true, disturb: func(s *sale) {
+		"Burst": {forbidsCuts: true, injectFault: func(s *sale) {
 			firstIndex := len(s.applications.calls)
 			for range time.Second / saleArrivalInterval * 2 {
 				s.submitPurchase(drawElement(s.random, s.applications.running...))
@@ -195,9 +195,9 @@ func TestSaleRecoversWhileTheLoadContinues(t *testing.T) {
 			s.burst = s.applications.calls[firstIndex:]
 			s.NotEmpty(s.burst)
 		}},
-		"Restart":           {disturb: func(s *sale) { s.replaceProcesses(s.applications.deciders[0]) }, forbidsCuts: true},
-		"DeployWithBaskets": {disturb: func(s *sale) { s.replaceProcesses(s.newDecider("sales", "2")) }, hasBaskets: true},
-		"Deploy":            {disturb: func(s *sale) { s.replaceProcesses(s.newDecider("sales", "2")) }},
+		"Restart":           {injectFault: func(s *sale) { s.replaceProcesses(s.applications.deciders[0]) }, forbidsCuts: true},
+		"DeployWithBaskets": {injectFault: func(s *sale) { s.replaceProcesses(s.newDecider("sales", "2")) }, hasBaskets: true},
+		"Deploy":            {injectFault: func(s *sale) { s.replaceProcesses(s.newDecider("sales", "2")) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, repeatRoles(allRoles, 3), func(cluster scenario) {
@@ -205,7 +205,7 @@ func TestSaleRecoversWhileTheLoadContinues(t *testing.T) {
 				s.startSale()
 				s.advanceTime(time.Second)
 				s.GreaterOrEqual(s.measureGoodput(), 90, "goodput in percent before the disturbance")
-				test.disturb(s)
+				test.injectFault(s)
 				s.requireRecovery(t)
 				s.LessOrEqual(s.countRepeatedRuns(), maxRepeatedRunCount)
 				if test.forbidsCuts {

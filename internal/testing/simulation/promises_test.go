@@ -88,12 +88,12 @@ func TestOneSlowDiskDelaysNoAppend(t *testing.T) {
 func TestFullDisksRefuseAppendsAndServeReads(t *testing.T) {
 	runScenario(t, repeatRoles(allRoles, 3), func(s scenario) {
 		s.requireCommit(s.buildAppend("a"))
-		for _, space := range []disk.Space{disk.SpaceLow, disk.SpaceExhausted, disk.SpaceAmple} {
+		for _, space := range []disk.Space{disk.SpaceLow, disk.SpaceExhausted, disk.SpaceSufficient} {
 			for _, n := range s.nodes {
 				n.disk.Space = space
 			}
 			s.advanceTime(3 * time.Second)
-			if space != disk.SpaceAmple {
+			if space != disk.SpaceSufficient {
 				s.requireAppendCode(dcb.CodeUnavailable, s.buildAppend("a"))
 			}
 			s.advanceTime(3 * time.Second)

@@ -91,7 +91,7 @@ func TestNodeWithFullDiskSurvivesTheAssignmentOfAPartition(t *testing.T) {
 		for _, n := range s.nodes {
 			if n.process.replica != nil {
 				n.disk.Space = disk.SpaceExhausted
-				defer func() { n.disk.Space = disk.SpaceAmple }()
+				defer func() { n.disk.Space = disk.SpaceSufficient }()
 			}
 		}
 		s.drainNode(s.getGateway(), drained)
@@ -266,7 +266,7 @@ func TestDeadLearnerDoesNotBlockTheDrainOfAVoter(t *testing.T) {
 	})
 }
 
-func TestOverlappingInitializationsOfDifferentNodesStrandNone(t *testing.T) {
+func TestOverlappingInitializationsOfDifferentNodesBlockNone(t *testing.T) {
 	runBootstrapScenario(t, repeatRoles(allRoles, 3), func(s scenario) {
 		// Node 0 stores the first map, but the other voters never hear of it.
 		s.hasStoppedInitializing = true

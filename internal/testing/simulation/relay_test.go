@@ -117,7 +117,7 @@ func TestRelaysBoundTheLeadersPeers(t *testing.T) {
 	})
 }
 
-func TestGatewayLeavesItsRelayOnceTheLeaderHasRoom(t *testing.T) {
+func TestGatewayLeavesItsRelayOnceTheLeaderHasCapacity(t *testing.T) {
 	runScenario(t, listSeparateRoles(3, 3, sequencer.DefaultMaxDirectGateways+1), func(s scenario) {
 		direct, relayed := s.nodes[6:len(s.nodes)-1], s.nodes[len(s.nodes)-1:]
 		listVoterPeers := func() []protocol.NodeID {

@@ -5,8 +5,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/wildgate/tagstore/internal/cluster/dispatch/broker"
 	"github.com/wildgate/tagstore/internal/cluster/placement"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -32,11 +30,9 @@ type routingStream struct {
 	isSendScheduled bool
 }
 
-func getGatewayID(id protocol.NodeID) uint64 { return xxhash.Sum64String(string(id)) | 1 }
-
 func (p *process) getRoutingService() *routingService {
 	if p.routing == nil {
-		p.routing = &routingService{process: p, broker: broker.New(getGatewayID(p.node.info.ID))}
+		p.routing = &routingService{process: p, broker: broker.New(protocol.GetGatewayID(p.node.info.ID))}
 		p.routing.runTicks()
 	}
 	return p.routing
@@ -48,7 +44,7 @@ func (r *routingService) runTicks() {
 	if r.view != r.knownView {
 		var gateways []*tagstorev1.GatewayAddress
 		for _, id := range placement.ChoosePreferredGateways(r.view.Map, r.view.Leader) {
-			gateways = append(gateways, &tagstorev1.GatewayAddress{Id: getGatewayID(id), Address: string(id)})
+			gateways = append(gateways, &tagstorev1.GatewayAddress{Id: protocol.GetGatewayID(id), Address: string(id)})
 		}
 		r.knownView = r.view
 		r.broker.SetGateways(gateways)

@@ -1,7 +1,3 @@
-// Package simulation runs a whole cluster of the production state machines and
-// storage code on a simulated network, disk and clock. A seed determines the
-// topology, the limits, the workload and the faults, so every run can be
-// replayed exactly. docs/simulation.md describes the fault model and the checks.
 package simulation
 
 import (

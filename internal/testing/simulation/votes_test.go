@@ -2,17 +2,11 @@ package simulation
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/placement"
-	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
-
-func (s scenario) isVoter(n *node) bool {
-	return slices.ContainsFunc(s.observer.latestMap.Voters, func(voter protocol.Voter) bool { return voter.Node == n.info.ID })
-}
 
 // restartWithoutVoterChange restarts n after downtime, unless that is 0 for a node that is stopped.
 func (s scenario) restartWithoutVoterChange(n *node, downtime time.Duration) {

@@ -40,7 +40,7 @@ func (i *injector) wipeNode(ctx context.Context, node int, duration time.Duratio
 }
 
 // killAllAndWipe loses the data of node while no node is running. Voters that restart beside an empty one await
-// every seed, so the removed nodes leave join first, as docs/deployment.md requires. The other faults keep them there.
+// every seed, so the removed nodes leave join first, as docs/operations.md requires. The other faults keep them there.
 func (i *injector) killAllAndWipe(ctx context.Context, node int, duration time.Duration) error {
 	for index := range i.cluster.Nodes() {
 		if !slices.Contains(i.members, index) {

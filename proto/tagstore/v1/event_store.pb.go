@@ -1025,7 +1025,7 @@ func (x *CheckResponse) GetKey() *LookupKeyResponse {
 
 // FenceToken is a moment in the sequencer's history: a committed position with
 // log_index 1, or the token of an error. A restored or recovered cluster requires
-// the ID of the token's cluster in the header "tagstore-cluster-id".
+// the ID of the token's cluster in the header "tagstore-cluster-id". docs/openapi.yaml has the protocol.
 type FenceToken struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -2461,7 +2461,11 @@ func (x *PipelineCall) GetTraceparent() string {
 }
 
 // AcquireLockRequest queues a chain for the advisory lock of a tag or of a type.
-// It requires the read and append rights. The lock ends with the stream.
+// It requires the read and append rights. The lock ends with the stream, and can be
+// lost at any time, so keep the conditions of your appends. The request is answered
+// with the grant, or with "unavailable" after 3 s. An equal request within the next
+// 500 ms keeps its position in the queue, and any other replaces it. One token gets
+// at most half of the locks of a gateway lane; further requests are "overloaded".
 type AcquireLockRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	ChainId uint64                 `protobuf:"fixed64,1,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
@@ -2606,13 +2610,16 @@ func (x *AcquireLockRequest) GetIncludesErasures() bool {
 
 type AcquireLockResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// No matching event lies in (changed_at, position]. Both have committed.
+	// No matching event lies in (changed_at, position]. Both have committed, but position is not a fresh head.
 	ChangedAt uint64 `protobuf:"varint,1,opt,name=changed_at,json=changedAt,proto3" json:"changed_at,omitempty"`
 	Position  uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
 	// Another writer already waits. No YieldNotice follows.
 	MustYield bool `protobuf:"varint,3,opt,name=must_yield,json=mustYield,proto3" json:"must_yield,omitempty"`
 	// An earlier holder's state: at note_position, or else just after the
-	// uncommitted append that handoff_id names.
+	// uncommitted append that handoff_id names. Notes pass only between equal token
+	// names, scopes and note formats. For 5 s, list handoff_id in ChainLink.handoff_ids
+	// for the note's items, and count only your own events in seen_counts. If that
+	// append fails, yours get "dependency_failed".
 	Note          []byte `protobuf:"bytes,4,opt,name=note,proto3" json:"note,omitempty"`
 	NotePosition  uint64 `protobuf:"varint,5,opt,name=note_position,json=notePosition,proto3" json:"note_position,omitempty"`
 	HandoffId     uint64 `protobuf:"varint,6,opt,name=handoff_id,json=handoffId,proto3" json:"handoff_id,omitempty"`
@@ -2779,7 +2786,8 @@ func (x *ReleaseLockRequest) GetNotePosition() uint64 {
 	return 0
 }
 
-// YieldNotice asks a chain to release a lock, which is usually revoked 500 ms later.
+// YieldNotice asks a chain to release a lock, which is usually revoked 500 ms later,
+// or says that it was lost. Send what is queued, release the lock, and acquire it again.
 type YieldNotice struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ChainId       uint64                 `protobuf:"fixed64,1,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
@@ -2849,6 +2857,8 @@ type PipelineResponse struct {
 	Gateway      *GatewayInfo   `protobuf:"bytes,2,opt,name=gateway,proto3" json:"gateway,omitempty"`
 	YieldNotices []*YieldNotice `protobuf:"bytes,4,rep,name=yield_notices,json=yieldNotices,proto3" json:"yield_notices,omitempty"`
 	// The two fields below are gRPC addresses, sent only if the request has the header "tagstore-balancing".
+	// Its value is "unassigned" while the client chooses its gateway itself, and "assigned" once it follows
+	// advice or replaces a failed stream. A stream keeps working if the advice is ignored.
 	// The client should send its further calls to this gateway.
 	MoveTo string `protobuf:"bytes,5,opt,name=move_to,json=moveTo,proto3" json:"move_to,omitempty"`
 	// The gateway to try first if this one fails, or drops out of GatewayInfo.gateways.

@@ -38,7 +38,16 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
 // EventStore is the public API. A failed call has an Error among its status
-// details; without one, the outcome of an append is unknown.
+// details; without one, the outcome of an append is unknown. A request above
+// 24 MiB gets RESOURCE_EXHAUSTED without details. Details travel in a trailer, so
+// a unary call has at most 4 KiB of Error.missed, and the totals of over 250 limits
+// may exceed a library's limit for trailers. Use Pipeline for them.
+//
+// ReadPage and Pipeline offer the encoding "tagstore-s2" in the response header
+// grpc-accept-encoding. A call of any method that uses it is answered in it. Each
+// message is one S2 stream with blocks of up to 31 KiB, and size limits apply after
+// decompression. Read, ReadPage and Subscribe then repeat each large message without
+// its events, by which the node detects that the page has left its memory.
 type EventStoreClient interface {
 	// Append commits events atomically if the condition and all limits hold.
 	Append(ctx context.Context, in *AppendRequest, opts ...grpc.CallOption) (*AppendResponse, error)
@@ -71,6 +80,7 @@ type EventStoreClient interface {
 	// Pipeline carries batches of calls. Appends start in the order sent; results
 	// return in any order. The server sends a response when the stream opens and
 	// then at least every 100 ms, so that a client can detect a silent failure.
+	// An append whose checks take over 15 s is "unavailable" here: send it to Append.
 	Pipeline(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[PipelineRequest, PipelineResponse], error)
 }
 
@@ -237,7 +247,16 @@ type EventStore_PipelineClient = grpc.BidiStreamingClient[PipelineRequest, Pipel
 // for forward compatibility.
 //
 // EventStore is the public API. A failed call has an Error among its status
-// details; without one, the outcome of an append is unknown.
+// details; without one, the outcome of an append is unknown. A request above
+// 24 MiB gets RESOURCE_EXHAUSTED without details. Details travel in a trailer, so
+// a unary call has at most 4 KiB of Error.missed, and the totals of over 250 limits
+// may exceed a library's limit for trailers. Use Pipeline for them.
+//
+// ReadPage and Pipeline offer the encoding "tagstore-s2" in the response header
+// grpc-accept-encoding. A call of any method that uses it is answered in it. Each
+// message is one S2 stream with blocks of up to 31 KiB, and size limits apply after
+// decompression. Read, ReadPage and Subscribe then repeat each large message without
+// its events, by which the node detects that the page has left its memory.
 type EventStoreServer interface {
 	// Append commits events atomically if the condition and all limits hold.
 	Append(context.Context, *AppendRequest) (*AppendResponse, error)
@@ -270,6 +289,7 @@ type EventStoreServer interface {
 	// Pipeline carries batches of calls. Appends start in the order sent; results
 	// return in any order. The server sends a response when the stream opens and
 	// then at least every 100 ms, so that a client can detect a silent failure.
+	// An append whose checks take over 15 s is "unavailable" here: send it to Append.
 	Pipeline(grpc.BidiStreamingServer[PipelineRequest, PipelineResponse]) error
 	mustEmbedUnimplementedEventStoreServer()
 }

@@ -44,3 +44,8 @@ func (t *RoutingTable) Validate() error {
 	}
 	return nil
 }
+
+// FindGatewayIndex returns the index of the gateway with id, or -1.
+func FindGatewayIndex(gateways []*GatewayAddress, id uint64) int {
+	return slices.IndexFunc(gateways, func(gateway *GatewayAddress) bool { return gateway.Id == id })
+}

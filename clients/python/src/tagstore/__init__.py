@@ -1,4 +1,4 @@
-"""The Python client of tagstore. docs/python-client.md is its manual."""
+"""The Python client of tagstore. docs/clients.md is its manual."""
 
 from ._async_client import AsyncClient
 from ._core.errors import ErrorCode, TagstoreError

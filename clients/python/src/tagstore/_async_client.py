@@ -35,7 +35,7 @@ from ._http import HttpDriver
 
 
 class AsyncClient:
-    """A client of one cluster, for one event loop. Concurrent calls share requests."""
+    """A client of one cluster, for one event loop. Concurrent calls share requests, and beyond 1,024 they wait."""
 
     def __init__(
         self,
@@ -50,6 +50,8 @@ class AsyncClient:
     ) -> None:
         """`endpoints` are URLs of gateways. `cluster_id` is the default history of positions. Times are seconds.
 
+        `attempt_timeout` bounds one wait for the network, and `retry_timeout` the resends, each to the next endpoint.
+        For a private certificate authority, pass `ssl.create_default_context(cafile="ca.crt")` as `ssl_context`.
         With an OpenTelemetry `tracer_provider`, calls under a sampled span are traced.
         """
         if isinstance(endpoints, str) or not endpoints:
@@ -188,7 +190,10 @@ class AsyncClient:
         group: Group | None = None,
         includes_erasures: bool = False,
     ) -> AsyncGenerator[Update, None]:
-        """Yields stored and then live events, and reconnects. `after` is a cursor, a position or "now"."""
+        """Yields stored and then live events, and reconnects. `after` is a cursor, a position or "now".
+
+        A proxy's refusal with a status 4xx other than 408 and 429 raises `unavailable` after `retry_timeout`.
+        """
         return subscribe_to_events(self._session, codec.encode_query(query, includes_erasures), after, group)
 
     async def erase(self, query: Sequence[QueryItem], *, confirm: bool = False) -> EraseResult:
@@ -200,5 +205,10 @@ class AsyncClient:
     async def decide(
         self, decider: Decider[CommandT, ResultT], command: CommandT, *, idempotency_key: str | None = None
     ) -> Outcome[ResultT]:
-        """Returns the rule's answer on the whole log at one position, and commits its events at most once."""
+        """Returns the rule's answer on the whole log at one position, and commits its events at most once.
+
+        A repeated key returns its stored result, also one from TypeScript. An exception of a rule becomes
+        `decider_failed` once the store has confirmed what the rule saw. `overloaded` follows 32 executions, and
+        `retry_timeout` of waiting for the other writers of a fold. The client caches 10,000 folded items of any size.
+        """
         return await CommandCall(self._session, self._caches, Command(decider, command), idempotency_key).run()

@@ -50,6 +50,7 @@ class _Run:
     def _append_events(self, body: bytes) -> None:
         for fields in json.loads(body)["events"]:
             stored = {**fields, "position": len(self._log) + 1, "historyId": "test", "timestamp": _TIMESTAMP}
+            stored["tags"] = sorted(set(fields.get("tags", ())))
             self._log.append(json.dumps(stored))
 
     def _read_events(self, item: QueryItem, after: int) -> list[Fields]:

@@ -80,14 +80,10 @@ func (b *Broker) SetGateways(gateways []*tagstorev1.GatewayAddress) {
 
 // FindGateway returns the gateway with id, or nil.
 func (b *Broker) FindGateway(id uint64) *tagstorev1.GatewayAddress {
-	if index := indexOfGateway(b.gateways, id); index >= 0 {
+	if index := tagstorev1.FindGatewayIndex(b.gateways, id); index >= 0 {
 		return b.gateways[index]
 	}
 	return nil
-}
-
-func indexOfGateway(gateways []*tagstorev1.GatewayAddress, id uint64) int {
-	return slices.IndexFunc(gateways, func(gateway *tagstorev1.GatewayAddress) bool { return gateway.Id == id })
 }
 
 // FindCoordinators returns the coordinator of the group of request and its standby, as far as there are gateways.
@@ -112,7 +108,7 @@ func (b *Broker) chooseCoordinators(seed string) []*tagstorev1.GatewayAddress {
 }
 
 func (b *Broker) updateCoordinator(g *group) {
-	if g.coordinators = b.chooseCoordinators(g.seed); indexOfGateway(g.coordinators, b.id) < 0 {
+	if g.coordinators = b.chooseCoordinators(g.seed); tagstorev1.FindGatewayIndex(g.coordinators, b.id) < 0 {
 		g.dropCoordinator()
 	}
 }
@@ -212,7 +208,7 @@ func (b *Broker) Receive(s *Session, frame *tagstorev1.MemberFrame, now time.Dur
 		b.Close(s, err)
 		return
 	}
-	if s.reportedTable = cmp.Or(frame.Report.Table, s.reportedTable); indexOfGateway(g.coordinators, b.id) < 0 {
+	if s.reportedTable = cmp.Or(frame.Report.Table, s.reportedTable); tagstorev1.FindGatewayIndex(g.coordinators, b.id) < 0 {
 		return
 	}
 	frame.Report.Table, s.reportedTable = s.reportedTable, nil

@@ -213,12 +213,12 @@ func TestSlowRelayLosesItsTrafficAndNoItemMoves(t *testing.T) {
 func TestRelayWithShortPausesLosesItsTraffic(t *testing.T) {
 	for _, meanPause := range []time.Duration{15 * time.Millisecond, 30 * time.Millisecond} {
 		n, owner := startHotTag(t)
-		calmLatency, relay := n.totalLatency/time.Duration(n.answerCount), n.listUsedRelays()[0]
+		baselineLatency, relay := n.totalLatency/time.Duration(n.answerCount), n.listUsedRelays()[0]
 		relay.meanPause = meanPause
 		n.run(6 * time.Second)
 		n.run(5 * time.Second)
 		require.NotContains(t, n.listUsedRelays(), relay, "meanPause %v", meanPause)
-		require.Less(t, n.totalLatency/time.Duration(n.answerCount), calmLatency+time.Millisecond)
+		require.Less(t, n.totalLatency/time.Duration(n.answerCount), baselineLatency+time.Millisecond)
 		require.Zero(t, n.resentCount)
 		require.Same(t, owner, n.getOwner("hot"))
 	}

@@ -49,7 +49,7 @@ func (d *relayDelays) recordRoundTrips(relays []*tagstorev1.GatewayAddress, roun
 		d.baseline = slices.Min(reachableMeans)
 	}
 	for id, mean := range d.means {
-		if indexOfGateway(relays, id) >= 0 {
+		if tagstorev1.FindGatewayIndex(relays, id) >= 0 {
 			continue
 		}
 		if d.means[id] = mean + (d.baseline-mean)/formerDelayTicks; d.getCost(id) == 0 {

@@ -49,7 +49,7 @@ func (r *relayChooser) handleTick(relays []*tagstorev1.GatewayAddress, members [
 	}
 	r.delays.recordRoundTrips(relays, expectedMedians)
 	maps.DeleteFunc(r.monitors, func(id uint64, monitor *latencyMonitor) bool {
-		if indexOfGateway(relays, id) >= 0 {
+		if tagstorev1.FindGatewayIndex(relays, id) >= 0 {
 			return false
 		}
 		monitor.recordRoundTrip(0, 0, slowRelayTicks)
@@ -75,7 +75,7 @@ func (r *relayChooser) chooseRelays(
 	candidates, fitCount, unusedCount := make([]candidate, len(gateways)), 0, 0
 	for i, gateway := range gateways {
 		cost := appendRates[gateway.Address] + baseAppendRate
-		switch index := indexOfGateway(current.Relays, gateway.Id); {
+		switch index := tagstorev1.FindGatewayIndex(current.Relays, gateway.Id); {
 		case r.monitors[gateway.Id].isSlow():
 			cost, fitCount = math.Inf(1), fitCount-1
 		case index >= int(current.ActiveRelayCount):

@@ -32,6 +32,8 @@ type Environment struct {
 	FlushAt time.Duration
 	// Failure is the first error passed to Fail.
 	Failure error
+	// LogHandler may be replaced at any time.
+	LogHandler slog.Handler
 
 	address protocol.Address
 	random  *rand.Rand
@@ -39,7 +41,7 @@ type Environment struct {
 
 // NewEnvironment returns the environment of the machine at address.
 func NewEnvironment(address protocol.Address, seed uint64) *Environment {
-	return &Environment{address: address, random: rand.New(rand.NewPCG(seed, 0)), Probes: map[string]int{}}
+	return &Environment{address: address, random: rand.New(rand.NewPCG(seed, 0)), Probes: map[string]int{}, LogHandler: slog.DiscardHandler}
 }
 
 // TakeMessages removes and returns the sent messages of type M, oldest first.
@@ -80,7 +82,7 @@ func (e *Environment) WallTime() time.Time {
 func (e *Environment) Random() *rand.Rand { return e.random }
 
 // Logger implements machine.Environment.
-func (e *Environment) Logger() *slog.Logger { return slog.New(slog.DiscardHandler) }
+func (e *Environment) Logger() *slog.Logger { return slog.New(e.LogHandler) }
 
 // Send implements machine.Environment.
 func (e *Environment) Send(to protocol.Address, message protocol.Message) {

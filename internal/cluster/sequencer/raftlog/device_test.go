@@ -79,7 +79,7 @@ func TestShortageIsNeitherDamageNorFatal(t *testing.T) {
 		require.False(t, isSynced, name)
 		require.Equal(t, name == "quota", log.IsDiskFull())
 
-		device.Space, device.TransientError = disk.SpaceAmple, 0
+		device.Space, device.TransientError = disk.SpaceSufficient, 0
 		log.runScrubs()
 		require.NoError(t, log.env.Failure, name)
 		require.True(t, isSynced, name)

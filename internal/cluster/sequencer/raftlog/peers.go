@@ -36,7 +36,7 @@ type peersFile struct {
 type peersSlot struct {
 	sequence uint64
 	peers    protocol.PeerProcessList
-	epochs   protocol.Epochs
+	epochs   protocol.ProcessEpochs
 }
 
 func (s *peersSlot) Code(c *protocol.Codec) {
@@ -46,7 +46,7 @@ func (s *peersSlot) Code(c *protocol.Codec) {
 }
 
 // LoadPeers returns the latest intact arguments of StorePeers, which may not be durable yet, or nil. It creates a missing file.
-func (l *Log) LoadPeers() (protocol.PeerProcessList, protocol.Epochs, error) {
+func (l *Log) LoadPeers() (protocol.PeerProcessList, protocol.ProcessEpochs, error) {
 	data, err := l.directory.readFile(peersFileName)
 	if err != nil {
 		return nil, nil, err
@@ -135,7 +135,7 @@ func (l *Log) writePeersFile(content []byte) error {
 }
 
 // StorePeers blocks until peers and epochs are durable. It must follow LoadPeers. One call at a time may run in the background.
-func (l *Log) StorePeers(peers protocol.PeerProcessList, epochs protocol.Epochs) error {
+func (l *Log) StorePeers(peers protocol.PeerProcessList, epochs protocol.ProcessEpochs) error {
 	if l.peers.isUnreadable.Swap(false) {
 		return l.replacePeersFile(&peersSlot{max(l.peers.sequence.Load(), 1), peers, epochs})
 	}
@@ -158,7 +158,7 @@ func (l *Log) StorePeers(peers protocol.PeerProcessList, epochs protocol.Epochs)
 	return errors.Join(err, file.Close())
 }
 
-func (l *Log) writeNextSlot(file vfs.File, peers protocol.PeerProcessList, epochs protocol.Epochs) error {
+func (l *Log) writeNextSlot(file vfs.File, peers protocol.PeerProcessList, epochs protocol.ProcessEpochs) error {
 	sequence := l.peers.sequence.Load() + 1
 	content, offset, err := encodeSlot(&peersSlot{sequence, peers, epochs})
 	if err != nil {

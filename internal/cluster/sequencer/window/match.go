@@ -103,19 +103,19 @@ func (w *Window) matchItem(item *protocol.Item, after uint64) matches {
 // Unlike a sum, an intersection leaves no cache that would make the next one cheap.
 func (w *Window) intersectWithinBudget(item *protocol.Item, from rangeStart) matches {
 	previousCost := w.scanCost
-	w.scanCost += w.intersectionDebt
+	w.scanCost += w.excessIntersectionCost
 	result := w.intersectTags(item, from)
-	if w.intersectionCost += w.scanCost - w.intersectionDebt - previousCost; w.scanCost <= w.ScanLimit {
-		w.scanCost -= w.intersectionDebt
+	if w.intersectionCost += w.scanCost - w.excessIntersectionCost - previousCost; w.scanCost <= w.ScanLimit {
+		w.scanCost -= w.excessIntersectionCost
 	}
 	return result
 }
 
 // resetScanCost precedes the guards of a request.
 func (w *Window) resetScanCost() {
-	earned := w.postings.end * intersectionCostPerPosting
-	w.intersectionDebt = min(max(w.intersectionCost, earned)-earned, w.ScanLimit-w.ScanLimit/minIntersectionDivisor)
-	w.scanCost, w.intersectionCost = 0, earned+w.intersectionDebt
+	allowance := w.postings.end * intersectionCostPerPosting
+	w.excessIntersectionCost = min(max(w.intersectionCost, allowance)-allowance, w.ScanLimit-w.ScanLimit/minIntersectionDivisor)
+	w.scanCost, w.intersectionCost = 0, allowance+w.excessIntersectionCost
 }
 
 // walkChain calls visit with each posting of list in the chain from index down to

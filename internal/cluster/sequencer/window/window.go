@@ -55,8 +55,8 @@ type Window struct {
 	ScanLimit uint64
 	// KeyAfter is protocol.RestoredAppend.KeyAfter of the current request.
 	KeyAfter uint64
-	// intersectionDebt is the part of the running intersectionCost that the events before the current request have not returned.
-	intersectionCost, intersectionDebt uint64
+	// excessIntersectionCost is the part of the running intersectionCost that the events before the current request have not returned.
+	intersectionCost, excessIntersectionCost uint64
 }
 
 // New returns an empty window at position head. It retains about the latest capacity
@@ -65,7 +65,7 @@ type Window struct {
 // and about 100 more for each tag or type whose totals are cached.
 func New(head uint64, capacity int) *Window {
 	capacity = min(max(capacity, 1), maxCapacity)
-	// The rings have room for one more append, because eviction follows insertion.
+	// The rings have capacity for one more append, because eviction follows insertion.
 	w := &Window{
 		capacity:    uint64(min(capacity, initialCapacity)),
 		maxCapacity: uint64(capacity),
@@ -178,7 +178,7 @@ func (w *Window) checkGuards(request *protocol.CommitRequest, refusal *protocol.
 	w.resetScanCost()
 	for index := range request.Guards {
 		guard := &request.Guards[index]
-		if guard.IsLimit && w.hasRoomForAllEvents(guard) || w.hasShortChain(guard) || w.lacksTag(guard) || w.lacksTypes(guard) {
+		if guard.IsLimit && w.hasCapacityForAllEvents(guard) || w.hasShortChain(guard) || w.lacksTag(guard) || w.lacksTypes(guard) {
 			continue
 		}
 		recent := w.matchItem(&guard.Item, guard.Checked)
@@ -213,9 +213,9 @@ func (w *Window) addTotals(guards []protocol.Guard, refusal *protocol.Verdict) {
 	}
 }
 
-// hasRoomForAllEvents reports whether a limit holds whichever of the recent events match it.
+// hasCapacityForAllEvents reports whether a limit holds whichever of the recent events match it.
 // That needs no posting, and is true of most limits until they are nearly reached.
-func (w *Window) hasRoomForAllEvents(limit *protocol.Guard) bool {
+func (w *Window) hasCapacityForAllEvents(limit *protocol.Guard) bool {
 	base, fits := limit.Base.Narrow()
 	if !fits || limit.Checked < w.unsummedPosition || base.Count > limit.MaxCount || w.Head()-limit.Checked > limit.MaxCount-base.Count ||
 		base.Count < limit.MinCount || base.Quantity < limit.MinQuantity || base.Quantity > limit.MaxQuantity {
@@ -247,7 +247,7 @@ func (w *Window) insertAppend(request *protocol.CommitRequest) {
 	}
 }
 
-// isOverfull reports whether the window lacks room for spareCount further events.
+// isOverfull reports whether the window lacks capacity for spareCount further events.
 func (w *Window) isOverfull(spareCount uint64) bool {
 	return w.Head()-w.Start() > w.capacity-spareCount || w.postings.end-w.postings.start > (w.capacity-spareCount)*postingsPerEvent
 }

@@ -22,12 +22,12 @@ type Space int
 
 // The amounts of free space.
 const (
-	SpaceAmple Space = iota
+	SpaceSufficient Space = iota
 	// SpaceLow reports no free bytes, although writes succeed.
 	SpaceLow
 	// SpaceExhausted also fails every allocation with ENOSPC.
 	SpaceExhausted
-	// SpaceOverQuota reports ample free bytes, but fails every allocation with EDQUOT.
+	// SpaceOverQuota reports sufficient free bytes, but fails every allocation with EDQUOT.
 	SpaceOverQuota
 )
 

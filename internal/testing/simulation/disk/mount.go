@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// capacityBytes is the free space that a disk with SpaceAmple reports.
+// capacityBytes is the free space that a disk with SpaceSufficient reports.
 const capacityBytes = 1 << 40
 
 // ErrDetached is the result of every change through a detached Mount.

@@ -52,7 +52,7 @@ var storeMutations = []mutation{
 	{"store: checkpoint replays unapplied blocks", "cluster/blockstore/checkpoint.go", "replayFrom: k.prepared.getFirstAddress()", "replayFrom: k.log.GetEnd()"},
 	disableCondition("store: checkpoint waits for the log", "cluster/blockstore/checkpoint.go", "k.log.GetDurableEnd() < k.next.logEnd"),
 	forceCondition("store: replay stops at a gap", "cluster/blockstore/chain.go", "d.partitions[id].logged >= positions.after"),
-	{"store: replayed span needs its blocks", "cluster/blockstore/recovery.go", "found.partitions, err = reader.findIntactPartitions(logged)", "_, err = reader.findIntactPartitions(logged)"},
+	{"store: replayed span needs its blocks", "cluster/blockstore/replay.go", "found.partitions, err = r.reader.findIntactPartitions(logged)", "_, err = r.reader.findIntactPartitions(logged)"},
 	{"store: index belongs to the history of its log", "cluster/blockstore/lineage.go", "stamp == entryindex.Stamp{} ||", "true ||"},
 	disableCondition("store: run names its block", "cluster/blockstore/references.go", "getBlockID(block) != r.blockID"),
 	{"store: failed fsync of any file stops the node", "cluster/blockstore/disk_errors.go", "if errors.Is(err, durablefs.ErrSyncFailed) {", "if false {"},

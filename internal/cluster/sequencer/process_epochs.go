@@ -25,32 +25,34 @@ import (
 // forcedEpochIncrement skips the epochs that only the voters absent from a forced recovery know.
 const forcedEpochIncrement = 1 << 32
 
-func (s *Sequencer) getOwnEpoch() protocol.Epoch { return s.epochs.FindEpoch(s.env.Address().Node) }
+func (n *localNode) getOwnEpoch() protocol.ProcessEpoch {
+	return n.epochs.FindEpoch(n.env.Address().Node)
+}
 
-func (s *Sequencer) claimEpoch(increment uint64) {
-	number := s.getOwnEpoch().Number
-	if s.memberID >= firstJoinedMemberID {
+func (n *localNode) claimEpoch(increment uint64) {
+	number := n.getOwnEpoch().Number
+	if n.memberID >= firstJoinedMemberID {
 		// The voters drop the epoch of a removed member, but an absent former voter keeps it. The member
 		// ID follows the log index, which grows with each registered start, so it exceeds that epoch.
-		number = max(number, s.roster.RecoveryCount*forcedEpochIncrement+s.memberID)
+		number = max(number, n.roster.RecoveryCount*forcedEpochIncrement+n.memberID)
 	}
-	s.setEpoch(protocol.Epoch{Node: s.env.Address().Node, Number: number + increment, Nonce: s.startNonce})
+	n.setEpoch(protocol.ProcessEpoch{Node: n.env.Address().Node, Number: number + increment, Nonce: n.startNonce})
 }
 
 // isEpochNeeded reports whether node is this one or a member. Raft's quorum is that of the applied map, which may be behind the roster.
-func (s *Sequencer) isEpochNeeded(node protocol.NodeID) bool {
-	return node == s.env.Address().Node || findMemberID(s.roster.Voters, node) != 0 ||
-		s.state.clusterMap != nil && findMemberID(s.state.clusterMap.Voters, node) != 0
+func (n *localNode) isEpochNeeded(node protocol.NodeID) bool {
+	return node == n.env.Address().Node || findMemberID(n.roster.Voters, node) != 0 ||
+		n.state.clusterMap != nil && findMemberID(n.state.clusterMap.Voters, node) != 0
 }
 
-func (s *Sequencer) setEpoch(epoch protocol.Epoch) {
-	s.epochs = append(slices.DeleteFunc(slices.Clone(s.epochs), func(known protocol.Epoch) bool {
-		return known.Node == epoch.Node || !s.isEpochNeeded(known.Node)
+func (n *localNode) setEpoch(epoch protocol.ProcessEpoch) {
+	n.epochs = append(slices.DeleteFunc(slices.Clone(n.epochs), func(known protocol.ProcessEpoch) bool {
+		return known.Node == epoch.Node || !n.isEpochNeeded(known.Node)
 	}), epoch)
 }
 
 // mergeEpochs takes the epochs of a message from sender. It returns false if this node knows a higher epoch of sender.
-func (s *Sequencer) mergeEpochs(sender protocol.NodeID, epochs protocol.Epochs) (isSenderCurrent bool) {
+func (s *Sequencer) mergeEpochs(sender protocol.NodeID, epochs protocol.ProcessEpochs) (isSenderCurrent bool) {
 	for _, epoch := range epochs {
 		if epoch.Number <= s.epochs.FindEpoch(epoch.Node).Number || !s.isEpochNeeded(epoch.Node) {
 			continue
@@ -78,27 +80,27 @@ func (s *Sequencer) abandonEpoch(sender protocol.NodeID) {
 		s.env.Probe("sequencer_process_replaced")
 		s.env.Logger().Warn("another process has started as this node, so its sequencer recovers again; if both are running, stop the earlier one", "peer", sender)
 		s.member.isReplaced = true
-		s.member, s.recovery = nil, newRecovery()
+		s.member, s.recovery = nil, newRecovery(&s.localNode)
 		s.isReplaced = true
 		s.discardLeader()
 	case s.recovery != nil:
-		s.recovery.hasEpoch = false
+		s.recovery.abandonClaim()
 	}
 }
 
 // isEpochContested reports whether a reporter with epochs has stored this member's number for another process.
-func (s *Sequencer) isEpochContested(epochs protocol.Epochs) bool {
-	own := s.getOwnEpoch()
+func (n *localNode) isEpochContested(epochs protocol.ProcessEpochs) bool {
+	own := n.getOwnEpoch()
 	reported := epochs.FindEpoch(own.Node)
 	return reported.Number == own.Number && reported.Nonce != own.Nonce
 }
 
 // listMissingEpochWriters returns the voters that have not stored this member's claim, in each voter set
 // in which fewer than countRequired of the other voters have.
-func (s *Sequencer) listMissingEpochWriters(countRequired func(otherCount int) int) []protocol.NodeID {
+func (r *recovery) listMissingEpochWriters(countRequired func(otherCount int) int) []protocol.NodeID {
 	var missingSets [][]protocol.NodeID
-	for _, others := range s.listVoterSets() {
-		missing := slices.DeleteFunc(slices.Clone(others), func(node protocol.NodeID) bool { return s.recovery.hasStoredEpoch[node] })
+	for _, others := range r.listVoterSets() {
+		missing := slices.DeleteFunc(slices.Clone(others), func(node protocol.NodeID) bool { return r.hasStoredEpoch[node] })
 		if len(others)-len(missing) < countRequired(len(others)) {
 			missingSets = append(missingSets, missing)
 		}
@@ -107,20 +109,20 @@ func (s *Sequencer) listMissingEpochWriters(countRequired func(otherCount int) i
 }
 
 // isEpochDurable reports whether the voters that have stored this member's claim intersect the reporters of every later recovery.
-func (s *Sequencer) isEpochDurable() bool {
-	return s.recovery.hasEpoch && len(s.listMissingEpochWriters(func(otherCount int) int { return otherCount - countRequiredReports(otherCount) + 1 })) == 0
+func (r *recovery) isEpochDurable() bool {
+	return r.phase == recoveryClaimingEpoch && len(r.listMissingEpochWriters(func(otherCount int) int { return otherCount - countRequiredReports(otherCount) + 1 })) == 0
 }
 
 // listAwaitedEpochWriters returns the voters whose write a member awaits after it has joined Raft in a third round.
-func (s *Sequencer) listAwaitedEpochWriters() []protocol.NodeID {
-	if r := s.recovery; s.member == nil || r == nil || r.forced || !r.round.acceptsUnstoredEpoch {
+func (r *recovery) listAwaitedEpochWriters() []protocol.NodeID {
+	if !r.hasJoinedRaft() || r.basis == basisOwnLog || !r.round.acceptsUnstoredEpoch {
 		return nil
 	}
-	return s.listMissingEpochWriters(countRequiredReports)
+	return r.listMissingEpochWriters(countRequiredReports)
 }
 
 // isRecoveringLog is false for a member that has caught up and awaits only epoch writers. That one
 // serves the feed and is ready, since every voter with a working disk may be in this state.
 func (s *Sequencer) isRecoveringLog() bool {
-	return s.recovery != nil && (len(s.listAwaitedEpochWriters()) == 0 || !s.hasCaughtUp())
+	return s.recovery != nil && (len(s.recovery.listAwaitedEpochWriters()) == 0 || !s.hasCaughtUp())
 }

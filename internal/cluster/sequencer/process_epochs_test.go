@@ -14,8 +14,8 @@ import (
 
 // receiveHigherEpoch delivers the claim of another process of the node.
 func (n *testNode) receiveHigherEpoch() {
-	claim := protocol.Epoch{Node: n.id, Number: n.getOwnEpoch().Number + 1, Nonce: 1}
-	n.Step(getSequencerAddress("peer"), &protocol.RecoveryRequest{Roster: n.roster, Epochs: protocol.Epochs{claim}})
+	claim := protocol.ProcessEpoch{Node: n.id, Number: n.getOwnEpoch().Number + 1, Nonce: 1}
+	n.Step(protocol.GetSequencerAddress("peer"), &protocol.RecoveryRequest{Roster: n.roster, Epochs: protocol.ProcessEpochs{claim}})
 }
 
 func TestClaimsOfEndedProcessesBlockNoVoter(t *testing.T) {
@@ -92,7 +92,7 @@ func TestVoterReportsAProblemUntilItsReportersHaveStoredItsEpoch(t *testing.T) {
 	reporter.diskStalled = false
 	c.waitUntil("the voter is ready and has no warning", func() bool { return voter.Status().Ready && len(voter.Status().Warnings) == 0 })
 	c.startNode(reporter, reporter.copyDisk())
-	require.Equal(t, protocol.Epoch{Node: voter.id, Number: 2, Nonce: voter.startNonce}, reporter.epochs.FindEpoch(voter.id))
+	require.Equal(t, protocol.ProcessEpoch{Node: voter.id, Number: 2, Nonce: voter.startNonce}, reporter.epochs.FindEpoch(voter.id))
 }
 
 func TestOverlappingProcessesNeverJoinWithOneEpoch(t *testing.T) {
@@ -148,7 +148,7 @@ func TestReportOfAReplacedProcessExpires(t *testing.T) {
 	c.registerClient()
 	voter, original, other := c.nodes[0], c.nodes[1], c.nodes[2]
 	c.startNode(voter, voter.copyDisk())
-	c.waitUntil("the voter claims an epoch", func() bool { return voter.recovery.hasEpoch })
+	c.waitUntil("the voter claims an epoch", func() bool { return voter.recovery.phase >= recoveryClaimingEpoch })
 	reporter, reports := original, map[*testNode]protocol.Message{}
 	c.isDeliverable = func(from, to *testNode, message protocol.Message) bool {
 		if _, isReport := message.(*protocol.RecoveryReply); !isReport || to != voter {
@@ -202,7 +202,7 @@ func TestEpochOfAnEarlierMembershipDoesNotReplaceAVoter(t *testing.T) {
 	registerNode(successor, 4, protocol.RoleStorage)
 	c.waitForRemoval(successor)
 	require.NotNil(t, readded.member)
-	readded.Step(getSequencerAddress("former"), formerVoterRequest)
+	readded.Step(protocol.GetSequencerAddress("former"), formerVoterRequest)
 	require.NotNil(t, readded.member, "the voter has left Raft")
 }
 

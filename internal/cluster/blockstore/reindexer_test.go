@@ -1,0 +1,63 @@
+package blockstore
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/format"
+)
+
+func (c *faultCluster) restartWithoutIndex() {
+	c.replaceFile(c.a, c.a.store.getPath("index"), nil)
+	c.restartAfterPowerLoss(0)
+	require.NotNil(c.t, c.a.store.indexer.lagging)
+}
+
+func TestReindexingUsesEachCore(t *testing.T) {
+	for _, coreCount := range []int{1, 2, 8} {
+		c := newFaultCluster(t, 1, 3)
+		c.config.CoreCount, c.config.Index.MemoryBytes = coreCount, 64<<20
+		c.restartAfterPowerLoss(0)
+		c.editAppend = func(drawn *modelAppend) {
+			for index := range drawn.events {
+				drawn.events[index].payload = drawn.events[index].payload[:1]
+			}
+			drawn.events = slices.Repeat(drawn.events, 40)
+			drawn.EventCount = len(drawn.events)
+		}
+		c.appendEpochs(100)
+		c.restartWithoutIndex()
+		maxRunningCount := 0
+		c.runUntil("the index lags", func() bool {
+			maxRunningCount = max(maxRunningCount, c.a.store.reindexer.runningCount)
+			return c.a.store.indexer.lagging == nil
+		})
+		require.Equal(t, min(coreCount, maxConcurrentSteps), maxRunningCount)
+		c.waitUntilCurrent()
+		// The model of totals does not cover tags that are this common.
+		c.expectOnlyAnswers()
+		for range 10 {
+			c.startRead(0, protocol.EventRequest{Through: c.head, Tags: []format.Fingerprint{c.drawTag(3)}})
+		}
+		c.runUntil("a read has no answer", func() bool { return len(c.expectations) == 0 })
+	}
+}
+
+func TestConcurrentReindexStepsMayStartInsideAppends(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			c := newFaultCluster(t, seed, 3)
+			c.appendEpochs(60)
+			c.restartWithoutIndex()
+			c.runUntil("the index lags", func() bool {
+				c.a.store.reindexer.stepLength = 1 + c.random.Uint64N(12)
+				return c.a.store.indexer.lagging == nil
+			})
+			c.requireComplete()
+		})
+	}
+}
