@@ -84,6 +84,7 @@ The files `bug-*.md` are not listed. Each has one bug's symptom, cause, fix and 
 - [Assigning clients to gateways, and slow machines](balancing.md)
 - [Fewer balancing rules](fewer-balancing-rules.md)
 - [Gateways measure their own stalls](gateway-stalls.md)
+- [The slow first second](first-second.md)
 - [Large clusters](large-clusters.md)
 - [Scaling out, and what limits the design next](scale-out.md)
 - [Bounded fan-out](bounded-fan-out.md)
@@ -176,3 +177,4 @@ The files `bug-*.md` are not listed. Each has one bug's symptom, cause, fix and 
 - [Past runs on separate machines](runs-separate-machines.md)
 - [The last figures of the record write path](runs-record-path.md)
 - [The columnar write path on 48 machines](columnar-on-48-machines.md)
+- [Where the time goes](time-breakdown.md)

@@ -43,3 +43,17 @@ The rates are those of the single seconds of a surge of 8 s, in thousands.
 
 The first two seconds of a surge are still slower, while the heaps grow. The hot show's share in the `decide` style is 16.5% without an overload, so it is not quite kept.
 With one node stopped for 85% of 5 s, and then one client process for 3 s, no call failed in either style.
+
+## Where the hot show loses its share
+
+Surges of 10 to 16 times the rate, at a load average of 85 to 135, one run each. A temporary build counted each refusal by its cause.
+In the two runs in which only origins refused, the hot item kept its share: 39.7 and 39.6% for 40%. With the real mix it got 12.5% for 16.7%, and all of the loss was refusals by its owner.
+
+| Cause | Change | Result |
+|---|---|---|
+| The limit of the route had collapsed: it refused 4,700 commands/s with 122 pending, even after the surge. Commands that wait for a promo code count as missed turns and as the route's longest latency | An owned route without a lock has no such limit (kept) | None of those refusals instead of 25,000. The share of that run was 15.1% |
+| Above a store latency of 250 ms, the executor's window stops only the hot owner, whose backlog then exceeds 1 s | Eight times the base window for owned commands | 14.3%: the latency of its appends doubled. Not kept |
+| The coordinator moves the show during the surge. The new owner reads thousands of customers, and sells a sixth to a half as much for a second | None | |
+
+The noise of these runs exceeds their differences, so only the count of refusals is certain. The share is still below a sixth whenever the owner's backlog reaches 1 s.
+Keeping it then would mean throttling all other items to the rate of the slowest.

@@ -2,7 +2,7 @@
 
 Problem: a restore must keep positions, keys, append boundaries and timestamps, in a cluster with another
 partition count and hash secret. The public read has neither keys nor boundaries. The rejected options
-below were rejected on paper and not measured. Current figures are in docs/backup.md.
+below were rejected on paper and not measured. The last section has the figures.
 
 ## Reading
 
@@ -79,3 +79,21 @@ A restore compares the histories before it takes the cluster offline, so that a 
 Exports of earlier releases state no end, so no content can show a cut between two of their appends. The import now asks for the event count.
 Asking for it for every file without a range would break each program that generates its own lines, so it is required only for lines with the fields
 that every export has. A count detects a missing start and a gap too, which a last position does not. The first error omits the file's own count, which would invite copying it.
+
+## Speed of the commands
+
+One million single-event appends (282 MB as JSON Lines, 75 MB as a backup), between two `tagstore dev`
+clusters of 3 nodes and 64 partitions. The figures are the range of three runs with data format 1, as the commands print
+them. The 32-core machine was shared with other work, at a load average of about 36.
+
+| Command | Time |
+|---|---|
+| `backup` | 1.7 to 2.3 s |
+| `check-backup` | 1.0 to 1.2 s |
+| `restore` | 4.5 to 4.6 s |
+| `export` | 1.8 to 3.0 s |
+| `import`, with validation | 7.7 to 8.7 s |
+
+Into a store that is not empty, an import also looks up each key first. It repeats that while the cluster is offline if a client has appended meanwhile.
+With the current format, 3.4 million purchases (352 MB as a backup) take 8.2 to 8.6 s to restore there, and a further `backup` of one event 0.1 s.
+A restore or import stays within 131,072 tags of the indexes. Otherwise the commands have no rate limit, and their effect on the latency of other clients is not measured.

@@ -66,5 +66,30 @@ With the feed paced at light load, seed 45 had half of its goodput for all 12 s.
 The sale is steady after 14 s, and after 9 s if that one discard is suppressed. Only a loss before the first commit of an immutable state costs this much, so timing merely selects the seed.
 `TestSaleRecoversFromADeployWhoseFirstRunDiscardsTheState` forces the loss without any pacing. It expects the bound of 10 s to be missed, and requires a recovery after the second fold.
 
-Two remedies were not tried. A second copy doubles the time of every first fold. Checkpoints at the immutable states of a copy update would help the simulated decider,
-whose states are immutable at random, but not a large state that stays mutable.
+A refold now starts at the last immutable state of a copy update. Seed 13, which had failed after another change of the timing, is steady after 9 s with it.
+That helps a state that is immutable at times, such as the simulated decider's, but not a large one that stays mutable. A second copy would, and doubles the time of every first fold.
+
+## Reads that a note made useless
+
+Seed 2 missed the bound after a change of the lanes' pacing. Its goodput fell to 4% in one second, and the first guess was the discarded state above. A trace of every batch showed that the hot show was folded once.
+
+| Time | The hot show's new owner |
+|---|---|
+| 5.3 s | Gets the locks of the other shows without notes, as the last old process stops, and folds their events |
+| 10.46 s | Ends the long fold, and requests those locks for its baskets. The folds of 5 s earlier make it read five shows during the wait (`catchup.go`) |
+| 10.47 s | Gets all eight grants within 14 ms, each with a current note. But it folds the 1,355 events of that read first, for 0.8 s with the locks held, so all processes stall |
+| 14.1 to 14.7 s | Folds 882 more: the events of such a read were themselves the reason for the next one |
+
+**Fix.** A request that asks for a note starts that read only if the lock's last grant had no current note. A lock without contention is forgotten, and that evidence with it.
+Requests without a note are unchanged: those of a process without `TrustsPeers`, and of a loaded route with narrow items.
+`TestEntryIsReadWhileItsLockIsRequestedOnlyAfterAGrantWithoutItsNote` covers it.
+
+| 104 seeds, by the seconds until the second steady one ends | 9 | 10 | 11 | 12, the bound | Failed |
+|---|--:|--:|--:|--:|--:|
+| Before | 30 | 57 | 13 | 3 | 1 |
+| After | 36 | 50 | 17 | 1 | 0 |
+
+Seed 2 now takes 11 s. The others hardly moved, and one failure against none proves no rate. In three traced slow seeds the owner is busy from its start until the backlog ends, with the hot show's 5.5 s of events,
+the other shows while it owns them, and runs. So the margin to the bound stays small.
+
+**Cost.** The first turn behind a writer that leaves no note reads its events after the grant.

@@ -121,3 +121,14 @@ The margin stays small, and the open case above remains, since a writer still ha
 
 The same campaign found a deadlock of 1 s in `TestNoCommandStarvesBehindRepeatedLimits`, in 1 of 10 seeds. The leader remembered only the lock of a chain's latest waiting member, and so missed a cycle through an earlier one.
 With all of them counted, 0 of 40 seeds fail. Resubmitting a new holder's own waiting members was my first guess, and left 2 of 20.
+
+## A winner that changes gateways
+
+Seed 8 waited 1.2 s after a change of the reads had shifted its random draws. The last winner's next append went to another gateway, which had seen no conflict on the item. It answered the conflict at once,
+at the start of the next hold, and the writer's retry took that hold. A row that has waited for a lock now counts as proof of one, so its first conflict reply waits like any other (`TestFirstConflictOfARowThatHasWaitedAwaitsItsGrant`).
+With 40 seeds each of one and four processes, 2 runs failed before, and 1 after: it misses the goodput with 89%, as before. Promoting the loser through its new gateway did not help: another writer there took the grant.
+
+## The margin (open)
+
+With seeds 0 to 49, 2 of 100 runs fail: seed 30 with one process waits 1.25 s, and seed 37 with four has a goodput of 88%. In a trace of the latter, a pass of the lock's queue takes 200 to 280 ms, and a purchase counts up to 250.
+No lock is revoked, so that is the trade between the two limits that the budget per chain sets. Each change of the timing selects other seeds, so no expected-failure test names them.

@@ -4,6 +4,6 @@
 
 **How it showed.** Earlier releases refused the edited export with `unknown field`: `eventIndex`, `export` or `resultLocations`. Nothing was written.
 
-**Cause.** docs/backup.md had one list of fields to remove, for the fourth release, and that lacked `resultLocations`.
+**Cause.** The manual had one list of fields to remove, for the fourth release, and that lacked `resultLocations`.
 
 **Fix.** It has a list per release. The code is unchanged, so there is no test and no cost.

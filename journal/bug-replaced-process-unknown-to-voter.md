@@ -19,7 +19,7 @@ P resumed on the side of V and W. Both sides acknowledged appends, 18 and 15 in 
 | Each start takes a new Raft term | Not built. It costs an election per restart |
 | A counter per node, stored by the reporters | Chosen: it has a constant size, and merging it is a maximum |
 
-**Fix.** `sequencer/epochs.go`. After its first complete recovery round, a member claims the next epoch of its node. It joins Raft after a second round, whose reporters have
+**Fix.** `sequencer/process_epochs.go`. After its first complete recovery round, a member claims the next epoch of its node. It joins Raft after a second round, whose reporters have
 stored the claim. A reporter stores a number for one process only. Raft messages, recovery requests and reports carry all epochs that the sender knows.
 
 | Event | Effect |
@@ -34,7 +34,7 @@ Epochs exclude no process permanently, so the claim of one that has ended cannot
 So is one that hung before it joined Raft, and it counts as such a copy in the fault model.
 
 **Test.** `sequencer.TestUnknownProcessIsExcludedByItsReplacement` replaces the transport's expected failure, since the transport still accepts the connection. It and the other three tests of
-`replaced_process_test.go` fail without the fix. Removing any one of ten guards fails a test there or in `epochs_test.go`. The simulation now runs the epochs and writes `sequencer/peers`.
+`replaced_process_test.go` fail without the fix. Removing any one of ten guards fails a test there or in `process_epochs_test.go`. The simulation now runs the epochs and writes `sequencer/peers`.
 
 | Check | Result |
 |---|---|

@@ -7,7 +7,7 @@ but the [change that added epochs](bug-replaced-process-unknown-to-voter.md) had
 
 **Cause.** Every reporter had to store the new process and its epoch before it answered.
 
-**Fix.** After a round has timed out, fewer writes suffice (`sequencer/epochs.go`):
+**Fix.** After a round has timed out, fewer writes suffice (`sequencer/process_epochs.go`):
 
 | Step | Needs | Why it is safe |
 |---|---|---|

@@ -53,6 +53,41 @@ Here only storage nodes pause, and one pause in a hundred is 80 ms longer:
 - **With a zone down** each set needs both remaining replicas, so the p99 is the length of their pauses. No option moved it by more than 5 of 81 ms.
 - **Routed epochs.** Lowering the rank of a bypassed router gained nothing. The scenario has a check stage of 21 ms where 96 machines had 49, so it lacks their cause, probably the queue for a starved router's cores.
 
+## Through routers
+
+The scenario then got processor time: a node takes 90 to 240 µs for each frame that it sends or receives, one after another. Each storage node is paused for its own share of the time,
+3% at the median, 10% on average and up to 50%, in pauses of about 12 ms. With 135 storage nodes of two cores the check takes 29 to 34 ms. One seed per row.
+
+With 192 storage nodes of one core and 64 lanes:
+
+| Part of the check stage | ms | Found by |
+|---|--:|---|
+| To the router, and its batching | 7.1 | Times of messages, without pauses |
+| To the replica, the group commit and the sync | 11.5 | The same |
+| Back to the router, which waits for all its quorums | 6.0 | The same |
+| To the lane, and the slowest of 22 routers | 8.6 | The rest of 33.2 |
+| Pauses of routers and of replicas with checks | 5.8 | Allowing four commit batches per interval |
+| Ready rows that wait for the right to commit | 5.7 | The rest of 44.7 |
+
+The last was a fault. Late routed epochs may send one commit batch per interval, and the last rows of the oldest took it, so the next epoch waited a whole interval.
+
+| Change | One core: p50, p99 | Two cores, 135 + 80 | Cost |
+|---|--:|--:|---|
+| None | 73, 121 | 55, 94 | |
+| **All ready rows share a commit batch** | 66, 99 † | 50, 86 | None |
+| With that, an epoch's first batch ignores the limit | 64, 99 † | 49, 87 | 9 to 22% more frames at the leader |
+| Four batches per interval | 66, 103 | | 45% more frames at the leader |
+| **Replicas are ranked by their stall level too** | 68, 116 | No gain | Half the bypasses and hedges on one core |
+| Writes after 8 ms instead of 16 | 68, 113 | | 14% more frames at storage nodes |
+| Routers send twice as often | 73, 124 | | 20% more frames at storage nodes |
+| Bypass after 0.6 of the least timeout | 76, 138 | | 60% more bypasses |
+| Epochs of 19 ms, with earlier writes and more batches | 56, 126 † | | Eight times the bypasses |
+
+† With the ranking, which alone gives 68, 115. It was measured in percent; the level now has steps of 5%, because steps of 10% had lost most of its gain.
+
+The least timeout of a route is now two intervals instead of 1.5. At 2.4 on two cores the bypasses fell from 23,700 to 6,200 a second, and the p99 from 75 to 71 ms.
+One node that was stopped for half of the time did not decide the p99 even before: 77 ms against 76. The tail comes from the many that lose 10%.
+
 ## A wrong guess
 
 We took the replicas for the cause of the p99. But in the same real run, the p99 of the 17 client processes ranged from 58 to 618 ms, and four were below 70.

@@ -92,3 +92,28 @@ A Go map of 80,000 seats costs 36 µs per decision against 6.3 for a counter (`B
 A blocking append now reuses its call, the command hash no longer escapes to the heap, a recycled call is cleared when it is taken, and a purchase reads the clock twice less.
 `BenchmarkTotals` went from 24 to 15 allocations. Three alternating runs at 200,000/s on a busy machine took 25.5, 23.7 and 25.2 µs per purchase before, and 22.4, 23.0 and 24.9 after, which is within the noise.
 One run at 450,000/s took 20.2 µs. The largest remaining parts are the scheduler (8%), the `select` on the caller's context (7%), collections, and the first access to each call's 2 KB.
+
+## Totals: cache misses and messages
+
+A purchase took 33.5 to 34.0 µs against a target of 25. Nearly every hot line of the profile was the first access to an object. A process has hundreds of waiting calls
+of about 8 KB, so each leaves the cache during its wait, and again before its reuse. Allocation by the library was small: the application makes most of the garbage.
+
+Each figure is three alternating runs at 310,000/s on a quiet machine ([roofline.md](roofline.md#larger-batches-on-one-machine)), with and without the one change.
+
+| Change | µs per purchase | Kept |
+|---|---|---|
+| One watch for the blocking appends that share a context, which then wait on a condition variable inside their call | 30.5–32.2 to 27.6–28.9 | yes |
+| Pools prefetch their next value; the sender, the receiver and a woken caller prefetch what they are about to use | 29.1–30.4 to 27.6–28.9 | yes |
+| Both, with the encoding and the callback inside the call, and no allocation to validate a query (3a1749d1) | 33.5–34.0 to 28.9–30.2 | yes |
+| The pause starts its timer only if a call waits | 29.5–30.1 to 28.5–29.7 | no |
+| That, and the sender yields while a burst adds calls | 29.5–30.1 to 27.6–28.9 | no: a yield waits behind every runnable goroutine of the application |
+| That, and a sleep of 0.4 ms in place of the yield | 29.5–30.1 to 27.8–29.2 | no: the next row gains more |
+| From 128 appends in flight on, the pause is half their least latency, up to 6 ms | 28.6–29.4 to 23.6–25.2; the servers 28.9 to 24.3–25.7 | yes |
+
+The watch was rejected above, because it helps only callers that share a context. That still holds: with a context per call, expect about 3 µs more.
+Worker pools and queue consumers do share one, and the gain was larger than its share of the profile.
+
+We had assumed that the pause was active at the peak. It follows the least latency, and an eighth of that is probably under the millisecond that a timer needs.
+The longer pause costs [callers that wait for their answers](roofline.md#larger-batches-on-one-machine) up to a tenth. Neither change helps the executor's path: the `decide` style stays at 50 µs.
+
+What remains is spread thin. The hash of the command has 3%, the collector 6%, and the application with its generator 20%. A waiting call still holds a stack of 4 KiB and about 3.5 KB of state.

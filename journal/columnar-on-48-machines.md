@@ -73,7 +73,7 @@ Other machines of the same kind. `totals`, 25 s on a new cluster each, in this o
 
 ## Chosen client machines (8059709b)
 
-A probe of 8 s found 0 to 0.44 stolen cores on 22 client machines, and the 16 with at most 0.03 generated the load. [The manual](../docs/scale.md) has the short runs.
+A probe of 8 s found 0 to 0.44 stolen cores on 22 client machines, and the 16 with at most 0.03 generated the load.
 
 - Purchases then meet the limits in every window of both `totals` runs, and **hot refusals do not**. Their median is 74 ms against 39, because a refusal takes two requests:
   the append whose limit fails, and the check that fences its key. Untried: let the first request's verdict fence the key, since it already has all totals.
@@ -147,9 +147,30 @@ One run each, of 20 to 25 s, with chosen client machines. No violation, and only
 
 ## Gateways that report their stalls (6450be2b)
 
-The questions: do clients now leave starved gateways, does a zone's pause keep the limits with a sold-out show, and what do ten minutes cost? The round trip was at least 3 ms. [The manual](../docs/scale.md) has the results.
+The questions: do clients now leave starved gateways, does a zone's pause keep the limits with a sold-out show, and what do ten minutes cost? The round trip was at least 3 ms.
 
 - In `totals`, 14 of 17 client processes had a p99 of 59 to 88 ms, and one had 467 ms. The first second again had 500 ms.
 - In `decide`, the median fell to 60 ms and no call failed. The leader's loop is 76% busy there.
 - The zone's pause itself kept the limits. The catch-up did not: it raised the median storage machine from 0.7 to 1.2 cores, and the check and quorum stages from 14 and 2 ms to 23 and 9.
   It took about 20 s where 60 are allowed, so a slower one is the next thing to try.
+
+## The runs from 8af10761 to 6450be2b in one table
+
+The p99 is that of the slowest class, in ms.
+
+| Machines | Run | Commit | Purchases/s | p99 | Failed calls | Server µs |
+|--:|---|---|--:|--:|--:|--:|
+| 48 | Peak, `totals`, 25 s | `6450be2b` | 302,400 | 103 | 0 | 68 |
+| 48 | Peak, `decide`, 25 s | `6450be2b` | 302,000 | 246 | 0 | 68 |
+| 48 | Peak, `totals`, sold-out hot show, 110 s with a zone paused for 60 s | `6450be2b` | 255,500 | 172 | 0 | 71 |
+| 48 | Peak on one show, `totals`, 25 s | `8af10761` | 299,600 | 226 | 0 | 63 |
+| 48 | 620,000/s, `totals`, 25 s | `8af10761` | 601,200 | 7,307 | 0 | 48 |
+| 24 | Peak, `totals`, 25 s | `1a8b00cf` | 302,000 | 220 | 0 | 43 |
+| 96, with five voters of 8 cores | 1,030,000/s, `totals`, 25 s | `1a8b00cf` | 1,010,800 | 827 | 0 | 54 |
+
+- While the zone was paused, the p99 of a second was about 60 ms. During the catch-up it was 110 to 210 ms for about 20 s, and all replicas were current 35 s after the return.
+- At 620,000/s, one client machine lost half of its cores. The median client process had a p99 of about 115 ms.
+- Six machines lost their power 13 times together and 11 times singly during `tagstore verify`, at `6480cd03`.
+- Ten minutes of `totals` at `6450be2b` made 301,045/s at p99 94 ms without a failed call. 92 of 591 windows missed the limit, the worst at 1.5 s, and the cost per purchase rose by about 11%.
+
+[Where the time goes](time-breakdown.md) continues this record.

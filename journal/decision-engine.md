@@ -88,3 +88,16 @@ The code grew. It gained notes, handoffs, snapshots, a binary codec, limits and 
 - Decisions that need several contended locks from different processes wait for seconds, since each holds one lock while it queues for the next.
 - A command keeps its `IsOwned` hint while it waits. After a change of owner it can conflict, and through a handoff cut a hot chain.
 - In overload the hot show gets 8 to 9% of the commits, for 17% of the arrivals.
+
+## Several contended items
+
+`go test ./client/decide -run '^$' -bench Shapes -benchtime 1x` offers 5,000 transfers/s between 2 of 200 accounts from 8 clients with `TrustsPeers`, and varies one
+parameter at a time. One node and the clients share a process on 8 cores, for 5 s, of which the first is not measured. The retry loop reads only the head, which is its
+best case. The plots show the median and range of three runs at `c259de8`. `Decide` committed every transfer in each; the benchmark does not check the log.
+
+![p99 against accounts](plots/shapes-accounts.svg)
+![p99 against accounts per decision](plots/shapes-items.svg)
+![p99 against processes](plots/shapes-processes.svg)
+![p99 against releases running together](plots/shapes-releases.svg)
+![p99 against added round-trip time, ms](plots/shapes-round-trip.svg)
+![p99 against transfers/s](plots/shapes-rate.svg)

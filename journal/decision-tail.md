@@ -86,3 +86,42 @@ So nothing was deleted, and **the engine is not smaller**: 4680 lines against 4,
 - Mixed writers miss their target on 2-core machines. One pass of the lock takes 320 ms at 20,000/s and 550 ms at 50,000/s, where the buyers get 28,500/s. Each holder needs a grant,
   a read and an append in sequence, and the hot owner's backlog passes one gateway. Prepares would have to overlap the wait. Plain loops cannot read a pass's events in their 100 ms, and commit under 1/s.
 - With little contention a retry loop is still faster, and on a saturated machine transfers among 2,000 accounts reach a p99 of 1 to 2 s.
+
+## Measured again
+
+| Without | Result | Kept |
+|---|---|---|
+| Prefetching for replies | `BenchmarkHotRoute`, three runs at the same time: 9.9 to 12.2 s of processor time against 10.7 to 11.9 | No |
+| Any prefetching | 12.1 to 14.1 s | Yes |
+| Free lists | 10.8 to 13.4 s, and 2,000 bytes instead of 580 | Yes |
+| Watches of narrow items | Simulated turns of 4 to 16 processes at 2,000/s, two seeds each: the median rises by 11 to 19% | Yes |
+
+**A suspended executor requested locks.** Its started decisions took one after another, and each can take a pass of its queue, so a planned move could exceed its 300 ms. It now defers the requests until the move has ended.
+`TestSuspendedExecutorBecomesIdleBeforeItsMove` was an expected failure. `GatewayMoves` was reported to fail on some seeds, but did not in 370 runs before this change.
+
+## A suspected regression that followed the host
+
+At 310,000/s in the `decide` style, the hot purchases' p99 was 88 to 108 ms at `c9a2a7ae`, and 152 and 153 at `0d48f099` two hours later. We suspected `5fce5f23`, whose send pause and
+longer epochs lengthen each round trip of a chain, and `5f0d4148`, which removed the limit of owned routes. But the two commits had not run alternately.
+
+These 49 runs did, with `scripts/measure.py tls onsale --style decide --trust-peers --rate 310000 --duration 8s`, and the machine at least 91% idle before each. The rows of ten and nine runs
+formed the rounds. A cell has the p99 in ms, and in parentheses the CPUs' steal time in seconds, from the cluster's start to the end of the check. In a run marked "fails", over 1% of the hot purchases failed or got no answer. None had a violation.
+
+| Build | Runs, in order | Median of those with under 4 s of steal time |
+|---|---|--:|
+| `c9a2a7ae` | 389 (18.4), fails (20.1), 179 (2.8), 140 (2.2), 107 (1.5), 88 (0.7), 356 (1.4), 1,286 (4.1), 414 (1.6), 301 (2.4) | 179 |
+| `9b549a80` | fails (22.2), 91 (3.0), 122 (3.3), 146 (2.6), 86 (2.4), 67 (1.1), fails (12.8), 122 (2.4), 97 (1.2), 143 (1.8) | 122 |
+| That without `5fce5f23` | fails (5.4), 74 (1.3), 150 (5.3), 67 (0.8), 163 (3.4), fails (4.0), 109 (1.0), 113 (1.0), 217 (5.1) | 109 |
+| That without `5f0d4148` instead | fails (9.9), 86 (2.0), 283 (3.5), 156 (3.5), 317 (0.9), fails (18.0), 93 (0.7), 81 (2.3), fails (2.8) | 156 |
+| That without only the longer send pause | fails (8.1), 136 (5.2) | |
+| `0b4a788c` | fails (22.3), 471 (3.8) | |
+| `0d48f099`, afterwards | 142 (2.9), 144 (1.4), 130 (3.0), fails (9.8) | 142 |
+| `9b549a80`, alternating with it | 132 (2.7), 461 (1.0), 264 (6.5) | |
+
+**No regression shows, so no code changed.** `9b549a80` had the lower p99 than `c9a2a7ae` in 7 of 10 rounds, and the runs of one binary differ far more than the binaries do.
+A cost of 10 to 20 ms from `5fce5f23` would be hidden in this noise. `53c375c6`, `06f0e7f6`, `4fbed0a3` and `874db406` were not measured alone.
+
+We had also guessed that the first second decides. It had the highest p99 in only 11 of the 49 runs.
+
+The style has no headroom at this rate: servers and clients take about 77 µs per purchase, which is 23 of the 32 cores. None of the 16 runs with 4 s of steal time or more met the limit of 100 ms, and 10 of them failed.
+Steal time does not explain all of it, since four runs with under 2 s had 317 to 461 ms. Their cause was not found.

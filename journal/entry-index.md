@@ -145,3 +145,36 @@ were within 5% of each other per purchase. A fan-in of 4, 8 and 16 cost 0.54, 0.
 - About 0.2 bytes per purchase of file metadata stay in memory. They displace the page cache, and exceed the setting from about 1.3 million purchases per MiB.
 - The tag lists of dropped partitions stay until all partitions are dropped, and damage in them needs a rebuild of all.
 - A dictionary of frequent other tags could save 10 of the 114 bytes. A Bloom filter in front of an oversized table would move the memory boundary by a factor of three.
+
+## The index of one storage node
+
+    go test -run '^$' -bench OnSale/Purchases -benchtime 1x ./internal/storage/entryindex -hosted 8 -memory 810 -purchases 360000000
+
+This is the index of one of 24 storage nodes, on one core of a shared 32-core Xeon virtual machine, with its files in the page cache. Each column is one run.
+
+| Per on-sale purchase | After 36 million | After 360 million |
+|---|--:|--:|
+| Writes on three replicas, mean of the run, µs | 3.4 | 4.5 |
+| Lookups on one, last tenth of the run, µs | 2.0 | 3.7 |
+| Pages and blocks read | 0.07 and 0.03 | 0.11 and 0.27 |
+| Bytes stored and written by a replica | 113 and 127 | 113 and 201 |
+
+## The cost of a restart
+
+After an outage of all nodes, a busy machine committed nothing for 8 to 17 s. A node refuses lookups until its index has caught up with its log.
+
+Method: six storage nodes with two threads each took 6.1 million purchases in 60 s, were killed, and started again from a copy without load. Each had 724 MiB of log and 32 partitions.
+The oldest memtable began 3.1 million positions before the end. That distance does not grow with the store: a memtable is flushed at 16 MiB, and the replay has at most 512 MiB of log.
+
+| | Ready after | Processor time per node until then |
+|---|--:|--:|
+| Before | 5.2–5.5 s | 4.2–4.8 s |
+| Steps on each core, with reused buffers (83fe5a0d), and no purge meanwhile (0d48f099) | 3.6–3.8 s | 3.2–3.4 s |
+
+These are the six nodes of one run each, at a load average of 50 to 80, and the two changes were not timed apart. In the first profile the purge took 1.0 s, growing buffers 0.5 s, reading the log 2.2 s and applying it 0.3 s.
+
+The reading is what remains. Two thirds of it derives the tags, which the log omits [to save 200 bytes per purchase](block-bytes.md).
+By calculation, each of 24 storage nodes holds about a third as much of those 3.1 million purchases, so it needs about 1.2 s of processor time. That was not measured, nor was a restart with a cold page cache.
+Smaller memtables would shorten the replay, but add runs and merges to every purchase. They were not tried.
+
+In one run afterwards, three nodes at 80,000 purchases/s were down for 3 s, at a load average of 50 to 60. Commits resumed about 6 s after their start, and reached 90% of the rate after about 12 s. The target is 10 s.

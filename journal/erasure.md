@@ -25,7 +25,7 @@ None of the rejected ones was built.
 | Attempts that never committed | Each erasure purges all of them, from a watermark on | An index of their tags, which misses a refused result on a key's partition |
 | An erasure without matches | It raises `PurgeVersion` in the cluster map, which also reaches a node that was down | A tombstone for no event, which every client would have to understand. Purging the active segment of each quiet node, which seals a tiny segment after every conflict |
 | A retry after a restore | The row lists its erased events, and the digest omits their data | Accepting any events of equal count, as at first. The source's digest in the backup, which needs the source's secret there and then confirms guesses |
-| A read that names its head | It takes a fresh head too | The lane's known head, as at first: a lagging replica returned erased data |
+| A read that names its head | It takes a fresh head too, unless its page is [empty](decide-latency-with-round-trips.md#stages-in-virtual-time) | The lane's known head, as at first: a lagging replica returned erased data |
 
 ## What is easy to get wrong
 

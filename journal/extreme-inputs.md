@@ -41,7 +41,7 @@ nodes full, with all three, and on a one-node cluster. Appends resumed when spac
 
 ## Outside the fault model
 
-The data-loss rows of that table in `docs/guarantees.md` were run on real processes, with old copies on all nodes
+The data-loss rows of that table in `docs/concepts.md` were run on real processes, with old copies on all nodes
 in place of a disk that ignores fsync. One failed. After `recover-sequencer` had lost 20 commits, storage-only nodes
 that had kept running skipped the commits that reused those positions, and still acknowledged them: only a
 starting replica compared its position with the head. A leader now confirms its head to any poll beyond it, and

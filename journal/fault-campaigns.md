@@ -1,6 +1,6 @@
 # Past fault campaigns
 
-[docs/testing.md](../docs/testing.md) describes the checks.
+The comment of `internal/testing/endtoend` describes the checks.
 
 ## Simulation
 

@@ -24,9 +24,23 @@ Seconds until a gateway that is stopped half of the time, 15 ms on average, is m
 The processes were 3 storage nodes, 7 gateways and 7 clients at 14,000 purchases/s, with the stalls from second 3. Both builds ran at the same time, at a load average of over 200.
 The change has not run on separate machines.
 
-## Not solved: the leader
+## The leader
 
-On 12 machines, a leader whose host took 1.15 of 2 cores kept the leadership. Its machine was 91.5% busy on average, and a handover needs 90% in 8 consecutive rounds.
-The other voters were gateways, with a median of 53%, and a successor must be below 50%.
+On 12 machines, a leader whose host took 1.15 of 2 cores kept the leadership. Its machine was 91.5% busy on average, and the rule for a starved leader needs 90% in 8 consecutive rounds.
 
-Stalls do not count for the leader yet. A busy leader delays its own timers while its successors are idle, so the leadership might move every 30 s. That needs a run on separate machines.
+The leader now runs the same timer. Its stalls are added to its round trip, and those of each voter to that voter's, before the existing comparison. So a successor that stalls is passed over too.
+
+- A busy leader delays its own timers while its successors are idle, which would move the leadership every 30 s. As for a gateway, stalls count only below half of the process's cores.
+- A handover delays all commits, so 6 of 8 rounds must be late, where a gateway needs 4.
+- The rule for a starved leader stays. Whether the timer also finds a loop that other processes preempt was not measured.
+
+In the simulator a leader that is stopped half of the time, 15 ms on average, hands over within 3 s, and never did before. With processes and pauses of 50 ms
+(`measure.py slow-leader`, 10,000/s, one run), the p99 was 270 ms for two seconds and then as without the fault. The change has not run on separate machines.
+
+## Not solved: the owner of a hot item
+
+An owner loses its items if 12 round trips in a row are 50 ms late, or if its queue stays long. Short pauses cause neither. With one of 8 processes stopped for half of 14 s
+(`measure.py slow-client`, `decide` at 30,000/s), the p99 was 160 to 410 ms throughout, against 60 to 90 before and after. With one of 4 it was 1.4 to 2.8 s, on a busier machine.
+
+The owner would have to report its stalls as nodes do, which adds a field to the public protocol. Its own callers would still wait for it.
+On the 48 machines the median client lost a fifth of its time, so a rule without runs there could move the hot show again and again.

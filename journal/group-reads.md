@@ -20,7 +20,20 @@ Storage time in reads, from profiles of 24 local nodes at 128,000/s, one run eac
 | After | 0.3 | 2.6 |
 
 **That is not the cost of one reader**, whose chunks are shipped undecoded. About 1.5 µs are finding the slots and decoding each event for its member, whatever their number.
-The rest is mostly per member and run or request, so it should follow the number of epochs and not the rate. That was not measured at a higher rate.
+The rest is mostly per member and run or request, so it should follow the number of epochs and not the rate.
+
+That guess was wrong. A following member divided what it lacked into ranges of 4,096 positions, whatever its share of them, and each range costs a request to every replica set.
+With a member per 100,000 events/s, the requests grew with the square of the rate: 120,000 a second at 1,000,000/s on 45 sets. A member's range is now as many times longer as the group has members, up to 16.
+
+450,000 purchases on 48 local storage nodes, most in blocks of one lane at 23,000/s, were read with both lengths. Three runs each, at a load average of 100:
+
+| µs per event | Ranges of 4,096: storage | gateways | Longer ranges: storage | gateways |
+|---|--:|--:|--:|--:|
+| One reader | 1.7, 1.9, 2.8 | 1.5 to 2.3 | | |
+| 4 members | 4.6, 6.1, 6.2 | 2.4 to 3.1 | 3.4, 3.5, 3.6 | 1.8 to 2.0 |
+| 11 members | 5.9, 6.5, 14.3 | 3.3 to 3.5 | 2.9, 4.2, 11.4 | 1.8 to 1.9 |
+
+The cause of the two high values was not examined. Each member still walks all runs of its range.
 
 ## After moves
 
@@ -79,7 +92,8 @@ The same load, with 64 subscribers that repeat their catch-up, one run each. The
 **Fewer reads completed.** The admitted ones take turns, so most were probably unfinished at the end; no longer run has checked that. With 32 readers for 20 s, 8 reads and 30 catch-ups completed and none failed.
 A sequential read took 1,350 processor ms with the first two changes, so its cost remains. The first two were not measured separately.
 A replica that is slow for another reason also shrinks the window, and the shared tail of subscriptions waits in it once it is 1,024 positions behind.
-Untried: an eviction that resists scans, and serving the oldest read first.
+Without moves, three such nodes completed 437 reads of 111,000 events for 400 readers in 30 s, and the slowest took 28 s. Starting the page with the least remaining range first completed 268,
+and failed 140 against 6, in one simultaneous run. Untried: an eviction that resists scans.
 
 ## A starved replica
 
@@ -88,7 +102,7 @@ Reads were 30% of that node's profile. They already ran outside its loop and on 
 
 | Option | Verdict |
 |---|---|
-| Each replica measures the share of time by which its flushes are late, and reports it in tenths in its replies. Lanes choose the lowest level, and then by hash | Chosen. All lanes compare the same numbers. A level rises within 0.5 s and halves in about 2.5 s |
+| Each replica measures the share of time by which its flushes are late, and reports it in twentieths in its replies. Lanes choose the lowest level, and then by hash | Chosen. All lanes compare the same numbers. A level rises within 0.5 s and halves in about 2.5 s |
 | Each lane compares the latencies of acknowledgments | Not built. Lanes disagree, one without appends has no samples, and an acknowledgment after the end of its epoch is not timed |
 | A flag above a fixed threshold | Not built. It cannot choose among three loaded replicas |
 

@@ -42,3 +42,8 @@ Three guards were removed, one per build, and each build ran up to 6 faults (`ki
 Real power loss, full disks, and delayed or reordered packets; faults at peak throughput. Link cuts affect only
 peer traffic. `dependency_failed` is checked only for not committing and for the precedence of the key, since a
 gateway may fail a dependency that it has not seen.
+
+## Speed
+
+It checked 2 million operations in 9 s, and 20 million in 102 s with 19 GiB of memory, on a busy 32-core machine
+(`go test ./internal/testing/history -run '^$' -bench Check -benchtime 20000000x`).

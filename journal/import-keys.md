@@ -22,4 +22,23 @@ key lookups tell whether it is this one. Concurrent and interrupted imports of o
 **The first version was wrong in five ways**, which an independent tester (a model) found. It skipped a line that might be an erased one, and so dropped new data after a restore. It let a file adopt the keys of one that had skipped lines.
 And three repetitions stored erased data again. Guessing in either direction loses or leaks, so the import now refuses.
 
-**Not fixed.** Stored keys of earlier releases. Their erased lines could lose the key, but the file's hash on all other lines would remain, so that would not be exact.
+## Not fixed: the keys that earlier releases have stored
+
+The hash is not only on the erased line. A file of two lines was imported by three releases' binaries, once with `Ada` and once with `Eve` in the first line. The stores with `Ada` were upgraded, and that line was erased.
+The export's **second** line, which no erasure matches, told the two files apart each time:
+
+| Release | What the second line keeps |
+|---|---|
+| First, fourth | Its key, `import:FILE:2`, where FILE hashes all lines |
+| Fifth | Its command hash, which hashes all lines |
+
+A lookup of the first line's key confirmed the guess too. So whoever reads the other lines can test a guess, as long as any append of the file has its key and command hash.
+
+| Option | Why it is not exact, or changes the format |
+|---|---|
+| Omit an erased line's key from exports and backups | The test would pass, while the other lines, the key lookup, a resend and the disks still confirm the guess |
+| Omit all such keys from every output, and refuse lookups and appends that have one | The disks keep the hashes, though an erasure promises to remove bytes. A restore would lose keys of stores that never erase |
+| Let a tombstone remove the keys and command hashes of the whole file | A tombstone names one position, and every replica, standby and backup run derives the same bytes from it. This needs a new kind of tombstone, and a removal of keys from the index, where they never expire |
+| Replace the keys during the conversion to data format 6 | The converted store would differ from its own backup, which then cannot be continued, and a restore would bring the hashes back. The keys are also all that makes a repeated import of a file of the first four releases add nothing. And a client may have chosen a key of that form |
+
+The remedy is therefore the operator's: export, remove those keys and command hashes, and import with `--keep-positions` into a new cluster. For all three stores, that left none of the hashes, and the erased event stayed erased.

@@ -1,6 +1,6 @@
 # What the fault model excludes, and why
 
-Five cases end in a wrong answer that tagstore neither prevents nor refuses. Each is one line of the [fault model](../docs/guarantees.md#fault-model).
+Five cases end in a wrong answer that tagstore neither prevents nor refuses. Each is one line of the [fault model](../docs/concepts.md#fault-model).
 Each proof gives two executions that the deciding nodes cannot tell apart. Progress is required in one, and that same progress is wrong in the other.
 A design can escape only by dropping an assumption or the requirement, so each section names those designs, and why none was built.
 

@@ -75,7 +75,7 @@ The shorter down timeout needed another fix. A node has four relays, and a lost 
 | Every node clones and rescans the map at each change | Still so: 0.5 ms, and 1 ms to choose the gateways (`BenchmarkMapChange`), at most three times a second. Partial maps for spares would save about 0.5% of a core in a burst, and a spare could not serve at once. Not built |
 | Every replica host gets every lease | Only lanes that worked in the last 30 s have one, and a host asks ten times a second. Spares add nothing. Unchanged |
 | A command without a local worker probes every gateway | It asks eight directories, chosen by the decider's name, and the gateways that have announced a worker there. Three would all be in a lost zone for 1 decider in 27 |
-| Routers of requests beyond the followers | They were the nodes with the lowest hashes, as are the preferred gateways. They now come from idle machines. Heartbeat relays still coincide with those gateways, and have about 240 messages a second |
+| Routers of requests beyond the followers | They were the nodes with the lowest hashes, as are the preferred gateways. They now come from idle machines. Heartbeat relays still coincide with those gateways, and have about 240 messages a second. On 1,000 machines, 35 of the 64 share one with a gateway or a storage node |
 
 Processes on 20 cores at a load average of 160 to 180, three per named machine, without TLS, `GOMAXPROCS=1` except on five machines, and 5,000 purchases/s. No call failed and no answer was wrong.
 

@@ -5,7 +5,7 @@
 The purchase decision during an on-sale: read the facts for a show, a customer and a promo code, decide, and
 append on the condition that nothing matching has been committed since. It has everything that is hard for a
 partitioned store at once: each condition spans up to three partitions, one tag takes a sixth of all traffic,
-and promo codes link that tag to all others. `docs/benchmarks.md` defines the workload.
+and promo codes link that tag to all others. `tagstore bench onsale --help` defines the workload.
 
 **The number is durable purchases per second within the latency limits, with every answer checked.** The target is
 300,000/s, 50,000/s of them on the hot show, at p99 100 ms and p99.9 1 s in every 10 s window, in `decide` style:

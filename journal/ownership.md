@@ -13,7 +13,7 @@ brokers, 1 ms per hop, and a fake executor with 20 ms per commit. No run reporte
 
 ## Design
 
-`internal/decide/router` is a member's state machine and `internal/cluster/dispatch/broker` a gateway's. docs/contention.md has their rules.
+`internal/decide/router` is a member's state machine and `internal/cluster/dispatch/broker` a gateway's. docs/decisions.md has their rules.
 
 | Question | Choice | Rejected, by argument only |
 |---|---|---|

@@ -50,3 +50,16 @@ runs its rule before it waits, so that iterations of the event loop grow until t
 only adds latency. The load of the machine fell between these runs, so the run at 80,000 buyers/s is the evidence, and not that at 30,000.
 
 The CPU per answer falls as batches grow. [A later entry](totals-in-three-clients.md) has the profile.
+
+## Result
+
+    python clients/python/benchmarks/hot_show.py URL... --rate 10500 --seconds 5
+
+This sells one show from 8 processes, and checks every answer. Three runs on three nodes without TLS, on 20 cores that other work also used:
+
+| Client | Purchases/s | p99 ms | Client CPU µs per answer |
+|---|--:|---|--:|
+| `AsyncClient` | 10,260–10,400 | 46; **200**; 36 | 324–330 |
+| `Client` (`--threads 64`) | 10,000–10,420 | 76; **288**; 22 | 380–551 |
+
+`--new-clients` creates a client for each purchase, which then costs 1.7 ms, or 2.8 ms with `Client`.

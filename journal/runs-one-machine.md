@@ -1,10 +1,10 @@
 # Past runs on one machine
 
-These runs precede `6f562e1`. [docs/performance.md](../docs/performance.md) has the current figures. The `decide` rows used a tuned
+These runs precede `6f562e1`, except those of the last two sections. [docs/performance.md](../docs/performance.md) has the current figures. The `decide` rows used a tuned
 client that is now deleted ([ordinary-client.md](ordinary-client.md)), and the ratio of 12–15 to the best peer compared unequal
 clients ([peer-comparison.md](peer-comparison.md)). The targets are those of that time.
 
-Each figure stands beside its target. [benchmarks.md](../docs/benchmarks.md) defines the workloads,
+Each figure stands beside its target. `tagstore bench --help` defines the workloads,
 the latency limits and the answer checks. No run on this page had a violation. [runs-separate-machines.md](runs-separate-machines.md) covers separate machines.
 
 | Target | Result | |
@@ -231,3 +231,57 @@ Other commands against `7e48517`. The CPUs waited at most 29 s per round. Bold f
 | Other shows at 1,000/s: p50; p99 | 4.7–5.0; 9.5–9.9 | **7.3–7.9; 16–17** |
 | Unique tags | 508,520–509,158/s; p99 19–46 | 508,566–508,998/s; p99 29–44 |
 | Storm: share of a lone writer's rate; others' p99 over its calm value | 77–98%; 1.25–1.34 | 92–98%; **1.49–1.66** |
+
+## Runs at `0d48f099`
+
+The command is `scripts/measure.py tls onsale --style STYLE --rate RATE --duration 8s`, with `--trust-peers` for `decide`. Each commit used its own
+binary and benchmark. A cell lists the runs in order, a p99 is that of the slowest class, and rates are thousands of purchases/s. No run had a violation.
+
+Against `51206d2`, alternately. The CPUs waited 283, 290 and 1 s for the host in its rounds, and 634, 91 and 8 s in the current ones,
+so only the third round compares the commits.
+
+| Measurement | `51206d2` | `0d48f099` |
+|---|---|---|
+| `limit`, 310,000/s | 187, 194, 304; p99 ∞, ∞, 40 | 206, 304, 305; p99 ∞, 216, 30 |
+| Its CPU; disk bytes | 51–54 + 24–33; 1,053–1,090 | 24–26 + 18–32; 752–802 |
+| `decide`, 310,000/s | 113, 128, 269; p99 ∞, ∞, ∞ | 151, 304, 304; p99 ∞, 152, 153 |
+| Its CPU | 47–57 + 50–97 | 31–38 + 45–64 |
+| `totals`, 310,000/s | | 266, 305, 305; p99 1,892, 31, 32 |
+| The same with 100 processes | | 46, 304, 304; p99 ∞, 71, 81 |
+| Server cores at 1,000/s, 4 s | 2.6, 3.2, 3.3 | 2.9, 3.0, 3.2 |
+| Idle append, p50 | 3.15, 2.32, 2.33 | 2.53, 1.90, 2.43 |
+| `limit` under `taskset -c 0-4`, 6 s: the best of 85 and 110, or of 130, 160 and 190 offered | 78, 81, 102 | 153, 182, 180 |
+
+Against `718ff05`, alternately; the CPUs waited at most 24 s per round. Its `decide` style has the tuned client.
+
+| Measurement | `718ff05` | `0d48f099` |
+|---|---|---|
+| `limit`, 310,000/s | 272, 269, 278; p99 2,769, 3,178, 2,523 | 305, 305, 305; p99 31, 29, 30 |
+| Its CPU; disk bytes | 76–79 + 21–23; 1,401 | 24–25 + 18–19; 796–814 |
+| `decide`, 310,000/s | 302, 304, 303; p99 185, 151, 229 | 304, 304, 304; p99 134, 134, 122 |
+| Its CPU | 46–47 + 31–32 | 31–32 + 46 |
+| `totals`, 450,000/s | | 440, 441, 440; p99 58, 49, 61; CPU 23 + 25 |
+| `totals`, 620,000/s | | 355, 487, 488; p99 ∞ |
+| `--hot-share 1 --seats 60000 --rate 200000`, 5 s | | Exact; p99 27, 23, 25 |
+
+`0d48f099` alone; the CPUs waited at most 27 s per round. The rows after the surges have no TLS.
+
+| Measurement | Result |
+|---|---|
+| `totals`, 310,000/s, 60 s, one run | 306; p99 75, but 131 in the worst window; no failed call |
+| `totals`, 450,000/s, 60 s, one run | 391; p99 over 1 s from second 38; 351,573 failed calls |
+| `decide`, 310,000/s, 60 s, one run | 298; p99 over 100 from second 30, and 2,998 in all; 43,601 failed calls |
+| `totals`, 450,000/s, 16 s, `--surge 2` | 378, 396, 382 during the surge; 15.8% hot |
+| The same, `--surge 5` | 319, 319, 336; 15.8–15.9% hot |
+| `decide`, 310,000/s, 16 s, `--surge 2` | 292, 306, 325; 10.9, 10.0, 9.8% hot |
+| The same, `--surge 5` | 230, 240, 295; 5.6, 14.1, 15.5% hot |
+| `bench storm --duration 18s` | 94, 92, 92% of a lone writer; bystanders' p99 1.70, 1.80, 1.56 times |
+| The same with 3,008 HTTP clients | 67, 64, 72%; 1.62, 1.99, 0.28 times |
+| One show from 8 processes | TypeScript 50,830–51,015/s at p99 26–39; Python 10,334–10,362/s at p99 15–16 |
+| `BenchmarkTransfers`, totals (no check of the log) | 10,000/s at p99 4.5–6.0 |
+| Folds, two runs: 8, 200, 20,000 accounts | 10,000/s at p99 73–77, 209–214, 20 |
+| Retry loop, two runs | 1,036–1,048/s with 8 accounts; otherwise 10,000/s at p99 95–100 and 12 |
+| `erasure`, 200,000/s | p99 24–26, and 22–23 without erasures; the longest took 85 ms |
+| `measuresellout`, two runs each | Exact. 1% refunds: p99 18 and 7.4 s, 293,083 and 4,837 failed calls. 20%: 10 and 13 s, 26,116 and 2 |
+
+No surge run was within the limits in the fourth second after the surge. All three runs of 60 s missed the limits in their second half; the cause was not measured.

@@ -4,8 +4,8 @@ These were the manual's figures before the [columnar path](columnar-epochs.md) r
 
 ## Performance
 
-Figures for one machine, each beside its target. [benchmarks.md](../docs/benchmarks.md) defines the workloads, the latency limits and the
-answer checks. [scale.md](../docs/scale.md) covers separate machines. No run on this page had a violation.
+Figures for one machine, each beside its target. `tagstore bench --help` defines the workloads, the latency limits and the
+answer checks. No run on this page had a violation.
 
 ### Method
 
@@ -13,7 +13,7 @@ The machine is virtual, with 32 AMD EPYC cores, 125 GiB and one disk (fsync usua
 runs nothing else. Unless stated, the cluster has 3 nodes, 64 partitions, 3 replicas, fsync and default settings, and the style is `decide`
 with 16 client processes. The client is the ordinary application of the manual, without tuning. A p99 is that of the slowest class.
 
-**All `decide` figures here and in [scale.md](../docs/scale.md) are those of [`TrustsPeers`](../docs/contention.md#different-settings): add `--trust-peers` to their commands.**
+**All `decide` figures here are those of [`TrustsPeers`](../docs/decisions.md#routing): add `--trust-peers` to their commands.**
 The default is [much slower](#comparison-with-the-previous-release) on an item that many processes write.
 
 - A range covers **all three runs** of a set. Variants in one set run alternately.
@@ -48,10 +48,10 @@ are from `5746641`, or from the commit that they name.
 | Hot tag in a rolling restart, `113a189` | the same with `rolling-restart` | the same | 49,780–49,852/s at p99 38–43 ms; worst second 48,481 |
 | Hot tag in a rolling upgrade, `113a189` | the same with `rolling-upgrade` | the same | 49,796–49,896/s at p99 56–76 ms; worst second 48,631 |
 | Owner replaced, 10 million events, `113a189` | `bench contention owner-replaced` | the same | 49,548–49,578/s from the restart on; worst second 48,214. The whole run, which begins with a cold read, **misses** the limits: 18–19% of arrivals got no answer |
-| Hot tag from TypeScript | [workers.md](../docs/workers.md#performance), which names the commit | 20,000/s with `decide`, also with 80,000 seats; 50,000/s with limits | The rates are met. Without seats, p99 **missed** 100 ms in 1 of 3 runs |
+| Hot tag from TypeScript | [workers.md](workers.md#measurements), which names the commit | 20,000/s with `decide`, also with 80,000 seats; 50,000/s with limits | The rates are met. Without seats, p99 **missed** 100 ms in 1 of 3 runs |
 | Storm, `7e48517` | `bench storm --rate 50000 --duration 6s` | 80% of a lone writer's rate; others' p99 at most 1.5 times its calm value | 92–98%; 1.49, 1.53 and 1.66 times: **missed** twice |
 | Unique tags, `7e48517` | `bench unique --rate 510000 --duration 8s` | 300,000/s | 508,566–508,998/s at p99 29–44 ms |
-| Peers, unique tags, 3 s | [`comparison/`](../docs/benchmarks.md#comparison-with-other-systems) | | One node: Valkey 9.1 258,626–269,320/s, PostgreSQL 18 161,055–172,764/s. Three replicas: etcd 3.7.5 88,985–99,339/s, NATS 2.15.3 65,048–66,024/s |
+| Peers, unique tags, 3 s | [`comparison/`](../comparison/README.md) | | One node: Valkey 9.1 258,626–269,320/s, PostgreSQL 18 161,055–172,764/s. Three replicas: etcd 3.7.5 88,985–99,339/s, NATS 2.15.3 65,048–66,024/s |
 | Peers, on-sale with the rules on the server, 3 s | the same | tagstore at 4 times the best peer | **Missed**. One node: Valkey 86,266–123,447/s, PostgreSQL 49,277–61,753/s |
 | Sequencer alone, at a load average of 100 | `GOMAXPROCS=8 go test ./internal/cluster/sequencer -run '^$' -bench Commit/batch=512 -benchtime 6000000x` | 3,000,000 requests/s of at most 100 bytes | **Missed**: 999,000–1,501,000/s; 75 bytes |
 | Storage node lost † | `measure.py stop-storage onsale --rate 310000 --duration 13s` | No failed request; no pause over 100 ms | None failed; pause 17–42 ms |
@@ -107,7 +107,7 @@ some lose a fifth of their CPU time to the host. Three sets of machines were use
 
 - **Each figure is one run**, with TLS and default settings, on commit `5746641`. The `decide` style was that of `--trust-peers`.
 - The load is `tagstore bench onsale --rate RATE --duration DURATION --style STYLE --processes COUNT`, with one process on each of 16 client machines of 4 cores, or 48 for 128 servers.
-  [benchmarks.md](../docs/benchmarks.md#several-machines) has the commands. Every run starts on a new cluster, and its first second counts.
+  [contributing.md](../docs/contributing.md#run-benchmarks) has the commands. Every run starts on a new cluster, and its first second counts.
 - Servers have 2 cores. *Peak* is 310,000 arrivals/s on 48 of them, of which 301,000 to 305,000 are purchases.
 - The latency limits are p99 100 ms and p99.9 1 s in every 10 s window. Latencies are p50 / p99 in ms, of the hot show's purchases.
 - With 64 partitions at most 48 nodes store, 5 vote and 64 serve clients. Further nodes are spares, so they test membership, not capacity.

@@ -6,7 +6,7 @@ current figures. `scripts/plot.py journal/plots` draws the plots.
 Figures from virtual machines with AMD EPYC cores, idle round trips of 2 to 5 ms, and fsyncs of 0.3 to 1.2 ms.
 Their network runs through tunnels on their own cores, and stalls a busy link for about 130 ms every half minute. Their processors
 differ by up to a factor of 2, and some lost a fifth of their CPU time to the host. **Each figure is one run.** No run had a violation.
-[benchmarks.md](../docs/benchmarks.md#several-machines) has the commands. Clients have their own machines.
+[contributing.md](../docs/contributing.md#run-benchmarks) has the commands. Clients have their own machines.
 
 ## On-sale
 

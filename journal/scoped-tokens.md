@@ -68,3 +68,8 @@ The machine (32 cores) had a load average above 100 throughout.
 
 The wrapper of the lane adds at most 0.22% of its own. The last row is too noisy to resolve 2%, and two or three runs of each column left calls unanswered; the profiles are the evidence.
 The benchmark's follower and final check read the whole log, so they ran with an unscoped token. With `--style decide` at 6,000/s, scoped and unscoped runs had the same rate and no violation.
+
+## Cost of the check
+
+In CPU profiles of three nodes under `bench onsale` at 60,000 purchases/s, with three types and four prefixes, the check took 0.1 to 0.8% of the servers' time, with or without a namespace.
+A lookup of a committed key costs a scoped token one further read, and so does each lock grant. A token without a scope pays one comparison per call.

@@ -63,6 +63,20 @@ Refusing both needs an operator after a power loss. A marker frame in the same f
 the frame that it vouches for. So a single voter syncs its last entry's ID to a separate file before it
 acknowledges, which also reveals truncation. The price is a second fsync per group of commits.
 
+## Named phases
+
+The state of a recovery was three flags (`forced`, `hasEpoch`, `syncing`) and the absence of a Raft member: 16
+combinations, tested in four files. `Sequencer` had 116 methods, and any of them could set a flag.
+
+| Option | Result |
+|---|---|
+| One enumeration that includes the forced recovery | An operator can force it in any phase, and the member's epoch depends on which. That needs eight values, or a join inside `ForceRecovery`, which would change the order of messages |
+| Four phases, and the basis as a second field | Chosen. The only step back is `abandonClaim` |
+
+The rounds, the survey and the problems became methods of `recovery`. It shares only `localNode` with the other parts, and
+`Sequencer` has 56 methods. A simulation's digest covers the time and the bytes of every message: 600 seeds gave the same
+digests before and after.
+
 ## Limits
 
 - A second disk lost before the first voter is ready again is outside the fault model.

@@ -90,3 +90,21 @@ An ordinary machine of the cluster took 740 to 1,040 ns in the earlier benchmark
 | Raft and replies on another core | 1.1 to 1.2 times the rate | Their cost is per entry and per batch, so their share falls as the load rises |
 | Inserting on a second core, ahead of the checks | 1.4 times | A refused request could not be removed again. Its postings would stay as dead ones, so a storm of conflicts would evict the window |
 | Runs for chains, for several events, or for more than four tags | As for `totals` | Those requests are decided one by one, at the earlier speed |
+
+## Chains
+
+In the `decide` style on 48 machines with busy hosts, the leader's loop was 94% busy at 191,000/s. Only half of that was its own processor time, 0.47 cores: its machine also spent 0.3 cores on tunnels, 0.19 in the kernel, and lost 0.22.
+
+| Part of the loop's processor time, from 237 samples | % |
+|---|--:|
+| Guards, of which half is two cache misses: the boundary of the checked position, and the links | 20 |
+| Prefetching, and the other checks | 23 |
+| Decoding and insertion | 13 |
+| Lock operations, and their timeouts | 19 |
+| Raft, replies and the rest | 25 |
+
+**Runs for chains were not built.** A guard of a member admits exactly the events in flight, so a margin's bit length cannot cover it, and one member in ten ends a hold of a lock.
+A run would end after a few requests, unless it had exact counts and the lock table in its loops. No single line has over 7%.
+
+The one gain is outside the loop: [head requests](decide-latency-with-round-trips.md#stages-in-virtual-time) no longer have frames of their own, which were an eighth of the leader's in the simulator.
+Lock frames are another quarter. Neither was timed on many machines.

@@ -89,3 +89,38 @@ One slow start of TCP remains, and takes about two more round trips with packets
 With windows that count bytes (d6678eee), one such run had a lag of 1.9 s in the first second, p50 0.9 s and p99 2.4 s. The source was overloaded in it, with a p99 of 4.5 s, and no run without a standby served as a control.
 
 The slower catch-up after an outage did not reproduce on a quiet machine. In three alternating pairs at 300,000/s, 6ae569b6 needed 10.8, 5.9 and 7.7 s, and 6450be2b 4.4, 7.4 and 7.6 s. The p99 lag fell from 592–724 ms to 301–313.
+
+## Beside a starved source
+
+The real on-sale at 100,000 to 150,000/s, 4 or 6 nodes with `GOMAXPROCS=2` on each side, 80 ms from the proxy, and a load average of 85 to 125 from other work. The source was overloaded in all three runs.
+I expected the standby's leader to be the limit, since every append has a guard and a dependency. It is not: deciding took 2% of the standby's processor time and submitting 4%,
+and the whole standby used 8.7 s where the source used 14.9 s. The source spent 5% on building pages for it. A trace of each page and batch showed this instead:
+
+| Observation | Cause | Change |
+|---|---|---|
+| Pages took 160 to 1,060 ms. The lag was 1.1 s at p50 and 2.0 s at p99, and that of the source's own follower 0.7 and 1.4 s | The slowest page delays all later ones | None. A standby is no more current than a local reader, plus two round trips and a commit |
+| In the two other runs a healthy copier was removed, and the lag rose to 4.6 and 7.6 s | A stall counted while the source answered for its head, which it does long before it serves a page | The proposer first reads the next position itself, and removes nobody if the head has moved by then |
+| Each copier began with 65 reads of one position, of which the slowest took up to 940 ms | The window was filled before the size of an event was known | One range of 64 positions comes first |
+| From the code: a new copier could lack the source's head for 250 ms per endpoint, and be removed for it | Its polls still slept for a watcher's interval | Watchers skip turns instead |
+
+Five later runs at 100,000/s removed no copier. Their lag was 0.52, 0.59, 0.68, 0.68 and 3.4 s at p50, and 1.2, 1.2, 1.6, 1.8 and 4.6 s at p99, where the follower had 0.7, 0.9, 1.4, 1.0 and 1.5 s.
+One run of the old code between them had 0.9 and 1.5 s, so they show no gain beyond the noise. The worst had the most overloaded source and no trace, and its 4 s in the first second are unexplained.
+The first stripe of each copier still takes two reads in sequence.
+
+Each change has a test in virtual time. Hedging a slow page at another endpoint was not built: when the whole source is slow, it only adds to the load.
+
+## Speed
+
+    go run ./scripts/measurestandby -source-endpoints ... -standby-endpoints ... -duration 12s -outage 3s
+
+This sends 300,000 unconditional purchases a second, and delays the link by 80 ms. The figures are the range of three runs of `6450be2b`, between two clusters of 3 nodes with 3 GiB each on one machine of 32 cores.
+
+| Measure | Result |
+|---|---|
+| Lag, p50 | 225 to 230 ms |
+| Lag, p99, including the start of the load | 301 to 313 ms |
+| Lag below 1 s again, after an outage of 3 s | 4.4 to 7.6 s |
+| Promotion under that load | 0.6 to 0.7 s |
+
+Between two clusters of six machines with 8 cores, the real on-sale at that rate had a lag of 0.9 s at p50 and 2.4 s at p99, in one run.
+The link is not compressed. A gateway reads about 1 MiB ahead per 32 MiB of its `memory`, up to 96 MiB, which bounds its bytes per round trip.

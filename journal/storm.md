@@ -107,3 +107,33 @@ One run of 12 s at 50,000 attempts/s on that machine had a ratio of 3.9: a p99 o
 - One later half second had a median of 23 ms, for an unknown reason. The others had a median of 3.4 to 6.6 ms, and a p99 of 6 to 24.
 - The mean stages of committed appends grew from 1.5 to 4.5 ms: `epoch` 0.13 to 0.45, `check` 0.53 to 1.34, `quorum` 0.10 to 0.58 and `commit` 0.71 to 2.09. That window includes the slow half second.
   Pacing is thus the smallest part. The three nodes used under 4 cores together.
+
+## The start of a storm, and what remains
+
+All runs had three nodes on a machine that other work kept at a load average of 60 to 100. The calm median was 6 to 8 ms there, twice that of a quiet machine, so only large differences count.
+
+**Obedient HTTP clients.** A lane opened its reread queue at its first conflict. But no client appends before its read has ended, and 3,008 whole reads at once delay each other, so that conflict came late.
+The queue now also opens when identical reads have shared a page of 768 events or more. Until a conflict it refuses nothing, and without one it starts all its reads after 250 ms.
+These are the first 2 s of a storm behind 700 to 1,500 events, in alternating runs:
+
+| The queue opens | Share of the lone writer's rate | Bystanders' p99 over its calm value | |
+|---|---|---|---|
+| At a conflict | 57, 11, 5, 20% | 2.7, 14.8, 20.7, 10.5 | |
+| Also at a shared long page | 68, 81, 35, 56, 55, 34, 48% | 3.2, 2.7, 6.0, 1.8, 4.8, 5.6, 3.2 | kept |
+| Also at any shared page that overflows | 22, 57, 25% | 6.6, 7.8, 7.3 | dropped |
+
+The cost is that callers who read one long history at the same moment, and never conflict, can wait 250 ms longer.
+At first each expired queue was followed by the next: 64 readers of 1,000 events without a writer had a p99 of 379 and 500 ms instead of 44 and 39, at 1,100 to 1,500 reads/s instead of 2,300.
+So after a queue without a conflict, a lane opens none in this way for 30 s. The p99 was then 43 and 40 ms. A storm that starts in that pause waits for its first conflict.
+With the Go client's 50,000 attempts/s it changed nothing: the first 250 ms had a p99 of 43 to 59 ms before, and 38 and 55 ms after.
+
+**Doomed appends in batches of 10 ms.** I expected them to keep the epochs and the leader's disk busy. With them the bystanders' median was 14.0 and 19.2 ms, and without 15.2 and 20.9.
+The storm's commit rate was no better either. It was dropped.
+
+What stands in the way:
+
+- After the start, every stage of a bystander takes two to three times its calm mean: `epoch` 0.3 to 1.6 ms, `check` 1.7 to 3.4, `quorum` 0.4 to 1.3 and `commit` 2.6 to 5.6. No single queue explains that.
+  The servers use about 4 cores, 80 µs per attempt, and a quarter of that is system calls; no function stands out. How much of the rise is the wait for a core on that machine is unknown.
+- The first 250 ms still have 1.5 to 3 times the later median. In a run of 10 s they alone set the p99.
+- Each obedient client reads every event, whatever its delay. 3,008 of them at 400 commits/s read 1.2 million events a second as JSON, and the one client that wins shares their gateways.
+- A read whose first page was small continues outside the queue.

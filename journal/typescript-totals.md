@@ -22,7 +22,7 @@ A command whose query has a total runs in its caller (`direct.ts`), with the ste
 
 ## Measurements
 
-All on 32 cores that other work kept at a load average of 25 to 80, so processor time is the better figure. `docs/typescript-client.md` has the result.
+All on 32 cores that other work kept at a load average of 25 to 80, so processor time is the better figure.
 
 Client µs per purchase against a mock of the server, in batches of 100. Each row adds to the one above; three runs of each.
 
@@ -55,3 +55,15 @@ In a gateway, decoding the JSON of a batch's appends took 10 to 22% of the node'
 
 With 60,000 seats, all were sold, and 54,000 refusals/s had a p99 of 40 ms at 88 µs each. With a new client per purchase, 5,000/s took 784 µs each, since nothing is batched.
 At 20,000/s, with one node paused for 4 s and another then killed, 300,000 seats sold out and all 220,229 answers agreed with the log.
+
+## Result
+
+    npm run bench -- --style totals --processes 8 --rate 54000 --warmup 3 --seconds 4
+
+This sells [one hot show](workers.md#measurements) with default options, and checks every answer against the log. Three runs on 20 cores, with a load average of 50 to 85 from other work:
+
+| Purchases/s | p99 ms | Executions per command | Client CPU µs per purchase |
+|---|---|--:|--:|
+| 51,970; **49,590; 38,270** | 74; **449; 4,423** | 1.03 | 104–110 |
+
+`--new-clients` creates a client for each purchase, which then costs about 1.8 ms at 1,000/s, since nothing is batched.

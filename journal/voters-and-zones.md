@@ -88,7 +88,7 @@ By a model that wrote neither the argument nor the code.
 - It also covers the case that matters, in which A is down before B stops, so that B can name C as its only witness. A then returns while C hangs.
 - That case needs all of (a). Without the replacement, nothing commits behind C's back. Without the resumption, C's confirmation could end with its process, and would be exact.
 - The replacement follows from the fault model: B restarts while C loses its disk. The resumption is a choice. An operator could be required to end a process before its address is reused,
-  and the [fault model](../docs/guarantees.md#fault-model) does not say that two processes of one node are tolerated.
+  and the [fault model](../docs/concepts.md#fault-model) does not say that two processes of one node are tolerated.
 
 So this is impossible for a system that tolerates a replaced process and an old copy together, not for every system. A known issue is the right place for it.
 

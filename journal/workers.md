@@ -62,3 +62,28 @@ after the process started makes the identity unknown. An unknown identity equals
 
 At first the gateway held all states as opaque strings, so that the worker needed no cache and no eviction protocol.
 [typescript-states.md](typescript-states.md) has what was wrong with that.
+
+## Measurements
+
+    cd clients/typescript && npm ci
+    npm run bench -- --style decide --trust-peers --rate 22000
+    npm run bench -- --style decide --trust-peers --trust-decide --rate 22000 --seat-map 80000
+    npm run bench -- --style limit --rate 54000
+
+The benchmark starts three nodes with 64 partitions and a token. Four Node.js processes, which start at different gateways, sell one show
+to 2 million customers: Poisson arrivals, 1 to 4 tickets, 6 per customer, 200 bytes of data and a key per purchase, no promo codes.
+Latency runs from the scheduled arrival. Every answer is checked against the log, including the state that each decision saw, and a violation or a failure other than `overloaded` ends the run with an error.
+Further flags are `--seconds` (10), `--warmup` (3), `--processes`, `--seats`, `--seat-map` (the number of seats in the show's state), `--no-clone` (folds that state anew), `--endpoints` and `--token`.
+
+Three runs of each command with `--seconds 8` at `d40354e`, on a virtual machine with 32 cores. None had a violation or a failed call.
+The target also requires a p99 of at most 100 ms.
+
+| Style | Target | Purchases/s | p99 ms of each run | Executions per command |
+|---|--:|--:|---|--:|
+| `decide` with `trustsPeers` | 20,000 | 21,408–21,426 | 55; 47; **118** | 1.000 |
+| The same with `trustsDecide`, 80,000 seats | 20,000 | 21,385–21,498 | 46; 34; 33 | 1.000 |
+| `limit` | 50,000 | 51,187–51,243 | 23; 29; 23 | |
+
+The commands of one hot item run on one JavaScript thread, which also serves its own callers, so the latency depends on the CPU time that the host withholds.
+The seat map ran on a quieter host than the other rows.
+That commit had no `trustsDecide`, and ran `decide` only once on a large state; the rates have not been measured since.

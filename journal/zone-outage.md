@@ -51,6 +51,33 @@ A request now names its sender's purge, and a new purge restarts all fetches (`T
 | Pieces of 4 MiB, so that fewer blocks span two | On a 2-core machine, such a reply delays the acknowledgments on the same link |
 | A returning replica acknowledges new blocks during its copy | It would restore the third vote at once, and halve the copy. But the node must keep a minute of prepared blocks across crashes and erasures, and a lookup still could not use it |
 
+## An even pace
+
+On 48 machines the copy after a pause of 60 s broke the limits for 20 s. It had no pace until an acknowledgment was 25 ms late, and by then up to 15 pieces were in transit.
+So it alternated between full speed and a pause, at a mean of 4 times the head's speed where 2 suffice.
+
+| Option | Verdict |
+|---|---|
+| The product of the copy's and the appends' byte rates per core is bounded, and the copy keeps 2.25 times the head's speed | Chosen. At the peak only that floor remains, which ends 60 s of lag in 48 s. At a sixth of the peak a copy gets 36 MiB/s per core, and without appends it has no limit |
+| A fixed pause between pieces | Not built. It slows the rebuild of a large store under any load |
+| A pace from the peers' processor use | Not built. They use a quarter of their cores at the peak, and the copy's packets are processed outside the process |
+| A cheaper copy | Serving is 0.06 cores of a peer's process already (above) |
+
+The simulator found two bursts that the first version had left. The head's speed is unknown for the first 60 ms, and is now presumed high. And the last 256,000 commits, which
+the sequencer still lists, were fetched as missing blocks, without a pace. A node with a full queue now polls the head every 20 ms instead of 50, since its copy advances in those steps.
+
+| Speed in multiples of the head's | Before | After |
+|---|---|---|
+| Simulator, 5 MB/s per core: the fastest 200 ms | 5.1, 5.3 | 2.6 to 2.8 |
+| Processes with two threads, 40,000/s, a zone paused for 20 s; one run each | current within 4 s | 2.2 to 2.8; current after about 13 s |
+| The same at 60,000/s, paused for 15 s | 4.1 at first, with peers at 0.82 cores; 8 s | 2.1 to 2.4, with peers at 0.48 to 0.69; 13 s |
+
+In the last row the peers otherwise use 0.44 cores, and both builds ran the final 200,000 commits at only 1.6 to 1.8. So 60 s of lag may take 50 to 55 s.
+The load average was 90 to 130, so those runs say nothing about latency. The pace has not run on separate machines.
+
+`TestCopyUnderAHighLoadIsEven` failed 10 of 100 seeds. The floor was rounded up to whole positions at each advance of the head, so a head that advanced by single positions gave 3 times its speed instead of 2.25.
+The budget now counts hundredths of a position, and 0 of 100 seeds fail. Steps of hundreds of positions, as at the peak, change by less than 1%.
+
 ## Left
 
 - While a zone is down, a starved replica sets the latency of a third of the appends. No third copy exists to bypass it.

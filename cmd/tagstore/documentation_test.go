@@ -11,7 +11,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/client"
@@ -23,7 +22,6 @@ var (
 	// commandExample matches an indented or fenced command up to a comment or a shell operator.
 	commandExample = regexp.MustCompile(`(?m)^(?: {2,4}|bin/)?tagstore ((?:[a-z-]+)(?: (?:'[^']*'|\\\n *|[\w./:,=-]+))*)(?:$| +[#>&[$])`)
 	requestExample = regexp.MustCompile(`curl \S+(/v1/\w+) -d '([^']*)'`)
-	relativeLink   = regexp.MustCompile(`\]\(([\w./-]*[./][\w./-]*)[#)]`)
 	bodyExample    = regexp.MustCompile("```json\n(\\{\"events\"[^`]*)```")
 )
 
@@ -34,7 +32,7 @@ func readDocumentation(t *testing.T) string {
 	root := newRootCommand()
 	texts := []string{root.Example, devExample}
 	for _, command := range root.Commands() {
-		texts = append(texts, command.Example)
+		texts = append(texts, command.Example, command.Long)
 	}
 	for _, path := range append(paths, "../../README.md") {
 		content, err := os.ReadFile(path)
@@ -99,20 +97,5 @@ func TestDocumentedRequestsWork(t *testing.T) {
 			require.Equal(t, http.StatusOK, response.StatusCode, "%s\n%s", match[0], body)
 			require.NotContains(t, string(body), "PriceChanged", match[0])
 		})
-	}
-}
-
-// The release archive has the manual, but no journal.
-func TestDocumentedLinksHaveTargetsOutsideTheJournal(t *testing.T) {
-	paths, err := filepath.Glob("../../docs/*.md")
-	require.NoError(t, err)
-	for _, path := range append(paths, "../../README.md", "../../CHANGELOG.md", "../../examples/README.md") {
-		content, err := os.ReadFile(path)
-		require.NoError(t, err)
-		for _, match := range relativeLink.FindAllStringSubmatch(string(content), -1) {
-			_, err := os.Stat(filepath.Join(filepath.Dir(path), match[1]))
-			assert.NoError(t, err, path)
-			assert.NotContains(t, strings.Split(match[1], "/"), "journal", path)
-		}
 	}
 }

@@ -37,6 +37,7 @@ func newRootCommand() *cobra.Command {
 	addCommandGroup(root, "Standby", newStandbyCommand())
 	addCommandGroup(root, "Testing", newBenchCommand(), newVerifyCommand())
 	root.AddCommand(newVersionCommand())
+	addHelpTexts(root)
 	addInputChecks(root)
 	return root
 }
