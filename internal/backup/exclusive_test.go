@@ -16,6 +16,7 @@ import (
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/server/node"
+	"github.com/wildgate/tagstore/internal/testing/ports"
 )
 
 // interruptibleCount exceeds the appends that a write has in flight.
@@ -31,6 +32,7 @@ type restartableNode struct {
 
 func startRestartableNode(t *testing.T) *restartableNode {
 	n := &restartableNode{t: t, config: node.NewStandaloneConfig(t.TempDir())}
+	ports.ReserveForTest(t, &n.config.GRPCAddress, &n.config.PeerAddress)
 	n.startNode()
 	t.Cleanup(func() { require.NoError(t, n.running.Stop()) })
 	return n
@@ -39,7 +41,6 @@ func startRestartableNode(t *testing.T) *restartableNode {
 func (n *restartableNode) startNode() {
 	started, err := node.StartStandalone(n.t.Context(), n.config)
 	require.NoError(n.t, err)
-	n.config.PeerAddress = string(started.Info().ID)
 	n.running, n.Store = started, connectStore(n.t, client.Config{Endpoints: []string{started.Info().GRPCAddress}})
 }
 

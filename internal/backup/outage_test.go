@@ -43,7 +43,6 @@ func TestKeyCheckOutlastsTheRetryTimeoutOfItsClient(t *testing.T) {
 	const clientRetryTimeout = 100 * time.Millisecond
 	target := startRestartableNode(t)
 	appendShowEvents(t, target.Store, 1)
-	target.config.GRPCAddress = target.running.Info().GRPCAddress
 	store := connectStore(t, client.Config{Endpoints: []string{target.config.GRPCAddress}, RetryTimeout: clientRetryTimeout})
 	progressCount, stopped, finished := 0, make(chan error, 1), make(chan error, 1)
 	store.OnProgress = func(uint64, uint64) {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/testing/ports"
 )
 
 // testRecord is the DNS record of every name.
@@ -96,8 +97,9 @@ func TestEachSeedScopeAwaitsItsAddresses(t *testing.T) {
 	})
 	first, second, proxied := startTestNode(t, 0).address, startTestNode(t, 0).address, startTestNode(t, 0, setNamedID)
 	proxy := protocol.Address{Node: protocol.NodeID(proxied.config.Listener.Addr().String())}
-	listener, closed := openListener(t)
-	require.NoError(t, listener.Close())
+	var closedAddress string
+	ports.ReserveForTest(t, &closedAddress)
+	closed := protocol.Address{Node: protocol.NodeID(closedAddress), Actor: protocol.ActorReplica}
 	toIPv6 := func(address protocol.Address) protocol.Address {
 		return protocol.Address{Node: protocol.NodeID(strings.Replace(string(address.Node), "127.0.0.1", "[::ffff:127.0.0.1]", 1))}
 	}

@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/internal/testing/ports"
 )
 
 func TestNodeWithTheDataOfAnotherClusterNamesThatCause(t *testing.T) {
@@ -18,6 +20,7 @@ func TestNodeWithTheDataOfAnotherClusterNamesThatCause(t *testing.T) {
 	original, other := startCluster(), startCluster()
 	defer func() { require.NoError(t, other.Stop()) }()
 	config := NewStandaloneConfig(t.TempDir())
+	ports.ReserveForTest(t, &config.PeerAddress)
 	config.Roles, config.Seeds = []string{"gateway"}, []string{string(original.Info().ID)}
 	member, err := Start(config)
 	require.NoError(t, err)
@@ -25,7 +28,7 @@ func TestNodeWithTheDataOfAnotherClusterNamesThatCause(t *testing.T) {
 	require.NoError(t, member.Stop())
 	require.NoError(t, original.Stop())
 
-	config.PeerAddress, config.Seeds = string(member.Info().ID), []string{string(other.Info().ID)}
+	config.Seeds = []string{string(other.Info().ID)}
 	member, err = Start(config)
 	require.NoError(t, err)
 	defer func() { require.NoError(t, member.Stop()) }()

@@ -11,14 +11,17 @@ import (
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/server/admin"
+	"github.com/wildgate/tagstore/internal/testing/ports"
 )
 
 func TestRestartedNodeRemembersAnInitializer(t *testing.T) {
 	t.Parallel()
 	config := NewStandaloneConfig(t.TempDir())
+	ports.ReserveForTest(t, &config.PeerAddress)
 	seed, err := Start(config)
 	require.NoError(t, err)
 	initializerConfig := NewStandaloneConfig(t.TempDir())
+	ports.ReserveForTest(t, &initializerConfig.PeerAddress)
 	initializerConfig.Seeds = []string{string(seed.Info().ID)}
 	initializer, err := Start(initializerConfig)
 	require.NoError(t, err)
@@ -34,7 +37,6 @@ func TestRestartedNodeRemembersAnInitializer(t *testing.T) {
 	require.NoError(t, initializer.Stop())
 	require.NoError(t, seed.Stop())
 
-	config.PeerAddress = string(seed.Info().ID)
 	seed, err = Start(config)
 	require.NoError(t, err)
 	defer func() { require.NoError(t, seed.Stop()) }()
@@ -44,6 +46,7 @@ func TestRestartedNodeRemembersAnInitializer(t *testing.T) {
 func TestRestartedInitializerRemembersItsVoters(t *testing.T) {
 	t.Parallel()
 	config := NewStandaloneConfig(t.TempDir())
+	ports.ReserveForTest(t, &config.PeerAddress)
 	initializer, err := Start(config)
 	require.NoError(t, err)
 	absentVoter, err := Start(NewStandaloneConfig(t.TempDir()))
@@ -57,7 +60,6 @@ func TestRestartedInitializerRemembersItsVoters(t *testing.T) {
 	require.NoError(t, <-stored)
 	require.NoError(t, initializer.Stop())
 
-	config.PeerAddress = string(initializer.Info().ID)
 	initializer, err = Start(config)
 	require.NoError(t, err)
 	defer func() { require.NoError(t, initializer.Stop()) }()

@@ -9,13 +9,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/cluster/transport/handshake"
+	"github.com/wildgate/tagstore/internal/testing/ports"
 )
 
 func TestRestartedVoterRefusesAProcessThatItsLogHasReplaced(t *testing.T) {
 	config := NewStandaloneConfig(t.TempDir())
+	ports.ReserveForTest(t, &config.PeerAddress)
 	voter, err := StartStandalone(t.Context(), config)
 	require.NoError(t, err)
 	memberConfig := NewStandaloneConfig(t.TempDir())
+	ports.ReserveForTest(t, &memberConfig.PeerAddress)
 	memberConfig.Roles, memberConfig.Seeds = []string{"gateway"}, []string{string(voter.Info().ID)}
 	member, err := Start(memberConfig)
 	require.NoError(t, err)
@@ -27,7 +30,7 @@ func TestRestartedVoterRefusesAProcessThatItsLogHasReplaced(t *testing.T) {
 	require.NoError(t, voter.Stop())
 
 	// It awaits the stopped member, and so gets no view.
-	config.PeerAddress, config.Seeds = string(voter.Info().ID), []string{string(member.Info().ID)}
+	config.Seeds = []string{string(member.Info().ID)}
 	voter, err = Start(config)
 	require.NoError(t, err)
 	defer func() { require.NoError(t, voter.Stop()) }()

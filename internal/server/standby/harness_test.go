@@ -18,6 +18,7 @@ import (
 	"github.com/wildgate/tagstore/internal/server/node"
 	"github.com/wildgate/tagstore/internal/server/standby"
 	"github.com/wildgate/tagstore/internal/testing/localcluster"
+	"github.com/wildgate/tagstore/internal/testing/ports"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -39,6 +40,8 @@ func startCluster(t *testing.T) *testCluster {
 
 func startConfiguredCluster(t *testing.T, config node.Config, clientConfig client.Config) *testCluster {
 	config.Logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
+	ports.ReserveForTest(t, &config.GRPCAddress, &config.PeerAddress)
+	clientConfig.Endpoints = []string{config.GRPCAddress}
 	c := &testCluster{t: t, config: config, clientConfig: clientConfig}
 	c.startNode()
 	t.Cleanup(c.stopNode)
@@ -50,8 +53,6 @@ func (c *testCluster) startNode() {
 	var err error
 	c.node, err = node.StartStandalone(c.t.Context(), c.config)
 	require.NoError(c.t, err)
-	info := c.node.Info()
-	c.config.GRPCAddress, c.config.PeerAddress, c.clientConfig.Endpoints = info.GRPCAddress, string(info.ID), []string{info.GRPCAddress}
 	c.Client, err = client.Connect(c.t.Context(), c.clientConfig)
 	require.NoError(c.t, err)
 }

@@ -21,11 +21,13 @@ import (
 	"github.com/wildgate/tagstore/internal/server/node"
 	"github.com/wildgate/tagstore/internal/testing/localcluster"
 	"github.com/wildgate/tagstore/internal/testing/localcluster/clustertest"
+	"github.com/wildgate/tagstore/internal/testing/ports"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
 func newStandaloneConfig(t *testing.T) node.Config {
 	config := node.NewStandaloneConfig(t.TempDir())
+	ports.ReserveForTest(t, &config.HTTPAddress, &config.GRPCAddress)
 	config.Logger = slog.New(slog.DiscardHandler)
 	return config
 }

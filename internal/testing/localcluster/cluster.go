@@ -55,6 +55,9 @@ type Config struct {
 	// ProxyPeers routes peer traffic through in-process proxies, which CutLink
 	// and IsolateNode require. It excludes TLS.
 	ProxyPeers bool
+	// KeepReservation, if set, takes the reservation of each peer port, which Stop otherwise releases.
+	// A later Start on Directory needs those ports.
+	KeepReservation func(io.Closer)
 	// OnExit, if set, is called when a process ends before Stop.
 	OnExit func(index int, node Node, err error)
 }
@@ -133,6 +136,9 @@ func (c *Cluster) startNodes() error {
 	nodeCount := cmp.Or(c.config.NodeCount, existingCount, defaultNodeCount)
 	if nodeCount < existingCount {
 		return fmt.Errorf("node count %d is below the %d nodes that directory %s holds", nodeCount, existingCount, c.config.Directory)
+	}
+	if err := c.reserveKnownPeerAddresses(); err != nil {
+		return err
 	}
 	c.config.limitPreallocation(nodeCount, prefault.GetAvailableBytes())
 	for range nodeCount {

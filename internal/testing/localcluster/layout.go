@@ -3,15 +3,12 @@ package localcluster
 import (
 	"fmt"
 	"net"
-	"net/netip"
 
 	"github.com/wildgate/tagstore/internal/storage/jsonfile"
+	"github.com/wildgate/tagstore/internal/testing/ports"
 )
 
-const (
-	layoutName  = "layout.json"
-	freeAddress = "127.0.0.1:0"
-)
+const layoutName = "layout.json"
 
 // The offsets of a node's ports from its first.
 const (
@@ -41,43 +38,42 @@ func (c *Cluster) addMember() (err error) {
 	if added.GRPCAddress, err = c.reserveAddress(c.getDefaultAddress(index, grpcPortOffset)); err != nil {
 		return err
 	}
-	isKnown := index < len(c.layout.PeerAddresses)
-	peerAddress := c.getDefaultAddress(index, peerPortOffset)
-	if isKnown {
-		peerAddress = c.layout.PeerAddresses[index]
+	if index == len(c.layout.PeerAddresses) {
+		address, err := c.reservePeerAddress(c.getDefaultAddress(index, peerPortOffset))
+		if err != nil {
+			return err
+		}
+		c.layout.PeerAddresses = append(c.layout.PeerAddresses, address)
 	}
-	if added.PeerAddress, added.peerListenAddress, err = c.openPeerAddress(peerAddress); err != nil {
+	added.PeerAddress = c.layout.PeerAddresses[index]
+	if added.peerListenAddress, err = c.openPeerAddress(added.PeerAddress); err != nil {
 		return err
-	}
-	if !isKnown {
-		c.layout.PeerAddresses = append(c.layout.PeerAddresses, added.PeerAddress)
 	}
 	c.members = append(c.members, added)
 	return nil
 }
 
-// openPeerAddress returns the address that peers dial and the one that the
-// node listens on. They differ when a proxy is between them.
-func (c *Cluster) openPeerAddress(address string) (advertised, listenAddress string, err error) {
+// openPeerAddress returns the address that the node listens on. It differs from
+// address, which peers dial, when a proxy is between them.
+func (c *Cluster) openPeerAddress(address string) (listenAddress string, err error) {
 	if !c.config.ProxyPeers {
-		advertised, err = c.reserveAddress(address)
-		return advertised, advertised, err
+		return address, nil
 	}
-	if listenAddress, err = c.reserveAddress(freeAddress); err != nil {
-		return "", "", err
+	if listenAddress, err = c.reserveAddress(ports.AnyAddress); err != nil {
+		return "", err
 	}
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
-		return "", "", err
+		return "", err
 	}
 	c.resources = append(c.resources, listener)
 	go c.network.serveListener(listener, listenAddress)
-	return listener.Addr().String(), listenAddress, nil
+	return listenAddress, nil
 }
 
 func (c *Cluster) getDefaultAddress(index, portOffset int) string {
 	if c.config.BasePort == 0 {
-		return freeAddress
+		return ports.AnyAddress
 	}
 	return fmt.Sprintf("127.0.0.1:%d", c.config.BasePort+index*portsPerNode+portOffset)
 }
@@ -85,14 +81,31 @@ func (c *Cluster) getDefaultAddress(index, portOffset int) string {
 // reserveAddress binds address before any node starts, so that the cluster
 // never sends a request to a port that another program owns.
 func (c *Cluster) reserveAddress(address string) (string, error) {
-	requested, err := netip.ParseAddrPort(address)
-	if err != nil {
-		return "", err
+	bound, reservation, err := ports.Reserve(address)
+	if err == nil {
+		c.resources = append(c.resources, reservation)
 	}
-	bound, reservation, err := reservePort(requested)
-	if err != nil {
-		return "", fmt.Errorf("address %s is not available: %w", address, err)
+	return bound, err
+}
+
+// reservePeerAddress is reserveAddress for a node's ID, which outlives the Cluster.
+func (c *Cluster) reservePeerAddress(address string) (string, error) {
+	if c.config.KeepReservation == nil {
+		return c.reserveAddress(address)
 	}
-	c.resources = append(c.resources, reservation)
-	return bound.String(), nil
+	bound, reservation, err := ports.Reserve(address)
+	if err == nil {
+		c.config.KeepReservation(reservation)
+	}
+	return bound, err
+}
+
+// reserveKnownPeerAddresses precedes every choice of a free port, which could be one of them.
+func (c *Cluster) reserveKnownPeerAddresses() error {
+	for _, address := range c.layout.PeerAddresses {
+		if _, err := c.reservePeerAddress(address); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -4,6 +4,7 @@ package clustertest
 import (
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -72,6 +73,9 @@ func Start(t testing.TB, config localcluster.Config) *localcluster.Cluster {
 	}
 	if config.Directory == "" {
 		config.Directory = t.TempDir()
+	}
+	config.KeepReservation = func(reservation io.Closer) {
+		t.Cleanup(func() { _ = reservation.Close() }) // The socket has no data.
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
 	defer cancel()
