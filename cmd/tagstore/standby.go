@@ -65,7 +65,7 @@ func newStandbyStartCommand() *cobra.Command {
 	newStandbySubcommand(command, "backup", func(config client.Config, link protocol.SourceLink) error {
 		sourceID, err := standby.Start(command.Context(), config, link)
 		if err == nil {
-			command.PrintErrf("The cluster follows cluster %s. `tagstore status` shows its lag.\n", sourceID)
+			command.PrintErrf("The cluster is a standby of cluster %s. `tagstore status` shows whether its nodes reach that, and its lag.\n", sourceID)
 		}
 		return err
 	})
@@ -78,7 +78,7 @@ func newStandbyPromoteCommand() *cobra.Command {
 		Use:   "promote",
 		Short: "Make the source read-only, and let the standby accept appends",
 		Long: "Make the source read-only, wait until the standby at --endpoints has all its events, and let that accept appends. " +
-			"The source's endpoints and TLS settings default to those of the standby. Repeat the command to resume.",
+			"Until the promotion, the source's endpoints and TLS settings default to those of the standby. Repeat the command to resume.",
 	}
 	var options standby.PromoteOptions
 	command.Flags().BoolVar(&options.AcceptsDataLoss, "accept-data-loss", false, "promote the standby even if it cannot get the source's last events")
@@ -105,10 +105,25 @@ func printPromotion(output io.Writer, promotion standby.Promotion) {
 		fmt.Fprintln(output, "Nothing was lost, and the source is read-only.")
 	case promotion.SourceError == nil:
 		fmt.Fprintf(output, "The source is read-only, and ends at position %d.\n", promotion.SourceHead)
+	case errors.Is(promotion.SourceError, standby.ErrSourceNotContacted):
+		fmt.Fprintln(output, "This command has not contacted the source, which may still accept appends after a forced promotion.\n"+
+			"To make sure that it is read-only, repeat this command with --source-endpoints, and with --source-tls or --source-tls-ca if it uses TLS.")
 	default:
 		fmt.Fprintf(output, "The source may have later events, and may still accept appends: %v\n"+
-			"Keep clients away from it. Once it answers, repeat this command with --source-endpoints to make it read-only.\n", promotion.SourceError)
+			"Keep clients away from it. Once it answers, repeat this command with `%s` to make it read-only.\n", promotion.SourceError, formatSourceFlags(promotion.SourceLink))
 	}
+}
+
+// formatSourceFlags returns the flags that select link. FILE stands for the file of its authority.
+func formatSourceFlags(link protocol.SourceLink) string {
+	flags := "--source-endpoints " + strings.Join(link.Endpoints, ",")
+	switch {
+	case link.Authority != "":
+		return flags + " --source-tls-ca FILE"
+	case link.UsesTLS:
+		return flags + " --source-tls"
+	}
+	return flags
 }
 
 func newCancelPromotionCommand() *cobra.Command {

@@ -1,6 +1,7 @@
 package standby
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,25 +37,35 @@ type Promotion struct {
 	ClusterID string
 	// ForkPosition is the last position that it shares with its source.
 	ForkPosition uint64
-	// IsComplete is set if the source was read-only at ForkPosition.
+	// IsComplete is set if the source has answered this command that it is read-only at ForkPosition.
 	IsComplete bool
 	// SourceHead is valid if SourceError is nil. Otherwise the source may still accept appends.
 	SourceHead  uint64
 	SourceError error
+	// SourceLink has the settings with which the command has tried the source, without the token, if SourceError is set.
+	// The promoted cluster no longer has them.
+	SourceLink protocol.SourceLink
 }
+
+// ErrSourceNotContacted is the SourceError of a repeated promotion without the source's endpoints.
+var ErrSourceNotContacted = errors.New("this command has not contacted it")
+
+var errUnfinishedRestore = errors.New("the source has an unfinished restore or import")
 
 type promoter struct {
 	PromoteOptions
 	standby, source *remoteCluster
 	// mayHaveSuccessor is set once the source may be read-only.
 	mayHaveSuccessor bool
+	// retired is the state in which the source was read-only when takeOver ended the standby, or nil.
+	retired *tagstorev1.RestoreState
 }
 
 // Promote ends the standby of config. After an interruption it resumes, and on a promoted cluster it only makes the source read-only.
 func Promote(ctx context.Context, config client.Config, options PromoteOptions) (Promotion, error) {
 	p := &promoter{PromoteOptions: options}
 	var err error
-	if p.standby, err = dialCluster("the standby", config, standbyTimeout); err != nil {
+	if p.standby, err = dialCluster(standbyRole, config, standbyTimeout); err != nil {
 		return Promotion{}, err
 	}
 	defer p.standby.closeConnections()
@@ -66,49 +77,71 @@ func Promote(ctx context.Context, config client.Config, options PromoteOptions) 
 		return Promotion{}, fmt.Errorf("cluster %s is no standby: cluster %s takes over from it", own.ClusterId, own.SuccessorId)
 	case own.Standby == nil && own.PredecessorId == "":
 		return Promotion{}, fmt.Errorf("cluster %s is no standby; --endpoints must lead to the standby", own.ClusterId)
-	case own.Standby == nil && (describePromotion(own).IsComplete || len(options.Link.Endpoints) == 0):
-		return describePromotion(own), nil
+	case own.Standby == nil && len(options.Link.Endpoints) == 0:
+		return p.describePromotion(own, nil, ErrSourceNotContacted), nil
 	}
-	if p.source, err = dialSource(options.Link, own.Standby.GetLink()); err != nil {
+	p.Link = completeLink(options.Link, own.Standby.GetLink())
+	if p.source, err = dialSource(p.Link); err != nil {
 		return Promotion{}, err
 	}
 	defer p.source.closeConnections()
 	if own.Standby == nil {
-		promotion := describePromotion(own)
-		promotion.SourceHead, promotion.SourceError = p.retireSource(ctx, own.PredecessorId)
+		promotion := p.finishPromotion(ctx, own)
 		return promotion, promotion.SourceError
 	}
-	return p.promoteStandby(ctx, own.Standby.SourceId)
+	return p.promoteStandby(ctx)
 }
 
-func dialSource(link protocol.SourceLink, stored *tagstorev1.SourceLink) (*remoteCluster, error) {
+// completeLink takes the settings that link omits from stored.
+func completeLink(link protocol.SourceLink, stored *tagstorev1.SourceLink) protocol.SourceLink {
 	if len(link.Endpoints) == 0 {
 		link.Endpoints = stored.GetEndpoints()
 	}
 	if !link.UsesTLS {
 		link.UsesTLS, link.Authority = stored.GetUsesTls(), stored.GetAuthority()
 	}
+	return link
+}
+
+func dialSource(link protocol.SourceLink) (*remoteCluster, error) {
 	config, err := BuildClientConfig(link)
 	if err != nil {
 		return nil, err
 	}
-	return dialCluster("the source", config, sourceTimeout)
+	return dialCluster(sourceRole, config, sourceTimeout)
 }
 
-func describePromotion(promoted *tagstorev1.RestoreState) Promotion {
+// describePromotion takes the state in which the source has answered that it is read-only, or else sourceError.
+// The promoted cluster's own state proves nothing about the source: `restore --complete` also sets dcb.History.IsComplete.
+func (p *promoter) describePromotion(promoted, retired *tagstorev1.RestoreState, sourceError error) Promotion {
 	history, _ := promoted.Histories.ToDCB().Find(promoted.PredecessorId)
-	promotion := Promotion{ClusterID: promoted.ClusterId, ForkPosition: history.ForkPosition, IsComplete: history.IsComplete, SourceHead: history.ForkPosition}
-	if !history.IsComplete {
-		promotion.SourceError = errors.New("this command has not contacted it")
+	promotion := Promotion{ClusterID: promoted.ClusterId, ForkPosition: history.ForkPosition, SourceError: sourceError}
+	if sourceError != nil {
+		promotion.SourceLink = p.Link
+		promotion.SourceLink.Token = ""
+		return promotion
 	}
+	promotion.SourceHead = retired.Head
+	promotion.IsComplete = history.IsComplete && retired.ClusterId == promoted.PredecessorId && retired.Head == history.ForkPosition
 	return promotion
 }
 
-func (p *promoter) promoteStandby(ctx context.Context, sourceID string) (Promotion, error) {
+// finishPromotion makes the source of promoted read-only, unless takeOver has just done that.
+func (p *promoter) finishPromotion(ctx context.Context, promoted *tagstorev1.RestoreState) Promotion {
+	if p.retired != nil {
+		if promotion := p.describePromotion(promoted, p.retired, nil); promotion.IsComplete {
+			return promotion
+		}
+	}
+	retired, err := p.retireSource(ctx, promoted)
+	return p.describePromotion(promoted, retired, err)
+}
+
+func (p *promoter) promoteStandby(ctx context.Context) (Promotion, error) {
 	promoted, err := p.promoteWithoutLoss(ctx)
 	switch {
 	case err == nil:
-		return describePromotion(promoted), nil
+		return p.finishPromotion(ctx, promoted), nil
 	case p.AcceptsDataLoss && !isCredentialError(err) && ctx.Err() == nil:
 	case p.mayHaveSuccessor:
 		return Promotion{}, fmt.Errorf("%w; the source may be read-only now: repeat this command, or undo it with `tagstore standby cancel-promotion`", err)
@@ -121,11 +154,10 @@ func (p *promoter) promoteStandby(ctx context.Context, sourceID string) (Promoti
 	if forceError != nil {
 		return Promotion{}, forceError
 	}
-	promotion := describePromotion(promoted)
-	if promotion.SourceError = err; p.source.clusterID != "" {
-		promotion.SourceHead, promotion.SourceError = p.retireSource(ctx, sourceID)
+	if p.source.clusterID == "" {
+		return p.describePromotion(promoted, nil, err), nil
 	}
-	return promotion, nil
+	return p.finishPromotion(ctx, promoted), nil
 }
 
 func (p *promoter) promoteWithoutLoss(ctx context.Context) (*tagstorev1.RestoreState, error) {
@@ -169,7 +201,11 @@ func (p *promoter) takeOver(ctx context.Context, own, source *tagstorev1.Restore
 	if err := p.waitForHead(ctx, retired.Head); err != nil {
 		return nil, err
 	}
-	return p.standby.changeState(ctx, newChangeRequest(tagstorev1.ChangeStandbyStateRequest_ACTION_PROMOTE, own, retired))
+	own, err = p.standby.changeState(ctx, newChangeRequest(tagstorev1.ChangeStandbyStateRequest_ACTION_PROMOTE, own, retired))
+	if err == nil && own.Standby == nil {
+		p.retired = retired
+	}
+	return own, err
 }
 
 func (c *remoteCluster) setSuccessor(ctx context.Context, state *tagstorev1.RestoreState, successorID string) (*tagstorev1.RestoreState, error) {
@@ -195,7 +231,7 @@ func checkRetirement(own, source *tagstorev1.RestoreState) error {
 	case source.Standby != nil:
 		return fmt.Errorf("the source is itself a standby of cluster %s; promote it first, or follow that cluster with `tagstore standby start`", source.Standby.SourceId)
 	case source.SourceId != 0:
-		return errors.New("the source has an unfinished restore or import")
+		return errUnfinishedRestore
 	case source.SuccessorId != "" && source.SuccessorId != own.ClusterId:
 		return fmt.Errorf("cluster %s takes over from the source; follow it with `tagstore standby start`", source.SuccessorId)
 	}
@@ -231,67 +267,73 @@ func (p *promoter) promoteWithLoss(ctx context.Context) (*tagstorev1.RestoreStat
 	return own, err
 }
 
-// retireSource makes the source of a promoted cluster read-only, and returns its last position.
-func (p *promoter) retireSource(ctx context.Context, sourceID string) (head uint64, err error) {
-	own, err := p.standby.getState(ctx)
-	if err != nil {
-		return 0, err
-	}
+// retireSource makes the source of promoted read-only, and returns the state in which it is.
+func (p *promoter) retireSource(ctx context.Context, promoted *tagstorev1.RestoreState) (*tagstorev1.RestoreState, error) {
 	source, err := p.source.getState(ctx)
-	for ; err == nil; source, err = p.source.setSuccessor(ctx, source, own.ClusterId) {
-		if !continuesHistory(source, sourceID) || continuesHistory(source, own.ClusterId) {
-			return 0, fmt.Errorf("the source's endpoints lead to cluster %s; expected cluster %s", source.ClusterId, sourceID)
+	for ; err == nil; source, err = p.source.setSuccessor(ctx, source, promoted.ClusterId) {
+		if !continuesHistory(source, promoted.PredecessorId) || continuesHistory(source, promoted.ClusterId) {
+			return nil, fmt.Errorf("the source's endpoints lead to cluster %s; expected cluster %s", source.ClusterId, promoted.PredecessorId)
 		}
-		if err := checkRetirement(own, source); err != nil || source.SuccessorId != "" {
-			return source.Head, err
+		if err := checkRetirement(promoted, source); err != nil || source.SuccessorId != "" {
+			return source, err
 		}
 	}
-	return 0, err
+	return nil, err
 }
 
 // CancelPromotion makes the source writable again. If standbyConfig is nil, the caller states that the standby will never serve again.
 func CancelPromotion(ctx context.Context, standbyConfig *client.Config, link protocol.SourceLink) error {
-	source, err := dialSource(link, nil)
+	source, err := dialSource(link)
 	if err != nil {
 		return err
 	}
 	defer source.closeConnections()
 	retired, err := source.getState(ctx)
-	if err != nil || retired.SuccessorId == "" {
-		return errors.Join(err, checkWritable(retired))
+	if err == nil {
+		err = checkWritable(retired)
 	}
-	if standbyConfig != nil {
-		if err := fenceStandby(ctx, *standbyConfig, retired.SuccessorId); err != nil {
-			return err
-		}
+	if err == nil && standbyConfig != nil {
+		err = fenceStandby(ctx, *standbyConfig, retired)
+	}
+	if err != nil || retired.SuccessorId == "" {
+		return err
 	}
 	if retired, err = source.setSuccessor(ctx, retired, ""); err == nil && retired.SuccessorId != "" {
 		return errConcurrentChange
 	}
-	return err
+	return cmp.Or(err, checkWritable(retired))
 }
 
+// checkWritable fails if the cluster with state refuses appends for another reason than a successor.
 func checkWritable(state *tagstorev1.RestoreState) error {
-	if state.GetStandby() != nil {
+	switch {
+	case state.GetStandby() != nil:
 		return fmt.Errorf("--source-endpoints leads to the standby %s", state.ClusterId)
+	case state.GetSourceId() != 0:
+		return errUnfinishedRestore
 	}
 	return nil
 }
 
-// fenceStandby voids the promotions of the standby successorID that have begun.
-func fenceStandby(ctx context.Context, config client.Config, successorID string) error {
-	standby, err := dialCluster("the standby", config, standbyTimeout)
+// fenceStandby voids the promotions of the successor of source that have begun. It fails if one has taken effect.
+func fenceStandby(ctx context.Context, config client.Config, source *tagstorev1.RestoreState) error {
+	standby, err := dialCluster(standbyRole, config, standbyTimeout)
 	if err != nil {
 		return err
 	}
 	defer standby.closeConnections()
 	own, err := standby.getState(ctx)
-	if err == nil && own.ClusterId != successorID {
-		return fmt.Errorf("the source is read-only in favour of cluster %s, but --endpoints leads to cluster %s", successorID, own.ClusterId)
+	switch {
+	case err != nil:
+		return err
+	case source.SuccessorId == "" && own.PredecessorId != "" && own.ClusterId != source.ClusterId && continuesHistory(source, own.PredecessorId):
+		return fmt.Errorf("cluster %s has been promoted already, and the source accepts appends too; make it read-only with `tagstore standby promote --source-endpoints`", own.ClusterId)
+	case source.SuccessorId == "":
+		return nil
+	case own.ClusterId != source.SuccessorId:
+		return fmt.Errorf("the source is read-only in favour of cluster %s, but --endpoints leads to cluster %s", source.SuccessorId, own.ClusterId)
 	}
-	if err == nil {
-		own, err = standby.changeState(ctx, newChangeRequest(tagstorev1.ChangeStandbyStateRequest_ACTION_FENCE, own, nil))
-	}
+	own, err = standby.changeState(ctx, newChangeRequest(tagstorev1.ChangeStandbyStateRequest_ACTION_FENCE, own, nil))
 	if err == nil && own.Standby == nil {
 		return fmt.Errorf("cluster %s has been promoted already; to fail back, start an empty cluster as its standby", own.ClusterId)
 	}

@@ -59,8 +59,11 @@ func TestPromotionUnderLoadLosesNothing(t *testing.T) {
 	source.stopNode()
 	repeated, err := follower.promote(standby.PromoteOptions{})
 	require.NoError(t, err)
-	require.Equal(t, promotion, repeated)
+	require.Equal(t, standby.Promotion{ClusterID: follower.ClusterID(), ForkPosition: fork, SourceError: standby.ErrSourceNotContacted}, repeated)
 	source.startNode()
+	repeated, err = follower.promote(standby.PromoteOptions{Link: source.getLink()})
+	require.NoError(t, err)
+	require.Equal(t, promotion, repeated)
 	requireReadOnly(t, source)
 	require.ErrorContains(t, standby.CancelPromotion(t.Context(), &follower.clientConfig, source.getLink()), "has been promoted already")
 

@@ -1,7 +1,9 @@
 package standby
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"sync"
@@ -18,19 +20,28 @@ import (
 // hedgeDelay is how long an endpoint that does not answer delays the attempt on the next.
 const hedgeDelay = 250 * time.Millisecond
 
+// clusterRole names a cluster and its flags in errors.
+type clusterRole struct{ role, flagPrefix string }
+
+var (
+	standbyRole = clusterRole{"the standby", "--"}
+	sourceRole  = clusterRole{"the source", "--source-"}
+)
+
 // remoteCluster is a cluster as an operator's command sees it. It uses only the first cluster that answers.
 type remoteCluster struct {
-	// role starts its errors.
-	role      string
+	clusterRole
 	clusterID string
 	// endpoints starts with the one that has answered last.
 	endpoints []*endpoint
 	// timeout bounds each call with its retries.
 	timeout time.Duration
+	// tlsConfig is nil without TLS.
+	tlsConfig *tls.Config
 }
 
-func dialCluster(role string, config client.Config, timeout time.Duration) (*remoteCluster, error) {
-	c := &remoteCluster{role: role, clusterID: config.ClusterID, timeout: timeout}
+func dialCluster(role clusterRole, config client.Config, timeout time.Duration) (*remoteCluster, error) {
+	c := &remoteCluster{clusterRole: role, clusterID: config.ClusterID, timeout: timeout, tlsConfig: config.TLS}
 	for _, address := range config.Endpoints {
 		dialed, err := dialEndpoint(address, config)
 		if err != nil {
@@ -40,7 +51,7 @@ func dialCluster(role string, config client.Config, timeout time.Duration) (*rem
 		c.endpoints = append(c.endpoints, dialed)
 	}
 	if len(c.endpoints) == 0 {
-		return nil, fmt.Errorf("%s has no endpoints", role)
+		return nil, fmt.Errorf("%s has no endpoints", c.role)
 	}
 	return c, nil
 }
@@ -58,7 +69,13 @@ func callCluster[Result any](ctx context.Context, c *remoteCluster, call func(co
 	var attempts sync.WaitGroup
 	var mutex sync.Mutex
 	err, answeredIndex := context.DeadlineExceeded, -1
+	tlsErrors := make([]error, len(c.endpoints))
 	for index, target := range c.endpoints {
+		attempts.Go(func() {
+			if waitFor(callContext, c.timeout/2) == nil {
+				tlsErrors[index] = findTLSMismatch(callContext, target.address, c.tlsConfig)
+			}
+		})
 		attempts.Go(func() {
 			// The last attempts start within the first half of the timeout.
 			for delay := time.Duration(index) * min(hedgeDelay, c.timeout/time.Duration(2*len(c.endpoints))); waitFor(callContext, delay) == nil; delay = retryDelay {
@@ -78,6 +95,8 @@ func callCluster[Result any](ctx context.Context, c *remoteCluster, call func(co
 	switch {
 	case answeredIndex < 0 && ctx.Err() != nil:
 		return result, context.Cause(ctx)
+	case answeredIndex < 0 && cmp.Or(tlsErrors...) != nil:
+		return result, fmt.Errorf("%s cannot be reached, because %w; check %[3]stls and %[3]stls-ca", c.role, cmp.Or(tlsErrors...), c.flagPrefix)
 	case answeredIndex < 0:
 		return result, fmt.Errorf("%s has not answered within %v: %w", c.role, c.timeout, err)
 	case status.Code(err) == codes.Unimplemented:
@@ -87,6 +106,26 @@ func callCluster[Result any](ctx context.Context, c *remoteCluster, call func(co
 	}
 	c.endpoints[0], c.endpoints[answeredIndex] = c.endpoints[answeredIndex], c.endpoints[0]
 	return result, nil
+}
+
+// findTLSMismatch tries a TLS handshake with address, and sends nothing else. It returns nil unless the answer contradicts config,
+// which is nil without TLS. To gRPC such an endpoint looks like one that has stopped.
+func findTLSMismatch(ctx context.Context, address string, config *tls.Config) error {
+	connection, err := (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", address)
+	if err == nil {
+		defer connection.Close()
+	}
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	_, isPlaintext := errors.AsType[tls.RecordHeaderError](err)
+	switch {
+	case config == nil && (err == nil || isUntrusted):
+		return fmt.Errorf("%s requires TLS", address)
+	case config != nil && isUntrusted:
+		return fmt.Errorf("%s has answered with a certificate that is not trusted: %w", address, err)
+	case config != nil && isPlaintext:
+		return fmt.Errorf("%s has answered without TLS", address)
+	}
+	return nil
 }
 
 func isTransient(err error) bool {

@@ -35,12 +35,12 @@ func Start(ctx context.Context, config client.Config, link protocol.SourceLink) 
 	if err != nil {
 		return "", err
 	}
-	standby, err := dialCluster("the standby", config, standbyTimeout)
+	standby, err := dialCluster(standbyRole, config, standbyTimeout)
 	if err != nil {
 		return "", err
 	}
 	defer standby.closeConnections()
-	source, err := dialCluster("the source", sourceConfig, sourceTimeout)
+	source, err := dialCluster(sourceRole, sourceConfig, sourceTimeout)
 	if err != nil {
 		return "", err
 	}

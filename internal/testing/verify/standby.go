@@ -155,7 +155,8 @@ func (s *standbyRun) promoteStandby(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.source.config.RecoveryTimeout)
 	defer cancel()
-	promotion, err := standby.Promote(ctx, s.getConfig(), standby.PromoteOptions{})
+	// A cluster that is already promoted has dropped the endpoints of its source.
+	promotion, err := standby.Promote(ctx, s.getConfig(), standby.PromoteOptions{Link: protocol.SourceLink{Endpoints: s.link.Addresses}})
 	if err == nil && !promotion.IsComplete {
 		return fmt.Errorf("the promotion is incomplete: %+v", promotion)
 	}
