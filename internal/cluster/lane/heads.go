@@ -75,7 +75,7 @@ func (q *headQueue) handleReply(from protocol.NodeID, reply *protocol.HeadReply)
 	}
 	q.answeredID, q.restore, q.purgeVersion = reply.ID, reply.Restore, reply.PurgeVersion
 	q.leader.recordReply(from)
-	q.history.recordRestore(&reply.Restore)
+	q.history.recordRestore(&reply.Restore, q.env.WallTime())
 	q.history.recordToken(dcb.NewFenceToken(reply.Head), q.env.WallTime())
 	var err *dcb.Error
 	if reply.Restore.IsInProgress() {

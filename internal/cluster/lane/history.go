@@ -68,9 +68,13 @@ func (h *knownHistory) findTokenBefore(moment time.Time) dcb.FenceToken {
 // slide by half its length before the commit request arrives.
 func (h *knownHistory) getRecentPosition() uint64 { return h.windowStart + (h.head-h.windowStart)/2 }
 
-func (h *knownHistory) recordRestore(restore *protocol.Restore) {
+func (h *knownHistory) recordRestore(restore *protocol.Restore, now time.Time) {
 	if restore.Version >= h.restore.Version {
 		h.restore = *restore
+	}
+	// A promotion fences every key, and the token of its head precedes that fence.
+	if restore.PredecessorID != "" {
+		h.recordToken(dcb.FenceToken{Position: restore.Position, LogIndex: restore.Version}, now)
 	}
 }
 

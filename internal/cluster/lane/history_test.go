@@ -61,3 +61,13 @@ func TestRetriedAppendChecksItsBarePositionAgain(t *testing.T) {
 	require.ErrorContains(t, appended.err, "is the bare position 1000")
 	require.Empty(t, h.takeCommitBatches())
 }
+
+func TestTokenPassesTheFenceOfAKnownPromotion(t *testing.T) {
+	h := newHarness(t)
+	h.backend.SubmitCounts([]backend.CountCall{{Request: &dcb.CountRequest{}, Done: (&outcome[dcb.CountResult]{}).recordResult}})
+	h.flushLane()
+	for _, sent := range machinetest.TakeMessages[*protocol.HeadRequest](h.env) {
+		h.deliverMessage("a", &protocol.HeadReply{ID: sent.Message.ID, Head: initialHead, Restore: protocol.Restore{Version: 500, Position: initialHead, PredecessorID: "source"}})
+	}
+	require.Equal(t, dcb.FenceToken{Position: initialHead, LogIndex: 500}, h.lane.GetFenceToken())
+}

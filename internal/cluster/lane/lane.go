@@ -186,7 +186,7 @@ func (l *Lane) installMap(clusterMap *protocol.ClusterMap) {
 		l.topology.addIdleRouters(previous, l.env.Address().Node)
 	}
 	l.topology.rankPeers(l.env.Random(), l.now)
-	l.history.recordRestore(&clusterMap.Restore)
+	l.history.recordRestore(&clusterMap.Restore, l.env.WallTime())
 	l.identity.Store(&identity{clusterMap.Hasher, l.topology.historyID})
 }
 

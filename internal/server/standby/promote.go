@@ -20,6 +20,9 @@ const (
 	// The source stays writable until the standby reaches a recent head of it within maxCatchUpDuration.
 	maxCatchUpDuration = 2 * time.Second
 	headPollInterval   = 20 * time.Millisecond
+	// A promotion fences every call that may have begun before it. Within commitWait, gateways and connected clients get a token that passes the fence.
+	// A call without that token passes if any of its replies takes less than commitWait. See journal/bug-first-append-after-promotion.md.
+	commitWait = 500 * time.Millisecond
 )
 
 // PromoteOptions configures Promote.
@@ -62,9 +65,16 @@ type promoter struct {
 }
 
 // Promote ends the standby of config. After an interruption it resumes, and on a promoted cluster it only makes the source read-only.
+// It returns commitWait after the cluster has begun to accept appends.
 func Promote(ctx context.Context, config client.Config, options PromoteOptions) (Promotion, error) {
-	p := &promoter{PromoteOptions: options}
-	var err error
+	promotion, err := (&promoter{PromoteOptions: options}).promoteCluster(ctx, config)
+	if err == nil {
+		_ = waitFor(ctx, commitWait) // The promotion has taken effect, also if ctx ends.
+	}
+	return promotion, err
+}
+
+func (p *promoter) promoteCluster(ctx context.Context, config client.Config) (_ Promotion, err error) {
 	if p.standby, err = dialCluster(standbyRole, config, standbyTimeout); err != nil {
 		return Promotion{}, err
 	}
@@ -77,10 +87,10 @@ func Promote(ctx context.Context, config client.Config, options PromoteOptions) 
 		return Promotion{}, fmt.Errorf("cluster %s is no standby: cluster %s takes over from it", own.ClusterId, own.SuccessorId)
 	case own.Standby == nil && own.PredecessorId == "":
 		return Promotion{}, fmt.Errorf("cluster %s is no standby; --endpoints must lead to the standby", own.ClusterId)
-	case own.Standby == nil && len(options.Link.Endpoints) == 0:
+	case own.Standby == nil && len(p.Link.Endpoints) == 0:
 		return p.describePromotion(own, nil, ErrSourceNotContacted), nil
 	}
-	p.Link = completeLink(options.Link, own.Standby.GetLink())
+	p.Link = completeLink(p.Link, own.Standby.GetLink())
 	if p.source, err = dialSource(p.Link); err != nil {
 		return Promotion{}, err
 	}
