@@ -52,7 +52,7 @@ A node whose map predates a whole restore may refuse a valid pair with `cluster_
 | 4 and 5, restored | One fork, without the source's ID | One entry with an empty ID. It refuses bare positions, and matches no cursor |
 | 4 and 5, recovered | The recoveries' IDs, and the first fork | From log entries, each ended history. From a snapshot, only the first: several recoveries can start one history, so the later IDs and forks do not follow from it |
 
-So two voters can list different numbers of such histories. Both lists are true, and the shorter one only refuses more.
+So two voters can list different numbers of such histories. Both lists are true, but events take their ID from them, so [the leader's replaces the others](bug-history-ids-differ-between-voters.md).
 
 ## What no system can detect
 

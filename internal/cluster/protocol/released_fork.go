@@ -52,7 +52,7 @@ func (m *RestoreChange) applyReleasedFork(histories dcb.Histories, head uint64) 
 }
 
 // DecodeReleasedRestore decodes m.Restore from a snapshot of data format 4 or 5. It requires m.History.
-// Of the histories that recoveries have ended, such a snapshot has the fork of the first only.
+// Of the histories that recoveries have ended, such a snapshot has the fork of the first only. The first leader makes the lists of all voters equal.
 func (m *ClusterMap) DecodeReleasedRestore(c *Codec) {
 	var fork ReleasedFork
 	m.Restore.codeProgress(c)

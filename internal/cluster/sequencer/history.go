@@ -3,6 +3,7 @@ package sequencer
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -117,6 +118,29 @@ func (s *state) startHistory(recoveries protocol.Recoveries, timestamp int64) {
 		next.Nodes[index].Incarnation = 0
 	}
 	s.clusterMap = &next
+}
+
+// A snapshot of data format 4 or 5 has only the first history that a recovery has ended, and the log has each. So the voters of an upgraded
+// cluster can have different lists, all of them true. Every change of the map therefore carries the list of its leader, which replaces theirs.
+// A gateway serves only after such a change has registered it, so it reports no list that a later leader lacks.
+
+// repairVersion is the ExpectedVersion of such a list. No state has it, so a binary that does not know the repair ignores the change.
+const repairVersion = math.MaxUint64
+
+// newHistoriesRepair returns nil if no forced recovery precedes m.
+func newHistoriesRepair(m *protocol.ClusterMap) *protocol.RestoreChange {
+	if len(m.History.Recoveries) == 0 {
+		return nil
+	}
+	return &protocol.RestoreChange{ExpectedVersion: repairVersion, Histories: new(m.Restore.Histories)}
+}
+
+// repairHistories changes no version, so it has no effect on a voter that agrees with its leader.
+func (s *state) repairHistories(histories dcb.Histories) {
+	if !slices.Equal(s.clusterMap.Restore.Histories, histories) {
+		s.clusterMap = new(*s.clusterMap)
+		s.clusterMap.Restore.Histories = histories
+	}
 }
 
 // isFromEarlierHistory reports whether sender is a gateway that has not registered

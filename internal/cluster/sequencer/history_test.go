@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
@@ -90,4 +91,32 @@ func TestGatewayOfAnEarlierHistoryGetsNoAnswer(t *testing.T) {
 	require.Empty(t, c.replies)
 	c.registerClient()
 	c.requireConvergedHead(3)
+}
+
+// A voter that has read a snapshot of data format 5 lacks histories that another has found in its log.
+func TestVotersAdoptTheHistoriesOfTheirLeader(t *testing.T) {
+	c := loseCommits(t)
+	require.True(t, c.nodes[0].ForceRecovery())
+	c.registerClient()
+	c.waitUntilConverged()
+	leader, _ := c.waitForLeader()
+	expected := leader.state.clusterMap.Restore
+	for _, node := range c.nodes {
+		if node.state != leader.state {
+			node.state.clusterMap = new(*node.state.clusterMap)
+			node.state.clusterMap.Restore.Histories = expected.Histories.Merge(dcb.History{ClusterID: "replayed", ForkPosition: 3})
+		}
+	}
+	c.registerClient()
+	c.waitUntilConverged()
+	for _, node := range c.nodes {
+		require.Equal(t, expected, node.state.clusterMap.Restore)
+		require.Equal(t, leader.state.clusterMap.Version, node.state.clusterMap.Version)
+	}
+}
+
+// The first release of cluster version 6 passes the change to ApplyRestoreChange.
+func TestRepairOfHistoriesIsVoidAsARestoreChange(t *testing.T) {
+	recovered := &protocol.ClusterMap{History: protocol.History{Recoveries: protocol.Recoveries{1}}}
+	require.Same(t, recovered, recovered.ApplyRestoreChange(newHistoriesRepair(recovered), 9, 9))
 }

@@ -183,7 +183,7 @@ func (l *leader) proposeMapChange(change protocol.MapChange) {
 	change.Nodes = placement.DropRefusedDrains(l.clusterMap, change.Nodes)
 	changed := placement.Apply(l.clusterMap, change, l.nextIndex, l.decider.window.Head())
 	if changed != l.clusterMap && !l.isOverloaded() {
-		l.clusterMap, l.open.mapChange = changed, &change
+		l.clusterMap, l.open.mapChange, l.open.restoreChange = changed, &change, newHistoriesRepair(changed)
 		l.proposeCommand()
 	}
 }

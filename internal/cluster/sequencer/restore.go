@@ -26,6 +26,10 @@ func (l *leader) proposeRestoreChange(change *protocol.RestoreChange) {
 }
 
 func (s *state) applyRestoreChange(change *protocol.RestoreChange) {
+	if change.ExpectedVersion == repairVersion && change.Histories != nil {
+		s.repairHistories(*change.Histories)
+		return
+	}
 	changed := s.clusterMap.ApplyRestoreChange(change, s.applied.Index, s.head)
 	if changed != s.clusterMap && change.IsPromotion() {
 		s.keyFences = newPromotionFences(&changed.Restore, s.getTime())
