@@ -151,7 +151,7 @@ func newConnectionPool(config Config, getClusterID func() string) *connectionPoo
 		transport = tcp.NewTLSCredentials(config.TLS)
 	}
 	options := []grpc.DialOption{
-		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(tagstorev1.Codec{}), grpc.MaxCallRecvMsgSize(tagstorev1.MaxMessageBytes)),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(tagstorev1.Codec{}), grpc.MaxCallRecvMsgSize(tagstorev1.MaxResponseBytes)),
 		grpc.WithStaticStreamWindowSize(tagstorev1.StreamWindowBytes),
 		grpc.WithStaticConnWindowSize(tagstorev1.ConnectionWindowBytes),
 		grpc.WithReadBufferSize(tagstorev1.SocketBufferBytes),

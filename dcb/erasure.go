@@ -69,10 +69,15 @@ type EraseResult struct {
 	AlreadyErasedCount uint64 `json:"alreadyErasedCount"`
 }
 
-// ValidateCopy is Validate for an append that a restore or an import has copied from a store. It admits erased events and ErasureType.
+// ValidateCopy is Validate for an append that a restore or an import has copied from a store. It admits erased events, ErasureType,
+// and the excess of Event.CountNamespaceBytes.
 func (r *AppendRequest) ValidateCopy() error {
+	maxTotalBytes := MaxAppendTotalBytes
+	for index := range r.Events {
+		maxTotalBytes += r.Events[index].CountNamespaceBytes()
+	}
 	if !slices.ContainsFunc(r.Events, func(event Event) bool { return event.Erased || event.Type == ErasureType }) {
-		return r.Validate()
+		return r.validateFields(maxTotalBytes)
 	}
 	plain := *r
 	plain.Events = slices.Clone(r.Events)
@@ -89,5 +94,5 @@ func (r *AppendRequest) ValidateCopy() error {
 		}
 		event.Erased = false
 	}
-	return plain.Validate()
+	return plain.validateFields(maxTotalBytes)
 }

@@ -22,6 +22,8 @@ const (
 	MaxMetadataBytes   = 64 << 10
 	// MaxResultBytes bounds Receipt.Result.
 	MaxResultBytes = 64 << 10
+	// MaxNamespaceBytes bounds the name of a token's namespace.
+	MaxNamespaceBytes = 32
 	// MaxChainDistance bounds how far back a chain member's dependency may be.
 	MaxChainDistance = 1 << 16
 )

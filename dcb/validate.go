@@ -12,9 +12,11 @@ import (
 // prepends its part with prependPath, so a valid request allocates nothing.
 
 // Validate returns a CodeInvalidArgument error that names the first invalid field.
-func (r *AppendRequest) Validate() error {
+func (r *AppendRequest) Validate() error { return r.validateFields(MaxAppendTotalBytes) }
+
+func (r *AppendRequest) validateFields(maxTotalBytes int) error {
 	if isCheck := len(r.Events) == 0 && r.Condition != nil && r.Condition.Chain != nil; !isCheck {
-		if err := validateEvents(r.Events); err != nil {
+		if err := validateEvents(r.Events, maxTotalBytes); err != nil {
 			return prependPath(err, "events")
 		}
 	}
@@ -183,11 +185,11 @@ func validateList[T any](list []T, maxCount, maxBytes int, validateElement func(
 	return validateSize(totalSize, maxBytes)
 }
 
-func validateEvents(events []Event) *Error {
+func validateEvents(events []Event, maxTotalBytes int) *Error {
 	if len(events) == 0 {
 		return newInvalidError(" is empty; an append requires at least 1 event")
 	}
-	if err := validateList(events, MaxAppendEvents, MaxAppendTotalBytes, validateEvent); err != nil {
+	if err := validateList(events, MaxAppendEvents, maxTotalBytes, validateEvent); err != nil {
 		return err
 	}
 	dataBytes := 0

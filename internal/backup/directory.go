@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/server/transfer"
 	"github.com/wildgate/tagstore/internal/storage/jsonfile"
 )
 
@@ -175,14 +176,20 @@ func (d *directory) readAppends(after, through uint64, visit func(*storedAppend)
 	return nil
 }
 
-// VerifyDirectory checks that the backup in path is complete and intact.
+// VerifyDirectory checks that the backup in path is complete and intact, and that a restore accepts each of its appends.
 func VerifyDirectory(ctx context.Context, path string, onProgress func(doneCount, totalCount uint64)) (Summary, error) {
 	d, err := openBackup(path, 0)
 	if err != nil {
 		return Summary{}, err
 	}
 	for _, listed := range d.Segments {
-		if err := readSegment(d.getSegmentPath(listed), listed, func(*storedAppend) error { return ctx.Err() }); err != nil {
+		err := readSegment(d.getSegmentPath(listed), listed, func(stored *storedAppend) error {
+			if _, err := transfer.ConvertAppends([]*storedAppend{stored}, 0); err != nil {
+				return fmt.Errorf("a restore would refuse the append at position %d: %w", stored.Position, err)
+			}
+			return ctx.Err()
+		})
+		if err != nil {
 			return Summary{}, err
 		}
 		onProgress(listed.Through, d.Position)

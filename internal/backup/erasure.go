@@ -26,6 +26,10 @@ func hasTombstone(stored *storedAppend) bool {
 	})
 }
 
+func hasErasedEvent(stored *storedAppend) bool {
+	return slices.ContainsFunc(stored.Events, (*tagstorev1.Event).GetErased)
+}
+
 // eraseEvents does to stored what an erasure does in the store, and reports whether that has changed it.
 func eraseEvents(stored *storedAppend, isErased func(index int) bool) (isChanged bool) {
 	for index, event := range stored.Events {
@@ -47,8 +51,7 @@ func erasePositions(stored *storedAppend, positions []uint64) (isChanged bool) {
 
 // alignErasures returns two copies of one append, without the events that are erased in either.
 func alignErasures(first, second *storedAppend) (_, _ *storedAppend) {
-	isErased := (*tagstorev1.Event).GetErased
-	if len(first.Events) != len(second.Events) || !slices.ContainsFunc(first.Events, isErased) && !slices.ContainsFunc(second.Events, isErased) {
+	if len(first.Events) != len(second.Events) || !hasErasedEvent(first) && !hasErasedEvent(second) {
 		return first, second
 	}
 	first, second = proto.CloneOf(first), proto.CloneOf(second)

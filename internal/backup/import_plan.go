@@ -160,11 +160,28 @@ func (p *importPlanner) checkBatch(ctx context.Context, lines []parsedAppend, ap
 		}
 	}
 	for index, parsed := range lines {
+		if err := p.compareErasedLine(ctx, parsed, uses[index]); err != nil {
+			return err
+		}
 		if err := checkKeyUse(parsed, uses[index]); err != nil {
 			return err
 		}
 	}
 	return context.Cause(ctx)
+}
+
+// compareErasedLine corrects use for a line that lacks erased data. The store has compared it with a digest of the original events.
+func (p *importPlanner) compareErasedLine(ctx context.Context, parsed parsedAppend, use *tagstorev1.KeyUse) error {
+	if use.Position == 0 || use.HasSameEvents || parsed.hasDerivedKey || !hasErasedEvent(parsed.storedAppend) {
+		return nil
+	}
+	stored, err := p.store.readAppendAt(ctx, use.Position)
+	if err != nil {
+		return err
+	}
+	fromLine, stored := alignErasures(parsed.storedAppend, stored)
+	use.HasSameEvents = bytes.Equal(protocol.EncodeRecord("", fromLine.ToDCB().Events), protocol.EncodeRecord("", stored.ToDCB().Events))
+	return nil
 }
 
 func (p *importPlanner) addNewAppend(parsed parsedAppend) {

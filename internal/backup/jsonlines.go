@@ -186,15 +186,15 @@ func (p *lineParser) addLine(lineNumber int, text []byte) error {
 	if err != nil {
 		return err
 	}
-	timestamp := line.getDigestTimestamp(&p.previous)
+	timestamp, eventBytes := line.getDigestTimestamp(&p.previous), event.GetSize()-event.CountNamespaceBytes()
 	if p.previous = line; !continuesAppend {
 		p.open = parsedAppend{storedAppend: stored, lineNumber: lineNumber, linePosition: line.Position, lineTimestamp: timestamp, export: line.Export}
 		p.open.isExported, p.open.continuesPart = line.EventCount != 0, continuesPart
 		p.open.export.ClusterID = cmp.Or(line.Export.ClusterID, line.HistoryID)
-		p.openBytes, p.openDataBytes = event.GetSize(), len(event.Data)
+		p.openBytes, p.openDataBytes = eventBytes, len(event.Data)
 		return nil
 	}
-	p.open.Events, p.openBytes = append(p.open.Events, stored.Events...), p.openBytes+event.GetSize()
+	p.open.Events, p.openBytes = append(p.open.Events, stored.Events...), p.openBytes+eventBytes
 	p.openDataBytes += len(event.Data)
 	switch {
 	case !receipt.IsZero():

@@ -150,8 +150,8 @@ func (d *segmentDecoder) readAppend(input *bufio.Reader) (*storedAppend, error) 
 	if err != nil {
 		return nil, err
 	}
-	if size > tagstorev1.MaxMessageBytes {
-		return nil, fmt.Errorf("an append has %d bytes; the maximum is %d", size, tagstorev1.MaxMessageBytes)
+	if size > tagstorev1.MaxCopyBytes {
+		return nil, fmt.Errorf("an append has %d bytes; the maximum is %d", size, tagstorev1.MaxCopyBytes)
 	}
 	if int(size) > len(d.unused) {
 		d.unused = make([]byte, max(size, segmentSlabBytes))

@@ -9,14 +9,13 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 )
 
-// namespaceMarker, the namespace and a slash precede the stored idempotency keys and checkpoint tags of a token with a namespace.
-const namespaceMarker = "tagstore.ns:"
+const namespaceMarker = dcb.NamespaceMarker
 
 // checkpointTagPrefix starts each tag of a checkpoint in a namespace, so that findCheckpointViolation recognizes it in any item.
 const checkpointTagPrefix = "tagstore."
 
 // A namespace has no slash, so the prefix of one never starts with that of another.
-var namespacePattern = regexp.MustCompile(`^[a-z0-9._-]{1,32}$`)
+var namespacePattern = regexp.MustCompile(fmt.Sprintf(`^[a-z0-9._-]{1,%d}$`, dcb.MaxNamespaceBytes))
 
 // ValidateNamespace refuses a name that cannot be a Scope.Namespace.
 func ValidateNamespace(name string) error {
@@ -86,6 +85,21 @@ func (t *Token) addNamespace(field string, name *string) error {
 		return dcb.Errorf(dcb.CodeInvalidArgument, "%s has %d bytes; the maximum in namespace %q is %d", field, len(*name), namespace, maxBytes)
 	}
 	*name = namespaceMarker + namespace + "/" + *name
+	return nil
+}
+
+// validateStoredAppend refuses an append that the prefixes of the namespace have made invalid. It must follow applyScope.
+func (t *Token) validateStoredAppend(request any) error {
+	stored, isAppend := request.(*dcb.AppendRequest)
+	if !isAppend || t.Scope.Namespace == "" || !slices.ContainsFunc(stored.Events, func(event dcb.Event) bool { return event.Type == dcb.CheckpointType }) {
+		return nil
+	}
+	err := (&dcb.AppendRequest{Events: stored.Events}).Validate()
+	if err != nil {
+		refusal := dcb.ConvertError(err)
+		refusal.Message += fmt.Sprintf(", including the prefix that namespace %q adds to each tag of a checkpoint", t.Scope.Namespace)
+		return refusal
+	}
 	return nil
 }
 

@@ -42,6 +42,9 @@ func (s *Server) prepareRequest(caller *Token, right Right, request interface{ V
 		if err := caller.applyScope(request); err != nil {
 			return err
 		}
+		if err := caller.validateStoredAppend(request); err != nil {
+			return err
+		}
 	}
 	if len(s.config.Lanes) == 0 {
 		return dcb.Errorf(dcb.CodeUnavailable, "this node does not have the gateway role")

@@ -170,7 +170,7 @@ func (s *Server) buildGRPCOptions() []grpc.ServerOption {
 	return []grpc.ServerOption{
 		grpc.Creds(connectionCredentials{security}),
 		grpc.ForceServerCodecV2(tagstorev1.Codec{}),
-		grpc.MaxRecvMsgSize(tagstorev1.MaxMessageBytes),
+		grpc.MaxRecvMsgSize(tagstorev1.MaxCopyBytes), // A receiver applies the lower limit of all other messages.
 		grpc.MaxConcurrentStreams(tagstorev1.GatewayStreamLimit),
 		grpc.StaticStreamWindowSize(int32(s.getWindowBytes())),
 		grpc.StaticConnWindowSize(tagstorev1.ConnectionWindowBytes),

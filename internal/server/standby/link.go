@@ -61,7 +61,7 @@ func dialEndpoint(address string, config client.Config) (*endpoint, error) {
 	}
 	connection, err := grpc.NewClient("passthrough:///"+address,
 		grpc.WithTransportCredentials(transport),
-		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(tagstorev1.Codec{}), grpc.MaxCallRecvMsgSize(tagstorev1.MaxMessageBytes)),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(tagstorev1.Codec{}), grpc.MaxCallRecvMsgSize(tagstorev1.MaxResponseBytes)),
 		grpc.WithStaticStreamWindowSize(tagstorev1.StreamWindowBytes),
 		grpc.WithStaticConnWindowSize(4*tagstorev1.ConnectionWindowBytes),
 		grpc.WithReadBufferSize(tagstorev1.SocketBufferBytes),

@@ -4,6 +4,8 @@
 package tagstorev1
 
 import (
+	"math"
+
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
@@ -13,6 +15,10 @@ import (
 const (
 	// MaxMessageBytes exceeds the encoding of the largest valid append.
 	MaxMessageBytes = 24 << 20
+	// MaxCopyBytes exceeds the encoding of any append that passes ValidateCopy.
+	MaxCopyBytes = 32 << 20
+	// MaxResponseBytes is no limit, because a client that refused a page could never read past its events.
+	MaxResponseBytes = math.MaxInt32
 	// MaxBatchBytes bounds a Pipeline message that has several calls or results.
 	MaxBatchBytes = 1 << 20
 	// StreamWindowBytes and ConnectionWindowBytes are the HTTP/2 flow control windows.
