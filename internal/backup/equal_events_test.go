@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -147,4 +148,54 @@ func TestSkipMatchesNoLineWithTheEventOfAKeyedOne(t *testing.T) {
 	store, keyed := startStore(t), formatLines(keyedLine, 1, 1)
 	requireImport(t, store, keyed, skipEqual, Summary{EventCount: 1, Position: 1})
 	requireImport(t, store, keyed+sharedLine, skipEqual, Summary{EventCount: 1, SkippedCount: 1, Position: 2})
+}
+
+// formatAppend groups lines without a key.
+func formatAppend(lines ...string) (text string) {
+	for index, line := range lines {
+		text += strings.Replace(line, "{", fmt.Sprintf(`{"eventIndex":%d,"eventCount":%d,`, index, len(lines)), 1) + "\n"
+	}
+	return text
+}
+
+func TestEveryEventOfAnAppendWithoutAKeyIsCompared(t *testing.T) {
+	const stored, other = `{"type":"Stored"}`, `{"type":"Other"}`
+	store := startStore(t)
+	requireImport(t, store, stored, ImportOptions{}, Summary{EventCount: 1, Position: 1})
+	for _, text := range []string{formatAppend(stored, other), formatAppend(other, stored), formatAppend(stored, stored)} {
+		requireRefusedImport(t, store, text, ImportOptions{}, "line 1: an import of another file")
+		requireRefusedImport(t, store, text, skipEqual, "line 1: the store has equal events for only 1 of the 2 lines")
+	}
+	requireImport(t, store, other, ImportOptions{}, Summary{EventCount: 1, Position: 2})
+	text := formatAppend(other, stored) + formatAppend(stored, other)
+	requireImport(t, store, text, skipEqual, Summary{EventCount: 2, SkippedCount: 2, Position: 4})
+	requireImport(t, store, text, skipEqual, Summary{SkippedCount: 4, Position: 4})
+}
+
+func TestFilesThatDifferInOneFieldAreDistinct(t *testing.T) {
+	store, position := startStore(t), uint64(0)
+	for _, field := range []string{
+		`"result":1`, `"result":2`, `"result":2,"commandHash":"1"`, `"commandHash":"1"`, `"commandHash":"2"`, `"tags":[]`,
+		`"data":1`, `"metadata":{"a":"b"}`, `"quantity":2`, `"tags":["a"]`,
+	} {
+		text, options := sharedLine+`{"type":"Deposited",`+field+`}`, ImportOptions{EqualEvents: AppendEqualEvents}
+		if position > 0 {
+			requireRefusedImport(t, store, text, ImportOptions{}, "line 1: an import of another file")
+		}
+		position += 2
+		requireImport(t, store, text, options, Summary{EventCount: 2, Position: position})
+		requireImport(t, store, text, options, Summary{SkippedCount: 2, Position: position})
+	}
+}
+
+func TestFileOfTheFourthReleaseIsDistinctFromOneWithOtherReceipts(t *testing.T) {
+	const line = `{"type":"Deposited","result":%d}`
+	store, options := startStore(t), ImportOptions{EqualEvents: AppendEqualEvents}
+	plan := planOnEmptyStore(t, store, formatLines(line, 1, 1), onlineImport)
+	plan.keyScheme = newIndexScheme(plan.file.formatFourthReleaseName())
+	_, err := store.writeLines(t.Context(), plan, 0)
+	require.NoError(t, err)
+	requireImport(t, store, formatLines(line, 1, 1), options, Summary{SkippedCount: 1, Position: 1})
+	requireImport(t, store, formatLines(line, 2, 2), options, Summary{EventCount: 1, Position: 2})
+	requireImport(t, store, `{"type":"Deposited"}`, options, Summary{EventCount: 1, Position: 3})
 }

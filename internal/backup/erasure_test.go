@@ -225,3 +225,15 @@ func TestOrdinaryEventOfTheErasureTypeErasesNothing(t *testing.T) {
 	require.Equal(t, readEvents(t, source.Client), readEvents(t, target.Client))
 	require.False(t, readEvents(t, target.Client)[0].Erased)
 }
+
+func TestLaterEventOfAnAppendIsComparedWithErasedOnes(t *testing.T) {
+	source, restored, path := startStore(t), startStore(t), t.TempDir()
+	text := formatAppend(`{"type":"Audited"}`, personLine)
+	requireImport(t, source, text, ImportOptions{}, Summary{EventCount: 2, Position: 2})
+	eraseTag(t, source, "person:1")
+	requireRefusedImport(t, source, formatAppend(`{"type":"Other"}`, personLine), ImportOptions{}, erasedLineError)
+	writeTestBackup(t, source, path)
+	_, err := restored.RestoreBackup(t.Context(), path, RestoreOptions{})
+	require.NoError(t, err)
+	requireRefusedImport(t, restored, strings.Replace(text, "Ada", "Eve", 1), ImportOptions{EqualEvents: AppendEqualEvents}, erasedLineError)
+}

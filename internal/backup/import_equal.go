@@ -3,6 +3,8 @@ package backup
 import (
 	"context"
 	"crypto/sha256"
+	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -22,8 +24,37 @@ type storedEvents struct {
 	fileKeys fileKeys
 	// fileNames lists the imported files of the same shape, as their keys name them.
 	fileNames []string
-	// erasedByFile marks, for each of them, the indexes of the erased lines.
-	erasedByFile map[string]map[int]bool
+	// linesByFile has the name of each imported file that may be this one, also under the keys of earlier releases.
+	linesByFile map[string]storedLines
+}
+
+// storedLines has the appends of one imported file by their index. It omits those that are zero.
+type storedLines map[int]storedLine
+
+// storedLine is what a key lookup does not compare.
+type storedLine struct {
+	receiptDigest [16]byte
+	// erasedIndexes lists the erased events. With any, the receipt is unknown.
+	erasedIndexes []int
+}
+
+func digestReceipt(stored *storedAppend) [16]byte {
+	if stored.CommandHash == 0 && len(stored.Result) == 0 {
+		return [16]byte{}
+	}
+	digest := sha256.Sum256(fmt.Appendf(nil, "%d %s", stored.CommandHash, stored.Result))
+	return [16]byte(digest[:])
+}
+
+// hasOtherReceipt requires that the store has the key of parsed. It is false if l is nil.
+func (l storedLines) hasOtherReceipt(parsed parsedAppend) bool {
+	stored := l[parsed.index]
+	return l != nil && len(stored.erasedIndexes) == 0 && stored.receiptDigest != digestReceipt(parsed.storedAppend)
+}
+
+// lacksDataOf reports whether parsed has an event that is erased only in the store.
+func (l storedLines) lacksDataOf(parsed parsedAppend) bool {
+	return slices.ContainsFunc(l[parsed.index].erasedIndexes, func(index int) bool { return !parsed.Events[index].Erased })
 }
 
 func digestEvent(event *tagstorev1.Event) [16]byte {
@@ -37,7 +68,9 @@ func digestShape(event *tagstorev1.Event) [16]byte {
 }
 
 func (e *storedEvents) addLine(parsed parsedAppend) {
-	e.counts[digestEvent(parsed.Events[0])], e.counts[digestShape(parsed.Events[0])] = 0, 0
+	for _, event := range parsed.Events {
+		e.counts[digestEvent(event)], e.counts[digestShape(event)] = 0, 0
+	}
 }
 
 // countThrough extends the counts to head, so a second call reads only the new events.
@@ -45,12 +78,12 @@ func (e *storedEvents) countThrough(ctx context.Context, store *Store, head uint
 	if len(e.counts) == 0 {
 		return nil
 	}
-	shapePrefix := f.formatShapePrefix()
+	shapePrefix, releasedPrefix := f.formatShapePrefix(), f.formatFourthReleaseName()+":"
 	return store.readAppends(ctx, e.position, head, func(page []*storedAppend) error {
 		for _, stored := range page {
 			e.position = stored.GetLastPosition()
-			if strings.HasPrefix(stored.IdempotencyKey, shapePrefix) {
-				e.addFile(stored)
+			if hasShape := strings.HasPrefix(stored.IdempotencyKey, shapePrefix); hasShape || strings.HasPrefix(stored.IdempotencyKey, releasedPrefix) {
+				e.addStoredLine(stored, hasShape)
 			}
 			if comparedKeyPattern.MatchString(stored.IdempotencyKey) || f.options.EqualEvents == SkipEqualEvents {
 				e.countAppend(stored)
@@ -60,14 +93,23 @@ func (e *storedEvents) countThrough(ctx context.Context, store *Store, head uint
 	})
 }
 
-func (e *storedEvents) addFile(stored *storedAppend) {
+func (e *storedEvents) addStoredLine(stored *storedAppend, hasShape bool) {
 	separator := strings.LastIndexByte(stored.IdempotencyKey, ':')
 	name := stored.IdempotencyKey[:separator]
-	if e.erasedByFile[name] == nil {
-		e.fileNames, e.erasedByFile[name] = append(e.fileNames, name), map[int]bool{}
+	if e.linesByFile[name] == nil {
+		name = strings.Clone(name)
+		if e.linesByFile[name] = (storedLines{}); hasShape {
+			e.fileNames = append(e.fileNames, name)
+		}
 	}
-	if number, err := strconv.Atoi(stored.IdempotencyKey[separator+1:]); err == nil && stored.Events[0].Erased {
-		e.erasedByFile[name][number-1] = true
+	line := storedLine{receiptDigest: digestReceipt(stored)}
+	for index, event := range stored.Events {
+		if event.Erased {
+			line.erasedIndexes = append(line.erasedIndexes, index)
+		}
+	}
+	if number, err := strconv.Atoi(stored.IdempotencyKey[separator+1:]); err == nil && (line.receiptDigest != [16]byte{} || len(line.erasedIndexes) > 0) {
+		e.linesByFile[name][number-1] = line
 	}
 }
 
@@ -83,15 +125,19 @@ func (e *storedEvents) countAppend(stored *storedAppend) {
 	}
 }
 
-// matchEqualEvent reports whether the store has an event that equals parsed, and that no earlier line has matched.
-// Otherwise isAmbiguous is set if such an event may have been erased.
-func (p *importPlanner) matchEqualEvent(parsed parsedAppend) (isMatched, isAmbiguous bool) {
+// matchEqualEvents counts the events of parsed for which the store has an equal one that no earlier line has matched.
+// isAmbiguous is set if the store may have erased the equal event of another.
+func (p *importPlanner) matchEqualEvents(parsed parsedAppend) (matchedCount int, isAmbiguous bool) {
 	if len(p.unmatchedCounts) == 0 {
-		return false, false
+		return 0, false
 	}
-	if digest := digestEvent(parsed.Events[0]); p.unmatchedCounts[digest] > 0 {
-		p.unmatchedCounts[digest]--
-		return true, false
+	for _, event := range parsed.Events {
+		if digest := digestEvent(event); p.unmatchedCounts[digest] > 0 {
+			p.unmatchedCounts[digest]--
+			matchedCount++
+		} else if p.file.storedEvents.counts[digestShape(event)] > 0 {
+			isAmbiguous = true
+		}
 	}
-	return false, p.file.storedEvents.counts[digestShape(parsed.Events[0])] > 0
+	return matchedCount, isAmbiguous
 }

@@ -55,7 +55,7 @@ func validateFile(ctx context.Context, input io.ReadSeeker, options ImportOption
 		return nil, errors.New("the input has 0 bytes, which a successful export never has; " + partialExportAdvice)
 	}
 	shapeDigest, eventsDigest, digest, keys := sha256.New(), sha256.New(), sha256.New(), fileKeys{}
-	f.storedEvents = storedEvents{counts: map[[16]byte]uint64{}, fileKeys: keys, erasedByFile: map[string]map[int]bool{}}
+	f.storedEvents = storedEvents{counts: map[[16]byte]uint64{}, fileKeys: keys, linesByFile: map[string]storedLines{}}
 	err = f.parseInput(func(parsed parsedAppend) error {
 		f.addAppend(parsed)
 		if parsed.linePosition != 0 && (parsed.export.isSet() || options.KeepsPositions) {

@@ -28,8 +28,10 @@ type keyScheme struct {
 	newAssigner func() func(parsedAppend)
 	// isReadOnly makes the scheme another file's unless the store lacks no line.
 	isReadOnly bool
-	// unverifiable marks, by index, the lines that are erased in a store which has no digest of them.
-	unverifiable map[int]bool
+	// lines is nil if the keys cover the receipts, or the store had none of them.
+	lines storedLines
+	// isCopied is set if the lines come from another cluster, so the store has no digest of the erased ones.
+	isCopied bool
 }
 
 func newIndexScheme(fileName string) keyScheme {
@@ -67,9 +69,7 @@ func (s *Store) listKeySchemes(ctx context.Context, f *importFile, state *tagsto
 		isLocal[f.formatName(state.ClusterId, number)] = true
 		baseName, hasSkipped := strings.CutSuffix(name, skippingSuffix)
 		scheme := newIndexScheme(name)
-		if scheme.isReadOnly = hasSkipped != isSkipping; !isLocal[baseName] {
-			scheme.unverifiable = stored.erasedByFile[name]
-		}
+		scheme.isReadOnly, scheme.lines, scheme.isCopied = hasSkipped != isSkipping, stored.linesByFile[name], !isLocal[baseName]
 		schemes = append(schemes, scheme)
 	}
 	name := f.formatName(state.ClusterId, len(stored.fileNames))

@@ -195,18 +195,22 @@ func (p *importPlanner) checkMovableAppend(parsed parsedAppend, use *tagstorev1.
 	// An erasure removes the command hash that names the file. Only an export with AppendEqualEvents may then add the data again.
 	isErased := use.CommandHash == 0 && (parsed.hasDerivedKey || action != AppendEqualEvents)
 	isOfOtherFile := hasContentKey && use.HasSameEvents && use.CommandHash != parsed.CommandHash && !isErased
-	var isMatched, isAmbiguous bool
+	matchedCount, isAmbiguous := 0, false
 	if action != AppendEqualEvents && (parsed.hasDerivedKey || use.Position == 0 && comparedKeyPattern.MatchString(parsed.IdempotencyKey)) {
-		isMatched, isAmbiguous = p.matchEqualEvent(parsed)
+		matchedCount, isAmbiguous = p.matchEqualEvents(parsed)
 	}
+	isMatched := matchedCount > 0
 	// If the counts include the event with this key, an earlier line has matched it.
 	isDistinct := action == AppendEqualEvents || action == SkipEqualEvents && parsed.hasDerivedKey && !isMatched && use.Position <= p.file.storedEvents.position
 	switch {
-	case use.Position == 0 && isMatched && action == SkipEqualEvents:
+	case use.Position == 0 && matchedCount == len(parsed.Events) && action == SkipEqualEvents:
 		p.isShifted = true
 		return nil
 	case (use.Position == 0 || isOfOtherFile) && parsed.hasDerivedKey && p.keyScheme.isReadOnly:
 		return errOtherFile
+	case use.Position == 0 && isMatched && action == SkipEqualEvents:
+		return refuseLine(parsed, "the store has equal events for only %d of the %d lines of this append, which is skipped or added as a whole; "+
+			"remove eventIndex and eventCount to compare each line by itself, or give the append an idempotencyKey to add it", matchedCount, len(parsed.Events))
 	case use.Position == 0 && isMatched:
 		return refuseLine(parsed, "%w", errEqualEvent)
 	case use.Position == 0 && isAmbiguous:
@@ -225,13 +229,13 @@ func (p *importPlanner) checkMovableAppend(parsed parsedAppend, use *tagstorev1.
 				"import the whole export into an empty cluster without --online, or export again and remove every line of the type %s", dcb.ErasureType)
 		}
 		return nil
-	case !use.HasSameEvents && parsed.hasDerivedKey:
+	case parsed.hasDerivedKey && (!use.HasSameEvents || use.Position <= p.file.storedEvents.position && p.keyScheme.lines.hasOtherReceipt(parsed)):
 		return refuseLine(parsed, "%w", errOtherFile)
 	case !use.HasSameEvents:
 		return refuseLine(parsed, "%w", dcb.Errorf(dcb.CodeIdempotencyKeyReused, "the store has idempotencyKey %q for other events, at position %d", parsed.IdempotencyKey, use.Position))
 	case isOfOtherFile && action != SkipEqualEvents:
 		return refuseLine(parsed, "%w", errEqualEvent)
-	case p.keyScheme.unverifiable[parsed.index] && !parsed.Events[0].Erased && p.ambiguity == nil:
+	case p.keyScheme.isCopied && parsed.hasDerivedKey && p.keyScheme.lines.lacksDataOf(parsed) && p.ambiguity == nil:
 		p.ambiguity = refuseLine(parsed, "%w", errAmbiguousErasure)
 	}
 	p.isShifted = p.isShifted || parsed.linePosition != use.Position

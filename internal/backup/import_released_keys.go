@@ -57,12 +57,20 @@ func (f *importFile) newContentKeyAssigner() func(parsedAppend) {
 	}
 }
 
+// formatFourthReleaseName returns the start of the file keys of the fourth release and earlier ones, which omit the receipts.
+func (f *importFile) formatFourthReleaseName() string {
+	return fmt.Sprintf("import:%x", f.eventsDigest[:16])
+}
+
 // listReleasedSchemes returns the schemes with which an earlier release may have imported f.
 func (s *Store) listReleasedSchemes(ctx context.Context, f *importFile) (schemes []keyScheme, err error) {
-	// The fourth release and earlier ones derived file keys from eventsDigest.
-	for _, scheme := range []keyScheme{
-		newIndexScheme(fmt.Sprintf("import:%x", f.digest[:16])), newIndexScheme(fmt.Sprintf("import:%x", f.eventsDigest[:16])), {newAssigner: f.newContentKeyAssigner},
-	} {
+	fourth := newIndexScheme(f.formatFourthReleaseName())
+	fourth.lines = f.storedEvents.linesByFile[f.formatFourthReleaseName()]
+	candidates := []keyScheme{newIndexScheme(fmt.Sprintf("import:%x", f.digest[:16])), fourth, {newAssigner: f.newContentKeyAssigner}}
+	if f.digest == f.eventsDigest {
+		candidates = candidates[1:]
+	}
+	for _, scheme := range candidates {
 		first := f.firstUnkeyed
 		first.storedAppend = &storedAppend{Events: first.Events, Result: first.Result, CommandHash: first.CommandHash}
 		scheme.newAssigner()(first)
