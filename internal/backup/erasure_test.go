@@ -237,3 +237,39 @@ func TestLaterEventOfAnAppendIsComparedWithErasedOnes(t *testing.T) {
 	require.NoError(t, err)
 	requireRefusedImport(t, restored, strings.Replace(text, "Ada", "Eve", 1), ImportOptions{EqualEvents: AppendEqualEvents}, erasedLineError)
 }
+
+// Without keys each line is an append, so the erased event is no longer the second of its own.
+func TestImportedTombstoneErasesAnEventOfAnotherGrouping(t *testing.T) {
+	const prefix = `"timestamp":"2026-01-01T00:00:00Z","historyId":"0123456789abcdef",`
+	const tombstone = `{` + prefix + `"position":3,"type":"tagstore:Erasure","tags":["person:1"],"quantity":0,"data":{"position":%d,"type":"Registered","indexInAppend":%d}}`
+	secret, keepPositions := residue.NewSecret(), ImportOptions{KeepsPositions: true}
+	first, second := `{`+prefix+`"position":1,"type":"Audited","result":1}`, `{`+prefix+`"position":2,"type":"Registered","tags":["person:1"],"data":"`+secret+`"}`
+	single, grouped := first+"\n"+second+"\n", formatAppend(first, second)
+	for name, test := range map[string]struct {
+		files         []string
+		options       ImportOptions
+		expectedIndex uint32
+	}{
+		"Split":            {[]string{single + fmt.Sprintf(tombstone, 2, 1)}, keepPositions, 0},
+		"Joined":           {[]string{grouped + fmt.Sprintf(tombstone, 2, 0)}, keepPositions, 1},
+		"SplitInTheStore":  {[]string{single, fmt.Sprintf(tombstone, 2, 1)}, keepPositions, 0},
+		"JoinedInTheStore": {[]string{grouped, fmt.Sprintf(tombstone, 2, 0)}, keepPositions, 1},
+		"WithoutTheFlag":   {[]string{single + fmt.Sprintf(tombstone, 2, 1)}, ImportOptions{}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			store := startStore(t)
+			for _, text := range slices.Repeat(test.files, 2) {
+				_, err := importText(t, store, text, test.options)
+				require.NoError(t, err)
+			}
+			events := readEvents(t, store.Client)
+			require.Len(t, events, 3)
+			erasure, _ := events[2].GetErasure()
+			require.Equal(t, dcb.Erasure{Position: 2, Type: "Registered", IndexInAppend: test.expectedIndex}, erasure)
+			require.Equal(t, erasure.IndexInAppend, events[1].IndexInAppend)
+			require.True(t, events[1].Erased)
+			require.Equal(t, test.expectedIndex == 0, len(listAppends(t, store)[0].Result) > 0, "only the append of the erased event loses its result")
+		})
+	}
+	requireRefusedImport(t, startStore(t), single+fmt.Sprintf(tombstone, 4, 0), keepPositions, "line 3: the append has a tombstone for position 4")
+}

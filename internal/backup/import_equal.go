@@ -58,7 +58,7 @@ func (l storedLines) lacksDataOf(parsed parsedAppend) bool {
 }
 
 func digestEvent(event *tagstorev1.Event) [16]byte {
-	digest := sha256.Sum256(protocol.EncodeRecord("", []dcb.Event{event.ToDCB()}))
+	digest := sha256.Sum256(protocol.EncodeRecord("", []dcb.Event{omitEventIndex(event).ToDCB()}))
 	return [16]byte(digest[:])
 }
 

@@ -35,6 +35,8 @@ type importFile struct {
 	firstUnkeyed parsedAppend
 	// storedEvents is empty with KeepsPositions, since positions then identify the lines.
 	storedEvents storedEvents
+	// targets is used only if the lines keep their positions, since any other import refuses a new tombstone.
+	targets tombstoneTargets
 	// shapeDigest omits all that an erasure removes.
 	shapeDigest [sha256.Size]byte
 	// eventsDigest covers all events and keys. digest also covers the positions,
@@ -47,7 +49,7 @@ func validateFile(ctx context.Context, input io.ReadSeeker, options ImportOption
 	if !slices.Contains([]string{"", SkipEqualEvents, AppendEqualEvents}, options.EqualEvents) {
 		return nil, fmt.Errorf("--equal-events is %q; expected %s or %s", options.EqualEvents, SkipEqualEvents, AppendEqualEvents)
 	}
-	f = &importFile{input: input, options: options}
+	f = &importFile{input: input, options: options, targets: tombstoneTargets{indexes: map[uint64]uint32{}}}
 	if f.inputBytes, err = input.Seek(0, io.SeekEnd); err != nil {
 		return nil, err
 	}
@@ -71,8 +73,9 @@ func validateFile(ctx context.Context, input io.ReadSeeker, options ImportOption
 		digest.Write(origin)
 		isRepetition, err := keys.addAppend(parsed, record)
 		f.isRepetition = append(f.isRepetition, isRepetition)
-		return cmp.Or(err, ctx.Err())
+		return cmp.Or(err, f.targets.addTombstones(parsed), ctx.Err())
 	})
+	slices.Sort(f.targets.positions)
 	if expected := options.ExpectedEventCount; err == nil && expected != 0 && f.eventCount != expected {
 		err = fmt.Errorf("the file has %d events; expected %d (--expected-events)", f.eventCount, expected)
 	}

@@ -70,6 +70,7 @@ func (p *importPlan) visitAppends(visit func(parsedAppend) error) error {
 		if parsed.hasDerivedKey = parsed.IdempotencyKey == ""; parsed.hasDerivedKey {
 			assignKey(parsed)
 		}
+		p.file.targets.correctTombstones(parsed)
 		return visit(parsed)
 	})
 }
@@ -99,6 +100,11 @@ type importPlanner struct {
 
 // planImport fails with a lineError unless a store in state can take every line. It also works during a restore.
 func (s *Store) planImport(ctx context.Context, file *importFile, state *tagstorev1.RestoreState) (plan *importPlan, err error) {
+	if file.options.KeepsPositions {
+		if err := file.targets.readStoredAppends(ctx, s, min(state.Head, file.firstPosition-1)); err != nil {
+			return nil, err
+		}
+	}
 	schemes, err := s.listKeySchemes(ctx, file, state)
 	for _, scheme := range schemes {
 		if plan, err = s.planWithKeys(ctx, file, state, scheme); !errors.Is(err, errOtherFile) {
@@ -273,9 +279,13 @@ func (p *importPlanner) checkPositions(ctx context.Context, lines []parsedAppend
 	return storedCount, nil
 }
 
-// isStoredAs ignores a derived key, what an erasure has removed, and the order of tags.
+// isStoredAs ignores a derived key, what an erasure has removed, the index in a tombstone, and the order of tags.
 func isStoredAs(parsed parsedAppend, stored *storedAppend) bool {
-	encodeAppend := func(request dcb.AppendRequest) []byte {
+	encodeAppend := func(encoded *storedAppend) []byte {
+		request := encoded.ToDCB()
+		for index, event := range encoded.Events {
+			request.Events[index].Data = omitEventIndex(event).Data
+		}
 		if parsed.hasDerivedKey {
 			request.IdempotencyKey = ""
 		}
@@ -283,7 +293,7 @@ func isStoredAs(parsed parsedAppend, stored *storedAppend) bool {
 	}
 	fromLine, stored := alignErasures(parsed.storedAppend, stored)
 	return parsed.Position == stored.Position && parsed.TimestampUnixMicros == stored.TimestampUnixMicros &&
-		bytes.Equal(encodeAppend(fromLine.ToDCB()), encodeAppend(stored.ToDCB()))
+		bytes.Equal(encodeAppend(fromLine), encodeAppend(stored))
 }
 
 // checkPredecessor verifies that the store ends just before first, with a timestamp that is not later.

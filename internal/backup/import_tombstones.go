@@ -1,0 +1,104 @@
+package backup
+
+import (
+	"context"
+	"slices"
+
+	"github.com/wildgate/tagstore/dcb"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+)
+
+// A store finds an erased event by the start of its append, which the tombstone states as indexInAppend. A file may group
+// its lines in other appends than their source, as the output of `tagstore read` does. So an import states the index anew.
+
+func getErasure(event *tagstorev1.Event) (erasure dcb.Erasure, isTombstone bool) {
+	if event.Type != dcb.ErasureType {
+		return erasure, false
+	}
+	return new(event.ToDCB()).GetErasure()
+}
+
+// replaceEventIndex returns a copy of a tombstone with another indexInAppend.
+func replaceEventIndex(tombstone *tagstorev1.Event, erasure dcb.Erasure, index uint32) *tagstorev1.Event {
+	replaced := tombstone.ToDCB()
+	replaced.Data = dcb.NewTombstone(&dcb.SequencedEvent{Event: dcb.Event{Type: erasure.Type}, Position: erasure.Position, IndexInAppend: index}).Data
+	return tagstorev1.FromEvents([]dcb.Event{replaced})[0]
+}
+
+// omitEventIndex returns the form in which event is compared, since the sixth release imported tombstones unchanged.
+func omitEventIndex(event *tagstorev1.Event) *tagstorev1.Event {
+	if erasure, isTombstone := getErasure(event); isTombstone {
+		return replaceEventIndex(event, erasure, 0)
+	}
+	return event
+}
+
+// tombstoneTargets has the events that the tombstones of a file name.
+type tombstoneTargets struct {
+	// positions is sorted once the file is validated.
+	positions []uint64
+	// indexes has, by position, the index of each in its append in the store, once that is known.
+	indexes map[uint64]uint32
+}
+
+// addTombstones refuses one that would erase an event which does not exist yet.
+func (t *tombstoneTargets) addTombstones(parsed parsedAppend) error {
+	for _, event := range parsed.Events {
+		erasure, isTombstone := getErasure(event)
+		if !isTombstone || parsed.linePosition == 0 {
+			continue
+		}
+		if erasure.Position >= parsed.linePosition {
+			return refuseLine(parsed, "the append has a tombstone for position %d; expected a position before its own, %d", erasure.Position, parsed.linePosition)
+		}
+		t.positions = append(t.positions, erasure.Position)
+	}
+	return nil
+}
+
+func (t *tombstoneTargets) recordAppend(position uint64, eventCount int) {
+	first, _ := slices.BinarySearch(t.positions, position)
+	for _, target := range t.positions[first:] {
+		if target >= position+uint64(eventCount) {
+			return
+		}
+		t.indexes[target] = uint32(target - position)
+	}
+}
+
+// readStoredAppends records the appends of the targets at or before through, which the store must have.
+func (t *tombstoneTargets) readStoredAppends(ctx context.Context, store *Store, through uint64) error {
+	count, _ := slices.BinarySearch(t.positions, through+1)
+	if count == 0 {
+		return nil
+	}
+	first, err := store.readAppendAt(ctx, t.positions[0])
+	if err != nil {
+		return err
+	}
+	last, err := store.readAppendAt(ctx, t.positions[count-1])
+	if err != nil {
+		return err
+	}
+	return store.readAppends(ctx, first.Position-1, last.GetLastPosition(), func(page []*storedAppend) error {
+		for _, stored := range page {
+			t.recordAppend(stored.Position, len(stored.Events))
+		}
+		return nil
+	})
+}
+
+// correctTombstones must see the appends of the file in order.
+func (t *tombstoneTargets) correctTombstones(parsed parsedAppend) {
+	if len(t.positions) == 0 || parsed.linePosition == 0 {
+		return
+	}
+	t.recordAppend(parsed.linePosition, len(parsed.Events))
+	for number, event := range parsed.Events {
+		if erasure, isTombstone := getErasure(event); isTombstone {
+			if index, isKnown := t.indexes[erasure.Position]; isKnown && index != erasure.IndexInAppend {
+				parsed.Events[number] = replaceEventIndex(event, erasure, index)
+			}
+		}
+	}
+}
