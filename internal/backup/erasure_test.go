@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -272,4 +273,27 @@ func TestImportedTombstoneErasesAnEventOfAnotherGrouping(t *testing.T) {
 		})
 	}
 	requireRefusedImport(t, startStore(t), single+fmt.Sprintf(tombstone, 4, 0), keepPositions, "line 3: the append has a tombstone for position 4")
+}
+
+func TestResumedExportHasNoErasedData(t *testing.T) {
+	source := startStore(t)
+	source.checkpointBytes = 1
+	appendPerson(t, source, "person:1")
+	eraseTag(t, source, "person:1")
+	_, secret := appendPerson(t, source, "person:2")
+	populateStore(t, source.Client, 1, 200)
+	appendPerson(t, source, "person:3")
+	// The first page has person 2. Neither the earlier tombstone nor that of person 3 concerns its lines.
+	for _, tag := range []string{"person:3", "person:2"} {
+		path := filepath.Join(t.TempDir(), "events.jsonl")
+		_, err := source.ExportFile(cancelAtProgress(t, source, 1), path, 0)
+		require.ErrorIs(t, err, context.Canceled)
+		eraseTag(t, source, tag)
+		summary, err := source.ExportFile(t.Context(), path, 0)
+		require.NoError(t, err)
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, tag == "person:3", bytes.Contains(content, []byte(secret)))
+		require.Equal(t, tag == "person:3", summary.SkippedCount > 0)
+	}
 }
