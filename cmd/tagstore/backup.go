@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -68,9 +67,9 @@ func newBackupCommand() *cobra.Command {
 		Short: "Create or extend a backup of a running cluster",
 		Long:  "Copy the events up to the current head into DIRECTORY. Repeat the command to add later events, or to resume.",
 	}
-	maxReadAge := command.Flags().Duration("reread-after", backup.DefaultMaxReadAge, "read every earlier segment whose last read is older; 0 reads all")
+	maxReadAge := command.Flags().Duration("reread-after", 0, "omit unchanged segments that were read more recently, although they may be damaged; 0 reads all")
 	return newCopyCommand(command, "Backed up", func(ctx context.Context, store *backup.Store, path string) (backup.Summary, error) {
-		store.MaxReadAge = cmp.Or(*maxReadAge, -1)
+		store.MaxReadAge = *maxReadAge
 		startTime := time.Now()
 		summary, err := store.WriteBackup(ctx, path)
 		if err == nil {

@@ -20,7 +20,7 @@ import (
 const lockName = "LOCK"
 
 // WriteBackup extends the backup in path, which it creates if necessary, to the current head.
-// It succeeds only if the segments of earlier runs pass verifyEarlierSegments.
+// It succeeds only if the segments of earlier runs pass verifyEarlierSegments, and the device returns those that it has written.
 func (s *Store) WriteBackup(ctx context.Context, path string) (Summary, error) {
 	if err := durablefs.CreateRootDirectory(vfs.Default, path); err != nil {
 		return Summary{}, err
@@ -35,10 +35,20 @@ func (s *Store) WriteBackup(ctx context.Context, path string) (Summary, error) {
 		return Summary{}, err
 	}
 	summary := Summary{EventCount: d.Position - d.getEnd(), SkippedCount: d.getEnd(), Position: d.Position}
+	isVerified := map[segment]bool{}
+	for _, listed := range d.Segments {
+		isVerified[listed] = true
+	}
 	if err := s.copySegments(ctx, d); err != nil {
 		return summary, err
 	}
-	return summary, d.applyErasures(ctx)
+	if err := d.applyErasures(ctx); err != nil {
+		return summary, err
+	}
+	if err := d.verifySegments(ctx, slices.DeleteFunc(slices.Clone(d.Segments), func(listed segment) bool { return isVerified[listed] })); err != nil {
+		return summary, fmt.Errorf("%w; back up into an empty directory on another device", err)
+	}
+	return summary, nil
 }
 
 // beginBackup records the current head as the position of the backup in path.
@@ -54,7 +64,7 @@ func (s *Store) beginBackup(ctx context.Context, path string) (*directory, error
 	if !exists && slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return strings.HasSuffix(entry.Name(), segmentSuffix) }) {
 		return nil, fmt.Errorf("%s has segments but no %s; use an empty directory", path, manifestName)
 	}
-	if err := d.verifyEarlierSegments(ctx, cmp.Or(s.MaxReadAge, DefaultMaxReadAge), cmp.Or(s.minRereadBytes, defaultMinRereadBytes)); err != nil {
+	if err := d.verifyEarlierSegments(ctx, s.MaxReadAge, cmp.Or(s.minRereadBytes, defaultMinRereadBytes)); err != nil {
 		return nil, fmt.Errorf("%w; replace that file with an intact copy, or back up into an empty directory", err)
 	}
 	source, err := s.getSourceState(ctx)

@@ -42,7 +42,8 @@ type Store struct {
 	// OnProgress, if set, receives the event counts of the running operation.
 	// totalCount is 0 while an import validates its input.
 	OnProgress func(doneCount, totalCount uint64)
-	// MaxReadAge, unless 0, replaces DefaultMaxReadAge. If it is negative, a backup reads all its segments.
+	// MaxReadAge lets a backup omit unchanged segments that it has read more recently, so that its cost does not grow with the store.
+	// It is 0 by default, since a run may then succeed although such a segment is damaged. Set it for frequent backups of a large store (journal/backup-rereads.md).
 	MaxReadAge time.Duration
 	// gatewayIndex is the argument of selectAddress. A failure advances it.
 	gatewayIndex atomic.Uint64

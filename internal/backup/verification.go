@@ -14,11 +14,8 @@ import (
 	"github.com/wildgate/tagstore/internal/storage/jsonfile"
 )
 
-// A run reads each earlier segment that it has not read since the file system last changed it. Damage that the file
-// system does not notice needs a read too, so the run also rereads those with the oldest reads, within a budget.
-
-// DefaultMaxReadAge is the time after which a backup reads a segment again, whatever its budget.
-const DefaultMaxReadAge = 7 * 24 * time.Hour
+// By default a run reads every earlier segment. With Store.MaxReadAge it reads those that it has not read since the file system last
+// changed them. Damage that the file system does not notice needs a read too, so it also rereads those with the oldest reads, within a budget.
 
 const (
 	verificationsName = "verified.json"
@@ -77,7 +74,7 @@ func (d *directory) verifyEarlierSegments(ctx context.Context, maxReadAge time.D
 	slices.SortStableFunc(unchanged, func(a, b segment) int { return current[a.SHA256].VerifiedAt.Compare(current[b.SHA256].VerifiedAt) })
 	budget := max(rereadFactor*dueBytes, minRereadBytes)
 	for _, listed := range unchanged {
-		if known := current[listed.SHA256]; budget > 0 || now.Sub(known.VerifiedAt) > maxReadAge {
+		if known := current[listed.SHA256]; budget > 0 || now.Sub(known.VerifiedAt) >= maxReadAge {
 			due, budget = append(due, listed), budget-max(known.Size, minSegmentCost)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -21,7 +22,7 @@ type verifiedBackup struct {
 
 func newVerifiedBackup(t *testing.T) *verifiedBackup {
 	b, path := &verifiedBackup{t: t, store: startStore(t)}, t.TempDir()
-	b.store.minRereadBytes = 1
+	b.store.minRereadBytes, b.store.MaxReadAge = 1, time.Hour
 	for seed := range uint64(6) {
 		populateStore(t, b.store.Client, seed, 20)
 		b.directory = writeTestBackup(t, b.store, path)
@@ -73,9 +74,9 @@ func (b *verifiedBackup) damageSegment(index int, isSilent bool) {
 func TestBackupReadsOnlyItsBudgetOfUnchangedSegments(t *testing.T) {
 	b := newVerifiedBackup(t)
 	require.Equal(t, 1, b.countReads())
-	b.store.MaxReadAge = -1
-	require.Equal(t, len(b.Segments), b.countReads())
 	b.store.MaxReadAge = 0
+	require.Equal(t, len(b.Segments), b.countReads())
+	b.store.MaxReadAge = time.Hour
 	require.NoError(t, os.WriteFile(filepath.Join(b.path, verificationsName), []byte("{"), 0o600))
 	require.NoError(t, b.runBackup())
 	require.Len(t, b.loadVerifications(), len(b.Segments))
@@ -111,4 +112,24 @@ func TestBackupForgetsTheChecksumOfASegmentWithErasedData(t *testing.T) {
 	replaced := b.Segments[0].SHA256
 	require.NotEqual(t, replaced, writeTestBackup(t, b.store, b.path).Segments[0].SHA256)
 	require.NotContains(t, b.loadVerifications(), replaced)
+}
+
+func TestBackupFindsSilentDamageAtOnceByDefault(t *testing.T) {
+	b := newVerifiedBackup(t)
+	b.damageSegment(2, true)
+	b.store = &Store{Client: b.store.Client, minRereadBytes: 1}
+	require.ErrorContains(t, b.runBackup(), "is damaged")
+}
+
+func TestBackupReadsTheSegmentsThatItHasWritten(t *testing.T) {
+	store, path := startStore(t), t.TempDir()
+	store.checkpointBytes = 1
+	populateStore(t, store.Client, 1, 200)
+	store.OnProgress = func(doneCount, totalCount uint64) {
+		if doneCount == totalCount {
+			assert.NoError(t, os.Truncate((&directory{path: path}).getSegmentPath(segment{}), 1))
+		}
+	}
+	_, err := store.WriteBackup(t.Context(), path)
+	require.ErrorContains(t, err, "is damaged")
 }
