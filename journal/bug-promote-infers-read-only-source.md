@@ -16,3 +16,6 @@ Even a lossless promotion proves nothing about the present: `cancel-promotion --
 **Wrong guess.** A flag for "promoted without loss" in the map. It needs a new cluster version, and is still an inference.
 
 **Cost.** A repetition with `--source-endpoints` fails while the source is down, also after a lossless promotion. `cancel-promotion` must reach the standby even if the source is writable.
+
+**The other commands.** `recover-sequencer` announced that the cluster resumes under a new ID, although it knows only that one voter has stopped waiting; it now refers to the status.
+The status of a standby said "the source has reported position 0" before any answer. `drain` and `raise-version` report a committed map, `erase` its own commits, and `restore` and `cancel-restore` the state that the sequencer has returned.

@@ -156,7 +156,7 @@ func newRecoverSequencerCommand() *cobra.Command {
 			return err
 		}
 		_, err := fmt.Fprintln(output, "The voter now trusts its log. Repeat this on each voter that still waits.\n"+
-			"The cluster resumes under a new ID: running clients get cluster_changed until they restart.")
+			"`tagstore status` shows whether the cluster has resumed. Unless it had a leader, it then has a new ID: running clients get cluster_changed until they restart.")
 		return err
 	})
 	command.Flags().BoolVar(&acceptsDataLoss, "accept-data-loss", false, "confirm that commits held only by the lost voters may be lost")

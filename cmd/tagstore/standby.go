@@ -159,6 +159,9 @@ func printStandby(table io.Writer, status dcb.Status) {
 	if seconds := status.Standby.LagSeconds; seconds != nil {
 		lag = fmt.Sprintf("at most %.2f s", *seconds)
 	}
+	if position := status.Standby.SourcePosition; position > 0 {
+		lag += fmt.Sprintf("; the source has reported position %d", position)
+	}
 	fmt.Fprintf(table, "Standby of\t%s at %s\n", status.Standby.SourceID, strings.Join(status.Standby.SourceEndpoints, ","))
-	fmt.Fprintf(table, "Lag\t%s; the source has reported position %d\n", lag, status.Standby.SourcePosition)
+	fmt.Fprintf(table, "Lag\t%s\n", lag)
 }

@@ -161,7 +161,9 @@ func (p *promoter) promoteStandby(ctx context.Context) (Promotion, error) {
 		return Promotion{}, fmt.Errorf("%w; nothing has changed. --accept-data-loss promotes the standby with the events that it has", err)
 	}
 	promoted, forceError := p.promoteWithLoss(ctx)
-	if forceError != nil {
+	if forceError != nil && p.mayHaveSuccessor {
+		return Promotion{}, fmt.Errorf("%w; the source may be read-only now: repeat this command", forceError)
+	} else if forceError != nil {
 		return Promotion{}, forceError
 	}
 	if p.source.clusterID == "" {
@@ -171,6 +173,13 @@ func (p *promoter) promoteStandby(ctx context.Context) (Promotion, error) {
 }
 
 func (p *promoter) promoteWithoutLoss(ctx context.Context) (*tagstorev1.RestoreState, error) {
+	// catchUpContext bounds the waits for a source that still accepts appends, behind which the standby may stay for ever.
+	catchUpContext := ctx
+	if p.AcceptsDataLoss {
+		var cancel context.CancelFunc
+		catchUpContext, cancel = context.WithTimeoutCause(ctx, sourceTimeout, fmt.Errorf("the standby has not caught up within %v", sourceTimeout))
+		defer cancel()
+	}
 	for voidCount := 0; voidCount < maxChangeAttemptCount; {
 		own, err := p.standby.getState(ctx)
 		if err != nil || own.Standby == nil {
@@ -184,8 +193,8 @@ func (p *promoter) promoteWithoutLoss(ctx context.Context) (*tagstorev1.RestoreS
 			err = compareAppends(ctx, p.standby.readPage, p.source.readPage, own.Head)
 		}
 		startTime := time.Now()
-		if err == nil {
-			err = p.waitForHead(ctx, source.Head)
+		if err == nil && source.SuccessorId == "" && own.Head < source.Head {
+			err = p.waitForHead(catchUpContext, source.Head)
 		}
 		if err != nil {
 			return nil, err
