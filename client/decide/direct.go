@@ -173,6 +173,8 @@ func (c *directCall) performSteps() (err error) {
 			step = c.sendCheck()
 		case totals.StepCount:
 			step = c.sendCount()
+		case totals.StepRead:
+			step = c.sendRead()
 		case totals.StepWait:
 			step = c.waitForTurn()
 		}
@@ -222,6 +224,12 @@ func (c *directCall) sendCheck() totals.Step {
 func (c *directCall) sendCount() totals.Step {
 	c.machine.Count.ClusterID = c.client.ClusterID()
 	return c.machine.CompleteCount(c.client.Count(c.callContext, c.machine.Count))
+}
+
+func (c *directCall) sendRead() totals.Step {
+	request := c.machine.Review.Request
+	request.ClusterID = c.client.ClusterID()
+	return c.machine.CompleteRead(c.client.ReadPageAtAnyGateway(c.callContext, request))
 }
 
 func (c *directCall) waitForTurn() totals.Step {

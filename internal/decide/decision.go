@@ -25,7 +25,7 @@ type decisionState uint8
 const (
 	stateQueued     decisionState = iota // its first attempt, or the next one
 	stateDelayed                         // its retry time
-	stateLookingUp                       // a Lookup
+	stateLookingUp                       // a Lookup, or the Read of a ReplayReview
 	stateLocking                         // a lock
 	stateLoading                         // an entry that is not ready
 	stateRunning                         // the batch
@@ -75,6 +75,8 @@ type decision struct {
 	original *dcb.KeyStatus
 	// lastRun is that replay, or else a run whose append may be the one that holds the key (receipt.go).
 	lastRun *RecordedRun
+	// deniedAppend is the last member that was outside the token's scope (refusal.go).
+	deniedAppend *Append
 
 	executionCount, failureCount, conflictCount, cutCount int
 	needsLookup, isAdmitted, isStarving, hasPassedProbe   bool

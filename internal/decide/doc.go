@@ -58,7 +58,8 @@
 //     suffices if the last failure has shown them to hold. A generated key needs no fence before its first append.
 //   - An unknown outcome: the same request again, up to three times within 10 s. The call stays in doubt, so no error but a
 //     refusal says that nothing committed.
-//   - A used key: the stored result, or a replay on the totals and folds before that commit.
+//   - A used key: the stored result, or a replay on the totals and folds before that commit (replay_review.go).
+//   - An invalid or forbidden append: as a run that gives an error.
 //   - The process's own appends in flight would break a guard: the command waits for them, up to four times and for 250 ms, and
 //     runs again. That bounds the buyers that one refund wakes.
 //   - A conflict of a fold: calls share one read of its new events. After the third, or a retry delay above 10 ms, the command

@@ -106,6 +106,9 @@ func (c *Command) BuildRejection(original *dcb.KeyStatus, err error) (answer Ans
 	switch isTransient := isStoreError && failure.Code.IsTransient(); {
 	case !isTransient && original != nil && c.hasReceipt(original):
 		return newStoredAnswer(Repeated, original), false
+	case original != nil && dcb.GetCode(err) == dcb.CodePermissionDenied:
+		// The receipt is of another command, and the token cannot run this one.
+		return newStoredAnswer(KeyReused, original), false
 	case isTransient || !c.KeyMayBeUsed || original != nil:
 		return c.BuildFailure(original, err), false
 	default:

@@ -119,7 +119,7 @@ func (e *Executor) completeMember(m *Append) {
 	d.state = stateQueued
 	switch {
 	case m.chain == nil:
-		e.finishReplay(d, m)
+		e.completeReplayAppend(d, m)
 	case m.hasCommitted() && m.isCheck():
 		e.finishDecision(d, Answer{Verdict: Refused, Result: m.result, Err: m.refusalError, DecidedAt: m.Result.LastPosition})
 	case m.hasCommitted():
@@ -211,6 +211,10 @@ func (e *Executor) handleFailure(m *Append, hadSuccessors bool) {
 		}
 		e.restartDecision(d)
 	default:
+		if code == dcb.CodePermissionDenied && !m.isCheck() && d.failureCount < maxFailureCount {
+			e.restartAfterDeniedAppend(m)
+			return
+		}
 		e.precheck.recordFailure(m.Err, e.now)
 		d.requiredTags = nil
 		e.precheck.requireTagLookups(d, m.request.Events, e.now)

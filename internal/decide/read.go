@@ -23,6 +23,9 @@ type Read struct {
 	stamp   uint64
 	// backfill is set if the events are only for the tag filter of the one entry.
 	backfill *gap
+	// review is set if the page is only for that review of decision.
+	review   *ReplayReview
+	decision *decision
 	// isRange is set for a part of a readAhead, which has no entries.
 	isRange, isAnswered bool
 }
@@ -100,7 +103,13 @@ func (s *itemStore) sendRead(entries []*entry, head uint64) {
 	s.sendRequest(r)
 }
 
-func (r *Read) applyReply(e *Executor) { e.items.completeRead(r) }
+func (r *Read) applyReply(e *Executor) {
+	if r.review != nil {
+		e.completeReviewRead(r)
+	} else {
+		e.items.completeRead(r)
+	}
+}
 
 func (s *itemStore) completeRead(r *Read) {
 	if r.isAnswered = true; r.isRange {

@@ -12,7 +12,7 @@ import (
 // Every append stores a receipt, from which a repetition of its key is answered. With a result, its command hash is Command.Hash.
 // Without one, it has the high half of that, and the low half of a hash of the result, without HasResultBit.
 //
-// If the receipt has another command hash or no result, the command is replayed: it runs on the log before that append. Its events
+// If the receipt is erased, or has another command hash or no result, the command is replayed: it runs on the log before that append. Its events
 // are resent with the used key, so that the store compares them. Its result is the answer if none is stored and the receipt confirms it.
 
 // LocationsPrefix and a closing brace enclose the list of time locations that a Go decider may store after the JSON of a result.
@@ -53,9 +53,7 @@ func (c *Command) RecordRun(run *Run) RecordedRun {
 // AnswerFromReceipt answers c, whose key has committed original. lastRun is nil, or the last run of the call that was sent.
 func (c *Command) AnswerFromReceipt(original *dcb.KeyStatus, lastRun *RecordedRun) (answer Answer, needsReplay bool) {
 	switch hash := original.Receipt.CommandHash; {
-	case original.Receipt.IsErased:
-		return newStoredAnswer(Repeated, original), false
-	case hash&HasResultBit != 0 && c.hasReceipt(original) || !hasStoredResult(original.Receipt) && c.QueryError != nil:
+	case hash&HasResultBit != 0 && c.hasReceipt(original) || !hasStoredResult(original.Receipt) && !original.Receipt.IsErased && c.QueryError != nil:
 		answer = newStoredAnswer(Repeated, original)
 		if lastRun != nil && lastRun.Receipt.CommandHash == hash && bytes.Equal(lastRun.Receipt.Result, answer.EncodedResult) {
 			answer.Result = lastRun.Result
@@ -110,24 +108,24 @@ func (e *Executor) verifyReplay(d *decision, run *Run) {
 		run.Events = run.probe.Events
 	}
 	if len(run.Events) == 0 {
-		e.finishDecision(d, d.command.AnswerReplay(d.original, d.lastRun, false))
+		e.finishReplay(d, nil, false)
 		return
 	}
 	e.sendAppend(&Append{decision: d, request: dcb.AppendRequest{Events: run.Events, IdempotencyKey: d.command.Key}})
 }
 
-func (e *Executor) finishReplay(d *decision, m *Append) {
-	if m.Err != nil && dcb.GetCode(m.Err) != dcb.CodeIdempotencyKeyReused {
+func (e *Executor) completeReplayAppend(d *decision, m *Append) {
+	if m.Err != nil && dcb.GetCode(m.Err) != dcb.CodeIdempotencyKeyReused && !IsRequestRefused(m.Err) {
 		e.failDecision(d, m.Err)
 	} else {
-		e.finishDecision(d, d.command.AnswerReplay(d.original, d.lastRun, m.Err == nil))
+		e.finishReplay(d, m.request.Events, m.Err == nil)
 	}
 }
 
 // AnswerReplay answers c after run, its replay on the log before original.
 func (c *Command) AnswerReplay(original *dcb.KeyStatus, run *RecordedRun, hasSameEvents bool) Answer {
 	hash := original.Receipt.CommandHash
-	confirmsResult := hash == 0 || hash&HasResultBit == 0 && (hash^run.Receipt.CommandHash)&^commandHalfMask == 0
+	confirmsResult := hash == 0 && !original.Receipt.IsErased || hash != 0 && hash&HasResultBit == 0 && (hash^run.Receipt.CommandHash)&^commandHalfMask == 0
 	switch {
 	case !hasSameEvents && !c.hasReceipt(original):
 		return newStoredAnswer(KeyReused, original)

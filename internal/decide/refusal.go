@@ -1,6 +1,11 @@
 package decide
 
-import "github.com/wildgate/tagstore/dcb"
+import (
+	"reflect"
+	"slices"
+
+	"github.com/wildgate/tagstore/dcb"
+)
 
 // A refusal is a verdict without events: a result, or an error of the decider. It becomes a check, which is a
 // chain member without events. The sequencer tests its dependencies and its condition, and fences its key, in one step.
@@ -20,5 +25,23 @@ func (e *Executor) refuseDecision(d *decision, answer Answer) {
 		e.sendLookup(&Lookup{Request: request, decision: d, refusal: answer})
 	} else {
 		e.finishDecision(d, answer)
+	}
+}
+
+// restartAfterDeniedAppend follows a member outside the token's scope. The gateway
+// has not tested its condition, so its events may follow from an old state or a wrong estimate.
+func (e *Executor) restartAfterDeniedAppend(m *Append) {
+	d := m.decision
+	d.deniedAppend = &Append{Err: m.Err, request: dcb.AppendRequest{Events: m.request.Events, Limits: slices.Clone(m.request.Limits)}}
+	d.failureCount++
+	e.restartDecision(d)
+}
+
+// convertDeniedRun makes run a refusal with the error of denied, if it would repeat that append.
+func (r *runner) convertDeniedRun(run *Run, denied *Append) {
+	hasSameItem := func(first, second dcb.Limit) bool { return reflect.DeepEqual(first.Item, second.Item) }
+	if reflect.DeepEqual(run.Events, denied.request.Events) && slices.EqualFunc(run.Limits, denied.request.Limits, hasSameItem) {
+		r.discardRun(run)
+		run.Events, run.Limits, run.Result, run.Err = nil, nil, nil, denied.Err
 	}
 }

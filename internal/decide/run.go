@@ -149,6 +149,9 @@ func (e *Executor) completeRun(d *decision, run *Run) {
 	case d.original != nil:
 		e.verifyReplay(d, run)
 	default:
+		if d.deniedAppend != nil {
+			e.runner.convertDeniedRun(run, d.deniedAppend)
+		}
 		if e.config.HasRemoteHost {
 			e.runner.convertToProbe(run)
 		}

@@ -3,7 +3,9 @@
 from collections.abc import Sequence
 from typing import Any
 
-from tagstore import ERASURE_TYPE, Client, Decider, Decision, Event, Fold, QueryItem
+import pytest
+
+from tagstore import ERASURE_TYPE, Client, Decider, Decision, Event, Fold, QueryItem, TagstoreError
 
 names: Fold[str] = Fold(types=["Named"], initial_state="", evolve=lambda _, event: "" if event.erased else event.data)
 
@@ -31,3 +33,37 @@ def test_erasure_reaches_reads_subscribers_and_cached_folds(store: Client, tag: 
 
     repeated = store.decide(greeting, tag, idempotency_key=tag)
     assert (repeated.result, repeated.commit and repeated.commit.duplicate) == (None, True)
+
+
+def decide_traced_greeting(command: dict[str, Any], states: Sequence[Any]) -> Decision[str]:
+    data, metadata = command["text"] + states[0], {"trace": command["trace_id"]}
+    return Decision("greeted", [Event("Greeted", [command["person"]], data, command["quantity"], metadata)])
+
+
+@pytest.mark.parametrize(
+    ("erased_types", "change", "expected_code"),
+    [
+        (["Greeted"], {}, None),
+        (["Greeted"], {"trace_id": "2"}, None),
+        (["Greeted"], {"text": "bye"}, "idempotency_key_reused"),
+        (["Greeted", "Named"], {"person": "grace"}, "idempotency_key_reused"),
+        (["Greeted", "Named"], {}, None),
+        (["Greeted", "Named"], {"quantity": 2}, "outcome_unknown"),
+        (["Named"], {"trace_id": "2"}, "outcome_unknown"),
+    ],
+)
+def test_erased_key_acknowledges_only_its_command(
+    store: Client, tag: str, erased_types: list[str], change: dict[str, Any], expected_code: str | None
+) -> None:
+    decider = Decider("greeting", lambda command: [names.select(command["person"])], decide_traced_greeting)
+    command = {"person": tag, "text": "hello", "trace_id": "1", "quantity": 1}
+    store.append([Event("Named", [tag], "Ada")])
+    original = store.decide(decider, command, idempotency_key=tag)
+    store.erase([QueryItem(erased_types, [tag])], confirm=True)
+    if expected_code:
+        with pytest.raises(TagstoreError, match=f"^{expected_code}") as raised:
+            store.decide(decider, command | change, idempotency_key=tag)
+        assert raised.value.position == original.decided_at + 1
+    else:
+        repeated = store.decide(decider, command | change, idempotency_key=tag)
+        assert (repeated.result, repeated.decided_at) == (None, original.decided_at)

@@ -5,16 +5,17 @@ import { isAbortReason } from "./abort.js";
 import { sendAppend, sendCheck } from "./append.js";
 import { waitForRetry, waitForSettlement } from "./backoff.js";
 import type { Client } from "./client.js";
-import { encodeEvent, type WireEvent } from "./codec.js";
+import type { WireEvent } from "./codec.js";
 import { convertRuleError, type PreparedCommand } from "./command.js";
 import { createCommandHasher } from "./command_hash.js";
-import { readPages, type Outcome } from "./decide.js";
+import type { Outcome } from "./decide.js";
 import { hasCode, TagstoreError } from "./error.js";
 import type { Estimate, Estimates } from "./estimates.js";
 import { convertFailure } from "./fence.js";
-import { selectEvents, type FoldItem } from "./fold.js";
+import { selectEvents } from "./fold.js";
 import { buildOverloadedError, FoldCache, type CachedFold } from "./fold_cache.js";
 import { parseJSON } from "./json.js";
+import { replayCommand, type Replay } from "./replay.js";
 import { toQueryItem, type EncodedDecision, type Rules } from "./rules.js";
 import { Guard, GuardedTotal, ZERO_TOTAL, type TotalItem } from "./total.js";
 import type { Transport } from "./transport.js";
@@ -183,9 +184,9 @@ class DirectCall {
         // A duplicate of that request may commit until the key is fenced.
         call.isInDoubt ||= hasCode(cause, "conflict", "limit_exceeded");
         if (hasCode(cause, "limit_exceeded")) this.#recordFailedGuard(cause, foldVersionSum);
-        if (!hasCode(cause, "invalid_argument") || isAbortReason(cause, call.signal)) throw cause;
-        // An invalid event follows from the estimates, as an exception does.
-        failure = convertRuleError("decide", cause);
+        if (!hasCode(cause, "invalid_argument", "permission_denied") || isAbortReason(cause, call.signal)) throw cause;
+        // An invalid or forbidden event follows from the estimates, as an exception does.
+        failure = cause.code === "permission_denied" ? cause : convertRuleError("decide", cause);
       }
       if (commit?.duplicate) throw new UsedKey();
       decidedAt = commit ? commit.firstPosition - 1 : isFinal ? this.#reportedAt! : await this.#confirmGuards();
@@ -364,61 +365,38 @@ class DirectCall {
 
   /** Returns the stored outcome if the key has committed this command, or another one with the same events. */
   async #answerFromKey(status?: KeyStatus): Promise<Outcome<unknown>> {
+    const { client, transport, rules } = this.runner;
     const { idempotencyKey, call } = this.command;
-    let replayed: EncodedDecision | undefined;
+    let replay: Replay = { verdict: "same" };
     call.isInDoubt = true;
     try {
       status ??= await this.#sendCheck(NO_GUARDS);
       if (!status.committed) throw new Error("the lookup has not found the used key");
-      if (status.commandHash !== this.#commandHash && !status.erased)
-        replayed = await this.#replayCommand(status.firstPosition);
+      if (status.commandHash !== this.#commandHash)
+        replay = await replayCommand(client, transport, rules, this.command, status);
     } catch (cause) {
       throw convertFailure(call, cause, [], idempotencyKey);
     }
     const { firstPosition, lastPosition, commandHash, result, erased } = status;
-    if (commandHash !== this.#commandHash && !replayed && !erased) {
+    const details = { position: firstPosition, lastPosition, result };
+    if (replay.verdict === "other") {
       const message = `idempotencyKey "${idempotencyKey}" has committed another command at position ${firstPosition}`;
-      throw new TagstoreError("idempotency_key_reused", message, { position: firstPosition, lastPosition, result });
+      throw new TagstoreError("idempotency_key_reused", message, details);
     }
+    if (replay.verdict === "unknown") {
+      const message =
+        `idempotencyKey "${idempotencyKey}" has committed at positions ${firstPosition} to ${lastPosition}, but an erasure has since ` +
+        "changed a fold of the command, so the client cannot tell whether that was this command; read those events";
+      throw new TagstoreError("outcome_unknown", message, { ...details, idempotencyKey });
+    }
+    // A plain append may have stored no result.
+    const hasNoReceipt = commandHash === undefined && result === undefined && !erased;
     return {
-      // A plain append may have stored no result.
-      result: replayed && commandHash === undefined && result === undefined ? decodeResult(replayed) : result,
+      result: replay.decision && hasNoReceipt ? decodeResult(replay.decision) : result,
       commit: { firstPosition, lastPosition, duplicate: true },
       decidedAt: firstPosition - 1,
-      executionCount: this.#executionCount,
+      executionCount: this.#executionCount + (replay.decision ? 1 : 0),
     };
-  }
-
-  /** Decides on the log before the key's commit at `before`. Returns the decision if it has the events of that commit. */
-  async #replayCommand(before: number): Promise<EncodedDecision | undefined> {
-    const { client, rules } = this.runner;
-    const { value, items, queryError, idempotencyKey, call } = this.command;
-    const options = { signal: call.signal };
-    const foldEvents = async (item: FoldItem) => {
-      const { createState, evolve } = rules.getStateRules(item.fold);
-      let state = createState();
-      for await (const { events } of readPages(client, { query: { items: [toQueryItem(item)] }, before }, options))
-        for (const event of events) state = evolve(state, encodeEvent(event) as WireEvent);
-      return state;
-    };
-    try {
-      const request = { items: this.#totals.map(({ item }) => toQueryItem(item)), before, clusterId: client.clusterId };
-      const totals = request.items.length > 0 ? (await client.count(request, options)).totals : [];
-      const states: unknown[] = [];
-      for (const item of items)
-        states.push("fold" in item ? await foldEvents(item) : new GuardedTotal(new Guard(totals.shift()!)));
-      const decision = queryError ? undefined : rules.decideCommand(value, states);
-      if (!decision?.events.length) return undefined;
-      this.#executionCount++;
-      // The store cannot commit the events under the used key, and answers whether they are the committed ones.
-      const fields = `"events":${decision.eventsText},"idempotencyKey":${JSON.stringify(idempotencyKey)}`;
-      await sendAppend(this.runner.transport, call, fields);
-      return decision;
-    } catch (error) {
-      const isOtherDecision =
-        !(error instanceof TagstoreError) || hasCode(error, "idempotency_key_reused", "invalid_argument");
-      if (!isOtherDecision || isAbortReason(error, call.signal)) throw error;
-    }
   }
 }
 

@@ -43,7 +43,10 @@ type ErrorDetails = Pick<
 /** A failed call. */
 export class TagstoreError extends Error {
   override readonly name = "TagstoreError";
-  /** A matching event's position for `conflict`; the original append's for `idempotency_key_reused`. */
+  /**
+   * A matching event's position for `conflict`; the original append's for `idempotency_key_reused`, and for
+   * `outcome_unknown` if an erasure hides which command the key has committed.
+   */
   declare readonly position?: number;
   /** The last position of the original append, for `idempotency_key_reused`. */
   declare readonly lastPosition?: number;

@@ -16,6 +16,15 @@ export const TOKENS = {
   "read,append": "worker-secret-for-tests",
 };
 
+/** May use only tags that start with "account:", and append only the type "Deposited". */
+export const TELLER_TOKEN = {
+  name: "teller",
+  secret: "teller-secret-for-tests",
+  rights: "read,append",
+  read: { "tag-prefixes": ["account:"] },
+  append: { types: ["Deposited"], "tag-prefixes": ["account:"] },
+};
+
 /** Polls `isSatisfied` until it returns true. */
 export async function waitUntil(description: string, isSatisfied: () => boolean | Promise<boolean>): Promise<void> {
   const deadline = performance.now() + WAIT_TIMEOUT_MS;
@@ -40,9 +49,10 @@ export class Cluster {
     const tokensPath = join(this.#directory, "tokens.yaml");
     writeFileSync(
       tokensPath,
-      JSON.stringify(
-        Object.entries(TOKENS).map(([name, secret]) => ({ name: name.replace(",", "-"), secret, rights: name })),
-      ),
+      JSON.stringify([
+        ...Object.entries(TOKENS).map(([name, secret]) => ({ name: name.replace(",", "-"), secret, rights: name })),
+        TELLER_TOKEN,
+      ]),
     );
     const dataDirectory = join(this.#directory, "data");
     const flags = [

@@ -64,3 +64,49 @@ test("a decision without a command starts again after an erasure", async () => {
   });
   assert.deepEqual(result, [undefined]);
 });
+
+const REPEATED_KEY_CASES = [
+  ["same command", ["Greeted"], {}, true],
+  ["other trace ID", ["Greeted"], { traceId: "2" }, true],
+  ["other data", ["Greeted"], { text: "bye" }, "idempotency_key_reused"],
+  ["other tag", ["Greeted", "Named"], { person: "grace" }, "idempotency_key_reused"],
+  ["same command, erased fold", ["Greeted", "Named"], {}, true],
+  ["other quantity, erased fold", ["Greeted", "Named"], { quantity: 2 }, "outcome_unknown"],
+  ["other trace ID, only the fold erased", ["Named"], { traceId: "2" }, "outcome_unknown"],
+] as const;
+
+for (const kind of ["caller", "worker"]) {
+  test(`after an erasure, a ${kind} acknowledges only the command that its key has committed`, async (context) => {
+    const client = createClient<Event>(0, { ...OPTIONS, retryTimeoutMs: 30_000 });
+    const names = client.defineFold<unknown>({
+      types: ["Named"],
+      initialState: "",
+      evolve: (_, { data }) => data ?? "",
+    });
+    const greeting = client.defineDecider({
+      name: `repeat-${kind}`,
+      ...(kind === "worker" && { folds: { names } }),
+      query: ({ person }: { person: string; text: string; traceId: string; quantity: number }) => [
+        names.select(person),
+      ],
+      decide: ({ person, text, traceId, quantity }, [name]) => ({
+        events: [{ type: "Greeted", tags: [person], data: text + name, metadata: { traceId }, quantity }],
+        result: "greeted",
+      }),
+    });
+    const handle = await closeAfter(context, client.register(greeting));
+    for (const [name, types, change, expected] of REPEATED_KEY_CASES) {
+      const person = `${kind}, ${name}`;
+      const command = { person, text: "hello", traceId: "1", quantity: 1 };
+      await client.append({ events: [{ type: "Named", tags: [person], data: "Ada" }] });
+      await handle.decide(command, { idempotencyKey: person });
+      await client.erase({ query: { items: [{ types, tags: [person] }] }, confirm: true });
+      await handle.decide(command); // Removes the erased data from the cache.
+      const answer = await handle.decide({ ...command, ...change }, { idempotencyKey: person }).then(
+        ({ result, commit }) => result ?? commit?.duplicate,
+        (error) => error.code,
+      );
+      assert.equal(answer, expected, name);
+    }
+  });
+}

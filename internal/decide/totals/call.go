@@ -57,6 +57,8 @@ const (
 	StepCheck
 	// StepCount sends Count and calls CompleteCount.
 	StepCount
+	// StepRead reads one page of Review.Request and calls CompleteRead.
+	StepRead
 	// StepWait calls CompleteWait once Ready, which may be nil, is closed, or else after Delay.
 	StepWait
 )
@@ -81,6 +83,7 @@ type Call struct {
 	Append dcb.AppendRequest
 	Check  dcb.CheckRequest
 	Count  dcb.CountRequest
+	Review *core.ReplayReview
 	Ready  <-chan struct{}
 	Delay  time.Duration
 	// A run needs states that include ConflictPosition, which is that of the last of ConflictCount conflicts.
@@ -299,8 +302,8 @@ func (c *Call) CompleteAppend(result dcb.AppendResult, err error, now time.Durat
 	switch code {
 	case "", dcb.CodeIdempotencyKeyReused:
 		return c.lookUpCommit()
-	case dcb.CodeInvalidArgument:
-		// Invalid events follow from the estimates as an error of the rule does.
+	case dcb.CodeInvalidArgument, dcb.CodePermissionDenied:
+		// Invalid or forbidden events follow from the estimates as an error of the rule does.
 		c.outcome = core.Answer{Err: err}
 		return c.confirmRefusal(c.Append.Condition)
 	case dcb.CodeLimitExceeded, dcb.CodeConflict:

@@ -60,15 +60,31 @@ func (c *Call) CompleteCount(result dcb.CountResult, err error) Step {
 // verifyReplay resends the recomputed events with the used key. The store cannot commit them, and answers whether they equal the committed ones.
 func (c *Call) verifyReplay(run *core.Run) Step {
 	if c.lastRun = c.Command.RecordRun(run); len(run.Events) == 0 {
-		return c.finish(c.Command.AnswerReplay(c.original, &c.lastRun, false))
+		return c.finishReplay(nil, false)
 	}
 	c.Append = dcb.AppendRequest{Events: run.Events, IdempotencyKey: c.Command.Key}
 	return StepAppend
 }
 
 func (c *Call) completeReplay(err error) Step {
-	if code := dcb.GetCode(err); err != nil && code != dcb.CodeIdempotencyKeyReused && code != dcb.CodeInvalidArgument {
+	if err != nil && dcb.GetCode(err) != dcb.CodeIdempotencyKeyReused && !core.IsRequestRefused(err) {
 		return c.Fail(err)
 	}
-	return c.finish(c.Command.AnswerReplay(c.original, &c.lastRun, err == nil))
+	return c.finishReplay(c.Append.Events, err == nil)
+}
+
+func (c *Call) finishReplay(events []dcb.Event, hasSameEvents bool) Step {
+	answer := c.Command.AnswerReplay(c.original, &c.lastRun, hasSameEvents)
+	if c.Review = c.Command.ReviewAnswer(&answer, c.original, events); c.Review != nil {
+		return StepRead
+	}
+	return c.finish(answer)
+}
+
+// CompleteRead takes the reply to Review.Request.
+func (c *Call) CompleteRead(page dcb.ReadPage, err error) Step {
+	if answer, isFinal := c.Review.CompleteRead(&page, err); isFinal {
+		return c.finish(answer)
+	}
+	return StepRead
 }

@@ -70,6 +70,8 @@ func (d *directCall) performStep(step totals.Step) {
 		d.sendCheck()
 	case totals.StepCount:
 		d.sendCount()
+	case totals.StepRead:
+		d.startRead(new(d.plan.Review.Request), func(page dcb.ReadPage, err error) { d.performStep(d.plan.CompleteRead(page, err)) })
 	case totals.StepWait:
 		if d.plan.Ready != nil {
 			d.counters["totals.wait_for_claims"]++

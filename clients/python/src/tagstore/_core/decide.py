@@ -14,7 +14,7 @@ from .codec import Fields, decode_receipt, encode_item, encode_json, encode_quer
 from .errors import TagstoreError, wrap_rule_error
 from .folds import CachedFold, FoldItem
 from .model import AppendResult, Outcome, QueryItem, Receipt, TotalValue
-from .reads import count_items
+from .replay import Replay, replay_command
 from .rules import Command, EncodedDecision
 from .session import Session
 from .totals import ZERO_TOTAL, ComparedTotal, Estimate, Guard, TotalItem
@@ -254,10 +254,10 @@ class CommandCall:
                     self._call.doubt.is_set |= error.code in ("conflict", "limit_exceeded")
                     if error.code == "limit_exceeded":
                         self._record_failed_guard(error)
-                    if error.code != "invalid_argument":
+                    if error.code not in ("invalid_argument", "permission_denied"):
                         raise
-                    # An invalid event follows from the estimates, as an exception does.
-                    answer = wrap_rule_error("decide", error)
+                    # An invalid or forbidden event follows from the estimates, as an exception does.
+                    answer = error if error.code == "permission_denied" else wrap_rule_error("decide", error)
             if commit:
                 decided_at = commit.first_position - 1
             else:
@@ -421,50 +421,31 @@ class CommandCall:
             receipt = receipt or decode_receipt(await self._send_check(_NO_GUARDS))
             if not receipt:
                 raise TagstoreError("unavailable", "the lookup has not found the used key")
-            # An erasure leaves nothing by which to tell another command.
-            is_same_command = receipt.erased or receipt.command_hash == self._command.hash
-            replayed = None if is_same_command else await self._replay_command(receipt.first_position)
+            if receipt.command_hash == self._command.hash:
+                replay = Replay("same")
+            elif self._items is None:
+                replay = Replay("other")
+            else:
+                replay = await replay_command(self._session, self._call, self._command, self._items, receipt)
         except TagstoreError as error:
             self._call.check_doubt(error)
             raise
-        first, last, result = receipt.first_position, receipt.last_position, receipt.result
-        if not is_same_command and not replayed:
-            message = f"idempotency_key {self._call.key!r} has committed another command at position {first}"
-            details = {"position": first, "lastPosition": last, "result": result}
+        key, first, last, result = self._call.key, receipt.first_position, receipt.last_position, receipt.result
+        details = {"position": first, "lastPosition": last, "result": result}
+        if replay.verdict == "other":
+            message = f"idempotency_key {key!r} has committed another command at position {first}"
             raise TagstoreError("idempotency_key_reused", message, details)
-        if replayed and receipt.command_hash is None and result is None:
-            # A plain append may have stored no result.
-            result = restore_value(replayed.result_snapshot)
+        if replay.verdict == "unknown":
+            message = (
+                f"idempotency_key {key!r} has committed at positions {first} to {last}, but an erasure has since "
+                "changed a fold of the command, so the client cannot tell whether that was this command; "
+                "read those events"
+            )
+            raise TagstoreError("outcome_unknown", message, {**details, "idempotencyKey": key})
+        if replay.decision:
+            self._execution_count += 1
+            if receipt.command_hash is None and result is None and not receipt.erased:
+                # A plain append may have stored no result.
+                result = restore_value(replay.decision.result_snapshot)
         commit = AppendResult(first, last, True, self._session.cluster.cluster_id)
         return Outcome(result, commit, first - 1, self._execution_count)
-
-    async def _replay_command(self, before: int) -> EncodedDecision | None:
-        """Decides on the log before the key's commit. Returns the decision if it has the events of that commit."""
-        if self._items is None:
-            return None
-        session, items = self._session, [total.item for total in self._totals]
-        try:
-            totals = (await count_items(session, items, 0, before, session.cluster.cluster_id)).totals if items else []
-            folds = [CachedFold(item) for item in self._items if isinstance(item, FoldItem)]
-            for fold in folds:
-                await fold.read_events(session, before)
-            try:
-                states = [
-                    ComparedTotal(Guard(totals.pop(0)))
-                    if isinstance(item, TotalItem)
-                    else folds.pop(0).build_rule_state()
-                    for item in self._items
-                ]
-                decision = self._command.run_rule(states, session.cluster.configured_cluster_id)
-            except Exception:
-                return None
-            if not decision.events:
-                return None
-            self._execution_count += 1
-            # The store cannot commit under the used key, and answers whether these are the committed events.
-            await self._call.send_append(decision.body)
-            return decision
-        except TagstoreError as error:
-            if error.code in ("idempotency_key_reused", "invalid_argument", "decider_failed"):
-                return None
-            raise

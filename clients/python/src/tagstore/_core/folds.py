@@ -19,7 +19,7 @@ _PRIMITIVE_TYPES = frozenset((type(None), bool, int, float, str, bytes))
 _SLOW_REFOLD_EVENT_COUNT = 1000
 
 
-def _is_tombstone(fields: Fields) -> bool:
+def is_tombstone(fields: Fields) -> bool:
     """Data formats 1 to 5 may have ordinary events of ERASURE_TYPE."""
     return bool(fields["type"] == ERASURE_TYPE and fields.get("quantity") == 0)
 
@@ -113,14 +113,14 @@ class CachedFold:
         query = encode_query([self.item], includes_erasures=True)
         pages = read_whole_appends(session, query, self.position, before, cluster_id, DEFAULT_PAGE_SIZE)
         async for events, position in pages:
-            if any(_is_tombstone(fields) and fields["position"] > self._erased_through for fields in events):
+            if any(is_tombstone(fields) and fields["position"] > self._erased_through for fields in events):
                 await pages.aclose()
                 self._erased_through = (await session.execute_request("head", None))["position"]
                 self._reset_state()
                 return await self.read_events(session, before)
             try:
                 for fields in events:
-                    if not _is_tombstone(fields):
+                    if not is_tombstone(fields):
                         self.apply_event(fields)
             except BaseException as cause:
                 self._reset_state()
