@@ -9,7 +9,8 @@
 //
 // A subscriber with a query has received only the events that match, so its CLUSTER_ID is followed by ~SIGNATURE~ORIGIN-POSITION.
 // A program may take all of that for the cluster ID, and write it after another position. The two positions
-// then differ, and the mark counts as one without a signature.
+// then differ, and the mark counts as one without a signature. ORIGIN has a leading zero if the query has matched no
+// tombstones. Earlier releases read that as the same number, so they accept the mark during a rolling upgrade.
 //
 // Each mark is a true statement on its own. The cursors of all members of a group,
 // joined by commas, are therefore the cursor from which any other group continues.
@@ -59,8 +60,10 @@ func (m Mark) getOrigin() uint64 {
 // AppendMark appends the text of mark to text.
 func AppendMark(text []byte, mark Mark, clusterID string) []byte {
 	text = append(append(strconv.AppendUint(text, mark.Position, 10), '@'), clusterID...)
-	if mark.Query != "" {
-		text = append(append(append(text, signatureSeparator...), mark.Query...), signatureSeparator...)
+	if names, excludesErasures := mark.Query.cutSuffix(); names != "" {
+		if text = append(append(append(text, signatureSeparator...), names...), signatureSeparator...); excludesErasures {
+			text = append(text, '0')
+		}
 		text = strconv.AppendUint(append(strconv.AppendUint(text, mark.Origin, 10), '-'), mark.Position, 10)
 	}
 	if member := mark.Member; member != nil {
@@ -186,7 +189,9 @@ func (m *Mark) parseSignature(text string) (isValid bool) {
 	origin, hasOrigin := ParsePosition(first)
 	position, hasPosition := ParsePosition(last)
 	if position == m.Position {
-		m.Query, m.Origin = Signature(signature), origin
+		if m.Query, m.Origin = Signature(signature), origin; len(first) > 1 && first[0] == '0' {
+			m.Query += noErasuresSuffix
+		}
 	}
 	return hasOrigin && hasPosition && origin <= position && signature != "" && Signature(signature).isValid()
 }

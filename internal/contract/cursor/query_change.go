@@ -40,7 +40,7 @@ func (r *Resumption) ApplyQuery(query dcb.Query) *QueryChange {
 	change := &QueryChange{start: r, unconditional: mergeMarks(append(current, origins...), r.member)}
 	for _, signature := range signatures {
 		marks := slices.DeleteFunc(slices.Clone(r.given), func(mark Mark) bool { return mark.Query != signature })
-		earlier := earlierQuery{query: signature.decodeQuery(), marks: mergeMarks(marks, r.member)}
+		earlier := earlierQuery{query: signature.decodeQuery(query), marks: mergeMarks(marks, r.member)}
 		change.earlier = append(change.earlier, earlier)
 		after, through := change.unconditional.Start, max(earlier.marks.Start, earlier.marks.end)
 		if added, exists := earlier.query.subtractFrom(query); exists && after < through {
@@ -57,6 +57,6 @@ func (c *QueryChange) IsSkipped(event dcb.SequencedEvent) bool {
 	}
 	tagHashes := hashNames(event.Tags, tagFlag)
 	return !slices.ContainsFunc(c.earlier, func(earlier earlierQuery) bool {
-		return earlier.marks.isDelivered(event) && earlier.query.matchesEvent(event.Type, tagHashes)
+		return earlier.marks.isDelivered(event) && earlier.query.matchesEvent(&event.Event, tagHashes)
 	})
 }

@@ -3,6 +3,7 @@ package cursor
 import (
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -25,6 +26,7 @@ func drawQuery(random *rand.Rand) (query dcb.Query) {
 			query.Items = append(query.Items, item)
 		}
 	}
+	query.IncludesErasures = random.IntN(2) == 0
 	return query
 }
 
@@ -45,6 +47,9 @@ func TestChangingQueriesAndGroupsSkipNoEvent(t *testing.T) {
 		events, origin := make([]dcb.SequencedEvent, eventCount), random.Uint64N(3)
 		for index := range events {
 			event := dcb.Event{Type: fmt.Sprint("T", random.IntN(6)), Tags: append(drawNames(random, "a"), drawNames(random, "b")...)}
+			if random.IntN(4) == 0 {
+				event = dcb.NewTombstone(&dcb.SequencedEvent{Position: 1, Event: event})
+			}
 			events[index] = dcb.SequencedEvent{Position: uint64(index + 1), Event: event}
 		}
 		isDelivered, joined := make([]bool, eventCount), fmt.Sprintf("%d@c", origin)
@@ -88,4 +93,40 @@ func TestChangingQueriesAndGroupsSkipNoEvent(t *testing.T) {
 		}
 	}
 	require.Positive(t, refusalCount)
+}
+
+func TestSignatureHasEveryFieldOfAQuery(t *testing.T) {
+	// A new field needs a case in SignQuery, signedQuery and drawQuery.
+	require.Equal(t, 2, reflect.TypeFor[dcb.Query]().NumField())
+	require.Equal(t, 2, reflect.TypeFor[dcb.QueryItem]().NumField())
+}
+
+func TestCursorRecordsWhetherItHasPassedTombstones(t *testing.T) {
+	sale := dcb.SequencedEvent{Position: 1, Event: dcb.Event{Type: "T0", Tags: []string{"a"}}}
+	events := []dcb.SequencedEvent{sale, {Position: 2, Event: dcb.NewTombstone(&sale)}}
+	for _, typeCount := range []int{1, maxSignatureNames, maxSignatureNames + 1} {
+		var items []dcb.QueryItem
+		for index := range typeCount {
+			items = append(items, dcb.QueryItem{Types: []string{fmt.Sprint("T", index)}})
+		}
+		plain, withErasures := dcb.Query{Items: items}, dcb.Query{Items: items, IncludesErasures: true}
+		isRefused := func(text string, query dcb.Query) bool {
+			parsed, err := Parse(text)
+			require.NoError(t, err)
+			start, err := Resume(parsed.Marks, nil)
+			require.NoError(t, err)
+			return findSkippedEvent(start.ApplyQuery(query), events)
+		}
+		// The first release with erasures wrote this text for both queries.
+		released := fmt.Sprintf("2@c~%s~0-2", SignQuery(withErasures))
+		require.Equal(t, released, string(AppendMark(nil, Mark{Position: 2, Query: SignQuery(withErasures)}, "c")))
+		require.False(t, isRefused(released, plain))
+		require.False(t, isRefused(released, withErasures))
+
+		text := string(AppendMark(nil, Mark{Position: 2, Query: SignQuery(plain)}, "c"))
+		require.False(t, isRefused(text, plain))
+		require.True(t, isRefused(text, withErasures))
+		require.True(t, isRefused(text, dcb.Query{}))
+		require.Equal(t, strings.Replace(released, "~0-", "~00-", 1), text, "that release must read the same signature and origin")
+	}
 }

@@ -177,11 +177,11 @@ func TestServerSentEventsResumeFromLastEventID(t *testing.T) {
 			require.Equal(t, line, timestampField.ReplaceAllString(lines.Text(), ""))
 		}
 	}
-	requireLines("id: 2@own~5jK3CVsL~1-2", `data: {"position":2,"type":"T","tags":[],"data":[1,2],"endsAppend":true}`, "", "event: caught-up", "id: 3@own~5jK3CVsL~1-3", `data: {"position":3}`, "")
+	requireLines("id: 2@own~5jK3CVsL~01-2", `data: {"position":2,"type":"T","tags":[],"data":[1,2],"endsAppend":true}`, "", "event: caught-up", "id: 3@own~5jK3CVsL~01-3", `data: {"position":3}`, "")
 	sendRequest(t, server.URL+"/v1/append", minimalAppend)
-	requireLines("id: 4@own~5jK3CVsL~1-4", `data: {"position":4,"type":"T","tags":[],"endsAppend":true}`, "")
+	requireLines("id: 4@own~5jK3CVsL~01-4", `data: {"position":4,"type":"T","tags":[],"endsAppend":true}`, "")
 	sendRequest(t, server.URL+"/v1/append", `{"events":[{"type":"U"}]}`)
-	requireLines("event: checkpoint", "id: 5@own~5jK3CVsL~1-5", `data: {"position":5}`, "")
+	requireLines("event: checkpoint", "id: 5@own~5jK3CVsL~01-5", `data: {"position":5}`, "")
 	_, metrics := sendRequest(t, server.URL+"/metrics", "")
 	require.Contains(t, metrics, "tagstore_subscriptions 1")
 	server.Close()
