@@ -44,7 +44,7 @@ import type {
   TimeRange,
   Update,
 } from "./types.js";
-import { captureOutcome, checkFields, getSignal } from "./validation.js";
+import { captureOutcome, checkFields, checkTypes, getSignal } from "./validation.js";
 import { Worker } from "./worker.js";
 
 const DEFAULT_MAX_STATE_BYTES = 256 << 20;
@@ -207,6 +207,7 @@ export class Client<E extends Event = Event> {
   /** Returns the count and the sum of the quantities of the events with one of `types`, for a rule to compare. */
   defineTotal(definition: { types?: readonly E["type"][] }): TotalDefinition {
     checkFields("the total", definition, { types: true });
+    checkTypes("the total", definition.types);
     return createTotal(definition.types ?? []);
   }
 

@@ -3,7 +3,7 @@ import { formatCause } from "./error.js";
 import { copyJSON, parseJSON } from "./json.js";
 import { checkInitialState, createStateRules, type StateDefinition, type StateRules } from "./state.js";
 import type { Event } from "./types.js";
-import { checkDefinition } from "./validation.js";
+import { checkDefinition, checkTypes } from "./validation.js";
 
 /** An event as a fold receives it. It may be in flight, so it has no position or timestamp. */
 export type FoldedEvent<E extends Event = Event> = E & { tags: readonly string[]; quantity: number; erased?: true };
@@ -45,6 +45,7 @@ export interface FoldItem<State = unknown> {
 /** Throws `invalid_argument` for an unknown field: with `type` for `types`, a fold would count all events. */
 export function checkFold(subject: string, fold: Fold): void {
   checkDefinition(subject, fold, { types: true, initialState: true, evolve: true, clone: true, select: true });
+  checkTypes(subject, fold.types);
   checkInitialState(subject, fold.initialState);
 }
 

@@ -19,6 +19,17 @@ export function checkFields<Value>(subject: string, value: Value, expected: NoIn
     if (!Object.hasOwn(expected, name)) throwError(`unknown field "${name}" in ${subject}`);
 }
 
+/** Throws `invalid_argument` unless `types` is absent or an array of strings. A string would count as its characters. */
+export function checkTypes(subject: string, types: unknown): void {
+  if (types === undefined || types === null) return;
+  if (Array.isArray(types) && types.every((type) => typeof type === "string")) return;
+  const found = typeof types === "string" ? `the string "${types}"` : Object.prototype.toString.call(types);
+  throw new TagstoreError(
+    "invalid_argument",
+    `the field "types" of ${subject} is ${found}; expected an array of strings`,
+  );
+}
+
 /** Returns `value`, which the application's function has returned, unless that function is asynchronous. */
 export function refusePromise<Value>(functionName: string, value: Value): Value {
   if (!(value instanceof Promise)) return value;

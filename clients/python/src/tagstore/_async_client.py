@@ -98,6 +98,7 @@ class AsyncClient:
         """Commits `events` at most once. `result` is stored with the key, for `lookup_key`."""
         call = Call(self._session, idempotency_key)
         fields = codec.encode_guards(condition, limits, self._cluster.configured_cluster_id)
+        codec.refuse_string("events", events)
         fields["events"] = [codec.encode_event(event) for event in events]
         if result is not None:
             fields["result"] = result

@@ -25,7 +25,14 @@ def merge_objects(first: bytes, second: bytes) -> bytes:
     return first[:-1] + b"," + second[1:]
 
 
+def refuse_string(name: str, values: object) -> None:
+    """A str satisfies the type Sequence, but would count as its characters, or as no restriction if it is empty."""
+    if isinstance(values, str):
+        raise TagstoreError("invalid_argument", f"{name} is the str {values!r}; expected a list")
+
+
 def encode_event(event: Event) -> Fields:
+    refuse_string("tags", event.tags)
     fields: Fields = {"type": event.type}
     if event.tags:
         fields["tags"] = event.tags
@@ -73,6 +80,7 @@ def encode_item(item: QueryItem) -> Fields:
 
 
 def encode_query(items: Sequence[QueryItem], includes_erasures: bool = False) -> Fields:
+    refuse_string("the query", items)
     fields: Fields = {"items": [encode_item(item) for item in items]}
     if includes_erasures:
         fields["includesErasures"] = True
@@ -99,6 +107,7 @@ def encode_limit(limit: Limit, default_cluster_id: str) -> Fields:
 
 
 def encode_guards(condition: Condition | None, limits: Sequence[Limit], default_cluster_id: str) -> Fields:
+    refuse_string("limits", limits)
     fields: Fields = {"limits": [encode_limit(limit, default_cluster_id) for limit in limits]}
     if condition is not None:
         fields["condition"] = {

@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
-from .codec import Fields, encode_event, encode_json, encode_limit
+from .codec import Fields, encode_event, encode_json, encode_limit, refuse_string
 from .errors import TagstoreError
 from .folds import FoldItem
 from .model import Decision, Event, ResultT
@@ -59,6 +59,8 @@ class Command:
         if not isinstance(decision, Decision):
             raise TypeError(f"decide has returned a {type(decision).__name__}; expected a Decision")
         encode_canonical(decision.result)  # Raises unless a repeated key would get an equal result.
+        refuse_string("events", decision.events)
+        refuse_string("limits", decision.limits)
         events = list(decision.events)
         body = encode_json({"events": [encode_event(event) for event in events], "result": decision.result})
         limits = [json.loads(encode_json(encode_limit(limit, default_cluster_id))) for limit in decision.limits]
