@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/wildgate/tagstore/client/decide"
@@ -74,6 +76,35 @@ func decodeData[T any](event *dcb.Event) (value T) {
 	return value
 }
 
+// decodeHold takes an erased hold from its tags. That hold has no price, and is due to expire.
+func decodeHold(event *dcb.Event) (h hold) {
+	if !event.Erased {
+		return decodeData[hold](event)
+	}
+	for _, tag := range event.Tags {
+		switch kind, name, _ := strings.Cut(tag, ":"); kind {
+		case "show":
+			h.Show = name
+		case "customer":
+			h.Customer = name
+		case "hold":
+			h.ID = name
+		case "seat":
+			seat, _ := strconv.Atoi(name[strings.LastIndex(name, "/")+1:]) // formatSeatTag has written it.
+			h.Seats = append(h.Seats, seat)
+		}
+	}
+	return h
+}
+
+// applyVenueEvent takes a show whose settings are erased for unscheduled.
+func applyVenueEvent(_ venue, event *dcb.Event) venue {
+	if event.Erased {
+		return venue{}
+	}
+	return decodeData[venue](event)
+}
+
 // holdState is a hold and the type of its latest event, which is empty if there is none.
 type holdState struct {
 	Hold       hold
@@ -81,13 +112,14 @@ type holdState struct {
 }
 
 var (
-	venues = decide.NewFold(func(_ venue, event *dcb.Event) venue { return decodeData[venue](event) }, showScheduled, capacityChanged, priceChanged)
-	// takenSeats serves a show, and a customer within a show. For one seat it is positive while a hold has that seat.
+	venues = decide.NewFold(applyVenueEvent, showScheduled, capacityChanged, priceChanged)
+	// takenSeats serves a show, and a customer within a show. For one seat it is positive while a hold has that seat:
+	// each seat's tag gets the whole hold's quantity, so a hold must be released as a whole too.
 	// Rules only compare it, so buyers of one show do not conflict, in any number of processes.
 	takenSeats = decide.NewTotal(seatsHeld, holdExpired, purchaseRefunded)
 	// A holdState has a slice, so an assignment does not copy it. Without the clone function, each decision would fold the events again.
 	holds = decide.NewFold(func(_ holdState, event *dcb.Event) holdState {
-		return holdState{Hold: decodeData[hold](event), LatestType: event.Type}
+		return holdState{Hold: decodeHold(event), LatestType: event.Type}
 	}, seatsHeld, holdConfirmed, holdExpired, purchaseRefunded).WithClone(func(state holdState) holdState {
 		state.Hold.Seats = slices.Clone(state.Hold.Seats)
 		return state

@@ -198,3 +198,21 @@ func TestRulesArePure(t *testing.T) {
 	require.NoError(t, decidetest.CheckRules(confirmHoldDecider, decide.Options{}, events, confirmation, confirmation))
 	require.NoError(t, decidetest.CheckRules(expireHoldDecider, decide.Options{}, events, expiration, expiration))
 }
+
+func TestErasedHoldsExpireAndAreRefunded(t *testing.T) {
+	store := tagstoretest.Start(t).Client
+	s := openTestShop(t, store)
+	requireAnswer(t, accepted, s.scheduleShow, scheduleShow{Show: testShow, SeatCount: 4})
+	requireAnswer(t, accepted, s.holdSeats, newHold("paid", "ada", 1, 2))
+	requireAnswer(t, accepted, s.holdSeats, newHold("unpaid", "ada", 3, 4))
+	requireAnswer(t, accepted, s.confirmHold, confirmHold{Show: testShow, HoldID: "paid", Now: saleStart})
+	_, err := store.Erase(t.Context(), dcb.EraseRequest{Query: dcb.Query{Items: []dcb.QueryItem{{Tags: []string{formatCustomerTag("ada")}}}}, Confirm: true})
+	require.NoError(t, err)
+
+	expiredCount, err := s.expireDueHolds(t.Context(), testShow, saleStart)
+	require.NoError(t, err)
+	require.Equal(t, 1, expiredCount)
+	requireAnswer(t, seatTaken, s.holdSeats, newHold("early", "bob", 1))
+	requireAnswer(t, accepted, s.refundPurchase, refundPurchase{Show: testShow, HoldID: "paid"})
+	requireAnswer(t, accepted, s.holdSeats, newHold("all", "bob", 1, 2, 3, 4))
+}

@@ -67,7 +67,7 @@ func (s *shop) expireDueHolds(ctx context.Context, show string, now time.Time) (
 			return 0, err
 		}
 		for _, event := range page.Events {
-			if h := decodeData[hold](&event.Event); event.Type == seatsHeld && !now.Before(h.ExpiresAt) {
+			if h := decodeHold(&event.Event); event.Type == seatsHeld && !now.Before(h.ExpiresAt) {
 				dueHoldIDs[h.ID] = true
 			} else {
 				delete(dueHoldIDs, h.ID)

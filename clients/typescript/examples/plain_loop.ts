@@ -25,6 +25,6 @@ const outcome = await store.decide({
 console.log(outcome.result, outcome.commit?.lastPosition);
 
 for await (const update of store.subscribe({ query: { items: [{ types, tags: ["show:1"] }] } })) {
-  for (const event of update.events) if (event.type === "Sold") console.log(event.data.buyer);
+  for (const event of update.events) if (event.type === "Sold" && !event.erased) console.log(event.data.buyer);
   if (update.caughtUp) break;
 }

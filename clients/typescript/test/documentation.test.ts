@@ -53,6 +53,8 @@ test("the plain loop example ignores other event types with the same tags", asyn
   assert.equal(runExample(), "already sold undefined\nada\n");
   await store.append({ events: [{ type: "Refunded", tags, quantity: -1 }] });
   assert.equal(runExample(), "sold 5\nada\nada\n");
+  await store.erase({ query: { items: [{ tags }] }, confirm: true });
+  assert.equal(runExample(), "already sold undefined\n");
 });
 
 test("the documented decider commits once, and lets its process end", async (context) => {
@@ -83,4 +85,33 @@ test("the purchase example sells, refuses and repeats an order", async (context)
     "order-4: bought for 30, invoice 2",
     "order-1: bought for 40, invoice 1",
   ]);
+});
+
+/** Follows the purchase example, and compares its deciders with a model that has only the owner of each seat. */
+const PURCHASE_MODEL = `
+await store.append({ events: [{ type: "ShowConfigured", tags: ["model"], data: { capacity: 8, price: 40 } }] });
+const owners = new Map<string, string>();
+let seed = 1;
+const drawInteger = (bound: number) => (seed = (seed * 48271) % 2147483647) % bound;
+for (let step = 0; step < 400; step++) {
+  const customer = "buyer:" + drawInteger(2);
+  const seats = Array.from({ length: drawInteger(4) }, () => "seat:" + drawInteger(12));
+  const [command, count, isPurchase] = [{ show: "model", customer, seats }, new Set(seats).size, drawInteger(2) === 0];
+  const ownedCount = [...owners.values()].filter((owner) => owner === customer).length;
+  const isAllowed = isPurchase
+    ? count > 0 && owners.size + count <= 8 && ownedCount + count <= 6 && !seats.some((seat) => owners.has(seat))
+    : count > 0 && seats.every((seat) => owners.get(seat) === customer);
+  const outcome = await (isPurchase ? store.decide(purchase, { ...command, promo: "promo" }) : store.decide(refund, command));
+  if (Boolean(outcome.commit) !== isAllowed) throw new Error("step " + step + " gave " + outcome.result);
+  if (isAllowed) for (const seat of seats) isPurchase ? owners.set(seat, customer) : owners.delete(seat);
+  if (step % 100 === 99) await store.erase({ query: { items: [{ tags: [customer] }] }, confirm: true });
+  console.log(outcome.result);
+}
+`;
+
+test("the purchase example gives each seat one owner", async (context) => {
+  const cluster = new Cluster();
+  context.after(() => cluster.stop());
+  await cluster.start(1);
+  assert.match(compileExample(cluster, readExample("purchase") + PURCHASE_MODEL)(), /^refunded$/m);
 });
