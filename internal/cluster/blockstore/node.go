@@ -23,6 +23,8 @@ type Config struct {
 	MemoryBytes int64
 	// CacheableLogBytes bounds the part of the log that is written through the page cache for the sake of its reads.
 	CacheableLogBytes int64
+	// MaxOpenLogFiles is recordlog.Config.MaxOpenFiles.
+	MaxOpenLogFiles int
 	// SegmentBytes is the greatest size of one log file, and the distance between two checkpoints.
 	SegmentBytes int
 	// CoreCount sizes the groups of writes, and the budget of copies.

@@ -74,7 +74,7 @@ func (s *Store) openLog(stored *checkpoint) (err error) {
 	s.log, err = recordlog.Open(recordlog.Config{
 		FS: s.config.FS, Directory: s.getPath("log"), Salt: GetLogSalt(s.view.Map.Hasher, s.env.Address().Node), HasCompressedEntries: true,
 		SegmentBytes: s.config.getSegmentFileBytes(), TailBytes: int(s.config.MemoryBytes / 3), CacheableBytes: s.config.CacheableLogBytes,
-		ExtraSkippedBytes: s.env.Random().Uint64N(maxExtraSkippedBytes), IsForeign: isForeign, ConfirmDeviceFailure: confirmFailure,
+		ExtraSkippedBytes: s.env.Random().Uint64N(maxExtraSkippedBytes), IsForeign: isForeign, ConfirmDeviceFailure: confirmFailure, MaxOpenFiles: s.config.MaxOpenLogFiles,
 	}, stored.logEnd)
 	if err == nil && len(s.log.ListUnusedFiles()) > 0 {
 		s.env.Logger().Warn("the log does not use some files of its directory", "directory", s.getPath("log"), "files", s.log.ListUnusedFiles())

@@ -14,6 +14,9 @@ const (
 	minReservedDescriptorCount = 4096
 	// Unfinished peer handshakes get 1/peerHandshakeDivisor of those descriptors, and of the clients' memory budget.
 	peerHandshakeDivisor = 4
+	// The open files of the index and of the log get these shares of the same descriptors.
+	indexDescriptorDivisor = 2
+	logDescriptorDivisor   = 8
 	// These give the shares of Config.MemoryBytes for connections without and with a token.
 	anonymousMemoryDivisor     = 4
 	authenticatedMemoryDivisor = 2
@@ -21,10 +24,20 @@ const (
 	grpcUserTimeout = 20 * time.Second
 )
 
+func countReservedDescriptors(descriptorLimit int) int {
+	return min(max(descriptorLimit/reservedDescriptorDivisor, minReservedDescriptorCount), descriptorLimit/2)
+}
+
+// getOpenFileLimits returns the number of files that the index and the log may keep open.
+func getOpenFileLimits() (indexCount, logCount int) {
+	reservedCount := countReservedDescriptors(connlimit.GetDescriptorLimit())
+	return reservedCount / indexDescriptorDivisor, reservedCount / logDescriptorDivisor
+}
+
 // limitConnections gives peers a limiter of their own, so that no number of clients delays them.
 func (n *Node) limitConnections() {
 	descriptorLimit := connlimit.GetDescriptorLimit()
-	reservedCount := min(max(descriptorLimit/reservedDescriptorDivisor, minReservedDescriptorCount), descriptorLimit/2)
+	reservedCount := countReservedDescriptors(descriptorLimit)
 	anonymousBytes := n.config.MemoryBytes / anonymousMemoryDivisor
 	l := &n.listeners
 	l.clientLimiter = connlimit.New(connlimit.Config{

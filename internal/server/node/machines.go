@@ -194,6 +194,7 @@ func (n *Node) startReplica(loop *eventloop.Loop) error {
 	config.FS, config.Directory, config.Sleep = vfs.Default, n.getPath("replica"), time.Sleep
 	config.CacheableLogBytes, config.CoreCount = getCacheableLogBytes(), runtime.GOMAXPROCS(0)
 	config.Index.MemoryBytes = cmp.Or(n.config.indexBytes, config.Index.MemoryBytes)
+	config.Index.MaxOpenFiles, config.MaxOpenLogFiles = getOpenFileLimits()
 	opened, err := conversion.NewStore(loop, config)
 	if err == nil {
 		n.closers = append(n.closers, opened.Close)

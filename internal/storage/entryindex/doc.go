@@ -41,7 +41,8 @@
 // so they are merged often enough to keep three tables per partition.
 //
 // From 16 to 31 runs of one level start a merge, of at most 1 GiB. While a node gets more than 2,000 entries per second and
-// core, it waits for four times as many. Each node has its own thresholds, so replicas flush and merge at different times. On
+// core, it waits for four times as many, unless they average less than 64 KiB.
+// Each node has its own thresholds, so replicas flush and merge at different times. On
 // up to 12 cores, a merge pauses for 6 ms divided by the core count after each 256 KiB, unless its partition has a backlog.
 //
 // # Files
@@ -55,6 +56,8 @@
 //   - Run (run.go, posting.go): blocks of 2 KiB, and directory pages. Each part of a long term starts with the total from there
 //     on.
 //   - Routing table (routing.go): pages of 2 KiB with bit-packed routes.
+//
+// At most Config.MaxOpenFiles are open (descriptor_cache.go). A read of another one closes the least recently used.
 //
 // Lookups and merges verify each unit before they use it, and the scrub verifies all files. The decoders trust a unit that has
 // passed its checksum. A gap between runs is damage. An intact file of a newer version is an error that names the version.

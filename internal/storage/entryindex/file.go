@@ -59,11 +59,12 @@ var (
 
 // shardDirectory locates the files of one shard. It is immutable.
 type shardDirectory struct {
-	fs        vfs.FS
-	path      string
-	owner     uint64
-	partition int
-	getStamp  func() Stamp
+	fs          vfs.FS
+	path        string
+	owner       uint64
+	partition   int
+	getStamp    func() Stamp
+	descriptors *descriptorCache
 }
 
 // sealedFile may be read concurrently.
@@ -74,7 +75,11 @@ type sealedFile struct {
 	stamp    Stamp
 	seed     uint32
 	size     int
-	reader   vfs.File
+	// footerChecksum tells this file from another one with the same name.
+	footerChecksum uint32
+	fs             vfs.FS
+	descriptors    *descriptorCache
+	descriptor     *descriptor
 	// isOversized marks a file that the page cache has no capacity for. The mutex of that cache guards it.
 	isOversized bool
 }
@@ -83,7 +88,7 @@ func (d *shardDirectory) describeFile(positions positionRange, typeName fileType
 	identity := fileIdentity{d.owner, positions.after, positions.through, int32(d.partition), typeName}
 	return sealedFile{
 		positionRange: positions, path: d.fs.PathJoin(d.path, formatFileName(positions, typeName)),
-		identity: identity, seed: crc32.Checksum(encodeFixed(nil, identity), castagnoliTable),
+		identity: identity, seed: crc32.Checksum(encodeFixed(nil, identity), castagnoliTable), descriptors: d.descriptors,
 	}
 }
 
@@ -113,10 +118,44 @@ func (f *sealedFile) readBytes(buffer []byte, offset, length int) ([]byte, error
 }
 
 func (f *sealedFile) fillBuffer(buffer []byte, offset int) error {
-	if count, err := f.reader.ReadAt(buffer, int64(offset)); count < len(buffer) {
+	file, err := f.descriptors.acquireFile(f.descriptor, f.reopenFile)
+	if err != nil {
+		return err
+	}
+	defer f.descriptors.releaseFile(f.descriptor)
+	return f.readFileAt(file, buffer, offset)
+}
+
+func (f *sealedFile) readFileAt(file vfs.File, buffer []byte, offset int) error {
+	if count, err := file.ReadAt(buffer, int64(offset)); count < len(buffer) {
 		return classifyReadError(ReadError{int(f.identity.Partition), f.path, offset, len(buffer), err})
 	}
 	return nil
+}
+
+func (f *sealedFile) openPath() (vfs.File, error) {
+	file, err := f.fs.Open(f.path)
+	if err != nil {
+		return nil, classifyReadError(ReadError{Partition: int(f.identity.Partition), path: f.path, cause: err})
+	}
+	return file, nil
+}
+
+// reopenFile rejects a replaced file, whose units can have valid checksums although the metadata in memory does not describe them.
+func (f *sealedFile) reopenFile() (vfs.File, error) {
+	file, err := f.openPath()
+	if err != nil {
+		return nil, err
+	}
+	var checksum [checksumBytes]byte
+	if err = f.readFileAt(file, checksum[:], f.size-checksumBytes); err == nil && binary.LittleEndian.Uint32(checksum[:]) != f.footerChecksum {
+		err = f.newDamage("the footer has changed since the file was first opened")
+	}
+	if err != nil {
+		closeReadOnlyFile(file)
+		return nil, err
+	}
+	return file, nil
 }
 
 // verifyUnit returns unit without its checksum.
@@ -130,17 +169,20 @@ func (f *sealedFile) verifyUnit(unit []byte, offset int) ([]byte, error) {
 
 // openFile opens f.path, and returns its verified metadata.
 func (f *sealedFile) openFile(fs vfs.FS) (metadata []uint64, err error) {
-	if f.reader, err = fs.Open(f.path); err != nil {
-		return nil, classifyReadError(ReadError{Partition: int(f.identity.Partition), path: f.path, cause: err})
+	f.fs, f.descriptor = fs, new(descriptor)
+	file, err := f.descriptors.acquireFile(f.descriptor, f.openPath)
+	if err != nil {
+		return nil, err
 	}
-	if metadata, err = f.readMetadata(); err != nil {
+	metadata, err = f.readMetadata(file)
+	if f.descriptors.releaseFile(f.descriptor); err != nil {
 		f.closeFile()
 	}
 	return metadata, err
 }
 
-func (f *sealedFile) readMetadata() ([]uint64, error) {
-	info, err := f.reader.Stat()
+func (f *sealedFile) readMetadata(file vfs.File) ([]uint64, error) {
+	info, err := file.Stat()
 	if err != nil {
 		return nil, classifyReadError(ReadError{Partition: int(f.identity.Partition), path: f.path, cause: err})
 	}
@@ -158,7 +200,7 @@ func (f *sealedFile) readMetadata() ([]uint64, error) {
 	case footer.fileIdentity != f.identity:
 		return nil, f.newDamage("the footer has the identity %+v, expected %+v", footer.fileIdentity, f.identity)
 	}
-	f.stamp = footer.Stamp
+	f.stamp, f.footerChecksum = footer.Stamp, footer.Checksum
 	offset := int(footer.MetadataOffset)
 	if data, err = f.readBytes(data, offset, f.size-footerBytes-offset); err != nil {
 		return nil, err
@@ -171,8 +213,7 @@ func (f *sealedFile) readMetadata() ([]uint64, error) {
 	return metadata, err
 }
 
-// closeFile closes a file that was only read, so an error loses nothing.
-func (f *sealedFile) closeFile() { _ = f.reader.Close() }
+func (f *sealedFile) closeFile() { f.descriptors.closeFile(f.descriptor) }
 
 // fileWriter buffers the units of a new file. After a failed write it discards its input, and err stays set.
 type fileWriter struct {

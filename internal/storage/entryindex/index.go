@@ -21,6 +21,7 @@ const (
 	DefaultMergeFanIn       = 16
 	DefaultMaxRoutingTables = 3
 	DefaultMaxScanPostings  = 65536
+	DefaultMaxOpenFiles     = 1024
 )
 
 const (
@@ -56,15 +57,19 @@ type Config struct {
 	MaxRoutingTables int
 	// MaxScanPostings bounds the postings that a scan visits for each type, and Query.MaxPostings.
 	MaxScanPostings int
+	// MaxOpenFiles bounds the descriptors of existing files. Each running job takes one more.
+	MaxOpenFiles int
 }
 
 func (c *Config) applyDefaults() error {
 	c.MemoryBytes, c.BlockBytes = cmp.Or(c.MemoryBytes, DefaultMemoryBytes), cmp.Or(c.BlockBytes, DefaultBlockBytes)
 	c.MergeFanIn, c.MaxRoutingTables = cmp.Or(c.MergeFanIn, DefaultMergeFanIn), cmp.Or(c.MaxRoutingTables, DefaultMaxRoutingTables)
-	c.MaxScanPostings = cmp.Or(c.MaxScanPostings, DefaultMaxScanPostings)
+	c.MaxScanPostings, c.MaxOpenFiles = cmp.Or(c.MaxScanPostings, DefaultMaxScanPostings), cmp.Or(c.MaxOpenFiles, DefaultMaxOpenFiles)
 	switch {
 	case c.PartitionCount < 1:
 		return fmt.Errorf("index PartitionCount is %d, expected at least 1", c.PartitionCount)
+	case c.MaxOpenFiles < 1:
+		return fmt.Errorf("index MaxOpenFiles is %d, expected at least 1", c.MaxOpenFiles)
 	case c.MergeFanIn < 2:
 		return fmt.Errorf("index MergeFanIn is %d, expected at least 2", c.MergeFanIn)
 	case c.BlockBytes < 1 || c.BlockBytes > maxBlockBytes:
@@ -132,8 +137,9 @@ func Open(config Config) (*Index, error) {
 	x := &Index{config: config, mayNeedMaintenance: true}
 	x.scratch.targets = make([]applyTarget, config.PartitionCount)
 	x.initializeSearcher(&x.searcher)
+	descriptors := newDescriptorCache(config.MaxOpenFiles)
 	addShard := func(name string, partition int) {
-		x.shards = append(x.shards, newShard(&shardDirectory{config.FS, config.FS.PathJoin(config.Directory, name), config.Owner, partition, config.GetStamp}))
+		x.shards = append(x.shards, newShard(&shardDirectory{config.FS, config.FS.PathJoin(config.Directory, name), config.Owner, partition, config.GetStamp, descriptors}))
 	}
 	for partition := range config.PartitionCount {
 		addShard(strconv.Itoa(partition), partition)

@@ -158,7 +158,7 @@ func TestQueriesWithOneHashDoNotShareATotal(t *testing.T) {
 func TestSparseRoutesOfManyRunsFitTheirPages(t *testing.T) {
 	t.Parallel()
 	const runCount = 1 << 15
-	directory, runEnds, routes := &shardDirectory{fs: vfs.NewMem()}, make([]uint64, runCount), make([]route, 100)
+	directory, runEnds, routes := &shardDirectory{fs: vfs.NewMem(), descriptors: newDescriptorCache(1)}, make([]uint64, runCount), make([]route, 100)
 	for index := range runEnds {
 		runEnds[index] = uint64(index + 1)
 	}

@@ -21,7 +21,12 @@ const (
 // maxPendingJobs bounds the cores, the disk bandwidth and the buffers that the jobs of a node take.
 var maxPendingJobs = [jobKindCount]int{jobFlush: 8, jobTableMerge: 4, jobRunMerge: 1, jobRemoval: 1, jobScrub: 1}
 
-const busyFanInFactor = 4
+// A busy index waits for busyFanInFactor times as many runs, unless they average less than minDeferredRunBytes.
+// The number of its files then follows their bytes, and not only the number of partitions.
+const (
+	busyFanInFactor     = 4
+	minDeferredRunBytes = 64 << 10
+)
 
 // maxFreeBuffers are kept for each kind of job.
 const maxFreeBuffers = 2
@@ -241,10 +246,6 @@ func (x *Index) selectPause(hasBacklog bool) func() {
 func (x *Index) selectMergeInputs(s *shard) []*run {
 	fanIn := x.config.MergeFanIn
 	fanIn += (s.directory.partition + 1 + x.config.StaggerOffset) * 7 % fanIn
-	dueCount := fanIn
-	if x.isBusy {
-		dueCount *= busyFanInFactor
-	}
 	for end := len(s.runs); end > 0; {
 		start := end - 1
 		for start > 0 && s.runs[start-1].level == s.runs[start].level {
@@ -256,6 +257,10 @@ func (x *Index) selectMergeInputs(s *shard) []*run {
 				inputs = inputs[:index]
 				break
 			}
+		}
+		dueCount := fanIn
+		if x.isBusy && byteCount >= len(inputs)*minDeferredRunBytes {
+			dueCount *= busyFanInFactor
 		}
 		// Runs that are too large to merge at least fanIn/4 of them stay as they are.
 		if end-start >= dueCount && len(inputs) >= max(2, fanIn/4) {

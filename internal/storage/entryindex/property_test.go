@@ -17,6 +17,7 @@ func drawSizes(random *rand.Rand, config *Config) {
 	config.MemoryBytes = drawElement[int64](random, 8<<10, 40<<10, 400<<10)
 	config.BlockBytes, config.MergeFanIn = drawElement(random, 1, 100, 300, 0), drawElement(random, 2, 3, 8)
 	config.MaxRoutingTables, config.MaxScanPostings = 1+random.IntN(3), drawElement(random, 1, 20, 0)
+	config.MaxOpenFiles = drawElement(random, 1, 5, 0)
 }
 
 func TestRandomOperationsMatchTheModel(t *testing.T) {

@@ -11,6 +11,7 @@ package recordlog
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -38,6 +39,8 @@ type Config struct {
 	TailBytes int
 	// CacheableBytes is the length of the end of the log that is worth keeping in the page cache.
 	CacheableBytes int64
+	// MaxOpenFiles, unless 0, lowers the number of files that CloseIdleFiles leaves open.
+	MaxOpenFiles int
 	// HasCompressedEntries spares writes the attempt to compress them again.
 	HasCompressedEntries bool
 	// ExtraSkippedBytes enlarges the range of addresses that Open leaves unused. If it is random, a directory
@@ -177,7 +180,9 @@ func (l *Log) evictChunks() {
 }
 
 // CloseIdleFiles bounds the files that reads have opened. The owner calls it periodically.
-func (l *Log) CloseIdleFiles() { l.segments.closeReaders(maxOpenReaders) }
+func (l *Log) CloseIdleFiles() {
+	l.segments.closeReaders(min(cmp.Or(l.config.MaxOpenFiles, maxOpenReaders), maxOpenReaders))
+}
 
 // Close closes the files without writing. No job may be running.
 func (l *Log) Close() error {
