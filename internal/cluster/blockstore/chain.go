@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -78,34 +79,57 @@ func (d *directory) retainPartitions(partitions protocol.PartitionSet) {
 }
 
 // listSections returns disjoint sections that cover all applied positions of partitions in (after, through], in no order.
-func (d *directory) listSections(partitions protocol.PartitionSet, after, through uint64) (sections []section) {
-	uncovered := []positionRange{{partitions, after, through}}
-	for chainIndex := len(d.chains) - 1; chainIndex >= 0 && len(uncovered) > 0; chainIndex-- {
-		h := d.chains[chainIndex]
-		if !slices.ContainsFunc(uncovered, h.intersects) {
-			continue
+func (d *directory) listSections(partitions protocol.PartitionSet, after, through uint64) []section {
+	return resolveOverlaps(d.listOverlappingSections(positionRange{partitions, after, through}))
+}
+
+// listOverlappingSections returns a snapshot of what each chain has of positions, in order of creation.
+func (d *directory) listOverlappingSections(positions positionRange) (sections []*section) {
+	for _, h := range d.chains {
+		if h.intersects(positions) {
+			covered := positionRange{intersectSets(positions.partitions, h.open.partitions), max(positions.after, h.after), min(positions.through, h.open.through)}
+			sections = append(sections, &section{h.directoryState, covered})
 		}
-		var remaining []positionRange
-		for _, next := range uncovered {
-			if !h.intersects(next) {
-				remaining = append(remaining, next)
-				continue
-			}
-			covered := positionRange{intersectSets(next.partitions, h.open.partitions), max(next.after, h.after), min(next.through, h.open.through)}
-			sections = append(sections, section{h.directoryState, covered})
-			for _, rest := range [...]positionRange{
-				{next.partitions, next.after, covered.after},
-				{subtractSets(next.partitions, covered.partitions), covered.after, covered.through},
-				{next.partitions, covered.through, next.through},
-			} {
-				if rest.partitions != nil && rest.after < rest.through {
-					remaining = append(remaining, rest)
-				}
-			}
-		}
-		uncovered = remaining
 	}
 	return sections
+}
+
+// resolveOverlaps returns the parts of overlapping that no later element covers, those of the last element first. It may run on any goroutine.
+// Each relocation and each repair adds a chain, so it visits every boundary once, with only the sections that span it.
+func resolveOverlaps(overlapping []*section) []section {
+	boundaries, byStart := make([]uint64, 0, 2*len(overlapping)), make([]int, len(overlapping))
+	for index, next := range overlapping {
+		boundaries, byStart[index] = append(boundaries, next.after, next.through), index
+	}
+	slices.Sort(boundaries)
+	boundaries = slices.Compact(boundaries)
+	slices.SortFunc(byStart, func(a, b int) int { return cmp.Compare(overlapping[a].after, overlapping[b].after) })
+	// spanning has indexes in ascending order, and parts is parallel to overlapping.
+	var spanning []int
+	parts := make([][]section, len(overlapping))
+	for ; len(boundaries) > 1; boundaries = boundaries[1:] {
+		after, through := boundaries[0], boundaries[1]
+		spanning = slices.DeleteFunc(spanning, func(index int) bool { return overlapping[index].through <= after })
+		for ; len(byStart) > 0 && overlapping[byStart[0]].after == after; byStart = byStart[1:] {
+			insertionIndex, _ := slices.BinarySearch(spanning, byStart[0])
+			spanning = slices.Insert(spanning, insertionIndex, byStart[0])
+		}
+		var covered protocol.PartitionSet
+		for _, index := range slices.Backward(spanning) {
+			source := overlapping[index]
+			if isSubset(source.partitions, covered) {
+				continue
+			}
+			partitions, last := subtractSets(source.partitions, covered), len(parts[index])-1
+			if covered = uniteSets(covered, partitions); last >= 0 && parts[index][last].through == after && areSetsEqual(parts[index][last].partitions, partitions) {
+				parts[index][last].through = through
+			} else {
+				parts[index] = append(parts[index], section{source.directoryState, positionRange{partitions, after, through}})
+			}
+		}
+	}
+	slices.Reverse(parts)
+	return slices.Concat(parts...)
 }
 
 // listChains returns a snapshot of the chains that are not empty. No span may be open.

@@ -92,16 +92,17 @@
 //
 // # Lookups
 //
-// The state machine answers from memory what it can. The rest runs in the background on a snapshot of the files, so a cold or
-// long lookup delays no acknowledgment.
+// The state machine answers what takes no file and little work. The rest runs in the background on a snapshot of the files and
+// memtables, so a cold or long lookup delays no acknowledgment. A search that takes over about a millisecond in one of the first two
+// queues continues in the third. Totals with tags are declined instead, so that the other checks of their request do not wait.
 //
 //   - The queue of checks has the keys and totals of appends and counts. From 4 to 32 run at once, by the node's memory.
 //   - The short queue has the index's part of a read, and up to 128 events. As many run at once.
-//   - The long queue has larger reads, smallest first, and the rest of a long total. It uses half of the cores.
+//   - The long queue has larger reads, smallest first, and the rest of a long search or total. It uses half of the cores.
 //
 // A lookup that has waited for 1 s is refused, and the gateway asks another replica. A reply ends after the append that reaches
 // 4 MiB, or 16,384 matches of the index. A total of several tags returns a partial result after 2,048 postings, and in the long
-// queue after 65,536.
+// queue after 65,536. One of a single tag does so after 2,048 searches in runs. The gateway continues only while its caller waits.
 //
 // # Copies
 //

@@ -12,6 +12,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/entryindex"
 	"github.com/wildgate/tagstore/internal/storage/format"
 	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
@@ -55,7 +56,7 @@ func TestReadOfCopiedPartitionsKeepsBlocksBetweenTheirRuns(t *testing.T) {
 		}))
 		require.Greater(t, runCount, len(loadCounts)+100, "the blocks have too few runs for this test")
 
-		reply, err := reader.readHomeEvents(&protocol.EventRequest{Through: c.head, Homes: reader.open.partitions, IsBackward: isBackward})
+		reply, err := reader.readHomeEvents(&protocol.EventRequest{Through: c.head, Homes: reader.open.partitions, IsBackward: isBackward}, entryindex.TypeSet{})
 		require.NoError(t, err)
 		require.Equal(t, protocol.LookupComplete, reply.Status)
 		isSent := map[string]bool{}

@@ -89,6 +89,7 @@ func (c *slotCache) openRun(listed *run, tagPrefix string) *slottedRun {
 type memberRead struct {
 	*rangeReader
 	request *protocol.EventRequest
+	types   entryindex.TypeSet
 	cache   *slotCache
 	hasSlot [dcb.MaxGroupMembers]bool
 	// visitedBytes sums the blocks of the runs.
@@ -100,7 +101,7 @@ type memberRead struct {
 }
 
 func (r *rangeReader) readMemberEvents(cache *slotCache, sections []section, request *protocol.EventRequest) (*protocol.EventReply, error) {
-	m := &memberRead{rangeReader: r, request: request, cache: cache}
+	m := &memberRead{rangeReader: r, request: request, types: entryindex.NewTypeSet(request.Types), cache: cache}
 	for slot := range m.hasSlot {
 		m.hasSlot[slot] = request.Group.GetSlotMember(uint8(slot)) == request.Group.MemberIndex
 	}
@@ -158,8 +159,8 @@ func (m *memberRead) addMatches(listed *run, homes protocol.PartitionSet) error 
 		if !m.hasSlot[event.slot] {
 			continue
 		}
-		position, types := listed.lastPosition-uint64(event.distance), m.request.Types
-		if m.after < position && position <= m.through && homes.Contains(protocol.PartitionID(event.home)) && (len(types) == 0 || slices.Contains(types, slotted.types[event.typeIndex])) {
+		position := listed.lastPosition - uint64(event.distance)
+		if m.after < position && position <= m.through && homes.Contains(protocol.PartitionID(event.home)) && m.types.SelectsType(slotted.types[event.typeIndex]) {
 			source := newChunkLocator(listed.block, event.chunkOffset, event.ordinal)
 			m.matches = append(m.matches, entryindex.Match{Position: position, Timestamp: listed.timestamp, Locator: uint64(source)})
 		}

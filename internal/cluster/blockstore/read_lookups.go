@@ -29,7 +29,7 @@ type lookupBatch struct {
 	totalResults []entryindex.PartialTotal
 }
 
-// executeLookups answers from memory what it can. The results hold for the position that is applied now, also if they come later.
+// executeLookups answers at once what takes no file and little work. The results hold for the position that is applied now, also if they come later.
 func (q *epochQueue) executeLookups(epoch *waitingEpoch, partitions protocol.PartitionSet) {
 	request, b := epoch.request, new(lookupBatch)
 	if count := len(q.freeBatches); count > 0 {
@@ -58,12 +58,12 @@ func (q *epochQueue) executeLookups(epoch *waitingEpoch, partitions protocol.Par
 		finishLookups(true)
 		return
 	}
-	task, class := readTask{receivedAt: epoch.receivedAt, work: 1, run: reader.Run, finish: finishLookups}, checkClass
-	if epoch.isReading = true; request.IsLong {
-		task.work, class = maxTaskWork, longClass
-	}
 	q.env.Probe("blockstore.cold_lookup")
-	q.pool.addTask(class, task)
+	if epoch.isReading = true; request.IsLong {
+		q.pool.addTask(longClass, readTask{receivedAt: epoch.receivedAt, work: longSearchWork, run: reader.Run, finish: finishLookups})
+	} else {
+		q.pool.addSearch(checkClass, epoch.receivedAt, reader, nil, finishLookups)
+	}
 }
 
 func (b *lookupBatch) fillReply(epoch *waitingEpoch, covered uint64) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/internal/runtime/bulk"
+	"github.com/wildgate/tagstore/internal/storage/entryindex"
 )
 
 // readClass separates background reads, so that none waits behind a slower kind. See journal/columnar-reads.md.
@@ -25,6 +26,8 @@ const (
 	// maxTaskWork is the work of the longest task, in events. maxWaitingWork bounds that of a class, and so the matches in memory.
 	maxTaskWork    = 16 << 10
 	maxWaitingWork = 128 * maxTaskWork
+	// longSearchWork is the work of a search of the index, which holds no matches while it waits.
+	longSearchWork = maxTaskWork / 16
 )
 
 // readTask is background work for a request.
@@ -88,6 +91,26 @@ func (p *readPool) addTask(class readClass, task readTask) {
 	index := sort.Search(len(q.waiting), func(index int) bool { return q.waiting[index].receivedAt > task.receivedAt })
 	q.waiting, q.waitingWork = slices.Insert(q.waiting, index, task), q.waitingWork+task.work
 	p.startTasks(class)
+}
+
+// addSearch completes reader. It starts in class, and continues in longClass if it proves expensive, so that it delays no cheap
+// search. afterRun, unless it is nil, follows a complete search without an error in the same task.
+func (p *readPool) addSearch(class readClass, receivedAt time.Duration, reader *entryindex.Reader, afterRun func(), finish func(hasRun bool)) {
+	withAfterRun := func(run func()) func() {
+		return func() {
+			if run(); afterRun != nil && reader.IsComplete() && reader.GetError() == nil {
+				afterRun()
+			}
+		}
+	}
+	p.addTask(class, readTask{receivedAt: receivedAt, work: 1, run: withAfterRun(reader.RunShort), finish: func(hasRun bool) {
+		if !hasRun || reader.IsComplete() {
+			finish(hasRun)
+			return
+		}
+		p.env.Probe("blockstore.long_search")
+		p.addTask(longClass, readTask{receivedAt: receivedAt, work: longSearchWork, run: withAfterRun(reader.Run), finish: finish})
+	}})
 }
 
 func (p *readPool) startTasks(class readClass) {

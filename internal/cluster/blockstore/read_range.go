@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/entryindex"
 	"github.com/wildgate/tagstore/internal/storage/format"
 )
 
@@ -16,6 +17,7 @@ type homeRead struct {
 	request *protocol.EventRequest
 	reply   *protocol.EventReply
 	limit   replyLimit
+	types   entryindex.TypeSet
 	// chunkNumbers holds, for each chunk of the current block, 1 + its index in the reply, or 0. It is an element of blockChunks.
 	chunkNumbers []uint32
 	blockChunks  map[logExtent][]uint32
@@ -25,8 +27,9 @@ type homeRead struct {
 	err       error
 }
 
-func (r *rangeReader) readHomeEvents(request *protocol.EventRequest) (*protocol.EventReply, error) {
-	read := homeRead{request: request, reply: &protocol.EventReply{ID: request.ID, Covered: request.Through}, limit: newReplyLimit(request), blockChunks: map[logExtent][]uint32{}}
+// readHomeEvents takes the set of request.Types.
+func (r *rangeReader) readHomeEvents(request *protocol.EventRequest, types entryindex.TypeSet) (*protocol.EventReply, error) {
+	read := homeRead{request: request, types: types, reply: &protocol.EventReply{ID: request.ID, Covered: request.Through}, limit: newReplyLimit(request), blockChunks: map[logExtent][]uint32{}}
 	r.after, r.through, r.isBackward = request.After, request.Through, request.IsBackward
 	if err := r.visitRuns(read.visitRun); err != nil {
 		return nil, err
@@ -92,7 +95,7 @@ func (h *homeRead) addEvents(block *loadedBlock, row *format.Row, firstPosition 
 			number = len(events) - 1 - number
 		}
 		event, position := &events[number], firstPosition+uint64(number)
-		if position <= request.After || position > request.Through || len(request.Types) > 0 && !slices.Contains(request.Types, block.Types[event.TypeIndex]) {
+		if position <= request.After || position > request.Through || !h.types.SelectsType(block.Types[event.TypeIndex]) {
 			continue
 		}
 		h.addItem(block, event.Payload, position, timestamp)

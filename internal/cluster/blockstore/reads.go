@@ -37,7 +37,7 @@ type waitingRead struct {
 	search *indexSearch
 }
 
-// readQueue serves the requests for events. It consults the memory of the index on the machine, and reads all files in the pool.
+// readQueue serves the requests for events. It searches the index, and reads all files, in the pool.
 type readQueue struct {
 	*node
 	directory *directory
@@ -146,12 +146,14 @@ func (q *readQueue) startRead(read waitingRead) {
 		if request.Group == nil && len(request.Types) == 0 {
 			work = min(work, newReplyLimit(request).maxEvents)
 		}
-		sections := q.directory.listSections(request.Homes, request.After, request.Through)
-		job := func(reader *rangeReader) (*protocol.EventReply, error) { return reader.readSections(sections, request) }
+		overlapping := q.directory.listOverlappingSections(positionRange{request.Homes, request.After, request.Through})
+		job := func(reader *rangeReader) (*protocol.EventReply, error) {
+			return reader.readSections(resolveOverlaps(overlapping), request)
+		}
 		if request.Group != nil && !request.SelectsAppends {
 			cache := q.openSlotCache()
 			job = func(reader *rangeReader) (*protocol.EventReply, error) {
-				return reader.readMemberEvents(cache, sections, request)
+				return reader.readMemberEvents(cache, resolveOverlaps(overlapping), request)
 			}
 		}
 		q.readLog(read, work, job)
@@ -188,13 +190,11 @@ func (q *readQueue) searchIndex(read waitingRead, s *indexSearch) {
 		return
 	}
 	log, readItems := q.log.NewSnapshot(), q.erasures.getMask().maskJob(read.events, s.readItems)
-	q.pool.addTask(shortClass, readTask{receivedAt: read.receivedAt, work: 1, finish: finishSearch, run: func() {
-		if s.reader.Run(); s.reader.GetError() == nil {
-			if s.listMatches(); len(s.matches) <= q.config.MaxShortRead {
-				reply, err = runReadJob(log, readItems)
-			}
+	q.pool.addSearch(shortClass, read.receivedAt, s.reader, func() {
+		if s.listMatches(); len(s.matches) <= q.config.MaxShortRead {
+			reply, err = runReadJob(log, readItems)
 		}
-	}})
+	}, finishSearch)
 }
 
 // readLog takes the number of events that job will visit.
@@ -235,7 +235,7 @@ func (q *readQueue) sendReply(read waitingRead, reply *protocol.EventReply, err 
 	if s := read.search; s != nil && isLogDamage(err) && read.events.Through <= q.getApplied(read.partitions) {
 		q.env.Probe("blockstore.locators_refreshed")
 		read.search = nil
-		q.readLog(read, len(s.matches), s.planRefreshedRead(q.directory.listSections(read.partitions, 0, maxPosition)))
+		q.readLog(read, len(s.matches), s.planRefreshedRead(q.directory, read.partitions))
 	} else if err != nil {
 		q.reportReadFailure(err)
 		q.refuseRead(read)

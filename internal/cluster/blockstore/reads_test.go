@@ -10,6 +10,7 @@ import (
 
 	"github.com/wildgate/tagstore/internal/cluster/machine/machinetest"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/entryindex"
 	"github.com/wildgate/tagstore/internal/storage/format"
 )
 
@@ -161,4 +162,33 @@ func TestLongTasksWaitBehindSmallerOnesAndDelayNoOtherClass(t *testing.T) {
 		addTask("excess", longClass, maxTaskWork)
 	}
 	require.Len(t, pool.queues[longClass].waiting, maxWaitingWork/maxTaskWork)
+}
+
+func TestExpensiveSearchContinuesInTheLongQueue(t *testing.T) {
+	const eventCount = 50_000
+	index, err := entryindex.Open(entryindex.Config{FS: vfs.NewMem(), PartitionCount: 1})
+	require.NoError(t, err)
+	defer index.Close()
+	events := make([]entryindex.Event, eventCount)
+	for number := range events {
+		events[number].Position = uint64(number + 1)
+	}
+	index.Apply([]uint64{1}, nil, events, eventCount)
+	reader, totals := index.OpenReader(), make([]entryindex.PartialTotal, 1)
+	reader.AddTotals([]entryindex.Query{{Tags: []format.Fingerprint{entryindex.GetHomeTag(0)}, MayDecline: true}}, eventCount, totals)
+
+	env := machinetest.NewEnvironment(protocol.Address{}, 1)
+	pool, afterRunCount := readPool{node: &node{env: env, config: Config{CoreCount: 1}}}, 0
+	pool.queues[longClass].runningCount = 1
+	pool.addSearch(checkClass, 0, reader, func() { afterRunCount++ }, func(hasRun bool) {
+		require.True(t, hasRun)
+		require.NoError(t, reader.Close())
+	})
+	env.CompleteTasks()
+	require.Zero(t, pool.queues[checkClass].runningCount+afterRunCount)
+	pool.queues[longClass].runningCount = 0
+	pool.startTasks(longClass)
+	env.CompleteTasks()
+	require.Equal(t, 1, afterRunCount)
+	require.Equal(t, uint64(eventCount), totals[0].Total.Count)
 }

@@ -5,13 +5,15 @@ import (
 	"slices"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/entryindex"
 )
 
 // readSections answers a read without tags from the sections that cover it. Those of different partitions may overlap in their positions.
 func (r *rangeReader) readSections(sections []section, request *protocol.EventRequest) (*protocol.EventReply, error) {
+	types := entryindex.NewTypeSet(request.Types)
 	if len(sections) == 1 {
 		r.directoryState = sections[0].directoryState
-		return r.readHomeEvents(request)
+		return r.readHomeEvents(request, types)
 	}
 	sortSections(sections, request.IsBackward)
 	merged, limit := &protocol.EventReply{ID: request.ID, Covered: request.Through}, newReplyLimit(request)
@@ -30,7 +32,7 @@ func (r *rangeReader) readSections(sections []section, request *protocol.EventRe
 		if r.directoryState = next.directoryState; !request.IsStrict {
 			part.MaxEvents, part.MaxBytes = uint32(scaleLimit(limit.maxEvents, part.Homes, request.Homes)), uint32(scaleLimit(limit.maxBytes, part.Homes, request.Homes))
 		}
-		reply, err := r.readHomeEvents(&part)
+		reply, err := r.readHomeEvents(&part, types)
 		if err != nil {
 			return nil, err
 		}

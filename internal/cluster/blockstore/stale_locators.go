@@ -13,10 +13,12 @@ import (
 // A repair gives positions new addresses, and leaves the index alone. No address is assigned twice, so
 // a stale locator yields either the right item or an error. The directory then has the present one.
 
-// planRefreshedRead returns a job that repeats readItems. sections cover the partitions of the request.
-func (s *indexSearch) planRefreshedRead(sections []section) readJob {
+// planRefreshedRead returns a job that repeats readItems, which has had matches. partitions are those of the request.
+func (s *indexSearch) planRefreshedRead(d *directory, partitions protocol.PartitionSet) readJob {
+	first, last := s.matches[0].Position, s.matches[len(s.matches)-1].Position
+	overlapping := d.listOverlappingSections(positionRange{partitions, min(first, last) - 1, max(first, last)})
 	return func(reader *rangeReader) (*protocol.EventReply, error) {
-		if err := refreshLocators(reader.log, sections, s.matches, s.request.Key != nil); err != nil {
+		if err := refreshLocators(reader.log, resolveOverlaps(overlapping), s.matches, s.request.Key != nil); err != nil {
 			return nil, err
 		}
 		s.reply.Events, s.reply.Chunks = nil, nil

@@ -24,7 +24,7 @@ const (
 	checkClass lookupClass = iota
 	// readClass may wait for the feed, or for the disk.
 	readClass
-	// longClass has large replies, which a hedge doubles.
+	// longClass has large replies or many names, whose cost a hedge doubles.
 	longClass
 	lookupClassCount
 )
@@ -44,6 +44,8 @@ const (
 	idleRequestCount = 256
 	// Beyond maxLateLookups, a lookup of a lost set does not wait, because its call holds credit that others need.
 	maxLateLookups = 8
+	// The lookups of a query with more than maxShortNames tags and types are in longClass. Their own work can make them late on every replica.
+	maxShortNames = 128
 	// quorumHedgeDelay is how long the replica with the checks of an epoch may be behind a quorum of the others.
 	quorumHedgeDelay = 3 * time.Millisecond
 )

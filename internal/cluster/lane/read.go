@@ -46,6 +46,8 @@ type readItem struct {
 type pageQuery struct {
 	queryCall[*dcb.ReadRequest, dcb.ReadPage]
 	items []readItem
+	// nameCount counts the tags and types of items.
+	nameCount int
 	// head bounds the page. knownHead is the latest one at the start, which is higher if the request names its own.
 	head, knownHead uint64
 	// draft is replaced when the query starts again, which voids the outstanding requests.
@@ -68,6 +70,13 @@ func newPageQuery(names *fingerprinter, call backend.ReadCall) query {
 			q.addItem(readItem{names.deriveErasureItem(item.Item), item.after})
 		}
 	}
+	for index := range q.items {
+		item := &q.items[index]
+		if len(item.Tags) == 0 && len(item.Types) > 1 {
+			item.Types = listDistinctNames(item.Types)
+		}
+		q.nameCount += len(item.Tags) + len(item.Types)
+	}
 	return q
 }
 
@@ -79,12 +88,12 @@ func (q *pageQuery) addItem(item readItem) {
 	if merged < 0 {
 		q.items = append(q.items, item)
 	} else {
-		q.items[merged].Types = uniteNames(q.items[merged].Types, item.Types)
+		q.items[merged].Types = append(q.items[merged].Types, item.Types...)
 	}
 }
 
-func uniteNames(names, added []protocol.Fingerprint) []protocol.Fingerprint {
-	names = slices.Concat(names, added)
+func listDistinctNames(names []protocol.Fingerprint) []protocol.Fingerprint {
+	names = slices.Clone(names)
 	slices.SortFunc(names, func(a, b protocol.Fingerprint) int {
 		return cmp.Or(cmp.Compare(a.High, b.High), cmp.Compare(a.Low, b.Low))
 	})
@@ -292,7 +301,7 @@ func (q *pageQuery) estimateVisitedEvents(request *protocol.EventRequest) uint64
 
 func (q *pageQuery) sendRequest(s *source) {
 	d, request, class, sentAt := q.draft, s.request, readClass, q.now
-	if q.estimateVisitedEvents(&request) > maxShortSpan {
+	if q.estimateVisitedEvents(&request) > maxShortSpan || q.nameCount > maxShortNames {
 		class = longClass
 	}
 	d.pendingCount++

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -13,8 +14,11 @@ import (
 const (
 	// maxRequestQueries bounds what one request costs a replica, and its size. The unit is one name on one partition.
 	maxRequestQueries = 1024
-	// maxLongTotals share a request.
-	maxLongTotals = 2
+	// maxHomeQueries divides the types of an item without tags, whose total a replica cannot interrupt.
+	maxHomeQueries = 4 * maxRequestQueries
+	// maxLongTotals share a request, and a query has maxLongRequests outstanding in each set.
+	maxLongTotals   = 2
+	maxLongRequests = 4
 )
 
 // rangeTotal is the total of item in (after, totalQuery.through].
@@ -37,11 +41,22 @@ type totalQuery struct {
 	// A change of the map starts a new round, which voids the outstanding requests.
 	round, pendingCount int
 	progressedAt        time.Duration
+	// nameCount counts the tags and types of totals.
+	nameCount  int
+	longQueues map[*replicaSet]*longQueue
+}
+
+// longQueue has the long parts of one round that wait for a request to one set.
+type longQueue struct {
+	parts        []totalPart
+	pendingCount int
 }
 
 // totalPart is what one replica set still has to add to totals[index].
 type totalPart struct {
-	index   int
+	index int
+	// types are those of the item, or some of them.
+	types   []protocol.Fingerprint
 	after   uint64
 	serving tagChoice
 	// isCounted is set once the tags of the item were counted for this part.
@@ -50,20 +65,38 @@ type totalPart struct {
 
 // sumTotals fills the results of q, and then calls q.done, at once if it needs no lookup.
 func (r *reader) sumTotals(q *totalQuery) {
+	for index := range q.totals {
+		q.nameCount += len(q.totals[index].item.Tags) + len(q.totals[index].item.Types)
+	}
 	q.progressedAt = r.now
 	r.startTotalRound(q)
 }
 
 func (r *reader) startTotalRound(q *totalQuery) {
-	var parts []totalPart
+	var parts, long []totalPart
+	homeCount := max(1, len(r.topology.locations)/len(r.topology.sets))
 	for index := range q.totals {
 		total := &q.totals[index]
-		if total.result = (protocol.TotalResult{}); total.after < q.through {
-			parts = append(parts, totalPart{index: index, after: total.after, serving: r.frequencies.findRarestTag(total.item.Tags)})
+		if total.result = (protocol.TotalResult{}); total.after >= q.through {
+			continue
+		}
+		part := totalPart{index: index, types: total.item.Types, after: total.after, serving: r.frequencies.findRarestTag(total.item.Tags)}
+		if len(total.item.Tags) > 0 || len(part.types) == 0 {
+			parts = append(parts, part)
+			continue
+		}
+		for part.types = range slices.Chunk(total.item.Types, max(1, maxHomeQueries/homeCount)) {
+			if q.nameCount > maxShortNames && len(part.types)*homeCount >= maxRequestQueries {
+				long = append(long, part)
+			} else {
+				parts = append(parts, part)
+			}
 		}
 	}
-	q.round, q.pendingCount = q.round+1, 1
-	r.distributeParts(q, parts, false)
+	q.round, q.pendingCount, q.longQueues = q.round+1, 1, nil
+	if r.distributeParts(q, parts, false); len(long) > 0 {
+		r.distributeParts(q, long, true)
+	}
 	q.finishStep()
 }
 
@@ -86,27 +119,56 @@ func (r *reader) distributeParts(q *totalQuery, parts []totalPart, isLong bool) 
 		}
 	}
 	for _, set := range r.topology.sets {
-		r.requestTotals(q, r.topology, set, bySet[set.index], isLong)
+		if parts := bySet[set.index]; len(parts) > 0 && isLong {
+			r.requestLongTotals(q, r.topology, set, parts)
+		} else {
+			r.requestShortTotals(q, r.topology, set, parts)
+		}
 	}
 }
 
-// requestTotals has one request for parts outstanding at a time, so that a large query does not stand before the lookups of others.
-func (r *reader) requestTotals(q *totalQuery, t *topology, set *replicaSet, parts []totalPart, isLong bool) {
-	if len(parts) == 0 {
-		return
+// requestShortTotals has one request for parts outstanding at a time, so that a large query does not stand before the lookups of others.
+func (r *reader) requestShortTotals(q *totalQuery, t *topology, set *replicaSet, parts []totalPart) {
+	if len(parts) > 0 {
+		r.requestTotals(q, t, set, parts, false, func(results []protocol.TotalResult) {
+			r.addTotals(q, parts, results, false)
+			r.requestShortTotals(q, t, set, parts[len(results):])
+		})
 	}
+}
+
+// requestLongTotals queues parts, and sends the requests that maxLongRequests allows.
+func (r *reader) requestLongTotals(q *totalQuery, t *topology, set *replicaSet, parts []totalPart) {
+	if q.longQueues == nil {
+		q.longQueues = map[*replicaSet]*longQueue{}
+	}
+	queue := q.longQueues[set]
+	if queue == nil {
+		queue = new(longQueue)
+		q.longQueues[set] = queue
+	}
+	for queue.parts = append(queue.parts, parts...); len(queue.parts) > 0 && queue.pendingCount < maxLongRequests; queue.pendingCount++ {
+		first := queue.parts[:min(len(queue.parts), maxLongTotals)]
+		queue.parts = queue.parts[r.requestTotals(q, t, set, first, true, func(results []protocol.TotalResult) {
+			queue.pendingCount--
+			r.requestLongTotals(q, t, set, r.addTotals(q, first, results, true))
+		}):]
+	}
+}
+
+// requestTotals requests the first of parts, and returns their number. It calls addResults unless the round has ended.
+func (r *reader) requestTotals(q *totalQuery, t *topology, set *replicaSet, parts []totalPart, isLong bool, addResults func([]protocol.TotalResult)) int {
 	request, round, class := &protocol.EpochRequest{ID: r.lookups.takeID(), MinApplied: q.through, Through: q.through, IsLong: isLong}, q.round, readClass
-	maxCount := len(parts)
-	if isLong {
-		maxCount, class = min(maxCount, maxLongTotals), longClass
+	if isLong || q.nameCount > maxShortNames {
+		class = longClass
 	}
-	for queryCount := 0; len(request.Totals) < maxCount && queryCount < maxRequestQueries; {
+	for queryCount := 0; len(request.Totals) < len(parts) && queryCount < maxRequestQueries; {
 		part := parts[len(request.Totals)]
-		item := &q.totals[part.index].item
+		item := protocol.Item{Tags: q.totals[part.index].item.Tags, Types: part.types}
 		if queryCount += len(item.Tags) + len(item.Types); len(item.Tags) == 0 {
 			request.Homes, queryCount = set.partitions, queryCount+max(1, len(item.Types))*len(t.locations)/len(t.sets)
 		}
-		addTotalLookup(request, item, part.serving, part.after)
+		addTotalLookup(request, &item, part.serving, part.after)
 	}
 	q.pendingCount++
 	r.lookups.queueLookup(&lookup{request: request, id: request.ID, set: set, layoutVersion: t.layoutVersion, class: class, done: func(message protocol.Message, err *dcb.Error) {
@@ -115,10 +177,11 @@ func (r *reader) requestTotals(q *totalQuery, t *topology, set *replicaSet, part
 			err = checkReplyShape(request, reply)
 		}
 		if r.continueRound(q, round, err) {
-			r.requestTotals(q, t, set, r.addTotals(q, parts, reply.Totals, isLong), isLong)
+			addResults(reply.Totals)
 			q.finishStep()
 		}
 	}})
+	return len(request.Totals)
 }
 
 // continueRound reports whether round goes on after a step that ended with err, which may be nil.
@@ -139,9 +202,8 @@ func (r *reader) continueRound(q *totalQuery, round int, err *dcb.Error) bool {
 	return false
 }
 
-// addTotals takes the results of the first of parts, and returns those that the same series of requests still has to sum.
-func (r *reader) addTotals(q *totalQuery, parts []totalPart, results []protocol.TotalResult, isLong bool) []totalPart {
-	rest := parts[len(results):]
+// addTotals takes the results of the first of parts, and returns the long ones among them that are incomplete.
+func (r *reader) addTotals(q *totalQuery, parts []totalPart, results []protocol.TotalResult, isLong bool) (rest []totalPart) {
 	var long, uncounted []totalPart
 	for index, result := range results {
 		part := parts[index]

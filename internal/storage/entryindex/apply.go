@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 )
 
 // linkBatchSize entries are linked together, after their slots have been prefetched.
@@ -38,6 +39,10 @@ func (x *Index) Apply(partitions []uint64, keys []Key, events []Event, through u
 			targets[partition] = applyTarget{s.active, s.active.through}
 			x.advanceMemtable(s.active, through)
 		}
+	}
+	if slices.ContainsFunc(events, func(event Event) bool { return len(event.Tags) > maxNarrowTags }) {
+		x.tagListMutex.Lock()
+		defer x.tagListMutex.Unlock()
 	}
 	partitionCount := uint64(len(targets))
 	for index := range keys {

@@ -7,7 +7,7 @@ import (
 
 // An arena holds the entries of a memtable in the order of their arrival, in chunks that all memtables share.
 type arena struct {
-	chunks []*chunk
+	chunks chunkList
 	// lengths has the used bytes of each chunk but the last, whose used bytes end at end.
 	lengths []uint16
 	end     address
@@ -72,10 +72,15 @@ func (a *arena) forkArena() arena {
 	return fork
 }
 
+func (a *arena) getEntry(start address) entry { return a.chunks.getEntry(start) }
+
+// chunkList is only appended to, so a copy is a snapshot.
+type chunkList []*chunk
+
 // getEntry returns the entry at start, followed by the rest of its chunk.
-func (a *arena) getEntry(start address) entry {
+func (l chunkList) getEntry(start address) entry {
 	// Without this test, the compiler checks for nil by loading the chunk's first byte, which is a cache miss.
-	if data := a.chunks[start/chunkBytes]; data != nil {
+	if data := l[start/chunkBytes]; data != nil {
 		return data[start%chunkBytes:]
 	}
 	return nil

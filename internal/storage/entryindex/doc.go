@@ -34,6 +34,18 @@
 // A read of everything, and one by type of at most 1,024 positions, needs no index: it follows the log's spans, and ships their
 // chunks unchanged.
 //
+// # Bounds of the work
+//
+// No query and no amount of data makes a call of the owner long. A lookup takes up to three stages (reader.go):
+//
+//   - The owner answers absent names, and totals that need no file, until the reader has followed 4,096 links and 8 for each total.
+//   - Reader.RunShort continues on any goroutine, on a snapshot of the files and of the tag's chains in the memtables, for about a
+//     millisecond.
+//   - Reader.Run does the rest. A scan, and a total with a tag, end after about Config.MaxScanPostings with a partial result.
+//
+// A chain of over 128 postings is listed by type once, for all queries of its tag (posting_lists.go). The lists take about 12 bytes
+// per posting. They count toward the next flush, but not toward a backlog.
+//
 // # Runs and routing tables
 //
 // New entries go to a memtable. When all memtables exceed their budget, the largest is written as an immutable sorted run with
@@ -73,10 +85,8 @@
 //
 // # Limits
 //
-//   - An item with a tag and no types costs one search per type that occurs with the tag.
+//   - An item with a tag and no types costs, in each run, one search per type that occurs with the tag.
 //   - The first total of two common tags visits all postings of the rarer.
-//   - The machine itself follows a tag through a memtable, which takes some milliseconds for the first lookup of a very common
-//     one. It also reads the tag lists of such events.
 //   - The lookups of one request read their files in turn. An index beyond the kernel's page cache has not been measured.
 //   - The tag lists of a partition that has moved away stay on the disk.
 package entryindex

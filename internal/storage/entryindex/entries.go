@@ -53,11 +53,14 @@ type Match struct {
 type Query struct {
 	Tags, Types []Fingerprint
 	After       uint64
-	// MaxPostings, unless 0, bounds the work for several tags, after which a result is partial.
-	// With MayDecline it also applies to the memtables, and a scan that reaches it is declined, as is a total that does so there.
+	// MaxPostings, unless 0, bounds the work for several tags, after which a result is partial. It also lets a total of one tag,
+	// other than a home, stop after Config.MaxScanPostings. With MayDecline, a scan that reaches it is declined, and so may be
+	// a total that is not of a home.
 	MaxPostings int32
 	MayDecline  bool
 }
+
+func (q *Query) isOfHome() bool { return q.Tags[0].Low == homeTagLow }
 
 // TotalResult describes the events that a query selects.
 type TotalResult struct {

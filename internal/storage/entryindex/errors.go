@@ -84,7 +84,7 @@ func classifyReadError(failure ReadError) error {
 }
 
 var (
-	errDeclined    = errors.New("query needs more than its MaxPostings in a memtable")
+	errWorkLimit   = errors.New("lookup needs more than the remaining work of its searcher")
 	errJobCanceled = errors.New("index job was canceled")
 	errJobNotRun   = errors.New("index job was finished without having run")
 )

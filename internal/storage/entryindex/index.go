@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -55,7 +56,7 @@ type Config struct {
 	MergeFanIn int
 	// MaxRoutingTables is the number of routing tables that a partition keeps, and that a lookup probes.
 	MaxRoutingTables int
-	// MaxScanPostings bounds the postings that a scan visits for each type, and Query.MaxPostings.
+	// MaxScanPostings bounds the postings that one step of a scan covers, and Query.MaxPostings.
 	MaxScanPostings int
 	// MaxOpenFiles bounds the descriptors of existing files. Each running job takes one more.
 	MaxOpenFiles int
@@ -88,10 +89,13 @@ type Index struct {
 	// shards has one element for each partition, and then the shared one.
 	shards []*shard
 	// usedShards keeps that order.
-	usedShards []*shard
-	chunks     chunkPool
-	cache      pageCache
-	// searcher belongs to the owner. It reads a file only for the tag list of a wide event in a memtable.
+	usedShards    []*shard
+	chunks        chunkPool
+	flushedChunks []flushedChunks
+	cache         pageCache
+	// tagListMutex guards the memtables of the shared shard, in which readers search. A reader holds it for one search.
+	tagListMutex sync.RWMutex
+	// searcher belongs to the owner. It reads no file.
 	searcher    searcher
 	freeReaders []*Reader
 	// readerCount is the number of the latest reader, and openReaders is in ascending order.
@@ -100,9 +104,9 @@ type Index struct {
 	// retiredAt is the highest of the shards.
 	retiredAt uint64
 
-	activeBytes, frozenBytes, metadataBytes int
-	frozenCount, addedTotalCount            int
-	hasDueFlush, isBusy                     bool
+	activeBytes, frozenBytes, listBytes, metadataBytes int
+	frozenCount, addedTotalCount                       int
+	hasDueFlush, isBusy                                bool
 	// appliedBytes estimates the entries of all partitions that were passed to Apply.
 	appliedBytes uint64
 	statistics   Statistics
@@ -145,7 +149,7 @@ func Open(config Config) (*Index, error) {
 		addShard(strconv.Itoa(partition), partition)
 	}
 	addShard(sharedDirectoryName, AllPartitions)
-	x.searcher.shared = x.getSharedShard()
+	x.searcher.isOwner = true
 	if err := x.recoverShards(); err != nil {
 		x.Close()
 		return nil, fmt.Errorf("open index %s: %w", config.Directory, err)
@@ -247,7 +251,6 @@ func (x *Index) DropPartition(partition int) {
 		x.shards[index].droppedAt = x.readerCount
 		x.retireFiles(x.shards[index])
 	}
-	x.searcher.shared = x.getSharedShard()
 	x.mayNeedMaintenance = true
 	x.listUsedShards()
 	x.measureMemtables()

@@ -135,7 +135,7 @@ func TestMergesKeepTheNewestSavedTotal(t *testing.T) {
 	f.flushAll()
 	s := f.index.findShard(query.Tags[0])
 	require.Len(t, s.runs, 1)
-	saved, _, err := f.index.searcher.findEntry(s, computeQueryName(&query, 0), kindSavedTotal)
+	saved, _, err := f.index.searcher.findInRuns(s, computeQueryName(&query, 0), kindSavedTotal)
 	require.NoError(t, err)
 	require.Equal(t, f.head, decodeSavedTotal(&saved).through)
 }

@@ -130,7 +130,7 @@ func (x *Index) SuspendMerges(isSuspended bool) {
 // startFlush freezes the largest memtable whenever all together exceed their budget. Partitions that fill at the
 // same rate therefore flush in turn, each at twice its share of the budget.
 func (x *Index) startFlush(getDurablePosition func(partition int) uint64) *Job {
-	if !x.hasDueFlush && x.frozenCount == 0 && x.activeBytes <= x.budget.memtableBytes {
+	if !x.hasDueFlush && x.frozenCount == 0 && !x.exceedsMemtableBudget() {
 		return nil
 	}
 	var largest *shard
@@ -138,14 +138,14 @@ func (x *Index) startFlush(getDurablePosition func(partition int) uint64) *Job {
 		if m := s.active; s.frozen == nil && m.through > m.after && s.damage == nil && len(s.dropped) == 0 {
 			if x.isFlushDue(s) {
 				x.freezeMemtable(s)
-			} else if x.activeBytes > x.budget.memtableBytes && (largest == nil || m.getByteCount() > largest.active.getByteCount()) {
+			} else if x.exceedsMemtableBudget() && (largest == nil || m.getByteCount() > largest.active.getByteCount()) {
 				largest = s
 			}
 		}
 	}
 	// Small flushes mostly wait for the disk, so several run at once. Large ones would take several cores.
 	hasCapacity := x.frozenCount < 2 || x.frozenCount < maxPendingJobs[jobFlush] && x.frozenBytes < maxMemtableBytes
-	if largest != nil && x.activeBytes > x.budget.memtableBytes && hasCapacity {
+	if largest != nil && x.exceedsMemtableBudget() && hasCapacity {
 		x.freezeMemtable(largest)
 	}
 	if x.frozenCount == 0 {
@@ -197,9 +197,23 @@ func (x *Index) newFlushJob(s *shard) *Job {
 		s.runs, s.tables, s.frozenTotals = append(s.runs, output), append(s.tables, table), nil
 		s.setMemtables(nil, s.active)
 		s.totals.installTotals(totals)
-		x.chunks.returnChunks(m.chunks, min(2*maxMemtableBytes, x.budget.memtableBytes/8))
+		x.flushedChunks = append(x.flushedChunks, flushedChunks{m.chunks, x.readerCount})
+		x.recycleChunks()
 		x.statistics.FlushedBytes += uint64(output.size + table.size)
 	})
+}
+
+// flushedChunks may still be read by the readers up to readerCount.
+type flushedChunks struct {
+	chunks      chunkList
+	readerCount uint64
+}
+
+func (x *Index) recycleChunks() {
+	for len(x.flushedChunks) > 0 && !x.hasReaderSince(x.flushedChunks[0].readerCount) {
+		x.chunks.returnChunks(x.flushedChunks[0].chunks, min(2*maxMemtableBytes, x.budget.memtableBytes/8))
+		x.flushedChunks = slices.Delete(x.flushedChunks, 0, 1)
+	}
 }
 
 func (x *Index) startMaintenance() *Job {

@@ -39,7 +39,7 @@ func (x *Index) prefetchLookups(lookups []lookup) {
 		for _, m := range l.shard.getMemtables() {
 			// The chain of a home is too long to be followed.
 			if m.through > l.after && l.name.Low != homeTagLow {
-				chains = appendChain(chains, m, m.findNewest(l.name), l.after)
+				chains = appendCursor(chains, m, m.findNewest(l.name), l.after)
 			}
 		}
 		prefix, start := getPrefix(l.name), len(pages)
@@ -57,7 +57,9 @@ func (x *Index) prefetchLookups(lookups []lookup) {
 		l.pages = pages[start:]
 	}
 	x.scratch.pages, x.scratch.chains = pages, chains
-	prefetchChains(chains)
+	if x.searcher.remainingWork > 0 {
+		prefetchChains(chains)
+	}
 }
 
 // chainCursor is an entry of a memtable, whose predecessors a lookup needs down to after.
@@ -67,8 +69,8 @@ type chainCursor struct {
 	after    uint64
 }
 
-// appendChain prefetches and appends the entry at start, if that is not 0.
-func appendChain(chains []chainCursor, m *memtable, start address, after uint64) []chainCursor {
+// appendCursor prefetches and appends the entry at start, if that is not 0.
+func appendCursor(chains []chainCursor, m *memtable, start address, after uint64) []chainCursor {
 	if start == 0 {
 		return chains
 	}
@@ -83,7 +85,7 @@ func prefetchChains(chains []chainCursor) {
 		remaining := chains[:0]
 		for _, chain := range chains {
 			if chain.entry.getPosition() > chain.after {
-				remaining = appendChain(remaining, chain.memtable, chain.entry.getPrevious(), chain.after)
+				remaining = appendCursor(remaining, chain.memtable, chain.entry.getPrevious(), chain.after)
 			}
 		}
 		chains = remaining
@@ -121,7 +123,7 @@ func (r *Reader) AddKeys(keys []Fingerprint, results []KeyResult) {
 }
 
 func (x *searcher) completeKey(cold *coldKey) error {
-	p, _, err := x.findEntry(cold.snapshot, cold.key, kindKey)
+	p, _, err := x.findInRuns(cold.snapshot, cold.key, kindKey)
 	*cold.result = KeyResult{p.Position, uint64(p.quantity), p.Locator}
 	return err
 }
@@ -136,11 +138,8 @@ func (s *shard) findInMemtables(name Fingerprint, entryKind kind, found *posting
 	return false
 }
 
-// findEntry returns the newest entry of name and entryKind, which is no posting. It is valid until the next call.
-func (x *searcher) findEntry(s *shard, name Fingerprint, entryKind kind) (found posting, isFound bool, err error) {
-	if s.damage != nil || s.findInMemtables(name, entryKind, &found) {
-		return found, s.damage == nil, s.damage
-	}
+// findInRuns returns the newest entry of name and entryKind, which is no posting. It is valid until the next call.
+func (x *searcher) findInRuns(s *shard, name Fingerprint, entryKind kind) (found posting, isFound bool, err error) {
 	selection := &x.entryRuns
 	if err := x.selectRuns(s, newEntryRoutes(name), selection); err != nil {
 		return found, false, err

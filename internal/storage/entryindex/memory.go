@@ -43,6 +43,11 @@ func (x *Index) IsBacklogged() bool { return x.activeBytes+x.frozenBytes > x.bud
 // IsFull reports that the memtables have twice their budget. The caller must then also stop the entries that it still admits during a backlog.
 func (x *Index) IsFull() bool { return x.activeBytes+x.frozenBytes > x.budget.memtableBytes*2 }
 
+// exceedsMemtableBudget counts the lists, which IsBacklogged does not: a read may cause a flush, but no refusal of appends.
+func (x *Index) exceedsMemtableBudget() bool {
+	return x.activeBytes+x.listBytes > x.budget.memtableBytes
+}
+
 // listUsedShards divides the memory among the shards that are above position 0.
 func (x *Index) listUsedShards() {
 	x.usedShards = slices.DeleteFunc(slices.Clone(x.shards), func(s *shard) bool { return s.active.through == 0 })
@@ -56,7 +61,7 @@ func (x *Index) staggerBytes(byteCount int) int {
 }
 
 func (x *Index) measureMemtables() {
-	x.activeBytes, x.frozenBytes, x.frozenCount, x.hasDueFlush = 0, 0, 0, false
+	x.activeBytes, x.frozenBytes, x.listBytes, x.frozenCount, x.hasDueFlush = 0, 0, 0, 0, false
 	for _, s := range x.usedShards {
 		// A damaged shard does not grow, and must not stop the others.
 		if s.damage != nil {
@@ -64,6 +69,7 @@ func (x *Index) measureMemtables() {
 		}
 		if s.active.through > s.active.after {
 			x.activeBytes += s.active.getByteCount()
+			x.listBytes += int(s.active.lists.byteCount.Load())
 			x.hasDueFlush = x.hasDueFlush || x.isFlushDue(s)
 		}
 		if s.frozen != nil {
@@ -133,7 +139,7 @@ type Statistics struct {
 
 // GetStatistics returns the current statistics.
 func (x *Index) GetStatistics() Statistics {
-	byteCount := x.activeBytes + x.frozenBytes + len(x.chunks.free)*chunkBytes + x.metadataBytes + len(x.cache.owners)*pageBytes
+	byteCount := x.activeBytes + x.frozenBytes + x.listBytes + len(x.chunks.free)*chunkBytes + x.metadataBytes + len(x.cache.owners)*pageBytes
 	statistics := x.statistics
 	statistics.MemoryBytes = uint64(byteCount + x.measureTotals())
 	return statistics

@@ -1,10 +1,5 @@
 package entryindex
 
-import "slices"
-
-// maxSearchedTypes bounds a linear search that only saves work.
-const maxSearchedTypes = 32
-
 // positionRange is the positions (after, through].
 type positionRange struct{ after, through uint64 }
 
@@ -28,23 +23,17 @@ type memtable struct {
 	lastTagList uint64
 	// startBytes is Index.appliedBytes at the first Apply.
 	startBytes uint64
-	// lists belongs to the index's owner, also while a flush reads the other fields.
-	lists matchLists
+	lists      listCache
 }
 
 func newMemtable(after uint64, slotCount int) *memtable {
 	return &memtable{positionRange: positionRange{after, after}, slotTable: newSlotTable(slotCount)}
 }
 
-func (m *memtable) getByteCount() int { return int(m.end) + 8*len(m.slots) + m.lists.byteCount }
+func (m *memtable) getByteCount() int { return int(m.end) + 8*len(m.slots) }
 
 // findNewest returns the newest entry with the hash of name, or 0.
 func (m *memtable) findNewest(name Fingerprint) address { return address(m.getValue(getHash(name))) }
-
-// hasType may also return true for a type without postings.
-func (m *memtable) hasType(eventType Fingerprint) bool {
-	return len(m.types) > maxSearchedTypes || slices.Contains(m.types, eventType)
-}
 
 // getKind returns the kind of the postings of event.
 func (m *memtable) getKind(event *Event) kind {
@@ -74,29 +63,4 @@ func (m *memtable) findEntry(name Fingerprint, entryKind kind) entry {
 		next = e.getPrevious()
 	}
 	return nil
-}
-
-// collectPostings appends the postings above after that have the first tag and one of the types of query, newest
-// first. It stops, and returns false, instead of following more than maxSteps links.
-func (m *memtable) collectPostings(buffer []address, query *Query, after uint64, maxSteps int) ([]address, bool) {
-	if after >= m.through || len(query.Types) > 0 && !slices.ContainsFunc(query.Types, m.hasType) {
-		return buffer, true
-	}
-	tag := query.Tags[0]
-	for next := m.findNewest(tag); next != 0; maxSteps-- {
-		e := m.getEntry(next)
-		if postingKind := e.getKind(); e.getName() == tag && postingKind >= firstTypeKind {
-			if e.getPosition() <= after {
-				break
-			}
-			if len(query.Types) == 0 || slices.Contains(query.Types, m.types[postingKind-firstTypeKind]) {
-				buffer = append(buffer, next)
-			}
-		}
-		if maxSteps == 0 {
-			return buffer, false
-		}
-		next = e.getPrevious()
-	}
-	return buffer, true
 }

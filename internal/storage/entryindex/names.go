@@ -45,14 +45,19 @@ func addNames(left, right Fingerprint) Fingerprint {
 	return Fingerprint{High: left.High + right.High, Low: left.Low + right.Low}
 }
 
+func sumTypeNames(types []Fingerprint) (sum Fingerprint) {
+	for _, eventType := range types {
+		sum = addNames(sum, permuteName(eventType, domainType))
+	}
+	return sum
+}
+
 // computeQueryName names the set of tags and types of query, with after in place of its own. The
 // elements are distinct keyed hashes, so two sums collide no more often than two fingerprints.
-func computeQueryName(query *Query, after uint64) (name Fingerprint) {
+func computeQueryName(query *Query, after uint64) Fingerprint {
+	name := sumTypeNames(query.Types)
 	for _, tag := range query.Tags {
 		name = addNames(name, permuteName(tag, domainTag))
-	}
-	for _, eventType := range query.Types {
-		name = addNames(name, permuteName(eventType, domainType))
 	}
 	if after != 0 {
 		name = addNames(name, computePositionName(after))

@@ -46,18 +46,48 @@ func (t otherTags) containsAll(tags []Fingerprint) bool {
 	return true
 }
 
-// matchesOtherTags reports whether the event of p has all tags of query after the first.
-func (x *searcher) matchesOtherTags(query *Query, p *posting) (bool, error) {
-	expected, stored := query.Tags[1:], otherTags(p.detail)
+// matchesOtherTags reports whether the event of p has all tags of the query after the first.
+func (c *scan) matchesOtherTags(p *posting) (bool, error) {
+	expected, stored := c.query.Tags[1:], otherTags(p.detail)
 	if len(expected) == 0 || !stored.isSignature() {
 		return stored.containsAll(expected), nil
 	}
 	if computeSignature(expected)&^binary.LittleEndian.Uint64(stored) != 0 {
 		return false, nil
 	}
-	list, isFound, err := x.findEntry(x.shared, computePositionName(p.Position), kindTagList)
-	if err == nil && !isFound {
-		err = newDamageError(AllPartitions, "the tag list of position %d is missing", p.Position)
+	c.searcher.work += c.sampleInterval - 1
+	list, err := c.searcher.findTagList(p.Position)
+	return list.containsAll(expected), err
+}
+
+// findTagList returns a list that is valid until the next call.
+func (x *searcher) findTagList(position uint64) (otherTags, error) {
+	if err := x.spendWork(postingsPerRead); err != nil {
+		return nil, err
 	}
-	return otherTags(list.detail).containsAll(expected), err
+	name := computePositionName(position)
+	if list := x.findRecentTagList(name); list != nil {
+		return list, nil
+	} else if x.isOwner {
+		return nil, errWorkLimit
+	}
+	list, isFound, err := x.findInRuns(x.tagListRuns, name, kindTagList)
+	if err == nil && !isFound {
+		err = newDamageError(AllPartitions, "the tag list of position %d is missing", position)
+	}
+	return list.detail, err
+}
+
+func (x *searcher) findRecentTagList(name Fingerprint) otherTags {
+	x.tagListMutex.RLock()
+	defer x.tagListMutex.RUnlock()
+	for _, m := range x.tagListMemtables {
+		if m == nil {
+			continue
+		}
+		if e := m.findEntry(name, kindTagList); e != nil {
+			return otherTags(e[entryDetail:e.getSize()])
+		}
+	}
+	return nil
 }

@@ -17,9 +17,11 @@ type openReader struct {
 	*Reader
 	query   ScanQuery
 	overrun uint64
-	hasRun  bool
-	totals  [1]PartialTotal
-	scan    ScanResult
+	// shortWork, unless it is negative, is that of an attempt before Run.
+	shortWork int
+	hasRun    bool
+	totals    [1]PartialTotal
+	scan      ScanResult
 }
 
 func (f *fixture) openRandomReader() *openReader {
@@ -27,7 +29,7 @@ func (f *fixture) openRandomReader() *openReader {
 	query.MaxPostings, query.MayDecline = drawElement[int32](f.random, 1, 30, 0), f.random.IntN(3) == 0
 	applied := f.getAppliedPosition(query.Tags[0])
 	r := &openReader{
-		Reader: f.index.OpenReader(), overrun: drawElement[uint64](f.random, 0, 5),
+		Reader: f.index.OpenReader(), overrun: drawElement[uint64](f.random, 0, 5), shortWork: drawElement(f.random, -1, 0, 100),
 		query: ScanQuery{query, drawElement(f.random, applied, f.random.Uint64N(applied+1)), drawElement(f.random, 1, 3, 1000), f.random.IntN(2) == 0},
 	}
 	r.AddTotals([]Query{query}, r.query.Through, r.totals[:])
@@ -36,6 +38,9 @@ func (f *fixture) openRandomReader() *openReader {
 }
 
 func (r *openReader) runReader() {
+	if !r.hasRun && r.shortWork >= 0 {
+		r.runLookups(r.shortWork)
+	}
 	if !r.hasRun && !r.IsComplete() {
 		r.Run()
 	}
@@ -49,7 +54,7 @@ func (f *fixture) finishReader(index int) {
 	require.NoError(f.t, r.Close())
 	query, total, end := r.query, r.totals[0], r.query.Through
 	if total.IsDeclined || r.scan.IsDeclined {
-		require.True(f.t, query.MayDecline && len(query.Tags) > 1)
+		require.True(f.t, query.MayDecline && (len(query.Tags) > 1 || r.shortWork == 0 && !r.scan.IsDeclined && !query.isOfHome()))
 		return
 	}
 	if total.Resume != 0 {

@@ -197,10 +197,11 @@ func (x *Index) excludesRuns(s *shard, query routeQuery, pages []int32) bool {
 
 // excludesTerms is excludesRuns for the matches of query above after. Every run has the tag of a home, but few may have a type.
 func (x *Index) excludesTerms(s *shard, query *Query, after uint64, pages []int32) bool {
-	if query.Tags[0].Low != homeTagLow || len(query.Types) == 0 {
+	if !query.isOfHome() || len(query.Types) == 0 {
 		return x.excludesRuns(s, newTermRoutes(query, after), pages)
 	}
-	return !slices.ContainsFunc(s.runs[findRunAbove(s.runs, after):], func(r *run) bool { return r.hasAnyType(query.Types) })
+	runs := s.runs[findRunAbove(s.runs, after):]
+	return x.searcher.spendWork(len(runs)*len(query.Types)) == nil && !slices.ContainsFunc(runs, func(r *run) bool { return r.hasAnyType(query.Types) })
 }
 
 func (t *routingTable) searchPage(data page, reference *pageReference, pageIndex int, query *routeQuery, runs []*run, selection *runSelection) {

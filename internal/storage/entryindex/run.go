@@ -271,16 +271,30 @@ func (b *blockReader) loadBlock(r *run, offset, length int) (err error) {
 	return nil
 }
 
+func (x *searcher) seekTerm(r *run, key sortKey, found *record) (isFound bool, err error) {
+	if err := x.spendWork(postingsPerRead); err != nil {
+		return false, err
+	}
+	return x.termReader.seekRecord(r, key, found)
+}
+
 // visitTerms passes visit the result of seekRecord at position for each term of the first tag and the types of query.
-func (b *blockReader) visitTerms(r *run, query *Query, position uint64, visit func(record) error) error {
+func (x *searcher) visitTerms(r *run, query *Query, position uint64, visit func(record) error) error {
+	candidates := query.Types
+	if len(r.types) < len(candidates) {
+		candidates = r.types
+	}
+	if err := cmp.Or(x.loadTypes(query), x.spendWork(len(candidates))); err != nil {
+		return err
+	}
 	var found record
 	key := sortKey{query.Tags[0], position, firstTypeKind}
-	for _, eventType := range query.Types {
+	for _, eventType := range candidates {
 		var isFound bool
-		if key.kind, isFound = r.findKind(eventType); !isFound {
+		if key.kind, isFound = r.findKind(eventType); !isFound || !x.types.SelectsType(eventType) {
 			continue
 		}
-		isFound, err := b.seekRecord(r, key, &found)
+		isFound, err := x.seekTerm(r, key, &found)
 		if isFound && compareTerms(&found.key, &key) == 0 {
 			err = visit(found)
 		}
@@ -289,7 +303,7 @@ func (b *blockReader) visitTerms(r *run, query *Query, position uint64, visit fu
 		}
 	}
 	for len(query.Types) == 0 && key.kind < firstTypeKind+kind(len(r.types)) {
-		if isFound, err := b.seekRecord(r, key, &found); !isFound || found.key.name != key.name {
+		if isFound, err := x.seekTerm(r, key, &found); !isFound || found.key.name != key.name {
 			return err
 		}
 		if found.key.kind > key.kind {

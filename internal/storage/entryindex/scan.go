@@ -2,8 +2,12 @@ package entryindex
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
+
+// maxSampleCount samples stand for the postings that a scan may visit.
+const maxSampleCount = 1024
 
 type scanMatch struct {
 	Match
@@ -11,41 +15,64 @@ type scanMatch struct {
 }
 
 // scan collects all matches of query in its range. Whenever a limit stops it, it narrows that range to what it has visited.
+//
+// It visits one source, a run or a memtable, at a time, and in that one term after another. The terms overlap, so the
+// matches and samples of a source are sorted, and the range is narrowed, whenever they are twice as many as it needs.
+// The work for n matches among k terms is therefore about n × ln(k).
 type scan struct {
 	searcher *searcher
 	query    *Query
 	positionRange
 	maxCount, maxPostings int
 	isBackward            bool
-	// matches is in the order of the scan.
-	matches []scanMatch
+	// matches is in the order of the scan up to sourceStart. Those of the current term follow termStart.
+	matches                []scanMatch
+	sourceStart, termStart int
+	termCount              int
+	// samples has a position for each sampleInterval of the source's work.
+	samples        []uint64
+	sampleInterval int
+	// These are the values of searcher.work at which the next sample is due, and at which the term ends.
+	nextSampleWork, termEndWork int
 	// postings holds the postings of one record.
 	postings []posting
 }
 
 // startScan returns a scan that is valid until the next call.
 func (x *searcher) startScan(query *Query, positions positionRange, maxCount int, isBackward bool) *scan {
-	c := &x.scan
-	*c = scan{x, query, positions, maxCount, x.getMaxPostings(query), isBackward, c.matches[:0], c.postings[:0]}
+	c, maxPostings := &x.scan, x.getMaxPostings(query)
+	*c = scan{
+		searcher: x, query: query, positionRange: positions, maxCount: maxCount, maxPostings: maxPostings, isBackward: isBackward,
+		matches: c.matches[:0], samples: c.samples, sampleInterval: max(1, maxPostings/maxSampleCount), postings: c.postings[:0],
+	}
 	return c
 }
 
-// scanMemtables takes a scan whose range no run of s has.
-func (c *scan) scanMemtables(s *shard) error {
-	memtables := s.getMemtables()
-	for index := range memtables {
-		if c.isBackward {
-			index = len(memtables) - 1 - index
-		}
-		if err := c.scanMemtable(memtables[index]); err != nil {
+// scanSources scans the runs of snapshot, which may be nil, and the chains that follow them.
+func (c *scan) scanSources(snapshot *shard, chains []tagChain) error {
+	if !c.isBackward {
+		if err := c.scanRuns(snapshot); err != nil {
 			return err
 		}
+	}
+	for index := range chains {
+		if c.isBackward {
+			index = len(chains) - 1 - index
+		}
+		if err := c.scanChain(&chains[index]); err != nil {
+			return err
+		}
+	}
+	if c.isBackward {
+		return c.scanRuns(snapshot)
 	}
 	return nil
 }
 
-// scanRuns takes a scan whose range no memtable of s has.
 func (c *scan) scanRuns(s *shard) error {
+	if s == nil || !c.overlapsRange(positionRange{0, s.getFlushedPosition()}) {
+		return nil
+	}
 	selection := &c.searcher.termRuns
 	if err := c.searcher.selectRuns(s, newTermRoutes(c.query, c.after), selection); err != nil {
 		return err
@@ -56,11 +83,6 @@ func (c *scan) scanRuns(s *shard) error {
 	for _, r := range selection.runs {
 		if err := c.scanRun(r); err != nil {
 			return err
-		}
-		if c.searcher.work >= c.maxPostings && c.isBackward {
-			c.narrowRange(r.after + 1)
-		} else if c.searcher.work >= c.maxPostings {
-			c.narrowRange(r.through)
 		}
 	}
 	return nil
@@ -75,86 +97,128 @@ func (c *scan) narrowRange(position uint64) {
 	}
 }
 
-func (c *scan) scanMemtable(m *memtable) error {
-	if !c.overlapsRange(m.positionRange) {
+func (c *scan) isOutsideRange(position uint64) bool {
+	return position <= c.after || position > c.through
+}
+
+func (c *scan) comparePositions(left, right uint64) int {
+	if c.isBackward {
+		return cmp.Compare(right, left)
+	}
+	return cmp.Compare(left, right)
+}
+
+func (c *scan) startSource() {
+	c.sourceStart, c.termCount, c.samples, c.nextSampleWork = len(c.matches), 0, c.samples[:0], c.searcher.work+c.sampleInterval
+}
+
+func (c *scan) startTerm() {
+	if (len(c.matches)-c.sourceStart)/2 >= c.maxCount-c.sourceStart {
+		c.mergeMatches()
+	}
+	if maxCount := c.maxPostings / c.sampleInterval; len(c.samples) >= 2*maxCount {
+		c.samples = slices.DeleteFunc(c.samples, c.isOutsideRange)
+		if slices.SortFunc(c.samples, c.comparePositions); len(c.samples) > maxCount {
+			c.samples = c.samples[:maxCount]
+			c.narrowRange(c.samples[maxCount-1])
+		}
+	}
+	c.termStart, c.termEndWork = len(c.matches), c.searcher.work+c.maxPostings
+	c.termCount++
+}
+
+// visitPosting takes the next posting of the current term, and reports whether a limit ends the term with it.
+func (c *scan) visitPosting(p *posting) (isLast bool, err error) {
+	x := c.searcher
+	x.work++
+	if isMatch, err := c.matchesOtherTags(p); err != nil {
+		return true, err
+	} else if isMatch {
+		c.matches = append(c.matches, scanMatch{p.Match, p.quantity})
+	}
+	if x.work >= c.nextSampleWork {
+		c.samples, c.nextSampleWork = append(c.samples, p.Position), c.nextSampleWork+c.sampleInterval
+	}
+	if isLast = x.work >= c.termEndWork || len(c.matches)-c.termStart == c.maxCount-c.sourceStart; isLast {
+		c.narrowRange(p.Position)
+	}
+	return isLast, x.spendWork(1)
+}
+
+func (c *scan) finishSource(positions positionRange) {
+	if c.termCount > 1 {
+		c.mergeMatches()
+	}
+	if c.searcher.work >= c.maxPostings && c.isBackward {
+		c.narrowRange(positions.after + 1)
+	} else if c.searcher.work >= c.maxPostings {
+		c.narrowRange(positions.through)
+	}
+}
+
+// mergeMatches sorts the matches of the source, and applies the range and maxCount to them.
+func (c *scan) mergeMatches() {
+	c.searcher.remainingWork = max(0, c.searcher.remainingWork-len(c.matches)+c.sourceStart)
+	added := slices.DeleteFunc(c.matches[c.sourceStart:], func(match scanMatch) bool { return c.isOutsideRange(match.Position) })
+	slices.SortFunc(added, func(left, right scanMatch) int { return c.comparePositions(left.Position, right.Position) })
+	if c.matches = c.matches[:min(c.sourceStart+len(added), c.maxCount)]; len(c.matches) == c.maxCount {
+		c.narrowRange(c.matches[c.maxCount-1].Position)
+	}
+}
+
+func (c *scan) scanChain(chain *tagChain) error {
+	if !c.overlapsRange(chain.positionRange) {
 		return nil
 	}
-	if c.isBackward && c.through >= m.through && len(c.query.Tags) == 1 && c.scanNewest(m) {
-		return nil
+	neededCount := math.MaxInt
+	if c.isBackward && len(c.query.Tags) == 1 {
+		neededCount = c.maxCount - len(c.matches)
 	}
-	list, err := c.searcher.listMatches(m, c.query, c.after, maxChainSteps)
+	lists, err := c.searcher.selectPostings(chain, c.query, c.positionRange, neededCount)
 	if err != nil {
 		return err
 	}
-	items := list.items[list.findAbove(c.after):list.findAbove(c.through)]
+	c.startSource()
 	var p posting
-	for index := range items {
-		if c.isBackward {
-			index = len(items) - 1 - index
-		}
-		m.getEntry(items[index].address).loadPosting(&p)
-		if c.matches = append(c.matches, scanMatch{p.Match, p.quantity}); len(c.matches) == c.maxCount {
-			c.narrowRange(p.Position)
-			break
+	for _, list := range lists {
+		c.startTerm()
+		addresses := list.addresses[chain.findAbove(list.addresses, c.after):chain.findAbove(list.addresses, c.through)]
+		for index := range addresses {
+			if c.isBackward {
+				index = len(addresses) - 1 - index
+			}
+			chain.getEntry(addresses[index]).loadPosting(&p)
+			if isLast, err := c.visitPosting(&p); err != nil {
+				return err
+			} else if isLast {
+				break
+			}
 		}
 	}
+	c.finishSource(chain.positionRange)
 	return nil
-}
-
-// scanNewest reports whether the first links of the tag's chain complete the scan, which then needs no list.
-func (c *scan) scanNewest(m *memtable) bool {
-	count, addresses := c.maxCount-len(c.matches), &c.searcher.addresses
-	if count > maxChainSteps {
-		return false
-	}
-	if *addresses, _ = m.collectPostings((*addresses)[:0], c.query, c.after, count-1); len(*addresses) < count {
-		return false
-	}
-	var p posting
-	for _, start := range *addresses {
-		m.getEntry(start).loadPosting(&p)
-		c.matches = append(c.matches, scanMatch{p.Match, p.quantity})
-	}
-	c.narrowRange(p.Position)
-	return true
 }
 
 func (c *scan) scanRun(r *run) error {
 	if !c.overlapsRange(r.positionRange) {
 		return nil
 	}
-	start, position := len(c.matches), c.after+1
+	position := c.after + 1
 	if c.isBackward {
 		position = c.through
 	}
-	return c.searcher.termReader.visitTerms(r, c.query, position, func(source record) error {
-		merged := len(c.matches)
-		if err := c.scanTerm(r, source, c.maxCount-start); err != nil || merged == start {
-			return err
-		}
-		c.mergeMatches(start)
-		return nil
-	})
-}
-
-// mergeMatches sorts the matches from start on, which come from several terms, and applies the range and maxCount to them.
-func (c *scan) mergeMatches(start int) {
-	added := slices.DeleteFunc(c.matches[start:], func(match scanMatch) bool { return match.Position <= c.after || match.Position > c.through })
-	slices.SortFunc(added, func(left, right scanMatch) int {
-		if c.isBackward {
-			left, right = right, left
-		}
-		return cmp.Compare(left.Position, right.Position)
-	})
-	if c.matches = c.matches[:min(start+len(added), c.maxCount)]; len(c.matches) == c.maxCount {
-		c.narrowRange(c.matches[c.maxCount-1].Position)
+	c.startSource()
+	if err := c.searcher.visitTerms(r, c.query, position, func(source record) error { return c.scanTerm(r, source) }); err != nil {
+		return err
 	}
+	c.finishSource(r.positionRange)
+	return nil
 }
 
-// scanTerm adds at most maxCount matches of the term of source, which is the first record in the direction of the scan.
-func (c *scan) scanTerm(r *run, source record, maxCount int) error {
-	x := c.searcher
-	for budget, sought := c.maxPostings, uint64(0); ; {
+// scanTerm scans the term of source, which is its first record in the direction of the scan.
+func (c *scan) scanTerm(r *run, source record) error {
+	c.startTerm()
+	for sought := uint64(0); ; {
 		var reader postingReader
 		summary := r.openRecord(&source, &reader)
 		for c.postings = c.postings[:0]; reader.readPosting() && reader.Position <= c.through; {
@@ -162,19 +226,12 @@ func (c *scan) scanTerm(r *run, source record, maxCount int) error {
 				c.postings = append(c.postings, reader.posting)
 			}
 		}
-		if x.work += len(c.postings); c.isBackward {
+		if c.isBackward {
 			slices.Reverse(c.postings)
 		}
 		for index := range c.postings {
-			p := &c.postings[index]
-			if isMatch, err := x.matchesOtherTags(c.query, p); err != nil {
+			if isLast, err := c.visitPosting(&c.postings[index]); isLast || err != nil {
 				return err
-			} else if isMatch {
-				c.matches, maxCount = append(c.matches, scanMatch{p.Match, p.quantity}), maxCount-1
-			}
-			if budget--; budget == 0 || maxCount == 0 {
-				c.narrowRange(p.Position)
-				return nil
 			}
 		}
 		// The summary of a short term is 0, and so ends the scan in both directions.
@@ -189,7 +246,7 @@ func (c *scan) scanTerm(r *run, source record, maxCount int) error {
 			return r.newDamage("the records of a term lead from position %d to %d", sought, next.position)
 		}
 		sought = next.position
-		if _, err := x.termReader.seekRecord(r, next, &source); err != nil {
+		if _, err := c.searcher.seekTerm(r, next, &source); err != nil {
 			return err
 		}
 	}

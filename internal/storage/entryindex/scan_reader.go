@@ -1,13 +1,9 @@
 package entryindex
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 )
-
-// maxEarlyMatches bounds what a forward scan takes from the memtables before it knows whether the runs fill it.
-const maxEarlyMatches = 1024
 
 // ScanResult has all matches from the start of a scan through Resume, in the order of the scan. The rest of a
 // forward scan is (Resume, Through], and that of a backward scan is (After, Resume].
@@ -18,13 +14,14 @@ type ScanResult struct {
 	IsDeclined bool
 }
 
-// coldScan is the part of a scan that lies in runs.
+// coldScan is a scan that may have matches.
 type coldScan struct {
+	// snapshot is nil if no run has any.
 	snapshot *shard
+	chains   []tagChain
 	query    ScanQuery
 	overrun  uint64
-	// result has the matches of the memtables.
-	result *ScanResult
+	result   *ScanResult
 }
 
 // getEnd returns the Resume of a complete scan.
@@ -45,7 +42,7 @@ func (q *ScanQuery) getResumeBehind(position uint64) uint64 {
 
 // AddScan sets result, which may stop before MaxCount to bound its work. Through must not exceed the applied position, and
 // MaxCount must be positive. Unless overrun is 0, the matches go on beyond Resume, without gaps, to include those that are
-// within overrun positions of the last one before it, have its timestamp, and were passed to the same Apply.
+// within overrun positions of the last one before it and have its timestamp.
 func (r *Reader) AddScan(query ScanQuery, overrun uint64, result *ScanResult) {
 	defer recoverDamage(&r.err, AllPartitions)
 	x, s := r.index, r.index.findShard(query.Tags[0])
@@ -58,56 +55,32 @@ func (r *Reader) AddScan(query ScanQuery, overrun uint64, result *ScanResult) {
 	if r.err != nil {
 		return
 	}
-	recent, cold := query, query
-	recent.After, cold.Through = max(query.After, s.getFlushedPosition()), min(query.Through, s.getFlushedPosition())
-	needsRuns := cold.After < cold.Through && !x.excludesTerms(s, &query.Query, query.After, nil)
-	if needsRuns && !query.IsBackward {
-		recent.MaxCount = min(query.MaxCount, maxEarlyMatches)
+	cold := coldScan{chains: r.listChains(s, &query.Query, query.After), query: query, overrun: overrun, result: result}
+	if query.After < min(query.Through, s.getFlushedPosition()) && !x.excludesTerms(s, &query.Query, query.After, nil) {
+		cold.snapshot = s.getSnapshot()
 	}
-	if recent.After < recent.Through {
-		*result, r.err = x.searcher.scanPart(s, &recent, overrun, (*scan).scanMemtables)
-		if x.collectReads(&x.searcher); errors.Is(r.err, errDeclined) {
-			*result, r.err = ScanResult{IsDeclined: true}, nil
-			return
-		} else if result.Resume == recent.getEnd() {
-			result.Resume = query.getEnd()
-		}
-	}
-	if query.IsBackward && (result.Resume != query.After || len(result.Matches) >= query.MaxCount) {
-		result.Resume = max(result.Resume, recent.After)
-	} else if needsRuns {
-		if query.IsBackward {
-			cold.MaxCount -= len(result.Matches)
-		}
-		r.coldScans = append(r.coldScans, coldScan{s.getSnapshot(), cold, overrun, result})
+	if cold.snapshot != nil || len(cold.chains) > 0 {
+		r.coldScans = append(r.coldScans, cold)
 	}
 }
 
 func (x *searcher) completeScan(cold *coldScan) error {
-	query, result := &cold.query, cold.result
-	found, err := x.scanPart(cold.snapshot, query, cold.overrun, (*scan).scanRuns)
-	switch capacity := query.MaxCount - len(found.Matches); {
-	case query.MayDecline && len(query.Tags) > 1 && capacity > 0 && found.Resume != query.getEnd():
-		*result = ScanResult{IsDeclined: true}
-	case query.IsBackward:
-		*result = ScanResult{Matches: append(result.Matches, found.Matches...), Resume: found.Resume}
-	case found.Resume != query.Through || capacity <= 0 && result.Resume != query.Through:
-		*result = found
-	case cold.overrun == 0 && len(result.Matches) > max(capacity, 0):
-		*result = ScanResult{Matches: append(found.Matches, result.Matches[:capacity]...), Resume: result.Matches[capacity-1].Position}
-	default:
-		result.Matches = append(found.Matches, result.Matches...)
+	query := &cold.query
+	found, err := x.scanWithOverrun(cold)
+	if query.MayDecline && len(query.Tags) > 1 && len(found.Matches) < query.MaxCount && found.Resume != query.getEnd() {
+		found = ScanResult{IsDeclined: true}
 	}
+	*cold.result = found
 	return err
 }
 
-// scanPart scans either the runs or the memtables of s.
-func (x *searcher) scanPart(s *shard, query *ScanQuery, overrun uint64, scanFiles func(*scan, *shard) error) (result ScanResult, err error) {
+func (x *searcher) scanWithOverrun(cold *coldScan) (result ScanResult, err error) {
+	query, overrun := &cold.query, cold.overrun
 	rest := positionRange{query.After, query.Through}
 	scanMore := func(maxCount int) (resume uint64) {
-		x.work, x.query = 0, query.Query
-		c := x.startScan(&x.query, rest, maxCount, query.IsBackward)
-		err = scanFiles(c, s)
+		x.work = 0
+		c := x.startScan(&query.Query, rest, maxCount, query.IsBackward)
+		err = c.scanSources(cold.snapshot, cold.chains)
 		result.Matches = slices.Grow(result.Matches, len(c.matches))
 		for _, match := range c.matches {
 			result.Matches = append(result.Matches, match.Match)
@@ -121,7 +94,7 @@ func (x *searcher) scanPart(s *shard, query *ScanQuery, overrun uint64, scanFile
 	}
 	// One further match usually has another timestamp, which ends the overrun.
 	result.Resume = scanMore(query.MaxCount + int(min(overrun, 1)))
-	if len(result.Matches) == 0 || overrun == 0 {
+	if err != nil || len(result.Matches) == 0 || overrun == 0 {
 		return result, err
 	}
 	last := result.Matches[min(len(result.Matches), query.MaxCount)-1]
@@ -129,7 +102,7 @@ func (x *searcher) scanPart(s *shard, query *ScanQuery, overrun uint64, scanFile
 		result.Resume = query.getResumeBehind(last.Position)
 	}
 	rest = positionRange{max(rest.after, last.Position-min(last.Position, overrun+1)), min(rest.through, last.Position+overrun)}
-	for count := 4; err == nil && rest.after < rest.through && result.Matches[len(result.Matches)-1].Timestamp == last.Timestamp; count *= 4 {
+	for count := 4; err == nil && rest.after < rest.through && result.Matches[len(result.Matches)-1].Timestamp == last.Timestamp; count = min(4*count, int(overrun)) {
 		scanMore(count)
 	}
 	return result, err

@@ -12,7 +12,8 @@ import (
 // It also saves in its run those that would take minSavedCost reads, so an eviction or a restart costs a
 // bounded number of reads, however many runs have the tag.
 const (
-	minSavedCost = 4
+	minSavedCost  = 4
+	minCachedCost = 2
 	// cachedTotalBytes include its slots, and the copy that a flush takes.
 	cachedTotalBytes = 160
 	savedTotalBytes  = 32
@@ -85,7 +86,8 @@ func (c *totalCache) addTotal(name Fingerprint, query *Query, total prefixTotal,
 
 // advanceTotals adds m to totals, which were copied when m was frozen, and adds those that are due to saved.
 func advanceTotals(totals []cachedTotal, m *memtable, saved *arena) {
-	var addresses []address
+	x := searcher{remainingWork: math.MaxInt, maxSteps: maxChainSteps}
+	var chains []tagChain
 	var pool chunkPool
 	for index := range totals {
 		if index+2*flushLookahead < len(totals) {
@@ -97,10 +99,9 @@ func advanceTotals(totals []cachedTotal, m *memtable, saved *arena) {
 		total := &totals[index]
 		if total.isSimple && total.through >= m.after {
 			query := Query{Tags: total.tag[:], Types: total.eventType[:total.typeCount]}
-			addresses, _ = m.collectPostings(addresses[:0], &query, total.through, math.MaxInt)
-			for _, start := range addresses {
-				e := m.getEntry(start)
-				total.addEvent(e.getPosition(), e.getQuantity())
+			if chains = x.appendChain(chains[:0], m, &query, total.through); len(chains) > 0 {
+				sum, _ := x.sumPostings(&chains[0], &query, positionRange{total.through, m.through}) // Only a limit of the work can fail it.
+				total.addResult(sum)
 			}
 			if total.through = m.through; total.Position > m.after {
 				total.cost++

@@ -1,10 +1,7 @@
 package entryindex
 
 import (
-	"errors"
 	"math"
-
-	"github.com/wildgate/tagstore/internal/storage/format"
 )
 
 // postingsPerRead converts between visited postings and reads.
@@ -30,22 +27,14 @@ type totalLookup struct {
 	cost uint32
 }
 
-// coldTotal still lacks the runs from through to end.
+// coldTotal still lacks the positions between through and end, in either order.
 type coldTotal struct {
 	totalLookup
+	// shard is nil if the total is not to be cached, and snapshot if it needs no run.
 	shard, snapshot *shard
+	chains          []tagChain
 	end             uint64
-	recentTotal
-	// isCacheable is clear if the total ends before the last run does.
-	isCacheable bool
-	result      *PartialTotal
-}
-
-// recentTotal describes the matches in the memtables, which end at applied. excess is those beyond the requested range.
-type recentTotal struct {
-	recent  TotalResult
-	excess  format.Total
-	applied uint64
+	result          *PartialTotal
 }
 
 // AddTotals sets results[i] to the exact total of queries[i] up to through, or to the applied position if that is lower.
@@ -53,6 +42,7 @@ type recentTotal struct {
 func (r *Reader) AddTotals(queries []Query, through uint64, results []PartialTotal) {
 	defer recoverDamage(&r.err, AllPartitions)
 	x := r.index
+	x.searcher.remainingWork += ownerWorkPerTotal * len(queries)
 	for len(queries) > 0 && r.err == nil {
 		count := min(len(queries), lookupBatchSize)
 		lookups, totals := x.scratch.lookups[:count], x.scratch.totals[:count]
@@ -69,70 +59,46 @@ func (r *Reader) AddTotals(queries []Query, through uint64, results []PartialTot
 		}
 		queries, results = queries[count:], results[count:]
 	}
-	x.collectReads(&x.searcher)
 }
 
-// addTotal clears total.query unless it has advanced total to the applied position.
+// addTotal clears total.query unless it has advanced total.
 func (r *Reader) addTotal(l *lookup, total *totalLookup, through uint64, result *PartialTotal) error {
 	x, s, query, flushed := r.index, l.shard, total.query, l.shard.getFlushedPosition()
-	if s.damage != nil || through <= query.After {
-		*result, total.query = PartialTotal{}, nil
+	cold := coldTotal{totalLookup: *total, shard: s, end: min(through, s.active.through), result: result}
+	if total.query = nil; s.damage != nil || cold.end <= query.After {
+		*result = PartialTotal{}
 		return s.damage
 	}
 	if through < flushed {
-		r.coldTotals = append(r.coldTotals, coldTotal{totalLookup: totalLookup{prefixTotal: prefixTotal{through: query.After}, query: query}, snapshot: s.getSnapshot(), end: through, result: result})
-		total.query = nil
+		cold.totalLookup, cold.shard, cold.snapshot = totalLookup{prefixTotal: prefixTotal{through: query.After}, query: query}, nil, s.getSnapshot()
+		r.coldTotals = append(r.coldTotals, cold)
 		return nil
 	}
-	recent, err := x.searcher.sumMemtables(s, total, through)
-	if errors.Is(err, errDeclined) {
-		*result, total.query, err = PartialTotal{IsDeclined: true}, nil, nil
-	} else if total.through < flushed && !x.excludesTerms(s, query, total.through, l.pages) {
-		r.coldTotals = append(r.coldTotals, coldTotal{*total, s, s.getSnapshot(), flushed, recent, true, result})
-		total.query = nil
-	} else if *result = total.addRecent(&recent); total.cached != nil && err == nil {
-		total.cached.updateTotal(total.prefixTotal, total.cost)
-	}
-	return err
-}
-
-// sumMemtables sums the memtables of s above total.through.
-func (x *searcher) sumMemtables(s *shard, total *totalLookup, through uint64) (sum recentTotal, err error) {
-	query, after, maxSteps := total.query, min(total.through, through), maxChainSteps
-	if total.cached != nil && after == total.through {
-		// A cached total visits each posting once.
-		maxSteps = math.MaxInt
-	}
-	x.work, sum.applied = 0, s.active.through
-	for _, m := range s.getMemtables() {
-		if m.through > after && m.findNewest(query.Tags[0]) != 0 {
-			list, err := x.listMatches(m, query, after, maxSteps)
-			if err != nil {
-				return sum, err
-			}
-			if sum.recent.addResult(list.sumAbove(total.through)); through < m.through {
-				sum.excess = sum.excess.Add(list.sumAbove(through).Total)
-			}
+	chainCount := len(r.chains)
+	cold.chains = r.listChains(s, query, min(cold.through, cold.end))
+	if cold.through >= flushed || x.excludesTerms(s, query, cold.through, l.pages) {
+		// A cached total visits each posting once, so it needs no lists.
+		if x.searcher.maxSteps = maxChainSteps; cold.cached != nil && cold.through <= cold.end {
+			x.searcher.maxSteps = math.MaxInt
 		}
+		attempt := cold
+		if isComplete, err := x.searcher.advanceTotal(&attempt); isComplete && err == nil {
+			if *total, r.chains = attempt.totalLookup, r.chains[:chainCount]; total.cached != nil {
+				total.cached.updateTotal(total.prefixTotal, total.cost)
+			}
+			clear(cold.chains)
+			return nil
+		}
+	} else {
+		cold.snapshot = s.getSnapshot()
 	}
-	total.addWork(x.work)
-	return sum, nil
-}
-
-func (t *totalLookup) addWork(postingCount int) {
-	if len(t.query.Tags) > 1 {
-		t.cost += uint32(min(postingCount/postingsPerRead, minSavedCost))
+	if cold.through > cold.end && len(query.Tags) > 1 {
+		// It may have to start again.
+		r.chains = r.chains[:chainCount]
+		cold.snapshot, cold.chains = s.getSnapshot(), r.listChains(s, query, query.After)
 	}
-}
-
-// addRecent takes a total that has all runs.
-func (t *totalLookup) addRecent(sum *recentTotal) PartialTotal {
-	t.addResult(sum.recent)
-	t.through = max(t.through, sum.applied)
-	if total := t.Total.Subtract(sum.excess); total.Count > 0 {
-		return PartialTotal{TotalResult: TotalResult{total, t.Position}}
-	}
-	return PartialTotal{}
+	r.coldTotals = append(r.coldTotals, cold)
+	return nil
 }
 
 // cacheTotal adds total to the cache of s, or advances it there.
@@ -154,14 +120,19 @@ func (x *Index) cacheTotal(s *shard, total *totalLookup) {
 
 // isWorthCaching leaves out the cheap queries that are rarely repeated.
 func (t *totalLookup) isWorthCaching() bool {
-	return t.cost > 1 || t.Total.Count > 0 && t.query.After == 0 && len(t.query.Tags) == 1
+	return t.cost >= minCachedCost || t.Total.Count > 0 && t.query.After == 0 && len(t.query.Tags) == 1
 }
 
 // findCachedTotals fills lookups and totals, in stages like those of prefetchLookups.
 func (x *Index) findCachedTotals(queries []Query, lookups []lookup, totals []totalLookup) {
+	var types []Fingerprint
+	var typeSum Fingerprint
 	for index := range queries {
 		query := &queries[index]
-		s, name := x.findShard(query.Tags[0]), computeQueryName(query, query.After)
+		if !isSameSlice(types, query.Types) {
+			types, typeSum = query.Types, sumTypeNames(query.Types)
+		}
+		s, name := x.findShard(query.Tags[0]), addNames(typeSum, computeQueryName(&Query{Tags: query.Tags}, query.After))
 		lookups[index], totals[index] = lookup{shard: s, name: query.Tags[0]}, totalLookup{prefixTotal: prefixTotal{through: query.After}, query: query, name: name}
 		s.totals.prefetchSlot(getHash(name))
 	}
@@ -183,25 +154,113 @@ func (x *Index) findCachedTotals(queries []Query, lookups []lookup, totals []tot
 	}
 }
 
-func (x *searcher) completeTotal(total *coldTotal) error {
-	x.work = 0
-	isComplete, err := x.addRuns(total)
-	if total.addWork(x.work); isComplete {
-		*total.result = total.addRecent(&total.recentTotal)
-	} else {
-		*total.result, total.cost = PartialTotal{TotalResult: total.TotalResult, Resume: total.through}, total.cost+minSavedCost
+// completeTotal sets the result of cold, and caches nothing. After an error, cold is unchanged.
+func (x *searcher) completeTotal(cold *coldTotal) error {
+	total := *cold
+	isComplete, err := x.advanceTotal(&total)
+	if err == nil && !isComplete && total.through > total.end {
+		// The cached total is too far ahead.
+		if total.shard = nil; total.query.MayDecline {
+			*total.result = PartialTotal{IsDeclined: true}
+		} else {
+			total.prefixTotal = prefixTotal{through: total.query.After}
+			_, err = x.advanceTotal(&total)
+		}
+	}
+	if err == nil {
+		*cold = total
 	}
 	return err
 }
 
+// advanceTotal sets the result of total, unless it is ahead of its end and cannot go back within the limit of its query.
+func (x *searcher) advanceTotal(total *coldTotal) (isComplete bool, err error) {
+	x.work, x.hasUsedLists = 0, false
+	var excess TotalResult
+	if total.through > total.end {
+		later := totalLookup{prefixTotal: prefixTotal{through: total.end}, query: total.query}
+		if isComplete, err = x.addChains(&later, total.chains, total.through); !isComplete {
+			return false, err
+		}
+		excess = later.TotalResult
+	} else if isComplete, err = x.addRuns(total); isComplete {
+		isComplete, err = x.addChains(&total.totalLookup, total.chains, total.end)
+	}
+	if len(total.query.Tags) > 1 {
+		total.cost += uint32(min(x.work/postingsPerRead, minSavedCost))
+	}
+	if x.hasUsedLists {
+		total.cost += minCachedCost
+	}
+	if *total.result = (PartialTotal{}); total.Total.Count > excess.Total.Count {
+		total.result.TotalResult = TotalResult{total.Total.Subtract(excess.Total), total.Position}
+	}
+	if !isComplete {
+		total.result.Resume, total.cost = total.through, total.cost+minSavedCost
+	}
+	return isComplete, err
+}
+
+// shouldStop reports whether the total of query has reached the work after which it is partial.
+func (x *searcher) shouldStop(query *Query) bool {
+	return query.MaxPostings != 0 && !query.isOfHome() && x.work >= x.getMaxPostings(query)
+}
+
+// addChains advances total, which has all runs, to end. If it stops early, it has advanced total.through.
+func (x *searcher) addChains(total *totalLookup, chains []tagChain, end uint64) (isComplete bool, err error) {
+	for index := range chains {
+		chain := &chains[index]
+		positions := positionRange{max(total.through, chain.after), min(chain.through, end)}
+		if positions.after >= positions.through {
+			continue
+		}
+		if len(total.query.Tags) == 1 {
+			sum, err := x.sumPostings(chain, total.query, positions)
+			if total.addResult(sum); err != nil {
+				return false, err
+			}
+		} else if isComplete, err := x.addMatches(total, positions.through, nil, chain); !isComplete {
+			return false, err
+		}
+	}
+	total.through = end
+	return true, nil
+}
+
+// addMatches advances a total of several tags through end, with the matches in either r or chain.
+func (x *searcher) addMatches(total *totalLookup, end uint64, r *run, chain *tagChain) (isComplete bool, err error) {
+	for total.through < end {
+		if x.shouldStop(total.query) {
+			return false, nil
+		}
+		c := x.startScan(total.query, positionRange{total.through, end}, math.MaxInt, false)
+		if r != nil {
+			err = c.scanRun(r)
+		} else {
+			err = c.scanChain(chain)
+		}
+		if err != nil {
+			return false, err
+		}
+		for _, match := range c.matches {
+			total.addEvent(match.Position, match.quantity)
+		}
+		total.through = c.through
+	}
+	return true, nil
+}
+
 // addRuns adds the matches in the runs to total. If it stops early, it has advanced total.through.
 func (x *searcher) addRuns(total *coldTotal) (isComplete bool, err error) {
+	if total.snapshot == nil {
+		return true, nil
+	}
 	query, selection := total.query, &x.termRuns
 	if err := x.selectRuns(total.snapshot, newTermRoutes(query, total.through), selection); err != nil {
 		return false, err
 	}
-	if total.isCacheable && total.cached == nil && (len(selection.runs) >= minSavedCost || selection.hasAnyCheck && len(query.Tags) > 1) {
-		saved, isFound, err := x.findEntry(total.snapshot, total.name, kindSavedTotal)
+	if total.shard != nil && total.cached == nil && (len(selection.runs) >= minSavedCost || selection.hasAnyCheck && len(query.Tags) > 1) {
+		saved, isFound, err := x.findInRuns(total.snapshot, total.name, kindSavedTotal)
 		if err != nil {
 			return false, err
 		} else if isFound {
@@ -213,38 +272,33 @@ func (x *searcher) addRuns(total *coldTotal) (isComplete bool, err error) {
 		if end <= max(total.through, r.after) {
 			continue
 		}
+		if x.shouldStop(query) {
+			return false, nil
+		}
 		if total.cost++; len(query.Tags) == 1 {
-			err = x.addTerms(r, total, end)
-		}
-		for len(query.Tags) > 1 && total.through < end && err == nil {
-			if query.MaxPostings != 0 && x.work >= x.getMaxPostings(query) {
-				return false, nil
+			if err := x.addTerms(r, &total.totalLookup, end); err != nil {
+				return false, err
 			}
-			c := x.startScan(query, positionRange{total.through, end}, math.MaxInt, false)
-			err = c.scanRun(r)
-			for _, match := range c.matches {
-				total.addEvent(match.Position, match.quantity)
-			}
-			total.through = c.through
-		}
-		if err != nil {
+		} else if isComplete, err := x.addMatches(&total.totalLookup, end, r, nil); !isComplete {
 			return false, err
 		}
 	}
 	return true, nil
 }
 
-// addTerms adds the matches in r of a query with one tag, through end.
-func (x *searcher) addTerms(r *run, total *coldTotal, end uint64) error {
-	err := x.termReader.visitTerms(r, total.query, total.through+1, func(source record) error {
+// addTerms advances a total of one tag through end, with the matches in r.
+func (x *searcher) addTerms(r *run, total *totalLookup, end uint64) error {
+	remainingWork := x.remainingWork
+	err := x.visitTerms(r, total.query, total.through+1, func(source record) error {
 		total.addResult(r.sumRecord(&source, total.through))
 		return nil
 	})
-	if err != nil || end == r.through {
-		return err
+	if err == nil && end < r.through {
+		err = x.visitTerms(r, total.query, end+1, func(source record) error {
+			total.Total = total.Total.Subtract(r.sumRecord(&source, end).Total)
+			return nil
+		})
 	}
-	return x.termReader.visitTerms(r, total.query, end+1, func(source record) error {
-		total.excess = total.excess.Add(r.sumRecord(&source, end).Total)
-		return nil
-	})
+	total.through, x.work = end, x.work+remainingWork-x.remainingWork
+	return err
 }
