@@ -110,3 +110,24 @@ for (const kind of ["caller", "worker"]) {
     }
   });
 }
+
+for (const kind of ["caller", "worker"]) {
+  test(`the fold of a ${kind} receives every field of a read, except those of a commit`, async (context) => {
+    const client = createClient<Event>(0, OPTIONS);
+    const tag = `fields-${kind}`;
+    const event = { tags: [tag], data: 1, metadata: { trace: "1" }, quantity: 2 };
+    await client.append({ events: ["Kept", "Personal"].map((type) => ({ type, ...event })) });
+    await client.erase({ query: { items: [{ types: ["Personal"], tags: [tag] }] }, confirm: true });
+    const list = client.defineFold({ initialState: (): unknown[] => [], evolve: (events, next) => [...events, next] });
+    const decider = client.defineDecider({
+      name: tag,
+      ...(kind === "worker" && { folds: { list } }),
+      query: (name: string) => [list.select(name)],
+      decide: (_, [events]) => ({ result: events }),
+    });
+    const handle = await closeAfter(context, client.register(decider));
+    const { events } = await client.read({ query: { items: [{ tags: [tag] }] } });
+    const expected = events.map(({ position, timestamp, historyId, ...fields }) => fields);
+    assert.deepEqual((await handle.decide(tag)).result, expected);
+  });
+}

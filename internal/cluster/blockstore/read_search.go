@@ -20,6 +20,8 @@ type indexSearch struct {
 	// The results of reader are either key, or one scan for the tags or for each home.
 	key   [1]entryindex.KeyResult
 	scans []entryindex.ScanResult
+	// lastTombstone bounds the positions of the applied tombstones, in a search for a key.
+	lastTombstone uint64
 
 	// listMatches sets the remaining fields.
 	reply   *protocol.EventReply
@@ -29,6 +31,10 @@ type indexSearch struct {
 
 func (q *readQueue) startKeySearch(read waitingRead) *indexSearch {
 	s := &indexSearch{request: read.events, reader: q.indexer.index.OpenReader(), reply: &protocol.EventReply{ID: read.events.ID, Covered: q.getApplied(read.partitions)}}
+	s.lastTombstone = q.erasures.lastTombstone
+	if len(q.erasures.unreadAddresses) > 0 {
+		s.lastTombstone = maxPosition
+	}
 	s.reader.AddKeys([]format.Fingerprint{*s.request.Key}, s.key[:])
 	return s
 }
@@ -65,6 +71,9 @@ func (s *indexSearch) listMatches() {
 	if request.Key != nil {
 		if s.reply.KeyPosition, s.reply.KeyDigest, s.bounds.isComplete = key.Position, key.Digest, true; key.Locator != 0 {
 			s.matches = []entryindex.Match{{Position: key.Position, Locator: key.Locator}}
+		}
+		if key.Position > s.lastTombstone {
+			s.reply.NextEventBytes = protocol.KeyFollowsAllTombstones
 		}
 		return
 	}

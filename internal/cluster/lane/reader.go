@@ -25,6 +25,8 @@ type reader struct {
 	sharedQueueAllowedAt time.Duration
 	// headlessPages have started a probe, and have not requested a head. Some may have finished.
 	headlessPages []*pageQuery
+	// largeAppendReads starts with the one that is running (erased_keys.go).
+	largeAppendReads []func()
 }
 
 // query is a read, a count or a key lookup.
@@ -83,6 +85,8 @@ type keyUse struct {
 	status        dcb.KeyStatus
 	contentDigest uint64
 	erasedEvents  []byte
+	// followsAllTombstones is set if the append is known not to be the target of one.
+	followsAllTombstones bool
 }
 
 // findKeyUse searches the history up to at least through for key. It follows changes of the map until timeoutAt.
@@ -125,7 +129,7 @@ func decodeKeyUse(reply *protocol.EventReply) (keyUse, *dcb.Error) {
 		return keyUse{}, dcb.Errorf(dcb.CodeUnavailable, "append at position %d: %v", reply.KeyPosition, err)
 	}
 	status := dcb.KeyStatus{Committed: true, FirstPosition: reply.KeyPosition, LastPosition: reply.KeyPosition + uint64(summary.EventCount) - 1, Receipt: summary.Receipt}
-	return keyUse{status, summary.ContentDigest, summary.ErasedEvents}, nil
+	return keyUse{status, summary.ContentDigest, summary.ErasedEvents, reply.NextEventBytes == protocol.KeyFollowsAllTombstones}, nil
 }
 
 // keyQuery looks up an idempotency key on its partition, at a fresh head.
@@ -155,7 +159,7 @@ func (q *keyQuery) startQuery(r *reader) {
 	q.awaitHead(func(head uint64) {
 		// Another cluster may have a key that a read-only one lacks.
 		staleness := q.heads.restore.ExplainReadOnly()
-		q.findKeyUse(q.key, head, q.now+replicaTimeout, func(use keyUse, err *dcb.Error) {
+		q.findKeyStatus(q.key, head, q.now+replicaTimeout, func(use keyUse, err *dcb.Error) {
 			if err == nil && !use.status.Committed {
 				err = staleness
 			}

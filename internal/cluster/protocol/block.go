@@ -134,6 +134,9 @@ const (
 	LookupUnavailable
 )
 
+// KeyFollowsAllTombstones says that no tombstone through Covered follows KeyPosition. Earlier releases neither send nor read it.
+const KeyFollowsAllTombstones = 1
+
 // EventReply answers an EventRequest.
 type EventReply struct {
 	ID uint64
@@ -144,6 +147,7 @@ type EventReply struct {
 	Status  LookupStatus
 	Covered uint64
 	// NextEventBytes, unless 0, is the size of the event or append before which IsStrict has stopped the reply.
+	// For EventRequest.Key it is KeyFollowsAllTombstones or 0.
 	NextEventBytes uint32
 	// IsLongRead selects the sender's connection.
 	IsLongRead bool
