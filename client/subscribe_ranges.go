@@ -8,6 +8,7 @@ import (
 	"github.com/wildgate/tagstore/internal/contract/cursor"
 	"github.com/wildgate/tagstore/internal/contract/paging"
 	"github.com/wildgate/tagstore/internal/contract/resend"
+	"github.com/wildgate/tagstore/internal/runtime/memory"
 )
 
 // One gateway receives and sends every byte of a subscription's stream, besides
@@ -39,7 +40,7 @@ type rateMeter struct {
 // recordEvents counts the events of a group member several times. Otherwise a
 // group whose members are each just below the threshold could overload one gateway.
 func (m *rateMeter) recordEvents(events []dcb.SequencedEvent, group *dcb.Group) {
-	m.sampleBytes += paging.EstimateMemory(events) * min(group.GetMemberCount(), maxGroupWeight)
+	m.sampleBytes += memory.EstimatePageBytes(events) * min(group.GetMemberCount(), maxGroupWeight)
 	elapsed, timestamp := time.Since(m.sampleStart), m.startTimestamp
 	if len(events) > 0 {
 		timestamp = events[len(events)-1].Timestamp

@@ -15,6 +15,7 @@ import (
 	"sync"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/runtime/memory"
 )
 
 const (
@@ -33,18 +34,7 @@ const (
 	// A member of a group multiplies that by the number of members, up to maxSpanFactor. Each range costs
 	// a request to every replica set, so the requests of a group would otherwise grow with its members.
 	maxSpanFactor = 16
-	// EventOverheadBytes is the memory of a decoded event besides dcb.Event.GetSize.
-	EventOverheadBytes = 128
 )
-
-// EstimateMemory returns the approximate bytes that events occupy.
-func EstimateMemory(events []dcb.SequencedEvent) int {
-	size := len(events) * EventOverheadBytes
-	for index := range events {
-		size += events[index].GetSize()
-	}
-	return size
-}
 
 // ReadPageFunc reads one page. It must be safe for concurrent use, and may retain its argument.
 type ReadPageFunc func(*dcb.ReadRequest) (dcb.ReadPage, error)
@@ -252,7 +242,7 @@ func (a *readAhead) takePage() (dcb.ReadPage, error) {
 		a.continueOldestRange(oldest.request.ContinueAfter(&page))
 		return page, nil
 	}
-	growth := min(2, targetPageBytes/float64(1+EstimateMemory(page.Events)))
+	growth := min(2, targetPageBytes/float64(1+memory.EstimatePageBytes(page.Events)))
 	a.span = max(a.span, uint64(growth*float64(span)))
 	a.pending = slices.Delete(a.pending, 0, 1)
 	if a.extendRead(); a.source.GetHead != nil && page.Position == a.last {

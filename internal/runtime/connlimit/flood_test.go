@@ -9,13 +9,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wildgate/tagstore/internal/runtime/memory"
 	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 // checkDelayBehindFlood accepts a new client behind connections that were all established at once. The kernel's backlog is first in, first out.
 func checkDelayBehindFlood(t *testing.T, areSilent bool) error {
 	// These are the limits of a node of 256 MiB with TLS.
-	limiter, start := New(Config{MaxCount: 40_000, AnonymousBytes: 64 << 20, UsesTLS: true}), time.Now()
+	limiter, start := New(Config{MaxCount: 40_000, AnonymousMemory: memory.NewFixedShare(64 << 20), UsesTLS: true}), time.Now()
 	limiter.getSilence = func(net.Conn) (time.Duration, bool) { return time.Since(start), areSilent }
 	for range 4000 {
 		acceptConnection(t, limiter)
@@ -39,7 +40,7 @@ func TestUnfinishedHandshakesDoNotDelayANewClient(t *testing.T) {
 
 func TestConnectionThatHasSentBytesOutlastsYoungerSilentOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limiter := New(Config{MaxCount: 2, AnonymousBytes: 1 << 30})
+		limiter := New(Config{MaxCount: 2, AnonymousMemory: memory.NewFixedShare(1 << 30)})
 		active, silent := acceptConnection(t, limiter), acceptConnection(t, limiter)
 		limiter.getSilence = func(socket net.Conn) (time.Duration, bool) { return time.Hour, socket == silent.Conn }
 		acceptConnection(t, limiter)

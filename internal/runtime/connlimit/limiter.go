@@ -18,6 +18,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/wildgate/tagstore/internal/runtime/memory"
 	"github.com/wildgate/tagstore/internal/runtime/tcp"
 )
 
@@ -51,10 +52,10 @@ const (
 type Config struct {
 	// MaxCount bounds all connections together.
 	MaxCount int
-	// AnonymousBytes is the memory budget of anonymous connections.
-	AnonymousBytes int64
-	// AuthenticatedBytes, unless 0, bounds the authenticated connections by their memory when idle.
-	AuthenticatedBytes int64
+	// AnonymousMemory is the budget of anonymous connections.
+	AnonymousMemory *memory.Share
+	// AuthenticatedMemory, if set, bounds the authenticated connections by their memory when idle.
+	AuthenticatedMemory *memory.Share
 	// UsesTLS is set if a TLS server wraps the connections.
 	UsesTLS bool
 	// UsesRawSyscalls selects tcp.UseRawSyscalls for reads and writes.
@@ -99,17 +100,21 @@ func New(config Config) *Limiter {
 	if config.UsesTLS {
 		l.baseCost = tlsCost
 	}
-	if config.AuthenticatedBytes != 0 {
-		l.maxAuthenticatedCount = min(l.maxAuthenticatedCount, int(config.AuthenticatedBytes/l.baseCost))
+	if config.AuthenticatedMemory == nil {
+		l.config.AuthenticatedMemory = memory.NewFixedShare(int64(config.MaxCount) * l.baseCost)
 	}
 	return l
+}
+
+func (l *Limiter) getMaxAuthenticatedCount() int {
+	return min(l.maxAuthenticatedCount, int(l.config.AuthenticatedMemory.GetLimit(int64(len(l.authenticated))*l.baseCost)/l.baseCost))
 }
 
 // GetStatistics returns the current counts.
 func (l *Limiter) GetStatistics() Statistics {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return Statistics{l.anonymous.Len(), len(l.authenticated), l.maxAuthenticatedCount, l.evictedCount}
+	return Statistics{l.anonymous.Len(), len(l.authenticated), l.getMaxAuthenticatedCount(), l.evictedCount}
 }
 
 // WrapListener returns a listener whose connections have type *Connection.
@@ -143,7 +148,7 @@ func (l *Limiter) admitConnection(c *Connection) bool {
 	defer evicted.closeSockets()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for l.anonymous.Len()+len(l.authenticated) >= l.config.MaxCount || l.totalCost+l.baseCost > l.config.AnonymousBytes/acceptBudgetDivisor {
+	for l.anonymous.Len()+len(l.authenticated) >= l.config.MaxCount || l.totalCost+l.baseCost > l.config.AnonymousMemory.GetLimit(l.totalCost)/acceptBudgetDivisor {
 		if !l.evictOldest(&evicted) {
 			return false
 		}
@@ -164,9 +169,9 @@ func (l *Limiter) chargeConnection(c *Connection, cost int64, lifetime context.C
 	if lifetime != nil {
 		l.setCost(c, c.cost-c.dropFinishedRequests())
 	}
-	budget := l.config.AnonymousBytes
+	budget := l.config.AnonymousMemory.GetLimit(l.totalCost)
 	if c.cost+cost > largeCost {
-		budget /= largeBudgetDivisor
+		budget = min(budget-budget/largeBudgetDivisor, l.config.AnonymousMemory.MaxBytes/largeBudgetDivisor)
 	}
 	for c.element != nil && l.totalCost+cost > budget {
 		if !l.evictOldest(&evicted) {
@@ -196,7 +201,7 @@ func (l *Limiter) authenticateConnection(c *Connection) bool {
 	if c.element == nil {
 		return true
 	}
-	if len(l.authenticated) >= l.maxAuthenticatedCount {
+	if len(l.authenticated) >= l.getMaxAuthenticatedCount() {
 		unused := l.findUnusedConnection()
 		if unused == nil {
 			return false
@@ -205,6 +210,7 @@ func (l *Limiter) authenticateConnection(c *Connection) bool {
 	}
 	l.recordAuthentication(c)
 	l.authenticated[c] = struct{}{}
+	l.config.AuthenticatedMemory.AddBytes(l.baseCost)
 	return true
 }
 
@@ -304,10 +310,14 @@ func (l *Limiter) removeConnection(c *Connection) {
 		l.setCost(c, 0)
 		c.element, c.requests = nil, nil
 	}
-	delete(l.authenticated, c)
+	if _, isAuthenticated := l.authenticated[c]; isAuthenticated {
+		delete(l.authenticated, c)
+		l.config.AuthenticatedMemory.AddBytes(-l.baseCost)
+	}
 }
 
 func (l *Limiter) setCost(c *Connection, cost int64) {
+	l.config.AnonymousMemory.AddBytes(cost - c.cost)
 	l.totalCost += cost - c.cost
 	c.cost = cost
 }

@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/mem"
+
+	"github.com/wildgate/tagstore/internal/runtime/memory"
 )
 
 // pipeListener accepts one in-memory connection per call, so that tests can use a virtual clock.
@@ -46,8 +48,8 @@ func (c testConnection) receiveBytes(byteCount int) error {
 
 func TestOldestAnonymousConnectionIsReplacedAfterItsGracePeriod(t *testing.T) {
 	for name, config := range map[string]Config{
-		"descriptors": {MaxCount: 3, AnonymousBytes: 1 << 30},
-		"memory":      {MaxCount: 100, AnonymousBytes: 2 * plainCost * acceptBudgetDivisor},
+		"descriptors": {MaxCount: 3, AnonymousMemory: memory.NewFixedShare(1 << 30)},
+		"memory":      {MaxCount: 100, AnonymousMemory: memory.NewFixedShare(2 * plainCost * acceptBudgetDivisor)},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			limiter, start := New(config), time.Now()
@@ -65,7 +67,7 @@ func TestOldestAnonymousConnectionIsReplacedAfterItsGracePeriod(t *testing.T) {
 func TestSlowHandshakeOfRealClientExtendsTheGracePeriodTemporarily(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const handshakeDuration = minGracePeriod / 2
-		limiter := New(Config{MaxCount: 2, AnonymousBytes: 1 << 30})
+		limiter := New(Config{MaxCount: 2, AnonymousMemory: memory.NewFixedShare(1 << 30)})
 		slow := acceptConnection(t, limiter)
 		time.Sleep(handshakeDuration)
 		require.NoError(t, slow.Authenticate(t.Context()))
@@ -81,7 +83,7 @@ func TestSlowHandshakeOfRealClientExtendsTheGracePeriodTemporarily(t *testing.T)
 func TestLargeAnonymousUploadIsStoppedWhileOthersProceed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const budget = 32 << 20
-		limiter, start := New(Config{MaxCount: 100, AnonymousBytes: budget}), time.Now()
+		limiter, start := New(Config{MaxCount: 100, AnonymousMemory: memory.NewFixedShare(budget)}), time.Now()
 		uploader, results := acceptConnection(t, limiter), make(chan error)
 		go func() { results <- uploader.receiveBytes(budget / costPerByte) }()
 		synctest.Wait()
@@ -97,7 +99,7 @@ func TestLargeAnonymousUploadIsStoppedWhileOthersProceed(t *testing.T) {
 
 func TestOnlyFinishedAnonymousRequestsAreRefunded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		probe := acceptConnection(t, New(Config{MaxCount: 100, AnonymousBytes: 1 << 20}))
+		probe := acceptConnection(t, New(Config{MaxCount: 100, AnonymousMemory: memory.NewFixedShare(1 << 20)}))
 		runRequest := func() bool {
 			probe.BeginRequest()
 			defer probe.RefundCharges()
@@ -116,7 +118,7 @@ func TestOnlyFinishedAnonymousRequestsAreRefunded(t *testing.T) {
 
 func TestNewClientDisplacesIdleAndThenSilentConnections(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limiter := New(Config{MaxCount: 4, AnonymousBytes: 1 << 30})
+		limiter := New(Config{MaxCount: 4, AnonymousMemory: memory.NewFixedShare(1 << 30)})
 		openStream := func() (testConnection, error) {
 			opened := acceptConnection(t, limiter)
 			require.NoError(t, opened.receiveBytes(1))
@@ -146,7 +148,7 @@ func TestNewClientDisplacesIdleAndThenSilentConnections(t *testing.T) {
 
 func TestConnectionEndsWithAnyCredentialThatItUsed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limiter := New(Config{MaxCount: 100, AnonymousBytes: 1 << 30})
+		limiter := New(Config{MaxCount: 100, AnonymousMemory: memory.NewFixedShare(1 << 30)})
 		credential, revoke := context.WithCancel(t.Context())
 		used := acceptConnection(t, limiter)
 		require.NoError(t, used.Authenticate(credential))
@@ -164,7 +166,7 @@ func TestReadOnReadyReturnsDataAndThenEOF(t *testing.T) {
 	defer inner.Close()
 	client, err := net.Dial("tcp", inner.Addr().String())
 	require.NoError(t, err)
-	accepted, err := New(Config{MaxCount: 2, AnonymousBytes: 1 << 30}).WrapListener(inner).Accept()
+	accepted, err := New(Config{MaxCount: 2, AnonymousMemory: memory.NewFixedShare(1 << 30)}).WrapListener(inner).Accept()
 	require.NoError(t, err)
 	defer accepted.Close()
 	for _, expected := range []string{"anonymous", "authenticated"} {
@@ -181,7 +183,7 @@ func TestReadOnReadyReturnsDataAndThenEOF(t *testing.T) {
 }
 
 func TestBytesStayChargedWhileAnEarlierRequestIsOpen(t *testing.T) {
-	probe := acceptConnection(t, New(Config{MaxCount: 100, AnonymousBytes: 1 << 20}))
+	probe := acceptConnection(t, New(Config{MaxCount: 100, AnonymousMemory: memory.NewFixedShare(1 << 20)}))
 	const requestCost, byteCount = 1000, 100
 	startRequest := func() context.CancelFunc {
 		lifetime, cancel := context.WithCancel(t.Context())

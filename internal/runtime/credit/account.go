@@ -153,6 +153,8 @@ func (a *Account) Acquire(ctx context.Context, cost int64, timeout time.Duration
 		case <-ctx.Done():
 		}
 		p.mutex.Lock()
+		// Other pools do not report the memory that they release.
+		p.grantInRotation()
 	}
 }
 
@@ -176,7 +178,7 @@ func (a *Account) GetAllowance() int64 {
 	p := a.pool
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return a.held + max(p.window.limit-p.window.Used, p.getShare(a.flow)-a.flow.used)
+	return a.held + max(p.getLimit()-p.window.Used, p.getShare(a.flow)-a.flow.used)
 }
 
 // GetConnectionCredit returns what all accounts of the client's connection hold.

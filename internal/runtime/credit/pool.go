@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/runtime/memory"
 )
 
 const (
@@ -23,6 +24,7 @@ const (
 // its fair share does: the limit, divided by the active tokens and then by the token's active
 // connections. So a light client never waits for a heavy one. Waiting connections are served in rotation.
 type Pool struct {
+	share    *memory.Share
 	capacity int64
 	refusal  *dcb.Error
 
@@ -68,18 +70,29 @@ type waiter struct {
 
 // NewPool returns a pool for the things that name describes. Its window moves between
 // minLimit and maxLimit, and fair shares may exceed it by half of maxLimit.
-func NewPool(name string, minLimit, maxLimit int64) *Pool {
+// Both shrink to what share has available. Only one grant, which finds the window not yet full, can exceed that.
+func NewPool(name string, share *memory.Share, minLimit, maxLimit int64) *Pool {
 	return &Pool{
-		capacity: maxLimit + maxLimit/2, window: NewWindow(minLimit, maxLimit), refusal: NewRefusal("the caller's %s exceed its share of this node", name),
+		share: share, capacity: maxLimit + maxLimit/2, window: NewWindow(minLimit, maxLimit), refusal: NewRefusal("the caller's %s exceed its share of this node", name),
 		tokens: map[string]*token{}, flows: map[flowKey]*flow{}, abortable: map[*Account]struct{}{},
 	}
 }
 
-// NewFixedPool returns a pool of capacity bytes, two thirds of which are its window.
-func NewFixedPool(name string, capacity int64) *Pool {
-	limit := capacity - capacity/3
-	return NewPool(name, limit, limit)
+// NewFixedPool returns a pool of all of share, with a window that does not follow latencies.
+func NewFixedPool(name string, share *memory.Share) *Pool {
+	return NewPool(name, share, GetMaxWindow(share), GetMaxWindow(share))
 }
+
+// GetMaxWindow returns the largest window of a pool of share.
+func GetMaxWindow(share *memory.Share) int64 { return share.MaxBytes - share.MaxBytes/3 }
+
+// getLimit returns the size of the window. It is positive, so an unused pool grants any cost.
+func (p *Pool) getLimit() int64 {
+	capacity := p.share.GetLimit(p.window.Used)
+	return max(min(p.window.limit, capacity-capacity/3), 1)
+}
+
+func (p *Pool) isFull() bool { return p.window.Used >= p.getLimit() }
 
 // RecordLatency takes the least time that some operations held their credit until they succeeded. It ignores 0.
 func (p *Pool) RecordLatency(latency time.Duration, now time.Time) {
@@ -103,11 +116,11 @@ func (p *Pool) RecordLatency(latency time.Duration, now time.Time) {
 func (p *Pool) IsMostlyFree() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return 2*p.window.Used < p.window.limit
+	return 2*p.window.Used < p.getLimit()
 }
 
 func (p *Pool) hasCapacity(f *flow, cost int64) bool {
-	return f.token.used+cost <= tokenShareFactor*(p.capacity-p.window.Used-cost)
+	return f.token.used+cost <= tokenShareFactor*(min(p.capacity, p.share.GetLimit(p.window.Used))-p.window.Used-cost)
 }
 
 // getShare counts f as active.
@@ -119,16 +132,17 @@ func (p *Pool) getShare(f *flow) int64 {
 	if !f.isActive {
 		flowCount++
 	}
-	return p.window.limit / tokenCount / flowCount
+	return p.getLimit() / tokenCount / flowCount
 }
 
 func (p *Pool) hasCredit(f *flow, cost int64) bool {
-	return !p.window.IsFull() || f.used+cost <= p.getShare(f) && (f.used+cost <= MaxLightBytes || p.hasCapacity(f, cost))
+	return !p.isFull() || f.used+cost <= p.getShare(f) && (f.used+cost <= MaxLightBytes || p.hasCapacity(f, cost))
 }
 
 // addCost takes a negative cost for a release, and 0 after a change of the waiters.
 func (p *Pool) addCost(a *Account, cost int64) {
 	f := a.flow
+	p.share.AddBytes(cost)
 	a.held, f.used, f.token.used, p.window.Used = a.held+cost, f.used+cost, f.token.used+cost, p.window.Used+cost
 	if isActive := f.used > 0 || f.element != nil; isActive != f.isActive {
 		p.activeTokenCount -= min(f.token.activeFlowCount, 1)
@@ -169,7 +183,7 @@ func (p *Pool) removeWaiter(f *flow, element *list.Element, err error) {
 
 // grantInRotation restores the invariant that nobody waits unless the window is full.
 func (p *Pool) grantInRotation() {
-	for !p.window.IsFull() && p.waitingFlows.Len() > 0 {
+	for !p.isFull() && p.waitingFlows.Len() > 0 {
 		f := p.waitingFlows.Front().Value.(*flow)
 		p.removeWaiter(f, f.waiters.Front(), nil)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/runtime/memory"
 )
 
 func openAccount(p *Pool, token, connection string) *Account {
@@ -23,7 +24,7 @@ func takeAll(a *Account) (count int64) {
 }
 
 func TestFullWindowLeavesFairSharesByTokenAndConnection(t *testing.T) {
-	p := NewPool("calls", 1200, 1200)
+	p := NewPool("calls", memory.NewFixedShare(1<<20), 1200, 1200)
 	heavy := openAccount(p, "a", "1")
 	require.EqualValues(t, 1200, heavy.GetAllowance())
 	require.EqualValues(t, 1200, takeAll(heavy))
@@ -38,7 +39,7 @@ func TestFullWindowLeavesFairSharesByTokenAndConnection(t *testing.T) {
 
 func TestWaitingConnectionsAreServedInRotation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p, served := NewPool("calls", 10, 10), make(chan string, 4)
+		p, served := NewPool("calls", memory.NewFixedShare(1<<20), 10, 10), make(chan string, 4)
 		holder := openAccount(p, "", "holder")
 		require.True(t, holder.TryAcquire(100))
 		for _, connection := range []string{"a", "a", "a", "b"} {
@@ -75,7 +76,7 @@ func serveWindow(p *Pool, a *Account, baseLatency time.Duration, costPerSecond i
 func TestWindowFollowsTheQueueDelayAboveTheBaseLatency(t *testing.T) {
 	for _, baseLatency := range []time.Duration{time.Millisecond, 250 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
-			p := NewPool("calls", 10, 10_000)
+			p := NewPool("calls", memory.NewFixedShare(1<<20), 10, 10_000)
 			account := openAccount(p, "", "")
 			p.RecordLatency(baseLatency, time.Now())
 			require.InEpsilon(t, baseLatency+MaxQueueDelay, serveWindow(p, account, baseLatency, 1000), 0.25)
@@ -86,7 +87,7 @@ func TestWindowFollowsTheQueueDelayAboveTheBaseLatency(t *testing.T) {
 }
 
 func TestTokenLeavesCapacityToOthers(t *testing.T) {
-	p := NewFixedPool("streams", 64)
+	p := NewFixedPool("streams", memory.NewFixedShare(64))
 	heavy := openAccount(p, "heavy", "1")
 	require.NoError(t, heavy.Charge(56))
 	require.Error(t, openAccount(p, "heavy", "2").Charge(1))
@@ -97,7 +98,7 @@ func TestTokenLeavesCapacityToOthers(t *testing.T) {
 
 func TestStalledClientIsAbortedOnlyWhileAnotherWaits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p, client := NewPool("calls", 10, 10), &Client{Connection: "stalled"}
+		p, client := NewPool("calls", memory.NewFixedShare(1<<20), 10, 10), &Client{Connection: "stalled"}
 		var stalled *Account
 		client.Abort = func() { go stalled.Close() }
 		stalled = p.OpenAccount(client)
@@ -107,5 +108,18 @@ func TestStalledClientIsAbortedOnlyWhileAnotherWaits(t *testing.T) {
 		time.Sleep(time.Hour)
 		require.False(t, client.IsAborted())
 		require.NoError(t, openAccount(p, "", "").Acquire(t.Context(), 10, Interval))
+	})
+}
+
+func TestPoolWaitsForMemoryThatAnotherPoolHolds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		plan := memory.NewPlan(memory.MinBytes, memory.Roles{})
+		other, account := NewFixedPool("pages", plan.FullPages).OpenAccount(new(Client)), NewFixedPool("calls", plan.Calls).OpenAccount(new(Client))
+		other.ChargeAllocated(memory.MinBytes)
+		require.Error(t, account.Charge(plan.Calls.MinBytes))
+		require.True(t, account.TryAcquire(plan.Calls.MinBytes))
+		require.Error(t, account.Acquire(t.Context(), 1, time.Second))
+		time.AfterFunc(time.Second, other.Close)
+		require.NoError(t, account.Acquire(t.Context(), 1, 0))
 	})
 }

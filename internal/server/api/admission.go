@@ -7,19 +7,11 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/runtime/credit"
+	"github.com/wildgate/tagstore/internal/runtime/memory"
 	"github.com/wildgate/tagstore/internal/server/readbudget"
 )
 
 // This file defines the node's pools of credit, and what a call costs.
-
-// A pool's size is the node's memory divided by its divisor.
-const (
-	appendMemoryDivisor  = 16
-	readMemoryDivisor    = 24
-	messageMemoryDivisor = 32
-	callMemoryDivisor    = 8
-	streamMemoryDivisor  = 4
-)
 
 const (
 	// maxLaneAppendBytes bounds the window of appends, per lane.
@@ -58,18 +50,18 @@ type pools struct {
 	largeAppends *credit.Pool
 }
 
-func newPools(memoryBytes int64, laneCount int) pools {
-	appendBytes, readBytes := min(memoryBytes/appendMemoryDivisor, int64(max(laneCount, 1))*maxLaneAppendBytes), memoryBytes/readMemoryDivisor
+func newPools(plan *memory.Plan, laneCount int) pools {
+	appendBytes, readBytes := min(credit.GetMaxWindow(plan.Appends), int64(max(laneCount, 1))*maxLaneAppendBytes), credit.GetMaxWindow(plan.Reads)
 	return pools{
-		http2Requests:  credit.NewFixedPool("HTTP/2 requests", memoryBytes/streamMemoryDivisor),
-		streams:        credit.NewFixedPool("streams", memoryBytes/streamMemoryDivisor),
-		subscriptions:  credit.NewFixedPool("subscriptions", memoryBytes/streamMemoryDivisor),
-		mediumMessages: newMessagePool(memoryBytes),
-		largeMessages:  newMessagePool(memoryBytes),
-		calls:          credit.NewFixedPool("unanswered requests", memoryBytes/callMemoryDivisor),
-		appends:        credit.NewPool("appends", appendBytes/minWindowDivisor, appendBytes),
-		largeAppends:   credit.NewPool("large appends", appendBytes, appendBytes),
-		reads:          credit.NewPool("reads", readBytes/minWindowDivisor, readBytes),
+		http2Requests:  credit.NewFixedPool("HTTP/2 requests", plan.HTTP2Requests),
+		streams:        credit.NewFixedPool("streams", plan.Streams),
+		subscriptions:  credit.NewFixedPool("subscriptions", plan.Subscriptions),
+		mediumMessages: newMessagePool(plan.MediumMessages),
+		largeMessages:  newMessagePool(plan.LargeMessages),
+		calls:          credit.NewFixedPool("unanswered requests", plan.Calls),
+		appends:        credit.NewPool("appends", plan.Appends, appendBytes/minWindowDivisor, appendBytes),
+		largeAppends:   credit.NewPool("large appends", plan.LargeAppends, appendBytes, appendBytes),
+		reads:          credit.NewPool("reads", plan.Reads, readBytes/minWindowDivisor, readBytes),
 	}
 }
 
@@ -80,8 +72,8 @@ func (p *pools) selectAppendPool(cost int) *credit.Pool {
 	return p.appends
 }
 
-func newMessagePool(memoryBytes int64) *credit.Pool {
-	return credit.NewPool("large requests", memoryBytes/messageMemoryDivisor, memoryBytes/messageMemoryDivisor)
+func newMessagePool(share *memory.Share) *credit.Pool {
+	return credit.NewFixedPool("large requests", share)
 }
 
 // newClient describes the call of ctx. abort may be nil.

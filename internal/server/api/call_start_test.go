@@ -11,6 +11,7 @@ import (
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/runtime/memory"
 	"github.com/wildgate/tagstore/internal/server/api"
 	"github.com/wildgate/tagstore/internal/server/api/apitest"
 )
@@ -34,7 +35,7 @@ func (l timingLane) SubmitAppends(calls []backend.AppendCall) {
 func TestAppendBeginsBeforeItsWaitForCredit(t *testing.T) {
 	const lineCount = 12
 	lane := timingLane{new(apitest.Store).NewLane(), make(chan appendTimes, lineCount)}
-	server, startTime := apitest.StartServer(t, lane, api.Config{MemoryBytes: 128 << 20}), time.Now()
+	server, startTime := apitest.StartServer(t, lane, api.Config{Memory: memory.NewPlan(128<<20, memory.Roles{})}), time.Now()
 	line := `{"append":{"events":[{"type":"T","data":"` + strings.Repeat("x", 1<<19) + `"}]}}` + "\n"
 	require.Len(t, sendBatch(t, server.URL, strings.Repeat(line, lineCount)), lineCount)
 	first := <-lane.times

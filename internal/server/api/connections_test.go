@@ -15,6 +15,7 @@ import (
 
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/internal/runtime/connlimit"
+	"github.com/wildgate/tagstore/internal/runtime/memory"
 	"github.com/wildgate/tagstore/internal/server/api"
 	"github.com/wildgate/tagstore/internal/server/api/apitest"
 )
@@ -27,7 +28,7 @@ const (
 // startLimitedServer returns the addresses of listeners with a budget of 4 MiB.
 func startLimitedServer(t *testing.T) (limiter *connlimit.Limiter, grpcAddress, httpAddress string) {
 	server := apitest.StartServer(t, new(apitest.Store).NewLane(), api.Config{Tokens: []api.Token{{Name: "a", Secret: limitedSecret, Rights: api.RightAdmin}}})
-	limiter = connlimit.New(connlimit.Config{MaxCount: 100, AnonymousBytes: 4 << 20})
+	limiter = connlimit.New(connlimit.Config{MaxCount: 100, AnonymousMemory: memory.NewFixedShare(4 << 20)})
 	startListener := func(serve func(net.Listener) error) string {
 		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 		require.NoError(t, err)

@@ -55,7 +55,7 @@ type receiver struct {
 func (s *Server) newReceiver(ctx context.Context, pool *credit.Pool) *receiver {
 	return &receiver{
 		ctx: ctx, transport: grpc.ServerTransportStreamFromContext(ctx).(transportStream),
-		message: s.newUpload(ctx, func() { closeGRPCConnection(ctx) }), pool: pool, windowBytes: s.getWindowBytes(),
+		message: s.newUpload(ctx, func() { closeGRPCConnection(ctx) }), pool: pool, windowBytes: s.config.Memory.StreamWindowBytes,
 		maxBytes: tagstorev1.MaxMessageBytes,
 	}
 }
@@ -231,7 +231,7 @@ func (s *Server) meterServerStream(handle grpc.StreamHandler, pool *credit.Pool)
 
 // meterClientStream gives each method its own pool of medium messages, so that paused pipelines delay no routing frame.
 func (s *Server) meterClientStream(handle grpc.StreamHandler, maxBytes int64) grpc.StreamHandler {
-	mediumMessages := newMessagePool(s.config.MemoryBytes)
+	mediumMessages := newMessagePool(s.config.Memory.MediumMessages)
 	return func(server any, stream grpc.ServerStream) error {
 		account, err := openAccount(stream.Context(), s.pools.streams, clientStreamCost)
 		if err != nil {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wildgate/tagstore/internal/runtime/memory"
 	"github.com/wildgate/tagstore/internal/server/api"
 	"github.com/wildgate/tagstore/internal/server/api/apitest"
 )
@@ -23,7 +24,7 @@ type http2Fixture struct {
 }
 
 func startHTTP2(t *testing.T, memoryBytes int64) *http2Fixture {
-	server := apitest.StartServer(t, new(apitest.Store).NewLane(), api.Config{MemoryBytes: memoryBytes})
+	server := apitest.StartServer(t, new(apitest.Store).NewLane(), api.Config{Memory: memory.NewPlan(memoryBytes, memory.Roles{})})
 	server.Handle("POST /wait", api.RightAppend, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		_ = http.NewResponseController(writer).Flush()
 		<-request.Context().Done()
@@ -54,7 +55,7 @@ func (f *http2Fixture) openRequest(t *testing.T, method, path string, body io.Re
 }
 
 func TestUnreadHTTP2BodiesDoNotBlockAnUpload(t *testing.T) {
-	f, padding := startHTTP2(t, 0), strings.Repeat(" ", 1<<20)
+	f, padding := startHTTP2(t, memory.DefaultBytes), strings.Repeat(" ", 1<<20)
 	for range 24 {
 		require.Equal(t, http.StatusOK, f.openRequest(t, http.MethodPost, "/wait", strings.NewReader(padding)))
 	}
@@ -74,7 +75,7 @@ func TestUnreadHTTP2BodiesAreCharged(t *testing.T) {
 }
 
 func TestManySubscriptionsFitOneHTTP2Connection(t *testing.T) {
-	f := startHTTP2(t, 0)
+	f := startHTTP2(t, memory.DefaultBytes)
 	for range 260 {
 		require.Equal(t, http.StatusOK, f.openRequest(t, http.MethodGet, "/v1/subscribe", nil))
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/runtime/memory"
 	"github.com/wildgate/tagstore/internal/server/api"
 	"github.com/wildgate/tagstore/internal/server/api/apitest"
 )
@@ -68,7 +69,7 @@ func (l queuingLane) SubmitLocks(calls []backend.LockCall) {
 
 func TestReleaseIsReadBehindMoreLockRequestsThanMemoryAllows(t *testing.T) {
 	lane := queuingLane{new(apitest.Store).NewLane(), make(chan *dcb.LockRelease, 1)}
-	c := apitest.Connect(t, client.Config{}, apitest.StartServer(t, lane, api.Config{MemoryBytes: 64 << 20}).GRPCAddress)
+	c := apitest.Connect(t, client.Config{}, apitest.StartServer(t, lane, api.Config{Memory: memory.NewPlan(64<<20, memory.Roles{})}).GRPCAddress)
 	const requestCount = 5000
 	name, errs := dcb.LockName{Tag: "show"}, make(chan error, requestCount)
 	for chainID := range uint64(requestCount) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/runtime/memory"
 	"github.com/wildgate/tagstore/internal/server/readbudget"
 )
 
@@ -23,8 +24,8 @@ func (emptyPageLane) SubmitReads(calls []backend.ReadCall) {
 func TestOverloadRefusesOnlyTheFirstPageOfARead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const memoryBytes = 512 << 20
-		s := &Server{config: Config{Lanes: []backend.Backend{emptyPageLane{}}}, pools: newPools(memoryBytes, 1)}
-		account := readbudget.New(memoryBytes).OpenAccount(newClient(t.Context(), nil))
+		s := &Server{config: Config{Lanes: []backend.Backend{emptyPageLane{}}}, pools: newPools(memory.NewPlan(memoryBytes, memory.Roles{}), 1)}
+		account := readbudget.New(memory.NewPlan(memoryBytes, memory.Roles{})).OpenAccount(newClient(t.Context(), nil))
 		defer account.Close()
 		readPage := s.newPageReader(t.Context(), account)
 		_, err := readPage(new(dcb.ReadRequest))

@@ -23,6 +23,7 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/runtime/compression"
+	"github.com/wildgate/tagstore/internal/runtime/memory"
 	"github.com/wildgate/tagstore/internal/server/api"
 	"github.com/wildgate/tagstore/internal/server/api/apitest"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
@@ -45,7 +46,7 @@ func (l withholdingLane) SubmitAppends(calls []backend.AppendCall) {
 // startSmallServer returns a server with 2 MiB for large messages.
 func startSmallServer(t *testing.T, lane backend.Backend) (*apitest.Server, tagstorev1.EventStoreClient) {
 	t.Parallel()
-	server := apitest.StartServer(t, lane, api.Config{MemoryBytes: 64 << 20})
+	server := apitest.StartServer(t, lane, api.Config{Memory: memory.NewPlan(64<<20, memory.Roles{})})
 	connection, err := grpc.NewClient(server.GRPCAddress, grpc.WithTransportCredentials(insecure.NewCredentials()))
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, connection.Close()) })

@@ -21,6 +21,7 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/balance"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/memory"
 	"github.com/wildgate/tagstore/internal/runtime/tcp"
 	"github.com/wildgate/tagstore/internal/server/readbudget"
 	"github.com/wildgate/tagstore/internal/server/subscription"
@@ -32,10 +33,6 @@ const (
 	// streamWorkerCount goroutines are reused for gRPC calls, so that their stacks
 	// need not grow each time. Further calls get new goroutines.
 	streamWorkerCount = 256
-	// DefaultMemoryBytes is the default of Config.MemoryBytes.
-	DefaultMemoryBytes = 2 << 30
-	// gRPC buffers a flow control window for each paused stream, so a small node grants a smaller one.
-	windowMemoryDivisor = DefaultMemoryBytes / tagstorev1.StreamWindowBytes
 )
 
 // Config configures New. Its functions must be safe for concurrent use.
@@ -44,8 +41,8 @@ type Config struct {
 	Lanes     []backend.Backend
 	GetStatus func() dcb.Status
 	IsReady   func() bool
-	// MemoryBytes is the memory of the node, of which requests get fixed shares. The default is DefaultMemoryBytes.
-	MemoryBytes int64
+	// Memory has the shares of requests. The default is that of a gateway with memory.DefaultBytes.
+	Memory *memory.Plan
 	// GetClusterID, if set, returns the ClusterID of the status without blocking.
 	GetClusterID func() string
 	// GetClusterVersion, if set, returns the highest cluster version of any message that the node has received.
@@ -129,7 +126,9 @@ func New(config Config) *Server {
 	if config.HealthMetrics == nil {
 		config.HealthMetrics = prometheus.NewRegistry()
 	}
-	config.MemoryBytes = cmp.Or(config.MemoryBytes, DefaultMemoryBytes)
+	if config.Memory == nil {
+		config.Memory = memory.NewPlan(memory.DefaultBytes, memory.Roles{})
+	}
 	s := &Server{
 		config:            config,
 		authenticator:     newAuthenticator(config.Tokens),
@@ -137,8 +136,8 @@ func New(config Config) *Server {
 		keyAuthorizations: semaphore.NewWeighted(maxKeyAuthorizationCount),
 		metrics:           newMetrics(config.Registry),
 		hub:               subscription.NewHub(config.Lanes),
-		readBudget:        readbudget.New(config.MemoryBytes),
-		pools:             newPools(config.MemoryBytes, len(config.Lanes)),
+		readBudget:        readbudget.New(config.Memory),
+		pools:             newPools(config.Memory, len(config.Lanes)),
 		mux:               http.NewServeMux(),
 		grpcRights: map[string]Right{
 			tagstorev1.EventStore_Append_FullMethodName:       RightAppend,
@@ -172,7 +171,7 @@ func (s *Server) buildGRPCOptions() []grpc.ServerOption {
 		grpc.ForceServerCodecV2(tagstorev1.Codec{}),
 		grpc.MaxRecvMsgSize(tagstorev1.MaxCopyBytes), // A receiver applies the lower limit of all other messages.
 		grpc.MaxConcurrentStreams(tagstorev1.GatewayStreamLimit),
-		grpc.StaticStreamWindowSize(int32(s.getWindowBytes())),
+		grpc.StaticStreamWindowSize(int32(s.config.Memory.StreamWindowBytes)),
 		grpc.StaticConnWindowSize(tagstorev1.ConnectionWindowBytes),
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.MaxHeaderListSize(maxGRPCHeaderBytes),
@@ -183,10 +182,6 @@ func (s *Server) buildGRPCOptions() []grpc.ServerOption {
 		grpc.NumStreamWorkers(streamWorkerCount),
 		grpc.InTapHandle(s.admitCall),
 	}
-}
-
-func (s *Server) getWindowBytes() int64 {
-	return min(s.config.MemoryBytes/windowMemoryDivisor, tagstorev1.StreamWindowBytes)
 }
 
 // GRPCServer returns the gRPC server, for the caller to serve and stop.

@@ -19,6 +19,7 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/runtime/compression"
+	"github.com/wildgate/tagstore/internal/runtime/memory"
 	"github.com/wildgate/tagstore/internal/server/api"
 	"github.com/wildgate/tagstore/internal/server/api/apitest"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
@@ -43,7 +44,7 @@ func startPageServer(t *testing.T) *pageServer {
 	s := &pageServer{largeEventLane: largeEventLane{store.NewLane()}, events: []dcb.Event{{Type: "T", Data: data}}, pageReads: make(chan struct{}, 64)}
 	_, err := store.Append(&dcb.AppendRequest{Events: s.events})
 	require.NoError(t, err)
-	s.server = apitest.StartServer(t, s, api.Config{MemoryBytes: 64 << 20, Archive: s})
+	s.server = apitest.StartServer(t, s, api.Config{Memory: memory.NewPlan(64<<20, memory.Roles{}), Archive: s})
 	return s
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/runtime/credit"
+	"github.com/wildgate/tagstore/internal/runtime/memory"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -20,7 +21,7 @@ func newTestUpload(t *testing.T, shared pools) *upload {
 func TestOnlySlowUploadsAreAborted(t *testing.T) {
 	for bytesPerSecond, expected := range map[int]bool{0: true, minUploadBytesPerSecond / 4: true, minUploadBytesPerSecond: false} {
 		synctest.Test(t, func(t *testing.T) {
-			shared, reserved := newPools(256<<20, 1), make(chan error)
+			shared, reserved := newPools(memory.NewPlan(256<<20, memory.Roles{}), 1), make(chan error)
 			slow := newTestUpload(t, shared)
 			require.NoError(t, slow.reserveBytes(tagstorev1.MaxMessageBytes, true))
 			slow.recordProgress(tagstorev1.MaxMessageBytes / 2)
@@ -37,7 +38,7 @@ func TestOnlySlowUploadsAreAborted(t *testing.T) {
 }
 
 func TestMessageOfUnknownSizeKeepsOnlyItsSize(t *testing.T) {
-	u := newTestUpload(t, newPools(256<<20, 1))
+	u := newTestUpload(t, newPools(memory.NewPlan(256<<20, memory.Roles{}), 1))
 	size, err := io.Copy(io.Discard, &uploadReader{upload: u, source: bytes.NewReader(make([]byte, 3<<20))})
 	require.NoError(t, err)
 	require.EqualValues(t, tagstorev1.MaxMessageBytes, u.account.GetConnectionCredit())
@@ -48,7 +49,7 @@ func TestMessageOfUnknownSizeKeepsOnlyItsSize(t *testing.T) {
 
 func TestCallOutlastsAStalledUpload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		shared := newPools(256<<20, 1)
+		shared := newPools(memory.NewPlan(256<<20, memory.Roles{}), 1)
 		stalled, call := newTestUpload(t, shared), newTestUpload(t, shared)
 		stalled.client.Abort, call.timeout = func() { go stalled.releaseCredit() }, uploadTimeout
 		require.NoError(t, stalled.reserveBytes(tagstorev1.MaxMessageBytes, true))
@@ -58,7 +59,7 @@ func TestCallOutlastsAStalledUpload(t *testing.T) {
 
 func TestFullPoolRefusesOnlyItsOwnClass(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		shared := newPools(256<<20, 1)
+		shared := newPools(memory.NewPlan(256<<20, memory.Roles{}), 1)
 		reserveBytes := func(size int64) error {
 			call := newTestUpload(t, shared)
 			call.timeout = uploadTimeout

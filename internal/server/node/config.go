@@ -18,10 +18,10 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/memory"
 )
 
 const (
-	minMemoryBytes      = 128 << 20
 	maxDefaultLaneCount = 3
 	maxLaneCount        = 64
 	// One lane carries several hundred thousand appends a second, and each further one adds frames and syncs.
@@ -104,8 +104,8 @@ func (c *Config) validateSettings() error {
 		return errors.New("data-dir: the path must not be empty")
 	case c.LaneCount < 1 || c.LaneCount > maxLaneCount:
 		return fmt.Errorf("gateway-lanes: %d is outside 1 to %d", c.LaneCount, maxLaneCount)
-	case c.MemoryBytes < minMemoryBytes:
-		return fmt.Errorf("memory: %d bytes is below the minimum of %d MiB", c.MemoryBytes, minMemoryBytes>>20)
+	case c.MemoryBytes < memory.MinBytes:
+		return fmt.Errorf("memory: %d bytes is below the minimum of %d MiB", c.MemoryBytes, memory.MinBytes>>20)
 	case c.DeadTimeout < 0:
 		return fmt.Errorf("dead-timeout: %s is negative", c.DeadTimeout)
 	case c.SlowRequestThreshold < 0:

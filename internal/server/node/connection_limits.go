@@ -12,14 +12,11 @@ const (
 	// at least minReservedDescriptorCount unless that is more than half of the limit.
 	reservedDescriptorDivisor  = 4
 	minReservedDescriptorCount = 4096
-	// Unfinished peer handshakes get 1/peerHandshakeDivisor of those descriptors, and of the clients' memory budget.
+	// Unfinished peer handshakes get 1/peerHandshakeDivisor of those descriptors.
 	peerHandshakeDivisor = 4
 	// The open files of the index and of the log get these shares of the same descriptors.
 	indexDescriptorDivisor = 2
 	logDescriptorDivisor   = 8
-	// These give the shares of Config.MemoryBytes for connections without and with a token.
-	anonymousMemoryDivisor     = 4
-	authenticatedMemoryDivisor = 2
 	// grpcUserTimeout is the TCP_USER_TIMEOUT that gRPC would set if the limiter did not hide the *net.TCPConn.
 	grpcUserTimeout = 20 * time.Second
 )
@@ -38,14 +35,13 @@ func getOpenFileLimits() (indexCount, logCount int) {
 func (n *Node) limitConnections() {
 	descriptorLimit := connlimit.GetDescriptorLimit()
 	reservedCount := countReservedDescriptors(descriptorLimit)
-	anonymousBytes := n.config.MemoryBytes / anonymousMemoryDivisor
 	l := &n.listeners
 	l.clientLimiter = connlimit.New(connlimit.Config{
-		MaxCount: descriptorLimit - reservedCount, AnonymousBytes: anonymousBytes, AuthenticatedBytes: n.config.MemoryBytes / authenticatedMemoryDivisor, UsesTLS: n.credentials.usesTLS(),
+		MaxCount: descriptorLimit - reservedCount, AnonymousMemory: n.memory.AnonymousConnections, AuthenticatedMemory: n.memory.Connections, UsesTLS: n.credentials.usesTLS(),
 		UsesRawSyscalls: true,
 	})
 	peerLimiter := connlimit.New(connlimit.Config{
-		MaxCount: reservedCount / peerHandshakeDivisor, AnonymousBytes: anonymousBytes / peerHandshakeDivisor, UsesTLS: n.credentials.usesTLS(), UsesRawSyscalls: true,
+		MaxCount: reservedCount / peerHandshakeDivisor, AnonymousMemory: n.memory.PeerHandshakes, UsesTLS: n.credentials.usesTLS(), UsesRawSyscalls: true,
 	})
 	l.grpc = tcp.WithUserTimeout(l.grpc, grpcUserTimeout)
 	l.http, l.grpc, l.peer = l.clientLimiter.WrapListener(l.http), l.clientLimiter.WrapListener(l.grpc), peerLimiter.WrapListener(l.peer)

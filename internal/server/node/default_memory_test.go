@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/runtime/memory"
 )
 
 func TestDefaultMemoryFitsTheContainer(t *testing.T) {
@@ -18,8 +19,8 @@ func TestDefaultMemoryFitsTheContainer(t *testing.T) {
 }
 
 func TestBacklogAndCopyOfLargeAppendsFitTheMemory(t *testing.T) {
-	for memoryBytes := int64(minMemoryBytes); memoryBytes <= 8<<30; memoryBytes *= 2 {
-		sizes := newStoreSizes(memoryBytes)
+	for memoryBytes := int64(memory.MinBytes); memoryBytes <= 8<<30; memoryBytes *= 2 {
+		sizes := newStoreSizes(memory.NewPlan(memoryBytes, memory.Roles{HasStorage: true, HasSequencer: true}))
 		require.LessOrEqual(t, int64(sizes.MaxUnsyncedBytes)+int64(1+sizes.MaxPiecesAhead)*dcb.MaxAppendBytes, memoryBytes/4)
 	}
 }

@@ -19,7 +19,6 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/cluster/sequencer"
 	"github.com/wildgate/tagstore/internal/cluster/transport"
-	"github.com/wildgate/tagstore/internal/server/api"
 )
 
 const (
@@ -159,8 +158,8 @@ func (n *Node) startSequencer(loop *eventloop.Loop) error {
 		FS:             vfs.Default,
 		Directory:      n.getPath("sequencer"),
 		ClusterID:      n.identity.ClusterID,
-		WindowCapacity: int(n.config.MemoryBytes / windowMemoryDivisor / windowEventBytes),
-		SnapshotBytes:  int(min(n.config.MemoryBytes, api.DefaultMemoryBytes) / sequencerLogMemoryDivisor),
+		WindowCapacity: int(n.memory.ConflictWindowBytes / windowEventBytes),
+		SnapshotBytes:  int(n.memory.SequencerLogBytes),
 		DeadTimeout:    n.config.DeadTimeout,
 		IsLogCurrent:   n.config.isSequencerLogCurrent,
 		GetBusyTime:    loop.BusyTime,
@@ -190,7 +189,7 @@ func (n *Node) startReplica(loop *eventloop.Loop) error {
 	if loop == nil {
 		return nil
 	}
-	config := newStoreSizes(n.config.MemoryBytes)
+	config := newStoreSizes(n.memory)
 	config.FS, config.Directory, config.Sleep = vfs.Default, n.getPath("replica"), time.Sleep
 	config.CacheableLogBytes, config.CoreCount = getCacheableLogBytes(), runtime.GOMAXPROCS(0)
 	config.Index.MemoryBytes = cmp.Or(n.config.indexBytes, config.Index.MemoryBytes)

@@ -7,25 +7,13 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/blockstore"
+	"github.com/wildgate/tagstore/internal/runtime/memory"
 	"github.com/wildgate/tagstore/internal/runtime/prefault"
-	"github.com/wildgate/tagstore/internal/server/api"
 	"github.com/wildgate/tagstore/internal/storage/entryindex"
 )
 
-// The shares of Config.MemoryBytes. The rest is left for requests in flight and for garbage.
-const (
-	// fixedMemoryBytes do not shrink with the setting: the executable, the sequencer's log and feed, and buffers.
-	fixedMemoryBytes = 128 << 20
-	executableBytes  = 32 << 20
-	// The replica and the cache of its index share what the fixed part leaves.
-	replicaMemoryDivisor    = 3
-	indexCacheMemoryDivisor = 5
-	windowMemoryDivisor     = 8
-	// The sequencer keeps its log in memory until the next snapshot.
-	sequencerLogMemoryDivisor = 64
-	// windowEventBytes is the conflict window's memory per event with two tags.
-	windowEventBytes = 512
-)
+// windowEventBytes is the conflict window's memory per event with two tags.
+const windowEventBytes = 512
 
 // Between two collections, the garbage grows to garbagePercent of the live heap
 // and the ballast. Most of the live heap has no pointers, so a collection costs
@@ -44,28 +32,15 @@ const (
 	maxPreallocatedBytes     = 2<<30 - 1
 )
 
-func getVariableBytes(memoryBytes int64) int64 {
-	return max(memoryBytes-fixedMemoryBytes, memoryBytes/2)
-}
-
-func getReplicaBytes(memoryBytes int64) int64 {
-	return getVariableBytes(memoryBytes) / replicaMemoryDivisor
-}
-
 // newStoreSizes returns the limits of the store.
-func newStoreSizes(memoryBytes int64) blockstore.Config {
+func newStoreSizes(plan *memory.Plan) blockstore.Config {
 	// A piece of a copy may hold the largest append, as a frame and as a merged block.
-	const pieceBytes, maxPiecesAhead, maxUnsyncedBytes = 2 * dcb.MaxAppendBytes, 15, 64 << 20
-	replicaBytes := getReplicaBytes(memoryBytes)
+	const pieceBytes, maxPiecesAhead, maxUnsyncedBytes, minReplayBytes = 2 * dcb.MaxAppendBytes, 15, 64 << 20, 512 << 20
 	return blockstore.Config{
-		MemoryBytes: replicaBytes, MaxPiecesAhead: int(min(max(replicaBytes/pieceBytes, 1), maxPiecesAhead)),
-		MaxUnsyncedBytes: uint64(min(max(replicaBytes/3, pieceBytes), maxUnsyncedBytes)), Index: entryindex.Config{MemoryBytes: getIndexBytes(memoryBytes)},
+		MemoryBytes: plan.StoreBytes, MaxPiecesAhead: int(min(max(plan.StorageCopies.MaxBytes/pieceBytes, 1), maxPiecesAhead)),
+		MaxUnsyncedBytes: uint64(min(max(plan.StoreBytes/3, pieceBytes), maxUnsyncedBytes)), MaxReplayBytes: uint64(max(2*plan.IndexBytes, minReplayBytes)),
+		Index: entryindex.Config{MemoryBytes: plan.IndexBytes},
 	}
-}
-
-// getIndexBytes adds the cache of the index's pages to its share of getReplicaBytes.
-func getIndexBytes(memoryBytes int64) int64 {
-	return getReplicaBytes(memoryBytes)*2/3 + getVariableBytes(memoryBytes)/indexCacheMemoryDivisor
 }
 
 // getCacheableLogBytes leaves most of the page cache to the index, whose misses delay whole partitions.
@@ -74,15 +49,13 @@ func getCacheableLogBytes() int64 {
 	return min(prefault.GetAvailableBytes()/availableMemoryDivisor, maxBytes)
 }
 
-func getRuntimeBytes(memoryBytes int64) int64 { return memoryBytes - executableBytes }
-
 // getDefaultMemoryBytes leaves a quarter of a control group's limit to the page cache and the socket buffers, which that limit includes.
 func getDefaultMemoryBytes(getContainerLimit func() (uint64, error)) int64 {
 	limit, err := getContainerLimit()
 	if err != nil {
-		return api.DefaultMemoryBytes
+		return memory.DefaultBytes
 	}
-	return int64(min(max((limit-limit/4)>>20<<20, minMemoryBytes), api.DefaultMemoryBytes))
+	return int64(min(max((limit-limit/4)>>20<<20, memory.MinBytes), memory.DefaultBytes))
 }
 
 // heapBallast is never written, so it occupies no physical memory. The
@@ -110,7 +83,7 @@ func TuneGarbageCollector(memoryBytes int64, shouldPreallocate bool) {
 		ballastBytes /= ballastMemoryDivisor
 	}
 	heapBallast = newBallast(ballastBytes)
-	runtimeBytes := getRuntimeBytes(memoryBytes)
+	runtimeBytes := memory.NewPlan(memoryBytes, memory.Roles{}).RuntimeBytes
 	if shouldPreallocate {
 		// A sixteenth of the runtime's memory lies outside the heap.
 		prefault.MapHeap(int(min(runtimeBytes-runtimeBytes/16, maxPreallocatedBytes)))

@@ -19,6 +19,7 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/cluster/sequencer"
 	"github.com/wildgate/tagstore/internal/cluster/transport"
+	"github.com/wildgate/tagstore/internal/runtime/memory"
 	"github.com/wildgate/tagstore/internal/server/monitoring"
 	"github.com/wildgate/tagstore/internal/server/standby"
 )
@@ -34,6 +35,8 @@ type Node struct {
 	deciders    *monitoring.Registry
 	// listEndpoints lets a test compare the HTTP routes with docs/openapi.yaml.
 	listEndpoints func() []string
+
+	memory *memory.Plan
 
 	// loops is indexed by actor, with nil for a role that the node lacks.
 	loops      []*eventloop.Loop
@@ -69,6 +72,7 @@ func Start(config Config) (*Node, error) {
 	}
 	n := &Node{
 		config:         config,
+		memory:         memory.NewPlan(config.MemoryBytes, memory.Roles{HasStorage: roles&protocol.RoleStorage != 0, HasSequencer: roles&protocol.RoleSequencer != 0}),
 		info:           protocol.NodeInfo{Zone: config.Zone, Machine: config.Machine, Roles: roles, Release: config.Version, Versions: protocol.SupportedVersions, CoreCount: uint32(runtime.GOMAXPROCS(0))},
 		probes:         newProbeCounter(),
 		deciders:       monitoring.NewRegistry(),

@@ -15,6 +15,7 @@ import (
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/memory"
 	"github.com/wildgate/tagstore/internal/server/admin"
 )
 
@@ -25,7 +26,7 @@ const (
 
 func newTestConfig(t *testing.T) Config {
 	config := NewDefaultConfig()
-	config.DataDirectory, config.MemoryBytes = t.TempDir(), minMemoryBytes
+	config.DataDirectory, config.MemoryBytes = t.TempDir(), memory.MinBytes
 	config.HTTPAddress, config.GRPCAddress, config.PeerAddress = "127.0.0.1:0", "127.0.0.1:0", "127.0.0.1:0"
 	config.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
 	return config

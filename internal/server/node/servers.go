@@ -37,7 +37,7 @@ func (n *Node) startServers() error {
 	n.deciders.BackupTimePath = filepath.Join(n.config.DataDirectory, "last-backup")
 	config := api.Config{
 		GetStatus:         n.GetStatus,
-		MemoryBytes:       n.config.MemoryBytes,
+		Memory:            n.memory,
 		GetClusterID:      n.getClusterID,
 		GetClusterVersion: n.versionMarker.GetVersion,
 		GetHistories:      n.getHistories,

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/wildgate/tagstore/internal/runtime/memory"
 	"github.com/wildgate/tagstore/internal/server/admin"
 )
 
@@ -18,7 +19,7 @@ const (
 func NewStandaloneConfig(dataDirectory string) Config {
 	config := NewDefaultConfig()
 	config.HTTPAddress, config.GRPCAddress, config.PeerAddress = "127.0.0.1:0", "127.0.0.1:0", "127.0.0.1:0"
-	config.DataDirectory, config.LaneCount, config.MemoryBytes = dataDirectory, 1, minMemoryBytes
+	config.DataDirectory, config.LaneCount, config.MemoryBytes = dataDirectory, 1, memory.MinBytes
 	return config
 }
 

@@ -14,9 +14,9 @@ import (
 // startFollower returns the writer that the follower shares with restores.
 func (n *Node) startFollower(archive backend.Archive) *transfer.Writer {
 	ctx, cancel := context.WithCancel(context.Background())
-	writer := transfer.NewWriter(ctx, archive, n.config.MemoryBytes)
+	writer := transfer.NewWriter(ctx, archive, n.memory)
 	follower := standby.NewFollower(standby.Config{
-		Node: n.info.ID, Archive: archive, Writer: writer, GetView: n.view.Load, MemoryBytes: n.config.MemoryBytes, Logger: n.config.Logger,
+		Node: n.info.ID, Archive: archive, Writer: writer, GetView: n.view.Load, Memory: n.memory.Transfers, Logger: n.config.Logger,
 	})
 	n.follower.Store(follower)
 	var running sync.WaitGroup

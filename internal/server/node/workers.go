@@ -30,7 +30,7 @@ func (n *Node) newWorkerHost() *worker.Host {
 	}
 	return worker.NewHost(worker.Config{
 		GatewayID: formatID(n.info.ID), GRPCAddress: n.listeners.grpc.Addr().String(), GetGateways: getGateways, PeerTLS: n.credentials.newConsoleTLS(),
-		MemoryBytes: n.config.MemoryBytes, ProbeStorage: n.probeStorage,
+		Memory: n.memory, ProbeStorage: n.probeStorage,
 	})
 }
 

@@ -17,15 +17,10 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/contract/paging"
 	"github.com/wildgate/tagstore/internal/runtime/credit"
+	"github.com/wildgate/tagstore/internal/runtime/memory"
 )
 
 const (
-	// Small pages get 1/memoryDivisor of the node's memory, up to maxPoolBytes, and the window of full pages as much.
-	// Beyond minPoolBytes, that window omits fixedMemoryBytes, so that the pages of a small node fit beside its storage.
-	memoryDivisor    = 12
-	fixedMemoryBytes = 192 << 20
-	minPoolBytes     = 4 * FullPageBytes
-	maxPoolBytes     = paging.MaxPagesAhead * FullPageBytes
 	// A small page has smallPageBytes, plus lookupBytes for each lookup that shares it.
 	smallPageBytes = 8 << 10
 	lookupBytes    = 2 << 10
@@ -44,14 +39,12 @@ type Budget struct {
 	pageReader            paging.Reader
 }
 
-// New returns an unused budget for a node with memoryBytes.
-func New(memoryBytes int64) *Budget {
-	smallPoolBytes := min(memoryBytes/memoryDivisor, maxPoolBytes)
-	poolBytes := min(smallPoolBytes, max((memoryBytes-fixedMemoryBytes)/memoryDivisor, minPoolBytes))
+// New returns an unused budget of the pages of plan.
+func New(plan *memory.Plan) *Budget {
 	return &Budget{
-		smallPages: credit.NewFixedPool("reads", smallPoolBytes), fullPages: credit.NewPool("unsent pages", poolBytes, poolBytes),
+		smallPages: credit.NewFixedPool("reads", plan.SmallPages), fullPages: credit.NewFixedPool("unsent pages", plan.FullPages),
 		// Pages that are read ahead must not fill the window while they wait for an earlier page.
-		pageReader: paging.Reader{MaxPageCount: max(int(poolBytes/FullPageBytes)-1, 1)},
+		pageReader: paging.Reader{MaxPageCount: max(int(credit.GetMaxWindow(plan.FullPages)/FullPageBytes)-1, 1)},
 	}
 }
 
@@ -137,7 +130,7 @@ func (r reservation) releaseCredit() { r.account.Release(r.cost) }
 
 // holdPage keeps as much of reserved as events need, until ReleasePage or Close.
 func (a *Account) holdPage(events []dcb.SequencedEvent, reserved reservation) {
-	size := int64(paging.EstimateMemory(events))
+	size := int64(memory.EstimatePageBytes(events))
 	if size > smallPageBytes {
 		// The rest covers the frames that the events refer to, and their encoding.
 		size = max(size, reserved.cost)
@@ -174,7 +167,7 @@ func (a *Account) BindLane(lane backend.Backend) func([]backend.ReadCall) {
 // exceedsSmallPage reports whether request is a range that selects more events than a small page holds.
 func exceedsSmallPage(request *dcb.ReadRequest) bool {
 	return len(request.Query.Items) == 0 && request.Limit == 0 && request.Before > request.After &&
-		request.Before-request.After > uint64(GetSmallPageBytes(request.Query)/paging.EventOverheadBytes)
+		request.Before-request.After > uint64(GetSmallPageBytes(request.Query)/memory.EventBytes)
 }
 
 // buildFullRead takes over the credit of a full page.

@@ -15,12 +15,16 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/contract/paging"
 	"github.com/wildgate/tagstore/internal/runtime/credit"
+	"github.com/wildgate/tagstore/internal/runtime/memory"
 )
 
 const (
 	fullPageBytes = 2 << 20
+	maxPoolBytes  = paging.MaxPagesAhead * FullPageBytes
 	maxFullPages  = maxPoolBytes / FullPageBytes
 )
+
+func newBudget(settingBytes int64) *Budget { return New(memory.NewPlan(settingBytes, memory.Roles{})) }
 
 func newClient(abort func()) *credit.Client {
 	return &credit.Client{Connection: new(int), Abort: abort}
@@ -55,7 +59,7 @@ func (r *results) submitReads(account *Account, lane endlessLane, count int) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		r.pageCount += min(1, len(page.Events))
-		r.pageBytes += paging.EstimateMemory(page.Events)
+		r.pageBytes += memory.EstimatePageBytes(page.Events)
 		if dcb.GetCode(err) == dcb.CodeOverloaded {
 			r.overloadedCount++
 		}
@@ -77,7 +81,7 @@ func openStalledAccount(t *testing.T, budget *Budget) *Account {
 func TestUnsentPagesAreBoundedAndReleasedByClose(t *testing.T) {
 	for _, dataBytes := range []int{1 << 10, 1 << 20} {
 		synctest.Test(t, func(t *testing.T) {
-			budget, finished := New(2<<30), new(results)
+			budget, finished := newBudget(2<<30), new(results)
 			var accounts []*Account
 			for range 20 {
 				accounts = append(accounts, budget.OpenAccount(newClient(nil)))
@@ -99,7 +103,7 @@ func TestUnsentPagesAreBoundedAndReleasedByClose(t *testing.T) {
 
 func TestThousandsOfSmallReadsStayInFlight(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		account, finished := New(2<<30).OpenAccount(newClient(nil)), new(results)
+		account, finished := newBudget(2<<30).OpenAccount(newClient(nil)), new(results)
 		finished.submitReads(account, endlessLane{}, 12_500)
 		require.Zero(t, finished.overloadedCount)
 		finished.submitReads(account, endlessLane{}, 1000)
@@ -110,7 +114,7 @@ func TestThousandsOfSmallReadsStayInFlight(t *testing.T) {
 func TestStalledClientsAreDisconnectedOnlyIfTheyBlockARead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const stalledCount = 2 * maxFullPages
-		budget, smallEvents := New(2<<30), endlessLane{data: make([]byte, 1<<10)}
+		budget, smallEvents := newBudget(2<<30), endlessLane{data: make([]byte, 1<<10)}
 		var stalled []*Account
 		for range stalledCount {
 			stalled = append(stalled, openStalledAccount(t, budget))
@@ -139,7 +143,7 @@ func TestStalledClientsAreDisconnectedOnlyIfTheyBlockARead(t *testing.T) {
 
 func TestLongRangeStartsWithAFullPageOnABusyNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		budget := New(2 << 30)
+		budget := newBudget(2 << 30)
 		for range maxFullPages {
 			new(results).submitReads(budget.OpenAccount(newClient(nil)), endlessLane{}, 1)
 		}
@@ -155,7 +159,7 @@ func TestLongRangeStartsWithAFullPageOnABusyNode(t *testing.T) {
 func TestLargeEventDoesNotWaitForPagesOfSlowClients(t *testing.T) {
 	for _, dataBytes := range []int{16 << 10, 1 << 20} {
 		synctest.Test(t, func(t *testing.T) {
-			budget, lane := New(512<<20), endlessLane{data: make([]byte, 1<<10)}
+			budget, lane := newBudget(512<<20), endlessLane{data: make([]byte, 1<<10)}
 			for range 30 {
 				new(results).submitReads(budget.OpenAccount(newClient(nil)), lane, 1)
 			}
@@ -169,8 +173,8 @@ func TestLargeEventDoesNotWaitForPagesOfSlowClients(t *testing.T) {
 
 func TestReadAheadOfTinyEventsFitsTheMemory(t *testing.T) {
 	const builtPageBytes = 10 << 20
-	require.Equal(t, paging.MaxPagesAhead-1, New(2<<30).pageReader.MaxPageCount)
+	require.Equal(t, paging.MaxPagesAhead-1, newBudget(2<<30).pageReader.MaxPageCount)
 	for _, memoryBytes := range []int64{256 << 20, 512 << 20} {
-		require.Less(t, int64(1+New(memoryBytes).pageReader.MaxPageCount)*builtPageBytes, memoryBytes/6)
+		require.Less(t, int64(1+newBudget(memoryBytes).pageReader.MaxPageCount)*builtPageBytes, memoryBytes/6)
 	}
 }

@@ -19,8 +19,8 @@ import (
 const (
 	// The ranges that are read ahead, at about 1 MiB each, must cover the round trip. The unacknowledged batches should cover two stripes,
 	// so that a slow copier stores its next one while the previous commits.
-	// The window allows one full range and one full batch for every memoryBytesPerWindowUnit of the node's memory.
-	memoryBytesPerWindowUnit     = 32 << 20
+	// The window allows one full range and one full batch for every memoryBytesPerWindowUnit of Config.Memory.
+	memoryBytesPerWindowUnit     = 3 << 20
 	minWindowSize, maxWindowSize = 4, 96
 	maxBatchAppends              = 1024
 	// A batch is full with maxBatchAppends or fullBatchBytes, and counts as at least 1/maxBatchesPerUnit of that.
@@ -101,7 +101,7 @@ func (s *session) copyAppends(ctx context.Context, copiers []protocol.NodeID) er
 			s.failure = nil
 		}
 	})
-	windowSize := int(min(max(s.config.MemoryBytes/memoryBytesPerWindowUnit, minWindowSize), maxWindowSize))
+	windowSize := int(min(max(s.config.Memory.MaxBytes/memoryBytesPerWindowUnit, minWindowSize), maxWindowSize))
 	r := &copyRun{session: s, copiers: copiers, chain: s.config.Writer.OpenChain(), submittedPosition: state.Head}
 	r.window, r.submitted = semaphore.NewWeighted(int64(windowSize)*fullBatchBytes), make(chan submittedBatch, windowSize*maxBatchesPerUnit)
 	r.tasks, ctx = errgroup.WithContext(ctx)

@@ -17,6 +17,7 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/memory"
 	"github.com/wildgate/tagstore/internal/server/transfer"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
@@ -36,9 +37,10 @@ type Config struct {
 	Archive backend.Archive
 	Writer  *transfer.Writer
 	// GetView returns nil until the node has registered.
-	GetView     func() *protocol.View
-	MemoryBytes int64
-	Logger      *slog.Logger
+	GetView func() *protocol.View
+	// Memory has the appends that have been read and not yet committed.
+	Memory *memory.Share
+	Logger *slog.Logger
 }
 
 // State is that of a standby, at a head that it had at PolledAt or later.

@@ -2,7 +2,7 @@ package subscription
 
 import (
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/contract/paging"
+	"github.com/wildgate/tagstore/internal/runtime/memory"
 )
 
 // QueueLimits bound the queue of one follower.
@@ -33,7 +33,7 @@ func NewFanout(position uint64, limits QueueLimits) *Fanout {
 // PublishPage takes the next page, whose memory it keeps. It must end between appends.
 func (t *Fanout) PublishPage(page dcb.ReadPage) {
 	for i := range page.Events {
-		t.readBytes += page.Events[i].GetSize() + paging.EventOverheadBytes
+		t.readBytes += memory.EstimateEventBytes(&page.Events[i].Event)
 		t.index.visitMatches(&page.Events[i], t.enqueueEvent)
 	}
 	t.position = page.Position
@@ -97,7 +97,7 @@ func (t *Fanout) TakeQueue(f *Follower) (events []*dcb.SequencedEvent, position 
 			f.wake()
 			return events, event.GetAppendPosition() - 1, true
 		}
-		size += event.GetSize() + paging.EventOverheadBytes
+		size += memory.EstimateEventBytes(&event.Event)
 	}
 	events, f.queue = f.queue, nil
 	return events, t.position, t.index.keys[f] != nil

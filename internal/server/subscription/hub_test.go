@@ -16,6 +16,7 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/runtime/credit"
+	"github.com/wildgate/tagstore/internal/runtime/memory"
 	"github.com/wildgate/tagstore/internal/server/api/apitest"
 	"github.com/wildgate/tagstore/internal/server/readbudget"
 	"github.com/wildgate/tagstore/internal/server/subscription"
@@ -46,7 +47,7 @@ func runScenario(t *testing.T, scenario func(*fixture)) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer time.Sleep(time.Hour) // Lets all goroutines observe the cancellation.
 		defer cancel()
-		f := &fixture{t: t, ctx: ctx, budget: readbudget.New(2 << 30)}
+		f := &fixture{t: t, ctx: ctx, budget: readbudget.New(memory.NewPlan(memory.DefaultBytes, memory.Roles{}))}
 		f.lane = f.store.NewLane()
 		f.hub = subscription.NewHub([]backend.Backend{f.lane})
 		scenario(f)

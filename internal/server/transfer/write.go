@@ -11,23 +11,21 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/runtime/memory"
 )
 
 const (
-	// The node's memory bounds the tags that are submitted and not known to be indexed. A commit is acknowledged
-	// before it is indexed, and until then each of its tags may keep a queue entry in a replica's memory.
-	memoryBytesPerTag        = 8 << 10
-	minTagLimit, maxTagLimit = 128 << 10, 256 << 10
 	// probeIntervalTags is the distance between two reads that wait for the indexes.
-	probeIntervalTags = minTagLimit / 4
+	probeIntervalTags = memory.MinUnindexedTagCount / 4
 	probeRetryDelay   = 100 * time.Millisecond
 )
 
 // Writer commits the bulk writes of one node, no faster than the replicas index them. It is safe for concurrent use.
 type Writer struct {
 	// lifetime ends the reads that wait for the indexes.
-	lifetime      context.Context
-	archive       backend.Archive
+	lifetime context.Context
+	archive  backend.Archive
+	// A commit is acknowledged before it is indexed, and until then each of its tags may keep a queue entry in a replica's memory.
 	unindexedTags *semaphore.Weighted
 
 	mutex sync.Mutex
@@ -36,9 +34,8 @@ type Writer struct {
 }
 
 // NewWriter returns a writer that stops its background reads when lifetime ends.
-func NewWriter(lifetime context.Context, archive backend.Archive, memoryBytes int64) *Writer {
-	tagLimit := min(max(memoryBytes/memoryBytesPerTag, minTagLimit), maxTagLimit)
-	return &Writer{lifetime: lifetime, archive: archive, unindexedTags: semaphore.NewWeighted(tagLimit)}
+func NewWriter(lifetime context.Context, archive backend.Archive, plan *memory.Plan) *Writer {
+	return &Writer{lifetime: lifetime, archive: archive, unindexedTags: semaphore.NewWeighted(plan.UnindexedTagCount)}
 }
 
 // Chain is a sequence of batches. No append of it commits before all earlier ones have.
@@ -94,7 +91,7 @@ type BatchOptions struct {
 func (c *Chain) SubmitBatch(ctx context.Context, appends []*storedAppend, options BatchOptions) (*Batch, error) {
 	count := len(appends)
 	batch := &Batch{
-		writer: c.writer, appends: appends, tagCount: min(countTags(appends), minTagLimit-probeIntervalTags),
+		writer: c.writer, appends: appends, tagCount: min(countTags(appends), memory.MinUnindexedTagCount-probeIntervalTags),
 		submitted: make(chan struct{}), finished: make(chan struct{}), pendingCount: count, isDuplicate: make([]bool, count), committedCount: count,
 	}
 	if err := c.writer.unindexedTags.Acquire(ctx, batch.tagCount); err != nil {

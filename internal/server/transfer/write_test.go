@@ -11,6 +11,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/runtime/memory"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -53,7 +54,7 @@ func newTaggedAppends(appendCount, tagCount int) []*storedAppend {
 func TestWriteBoundsTheBacklogOfTheIndexes(t *testing.T) {
 	const tagCount, batchLength, batchCount = 24, 150, 200
 	archive := &laggingArchive{}
-	writer := NewWriter(t.Context(), archive, 0)
+	writer := NewWriter(t.Context(), archive, memory.NewPlan(memory.MinBytes, memory.Roles{}))
 	for range batchCount {
 		// A restore opens a new stream whenever its input is late.
 		batch, err := writer.OpenChain().SubmitBatch(t.Context(), newTaggedAppends(batchLength, tagCount), BatchOptions{})
@@ -64,14 +65,14 @@ func TestWriteBoundsTheBacklogOfTheIndexes(t *testing.T) {
 	}
 	archive.mutex.Lock()
 	defer archive.mutex.Unlock()
-	require.LessOrEqual(t, archive.maxBacklog*tagCount, uint64(minTagLimit))
+	require.LessOrEqual(t, archive.maxBacklog*tagCount, uint64(memory.MinUnindexedTagCount))
 	require.LessOrEqual(t, archive.readCount, batchCount*batchLength*tagCount/probeIntervalTags)
 }
 
 // A lane forgets a chain that is idle, as that of a standby with a quiet source is.
 func TestBatchDoesNotDependOnOneThatHasCommitted(t *testing.T) {
 	archive := &laggingArchive{}
-	chain := NewWriter(t.Context(), archive, 0).OpenChain()
+	chain := NewWriter(t.Context(), archive, memory.NewPlan(memory.MinBytes, memory.Roles{})).OpenChain()
 	for range 2 {
 		batch, err := chain.SubmitBatch(t.Context(), newTaggedAppends(2, 1), BatchOptions{})
 		require.NoError(t, err)
@@ -84,7 +85,7 @@ func TestBatchDoesNotDependOnOneThatHasCommitted(t *testing.T) {
 
 func TestBatchesReachTheLaneInOrder(t *testing.T) {
 	archive := &laggingArchive{}
-	chain := NewWriter(t.Context(), archive, 0).OpenChain()
+	chain := NewWriter(t.Context(), archive, memory.NewPlan(memory.MinBytes, memory.Roles{})).OpenChain()
 	var last *Batch
 	for _, length := range []int{2000, 1, 1000, 1} {
 		var err error
@@ -101,7 +102,7 @@ func TestBatchesReachTheLaneInOrder(t *testing.T) {
 
 func TestInvalidBatchCommitsNothingAndBindsItsSuccessor(t *testing.T) {
 	archive := &laggingArchive{}
-	chain := NewWriter(t.Context(), archive, 0).OpenChain()
+	chain := NewWriter(t.Context(), archive, memory.NewPlan(memory.MinBytes, memory.Roles{})).OpenChain()
 	invalid, err := chain.SubmitBatch(t.Context(), append(newTaggedAppends(1, 1), &storedAppend{}), BatchOptions{})
 	require.NoError(t, err)
 	outcome, err := invalid.AwaitOutcome(t.Context())

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/runtime/memory"
 	"github.com/wildgate/tagstore/internal/server/api"
 	"github.com/wildgate/tagstore/internal/server/jsonapi"
 )
@@ -42,8 +43,8 @@ type Config struct {
 	GetGateways func() map[string]string
 	// ProbeStorage reports whether this node is cut off from most running replicas of every partition. It is safe for concurrent use.
 	ProbeStorage func() (isCutOff bool)
-	// MemoryBytes is the memory of the node, which the bounds of states and caches follow.
-	MemoryBytes int64
+	// Memory has the bounds of states and caches. The default is that of a gateway with memory.DefaultBytes.
+	Memory *memory.Plan
 	// PeerTLS, if not nil, is used to dial this node and the others.
 	PeerTLS *tls.Config
 }
@@ -65,7 +66,10 @@ type Host struct {
 
 // NewHost returns a host without workers. The caller must Close it.
 func NewHost(config Config) *Host {
-	h := &Host{config: config, peers: newPeers(config), sessions: map[string]*session{}, states: stateMeter{maxBytes: int(config.MemoryBytes / stateMemoryDivisor)}}
+	if config.Memory == nil {
+		config.Memory = memory.NewPlan(memory.DefaultBytes, memory.Roles{})
+	}
+	h := &Host{config: config, peers: newPeers(config), sessions: map[string]*session{}, states: stateMeter{share: config.Memory.WorkerStates}}
 	h.lifetime, h.cancel = context.WithCancelCause(context.Background())
 	return h
 }

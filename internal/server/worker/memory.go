@@ -8,12 +8,11 @@ import (
 	"weak"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/runtime/memory"
 )
 
 const (
 	maxStateBytes = 1 << 20
-	// The states of all workers of a node, garbage included, get 1/stateMemoryDivisor of its memory. Half of that may be in use.
-	stateMemoryDivisor = 4
 	// A state below minMeteredBytes is smaller than its cache entry, and the number of those is bounded.
 	minMeteredBytes = 256
 )
@@ -21,7 +20,8 @@ const (
 // stateMeter bounds the memory of states. An executor holds them as opaque values in
 // caches, checkpoints and chains, so only the garbage collector knows which are in use.
 type stateMeter struct {
-	maxBytes int
+	// share has the states of all workers of a node, garbage included. Half of it may be in use.
+	share *memory.Share
 
 	// mutex guards the fields below.
 	mutex      sync.Mutex
@@ -44,31 +44,39 @@ func (m *stateMeter) addState(owner *session, state string) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.states = append(m.states, meteredState{weak.Make(unsafe.StringData(state)), len(state), weak.Make(owner)})
-	if m.totalBytes += len(state); m.totalBytes <= m.maxBytes {
+	m.setTotalBytes(m.totalBytes + len(state))
+	maxBytes := int(m.share.GetLimit(int64(m.totalBytes)))
+	if m.totalBytes <= maxBytes {
 		return
 	}
-	if m.dropUnusedStates(); m.totalBytes > m.maxBytes/2 {
+	if m.dropUnusedStates(); m.totalBytes > maxBytes/2 {
 		runtime.GC()
 	}
-	for largest := m.dropUnusedStates(); m.totalBytes > m.maxBytes/2; largest = m.dropUnusedStates() {
-		largest.end(dcb.Errorf(dcb.CodeOverloaded, "the states of this node's workers exceed %d bytes", m.maxBytes/2))
+	for largest := m.dropUnusedStates(); m.totalBytes > maxBytes/2; largest = m.dropUnusedStates() {
+		largest.end(dcb.Errorf(dcb.CodeOverloaded, "the states of this node's workers exceed %d bytes", maxBytes/2))
 	}
 }
 
 // dropUnusedStates returns the session with the most bytes in the remaining states.
 func (m *stateMeter) dropUnusedStates() (largest *session) {
 	sizes := map[*session]int{}
-	m.totalBytes = 0
+	totalBytes := 0
 	m.states = slices.DeleteFunc(m.states, func(state meteredState) bool {
 		owner := state.owner.Value()
 		if owner == nil || owner.lifetime.Err() != nil || state.data.Value() == nil {
 			return true
 		}
-		m.totalBytes += state.size
+		totalBytes += state.size
 		if sizes[owner] += state.size; sizes[owner] > sizes[largest] {
 			largest = owner
 		}
 		return false
 	})
+	m.setTotalBytes(totalBytes)
 	return largest
+}
+
+func (m *stateMeter) setTotalBytes(totalBytes int) {
+	m.share.AddBytes(int64(totalBytes - m.totalBytes))
+	m.totalBytes = totalBytes
 }

@@ -7,11 +7,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/internal/runtime/memory"
 )
 
 func TestStateMeterEndsOnlyTheSessionWithTheMostBytesInUse(t *testing.T) {
 	const stateBytes = 1 << 10
-	meter := stateMeter{maxBytes: 100 * stateBytes}
+	meter := stateMeter{share: memory.NewFixedShare(100 * stateBytes)}
 	var retained []string
 	addStates := func(owner *session, count int, isRetained bool) {
 		for range count {

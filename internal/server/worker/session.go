@@ -30,8 +30,6 @@ const (
 	// one, so that the worker leaves a gateway that is cut off from the cluster.
 	headInterval = time.Second
 	headTimeout  = 3 * time.Second
-	// A worker may cache one item per memoryBytesPerItem of the node, since a gateway has many workers.
-	memoryBytesPerItem = 64 << 10
 )
 
 var errStorageUnreachable = dcb.Errorf(dcb.CodeUnavailable, "this node reaches too few of the running storage nodes")
@@ -80,7 +78,7 @@ func (h *Host) startSession(request *http.Request, id string, registration *json
 	}
 	s := &session{
 		id: id, callerIdentity: api.GetCallerIdentity(ctx), registration: registration, startTime: time.Now(), states: &h.states,
-		cacheItemCount: int(h.config.MemoryBytes / memoryBytesPerItem),
+		cacheItemCount: h.config.Memory.WorkerCacheItemCount,
 		client:         connected, messages: make(chan []byte, 4), queries: make(chan *query, jsonapi.MaxBatchCallCount),
 	}
 	s.lifetime, s.end = context.WithCancelCause(h.lifetime)
