@@ -34,7 +34,7 @@ func TestSettingErrorsNameTheirSource(t *testing.T) {
 		"memory: plenty":                 `line 1: setting "memory": invalid argument "plenty"`,
 		"memory: 1,5GB":                  "a comma may separate",
 		"zone: [a, b]":                   `setting "zone": expected a single value`,
-		"zone: a\nzone: b":               `"zone" already defined`,
+		"zone: a\nzone: b":               "line 2: the key is also defined at line 1",
 		"tokens-file: a\nTokens_File: b": "also defined at line 2",
 		"zone: a\n---\ntokens-file: a":   "line 2: a second YAML document",
 		"zone: a\n...\ntokens-file: a":   "document start",

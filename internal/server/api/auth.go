@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -53,7 +54,7 @@ func ParseRights(list string) (Right, error) {
 	for name := range strings.SplitSeq(list, ",") {
 		right, ok := rightsByName[strings.ToLower(strings.TrimSpace(name))]
 		if !ok {
-			return 0, fmt.Errorf("unknown right %q; expected monitor, read, append, backup or admin", name)
+			return 0, errors.New("a right is unknown; expected monitor, read, append, backup or admin")
 		}
 		rights |= right
 	}

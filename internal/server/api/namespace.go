@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -20,12 +21,13 @@ var namespacePattern = regexp.MustCompile(fmt.Sprintf(`^[a-z0-9._-]{1,%d}$`, dcb
 // ValidateNamespace refuses a name that cannot be a Scope.Namespace.
 func ValidateNamespace(name string) error {
 	if !namespacePattern.MatchString(name) {
-		return fmt.Errorf("the namespace is %.40q; expected 1 to 32 lower-case letters, digits, dots, hyphens or underscores", name)
+		return errors.New("expected 1 to 32 lower-case letters, digits, dots, hyphens or underscores")
 	}
 	return nil
 }
 
-func (t *Token) getNamespace() string {
+// GetNamespace returns "" for a token without one.
+func (t *Token) GetNamespace() string {
 	if t.Scope == nil {
 		return ""
 	}

@@ -34,16 +34,16 @@ type authenticator struct {
 func newAuthenticator(tokens []Token) *authenticator {
 	a := &authenticator{isEnabled: len(tokens) > 0}
 	a.grants.Store(&map[[sha256.Size]byte]*grant{})
-	_ = a.replaceTokens(tokens) // It fails only for a change of a former token.
+	a.replaceTokens(tokens)
 	return a
 }
 
 // ReplaceTokens closes the connections that have used a token which tokens omits
 // or changes. It has no effect on a server that was created without tokens.
-// After an error it keeps the former tokens.
-func (s *Server) ReplaceTokens(tokens []Token) error { return s.authenticator.replaceTokens(tokens) }
+// The namespace of a secret must not change.
+func (s *Server) ReplaceTokens(tokens []Token) { s.authenticator.replaceTokens(tokens) }
 
-func (a *authenticator) replaceTokens(tokens []Token) error {
+func (a *authenticator) replaceTokens(tokens []Token) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	former, next := *a.grants.Load(), map[[sha256.Size]byte]*grant{}
@@ -51,10 +51,6 @@ func (a *authenticator) replaceTokens(tokens []Token) error {
 		token.Rights = expandRights(token.Rights)
 		digest := sha256.Sum256([]byte(token.Secret))
 		granted := former[digest]
-		if granted != nil && granted.getNamespace() != token.getNamespace() {
-			return fmt.Errorf("token %q changes its namespace from %q to %q, so its clients' resends could commit twice; give it a new secret too",
-				token.Name, granted.getNamespace(), token.getNamespace())
-		}
 		if granted == nil || !granted.Equal(&token) {
 			granted = &grant{Token: token}
 			granted.lifetime, granted.revoke = context.WithCancel(context.Background())
@@ -67,7 +63,6 @@ func (a *authenticator) replaceTokens(tokens []Token) error {
 			granted.revoke()
 		}
 	}
-	return nil
 }
 
 // findGrant checks an Authorization header.

@@ -26,7 +26,7 @@ type credentials struct {
 	config *Config
 	// node and replaceTokens are set by startReloading.
 	node          protocol.NodeID
-	replaceTokens func([]api.Token) error
+	replaceTokens func([]api.Token)
 
 	tls atomic.Pointer[tlsState]
 	// initialTokens are those of the start. Reloaded ones go to replaceTokens.
@@ -36,6 +36,7 @@ type credentials struct {
 
 	// mutex serializes reloads, and guards the remaining fields.
 	mutex                 sync.Mutex
+	namespaces            *tokenNamespaces
 	tlsError, tokensError error
 	warningTime           time.Time
 }
@@ -80,6 +81,18 @@ func (c *credentials) readTokens() ([]api.Token, error) {
 	return tokens, nil
 }
 
+// bindInitialTokens requires the lock of the data directory, which has the file at path.
+func (c *credentials) bindInitialTokens(path string) error {
+	if len(c.initialTokens) == 0 {
+		return nil
+	}
+	c.namespaces = openTokenNamespaces(path, c.config.Logger)
+	if err := c.namespaces.bindTokens(c.initialTokens); err != nil {
+		return fmt.Errorf("tokens-file %s: %w", c.config.TokensFile, err)
+	}
+	return nil
+}
+
 func (c *credentials) readCertificates() (*certificates.Loaded, error) {
 	return certificates.Load(certificates.Files{Certificate: c.config.TLSCertificateFile, Key: c.config.TLSKeyFile, Authority: c.config.TLSAuthorityFile})
 }
@@ -118,7 +131,7 @@ func (c *credentials) newPeerTLS() func() (*tls.Config, context.Context) {
 
 // startReloading polls the TLS files until stop is called. Tokens wait for
 // ReloadCredentials, because a partly written list of them can be valid.
-func (c *credentials) startReloading(node protocol.NodeID, replaceTokens func([]api.Token) error) (stop func()) {
+func (c *credentials) startReloading(node protocol.NodeID, replaceTokens func([]api.Token)) (stop func()) {
 	c.node, c.replaceTokens = node, replaceTokens
 	if !c.usesTLS() {
 		return func() {}
@@ -159,7 +172,8 @@ func (c *credentials) reloadFiles() {
 	}
 	var tokens []api.Token
 	if tokens, c.tokensError = c.readTokens(); len(tokens) > 0 {
-		if c.tokensError = c.replaceTokens(tokens); c.tokensError == nil {
+		if c.tokensError = c.namespaces.bindTokens(tokens); c.tokensError == nil {
+			c.replaceTokens(tokens)
 			c.config.Logger.Info("reloaded the tokens", "count", len(tokens))
 		}
 	}

@@ -37,7 +37,10 @@ func (n *Node) openDataDirectory() error {
 		return fmt.Errorf("data-dir: %w", err)
 	}
 	n.identity = identityStore{directory: directory, logger: n.config.Logger, view: &n.view}
-	return n.identity.loadIdentity(n.info.ID)
+	if err := n.identity.loadIdentity(n.info.ID); err != nil {
+		return err
+	}
+	return n.credentials.bindInitialTokens(n.getPath(tokenNamespacesName))
 }
 
 func (n *Node) getPath(name string) string { return filepath.Join(n.config.DataDirectory, name) }

@@ -76,7 +76,7 @@ func TestStartNamesTheInvalidSetting(t *testing.T) {
 		"must be set together":                  func(c *Config) { c.TLSKeyFile = "node.key" },
 		"lists no token":                        setTokens("\n"),
 		"secret of at least":                    setTokens("- {name: a, secret: short, rights: read}"),
-		`field "right": expected`:               setTokens("- {name: a, right: read}"),
+		"line 1: a key is unknown":              setTokens("- {name: a, right: read}"),
 		"belongs to node other:1":               setIdentity(identity{FormatVersion: formatVersion, Node: "other:1"}),
 		"format version 99":                     setIdentity(identity{FormatVersion: 99}),
 	} {

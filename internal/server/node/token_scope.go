@@ -72,7 +72,7 @@ func parseFilter(value *yaml.Node) (*api.Filter, error) {
 		case "tag-prefixes":
 			filter.TagPrefixes, err = parseScopeNames(field.Value)
 		default:
-			err = errors.New("expected types or tag-prefixes")
+			return nil, fmt.Errorf("the key at line %d is unknown; expected types or tag-prefixes", field.Value.Line)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%q at line %d: %w", field.Name, field.Value.Line, err)
@@ -83,7 +83,7 @@ func parseFilter(value *yaml.Node) (*api.Filter, error) {
 
 // parseScopeNames returns a sorted set, so that a reordered list is the same scope.
 func parseScopeNames(value *yaml.Node) ([]string, error) {
-	names, err := yamlfile.ListTexts(value)
+	names, err := yamlfile.ListExactTexts(value)
 	if err != nil {
 		return nil, fmt.Errorf("%w; quote a value that ends with a colon", err)
 	}
@@ -95,9 +95,9 @@ func parseScopeNames(value *yaml.Node) ([]string, error) {
 		case name == "" || len(name) > dcb.MaxNameBytes:
 			return nil, fmt.Errorf("a value has %d bytes; expected 1 to %d", len(name), dcb.MaxNameBytes)
 		case strings.Contains(name, "*"):
-			return nil, fmt.Errorf("%q has an asterisk, but wildcards are not supported", name)
+			return nil, errors.New("a value has an asterisk, but wildcards are not supported")
 		case strings.Contains(name, ",") && value.Kind == yaml.ScalarNode:
-			return nil, fmt.Errorf("%q has a comma; write a list as [A, B]", name)
+			return nil, errors.New("the value has a comma; write a list as [A, B]")
 		}
 	}
 	slices.Sort(names)

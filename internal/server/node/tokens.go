@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"unicode/utf8"
 
 	"go.yaml.in/yaml/v3"
 
@@ -14,6 +15,8 @@ import (
 // minSecretLength keeps secrets out of reach of online guessing.
 const minSecretLength = 16
 
+var errUnknownTokenField = errors.New("a key is unknown; expected name, secret, rights, read, append or namespace, each followed by a colon and a space; types and tag-prefixes belong under read or append")
+
 // TokenEntry is one element of the YAML list in Config.TokensFile.
 type TokenEntry struct {
 	Name   string `yaml:"name"`
@@ -23,6 +26,8 @@ type TokenEntry struct {
 }
 
 // loadTokens returns at least one token, because an empty list turns authentication off.
+// A typo can put a secret into any key or value, and the status shows the error to every monitor.
+// So an error quotes nothing but known keys, and the name of an entry whose secret is in its place.
 func loadTokens(path string) ([]api.Token, error) {
 	root, err := yamlfile.Read(path)
 	switch {
@@ -56,11 +61,14 @@ func parseToken(entry *yaml.Node) (token api.Token, err error) {
 	}
 	var scope scopeEntry
 	for _, field := range fields {
-		if err := setTokenField(&token, &scope, field); err != nil {
+		switch err := setTokenField(&token, &scope, field); {
+		case errors.Is(err, errUnknownTokenField):
+			return token, fmt.Errorf("line %d: %w", field.Value.Line, err)
+		case err != nil:
 			return token, fmt.Errorf("line %d: field %q: %w", field.Value.Line, field.Name, err)
 		}
 	}
-	if token.Name == "" || token.Rights == api.RightNone || len(token.Secret) < minSecretLength {
+	if token.Name == "" || token.Rights == api.RightNone || utf8.RuneCountInString(token.Secret) < minSecretLength {
 		return token, fmt.Errorf("line %d: a token needs a name, rights, and a secret of at least %d characters", entry.Line, minSecretLength)
 	}
 	if token.Scope, err = scope.buildScope(token.Rights); err != nil {
@@ -89,7 +97,7 @@ func setTokenField(token *api.Token, scope *scopeEntry, field yamlfile.Field) (e
 			err = api.ValidateNamespace(scope.namespace)
 		}
 	default:
-		err = errors.New("expected name, secret, rights, read, append or namespace; types and tag-prefixes belong under read or append")
+		err = errUnknownTokenField
 	}
 	return err
 }

@@ -1,6 +1,6 @@
 // Package yamlfile reads the YAML files that operators write. It refuses what a
-// YAML decoder would drop or overwrite silently. Its errors never quote a
-// value, which may be a secret.
+// YAML decoder would drop or overwrite silently. Its errors never quote the
+// file, because a typo can turn a secret into a key or an alias.
 package yamlfile
 
 import (
@@ -20,7 +20,12 @@ import (
 
 const nullTag = "!!null"
 
-var variableReference = regexp.MustCompile(`\$\{\w+[^}]*\}`)
+var (
+	variableReference = regexp.MustCompile(`\$\{\w+[^}]*\}`)
+	// unknownAnchorError is the only error of the YAML parser that quotes its input.
+	unknownAnchorError = regexp.MustCompile(`unknown anchor '(.*)' referenced`)
+	repeatedKeyError   = regexp.MustCompile(`(line \d+): mapping key .* already defined at (line \d+)`)
+)
 
 // Read returns the root of the file's only non-empty document, or nil if it has none.
 func Read(path string) (root *yaml.Node, err error) {
@@ -34,7 +39,7 @@ func Read(path string) (root *yaml.Node, err error) {
 		case errors.Is(err, io.EOF):
 			return root, nil
 		case err != nil:
-			return nil, err
+			return nil, explainSyntaxError(err, content)
 		case document.Content[0].ShortTag() == nullTag:
 		case root != nil:
 			return nil, fmt.Errorf("line %d: a second YAML document starts here; remove the separator ---", document.Line)
@@ -42,6 +47,15 @@ func Read(path string) (root *yaml.Node, err error) {
 			root = document.Content[0]
 		}
 	}
+}
+
+func explainSyntaxError(err error, content []byte) error {
+	match := unknownAnchorError.FindStringSubmatch(err.Error())
+	if match == nil {
+		return err
+	}
+	before, _, _ := bytes.Cut(content, []byte("*"+match[1]))
+	return fmt.Errorf("line %d: a value starts with an asterisk, but names no anchor; quote it", 1+bytes.Count(before, []byte("\n")))
 }
 
 // Field is one entry of a mapping.
@@ -58,13 +72,16 @@ func ListFields(mapping *yaml.Node) ([]Field, error) {
 	}
 	var values map[string]yaml.Node
 	if err := mapping.Decode(&values); err != nil {
-		return nil, err
+		if match := repeatedKeyError.FindStringSubmatch(err.Error()); match != nil {
+			return nil, fmt.Errorf("%s: the key is also defined at %s", match[1], match[2])
+		}
+		return nil, fmt.Errorf("line %d: each key of this mapping must be a name, and each << must merge another mapping", mapping.Line)
 	}
 	var fields []Field
 	for _, key := range slices.Sorted(maps.Keys(values)) {
 		field := Field{Name: strings.ToLower(strings.ReplaceAll(key, "_", "-")), Value: new(values[key])}
 		if index := slices.IndexFunc(fields, func(other Field) bool { return other.Name == field.Name }); index >= 0 {
-			return nil, fmt.Errorf("line %d: key %q is also defined at line %d", field.Value.Line, key, fields[index].Value.Line)
+			return nil, fmt.Errorf("line %d: the key is also defined at line %d", field.Value.Line, fields[index].Value.Line)
 		}
 		fields = append(fields, field)
 	}
@@ -72,9 +89,11 @@ func ListFields(mapping *yaml.Node) ([]Field, error) {
 }
 
 // GetText returns a scalar as it is written, without surrounding whitespace. A null is empty.
-func GetText(value *yaml.Node) (string, error) {
+func GetText(value *yaml.Node) (string, error) { return getTrimmedText(value, strings.TrimSpace) }
+
+func getTrimmedText(value *yaml.Node, trim func(string) string) (string, error) {
 	value = resolveAlias(value)
-	text := strings.TrimSpace(value.Value)
+	text := trim(value.Value)
 	switch {
 	case value.Kind != yaml.ScalarNode:
 		return "", errors.New("expected a single value")
@@ -91,14 +110,21 @@ func GetText(value *yaml.Node) (string, error) {
 }
 
 // ListTexts returns the elements of a sequence of scalars, or a scalar as the only element.
-func ListTexts(value *yaml.Node) (texts []string, err error) {
+func ListTexts(value *yaml.Node) ([]string, error) { return listTrimmedTexts(value, strings.TrimSpace) }
+
+// ListExactTexts is ListTexts for names that are compared byte for byte. It drops only the line break that ends a block scalar.
+func ListExactTexts(value *yaml.Node) ([]string, error) {
+	return listTrimmedTexts(value, func(text string) string { return strings.TrimSuffix(text, "\n") })
+}
+
+func listTrimmedTexts(value *yaml.Node, trim func(string) string) (texts []string, err error) {
 	elements := []*yaml.Node{value}
 	if value = resolveAlias(value); value.Kind == yaml.SequenceNode {
 		elements = value.Content
 	}
 	texts = make([]string, len(elements))
 	for index, element := range elements {
-		if texts[index], err = GetText(element); err != nil {
+		if texts[index], err = getTrimmedText(element, trim); err != nil {
 			return nil, err
 		}
 	}
