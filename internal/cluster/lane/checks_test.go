@@ -191,3 +191,17 @@ func TestLongCheckHoldsNoWatermarkAndCommitsInANewAttempt(t *testing.T) {
 	h.decideBatch(batch, protocol.Verdict{Position: initialHead + 1})
 	require.EqualValues(t, initialHead+1, result.result.FirstPosition)
 }
+
+func TestCheckReadsAStoredResultOnlyAtAFreshHead(t *testing.T) {
+	h, result := newHarness(t), &outcome[dcb.CheckResult]{}
+	h.backend.SubmitChecks([]backend.CheckCall{{Request: &dcb.CheckRequest{IdempotencyKey: "key"}, Done: result.recordResult}})
+	h.flushLane()
+	require.Equal(t, 1, h.fillChecks(initialHead, func(_ *protocol.EpochRequest, reply *protocol.EpochReply) {
+		reply.UsedKeys = []protocol.UsedKey{{Position: 5}}
+	}))
+	require.Empty(t, machinetest.TakeMessages[*protocol.EventRequest](h.env))
+	h.answerHeads(initialHead + 7)
+	requests := machinetest.TakeMessages[*protocol.EventRequest](h.env)
+	require.Len(t, requests, 1)
+	require.EqualValues(t, initialHead+7, requests[0].Message.MinApplied)
+}

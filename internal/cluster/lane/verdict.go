@@ -110,7 +110,7 @@ func answerUsedKey(n *intake, keys *reader, r *row, position uint64, hasEqualDig
 		n.acknowledgeRow(r, position, true)
 		return
 	}
-	keys.findKeyUse(r.commit.Key, position, n.now+replicaTimeout, func(use keyUse, err *dcb.Error) {
+	answer := func(use keyUse, err *dcb.Error) {
 		switch {
 		case err != nil:
 			n.failRow(r, err)
@@ -122,6 +122,18 @@ func answerUsedKey(n *intake, keys *reader, r *row, position uint64, hasEqualDig
 			n.acknowledgeRow(r, position, true)
 		default:
 			n.finishRow(r, dcb.AppendResult{}, dcb.NewKeyReusedError(r.getKey(), position, use.status.LastPosition))
+		}
+	}
+	if !r.call.Label.IsCheck {
+		keys.findKeyUse(r.commit.Key, position, n.now+replicaTimeout, answer)
+		return
+	}
+	// A check returns the stored result, which a tombstone beyond the known head may have erased.
+	keys.heads.requestHead(func(head uint64, err *dcb.Error) {
+		if err != nil {
+			n.failRow(r, err)
+		} else {
+			keys.findKeyUse(r.commit.Key, max(head, position), n.now+replicaTimeout, answer)
 		}
 	})
 }
