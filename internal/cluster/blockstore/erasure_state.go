@@ -84,11 +84,8 @@ func (s *erasureState) addTombstones(block *format.Columns, rows []committedRow)
 	s.waiting = s.waiting.addTargets(targets)
 }
 
-// findRevertedSegment returns the first segment whose file may precede an erasure: k lists a later generation of it, or none.
+// findRevertedSegment returns the first segment whose file may precede a purge: k lists a later generation of it, or none.
 func (k *checkpoint) findRevertedSegment(log *recordlog.Log) (base uint64, found bool) {
-	if k.erasures.lastTombstone == 0 {
-		return 0, false
-	}
 	for _, present := range log.ListSegmentSizes() {
 		index, isListed := slices.BinarySearchFunc(k.segments, present.Base, compareSegmentBase)
 		if present.Base < k.logEnd && (!isListed || present.Generation < k.segments[index].Generation) {
@@ -96,6 +93,11 @@ func (k *checkpoint) findRevertedSegment(log *recordlog.Log) (base uint64, found
 		}
 	}
 	return 0, false
+}
+
+// repeatPurge takes the start of a segment whose file has been put back, and so may have the rows that a purge has removed.
+func (d *directory) repeatPurge(base uint64) {
+	d.garbageFrom, d.erasures.purgedVersion = min(d.garbageFrom, base), 0
 }
 
 func compareSegmentBase(size recordlog.SegmentSize, base uint64) int {

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,6 +21,8 @@ import (
 type erasureCluster struct {
 	*faultCluster
 	tombstonePercent int
+	// drawnSecrets tells secrets from the end of a frame that cuts one, together with the bytes that follow.
+	drawnSecrets map[string]bool
 }
 
 func newErasureCluster(t *testing.T, seed uint64) *erasureCluster {
@@ -27,7 +30,7 @@ func newErasureCluster(t *testing.T, seed uint64) *erasureCluster {
 }
 
 func addErasures(cluster *faultCluster) *erasureCluster {
-	c := &erasureCluster{faultCluster: cluster}
+	c := &erasureCluster{faultCluster: cluster, drawnSecrets: map[string]bool{}}
 	c.editAppend = func(drawn *modelAppend) {
 		drawn.header = nil
 		// A chunk grows if it loses one of several equal events.
@@ -36,6 +39,7 @@ func addErasures(cluster *faultCluster) *erasureCluster {
 			event := dcb.Event{Type: "Purchased", Tags: []string{"customer:1"}}
 			if !isRepetitive {
 				event.Data = []byte(residue.DrawSecret(c.random))
+				c.drawnSecrets[string(event.Data)] = true
 			}
 			const prefixBytes = 2 // The count, and a length below 128.
 			drawn.events[index].payload = protocol.AppendEvents(nil, []dcb.Event{event})[prefixBytes:]
@@ -89,6 +93,7 @@ func (c *erasureCluster) findSecrets(n *testNode) []string {
 	}
 	paths, err := residue.FindSecrets(directory)
 	require.NoError(c.t, err)
+	maps.DeleteFunc(paths, func(secret, _ string) bool { return !c.drawnSecrets[secret] })
 	return slices.Sorted(maps.Keys(paths))
 }
 
@@ -239,6 +244,44 @@ func TestPurgeRequestRemovesFailedAttemptsWithoutATombstone(t *testing.T) {
 	c.restartAfterPowerLoss(0)
 	require.Equal(t, 1, c.a.store.Status().PendingErasureCount)
 	c.requireErased()
+}
+
+func TestPurgeIsRepeatedForASegmentThatIsPutBack(t *testing.T) {
+	t.Parallel()
+	for _, isRunning := range []bool{false, true} {
+		c := addErasures(newFaultCluster(t, 1, 1))
+		c.appendEpochs(20)
+		c.restartAfterPowerLoss(0)
+		c.appendEpochs(1)
+		old := c.readFiles(c.a, "log")
+		c.changeMap(func(next *protocol.ClusterMap) { next.PurgeVersion = next.Version })
+		c.waitUntilCurrent()
+		c.runUntil("the purge does not end", c.a.store.eraser.isIdle)
+		c.a.store.isCheckpointRequested = true
+		c.runUntil("the checkpoint lacks the purge", func() bool { return c.a.store.checkpoints.durable.erasures.purgedVersion != 0 })
+		require.Equal(t, c.listLiveSecrets(), c.findSecrets(c.a))
+
+		path := slices.MaxFunc(slices.Sorted(maps.Keys(old)), func(a, b string) int { return len(old[a]) - len(old[b]) })
+		for _, present := range c.listSegments(c.a) {
+			if strings.HasPrefix(present, strings.TrimSuffix(path, "frames")) {
+				c.replaceFile(c.a, present, nil)
+			}
+		}
+		if isRunning {
+			c.restartAfterPowerLoss(0)
+			c.runRounds(500)
+		}
+		c.replaceFile(c.a, path, old[path])
+		require.NotEqual(t, c.listLiveSecrets(), c.findSecrets(c.a))
+		if isRunning {
+			c.runUntil("the segment is not adopted", func() bool { return c.probes["blockstore.segment_returned"] > 0 })
+		} else {
+			c.restartAfterPowerLoss(0)
+		}
+		c.waitUntilCurrent()
+		c.runUntil("the purge does not end", c.a.store.eraser.isIdle)
+		require.Equal(t, c.listLiveSecrets(), c.findSecrets(c.a), "isRunning is %v", isRunning)
+	}
 }
 
 func TestNodeThatStartsWithoutPartitionsKeepsNoEvent(t *testing.T) {

@@ -99,10 +99,14 @@ func (r *logReplay) replayErasures() error {
 	s := r.store
 	base, isReverted := r.stored.findRevertedSegment(s.log)
 	if isReverted {
+		s.reclaimer.purgedEnd = min(s.reclaimer.purgedEnd, base)
+		s.erasures.purgedVersion = 0
+	}
+	if isReverted = isReverted && r.stored.erasures.lastTombstone > 0; isReverted {
 		s.env.Probe("blockstore.segment_reverted")
 		s.env.Logger().Warn("a segment may be older than an erasure, so all erasures are repeated", "address", base)
 		// The first segments may be missing.
-		r.tombstoneAddresses, s.reclaimer.purgedEnd = s.log.ListSegments(), min(s.reclaimer.purgedEnd, base)
+		r.tombstoneAddresses = s.log.ListSegments()
 		r.tombstoneAddresses[0].Start = 0
 	}
 	// Otherwise the checkpoint has the targets of each damaged block that the node has applied.

@@ -156,6 +156,7 @@ func (s *scrubber) inspectSegments(listing *fileListing) {
 	}
 	for _, base := range s.log.AdoptSegments(listing.names) {
 		s.env.Probe("blockstore.segment_returned")
+		s.directory.repeatPurge(base)
 		s.repairer.missingBases = slices.DeleteFunc(s.repairer.missingBases, func(missing uint64) bool { return missing == base })
 		s.repairer.addSuspect(s.log.FindSegment(base))
 		s.searcher.restartSearch()
