@@ -95,7 +95,7 @@ func (a *applier) applyCommits(g *group, commits []protocol.Commit, through uint
 			a.indexer.applyEntries(g.partitions, commits[0].Position-1)
 		}
 		a.indexer.batch.addRows(&block.Columns, block.extent, commits[0].Timestamp, rows)
-		commits, block.usedAtLogEnd = commits[len(rows):], a.log.GetEnd()
+		commits, block.usedAtCopiedWeight = commits[len(rows):], a.prepared.copiedWeight
 	}
 	if through > g.getApplied() {
 		a.indexer.applyEntries(g.partitions, through)

@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -19,6 +20,8 @@ const (
 	// comparisonMarkerName is a file that makes each start compare, until one has finished.
 	comparisonMarkerName = "comparison-pending"
 	comparisonTimeout    = 250 * time.Millisecond
+	// A comparison whose range is not accepted within comparisonTurn lets the others run.
+	comparisonTurn = 2 * lookupTimeout
 )
 
 // comparison has partitions with the same replicas. They are compared through after, and the next range ends at most at through.
@@ -30,6 +33,9 @@ type comparison struct {
 	id       uint64
 	resendAt time.Duration
 	frame    *protocol.FeedFrame
+	// The comparison sends requests until turnEndsAt. summarizing has the nodes whose replies have arrived, but are not in answers yet.
+	turnEndsAt  time.Duration
+	summarizing []protocol.NodeID
 	// answers includes the node's own.
 	answers map[protocol.NodeID]*comparedRows
 	// peerRequest is nil until the feed has confirmed the node's own rows.
@@ -38,7 +44,7 @@ type comparison struct {
 	hasMismatch bool
 }
 
-// comparer runs all comparisons at the same time.
+// comparer runs Config.MaxPiecesAhead comparisons at a time, since each reply may hold the largest append.
 type comparer struct {
 	*node
 	feed *feedFollower
@@ -119,7 +125,11 @@ func (k *comparer) advanceComparisons() {
 		k.hasMarker = false
 		_ = k.config.FS.Remove(k.getPath(comparisonMarkerName)) // A remaining marker only repeats the comparison.
 	}
+	k.startTurns()
 	for _, c := range k.comparisons {
+		if !k.hasTurn(c) {
+			continue
+		}
 		if c.id == 0 {
 			c.id, c.through, c.answers = k.newRequestID(), maxPosition, map[protocol.NodeID]*comparedRows{}
 			for id := range iteratePartitions(c.partitions) {
@@ -135,18 +145,34 @@ func (k *comparer) advanceComparisons() {
 	}
 }
 
+func (k *comparer) hasTurn(c *comparison) bool { return k.env.Now() < c.turnEndsAt }
+
+// startTurns prefers the comparisons whose range has had no turn, and then those that have waited longest.
+func (k *comparer) startTurns() {
+	waiting := slices.DeleteFunc(slices.Clone(k.comparisons), k.hasTurn)
+	slices.SortStableFunc(waiting, func(a, b *comparison) int { return cmp.Compare(a.turnEndsAt, b.turnEndsAt) })
+	freeCount := k.config.MaxPiecesAhead - (len(k.comparisons) - len(waiting))
+	for _, c := range waiting[:min(freeCount, len(waiting))] {
+		c.turnEndsAt = k.env.Now() + comparisonTurn
+	}
+}
+
 func (k *comparer) sendRequests(c *comparison) {
 	c.resendAt = k.env.Now() + comparisonTimeout
 	if c.peerRequest != nil {
 		for _, id := range k.listPeers(listPartitions(c.partitions)[0]) {
-			k.env.Send(protocol.Address{Node: id, Actor: protocol.ActorReplica}, c.peerRequest)
+			if !slices.Contains(c.summarizing, id) {
+				k.env.Send(protocol.Address{Node: id, Actor: protocol.ActorReplica}, c.peerRequest)
+			}
 		}
 		return
 	}
 	k.env.Send(protocol.Address{Node: k.feed.source.voter, Actor: protocol.ActorSequencer}, &protocol.FeedRequest{
 		ID: c.id, After: c.after, Partitions: c.partitions, Reached: k.history.listed.reached, ReachedSpan: k.history.listed.leader,
 	})
-	k.env.Send(k.env.Address(), &protocol.SpanRequest{ID: c.id, After: c.after, Through: c.through, Partitions: c.partitions, MaxBytes: uint32(k.config.MaxTransferBytes), IsComparison: true})
+	if len(c.summarizing)+len(c.answers) == 0 {
+		k.env.Send(k.env.Address(), &protocol.SpanRequest{ID: c.id, After: c.after, Through: c.through, Partitions: c.partitions, MaxBytes: uint32(k.config.MaxTransferBytes), IsComparison: true})
+	}
 }
 
 func (k *comparer) findComparison(id uint64) *comparison {
@@ -171,7 +197,9 @@ func (k *comparer) handleSpanReply(from protocol.NodeID, reply *protocol.SpanRep
 	var answer *comparedRows
 	var err error
 	filter := partitionFilter{k.view.Map.Hasher, c.partitions}
+	c.summarizing = append(c.summarizing, from)
 	k.env.RunInBackground(func() { answer, err = filter.summarizeRows(reply) }, func() {
+		c.summarizing = slices.DeleteFunc(c.summarizing, func(id protocol.NodeID) bool { return id == from })
 		switch {
 		case err != nil:
 			k.env.Logger().Error("a block for a comparison is unusable", "node", from, "error", err)

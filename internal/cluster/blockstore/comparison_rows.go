@@ -38,8 +38,12 @@ func (f partitionFilter) summarizeRows(reply *protocol.SpanReply) (*comparedRows
 		return nil, err
 	}
 	summary := &comparedRows{covered: reply.Covered, isLacking: reply.IsLacking}
-	var columns []byte
+	var columns, itemBuffer []byte
 	for _, part := range parts {
+		// After partitions have left a node, its spans still list their emptied rows.
+		if !f.selectsRow(&part.block.Columns, part.row) {
+			continue
+		}
 		row, payloads := comparedRow{Commit: part.Commit}, xxhash.New()
 		if part.row.HasKey {
 			row.key = part.row.Key.Low ^ part.row.Digest
@@ -49,7 +53,7 @@ func (f partitionFilter) summarizeRows(reply *protocol.SpanReply) (*comparedRows
 		for _, event := range part.block.GetEvents(part.row) {
 			columns = format.AppendFingerprints(binary.AppendVarint(columns, event.Quantity), part.block.Types[event.TypeIndex])
 			columns = format.AppendFingerprints(columns, part.block.GetTags(&event)...)
-			payload, err := part.block.getItem(event.Payload)
+			payload, err := part.block.readItem(&itemBuffer, event.Payload)
 			if err != nil {
 				return nil, err
 			}

@@ -1,9 +1,11 @@
 package blockstore
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -189,4 +191,33 @@ func TestReplicasThatEachLackAnotherImportedAppendRepairEachOther(t *testing.T) 
 	c.upgradeNodes(importedHistory{applied: c.committed, lostIndex: 3}, importedHistory{applied: c.committed, lostIndex: 4}, importedHistory{applied: c.committed, lostIndex: 9})
 	c.waitUntilReady(0, 1, 2)
 	c.requireWholeHistory()
+}
+
+func TestComparisonsTakeTurnsWithinMaxPiecesAhead(t *testing.T) {
+	c := newUpgradedCluster(t)
+	c.config.MaxPiecesAhead = 1
+	// With different peers, each partition has a comparison of its own. The first two never end.
+	// Before the turn of the third, node b empties the rows of the partitions that it does not host.
+	c.addNode("silent1")
+	c.addNode("silent2")
+	c.setReplicas(0, "", "a", "silent1", "silent2")
+	c.setReplicas(1, "", "a", "silent1", "c")
+	c.upgradeNodes(importedHistory{applied: c.committed}, importedHistory{applied: c.committed})
+	c.changeMap(func(next *protocol.ClusterMap) {
+		for index := range next.Nodes {
+			next.Nodes[index].Down = false
+		}
+	})
+	requestedAt := map[uint64]time.Duration{}
+	c.filterMessage = func(next testMessage) bool {
+		if request, isRequest := next.message.(*protocol.SpanRequest); isRequest && next.from.Node == "a" && next.to.Node == "a" {
+			requestedAt[request.Partitions[0]] = cmp.Or(requestedAt[request.Partitions[0]], c.now)
+		}
+		return true
+	}
+	c.runUntil("a comparison gets no turn", func() bool {
+		return len(requestedAt) == 3 && c.nodes[0].store.comparer.hasCompared(protocol.PartitionSet{0b100}, c.head)
+	})
+	require.Greater(t, requestedAt[0b010]-requestedAt[0b001], comparisonTurn/2)
+	require.Greater(t, requestedAt[0b100]-requestedAt[0b010], comparisonTurn/2)
 }

@@ -116,13 +116,13 @@
 //   - What is stored: the replies of several sets are merged, so an append is logged once for the group. A partition that
 //     arrives later stores it again.
 //   - How much at a time: from 2 to 16 pieces, by memory, of 256 KiB per core, at most 2 MiB each. Replies that queue for 50 ms
-//     halve their number, and then their size.
+//     halve their number, and then their size. The size is a weight, which also counts what a block takes when it is decoded.
 //   - Timeout: 100 ms plus two round trips. A peer whose reply is outstanding is then asked for an empty range, whose answer
 //     follows that reply, so a slow link carries no duplicates.
 //   - Disk space: a learner pauses unless 192 MiB stay free. Each node reports its spare space and an estimate of each
 //     partition's copy, by which the leader chooses learners.
 //
-// A peer reads one piece of a copy per four cores and 16 MiB of the storage's memory at a time, and serves missing blocks
+// A peer reads one piece of a copy per four cores and 32 MiB of the storage's memory at a time, and serves missing blocks
 // beside those. The byte rate of the appends and the higher load of the two ends set the pace.
 //
 //   - A node is busy for 500 ms after an acknowledgment has waited for 25 ms. Pieces are then 40 ms apart, but the copy

@@ -124,12 +124,17 @@ func (m erasureMask) rebuildSpans(filter partitionFilter, reply *protocol.SpanRe
 	if err == nil {
 		parts, err = appendRows(nil, reply, blocks, reply.Covered)
 	}
+	var itemBuffer []byte
 	for _, part := range parts {
 		m.visitErasedItems(&part.block.Columns, part.row, part.Position, func(location format.ItemLocation, erase itemEraser) {
-			data, itemError := part.block.getItem(location)
-			if itemError == nil {
-				part.block.items[location.GetChunkIndex()][location.GetOrdinal()].Data, itemError = erase(data)
+			if part.block.erasedItems == nil {
+				part.block.erasedItems = map[format.ItemLocation][]byte{}
 			}
+			data, itemError := part.block.readItem(&itemBuffer, location)
+			if itemError == nil {
+				data, itemError = erase(data)
+			}
+			part.block.erasedItems[location] = slices.Clone(data)
 			err = cmp.Or(err, itemError)
 		})
 	}

@@ -29,13 +29,13 @@ type preparedBlock struct {
 	// appliedRowCount counts a row once for each group.
 	appliedRowCount int
 	storedAt        time.Duration
-	// usedAtLogEnd is the end of the log at the latest run, or 0.
-	usedAtLogEnd uint64
+	// usedAtCopiedWeight is preparedTable.copiedWeight at the latest run, or 0.
+	usedAtCopiedWeight uint64
 }
 
 func (b *preparedBlock) estimateMemory() int64 {
-	const fixedBytes, rowBytes, eventBytes = 512, 64, 24
-	return int64(fixedBytes + rowBytes*cap(b.Rows) + eventBytes*cap(b.Events) + format.FingerprintBytes*cap(b.Tags))
+	const fixedBytes = 512
+	return int64(fixedBytes + decodedRowBytes*cap(b.Rows) + decodedEventBytes*cap(b.Events) + format.FingerprintBytes*cap(b.Tags))
 }
 
 func (b *preparedBlock) getFirstSequence() uint64 { return b.Rows[0].Sequence }
@@ -65,6 +65,8 @@ type preparedTable struct {
 	fences     protocol.LeaseFences
 	spares     []*preparedBlock
 	spareBytes int64
+	// copiedWeight sums the weights of all blocks from peers.
+	copiedWeight uint64
 	// rowCount omits the blocks that are fenced, which only a group that lags retains.
 	rowCount         int
 	activeLeaseCount int
@@ -89,7 +91,7 @@ func (t *preparedTable) decodeBlock(encoded format.Block) (*preparedBlock, error
 	if len(block.Rows) == 0 {
 		return nil, fmt.Errorf("block of lease %d has no rows", block.Lease)
 	}
-	block.appliedRowCount, block.storedAt, block.usedAtLogEnd = 0, t.env.Now(), 0
+	block.appliedRowCount, block.storedAt, block.usedAtCopiedWeight = 0, t.env.Now(), 0
 	return block, nil
 }
 
@@ -118,7 +120,9 @@ func (t *preparedTable) storeBlock(encoded format.Block, isCopy bool) (logEnd ui
 		encoded = encoded.TrimTags(&block.Columns)
 	}
 	block.extent, block.isCopy = t.appendEntry(kindBlock, encoded), isCopy
-	if t.insertBlock(block); !isCopy {
+	if t.insertBlock(block); isCopy {
+		t.copiedWeight += uint64(weighBlock(encoded, &block.Columns))
+	} else {
 		t.storedRowCount += len(block.Rows)
 	}
 	t.sizeCounter.addBlock(encoded, &block.Columns, t.view.Map.Hasher)

@@ -67,7 +67,7 @@ type rangeFetch struct {
 	// ahead has the requests of up to window later pieces, in order. A piece is the appends that start in its range.
 	ahead  [][]*setRequest
 	window int
-	// positionCount is the length of a range that holds about the bytes of one piece. It is 0 until one has arrived.
+	// positionCount is the length of a range that has about the weight of one piece. It is 0 until one has arrived.
 	positionCount uint64
 	minRoundTrip  time.Duration
 	budget        copyBudget
@@ -299,18 +299,22 @@ func (c *transferClient) mergePiece(f *rangeFetch) {
 		length = min(length, set.reply.Covered-set.reply.After)
 		replies, bytesPerPosition = append(replies, set.reply), bytesPerPosition+float64(countBlockBytes(set.reply)+1)/float64(set.reply.Covered-set.reply.After)
 	}
-	// A short piece says little about the density of a long one.
-	f.positionCount = max(1, uint64(min(float64(c.maxBytes)/bytesPerPosition, float64(max(4*length, f.positionCount)))))
-	f.budget.bytesPerCore, f.budget.positionCount = bytesPerPosition*float64(f.positionCount)/float64(c.config.CoreCount), f.positionCount
 	filter, mayOmitBlocks := partitionFilter{c.view.Map.Hasher, f.partitions}, f.requests[0].request.HeldFrom > 0
 	f.requests, f.isMerging = nil, true
 	var piece *protocol.SpanReply
+	var weight int
 	var err error
-	c.env.RunInBackground(func() { piece, err = filter.mergeFetchedReplies(replies, mayOmitBlocks) }, func() {
+	c.env.RunInBackground(func() { piece, weight, err = filter.mergeFetchedReplies(replies, mayOmitBlocks) }, func() {
 		if f.isMerging = false; err != nil {
 			c.env.Logger().Error("a peer has sent an unusable block", "error", err)
 			f.startAt = c.env.Now() + minFetchTimeout
-		} else if piece.Covered > f.after {
+			return
+		}
+		// A short piece says little about the density of a long one.
+		weightPerPosition := max(bytesPerPosition, float64(weight)/float64(piece.Covered-piece.After))
+		f.positionCount = max(1, uint64(min(float64(c.maxBytes)/weightPerPosition, float64(max(4*length, f.positionCount)))))
+		f.budget.bytesPerCore, f.budget.positionCount = weightPerPosition*float64(f.positionCount)/float64(c.config.CoreCount), f.positionCount
+		if piece.Covered > f.after {
 			f.piece = trimPiece(piece, f.after)
 		}
 	})

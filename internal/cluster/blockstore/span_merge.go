@@ -42,28 +42,24 @@ func (f partitionFilter) selectsRow(block *format.Columns, row *format.Row) bool
 	return f.selectsKey(row) || f.selectsEvents(block, row)
 }
 
-// peerBlock is a block of a reply. items is indexed by chunk, and nil until that is needed.
+// peerBlock is a block of a reply.
 type peerBlock struct {
 	preparedBlock
 	encoded format.Block
-	items   [][]format.Item
+	items   format.ItemReader
+	// erasedItems replace those of encoded.
+	erasedItems map[format.ItemLocation][]byte
 }
 
-// getItem returns nil for the location 0.
-func (b *peerBlock) getItem(location format.ItemLocation) (data []byte, err error) {
-	if location == 0 {
-		return nil, nil
+// readItem returns nil for the location 0. The result is valid until buffer is used again,
+// so the decoded items of a piece, which may be thousands of times its size, are never in memory together.
+func (b *peerBlock) readItem(buffer *[]byte, location format.ItemLocation) (data []byte, err error) {
+	if erased, isErased := b.erasedItems[location]; isErased || location == 0 {
+		return erased, nil
 	}
-	items := &b.items[location.GetChunkIndex()]
-	if *items == nil {
-		if _, *items, err = b.encoded.GetChunk(b.Chunks[location.GetChunkIndex()]).Decode(nil, nil); err != nil {
-			return nil, err
-		}
-	}
-	if int(location.GetOrdinal()) >= len(*items) {
-		return nil, format.ErrCorrupt
-	}
-	return (*items)[location.GetOrdinal()].Data, nil
+	var item format.Item
+	*buffer, item, err = b.items.AppendItem((*buffer)[:0], b.encoded, &b.Columns, location)
+	return item.Data, err
 }
 
 // peerRow is the part of an append that one block has.
@@ -123,7 +119,6 @@ func decodeBlocks(reply *protocol.SpanReply) (blocks []*peerBlock, err error) {
 		if err := encoded.Decode(&block.Columns); err != nil || len(block.Rows) == 0 {
 			return nil, cmp.Or(err, format.ErrCorrupt)
 		}
-		block.items = make([][]format.Item, len(block.Chunks))
 		blocks = append(blocks, block)
 	}
 	return blocks, nil
@@ -139,14 +134,14 @@ func (f partitionFilter) deriveTags(parts []peerRow) error {
 }
 
 // mergeFetchedReplies is mergeReplies for blocks that the machine will store. It restores their tags, which spares that the hashing.
-func (f partitionFilter) mergeFetchedReplies(replies []*protocol.SpanReply, mayOmitBlocks bool) (*protocol.SpanReply, error) {
+func (f partitionFilter) mergeFetchedReplies(replies []*protocol.SpanReply, mayOmitBlocks bool) (_ *protocol.SpanReply, weight int, _ error) {
 	merge := f.mergeReplies
 	if mayOmitBlocks {
 		merge = f.verifyWholeBlocks
 	}
 	merged, err := merge(replies)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	var columns format.Columns
 	piece := *merged
@@ -156,11 +151,11 @@ func (f partitionFilter) mergeFetchedReplies(replies []*protocol.SpanReply, mayO
 			err = f.hasher.DeriveTags(block, &columns)
 		}
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
-		piece.Blocks = append(piece.Blocks, block.RestoreTags(&columns))
+		piece.Blocks, weight = append(piece.Blocks, block.RestoreTags(&columns)), weight+weighBlock(block, &columns)
 	}
-	return &piece, nil
+	return &piece, weight, nil
 }
 
 func verifyChunks(blocks []*peerBlock) error {
@@ -203,7 +198,7 @@ func (f partitionFilter) buildBlocks(parts []peerRow) (blocks []format.Block, er
 	if err := f.deriveTags(parts); err != nil {
 		return nil, err
 	}
-	var builder format.Builder
+	var builder rowMerger
 	for len(parts) > 0 {
 		lease, positionEnd, blockBytes := parts[0].Attempt.Lease, parts[0].Position+maxMergedPositions, 0
 		builder.Reset(uint64(lease), f.partitions)
@@ -225,21 +220,27 @@ func (f partitionFilter) buildBlocks(parts []peerRow) (blocks []format.Block, er
 	return blocks, nil
 }
 
+// rowMerger builds blocks from the items of others.
+type rowMerger struct {
+	format.Builder
+	itemBuffer, header []byte
+}
+
 // addMergedRow prefers the header of the home, since only that has the key, and the events of a part with payloads. It returns their bytes.
-func (f partitionFilter) addMergedRow(builder *format.Builder, parts []peerRow) (byteCount int, err error) {
+func (f partitionFilter) addMergedRow(builder *rowMerger, parts []peerRow) (byteCount int, err error) {
 	merged := format.RowHeader{Sequence: parts[0].row.Sequence}
-	var header []byte
+	header := builder.header[:0]
 	var source peerRow
 	hasWholeHeader := false
 	for _, part := range parts {
-		partHeader, err := part.block.getItem(part.row.Header)
+		partHeader, err := part.block.readItem(&builder.itemBuffer, part.row.Header)
 		if err != nil {
 			return 0, err
 		}
 		// The parts may differ in whether their receipts are erased.
 		isWhole := part.block.IsHomeOf(part.row)
 		if isWhole && !hasWholeHeader || isWhole == hasWholeHeader && len(partHeader) > len(header) {
-			header, hasWholeHeader = partHeader, isWhole
+			header, hasWholeHeader = append(header[:0], partHeader...), isWhole
 		}
 		if f.selectsKey(part.row) {
 			merged.HasKey, merged.Key, merged.Digest = true, part.row.Key, part.row.Digest
@@ -248,12 +249,13 @@ func (f partitionFilter) addMergedRow(builder *format.Builder, parts []peerRow) 
 			source, merged.EventCount, merged.Home = part, part.row.EventCount, part.row.Home
 		}
 	}
+	builder.header = header
 	if builder.AddRow(merged, header); source.row == nil {
 		return len(header), nil
 	}
 	builder.HasDerivableTags = builder.HasDerivableTags && source.block.HasDerivableTags
 	for _, event := range source.block.GetEvents(source.row) {
-		payload, err := source.block.getItem(event.Payload)
+		payload, err := source.block.readItem(&builder.itemBuffer, event.Payload)
 		if err != nil {
 			return 0, err
 		}

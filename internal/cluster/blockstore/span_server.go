@@ -14,11 +14,12 @@ const (
 	// maxWaitingTransfers bounds the queued requests of peers, and maxRunningFetches those running that are no copies.
 	maxWaitingTransfers = 1024
 	maxRunningFetches   = 4
-	// Each copy that is read at the same time needs coresPerCopy cores, and memoryPerCopy for a piece with the largest append.
-	coresPerCopy  = 4
-	memoryPerCopy = 16 << 20
-	// maxTransferVisitedBytes of blocks end a reply that has few of their rows.
-	maxTransferVisitedBytes = 8 << 20
+	// Each copy that is read at the same time needs coresPerCopy cores. A piece with the largest append
+	// needs memoryPerPiece: for the stored block, the buffer of its rebuild, the new block and the frame.
+	coresPerCopy   = 4
+	memoryPerPiece = 32 << 20
+	// Blocks with a weight of maxVisitedWeight end a reply, however few of their rows it needs.
+	maxVisitedWeight = 8 << 20
 )
 
 type servedTransfer struct {
@@ -27,6 +28,9 @@ type servedTransfer struct {
 	receivedAt time.Duration
 	isRunning  bool
 }
+
+// isCopy reports whether no append waits for t.
+func (t *servedTransfer) isCopy() bool { return t.request.IsCopy || t.request.IsComparison }
 
 // spanServer sends applied ranges to peers, also while this node is behind.
 type spanServer struct {
@@ -58,10 +62,11 @@ func (s *spanServer) startTransfers() {
 	if len(s.transfers) == 0 {
 		return
 	}
-	freeCounts := map[bool]int{false: maxRunningFetches, true: max(1, min(s.config.CoreCount/coresPerCopy, int(s.config.MemoryBytes/memoryPerCopy)))}
+	maxCount := max(1, int(s.config.MemoryBytes/memoryPerPiece))
+	freeCounts := map[bool]int{false: min(maxRunningFetches, maxCount), true: max(1, min(s.config.CoreCount/coresPerCopy, maxCount))}
 	for _, t := range s.transfers {
 		if t.isRunning {
-			freeCounts[t.request.IsCopy]--
+			freeCounts[t.isCopy()]--
 		}
 	}
 	s.transfers = slices.DeleteFunc(s.transfers, func(t *servedTransfer) bool {
@@ -73,8 +78,8 @@ func (s *spanServer) startTransfers() {
 		case t.request.After >= min(t.request.Through, s.getApplied(t.request.Partitions)) || s.mayLackTombstones(t.request) || s.env.Now() >= t.receivedAt+lookupTimeout:
 			s.refuseTransfer(t)
 			return true
-		case freeCounts[t.request.IsCopy] > 0:
-			freeCounts[t.request.IsCopy]--
+		case freeCounts[t.isCopy()] > 0:
+			freeCounts[t.isCopy()]--
 			s.startTransfer(t)
 		}
 		return false
@@ -150,40 +155,44 @@ func (n *node) planSpanRead(d *directory, request protocol.SpanRequest) func() (
 	}
 }
 
-// readSpans lists the appends of the range that filter selects. It ends before the first one after target, or after about maxBytes of them.
+// readSpans lists the appends of the range that filter selects. It ends before the first one after target, or after the one whose weight reaches maxBytes.
 // If held is not nil, the blocks will be sent as they are, except those that it lists.
 func (r *rangeReader) readSpans(filter partitionFilter, target uint64, maxBytes int, held map[logExtent]bool) (*protocol.SpanReply, error) {
 	reply := &protocol.SpanReply{After: r.after, Covered: r.through}
 	var previous protocol.ListedCommit
-	isSent, byteCount, visitedBytes, hasProgressed := map[logExtent]bool{}, 0, 0, false
+	isVisited, isSent, replyWeight, visitedWeight, hasProgressed := map[logExtent]bool{}, map[logExtent]bool{}, 0, 0, false
 	var tagError error
 	err := r.visitRuns(func(block *loadedBlock, timestamp int64, rows []committedRow) bool {
-		isWhole, rowBytes := isSubset(block.Partitions, filter.partitions), len(block.encoded)/len(block.Rows)+1
+		isWhole := isSubset(block.Partitions, filter.partitions)
 		if !isWhole {
 			if tagError = filter.hasher.DeriveTags(block.encoded, &block.Columns); tagError != nil {
 				return false
 			}
 		}
+		isHeld := isWhole && held[block.extent]
 		for _, row := range rows {
 			if row.position <= r.after || row.position > r.through {
 				continue
 			}
 			// A block that is sent as it is costs nothing further for its other rows.
-			isFull := (byteCount >= maxBytes || visitedBytes >= maxTransferVisitedBytes) && (!isWhole || !isSent[block.extent])
+			isNew := !isHeld && !isVisited[block.extent]
+			isFull := replyWeight >= maxBytes && (!isWhole || !isSent[block.extent]) || isNew && visitedWeight >= maxVisitedWeight
 			if row.position > target || isFull && hasProgressed {
 				reply.Covered = row.position - 1
 				return false
 			}
-			hasProgressed, visitedBytes = true, visitedBytes+rowBytes
+			if hasProgressed = true; isNew {
+				isVisited[block.extent], visitedWeight = true, visitedWeight+weighBlock(block.encoded, &block.Columns)
+			}
 			if !isWhole && !filter.selectsRow(&block.Columns, &block.Rows[row.index]) {
 				continue
 			}
 			if held == nil {
-				byteCount += rowBytes
+				replyWeight += weighRow(block.encoded, &block.Columns, &block.Rows[row.index])
 			}
-			if isHeld := isWhole && held[block.extent]; !isSent[block.extent] && !isHeld {
+			if !isSent[block.extent] && !isHeld {
 				if isSent[block.extent], reply.Blocks = true, append(reply.Blocks, block.encoded); held != nil {
-					byteCount += len(block.encoded)
+					replyWeight += weighBlock(block.encoded, &block.Columns)
 				}
 			}
 			attempt := protocol.AttemptID{Lease: protocol.LeaseID(block.Lease), Sequence: block.Rows[row.index].Sequence}

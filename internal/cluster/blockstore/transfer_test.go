@@ -82,11 +82,17 @@ func (c *testCluster) commitInterleavedRows(epochCount int) {
 }
 
 // startCopyOfInterleavedRows has just replaced the disk of node a. Each piece has about 4 blocks.
-func startCopyOfInterleavedRows(t *testing.T) (c *testCluster, blockCount int) {
-	c, blockCount = newTestCluster(t, 1), 300
+func startCopyOfInterleavedRows(t *testing.T, seed uint64) (c *testCluster, blockCount int) {
+	c, blockCount = newTestCluster(t, seed), 300
+	// A peer whose index is backlogged refuses blocks, and then has rebuilt ones instead.
+	c.config.MemoryBytes = 8 << 20
+	for index := range c.nodes {
+		c.restartAfterPowerLoss(index)
+	}
 	c.waitUntilCurrent()
 	c.commitInterleavedRows(blockCount)
 	c.waitUntilCurrent()
+	require.Zero(t, c.probes["blockstore.span_requested"])
 	c.runFor(2 * progressInterval)
 	c.config.MaxTransferBytes, c.nodes[0].disk = 4*len(c.buildBlock(&modelEpoch{lease: 1, appends: c.committed[:40]}, hostedPartitions))/20, disk.New(c.random)
 	c.restartAfterPowerLoss(0)
@@ -94,7 +100,13 @@ func startCopyOfInterleavedRows(t *testing.T) (c *testCluster, blockCount int) {
 }
 
 func TestBlockWhoseRowsCommitApartIsSentOnceAsItIs(t *testing.T) {
-	c, blockCount := startCopyOfInterleavedRows(t)
+	for seed := range uint64(10) {
+		requireBlocksSentOnce(t, seed)
+	}
+}
+
+func requireBlocksSentOnce(t *testing.T, seed uint64) {
+	c, blockCount := startCopyOfInterleavedRows(t, seed)
 	sentCount := 0
 	c.filterMessage = func(next testMessage) bool {
 		if reply, isReply := next.message.(*protocol.SpanReply); isReply {
@@ -111,7 +123,7 @@ func TestBlockWhoseRowsCommitApartIsSentOnceAsItIs(t *testing.T) {
 }
 
 func TestCopyContinuesIfAnOmittedBlockIsMissing(t *testing.T) {
-	c, _ := startCopyOfInterleavedRows(t)
+	c, _ := startCopyOfInterleavedRows(t, 1)
 	n := c.nodes[0]
 	c.runUntil("the copy has not started", func() bool { return n.store.getApplied(hostedPartitions) > c.head/3 })
 	n.store.prepared.dropBlocks(func(*preparedBlock) bool { return true })
@@ -321,7 +333,7 @@ func TestCopyFollowsTheHeadWhileItsQueueOfCommitsIsFull(t *testing.T) {
 
 func TestMemoryBoundsTheCopiesThatANodeReadsAtATime(t *testing.T) {
 	c := newFaultCluster(t, 1, 3)
-	c.config.CoreCount, c.config.MemoryBytes = 8*coresPerCopy, 2*memoryPerCopy
+	c.config.CoreCount, c.config.MemoryBytes = 8*coresPerCopy, 2*memoryPerPiece
 	c.restartAfterPowerLoss(0)
 	c.appendEpochs(2)
 	c.waitUntilCurrent()

@@ -31,9 +31,9 @@ func (f *rangeFetch) getHeldFrom(after uint64) uint64 {
 
 // dropUnusedCopies is for a gap, during which no fence takes effect.
 func (f *spanFetcher) dropUnusedCopies(g *group) {
-	retainedBytes := uint64(retainedPieceCount * f.maxBytes)
+	retainedWeight := uint64(retainedPieceCount * f.maxBytes)
 	f.prepared.dropBlocks(func(block *preparedBlock) bool {
-		isUnused := block.extent.address < g.previousCopyAddress && block.usedAtLogEnd+retainedBytes < f.log.GetEnd()
+		isUnused := block.extent.address < g.previousCopyAddress && block.usedAtCopiedWeight+retainedWeight < f.prepared.copiedWeight
 		return block.isCopy && isUnused && hasIntersection(block.Partitions, g.partitions)
 	})
 }

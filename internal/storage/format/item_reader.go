@@ -14,8 +14,14 @@ func (r *ItemReader) Reset() { r.chunkNumbers = [2]int{} }
 
 // ReadItem returns an item of b that is valid until the next call. c holds the columns of b.
 func (r *ItemReader) ReadItem(b Block, c *Columns, location ItemLocation) (item Item, err error) {
+	r.buffer, item, err = r.AppendItem(r.buffer[:0], b, c, location)
+	return item, err
+}
+
+// AppendItem is ReadItem for an item that aliases either b or the bytes that it appends to buffer.
+func (r *ItemReader) AppendItem(buffer []byte, b Block, c *Columns, location ItemLocation) ([]byte, Item, error) {
 	if location == 0 {
-		return Item{}, ErrCorrupt
+		return buffer, Item{}, ErrCorrupt
 	}
 	if number := location.GetChunkIndex() + 1; number != r.chunkNumbers[r.recent] {
 		if r.recent ^= 1; number != r.chunkNumbers[r.recent] {
@@ -23,6 +29,16 @@ func (r *ItemReader) ReadItem(b Block, c *Columns, location ItemLocation) (item 
 			r.chunkNumbers[r.recent], _ = number, r.readers[r.recent].Open(b.GetChunk(c.Chunks[number-1]))
 		}
 	}
-	r.buffer, item, err = r.readers[r.recent].ReadItem(r.buffer[:0], location.GetOrdinal())
-	return item, err
+	return r.readers[r.recent].ReadItem(buffer, location.GetOrdinal())
+}
+
+// MeasureItem returns the unverified stored length of an item of b, or 0 for the location 0. c holds the columns of b.
+func (b Block) MeasureItem(c *Columns, location ItemLocation) int {
+	if location == 0 {
+		return 0
+	}
+	var reader ChunkReader
+	reader.OpenUnverified(b.GetChunk(c.Chunks[location.GetChunkIndex()]))
+	item, _, _ := reader.parseItem(int(location.GetOrdinal()))
+	return len(item.Data)
 }
