@@ -345,6 +345,21 @@ func TestCopyAfterAPurgeBringsNoFailedAttemptsOfPeersThatPurgeLater(t *testing.T
 	c.requireErased()
 }
 
+func TestCopyEndsWhilePurgeRequestsKeepArriving(t *testing.T) {
+	t.Parallel()
+	c := newErasureCluster(t, 1)
+	c.appendEpochs(100)
+	c.trimFeed()
+	c.removeFiles("")
+	c.restartAfterPowerLoss(0)
+	c.runUntil("the copy does not end", func() bool {
+		c.changeMap(func(next *protocol.ClusterMap) { next.PurgeVersion = next.Version })
+		c.sendView(0)
+		return c.a.getDurablePosition() == c.head
+	})
+	require.Equal(t, c.listLiveSecrets(), c.findSecrets(c.a))
+}
+
 func TestMergeSkipsARemovedCopyOfACommittedRow(t *testing.T) {
 	var builder format.Builder
 	buildBlock := func(sequences ...uint64) format.Block {

@@ -177,7 +177,7 @@ func (s *logSearcher) startLocalCopy(f *rangeFetch) bool {
 	var piece *protocol.SpanReply
 	var err error
 	read := s.planSpanRead(&s.found, protocol.SpanRequest{After: f.after, Through: f.through, Limit: f.through, Partitions: f.partitions, MaxBytes: uint32(s.config.MaxTransferBytes)})
-	s.isRunning = true
+	s.isRunning, f.mayHaveFailedRows = true, true
 	s.env.RunInBackground(func() { piece, err = read() }, func() {
 		if s.isRunning = false; err != nil || piece.Covered <= piece.After {
 			f.localCopyDueAt = s.env.Now() + s.getMaintenanceInterval()

@@ -21,6 +21,9 @@ const (
 	minTransferBytes = 16 << 10
 	// initialRangePositions is the first piece of a fetch from several replica sets.
 	initialRangePositions = 256
+	// No peer has finished the purge with unreachedPurgeVersion. Requests name it for committedOnlyDuration after each purge request.
+	unreachedPurgeVersion = math.MaxUint64
+	committedOnlyDuration = 10 * time.Second
 )
 
 // peerAttempt is the state of a request at one peer.
@@ -54,6 +57,8 @@ type rangeFetch struct {
 	// isCopy is set for a range that no request waits for. followsCopy is set once a copy has
 	// reached the commits that the sequencer still lists, whose blocks the node has refused meanwhile.
 	isCopy, followsCopy bool
+	// mayHaveFailedRows is set once a piece may come as it is stored, with rows that never committed.
+	mayHaveFailedRows bool
 	// minApplied is as in protocol.SpanRequest.
 	minApplied uint64
 	// heldFrom, unless it is 0, is the first position of a fetch whose blocks stay prepared.
@@ -98,6 +103,8 @@ type transferClient struct {
 	peerCursor       int
 	avoidedUntil     map[protocol.NodeID]time.Duration
 	transferredBytes uint64
+	// Until committedOnlyUntil, requests ask for committed rows alone, so further purges do not outdate them.
+	committedOnlyUntil time.Duration
 	// loads has the latest load of each peer that has reported one.
 	loads map[protocol.NodeID]reportedLoad
 }
@@ -206,10 +213,14 @@ func (c *transferClient) planRequests(f *rangeFetch, after, through uint64) (req
 		maxBytes *= 2
 	}
 	f.budget.chargePiece(min(through-after, f.positionCount), c.env.Now())
+	purgeVersion := uint64(unreachedPurgeVersion)
+	if c.env.Now() >= c.committedOnlyUntil {
+		purgeVersion, f.mayHaveFailedRows = c.view.Map.PurgeVersion, true
+	}
 	for _, set := range requests {
 		set.request = protocol.SpanRequest{
 			ID: c.newRequestID(), After: after, Through: through, Limit: f.through, Partitions: set.request.Partitions,
-			MaxBytes: uint32(maxBytes), IsCopy: f.isCopy, MinApplied: f.minApplied, PurgeVersion: c.view.Map.PurgeVersion,
+			MaxBytes: uint32(maxBytes), IsCopy: f.isCopy, MinApplied: f.minApplied, PurgeVersion: purgeVersion,
 		}
 	}
 	if len(requests) == 1 {

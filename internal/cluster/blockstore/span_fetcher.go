@@ -50,14 +50,19 @@ func (f *spanFetcher) handleSpanReply(from protocol.NodeID, reply *protocol.Span
 }
 
 // restartRequests repeats those for which the map now names other peers than previous.
-// After a new purge request it also drops the pieces that have arrived, which could bring failed attempts after the purge.
+// After a new purge request it also drops the fetches that could bring failed attempts after the purge.
 func (f *spanFetcher) restartRequests(previous *protocol.ClusterMap) {
 	if f.view.Map.PurgeVersion != previous.PurgeVersion {
+		f.committedOnlyUntil = f.env.Now() + committedOnlyDuration
 		for _, g := range f.groups {
-			g.fetch = nil
+			if g.fetch != nil && g.fetch.mayHaveFailedRows {
+				g.fetch = nil
+			}
 		}
 		for _, r := range f.replacements {
-			r.restartFetch(r.partitions)
+			if r.mayHaveFailedRows {
+				r.restartFetch(r.partitions)
+			}
 		}
 	}
 	restart := func(fetch *rangeFetch) {
