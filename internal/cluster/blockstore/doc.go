@@ -126,7 +126,7 @@
 // beside those. The byte rate of the appends and the higher load of the two ends set the pace.
 //
 //   - A node is busy for 500 ms after an acknowledgment has waited for 25 ms. Pieces are then 40 ms apart, but the copy
-//     advances at least 2.5 times as fast as the head.
+//     advances at least 2.25 times as fast as the head.
 //   - It is saturated if the acknowledgments of 250 ms have waited that long on average. The values are then 160 ms and 1.25.
 //
 // So appends come first, and every copy ends.
