@@ -48,7 +48,7 @@ func TestRestoreComparesWhatAnotherRunWritesBeforeTheTakeover(t *testing.T) {
 	first, original := readState(path)
 	require.NoError(t, target.beginRestore(t.Context(), first, original, 3))
 	second, replacement := readState(editedPath)
-	_, err = target.writeAppends(t.Context(), first.state.Version, 2, func(emit func(*storedAppend) error) error { return original.readAppends(0, 2, emit) })
+	_, err = target.writeAppends(t.Context(), writeFence{restoreVersion: first.state.Version}, 2, func(emit func(*storedAppend) error) error { return original.readAppends(0, 2, emit) })
 	require.NoError(t, err)
 
 	require.ErrorContains(t, target.beginRestore(t.Context(), second, replacement, 3), "differ at position 1")

@@ -2,10 +2,12 @@ package backup
 
 import (
 	"fmt"
+	"io"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/wildgate/tagstore/dcb"
 )
@@ -43,17 +45,85 @@ func planOnEmptyStore(t *testing.T, store *Store, text string, options ImportOpt
 	return plan
 }
 
-func TestOnlineImportDoesNotSkipEqualEventsOfAConcurrentOne(t *testing.T) {
-	for _, action := range []string{"", AppendEqualEvents} {
-		store, options := startStore(t), ImportOptions{IsOnline: true, EqualEvents: action}
-		otherPlan, samePlan := planOnEmptyStore(t, store, secondFile, options), planOnEmptyStore(t, store, firstFile, options)
-		requireImport(t, store, firstFile, options, Summary{EventCount: 3, Position: 3})
-		for plan, expected := range map[*importPlan]Summary{otherPlan: {EventCount: 3}, samePlan: {SkippedCount: 3}} {
-			summary, err := store.writeLines(t.Context(), plan, 0)
-			require.NoError(t, err)
-			require.Equal(t, expected, summary)
+func TestOnlineImportComparesTheEventsOfAConcurrentOne(t *testing.T) {
+	const receiptLine = `{"type":"Sold","result":%d}`
+	for name, test := range map[string]struct {
+		first, second, action string
+		expected              Summary
+		expectedError         string
+	}{
+		"Refuse":       {firstFile, secondFile, "", Summary{Position: 3}, "line 1: an import of another file"},
+		"Skip":         {firstFile, secondFile, SkipEqualEvents, Summary{EventCount: 1, SkippedCount: 2, Position: 4}, ""},
+		"Append":       {firstFile, secondFile, AppendEqualEvents, Summary{EventCount: 3, Position: 6}, ""},
+		"SameFile":     {firstFile, firstFile, "", Summary{SkippedCount: 3, Position: 3}, ""},
+		"OtherEvents":  {firstFile, `{"type":"Second"}`, "", Summary{EventCount: 1, Position: 4}, ""},
+		"OtherData":    {`{"type":"Sold","data":1}`, `{"type":"Sold","data":2}`, "", Summary{EventCount: 1, Position: 2}, ""},
+		"OtherReceipt": {formatLines(receiptLine, 1, 1), formatLines(receiptLine, 2, 2), AppendEqualEvents, Summary{EventCount: 1, Position: 2}, ""},
+	} {
+		for _, isOnline := range []bool{true, false} {
+			t.Run(fmt.Sprint(name, isOnline), func(t *testing.T) {
+				store := startStore(t)
+				// The first import runs after the second has read the store, when that one starts its plan.
+				input := &interruptedInput{ReadSeeker: strings.NewReader(markEnd(test.second)), passNumber: 2, interrupt: func() {
+					_, err := importText(t, &Store{Client: store.Client}, test.first, ImportOptions{IsOnline: isOnline, EqualEvents: test.action})
+					require.NoError(t, err)
+				}}
+				summary, err := store.ImportLines(t.Context(), input, ImportOptions{IsOnline: true, EqualEvents: test.action})
+				if test.expectedError == "" {
+					require.NoError(t, err)
+					require.Equal(t, test.expected, summary)
+				} else {
+					require.ErrorContains(t, err, test.expectedError)
+				}
+				require.Len(t, readEvents(t, store.Client), int(test.expected.Position))
+			})
 		}
 	}
+}
+
+// interruptedInput calls interrupt before the pass with passNumber, from 1.
+type interruptedInput struct {
+	io.ReadSeeker
+	passNumber int
+	interrupt  func()
+}
+
+func (i *interruptedInput) Seek(offset int64, whence int) (int64, error) {
+	if whence == io.SeekStart {
+		if i.passNumber--; i.passNumber == 0 {
+			i.interrupt()
+		}
+	}
+	return i.ReadSeeker.Seek(offset, whence)
+}
+
+func TestConcurrentOnlineImportsStoreEachEventOnce(t *testing.T) {
+	const line, importCount, lineCount = `{"type":"Sold","data":%d}`, 4, 2000
+	store := startStore(t)
+	var imports errgroup.Group
+	for number := range importCount {
+		imports.Go(func() error {
+			first := 1 + number*lineCount/2
+			_, err := importText(t, &Store{Client: store.Client}, formatLines(line, first, first+lineCount-1), ImportOptions{IsOnline: true, EqualEvents: SkipEqualEvents})
+			return err
+		})
+	}
+	require.NoError(t, imports.Wait())
+	events, isStored := readEvents(t, store.Client), map[string]bool{}
+	for _, event := range events {
+		isStored[string(event.Data)] = true
+	}
+	require.Equal(t, [2]int{(importCount + 1) * lineCount / 2, len(events)}, [2]int{len(isStored), len(isStored)})
+}
+
+func TestPlanIsFencedAfterTheLeaderHasChanged(t *testing.T) {
+	store := startRestartableNode(t)
+	plan := planOnEmptyStore(t, store.Store, secondFile, onlineImport)
+	requireImport(t, store.Store, firstFile, onlineImport, Summary{EventCount: 3, Position: 3})
+	require.NoError(t, store.running.Stop())
+	store.startNode()
+	_, err := store.writeOnline(t.Context(), plan)
+	require.ErrorIs(t, err, errOutdatedPlan)
 }
 
 func TestFilesOfOneShapeAreDistinct(t *testing.T) {
@@ -62,7 +132,7 @@ func TestFilesOfOneShapeAreDistinct(t *testing.T) {
 	first, second := formatLines(line, 1, 2), formatLines(line, 1, 1)+formatLines(line, 3, 3)
 	concurrentPlan := planOnEmptyStore(t, store, second, onlineImport)
 	requireImport(t, store, first, ImportOptions{}, Summary{EventCount: 2, Position: 2})
-	_, err := store.writeLines(t.Context(), concurrentPlan, 0)
+	_, err := store.writeLines(t.Context(), concurrentPlan, writeFence{})
 	require.ErrorIs(t, err, errOtherFile)
 	requireRefusedImport(t, store, second, ImportOptions{}, "line 1: an import of another file")
 	requireImport(t, store, second, appendEqual, Summary{EventCount: 2, Position: 4})
@@ -86,7 +156,7 @@ func TestFileDoesNotAdoptTheKeysOfOneThatSkippedLines(t *testing.T) {
 func importAsFifthRelease(t *testing.T, store *Store, text string) {
 	plan := planOnEmptyStore(t, store, text, onlineImport)
 	plan.keyScheme = keyScheme{newAssigner: plan.file.newContentKeyAssigner}
-	_, err := store.writeLines(t.Context(), plan, 0)
+	_, err := store.writeLines(t.Context(), plan, writeFence{})
 	require.NoError(t, err)
 }
 
@@ -193,7 +263,7 @@ func TestFileOfTheFourthReleaseIsDistinctFromOneWithOtherReceipts(t *testing.T) 
 	store, options := startStore(t), ImportOptions{EqualEvents: AppendEqualEvents}
 	plan := planOnEmptyStore(t, store, formatLines(line, 1, 1), onlineImport)
 	plan.keyScheme = newIndexScheme(plan.file.formatFourthReleaseName())
-	_, err := store.writeLines(t.Context(), plan, 0)
+	_, err := store.writeLines(t.Context(), plan, writeFence{})
 	require.NoError(t, err)
 	requireImport(t, store, formatLines(line, 1, 1), options, Summary{SkippedCount: 1, Position: 1})
 	requireImport(t, store, formatLines(line, 2, 2), options, Summary{EventCount: 1, Position: 2})

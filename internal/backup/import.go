@@ -6,8 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
+	"time"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
 // The values of ImportOptions.EqualEvents.
@@ -39,10 +42,34 @@ func (s *Store) ImportLines(ctx context.Context, input io.ReadSeeker, options Im
 	if err != nil {
 		return Summary{}, explainUnchangedStore(err)
 	}
+	var eventCount uint64
+	for progressTime := time.Now(); ; time.Sleep(retryDelay) {
+		importedCount := file.storedEvents.importedCount
+		summary, err := s.planAndWrite(ctx, file)
+		eventCount += summary.EventCount
+		if summary.EventCount > 0 || file.storedEvents.importedCount > importedCount {
+			progressTime = time.Now()
+		}
+		switch {
+		case err == nil:
+			return Summary{EventCount: eventCount, SkippedCount: file.eventCount - eventCount, Position: summary.Position}, nil
+		case !errors.Is(err, errOutdatedPlan):
+			return Summary{EventCount: eventCount, SkippedCount: summary.SkippedCount}, err
+		case time.Since(progressTime) > retryTimeout:
+			return Summary{EventCount: eventCount}, fmt.Errorf("no progress for %v: %w", retryTimeout, err)
+		}
+	}
+}
+
+var errOutdatedPlan = errors.New("another import has written since the comparison with the store, or the sequencer's leader runs an earlier release")
+
+// planAndWrite fails with errOutdatedPlan if it must be repeated.
+func (s *Store) planAndWrite(ctx context.Context, file *importFile) (Summary, error) {
 	write, err := s.newExclusiveWrite(ctx)
 	if err != nil {
-		return Summary{}, explainUnchangedStore(err)
+		return Summary{}, file.explainEarlyEnd(err)
 	}
+	options := file.options
 	state := write.state
 	file.adoptEarlierImport(state.SourceId)
 	isResumed := !options.IsOnline && state.SourceId == file.sourceID
@@ -54,18 +81,40 @@ func (s *Store) ImportLines(ctx context.Context, input io.ReadSeeker, options Im
 	case err != nil && isResumed:
 		return Summary{}, abandonImport(ctx, write, err)
 	case err != nil:
-		return Summary{}, explainUnchangedStore(err)
+		return Summary{}, file.explainEarlyEnd(err)
 	case plan.newEventCount == 0 && !isResumed && !write.needsHistories(plan):
 		return Summary{SkippedCount: file.eventCount, Position: state.Head}, nil
 	case !options.IsOnline:
 		return s.importExclusively(ctx, write, plan)
 	}
-	summary, err := s.writeLines(ctx, plan, 0)
+	summary, err := s.writeOnline(ctx, plan)
 	if err == nil {
 		state, err = s.GetRestoreState(ctx)
 		summary.Position = state.GetHead()
 	}
 	return summary, err
+}
+
+// writeOnline commits no line that was compared with the store after another import has added an event that it may equal.
+func (s *Store) writeOnline(ctx context.Context, plan *importPlan) (Summary, error) {
+	file := plan.file
+	if len(file.storedEvents.counts) == 0 || plan.isDuringRestore {
+		return s.writeLines(ctx, plan, writeFence{})
+	}
+	file.mayHaveWritten = true
+	summary, err := s.writeLines(ctx, plan, writeFence{restoreVersion: rand.Uint64() | protocol.PlanIDBit, planPosition: plan.position})
+	// A duplicate may be the line of another file, with another receipt.
+	if err == nil && summary.EventCount < plan.newEventCount || dcb.GetCode(err) == dcb.CodeFenced || errors.Is(err, errOtherFile) {
+		err = errOutdatedPlan
+	}
+	return summary, err
+}
+
+func (f *importFile) explainEarlyEnd(err error) error {
+	if f.mayHaveWritten {
+		return fmt.Errorf("%w; the import has stopped, and the store keeps the lines that it has written", err)
+	}
+	return explainUnchangedStore(err)
 }
 
 // needsHistories reports whether an import that writes nothing must still change the list of histories.
@@ -92,7 +141,7 @@ func (s *Store) importExclusively(ctx context.Context, write *exclusiveWrite, pl
 		err = write.recordHistories(ctx, plan.histories)
 	}
 	if err == nil {
-		summary, err = s.writeLines(ctx, plan, write.state.Version)
+		summary, err = s.writeLines(ctx, plan, writeFence{restoreVersion: write.state.Version})
 	}
 	if err != nil {
 		return summary, abandonImport(ctx, write, err)
@@ -128,8 +177,8 @@ func refuseLine(parsed parsedAppend, format string, arguments ...any) error {
 	return &lineError{parsed.lineNumber, fmt.Errorf(format, arguments...)}
 }
 
-func (s *Store) writeLines(ctx context.Context, plan *importPlan, restoreVersion uint64) (Summary, error) {
-	summary, err := s.writeAppends(ctx, restoreVersion, plan.newEventCount, func(emit func(*storedAppend) error) error {
+func (s *Store) writeLines(ctx context.Context, plan *importPlan, fence writeFence) (Summary, error) {
+	summary, err := s.writeAppends(ctx, fence, plan.newEventCount, func(emit func(*storedAppend) error) error {
 		return plan.visitNewAppends(func(parsed parsedAppend) error { return emit(parsed.storedAppend) })
 	})
 	if code := dcb.GetCode(err); code == dcb.CodeConflict || code == dcb.CodeIdempotencyKeyReused {

@@ -17,6 +17,8 @@ import (
 // It takes a read of the whole store, since any index of their data would outlast an erasure.
 type storedEvents struct {
 	position uint64
+	// importedCount counts the appends with derived keys.
+	importedCount uint64
 	// counts has an entry for the event of each such line, and one for its erased form.
 	// It counts the events with derived keys, and with SkipEqualEvents those of clients too.
 	counts map[[16]byte]uint64
@@ -85,7 +87,11 @@ func (e *storedEvents) countThrough(ctx context.Context, store *Store, head uint
 			if hasShape := strings.HasPrefix(stored.IdempotencyKey, shapePrefix); hasShape || strings.HasPrefix(stored.IdempotencyKey, releasedPrefix) {
 				e.addStoredLine(stored, hasShape)
 			}
-			if comparedKeyPattern.MatchString(stored.IdempotencyKey) || f.options.EqualEvents == SkipEqualEvents {
+			isImported := comparedKeyPattern.MatchString(stored.IdempotencyKey)
+			if isImported {
+				e.importedCount++
+			}
+			if isImported || f.options.EqualEvents == SkipEqualEvents {
 				e.countAppend(stored)
 			}
 		}

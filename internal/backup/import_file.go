@@ -43,6 +43,8 @@ type importFile struct {
 	// timestamps and receipts, and equals it if there are none. Neither depends on formatting.
 	eventsDigest, digest [sha256.Size]byte
 	sourceID             uint64
+	// mayHaveWritten is set once an online import has sent appends under a plan.
+	mayHaveWritten bool
 }
 
 func validateFile(ctx context.Context, input io.ReadSeeker, options ImportOptions, onProgress func(doneCount, totalCount uint64)) (f *importFile, err error) {

@@ -29,6 +29,9 @@ var errOtherFile = errors.New("another import has taken the derived keys; repeat
 type importPlan struct {
 	file      *importFile
 	keyScheme keyScheme
+	// position is the head of the state for which the plan was made.
+	position        uint64
+	isDuringRestore bool
 	// isNew marks, by index, the appends that the store lacks. Sending the others
 	// would be slow: each duplicate fails the rest of its stream's chain.
 	isNew []bool
@@ -117,6 +120,7 @@ func (s *Store) planImport(ctx context.Context, file *importFile, state *tagstor
 func (s *Store) planWithKeys(ctx context.Context, file *importFile, state *tagstorev1.RestoreState, scheme keyScheme) (plan *importPlan, err error) {
 	count, head := len(file.isRepetition), state.Head
 	p := &importPlanner{importPlan: importPlan{file: file, keyScheme: scheme, isNew: make([]bool, count), isQualified: make([]bool, count)}, store: s, head: head}
+	p.position, p.isDuringRestore = head, state.SourceId != 0
 	p.isShifted = !file.options.KeepsPositions && file.firstPosition != 1
 	if head > 0 {
 		p.unmatchedCounts = maps.Clone(file.storedEvents.counts)
@@ -176,9 +180,10 @@ func (p *importPlanner) checkBatch(ctx context.Context, lines []parsedAppend, ap
 	return context.Cause(ctx)
 }
 
-// compareErasedLine corrects use for a line that lacks erased data. The store has compared it with a digest of the original events.
+// compareErasedLine corrects use for a line that lacks erased data, or whose tombstone may have another index in the store.
+// The store has compared it with a digest of the original events.
 func (p *importPlanner) compareErasedLine(ctx context.Context, parsed parsedAppend, use *tagstorev1.KeyUse) error {
-	if use.Position == 0 || use.HasSameEvents || parsed.hasDerivedKey || !hasErasedEvent(parsed.storedAppend) {
+	if use.Position == 0 || use.HasSameEvents || !hasTombstone(parsed.storedAppend) && (parsed.hasDerivedKey || !hasErasedEvent(parsed.storedAppend)) {
 		return nil
 	}
 	stored, err := p.store.readAppendAt(ctx, use.Position)
@@ -186,7 +191,7 @@ func (p *importPlanner) compareErasedLine(ctx context.Context, parsed parsedAppe
 		return err
 	}
 	fromLine, stored := alignErasures(parsed.storedAppend, stored)
-	use.HasSameEvents = bytes.Equal(protocol.EncodeRecord("", fromLine.ToDCB().Events), protocol.EncodeRecord("", stored.ToDCB().Events))
+	use.HasSameEvents = slices.EqualFunc(fromLine.Events, stored.Events, func(a, b *tagstorev1.Event) bool { return digestEvent(a) == digestEvent(b) })
 	return nil
 }
 
@@ -197,6 +202,10 @@ func (p *importPlanner) addNewAppend(parsed parsedAppend) {
 
 // checkMovableAppend checks an append to which the store assigns the position.
 func (p *importPlanner) checkMovableAppend(parsed parsedAppend, use *tagstorev1.KeyUse) error {
+	// During a restore, only another run of this import writes.
+	if parsed.hasDerivedKey && use.Position > p.position && !p.isDuringRestore {
+		return errOutdatedPlan
+	}
 	action, hasContentKey := p.file.options.EqualEvents, parsed.hasContentKey()
 	// An erasure removes the command hash that names the file. Only an export with AppendEqualEvents may then add the data again.
 	isErased := use.CommandHash == 0 && (parsed.hasDerivedKey || action != AppendEqualEvents)

@@ -224,7 +224,7 @@ func TestEveryCopyTakesAnOversizedAppendOfTheSixthRelease(t *testing.T) {
 	source, _ := startNamespacedStore(t)
 	oversized := &storedAppend{IdempotencyKey: "oversized", Events: tagstorev1.FromEvents(slices.Repeat([]dcb.Event{event}, eventCount))}
 	require.True(t, race.IsEnabled || oversized.SizeVT() > tagstorev1.MaxMessageBytes)
-	_, err := source.writeAppends(t.Context(), 0, uint64(eventCount), func(emit func(*storedAppend) error) error { return emit(oversized) })
+	_, err := source.writeAppends(t.Context(), writeFence{}, uint64(eventCount), func(emit func(*storedAppend) error) error { return emit(oversized) })
 	require.NoError(t, err)
 	requireEveryCopy(t, source)
 }

@@ -70,7 +70,7 @@ func TestKeyCheckOutlastsTheRetryTimeoutOfItsClient(t *testing.T) {
 // An import produces nothing while it skips the lines that the store has.
 func TestWriteOutlastsASlowProducer(t *testing.T) {
 	t.Parallel()
-	summary, err := startStore(t).writeAppends(t.Context(), 0, 1, func(emit func(*storedAppend) error) error {
+	summary, err := startStore(t).writeAppends(t.Context(), writeFence{}, 1, func(emit func(*storedAppend) error) error {
 		time.Sleep(retryTimeout + time.Second)
 		return emit(&storedAppend{IdempotencyKey: "key", Events: []*tagstorev1.Event{{Type: "Sold"}}})
 	})

@@ -96,7 +96,7 @@ func TestRepeatedKeysAreRestored(t *testing.T) {
 func TestResendOfARestoredAppendIsADuplicate(t *testing.T) {
 	target, appends := startRestartableNode(t), []*storedAppend{newStoredAppend(1, "a", "Sold"), newStoredAppend(2, "b", "Sold")}
 	writeAll := func() Summary {
-		summary, err := target.writeAppends(t.Context(), 0, 2, func(emit func(*storedAppend) error) error {
+		summary, err := target.writeAppends(t.Context(), writeFence{}, 2, func(emit func(*storedAppend) error) error {
 			return errors.Join(emit(appends[0]), emit(appends[1]))
 		})
 		require.NoError(t, err)

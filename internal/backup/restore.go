@@ -50,7 +50,7 @@ func (s *Store) RestoreBackup(ctx context.Context, path string, options RestoreO
 	if err != nil {
 		return Summary{}, explainInterruption(err)
 	}
-	summary, err := s.writeAppends(ctx, write.state.Version, through-head, func(emit func(*storedAppend) error) error {
+	summary, err := s.writeAppends(ctx, writeFence{restoreVersion: write.state.Version}, through-head, func(emit func(*storedAppend) error) error {
 		// An interrupted backup may have tombstones that it has not applied, also beyond through.
 		erased, err := d.listUnappliedErasures()
 		if err != nil {

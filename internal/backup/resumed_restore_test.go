@@ -63,7 +63,7 @@ func TestRestoreThroughAPositionFencesAnEarlierRun(t *testing.T) {
 	require.NoError(t, err)
 	var earlierError error
 	runAtProgress(target, 1, func() {
-		_, earlierError = (&Store{Client: target.Client}).writeAppends(t.Context(), earlier.Version, 1, func(emit func(*storedAppend) error) error {
+		_, earlierError = (&Store{Client: target.Client}).writeAppends(t.Context(), writeFence{restoreVersion: earlier.Version}, 1, func(emit func(*storedAppend) error) error {
 			return d.readAppends(2, 3, emit)
 		})
 	})

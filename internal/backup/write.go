@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/server/transfer"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
@@ -36,10 +37,13 @@ func (b *batch) hasCapacity(byteCount int) bool {
 	return len(b.appends) == 0 || len(b.appends) < maxBatchAppends && b.byteCount+byteCount <= tagstorev1.MaxBatchBytes
 }
 
+// writeFence has the fields of tagstorev1.AppendBatch that decide whether the store admits it.
+type writeFence struct{ restoreVersion, planPosition uint64 }
+
 // batchWriter is the state of a bulk write that survives the failure of a stream.
 type batchWriter struct {
-	restoreVersion uint64
-	queue          <-chan batch
+	writeFence
+	queue <-chan batch
 	// unacknowledged is sent first on each new stream.
 	unacknowledged []batch
 	// window bounds the batches in flight. It is 1 after a failure, and each acknowledged batch adds one. Otherwise slow
@@ -51,10 +55,10 @@ type batchWriter struct {
 
 // writeAppends commits, in order, the appends that produce emits. totalCount is
 // their event count. A failure leaves a prefix of them committed.
-func (s *Store) writeAppends(ctx context.Context, restoreVersion, totalCount uint64, produce func(emit func(*storedAppend) error) error) (Summary, error) {
+func (s *Store) writeAppends(ctx context.Context, fence writeFence, totalCount uint64, produce func(emit func(*storedAppend) error) error) (Summary, error) {
 	group, ctx := errgroup.WithContext(ctx)
 	queue := make(chan batch, maxQueuedBatches)
-	writer := &batchWriter{restoreVersion: restoreVersion, queue: queue, window: maxExclusiveBatches, onProgress: func(doneCount uint64) { s.reportProgress(doneCount, totalCount) }}
+	writer := &batchWriter{writeFence: fence, queue: queue, window: maxExclusiveBatches, onProgress: func(doneCount uint64) { s.reportProgress(doneCount, totalCount) }}
 	group.Go(func() error { return buildBatches(ctx, produce, queue) })
 	group.Go(func() error {
 		// No timeout runs during the wait for produce.
@@ -104,7 +108,7 @@ func (w *batchWriter) runStream(ctx context.Context, service tagstorev1.BackupCl
 	for sentCount := 0; ; {
 		for ; sentCount < w.window && (sentCount < len(w.unacknowledged) || w.dequeueBatch()); sentCount++ {
 			// After io.EOF, Recv returns the remaining responses and then the cause.
-			err := stream.Send(&tagstorev1.AppendBatch{Appends: w.unacknowledged[sentCount].appends, RestoreVersion: w.restoreVersion})
+			err := stream.Send(&tagstorev1.AppendBatch{Appends: w.unacknowledged[sentCount].appends, RestoreVersion: w.restoreVersion, PlanPosition: w.planPosition})
 			if err != nil && !errors.Is(err, io.EOF) {
 				return err
 			}
@@ -133,7 +137,7 @@ func (w *batchWriter) dequeueBatch() bool {
 		byteCount += sent.byteCount
 	}
 	maxBatchCount := maxExclusiveBatches
-	if w.restoreVersion == 0 {
+	if w.restoreVersion == 0 || w.restoreVersion&protocol.PlanIDBit != 0 {
 		maxBatchCount = maxOnlineBatches
 	}
 	if len(w.unacknowledged) >= maxBatchCount || byteCount >= maxUnacknowledgedBytes || len(w.queue) == 0 {

@@ -69,7 +69,7 @@ func TestWriteRestartsWithOneBatchAfterATimeout(t *testing.T) {
 	for range batchCount {
 		queue <- batch{appends: []*storedAppend{{Events: []*tagstorev1.Event{{Type: "Sold"}}}}}
 	}
-	writer := &batchWriter{restoreVersion: 1, queue: queue, window: maxExclusiveBatches, onProgress: func(uint64) {}}
+	writer := &batchWriter{writeFence: writeFence{restoreVersion: 1}, queue: queue, window: maxExclusiveBatches, onProgress: func(uint64) {}}
 	require.Error(t, writer.runStream(t.Context(), service, func() {}))
 	require.NoError(t, writer.runStream(t.Context(), service, func() {}))
 	require.EqualValues(t, batchCount, writer.summary.EventCount)

@@ -45,8 +45,10 @@ type RestoreRequest struct {
 	// Timestamp, when not 0, replaces the sequencer's. It is in microseconds
 	// since the Unix epoch.
 	Timestamp int64
-	// RestoreVersion is the version of the restore in progress, or 0 for an import that runs beside other clients.
+	// RestoreVersion is the version of the restore in progress, or for an import that runs beside other clients 0 or a plan ID.
 	RestoreVersion uint64
+	// PlanPosition is the position through which that plan knows the store; see protocol.PlanIDBit.
+	PlanPosition uint64
 	// AwaitsHead is set if another lane commits the position before. The append is stored at once, and its
 	// commit request waits until a RestoreChangeCall of the same lane finds that position committed.
 	AwaitsHead bool
@@ -80,6 +82,8 @@ func (r *RestoreRequest) Validate() error {
 		return dcb.Errorf(dcb.CodeInvalidArgument, "idempotencyKey is empty; a bulk write requires one per append")
 	case r.Timestamp < 0 || (r.Timestamp == 0) != (r.Position == 0):
 		return dcb.Errorf(dcb.CodeInvalidArgument, "position is %d and timestamp is %d; expected both 0 or both positive", r.Position, r.Timestamp)
+	case r.Position != 0 && r.RestoreVersion&protocol.PlanIDBit != 0:
+		return dcb.Errorf(dcb.CodeInvalidArgument, "position is %d; expected 0, because restoreVersion is a plan ID", r.Position)
 	}
 	return r.Append.ValidateCopy()
 }

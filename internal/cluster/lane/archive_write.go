@@ -18,8 +18,8 @@ import (
 // restoredRow extends the member of such an append.
 type restoredRow struct {
 	protocol.RestoredAppend
-	commandHash uint64
-	awaitsHead  bool
+	commandHash, planPosition uint64
+	awaitsHead                bool
 	// positionGuard is used if Timestamp is not 0.
 	positionGuard [1]protocol.Guard
 }
@@ -56,6 +56,7 @@ func (e entry) PrepareRestores(ctx context.Context, requests []backend.RestoreRe
 // markRestored stores what request adds to its append in restored.
 func (r *row) markRestored(request *backend.RestoreRequest, restored *restoredRow) {
 	restored.Version, restored.Timestamp, restored.commandHash = request.RestoreVersion, request.Timestamp, request.Append.Receipt.CommandHash
+	restored.planPosition = request.PlanPosition
 	if restored.awaitsHead = request.AwaitsHead; request.Position != 0 {
 		restored.KeyAfter, restored.positionGuard[0].Checked, r.commit.KeyChecked = request.Position-1, request.Position-1, request.Position-1
 	}
@@ -89,6 +90,9 @@ func (r *row) ignoresKeyUse(position uint64) bool {
 // extendRequest adds to request, which will be the next of b.
 func (restored *restoredRow) extendRequest(b *commitBatch, request *protocol.CommitRequest) {
 	b.restored = append(append(b.restored, make([]protocol.RestoredAppend, len(b.attempts)-len(b.restored))...), restored.RestoredAppend)
+	if restored.Version&protocol.PlanIDBit != 0 {
+		b.restored[len(b.restored)-1].KeyAfter = restored.planPosition
+	}
 	if restored.Timestamp != 0 && request.Partitions != nil {
 		request.Guards = restored.positionGuard[:]
 	}

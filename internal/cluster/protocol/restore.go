@@ -67,14 +67,19 @@ type RestoreChange struct {
 
 // RestoredAppend extends a CommitRequest of a restore or import. It is zero for any other.
 type RestoredAppend struct {
-	// Version is the Restore.Version under which alone the append may commit.
+	// Version is the Restore.Version under which alone the append may commit, or a plan ID.
 	Version uint64
 	// Timestamp, unless 0, replaces the leader's.
 	Timestamp int64
 	// KeyAfter is the position through which an earlier use of the key does not count. An append
 	// with a position of its own sets it to the position before, since a history may have a key twice.
+	// With a plan ID it is instead the position through which the plan knows the store.
 	KeyAfter uint64
 }
+
+// PlanIDBit marks a RestoredAppend.Version that identifies the plan of an online import. Such an append commits only if no other
+// import has committed one that the plan does not know. Only the leader tests that, and one of the sixth release refuses the append.
+const PlanIDBit = 1 << 63
 
 // ApplyRestoreChange returns the map after the log entry at index, which holds
 // change and was applied at position head. It returns m itself if change is void.

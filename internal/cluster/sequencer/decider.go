@@ -28,6 +28,8 @@ type decider struct {
 	// generationEnds belongs to the applied state.
 	generationEnds *generationEnds
 	runCommitCount uint64
+	// No append with a RestoredAppend.Version follows importedThrough. importVersion is that of the latest, or 0 if it precedes this leader.
+	importedThrough, importVersion uint64
 
 	// The other fields belong to the current batch.
 	batchInput
@@ -145,8 +147,13 @@ func (d *decider) decideRequest(request *protocol.CommitRequest) {
 		restored = batch.Restored[index]
 	}
 	d.window.KeyAfter = restored.KeyAfter
+	isAdmitted := d.clusterMap.Restore.AdmitsAppend(restored.Version)
+	if restored.Version&protocol.PlanIDBit != 0 {
+		d.window.KeyAfter = 0
+		isAdmitted = d.clusterMap.Restore.AdmitsAppend(0) && (restored.Version == d.importVersion || d.importedThrough <= restored.KeyAfter)
+	}
 	verdict := protocol.Verdict{Code: protocol.VerdictRestoreMismatch}
-	if d.clusterMap.Restore.AdmitsAppend(restored.Version) && d.checkRequest(request, &verdict) {
+	if isAdmitted && d.checkRequest(request, &verdict) {
 		verdict.Code, verdict.Position = protocol.VerdictCommitted, d.window.Commit(request)
 	}
 	d.locks.RecordVerdict(batch.Lease, request, &verdict)
@@ -158,6 +165,9 @@ func (d *decider) decideRequest(request *protocol.CommitRequest) {
 		return
 	}
 	if tracked.committed.addSequence(request.Sequence); len(request.Events) > 0 {
+		if restored.Version != 0 {
+			d.importedThrough, d.importVersion = d.window.Head(), restored.Version
+		}
 		if restored.Timestamp != 0 {
 			d.commits = d.commits.appendTimestamp(restored.Timestamp)
 		}

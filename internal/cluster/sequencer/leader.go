@@ -96,7 +96,7 @@ func newLeader(m *member, slots *gatewaySlots) *leader {
 		env: m.env, member: m, slots: slots, state: s, term: s.applied.Term,
 		decider: decider{
 			env: m.env, window: window.New(s.head, config.WindowCapacity), fences: newFenceIndex(&s.keyFences),
-			generation: m.getNextGeneration(), generationEnds: &s.generationEnds,
+			generation: m.getNextGeneration(), generationEnds: &s.generationEnds, importedThrough: s.head,
 		},
 		leases:     map[protocol.LeaseID]*leaderLease{},
 		leaseIDs:   map[uint64]protocol.LeaseID{},

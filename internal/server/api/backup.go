@@ -155,7 +155,7 @@ func (b *backupService) receiveBatches(stream tagstorev1.Backup_WriteAppendsServ
 		if err := b.admitBatch(getCaller(ctx), message); err != nil {
 			return tagstorev1.ToGRPCError(err)
 		}
-		batch, err := chain.SubmitBatch(ctx, message.Appends, transfer.BatchOptions{RestoreVersion: message.RestoreVersion})
+		batch, err := chain.SubmitBatch(ctx, message.Appends, transfer.BatchOptions{RestoreVersion: message.RestoreVersion, PlanPosition: message.PlanPosition})
 		if err == nil {
 			err = transfer.SendValue(ctx, pending, batch)
 		}

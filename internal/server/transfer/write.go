@@ -82,8 +82,8 @@ type Batch struct {
 
 // BatchOptions has fields of backend.RestoreRequest. AwaitsHead applies to the first append.
 type BatchOptions struct {
-	RestoreVersion uint64
-	AwaitsHead     bool
+	RestoreVersion, PlanPosition uint64
+	AwaitsHead                   bool
 }
 
 // SubmitBatch takes at least one append. It waits while the indexes are too far behind. Batches are
@@ -130,7 +130,7 @@ func (b *Batch) prepareAppends(ctx context.Context, first dcb.ChainLink, options
 		requests[0].AwaitsHead = options.AwaitsHead
 		indexes := make([]uint64, len(requests))
 		for index, link := 0, first; index < len(requests); index++ {
-			requests[index].Link, indexes[index] = link, link.Index
+			requests[index].Link, requests[index].PlanPosition, indexes[index] = link, options.PlanPosition, link.Index
 			link.Index, link.DependsOn = link.Index+1, indexes[index:index+1]
 		}
 		submit, err = b.writer.archive.PrepareRestores(ctx, requests, b)

@@ -177,7 +177,11 @@ type AppendBatch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Appends []*StoredAppend        `protobuf:"bytes,1,rep,name=appends,proto3" json:"appends,omitempty"`
 	// The version of the restore in progress, or 0 if there is none. With any other value the appends are refused as fenced.
+	// The exception is a plan ID: a random number with its highest bit set, for appends without positions that the caller has compared with
+	// the store through plan_position. They are fenced once another plan or a restore has committed an append after that position.
+	// A change of the sequencer's leader fences them too. Compare again, and use a new ID.
 	RestoreVersion uint64 `protobuf:"varint,2,opt,name=restore_version,json=restoreVersion,proto3" json:"restore_version,omitempty"`
+	PlanPosition   uint64 `protobuf:"varint,3,opt,name=plan_position,json=planPosition,proto3" json:"plan_position,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -222,6 +226,13 @@ func (x *AppendBatch) GetAppends() []*StoredAppend {
 func (x *AppendBatch) GetRestoreVersion() uint64 {
 	if x != nil {
 		return x.RestoreVersion
+	}
+	return 0
+}
+
+func (x *AppendBatch) GetPlanPosition() uint64 {
+	if x != nil {
+		return x.PlanPosition
 	}
 	return 0
 }
@@ -1047,10 +1058,11 @@ const file_tagstore_v1_backup_proto_rawDesc = "" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x122\n" +
 	"\x15timestamp_unix_micros\x18\x04 \x01(\x03R\x13timestampUnixMicros\x12\x16\n" +
 	"\x06result\x18\x05 \x01(\fR\x06result\x12!\n" +
-	"\fcommand_hash\x18\x06 \x01(\x06R\vcommandHash\"k\n" +
+	"\fcommand_hash\x18\x06 \x01(\x06R\vcommandHash\"\x90\x01\n" +
 	"\vAppendBatch\x123\n" +
 	"\aappends\x18\x01 \x03(\v2\x19.tagstore.v1.StoredAppendR\aappends\x12'\n" +
-	"\x0frestore_version\x18\x02 \x01(\x04R\x0erestoreVersion\"D\n" +
+	"\x0frestore_version\x18\x02 \x01(\x04R\x0erestoreVersion\x12#\n" +
+	"\rplan_position\x18\x03 \x01(\x04R\fplanPosition\"D\n" +
 	"\x12ReadAppendsRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\"d\n" +

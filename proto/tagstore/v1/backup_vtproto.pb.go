@@ -124,6 +124,11 @@ func (m *AppendBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PlanPosition != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PlanPosition))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.RestoreVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreVersion))
 		i--
@@ -905,6 +910,9 @@ func (m *AppendBatch) SizeVT() (n int) {
 	if m.RestoreVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestoreVersion))
 	}
+	if m.PlanPosition != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PlanPosition))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1459,6 +1467,25 @@ func (m *AppendBatch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RestoreVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlanPosition", wireType)
+			}
+			m.PlanPosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PlanPosition |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
