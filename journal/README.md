@@ -34,6 +34,7 @@ The files `bug-*.md` are not listed. Each has one bug's symptom, cause, fix and 
 - [One chain on several gateways](chain-gateways.md)
 - [Hedging lookups](hedging.md)
 - [Long lookups and large reads](long-lookups.md)
+- [Bounded lookups](bounded-lookups.md)
 - [The check stage at the peak](check-stage.md)
 
 ## Sequencer and voters

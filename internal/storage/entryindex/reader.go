@@ -17,7 +17,9 @@ const (
 	ownerWork         = 4096
 	ownerWorkPerTotal = 8
 	// The lookups of RunShort share shortRunWork for what each needs beyond cheapLookupWork.
-	shortRunWork    = 32 << 10
+	shortRunWork = 32 << 10
+	// shortScanWork replaces shortRunWork for scans, of which one read has many running at once.
+	shortScanWork   = 2048
 	cheapLookupWork = 512
 )
 
@@ -117,9 +119,15 @@ func (r *Reader) IsComplete() bool {
 // Run completes the results, and may be called on any goroutine.
 func (r *Reader) Run() { r.runLookups(math.MaxInt / 2) }
 
-// RunShort may precede Run, on any goroutine. It completes the cheap lookups, and as many others as take about a
+// RunShort may precede Run, on any goroutine. It completes the cheap lookups, and as many others as take up to about a
 // millisecond. Of the remaining totals, it declines those that allow it.
-func (r *Reader) RunShort() { r.runLookups(shortRunWork) }
+func (r *Reader) RunShort() {
+	if len(r.coldScans) > 0 {
+		r.runLookups(shortScanWork)
+	} else {
+		r.runLookups(shortRunWork)
+	}
+}
 
 func (r *Reader) runLookups(spareWork int) {
 	defer recoverDamage(&r.err, AllPartitions)
