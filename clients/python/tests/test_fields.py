@@ -43,6 +43,7 @@ def test_result_has_every_field_of_the_response(url: str, store: Client, tag: st
     events = post_request("read", {"query": {"items": [{"tags": [tag]}]}})["events"]
     receipts = [post_request("key", {"idempotencyKey": tag + name}) for name in ("Kept", "Personal", "")]
     assert [receipt.get("erased") for receipt in receipts] == [None, True, True]
+    assert store.check(idempotency_key=tag).receipt == store.lookup_key(tag)
     responses: list[tuple[Any, Callable[[Any], object]]] = [(event, codec.decode_event) for event in events]
     for response, decode in responses + [(receipt, codec.decode_receipt) for receipt in receipts]:
         for name in response:

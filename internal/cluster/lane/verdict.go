@@ -133,7 +133,7 @@ func answerUsedKey(n *intake, keys *reader, r *row, position uint64, hasEqualDig
 		if err != nil {
 			n.failRow(r, err)
 		} else {
-			keys.findKeyUse(r.commit.Key, max(head, position), n.now+replicaTimeout, answer)
+			keys.findKeyStatus(r.commit.Key, max(head, position), n.now+replicaTimeout, answer)
 		}
 	})
 }
