@@ -47,6 +47,8 @@ type call struct {
 	isFinished bool
 	// hasLostSession is set once a session has ended while the call was pending.
 	hasLostSession bool
+	// isExempt is set while the call is part of appendWindow.exemptCount.
+	isExempt bool
 	// watchSlot is 0 unless the call is in Client.watch.
 	watchSlot int32
 	sends     resend.Call

@@ -28,31 +28,40 @@ func (l laneWithLostQuorum) SubmitAppends(calls []backend.AppendCall) {
 	}))
 }
 
-// See journal/bug-lost-quorum-fills-append-window.md.
+func appendWithQuorum(t *testing.T, c *client.Client, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	_, err := c.Append(ctx, *apitest.NewAppend(1, "partition:healthy"))
+	return err
+}
+
+func startAppendsWithoutQuorum(t *testing.T, c *client.Client, count int) {
+	for range count {
+		c.AppendAsync(t.Context(), apitest.NewAppend(1, tagWithoutQuorum), func(dcb.AppendResult, error) {})
+	}
+}
+
 func TestAppendsWithoutAQuorumDoNotBlockOthersOfTheirClient(t *testing.T) {
 	// The unanswered appends exceed the client's initial window at any speed of the machine, and stay below the gateway's credit.
-	const roundCount, unansweredPerRound, timeout = 256, 16, 2 * time.Second
+	const roundCount, unansweredPerRound = 256, 16
+	var store apitest.Store
+	c := apitest.Connect(t, client.Config{}, apitest.StartServer(t, laneWithLostQuorum{store.NewLane()}, api.Config{}).GRPCAddress)
+	for round := range roundCount {
+		startAppendsWithoutQuorum(t, c, unansweredPerRound)
+		require.NoError(t, appendWithQuorum(t, c, time.Minute), "round %d", round)
+	}
+}
+
+// See journal/bug-lost-quorum-fills-append-window.md.
+func TestKnownBugUninterruptedAppendsWithoutAQuorumBlockTheirClient(t *testing.T) {
 	var store apitest.Store
 	address := apitest.StartServer(t, laneWithLostQuorum{store.NewLane()}, api.Config{}).GRPCAddress
-	appendWithQuorum := func(c *client.Client) error {
-		ctx, cancel := context.WithTimeout(t.Context(), timeout)
-		defer cancel()
-		_, err := c.Append(ctx, *apitest.NewAppend(1, "partition:healthy"))
-		return err
-	}
-
 	c := apitest.Connect(t, client.Config{}, address)
+	startAppendsWithoutQuorum(t, c, 4096)
 	var checkError error
-	for round := 1; round <= roundCount && checkError == nil; round++ {
-		for range unansweredPerRound {
-			c.AppendAsync(t.Context(), apitest.NewAppend(1, tagWithoutQuorum), func(dcb.AppendResult, error) {})
-		}
-		if err := appendWithQuorum(c); err != nil {
-			require.Greater(t, round, 1, "the first append failed: %v", err)
-			require.NotEqual(t, dcb.CodeOutcomeUnknown, dcb.GetCode(err), "the append was sent: %v", err)
-			checkError = fmt.Errorf("an append with a quorum was not sent after %d appends without one: %w", round*unansweredPerRound, err)
-		}
+	if err := appendWithQuorum(t, c, time.Second); err != nil {
+		checkError = fmt.Errorf("an append with a quorum was not sent: %w", err)
 	}
-	require.NoError(t, appendWithQuorum(apitest.Connect(t, client.Config{}, address)), "the gateway must serve another client")
+	require.NoError(t, appendWithQuorum(t, apitest.Connect(t, client.Config{}, address), time.Minute), "the gateway must serve another client")
 	knownbug.Expect(t, "an append with a quorum was not sent", checkError)
 }

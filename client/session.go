@@ -238,7 +238,7 @@ func (c *Client) takeBatch(s *session, completed *completions) mem.Buffer {
 			continue
 		}
 		if next.usesWindow() {
-			s.window.inFlightCount++
+			s.window.addCall(next, now)
 		}
 		next.sends.RecordSend()
 		prefetch.StartRange(prefetch.GetAddress(unsafe.SliceData(next.encoded)), uintptr(min(len(next.encoded), smallCallBytes)))
@@ -300,10 +300,10 @@ func (c *Client) handleResponse(s *session, response *tagstorev1.PipelineRespons
 		if answered == nil {
 			continue
 		}
-		if answered.usesWindow() {
-			s.window.inFlightCount--
-		}
 		code := dcb.Code(result.Error.GetCode())
+		if answered.usesWindow() {
+			s.window.removeCall(answered, code, now)
+		}
 		if answered.sends.IsAppend || answered.sends.IsCheck {
 			s.window.recordResult(code, now.Sub(answered.sendTime))
 		}
@@ -395,10 +395,10 @@ func (c *Client) runTimeouts() {
 				}
 			}
 			c.resendRefusedCalls()
-			c.notifySender() // A Batch that does not return must not delay other callers for ever.
 			for s := range c.sessions {
 				c.checkSession(s, now, completed)
 			}
+			c.notifySender() // A Batch that does not return must not delay other callers for ever.
 			if isClosed {
 				c.watch.stopWatching()
 			}
@@ -434,6 +434,7 @@ func (c *Client) checkSession(s *session, now time.Time, completed *completions)
 		if cause := c.getCancellation(unanswered); cause != nil {
 			c.abortCall(unanswered, cause, completed)
 		}
+		s.window.exemptOvertakenCall(unanswered)
 		isUnresponsive = isUnresponsive || now.Sub(unanswered.sendTime) > responseTimeout
 	}
 	// A subscription leaves by itself after its next message, whose transfer may outlast any session.

@@ -34,6 +34,12 @@ var (
 type appendWindow struct {
 	// size is granted by the gateway, or 0.
 	size, inFlightCount int
+	// exemptCount of those in flight count only against size. They wait for a partition, and not in the cluster's queue.
+	exemptCount int
+	// lastSuccesses[i] is the last sent append that had succeeded i ticks ago.
+	lastSuccesses [1 + maxExpectedLatency/tickInterval]sendOrder
+	// promptSuccessTime is that of the latest success without a queue delay.
+	promptSuccessTime time.Time
 	// rateLimit is what the cluster answers within maxExpectedLatency, or 0 before the first
 	// result. A gateway learns of a queue only after it has formed, which takes seconds on a slow cluster.
 	rateLimit, answeredCount int
@@ -42,10 +48,54 @@ type appendWindow struct {
 	current              credit.LeastLatency
 }
 
+// sendOrder orders the sends of a session.
+type sendOrder struct {
+	sendTime time.Time
+	id       uint64
+}
+
+func (k *call) precedes(other sendOrder) bool {
+	return cmp.Or(k.sendTime.Compare(other.sendTime), cmp.Compare(k.id, other.id)) < 0
+}
+
 func (k *call) usesWindow() bool { return k.sends.IsAppend && !k.sends.IsChained || k.sends.IsCheck }
 
 func (w *appendWindow) isFull() bool {
-	return w.size != 0 && w.inFlightCount >= max(min(w.size, cmp.Or(w.rateLimit, initialRateLimit)), minWindowSize)
+	return w.size != 0 && (w.inFlightCount >= max(w.size, minWindowSize) || w.inFlightCount-w.exemptCount >= cmp.Or(w.rateLimit, initialRateLimit))
+}
+
+// addCall exempts the resend of an unavailable call while others succeed promptly. Its refusals would otherwise shrink rateLimit.
+func (w *appendWindow) addCall(sent *call, now time.Time) {
+	w.inFlightCount++
+	if sent.isExempt = sent.sends.WasUnavailable() && now.Sub(w.promptSuccessTime) < maxExpectedLatency; sent.isExempt {
+		w.exemptCount++
+	}
+}
+
+// removeCall takes the code "" for a success.
+func (w *appendWindow) removeCall(answered *call, code dcb.Code, now time.Time) {
+	if w.inFlightCount--; answered.isExempt {
+		w.exemptCount--
+	}
+	if code != "" {
+		return
+	}
+	if !answered.precedes(w.lastSuccesses[0]) {
+		w.lastSuccesses[0] = sendOrder{answered.sendTime, answered.id}
+	}
+	if now.Sub(answered.sendTime) <= w.baseLatency+credit.MaxQueueDelay {
+		w.promptSuccessTime = now
+	}
+}
+
+// exemptOvertakenCall exempts a call if a later one has succeeded maxExpectedLatency ago. A slow cluster answers in order, so its bound stays.
+// The call counts as answered, or rateLimit would shrink by the share of such calls in every period.
+func (w *appendWindow) exemptOvertakenCall(unanswered *call) {
+	if unanswered.usesWindow() && !unanswered.isExempt && unanswered.precedes(w.lastSuccesses[len(w.lastSuccesses)-1]) {
+		unanswered.isExempt = true
+		w.exemptCount++
+		w.answeredCount++
+	}
 }
 
 // recordResult takes the code "" for a success. A refusal says nothing about the latency, and an expiry nothing about the rate.
@@ -59,6 +109,7 @@ func (w *appendWindow) recordResult(code dcb.Code, latency time.Duration) {
 }
 
 func (w *appendWindow) recordTick() {
+	copy(w.lastSuccesses[1:], w.lastSuccesses[:])
 	latency := w.current.TakeLatency()
 	if latency == 0 {
 		return

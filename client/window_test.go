@@ -3,11 +3,13 @@ package client
 import (
 	"cmp"
 	"context"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/contract/resend"
 	"github.com/wildgate/tagstore/internal/runtime/credit"
 )
@@ -121,4 +123,53 @@ func TestWindowBoundsTheQueueDelayOfASlowCluster(t *testing.T) {
 	require.InEpsilon(t, maxExpectedLatency, w.latency, 0.25)
 	serveTicks(3, w.size)
 	require.Greater(t, w.rateLimit, w.size)
+}
+
+// A third of the calls need a lost partition. The lane holds them for 3 s, and later refuses them at once.
+func TestWindowKeepsTheRateOfCallsWithAQuorum(t *testing.T) {
+	const step, roundTrip, holdDuration, resendDelay = 10 * time.Millisecond, 40 * time.Millisecond, 3 * time.Second, 250 * time.Millisecond
+	const callsPerStep, retryTimeout, duration = 30, 10 * time.Second, 12 * time.Second
+	w, start := &appendWindow{size: 30_000}, time.Now()
+	var queue []*call
+	var lastID uint64
+	results, resends, successCounts := map[time.Duration][]*call{}, map[time.Duration][]*call{}, make([]int, duration/time.Second)
+	var inFlight []*call
+	for elapsed := time.Duration(0); elapsed < duration; elapsed += step {
+		now := start.Add(elapsed)
+		for _, answered := range results[elapsed] {
+			var code dcb.Code
+			if answered.isFinished = true; answered.id%3 != 0 {
+				successCounts[elapsed/time.Second]++
+			} else if code = dcb.CodeUnavailable; now.Before(answered.deadline) {
+				resent := &call{id: answered.id, deadline: answered.deadline, sends: answered.sends}
+				resent.sends.RecordFailure(&dcb.Error{Code: code})
+				resends[elapsed+resendDelay] = append(resends[elapsed+resendDelay], resent)
+			}
+			w.removeCall(answered, code, now)
+			w.recordResult(code, now.Sub(answered.sendTime))
+		}
+		if elapsed%tickInterval == 0 {
+			w.recordTick()
+			inFlight = slices.DeleteFunc(inFlight, func(sent *call) bool { return sent.isFinished })
+			for _, unanswered := range inFlight {
+				w.exemptOvertakenCall(unanswered)
+			}
+		}
+		queue = append(queue, resends[elapsed]...)
+		for range callsPerStep {
+			lastID++
+			queue = append(queue, &call{id: lastID, deadline: now.Add(retryTimeout), sends: resend.Call{IsAppend: true}})
+		}
+		for ; len(queue) > 0 && !w.isFull(); queue = queue[1:] {
+			sent, answeredAt := queue[0], elapsed+roundTrip
+			if sent.sendTime = now; sent.id%3 == 0 {
+				answeredAt = max(answeredAt, holdDuration)
+			}
+			w.addCall(sent, now)
+			inFlight, results[answeredAt] = append(inFlight, sent), append(results[answeredAt], sent)
+		}
+	}
+	for second, count := range successCounts {
+		require.InEpsilon(t, 2*callsPerStep/3*int(time.Second/step), count, 0.1, "second %d of %v", second, successCounts)
+	}
 }

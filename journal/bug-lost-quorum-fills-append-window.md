@@ -1,4 +1,4 @@
-# Appends without a quorum fill the Go client's window (open)
+# Appends without a quorum fill the Go client's window
 
 **Found by** a fault run on 48 machines: `totals` at 310,000 purchases/s from 17 Go processes. Two replicas of one of eight sets were paused,
 from second 10 to 20 and from 14 to 24. About a third of the purchases need that set. From second 13, commits per second were, in thousands:
@@ -31,13 +31,26 @@ prolonged the outage. The clients' windows were not recorded in that run, so a f
 |---|---|
 | Remove `rateLimit` | The third row. Rejected: it bounds the queue of a slow cluster ([credit.md](credit.md#what-failed)), and `TestWindowBoundsTheQueueDelayOfASlowCluster` fails without it |
 | Count `unavailable` as a result | Not built. It leaves the first phase, and the rate of resends grows with the outage |
-| The design below | Not built. It changes the control of overloads, which needs measurements of its own |
+| Exempt a late call once a later one has succeeded within 100 ms of the base latency | Built first. On a loaded machine no success may qualify, and the window stays full |
+| Exempt overtaken calls and resends | Chosen |
 
-**The design that would fix it.**
+**Fix.** A call stops counting against `rateLimit` three ticks after a later call has succeeded. A slow cluster answers in order, so its bound stays. The call counts as answered, so that the limit does not shrink.
+The resend of an `unavailable` call is exempt while other calls succeed without a queue delay. Both still count against the gateway's grant. Only the backoff and that grant bound the resends.
 
-- An append stops counting against `rateLimit` once it is older than `maxExpectedLatency` and later appends have been answered in time. A slow cluster delays all appends, so its bound stays.
-  The append still counts against the gateway's grant, which bounds the memory.
-- `rateLimit` does not shrink because of slots that such appends hold.
-- Resends of `unavailable` calls get a share of the window of their own, as in [the TypeScript client](bug-unavailable-calls-hold-permits.md). New calls pass those that wait for it.
+The first row's scenario, on one cluster with alternating clients, in commits per second for each 0.5 s of the first 3 s:
 
-**Test.** `client.TestAppendsWithoutAQuorumDoNotBlockOthersOfTheirClient` is expected to fail. It covers the first phase, and its check passes without `rateLimit`. The second phase has no test.
+| Run | Before | After |
+|---|---|---|
+| 1 | 760, 0, 0, 0, 0, 416 | 1,318, 1,378, 1,302, 1,400, 1,290, 1,420 |
+| 2 | 648, 0, 0, 0, 0, 0 | 1,308, 1,400, 1,330, 1,290, 1,376, 1,412 |
+| 3 | 686, 0, 0, 0, 0, 0 | 1,304, 1,382, 1,294, 1,376, 1,306, 1,390 |
+
+The second phase was tested only in a model of the window. With a round trip of 40 ms, its rate falls from 2,000/s to 320/s without the exemption of resends, and stays within 10% with it.
+
+**Cost.** None was visible, on a machine with a load of about 60. `bench onsale` at 60,000/s on four cores had a hot p99 of 110, 76 and 105 ms before, and 67, 47 and 98 ms after.
+At 200,000/s on three cores, a twofold overload, 8 s gave 738, 706 and 741 thousand commits before, and 779, 641 and 744 thousand after.
+
+**Still open.** If a whole window of consecutive appends lacks a quorum, nothing overtakes them, and the client cannot tell that from a stalled cluster. It sends no other call until the lane refuses them, after about 3 s.
+An exact fix needs the partitions of a call in the client, or a notice from the gateway.
+
+**Tests.** `TestAppendsWithoutAQuorumDoNotBlockOthersOfTheirClient` and `TestWindowKeepsTheRateOfCallsWithAQuorum`. `TestKnownBugUninterruptedAppendsWithoutAQuorumBlockTheirClient` is expected to fail.

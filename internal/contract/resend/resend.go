@@ -57,6 +57,11 @@ func (c *Call) WasOverloaded() bool {
 	return c.lastError != nil && c.lastError.Code == dcb.CodeOverloaded
 }
 
+// WasUnavailable reports whether the last send has failed as unavailable, or with an unknown outcome.
+func (c *Call) WasUnavailable() bool {
+	return c.lastError != nil && (c.lastError.Code == dcb.CodeUnavailable || c.lastError.Code == dcb.CodeOutcomeUnknown)
+}
+
 // RecordAbort ends the call in any state. unsent is the error of a call that was never sent.
 func (c *Call) RecordAbort(unsent *dcb.Error) {
 	switch {
