@@ -48,6 +48,8 @@ type pools struct {
 	appends, reads *credit.Pool
 	// largeAppends has those from minLargeAppendCost, one of which could exhaust the pool of all others.
 	largeAppends *credit.Pool
+	// transfers has the batches of imports and restores.
+	transfers *credit.Pool
 }
 
 func newPools(plan *memory.Plan, laneCount int) pools {
@@ -60,6 +62,7 @@ func newPools(plan *memory.Plan, laneCount int) pools {
 		largeMessages:  newMessagePool(plan.LargeMessages),
 		calls:          credit.NewFixedPool("unanswered requests", plan.Calls),
 		appends:        credit.NewPool("appends", plan.Appends, appendBytes/minWindowDivisor, appendBytes),
+		transfers:      credit.NewFixedPool("imported appends", plan.Transfers),
 		largeAppends:   credit.NewPool("large appends", plan.LargeAppends, appendBytes, appendBytes),
 		reads:          credit.NewPool("reads", plan.Reads, readBytes/minWindowDivisor, readBytes),
 	}

@@ -140,13 +140,10 @@ type registrar struct {
 
 func (r registrar) RegisterService(description *grpc.ServiceDesc, implementation any) {
 	r.server.grpcRights[description.ServiceName] = r.right
-	metered := r.server.meterService(*description, r.maxStreamedBytes)
-	for index, method := range description.Streams {
-		if r.right == RightAdmin && method.ClientStreams { // A restore sends many appends in one message.
-			metered.Streams[index] = method
-		}
+	if description.ServiceName == tagstorev1.Backup_ServiceDesc.ServiceName {
+		r.maxStreamedBytes = tagstorev1.MaxCopyBytes
 	}
-	r.server.grpcServer.RegisterService(metered, implementation)
+	r.server.grpcServer.RegisterService(r.server.meterService(*description, r.maxStreamedBytes), implementation)
 }
 
 // GetServiceInfo makes a registrar a reflection.GRPCServer.

@@ -12,6 +12,8 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/credit"
+	"github.com/wildgate/tagstore/internal/runtime/memory"
 	"github.com/wildgate/tagstore/internal/server/readbudget"
 	"github.com/wildgate/tagstore/internal/server/transfer"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
@@ -20,6 +22,13 @@ import (
 // maxPendingBatches bounds the submitted batches that one WriteAppends stream
 // queues for an answer. At the bound the stream stops receiving.
 const maxPendingBatches = 16
+
+const (
+	// batchCopyCount counts the copies of an append that is being written: the message, the rows of the lane, their block and its frames.
+	batchCopyCount = 4
+	// restoredAppendCost covers its request, its row and its state as a chain member. It is measured (journal/bug-import-exceeds-memory.md).
+	restoredAppendCost = 4 * callCost
+)
 
 type backupService struct {
 	tagstorev1.UnimplementedBackupServer
@@ -114,12 +123,31 @@ func (b *backupService) submitRestoreChange(ctx context.Context, right Right, ch
 	}, nil
 }
 
+// pendingBatch holds its credit until it has finished and been answered.
+type pendingBatch struct {
+	*transfer.Batch
+	account *credit.Account
+}
+
+// releaseBatch waits for the lane, which keeps the appends also after their stream has ended.
+func (b *backupService) releaseBatch(batch pendingBatch) {
+	_, _ = batch.AwaitOutcome(b.server.lifetime) // The stream has reported it, or has ended.
+	batch.account.Close()
+}
+
 func (b *backupService) WriteAppends(stream tagstorev1.Backup_WriteAppendsServer) error {
-	pending := make(chan *transfer.Batch, maxPendingBatches)
+	pending := make(chan pendingBatch, maxPendingBatches)
 	var receiveError error
 	go func() {
 		receiveError = b.receiveBatches(stream, pending)
 		close(pending)
+	}()
+	defer func() {
+		go func() {
+			for batch := range pending {
+				b.releaseBatch(batch)
+			}
+		}()
 	}()
 	for {
 		select {
@@ -131,7 +159,8 @@ func (b *backupService) WriteAppends(stream tagstorev1.Backup_WriteAppendsServer
 			}
 			outcome, err := batch.AwaitOutcome(stream.Context())
 			response := &tagstorev1.WriteAppendsResponse{AcknowledgedCount: uint32(outcome.AppendCount), DuplicateEventCount: outcome.DuplicateEventCount}
-			if sendError := stream.Send(response); sendError != nil {
+			sendError := stream.Send(response)
+			if b.releaseBatch(batch); sendError != nil {
 				return sendError
 			}
 			if err != nil {
@@ -141,8 +170,8 @@ func (b *backupService) WriteAppends(stream tagstorev1.Backup_WriteAppendsServer
 	}
 }
 
-// receiveBatches submits all appends of stream as one chain.
-func (b *backupService) receiveBatches(stream tagstorev1.Backup_WriteAppendsServer, pending chan<- *transfer.Batch) error {
+// receiveBatches submits all appends of stream as one chain. The caller must empty pending.
+func (b *backupService) receiveBatches(stream tagstorev1.Backup_WriteAppendsServer, pending chan<- pendingBatch) error {
 	ctx, chain := stream.Context(), b.server.config.Writer.OpenChain()
 	for {
 		message, err := stream.Recv()
@@ -152,25 +181,44 @@ func (b *backupService) receiveBatches(stream tagstorev1.Backup_WriteAppendsServ
 		if err != nil {
 			return err
 		}
-		if err := b.admitBatch(getCaller(ctx), message); err != nil {
+		account, err := b.admitBatch(ctx, message)
+		if err != nil {
 			return tagstorev1.ToGRPCError(err)
 		}
 		batch, err := chain.SubmitBatch(ctx, message.Appends, transfer.BatchOptions{RestoreVersion: message.RestoreVersion, PlanPosition: message.PlanPosition})
-		if err == nil {
-			err = transfer.SendValue(ctx, pending, batch)
-		}
 		if err != nil {
+			account.Close()
 			return err
 		}
+		pending <- pendingBatch{batch, account}
 	}
 }
 
-// admitBatch leaves the validation of the appends to transfer.ConvertAppends.
-func (b *backupService) admitBatch(caller *Token, message *tagstorev1.AppendBatch) error {
+// admitBatch waits for the credit of message. It leaves the validation of the appends to transfer.ConvertAppends.
+func (b *backupService) admitBatch(ctx context.Context, message *tagstorev1.AppendBatch) (*credit.Account, error) {
 	if count := len(message.Appends); count == 0 || count > tagstorev1.MaxBatchAppends {
-		return dcb.Errorf(dcb.CodeInvalidArgument, "appends has %d entries; expected 1 to %d", count, tagstorev1.MaxBatchAppends)
+		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "appends has %d entries; expected 1 to %d", count, tagstorev1.MaxBatchAppends)
 	}
-	return b.server.admitRequest(caller, RightAdmin, validRequest{})
+	if err := b.server.admitRequest(getCaller(ctx), RightAdmin, validRequest{}); err != nil {
+		return nil, err
+	}
+	account := b.server.pools.transfers.OpenAccount(newClient(ctx, nil))
+	if err := account.Acquire(ctx, estimateBatchCost(message), 0); err != nil {
+		account.Close()
+		return nil, err
+	}
+	return account, nil
+}
+
+func estimateBatchCost(message *tagstorev1.AppendBatch) int64 {
+	cost := batchCopyCount * message.SizeVT()
+	for _, stored := range message.Appends {
+		cost += restoredAppendCost
+		for _, event := range stored.Events {
+			cost += memory.EstimateDecodedBytes(0, len(event.Tags), len(event.Metadata)) + nameCost*(1+len(event.Tags))
+		}
+	}
+	return int64(cost)
 }
 
 func (b *backupService) FindKeys(stream tagstorev1.Backup_FindKeysServer) error {
@@ -182,7 +230,7 @@ func (b *backupService) FindKeys(stream tagstorev1.Backup_FindKeysServer) error 
 		if err != nil {
 			return err
 		}
-		uses, err := b.findKeyUses(getCaller(stream.Context()), message)
+		uses, err := b.findKeyUses(stream.Context(), message)
 		if err != nil {
 			return tagstorev1.ToGRPCError(err)
 		}
@@ -192,10 +240,12 @@ func (b *backupService) FindKeys(stream tagstorev1.Backup_FindKeysServer) error 
 	}
 }
 
-func (b *backupService) findKeyUses(caller *Token, message *tagstorev1.AppendBatch) ([]*tagstorev1.KeyUse, error) {
-	if err := b.admitBatch(caller, message); err != nil {
+func (b *backupService) findKeyUses(ctx context.Context, message *tagstorev1.AppendBatch) ([]*tagstorev1.KeyUse, error) {
+	account, err := b.admitBatch(ctx, message)
+	if err != nil {
 		return nil, err
 	}
+	defer account.Close()
 	requests, err := transfer.ConvertAppends(message.Appends, message.RestoreVersion)
 	if err != nil {
 		return nil, err

@@ -78,7 +78,9 @@ func (r *receiver) receiveMessage(message any) error {
 	}
 	r.size = data.Len()
 	r.message.finishUpload(r.size)
-	if generated, isGenerated := message.(generatedMessage); isGenerated {
+	// A batch of a restore has more entries than decodeMessage admits, and only an administrator can send one.
+	_, isBatch := message.(*tagstorev1.AppendBatch)
+	if generated, isGenerated := message.(generatedMessage); isGenerated && !isBatch {
 		message = decoderFunc(func(encoded []byte) error { return decodeMessage(encoded, generated) })
 	}
 	return tagstorev1.ToGRPCError(tagstorev1.Codec{}.Unmarshal(data, message))
