@@ -4,19 +4,24 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/wildgate/tagstore/internal/runtime/memory"
 	"github.com/wildgate/tagstore/internal/server/transfer"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
-const maxPrefetchedRanges = 8
+// readWindowBytes bounds the decoded pages that are read ahead.
+const readWindowBytes = 32 << 20
 
 // readAppends passes the appends in (after, through] to visit, in order and in non-empty pages.
 // Both positions must end an append. It fails unless every position is delivered exactly once.
 func (s *Store) readAppends(ctx context.Context, after, through uint64, visit func([]*storedAppend) error) error {
-	reader := transfer.RangeReader{ReadPage: s.readPage, MaxRangeCount: maxPrefetchedRanges}
+	var reader transfer.RangeReader
+	reader.ReadPage = func(ctx context.Context, after, through uint64, _ func(int64) bool) (*tagstorev1.ReadAppendsResponse, error) {
+		return s.readPage(ctx, after, through)
+	}
 	reader.GetNextRange = func(_ context.Context, position uint64) (uint64, uint64, error) { return position, through, nil }
 	position := after
-	err := reader.ReadAppends(ctx, after, func(page []*storedAppend) error {
+	err := reader.ReadAppends(ctx, transfer.NewWindow(memory.NewFixedShare(readWindowBytes), readWindowBytes), after, func(page []*storedAppend) error {
 		if err := transfer.AdvancePosition(&position, page); err != nil {
 			return err
 		}

@@ -6,8 +6,10 @@ import (
 	"io"
 	"path"
 	"slices"
+	"strconv"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
@@ -62,6 +64,10 @@ func (b *backupService) sendPage(stream grpc.ServerStream, selected backend.Reco
 	}
 	response, err := b.readPage(ctx, selected)
 	if err != nil {
+		return err
+	}
+	decodedBytes := strconv.FormatInt(transfer.EstimateDecodedBytes(response.Appends), 10)
+	if err := stream.SetHeader(metadata.Pairs(transfer.DecodedBytesHeader, decodedBytes)); err != nil {
 		return err
 	}
 	encoded, err := response.MarshalVT()

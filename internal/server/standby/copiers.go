@@ -10,16 +10,20 @@ import (
 )
 
 // One lane cannot store the appends of a whole cluster, so the copiers take stripes of positions in rotation. Each stores its stripe
-// while the earlier ones commit. A gateway that reaches the source adds itself to the copiers, and removes the one at whose stripe the head has stopped.
+// while the earlier ones commit. A gateway that reaches the source adds itself to the copiers. Each change of them discards all that is
+// read ahead, and only a copier can tell its own failure from a full link. So it removes itself, and the others remove it if it is down.
 
 const (
 	// stripeLength makes the handover, which waits for a commit and a head, small beside the stripe's own commits.
 	stripeLength = 1 << 15
-	// The stall timeout doubles with each removal, so that a slow link keeps a copier. It halves after each stallTimeoutHalfLife without one.
+	// A copier leaves once it has held up the head, or not reached the source, for the stall timeout.
+	// That doubles with each removal for a stall, and halves after each stallTimeoutHalfLife without one.
 	minStallTimeout      = time.Second
 	maxStallTimeout      = 32 * time.Second
 	stallTimeoutHalfLife = 15 * time.Second
-	// rejoinDelay keeps a removed gateway out, unless no copier remains.
+	// After foreignStallTimeout, another gateway removes a copier that has not left, such as one of the first release with standbys.
+	foreignStallTimeout = pageTimeout
+	// rejoinDelay keeps out a gateway that was removed although it reaches the source, unless no copier remains.
 	rejoinDelay = 10 * time.Second
 )
 
@@ -44,6 +48,8 @@ type copierPlanner struct {
 	// The head has been stalledHead, and behind a reachable source, since stalledAt.
 	stalledHead uint64
 	stalledAt   time.Time
+	// reachedAt is the latest time at which the gateway reached the source, or was no copier.
+	reachedAt time.Time
 	// stallTimeout was last changed at timeoutChangedAt.
 	stallTimeout     time.Duration
 	timeoutChangedAt time.Time
@@ -57,25 +63,38 @@ type copierObservation struct {
 	clusterMap          *protocol.ClusterMap
 	copiers             []protocol.NodeID
 	ownHead, sourceHead uint64
-	// canCopy is set if the gateway reaches the source, and knows of no divergence.
-	canCopy bool
+	// receivedAt is the latest time at which a part of a page has arrived. No stall counts before it.
+	receivedAt              time.Time
+	isReachable, isDiverged bool
 }
 
 // planChange returns nil if the copiers should stay as they are.
 func (p *copierPlanner) planChange(o copierObservation) *protocol.StandbyChange {
-	p.observeCopiers(o.copiers, o.now)
-	if !o.canCopy || o.ownHead >= o.sourceHead || o.ownHead != p.stalledHead {
+	p.observeCopiers(o)
+	canCopy, isCopier := o.isReachable && !o.isDiverged, slices.Contains(o.copiers, p.node)
+	if !canCopy || o.ownHead >= o.sourceHead || o.ownHead != p.stalledHead {
 		p.stalledHead, p.stalledAt = o.ownHead, o.now
 	}
+	if o.isReachable || !isCopier || p.reachedAt.IsZero() {
+		p.reachedAt = o.now
+	}
+	stallDuration := min(o.sampledAt.Sub(p.stalledAt), o.now.Sub(o.receivedAt))
 	downIndex := slices.IndexFunc(o.copiers, func(id protocol.NodeID) bool { return id != p.node && isDown(o.clusterMap, id) })
 	switch {
-	case !o.canCopy:
+	case o.now.Sub(p.reachedAt) >= p.stallTimeout:
+		return &protocol.StandbyChange{Action: protocol.ActionRemoveCopier, Copier: p.node}
+	case len(o.copiers) == 0 && o.isReachable: // Only a copier repeats the comparison that has shown a divergence.
+		return &protocol.StandbyChange{Action: protocol.ActionAddCopier, Copier: p.node}
+	case !canCopy:
 	case downIndex >= 0:
 		return &protocol.StandbyChange{Action: protocol.ActionRemoveCopier, Copier: o.copiers[downIndex]}
-	case len(o.copiers) == 0 || len(o.copiers) < protocol.MaxCopierCount && !slices.Contains(o.copiers, p.node) && !o.now.Before(p.mayJoinAt):
+	case len(o.copiers) < protocol.MaxCopierCount && !isCopier && !o.now.Before(p.mayJoinAt):
 		return &protocol.StandbyChange{Action: protocol.ActionAddCopier, Copier: p.node}
-	case o.sampledAt.Sub(p.stalledAt) >= p.stallTimeout && findCopier(o.copiers, o.ownHead+1) != p.node:
-		return &protocol.StandbyChange{Action: protocol.ActionRemoveCopier, Copier: findCopier(o.copiers, o.ownHead+1)}
+	default:
+		stalled := findCopier(o.copiers, o.ownHead+1)
+		if stalled == p.node && len(o.copiers) > 1 && stallDuration >= p.stallTimeout || stalled != p.node && stallDuration >= foreignStallTimeout {
+			return &protocol.StandbyChange{Action: protocol.ActionRemoveCopier, Copier: stalled}
+		}
 	}
 	return nil
 }
@@ -85,20 +104,21 @@ func isDown(clusterMap *protocol.ClusterMap, id protocol.NodeID) bool {
 	return node == nil || node.Down
 }
 
-func (p *copierPlanner) observeCopiers(copiers []protocol.NodeID, now time.Time) {
-	if now.Sub(p.timeoutChangedAt) >= stallTimeoutHalfLife {
-		p.stallTimeout, p.timeoutChangedAt = max(p.stallTimeout/2, minStallTimeout), now
+func (p *copierPlanner) observeCopiers(o copierObservation) {
+	if o.now.Sub(p.timeoutChangedAt) >= stallTimeoutHalfLife {
+		p.stallTimeout, p.timeoutChangedAt = max(p.stallTimeout/2, minStallTimeout), o.now
 	}
 	for _, id := range p.copiers {
-		if slices.Contains(copiers, id) {
+		// All copiers leave during an outage of the link, and are needed at once after it.
+		if slices.Contains(o.copiers, id) || !o.isReachable {
 			continue
 		}
-		if p.stallTimeout, p.timeoutChangedAt = min(2*p.stallTimeout, maxStallTimeout), now; id == p.node {
-			p.mayJoinAt = now.Add(rejoinDelay)
+		if p.stallTimeout, p.timeoutChangedAt = min(2*p.stallTimeout, maxStallTimeout), o.now; id == p.node {
+			p.mayJoinAt = o.now.Add(rejoinDelay)
 		}
 	}
-	if !slices.Equal(p.copiers, copiers) {
-		p.copiers, p.stalledAt = copiers, now
+	if !slices.Equal(p.copiers, o.copiers) {
+		p.copiers, p.stalledAt = o.copiers, o.now
 	}
 }
 
@@ -122,10 +142,13 @@ func (s *session) maintainCopiers(ctx context.Context) {
 			planner.stalledAt = time.Now() // The standby's own sequencer does not answer.
 			continue
 		}
-		o := copierObservation{now: time.Now(), clusterMap: s.config.GetView().Map, copiers: state.Standby.Copiers, canCopy: s.source.isReachable()}
+		o := copierObservation{now: time.Now(), clusterMap: s.config.GetView().Map, copiers: state.Standby.Copiers, isReachable: s.source.isReachable()}
+		if receivedAt := s.source.receivedAt.Load(); receivedAt != nil {
+			o.receivedAt = *receivedAt
+		}
 		s.updateLocked(func() {
 			o.ownHead, o.sourceHead, o.sampledAt = s.lag.ownHead, s.lag.sourceHead, s.lag.sampledAt
-			o.canCopy = o.canCopy && !errors.Is(s.failure, errDiverged)
+			o.isDiverged = errors.Is(s.failure, errDiverged)
 		})
 		if !slices.Equal(planner.copiers, o.copiers) {
 			stopCopy()
@@ -133,10 +156,10 @@ func (s *session) maintainCopiers(ctx context.Context) {
 		}
 		if change := planner.planChange(o); change != nil {
 			if change.Action == protocol.ActionRemoveCopier {
-				if !isDown(o.clusterMap, change.Copier) && !s.confirmStall(ctx, o.ownHead) {
+				if o.isReachable && !isDown(o.clusterMap, change.Copier) && !s.confirmStall(ctx, o.ownHead) {
 					continue
 				}
-				s.config.Logger.Warn("removing a copier of the standby, because it is down or the head has stopped", "node", change.Copier, "head", o.ownHead)
+				s.config.Logger.Warn("removing a copier of the standby, because it is down, does not reach the source, or has stopped the head", "node", change.Copier, "head", o.ownHead)
 			}
 			_, _ = s.changeState(ctx, &protocol.RestoreChange{ExpectedVersion: s.state.Version, Standby: change}) // The next round repeats it.
 		}

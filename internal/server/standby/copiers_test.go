@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc"
 
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -28,7 +27,7 @@ func TestStripesCoverEveryPositionOnce(t *testing.T) {
 	}
 }
 
-// plannerHarness is the gateway "a" of a standby whose head is in the stripe of "b".
+// plannerHarness is the gateway "a" of a standby whose head is in the stripe of "b", unless a test moves it.
 type plannerHarness struct {
 	copierPlanner
 	copierObservation
@@ -37,7 +36,7 @@ type plannerHarness struct {
 
 func newPlannerHarness() *plannerHarness {
 	h := &plannerHarness{copierPlanner: copierPlanner{node: "a"}, copierObservation: copierObservation{
-		now: time.Unix(1e9, 0), clusterMap: &protocol.ClusterMap{}, copiers: []protocol.NodeID{"a", "b", "c"}, ownHead: stripeLength, sourceHead: 2 * stripeLength, canCopy: true,
+		now: time.Unix(1e9, 0), clusterMap: &protocol.ClusterMap{}, copiers: []protocol.NodeID{"a", "b", "c"}, ownHead: stripeLength, sourceHead: 2 * stripeLength, isReachable: true,
 	}}
 	for _, id := range h.copierObservation.copiers {
 		h.clusterMap.Nodes = append(h.clusterMap.Nodes, protocol.Node{NodeInfo: protocol.NodeInfo{ID: id}})
@@ -53,30 +52,57 @@ func (h *plannerHarness) planAfter(duration time.Duration) *protocol.StandbyChan
 	return h.planChange(h.copierObservation)
 }
 
-func TestStalledCopierIsRemovedWithAGrowingTimeout(t *testing.T) {
+var ownRemoval = &protocol.StandbyChange{Action: protocol.ActionRemoveCopier, Copier: "a"}
+
+func TestStalledCopierLeavesWithAGrowingTimeout(t *testing.T) {
 	h := newPlannerHarness()
+	h.ownHead = 0
+	require.Nil(t, h.planAfter(0))
 	require.Nil(t, h.planAfter(minStallTimeout/2))
-	require.Equal(t, &protocol.StandbyChange{Action: protocol.ActionRemoveCopier, Copier: "b"}, h.planAfter(minStallTimeout/2))
+	require.Equal(t, ownRemoval, h.planAfter(minStallTimeout/2))
 	h.copierObservation.copiers = []protocol.NodeID{"a", "c"}
 	require.Nil(t, h.planAfter(0))
 	require.Nil(t, h.planAfter(minStallTimeout))
-	require.Equal(t, &protocol.StandbyChange{Action: protocol.ActionRemoveCopier, Copier: "c"}, h.planAfter(minStallTimeout))
+	require.Equal(t, ownRemoval, h.planAfter(minStallTimeout))
 	h.copierObservation.copiers = []protocol.NodeID{"a"}
 	require.Nil(t, h.planAfter(0))
 	require.Nil(t, h.planAfter(2*maxStallTimeout))
 }
 
+// The other copier may be waiting for a full link.
+func TestAnotherCopierIsRemovedOnlyAfterTheTimeoutOfItsPage(t *testing.T) {
+	h := newPlannerHarness()
+	require.Nil(t, h.planAfter(pageTimeout-time.Second))
+	require.Equal(t, &protocol.StandbyChange{Action: protocol.ActionRemoveCopier, Copier: "b"}, h.planAfter(time.Second))
+}
+
 func TestNoCopierIsRemovedWithoutEvidence(t *testing.T) {
 	for name, change := range map[string]func(*plannerHarness){
-		"the source is idle":        func(h *plannerHarness) { h.sourceHead = h.ownHead },
-		"the source is unreachable": func(h *plannerHarness) { h.canCopy = false },
-		"the link has just failed":  func(h *plannerHarness) { h.isLinkCut = true },
-		"the head advances":         func(h *plannerHarness) { h.ownHead++ },
+		"the source is idle":       func(h *plannerHarness) { h.sourceHead = h.ownHead },
+		"the source has diverged":  func(h *plannerHarness) { h.isDiverged = true },
+		"the link has just failed": func(h *plannerHarness) { h.isLinkCut = true },
+		"the head advances":        func(h *plannerHarness) { h.ownHead++ },
+		"pages are arriving":       func(h *plannerHarness) { h.receivedAt = h.now.Add(foreignStallTimeout) },
 	} {
-		h := newPlannerHarness()
-		change(h)
-		require.Nil(t, h.planAfter(maxStallTimeout), name)
+		for _, head := range []uint64{0, stripeLength} {
+			h := newPlannerHarness()
+			h.ownHead = head
+			h.planAfter(0)
+			change(h)
+			require.Nil(t, h.planAfter(foreignStallTimeout), "%s at head %d", name, head)
+		}
 	}
+}
+
+func TestCopierLeavesWhileItDoesNotReachTheSource(t *testing.T) {
+	h := newPlannerHarness()
+	h.isReachable = false
+	require.Nil(t, h.planAfter(minStallTimeout/2))
+	require.Equal(t, ownRemoval, h.planAfter(minStallTimeout/2))
+	h.copierObservation.copiers = []protocol.NodeID{"b", "c"}
+	require.Nil(t, h.planAfter(time.Second))
+	h.isReachable = true
+	require.Equal(t, &protocol.StandbyChange{Action: protocol.ActionAddCopier, Copier: "a"}, h.planAfter(0))
 }
 
 func TestDownCopierIsRemovedAtOnceAndARemovedOneWaits(t *testing.T) {
@@ -93,11 +119,10 @@ func TestDownCopierIsRemovedAtOnceAndARemovedOneWaits(t *testing.T) {
 
 // slowSource serves a page after pageDelay.
 type slowSource struct {
-	tagstorev1.BackupClient
 	pageDelay time.Duration
 }
 
-func (s slowSource) ReadAppends(ctx context.Context, _ *tagstorev1.ReadAppendsRequest, _ ...grpc.CallOption) (*tagstorev1.ReadAppendsResponse, error) {
+func (s slowSource) readAnnouncedPage(ctx context.Context, _ *tagstorev1.ReadAppendsRequest, _ func(int64) bool) (*tagstorev1.ReadAppendsResponse, error) {
 	return &tagstorev1.ReadAppendsResponse{}, waitFor(ctx, s.pageDelay)
 }
 
@@ -115,8 +140,8 @@ func (r *removalRecorder) SubmitRestoreChanges(calls []backend.RestoreChangeCall
 }
 
 func TestCopierIsRemovedOnlyIfItIsSlowerThanTheSource(t *testing.T) {
-	const commitInterval = 3 * minStallTimeout
-	for pageDelay, isRemoved := range map[time.Duration]bool{commitInterval: false, time.Millisecond: true} {
+	const commitInterval = 3 * foreignStallTimeout / 2
+	for pageDelay, isRemoved := range map[time.Duration]bool{foreignStallTimeout - time.Second: false, time.Millisecond: true} {
 		synctest.Test(t, func(t *testing.T) {
 			// The list of copiers is full, so the gateway only watches.
 			state, view, archive := backend.RestoreState{Restore: protocol.Restore{Standby: &protocol.Standby{}}}, &protocol.View{Map: &protocol.ClusterMap{}}, &removalRecorder{}
@@ -127,7 +152,7 @@ func TestCopierIsRemovedOnlyIfItIsSlowerThanTheSource(t *testing.T) {
 			s := &session{Follower: NewFollower(Config{Node: "a", Archive: archive, GetView: func() *protocol.View { return view }, Logger: slog.New(slog.DiscardHandler)})}
 			ctx, cancel := context.WithTimeout(t.Context(), 5*commitInterval)
 			defer cancel()
-			s.source.recordPoll(ctx, &endpoint{BackupClient: slowSource{pageDelay: pageDelay}}, nil)
+			s.source.recordPoll(ctx, "source", slowSource{pageDelay: pageDelay}, nil)
 			go func() {
 				for start := time.Now(); ctx.Err() == nil; _ = waitFor(ctx, copyPollInterval) {
 					s.Follower.state.Store(&State{state, time.Now()})

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -17,15 +16,12 @@ import (
 )
 
 const (
-	// The ranges that are read ahead, at about 1 MiB each, must cover the round trip. The unacknowledged batches should cover two stripes,
-	// so that a slow copier stores its next one while the previous commits.
-	// The window allows one full range and one full batch for every memoryBytesPerWindowUnit of Config.Memory.
-	memoryBytesPerWindowUnit     = 3 << 20
-	minWindowSize, maxWindowSize = 4, 96
-	maxBatchAppends              = 1024
-	// A batch is full with maxBatchAppends or fullBatchBytes, and counts as at least 1/maxBatchesPerUnit of that.
-	fullBatchBytes    = 1 << 20
-	maxBatchesPerUnit = 32
+	// The pages that are read ahead must cover the round trip. The unacknowledged batches should cover two stripes, so that a slow copier
+	// stores its next one while the previous commits. Each may take half of Config.Memory, up to these bounds.
+	maxPageWindowBytes, maxBatchWindowBytes = 192 << 20, 96 << 20
+	maxBatchAppends                         = 1024
+	// A lane keeps at least minAppendWeight for an append. minBatchWeight bounds the count of batches.
+	minAppendWeight, minBatchWeight = 1 << 10, 32 << 10
 	// No standby commits a position faster than minCommitTime, so a copier polls for its turn accordingly.
 	minCommitTime       = 500 * time.Nanosecond
 	minTurnPollInterval = time.Millisecond
@@ -73,7 +69,7 @@ type copyRun struct {
 	chain     *transfer.Chain
 	submitted chan submittedBatch
 	// window has the getBatchWeight of each unacknowledged batch.
-	window *semaphore.Weighted
+	window *transfer.Window
 	// submittedPosition is the last one of the latest batch, or the head before the first.
 	submittedPosition uint64
 }
@@ -101,14 +97,16 @@ func (s *session) copyAppends(ctx context.Context, copiers []protocol.NodeID) er
 			s.failure = nil
 		}
 	})
-	windowSize := int(min(max(s.config.Memory.MaxBytes/memoryBytesPerWindowUnit, minWindowSize), maxWindowSize))
 	r := &copyRun{session: s, copiers: copiers, chain: s.config.Writer.OpenChain(), submittedPosition: state.Head}
-	r.window, r.submitted = semaphore.NewWeighted(int64(windowSize)*fullBatchBytes), make(chan submittedBatch, windowSize*maxBatchesPerUnit)
+	share := s.config.Memory
+	r.window, r.submitted = transfer.NewWindow(share, min(share.MaxBytes/2, maxBatchWindowBytes)), make(chan submittedBatch, maxBatchWindowBytes/minBatchWeight)
+	defer r.window.Close()
 	r.tasks, ctx = errgroup.WithContext(ctx)
-	s.reader.ReadPage, s.reader.GetNextRange, s.reader.MaxRangeCount = s.source.readPage, r.waitForRange, windowSize
+	s.reader.ReadPage, s.reader.GetNextRange = s.source.readReservedPage, r.waitForRange
 	r.tasks.Go(func() error {
 		defer close(r.submitted)
-		return s.reader.ReadAppends(ctx, state.Head, func(page []*tagstorev1.StoredAppend) error { return r.submitPage(ctx, page) })
+		pageWindow := transfer.NewWindow(share, min(share.MaxBytes/2, maxPageWindowBytes))
+		return s.reader.ReadAppends(ctx, pageWindow, state.Head, func(page []*tagstorev1.StoredAppend) error { return r.submitPage(ctx, page) })
 	})
 	r.tasks.Go(func() error { return r.awaitBatches(ctx) })
 	return r.tasks.Wait()
@@ -141,8 +139,8 @@ func (r *copyRun) submitPage(ctx context.Context, page []*tagstorev1.StoredAppen
 			r.tasks.Go(func() error { return r.pollHead(ctx, precedingPosition, func() uint64 { return 0 }) })
 		}
 		weight := getBatchWeight(appends)
-		if r.window.Acquire(ctx, weight) != nil {
-			return context.Cause(ctx)
+		if err := r.window.Acquire(ctx, weight); err != nil {
+			return err
 		}
 		batch, err := r.chain.SubmitBatch(ctx, appends, transfer.BatchOptions{RestoreVersion: r.state.Version, AwaitsHead: followsOtherCopier})
 		if err != nil {
@@ -154,13 +152,9 @@ func (r *copyRun) submitPage(ctx context.Context, page []*tagstorev1.StoredAppen
 	return nil
 }
 
-// getBatchWeight returns the part of fullBatchBytes that appends take of the window.
+// getBatchWeight returns the memory of appends until they commit: their decoded form, and as much for the lane's encoding.
 func getBatchWeight(appends []*tagstorev1.StoredAppend) int64 {
-	byteCount := 0
-	for _, stored := range appends {
-		byteCount += max(stored.SizeVT(), fullBatchBytes/maxBatchAppends)
-	}
-	return int64(min(max(byteCount, fullBatchBytes/maxBatchesPerUnit), fullBatchBytes))
+	return max(2*transfer.EstimateDecodedBytes(appends), int64(len(appends))*minAppendWeight, minBatchWeight)
 }
 
 // pollHead returns once the standby's head is at most the result of getMargin before position.

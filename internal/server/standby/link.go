@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -32,8 +33,8 @@ const (
 // endpoint is one address of a cluster. Addresses that the cluster advertises are never used, since another region may not reach them.
 type endpoint struct {
 	tagstorev1.BackupClient
-	address    string
-	connection *grpc.ClientConn
+	address, token string
+	connection     *grpc.ClientConn
 }
 
 // BuildClientConfig returns the settings with which link reaches its source.
@@ -50,14 +51,17 @@ func BuildClientConfig(link protocol.SourceLink) (client.Config, error) {
 	return config, nil
 }
 
-// dialEndpoint connects at the first call.
-func dialEndpoint(address string, config client.Config) (*endpoint, error) {
+// dialEndpoint connects at the first call. receivedAt, unless nil, gets the time of each arrival of bytes.
+func dialEndpoint(address string, config client.Config, receivedAt *atomic.Pointer[time.Time]) (*endpoint, error) {
 	if _, _, err := net.SplitHostPort(address); err != nil || strings.Contains(address, "/") {
 		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "endpoint %q is not a gRPC address of the form HOST:PORT", address)
 	}
 	transport := insecure.NewCredentials()
 	if config.TLS != nil {
 		transport = tcp.NewTLSCredentials(config.TLS)
+	}
+	if receivedAt != nil {
+		transport = monitoredCredentials{transport, receivedAt}
 	}
 	connection, err := grpc.NewClient("passthrough:///"+address,
 		grpc.WithTransportCredentials(transport),
@@ -70,13 +74,17 @@ func dialEndpoint(address string, config client.Config) (*endpoint, error) {
 			Backoff: backoff.Config{BaseDelay: retryDelay, Multiplier: 1.6, Jitter: 0.2, MaxDelay: maxReconnectDelay}, MinConnectTimeout: connectTimeout,
 		}),
 		grpc.WithUnaryInterceptor(func(ctx context.Context, method string, request, response any, target *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
-			if config.Token != "" {
-				ctx = metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+config.Token)
-			}
-			return tagstorev1.FromGRPCError(invoke(ctx, method, request, response, target, options...))
+			return tagstorev1.FromGRPCError(invoke(addToken(ctx, config.Token), method, request, response, target, options...))
 		}),
 	)
-	return &endpoint{BackupClient: tagstorev1.NewBackupClient(connection), address: address, connection: connection}, err
+	return &endpoint{BackupClient: tagstorev1.NewBackupClient(connection), address: address, token: config.Token, connection: connection}, err
+}
+
+func addToken(ctx context.Context, token string) context.Context {
+	if token == "" {
+		return ctx
+	}
+	return metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+token)
 }
 
 // selectCluster makes every other cluster than clusterID, unless that is empty, refuse the calls of the result.

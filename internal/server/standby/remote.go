@@ -43,7 +43,7 @@ type remoteCluster struct {
 func dialCluster(role clusterRole, config client.Config, timeout time.Duration) (*remoteCluster, error) {
 	c := &remoteCluster{clusterRole: role, clusterID: config.ClusterID, timeout: timeout, tlsConfig: config.TLS}
 	for _, address := range config.Endpoints {
-		dialed, err := dialEndpoint(address, config)
+		dialed, err := dialEndpoint(address, config, nil)
 		if err != nil {
 			c.closeConnections()
 			return nil, err

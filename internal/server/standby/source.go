@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/server/transfer"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -21,6 +23,7 @@ const (
 	copyPollInterval  = 25 * time.Millisecond
 	watchPollInterval = 250 * time.Millisecond
 	// pollTimeout ends the use of an endpoint. pageTimeout matters only behind a load balancer, where a poll may reach another node.
+	// It doubles with each attempt that it ends, so that a page can cross any link.
 	pollTimeout = 2 * time.Second
 	pageTimeout = time.Minute
 	// maxPageAttemptCount failures of one page end a copy.
@@ -29,17 +32,25 @@ const (
 
 var errUnreachable = errors.New("no endpoint of the source answers")
 
+// pageSource is the connection for the pages of one endpoint.
+type pageSource interface {
+	readAnnouncedPage(ctx context.Context, request *tagstorev1.ReadAppendsRequest, reserve func(decodedBytes int64) bool) (*tagstorev1.ReadAppendsResponse, error)
+}
+
 // usableEndpoint has a context that ends with the first failed poll.
 type usableEndpoint struct {
-	*endpoint
-	ctx    context.Context
-	cancel context.CancelFunc
+	pageSource
+	address string
+	ctx     context.Context
+	cancel  context.CancelFunc
 }
 
 // sourceEndpoints spreads the reads of pages over the usable endpoints. It is safe for concurrent use.
 type sourceEndpoints struct {
 	clusterID   string
 	headChanges chan struct{}
+	// receivedAt is the time of the latest bytes on any connection for pages, or nil.
+	receivedAt atomic.Pointer[time.Time]
 
 	mutex     sync.Mutex
 	usable    []*usableEndpoint
@@ -60,13 +71,13 @@ func (e *sourceEndpoints) selectEndpoint(step int) *usableEndpoint {
 	return e.usable[e.readCount%len(e.usable)]
 }
 
-// recordPoll makes polled usable if err is nil, and otherwise cancels its reads. It reports whether any endpoint is usable.
-func (e *sourceEndpoints) recordPoll(ctx context.Context, polled *endpoint, err error) (isReachable bool) {
+// recordPoll makes pages, at address, usable if err is nil, and otherwise cancels its reads. It reports whether any endpoint is usable.
+func (e *sourceEndpoints) recordPoll(ctx context.Context, address string, pages pageSource, err error) (isReachable bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	switch index := slices.IndexFunc(e.usable, func(usable *usableEndpoint) bool { return usable.endpoint == polled }); {
+	switch index := slices.IndexFunc(e.usable, func(usable *usableEndpoint) bool { return usable.pageSource == pages }); {
 	case err == nil && index < 0:
-		added := &usableEndpoint{endpoint: polled}
+		added := &usableEndpoint{pageSource: pages, address: address}
 		added.ctx, added.cancel = context.WithCancel(ctx)
 		e.usable = append(e.usable, added)
 	case err != nil && index >= 0:
@@ -88,17 +99,30 @@ func (e *sourceEndpoints) bindToReachability(ctx context.Context) (_ context.Con
 }
 
 func (e *sourceEndpoints) readPage(ctx context.Context, after, through uint64) (*tagstorev1.ReadAppendsResponse, error) {
-	for attemptCount := 1; ; attemptCount++ {
+	return e.readReservedPage(ctx, after, through, acceptAnyPage)
+}
+
+func acceptAnyPage(int64) bool { return true }
+
+// readReservedPage implements transfer.RangeReader.ReadPage.
+func (e *sourceEndpoints) readReservedPage(ctx context.Context, after, through uint64, reserve func(decodedBytes int64) bool) (*tagstorev1.ReadAppendsResponse, error) {
+	return e.readAnnouncedPage(ctx, &tagstorev1.ReadAppendsRequest{After: after, Through: through}, reserve)
+}
+
+func (e *sourceEndpoints) readAnnouncedPage(ctx context.Context, request *tagstorev1.ReadAppendsRequest, reserve func(decodedBytes int64) bool) (*tagstorev1.ReadAppendsResponse, error) {
+	for attemptCount, timeout := 1, pageTimeout; ; attemptCount++ {
 		selected := e.selectEndpoint(1)
 		if selected == nil {
 			return nil, errUnreachable
 		}
-		attemptContext, cancel := context.WithTimeout(selectCluster(ctx, e.clusterID), pageTimeout)
+		attemptContext, cancel := context.WithTimeout(selectCluster(ctx, e.clusterID), timeout)
 		stopWatching := context.AfterFunc(selected.ctx, cancel)
-		page, err := selected.ReadAppends(attemptContext, &tagstorev1.ReadAppendsRequest{After: after, Through: through})
-		stopWatching()
-		if cancel(); err == nil {
-			return page, nil
+		page, err := selected.readAnnouncedPage(attemptContext, request, reserve)
+		if stopWatching(); errors.Is(attemptContext.Err(), context.DeadlineExceeded) {
+			timeout *= 2
+		}
+		if cancel(); err == nil || errors.Is(err, transfer.ErrPageNotReserved) {
+			return page, err
 		}
 		if !dcb.GetCode(err).IsTransient() || attemptCount == maxPageAttemptCount {
 			return nil, fmt.Errorf("%s: %w", selected.address, err)
@@ -113,18 +137,23 @@ func (e *sourceEndpoints) readPage(ctx context.Context, after, through uint64) (
 func (s *session) watchEndpoint(ctx context.Context, index int) {
 	link := s.state.Standby.Link
 	config, err := BuildClientConfig(link)
-	var polled *endpoint
+	var polled, pages *endpoint
 	if err == nil {
-		polled, err = dialEndpoint(link.Endpoints[index], config)
+		polled, err = dialEndpoint(link.Endpoints[index], config, nil)
+	}
+	if err == nil {
+		defer polled.connection.Close()
+		pages, err = dialEndpoint(link.Endpoints[index], config, &s.source.receivedAt)
 	}
 	if err != nil {
 		s.recordFailure(err)
 		return
 	}
-	defer polled.connection.Close()
+	defer pages.connection.Close()
 	s.repeatPoll(ctx, index, len(link.Endpoints), func() error {
-		err := s.pollEndpoint(ctx, polled)
-		if !s.source.recordPoll(ctx, polled, err) {
+		pages.connection.Connect()
+		err := s.pollEndpoint(ctx, polled, pages)
+		if !s.source.recordPoll(ctx, polled.address, pages, err) {
 			s.recordFailure(fmt.Errorf("%s: %w", polled.address, err))
 		}
 		return err
@@ -148,7 +177,7 @@ func (s *session) repeatPoll(ctx context.Context, index, endpointCount int, poll
 }
 
 // pollEndpoint records the source's head if the events through it may be copied under the state of s.
-func (s *session) pollEndpoint(ctx context.Context, polled *endpoint) error {
+func (s *session) pollEndpoint(ctx context.Context, polled, pages *endpoint) error {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	ownHead, _ := s.getHeads()
@@ -160,7 +189,7 @@ func (s *session) pollEndpoint(ctx context.Context, polled *endpoint) error {
 	if err := s.checkSource(ctx, source, ownHead); err != nil {
 		return err
 	}
-	s.source.recordPoll(context.WithoutCancel(ctx), polled, nil)
+	s.source.recordPoll(context.WithoutCancel(ctx), polled.address, pages, nil)
 	s.recordSample(headSample{source.Head, requestedAt})
 	select {
 	case s.source.headChanges <- struct{}{}:
