@@ -68,6 +68,8 @@ type KeyUse struct {
 type RestoreState struct {
 	protocol.Restore
 	Head uint64
+	// FormerClusterIDs is the result of protocol.ClusterMap.ListFormerHistoryIDs.
+	FormerClusterIDs []string
 }
 
 // NewRestoreInProgressError refuses a call that needs the whole history.

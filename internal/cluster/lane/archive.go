@@ -50,7 +50,7 @@ func (q *restoreChangeQuery) handleHead(head uint64) {
 	q.chains.wakeHeadWaiters()
 	switch change := q.call.Request; {
 	case change == nil || !q.heads.restore.AdmitsChange(change, head):
-		q.finishCall(backend.RestoreState{Restore: q.heads.restore, Head: head}, nil)
+		q.finishCall(backend.RestoreState{Restore: q.heads.restore, Head: head, FormerClusterIDs: q.topology.clusterMap.ListFormerHistoryIDs()}, nil)
 	case q.now-q.startedAt >= replicaTimeout:
 		q.continueCall(dcb.Errorf(dcb.CodeOutcomeUnknown, "the sequencer has not applied the change of the restore state within %v", replicaTimeout))
 	default:

@@ -64,5 +64,14 @@ func (h *History) Code(c *Codec) {
 
 const clusterIDFormat = "%016x"
 
+// ListFormerHistoryIDs has each earlier result of FormatHistoryID. If several recoveries have started one history, it also has IDs that no cluster had.
+func (m *ClusterMap) ListFormerHistoryIDs() (formerIDs []string) {
+	historyID := m.ClusterID
+	for _, id := range m.History.Recoveries {
+		formerIDs, historyID = append(formerIDs, fmt.Sprintf(clusterIDFormat, historyID)), historyID^id
+	}
+	return formerIDs
+}
+
 // FormatHistoryID returns dcb.Status.ClusterID.
 func (m *ClusterMap) FormatHistoryID() string { return fmt.Sprintf(clusterIDFormat, m.GetHistoryID()) }

@@ -47,13 +47,13 @@ func describeBackupService() *grpc.ServiceDesc {
 		if err := stream.RecvMsg(&request); err != nil {
 			return err
 		}
-		return tagstorev1.ToGRPCError(server.(*backupService).sendPage(stream, backend.RecordRange{After: request.After, Through: request.Through}))
+		return tagstorev1.ToGRPCError(server.(*backupService).sendPage(stream, &request))
 	}})
 	return &service
 }
 
-func (b *backupService) sendPage(stream grpc.ServerStream, selected backend.RecordRange) error {
-	ctx := stream.Context()
+func (b *backupService) sendPage(stream grpc.ServerStream, request *tagstorev1.ReadAppendsRequest) error {
+	ctx, selected := stream.Context(), backend.RecordRange{After: request.After, Through: request.Through}
 	if err := b.server.admitRequest(getCaller(ctx), RightBackup, selected); err != nil {
 		return err
 	}
@@ -65,6 +65,9 @@ func (b *backupService) sendPage(stream grpc.ServerStream, selected backend.Reco
 	response, err := b.readPage(ctx, selected)
 	if err != nil {
 		return err
+	}
+	if request.OmitsIntactAppends {
+		response.Appends = slices.DeleteFunc(response.Appends, func(stored *tagstorev1.StoredAppend) bool { return !stored.HasErasedEvent() })
 	}
 	decodedBytes := strconv.FormatInt(transfer.EstimateDecodedBytes(response.Appends), 10)
 	if err := stream.SetHeader(metadata.Pairs(transfer.DecodedBytesHeader, decodedBytes)); err != nil {
@@ -125,7 +128,7 @@ func (b *backupService) submitRestoreChange(ctx context.Context, right Right, ch
 	return &tagstorev1.RestoreState{
 		Version: state.Version, SourceId: state.SourceID, ChangePosition: state.Position, Head: state.Head, ClusterId: b.server.config.GetClusterID(),
 		Histories: tagstorev1.FromHistories(state.Histories), ClusterVersion: uint32(b.server.config.GetClusterVersion()),
-		Standby: describeStandby(state.Standby, right), PredecessorId: state.PredecessorID, SuccessorId: state.SuccessorID,
+		Standby: describeStandby(state.Standby, right), PredecessorId: state.PredecessorID, SuccessorId: state.SuccessorID, FormerClusterIds: state.FormerClusterIDs,
 	}, nil
 }
 

@@ -62,6 +62,10 @@ type Follower struct {
 	// failure is the latest one since failedAt. The standby has neither advanced nor been current since then.
 	failure  error
 	failedAt time.Time
+	// successorID is the cluster in whose favour the source has been read-only since retiredAt, or empty.
+	successorID string
+	retiredAt   time.Time
+	erasures    erasureCheck
 }
 
 // NewFollower returns a follower that does nothing before Run.
@@ -161,6 +165,14 @@ func (f *Follower) recordSample(sample headSample) {
 	})
 }
 
+func (f *Follower) recordSuccessor(successorID string) {
+	f.updateLocked(func() {
+		if successorID != f.successorID {
+			f.successorID, f.retiredAt = successorID, time.Now()
+		}
+	})
+}
+
 func (f *Follower) recordFailure(err error) {
 	f.updateLocked(func() {
 		if f.failure == nil {
@@ -193,11 +205,18 @@ func (f *Follower) GetReport() (report *protocol.StandbyReport, problems []dcb.P
 			Description: fmt.Sprintf("the standby does not follow its source: %v", f.failure),
 			Action:      "check the source and the link to it. To change the endpoints or credentials, repeat `tagstore standby start`",
 		}}
-	case !f.lag.currentAt.IsZero() && report.Lag >= maxHealthyLag:
+	case f.successorID != "" && time.Since(f.retiredAt) >= failureTolerance:
+		problems = []dcb.Problem{{
+			Description: fmt.Sprintf("the source is read-only in favour of cluster %s, and this cluster is still its standby", f.successorID),
+			Action: "if this cluster was to take over, no cluster accepts appends: repeat `tagstore standby promote`, or run `tagstore standby cancel-promotion`. " +
+				"Otherwise follow that cluster with `tagstore standby start`",
+		}}
+	// Before the first sample, the lag is the age of the last event, which an idle source also has.
+	case (!f.lag.currentAt.IsZero() || f.lag.sourceHead > f.lag.ownHead) && report.Lag >= maxHealthyLag:
 		problems = []dcb.Problem{{
 			Description: fmt.Sprintf("the standby is more than %v behind its source", maxHealthyLag),
 			Action:      "wait if its position approaches that of the source. Otherwise check the bandwidth of the link and the load of the standby",
 		}}
 	}
-	return report, problems
+	return report, append(problems, f.erasures.listProblems()...)
 }

@@ -35,3 +35,11 @@ func TestLagIsTheAgeOfTheLatestHeadThatTheStandbyHas(t *testing.T) {
 	require.Len(t, tracker.samples, maxSampleCount)
 	requireLag(10 * time.Second)
 }
+
+func TestRestartedStandbyReportsItsLag(t *testing.T) {
+	for sourceHead, problemCount := range map[uint64]int{0: 0, 9: 1} {
+		f := &Follower{isWatching: true, lag: lagTracker{ownHead: 5, sourceHead: sourceHead, lastEventAt: time.Now().Add(-2 * maxHealthyLag)}}
+		_, problems := f.GetReport()
+		require.Len(t, problems, problemCount, "source head %d", sourceHead)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/server/transfer"
@@ -24,6 +25,11 @@ func describeSource(action protocol.StandbyAction, source *tagstorev1.RestoreSta
 func continuesHistory(state *tagstorev1.RestoreState, clusterID string) bool {
 	_, exists := state.Histories.ToDCB().Find(clusterID)
 	return exists || state.ClusterId == clusterID
+}
+
+// isSameCluster reports whether the cluster with state has the ID clusterID, or had it before a forced recovery.
+func isSameCluster(state *tagstorev1.RestoreState, clusterID string) bool {
+	return state.ClusterId == clusterID || slices.Contains(state.FormerClusterIds, clusterID)
 }
 
 // checkClusterVersions refuses a source whose appends the standby could not store unchanged.

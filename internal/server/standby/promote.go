@@ -187,7 +187,7 @@ func (p *promoter) promoteWithoutLoss(ctx context.Context) (*tagstorev1.RestoreS
 		}
 		source, err := p.source.getState(ctx)
 		if err == nil {
-			p.mayHaveSuccessor, err = source.SuccessorId == own.ClusterId, checkPromotion(own, source)
+			p.mayHaveSuccessor, err = isSameCluster(own, source.SuccessorId), checkPromotion(own, source)
 		}
 		if err == nil {
 			err = compareAppends(ctx, p.standby.readPage, p.source.readPage, own.Head)
@@ -251,7 +251,7 @@ func checkRetirement(own, source *tagstorev1.RestoreState) error {
 		return fmt.Errorf("the source is itself a standby of cluster %s; promote it first, or follow that cluster with `tagstore standby start`", source.Standby.SourceId)
 	case source.SourceId != 0:
 		return errUnfinishedRestore
-	case source.SuccessorId != "" && source.SuccessorId != own.ClusterId:
+	case source.SuccessorId != "" && !isSameCluster(own, source.SuccessorId):
 		return fmt.Errorf("cluster %s takes over from the source; follow it with `tagstore standby start`", source.SuccessorId)
 	}
 	return nil
@@ -349,7 +349,7 @@ func fenceStandby(ctx context.Context, config client.Config, source *tagstorev1.
 		return fmt.Errorf("cluster %s has been promoted already, and the source accepts appends too; make it read-only with `tagstore standby promote --source-endpoints`", own.ClusterId)
 	case source.SuccessorId == "":
 		return nil
-	case own.ClusterId != source.SuccessorId:
+	case !isSameCluster(own, source.SuccessorId):
 		return fmt.Errorf("the source is read-only in favour of cluster %s, but --endpoints leads to cluster %s", source.SuccessorId, own.ClusterId)
 	}
 	own, err = standby.changeState(ctx, newChangeRequest(tagstorev1.ChangeStandbyStateRequest_ACTION_FENCE, own, nil))

@@ -25,12 +25,13 @@ type session struct {
 func (f *Follower) startSession(ctx context.Context, state backend.RestoreState) *session {
 	s := &session{Follower: f, state: state, source: sourceEndpoints{clusterID: state.Standby.SourceID, headChanges: make(chan struct{}, 1)}}
 	ctx, s.cancel = context.WithCancel(ctx)
-	f.updateLocked(func() { f.isWatching, f.failure, f.lag = true, nil, lagTracker{ownHead: state.Head} })
+	f.updateLocked(func() { f.isWatching, f.failure, f.successorID, f.lag = true, nil, "", lagTracker{ownHead: state.Head} })
 	for index := range state.Standby.Link.Endpoints {
 		s.tasks.Go(func() { s.watchEndpoint(ctx, index) })
 	}
 	s.tasks.Go(func() { s.loadLastTimestamp(ctx) })
 	s.tasks.Go(func() { s.maintainCopiers(ctx) })
+	s.tasks.Go(func() { s.checkErasures(ctx) })
 	return s
 }
 

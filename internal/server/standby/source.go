@@ -191,6 +191,7 @@ func (s *session) pollEndpoint(ctx context.Context, polled, pages *endpoint) err
 	}
 	s.source.recordPoll(context.WithoutCancel(ctx), polled.address, pages, nil)
 	s.recordSample(headSample{source.Head, requestedAt})
+	s.recordSuccessor(source.SuccessorId)
 	select {
 	case s.source.headChanges <- struct{}{}:
 	default:
@@ -202,7 +203,7 @@ func (s *session) pollEndpoint(ctx context.Context, polled, pages *endpoint) err
 // continues the standby, it records that in the standby's state, and so ends the session.
 func (s *session) checkSource(ctx context.Context, source *tagstorev1.RestoreState, ownHead uint64) error {
 	clusterMap, change := s.config.GetView().Map, describeSource(protocol.ActionFollow, source)
-	if source.ClusterId != s.source.clusterID && (source.Standby != nil || !continuesHistory(source, s.source.clusterID)) {
+	if !isSameCluster(source, s.source.clusterID) && (source.Standby != nil || !continuesHistory(source, s.source.clusterID)) {
 		return fmt.Errorf("the node belongs to cluster %s; expected cluster %s", source.ClusterId, s.source.clusterID)
 	}
 	if shared := min(source.Head, s.state.Histories.FindSharedPosition(change.ListHistories())); shared < ownHead {

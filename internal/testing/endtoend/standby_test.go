@@ -11,8 +11,11 @@ import (
 
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/server/standby"
 	"github.com/wildgate/tagstore/internal/testing/localcluster"
 	"github.com/wildgate/tagstore/internal/testing/localcluster/clustertest"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
 // recoverFromOneDisk starts a new history of cluster, which loses no commit.
@@ -66,4 +69,38 @@ func TestStandbyOutlastsForcedRecoveriesOfBothClusters(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, index+2, update.Events[0].Position)
 	}
+}
+
+func TestRecoveredStandbyKeepsItsOwnStandbyAndEndsItsPromotion(t *testing.T) {
+	t.Parallel()
+	ctx, single := t.Context(), localcluster.Config{NodeCount: 1, PartitionCount: 1}
+	source, middle, last := clustertest.Start(t, single), clustertest.Start(t, localcluster.Config{PartitionCount: 2}), clustertest.Start(t, single)
+	middleConfig, sourceLink := client.Config{Endpoints: middle.GRPCEndpoints()}, protocol.SourceLink{Endpoints: source.GRPCEndpoints()}
+	_, err := standby.Start(ctx, middleConfig, sourceLink)
+	require.NoError(t, err)
+	formerID, err := standby.Start(ctx, client.Config{Endpoints: last.GRPCEndpoints()}, protocol.SourceLink{Endpoints: middle.GRPCEndpoints()})
+	require.NoError(t, err)
+	store := connectToNode(t, source, 0)
+	connection, err := store.Connection(sourceLink.Endpoints[0])
+	require.NoError(t, err)
+	service := tagstorev1.NewBackupClient(connection)
+	interruptPromotion := func() {
+		state, err := service.GetRestoreState(ctx, &tagstorev1.GetRestoreStateRequest{})
+		require.NoError(t, err)
+		_, err = service.ChangeStandbyState(ctx, &tagstorev1.ChangeStandbyStateRequest{
+			ExpectedVersion: state.Version, Action: tagstorev1.ChangeStandbyStateRequest_ACTION_SET_SUCCESSOR, ClusterId: formerID,
+		})
+		require.NoError(t, err)
+	}
+	interruptPromotion()
+	recoverFromOneDisk(t, middle)
+
+	require.NoError(t, standby.CancelPromotion(ctx, &middleConfig, sourceLink))
+	_, err = store.Append(ctx, newAppend("key", "seat"))
+	require.NoError(t, err)
+	waitUntil(t, "the last standby has the append", func() bool { return getStatus(t, last, 0).Position == 1 })
+	interruptPromotion()
+	promotion, err := standby.Promote(ctx, middleConfig, standby.PromoteOptions{})
+	require.NoError(t, err)
+	require.True(t, promotion.IsComplete)
 }

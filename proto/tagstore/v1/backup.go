@@ -23,6 +23,11 @@ func (m *StoredAppend) ToDCB() dcb.AppendRequest {
 // GetLastPosition returns the position of the append's last event.
 func (m *StoredAppend) GetLastPosition() uint64 { return m.Position + uint64(len(m.Events)) - 1 }
 
+// HasErasedEvent reports whether any event of m is erased.
+func (m *StoredAppend) HasErasedEvent() bool {
+	return slices.ContainsFunc(m.Events, (*Event).GetErased)
+}
+
 // HasSameTarget compares all but the tokens. Either message may be nil.
 func (m *SourceLink) HasSameTarget(other *SourceLink) bool {
 	return slices.Equal(m.GetEndpoints(), other.GetEndpoints()) && m.GetUsesTls() == other.GetUsesTls() && m.GetAuthority() == other.GetAuthority()

@@ -240,11 +240,13 @@ func (x *AppendBatch) GetPlanPosition() uint64 {
 // ReadAppendsRequest selects the appends with after < position <= through.
 // through must not exceed the head.
 type ReadAppendsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
-	Through       uint64                 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	After   uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	Through uint64                 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	// The page may omit the appends without an erased event.
+	OmitsIntactAppends bool `protobuf:"varint,3,opt,name=omits_intact_appends,json=omitsIntactAppends,proto3" json:"omits_intact_appends,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReadAppendsRequest) Reset() {
@@ -289,6 +291,13 @@ func (x *ReadAppendsRequest) GetThrough() uint64 {
 		return x.Through
 	}
 	return 0
+}
+
+func (x *ReadAppendsRequest) GetOmitsIntactAppends() bool {
+	if x != nil {
+		return x.OmitsIntactAppends
+	}
+	return false
 }
 
 type ReadAppendsResponse struct {
@@ -834,9 +843,11 @@ type RestoreState struct {
 	// The cluster that this one followed until its promotion.
 	PredecessorId string `protobuf:"bytes,10,opt,name=predecessor_id,json=predecessorId,proto3" json:"predecessor_id,omitempty"`
 	// The standby in whose favour this cluster is read-only.
-	SuccessorId   string `protobuf:"bytes,11,opt,name=successor_id,json=successorId,proto3" json:"successor_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SuccessorId string `protobuf:"bytes,11,opt,name=successor_id,json=successorId,proto3" json:"successor_id,omitempty"`
+	// Has each ID that this cluster had before a forced recovery. Unlike histories, it has none of another cluster.
+	FormerClusterIds []string `protobuf:"bytes,12,rep,name=former_cluster_ids,json=formerClusterIds,proto3" json:"former_cluster_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RestoreState) Reset() {
@@ -937,6 +948,13 @@ func (x *RestoreState) GetSuccessorId() string {
 		return x.SuccessorId
 	}
 	return ""
+}
+
+func (x *RestoreState) GetFormerClusterIds() []string {
+	if x != nil {
+		return x.FormerClusterIds
+	}
+	return nil
 }
 
 // Histories lists the earlier event sequences that a cluster continues, oldest first.
@@ -1062,10 +1080,11 @@ const file_tagstore_v1_backup_proto_rawDesc = "" +
 	"\vAppendBatch\x123\n" +
 	"\aappends\x18\x01 \x03(\v2\x19.tagstore.v1.StoredAppendR\aappends\x12'\n" +
 	"\x0frestore_version\x18\x02 \x01(\x04R\x0erestoreVersion\x12#\n" +
-	"\rplan_position\x18\x03 \x01(\x04R\fplanPosition\"D\n" +
+	"\rplan_position\x18\x03 \x01(\x04R\fplanPosition\"v\n" +
 	"\x12ReadAppendsRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x18\n" +
-	"\athrough\x18\x02 \x01(\x04R\athrough\"d\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\x120\n" +
+	"\x14omits_intact_appends\x18\x03 \x01(\bR\x12omitsIntactAppends\"d\n" +
 	"\x13ReadAppendsResponse\x123\n" +
 	"\aappends\x18\x01 \x03(\v2\x19.tagstore.v1.StoredAppendR\aappends\x12\x18\n" +
 	"\acovered\x18\x02 \x01(\x04R\acovered\"y\n" +
@@ -1107,7 +1126,7 @@ const file_tagstore_v1_backup_proto_rawDesc = "" +
 	"\x05token\x18\x04 \x01(\tR\x05token\"S\n" +
 	"\aStandby\x12\x1b\n" +
 	"\tsource_id\x18\x01 \x01(\tR\bsourceId\x12+\n" +
-	"\x04link\x18\x02 \x01(\v2\x17.tagstore.v1.SourceLinkR\x04link\"\x80\x03\n" +
+	"\x04link\x18\x02 \x01(\v2\x17.tagstore.v1.SourceLinkR\x04link\"\xae\x03\n" +
 	"\fRestoreState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tsource_id\x18\x02 \x01(\x06R\bsourceId\x12'\n" +
@@ -1120,7 +1139,8 @@ const file_tagstore_v1_backup_proto_rawDesc = "" +
 	"\astandby\x18\t \x01(\v2\x14.tagstore.v1.StandbyR\astandby\x12%\n" +
 	"\x0epredecessor_id\x18\n" +
 	" \x01(\tR\rpredecessorId\x12!\n" +
-	"\fsuccessor_id\x18\v \x01(\tR\vsuccessorIdJ\x04\b\x05\x10\x06\"?\n" +
+	"\fsuccessor_id\x18\v \x01(\tR\vsuccessorId\x12,\n" +
+	"\x12former_cluster_ids\x18\f \x03(\tR\x10formerClusterIdsJ\x04\b\x05\x10\x06\"?\n" +
 	"\tHistories\x122\n" +
 	"\thistories\x18\x01 \x03(\v2\x14.tagstore.v1.HistoryR\thistories\"n\n" +
 	"\aHistory\x12\x1d\n" +
