@@ -6,7 +6,7 @@
 
 **Cause.** The streams of the Backup service were exempt from all credit. Only the command bounded what it sent, at 8 MiB or 24,576 appends, whatever the node's size.
 
-**Fix.** A batch takes credit for its message like any other, and then from the [share of transfers](memory-plan.md) until the lane has finished it, also after its stream has ended.
+**Fix.** A batch takes credit for its message like any other, and then from the share of transfers until the lane has finished it, also after its stream has ended.
 The cost of a plain call was too low for a small append: 300,000 of them peaked at 112 to 136 MiB. With four times that cost they peak at 111 to 113 MiB.
 
 **Test.** `TestImportedBatchesHoldCreditUntilTheyHaveFinished`. The reported case peaks at 119 MiB, against 141 MiB just before this fix.
