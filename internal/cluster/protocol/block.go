@@ -55,6 +55,7 @@ const (
 type EpochReply struct {
 	ID uint64
 	// StallLevel is the share of time, in twentieths, for which the sender has recently stalled.
+	// The sixth release sends tenths. It only ranks replicas, so a mixed cluster prefers that release's among those that stall.
 	StallLevel uint8
 	// HasAcknowledgment validates Status, Incarnation and Ready.
 	HasAcknowledgment bool
