@@ -22,6 +22,8 @@ const (
 	// maxClockSkew bounds how far in the future a timestamp may be in a file that is no export.
 	// Timestamps never decrease, so later appends would inherit it. Those of an export's source have already done so.
 	maxClockSkew = time.Hour
+	// maxYear is the last one that RFC 3339 can state, and so an export.
+	maxYear = 9999
 )
 
 // eventLine is one line of a JSON Lines file. Without EventCount, consecutive
@@ -246,7 +248,7 @@ func (p *lineParser) setPosition(stored *storedAppend, line *eventLine) error {
 		return errors.New("position is missing; --keep-positions requires it")
 	case p.open.storedAppend != nil && line.Position != p.open.GetLastPosition()+1:
 		return fmt.Errorf("position is %d; expected %d", line.Position, p.open.GetLastPosition()+1)
-	case err != nil || stored.TimestampUnixMicros <= 0 || time.Until(timestamp) > maxClockSkew && !line.hasExportFields():
+	case err != nil || stored.TimestampUnixMicros <= 0 || timestamp.UTC().Year() > maxYear || time.Until(timestamp) > maxClockSkew && !line.hasExportFields():
 		return fmt.Errorf("timestamp is %.60q; expected an RFC 3339 time between 1970 and now", line.Timestamp)
 	case stored.TimestampUnixMicros < p.open.GetTimestampUnixMicros():
 		return fmt.Errorf("timestamp %q precedes that of the previous line", line.Timestamp)

@@ -256,3 +256,15 @@ func TestEveryStoredFieldIsCopied(t *testing.T) {
 	require.Equal(t, request, appends[2].ToDCB())
 	requireEveryCopy(t, source)
 }
+
+func TestEveryCopyTakesTheEarliestAndTheLatestTimestamp(t *testing.T) {
+	const line = `{"position":%d,"timestamp":%q,"idempotencyKey":"key-%[1]d","type":"T"}` + "\n"
+	source, _ := startNamespacedStore(t)
+	options, earliest := ImportOptions{KeepsPositions: true}, fmt.Sprintf(line, 1, "1970-01-01T00:00:00.000001Z")
+	// An export would have this time with a year of five digits.
+	requireRefusedImport(t, source, earliest+fmt.Sprintf(line, 2, "9999-12-31T23:59:59-01:00"), options, "line 2: timestamp is")
+	requireImport(t, source, earliest+fmt.Sprintf(line, 2, "9999-12-31T23:59:59.999999Z"), options, Summary{EventCount: 2, Position: 2})
+	_, err := source.Client.Append(t.Context(), dcb.AppendRequest{Events: []dcb.Event{{Type: "Later"}}})
+	require.NoError(t, err)
+	requireEveryCopy(t, source)
+}

@@ -76,5 +76,8 @@ func getClockTimestamp(now time.Time) int64 { return now.UnixMicro() &^ 1 }
 // It adds 2 µs for each millisecond by which lastTimestamp is ahead, so histories that start at different times get different constants.
 func getForkConstant(lastTimestamp int64, now time.Time) int64 {
 	skewMilliseconds := max(time.UnixMicro(lastTimestamp).UnixMilli()-now.UnixMilli(), 0)
-	return (lastTimestamp + 1 + 2*skewMilliseconds) | 1
+	return min((lastTimestamp+1+2*skewMilliseconds)|1, maxTimestamp)
 }
+
+// maxTimestamp is the end of the year 9999, after which RFC 3339 has no text.
+const maxTimestamp = 253_402_300_799_999_999
