@@ -2,6 +2,7 @@ package decide
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -112,6 +113,20 @@ func (c *foldCache) isContended(inputs []foldInput, now time.Duration) bool {
 
 // loadInputs gives each input a version that includes minPosition, or with before the one that precedes that position.
 func (c *foldCache) loadInputs(ctx *callContext, inputs []foldInput, minPosition, before uint64) error {
+	err := c.readInputs(ctx, inputs, minPosition, before)
+	if isPanic(err) {
+		// A shared read may have begun before an erasure that precedes this call. The next one begins after the call.
+		return c.readInputs(ctx, inputs, minPosition, before)
+	}
+	return err
+}
+
+func isPanic(err error) bool {
+	_, isFound := errors.AsType[*PanicError](err)
+	return isFound
+}
+
+func (c *foldCache) readInputs(ctx *callContext, inputs []foldInput, minPosition, before uint64) error {
 	var reads []<-chan singleflight.Result
 	for i := range inputs {
 		item := inputs[i].item
@@ -161,6 +176,10 @@ func (c *foldCache) extendVersion(ctx context.Context, item core.Item, start fol
 				return c.extendVersion(ctx, item, foldVersion{value: item.Fold.Initial}, before)
 			}
 			err = builder.applyEvent(core.FoldEvent{Event: &page.Events[i].Event, Position: page.Events[i].Position})
+		}
+		if isPanic(err) && start.position > 0 {
+			// A tombstone may follow the event.
+			return c.extendVersion(ctx, item, foldVersion{value: item.Fold.Initial}, before)
 		}
 		if builder.version.position = page.Position; err != nil {
 			return foldVersion{}, err

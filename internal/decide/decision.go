@@ -81,6 +81,8 @@ type decision struct {
 	executionCount, failureCount, conflictCount, cutCount int
 	needsLookup, isAdmitted, isStarving, hasPassedProbe   bool
 	lockPolicy                                            lockPolicy
+	// hasFailedSlot is set once the decision has restarted after a foldFailure in the slot of its run.
+	hasFailedSlot bool
 }
 
 // input is an item of a decision.
@@ -245,6 +247,10 @@ func (e *Executor) loadInputs(d *decision) {
 	var blocker *entry
 	for i := range d.inputs {
 		in := &d.inputs[i]
+		if err := e.items.checkFoldFailure(in.entry, d); err != nil {
+			e.rejectDecision(d, err)
+			return
+		}
 		if in.entry.isFarBehind() || in.lock == nil && e.needsLock(d, in) {
 			// A read has revealed a long history, which other writers must not wait for, or another writer.
 			e.restartDecision(d)

@@ -37,6 +37,9 @@ type entry struct {
 	changedAt, position uint64
 	// erasedThrough is a head at or after which all events of committed were read. They lack what the tombstones through it have erased.
 	erasedThrough uint64
+	// discardedAt is the stamp of the last discardState, or 0. foldFailure is nil unless a fold of the entry has failed.
+	discardedAt uint64
+	foldFailure *foldFailure
 	// tentative has the appends in flight that write to the item, in order. Each depends on
 	// the one before it, and can commit only after position: reads are ignored while any
 	// exists, so no event is both folded into committed and counted as seen.

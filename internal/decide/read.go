@@ -156,6 +156,10 @@ func (item *entry) lacksEvent(event *dcb.SequencedEvent) bool {
 }
 
 func (s *itemStore) applySlice(item *entry, page *dcb.ReadPage, stamp uint64, sizer sliceSizer) {
+	if item.needsDiscard() {
+		s.discardState(item)
+		return
+	}
 	fold := pendingFold{
 		entry: item, baseID: item.committed.id, state: item.committed.state, position: page.Position, stamp: stamp, hasMore: page.HasMore,
 		slice: page.Events, sizer: sizer,

@@ -32,6 +32,8 @@ type runner struct {
 type slotSource struct {
 	entry     *entry
 	versionID uint64
+	// discardedAt is that of entry when the slot was added.
+	discardedAt uint64
 	// source is the copy that the host copies or, with isCopyUpdate, folds events into.
 	source       *stateCopy
 	isCopyUpdate bool
@@ -47,7 +49,7 @@ func (r *runner) getBatch() *Batch {
 }
 
 func (r *runner) addSlot(source slotSource, slot Slot) {
-	slot.Item = source.entry.Item
+	slot.Item, source.discardedAt = source.entry.Item, source.entry.discardedAt
 	r.slots, r.batch.Slots = append(r.slots, source), append(r.batch.Slots, slot)
 }
 
@@ -115,7 +117,7 @@ func (e *Executor) completeBatch() {
 			e.items.completeFold(&r.folds[i], slot.State)
 		} else {
 			r.folds[i].entry.staleAt, r.folds[i].entry.isInsidePage = e.clock, false
-			e.items.failRead(r.folds[i].entry, slot.Err, true)
+			e.items.failRead(r.folds[i].entry, slot.Err, !e.items.recordFoldFailure(&r.slots[i], slot.Err))
 		}
 	}
 	for i := range r.slots {
@@ -160,11 +162,16 @@ func (e *Executor) completeRun(d *decision, run *Run) {
 }
 
 // restartSkippedRun moves d to the next batch. It keeps its order and its locks, which a new attempt would have to queue for again.
-// It fails d instead if the events of one of its slots cannot be folded.
+// It restarts or fails d instead if the events of one of its slots cannot be folded.
 func (e *Executor) restartSkippedRun(d *decision, run *Run) {
 	for _, in := range run.Inputs {
 		if err := e.runner.batch.Slots[in.SlotIndex].Err; err != nil {
-			e.rejectDecision(d, err)
+			if !d.hasFailedSlot && e.items.recordFoldFailure(&e.runner.slots[in.SlotIndex], err) {
+				d.hasFailedSlot = true
+				e.restartDecision(d)
+			} else {
+				e.rejectDecision(d, err)
+			}
 			return
 		}
 	}

@@ -190,8 +190,9 @@ func (s *itemStore) returnCopies(source *slotSource, slot *Slot) {
 		item.copies.committed, item.copies.handoffState = nil, NoState
 	}
 	if source.isCopyUpdate && slot.Err != nil {
-		item.copies.updateErr = slot.Err
-		s.failWaiters(item, slot.Err)
+		if item.copies.updateErr = slot.Err; !s.recordFoldFailure(source, slot.Err) {
+			s.failWaiters(item, slot.Err)
+		}
 	}
 }
 

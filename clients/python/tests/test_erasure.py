@@ -5,7 +5,7 @@ from typing import Any
 
 import pytest
 
-from tagstore import ERASURE_TYPE, Client, Decider, Decision, Event, Fold, QueryItem, TagstoreError
+from tagstore import ERASURE_TYPE, Client, Decider, Decision, Event, Fold, QueryItem, SequencedEvent, TagstoreError
 
 names: Fold[str] = Fold(types=["Named"], initial_state="", evolve=lambda _, event: "" if event.erased else event.data)
 
@@ -67,3 +67,20 @@ def test_erased_key_acknowledges_only_its_command(
     else:
         repeated = store.decide(decider, command | change, idempotency_key=tag)
         assert (repeated.result, repeated.decided_at) == (None, original.decided_at)
+
+
+def add_amount(total: int, event: SequencedEvent) -> int:
+    total += event.data or 0
+    assert total <= 1
+    return total
+
+
+def test_fold_fails_only_on_data_that_is_not_erased(store: Client, tag: str) -> None:
+    amounts = Fold(initial_state=0, evolve=add_amount)
+    decider = Decider("sum", lambda tag: [amounts.select(tag)], lambda _tag, states: Decision(states[0]))
+    store.append([Event("First", [tag], 1)])
+    assert store.decide(decider, tag).result == 1
+    # The tombstone is on the second page.
+    store.append([Event("Second", [tag], 1), *[Event("Later", [tag], 0)] * 999])
+    store.erase([QueryItem(["First"], [tag])], confirm=True)
+    assert store.decide(decider, tag).result == 1

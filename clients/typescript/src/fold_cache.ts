@@ -90,6 +90,8 @@ export class CachedFold {
         this.state.foldEvents(page.events.map(encodeEvent) as WireEvent[]);
       } catch (error) {
         this.#resetState();
+        // A later page may have the tombstone of an event in the cached state.
+        if (after > 0) return this.#readEvents(client);
         throw error;
       }
       this.position = Math.max(this.position, page.position);
@@ -135,10 +137,13 @@ export class FoldCache {
   runWhenReady<Result>(folds: CachedFold[], signal: AbortSignal | undefined, execute: () => Result): Promise<Result> {
     const deadline = performance.now() + this.timeoutMs;
     let changing: CachedFold | undefined;
+    let foldErrorCount = 0;
     let abortWait: () => void;
     return new Promise<Result>((resolve, reject) => {
       const continueCall: Waiter = (ended) => {
-        if ("error" in ended) return reject(ended.error);
+        // A fold's exception may come from a read that began before an erasure. The next read begins after this call.
+        if ("error" in ended && (ended.error instanceof TagstoreError || foldErrorCount++ > 0))
+          return reject(ended.error);
         if (ended.isWrite && performance.now() > deadline) return reject(buildOverloadedError(changing!));
         try {
           for (const fold of folds) fold.refreshState(this.client, folds.filter((other) => other === fold).length);

@@ -131,3 +131,27 @@ for (const kind of ["caller", "worker"]) {
     assert.deepEqual((await handle.decide(tag)).result, expected);
   });
 }
+
+for (const kind of ["caller", "worker"]) {
+  test(`the fold of a ${kind} fails only on data that is not erased`, async (context) => {
+    const client = createClient<Event>(0, OPTIONS);
+    const tags = [`sum-of-${kind}`];
+    const sum = client.defineFold<number>({
+      initialState: 0,
+      evolve: (total, { data = 0 }) => (total + Number(data) > 1 ? assert.fail("too large") : total + Number(data)),
+    });
+    const decider = client.defineDecider({
+      name: tags[0]!,
+      ...(kind === "worker" && { folds: { sum } }),
+      query: (tag: string) => [sum.select(tag)],
+      decide: (_, [total]) => ({ result: total }),
+    });
+    const handle = await closeAfter(context, client.register(decider));
+    await client.append({ events: [{ type: "First", tags, data: 1 }] });
+    assert.equal((await handle.decide(tags[0]!)).result, 1);
+    // The tombstone is on a later page.
+    await client.append({ events: [{ type: "Second", tags, data: 1 }, ...Array(600).fill({ type: "Later", tags })] });
+    await client.erase({ query: { items: [{ types: ["First"], tags }] }, confirm: true });
+    assert.equal((await handle.decide(tags[0]!)).result, 1);
+  });
+}

@@ -111,6 +111,7 @@ class CachedFold:
         """Advances the state to the head, or to `before` - 1. The caller excludes concurrent reads."""
         cluster_id = session.cluster.cluster_id
         query = encode_query([self.item], includes_erasures=True)
+        is_cached = self.position > 0
         pages = read_whole_appends(session, query, self.position, before, cluster_id, DEFAULT_PAGE_SIZE)
         async for events, position in pages:
             if any(is_tombstone(fields) and fields["position"] > self._erased_through for fields in events):
@@ -126,6 +127,10 @@ class CachedFold:
                 self._reset_state()
                 if not isinstance(cause, Exception):
                     raise
+                if is_cached:
+                    # A later page may have the tombstone of an event in the cached state.
+                    await pages.aclose()
+                    return await self.read_events(session, before)
                 raise wrap_rule_error(f"the fold of {self.item}", cause) from cause
             # A confirmed condition may have advanced the position meanwhile, but not past a matching event.
             self.position = max(self.position, position)
