@@ -9,7 +9,6 @@ import (
 	_ "embed"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"log"
 	"os"
@@ -25,11 +24,20 @@ import (
 
 const restartDelay = 250 * time.Millisecond
 
+// A paused instance keeps its lock on the cursor. The others stop waiting for it, restart, and end its session, which rolls back.
+const takeoverStatements = `SET lock_timeout = '3s';
+	SELECT pg_terminate_backend(pid) FROM pg_locks JOIN pg_stat_activity USING (pid)
+	WHERE datname = current_database() AND usename = current_user AND relation = to_regclass('projection_cursors') AND mode = 'RowExclusiveLock'
+		AND wait_event_type = 'Client' AND state_change < now() - interval '3s'`
+
 //go:embed schema.sql
 var schema string
 
 // query includes erasures, because the read model copies personal data.
 var query = dcb.Query{Items: []dcb.QueryItem{{Types: []string{"TicketsPurchased"}}}, IncludesErasures: true}
+
+// toText replaces U+0000, which PostgreSQL's type text cannot store.
+func toText(value string) string { return strings.ReplaceAll(value, "\x00", "\uFFFD") }
 
 // queueChanges takes the show from a tag and the count from the quantity, since an erasure keeps those.
 func queueChanges(batch *pgx.Batch, event dcb.SequencedEvent) error {
@@ -40,14 +48,17 @@ func queueChanges(batch *pgx.Batch, event dcb.SequencedEvent) error {
 	var purchase struct{ Email *string }
 	if len(event.Data) > 0 { // An erased event has none.
 		if err := json.Unmarshal(event.Data, &purchase); err != nil {
-			return fmt.Errorf("event at position %d: %w", event.Position, err)
+			return dcb.Errorf(dcb.CodeInvalidArgument, "the event at position %d has invalid data: %v", event.Position, err)
 		}
+	}
+	if purchase.Email != nil {
+		*purchase.Email = toText(*purchase.Email)
 	}
 	batch.Queue(`INSERT INTO purchases VALUES ($1, $2)`, event.Position, purchase.Email)
 	for _, tag := range event.Tags {
 		if show, isShow := strings.CutPrefix(tag, "show:"); isShow {
 			batch.Queue(`INSERT INTO show_sales VALUES ($1, $2)
-				ON CONFLICT (show) DO UPDATE SET ticket_count = show_sales.ticket_count + $2`, show, event.GetQuantity())
+				ON CONFLICT (show) DO UPDATE SET ticket_count = show_sales.ticket_count + $2`, toText(show), event.GetQuantity())
 		}
 	}
 	return nil
@@ -78,8 +89,10 @@ func followEvents(ctx context.Context, store *client.Client) error {
 		return err
 	}
 	defer database.Close(ctx)
-	if _, err := database.Exec(ctx, schema); err != nil {
-		return err
+	for _, statements := range []string{takeoverStatements, schema} {
+		if _, err := database.Exec(ctx, statements); err != nil {
+			return err
+		}
 	}
 	var cursor string
 	if err := database.QueryRow(ctx, `SELECT cursor FROM projection_cursors WHERE name = 'sales'`).Scan(&cursor); err != nil {

@@ -88,21 +88,49 @@ func (p *postgres) queryMap(t require.TestingT, statements ...string) map[string
 	return result
 }
 
+func (p *postgres) startInstance(endpoint string) (kill func()) {
+	command := exec.Command(os.Args[0])
+	command.Env = []string{programVariable + "=1", "TAGSTORE_ENDPOINTS=" + endpoint, "DATABASE_URL=" + p.getURL()}
+	require.NoError(p.t, command.Start())
+	return func() {
+		require.NoError(p.t, command.Process.Kill())
+		require.EqualError(p.t, command.Wait(), "signal: killed")
+	}
+}
+
+// requireEmail appends one purchase with data, and waits until an instance has stored it with expectedEmail.
+func (p *postgres) requireEmail(data, expectedEmail string) {
+	store := tagstoretest.Start(p.t)
+	_, err := store.Client.Append(p.t.Context(), dcb.AppendRequest{Events: []dcb.Event{{Type: "TicketsPurchased", Data: []byte(data)}}})
+	require.NoError(p.t, err)
+	defer p.startInstance(store.GRPCAddress)()
+	require.EventuallyWithT(p.t, func(attempt *assert.CollectT) {
+		require.Equal(attempt, map[string]string{"1": expectedEmail}, p.queryMap(attempt, `SELECT position::text, email FROM purchases`))
+	}, time.Minute, 50*time.Millisecond)
+}
+
+func TestNulCharacterDoesNotStopTheModel(t *testing.T) {
+	startPostgres(t).requireEmail(`{"email": "a\u0000@example.com"}`, "a\uFFFD@example.com")
+}
+
+func TestInstanceTakesOverFromOneThatPausesInItsTransaction(t *testing.T) {
+	database := startPostgres(t)
+	database.queryMap(t, schema, `SELECT '', ''`)
+	paused, err := pgx.Connect(t.Context(), database.getURL())
+	require.NoError(t, err)
+	defer paused.Close(t.Context())
+	_, err = paused.Exec(t.Context(), `BEGIN; UPDATE projection_cursors SET cursor = 'uncommitted'`)
+	require.NoError(t, err)
+	database.requireEmail(`{"email": "a@example.com"}`, "a@example.com")
+}
+
 func TestEachEventTakesEffectOnceDespiteKillsAndErasures(t *testing.T) {
 	database, store := startPostgres(t), tagstoretest.Start(t)
 	// Slow statements and commits make most kills interrupt a transaction.
 	database.queryMap(t, schema, `CREATE FUNCTION delay_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(0.002); RETURN NEW; END';
 		CREATE TRIGGER delay_change BEFORE UPDATE ON show_sales FOR EACH ROW EXECUTE FUNCTION delay_row();
 		CREATE CONSTRAINT TRIGGER delay_commit AFTER UPDATE ON show_sales INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION delay_row()`, `SELECT '', ''`)
-	startInstance := func() (kill func()) {
-		command := exec.Command(os.Args[0])
-		command.Env = []string{programVariable + "=1", "TAGSTORE_ENDPOINTS=" + store.GRPCAddress, "DATABASE_URL=" + database.getURL()}
-		require.NoError(t, command.Start())
-		return func() {
-			require.NoError(t, command.Process.Kill())
-			require.EqualError(t, command.Wait(), "signal: killed")
-		}
-	}
+	startInstance := func() (kill func()) { return database.startInstance(store.GRPCAddress) }
 	instances := []func(){startInstance(), startInstance()}
 	defer func() { instances[0](); instances[1]() }()
 
