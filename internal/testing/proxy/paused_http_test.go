@@ -1,0 +1,48 @@
+package proxy
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
+)
+
+// The HTTP clients abort a request at their attempt timeout, which nginx does not count as a failure of the node.
+func TestKnownBugProxyStopsSendingHTTPRequestsToAPausedNode(t *testing.T) {
+	const requestCount, maxLostCount = 30, 3
+	aborts := make(chan context.CancelFunc, 1)
+	paused := httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		(<-aborts)()
+		<-t.Context().Done()
+	}))
+	t.Cleanup(paused.Close)
+	paused.Start()
+	p := startProxy(t, "db1.example.com:7400", paused.Listener.Addr().String())
+	lostCount := 0
+	for range requestCount {
+		ctx, abort := context.WithCancel(t.Context())
+		aborts <- abort
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+p.httpAddress+"/v1/append", strings.NewReader(`{"events": [{"type": "Sold"}]}`))
+		require.NoError(t, err)
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			require.ErrorIs(t, err, context.Canceled)
+			lostCount++
+			continue
+		}
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusOK, response.StatusCode)
+		(<-aborts)()
+	}
+	var checkError error
+	if lostCount > maxLostCount {
+		checkError = fmt.Errorf("%d of %d requests have reached the paused node", lostCount, requestCount)
+	}
+	knownbug.Expect(t, "have reached the paused node", checkError)
+}
