@@ -1,5 +1,5 @@
 import { decodeEvent, encodeEvent, encodeJSON } from "./codec.js";
-import { hasCode } from "./error.js";
+import { hasCode, isClusterFailure } from "./error.js";
 import { convertFailure, type FencedCall } from "./fence.js";
 import { copyAppendRequest } from "./request.js";
 import type { Transport } from "./transport.js";
@@ -26,10 +26,21 @@ export async function appendEvents(
   }
 }
 
-/** Sends the append with the JSON `fields` until it has an answer. The caller passes a failure to convertFailure. */
-export async function sendAppend(transport: Transport, call: FencedCall, fields: string): Promise<AppendResult> {
+/**
+ * Sends the append with the JSON `fields` until it has an answer. The caller passes a failure to convertFailure.
+ * `onClusterFailure` follows each send whose error satisfies isClusterFailure.
+ */
+export async function sendAppend(
+  transport: Transport,
+  call: FencedCall,
+  fields: string,
+  onClusterFailure?: () => void,
+): Promise<AppendResult> {
   const { signal, waitForResend } = call;
-  const onFailure = (error: unknown) => (call.isInDoubt ||= hasCode(error, "outcome_unknown"));
+  const onFailure = (error: unknown) => {
+    call.isInDoubt ||= hasCode(error, "outcome_unknown");
+    if (isClusterFailure(error)) onClusterFailure?.();
+  };
   const result = await transport.fenceTokens.runCall(call, (fenceFields) => {
     const body = `{${fields},${fenceFields}}`;
     return transport.executeCall<AppendResult>({

@@ -175,11 +175,13 @@ class DirectCall {
       [decision, failure] = [undefined, convertRuleError("decide", cause)];
     }
     const isFinal = this.#settleFailedGuard(true, foldVersionSum);
+    // Other commands pass one that may need a lost partition. Its condition detects their events.
+    const releaseFolds = () => endWrites.splice(0).forEach((endWrite) => endWrite());
     let commit: AppendResult | undefined;
     let decidedAt: number;
     try {
       try {
-        if (decision?.events.length) commit = await this.#appendEvents(decision);
+        if (decision?.events.length) commit = await this.#appendEvents(decision, releaseFolds);
       } catch (cause) {
         // A duplicate of that request may commit until the key is fenced.
         call.isInDoubt ||= hasCode(cause, "conflict", "limit_exceeded");
@@ -266,13 +268,13 @@ class DirectCall {
     return `"limits":[${limits}],"condition":${JSON.stringify(condition)}`;
   }
 
-  #appendEvents(decision: EncodedDecision): Promise<AppendResult> {
+  #appendEvents(decision: EncodedDecision, onClusterFailure: () => void): Promise<AppendResult> {
     const { idempotencyKey, call } = this.command;
     const fields =
       `${decision.fields},${this.#encodeGuards(decision)},"commandHash":"${this.#commandHash}","isProvisional":true,` +
       `"idempotencyKey":${JSON.stringify(idempotencyKey)}${this.#isKeyUnused ? ',"isNewKey":true' : ""}`;
     this.#hasSentAppend = true;
-    const append = sendAppend(this.runner.transport, call, fields);
+    const append = sendAppend(this.runner.transport, call, fields, onClusterFailure);
     for (const { estimate, guard, own } of this.#totals)
       if (guard.isBounded && own.count > 0) estimate?.trackAppend(own, append);
     return append;
@@ -360,7 +362,8 @@ class DirectCall {
     if (performance.now() + retryAfterMs > startTime + this.runner.folds.timeoutMs)
       return this.#refuseOverload(buildOverloadedError(conflicting, retryAfterMs));
     await waitForRetry(this.#conflictCount - 2, retryAfterMs, signal);
-    conflicting.isOutdated = true;
+    // A conflict names one item, and the states of the others may be old too.
+    for (const fold of this.#folds) fold.isOutdated = true;
   }
 
   /** Returns the stored outcome if the key has committed this command, or another one with the same events. */

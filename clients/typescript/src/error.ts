@@ -104,6 +104,16 @@ export function isTransient(error: unknown): error is TagstoreError {
   return hasCode(error, ...TRANSIENT_CODES);
 }
 
+/** Reports whether a gateway has answered that it could not complete the call, which may need a partition without a quorum. */
+export function isClusterFailure(error: unknown): boolean {
+  return hasCode(error, "unavailable", "outcome_unknown") && error.cause === undefined;
+}
+
+/** Reports whether another endpoint may accept the call. One may have an outdated tokens file, or belong to another cluster. */
+export function isEndpointRefusal(error: unknown): error is TagstoreError {
+  return hasCode(error, "unauthenticated", "cluster_changed");
+}
+
 /** The cause of a failure whose response has no error code, as from a proxy. */
 export class HttpStatusError extends Error {
   constructor(

@@ -1,6 +1,6 @@
 import { waitForRetry } from "./backoff.js";
 import { decodeEvent, encodeJSON, type WireEvent } from "./codec.js";
-import { isProxyRefusal, isTransient, parseError, TagstoreError } from "./error.js";
+import { isEndpointRefusal, isProxyRefusal, isTransient, parseError, TagstoreError } from "./error.js";
 import { parseJSON } from "./json.js";
 import { MessageParser, type Message } from "./sse.js";
 import type { Transport } from "./transport.js";
@@ -25,8 +25,10 @@ export async function* subscribeToEvents<E extends Event>(
   let position = 0;
   let hasCaughtUp = false;
   let failureCount = 0;
+  let hasUpdate = false;
+  const refusingIndexes = new Set<number>();
   // The deadline applies until the first update, so that a wrong endpoint or certificate is reported,
-  // and again after a proxy's refusal.
+  // and again while a proxy refuses.
   let deadline = performance.now() + transport.options.retryTimeoutMs;
   for (let index = transport.endpointIndex; !signal?.aborted; index = transport.getNextIndex(index)) {
     // A proxy's limit on URLs could admit the query, and then refuse it with its cursor.
@@ -37,8 +39,8 @@ export async function* subscribeToEvents<E extends Event>(
         transport.streamResponse(index, call, transport.options.subscriptionIdleTimeoutMs),
       )) {
         if (signal?.aborted) return;
-        failureCount = 0;
-        deadline = Infinity;
+        if (failureCount > 0) refusingIndexes.clear();
+        [failureCount, deadline, hasUpdate] = [0, Infinity, true];
         update.caughtUp &&= !hasCaughtUp;
         if (update.position <= position && !update.caughtUp) continue;
         hasCaughtUp ||= update.caughtUp;
@@ -50,7 +52,12 @@ export async function* subscribeToEvents<E extends Event>(
         `${transport.options.endpoints[index]}: the subscription's response has ended`,
       );
     } catch (error) {
-      if (!isTransient(error) || performance.now() >= deadline) throw error;
+      if (!isTransient(error) && !isEndpointRefusal(error)) throw error;
+      if (isEndpointRefusal(error) && transport.recordRefusal(refusingIndexes, index)) throw error;
+      if (hasUpdate && !isProxyRefusal(error)) deadline = Infinity;
+      // One silent endpoint can take the whole retry timeout.
+      const hasTriedAll = failureCount + 1 >= transport.options.endpoints.length;
+      if (hasTriedAll && performance.now() >= deadline) throw error;
       if (isProxyRefusal(error)) deadline = Math.min(deadline, performance.now() + transport.options.retryTimeoutMs);
       retryAfterMs = error.retryAfterMs;
     }

@@ -1,8 +1,8 @@
 import { addAbortListener, removeAbortListener } from "./abort.js";
-import { waitForRetry } from "./backoff.js";
+import { waitForRetry, waitForSettlement } from "./backoff.js";
 import { Batcher } from "./batcher.js";
 import { CallLimiter, type ResendWaiter } from "./call_limiter.js";
-import { formatCause, HttpStatusError, isTransient, parseError, TagstoreError } from "./error.js";
+import { formatCause, HttpStatusError, isEndpointRefusal, isTransient, parseError, TagstoreError } from "./error.js";
 import { FenceTokens } from "./fence.js";
 import { sendRequest, type HttpResponse } from "./http.js";
 import { parseJSON } from "./json.js";
@@ -14,6 +14,7 @@ const CLUSTER_ID_HEADER = "Tagstore-Cluster-Id";
 const CALL_SCOPE_HEADER = "Tagstore-Call-Scope";
 const FENCE_TOKEN_HEADER = "Tagstore-Fence-Token";
 const MAX_QUOTED_BODY_LENGTH = 200;
+const LIVENESS_PATH = "/healthz";
 /** The longest delay of setTimeout. */
 const MAX_TIMEOUT_MS = 2 ** 31 - 1;
 /**
@@ -34,7 +35,7 @@ export interface Call extends CallOptions {
   operation?: "append" | "check" | "read" | "count";
   /** True if a send without an answer may have committed. */
   isAppend?: boolean;
-  /** Exempts the call from the attempt timeout. */
+  /** Exempts the call from the attempt timeout for as long as its endpoint answers other requests. */
   isLong?: boolean;
   /** Receives the error of every failed send. */
   onFailure?: (error: unknown) => void;
@@ -80,7 +81,12 @@ export class Transport {
     return (index + 1) % this.options.endpoints.length;
   }
 
-  /** Resends `call` until a result, an error that is not transient, an abort, or the retry timeout. */
+  /** Adds `index` to the endpoints that have refused a call. Reports whether all have done so, or that one twice. */
+  recordRefusal(refusingIndexes: Set<number>, index: number): boolean {
+    return refusingIndexes.has(index) || refusingIndexes.add(index).size === this.options.endpoints.length;
+  }
+
+  /** Resends `call` until a result, a final error, an abort, or the retry timeout. */
   executeCall<Result>(call: Call): Promise<Result> {
     const send = (index: number) =>
       traceSend(this.options.openTelemetry, call.operation ?? call.path.split("/")[2]!, (traceparent) =>
@@ -100,6 +106,7 @@ export class Transport {
   ): Promise<Result> {
     const { attemptTimeoutMs, retryTimeoutMs } = this.options;
     let deadline = performance.now() + retryTimeoutMs;
+    let refusingIndexes: Set<number> | undefined;
     for (let failureCount = 0; ; failureCount++) {
       call.signal?.throwIfAborted();
       const index = this.endpointIndex;
@@ -107,10 +114,11 @@ export class Transport {
         return await send(index);
       } catch (error) {
         call.onFailure?.(error);
-        if (!isTransient(error)) throw error;
+        if (!isTransient(error) && !isEndpointRefusal(error)) throw error;
         call.signal?.throwIfAborted();
         // Concurrent failures of one endpoint advance the index once.
         if (this.endpointIndex === index) this.endpointIndex = this.getNextIndex(index);
+        if (isEndpointRefusal(error) && this.recordRefusal((refusingIndexes ??= new Set()), index)) throw error;
         // The caller may have blocked the thread before the first send, as the loop of a burst does.
         if (failureCount === 0) deadline = Math.max(deadline, performance.now() - attemptTimeoutMs + retryTimeoutMs);
         if (performance.now() + (error.retryAfterMs ?? 0) >= deadline) throw error;
@@ -122,6 +130,7 @@ export class Transport {
 
   #sendCall(index: number, call: Call): Promise<unknown> {
     const { operation, body, signal, isAppend } = call;
+    if (call.isLong) return this.#sendLongCall(index, call);
     const sendAlone = () => this.fetchJSON(index, call);
     if (!operation) return sendAlone();
     return this.#batchers[index]!.sendCall({
@@ -130,6 +139,33 @@ export class Transport {
       isAppend,
       sendAlone,
     });
+  }
+
+  /** Waits for the response for as long as the endpoint answers other requests, with any status. */
+  async #sendLongCall(index: number, call: Call): Promise<unknown> {
+    call.signal?.throwIfAborted();
+    const { attemptTimeoutMs } = this.options;
+    const controller = new AbortController();
+    const { signal } = controller;
+    const abortCall = () => controller.abort(call.signal?.reason);
+    const watchEndpoint = async () => {
+      while ((await waitForSettlement(undefined, attemptTimeoutMs, signal), !signal.aborted)) {
+        try {
+          for await (const _ of this.streamResponse(index, { path: LIVENESS_PATH, signal }, attemptTimeoutMs));
+        } catch (error) {
+          const { cause } = error as TagstoreError;
+          if (cause && !(cause instanceof HttpStatusError)) controller.abort(cause);
+        }
+      }
+    };
+    addAbortListener(call.signal, abortCall);
+    void watchEndpoint();
+    try {
+      return await this.fetchJSON(index, { ...call, signal });
+    } finally {
+      removeAbortListener(call.signal, abortCall);
+      controller.abort();
+    }
   }
 
   /** Sends `call` once, in a request of its own. */

@@ -1,13 +1,13 @@
 """Combines concurrent calls into requests to /v1/batch."""
 
 import asyncio
-import json
 from collections.abc import AsyncGenerator, Callable
 from contextlib import aclosing
 from dataclasses import dataclass
 
 from ._core.codec import Fields
-from ._core.errors import TagstoreError, decode_error
+from ._core.errors import SendError, TagstoreError, decode_error
+from ._core.response_json import decode_response
 from ._core.session import Operation
 
 # The server's limit.
@@ -68,16 +68,16 @@ class Batcher:
 
     async def _execute_batch(self, batch: list[_PendingCall]) -> None:
         body = b"".join(map(_encode_line, batch))
-        failure = TagstoreError("outcome_unknown", "the response has ended without an answer")
+        failure: TagstoreError = SendError("outcome_unknown", "the response has ended without an answer")
         try:
             async with aclosing(self._send_batch(body)) as stream:
                 async for lines in stream:
-                    for answer in json.loads(b"[%b]" % b",".join(filter(None, lines))):
+                    for answer in decode_response(b"[%b]" % b",".join(filter(None, lines))):
                         _deliver_answer(batch[answer["index"]], answer)
         except TagstoreError as error:
             failure = error
         except (ValueError, LookupError, TypeError, RecursionError) as cause:
-            failure = TagstoreError("outcome_unknown", f"the response is no answer to a batch: {cause!r}")
+            failure = SendError("outcome_unknown", f"the response is no answer to a batch: {cause!r}")
         finally:
             for call in batch:
                 _fail_call(call, failure)
@@ -99,4 +99,4 @@ def _fail_call(call: _PendingCall, error: TagstoreError) -> None:
     """Each call gets its own exception, because raising changes one."""
     if not call.answer.done():
         code = "unavailable" if error.code == "outcome_unknown" and call.operation != "append" else error.code
-        call.answer.set_exception(TagstoreError(code, error.message, error.details))
+        call.answer.set_exception(type(error)(code, error.message, error.details))

@@ -14,13 +14,15 @@ import aiohttp
 
 from ._batcher import MAX_BATCHED_BODY_BYTES, Batcher
 from ._core.codec import Fields
-from ._core.errors import TagstoreError, decode_error
+from ._core.errors import SendError, TagstoreError, decode_error
+from ._core.response_json import decode_response
 from ._core.session import ClusterState, Operation
 
 # An idle subscription has a heartbeat every 2 to 3 s.
 _SUBSCRIPTION_IDLE_TIMEOUT = 10.0
 # An erasure answers when it has finished.
 _ERASE_TIMEOUT = 86_400.0
+_LIVENESS_PATH = "/healthz"
 _MAX_QUOTED_BODY_BYTES = 200
 
 
@@ -50,6 +52,7 @@ class HttpDriver:
         self._http: aiohttp.ClientSession | None = None
         self._responses: set[aiohttp.ClientResponse] = set()
         self._is_closed = False
+        self._loop: asyncio.AbstractEventLoop | None = None
 
     def get_time(self) -> float:
         return time.monotonic()
@@ -72,6 +75,7 @@ class HttpDriver:
         await asyncio.gather(*(request for batcher in self._batchers for request in batcher.requests))
 
     async def send_request(self, endpoint_index: int, operation: Operation, body: bytes | None) -> Fields:
+        self._check_event_loop()
         if self._trace_send:
             return await self._trace_send(operation, partial(self._send_once, endpoint_index, operation, body))
         return await self._send_once(endpoint_index, operation, body, "")
@@ -85,26 +89,42 @@ class HttpDriver:
                 return result
         may_commit = operation == "append"
         timeout = _ERASE_TIMEOUT if operation == "erase" else self._attempt_timeout
-        stream = self._stream_response(endpoint_index, operation, body, may_commit, timeout, traceparent)
-        text = b"".join([chunk async for chunk in stream])
+        stream = self._stream_response(endpoint_index, f"/v1/{operation}", body, may_commit, timeout, traceparent)
+        text = await (self._read_long_response(endpoint_index, stream) if operation == "erase" else _read_body(stream))
         try:
-            return dict(json.loads(text))
+            return dict(decode_response(text))
         except (ValueError, TypeError) as cause:
             raise self._build_send_error(
                 endpoint_index, may_commit, f"the response is no JSON object: {cause}"
             ) from cause
 
+    async def _read_long_response(self, index: int, stream: AsyncGenerator[bytes, None]) -> bytes:
+        """Waits for as long as the endpoint answers other requests, with any status."""
+        reading = asyncio.create_task(_read_body(stream))
+        try:
+            while not (await asyncio.wait([reading], timeout=self._attempt_timeout))[0]:
+                try:
+                    await _read_body(self._stream_response(index, _LIVENESS_PATH, None, False, self._attempt_timeout))
+                except SendError as error:
+                    if "httpStatus" not in error.details and not reading.done():
+                        raise
+            return reading.result()
+        finally:
+            reading.cancel()
+            await asyncio.gather(reading, return_exceptions=True)
+
     def stream_subscription(self, endpoint_index: int, body: bytes) -> AsyncGenerator[list[bytes], None]:
+        self._check_event_loop()
         timeout = max(_SUBSCRIPTION_IDLE_TIMEOUT, self._attempt_timeout)
-        return _split_lines(self._stream_response(endpoint_index, "subscribe", body, False, timeout))
+        return _split_lines(self._stream_response(endpoint_index, "/v1/subscribe", body, False, timeout))
 
     def _send_batch(self, endpoint_index: int, body: bytes) -> AsyncGenerator[list[bytes], None]:
-        return _split_lines(self._stream_response(endpoint_index, "batch", body, True, self._attempt_timeout))
+        return _split_lines(self._stream_response(endpoint_index, "/v1/batch", body, True, self._attempt_timeout))
 
     async def _stream_response(
         self,
         index: int,
-        route: str,
+        path: str,
         body: bytes | None,
         may_commit: bool,
         timeout: float,
@@ -115,7 +135,7 @@ class HttpDriver:
             async with asyncio.timeout(timeout):
                 response = await self._open_session().request(
                     "GET" if body is None else "POST",
-                    f"{self._endpoints[index]}/v1/{route}",
+                    self._endpoints[index] + path,
                     # aiohttp warns of a bytes object above 1 MiB.
                     data=BytesIO(body) if body and len(body) > 1 << 20 else body,
                     headers=self._cluster.build_headers(body is not None)
@@ -148,6 +168,11 @@ class HttpDriver:
         except (aiohttp.ClientError, OSError) as cause:
             raise self._build_send_error(index, may_commit, f"{type(cause).__name__}: {cause}") from cause
 
+    def _check_event_loop(self) -> None:
+        self._loop = self._loop or asyncio.get_running_loop()
+        if self._loop is not asyncio.get_running_loop() and not self._is_closed:
+            raise RuntimeError("the client was used in another event loop; create one AsyncClient in each event loop")
+
     def _open_session(self) -> aiohttp.ClientSession:
         if self._is_closed:
             raise TagstoreError("invalid_argument", "the client is closed")
@@ -168,7 +193,11 @@ class HttpDriver:
         return error
 
     def _build_send_error(self, index: int, may_commit: bool, reason: str) -> TagstoreError:
-        return TagstoreError("outcome_unknown" if may_commit else "unavailable", f"{self._endpoints[index]}: {reason}")
+        return SendError("outcome_unknown" if may_commit else "unavailable", f"{self._endpoints[index]}: {reason}")
+
+
+async def _read_body(chunks: AsyncGenerator[bytes, None]) -> bytes:
+    return b"".join([chunk async for chunk in chunks])
 
 
 async def _split_lines(chunks: AsyncGenerator[bytes, None]) -> AsyncGenerator[list[bytes], None]:

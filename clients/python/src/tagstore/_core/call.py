@@ -6,6 +6,7 @@ and was unknown to the client. So a call continues only if it is younger than th
 """
 
 import secrets
+from collections.abc import Callable
 from contextvars import Context, ContextVar, copy_context
 
 from .codec import Fields, encode_json, merge_objects
@@ -44,14 +45,14 @@ class Call:
         self.identity: Fields = {"idempotencyKey": self.key, **cluster.allocate_call_id()}
         self.doubt = Doubt()
 
-    async def send_append(self, body: bytes) -> AppendResult:
+    async def send_append(self, body: bytes, on_unavailable: Callable[[], None] | None = None) -> AppendResult:
         """Sends the JSON object `body` with the call's fields. The caller passes a failure to `check_doubt`."""
         session, cluster = self._session, self._session.cluster
         fenced_count = 0
         while True:
             fields = encode_json({**self.identity, "fenceToken": f"{self._token[0]}.{self._token[1]}"})
             try:
-                reply = await session.execute_request("append", merge_objects(body, fields), self.doubt)
+                reply = await session.execute_request("append", merge_objects(body, fields), self.doubt, on_unavailable)
             except TagstoreError as error:
                 token = error.details.get("fenceToken")
                 cluster.record_token(token)

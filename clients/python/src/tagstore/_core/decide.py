@@ -129,8 +129,7 @@ class CommandCall:
             self._call.check_doubt(error, "fenced")
             raise
         finally:
-            self._release_folds()
-            self._release_permit()
+            self._unblock_commands()
         return await self._answer_from_key(receipt)
 
     async def _execute_until_confirmed(self) -> Outcome[Any]:
@@ -182,6 +181,8 @@ class CommandCall:
             async with asyncio.timeout(start_time + self._session.retry_timeout - self._session.driver.get_time()):
                 await lock.acquire()
         except TimeoutError:
+            if failure := self._session.last_send_failure:
+                raise TagstoreError("unavailable", failure) from None
             await self._refuse_overload(self._describe_busy_fold(fold))
 
     def _describe_busy_fold(self, fold: CachedFold) -> str:
@@ -192,6 +193,11 @@ class CommandCall:
         if self._call.doubt.is_set:
             await self._fence_key()
         raise TagstoreError("overloaded", message, {"retryAfterMs": retry_after * 1000})
+
+    def _unblock_commands(self) -> None:
+        """Lets other commands pass one that may need a lost partition. Its condition detects their events."""
+        self._release_folds()
+        self._release_permit()
 
     def _release_permit(self) -> None:
         if self._has_permit:
@@ -337,7 +343,9 @@ class CommandCall:
             estimate.begin_append(own, end)
         commit_position = 0
         try:
-            commit = await self._call.send_append(merge_objects(decision.body, encode_json(fields)))
+            commit = await self._call.send_append(
+                merge_objects(decision.body, encode_json(fields)), self._unblock_commands
+            )
             if commit.duplicate:
                 raise _UsedKeyError
             commit_position = commit.first_position
@@ -369,7 +377,7 @@ class CommandCall:
 
     async def _send_check(self, guards: Fields) -> Fields:
         fields = guards if self._is_key_unused else {**guards, **self._call.identity}
-        return await self._session.execute_request("check", encode_json(fields))
+        return await self._session.execute_request("check", encode_json(fields), None, self._unblock_commands)
 
     async def _fence_key(self) -> None:
         if not self._is_key_unused:
@@ -412,7 +420,9 @@ class CommandCall:
         if self._session.driver.get_time() + error.retry_after > self._call.start_time + self._session.retry_timeout:
             await self._refuse_overload(self._describe_busy_fold(conflicting), error.retry_after)
         await self._session.wait_for_retry(self._conflict_count - 2, error.retry_after)
-        conflicting.is_outdated = True
+        # A conflict names one item, and the states of the others may be old too.
+        for fold in self._folds:
+            fold.is_outdated = True
 
     async def _answer_from_key(self, receipt: Receipt | None) -> Outcome[Any]:
         """Returns the stored outcome if the key has committed this command, or another one with the same events."""

@@ -74,6 +74,10 @@ class TagstoreError(Exception):
         return self.details.get("idempotencyKey")
 
 
+class SendError(TagstoreError):
+    """A send has had no answer of a gateway."""
+
+
 def decode_error(fields: Any) -> TagstoreError | None:
     """Converts the `error` field of a response, unless it has no known code, as from a proxy."""
     if not isinstance(fields, dict) or fields.get("code") not in get_args(ErrorCode):

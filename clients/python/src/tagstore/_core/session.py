@@ -2,12 +2,12 @@
 
 import asyncio
 import random
-from collections.abc import AsyncGenerator, Mapping
+from collections.abc import AsyncGenerator, Callable, Mapping
 from dataclasses import dataclass
 from typing import Literal, Protocol
 
 from .codec import Fields
-from .errors import TagstoreError
+from .errors import SendError, TagstoreError
 
 Operation = Literal["append", "check", "read", "count", "range", "key", "head", "erase"]
 
@@ -16,6 +16,8 @@ MAX_CALL_ID = 2**32 - 1
 _MAX_RUNNING_CALL_COUNT = 1024
 _INITIAL_DELAY = 0.005
 _MAX_DELAY = 0.5
+# One endpoint may have an outdated tokens file, or belong to another cluster.
+_ENDPOINT_REFUSAL_CODES = ("unauthenticated", "cluster_changed")
 
 
 class Driver(Protocol):
@@ -96,6 +98,22 @@ class Doubt:
     is_set: bool = False
 
 
+class EndpointRefusals:
+    """The endpoints that have refused one call with a code that another endpoint may not give."""
+
+    def __init__(self, endpoint_count: int) -> None:
+        self._endpoint_count = endpoint_count
+        self._indexes: set[int] = set()
+
+    def is_final(self, index: int, error: TagstoreError) -> bool:
+        """Records `error`. Such a refusal ends the call if all endpoints have given one, or this one has given two."""
+        if error.code not in _ENDPOINT_REFUSAL_CODES:
+            return not error.is_transient
+        is_repeated = index in self._indexes
+        self._indexes.add(index)
+        return is_repeated or len(self._indexes) == self._endpoint_count
+
+
 class Session:
     """Sends requests with resends and failover."""
 
@@ -106,29 +124,69 @@ class Session:
         self.retry_timeout = retry_timeout
         self.endpoint_index = 0
         self._permits = asyncio.Semaphore(_MAX_RUNNING_CALL_COUNT)
+        # The calls that the cluster has refused as unavailable must not stop those that it can serve.
+        self._resend_permits = asyncio.Semaphore(_MAX_RUNNING_CALL_COUNT)
+        # The message of the SendError of the latest send, or "" if a gateway has answered that.
+        self.last_send_failure = ""
         self._jitter = random.Random()
 
-    async def execute_request(self, operation: Operation, body: bytes | None, doubt: Doubt | None = None) -> Fields:
-        """Resends `body` until a result, an error that is not transient, or the retry timeout."""
-        async with self._permits:
-            deadline = self.driver.get_time() + self.retry_timeout
-            failure_count = 0
+    async def execute_request(
+        self,
+        operation: Operation,
+        body: bytes | None,
+        doubt: Doubt | None = None,
+        on_unavailable: Callable[[], None] | None = None,
+    ) -> Fields:
+        """Resends `body` until a result, a final error, or the retry timeout.
+
+        `on_unavailable` follows each answer by which the request may need a partition without a quorum.
+        """
+        await self._permits.acquire()
+        held_permits: asyncio.Semaphore | None = self._permits
+        deadline = self.driver.get_time() + self.retry_timeout
+        refusals = EndpointRefusals(self.endpoint_count)
+        failure_count = 0
+        is_in_doubt = False
+        try:
             while True:
                 index = self.endpoint_index
                 try:
-                    return await self.driver.send_request(index, operation, body)
+                    reply = await self.driver.send_request(index, operation, body)
+                    self.last_send_failure = ""
+                    return reply
                 except TagstoreError as error:
+                    self.last_send_failure = error.message if isinstance(error, SendError) else ""
+                    is_in_doubt |= error.code == "outcome_unknown"
                     if doubt and error.code == "outcome_unknown":
                         doubt.is_set = True
-                    if not error.is_transient:
+                    if not error.is_transient and error.code not in _ENDPOINT_REFUSAL_CODES:
                         raise
                     # Concurrent failures of one endpoint advance the index once.
                     if self.endpoint_index == index:
                         self.endpoint_index = (index + 1) % self.endpoint_count
-                    if self.driver.get_time() + error.retry_after >= deadline:
+                    if refusals.is_final(index, error) or self.driver.get_time() + error.retry_after >= deadline:
                         raise
+                    if error.code in ("unavailable", "outcome_unknown") and not isinstance(error, SendError):
+                        if on_unavailable:
+                            on_unavailable()
+                        # A call that may have committed keeps its permit, to learn its outcome before a burst is sent.
+                        if held_permits is self._permits and not is_in_doubt:
+                            held_permits = None
+                            self._permits.release()
+                            held_permits = await self._acquire_resend_permit(deadline, error)
                     await self.wait_for_retry(failure_count, error.retry_after)
                 failure_count += 1
+        finally:
+            if held_permits:
+                held_permits.release()
+
+    async def _acquire_resend_permit(self, deadline: float, error: TagstoreError) -> asyncio.Semaphore:
+        try:
+            async with asyncio.timeout(deadline - self.driver.get_time()):
+                await self._resend_permits.acquire()
+        except TimeoutError:
+            raise error from None
+        return self._resend_permits
 
     async def wait_for_retry(self, failure_count: int, min_delay: float) -> None:
         max_jitter = min(_MAX_DELAY, _INITIAL_DELAY * 2 ** min(failure_count, 16))

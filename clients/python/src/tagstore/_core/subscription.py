@@ -1,14 +1,16 @@
 """Turns event streams into updates of whole appends, without a gap or a repetition."""
 
-import json
+import logging
 import math
+import ssl
 from collections.abc import AsyncGenerator, Iterator
 from contextlib import aclosing
 
 from .codec import Fields, decode_event, encode_group, encode_json
 from .errors import TagstoreError, decode_error
 from .model import Group, SequencedEvent, Update
-from .session import Session
+from .response_json import decode_response
+from .session import EndpointRefusals, Session
 
 
 async def subscribe_to_events(
@@ -27,8 +29,10 @@ async def subscribe_to_events(
         cursor += "@" + cluster.configured_cluster_id
     position = failure_count = 0
     has_caught_up = False
+    has_update = has_logged_certificate = False
+    refusals = EndpointRefusals(session.endpoint_count)
     # The deadline applies until the first update, so that a wrong endpoint or certificate is reported,
-    # and again after a proxy's refusal.
+    # and again while a proxy refuses.
     deadline = driver.get_time() + session.retry_timeout
     # Its reconnections do not move the client's other calls.
     index = session.endpoint_index
@@ -40,7 +44,9 @@ async def subscribe_to_events(
             ) as stream:
                 async for lines in stream:
                     for update in parser.parse_lines(lines):
-                        failure_count, deadline = 0, math.inf
+                        if failure_count:
+                            refusals, has_logged_certificate = EndpointRefusals(session.endpoint_count), False
+                        failure_count, deadline, has_update = 0, math.inf, True
                         is_first_catch_up = update.caught_up and not has_caught_up
                         if update.position > position or is_first_catch_up:
                             has_caught_up |= is_first_catch_up
@@ -48,8 +54,16 @@ async def subscribe_to_events(
                             yield Update(update.events, position, cursor, is_first_catch_up)
             raise TagstoreError("unavailable", "the response of the subscription has ended")
         except TagstoreError as error:
-            if not error.is_transient or driver.get_time() >= deadline:
+            if has_update and not error.is_proxy_refusal:
+                deadline = math.inf
+            # One silent endpoint can take the whole retry timeout.
+            has_tried_all = failure_count + 1 >= session.endpoint_count
+            if refusals.is_final(index, error) or (has_tried_all and driver.get_time() >= deadline):
                 raise
+            if isinstance(error.__cause__, ssl.SSLCertVerificationError) and not has_logged_certificate:
+                # A renewal can still resolve it.
+                has_logged_certificate = True
+                logging.getLogger("tagstore").warning("a subscription cannot connect: %s", error.message)
             if error.is_proxy_refusal:
                 deadline = min(deadline, driver.get_time() + session.retry_timeout)
             await session.wait_for_retry(failure_count, error.retry_after)
@@ -79,7 +93,11 @@ class UpdateParser:
         yield from self._take_whole_appends()
 
     def _parse_message(self, message: dict[bytes, bytes]) -> Iterator[Update]:
-        name, cursor, fields = message.get(b"event"), message.get(b"id", b"").decode(), json.loads(message[b"data"])
+        name, cursor, fields = (
+            message.get(b"event"),
+            message.get(b"id", b"").decode(),
+            decode_response(message[b"data"]),
+        )
         if name is None:
             self._incomplete_append.append(decode_event(fields))
             if fields["endsAppend"]:

@@ -1,0 +1,197 @@
+"""Endpoints that refuse, stay silent or lack a partition."""
+
+import asyncio
+import json
+import ssl
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable
+from contextlib import aclosing, asynccontextmanager
+from typing import Any
+
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+from conftest import LONG_TIMEOUTS
+
+from tagstore import AsyncClient, Client, Decider, Decision, Event, Fold, QueryItem, TagstoreError
+from tagstore._core.errors import SendError
+
+CAUGHT_UP_LINES = [b"event: caught-up", b"id: 1@c", b'data: {"position":1}', b""]
+sold_count = Fold(types=["Sold"], initial_state=0, evolve=lambda count, _event: count + 1)
+purchase = Decider(
+    "purchase", lambda tag: [sold_count.select(tag)], lambda tag, states: Decision(states[0], [Event("Sold", [tag])])
+)
+
+
+@asynccontextmanager
+async def run_server(handle_request: Callable[[web.BaseRequest], Awaitable[web.Response]]) -> AsyncIterator[str]:
+    async with RawTestServer(handle_request) as server:
+        yield str(server.make_url(""))
+
+
+def script_streams(client: AsyncClient, steps: list[TagstoreError | None]) -> list[int]:
+    """Each stream fails with its step, or has one update for None. Returns the endpoint indexes of the streams."""
+    indexes: list[int] = []
+
+    async def stream_subscription(index: int, _body: bytes) -> AsyncGenerator[list[bytes], None]:
+        indexes.append(index)
+        if error := steps.pop(0):
+            raise error
+        yield [line.replace(b"1", b"%d" % len(indexes)) for line in CAUGHT_UP_LINES]
+
+    client._driver.stream_subscription = stream_subscription
+    return indexes
+
+
+async def take_updates(client: AsyncClient, count: int) -> None:
+    async with aclosing(client.subscribe()) as updates:
+        for _ in range(count):
+            await anext(updates)
+
+
+@pytest.mark.parametrize("code", ["unauthenticated", "cluster_changed"])
+def test_client_leaves_a_refusing_endpoint(url: str, code: str) -> None:
+    async def refuse_request(_request: web.BaseRequest) -> web.Response:
+        return web.json_response({"error": {"code": code}}, status=401)
+
+    async def run_scenario() -> None:
+        async with run_server(refuse_request) as refusing_url:
+            async with AsyncClient([refusing_url, url], **LONG_TIMEOUTS) as client:
+                await take_updates(client, 1)
+                await client.append([Event("Sold")])
+            # The refusal is the answer also while another endpoint is down.
+            for endpoints in ([refusing_url] * 2, [refusing_url, url.replace("http:", "https:")]):
+                async with AsyncClient(endpoints, **LONG_TIMEOUTS) as client:
+                    with pytest.raises(TagstoreError, match=f"^{code}"):
+                        await client.read()
+                    with pytest.raises(TagstoreError, match=f"^{code}"):
+                        await take_updates(client, 1)
+
+    asyncio.run(run_scenario())
+
+
+def test_subscription_tries_each_endpoint_despite_its_retry_timeout() -> None:
+    client = AsyncClient(["http://first", "http://second"], retry_timeout=0)
+    indexes = script_streams(client, [SendError("unavailable", "no response"), None])
+    asyncio.run(take_updates(client, 1))
+    assert indexes == [0, 1]
+
+
+def test_subscription_outlasts_an_outage_after_one_refusal_of_a_proxy() -> None:
+    client = AsyncClient(["http://proxy"], retry_timeout=0)
+    script_streams(client, [None, *(SendError("unavailable", "", {"httpStatus": code}) for code in (404, 502)), None])
+    asyncio.run(take_updates(client, 2))
+
+
+def test_subscription_logs_a_certificate_error_once(caplog: pytest.LogCaptureFixture) -> None:
+    client, error = AsyncClient(["https://node"]), SendError("unavailable", "certificate verify failed")
+    error.__cause__ = ssl.SSLCertVerificationError()
+    script_streams(client, [None, error, error, None])
+    asyncio.run(take_updates(client, 2))
+    assert caplog.messages == ["a subscription cannot connect: certificate verify failed"]
+
+
+def test_erase_leaves_a_silent_endpoint_and_awaits_a_live_one() -> None:
+    async def run_scenario() -> None:
+        has_ended, probes = asyncio.Event(), asyncio.Semaphore(0)
+
+        async def ignore_request(_request: web.BaseRequest) -> web.Response:
+            await has_ended.wait()
+            return web.Response()
+
+        async def erase_slowly(request: web.BaseRequest) -> web.Response:
+            if request.path == "/healthz":
+                probes.release()
+                return web.Response(status=404)
+            for _ in range(3):
+                await probes.acquire()
+            return web.json_response({"position": 1, "eventCount": 1, "alreadyErasedCount": 0})
+
+        async with (
+            run_server(ignore_request) as silent_url,
+            run_server(erase_slowly) as live_url,
+            AsyncClient([silent_url, live_url], attempt_timeout=0.2, retry_timeout=60) as client,
+        ):
+            try:
+                assert (await asyncio.wait_for(client.erase([QueryItem(tags=["a"])]), 60)).event_count == 1
+            finally:
+                has_ended.set()
+
+    asyncio.run(run_scenario())
+
+
+@pytest.mark.parametrize("is_command", [False, True])
+def test_calls_on_a_lost_partition_do_not_block_others(url: str, tag: str, is_command: bool) -> None:
+    async def run_scenario() -> None:
+        async with AsyncClient([url], attempt_timeout=60, retry_timeout=120) as client:
+            send_request = client._driver.send_request
+
+            async def refuse_lost_keys(index: int, operation: Any, body: bytes) -> Any:
+                if json.loads(body).get("idempotencyKey", "").startswith("lost-"):
+                    raise TagstoreError("unavailable", "the partition has no quorum")
+                return await send_request(index, operation, body)
+
+            def start_call(key: str) -> asyncio.Task[Any]:
+                if is_command:
+                    return asyncio.create_task(client.decide(purchase, tag, idempotency_key=key))
+                return asyncio.create_task(client.append([Event("Sold")], idempotency_key=key))
+
+            client._driver.send_request = refuse_lost_keys
+            calls = [*(start_call(f"lost-{index}") for index in range(1100)), start_call(tag)]
+            finished, _ = await asyncio.wait(calls, return_when=asyncio.FIRST_COMPLETED)
+            for call in calls:
+                call.cancel()
+            await asyncio.gather(*calls, return_exceptions=True)
+            assert finished == {calls[-1]}
+            calls[-1].result()
+
+    asyncio.run(run_scenario())
+
+
+def test_overtaken_command_decides_again(url: str, tag: str) -> None:
+    async def run_scenario() -> None:
+        async with AsyncClient([url], **LONG_TIMEOUTS) as client:
+            send_request, has_quorum = client._driver.send_request, asyncio.Event()
+
+            async def refuse_first_key(index: int, operation: Any, body: bytes) -> Any:
+                if json.loads(body).get("idempotencyKey") == tag and not has_quorum.is_set():
+                    raise TagstoreError("unavailable", "the partition has no quorum")
+                return await send_request(index, operation, body)
+
+            client._driver.send_request = refuse_first_key
+            first = asyncio.create_task(client.decide(purchase, tag, idempotency_key=tag))
+            assert (await asyncio.create_task(client.decide(purchase, tag))).result == 0
+            has_quorum.set()
+            assert (await first).result == 1
+            assert (await client.decide(purchase, tag)).result == 2
+
+    asyncio.run(run_scenario())
+
+
+def test_commands_that_wait_for_a_fold_report_an_outage() -> None:
+    async def run_scenario() -> None:
+        client, send_count = AsyncClient(["http://node"], retry_timeout=0.05), 0
+
+        async def fail_send(*_arguments: object) -> Any:
+            nonlocal send_count
+            if (send_count := send_count + 1) == 1:
+                raise SendError("unavailable", "connection refused")
+            await asyncio.Event().wait()
+
+        client._driver.send_request = fail_send
+        client._driver.get_time = lambda: 0.0
+        reader, waiter = (asyncio.create_task(client.decide(purchase, "show")) for _ in range(2))
+        with pytest.raises(TagstoreError, match=r"^unavailable: connection refused"):
+            await waiter
+        reader.cancel()
+
+    asyncio.run(run_scenario())
+
+
+def test_command_refreshes_all_outdated_folds_together(store: Client, tag: str) -> None:
+    seats = [f"{tag}/{index}" for index in range(40)]
+    decider = Decider("count", lambda tags: [*map(sold_count.select, tags)], lambda _, states: Decision(sum(states)))
+    for seat in seats:
+        store.decide(decider, [seat])
+        store.append([Event("Sold", [seat])])
+    outcome = store.decide(decider, seats)
+    assert (outcome.result, outcome.execution_count) == (40, 3)
