@@ -19,6 +19,10 @@ type Call[Request, Result any] struct {
 	// MaxResultBytes, when not 0, is a strict bound on the events of a ReadCall's
 	// page. A page whose first append does not fit is empty and has HasMore set.
 	MaxResultBytes int
+	// ReserveMemory, if set, is asked before the page of a ReadCall grows to decodedBytes, beside the frameBytes of the replicas' replies.
+	// It must not block. After a refusal the page ends early, or the call fails with ErrNoMemory. In both cases, and after
+	// any other page, the latest arguments describe the result. It may be called from any goroutine, even after Done.
+	ReserveMemory func(frameBytes, decodedBytes int) bool
 	// Context, if set, and Timeout, if not 0, stop the call. An append whose commit request was sent continues.
 	Context context.Context
 	Timeout time.Duration
@@ -40,6 +44,9 @@ type Call[Request, Result any] struct {
 
 // ErrCallEnded is the answer to a call whose Context or Timeout has ended.
 var ErrCallEnded = dcb.Errorf(dcb.CodeUnavailable, "the call was canceled, or its deadline has passed")
+
+// ErrNoMemory is the answer to a read whose ReserveMemory has refused the memory of its first append.
+var ErrNoMemory = dcb.Errorf(dcb.CodeOverloaded, "the pages of other reads occupy this node's memory")
 
 // The calls of a Backend.
 type (

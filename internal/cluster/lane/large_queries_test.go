@@ -26,6 +26,10 @@ func newLargeItems(itemCount, typeCount int, tags ...string) []dcb.QueryItem {
 func TestQueryWithManyNamesIsNotHedgedForItsOwnWork(t *testing.T) {
 	h, items := newHarness(t), newLargeItems(maxShortNames, 2, "hot")
 	h.startCount(dcb.CountRequest{Items: items})
+	// Items with equal tags would share a request.
+	for index := range items {
+		items[index].Tags = []string{fmt.Sprint(index)}
+	}
 	h.startRead(dcb.ReadRequest{Query: dcb.Query{Items: items}, Limit: 1}, 0)
 	h.answerHeads(initialHead)
 	h.answerHeads(initialHead)

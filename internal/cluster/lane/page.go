@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/storage/format"
 )
@@ -32,6 +33,25 @@ type pageDraft struct {
 	// eventCount and byteCount sum the replies.
 	replies               []*protocol.EventReply
 	eventCount, byteCount int
+	// frameBytes is the memory of the replies. compactedBytes and fetched are the memory and the positions of what compactReplies has kept.
+	frameBytes, compactedBytes int
+	fetched                    map[uint64]bool
+
+	// reserveMemory is backend.Call.ReserveMemory, which has granted reservedBytes for decoded events. decodedBytes belongs to the built page.
+	reserveMemory               func(frameBytes, decodedBytes int) bool
+	reservedBytes, decodedBytes int
+}
+
+// reserveEvents reports whether the decoded events may grow to byteCount. It asks for more, so that it asks rarely.
+func (d *pageDraft) reserveEvents(byteCount int) bool {
+	if d.reserveMemory == nil || byteCount <= d.reservedBytes {
+		return true
+	}
+	if byteCount += byteCount/8 + 1<<10; !d.reserveMemory(d.frameBytes, byteCount) {
+		return false
+	}
+	d.reservedBytes = byteCount
+	return true
 }
 
 func (d *pageDraft) getMaxBytes() int { return min(cmp.Or(d.strictBytes, pageBytes), pageBytes) }
@@ -43,12 +63,14 @@ func (d *pageDraft) containsPosition(position uint64) bool {
 // cutToSources returns a copy of d whose range all sources have covered.
 func (d *pageDraft) cutToSources() *pageDraft {
 	covered := *d
+	covered.isTruncated = false
 	if len(d.sources) > 0 && d.request.Backwards {
 		covered.truncateAt(d.sources[0].request.Through + 1)
 	} else if len(d.sources) > 0 {
 		covered.truncateAt(d.sources[0].request.After)
 	}
-	covered.maySplitAppend = d.maySplitAppend && covered.isTruncated
+	// compactReplies truncates only between appends.
+	covered.maySplitAppend, covered.isTruncated = d.maySplitAppend && covered.isTruncated, d.isTruncated || covered.isTruncated
 	return &covered
 }
 
@@ -106,6 +128,7 @@ func (d *pageDraft) mergeMatches() []match {
 // buildPage returns whole appends, unless the request's limit cuts the last one. It
 // returns nil without an error if the sources may have covered only a part of the first.
 func (d *pageDraft) buildPage(histories dcb.Histories, historyID string) (*dcb.ReadPage, *dcb.Error) {
+	whole := d
 	d = d.cutToSources()
 	page := &dcb.ReadPage{Head: d.head, Position: min(d.head, d.request.Before-1)}
 	events, isCut, err := d.decodeEvents(d.mergeMatches())
@@ -127,6 +150,7 @@ func (d *pageDraft) buildPage(histories dcb.Histories, historyID string) (*dcb.R
 	case d.isTruncated:
 		page.HasMore, page.Position = true, d.through
 	}
+	whole.decodedBytes = d.decodedBytes
 	for index := range events {
 		events[index].HistoryID = histories.FindHistoryID(events[index].Position, historyID)
 	}
@@ -137,28 +161,41 @@ func (d *pageDraft) buildPage(histories dcb.Histories, historyID string) (*dcb.R
 // decodeEvents stops between two appends when it has reached the request's limit, or else truncates the page when that is full.
 // isCut is set if it has left the last append to the next page, because a source may have stopped inside it.
 func (d *pageDraft) decodeEvents(matches []match) (events []dcb.SequencedEvent, isCut bool, _ *dcb.Error) {
-	readers := make([]*itemReader, len(d.replies))
-	for index, reply := range d.replies {
-		readers[index] = newItemReader(reply)
-	}
-	events = make([]dcb.SequencedEvent, 0, len(matches))
+	readers := d.newItemReaders()
+	events = make([]dcb.SequencedEvent, 0, min(len(matches), d.getMaxBytes()/minEventBytes))
 	var decoder protocol.EventDecoder
 	// The latest append starts at events[appendIndex] and appendPosition. Its first match in read order is at firstMatch.
 	var appendPosition, firstMatch uint64
-	byteCount, appendIndex, endsAppend := 0, 0, true
-	for _, next := range matches {
+	byteCount, appendIndex, appendBytes, endsAppend := 0, 0, 0, true
+	dropAppend := func() []dcb.SequencedEvent {
+		d.truncateBefore(appendPosition, firstMatch)
+		d.decodedBytes -= appendBytes
+		clear(events[appendIndex:])
+		return events[:appendIndex]
+	}
+	for matchIndex, next := range matches {
 		location := &d.replies[next.replyIndex].Events[next.eventIndex]
 		item, err := readers[next.replyIndex].readItem(location)
 		if start := next.position - uint64(item.IndexInAppend); err == nil && start != appendPosition {
-			appendPosition, firstMatch, appendIndex = start, next.position, len(events)
+			appendPosition, firstMatch, appendIndex, appendBytes = start, next.position, len(events), 0
 			if d.request.Limit != 0 && uint64(len(events)) >= d.request.Limit {
 				return events, false, nil
-			} else if byteCount >= d.getMaxBytes() {
+			} else if byteCount >= d.getMaxBytes() || d.decodedBytes >= maxDecodedPageBytes {
 				d.truncateBefore(appendPosition, firstMatch)
 				return events, false, nil
 			}
 		}
 		var event dcb.Event
+		eventBytes := protocol.EncodedEvent(item.Data).EstimateDecodedBytes()
+		if err == nil && !d.reserveEvents(d.decodedBytes+eventBytes) {
+			if appendIndex > 0 {
+				return dropAppend(), false, nil
+			}
+			// A caller that must wait for memory learns how much the whole append needs.
+			if !d.reserveEvents(d.decodedBytes + d.measureAppend(matches[matchIndex:], appendPosition)) {
+				return nil, false, backend.ErrNoMemory
+			}
+		}
 		if err == nil {
 			event, err = decoder.DecodeEvent(item.Data)
 		}
@@ -169,9 +206,9 @@ func (d *pageDraft) decodeEvents(matches []match) (events []dcb.SequencedEvent, 
 			continue
 		}
 		if byteCount += max(len(item.Data), minEventBytes); d.strictBytes != 0 && byteCount > d.strictBytes {
-			d.truncateBefore(appendPosition, firstMatch)
-			return events[:appendIndex], false, nil
+			return dropAppend(), false, nil
 		}
+		d.decodedBytes, appendBytes = d.decodedBytes+eventBytes, appendBytes+eventBytes
 		events = append(events, dcb.SequencedEvent{
 			Event: event, Position: next.position, Timestamp: time.UnixMicro(location.Timestamp).UTC(), IndexInAppend: uint32(item.IndexInAppend),
 		})
@@ -183,8 +220,20 @@ func (d *pageDraft) decodeEvents(matches []match) (events []dcb.SequencedEvent, 
 	if !d.maySplitAppend || len(matches) == 0 || isWhole {
 		return events, false, nil
 	}
-	d.truncateBefore(appendPosition, firstMatch)
-	return events[:appendIndex], true, nil
+	return dropAppend(), true, nil
+}
+
+// measureAppend returns the decoded size of the leading matches that belong to the append at appendPosition.
+func (d *pageDraft) measureAppend(matches []match, appendPosition uint64) (byteCount int) {
+	readers := d.newItemReaders()
+	for _, next := range matches {
+		item, err := readers[next.replyIndex].readItem(&d.replies[next.replyIndex].Events[next.eventIndex])
+		if err != nil || next.position-uint64(item.IndexInAppend) != appendPosition {
+			break
+		}
+		byteCount += protocol.EncodedEvent(item.Data).EstimateDecodedBytes()
+	}
+	return byteCount
 }
 
 // truncateBefore leaves the append that starts at appendPosition to the next page. Its first match in read order is at firstMatch.
@@ -202,19 +251,36 @@ type itemReader struct {
 	// chunk has the one before openEnd, unless that is 0.
 	chunk   format.ChunkReader
 	openEnd uint32
-	// buffer is allocated with bufferBytes when the first item needs it.
-	buffer      []byte
-	bufferBytes int
+	buffer  *itemBuffer
+}
+
+// itemBuffer holds decompressed items in slabs, so that no growth copies them and leaves both copies in use.
+type itemBuffer struct {
+	// free is the empty rest of the latest slab. remainingBytes bounds the items that have no slab yet.
+	free           []byte
+	remainingBytes int
+}
+
+func (b *itemBuffer) newReader(reply *protocol.EventReply) itemReader {
+	for _, chunk := range reply.Chunks {
+		if decodedBytes := chunk.GetDecodedBytes(); decodedBytes > len(chunk)-format.ChunkHeaderBytes {
+			b.remainingBytes += decodedBytes
+		}
+	}
+	return itemReader{chunks: reply.Chunks, buffer: b}
 }
 
 func newItemReader(reply *protocol.EventReply) *itemReader {
-	r := &itemReader{chunks: reply.Chunks}
-	for _, chunk := range reply.Chunks {
-		if decodedBytes := chunk.GetDecodedBytes(); decodedBytes > len(chunk)-format.ChunkHeaderBytes {
-			r.bufferBytes = max(r.bufferBytes, format.DecodeSlackBytes) + decodedBytes
-		}
+	return new(new(itemBuffer).newReader(reply))
+}
+
+// newItemReaders returns a reader for each reply.
+func (d *pageDraft) newItemReaders() []itemReader {
+	readers, buffer := make([]itemReader, len(d.replies)), new(itemBuffer)
+	for index, reply := range d.replies {
+		readers[index] = buffer.newReader(reply)
 	}
-	return r
+	return readers
 }
 
 func (r *itemReader) readItem(location *protocol.EventLocation) (item format.Item, err error) {
@@ -227,9 +293,14 @@ func (r *itemReader) readItem(location *protocol.EventLocation) (item format.Ite
 		}
 		r.openEnd = location.Chunk + 1
 	}
-	if r.buffer == nil {
-		r.buffer = make([]byte, 0, min(r.bufferBytes, pageBytes*9/8))
+	b := r.buffer
+	if cap(b.free) < format.DecodeSlackBytes && b.remainingBytes > 0 {
+		b.free = make([]byte, 0, min(b.remainingBytes, maxSlabBytes)+format.DecodeSlackBytes)
 	}
-	r.buffer, item, err = r.chunk.ReadItem(r.buffer, location.Item)
+	// An item that does not fit gets an allocation of its own.
+	filled, item, err := r.chunk.ReadItem(b.free, location.Item)
+	if b.remainingBytes -= len(filled); cap(filled) == cap(b.free) {
+		b.free = filled[len(filled):]
+	}
 	return item, err
 }

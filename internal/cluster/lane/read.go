@@ -20,7 +20,14 @@ import (
 const (
 	// pageBytes ends a page after the append that reaches it.
 	pageBytes = 2 << 20
-	// minEventBytes is the least that an event counts toward pageBytes. It bounds the decoded size of a page of tiny events.
+	// maxDecodedPageBytes does the same for the memory of the events, which metadata and tags multiply.
+	maxDecodedPageBytes = 4 * pageBytes
+	// A page compacts its replies whenever they have grown by maxUncompactedBytes. Each of their events has locationBytes.
+	maxUncompactedBytes, locationBytes = 4 * pageBytes, 24
+	maxSlabBytes                       = 256 << 10
+	// From minMergedItems on, the items of a query that differ only in their types share a source.
+	minMergedItems = 32
+	// minEventBytes is the least that an event counts toward pageBytes.
 	minEventBytes = 128
 	// From minBulkPageEvents or minBulkPageBytes on, a page is decoded outside the lane, where it would delay appends.
 	minBulkPageEvents = 128
@@ -66,38 +73,54 @@ func newPageQuery(names *fingerprinter, call backend.ReadCall) query {
 	q.call = call
 	for index, queryItem := range translate.GetQueryItems(request.Query) {
 		item := readItem{names.hashItem(queryItem), translate.GetItemAfter(request.After, request.ItemAfter, index)}
-		if q.addItem(item); request.Query.IncludesErasures && len(request.Query.Items) > 0 {
-			q.addItem(readItem{names.deriveErasureItem(item.Item), item.after})
+		if q.items = append(q.items, item); request.Query.IncludesErasures && len(request.Query.Items) > 0 {
+			q.items = append(q.items, readItem{names.deriveErasureItem(item.Item), item.after})
 		}
 	}
-	for index := range q.items {
-		item := &q.items[index]
-		if len(item.Tags) == 0 && len(item.Types) > 1 {
-			item.Types = listDistinctNames(item.Types)
-		}
+	if len(q.items) > 1 {
+		q.items = mergeItems(q.items)
+	}
+	for _, item := range q.items {
 		q.nameCount += len(item.Tags) + len(item.Types)
 	}
 	return q
 }
 
-func (q *pageQuery) addItem(item readItem) {
-	merged := -1
-	if len(item.Tags) == 0 {
-		merged = slices.IndexFunc(q.items, func(other readItem) bool { return len(other.Tags) == 0 && other.after == item.after })
+// mergeItems unites the types of items that have the same position and no tags. In a long query it does so
+// for equal tags too, up to the types of a valid item. A short one keeps those items, which identify contended ones.
+func mergeItems(items []readItem) []readItem {
+	type mergeKey struct {
+		tagSum   protocol.Fingerprint
+		after    uint64
+		hasTypes bool
 	}
-	if merged < 0 {
-		q.items = append(q.items, item)
-	} else {
-		q.items[merged].Types = append(q.items[merged].Types, item.Types...)
+	merged, indexes, isLong := items[:0], map[mergeKey]int{}, len(items) >= minMergedItems
+	var unitedIndexes []int
+	for _, item := range items {
+		if len(item.Tags) > 0 && !isLong {
+			merged = append(merged, item)
+			continue
+		}
+		key := mergeKey{translate.SumNames(protocol.Item{Tags: item.Tags}), item.after, len(item.Types) > 0}
+		index, exists := indexes[key]
+		if !exists || len(item.Tags) > 0 && (!slices.Equal(merged[index].Tags, item.Tags) || len(merged[index].Types)+len(item.Types) > dcb.MaxItemTypes) {
+			item.Types = slices.Clip(item.Types)
+			indexes[key], merged = len(merged), append(merged, item)
+			continue
+		}
+		if len(item.Types) > 0 {
+			merged[index].Types, unitedIndexes = append(merged[index].Types, item.Types...), append(unitedIndexes, index)
+		}
 	}
-}
-
-func listDistinctNames(names []protocol.Fingerprint) []protocol.Fingerprint {
-	names = slices.Clone(names)
-	slices.SortFunc(names, func(a, b protocol.Fingerprint) int {
-		return cmp.Or(cmp.Compare(a.High, b.High), cmp.Compare(a.Low, b.Low))
-	})
-	return slices.Compact(names)
+	slices.Sort(unitedIndexes)
+	for _, index := range slices.Compact(unitedIndexes) {
+		types := merged[index].Types
+		slices.SortFunc(types, func(a, b protocol.Fingerprint) int {
+			return cmp.Or(cmp.Compare(a.High, b.High), cmp.Compare(a.Low, b.Low))
+		})
+		merged[index].Types = slices.Compact(types)
+	}
+	return merged
 }
 
 func (q *pageQuery) startQuery(r *reader) {
@@ -172,7 +195,7 @@ func (q *pageQuery) handleHead(head uint64) {
 func (q *pageQuery) startDraft() {
 	request := q.call.Request
 	// Before 0 wraps around to no bound.
-	d := &pageDraft{request: request, head: q.head, after: request.After, through: min(q.head, request.Before-1), strictBytes: q.call.MaxResultBytes}
+	d := &pageDraft{request: request, head: q.head, after: request.After, through: min(q.head, request.Before-1), strictBytes: q.call.MaxResultBytes, reserveMemory: q.call.ReserveMemory}
 	q.draft, d.layoutVersion, d.maySplitAppend, d.sources = d, q.topology.layoutVersion, len(q.items) > 1, make([]source, 0, len(q.items))
 	for index := range q.items {
 		item := &q.items[index]
@@ -312,8 +335,9 @@ func (q *pageQuery) sendRequest(s *source) {
 			q.chooseRarerTag(s)
 		default:
 			q.recordMatches(s, reply)
-			d.addReply(s, reply)
-			q.advanceRead()
+			if q.continueRead(d, d.addReply(s, reply)) {
+				q.advanceRead()
+			}
 		}
 	})
 	// A replica finds the slot of each event once for all members that it serves.

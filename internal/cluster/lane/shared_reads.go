@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/translate"
 )
 
@@ -53,11 +54,22 @@ func (q *pageQuery) finishRead(page dcb.ReadPage, err *dcb.Error) {
 		*slot = nil
 	}
 	for _, joined := range q.joined {
+		if !q.draft.reservePage(joined, err) {
+			joined.finishCall(dcb.ReadPage{}, backend.ErrNoMemory)
+			continue
+		}
 		// Each caller owns its slice. The memory that the events refer to is immutable.
 		copied := page
 		copied.Events = slices.Clone(page.Events)
 		joined.finishCall(copied, err)
 	}
+	// This only lowers the reservation.
+	q.draft.reservePage(q, err)
 	q.draft, q.joined = nil, nil
 	q.finishCall(page, err)
+}
+
+// reservePage reports whether q has the memory of the built page, if err is nil. Callers share the events, but not their encoding.
+func (d *pageDraft) reservePage(q *pageQuery, err *dcb.Error) bool {
+	return err != nil || q.call.ReserveMemory == nil || q.call.ReserveMemory(d.frameBytes, d.decodedBytes)
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/runtime/memory"
 )
 
 // Record is the canonical encoding of one append. An import derives keys from it, which stores keep:
@@ -59,8 +60,8 @@ func AppendEvents(buffer []byte, events []dcb.Event) []byte {
 	for index := range events {
 		start := len(buffer)
 		buffer = appendEvent(append(buffer, make([]byte, reservedBytes)...), &events[index])
-		var memory [binary.MaxVarintLen64]byte
-		if prefix := binary.AppendUvarint(memory[:0], uint64(len(buffer)-start-reservedBytes)); len(prefix) == reservedBytes {
+		var scratch [binary.MaxVarintLen64]byte
+		if prefix := binary.AppendUvarint(scratch[:0], uint64(len(buffer)-start-reservedBytes)); len(prefix) == reservedBytes {
 			buffer[start], buffer[start+1] = prefix[0], prefix[1]
 		} else {
 			buffer = slices.Replace(buffer, start, start+reservedBytes, prefix...)
@@ -157,6 +158,18 @@ func (e EncodedEvent) readHeader(header *EventHeader) fieldReader {
 	return fields
 }
 
+// EstimateDecodedBytes returns the memory of the decoded event, with its encoding. It does not verify the event.
+func (e EncodedEvent) EstimateDecodedBytes() int {
+	fields := fieldReader{data: e[min(checksumBytes, len(e)):]}
+	fields.readBytes()
+	tagCount := fields.readLength()
+	for range tagCount {
+		fields.readBytes()
+	}
+	fields.readVarint()
+	return memory.EstimateDecodedBytes(len(e), tagCount, fields.readLength())
+}
+
 // Decode verifies and decodes the event. The result aliases the encoding.
 func (e EncodedEvent) Decode() (dcb.Event, error) { return new(EventDecoder).DecodeEvent(e) }
 
@@ -191,7 +204,7 @@ func (d *EventDecoder) DecodeEvent(encoded EncodedEvent) (dcb.Event, error) {
 		event.Quantity = &copyToSlab(&d.quantities, d.header.Quantity)[0]
 	}
 	if entryCount := fields.readLength(); entryCount > 0 {
-		event.Metadata = map[string]string{}
+		event.Metadata = make(map[string]string, min(entryCount, dcb.MaxMetadataEntries))
 		for range entryCount {
 			name := viewString(fields.readBytes())
 			event.Metadata[name] = viewString(fields.readBytes())
