@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 
 	"github.com/klauspost/compress/s2"
 
@@ -49,6 +50,8 @@ type frameLabel struct {
 type envelope struct {
 	from, to protocol.Actor
 	message  protocol.Message
+	// chargedBytes have been added to Config.ReplyMemory.
+	chargedBytes int
 }
 
 // encodeFrame overwrites buffer with a frame of the first messageCount of pending.
@@ -56,6 +59,8 @@ func encodeFrame(buffer []byte, label frameLabel, pending []envelope) (frame []b
 	frame = append(buffer[:0], make([]byte, frameHeaderBytes)...)
 	for ; messageCount < len(pending) && len(frame) < targetFrameBytes; messageCount++ {
 		next := pending[messageCount]
+		// Gradual growth would allocate five times the size of a large reply.
+		frame = slices.Grow(frame, next.chargedBytes+next.chargedBytes/16)
 		frame = append(frame, byte(next.from), byte(next.to), 0, 0, 0, 0)
 		start := len(frame)
 		frame = protocol.AppendMessageAt(frame, label.version, next.message)

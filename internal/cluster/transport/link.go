@@ -10,6 +10,8 @@ import (
 const (
 	// maxQueuedBytes bounds a link's queue. Further messages are dropped.
 	maxQueuedBytes = 32 << 20
+	// A queue below minReplyQueueBytes takes any reply, so that a stalled peer cannot stop the reads of others.
+	minReplyQueueBytes = 4 << 20
 	// The delay after a failed dial doubles from minRedialDelay to maxRedialDelay.
 	minRedialDelay = 10 * time.Millisecond
 	maxRedialDelay = 160 * time.Millisecond
@@ -114,15 +116,27 @@ func (l *link) sendMessages(pending []envelope) {
 			c.cancel()
 			break
 		}
+		l.releaseEnvelopes(pending[:messageCount])
 		pending = pending[messageCount:]
 		statistics.SentFrames.Add(1)
 		statistics.SentMessages.Add(uint64(messageCount))
 		statistics.SentBytes.Add(uint64(len(l.buffer)))
 	}
+	l.releaseEnvelopes(pending)
 	statistics.DroppedMessages.Add(uint64(len(pending)))
 	if cap(l.buffer) > maxRetainedBufferBytes {
 		l.buffer, l.scratch = nil, nil
 	}
+}
+
+// releaseEnvelopes frees messages that have been sent or dropped, without waiting for the rest of their queue.
+func (l *link) releaseEnvelopes(finished []envelope) {
+	for index := range finished {
+		if byteCount := finished[index].chargedBytes; byteCount > 0 {
+			l.transport.config.ReplyMemory.AddBytes(-int64(byteCount))
+		}
+	}
+	clear(finished)
 }
 
 // getConnection returns a live connection, or nil after a failed dial. Replies use the connection that the

@@ -15,6 +15,7 @@ import (
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/cluster/transport/handshake"
+	"github.com/wildgate/tagstore/internal/runtime/memory"
 	"github.com/wildgate/tagstore/internal/runtime/tcp"
 )
 
@@ -56,6 +57,8 @@ type Config struct {
 	// accepting. A connection is closed when the trust that it started with ends.
 	TLS    func() (config *tls.Config, trust context.Context)
 	Logger *slog.Logger
+	// ReplyMemory, if set, bounds the large replies to reads that wait in all links together. A link with a short queue exceeds it.
+	ReplyMemory *memory.Share
 	// Deliver receives each message with its approximate size in bytes. It is
 	// called concurrently and must not block.
 	Deliver func(from protocol.Address, to protocol.Actor, message protocol.Message, size int)
@@ -156,6 +159,14 @@ func (t *Transport) enqueueEnvelope(key linkKey, next envelope, size int) *link 
 	}
 	if target.queuedBytes >= maxQueuedBytes {
 		return nil
+	}
+	if _, isReply := next.message.(*protocol.EventReply); isReply && size >= payloadThresholdBytes && t.config.ReplyMemory != nil {
+		if target.queuedBytes < minReplyQueueBytes {
+			t.config.ReplyMemory.AddBytes(int64(size))
+		} else if !t.config.ReplyMemory.TryAddBytes(int64(size)) {
+			return nil
+		}
+		next.chargedBytes = size
 	}
 	target.queue = append(target.queue, next)
 	target.queuedBytes += size

@@ -13,6 +13,8 @@ import (
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/cluster/transport/handshake"
+	"github.com/wildgate/tagstore/internal/runtime/memory"
+	"github.com/wildgate/tagstore/internal/storage/format"
 )
 
 const testTimeout = 30 * time.Second
@@ -150,6 +152,27 @@ func TestStalledBulkLinkDropsOverflowAndDoesNotBlockControlMessages(t *testing.T
 	heartbeat := &protocol.RaftMessage{Payload: []byte{1}}
 	sender.Send(protocol.ActorSequencer, address, heartbeat)
 	require.Equal(t, heartbeat, readFirstMessage(t, acceptLink(t, listener)))
+}
+
+func TestLargeRepliesToStalledPeersShareOneBound(t *testing.T) {
+	const maxBytes, peerCount, replyBytes = 8 << 20, 3, 1 << 20
+	sender, share := startTestNode(t, 1), memory.NewFixedShare(maxBytes)
+	sender.config.ReplyMemory = share
+	reply := &protocol.EventReply{Chunks: []format.Chunk{make([]byte, replyBytes)}}
+	var listeners []net.Listener
+	for range peerCount {
+		listener, address := openListener(t)
+		listeners = append(listeners, listener)
+		for range maxQueuedBytes / replyBytes {
+			sender.Send(protocol.ActorGateway, address, reply)
+		}
+	}
+	queuedBytes := peerCount*maxQueuedBytes - replyBytes*int(sender.Statistics.DroppedMessages.Load())
+	require.LessOrEqual(t, queuedBytes, maxBytes+peerCount*2*(minReplyQueueBytes+replyBytes))
+	for _, listener := range listeners {
+		require.NoError(t, listener.Close())
+	}
+	require.Eventually(t, func() bool { return share.GetLimit(0) == maxBytes }, time.Minute, time.Millisecond)
 }
 
 func TestEveryFlippedByteOfFrameIsDetected(t *testing.T) {

@@ -42,6 +42,8 @@ type Plan struct {
 	// SmallPages and FullPages have the events that are being read or sent. SubscriptionTail has those that wait for live subscribers.
 	SmallPages, FullPages, SubscriptionTail *Share
 	WorkerStates                            *Share
+	// Replies has the large pages that a replica has read and not yet sent.
+	Replies *Share
 	// Transfers has the appends that a standby, an import or a restore has read and not yet committed.
 	Transfers *Share
 	// StorageCopies has the pieces of moves, catch-ups, repairs and comparisons.
@@ -93,6 +95,7 @@ func NewPlan(settingBytes int64, roles Roles) *Plan {
 	p.FullPages = newWindowShare(0, min(max((settingBytes-192<<20)/12, minPageWindowBytes), p.SmallPages.MaxBytes))
 	p.SubscriptionTail, p.WorkerStates = newShare(1, min(settingBytes/16, 96<<20)), newShare(2, settingBytes/4)
 	p.Transfers, p.StorageCopies = newWindowShare(2, settingBytes/16), newShare(4, settingBytes/8)
+	p.Replies = newShare(0, settingBytes/8)
 	p.common.capacity = remainingBytes
 	// Callers without a token leave half to the others.
 	p.AnonymousConnections.omittedBytes, p.PeerHandshakes.omittedBytes = remainingBytes/2, remainingBytes/2

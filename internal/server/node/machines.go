@@ -63,6 +63,8 @@ func (n *Node) startMachines() error {
 		Logger:    n.config.Logger,
 		Deliver:   n.deliverMessage,
 
+		ReplyMemory: n.memory.Replies,
+
 		Versions:            n.info.Versions,
 		VersionStore:        n.versionMarker,
 		UsesRawSyscalls:     true,
