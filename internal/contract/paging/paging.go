@@ -9,6 +9,7 @@ package paging
 
 import (
 	"cmp"
+	"errors"
 	"iter"
 	"slices"
 	"sort"
@@ -34,7 +35,13 @@ const (
 	// A member of a group multiplies that by the number of members, up to maxSpanFactor. Each range costs
 	// a request to every replica set, so the requests of a group would otherwise grow with its members.
 	maxSpanFactor = 16
+	// sequentialPageCount pages follow ErrNoReadAhead, before a read tries again.
+	sequentialPageCount = 4
 )
+
+// ErrNoReadAhead is the result of a Source.ReadRange that would have to wait for memory. It must not wait, since the
+// later ranges of its own read may hold that memory. The read releases them, and continues with Source.ReadPage.
+var ErrNoReadAhead = errors.New("no memory is free for a page that is read ahead")
 
 // ReadPageFunc reads one page. It must be safe for concurrent use, and may retain its argument.
 type ReadPageFunc func(*dcb.ReadRequest) (dcb.ReadPage, error)
@@ -81,15 +88,15 @@ func (r *Reader) IteratePages(request dcb.ReadRequest, source Source) iter.Seq2[
 		if source.ReadFirstPage != nil {
 			span, readPage = 0, source.ReadFirstPage
 		}
-		for ; ; readPage = source.ReadPage {
-			if span != 0 && !request.Backwards && request.Limit == 0 {
+		for sequentialCount := 0; ; readPage, sequentialCount = source.ReadPage, sequentialCount-1 {
+			if span != 0 && sequentialCount <= 0 && !request.Backwards && request.Limit == 0 {
 				if depth := r.reserveDepth(); depth > 0 {
-					extraDepth := r.reserveExtraDepth(source.Depth - MaxDepth)
-					defer r.releaseDepth(depth, extraDepth)
-					last := getLastPosition(&request, remaining.Head)
-					ahead := readAhead{request: remaining, source: source, last: last, span: span, depth: depth + extraDepth}
-					ahead.yieldPages(yield)
-					return
+					ahead := readAhead{request: remaining, source: source, last: getLastPosition(&request, remaining.Head), span: span, depth: depth}
+					position, isFinished := r.readAhead(&ahead, yield)
+					if isFinished {
+						return
+					}
+					remaining.After, remaining.Head, sequentialCount = position, ahead.request.Head, sequentialPageCount
 				}
 			}
 			page, err := readPage(new(remaining))
@@ -105,6 +112,14 @@ func (r *Reader) IteratePages(request dcb.ReadRequest, source Source) iter.Seq2[
 			remaining = remaining.ContinueAfter(&page)
 		}
 	}
+}
+
+// readAhead returns the result of yieldPages, and releases the depth of ahead.
+func (r *Reader) readAhead(ahead *readAhead, yield func(dcb.ReadPage, error) bool) (position uint64, isFinished bool) {
+	extraDepth := r.reserveExtraDepth(ahead.source.Depth - MaxDepth)
+	defer r.releaseDepth(ahead.depth, extraDepth)
+	ahead.depth += extraDepth
+	return ahead.yieldPages(yield)
 }
 
 func getLastPosition(request *dcb.ReadRequest, head uint64) uint64 {
@@ -163,6 +178,8 @@ type readAhead struct {
 	span uint64
 	// held are the events of an append that may continue in the next range. The next page starts with them.
 	held []dcb.SequencedEvent
+	// unreleased has the pages that held refers to.
+	unreleased []dcb.ReadPage
 }
 
 // rangeRead is the first page of a range. page and err are set once finished is closed.
@@ -173,8 +190,10 @@ type rangeRead struct {
 	err      error
 }
 
-func (a *readAhead) yieldPages(yield func(dcb.ReadPage, error) bool) {
-	for position := a.request.After; ; {
+// yieldPages finishes the read, or returns the position after which it must continue sequentially.
+func (a *readAhead) yieldPages(yield func(dcb.ReadPage, error) bool) (position uint64, isFinished bool) {
+	defer a.releasePages(0)
+	for position = a.request.After; ; {
 		for len(a.pending) == 0 || (len(a.pending) < a.depth && a.request.After < a.last) {
 			next := a.request
 			a.request.After = min(a.request.After+a.span, a.last)
@@ -182,18 +201,43 @@ func (a *readAhead) yieldPages(yield func(dcb.ReadPage, error) bool) {
 			a.pending = append(a.pending, a.startRange(next))
 		}
 		page, err := a.takePage()
-		if err != nil {
+		if errors.Is(err, ErrNoReadAhead) {
+			a.dropLaterRanges()
+			return position, false
+		} else if err != nil {
 			yield(page, err)
-			return
+			return position, true
 		}
+		a.unreleased = append(a.unreleased, page)
 		aligned := a.alignPage(page, position)
 		// A consumer that starts a new read after each page would never pass a page that holds back its only append.
 		continues := len(a.held) > 0 && aligned.Position == position || yield(aligned, nil)
-		if a.source.ReleasePage(&page); !continues || !page.HasMore {
-			return
+		if !continues || !page.HasMore {
+			return position, true
 		}
-		position = aligned.Position
+		if position = aligned.Position; len(a.held) == 0 {
+			a.releasePages(0)
+		} else if len(aligned.Events) > 0 {
+			a.releasePages(1)
+		}
 	}
+}
+
+// releasePages releases all of unreleased but the latest keptCount pages.
+func (a *readAhead) releasePages(keptCount int) {
+	releasedCount := len(a.unreleased) - keptCount
+	for index := range releasedCount {
+		a.source.ReleasePage(&a.unreleased[index])
+	}
+	a.unreleased = slices.Delete(a.unreleased, 0, releasedCount)
+}
+
+func (a *readAhead) dropLaterRanges() {
+	for _, later := range a.pending[1:] {
+		<-later.finished
+		a.source.ReleasePage(&later.page)
+	}
+	a.pending = nil
 }
 
 // alignPage moves the end of page, which follows position, out of any append. The end of a range is arbitrary.
@@ -270,11 +314,8 @@ func (a *readAhead) continueOldestRange(rest dcb.ReadRequest) {
 		a.pending[0] = a.startRange(rest)
 		return
 	}
-	for _, later := range a.pending[1:] {
-		<-later.finished
-		a.source.ReleasePage(&later.page)
-	}
-	a.pending, a.request.After = nil, rest.After
+	a.dropLaterRanges()
+	a.request.After = rest.After
 }
 
 // fitSpan leaves a margin below a full page, since an overflowing range needs a second, sequential request.

@@ -185,3 +185,40 @@ func TestGroupRequestsAsManyRangesAsOneReader(t *testing.T) {
 	}
 	require.Equal(t, countRanges(nil), 8*countRanges(&dcb.Group{TagPrefix: "x", MemberCount: 8}))
 }
+
+func TestReadWithoutMemoryForRangesHoldsNoPageWhileItWaits(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		store := apitest.Store{TracksAppends: true}
+		for _, eventCount := range rapid.SliceOfN(rapid.IntRange(1, 400), 1, 30).Draw(t, "eventCounts") {
+			_, err := store.Append(apitest.NewAppend(eventCount))
+			require.NoError(t, err)
+		}
+		refusalPeriod := rapid.Uint64Range(1, 9).Draw(t, "refusalPeriod")
+		var heldCount atomic.Int64
+		readRange := func(request *dcb.ReadRequest) (dcb.ReadPage, error) {
+			heldCount.Add(1)
+			return store.Read(request)
+		}
+		source := paging.Source{
+			ReadPage: func(request *dcb.ReadRequest) (dcb.ReadPage, error) {
+				require.Zero(t, heldCount.Load())
+				return readRange(request)
+			},
+			ReadRange: func(request *dcb.ReadRequest) (dcb.ReadPage, error) {
+				if request.After%refusalPeriod == 0 {
+					return dcb.ReadPage{}, paging.ErrNoReadAhead
+				}
+				return readRange(request)
+			},
+			ReleasePage: func(page *dcb.ReadPage) { heldCount.Add(-int64(min(page.Head, 1))) },
+		}
+		var events []dcb.SequencedEvent
+		for page, err := range new(paging.Reader).IteratePages(dcb.ReadRequest{}, source) {
+			require.NoError(t, err)
+			events = append(events, page.Events...)
+			require.True(t, dcb.EndsAppend(store.GetEvents(), len(events)-1))
+		}
+		require.Zero(t, heldCount.Load())
+		require.True(t, slices.EqualFunc(store.GetEvents(), events, func(a, b dcb.SequencedEvent) bool { return a.Position == b.Position }))
+	})
+}

@@ -43,7 +43,8 @@ func (c *Client) Send(send func() error) error {
 // IsAborted reports whether a pool has called Abort.
 func (c *Client) IsAborted() bool { return c.isAborted.Load() }
 
-func (c *Client) abortIfStalled(now time.Time) {
+// AbortIfStalled calls Abort, which must be set, if the stall deadline has passed at now.
+func (c *Client) AbortIfStalled(now time.Time) {
 	if deadline := time.Duration(c.stallDeadline.Load()); deadline != 0 && now.Sub(origin) >= deadline && !c.isAborted.Swap(true) {
 		c.Abort()
 	}

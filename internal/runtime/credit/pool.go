@@ -208,7 +208,7 @@ func (p *Pool) abortStalledClients() {
 		p.searchedAt = now
 		for a := range p.abortable {
 			if a.held > 0 {
-				a.client.abortIfStalled(now)
+				a.client.AbortIfStalled(now)
 			}
 		}
 	}

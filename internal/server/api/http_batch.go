@@ -121,7 +121,7 @@ func (p *pipeline) decodeLine(call *pipelineCall, line []byte) (decoded decodedC
 }
 
 func (p *pipeline) writeAnswers(writer http.ResponseWriter, calls []*pipelineCall) error {
-	buffer := partBuffers.Get().(*[]byte)
+	buffer := partBuffers.getBuffer(len(calls), false)
 	defer partBuffers.Put(buffer)
 	*buffer = (*buffer)[:0]
 	p.observeResults(calls)

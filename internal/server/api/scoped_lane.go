@@ -141,7 +141,9 @@ func (l *scopedLane) isAppendVisible(firstPosition, lastPosition uint64) (bool, 
 	}
 	defer l.server.keyAuthorizations.Release(1)
 	// The read keeps its permit until it ends, also if the caller has left.
-	page, err := backend.Await(context.Background(), l.SubmitReads, &dcb.ReadRequest{After: firstPosition - 1, Before: lastPosition + 1}, dcb.CodeUnavailable)
+	account := l.server.readBudget.OpenAccount(newClient(l.ctx, nil))
+	defer account.Close()
+	page, err := backend.Await(context.Background(), account.BindLane(l), &dcb.ReadRequest{After: firstPosition - 1, Before: lastPosition + 1}, dcb.CodeUnavailable)
 	isComplete := uint64(len(page.Events)) == lastPosition-firstPosition+1
 	return isComplete && !slices.ContainsFunc(page.Events, l.isHidden), err
 }

@@ -135,7 +135,6 @@ func New(config Config) *Server {
 		audit:             &auditLog{logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), rates: map[auditKey]*auditRate{}},
 		keyAuthorizations: semaphore.NewWeighted(maxKeyAuthorizationCount),
 		metrics:           newMetrics(config.Registry),
-		hub:               subscription.NewHub(config.Lanes),
 		readBudget:        readbudget.New(config.Memory),
 		pools:             newPools(config.Memory, len(config.Lanes)),
 		mux:               http.NewServeMux(),
@@ -149,6 +148,7 @@ func New(config Config) *Server {
 			tagstorev1.EventStore_Pipeline_FullMethodName:     rightConnect, // Each call is checked.
 		},
 	}
+	s.hub = subscription.NewHub(config.Lanes, s.readBudget, config.Memory.SubscriptionTail)
 	config.Registry.MustRegister(&s.subscriberLags)
 	s.history.config, s.info.build = &s.config, s.buildGatewayInfo
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())

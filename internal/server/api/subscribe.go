@@ -8,6 +8,7 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/contract/cursor"
 	"github.com/wildgate/tagstore/internal/server/readbudget"
+	"github.com/wildgate/tagstore/internal/server/subscription"
 )
 
 // resolveStart admits request and returns where it starts.
@@ -55,6 +56,14 @@ func (s *Server) subscribeToEvents(
 	ctx context.Context, account *readbudget.Account, request dcb.SubscribeRequest, start *cursor.Resumption, deliver func(dcb.Update) error,
 ) error {
 	defer account.Close()
+	indexCredit := s.pools.subscriptions.OpenAccount(newClient(ctx, nil))
+	defer indexCredit.Close()
+	// The index of the largest query exceeds the capacity of a small node, which then admits only one.
+	if cost := int64(subscription.EstimateIndexBytes(&request)); !indexCredit.TryAcquire(cost) {
+		if err := indexCredit.Charge(cost); err != nil {
+			return err
+		}
+	}
 	s.metrics.subscriptions.Inc()
 	defer s.metrics.subscriptions.Dec()
 	deliver, stopTracking := s.subscriberLags.trackDeliveries(GetCallerName(ctx), deliver)

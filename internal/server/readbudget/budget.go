@@ -7,11 +7,18 @@
 // small page is the result, and its reader continues as after any page. A small
 // page that its first append does not fit is repeated with more of the same pool, so a
 // read waits for a full page, which slow clients may hold, only if that pool is used up too.
+//
+// Either reservation is only a start. The lane extends it before it keeps a reply or decodes an event. If that is refused,
+// the read releases all that it has, waits for the amount that it has found to need, and is repeated. Nobody waits while holding a page.
 package readbudget
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
@@ -24,12 +31,18 @@ const (
 	// A small page has smallPageBytes, plus lookupBytes for each lookup that shares it.
 	smallPageBytes = 8 << 10
 	lookupBytes    = 2 << 10
+	// typeBytes covers the fingerprints of a type in the lane and in its requests.
+	typeBytes = 48
+	// maxEncodedBytes bounds what is encoded of one page at a time.
+	maxEncodedBytes = 12 << 20
 	// A small page without an event grows by pageGrowthFactor, up to maxGrownPageBytes, which fit any event.
 	pageGrowthFactor  = 4
 	maxGrownPageBytes = 2 << 20
+	// waitTimeout outlasts the stalled clients that hold the pages.
+	waitTimeout = 2 * credit.StallTimeout
 	// UntaggedLookupCount is assumed for a query that reads every partition.
 	UntaggedLookupCount = 64
-	// FullPageBytes is typical. A full page takes 2 to 5 MiB, one of tiny events up to 10 MiB while it is built, or as much as its only append.
+	// FullPageBytes is typical. A page takes up to 10 MiB with tiny events, and about 100 MiB with the most metadata in one append.
 	FullPageBytes = 3 << 20
 )
 
@@ -50,14 +63,14 @@ func New(plan *memory.Plan) *Budget {
 
 // GetSmallPageBytes returns the size of a small page of query.
 func GetSmallPageBytes(query dcb.Query) int {
-	lookupCount, isUntagged := len(query.Items), len(query.Items) == 0
+	typeCount, lookupCount, isUntagged := 0, len(query.Items), len(query.Items) == 0
 	for _, item := range query.Items {
-		isUntagged = isUntagged || len(item.Tags) == 0
+		isUntagged, typeCount = isUntagged || len(item.Tags) == 0, typeCount+max(len(item.Types)-1, 0)
 	}
 	if isUntagged {
 		lookupCount += UntaggedLookupCount
 	}
-	return smallPageBytes + lookupBytes*lookupCount
+	return smallPageBytes + lookupBytes*lookupCount + typeBytes*typeCount
 }
 
 // Account holds the pages of one client stream or request. It is safe for concurrent use.
@@ -67,11 +80,9 @@ type Account struct {
 	smallPages, fullPages *credit.Account
 	// pages holds the reservation of each unreleased page by its first event.
 	pages sync.Map
-}
-
-type reservation struct {
-	account *credit.Account
-	cost    int64
+	// aheadRequests has the running reads that must not wait.
+	aheadRequests sync.Map
+	hasNoTimeout  atomic.Bool
 }
 
 // OpenAccount returns an account, which the caller must close.
@@ -85,9 +96,12 @@ func (a *Account) Close() {
 	a.fullPages.Close()
 }
 
+// DisableTimeout makes reads wait for memory until their contexts end.
+func (a *Account) DisableTimeout() { a.hasNoTimeout.Store(true) }
+
 // AcquireFullPage waits for the credit of one full page. Close releases it at the latest.
 func (a *Account) AcquireFullPage(ctx context.Context) error {
-	return a.fullPages.Acquire(ctx, FullPageBytes, 2*credit.StallTimeout)
+	return a.fullPages.Acquire(ctx, FullPageBytes, waitTimeout)
 }
 
 // ExtendFullPage raises the credit of AcquireFullPage to pageBytes, until Close.
@@ -98,9 +112,19 @@ func (a *Account) ExtendFullPage(pageBytes int) {
 // DeliverPages passes each page of request to deliver and then releases it.
 // source must read through BindLane of this account.
 func (a *Account) DeliverPages(request dcb.ReadRequest, source paging.Source, deliver func(dcb.ReadPage) error) error {
-	source.ReleasePage = a.ReleasePage
+	readRange := source.ReadRange
+	if readRange == nil {
+		readRange = source.ReadPage
+	}
+	source.ReleasePage, source.ReadRange = a.ReleasePage, func(request *dcb.ReadRequest) (dcb.ReadPage, error) {
+		a.aheadRequests.Store(request, nil)
+		defer a.aheadRequests.Delete(request)
+		return readRange(request)
+	}
 	for page, err := range a.budget.pageReader.IteratePages(request, source) {
 		if err == nil {
+			// Otherwise no read of many pages would complete under overload.
+			a.DisableTimeout()
 			err = a.Send(func() error { return deliver(page) })
 		}
 		if err != nil {
@@ -122,27 +146,7 @@ func (a *Account) ReleasePage(page *dcb.ReadPage) {
 		return
 	}
 	if reserved, exists := a.pages.LoadAndDelete(&page.Events[0]); exists {
-		reserved.(reservation).releaseCredit()
-	}
-}
-
-func (r reservation) releaseCredit() { r.account.Release(r.cost) }
-
-// holdPage keeps as much of reserved as events need, until ReleasePage or Close.
-func (a *Account) holdPage(events []dcb.SequencedEvent, reserved reservation) {
-	size := int64(memory.EstimatePageBytes(events))
-	if size > smallPageBytes {
-		// The rest covers the frames that the events refer to, and their encoding.
-		size = max(size, reserved.cost)
-	}
-	if size > reserved.cost {
-		// A page has a whole append, whatever its size.
-		reserved.account.ChargeAllocated(size - reserved.cost)
-	} else {
-		reserved.account.Release(reserved.cost - size)
-	}
-	if size > 0 {
-		a.pages.Store(&events[0], reservation{reserved.account, size})
+		reserved.(*Reservation).Release()
 	}
 }
 
@@ -151,13 +155,16 @@ func (a *Account) BindLane(lane backend.Backend) func([]backend.ReadCall) {
 	return func(calls []backend.ReadCall) {
 		reserved := make([]backend.ReadCall, 0, len(calls))
 		for _, call := range calls {
-			small := reservation{a.smallPages, int64(GetSmallPageBytes(call.Request.Query))}
-			if (a.budget.fullPages.IsMostlyFree() || exceedsSmallPage(call.Request)) && a.fullPages.TryAcquire(FullPageBytes) {
-				reserved = append(reserved, a.buildFullRead(call))
-			} else if err := a.smallPages.Charge(small.cost); err != nil {
-				call.Done(dcb.ReadPage{}, err)
+			smallBytes := int64(GetSmallPageBytes(call.Request.Query))
+			fullBytes := max(FullPageBytes, smallBytes)
+			if (a.budget.fullPages.IsMostlyFree() || exceedsSmallPage(call.Request)) && a.fullPages.TryAcquire(fullBytes) {
+				reserved = append(reserved, a.buildRead(lane, call, a.fullPages, fullBytes))
+			} else if err := a.smallPages.Charge(smallBytes); err == nil {
+				reserved = append(reserved, a.buildRead(lane, call, a.smallPages, smallBytes))
+			} else if a.hasNoTimeout.Load() || smallBytes > maxGrownPageBytes {
+				go a.awaitFullRead(lane, call, fullBytes)
 			} else {
-				reserved = append(reserved, a.buildSmallRead(lane, call, small))
+				call.Done(dcb.ReadPage{}, err)
 			}
 		}
 		lane.SubmitReads(reserved)
@@ -170,45 +177,88 @@ func exceedsSmallPage(request *dcb.ReadRequest) bool {
 		request.Before-request.After > uint64(GetSmallPageBytes(request.Query)/memory.EventBytes)
 }
 
-// buildFullRead takes over the credit of a full page.
-func (a *Account) buildFullRead(call backend.ReadCall) backend.ReadCall {
-	done := call.Done
-	call.Done = func(page dcb.ReadPage, err error) {
-		a.holdPage(page.Events, reservation{a.fullPages, FullPageBytes})
-		done(page, err)
+// buildRead takes over the credit of cost in pool. A page of smallPages has at most that size.
+func (a *Account) buildRead(lane backend.Backend, call backend.ReadCall, pool *credit.Account, cost int64) backend.ReadCall {
+	isSmall, reserved, read := pool == a.smallPages, &Reservation{pool: pool, cost: cost, usesWindow: pool == a.fullPages}, call
+	if read.ReserveMemory = reserved.reservePage; isSmall {
+		read.MaxResultBytes = int(cost)
 	}
-	return call
-}
-
-func (a *Account) buildSmallRead(lane backend.Backend, call backend.ReadCall, reserved reservation) backend.ReadCall {
-	small := call
-	small.MaxResultBytes, small.Done = int(reserved.cost), func(page dcb.ReadPage, err error) {
-		hasFullPage := page.HasMore && a.fullPages.TryAcquire(FullPageBytes)
-		if !hasFullPage && (!page.HasMore || len(page.Events) > 0) {
+	read.Done = func(page dcb.ReadPage, err error) {
+		neededBytes, lacksMemory := reserved.getRequestedBytes(), errors.Is(err, backend.ErrNoMemory)
+		fullBytes := max(FullPageBytes, cost, neededBytes)
+		hasFullPage := isSmall && page.HasMore && a.fullPages.TryAcquire(fullBytes)
+		if !hasFullPage && !lacksMemory && (!isSmall || !page.HasMore || len(page.Events) > 0) {
 			a.holdPage(page.Events, reserved)
 			call.Done(page, err)
 			return
 		}
-		reserved.releaseCredit()
+		reserved.Release()
 		// A lane's callback must not wait, even for that lane's input queue.
-		go a.repeatRead(lane, call, hasFullPage, reserved.cost)
+		go func() {
+			switch {
+			case hasFullPage:
+				lane.SubmitReads([]backend.ReadCall{a.buildRead(lane, call, a.fullPages, fullBytes)})
+			case lacksMemory || max(cost, neededBytes) >= maxGrownPageBytes || !a.tryLargerRead(lane, call, min(pageGrowthFactor*cost, maxGrownPageBytes)):
+				a.awaitFullRead(lane, call, fullBytes)
+			}
+		}()
 	}
-	return small
+	return read
 }
 
-func (a *Account) repeatRead(lane backend.Backend, call backend.ReadCall, hasFullPage bool, previousBytes int64) {
-	if !hasFullPage && previousBytes < maxGrownPageBytes {
-		a.budget.fullPages.AbortStalledClients()
-		if grown := (reservation{a.smallPages, min(pageGrowthFactor*previousBytes, maxGrownPageBytes)}); a.smallPages.TryAcquire(grown.cost) {
-			lane.SubmitReads([]backend.ReadCall{a.buildSmallRead(lane, call, grown)})
-			return
+// holdPage keeps as much of reserved as events need, until ReleasePage or Close.
+func (a *Account) holdPage(events []dcb.SequencedEvent, reserved *Reservation) {
+	if len(events) == 0 {
+		reserved.Release()
+		return
+	}
+	reserved.fitPage(events)
+	a.pages.Store(&events[0], reserved)
+}
+
+func (a *Account) tryLargerRead(lane backend.Backend, call backend.ReadCall, cost int64) bool {
+	a.budget.fullPages.AbortStalledClients()
+	hasCredit := a.smallPages.TryAcquire(cost)
+	if hasCredit {
+		lane.SubmitReads([]backend.ReadCall{a.buildRead(lane, call, a.smallPages, cost)})
+	}
+	return hasCredit
+}
+
+func (a *Account) awaitFullRead(lane backend.Backend, call backend.ReadCall, cost int64) {
+	timeout := waitTimeout
+	if a.hasNoTimeout.Load() {
+		timeout = 0
+	}
+	var err error
+	if _, isAhead := a.aheadRequests.Load(call.Request); !isAhead {
+		err = a.fullPages.Acquire(cmp.Or(call.Context, context.Background()), cost, timeout)
+	} else if !a.fullPages.TryAcquire(cost) {
+		err = paging.ErrNoReadAhead
+	}
+	if err != nil {
+		call.Done(dcb.ReadPage{}, err)
+		return
+	}
+	lane.SubmitReads([]backend.ReadCall{a.buildRead(lane, call, a.fullPages, cost)})
+}
+
+// TryReserve returns the credit for cost bytes that no read has charged, or nil if it would have to wait.
+func (a *Account) TryReserve(cost int64) *Reservation {
+	pool := a.smallPages
+	if cost > maxGrownPageBytes || !pool.TryAcquire(cost) {
+		if pool = a.fullPages; !pool.TryAcquire(cost) {
+			return nil
 		}
 	}
-	if !hasFullPage {
-		if err := a.AcquireFullPage(context.Background()); err != nil {
-			call.Done(dcb.ReadPage{}, err)
-			return
-		}
+	return &Reservation{pool: pool, cost: cost}
+}
+
+// AwaitReservation is TryReserve, and waits until ctx ends or for timeout. The caller must hold no page.
+func (a *Account) AwaitReservation(ctx context.Context, cost int64, timeout time.Duration) *Reservation {
+	a.budget.smallPages.AbortStalledClients()
+	if a.fullPages.Acquire(ctx, cost, timeout) != nil {
+		return nil
 	}
-	lane.SubmitReads([]backend.ReadCall{a.buildFullRead(call)})
+	return &Reservation{pool: a.fullPages, cost: cost}
 }

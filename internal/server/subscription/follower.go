@@ -1,6 +1,7 @@
 package subscription
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -22,6 +23,13 @@ type Follower struct {
 	queue []*dcb.SequencedEvent
 	// queueStartBytes is Fanout.readBytes at the first event of queue.
 	queueStartBytes int
+	// queuedBytes is the decoded size of queue, and chargedLength the capacity that the Fanout's memory has been charged for.
+	queuedBytes, chargedLength int
+	// pages has the pages that queue refers to.
+	pages []*sharedPage
+	// takenPages has those of the latest Fanout.TakeQueue, until ReleaseTakenPages. Only the caller of both uses it.
+	takenPages    []*sharedPage
+	hasTakenPages atomic.Bool
 }
 
 // NewFollower starts a valid request at head, which must be linearizable. wake must not block.
@@ -53,6 +61,13 @@ func (f *Follower) BuildUpdate(queue []*dcb.SequencedEvent, position uint64) dcb
 		}
 	}
 	return update
+}
+
+// ReleaseTakenPages follows the delivery of what Fanout.TakeQueue has returned. Other goroutines may use the Fanout meanwhile.
+func (f *Follower) ReleaseTakenPages() {
+	releasePages(f.takenPages)
+	f.takenPages = nil
+	f.hasTakenPages.Store(false)
 }
 
 // AdvanceCursor reports whether update must be delivered. It omits checkpoints that are too frequent.

@@ -22,6 +22,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/runtime/memory"
 	"github.com/wildgate/tagstore/internal/server/readbudget"
 )
 
@@ -42,23 +43,25 @@ const (
 // Hub serves subscriptions from gateway lanes. It is safe for concurrent use,
 // and runs goroutines only while it has caught-up subscribers.
 type Hub struct {
-	lanes     []backend.Backend
-	callSlots *semaphore.Weighted
+	lanes      []backend.Backend
+	budget     *readbudget.Budget
+	tailMemory *memory.Share
+	callSlots  *semaphore.Weighted
 
 	mutex sync.Mutex
 	// tail is nil when no subscriber is caught up.
 	tail *tail
 }
 
-// NewHub returns a hub that reads from lanes.
-func NewHub(lanes []backend.Backend) *Hub {
-	return &Hub{lanes: lanes, callSlots: semaphore.NewWeighted(maxConcurrentCalls)}
+// NewHub returns a hub that reads from lanes. The tail reads within budget, and queues events within tailMemory.
+func NewHub(lanes []backend.Backend, budget *readbudget.Budget, tailMemory *memory.Share) *Hub {
+	return &Hub{lanes: lanes, budget: budget, tailMemory: tailMemory, callSlots: semaphore.NewWeighted(maxConcurrentCalls)}
 }
 
 // Subscribe calls deliver with consecutive updates until ctx ends or an error
 // occurs, as it does when the node cannot reach the cluster for retryTimeout.
-// deliver may block, and must not modify the events. The subscriber's own reads
-// are charged to account.
+// deliver may block, and must not modify the events. The subscriber's own reads and
+// its updates are charged to account. While it waits for that credit, it gets heartbeats.
 func (h *Hub) Subscribe(ctx context.Context, account *readbudget.Account, request dcb.SubscribeRequest, deliver func(dcb.Update) error) error {
 	if err := request.Validate(); err != nil {
 		return err
@@ -67,6 +70,7 @@ func (h *Hub) Subscribe(ctx context.Context, account *readbudget.Account, reques
 	if err != nil {
 		return err
 	}
+	account.DisableTimeout()
 	s := &subscriber{hub: h, account: account, deliver: deliver, signal: make(chan struct{}, 1)}
 	if s.Follower, err = NewFollower(request, head.Position, s.sendSignal); err != nil {
 		return err
@@ -88,7 +92,7 @@ func (h *Hub) acquireTail(head uint64) *tail {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.tail == nil {
-		h.tail = startTail(h.selectLane, head)
+		h.tail = startTail(h, head)
 	}
 	h.tail.subscriberCount.Add(1)
 	return h.tail

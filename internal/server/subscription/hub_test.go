@@ -47,9 +47,10 @@ func runScenario(t *testing.T, scenario func(*fixture)) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer time.Sleep(time.Hour) // Lets all goroutines observe the cancellation.
 		defer cancel()
-		f := &fixture{t: t, ctx: ctx, budget: readbudget.New(memory.NewPlan(memory.DefaultBytes, memory.Roles{}))}
+		plan := memory.NewPlan(memory.DefaultBytes, memory.Roles{})
+		f := &fixture{t: t, ctx: ctx, budget: readbudget.New(plan)}
 		f.lane = f.store.NewLane()
-		f.hub = subscription.NewHub([]backend.Backend{f.lane})
+		f.hub = subscription.NewHub([]backend.Backend{f.lane}, f.budget, plan.SubscriptionTail)
 		scenario(f)
 		time.Sleep(10 * time.Minute)
 		f.requireComplete(f.recorders)

@@ -9,35 +9,42 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/contract/paging"
+	"github.com/wildgate/tagstore/internal/runtime/credit"
 )
 
-// maxTailLag is the distance to the head, in positions, at which the tail restarts there.
-const maxTailLag = 1 << 19
-
-var queueLimits = QueueLimits{MaxSpanBytes: 64 << 20, MaxLength: 1 << 15, MaxUpdateBytes: 1 << 20}
+const (
+	// maxTailLag is the distance to the head, in positions, at which the tail restarts there.
+	maxTailLag     = 1 << 19
+	maxQueueLength = 1 << 15
+	maxUpdateBytes = 1 << 20
+	// tailToken gives the tail's reads a share of the budget that no number of subscribers reduces. No token has that name.
+	tailToken = "\x00tail"
+)
 
 // tail reads all new events once and queues them for the attached subscribers.
 type tail struct {
-	selectLane      func() backend.Backend
-	pageReader      paging.Reader
+	hub             *Hub
 	poller          *paging.HeadPoller
 	stop            context.CancelFunc
 	subscriberCount atomic.Int64
 
 	mutex  sync.Mutex
 	fanout *Fanout
+	// clients has the followers that are attached, or may still deliver what they have taken.
+	clients map[*Follower]*credit.Client
 	// isFailing refuses attachments until a read succeeds again.
 	isFailing bool
 }
 
-func startTail(selectLane func() backend.Backend, head uint64) *tail {
+func startTail(hub *Hub, head uint64) *tail {
 	ctx, stop := context.WithCancel(context.Background())
-	lane := selectLane()
+	lane := hub.selectLane()
 	poller := paging.StartHeadPoller(ctx, head, func(ctx context.Context) (uint64, error) {
 		result, err := backend.Await(ctx, lane.SubmitCounts, &dcb.CountRequest{}, dcb.CodeUnavailable)
 		return result.Position, err
 	})
-	t := &tail{selectLane: selectLane, poller: poller, stop: stop, fanout: NewFanout(head, queueLimits)}
+	limits := QueueLimits{Memory: hub.tailMemory, MaxSpanBytes: int(hub.tailMemory.MaxBytes / 3), MaxLength: maxQueueLength, MaxUpdateBytes: maxUpdateBytes}
+	t := &tail{hub: hub, poller: poller, stop: stop, fanout: NewFanout(head, limits), clients: map[*Follower]*credit.Client{}}
 	go t.followHead(ctx, head)
 	go t.runCheckpoints(ctx)
 	return t
@@ -67,23 +74,31 @@ func (t *tail) getUnsharedHead() uint64 {
 }
 
 func (t *tail) readRange(ctx context.Context, after, head uint64) error {
-	pages := t.pageReader.IteratePages(dcb.ReadRequest{After: after, Head: head}, paging.Source{ReadPage: func(request *dcb.ReadRequest) (dcb.ReadPage, error) {
-		return backend.Await(ctx, t.selectLane().SubmitReads, request, dcb.CodeUnavailable)
-	}})
-	for page, err := range pages {
-		if err != nil {
-			return err
-		}
+	account := t.hub.budget.OpenAccount(&credit.Client{Token: tailToken})
+	defer account.Close()
+	source := paging.Source{ReadPage: func(request *dcb.ReadRequest) (dcb.ReadPage, error) {
+		return backend.Await(ctx, account.BindLane(t.hub.selectLane()), request, dcb.CodeUnavailable)
+	}}
+	return account.DeliverPages(dcb.ReadRequest{After: after, Head: head}, source, func(page dcb.ReadPage) error {
 		t.publishPage(page)
-	}
-	return nil
+		return nil
+	})
 }
 
 func (t *tail) publishPage(page dcb.ReadPage) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.fanout.PublishPage(page)
-	t.isFailing = false
+	if t.isFailing = false; t.fanout.FreeMemory() {
+		t.fanout.PublishPage(page)
+		return
+	}
+	t.fanout.RestartAt(page.Position)
+	now := time.Now()
+	for f, client := range t.clients {
+		if f.hasTakenPages.Load() && client.Abort != nil {
+			client.AbortIfStalled(now)
+		}
+	}
 }
 
 func (t *tail) restartAt(position uint64, isFailing bool) {
@@ -101,12 +116,13 @@ func (t *tail) runCheckpoints(ctx context.Context) {
 	}
 }
 
-func (t *tail) attachFollower(f *Follower) (position uint64, isAttached bool) {
+func (t *tail) attachFollower(f *Follower, client *credit.Client) (position uint64, isAttached bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.isFailing || t.subscriberCount.Load() < minSharingSubscribers {
 		return 0, false
 	}
+	t.clients[f] = client
 	return t.fanout.AttachFollower(f), true
 }
 
@@ -114,10 +130,17 @@ func (t *tail) detachFollower(f *Follower) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.fanout.DetachFollower(f)
+	delete(t.clients, f)
 }
 
-func (t *tail) takeQueue(f *Follower) (events []*dcb.SequencedEvent, position uint64, isAttached bool) {
+// takeUpdate returns no update unless reserveMemory accepts the number and the decoded size of its events.
+func (t *tail) takeUpdate(f *Follower, reserveMemory func(eventCount, byteCount int) bool) (update *dcb.Update, isAttached bool) {
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.fanout.TakeQueue(f)
+	if !reserveMemory(t.fanout.MeasureUpdate(f)) {
+		t.mutex.Unlock()
+		return nil, true
+	}
+	queue, position, isAttached := t.fanout.TakeQueue(f)
+	t.mutex.Unlock()
+	return new(f.BuildUpdate(queue, position)), isAttached
 }
