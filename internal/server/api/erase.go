@@ -2,10 +2,7 @@ package api
 
 import (
 	"context"
-	"maps"
 	"math"
-	"slices"
-	"strings"
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
@@ -21,6 +18,8 @@ const (
 	maxTombstoneBytes = 1 << 20
 	// maxErasePassCount ends an erasure whose matching events keep arriving.
 	maxErasePassCount = 8
+	// maxOrphanWordCount holds between 65,536 and 4 million positions, in 1 MiB.
+	maxOrphanWordCount = 1 << 16
 )
 
 func (s *Server) eraseEvents(ctx context.Context, request *dcb.EraseRequest) (result dcb.EraseResult, err error) {
@@ -29,6 +28,13 @@ func (s *Server) eraseEvents(ctx context.Context, request *dcb.EraseRequest) (re
 	}
 	if request.Confirm {
 		defer func() { s.LogAdminAction(ctx, "erase", request.Query.Items, err) }()
+	}
+	orphanCredit := s.pools.calls.OpenAccount(newClient(ctx, nil))
+	defer orphanCredit.Close()
+	if s.findLatestFork() > 0 {
+		if err := orphanCredit.Acquire(ctx, maxOrphanWordCount*positionWordBytes, creditTimeout); err != nil {
+			return result, err
+		}
 	}
 	// Each further pass covers the events that have committed during the previous one.
 	for range maxErasePassCount {
@@ -51,47 +57,72 @@ func (s *Server) eraseEvents(ctx context.Context, request *dcb.EraseRequest) (re
 
 // runErasePass advances result to a fresh head.
 func (s *Server) runErasePass(ctx context.Context, request *dcb.EraseRequest, result *dcb.EraseResult) error {
-	lane := s.selectLane(&s.unaryCallCount)
-	// An event through copiedThrough may have been copied after its erasure, without the tombstone that deletes its other copies.
-	// orphans has a tombstone for each such event, until the read finds one.
-	copiedThrough, orphans := s.findLatestFork(), map[uint64]dcb.Event{}
-	for read := (dcb.ReadRequest{Query: dcb.Query{Items: request.Query.Items, IncludesErasures: copiedThrough > result.Position}, After: result.Position}); ; {
-		if s.lifetime.Err() != nil {
-			return newShutdownError()
-		}
-		page, err := runCall(ctx, s.pools.reads, estimateReadCost(&read), lane.SubmitReads, new(read), dcb.CodeUnavailable)
+	for isComplete := false; !isComplete; {
+		// An event through copiedThrough may have been copied after its erasure, without the tombstone that deletes its other copies.
+		// orphans has each such event, until the read finds its tombstone. If it fills up, the events after it wait for the next read.
+		copiedThrough, orphans, fullAt := s.findLatestFork(), positionSet{maxWordCount: maxOrphanWordCount}, uint64(0)
+		read := dcb.ReadRequest{Query: dcb.Query{Items: request.Query.Items, IncludesErasures: copiedThrough > result.Position}, After: result.Position}
+		head, err := s.eraseSelectedEvents(ctx, read, request.Confirm, &result.EventCount, func(event *dcb.SequencedEvent) bool {
+			switch erasure, isTombstone := event.GetErasure(); {
+			case isTombstone && read.Query.IncludesErasures:
+				orphans.removePosition(erasure.Position)
+			case fullAt != 0:
+			case !event.Erased:
+				return true
+			case event.Position <= copiedThrough && !orphans.addPosition(event.Position):
+				fullAt = event.Position
+			default:
+				result.AlreadyErasedCount++
+			}
+			return false
+		})
 		if err != nil {
 			return err
 		}
-		var tombstones []dcb.Event
-		for index := range page.Events {
-			event := &page.Events[index]
-			switch erasure, isTombstone := event.GetErasure(); {
-			case isTombstone && read.Query.IncludesErasures:
-				delete(orphans, erasure.Position)
-			case !event.Erased:
-				tombstones = append(tombstones, dcb.NewTombstone(event))
-			default:
-				if result.AlreadyErasedCount++; event.Position <= copiedThrough {
-					orphans[event.Position] = cloneTombstone(event)
-				}
-			}
-		}
-		if !page.HasMore {
-			for _, position := range slices.Sorted(maps.Keys(orphans)) {
-				tombstones, result.AlreadyErasedCount = append(tombstones, orphans[position]), result.AlreadyErasedCount-1
-			}
-		}
-		if result.EventCount += uint64(len(tombstones)); request.Confirm {
-			if err := s.appendTombstones(ctx, lane, tombstones); err != nil {
+		orphanCount, first, last := orphans.measurePositions()
+		if result.AlreadyErasedCount -= orphanCount; !request.Confirm {
+			result.EventCount += orphanCount
+		} else if orphanCount > 0 {
+			// Their tags would not fit in memory, so they are read again.
+			read = dcb.ReadRequest{Query: dcb.Query{Items: request.Query.Items}, After: first - 1, Before: last + 1}
+			isOrphan := func(event *dcb.SequencedEvent) bool { return orphans.containsPosition(event.Position) }
+			if _, err := s.eraseSelectedEvents(ctx, read, true, &result.EventCount, isOrphan); err != nil {
 				return err
 			}
 		}
-		if result.Position = page.Position; !page.HasMore {
-			return nil
+		if result.Position, isComplete = head, fullAt == 0; !isComplete {
+			result.Position = fullAt - 1
 		}
+	}
+	return nil
+}
+
+// eraseSelectedEvents adds the selected events of read to count, and erases them if isConfirmed is set. It returns the end of the read.
+func (s *Server) eraseSelectedEvents(
+	ctx context.Context, read dcb.ReadRequest, isConfirmed bool, count *uint64, isSelected func(*dcb.SequencedEvent) bool,
+) (position uint64, err error) {
+	lane, account := s.selectLane(&s.unaryCallCount), s.readBudget.OpenAccount(newClient(ctx, nil))
+	defer account.Close()
+	for readPage := s.newPageReader(ctx, account); s.lifetime.Err() == nil; account.DisableTimeout() {
+		page, err := readPage(new(read))
+		if err != nil {
+			return 0, err
+		}
+		var tombstones []dcb.Event
+		for index := range page.Events {
+			if event := &page.Events[index]; isSelected(event) {
+				if *count++; isConfirmed {
+					tombstones = append(tombstones, dcb.NewTombstone(event))
+				}
+			}
+		}
+		if err := s.appendTombstones(ctx, lane, tombstones); err != nil || !page.HasMore {
+			return page.Position, err
+		}
+		account.ReleasePage(&page)
 		read = read.ContinueAfter(&page)
 	}
+	return 0, newShutdownError()
 }
 
 // findLatestFork returns a position beyond which this cluster has committed every event itself.
@@ -104,16 +135,6 @@ func (s *Server) findLatestFork() (position uint64) {
 		position = max(position, history.ForkPosition)
 	}
 	return position
-}
-
-// cloneTombstone is dcb.NewTombstone without a reference to the page of event.
-func cloneTombstone(event *dcb.SequencedEvent) dcb.Event {
-	tombstone := dcb.NewTombstone(event)
-	tombstone.Tags = slices.Clone(tombstone.Tags)
-	for index, tag := range tombstone.Tags {
-		tombstone.Tags[index] = strings.Clone(tag)
-	}
-	return tombstone
 }
 
 func (s *Server) appendTombstones(ctx context.Context, lane backend.Backend, tombstones []dcb.Event) error {
