@@ -5,6 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/runtime/memory"
 	"github.com/wildgate/tagstore/internal/storage/format"
 	"github.com/wildgate/tagstore/internal/testing/simulation/disk"
 )
@@ -37,6 +39,28 @@ func TestCopyRequestsNoMoreThanMaxPiecesAhead(t *testing.T) {
 		return c.a.getDurablePosition() == c.head
 	})
 	require.Equal(t, c.config.MaxPiecesAhead, maxCount)
+}
+
+func TestCopyRequestsAheadOnlyWithinItsShareOfMemory(t *testing.T) {
+	for pieceCount := range 3 {
+		c, share := newFaultCluster(t, 1, 3), memory.NewFixedShare(int64(pieceCount)*dcb.MaxAppendTotalBytes)
+		c.appendEpochs(100)
+		c.trimFeed()
+		c.config.MaxTransferBytes, c.a.disk = 1000, disk.New(c.random)
+		c.restartAfterPowerLoss(0)
+		c.a.store.config.CopyMemory = share
+		maxCount := 0
+		c.runUntil("the copy does not end", func() bool {
+			for _, g := range c.a.store.groups {
+				if g.fetch != nil {
+					maxCount = max(maxCount, len(g.fetch.ahead))
+				}
+			}
+			return c.a.getDurablePosition() == c.head
+		})
+		require.Equal(t, pieceCount, maxCount)
+		require.Equal(t, share.MaxBytes, share.GetLimit(0))
+	}
 }
 
 func TestSpareBlocksFitTheMemory(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wildgate/tagstore/internal/cluster/machine"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/memory"
 	"github.com/wildgate/tagstore/internal/storage/entryindex"
 	"github.com/wildgate/tagstore/internal/storage/format"
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
@@ -38,6 +39,8 @@ type Config struct {
 	MaxTransferBytes int
 	// MaxPiecesAhead bounds the pieces that a copy requests while an earlier one is outstanding, and the running repairs. Any piece may hold the largest append.
 	MaxPiecesAhead int
+	// CopyMemory, if set, bounds those pieces of all copies together.
+	CopyMemory *memory.Share
 	// PageSpanCount spans are listed in one page of the directory, so that memory holds only an entry for each page.
 	PageSpanCount int
 	// Index has the sizes of the index, and may replace its share of MemoryBytes. The store sets the other fields.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/runtime/peerhealth"
 )
@@ -107,6 +108,25 @@ type transferClient struct {
 	committedOnlyUntil time.Duration
 	// loads has the latest load of each peer that has reported one.
 	loads map[protocol.NodeID]reportedLoad
+	// chargedPieceCount pieces that are requested ahead have been added to Config.CopyMemory.
+	chargedPieceCount int
+}
+
+// chargePieceAhead reports whether the memory allows a further piece, which may hold the largest append.
+func (c *transferClient) chargePieceAhead() bool {
+	if c.config.CopyMemory != nil && !c.config.CopyMemory.TryAddBytes(dcb.MaxAppendTotalBytes) {
+		return false
+	}
+	c.chargedPieceCount++
+	return true
+}
+
+// releasePieces keeps the charge of aheadCount pieces.
+func (c *transferClient) releasePieces(aheadCount int) {
+	if c.config.CopyMemory != nil && aheadCount != c.chargedPieceCount {
+		c.config.CopyMemory.AddBytes(int64(aheadCount-c.chargedPieceCount) * dcb.MaxAppendTotalBytes)
+	}
+	c.chargedPieceCount = aheadCount
 }
 
 type reportedLoad struct {
@@ -123,6 +143,9 @@ func (c *transferClient) advanceFetch(f *rangeFetch, head uint64) {
 	for last := f.getLastRequests(); last != nil && len(f.ahead) < f.window && last[0].request.Through < f.through; last = f.getLastRequests() {
 		if f.isPaced() && !f.budget.admitPiece(now, head) {
 			c.env.ScheduleFlush(now + fetchDelay/2)
+			break
+		}
+		if !c.chargePieceAhead() {
 			break
 		}
 		f.ahead = append(f.ahead, c.planRequests(f, last[0].request.Through, f.through))

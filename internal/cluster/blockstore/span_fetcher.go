@@ -89,6 +89,16 @@ func (f *spanFetcher) fetchMissing() {
 		}
 	}
 	f.advanceReplacements()
+	aheadCount := 0
+	for _, g := range f.groups {
+		if g.fetch != nil {
+			aheadCount += len(g.fetch.ahead)
+		}
+	}
+	for _, r := range f.replacements {
+		aheadCount += len(r.ahead)
+	}
+	f.releasePieces(aheadCount)
 }
 
 func (f *spanFetcher) advanceGroup(g *group) {

@@ -39,7 +39,7 @@ func newStoreSizes(plan *memory.Plan) blockstore.Config {
 	return blockstore.Config{
 		MemoryBytes: plan.StoreBytes, MaxPiecesAhead: int(min(max(plan.StorageCopies.MaxBytes/pieceBytes, 1), maxPiecesAhead)),
 		MaxUnsyncedBytes: uint64(min(max(plan.StoreBytes/3, pieceBytes), maxUnsyncedBytes)), MaxReplayBytes: uint64(max(2*plan.IndexBytes, minReplayBytes)),
-		Index: entryindex.Config{MemoryBytes: plan.IndexBytes},
+		CopyMemory: plan.StorageCopies, Index: entryindex.Config{MemoryBytes: plan.IndexBytes},
 	}
 }
 
