@@ -270,7 +270,7 @@ paths:
         | Encoded state; result | 1 MiB; 64 KiB | `decider_failed` |
         | Reply | 24 MiB | The session ends. |
         | Cached items of a worker | 16 per MiB of the node's `memory` | An item that was not used recently is dropped. |
-        | Encoded states of all workers of a node | An eighth of `memory` in use, a quarter with garbage | The session with the most bytes ends. |
+        | Encoded states of all workers of a node | At most an eighth of `memory` in use, a quarter with garbage; less while other requests use it | The session with the most bytes ends. |
       requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Registration" } } } }
       responses:
         "200": { description: "Lines of heartbeats and tasks, while the session lasts.", content: { application/x-ndjson: { schema: { type: string } } } }

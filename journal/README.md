@@ -100,6 +100,7 @@ The files `bug-*.md` are not listed. Each has one bug's symptom, cause, fix and 
 - [One credit controller, and deadlines](credit.md)
 - [Admission at the caller](admission-at-the-caller.md)
 - [Charging requests before they are read](request-memory.md)
+- [One owner of the memory setting](memory-plan.md)
 - [Connection limits](connection-limits.md)
 
 ## Decisions on totals

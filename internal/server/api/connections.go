@@ -34,8 +34,9 @@ const (
 	headerCost           = 64
 	connectionRetryDelay = time.Second
 	// responseStreamCost and clientStreamCost add the goroutines and buffers of a read or subscription, and of a pipeline or routing session.
-	responseStreamCost = 24 << 10
-	clientStreamCost   = 48 << 10
+	// An idle subscription has 15 KiB of heap and stacks, and a pipeline 23.
+	responseStreamCost = 19 << 10
+	clientStreamCost   = 40 << 10
 	// expansionFactor relates the memory of a decoded request to its encoding.
 	expansionFactor = 8
 )
