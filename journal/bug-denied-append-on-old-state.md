@@ -10,7 +10,7 @@
 **Causes.**
 
 1. The gateway tests the scope before the guards, so the client never learned that its estimate was wrong. Only `invalid_argument` was confirmed by a check.
-   The executor had the same fault with an old cached fold, which the tester had not tried: it hit registered Go deciders and workers.
+   The executor also answered with the denial of a run on a cached state, without a check. That was shown only in a unit test: against a real node, the tried cases had read the fold again.
 2. Every error of a replay counted as unknown, because the key was known to have committed. TypeScript and Python did the same in the caller.
 
 **Fix.** A denied append is treated as an error of the rule: it is the answer once a check has confirmed what the run saw. The executor runs the command again, and sends a check in place of an equal append.
@@ -18,6 +18,6 @@ A replay whose read or append is denied or invalid has not given the committed e
 
 **Wrong guess.** Marking the executor's entries as stale and accepting the second denial is not exact, because that run may depend on members in flight.
 
-**Tests.** `TestDeniedAppendFromOldStateIsNoAnswer`, `TestDeniedCommandWithUsedKeyHasDefiniteError`, `scopes.test.ts`, `test_scopes.py`.
+**Tests.** `TestDeniedAppendFromOldStateIsNoAnswer`, `TestDeniedCommandWithUsedKeyHasDefiniteError`, `TestDeniedAppendOnACachedStateIsConfirmedByACheck`, `scopes.test.ts`, `test_scopes.py`.
 
 **Cost.** A denied command takes one more request, and in the executor one more run.
