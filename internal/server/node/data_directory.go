@@ -43,4 +43,9 @@ func (n *Node) openDataDirectory() error {
 	return n.credentials.bindInitialTokens(n.getPath(tokenNamespacesName))
 }
 
+func hasReplicaFiles(dataDirectory string) bool {
+	names, _ := vfs.Default.List(filepath.Join(dataDirectory, "replica")) // openDataDirectory reports an unreadable directory.
+	return len(names) > 0
+}
+
 func (n *Node) getPath(name string) string { return filepath.Join(n.config.DataDirectory, name) }

@@ -130,7 +130,7 @@ func (n *Node) createLoops() {
 	if n.info.Roles&protocol.RoleSequencer != 0 {
 		n.loops[protocol.ActorSequencer] = n.newLoop(protocol.ActorSequencer)
 	}
-	if n.info.Roles&protocol.RoleStorage != 0 {
+	if n.runsReplica {
 		n.loops[protocol.ActorReplica] = n.newLoop(protocol.ActorReplica)
 	}
 	if n.info.Roles&protocol.RoleGateway != 0 {

@@ -61,6 +61,8 @@ type Node struct {
 	stopOnce       sync.Once
 	// closers run in reverse order.
 	closers []func() error
+	// runsReplica is also set for a node that has lost the storage role. It serves its replicas until they have moved, and then removes their events.
+	runsReplica bool
 }
 
 // Start opens the data directory and the listeners, and begins to join the
@@ -70,9 +72,11 @@ func Start(config Config) (*Node, error) {
 	if err := errors.Join(err, config.validateSettings()); err != nil {
 		return nil, err
 	}
+	runsReplica := roles&protocol.RoleStorage != 0 || hasReplicaFiles(config.DataDirectory)
 	n := &Node{
+		runsReplica:    runsReplica,
 		config:         config,
-		memory:         memory.NewPlan(config.MemoryBytes, memory.Roles{HasStorage: roles&protocol.RoleStorage != 0, HasSequencer: roles&protocol.RoleSequencer != 0}),
+		memory:         memory.NewPlan(config.MemoryBytes, memory.Roles{HasStorage: runsReplica, HasSequencer: roles&protocol.RoleSequencer != 0}),
 		info:           protocol.NodeInfo{Zone: config.Zone, Machine: config.Machine, Roles: roles, Release: config.Version, Versions: protocol.SupportedVersions, CoreCount: uint32(runtime.GOMAXPROCS(0))},
 		probes:         newProbeCounter(),
 		deciders:       monitoring.NewRegistry(),

@@ -154,3 +154,26 @@ func TestErasureWithoutMatchesRemovesARefusedAppend(t *testing.T) {
 	require.Equal(t, dcb.EraseResult{Position: 1}, result)
 	waitUntil(t, "no file has the refused append", func() bool { return !hasSecret() })
 }
+
+func TestNodeThatLosesTheStorageRoleRemovesItsEvents(t *testing.T) {
+	t.Parallel()
+	const formerNode = 3
+	cluster := clustertest.Start(t, localcluster.Config{NodeCount: 4, PartitionCount: 4})
+	store := connectToNode(t, cluster, 0)
+	for number := range 10 {
+		request, _ := newPurchase("customer:1", number)
+		_, err := store.Append(t.Context(), request)
+		require.NoError(t, err)
+	}
+	hasSecrets := func() bool {
+		paths, err := residue.FindSecrets(cluster.Nodes()[formerNode].DataDirectory)
+		return err != nil || len(paths) > 0
+	}
+	waitUntil(t, "the node stores events", hasSecrets)
+	cluster.SetArguments(formerNode, "--roles", "gateway,sequencer")
+	restartNodes(t, cluster, formerNode)
+	waitUntil(t, "the node has removed its events", func() bool { return !hasSecrets() })
+	page, err := store.Read(t.Context(), dcb.ReadRequest{})
+	require.NoError(t, err)
+	require.Len(t, page.Events, 20)
+}

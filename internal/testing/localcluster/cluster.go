@@ -181,6 +181,13 @@ func (c *Cluster) SetBinary(index int, binary string) {
 	c.members[index].binary = binary
 }
 
+// SetArguments selects further arguments for all later starts of a node.
+func (c *Cluster) SetArguments(index int, arguments ...string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.members[index].arguments = arguments
+}
+
 // DropSeed removes a node from the join of all later starts.
 func (c *Cluster) DropSeed(index int) {
 	c.mutex.Lock()
@@ -212,7 +219,7 @@ func (c *Cluster) buildCommand(target *member) []string {
 	if c.config.PreallocatedNodeBytes == 0 {
 		command = append(command, "--preallocate-memory=false")
 	}
-	return append(command, c.config.ServeArguments...)
+	return slices.Concat(command, c.config.ServeArguments, target.arguments)
 }
 
 // Nodes returns a snapshot of the nodes, by index.

@@ -19,6 +19,8 @@ type member struct {
 	process           *process
 	// binary, unless empty, replaces Config.Binary.
 	binary string
+	// arguments follow Config.ServeArguments.
+	arguments []string
 }
 
 type process struct {
