@@ -11,8 +11,10 @@ TypeScript and Python answered so once, if the tombstone was on a later page.
 The executor, which workers use too, records a `foldFailure` with the stamp of the state's last discard. That answers earlier commands, and a later command makes the next read discard the state.
 It does not discard at the error, because a read that starts at the old position may be in flight.
 
-**Not covered.** The executor's private entries, for replays and for a lost mutable state, may start at a checkpoint, and report their errors at once.
+A refold of a lost mutable state that fails on a checkpoint starts again without it.
+
+**Not covered, by reading.** The replay of a used key reports its error at once, and so does a refold from position 0, which a command may join after an erasure.
 
 **Cost.** While a fold keeps failing, each wave of commands reads the item from the start, once or twice. Successful commands pay one nil check per item. Not timed.
 
-**Tests.** `TestFoldFailsOnlyOnDataThatIsNotErased`, and its namesakes in `test_erasure.py` and `erasure.test.ts`.
+**Tests.** `TestRefoldThatFailsOnACheckpointStartsAgain`, `TestFoldFailsOnlyOnDataThatIsNotErased`, and its namesakes in `test_erasure.py` and `erasure.test.ts`.

@@ -74,6 +74,8 @@ type entry struct {
 	watchSet *watchSet
 	// before is 0, except in the private entry of a replay or a refold, which reads only the events that precede it.
 	before uint64
+	// checkpointOwner is nil, except in the private entry of a refold that starts at the lastImmutable of that entry.
+	checkpointOwner *entry
 
 	// slotNumber is the entry's index in the open batch plus 1, or 0.
 	slotNumber int32

@@ -54,6 +54,14 @@ type foldFailure struct {
 // recordFoldFailure reports false if err, the error of the slot of source, is final for all decisions that need the slot.
 func (s *itemStore) recordFoldFailure(source *slotSource, err error) bool {
 	item := source.entry
+	if owner := item.checkpointOwner; owner != nil {
+		// The checkpoint may have erased data, so the refold starts again without it.
+		if owner.copies.lastImmutable = (checkpoint{}); owner.copies.committed != nil && owner.copies.committed.refold == item {
+			owner.copies.committed = nil
+		}
+		s.wakeWaiters(item)
+		return true
+	}
 	if item.before != 0 || len(item.tentative) > 0 || dcb.GetCode(err).IsTransient() {
 		return false
 	}

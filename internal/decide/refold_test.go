@@ -61,3 +61,31 @@ func TestRefoldErrorReachesCommandsThatWaitForALock(t *testing.T) {
 		})
 	}
 }
+
+// boundedFoldRules fail if the state exceeds 100.
+type boundedFoldRules struct{ *harness }
+
+func (r boundedFoldRules) ApplyEvent(fold *Fold, state any, event FoldEvent) (any, error) {
+	if state.(int) > 100 {
+		return NoState, errInvalidEvent
+	}
+	return r.harness.ApplyEvent(fold, state, event)
+}
+
+func TestRefoldThatFailsOnACheckpointStartsAgain(t *testing.T) {
+	h, item := newHarness(t), NewItem(&Fold{Initial: 0, IsMutable: func(any) bool { return false }}, []string{"show"})
+	h.rules = boundedFoldRules{h}
+	// The state after the first event has data that is now erased, and the state after the second one is lost.
+	cached := h.items.cache.pinEntry(item)
+	cached.replaceVersion(version{101, 1, h.takeStamp()}, 1)
+	cached.replaceVersion(version{NoState, 2, h.takeStamp()}, 2)
+	cached.loadedAt = h.takeStamp()
+	command := h.newSale(unlimited, "show")
+	command.Items[0] = item
+	h.Submit(command)
+	h.flushAll()
+	h.answerRead(2, newEvent(2, "show"))
+	require.Empty(t, h.answered)
+	h.answerRead(2, newEvent(1, "show"), newEvent(2, "show"))
+	takeRequest[*Append](h)
+}

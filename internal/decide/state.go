@@ -189,10 +189,9 @@ func (s *itemStore) returnCopies(source *slotSource, slot *Slot) {
 		// base may be a handoff's state, which a commit has made the committed copy meanwhile.
 		item.copies.committed, item.copies.handoffState = nil, NoState
 	}
-	if source.isCopyUpdate && slot.Err != nil {
-		if item.copies.updateErr = slot.Err; !s.recordFoldFailure(source, slot.Err) {
-			s.failWaiters(item, slot.Err)
-		}
+	if source.isCopyUpdate && slot.Err != nil && !s.recordFoldFailure(source, slot.Err) {
+		item.copies.updateErr = slot.Err
+		s.failWaiters(item, slot.Err)
 	}
 }
 
@@ -212,6 +211,9 @@ func (s *itemStore) loadState(item *entry) *entry {
 			start.state = item.Fold.Initial
 		}
 		base = &stateCopy{refold: newPrivateEntry(item.Item, start, item.position+1)}
+		if start.eventCount > 0 {
+			base.refold.checkpointOwner = item
+		}
 		item.copies.committed = base
 		s.recordProbe(ProbeRefold)
 	}
