@@ -7,6 +7,7 @@ import (
 
 	"github.com/wildgate/tagstore/client/decide"
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
 	"github.com/wildgate/tagstore/tagstoretest"
 )
 
@@ -81,4 +82,19 @@ func TestRepeatedKeyAfterErasure(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownBugOtherDataIsAcknowledgedAfterTheCommitAndItsFoldAreErased(t *testing.T) {
+	store, ctx := tagstoretest.Start(t).Client, t.Context()
+	_, err := store.Append(ctx, dcb.AppendRequest{Events: []dcb.Event{{Type: "Named", Tags: []string{"ada"}, Data: []byte("Ada")}}})
+	require.NoError(t, err)
+	_, err = decide.RunCommand(ctx, store, newGreetingDecider(false), "key", greeting{Person: "ada", Text: "hello"})
+	require.NoError(t, err)
+	_, err = store.Erase(ctx, dcb.EraseRequest{Query: dcb.Query{Items: []dcb.QueryItem{{Tags: []string{"ada"}}}}, Confirm: true})
+	require.NoError(t, err)
+	_, err = decide.RunCommand(ctx, store, newGreetingDecider(false), "key", greeting{Person: "ada", Text: "bye"})
+	if dcb.GetCode(err) == dcb.CodeIdempotencyKeyReused {
+		err = nil
+	}
+	knownbug.Expect(t, decide.ErrResultUnavailable.Error(), err)
 }
