@@ -8,6 +8,7 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/translate"
 	"github.com/wildgate/tagstore/internal/storage/format"
 )
 
@@ -30,6 +31,9 @@ type pageDraft struct {
 	// maySplitAppend is set if a source can stop inside an append of which another has further matches.
 	maySplitAppend      bool
 	round, pendingCount int
+	// cutPosition is where the append starts, in read order, that buildPage has found incomplete. isScan is set by startScan.
+	cutPosition uint64
+	isScan      bool
 	// eventCount and byteCount sum the replies.
 	replies               []*protocol.EventReply
 	eventCount, byteCount int
@@ -133,6 +137,9 @@ func (d *pageDraft) buildPage(histories dcb.Histories, historyID string) (*dcb.R
 	page := &dcb.ReadPage{Head: d.head, Position: min(d.head, d.request.Before-1)}
 	events, isCut, err := d.decodeEvents(d.mergeMatches())
 	if err != nil || isCut && len(events) == 0 {
+		if whole.cutPosition = d.through + 1; d.request.Backwards {
+			whole.cutPosition = d.after
+		}
 		return nil, err
 	}
 	switch limit := d.request.Limit; {
@@ -166,7 +173,7 @@ func (d *pageDraft) decodeEvents(matches []match) (events []dcb.SequencedEvent, 
 	var decoder protocol.EventDecoder
 	// The latest append starts at events[appendIndex] and appendPosition. Its first match in read order is at firstMatch.
 	var appendPosition, firstMatch uint64
-	byteCount, appendIndex, appendBytes, endsAppend := 0, 0, 0, true
+	byteCount, skippedBytes, appendIndex, appendBytes, endsAppend := 0, 0, 0, 0, true
 	dropAppend := func() []dcb.SequencedEvent {
 		d.truncateBefore(appendPosition, firstMatch)
 		d.decodedBytes -= appendBytes
@@ -180,7 +187,7 @@ func (d *pageDraft) decodeEvents(matches []match) (events []dcb.SequencedEvent, 
 			appendPosition, firstMatch, appendIndex, appendBytes = start, next.position, len(events), 0
 			if d.request.Limit != 0 && uint64(len(events)) >= d.request.Limit {
 				return events, false, nil
-			} else if byteCount >= d.getMaxBytes() || d.decodedBytes >= maxDecodedPageBytes {
+			} else if byteCount+skippedBytes >= d.getMaxBytes() || d.decodedBytes >= maxDecodedPageBytes {
 				d.truncateBefore(appendPosition, firstMatch)
 				return events, false, nil
 			}
@@ -204,6 +211,9 @@ func (d *pageDraft) decodeEvents(matches []match) (events []dcb.SequencedEvent, 
 		}
 		if endsAppend = item.EndsAppend; !d.request.Group.Includes(event.Tags) {
 			continue
+		} else if d.isScan && !matchesRead(d.request, &event, next.position) {
+			skippedBytes += max(len(item.Data), minEventBytes)
+			continue
 		}
 		if byteCount += max(len(item.Data), minEventBytes); d.strictBytes != 0 && byteCount > d.strictBytes {
 			return dropAppend(), false, nil
@@ -221,6 +231,16 @@ func (d *pageDraft) decodeEvents(matches []match) (events []dcb.SequencedEvent, 
 		return events, false, nil
 	}
 	return dropAppend(), true, nil
+}
+
+func matchesRead(request *dcb.ReadRequest, event *dcb.Event, position uint64) bool {
+	query := request.Query
+	for index := range request.Query.Items {
+		if query.Items = request.Query.Items[index : index+1]; position > translate.GetItemAfter(request.After, request.ItemAfter, index) && query.Matches(event) {
+			return true
+		}
+	}
+	return false
 }
 
 // measureAppend returns the decoded size of the leading matches that belong to the append at appendPosition.

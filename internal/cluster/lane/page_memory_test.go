@@ -55,6 +55,37 @@ func TestRepliesOfOverlappingItemsStayWithinAFewPages(t *testing.T) {
 	}
 }
 
+func TestAppendThatManyItemsShareIsFetchedOnce(t *testing.T) {
+	skipUnderRaceDetector(t)
+	for seed := range uint64(4) {
+		c := startCluster(t, seed, 3+3*int(seed%2), Config{})
+		const tagCount, itemCount = 20, 190
+		for _, eventCount := range []int{3, 200, 1, 150, 2} {
+			events := make([]dcb.Event, eventCount)
+			for index := range events {
+				events[index] = dcb.Event{Type: fmt.Sprint(c.random.IntN(4)), Data: make([]byte, c.random.IntN(20_000))}
+				for tag := 0; tag < tagCount && c.random.IntN(tagCount) > 0; tag++ {
+					events[index].Tags = append(events[index].Tags, strconv.Itoa(tag))
+				}
+			}
+			c.runAppend(&dcb.AppendRequest{Events: events})
+		}
+		log := c.readLog()
+		for number := range 6 {
+			request := dcb.ReadRequest{After: c.random.Uint64N(50), Before: 300 + c.random.Uint64N(100), Backwards: number%2 == 0, Limit: uint64(number / 4 * 120)}
+			for index := range itemCount {
+				tags := []string{strconv.Itoa(c.random.IntN(tagCount / 2)), strconv.Itoa(tagCount/2 + index%(tagCount/2))}
+				request.Query.Items = append(request.Query.Items, dcb.QueryItem{Tags: tags, Types: []string{"0", "1", fmt.Sprint(c.random.IntN(3))}})
+				request.ItemAfter = append(request.ItemAfter, 30+c.random.Uint64N(100))
+			}
+			fetchedCount := c.countFetchedEvents()
+			checkRead(c, log, request, number/2%2*100_000*int(seed/2))
+			require.True(t, seed >= 2 || *fetchedCount < itemCount*len(log)/12, "%d events were fetched", *fetchedCount)
+		}
+		require.NotZero(t, c.probes["gateway.page_scanned"])
+	}
+}
+
 // The sources read ahead to different appends, so a compaction must end the page.
 func TestCompactedPagesOfDisjointItemsEqualTheModel(t *testing.T) {
 	skipUnderRaceDetector(t)

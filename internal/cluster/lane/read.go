@@ -38,6 +38,8 @@ const (
 	maxLenientItems = 4
 	// After maxPageRounds, only a page without progress goes on, and only with its maxLenientItems earliest sources.
 	maxPageRounds = 6
+	// From minScanSources such sources on, it reads the whole append instead.
+	minScanSources = 4 * maxLenientItems
 	// maxPendingRequests of one read are outstanding, so that it does not stand before the lookups of others.
 	maxPendingRequests = 128
 	// maxHeadlessPages bounds reader.headlessPages in a lane without appends.
@@ -217,6 +219,31 @@ func (q *pageQuery) startDraft() {
 	q.startRound()
 }
 
+// startScan reports whether it has replaced a draft whose many sources do not get through its first append. Each may
+// return most of that append, so the new draft reads all events from there on, once, and selects the matches itself.
+func (q *pageQuery) startScan() bool {
+	previous := q.draft
+	if previous.round < maxPageRounds || len(previous.sources) < minScanSources || slices.ContainsFunc(q.topology.sets, q.lookups.isLost) {
+		return false
+	}
+	d := &pageDraft{
+		request: previous.request, head: q.head, after: previous.cutPosition - 1, through: min(q.head, previous.request.Before-1), isScan: true,
+		strictBytes: previous.strictBytes, reserveMemory: previous.reserveMemory, layoutVersion: q.topology.layoutVersion,
+	}
+	if d.request.Backwards {
+		d.after, d.through = d.request.After, previous.cutPosition
+	}
+	for _, set := range q.topology.sets {
+		d.sources = append(d.sources, source{item: new(readItem), set: set, request: protocol.EventRequest{
+			MinApplied: q.knownHead, After: d.after, Through: d.through, IsBackward: d.request.Backwards, Homes: set.partitions, Group: d.request.Group,
+		}})
+	}
+	q.env.Probe("gateway.page_scanned")
+	q.draft = d
+	q.startRound()
+	return true
+}
+
 func (q *pageQuery) selectTag(s *source, serving tagChoice) {
 	tags := serving.orderTags(s.item.Tags)
 	s.set, s.request.Tags, s.request.MayDecline = q.topology.findSet(tags[0]), convertNames(tags), serving.isPresumed
@@ -225,7 +252,7 @@ func (q *pageQuery) selectTag(s *source, serving tagChoice) {
 // startRound continues the incomplete sources, which are in read order after the first round.
 func (q *pageQuery) startRound() {
 	d := q.draft
-	sources, isStrict := d.sources, len(q.items) > maxLenientItems
+	sources, isStrict := d.sources, len(q.items) > maxLenientItems && !d.isScan
 	if d.round++; d.round > maxPageRounds {
 		sources = sources[:min(len(sources), maxLenientItems)]
 	}
@@ -276,7 +303,7 @@ func (q *pageQuery) advanceRead() {
 		if q.now = q.env.Now(); page != nil {
 			q.detectRereads(page)
 			q.finishRead(*page, nil)
-		} else if q.continueRead(d, err) {
+		} else if q.continueRead(d, err) && !q.startScan() {
 			q.startRound()
 		}
 	}
