@@ -8,7 +8,7 @@
 | 20 readers of an append with a million metadata entries | 1,151 | A page was charged its encoded size, and only after it was decoded | 212 |
 
 **Fix.** A page compacts its replies after each 8 MiB: it keeps each event once, and ends after the append that fills it. In a long query, items that differ only in their types share requests.
-If 16 or more sources are still inside the first append after six rounds, the page reads that append once without a query, and selects the matches itself.
+If more than four sources are still inside the first append after 2 MiB or six rounds, the page reads that append once without a query, and selects the matches itself.
 The lane asks for the decoded size before it allocates it; see [the design](memory-plan.md). The reads of erasures, of the subscription tail and of scoped key lookups now use the same budget.
 
 **Found by the new test.** Concurrent reads of one large append filled each link of a replica with up to 64 MiB of replies. Large replies now share one bound. With a single gateway that barely lowers the peak,

@@ -38,8 +38,6 @@ const (
 	maxLenientItems = 4
 	// After maxPageRounds, only a page without progress goes on, and only with its maxLenientItems earliest sources.
 	maxPageRounds = 6
-	// From minScanSources such sources on, it reads the whole append instead.
-	minScanSources = 4 * maxLenientItems
 	// maxPendingRequests of one read are outstanding, so that it does not stand before the lookups of others.
 	maxPendingRequests = 128
 	// maxHeadlessPages bounds reader.headlessPages in a lane without appends.
@@ -223,7 +221,7 @@ func (q *pageQuery) startDraft() {
 // return most of that append, so the new draft reads all events from there on, once, and selects the matches itself.
 func (q *pageQuery) startScan() bool {
 	previous := q.draft
-	if previous.round < maxPageRounds || len(previous.sources) < minScanSources || slices.ContainsFunc(q.topology.sets, q.lookups.isLost) {
+	if previous.round < maxPageRounds && previous.byteCount < pageBytes || len(previous.sources) <= maxLenientItems || slices.ContainsFunc(q.topology.sets, q.lookups.isLost) {
 		return false
 	}
 	d := &pageDraft{

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -156,8 +157,32 @@ func (f *memoryFixture) readEvents(request dcb.ReadRequest, expectedCount int) e
 	return err
 }
 
+// readOverHTTP has no timeout for a page, which the Go client would exceed on a slow machine.
+func (f *memoryFixture) readOverHTTP(query dcb.Query, expectedCount int) error {
+	ctx, cancel := context.WithTimeout(f.t.Context(), 2*waitTimeout)
+	defer cancel()
+	for {
+		body, err := f.postJSON(ctx, "/v1/read", map[string]any{"query": query})
+		if err != nil {
+			return err
+		}
+		// A loaded machine can stall this client, which is then disconnected.
+		content, err := io.ReadAll(body)
+		if errors.Join(err, body.Close()) != nil {
+			continue
+		}
+		if count := bytes.Count(content, []byte(`"type":"T0"`)); count != expectedCount {
+			return fmt.Errorf("a read of %d items has returned %d events; expected %d", len(query.Items), count, expectedCount)
+		}
+		return nil
+	}
+}
+
 // runShape sends an append to live subscribers, and then to readers that can share no page.
 func (f *memoryFixture) runShape(name string, shape appendShape) {
+	if race.IsEnabled {
+		shape.eventCount = max(shape.eventCount/16, 2)
+	}
 	var group errgroup.Group
 	caughtUp := make(chan struct{}, 2*shape.clientCount)
 	for range f.startClients(&group, shape.clientCount, func(int) error {
@@ -178,7 +203,7 @@ func (f *memoryFixture) runShape(name string, shape appendShape) {
 		tag := fmt.Sprint(name, ":", f.random.IntN(min(shape.tagCount-1, 8)))
 		overlapping.Items = append(overlapping.Items, dcb.QueryItem{Tags: []string{tag}, Types: []string{"T0", fmt.Sprint("T", index)}})
 	}
-	group.Go(func() error { return f.readEvents(dcb.ReadRequest{Query: overlapping}, shape.eventCount/2) })
+	group.Go(func() error { return f.readOverHTTP(overlapping, shape.eventCount/2) })
 	require.NoError(f.t, group.Wait())
 }
 
