@@ -71,14 +71,24 @@ func (s *Store) beginBackup(ctx context.Context, path string) (*directory, error
 	if err != nil {
 		return nil, err
 	}
-	isSource := d.ClusterID == source.ClusterId
-	d.Position, d.origin, d.ClusterVersion = source.Head, newOrigin(source), max(d.ClusterVersion, source.ClusterVersion)
-	if d.Position < d.getEnd() {
-		return nil, fmt.Errorf("the store ends at position %d, before the backup's %d; use an empty directory", d.Position, d.getEnd())
+	if source.Head < d.getEnd() {
+		return nil, fmt.Errorf("the store ends at position %d, before the backup's %d; use an empty directory", source.Head, d.getEnd())
 	}
-	if err := s.compareHistory(ctx, d, d.getEnd(), isSource, "use an empty directory"); err != nil {
+	isSource := d.ClusterID == source.ClusterId
+	erased, err := s.compareHistory(ctx, d, d.getEnd(), isSource, "use an empty directory")
+	if err != nil {
 		return nil, err
 	}
+	// A restored store may lack the tombstones of its erased events. This precedes the change of origin, after which no run compares them.
+	if d.ClusterVersion = max(d.ClusterVersion, source.ClusterVersion); !isSource && len(erased.onlyInStore) > 0 {
+		if err := d.eraseInSegments(ctx, erased.onlyInStore); err != nil {
+			return nil, err
+		}
+		if err := d.verifyChecksums(ctx, erased.onlyInStore[0]-1, d.getEnd()); err != nil {
+			return nil, fmt.Errorf("%w; back up into an empty directory on another device", err)
+		}
+	}
+	d.Position, d.origin = source.Head, newOrigin(source)
 	return d, d.writeManifest()
 }
 
@@ -109,16 +119,16 @@ func (s *Store) copySegments(ctx context.Context, d *directory) error {
 
 // compareHistory fails with advice unless the store and the backup hold the same appends through position.
 // It compares only the last if hasSameSource states that both come from one cluster. Otherwise one may be an edited copy of the other.
-func (s *Store) compareHistory(ctx context.Context, d *directory, position uint64, hasSameSource bool, advice string) error {
+func (s *Store) compareHistory(ctx context.Context, d *directory, position uint64, hasSameSource bool, advice string) (erased erasureDifference, err error) {
 	if position == 0 {
-		return nil
+		return erased, nil
 	}
 	var after uint64
 	if hasSameSource {
 		after = position - 1
 	}
 	var stored []*storedAppend
-	return d.readAppends(after, position, func(expected *storedAppend) error {
+	err = d.readAppends(after, position, func(expected *storedAppend) error {
 		if len(stored) == 0 {
 			page, err := s.readPage(ctx, expected.Position-1, min(position, expected.Position+transfer.MaxRangePositions))
 			if err != nil {
@@ -129,7 +139,9 @@ func (s *Store) compareHistory(ctx context.Context, d *directory, position uint6
 		if len(stored) == 0 || !proto.Equal(alignErasures(stored[0], expected)) {
 			return fmt.Errorf("the store and the backup in %s differ at position %d; %s", d.path, min(position, expected.GetLastPosition()), advice)
 		}
+		erased.addAppend(stored[0], expected)
 		stored = stored[1:]
 		return nil
 	})
+	return erased, err
 }

@@ -60,33 +60,63 @@ func alignErasures(first, second *storedAppend) (_, _ *storedAppend) {
 	return first, second
 }
 
-// listUnappliedErasures returns the sorted positions that the tombstones after ErasedThrough name.
-func (d *directory) listUnappliedErasures() (positions []uint64, err error) {
+// erasureDifference has the sorted positions of the compared events that only one side has erased.
+type erasureDifference struct{ onlyInStore, onlyInBackup []uint64 }
+
+// addAppend requires two copies of one append.
+func (e *erasureDifference) addAppend(inStore, inBackup *storedAppend) {
+	for index, event := range inStore.Events {
+		switch position := inStore.Position + uint64(index); {
+		case event.Erased == inBackup.Events[index].Erased:
+		case event.Erased:
+			e.onlyInStore = append(e.onlyInStore, position)
+		default:
+			e.onlyInBackup = append(e.onlyInBackup, position)
+		}
+	}
+}
+
+// visitTombstones visits all tombstones of the segments that have one beyond after. position is that of the erased event.
+func (d *directory) visitTombstones(after uint64, visit func(tombstoneAppend *storedAppend, position uint64)) (err error) {
 	for _, listed := range d.Segments {
-		if listed.LastTombstone <= d.ErasedThrough || err != nil {
+		if listed.LastTombstone <= after || err != nil {
 			continue
 		}
 		err = readSegment(d.getSegmentPath(listed), listed, func(stored *storedAppend) error {
 			for _, event := range stored.Events {
-				if erasure, isTombstone := new(event.ToDCB()).GetErasure(); isTombstone {
-					positions = append(positions, erasure.Position)
+				if erasure, isTombstone := getErasure(event); isTombstone {
+					visit(stored, erasure.Position)
 				}
 			}
 			return nil
 		})
 	}
+	return err
+}
+
+// listUnappliedErasures returns the sorted positions that the tombstones after ErasedThrough name.
+func (d *directory) listUnappliedErasures() (positions []uint64, err error) {
+	err = d.visitTombstones(d.ErasedThrough, func(_ *storedAppend, position uint64) { positions = append(positions, position) })
 	slices.Sort(positions)
 	return positions, err
 }
 
-// applyErasures leaves no file with erased bytes. A later run completes an interrupted one.
-func (d *directory) applyErasures(ctx context.Context) error {
-	positions, err := d.listUnappliedErasures()
+// eraseInSegments replaces the segments that have one of the sorted positions.
+func (d *directory) eraseInSegments(ctx context.Context, positions []uint64) (err error) {
 	for index := 0; err == nil && index < len(d.Segments); index++ {
 		listed := d.Segments[index]
 		if first, _ := slices.BinarySearch(positions, listed.After+1); first < len(positions) && positions[first] <= listed.Through {
 			err = d.replaceSegment(ctx, index, positions)
 		}
+	}
+	return err
+}
+
+// applyErasures leaves no file with erased bytes. A later run completes an interrupted one.
+func (d *directory) applyErasures(ctx context.Context) error {
+	positions, err := d.listUnappliedErasures()
+	if err == nil {
+		err = d.eraseInSegments(ctx, positions)
 	}
 	if err == nil && len(positions) > 0 {
 		d.ErasedThrough = d.getEnd()

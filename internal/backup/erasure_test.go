@@ -96,6 +96,49 @@ func TestRestoreAppliesTheTombstonesOfAnInterruptedBackup(t *testing.T) {
 	require.True(t, readEvents(t, target.Client)[1].Erased)
 }
 
+func TestContinuedRestoreKeepsNoErasedData(t *testing.T) {
+	source, prepared, successor, path, successorPath := startStore(t), startRestartableNode(t), startStore(t), t.TempDir(), t.TempDir()
+	appendPerson(t, source, "person:1")
+	appendSale := func() {
+		_, err := source.Client.Append(t.Context(), dcb.AppendRequest{Events: []dcb.Event{{Type: "Sold"}}})
+		require.NoError(t, err)
+	}
+	appendSale()
+	writeTestBackup(t, source, path)
+	restoreTestBackup(t, prepared.Store, path, RestoreOptions{StaysOffline: true})
+	appendSale()
+	eraseTag(t, source, "person:1")
+	writeTestBackup(t, source, path)
+	// The successor continues although the tombstone is beyond Through, since it has never had the data.
+	restoreTestBackup(t, successor, path, RestoreOptions{Through: 3, StaysOffline: true})
+	restoreTestBackup(t, successor, path, RestoreOptions{Through: 4})
+	writeTestBackup(t, successor, successorPath)
+
+	for _, backupPath := range []string{path, successorPath} {
+		_, err := prepared.RestoreBackup(t.Context(), backupPath, RestoreOptions{Through: 4})
+		require.ErrorContains(t, err, "the store has the data of position 2, which the backup has erased")
+	}
+	restoreTestBackup(t, prepared.Store, path, RestoreOptions{})
+	require.True(t, readEvents(t, prepared.Client)[1].Erased)
+}
+
+func TestBackupErasesWhatARestoredStoreHasErasedWithoutATombstone(t *testing.T) {
+	source, successor, target, earlierPath, laterPath := startStore(t), startStore(t), startStore(t), t.TempDir(), t.TempDir()
+	_, secret := appendPerson(t, source, "person:1")
+	appendShowEvents(t, source, 1)
+	writeTestBackup(t, source, earlierPath)
+	eraseTag(t, source, "person:1")
+	writeTestBackup(t, source, laterPath)
+	restoreTestBackup(t, successor, laterPath, RestoreOptions{Through: 3})
+
+	writeTestBackup(t, successor, earlierPath)
+	paths, err := residue.FindSecrets(earlierPath)
+	require.NoError(t, err)
+	require.NotContains(t, paths, secret)
+	restoreTestBackup(t, target, earlierPath, RestoreOptions{})
+	require.Equal(t, readEvents(t, successor.Client), readEvents(t, target.Client))
+}
+
 func TestImportErasesOnlyWhereItKeepsPositions(t *testing.T) {
 	source := startStore(t)
 	_, secret := appendPerson(t, source, "person:1")

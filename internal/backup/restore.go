@@ -39,7 +39,8 @@ func (s *Store) RestoreBackup(ctx context.Context, path string, options RestoreO
 	write.isRestore = true
 	head := write.state.Head
 	if !write.needsRestore(d, through, options) {
-		return Summary{SkippedCount: head, Position: head}, s.compareHistory(ctx, d, head, write.hasSameSource(d), restoreAdvice)
+		_, err := s.compareHistory(ctx, d, head, write.hasSameSource(d), restoreAdvice)
+		return Summary{SkippedCount: head, Position: head}, err
 	}
 	if err := s.beginRestore(ctx, write, d, through); err != nil {
 		return Summary{}, err
@@ -124,7 +125,7 @@ func (s *Store) beginRestore(ctx context.Context, write *exclusiveWrite, d *dire
 	if err := checkHead(head, through); err != nil {
 		return err
 	}
-	if err := s.compareHistory(ctx, d, head, write.hasSameSource(d), restoreAdvice); err != nil {
+	if err := s.checkRestoredPrefix(ctx, d, head, through, write.hasSameSource(d)); err != nil {
 		return err
 	}
 	if isResumed && (d.ClusterID == "" || d.getSourceID() != write.state.SourceId) {
@@ -145,6 +146,37 @@ func (s *Store) beginRestore(ctx context.Context, write *exclusiveWrite, d *dire
 	return errors.Join(fmt.Errorf("%w; nothing was restored", err), write.undoWrite(ctx))
 }
 
+// checkRestoredPrefix fails if the store differs from d through head, or would keep data that d has erased, because no tombstone in (head, through] names it.
+func (s *Store) checkRestoredPrefix(ctx context.Context, d *directory, head, through uint64, hasSameSource bool) error {
+	erased, err := s.compareHistory(ctx, d, head, hasSameSource, restoreAdvice)
+	if err != nil || head == 0 {
+		return err
+	}
+	isRestored := map[uint64]bool{}
+	err = d.visitTombstones(head, func(tombstoneAppend *storedAppend, position uint64) {
+		if lastPosition := tombstoneAppend.GetLastPosition(); position <= head && lastPosition > head {
+			isRestored[position] = isRestored[position] || lastPosition <= through
+			erased.onlyInBackup = append(erased.onlyInBackup, position)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	for _, position := range erased.onlyInBackup {
+		if isRestored[position] {
+			continue
+		}
+		stored, err := s.readAppendAt(ctx, position)
+		if err != nil {
+			return err
+		}
+		if !stored.Events[position-stored.Position].Erased {
+			return fmt.Errorf("the store has the data of position %d, which the backup has erased, and no tombstone through position %d erases it; %s", position, through, restoreAdvice)
+		}
+	}
+	return nil
+}
+
 // fenceOtherSource stops a run that may have written another backup's appends since the comparison with d, and compares those too.
 func (s *Store) fenceOtherSource(ctx context.Context, write *exclusiveWrite, d *directory, through uint64) error {
 	// No run writes under this ID, and each that continues it compares every append. Its lowest bits are those of a backup.
@@ -155,7 +187,7 @@ func (s *Store) fenceOtherSource(ctx context.Context, write *exclusiveWrite, d *
 	}
 	err := checkHead(write.state.Head, through)
 	if err == nil {
-		err = s.compareHistory(ctx, d, write.state.Head, false, restoreAdvice)
+		err = s.checkRestoredPrefix(ctx, d, write.state.Head, through, false)
 	}
 	if err != nil {
 		return fmt.Errorf("%w; the restore that was running has been stopped, and resumes if you repeat its command", err)
