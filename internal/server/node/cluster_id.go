@@ -58,6 +58,7 @@ func (n *Node) HistoryChanges() <-chan error { return n.historyChanges }
 // carries a position from one history to the next.
 func (n *Node) Restart() (*Node, error) {
 	config := n.config
+	config.previousCredentials = &n.credentials
 	if n.sequencer.loop != nil {
 		// The call fails only after a failure of the sequencer, which is reported below.
 		config.isSequencerLogCurrent, _ = eventloop.Call(context.Background(), n.sequencer.loop, n.sequencer.machine.IsLogCurrent)

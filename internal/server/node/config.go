@@ -72,8 +72,9 @@ type Config struct {
 
 	// indexBytes is 0 except in tests that need index files from few events.
 	indexBytes int64
-	// isSequencerLogCurrent is set only by Restart.
+	// isSequencerLogCurrent and previousCredentials are set only by Restart.
 	isSequencerLogCurrent bool
+	previousCredentials   *credentials
 }
 
 // NewDefaultConfig returns the settings of a node with all roles on loopback.

@@ -39,6 +39,8 @@ type credentials struct {
 	namespaces            *tokenNamespaces
 	tlsError, tokensError error
 	warningTime           time.Time
+	// acceptedTokens are those in use.
+	acceptedTokens []api.Token
 }
 
 type tlsState struct {
@@ -60,6 +62,11 @@ func (c *credentials) usesTLS() bool { return c.config.TLSCertificateFile != "" 
 // as a problem. The node then recovers by itself when the file is replaced.
 func (c *credentials) loadFiles() (err error) {
 	c.problems.Store(new([]dcb.Problem))
+	if previous := c.config.previousCredentials; previous != nil {
+		c.config.previousCredentials = nil
+		c.inheritCredentials(previous)
+		return nil
+	}
 	if c.initialTokens, err = c.readTokens(); err != nil || !c.usesTLS() {
 		return err
 	}
@@ -68,6 +75,15 @@ func (c *credentials) loadFiles() (err error) {
 		c.tls.Store(newTLSState(loaded))
 	}
 	return err
+}
+
+// inheritCredentials takes what a stopped node of this process had accepted, since the files may be invalid or partly written.
+func (c *credentials) inheritCredentials(previous *credentials) {
+	previous.mutex.Lock()
+	defer previous.mutex.Unlock()
+	c.initialTokens, c.namespaces, c.tlsError, c.tokensError = previous.acceptedTokens, previous.namespaces, previous.tlsError, previous.tokensError
+	c.tls.Store(previous.tls.Load())
+	c.problems.Store(previous.problems.Load())
 }
 
 func (c *credentials) readTokens() ([]api.Token, error) {
@@ -86,7 +102,9 @@ func (c *credentials) bindInitialTokens(path string) error {
 	if len(c.initialTokens) == 0 {
 		return nil
 	}
-	c.namespaces = openTokenNamespaces(path, c.config.Logger)
+	if c.acceptedTokens = c.initialTokens; c.namespaces == nil {
+		c.namespaces = openTokenNamespaces(path, c.config.Logger)
+	}
 	if err := c.namespaces.bindTokens(c.initialTokens); err != nil {
 		return fmt.Errorf("tokens-file %s: %w", c.config.TokensFile, err)
 	}
@@ -173,6 +191,7 @@ func (c *credentials) reloadFiles() {
 	var tokens []api.Token
 	if tokens, c.tokensError = c.readTokens(); len(tokens) > 0 {
 		if c.tokensError = c.namespaces.bindTokens(tokens); c.tokensError == nil {
+			c.acceptedTokens = tokens
 			c.replaceTokens(tokens)
 			c.config.Logger.Info("reloaded the tokens", "count", len(tokens))
 		}

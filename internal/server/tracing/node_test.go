@@ -239,14 +239,3 @@ func TestSlowLogIsBoundedAndHasNoEventData(t *testing.T) {
 		require.Contains(t, records[1], field)
 	}
 }
-
-func TestUnsupportedSettingStopsTheStart(t *testing.T) {
-	for variable, value := range map[string]string{"OTEL_TRACES_EXPORTER": "zipkin", "OTEL_EXPORTER_OTLP_PROTOCOL": "http/json"} {
-		t.Run(variable, func(t *testing.T) {
-			startCollector(t, "grpc")
-			t.Setenv(variable, value)
-			_, err := node.Start(node.NewStandaloneConfig(t.TempDir()))
-			require.ErrorContains(t, err, variable)
-		})
-	}
-}

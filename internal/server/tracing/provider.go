@@ -3,7 +3,6 @@ package tracing
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"log/slog"
 	"os"
 	"strings"
@@ -24,13 +23,27 @@ func getSetting(variables ...string) (value string) {
 	return value
 }
 
+// selectsOTLPExporter reads the comma-separated OTEL_TRACES_EXPORTER. Without it, an endpoint selects the exporter.
+func selectsOTLPExporter(logger *slog.Logger) (isSelected bool) {
+	names := getSetting("OTEL_TRACES_EXPORTER")
+	if names == "" {
+		return getSetting("OTEL_EXPORTER_OTLP_TRACES_ENDPOINT", "OTEL_EXPORTER_OTLP_ENDPOINT") != ""
+	}
+	for name := range strings.SplitSeq(names, ",") {
+		if name = strings.TrimSpace(name); name == "otlp" {
+			isSelected = true
+		} else if name != "none" {
+			logger.Warn("an exporter in OTEL_TRACES_EXPORTER is ignored; expected otlp or none", "value", name)
+		}
+	}
+	return isSelected
+}
+
 // newProvider returns nil if tracing is off. It reads the variables that the SDK leaves to its caller.
+// An unsupported value is only logged, as the OpenTelemetry specification requires, since platforms set them for all processes.
 func newProvider(logger *slog.Logger, nodeID, version string) (*sdktrace.TracerProvider, error) {
-	switch name := getSetting("OTEL_TRACES_EXPORTER"); {
-	case name == "none", getSetting("OTEL_SDK_DISABLED") == "true", name == "" && getSetting("OTEL_EXPORTER_OTLP_TRACES_ENDPOINT", "OTEL_EXPORTER_OTLP_ENDPOINT") == "":
+	if getSetting("OTEL_SDK_DISABLED") == "true" || !selectsOTLPExporter(logger) {
 		return nil, nil
-	case name != "" && name != "otlp":
-		return nil, fmt.Errorf("OTEL_TRACES_EXPORTER is %q; expected otlp or none", name)
 	}
 	ctx := context.Background()
 	// The SDK has one handler per process. Without it, its errors would bypass the log's format.
@@ -39,16 +52,18 @@ func newProvider(logger *slog.Logger, nodeID, version string) (*sdktrace.TracerP
 		attribute.String("service.name", "tagstore"), attribute.String("service.version", version), attribute.String("service.instance.id", nodeID),
 	), resource.WithFromEnv())
 	if err != nil {
-		return nil, fmt.Errorf("OTEL_RESOURCE_ATTRIBUTES: %w", err)
+		// The resource has the other attributes.
+		logger.Warn("OTEL_RESOURCE_ATTRIBUTES is partly ignored", "error", err)
 	}
 	var exporter sdktrace.SpanExporter
 	switch protocol := getSetting("OTEL_EXPORTER_OTLP_TRACES_PROTOCOL", "OTEL_EXPORTER_OTLP_PROTOCOL"); protocol {
-	case "", "http/protobuf":
-		exporter, err = otlptracehttp.New(ctx)
 	case "grpc":
 		exporter, err = otlptracegrpc.New(ctx)
 	default:
-		err = fmt.Errorf("OTEL_EXPORTER_OTLP_PROTOCOL is %q; expected http/protobuf or grpc", protocol)
+		if protocol != "" && protocol != "http/protobuf" {
+			logger.Warn("OTEL_EXPORTER_OTLP_PROTOCOL is ignored; expected http/protobuf or grpc", "value", protocol)
+		}
+		exporter, err = otlptracehttp.New(ctx)
 	}
 	if err != nil {
 		return nil, err
