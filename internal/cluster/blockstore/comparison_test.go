@@ -11,6 +11,7 @@ import (
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/storage/format"
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
 	"github.com/wildgate/tagstore/internal/testing/simulation/disk"
 )
 
@@ -220,4 +221,25 @@ func TestComparisonsTakeTurnsWithinMaxPiecesAhead(t *testing.T) {
 	})
 	require.Greater(t, requestedAt[0b010]-requestedAt[0b001], comparisonTurn/2)
 	require.Greater(t, requestedAt[0b100]-requestedAt[0b010], comparisonTurn/2)
+}
+
+func TestComparisonReadsTheLogOnceForAllReplicaSets(t *testing.T) {
+	c := newUpgradedCluster(t)
+	c.setReplicas(1, "", "a", "b")
+	c.setReplicas(2, "", "a", "c")
+	passes := map[string]bool{}
+	c.filterMessage = func(next testMessage) bool {
+		if request, isRequest := next.message.(*protocol.SpanRequest); isRequest && request.IsComparison && request.After == 0 && next.from.Node == "a" && next.to.Node == "a" {
+			passes[fmt.Sprint(request.Partitions)] = true
+		}
+		return true
+	}
+	c.upgradeNodes(slices.Repeat([]importedHistory{{applied: c.committed}}, 3)...)
+	c.waitUntilReady(0)
+	require.NotEmpty(t, passes)
+	var checkError error
+	if len(passes) > 1 {
+		checkError = fmt.Errorf("the node reads its log once for each of %d replica sets", len(passes))
+	}
+	knownbug.Expect(t, "once for each of 3 replica sets", checkError)
 }

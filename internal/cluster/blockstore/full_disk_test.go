@@ -141,3 +141,24 @@ func TestFullDiskAndItsEndAreLoggedOnce(t *testing.T) {
 	require.Equal(t, 1, strings.Count(output.String(), "the disk is full"), output.String())
 	require.Equal(t, 1, strings.Count(output.String(), "free space again"), output.String())
 }
+
+func TestNodeThatRestartsOnAFullDiskAnswersReads(t *testing.T) {
+	c := newFaultCluster(t, 1, 1)
+	// The blocks are durable, but no write records their commits.
+	c.filterMessage = func(next testMessage) bool {
+		_, isFrame := next.message.(*protocol.FeedFrame)
+		return !isFrame
+	}
+	for range 3 {
+		c.startEpoch()
+		c.runUntil("the epoch does not commit", func() bool { return len(c.epochs) == 0 })
+	}
+	c.a.disk.Space, c.filterMessage = disk.SpaceExhausted, nil
+	c.restartAfterPowerLoss(0)
+	c.runUntil("the node has not applied the head", func() bool { return c.a.store.getApplied(hostedPartitions) == c.head })
+	require.Less(t, c.a.getDurablePosition(), c.head)
+	require.True(t, c.readEverything())
+	require.Empty(t, c.a.store.getAcknowledging())
+	c.a.disk.Space = disk.SpaceSufficient
+	c.requireSelfSufficient()
+}

@@ -71,7 +71,8 @@ func (n *node) isAligned(partitions protocol.PartitionSet) bool {
 // canAnswer reports whether a request for partitions at position is worth its wait.
 func (n *node) canAnswer(partitions protocol.PartitionSet, position uint64) bool {
 	for _, g := range n.groups {
-		if hasIntersection(g.partitions, partitions) && (!g.isCaughtUp || position > g.getApplied() && g.hasGap()) {
+		// Only acknowledgments need durable commits. On a full disk they stay in memory.
+		if hasIntersection(g.partitions, partitions) && (!g.isCaughtUp && g.getApplied() < g.required || position > g.getApplied() && g.hasGap()) {
 			return false
 		}
 	}
