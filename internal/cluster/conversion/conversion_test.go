@@ -2,9 +2,11 @@ package conversion
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
+	"sort"
 	"strings"
 	"syscall"
 	"testing"
@@ -16,6 +18,7 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/storage/format"
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
 	"github.com/wildgate/tagstore/internal/testing/race"
 	"github.com/wildgate/tagstore/internal/testing/simulation/disk"
 )
@@ -92,8 +95,8 @@ func TestConversionWithoutSpaceChangesNothing(t *testing.T) {
 	logBytes := uint64(n.disk.MeasureBytes(oldPath + "/log"))
 	for message, freeBytes := range map[string][]uint64{
 		// That covers the log, but not the fingerprints.
-		"needs 194 MiB of free space, but 193 MiB are free": {spareBytes + logBytes*logGrowthPercent/100 + 1000},
-		"the estimate has proved too low":                   {1 << 30, 1 << 30},
+		"needs 66 MiB of free space, but 65 MiB are free": {minFreeBytes + logBytes*logGrowthPercent/100 + 1000},
+		"the estimate has proved too low":                 {1 << 30, 1 << 30},
 	} {
 		n.wrapFS = func(mount vfs.FS) vfs.FS { return &limitedFS{mount, freeBytes} }
 		require.ErrorContains(t, n.startStore(0), message)
@@ -104,6 +107,40 @@ func TestConversionWithoutSpaceChangesNothing(t *testing.T) {
 	require.ErrorIs(t, n.startStore(0), syscall.EDQUOT)
 	n.disk.Space = disk.SpaceSufficient
 	n.requireWholeConversion(expected)
+}
+
+// findRequiredSpace returns the least free space that CheckSpace accepts.
+func (n *testNode) findRequiredSpace() uint64 {
+	return uint64(sort.Search(1<<30, func(freeBytes int) bool {
+		return CheckSpace(&limitedFS{n.mountDisk(), []uint64{uint64(freeBytes)}}, "/replica") == nil
+	}))
+}
+
+// The node has changed its format version by then, so no earlier release opens the directory.
+func TestConversionSucceedsAfterTheStartHasUsedAPartOfTheNamedSpace(t *testing.T) {
+	expected, n := convertFixture(t), newFixtureNode(t, "a")
+	requiredBytes := n.findRequiredSpace()
+	require.EqualValues(t, 193, requiredBytes>>20)
+	n.wrapFS = func(mount vfs.FS) vfs.FS {
+		return &limitedFS{mount, slices.Repeat([]uint64{requiredBytes - segmentBytes}, 1000)}
+	}
+	n.requireWholeConversion(expected)
+}
+
+// The fixture's index is smaller than spareBytes, so this compares the estimate of a lagging node with that of a current one.
+func TestNamedSpaceOfALaggingNodeCoversItsIndex(t *testing.T) {
+	current, lagging := newFixtureNode(t, "a", "b", "c"), newFixtureNode(t, "a", "b", "c")
+	lagging.head++
+	lagging.feed[0] = []protocol.Commit{{Attempt: protocol.AttemptID{Lease: 1 << 20, Sequence: 1}, Position: lagging.head}}
+	namesMore := lagging.findRequiredSpace() > current.findRequiredSpace()
+	require.NoError(t, current.startStore(0))
+	require.NoError(t, lagging.startStore(0))
+	require.False(t, current.hasPath("/replica/"+damagedName))
+	var checkError error
+	if lagging.hasPath("/replica/"+damagedName) && !namesMore {
+		checkError = errors.New("the old files keep the space that the estimate leaves to the index")
+	}
+	knownbug.Expect(t, "the old files keep the space", checkError)
 }
 
 func TestFailedReadsAreNotTakenForDamage(t *testing.T) {

@@ -89,7 +89,7 @@ func (j *job) openFiles() error {
 	if j.keepsOldFiles, j.isFinished = keepsOldFiles, !needsConversion; err != nil || j.isFinished {
 		return err
 	}
-	if err := CheckSpace(j.FS, j.Directory); err != nil {
+	if err := checkSpace(j.FS, j.Directory, minFreeBytes); err != nil {
 		return err
 	}
 	for index, placement := range j.clusterMap.Partitions {

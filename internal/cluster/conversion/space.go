@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	// A conversion starts only if it expects to leave spareBytes free, and stops when fewer than minFreeBytes are.
+	// A node starts only if its conversion is expected to leave spareBytes free. The start itself uses
+	// a part of them, so the conversion requires only minFreeBytes, and stops when fewer are free.
 	spareBytes   = 3 * segmentBytes
 	minFreeBytes = segmentBytes
 	// logGrowthPercent covers the headers of blocks, and their smaller units of compression.
@@ -21,8 +22,10 @@ const (
 )
 
 // CheckSpace returns an error if the storage directory has data of an earlier format, and its disk lacks the space to convert that.
-// It estimates only the new log, because the new index is built in the space of the old files.
-func CheckSpace(fs vfs.FS, directory string) error {
+func CheckSpace(fs vfs.FS, directory string) error { return checkSpace(fs, directory, spareBytes) }
+
+// checkSpace estimates only the new log, because the new index is built in the space of the old files.
+func checkSpace(fs vfs.FS, directory string, marginBytes uint64) error {
 	names, err := fs.List(directory)
 	index := slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, oldNamePrefix) })
 	if errors.Is(err, os.ErrNotExist) || err == nil && index < 0 {
@@ -41,7 +44,7 @@ func CheckSpace(fs vfs.FS, directory string) error {
 	if err := errors.Join(oldError, newError); err != nil {
 		return err
 	}
-	return requireFreeSpace(fs, directory, expectedBytes+spareBytes-min(unfinishedBytes, expectedBytes))
+	return requireFreeSpace(fs, directory, expectedBytes+marginBytes-min(unfinishedBytes, expectedBytes))
 }
 
 func requireFreeSpace(fs vfs.FS, directory string, requiredBytes uint64) error {
