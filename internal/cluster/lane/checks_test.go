@@ -192,6 +192,31 @@ func TestLongCheckHoldsNoWatermarkAndCommitsInANewAttempt(t *testing.T) {
 	require.EqualValues(t, initialHead+1, result.result.FirstPosition)
 }
 
+func TestRepeatedLongCheckEndsUnlessItGainsOnTheHead(t *testing.T) {
+	const backlog = 1000
+	for growthPerSecond, isRefused := range map[uint64]bool{backlog / 20: false, backlog / 2: true} {
+		h := newHarness(t)
+		result := h.advanceLongCheck(4*time.Second, false, nil)
+		h.answerChecks(initialHead)
+		h.acknowledgePrepares("a", "b")
+		batch, head := h.takeCommitBatch(), uint64(initialHead+backlog)
+		h.decideBatch(batch, protocol.Verdict{Code: protocol.VerdictRetry, Position: head})
+		for range 10 {
+			h.acknowledgePrepares("a", "b", "c")
+			h.fillChecks(initialHead+backlog, func(request *protocol.EpochRequest, reply *protocol.EpochReply) {
+				reply.Totals[0] = protocol.TotalResult{Resume: request.Totals[0].After + 1}
+			})
+			h.advanceTime(time.Second)
+			head += growthPerSecond
+			h.deliverMessage("a", &protocol.VerdictBatch{Lease: batch.Lease, Head: head})
+		}
+		if require.Equal(t, isRefused, result.isDone(), result.err); isRefused {
+			require.Equal(t, dcb.CodeUnavailable, dcb.GetCode(result.err))
+			require.ErrorContains(t, result.err, "other appends add events faster")
+		}
+	}
+}
+
 func TestCheckReadsAStoredResultOnlyAtAFreshHead(t *testing.T) {
 	h, result := newHarness(t), &outcome[dcb.CheckResult]{}
 	h.backend.SubmitChecks([]backend.CheckCall{{Request: &dcb.CheckRequest{IdempotencyKey: "key"}, Done: result.recordResult}})

@@ -31,6 +31,9 @@ type longCheck struct {
 	isParked bool
 	// unrequested has the indexes of the guards that belong to no sum yet.
 	unrequested []int32
+	// isRepeated is set if the row has had a long check before, which the head has outdated.
+	isRepeated bool
+	startedAt  time.Duration
 }
 
 // sharedSum is one query for the rows that need the same totals.
@@ -60,7 +63,7 @@ type longChecker struct {
 func (l *longChecker) addGuard(a attempt, guardIndex int32) {
 	r := a.getRow()
 	if r.longCheck == nil {
-		r.longCheck = &longCheck{row: r, attempt: a}
+		r.longCheck = &longCheck{row: r, attempt: a, isRepeated: r.checkDuration > 0, startedAt: l.now}
 	}
 	check := r.longCheck
 	if check.unrequested = append(check.unrequested, guardIndex); len(check.unrequested) == 1 {
@@ -137,6 +140,8 @@ func (l *longChecker) recordProgress(sum *sharedSum) bool {
 			l.failCheck(waiter.check, backend.ErrCallEnded)
 		case r.batch.isPipelined && l.now-r.batch.startedAt >= maxPipelinedCheckDuration:
 			l.failCheck(waiter.check, &dcb.Error{Code: dcb.CodeUnavailable, Message: resend.LongChecksMessage})
+		case l.isFallingBehind(sum, waiter):
+			l.failCheck(waiter.check, dcb.Errorf(dcb.CodeUnavailable, "other appends add events faster than the conditions and limits of this append are checked; use fewer items, or items with one tag"))
 		default:
 			// A condition needs only its first match.
 			r.checkDuration = l.now - r.batch.startedAt
@@ -151,6 +156,13 @@ func (l *longChecker) recordProgress(sum *sharedSum) bool {
 		return waiter.check.row == nil
 	})
 	return len(sum.waiters) > 0
+}
+
+// isFallingBehind reports whether the check that would follow a repeated one is already no shorter, so that its replies are no progress.
+func (l *longChecker) isFallingBehind(sum *sharedSum, waiter sumWaiter) bool {
+	check := waiter.check
+	checked := check.row.commit.Guards[waiter.guardIndexes[0]].Checked
+	return check.isRepeated && l.now-check.startedAt >= replicaTimeout && checked < sum.through && l.history.head >= 2*sum.through-checked
 }
 
 func (l *longChecker) finishSum(sum *sharedSum, waiter sumWaiter, err *dcb.Error) {
