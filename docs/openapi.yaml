@@ -265,7 +265,7 @@ paths:
 
         | Limit | Value | Beyond it |
         |---|---|---|
-        | Workers of a node | 512 | `overloaded` |
+        | Workers of a node | 512 of one token, fewer beside those of others | `overloaded` |
         | Folds of a decider | 256 | `invalid_argument` |
         | Encoded state; result | 1 MiB; 64 KiB | `decider_failed` |
         | Reply | 24 MiB | The session ends. |

@@ -180,7 +180,7 @@ func (b *batch) AddAppend(request *dcb.AppendRequest, call backend.BatchedCall) 
 		b.addMember(r, condition.Chain)
 	}
 	if r.hasGeneratedKey = key == ""; r.hasGeneratedKey {
-		key = b.entry.lane.keys.GenerateKey()
+		key = b.generateKey()
 	} else {
 		// The position may exceed the head that this gateway knows. The sequencer validates it.
 		position, isGenerated := resend.ParseGeneratedKey(key, b.identity.historyID)
@@ -192,6 +192,16 @@ func (b *batch) AddAppend(request *dcb.AppendRequest, call backend.BatchedCall) 
 	b.addGuards(r, request.Condition, request.Limits)
 	b.addPayload(r, key, request)
 	b.addParticipants(r)
+}
+
+// generateKey omits the keys of lost partitions, which the append itself may not need.
+func (b *batch) generateKey() string {
+	hasher, lost := b.identity.hasher, b.identity.lostPartitions
+	for {
+		if key := b.entry.lane.keys.GenerateKey(); lost == nil || !lost.Contains(hasher.GetPartition(hasher.HashKey(key))) {
+			return key
+		}
+	}
 }
 
 func (b *batch) addEvents(r *row, events []dcb.Event) {

@@ -2,7 +2,6 @@ package lane
 
 import (
 	"encoding/binary"
-	"maps"
 	"math/bits"
 	"slices"
 	"time"
@@ -16,7 +15,8 @@ import (
 // commit requests wait: the sequencer must receive that of a dependency first, and so must know its sequence.
 
 const (
-	maxChainCount    = 1 << 14
+	// maxChainCount bounds the chains of one token. All tokens together have a seventh more, which 1<<14 bounds.
+	maxChainCount    = 7 << 11
 	chainIdleTimeout = 10 * time.Second
 	// maxChainSlotCount bounds the members that all chains remember, at 16 bytes each.
 	maxChainSlotCount = 1 << 22
@@ -162,6 +162,8 @@ func (c *chain) addMember(m *member, capacity int) {
 type chainTable struct {
 	*laneContext
 	chains map[protocol.Writer]*chain
+	// quota is keyed by protocol.Writer.Token.
+	quota credit.TokenQuota[uint64]
 	// ready is the committer's input.
 	ready *[]attempt
 	// retryBarrier is the first batch after a member was last retried for a reason of its own. Members in earlier batches may be retried because of it.
@@ -171,6 +173,10 @@ type chainTable struct {
 	// request and dependsOn are the memory of the latest commit request.
 	request   protocol.CommitRequest
 	dependsOn []uint64
+}
+
+func newChainTable(shared *laneContext, ready *[]attempt) chainTable {
+	return chainTable{laneContext: shared, chains: map[protocol.Writer]*chain{}, quota: credit.NewTokenQuota[uint64](maxChainCount), ready: ready}
 }
 
 // getChainCapacity returns each chain's share of maxChainSlotCount.
@@ -194,8 +200,8 @@ func (t *chainTable) createChain(writer protocol.Writer, firstIndex uint64) *cha
 func (t *chainTable) joinChain(m *member) *dcb.Error {
 	c := t.chains[m.row.commit.Writer]
 	if c == nil {
-		if len(t.chains) >= maxChainCount {
-			return credit.NewRefusal("the gateway tracks %d chains", maxChainCount)
+		if !t.quota.TryAcquire(m.row.commit.Writer.Token) {
+			return credit.NewRefusal("the caller's chains exceed its share of this gateway")
 		}
 		c = t.createChain(m.row.commit.Writer, m.index)
 	}
@@ -284,5 +290,10 @@ func (t *chainTable) leaveChain(m *member) {
 }
 
 func (t *chainTable) expireChains() {
-	maps.DeleteFunc(t.chains, func(_ protocol.Writer, c *chain) bool { return t.now-c.usedAt >= chainIdleTimeout })
+	for writer, c := range t.chains {
+		if t.now-c.usedAt >= chainIdleTimeout {
+			delete(t.chains, writer)
+			t.quota.Release(writer.Token)
+		}
+	}
 }

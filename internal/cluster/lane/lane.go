@@ -89,6 +89,8 @@ type Lane struct {
 type identity struct {
 	hasher    protocol.Hasher
 	historyID string
+	// lostPartitions has those whose replicas are mostly down, unless that holds for all.
+	lostPartitions protocol.PartitionSet
 }
 
 // New returns a lane that refuses calls until it receives a protocol.View.
@@ -103,7 +105,7 @@ func New(env machine.Environment, config Config) *Lane {
 	l.leader, l.prober = leaderLink{laneContext: shared}, prober{laneContext: shared}
 	l.lookups = lookupTable{laneContext: shared, lastID: firstID, byID: map[uint64]*lookup{}}
 	l.intake = intake{laneContext: shared, locks: &l.locks}
-	l.chains = chainTable{laneContext: shared, chains: map[protocol.Writer]*chain{}, ready: &l.preparer.ready}
+	l.chains = newChainTable(shared, &l.preparer.ready)
 	l.locks = lockTable{laneContext: shared, leader: &l.leader, chains: &l.chains, preparer: &l.preparer}
 	l.locks.initializeTables(firstID)
 	l.contended = contentionTable{laneContext: shared, intake: &l.intake, locks: &l.locks, items: map[protocol.Fingerprint]*contendedItem{}, retryClaims: map[uint64]*retryClaim{}}
@@ -187,7 +189,7 @@ func (l *Lane) installMap(clusterMap *protocol.ClusterMap) {
 	}
 	l.topology.rankPeers(l.env.Random(), l.now)
 	l.history.recordRestore(&clusterMap.Restore, l.env.WallTime())
-	l.identity.Store(&identity{clusterMap.Hasher, l.topology.historyID})
+	l.identity.Store(&identity{clusterMap.Hasher, l.topology.historyID, l.topology.findLostPartitions()})
 }
 
 // Flush implements machine.Machine.

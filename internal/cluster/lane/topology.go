@@ -85,6 +85,21 @@ func (s *replicaSet) hasMajority(isCounted func(*peer) bool) bool {
 	return count > len(s.peers)/2
 }
 
+// findLostPartitions implements identity.lostPartitions.
+func (t *topology) findLostPartitions() (lost protocol.PartitionSet) {
+	lostCount := 0
+	for index := range t.locations {
+		if !t.locations[index].set.hasMajority(func(member *peer) bool { return !member.isDown }) {
+			lost.Add(protocol.PartitionID(index))
+			lostCount++
+		}
+	}
+	if lostCount == len(t.locations) {
+		return nil
+	}
+	return lost
+}
+
 // location has the nodes of one partition.
 type location struct {
 	set *replicaSet

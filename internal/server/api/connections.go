@@ -86,13 +86,13 @@ func (s *Server) admitCall(ctx context.Context, info *tap.Info) (context.Context
 func (s *Server) serveHTTP2(handler http.Handler, writer http.ResponseWriter, request *http.Request) {
 	// Closing a body discards its bytes. That, a deadline and a flush fail only on a closed stream.
 	ctx, cost, controller := request.Context(), estimateStreamCost(request.Header), http.NewResponseController(writer)
-	if _, err := s.authenticator.findGrant(request.Header.Get("Authorization")); err != nil {
+	if caller, err := s.authenticator.findGrant(request.Header.Get("Authorization")); err != nil {
 		if _ = request.Body.Close(); !getConnection(ctx).ChargeRequest(ctx, cost) {
 			return
 		}
 	} else {
-		// The conversion makes an unknown length large.
-		account, err := openAccount(ctx, s.pools.http2Requests, int(cost)+int(min(uint64(request.ContentLength), httpWindowBytes)))
+		// Only the route adds the caller to the request's context. The conversion makes an unknown length large.
+		account, err := openAccount(context.WithValue(ctx, callerKey{}, &caller.Token), s.pools.http2Requests, int(cost)+int(min(uint64(request.ContentLength), httpWindowBytes)))
 		if err != nil {
 			_, _ = request.Body.Close(), controller.SetWriteDeadline(time.Now().Add(credit.StallTimeout))
 			WriteError(writer, err)

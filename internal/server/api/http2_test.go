@@ -21,10 +21,12 @@ import (
 type http2Fixture struct {
 	*httptest.Server
 	connectionCount atomic.Int64
+	// secret is that of the next requests.
+	secret string
 }
 
-func startHTTP2(t *testing.T, memoryBytes int64) *http2Fixture {
-	server := apitest.StartServer(t, new(apitest.Store).NewLane(), api.Config{Memory: memory.NewPlan(memoryBytes, memory.Roles{})})
+func startHTTP2(t *testing.T, memoryBytes int64, tokens ...api.Token) *http2Fixture {
+	server := apitest.StartServer(t, new(apitest.Store).NewLane(), api.Config{Tokens: tokens, Memory: memory.NewPlan(memoryBytes, memory.Roles{})})
 	server.Handle("POST /wait", api.RightAppend, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		_ = http.NewResponseController(writer).Flush()
 		<-request.Context().Done()
@@ -47,6 +49,7 @@ func (f *http2Fixture) openRequest(t *testing.T, method, path string, body io.Re
 	t.Cleanup(cancel)
 	request, err := http.NewRequestWithContext(ctx, method, f.URL+path, body)
 	require.NoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+f.secret)
 	response, err := f.Client().Do(request)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = response.Body.Close() })
@@ -72,6 +75,17 @@ func TestUnreadHTTP2BodiesAreCharged(t *testing.T) {
 		}
 	}
 	t.Fatalf("the node holds %d bytes of unread bodies; expected a refusal", memoryBytes)
+}
+
+func TestHTTP2RequestsOfOneTokenLeaveCapacityForAnother(t *testing.T) {
+	f := startHTTP2(t, 256<<20, api.Token{Name: "heavy", Secret: "heavy", Rights: api.RightAppend}, api.Token{Name: "light", Secret: "light", Rights: api.RightAppend})
+	padding := strings.Repeat(" ", 256<<10)
+	f.secret = "heavy"
+	for count := 0; f.openRequest(t, http.MethodPost, "/wait", strings.NewReader(padding)) == http.StatusOK; count++ {
+		require.Less(t, count, 1000)
+	}
+	f.secret = "light"
+	require.Equal(t, http.StatusOK, f.openRequest(t, http.MethodPost, "/wait", strings.NewReader(padding)))
 }
 
 func TestManySubscriptionsFitOneHTTP2Connection(t *testing.T) {

@@ -1,6 +1,10 @@
 package api_test
 
 import (
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,6 +13,7 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/server/api"
 	"github.com/wildgate/tagstore/internal/server/api/apitest"
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -30,4 +35,63 @@ func TestKeyLookupRequiresReadAndFenceAlsoAppend(t *testing.T) {
 			require.Equal(t, expected, dcb.GetCode(tagstorev1.FromGRPCError(err)), "unary, token %s, fence %t", token.Name, fence)
 		}
 	}
+}
+
+// startScopedLookupServer has the scoped tokens heavy and light. Each has an append with its name as the key, in that order.
+func startScopedLookupServer(t *testing.T, beforeRead func(*dcb.ReadRequest) error) *apitest.Server {
+	store := new(apitest.Store)
+	var tokens []api.Token
+	for _, name := range []string{"heavy", "light"} {
+		_, err := store.Append(&dcb.AppendRequest{IdempotencyKey: name, Events: []dcb.Event{{Type: "T", Tags: []string{name}}}})
+		require.NoError(t, err)
+		tokens = append(tokens, api.Token{Name: name, Secret: name, Rights: api.RightRead, Scope: &api.Scope{Read: api.Filter{Types: []string{"T"}}}})
+	}
+	lane := store.NewLane()
+	lane.Read = func(request *dcb.ReadRequest) (dcb.ReadPage, error) {
+		if err := beforeRead(request); err != nil {
+			return dcb.ReadPage{}, err
+		}
+		return store.Read(request)
+	}
+	return apitest.StartServer(t, lane, api.Config{Tokens: tokens})
+}
+
+func lookUpOwnKey(t *testing.T, server *apitest.Server, name string) (status int, body string) {
+	return sendRequest(t, server.URL+"/v1/key", fmt.Sprintf(`{"idempotencyKey": %q}`, name), "Authorization", "Bearer "+name)
+}
+
+func TestScopedKeyLookupDoesNotWaitForThoseOfAnotherToken(t *testing.T) {
+	const permitCount = 8
+	startedReads, release := make(chan struct{}, permitCount), make(chan struct{})
+	server := startScopedLookupServer(t, func(request *dcb.ReadRequest) error {
+		if request.After == 0 {
+			startedReads <- struct{}{}
+			<-release
+		}
+		return nil
+	})
+	var callers sync.WaitGroup
+	defer callers.Wait()
+	defer close(release)
+	for range permitCount {
+		callers.Go(func() { lookUpOwnKey(t, server, "heavy") })
+		<-startedReads
+	}
+	status, body := lookUpOwnKey(t, server, "light")
+	require.Equal(t, http.StatusOK, status, body)
+}
+
+func TestScopedKeyLookupNeedsNoUnrelatedPartition(t *testing.T) {
+	// A read needs every partition unless each of its items has a tag.
+	server := startScopedLookupServer(t, func(request *dcb.ReadRequest) error {
+		if items := request.Query.Items; len(items) == 0 || slices.ContainsFunc(items, func(item dcb.QueryItem) bool { return len(item.Tags) == 0 }) {
+			return dcb.Errorf(dcb.CodeUnavailable, "an unrelated partition has no quorum")
+		}
+		return nil
+	})
+	var checkError error
+	if status, body := lookUpOwnKey(t, server, "light"); status != http.StatusOK {
+		checkError = fmt.Errorf("status %d: %s", status, body)
+	}
+	knownbug.Expect(t, "an unrelated partition has no quorum", checkError)
 }

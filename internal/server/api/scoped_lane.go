@@ -4,11 +4,13 @@ import (
 	"context"
 	"slices"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 )
 
-// maxKeyAuthorizationCount bounds the concurrent reads of authorizeKey, each of which holds a whole append without credit.
+// maxKeyAuthorizationCount bounds the concurrent reads of authorizeKey for one token. The read budget bounds the memory of all.
 const maxKeyAuthorizationCount = 8
 
 // scopedLane withholds the parts of results that may describe events outside the caller's scope, although the request is within it.
@@ -136,10 +138,12 @@ func (l *scopedLane) authorizeKey(status dcb.KeyStatus, reuse error) *dcb.Error 
 }
 
 func (l *scopedLane) isAppendVisible(firstPosition, lastPosition uint64) (bool, error) {
-	if l.server.keyAuthorizations.Acquire(l.ctx, 1) != nil {
+	stored, _ := l.server.keyAuthorizations.LoadOrStore(l.caller.Name, semaphore.NewWeighted(maxKeyAuthorizationCount))
+	permits := stored.(*semaphore.Weighted)
+	if permits.Acquire(l.ctx, 1) != nil {
 		return false, backend.ErrCallEnded
 	}
-	defer l.server.keyAuthorizations.Release(1)
+	defer permits.Release(1)
 	// The read keeps its permit until it ends, also if the caller has left.
 	account := l.server.readBudget.OpenAccount(newClient(l.ctx, nil))
 	defer account.Close()

@@ -7,11 +7,11 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
@@ -78,11 +78,12 @@ type Config struct {
 
 // Server implements the public API. Register further services and routes before serving.
 type Server struct {
-	config            Config
-	history           historyGuard
-	authenticator     *authenticator
-	audit             *auditLog
-	keyAuthorizations *semaphore.Weighted
+	config        Config
+	history       historyGuard
+	authenticator *authenticator
+	audit         *auditLog
+	// keyAuthorizations maps the name of a token to its *semaphore.Weighted.
+	keyAuthorizations sync.Map
 	metrics           *metrics
 	subscriberLags    subscriberLags
 	hub               *subscription.Hub
@@ -130,14 +131,13 @@ func New(config Config) *Server {
 		config.Memory = memory.NewPlan(memory.DefaultBytes, memory.Roles{})
 	}
 	s := &Server{
-		config:            config,
-		authenticator:     newAuthenticator(config.Tokens),
-		audit:             &auditLog{logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), rates: map[auditKey]*auditRate{}},
-		keyAuthorizations: semaphore.NewWeighted(maxKeyAuthorizationCount),
-		metrics:           newMetrics(config.Registry),
-		readBudget:        readbudget.New(config.Memory),
-		pools:             newPools(config.Memory, len(config.Lanes)),
-		mux:               http.NewServeMux(),
+		config:        config,
+		authenticator: newAuthenticator(config.Tokens),
+		audit:         &auditLog{logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), rates: map[auditKey]*auditRate{}},
+		metrics:       newMetrics(config.Registry),
+		readBudget:    readbudget.New(config.Memory),
+		pools:         newPools(config.Memory, len(config.Lanes)),
+		mux:           http.NewServeMux(),
 		grpcRights: map[string]Right{
 			tagstorev1.EventStore_Append_FullMethodName:       RightAppend,
 			tagstorev1.EventStore_Erase_FullMethodName:        RightAdmin,

@@ -30,7 +30,8 @@ func (n *Node) newWorkerHost() *worker.Host {
 	}
 	return worker.NewHost(worker.Config{
 		GatewayID: formatID(n.info.ID), GRPCAddress: n.listeners.grpc.Addr().String(), GetGateways: getGateways, PeerTLS: n.credentials.newConsoleTLS(),
-		Memory: n.memory, ProbeStorage: n.probeStorage,
+		UsesTokens: n.config.TokensFile != "",
+		Memory:     n.memory, ProbeStorage: n.probeStorage,
 	})
 }
 

@@ -17,13 +17,14 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/runtime/credit"
 	"github.com/wildgate/tagstore/internal/runtime/memory"
 	"github.com/wildgate/tagstore/internal/server/api"
 	"github.com/wildgate/tagstore/internal/server/jsonapi"
 )
 
 const (
-	// maxSessionCount bounds the workers of a node.
+	// maxSessionCount bounds the workers of one token on a node.
 	maxSessionCount = 512
 	// commandTimeout bounds a request to /v1/deciders, whose response has no heartbeats.
 	commandTimeout = 15 * time.Second
@@ -47,6 +48,8 @@ type Config struct {
 	Memory *memory.Plan
 	// PeerTLS, if not nil, is used to dial this node and the others.
 	PeerTLS *tls.Config
+	// UsesTokens is false if the node accepts any Authorization header.
+	UsesTokens bool
 }
 
 // Host serves the worker protocol. It is safe for concurrent use.
@@ -59,9 +62,10 @@ type Host struct {
 	cancel   context.CancelCauseFunc
 
 	// mutex guards the fields below.
-	mutex sync.Mutex
-	// sessions has a nil element for each worker that is still registering.
+	mutex    sync.Mutex
 	sessions map[string]*session
+	// quota is keyed by the name of the token, and includes the workers that are still registering.
+	quota credit.TokenQuota[string]
 }
 
 // NewHost returns a host without workers. The caller must Close it.
@@ -70,6 +74,7 @@ func NewHost(config Config) *Host {
 		config.Memory = memory.NewPlan(memory.DefaultBytes, memory.Roles{})
 	}
 	h := &Host{config: config, peers: newPeers(config), sessions: map[string]*session{}, states: stateMeter{share: config.Memory.WorkerStates}}
+	h.quota = credit.NewTokenQuota[string](maxSessionCount)
 	h.lifetime, h.cancel = context.WithCancelCause(context.Background())
 	return h
 }
@@ -89,7 +94,7 @@ func (h *Host) Register(server *api.Server) {
 // Close ends all sessions. Their workers register at another gateway.
 func (h *Host) Close() {
 	h.cancel(dcb.Errorf(dcb.CodeUnavailable, "this node is shutting down"))
-	h.peers.transport.CloseIdleConnections()
+	h.peers.closeIdleConnections()
 }
 
 func (h *Host) handleRegistration(writer http.ResponseWriter, request *http.Request) error {
@@ -105,9 +110,11 @@ func (h *Host) handleRegistration(writer http.ResponseWriter, request *http.Requ
 		return dcb.Errorf(dcb.CodeUnavailable, "this node is not a live gateway of a cluster")
 	}
 	id := h.config.GatewayID + idSeparator + rand.Text()
-	if !h.storeSession(id, nil) {
-		return &dcb.Error{Code: dcb.CodeOverloaded, RetryAfter: time.Second, Message: "this node has its maximum number of workers"}
+	tokenName := api.GetCallerName(request.Context())
+	if !h.acquireSlot(tokenName) {
+		return &dcb.Error{Code: dcb.CodeOverloaded, RetryAfter: time.Second, Message: "this node has its maximum number of workers for this token"}
 	}
+	defer h.releaseSlot(tokenName)
 	defer h.removeSession(id)
 	s, err := h.startSession(request, id, registration)
 	if err != nil {
@@ -120,15 +127,22 @@ func (h *Host) handleRegistration(writer http.ResponseWriter, request *http.Requ
 	return nil
 }
 
-// storeSession reports false if id is new and there is no capacity for it.
-func (h *Host) storeSession(id string, s *session) bool {
+func (h *Host) acquireSlot(tokenName string) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if s == nil && len(h.sessions) >= maxSessionCount {
-		return false
-	}
+	return h.quota.TryAcquire(tokenName)
+}
+
+func (h *Host) releaseSlot(tokenName string) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.quota.Release(tokenName)
+}
+
+func (h *Host) storeSession(id string, s *session) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
 	h.sessions[id] = s
-	return true
 }
 
 func (h *Host) removeSession(id string) {

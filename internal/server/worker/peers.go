@@ -3,6 +3,7 @@ package worker
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"io"
 	"log"
@@ -12,6 +13,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -34,9 +36,11 @@ var errWorkerClosed = dcb.Errorf(dcb.CodeUnavailable, "the worker has closed")
 
 // peers forwards requests to the gateways of other workers, with the caller's token.
 type peers struct {
-	config    Config
-	scheme    string
-	transport *http.Transport
+	config Config
+	scheme string
+	// transports maps the digest of each accepted secret to an *http.Transport. A node that revokes
+	// a token closes the connections that have used it, so no two tokens may share one.
+	transports sync.Map
 	// addresses maps a deciderKey to a gateway that has recently had such a worker.
 	addresses sync.Map
 	directory directory
@@ -49,14 +53,34 @@ func getDeciderKey(request *http.Request) deciderKey {
 }
 
 func newPeers(config Config) *peers {
-	p := &peers{config: config, scheme: "http", transport: &http.Transport{
-		TLSClientConfig: config.PeerTLS, DialContext: (&net.Dialer{Timeout: searchTimeout}).DialContext, TLSHandshakeTimeout: taskTimeout,
-		MaxIdleConnsPerHost: maxIdleConnectionCount, IdleConnTimeout: time.Minute, ResponseHeaderTimeout: commandTimeout + searchTimeout,
-	}}
+	p := &peers{config: config, scheme: "http"}
 	if config.PeerTLS != nil {
 		p.scheme = "https"
 	}
 	return p
+}
+
+// getTransport takes the header of an authenticated request.
+func (p *peers) getTransport(header http.Header) *http.Transport {
+	var digest [sha256.Size]byte
+	if p.config.UsesTokens {
+		_, secret, _ := strings.Cut(header.Get("Authorization"), " ")
+		digest = sha256.Sum256([]byte(strings.TrimSpace(secret)))
+	}
+	transport, exists := p.transports.Load(digest)
+	if !exists {
+		transport, _ = p.transports.LoadOrStore(digest, &http.Transport{
+			TLSClientConfig: p.config.PeerTLS, DialContext: (&net.Dialer{Timeout: searchTimeout}).DialContext, TLSHandshakeTimeout: taskTimeout,
+			MaxIdleConnsPerHost: maxIdleConnectionCount, IdleConnTimeout: time.Minute, ResponseHeaderTimeout: commandTimeout + searchTimeout,
+		})
+	}
+	return transport.(*http.Transport)
+}
+
+func (p *peers) closeIdleConnections() {
+	for _, transport := range p.transports.Range {
+		transport.(*http.Transport).CloseIdleConnections()
+	}
 }
 
 func isForwarded(request *http.Request) bool { return request.Header.Get(forwardedHeader) != "" }
@@ -75,7 +99,7 @@ func (p *peers) forwardRequest(writer http.ResponseWriter, request *http.Request
 	defer cancel(nil)
 	defer time.AfterFunc(searchTimeout, func() { cancel(p.waitUntilDown(ctx, address)) }).Stop()
 	proxy := httputil.ReverseProxy{
-		Transport: p.transport, FlushInterval: -1, ErrorLog: log.New(io.Discard, "", 0),
+		Transport: p.getTransport(request.Header), FlushInterval: -1, ErrorLog: log.New(io.Discard, "", 0),
 		Rewrite: func(proxied *httputil.ProxyRequest) {
 			proxied.SetURL(&url.URL{Scheme: p.scheme, Host: address})
 			proxied.Out.Header = copyCredentials(request)
@@ -194,7 +218,7 @@ func (p *peers) probeGateway(ctx context.Context, address, decider string, heade
 	probe := &http.Request{
 		Method: http.MethodGet, Header: header, URL: &url.URL{Scheme: p.scheme, Host: address, Path: prefix + decider, RawPath: prefix + url.PathEscape(decider)},
 	}
-	response, err := p.transport.RoundTrip(probe.WithContext(ctx))
+	response, err := p.getTransport(header).RoundTrip(probe.WithContext(ctx))
 	if err != nil {
 		return probeAnswer{address: address}
 	}
