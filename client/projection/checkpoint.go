@@ -8,6 +8,7 @@ import (
 
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/contract/cursor"
 	"github.com/wildgate/tagstore/internal/contract/resend"
 )
 
@@ -19,16 +20,18 @@ const (
 	checkpointTagPrefix = "tagstore.projection:"
 	memberTagFormat     = "tagstore.member%d:%s"
 	maxNameBytes        = dcb.MaxNameBytes - len(checkpointTagPrefix)
-	// maxCheckpointBytes exceeds the size of any checkpoint event that accompanies derived events.
-	maxCheckpointBytes = 512
+	// maxCheckpointBytes exceeds the size of any checkpoint event that accompanies derived events, including its signature.
+	maxCheckpointBytes = 1600
 )
 
-// checkpointData is the data of a checkpoint event. It has one of its fields.
+// checkpointData is the data of a checkpoint event. It has either Position or Split.
 type checkpointData struct {
 	// Position is the position through which all events were handled.
 	Position uint64 `json:"position,omitzero"`
 	// Split is set in each checkpoint under a projection's own tag, once a group has taken over.
 	Split *groupSplit `json:"split,omitzero"`
+	// Query describes the query for which Position or Split.After holds. If empty, as from earlier releases, it is any query.
+	Query cursor.Signature `json:"query,omitzero"`
 }
 
 // checkpoint is the latest checkpoint event with a tag, or zero data if there is none.

@@ -66,7 +66,7 @@ func commitSplit(ctx context.Context, store *client.Client, latest *checkpoint, 
 	if member != nil {
 		split.TagPrefix, split.MemberCount = member.TagPrefix, member.MemberCount
 	}
-	return latest.commitSuccessor(ctx, store, checkpointData{Split: split}, nil)
+	return latest.commitSuccessor(ctx, store, checkpointData{Split: split, Query: latest.Query}, nil)
 }
 
 // progress is the stored state of one member, or of a projection without a group.
@@ -74,19 +74,21 @@ type progress struct {
 	// committed is the checkpoint that the next commit replaces.
 	committed checkpoint
 	start     *cursor.Resumption
+	// marks are the checkpoints from which start was derived.
+	marks []cursor.Mark
 }
 
 // readProgress reads at the position of latest, the checkpoint under the projection's own tag.
 // The result's committed is set only if member belongs to the current division.
 func readProgress(ctx context.Context, store *client.Client, latest checkpoint, member *dcb.Group) (result progress, err error) {
-	marks := []cursor.Mark{{Position: max(latest.Position, latest.Split.getStart())}}
+	marks := []cursor.Mark{{Position: max(latest.Position, latest.Split.getStart()), Query: latest.Query}}
 	if latest.Split == nil {
 		result.committed = latest
 	} else if latest.Split.hasMember(member) {
 		if result.committed, err = readMemberCheckpoint(ctx, store, latest, member); err != nil {
 			return result, err
 		}
-		marks = append(marks, cursor.Mark{Position: result.committed.Position, Member: member})
+		marks = append(marks, cursor.Mark{Position: result.committed.Position, Member: member, Query: result.committed.Query})
 	}
 	for split, isOwn := latest, latest.Split.hasMember(member); ; isOwn = false {
 		if split.Split != nil && !isOwn {
@@ -95,6 +97,7 @@ func readProgress(ctx context.Context, store *client.Client, latest checkpoint, 
 			}
 		}
 		// The checkpoints before a split name only positions before it.
+		result.marks = marks
 		if result.start, err = cursor.Resume(marks, member); err != nil || split.Split == nil || result.start.Start >= split.eventPosition {
 			return result, err
 		}
@@ -111,7 +114,7 @@ func appendMemberMarks(ctx context.Context, store *client.Client, marks []cursor
 		if err != nil {
 			return nil, err
 		}
-		marks = append(marks, cursor.Mark{Position: last.Position, Member: member})
+		marks = append(marks, cursor.Mark{Position: last.Position, Member: member, Query: last.Query})
 	}
 	return marks, nil
 }

@@ -6,9 +6,9 @@
 // that handle the same events, only one can therefore commit.
 //
 // A checkpoint has the tag tagstore.projection:NAME, or tagstore.memberINDEX:NAME in a
-// group, and the data {"position": POSITION}. One is written after 1,024 handled events or
-// 1 s of calls, and at low rates for each append. An import takes checkpoints only if it
-// keeps their positions, and a token with another namespace has its own.
+// group, and the data {"position": POSITION, "query": SIGNATURE}. One is written after 1,024
+// handled events or 1 s of calls, and at low rates for each append. An import takes checkpoints
+// only if it keeps their positions, and a token with another namespace has its own.
 //
 // The results for the events of one append commit together, unless they exceed one append.
 // After a failure of Handle, the next Run starts at the failed event's append. The result of
@@ -27,6 +27,7 @@ import (
 
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/contract/cursor"
 )
 
 const (
@@ -49,7 +50,10 @@ type Projection struct {
 	// Name identifies the checkpoint. A new name starts from position 1.
 	Name string
 	// With Query.IncludesErasures, Handle also receives the tombstone of each matching event that is erased.
+	// Run refuses a changed Query that matches an event which the checkpoint has passed without it.
 	Query dcb.Query
+	// SkipsEarlierEvents applies a changed Query to later events only, instead of that refusal.
+	SkipsEarlierEvents bool
 	// Group, when not nil, makes this one of several members that share the events,
 	// each with its own checkpoint. A Run that starts with another TagPrefix or
 	// MemberCount than the stored ones continues from the previous members'
@@ -71,11 +75,15 @@ func Run(ctx context.Context, store *client.Client, projection Projection) error
 	if projection.Handle == nil {
 		return dcb.Errorf(dcb.CodeInvalidArgument, "projection %q has no Handle function", projection.Name)
 	}
+	if err := (&dcb.ReadRequest{Query: projection.Query}).Validate(); err != nil {
+		return fmt.Errorf("projection %q: %w", projection.Name, err)
+	}
+	signature := cursor.SignQuery(projection.Query)
 	commitContext, cancelCommits := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancelCommits()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(finalCommitTimeout, cancelCommits) })()
 	for maySplit := true; ; {
-		current := &pass{store: store, Projection: projection, commitContext: commitContext}
+		current := &pass{store: store, Projection: projection, signature: signature, commitContext: commitContext}
 		err := classifyStoreError(current.loadProgress(ctx, maySplit))
 		if err == nil {
 			maySplit, err = false, current.followQuery(ctx)
@@ -98,7 +106,8 @@ func Run(ctx context.Context, store *client.Client, projection Projection) error
 type pass struct {
 	Projection
 	progress
-	store *client.Client
+	store     *client.Client
+	signature cursor.Signature
 	// commitContext ends finalCommitTimeout after the context of Run.
 	commitContext context.Context
 	// batch covers whole appends. open has the handled events of the next one, which no checkpoint may split.
@@ -137,10 +146,34 @@ func (p *pass) loadProgress(ctx context.Context, maySplit bool) error {
 	return err
 }
 
+// formatStart returns the cursor of the stored progress. With isQueryChanged, the store checks it for skipped events.
+func (p *pass) formatStart() (start string, isQueryChanged bool, err error) {
+	marks, isCommittedCurrent := slices.Clone(p.marks), p.committed.Query == p.signature
+	for index, mark := range marks {
+		if p.SkipsEarlierEvents || mark.Query == p.signature || isCommittedCurrent && mark.Position <= p.committed.Position {
+			marks[index].Query = ""
+		}
+		isQueryChanged = isQueryChanged || marks[index].Query != ""
+	}
+	if isQueryChanged {
+		return cursor.Cursor{ClusterID: p.store.ClusterID(), Marks: marks}.String(), true, nil
+	}
+	unsigned, err := cursor.Resume(marks, p.Group)
+	if err != nil {
+		return "", false, err
+	}
+	return unsigned.FormatCursor(unsigned.Start, p.store.ClusterID()), false, nil
+}
+
 func (p *pass) followQuery(ctx context.Context) error {
-	start := p.start.FormatCursor(p.start.Start, p.store.ClusterID())
+	start, isQueryChanged, err := p.formatStart()
+	if err != nil {
+		return err
+	}
 	for update, err := range p.store.Subscribe(ctx, client.SubscribeRequest{Query: p.Query, Group: p.Group, Cursor: start}) {
-		if err != nil {
+		if isQueryChanged && dcb.GetCode(err) == dcb.CodeInvalidArgument {
+			return fmt.Errorf("the query has changed since the checkpoint; restore it, rebuild under a new Name, or set SkipsEarlierEvents: %w", err)
+		} else if err != nil {
 			return classifyStoreError(err)
 		}
 		for index, event := range update.Events {
@@ -156,7 +189,8 @@ func (p *pass) followQuery(ctx context.Context) error {
 			}
 		}
 		// The checkpoint also passes the events that previous members have handled, since callers may wait for it.
-		if len(p.start.GetMarks(max(p.committed.Position, p.start.Start))) > 1 {
+		// An update at the start may precede the check of a changed query, and so must not cause a checkpoint with its signature.
+		if update.Position > p.start.Start && len(p.start.GetMarks(max(p.committed.Position, p.start.Start))) > 1 {
 			p.handledPosition = update.Position
 		}
 		if err := p.commitBatch(); err != nil {
@@ -242,7 +276,7 @@ func (p *pass) commitBatch() error {
 	if p.handledPosition == 0 {
 		return nil
 	}
-	if err := p.committed.commitSuccessor(p.commitContext, p.store, checkpointData{Position: p.handledPosition}, p.derived); err != nil {
+	if err := p.committed.commitSuccessor(p.commitContext, p.store, checkpointData{Position: p.handledPosition, Query: p.signature}, p.derived); err != nil {
 		return classifyStoreError(err)
 	}
 	p.batch = batch{}

@@ -122,7 +122,7 @@ func TestCheckpointsCoverWholeAppends(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, checkpoints.Events, 3)
 	for index, checkpoint := range checkpoints.Events {
-		require.JSONEq(t, fmt.Sprintf(`{"position":%d}`, appendEnds[index]), string(checkpoint.Data))
+		require.JSONEq(t, fmt.Sprintf(`{"position":%d,"query":"Nuy0-GaR!"}`, appendEnds[index]), string(checkpoint.Data))
 	}
 
 	startInstance(t, store, newCopier(2, acceptEvent))
