@@ -209,6 +209,11 @@ func (a *readAhead) yieldPages(yield func(dcb.ReadPage, error) bool) (position u
 			return position, true
 		}
 		a.unreleased = append(a.unreleased, page)
+		if large, exists := a.cutLargeHeldAppend(&page); exists {
+			if position = large.Position; !yield(large, nil) {
+				return position, true
+			}
+		}
 		aligned := a.alignPage(page, position)
 		// A consumer that starts a new read after each page would never pass a page that holds back its only append.
 		continues := len(a.held) > 0 && aligned.Position == position || yield(aligned, nil)
@@ -238,6 +243,23 @@ func (a *readAhead) dropLaterRanges() {
 		a.source.ReleasePage(&later.page)
 	}
 	a.pending = nil
+}
+
+// cutLargeHeldAppend completes a large held append from page, and returns it as a page of its own
+// if another append follows. Both may have the maximum size, which would exceed the limit of a message.
+func (a *readAhead) cutLargeHeldAppend(page *dcb.ReadPage) (large dcb.ReadPage, exists bool) {
+	if len(a.held) == 0 || memory.EstimatePageBytes(a.held) <= targetPageBytes {
+		return large, false
+	}
+	start := a.held[0].GetAppendPosition()
+	count := slices.IndexFunc(page.Events, func(event dcb.SequencedEvent) bool { return event.GetAppendPosition() != start })
+	if count < 0 {
+		return large, false
+	}
+	large = *page
+	large.Events, large.Position, large.HasMore = slices.Concat(a.held, page.Events[:count]), page.Events[count].GetAppendPosition()-1, true
+	page.Events, a.held = page.Events[count:], nil
+	return large, true
 }
 
 // alignPage moves the end of page, which follows position, out of any append. The end of a range is arbitrary.
