@@ -10,6 +10,9 @@ import (
 
 // FindRange returns the bounds of the events that have committed in times, for a count, a subscription or single pages.
 func (c *Client) FindRange(ctx context.Context, times dcb.TimeRange) (positions dcb.PositionRange, err error) {
+	if err := times.Validate(); err != nil {
+		return positions, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, c.config.RetryTimeout)
 	defer cancel()
 	request := &tagstorev1.FindRangeRequest{Since: formatTimeBound(times.Since), Until: formatTimeBound(times.Until)}
@@ -22,8 +25,15 @@ func (c *Client) FindRange(ctx context.Context, times dcb.TimeRange) (positions 
 }
 
 func formatTimeBound(bound time.Time) string {
-	if bound.IsZero() {
+	// RFC 3339 has only the years 0 to 9999. These two instants lie outside them in UTC, and so beyond every timestamp.
+	const earliestBound, latestBound = "0000-01-01T00:00:00+01:00", "9999-12-31T23:59:59-01:00"
+	switch year := bound.UTC().Year(); {
+	case bound.IsZero():
 		return ""
+	case year < 0:
+		return earliestBound
+	case year > 9999:
+		return latestBound
 	}
 	return bound.UTC().Format(time.RFC3339Nano)
 }

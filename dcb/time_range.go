@@ -21,7 +21,7 @@ func (r TimeRange) IsZero() bool { return r.Since.IsZero() && r.Until.IsZero() }
 
 // Validate returns a CodeInvalidArgument error if Since follows Until.
 func (r *TimeRange) Validate() error {
-	if !r.Until.IsZero() && r.Since.After(r.Until) {
+	if !r.Since.IsZero() && !r.Until.IsZero() && r.Since.After(r.Until) {
 		return newInvalidError("since is %s, which follows until %s", r.Since.Format(time.RFC3339Nano), r.Until.Format(time.RFC3339Nano))
 	}
 	return nil
