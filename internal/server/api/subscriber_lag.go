@@ -19,7 +19,8 @@ type subscriberLags struct{ open sync.Map }
 type subscriberLag struct {
 	tokenName string
 	mutex     sync.Mutex
-	// sending is the timestamp of the first event of a delivery in progress, or zero. lastLag is the age of the previous one at its end.
+	// sending is the timestamp of the first event of a delivery in progress, the start of one without events, or zero.
+	// lastLag is the age of the previous one at its end.
 	sending time.Time
 	lastLag time.Duration
 }
@@ -30,7 +31,9 @@ func (l *subscriberLags) trackDeliveries(tokenName string, deliver func(dcb.Upda
 	l.open.Store(lag, nil)
 	return func(update dcb.Update) error {
 		if len(update.Events) == 0 {
-			lag.setState(time.Time{}, 0)
+			// A blocked heartbeat holds back all later events.
+			lag.setState(time.Now(), 0)
+			defer lag.setState(time.Time{}, 0)
 			return deliver(update)
 		}
 		newest := update.Events[len(update.Events)-1].Timestamp
