@@ -3,6 +3,8 @@ package main
 import (
 	"bufio"
 	"context"
+	"fmt"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -36,7 +38,7 @@ func newReadCommand() *cobra.Command {
 				return err
 			}
 			if !page.HasMore {
-				command.PrintErrln("position", page.Position)
+				command.PrintErrln("position", formatReadPosition(ctx, store, page.Position))
 			}
 			if page.PartialEventCount > 0 {
 				command.PrintErrf("--limit may have cut the append of the last %d events\n", page.PartialEventCount)
@@ -53,6 +55,14 @@ func newReadCommand() *cobra.Command {
 	flags.Uint64Var(&request.Limit, "limit", 0, "print at most this `number` of events")
 	setFlagRule(flags, refuseZero, "before", "limit")
 	return command
+}
+
+// formatReadPosition adds the cluster ID unless the cluster accepts the bare position, which a restored or recovered one does not.
+func formatReadPosition(ctx context.Context, store *client.Client, position uint64) string {
+	if _, err := store.Count(ctx, dcb.CountRequest{After: position}); err != nil {
+		return fmt.Sprintf("%d@%s", position, store.ClusterID())
+	}
+	return strconv.FormatUint(position, 10)
 }
 
 // readLine is one line of the output. Any prefix of the output ends with a NextPosition, or within a line.

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -35,6 +36,9 @@ func newStatusCommand() *cobra.Command {
 				}
 				if err == nil && requiresRedundancy && !status.Redundant {
 					return fmt.Errorf("--require-redundant: the cluster is %s, and would not survive the loss of each node", status.Health)
+				}
+				if err == nil && status.Health == dcb.HealthUnavailable {
+					return errors.New("the cluster is unavailable")
 				}
 				return err
 			})

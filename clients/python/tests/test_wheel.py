@@ -18,6 +18,8 @@ def test_example_runs_on_the_wheel(url: str, tmp_path: Path) -> None:
     environment = {**os.environ, "PYTHONPATH": str(target), "TAGSTORE_URL": url}
     output = subprocess.check_output([sys.executable, "-W", "error", example], cwd=tmp_path, env=environment, text=True)
     assert (target / "tagstore" / "py.typed").exists()
+    (license_path,) = target.glob("tagstore-*.dist-info/licenses/LICENSE")
+    assert license_path.read_text() == (Path(__file__).parents[3] / "LICENSE").read_text()
     assert output.splitlines() == [
         "order-1: bought for 40, invoice 1",
         "order-2: seat taken",

@@ -12,6 +12,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"sort"
 	"strings"
 	"unicode"
 
@@ -51,11 +52,26 @@ func Read(path string) (root *yaml.Node, err error) {
 
 func explainSyntaxError(err error, content []byte) error {
 	match := unknownAnchorError.FindStringSubmatch(err.Error())
-	if match == nil {
+	if match == nil && strings.HasPrefix(err.Error(), "yaml: line ") {
 		return err
+	} else if match == nil {
+		return fmt.Errorf("line %d: %w", findErrorLine(err, content), err)
 	}
 	before, _, _ := bytes.Cut(content, []byte("*"+match[1]))
 	return fmt.Errorf("line %d: a value starts with an asterisk, but names no anchor; quote it", 1+bytes.Count(before, []byte("\n")))
+}
+
+// findErrorLine returns the number of lines that suffice for syntaxError. The parser omits it for the first line, and for invalid characters.
+func findErrorLine(syntaxError error, content []byte) int {
+	lines := slices.Collect(bytes.Lines(content))
+	return 1 + sort.Search(len(lines)-1, func(index int) bool {
+		decoder := yaml.NewDecoder(bytes.NewReader(bytes.Join(lines[:index+1], nil)))
+		var err error
+		for err == nil {
+			err = decoder.Decode(new(yaml.Node))
+		}
+		return err.Error() == syntaxError.Error()
+	})
 }
 
 // Field is one entry of a mapping.

@@ -56,7 +56,8 @@ func TestStandbyOutlastsForcedRecoveriesOfBothClusters(t *testing.T) {
 	copyAppend()
 	recoverFromOneDisk(t, follower)
 	copyAppend()
-	require.Regexp(t, fmt.Sprintf(`Standby of +%s at`, getStatus(t, source, 0).ClusterID), runCommand("status"))
+	require.Regexp(t, fmt.Sprintf(`Standby of +%s at`, getStatus(t, source, 0).ClusterID),
+		runStatusCommand(t, clustertest.BuildBinary(t), "--endpoints="+strings.Join(follower.GRPCEndpoints(), ",")))
 
 	require.Contains(t, runCommand("standby", "promote"), "Nothing was lost")
 	_, err := connectToNode(t, source, 0).Append(t.Context(), newAppend("refused", "seat"))

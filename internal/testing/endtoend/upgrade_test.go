@@ -189,6 +189,14 @@ func runCommand(t *testing.T, expectsSuccess bool, binary string, arguments ...s
 	return string(output)
 }
 
+// runStatusCommand accepts any health, and requires the exit status that belongs to it.
+func runStatusCommand(t *testing.T, binary, endpointsFlag string) string {
+	t.Helper()
+	output, err := exec.CommandContext(t.Context(), binary, "status", endpointsFlag).CombinedOutput()
+	require.Equal(t, strings.Contains(string(output), "tagstore: the cluster is unavailable"), err != nil, "%s", output)
+	return string(output)
+}
+
 func TestRollingUpgrade(t *testing.T) {
 	t.Parallel()
 	current, next := clustertest.BuildBinary(t), buildNextRelease(t)
@@ -220,7 +228,7 @@ func TestRollingUpgrade(t *testing.T) {
 		runCommand(t, true, current, "backup", backupDirectory, endpoints)
 
 		runCommand(t, true, next, "raise-version", fmt.Sprint(nextVersion), "--http-address", c.Nodes()[2].HTTPAddress)
-		require.Regexp(t, fmt.Sprintf(`(?s)Cluster version +%[2]d\n.* next +%[1]d-%[2]d\n`, currentVersion, nextVersion), runCommand(t, true, current, "status", endpoints))
+		require.Regexp(t, fmt.Sprintf(`(?s)Cluster version +%[2]d\n.* next +%[1]d-%[2]d\n`, currentVersion, nextVersion), runStatusCommand(t, current, endpoints))
 		require.Contains(t, runCommand(t, false, current, "backup", backupDirectory, endpoints), "the store has cluster version")
 		runCommand(t, true, next, "backup", backupDirectory, endpoints)
 		target := clustertest.Start(t, localcluster.Config{NodeCount: 1})
