@@ -69,7 +69,7 @@ func (r *report) addMetric(name string, metric *dto.Metric) {
 		r.StartTimeSeconds = gauge
 	case "process_resident_memory_bytes":
 		r.MemoryBytes = gauge
-	case "tagstore_disk_bytes":
+	case "tagstore_disk_allocated_bytes":
 		r.DiskBytes = gauge
 	case "tagstore_requests_total":
 		r.RequestCounts[getLabel(metric, "operation")+"/"+getLabel(metric, "code")] = metric.GetCounter().GetValue()

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"io/fs"
 	"math/bits"
 	"path/filepath"
@@ -18,6 +19,7 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/health"
 	"github.com/wildgate/tagstore/internal/cluster/lane"
 	"github.com/wildgate/tagstore/internal/cluster/sequencer"
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
 )
 
 func newProbeCounter() *prometheus.CounterVec {
@@ -193,7 +195,9 @@ func (n *Node) collectTrafficMetrics(sink metricSink) {
 
 // collectResourceMetrics omits the values that the operating system does not provide.
 func (n *Node) collectResourceMetrics(sink metricSink) {
-	sink.addGauge("disk_bytes", "Size of the files in the data directory.", float64(measureDirectory(n.config.DataDirectory)))
+	fileBytes, allocatedBytes := measureDirectory(n.config.DataDirectory)
+	sink.addGauge("disk_bytes", "Size of the files in the data directory.", float64(fileBytes))
+	sink.addGauge("disk_allocated_bytes", "Space that those files occupy, including preallocated space.", float64(allocatedBytes))
 	sink.addGauge("last_backup_timestamp_seconds", "Start of the last complete backup through this node, or 0.", float64(n.deciders.GetBackupTime().Unix()))
 	if usage, err := vfs.Default.GetDiskUsage(n.config.DataDirectory); err == nil {
 		sink.addGauge("disk_free_bytes", "Space that is available on the file system of the data directory.", float64(usage.AvailBytes))
@@ -212,12 +216,13 @@ func (n *Node) collectResourceMetrics(sink metricSink) {
 }
 
 // measureDirectory skips files that are deleted during the walk.
-func measureDirectory(directory string) (totalBytes int64) {
-	_ = filepath.Walk(directory+string(filepath.Separator), func(_ string, info fs.FileInfo, err error) error {
+func measureDirectory(directory string) (totalBytes, allocatedBytes int64) {
+	_ = filepath.Walk(directory+string(filepath.Separator), func(path string, info fs.FileInfo, err error) error {
 		if err == nil && info.Mode().IsRegular() {
 			totalBytes += info.Size()
+			allocatedBytes += cmp.Or(durablefs.MeasureAllocatedBytes(vfs.Default, path), info.Size())
 		}
 		return nil
 	})
-	return totalBytes
+	return totalBytes, allocatedBytes
 }

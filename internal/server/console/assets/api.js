@@ -49,6 +49,8 @@ function throwNetworkError(error, timeoutMs) {
 
 /** @param {string} message */
 function showSignIn(message) {
+  // A request that starts after the removal of a refused token has none, and so no reason to show.
+  if (isSignInRequired()) return;
   sessionStorage.removeItem(TOKEN_STORAGE_KEY);
   for (const id of ["content", "health", "sign-out"]) getElement(id).hidden = true;
   getElement("sign-in").hidden = false;

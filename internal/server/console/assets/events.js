@@ -15,11 +15,13 @@ import { decodeText, indentJSON, parseReadResult } from "./source.js";
 const PAGE_SIZE = 50;
 const MAX_PREVIEW_LENGTH = 200;
 const READ_TIMEOUT_MS = 15_000;
+const ERASURE_TYPE = "tagstore:Erasure";
 
 /**
  * `events` is newest first. `position` is the read position, from which the live tail continues.
  * The live tail has skipped events directly before `skippedBefore`. All positions belong to `clusterId`.
- * @typedef {ReadResult & {clusterId: string, hasNewer: boolean, hasOlder: boolean, skippedBefore?: number}} Page
+ * With `followsErasure`, the rows of earlier pages may show erased data.
+ * @typedef {ReadResult & {clusterId: string, hasNewer: boolean, hasOlder: boolean, skippedBefore?: number, followsErasure?: boolean}} Page
  */
 
 /** @type {Page} */
@@ -32,10 +34,14 @@ let page = EMPTY_PAGE;
 let pendingLoad;
 /** @type {WeakMap<StoredEvent, HTMLElement>} */
 const rowsByEvent = new WeakMap();
+/** Whether newer events exist is unknown from the pause of the live tail until the next load. */
+let isTailPaused = false;
+/** The form's bound comes from Older, so it does not apply to the next query. */
+let hasPagingBound = false;
 
 /**
  * Reads one event more than a page holds, to learn whether another page follows.
- * @param {PageRange & {backwards?: boolean, limit?: number}} range
+ * @param {PageRange & {backwards?: boolean, limit?: number, query?: object}} range
  * @param {string} clusterId
  */
 async function readEvents(range, clusterId) {
@@ -59,6 +65,7 @@ async function readPage({ after, before }, clusterId) {
   const { events, position } = await readEvents(range, clusterId);
   const hasMore = events.splice(PAGE_SIZE).length > 0;
   if (after !== undefined) {
+    if (events.length === 0) return readPage({}, clusterId);
     const hasOlder = (await findEndPosition(false, clusterId)) <= after;
     return { events: events.reverse(), position, clusterId, hasNewer: hasMore, hasOlder };
   }
@@ -75,11 +82,26 @@ async function readPage({ after, before }, clusterId) {
 async function readTailPage(previous) {
   const clusterId = await getClusterId(READ_TIMEOUT_MS);
   if (clusterId !== previous.clusterId) return readPage({});
-  const result = await readEvents({ after: previous.position, backwards: true }, clusterId);
+  const query = { ...getQuery(), includesErasures: true };
+  const result = await readEvents({ query, after: previous.position, backwards: true }, clusterId);
+  // A tombstone may also be among the skipped events, after which only the open rows remain.
+  const followsErasure =
+    result.events.some(({ type }) => type === ERASURE_TYPE) ||
+    (result.events.length > PAGE_SIZE && (await hasErasedOpenRow(clusterId)));
+  if (followsErasure) return { ...(await readPage({}, clusterId)), followsErasure };
   const events = [...result.events, ...previous.events];
   const hasOlder = events.splice(PAGE_SIZE).length > 0 || previous.hasOlder;
   const skippedBefore = result.events.length > PAGE_SIZE ? events.at(-1)?.position : previous.skippedBefore;
   return { events, position: result.position, clusterId, hasNewer: false, hasOlder, skippedBefore };
+}
+
+/** @param {string} clusterId */
+async function hasErasedOpenRow(clusterId) {
+  for (const row of getElement("event-rows").querySelectorAll("details[open][data-intact-position]")) {
+    const position = Number(row.getAttribute("data-intact-position"));
+    if ((await readEvents({ after: position - 1, before: position + 1 }, clusterId)).events[0]?.erased) return true;
+  }
+  return false;
 }
 
 /**
@@ -90,6 +112,7 @@ async function readTailPage(previous) {
 async function showPage(load, fragment) {
   pendingLoad = load;
   if (fragment) setLoading(true);
+  if (fragment) isTailPaused = false;
   const [outcome] = await Promise.allSettled([load]);
   if (pendingLoad !== load) return;
   pendingLoad = undefined;
@@ -140,9 +163,9 @@ function setLoading(isLoading) {
  * @param {boolean} keepsOpenRows
  */
 function renderPage(next, keepsOpenRows) {
-  keepsOpenRows &&= next.clusterId === page.clusterId;
+  keepsOpenRows &&= next.clusterId === page.clusterId && !next.followsErasure;
   page = next;
-  getElement("newer").toggleAttribute("disabled", !page.hasNewer);
+  getElement("newer").toggleAttribute("disabled", !page.hasNewer && !isTailPaused);
   getElement("older").toggleAttribute("disabled", !page.hasOlder);
   getElement("skipped").hidden = !page.skippedBefore;
   getElement("skipped-link").setAttribute("href", replaceRange(location.hash, { before: page.skippedBefore }));
@@ -177,6 +200,7 @@ function createEventRow(event) {
     createElement("code", "muted truncated", preview.slice(0, MAX_PREVIEW_LENGTH)),
   );
   const row = createElement("details", "", summary);
+  if (!event.erased) row.dataset.intactPosition = String(event.position);
   const addDetails = () =>
     row.append(createElement("pre", "", indentJSON(event.source), text ? `\n\nThe data as text:\n${text}` : ""));
   row.addEventListener("toggle", addDetails, { once: true });
@@ -186,6 +210,7 @@ function createEventRow(event) {
 
 /** Shows the query and the page in the URL fragment. */
 export function openEventBrowser() {
+  hasPagingBound = false;
   fillQueryForm();
   showFragment();
   if (hasRange()) getInput("live-tail").checked = false;
@@ -221,19 +246,24 @@ function runQuery(fragment) {
 /** @param {PageRange} range */
 function changePage(range, isLive = false) {
   getInput("live-tail").checked = isLive;
+  hasPagingBound = true;
   void showPage(readPage(range, isLive ? undefined : page.clusterId), replaceRange(location.hash, range));
 }
 
 export function initializeEventBrowser() {
   getElement("query").addEventListener("submit", (event) => {
     event.preventDefault();
-    runQuery(replaceRange(encodeQueryForm(), { before: getInput("max-position").valueAsNumber + 1 }));
+    const before = hasPagingBound ? undefined : getInput("max-position").valueAsNumber + 1;
+    runQuery(replaceRange(encodeQueryForm(), { before }));
   });
+  getElement("max-position").addEventListener("input", () => (hasPagingBound = false));
   getElement("add-item").addEventListener("click", () => addQueryItem());
   getElement("clear-query").addEventListener("click", () => runQuery("#events"));
   getElement("newer").addEventListener("click", () => changePage({ after: page.events[0]?.position ?? 0 }));
   getElement("older").addEventListener("click", () => changePage({ before: page.events.at(-1)?.position }));
   getInput("live-tail").addEventListener("change", () => {
-    if (getInput("live-tail").checked) changePage({}, true);
+    if (getInput("live-tail").checked) return changePage({}, true);
+    isTailPaused = true;
+    getElement("newer").removeAttribute("disabled");
   });
 }

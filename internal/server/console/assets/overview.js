@@ -144,7 +144,11 @@ function renderSummary(overview, rates) {
       formatCount(inDoubtCount),
       inDoubtCount > 0 ? `sum of all nodes, oldest ${formatDuration(oldestSeconds)}` : "none awaits a decision",
     ],
-    ["Nodes alive", `${aliveCount} of ${status.nodes.length}`, status.leader ? `leader ${status.leader}` : "no leader"],
+    [
+      "Nodes alive",
+      status.nodes.length > 0 ? `${aliveCount} of ${status.nodes.length}` : "unknown",
+      status.leader ? `leader ${status.leader}` : "no leader",
+    ],
   ];
   const cards = figures.map(([name, value, detail]) =>
     createElement(

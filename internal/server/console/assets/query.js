@@ -1,7 +1,7 @@
 // The query form, and its representation in the URL fragment: one `types` and one `tags` parameter
-// per item, each with one name per line, and the page as `before` or `after`.
+// per item, each with one name per line, `includesErasures` if it is set, and the page as `before` or `after`.
 
-import { createElement, getElement } from "./dom.js";
+import { createElement, getElement, getInput } from "./dom.js";
 
 /** @param {string} tag */
 export function createTagLink(tag) {
@@ -54,7 +54,9 @@ function createField(label, name, value) {
 /** Returns the URL fragment that represents the form. */
 export function encodeQueryForm() {
   const fields = [...getElement("query-items").querySelectorAll("textarea")];
-  return `#events?${new URLSearchParams(fields.map(({ name, value }) => [name, value]))}`;
+  const parameters = new URLSearchParams(fields.map(({ name, value }) => [name, value]));
+  if (getInput("includes-erasures").checked) parameters.set("includesErasures", "");
+  return `#events?${parameters}`;
 }
 
 /** @param {string} fragment */
@@ -90,13 +92,21 @@ function decodeFragment() {
 export function fillQueryForm() {
   getElement("query-items").replaceChildren();
   for (const { types, tags } of decodeFragment()) addQueryItem(types, tags);
+  getInput("includes-erasures").checked = includesErasures();
+}
+
+function includesErasures() {
+  return parseParameters(location.hash).has("includesErasures");
 }
 
 /**
  * Returns the non-empty items of the URL fragment.
- * @returns {{items: QueryItem[]}}
+ * @returns {{items: QueryItem[], includesErasures: boolean}}
  */
 export function getQuery() {
   const items = decodeFragment().map(({ types, tags }) => ({ types: parseNames(types), tags: parseNames(tags) }));
-  return { items: items.filter(({ types, tags }) => types.length + tags.length > 0) };
+  return {
+    items: items.filter(({ types, tags }) => types.length + tags.length > 0),
+    includesErasures: includesErasures(),
+  };
 }

@@ -261,6 +261,84 @@ test("the query and its page survive a visit to the overview", async () => {
   await waitForTypes(types.slice(50));
 });
 
+test("the reason for a refused token outlasts a request without a token", async () => {
+  await clickButton("Sign out");
+  await signIn("incorrect");
+  await waitForText("#sign-in-error", "not valid");
+  await page.evaluate(`import(new URL("api.js", document.querySelector("script[src]").src))
+    .then((api) => api.fetchText("v1/head", 60000).catch(() => {}))`);
+  assert.match(await page.locator("#sign-in-error").innerText(), /not valid/);
+});
+
+test("a new query does not keep the bound of Older", async () => {
+  const types = await appendNumberedEvents("earlier", 60);
+  const laterTypes = await appendNumberedEvents("later", 1, "Later");
+  await queryTags("earlier");
+  await waitForTypes(types.slice(0, 50));
+  await clickButton("Older");
+  await waitForTypes(types.slice(50));
+  await page.getByLabel("all of these tags").fill("later");
+  await clickButton("Run query");
+  await waitForTypes(laterTypes);
+});
+
+test("Newer continues from a paused live tail", async () => {
+  const types = await appendNumberedEvents("paused", 1);
+  await queryTags("paused");
+  await waitForTypes(types);
+  for (const addedCount of [0, 2]) {
+    await page.getByLabel("Live tail").check();
+    await waitForText("#event-range", "1 shown");
+    await page.getByLabel("Live tail").uncheck();
+    const added = addedCount > 0 ? await appendNumberedEvents("paused", addedCount, "Added") : types;
+    await clickButton("Newer");
+    // A poll that was in flight at the pause may have shown the added events already.
+    await waitForText("#event-rows strong", added[0]);
+    await page.locator("#newer:disabled").waitFor();
+  }
+});
+
+for (const laterCount of [0, 60])
+  test(`the live tail removes erased data, also from an open row, before ${laterCount} later events`, async () => {
+    const tag = `erased-${laterCount}`;
+    await client.append({ events: [{ type: "Named", tags: [tag], data: "Ada Lovelace" }] });
+    await queryTags(tag);
+    await waitForTypes(["Named"]);
+    await page.getByLabel("Live tail").check();
+    await waitForText("#event-range", "1 shown");
+    await page.locator("#event-rows strong").click();
+    await waitForText("#event-rows pre", "Ada Lovelace");
+    await page.route("**/v1/read", (route) => route.abort());
+    await client.erase({ query: { items: [{ tags: [tag] }] }, confirm: true });
+    const types = laterCount > 0 ? await appendNumberedEvents(tag, laterCount) : ["Named"];
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+    await page.locator("#event-rows", { hasText: "Ada Lovelace" }).waitFor({ state: "detached" });
+    await waitForTypes(types.slice(0, 50));
+  });
+
+test("the form has the option that the refusal of a search for tombstones names", async () => {
+  await appendNumberedEvents("forgotten", 1);
+  await client.erase({ query: { items: [{ tags: ["forgotten"] }] }, confirm: true });
+  await queryTags("forgotten");
+  await waitForTypes(["Type0"]);
+  await page.getByLabel("includesErasures").check();
+  await clickButton("Run query");
+  await page.reload();
+  await waitForTypes(["tagstore:Erasure", "Type0"]);
+  assert.equal(await page.getByLabel("includesErasures").isChecked(), true);
+});
+
+test("a node that knows no members does not count them", async () => {
+  await page.route("**/overview*", async (route) => {
+    const overview = await (await route.fetch()).json();
+    await route.fulfill({
+      json: { ...overview, status: { ...overview.status, nodes: [], partitions: [] }, reports: [] },
+    });
+  });
+  await waitForText("#summary", /Nodes alive\s*unknown/);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
 test("a phone shows hot tags to their end", async () => {
   await page.setViewportSize({ width: 360, height: 800 });
   const tag = "tenant:0f8fad5b-d9cb-469f-a165-70867728950e/show:17";
