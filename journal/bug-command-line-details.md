@@ -6,6 +6,6 @@
 
 **Cause.** `status` reported only its own failures, and `read` always printed a bare position. The YAML parser omits the line for the first line and for invalid characters.
 
-**Fix.** `status` exits with 1. `read` asks whether the cluster takes the bare position, which costs one request, and otherwise adds the cluster ID. The line is that of the shortest prefix with the same error. Both client packages have the license.
+**Fix.** `status` exits with 1. `read` asks whether the cluster takes the bare position, which costs one request, and otherwise adds the cluster ID. The line is that of the shortest prefix with the same error. The wheel has the license.
 
 **Test.** `TestStatusFailsOnlyWhileTheClusterIsUnavailable`, `TestReadPrintsAPositionThatAppendAccepts`, `TestEverySyntaxErrorNamesItsLine`, `test_example_runs_on_the_wheel`.

@@ -6,6 +6,7 @@ everything that it has seen. clients/vectors/totals.json fixes the sequence of r
 
 import asyncio
 from collections.abc import Sequence
+from functools import partial
 from typing import Any, NamedTuple, NoReturn
 
 from .cache import Cache
@@ -23,6 +24,7 @@ from .values import restore_value
 _MAX_EXECUTION_COUNT = 32
 # Bounds the work of one iteration of the event loop, which would otherwise outlast the timeouts of requests.
 _MAX_RUNNING_COMMAND_COUNT = 1024
+_MAX_CACHED_FOLD_BYTES = 256 << 20
 # Bound the waits for the client's own appends, such as those of the other buyers that a refund has woken.
 _MAX_WAIT_COUNT = 4
 MAX_WAIT_DURATION = 0.25
@@ -39,12 +41,14 @@ class DecisionCaches:
     def __init__(self) -> None:
         # Only a failed guard adds an estimate, so most items have none.
         self.estimates: Cache[Estimate] = Cache(65_536)
-        self.folds: Cache[CachedFold] = Cache(10_000)
+        self.folds: Cache[CachedFold] = Cache(10_000, _MAX_CACHED_FOLD_BYTES)
         self._refusal_flags: Cache[dict[int, bool]] = Cache(1024)
         self.permits = asyncio.Semaphore(_MAX_RUNNING_COMMAND_COUNT)
 
     def open_fold(self, item: FoldItem) -> CachedFold:
-        return self.folds.find_value(item) or self.folds.add_value(item, CachedFold(item))
+        return self.folds.find_value(item) or self.folds.add_value(
+            item, CachedFold(item, partial(self.folds.set_byte_count, item))
+        )
 
     def open_refusal_flags(self, decider_name: str) -> dict[int, bool]:
         """Returns, by the index of a total in the query, whether the rule has refused after each failure of its guard.

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import logging
+import sys
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
@@ -17,6 +18,7 @@ StateT = TypeVar("StateT")
 
 _PRIMITIVE_TYPES = frozenset((type(None), bool, int, float, str, bytes))
 _SLOW_REFOLD_EVENT_COUNT = 1000
+_MAX_UNREPORTED_BYTES = 1024
 
 
 def is_tombstone(fields: Fields) -> bool:
@@ -80,8 +82,13 @@ def _create_state(origin: Any) -> Any:
 class CachedFold:
     """The state of an item at `position`. It has only committed events, so a failed append needs no undo."""
 
-    def __init__(self, fold_item: FoldItem) -> None:
+    def __init__(
+        self, fold_item: FoldItem, report_bytes: Callable[["CachedFold", int], None] = lambda *_: None
+    ) -> None:
+        """`report_bytes` receives the size of the cached events, or of a primitive state."""
         self._fold = fold_item.fold
+        self._report_bytes = report_bytes
+        self._reported_bytes = 0
         self.item = fold_item.item
         # The state is old if its position is lower.
         self.min_position = 0
@@ -101,6 +108,7 @@ class CachedFold:
         # The state is `_origin`, an initial state or the latest primitive one, with `_later_events` folded.
         self._origin: Any = self._fold.initial_state
         self._later_events: list[str] = []
+        self._byte_count = 0
         # Has that state, unless it is empty. No rule can change it.
         self._current: list[Any] = []
 
@@ -141,11 +149,16 @@ class CachedFold:
         self.version += 1
         if not fold.clone and not fold.trusts_decide:
             self._later_events.append(json.dumps(fields))
+            self._byte_count += sys.getsizeof(self._later_events[-1])
         state = fold.evolve(self._get_current_state(), decode_event(fields))
         self._current = [state]
         if type(state) in _PRIMITIVE_TYPES:
             self._origin = state
             self._later_events.clear()
+            self._byte_count = sys.getsizeof(state)
+        if abs(self._byte_count - self._reported_bytes) > _MAX_UNREPORTED_BYTES:
+            self._reported_bytes = self._byte_count
+            self._report_bytes(self, self._byte_count)
 
     def _get_current_state(self) -> Any:
         if not self._current:
