@@ -65,6 +65,12 @@ type engine struct {
 var lastAddress atomic.Int32
 
 func newEngine(t *testing.T) *engine {
+	e := newEngineWithoutImage(t)
+	e.buildImage()
+	return e
+}
+
+func newEngineWithoutImage(t *testing.T) *engine {
 	e := &engine{t: t, rootsDirectory: t.TempDir(), volumesDirectory: t.TempDir(), hostsPath: filepath.Join(t.TempDir(), "hosts")}
 	require.NoError(t, syscall.Mount("tmpfs", e.rootsDirectory, "tmpfs", 0, ""))
 	t.Cleanup(func() {
@@ -74,7 +80,6 @@ func newEngine(t *testing.T) *engine {
 	require.NoError(t, e.setHosts(nil))
 	require.NoError(t, runScript(`mount --bind %s /etc/hosts; mount -t tmpfs tmpfs /run; ip link set lo up
 		ip link add name pods address 02:00:00:00:00:01 type bridge; ip address add %s/16 dev pods; ip link set pods up`, e.hostsPath, bridgeAddress))
-	e.buildImage()
 	return e
 }
 
