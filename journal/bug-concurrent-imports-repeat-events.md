@@ -21,3 +21,5 @@ The first replaces a test that expected the repeated events.
 
 **Cost.** `AppendBatch` has the field `plan_position`. No peer encoding or log entry changes. A leader of the sixth release refuses a plan ID, so during the upgrade such an import
 of the new command fails after a minute. Imports of lines without keys no longer run in parallel. Events that were stored twice stay, since nothing tells them from those of `--equal-events append`.
+
+**A gap in the first fix**, found by a second tester: an online import that began during an offline one sent no plan ID, on the assumption that the closed store would refuse it. The other import could end meanwhile. It now always sends one (`TestOnlineImportComparesTheEventsOfAnOfflineOneThatEndsDuringItsPlan`).

@@ -81,6 +81,31 @@ func TestOnlineImportComparesTheEventsOfAConcurrentOne(t *testing.T) {
 	}
 }
 
+func TestOnlineImportComparesTheEventsOfAnOfflineOneThatEndsDuringItsPlan(t *testing.T) {
+	store, isPaused, resume := startStore(t), make(chan struct{}), make(chan struct{})
+	offlineResult := make(chan error, 1)
+	// The third pass of the offline import writes, after it has closed the store.
+	offlineInput := &interruptedInput{ReadSeeker: strings.NewReader(markEnd(firstFile)), passNumber: 3, interrupt: func() {
+		close(isPaused)
+		<-resume
+	}}
+	go func() {
+		_, err := (&Store{Client: store.Client}).ImportLines(t.Context(), offlineInput, ImportOptions{})
+		offlineResult <- err
+	}()
+	<-isPaused
+	state, err := store.GetRestoreState(t.Context())
+	require.NoError(t, err)
+	require.NotZero(t, state.SourceId)
+	input := &interruptedInput{ReadSeeker: strings.NewReader(markEnd(secondFile)), passNumber: 2, interrupt: func() {
+		close(resume)
+		require.NoError(t, <-offlineResult)
+	}}
+	summary, err := store.ImportLines(t.Context(), input, ImportOptions{IsOnline: true, EqualEvents: SkipEqualEvents})
+	require.NoError(t, err)
+	require.Equal(t, Summary{EventCount: 1, SkippedCount: 2, Position: 4}, summary)
+}
+
 // interruptedInput calls interrupt before the pass with passNumber, from 1.
 type interruptedInput struct {
 	io.ReadSeeker

@@ -98,7 +98,7 @@ func (s *Store) planAndWrite(ctx context.Context, file *importFile) (Summary, er
 // writeOnline commits no line that was compared with the store after another import has added an event that it may equal.
 func (s *Store) writeOnline(ctx context.Context, plan *importPlan) (Summary, error) {
 	file := plan.file
-	if len(file.storedEvents.counts) == 0 || plan.isDuringRestore {
+	if len(file.storedEvents.counts) == 0 {
 		return s.writeLines(ctx, plan, writeFence{})
 	}
 	file.mayHaveWritten = true

@@ -120,7 +120,7 @@ func (s *Store) planImport(ctx context.Context, file *importFile, state *tagstor
 func (s *Store) planWithKeys(ctx context.Context, file *importFile, state *tagstorev1.RestoreState, scheme keyScheme) (plan *importPlan, err error) {
 	count, head := len(file.isRepetition), state.Head
 	p := &importPlanner{importPlan: importPlan{file: file, keyScheme: scheme, isNew: make([]bool, count), isQualified: make([]bool, count)}, store: s, head: head}
-	p.position, p.isDuringRestore = head, state.SourceId != 0
+	p.position, p.isDuringRestore = head, state.SourceId != 0 && !file.options.IsOnline
 	p.isShifted = !file.options.KeepsPositions && file.firstPosition != 1
 	if head > 0 {
 		p.unmatchedCounts = maps.Clone(file.storedEvents.counts)
