@@ -102,8 +102,10 @@ export class CachedFold {
   #endChange(ended: Parameters<Waiter>[0]): void {
     this.change = undefined;
     this.updateSize();
-    for (const waiter of this.waiters) {
-      if (this.change) return;
+    // A failed read counts for all its waiters, even if the first of them starts the next one.
+    const hasFailed = "error" in ended;
+    for (const waiter of hasFailed ? [...this.waiters] : this.waiters) {
+      if (this.change && !hasFailed) return;
       this.waiters.delete(waiter);
       waiter(ended);
     }
@@ -137,13 +139,15 @@ export class FoldCache {
   runWhenReady<Result>(folds: CachedFold[], signal: AbortSignal | undefined, execute: () => Result): Promise<Result> {
     const deadline = performance.now() + this.timeoutMs;
     let changing: CachedFold | undefined;
-    let foldErrorCount = 0;
+    let failedFolds: CachedFold[] | undefined;
     let abortWait: () => void;
     return new Promise<Result>((resolve, reject) => {
       const continueCall: Waiter = (ended) => {
         // A fold's exception may come from a read that began before an erasure. The next read begins after this call.
-        if ("error" in ended && (ended.error instanceof TagstoreError || foldErrorCount++ > 0))
-          return reject(ended.error);
+        if ("error" in ended) {
+          if (ended.error instanceof TagstoreError || failedFolds?.includes(changing!)) return reject(ended.error);
+          (failedFolds ??= []).push(changing!);
+        }
         if (ended.isWrite && performance.now() > deadline) return reject(buildOverloadedError(changing!));
         try {
           for (const fold of folds) fold.refreshState(this.client, folds.filter((other) => other === fold).length);

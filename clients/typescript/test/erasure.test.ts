@@ -155,3 +155,23 @@ for (const kind of ["caller", "worker"]) {
     assert.equal((await handle.decide(tags[0]!)).result, 1);
   });
 }
+
+test("commands whose fold keeps failing share its reads", async (context) => {
+  const client = createClient<Event>(0, OPTIONS);
+  const tag = "unfoldable";
+  let foldCount = 0;
+  const failing = client.defineFold<number>({
+    initialState: 0,
+    evolve: () => (foldCount++, assert.fail("unfoldable")),
+  });
+  const decider = client.defineDecider({
+    name: tag,
+    query: (tag: string) => [failing.select(tag)],
+    decide: () => ({ result: 0 }),
+  });
+  const handle = await closeAfter(context, client.register(decider));
+  await client.append({ events: [{ type: "First", tags: [tag] }] });
+  const errors = await Promise.all(Array.from({ length: 100 }, () => handle.decide(tag).catch((error) => error)));
+  assert.deepEqual(new Set(errors.map(({ code }) => code)), new Set(["decider_failed"]));
+  assert.equal(foldCount, 2);
+});
