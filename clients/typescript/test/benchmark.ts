@@ -217,7 +217,7 @@ if (process.env.BUYER_TARGET) {
 } else if (flags.endpoints) {
   await runBenchmark(flags.endpoints.split(","));
 } else {
-  const cluster = new Cluster();
+  const cluster = new Cluster(true);
   try {
     await cluster.start(3, 64);
     await runBenchmark(cluster.endpoints);

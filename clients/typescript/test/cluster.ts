@@ -40,6 +40,9 @@ export class Cluster {
   readonly #directory = mkdtempSync(join(tmpdir(), "tagstore-test-"));
   #supervisor?: ChildProcess;
 
+  /** Preallocation takes 2 GiB per node, so it suits only a cluster that runs alone. */
+  constructor(private readonly preallocatesMemory = false) {}
+
   get endpoints(): string[] {
     return this.nodes.map((node) => `http://${node.httpAddress}`);
   }
@@ -65,7 +68,8 @@ export class Cluster {
       "--token",
       TOKENS.admin,
     ];
-    const supervisor = spawn(binary, ["dev", "--nodes", `${nodeCount}`, ...flags, "--", "--tokens-file", tokensPath], {
+    const serveFlags = ["--tokens-file", tokensPath, `--preallocate-memory=${this.preallocatesMemory}`];
+    const supervisor = spawn(binary, ["dev", "--nodes", `${nodeCount}`, ...flags, "--", ...serveFlags], {
       env,
       stdio: ["ignore", "ignore", "inherit"],
     });
