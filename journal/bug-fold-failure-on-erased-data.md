@@ -13,6 +13,10 @@ It does not discard at the error, because a read that starts at the old position
 
 A refold of a lost mutable state that fails on a checkpoint starts again without it.
 
+**Two outages that the first fix caused**, found by a second tester. An executor's entry whose fold failed after many pages stayed far behind, so its commands never reached the check and read for ever.
+The check now precedes that wait (`TestFoldThatFailsLateInALongHistoryAnswersEveryCommand`). In TypeScript the first waiter's new read hid the error from the others, so each needed reads of its own.
+All waiters now get it ("commands whose fold keeps failing share its reads").
+
 **Not covered, by reading.** The replay of a used key reports its error at once, and so does a refold from position 0, which a command may join after an erasure.
 
 **Cost.** While a fold keeps failing, each wave of commands reads the item from the start, once or twice. Successful commands pay one nil check per item. Not timed.

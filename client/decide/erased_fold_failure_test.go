@@ -1,9 +1,11 @@
 package decide_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -74,4 +76,31 @@ func TestFoldFailsOnlyOnDataThatIsNotErased(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestFoldThatFailsLateInALongHistoryAnswersEveryCommand(t *testing.T) {
+	store := tagstoretest.Start(t).Client
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	appendEvents := func(count int, data string, tags ...string) {
+		_, err := store.Append(ctx, dcb.AppendRequest{Events: slices.Repeat([]dcb.Event{{Type: "Invited", Tags: tags, Data: []byte(data)}}, count)})
+		require.NoError(t, err)
+	}
+	appendEvents(1, "1", "show", "first")
+	for range 8 {
+		appendEvents(4000, "0", "show")
+	}
+	appendEvents(1, "1", "show")
+	handle, err := decide.Register(store, newSaleOnFoldDecider(decide.NewFold(addAmount, "Invited"), false), decide.Options{})
+	require.NoError(t, err)
+	defer handle.Close()
+	for range 3 {
+		_, err = handle.Decide(ctx, "show")
+		require.ErrorContains(t, err, "the sum exceeds 1")
+	}
+	_, err = store.Erase(ctx, dcb.EraseRequest{Query: dcb.Query{Items: []dcb.QueryItem{{Tags: []string{"first"}}}}, Confirm: true})
+	require.NoError(t, err)
+	outcome, err := handle.Decide(ctx, "show")
+	require.NoError(t, err)
+	require.True(t, outcome.Committed)
 }

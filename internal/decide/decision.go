@@ -171,6 +171,11 @@ func (e *Executor) startAttempt(d *decision) {
 	}
 	behind := e.prepareRareReader(d)
 	for _, in := range d.inputs {
+		// An entry whose fold fails late in its history stays far behind, so d would never reach the check in loadInputs.
+		if err := e.items.checkFoldFailure(in.entry, d); err != nil {
+			e.rejectDecision(d, err)
+			return
+		}
 		if behind == nil && in.entry.isFarBehind() {
 			behind = in.entry
 		}
