@@ -89,6 +89,7 @@ func (s *Store) beginBackup(ctx context.Context, path string) (*directory, error
 		}
 	}
 	d.Position, d.origin = source.Head, newOrigin(source)
+	d.HasCompleteHistories = source.Standby != nil && source.Histories.ToDCB().AcceptsBarePositions()
 	return d, d.writeManifest()
 }
 

@@ -39,6 +39,9 @@ type directory struct {
 	Position uint64 `json:"position"`
 	// origin is that of the latest source, which has all events of the backup.
 	origin
+	// HasCompleteHistories is set if that source is a standby which accepts bare positions. Histories cannot state that,
+	// since a standby's forks exceed its head. Earlier releases ignore it, and then refuse those positions.
+	HasCompleteHistories bool `json:"hasCompleteHistories,omitzero"`
 	// ErasedThrough is the position through which the segments lack what their tombstones have erased.
 	ErasedThrough uint64 `json:"erasedThrough,omitzero"`
 	// Segments cover the positions from 1 without a gap.

@@ -3,6 +3,7 @@ package backup
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/wildgate/tagstore/dcb"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
@@ -38,6 +39,18 @@ func (o origin) listHistories(position uint64, isComplete bool) dcb.Histories {
 		histories = unknownHistories
 	}
 	return histories.Truncate(position)
+}
+
+// listHistories extends the statement isComplete to the histories that a standby follows.
+func (d *directory) listHistories(position uint64, isComplete bool) dcb.Histories {
+	source := d.origin
+	if isComplete && d.HasCompleteHistories {
+		source.Histories = slices.Clone(source.Histories)
+		for index := range source.Histories {
+			source.Histories[index].IsComplete = true
+		}
+	}
+	return source.listHistories(position, isComplete)
 }
 
 // fileHistory verifies that the parts of a file are ranges of one history, without a gap.
