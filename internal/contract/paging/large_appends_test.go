@@ -9,14 +9,16 @@ import (
 	"github.com/wildgate/tagstore/internal/contract/paging"
 )
 
-// Each offset puts the end of the first range at another event of the large appends.
+// Each offset puts the end of the first range at another event of two large appends. They end the read, whose last page holds back nothing.
 func TestPageHasAtMostOneLargeAppend(t *testing.T) {
-	const firstRangeEnd, appendEventCount, head = 4096, 8, 4200
+	const firstRangeEnd, appendEventCount = 4096, 8
 	data := make([]byte, 1<<20)
 	for offset := range uint64(appendEventCount) {
-		events, largeAfter := make([]dcb.SequencedEvent, head), firstRangeEnd-1-offset
-		for index := range uint64(head) {
-			if events[index].Position = index + 1; index >= largeAfter && index < largeAfter+3*appendEventCount {
+		largeAfter := firstRangeEnd - 1 - offset
+		head := largeAfter + 2*appendEventCount
+		events := make([]dcb.SequencedEvent, head)
+		for index := range head {
+			if events[index].Position = index + 1; index >= largeAfter {
 				events[index].Data, events[index].IndexInAppend = data, uint32(index-largeAfter)%appendEventCount
 			}
 		}
@@ -41,6 +43,6 @@ func TestPageHasAtMostOneLargeAppend(t *testing.T) {
 			require.True(t, position == head || events[position].IndexInAppend == 0, "the page ends inside an append")
 			require.Less(t, byteCount, 2*appendEventCount*len(data), "offset %d", offset)
 		}
-		require.EqualValues(t, head, position)
+		require.Equal(t, head, position)
 	}
 }

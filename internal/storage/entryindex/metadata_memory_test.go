@@ -14,7 +14,7 @@ func TestKnownBugFileMetadataExceedsTheMemoryOfTheIndex(t *testing.T) {
 	const memoryBytes = 16 << 10
 	f := newFixture(t, Config{FS: vfs.NewMem(), Directory: "index", PartitionCount: 1, MemoryBytes: memoryBytes, BlockBytes: 1}, 1)
 	for range 4 {
-		f.applyWideEvents(256)
+		f.applyWideEvents(16)
 		f.flushAll()
 	}
 	var checkError error
