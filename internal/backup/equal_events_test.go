@@ -106,6 +106,41 @@ func TestOnlineImportComparesTheEventsOfAnOfflineOneThatEndsDuringItsPlan(t *tes
 	require.Equal(t, Summary{EventCount: 1, SkippedCount: 2, Position: 4}, summary)
 }
 
+func TestSkipMatchesAStoredEventWithOnlyOneLine(t *testing.T) {
+	const line = `{"type":"Sold","data":%d}`
+	store, options := startStore(t), ImportOptions{EqualEvents: SkipEqualEvents}
+	for _, step := range []struct {
+		data         []int
+		expectedHead uint64
+	}{{[]int{1}, 1}, {[]int{1, 2}, 2}, {[]int{2, 2}, 3}, {[]int{2, 2}, 3}} {
+		var lines []string
+		for _, data := range step.data {
+			lines = append(lines, fmt.Sprintf(line, data))
+		}
+		summary, err := importText(t, store, strings.Join(lines, "\n"), options)
+		require.NoError(t, err)
+		require.Equal(t, step.expectedHead, summary.Position, "data %v", step.data)
+	}
+}
+
+func TestImportResumesAfterAnErasedLine(t *testing.T) {
+	store := startStore(t)
+	lines := markEnd(`{"type":"Sold","erased":true}` + "\n" + `{"type":"Sold","data":1}`)
+	// The store then has what an interrupted import leaves: the first line, under the key that the file derives.
+	complete := startStore(t)
+	_, err := complete.ImportLines(t.Context(), strings.NewReader(lines), ImportOptions{})
+	require.NoError(t, err)
+	first, err := complete.readAppendAt(t.Context(), 1)
+	require.NoError(t, err)
+	first.Position, first.TimestampUnixMicros = 0, 0
+	_, err = store.writeAppends(t.Context(), writeFence{}, 1, func(emit func(*storedAppend) error) error { return emit(first) })
+	require.NoError(t, err)
+
+	summary, err := store.ImportLines(t.Context(), strings.NewReader(lines), ImportOptions{})
+	require.NoError(t, err)
+	require.Equal(t, Summary{EventCount: 1, SkippedCount: 1, Position: 2}, summary)
+}
+
 // interruptedInput calls interrupt before the pass with passNumber, from 1.
 type interruptedInput struct {
 	io.ReadSeeker

@@ -54,6 +54,11 @@ func (l storedLines) hasOtherReceipt(parsed parsedAppend) bool {
 	return l != nil && len(stored.erasedIndexes) == 0 && stored.receiptDigest != digestReceipt(parsed.storedAppend)
 }
 
+// isIntact requires that the store has the key of parsed. It reports whether none of its events is erased, and is false if l is nil.
+func (l storedLines) isIntact(parsed parsedAppend) bool {
+	return l != nil && len(l[parsed.index].erasedIndexes) == 0
+}
+
 // lacksDataOf reports whether parsed has an event that is erased only in the store.
 func (l storedLines) lacksDataOf(parsed parsedAppend) bool {
 	return slices.ContainsFunc(l[parsed.index].erasedIndexes, func(index int) bool { return !parsed.Events[index].Erased })
@@ -141,9 +146,18 @@ func (p *importPlanner) matchEqualEvents(parsed parsedAppend) (matchedCount int,
 		if digest := digestEvent(event); p.unmatchedCounts[digest] > 0 {
 			p.unmatchedCounts[digest]--
 			matchedCount++
-		} else if p.file.storedEvents.counts[digestShape(event)] > 0 {
+		} else if shape := digestShape(event); p.file.storedEvents.counts[shape] > p.ownErasedCounts[shape] {
 			isAmbiguous = true
 		}
 	}
 	return matchedCount, isAmbiguous
+}
+
+// countOwnErasures requires that the store has the events of parsed under its key.
+func (p *importPlanner) countOwnErasures(parsed parsedAppend) {
+	if parsed.hasDerivedKey && comparedKeyPattern.MatchString(parsed.IdempotencyKey) {
+		for _, index := range p.keyScheme.lines[parsed.index].erasedIndexes {
+			p.ownErasedCounts[digestShape(parsed.Events[index])]++
+		}
+	}
 }

@@ -97,6 +97,8 @@ type importPlanner struct {
 	head  uint64
 	// unmatchedCounts starts as a copy of storedEvents.counts.
 	unmatchedCounts map[[16]byte]uint64
+	// ownErasedCounts counts, by digestShape, the erased events that the store has under the keys of earlier lines. No other line repeats those.
+	ownErasedCounts map[[16]byte]uint64
 	// ambiguity refuses the file, unless a later line shows that the key scheme is another file's.
 	ambiguity error
 }
@@ -123,7 +125,7 @@ func (s *Store) planWithKeys(ctx context.Context, file *importFile, state *tagst
 	p.position, p.isDuringRestore = head, state.SourceId != 0 && !file.options.IsOnline
 	p.isShifted = !file.options.KeepsPositions && file.firstPosition != 1
 	if head > 0 {
-		p.unmatchedCounts = maps.Clone(file.storedEvents.counts)
+		p.unmatchedCounts, p.ownErasedCounts = maps.Clone(file.storedEvents.counts), map[[16]byte]uint64{}
 	}
 	var open batch
 	var pending []parsedAppend
@@ -246,6 +248,9 @@ func (p *importPlanner) checkMovableAppend(parsed parsedAppend, use *tagstorev1.
 		return nil
 	case parsed.hasDerivedKey && (!use.HasSameEvents || use.Position <= p.file.storedEvents.position && p.keyScheme.lines.hasOtherReceipt(parsed)):
 		return refuseLine(parsed, "%w", errOtherFile)
+	case action == SkipEqualEvents && parsed.hasDerivedKey && matchedCount < len(parsed.Events) && use.Position <= p.file.storedEvents.position && p.keyScheme.lines.isIntact(parsed):
+		// An earlier line has matched the event under this key, so the file that stored it lacked that line.
+		return refuseLine(parsed, "%w", errOtherFile)
 	case !use.HasSameEvents:
 		return refuseLine(parsed, "%w", dcb.Errorf(dcb.CodeIdempotencyKeyReused, "the store has idempotencyKey %q for other events, at position %d", parsed.IdempotencyKey, use.Position))
 	case isOfOtherFile && action != SkipEqualEvents:
@@ -253,6 +258,7 @@ func (p *importPlanner) checkMovableAppend(parsed parsedAppend, use *tagstorev1.
 	case p.keyScheme.isCopied && parsed.hasDerivedKey && p.keyScheme.lines.lacksDataOf(parsed) && p.ambiguity == nil:
 		p.ambiguity = refuseLine(parsed, "%w", errAmbiguousErasure)
 	}
+	p.countOwnErasures(parsed)
 	p.isShifted = p.isShifted || parsed.linePosition != use.Position
 	// An earlier run may still commit appends after head was read. The next new append follows them.
 	p.head = max(p.head, use.Position+uint64(len(parsed.Events))-1)
