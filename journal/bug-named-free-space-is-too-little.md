@@ -10,7 +10,8 @@
 
 **Test.** `TestConversionSucceedsAfterTheStartHasUsedAPartOfTheNamedSpace`.
 
-**Still open.** A node that lagged keeps its old files until it has caught up, but the estimate leaves their space to the new index (`TestNamedSpaceOfALaggingNodeCoversItsIndex`).
-It cannot tell a lag from a lost end of its log, so removing them would give up a safeguard. It learns of the lag only after the format version is raised, so the first estimate would have to include the index on every replica.
+**A node that lagged** filled its disk instead, and never became ready. It kept its old files until it was ready, but the estimate leaves their space to the index that readiness needs.
+They now go once the log is complete, and on a full disk the index waits for that (`TestLaggingNodeBuildsItsIndexInTheSpaceOfItsOldFiles`).
+Not keeping them would give up a safeguard, since a node cannot tell a lag from a lost end of its log. Adding the index to the estimate would raise it for every replica, since the lag is unknown then.
 
-**Cost.** None.
+**Cost.** Such a node with a full disk serves no read until its peers have supplied what it lacks. It also needs space for that data, which no estimate can know.

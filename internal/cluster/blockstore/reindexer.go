@@ -35,6 +35,7 @@ type reindexer struct {
 	retryAt time.Duration
 	// unreadableUntil is 0 unless the device has failed every step since deviceFailureTimeout before it.
 	unreadableUntil time.Duration
+	isPaused        bool
 }
 
 // findLaggingPartitions drops the damaged partitions, and separates those that are behind from the others.
@@ -81,7 +82,7 @@ func (r *reindexer) advanceReindexing() {
 	if x.mayBeDamaged {
 		r.findLaggingPartitions()
 	}
-	if x.lagging == nil || r.runningCount > 0 || r.env.Now() < r.retryAt || x.index.IsBacklogged() {
+	if x.lagging == nil || r.isPaused && r.selectUnreplicated(r.hosted) == nil || r.runningCount > 0 || r.env.Now() < r.retryAt || x.index.IsBacklogged() {
 		return
 	}
 	steps, dropCount := r.splitStep(r.planStep()), x.dropCount

@@ -18,6 +18,8 @@ type Health struct {
 	// Ready is true when the store is open and every partition, unless it is a learner, is current.
 	// It is false until all known damage is repaired.
 	Ready bool
+	// HasCompleteLog is Ready, except that the index may still be behind the log.
+	HasCompleteLog bool
 	// Partitions holds the partitions in whose quorum the node is.
 	Partitions map[protocol.PartitionID]PartitionHealth
 	// AppliedPosition is the lowest applied position among those partitions.
@@ -58,12 +60,13 @@ func (s *Store) GetHealth() Health {
 	if s.view == nil || s.hasFailed {
 		return health
 	}
-	health.Problems, health.DiskFull = s.listProblems(), s.writer.isDiskFull()
+	health.Problems, health.DiskFull = s.listProblems(s.indexer.lagging), s.writer.isDiskFull()
 	health.Ready, health.AppliedPosition = len(health.Problems) == 0, s.history.listed.reached.Position
 	// A lack of descriptors often hits all nodes at once, and each still serves what it has open.
 	if problems := s.listDiskErrorProblems(); problems != nil {
 		health.Problems, health.Ready = append(health.Problems, problems...), health.Ready && !durablefs.IsDeviceError(s.disk.latest)
 	}
+	health.HasCompleteLog = health.Ready || s.indexer.lagging != nil && len(s.listProblems(nil))+len(s.listDiskErrorProblems()) == 0
 	health.LogEnd, health.DurableLogEnd = s.log.GetEnd(), s.log.GetDurableEnd()
 	if health.DiskFull {
 		health.Warnings = []dcb.Problem{{
@@ -103,8 +106,8 @@ func (s *Store) Status() Status {
 	return status
 }
 
-// listProblems returns all reasons for which the node is not ready.
-func (s *Store) listProblems() (problems []dcb.Problem) {
+// listProblems returns all reasons for which the node is not ready. unindexed has the partitions that wait for the index.
+func (s *Store) listProblems(unindexed protocol.PartitionSet) (problems []dcb.Problem) {
 	addProblem := func(partitions protocol.PartitionSet, description, action string) {
 		if partitions != nil {
 			problems = append(problems, dcb.Problem{Description: fmt.Sprintf("partitions %v %s", listPartitions(partitions), description), Action: action})
@@ -136,6 +139,6 @@ func (s *Store) listProblems() (problems []dcb.Problem) {
 	addProblem(subtractSets(s.uncompared, mismatched), "are comparing the records of an earlier data format with their other replicas", "wait, and start those replicas or drain the lost ones")
 	addProblem(mismatched, "have other records than another replica, because the voters lost commits under an earlier release", "start their third replica, so that the replica in the minority stops")
 	addProblem(blocked, "need records that no reachable replica has", s.describeAction(blocked, "start or reconnect their other replicas"))
-	addProblem(subtractSets(uniteSets(catchingUp, s.indexer.lagging), learners), "are catching up", "wait, and keep their other replicas running")
+	addProblem(subtractSets(uniteSets(catchingUp, unindexed), learners), "are catching up", "wait, and keep their other replicas running")
 	return problems
 }

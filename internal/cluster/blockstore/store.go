@@ -166,6 +166,9 @@ func (s *Store) Flush() {
 	}
 }
 
+// PauseReindexing leaves the free space to the data that peers must supply, unless a partition has no peer. It must be called as a step of the machine.
+func (s *Store) PauseReindexing(isPaused bool) { s.reindexer.isPaused = isPaused }
+
 // GetIdleDuration implements machine.Idler.
 func (s *Store) GetIdleDuration() time.Duration {
 	if s.view == nil || s.hasFailed {

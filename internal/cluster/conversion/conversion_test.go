@@ -2,7 +2,6 @@ package conversion
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -18,7 +17,6 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/storage/format"
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 	"github.com/wildgate/tagstore/internal/testing/race"
 	"github.com/wildgate/tagstore/internal/testing/simulation/disk"
 )
@@ -127,20 +125,39 @@ func TestConversionSucceedsAfterTheStartHasUsedAPartOfTheNamedSpace(t *testing.T
 	n.requireWholeConversion(expected)
 }
 
-// The fixture's index is smaller than spareBytes, so this compares the estimate of a lagging node with that of a current one.
-func TestNamedSpaceOfALaggingNodeCoversItsIndex(t *testing.T) {
-	current, lagging := newFixtureNode(t, "a", "b", "c"), newFixtureNode(t, "a", "b", "c")
-	lagging.head++
-	lagging.feed[0] = []protocol.Commit{{Attempt: protocol.AttemptID{Lease: 1 << 20, Sequence: 1}, Position: lagging.head}}
-	namesMore := lagging.findRequiredSpace() > current.findRequiredSpace()
-	require.NoError(t, current.startStore(0))
-	require.NoError(t, lagging.startStore(0))
-	require.False(t, current.hasPath("/replica/"+damagedName))
-	var checkError error
-	if lagging.hasPath("/replica/"+damagedName) && !namesMore {
-		checkError = errors.New("the old files keep the space that the estimate leaves to the index")
+// removalObservingFS calls observe before the removal of the old files that a conversion has kept.
+type removalObservingFS struct {
+	vfs.FS
+	observe func()
+}
+
+func (f removalObservingFS) RemoveAll(path string) error {
+	if path == "/replica/"+damagedName {
+		f.observe()
 	}
-	knownbug.Expect(t, "the old files keep the space", checkError)
+	return f.FS.RemoveAll(path)
+}
+
+func TestLaggingNodeBuildsItsIndexInTheSpaceOfItsOldFiles(t *testing.T) {
+	n := newFixtureNode(t, "a", "b", "c")
+	n.head++
+	n.feed[0] = []protocol.Commit{{Attempt: protocol.AttemptID{Lease: 1 << 20, Sequence: 1}, Position: n.head}}
+	require.NoError(t, n.startStore(0))
+	var hasIndexAtRemoval bool
+	n.wrapFS = func(mount vfs.FS) vfs.FS {
+		return removalObservingFS{&limitedFS{FS: mount}, func() { hasIndexAtRemoval = n.store.Store.GetHealth().Ready }}
+	}
+	require.NoError(t, n.startStore(0))
+	n.runRounds(50)
+	require.True(t, n.hasPath("/replica/"+damagedName))
+
+	// Without that commit, the node catches up by itself.
+	n.feed[0] = nil
+	require.NoError(t, n.startStore(0))
+	n.runRounds(50)
+	require.False(t, n.hasPath("/replica/"+damagedName))
+	require.False(t, hasIndexAtRemoval)
+	require.True(t, n.store.GetHealth().Ready)
 }
 
 func TestFailedReadsAreNotTakenForDamage(t *testing.T) {
@@ -325,6 +342,10 @@ func TestUnlistedRangeIsNeverServedAsEmpty(t *testing.T) {
 		require.Equal(t, []storedRow{second.getRow(false, true)}, n.readRows(protocol.PartitionSet{0b10}, 2, 4))
 		n.requireRefusal(0, 4)
 		require.False(t, n.store.GetHealth().Ready)
+		n.wrapFS = func(mount vfs.FS) vfs.FS { return &limitedFS{FS: mount} }
+		require.NoError(t, n.startStore(0))
+		n.runRounds(50)
+		require.True(t, n.hasPath("/replica/"+damagedName), "a full disk is no reason to remove them")
 	}
 }
 

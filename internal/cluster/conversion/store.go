@@ -40,7 +40,7 @@ type Store struct {
 	voterIndex int
 	// position and endPosition are those of job after its latest step.
 	position, endPosition uint64
-	// keepsOldFiles is set while damaged old files wait for the store to become ready.
+	// keepsOldFiles is set while damaged old files wait for the store to complete its log.
 	keepsOldFiles    bool
 	startedAt, dueAt time.Duration
 }
@@ -123,10 +123,17 @@ func (s *Store) Flush() {
 		s.voterIndex++
 		s.sendPoll()
 	}
-	if s.Store.Flush(); !s.keepsOldFiles || s.env.Now() < s.dueAt {
-		return
+	if s.keepsOldFiles && s.env.Now() >= s.dueAt {
+		s.removeOldFilesIfUnneeded()
 	}
-	if s.dueAt = s.env.Now() + removalInterval; s.Store.GetHealth().Ready {
+	s.Store.Flush()
+}
+
+// removeOldFilesIfUnneeded does not wait for the index, which is built in their space.
+func (s *Store) removeOldFilesIfUnneeded() {
+	health := s.Store.GetHealth()
+	s.PauseReindexing(health.DiskFull && !health.HasCompleteLog)
+	if s.dueAt = s.env.Now() + removalInterval; health.HasCompleteLog {
 		var err error
 		s.dueAt = time.Duration(1<<63 - 1)
 		s.env.RunInBackground(func() { err = s.directory.removeDirectory(damagedName) }, func() {
