@@ -53,3 +53,14 @@ Read-ahead would deadlock under the last option, since later ranges hold what th
 
 One token gets as many subscriptions or pipelines as before, but no longer both at once. Their charges fell from 24 and 48 KiB to 19 and 40, after a measurement of 15 and 23.
 Connections now count toward the same memory: about 6,800 with TLS instead of 16,384, and about 9,500 subscriptions over HTTP/1.1 instead of 19,000. Those two are computed.
+
+`bench onsale` with and without this change, side by side on three local nodes each. The machine was shared, with a load average of 140 to 400 on 32 cores.
+
+| Arrivals/s | Servers' µs per commit, before | After | Median latency in ms, before | After |
+|---|---|---|---|---|
+| 50,000 | 41.1, 35.5, 49.7 | 42.4, 36.0, 50.5 | 48, 65, 33 | 46, 64, 31 |
+| 25,000 | 53.3, 48.9 | 55.2, 49.2 | 91, 104 | 81, 100 |
+| 50,000, both overloaded and with unanswered calls | 22.5, 23.8, 24.3 | 30.2, 24.5, 26.4 | 1,958, 1,020, 449 | 1,491, 1,049, 313 |
+
+So a commit costs 1 to 4% more processor time, and more in overload. The cause is open: a setting that restores the index's 810 MiB gave 54.6 and 51.3 µs in the second row.
+The peak rate, long replays and stores beyond the index's cache were not measured.

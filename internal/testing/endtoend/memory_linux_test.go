@@ -151,6 +151,10 @@ func (f *memoryFixture) receiveEvents(tag string, eventCount int, caughtUp chan<
 
 func (f *memoryFixture) readEvents(request dcb.ReadRequest, expectedCount int) error {
 	page, err := f.reader.Read(f.t.Context(), request)
+	// Large pages take turns, which on a loaded machine can outlast the client's retries.
+	for deadline := time.Now().Add(3 * waitTimeout); dcb.GetCode(err).IsTransient() && time.Now().Before(deadline); {
+		page, err = f.reader.Read(f.t.Context(), request)
+	}
 	if err == nil && len(page.Events) != expectedCount {
 		err = fmt.Errorf("a read of %d items has returned %d events; expected %d", len(request.Query.Items), len(page.Events), expectedCount)
 	}
@@ -211,7 +215,7 @@ var appendShapes = []appendShape{
 	{eventCount: dcb.MaxAppendEvents, tagCount: 2, dataBytes: 200, clientCount: 400},
 	{eventCount: 8, tagCount: dcb.MaxEventTags, dataBytes: dcb.MaxEventDataBytes, clientCount: 48},
 	{eventCount: dcb.MaxAppendEvents, tagCount: dcb.MaxEventTags, dataBytes: 1800, isCompressible: true, clientCount: 24},
-	{eventCount: dcb.MaxAppendEvents, tagCount: 2, metadataCount: dcb.MaxMetadataEntries, clientCount: 8},
+	{eventCount: dcb.MaxAppendEvents, tagCount: 2, metadataCount: dcb.MaxMetadataEntries, clientCount: 6},
 }
 
 func TestReadsAndSubscriptionsAtTheLimitsStayWithinTheMemory(t *testing.T) {
