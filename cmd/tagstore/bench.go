@@ -88,6 +88,8 @@ func newWorkloadCommand(defaults workload.Parameters, description string) *cobra
 	flags.StringVar(&o.worker.ProfileDirectory, "profile-dir", "", "directory that receives a CPU profile of each client process")
 	flags.BoolVar(&o.isWorker, workerFlagName, false, "run as a client process of another bench command")
 	flags.Lookup(workerFlagName).Hidden = true
+	flags.BoolVar(&o.parameters.AwaitsAllAnswers, "await-all-answers", false, "for tests: wait for each answer without a timeout")
+	flags.Lookup("await-all-answers").Hidden = true
 	switch defaults.Workload {
 	case workload.Contention:
 		o.registerScenarioFlags(command)

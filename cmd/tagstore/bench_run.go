@@ -27,6 +27,9 @@ func (o *benchOptions) runBench(command *cobra.Command) (err error) {
 	if o.worker.Client, err = o.connection.buildConfig(); err != nil {
 		return err
 	}
+	if o.parameters.AwaitsAllAnswers {
+		o.worker.Client.RetryTimeout = bench.UnreachableTimeout
+	}
 	if o.isWorker {
 		return bench.RunWorker(ctx, o.worker, command.InOrStdin(), command.OutOrStdout())
 	}

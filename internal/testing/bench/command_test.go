@@ -3,6 +3,7 @@ package bench_test
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 	"os/exec"
@@ -20,6 +21,9 @@ import (
 	"github.com/wildgate/tagstore/internal/testing/localcluster/clustertest"
 )
 
+// hangTimeout ends a run that never gets one of its answers.
+const hangTimeout = 5 * time.Minute
+
 func TestMain(m *testing.M) {
 	clustertest.OmitsRaceDetector = true
 	m.Run()
@@ -29,8 +33,11 @@ func TestMain(m *testing.M) {
 // succeeds, and returns its standard output.
 func startBench(t *testing.T, flags string, arguments ...string) func() []byte {
 	t.Helper()
-	command := exec.CommandContext(t.Context(), clustertest.BuildBinary(t),
-		append(strings.Fields("bench "+flags+" --duration 1s --processes 3"), arguments...)...)
+	binary := clustertest.BuildBinary(t)
+	ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)
+	t.Cleanup(cancel)
+	command := exec.CommandContext(ctx, binary,
+		append(strings.Fields("bench "+flags+" --duration 1s --processes 3 --await-all-answers"), arguments...)...)
 	var output, diagnostics bytes.Buffer
 	command.Stdout, command.Stderr = &output, &diagnostics
 	require.NoError(t, command.Start())

@@ -16,6 +16,8 @@ const (
 	// followerTimeout is how long a follower may take to reach the final
 	// head. The events that it still lacks then have infinite lag.
 	followerTimeout = 5 * time.Second
+	// UnreachableTimeout replaces the timeouts of a run that awaits all answers.
+	UnreachableTimeout = 24 * time.Hour
 	// groupTagPrefix spreads the hot show's events over all members.
 	groupTagPrefix = "customer:"
 )
@@ -24,15 +26,19 @@ const (
 // merging process. The members of a group run where the workers do, so that no
 // machine has to receive the whole log.
 type followers struct {
-	cancel context.CancelFunc
-	tasks  sync.WaitGroup
+	cancel  context.CancelFunc
+	timeout time.Duration
+	tasks   sync.WaitGroup
 	// cursors holds the position through which each follower has reported.
 	cursors []*atomic.Uint64
 }
 
 // startFollowers runs the plan's followers whose index belongs to share, and reports their deliveries to sink.
 func (b Benchmark) startFollowers(ctx context.Context, share Share, after uint64, sink record.Sink) *followers {
-	f := new(followers)
+	f := &followers{timeout: followerTimeout}
+	if b.Plan.AwaitsAllAnswers {
+		f.timeout = UnreachableTimeout
+	}
 	ctx, f.cancel = context.WithCancel(ctx)
 	for member := share.Index; member < b.getFollowerCount(); member += share.Count {
 		cursor := new(atomic.Uint64)
@@ -72,9 +78,9 @@ func (b Benchmark) followLog(ctx context.Context, member int, cursor *atomic.Uin
 	})
 }
 
-// waitForPosition returns when all followers have reached head, or after followerTimeout.
+// waitForPosition returns when all followers have reached head, or after f.timeout.
 func (f *followers) waitForPosition(ctx context.Context, head uint64) {
-	deadline := time.Now().Add(followerTimeout)
+	deadline := time.Now().Add(f.timeout)
 	for _, cursor := range f.cursors {
 		waitUntil(ctx, deadline, func() bool { return cursor.Load() >= head })
 	}

@@ -85,11 +85,15 @@ type Worker struct {
 
 // Run generates the load, with offsets counted from start, and sends the
 // records and a summary to Sink. An operation that is still in flight after
-// AnswerTimeout gets no record.
+// AnswerTimeout gets no record, unless the plan awaits all answers.
 func (w *Worker) Run(ctx context.Context, start time.Time) error {
 	source := w.Plan.Sources[w.Index]
-	ctx, cancel := context.WithDeadline(ctx, start.Add(source.Until+AnswerTimeout))
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if !w.Plan.AwaitsAllAnswers {
+		ctx, cancel = context.WithDeadline(ctx, start.Add(source.Until+AnswerTimeout))
+		defer cancel()
+	}
 	w.ctx, w.start, w.errors = ctx, start, map[string]record.ErrorCount{}
 	w.startTask(func() { w.generateLoad(source) })
 	if w.disrupt != nil {

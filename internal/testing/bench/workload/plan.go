@@ -92,6 +92,9 @@ type Parameters struct {
 	Rereads   bool   `json:"rereads,omitempty"`
 	// ObeysRetryDelay makes each closed loop of a storm a separate client, which waits for the delay that a refusal suggests.
 	ObeysRetryDelay bool `json:"obeysRetryDelay,omitempty"`
+	// AwaitsAllAnswers makes a run end only when each call has returned and each follower has
+	// reached the head. Tests set it, so that their results do not depend on the machine's speed.
+	AwaitsAllAnswers bool `json:"awaitsAllAnswers,omitempty"`
 }
 
 func (p Parameters) getHotShare() float64 {
