@@ -196,6 +196,7 @@ func TestReportFromBeforeAReleaseDoesNotSwapTheNodeIn(t *testing.T) {
 		}
 	}
 	f.reportProgress(f.clusterMap.Nodes[1], 100)
+	f.reportProgress(f.clusterMap.Nodes[2], 100)
 	f.controller.Step(protocol.Address{}, &protocol.Drain{Node: getNodeID(0)})
 	for range 4 {
 		f.controller.Step(protocol.Address{Node: "relay"}, &protocol.Heartbeat{Progress: []protocol.NodeProgress{outdated}})
@@ -206,6 +207,31 @@ func TestReportFromBeforeAReleaseDoesNotSwapTheNodeIn(t *testing.T) {
 	f.reportProgress(released, 100)
 	planMoves()
 	require.Contains(t, f.clusterMap.Partitions[0].Replicas, released.ID)
+}
+
+func TestNewLeaderSwapsInNoLearnerOnTheReportOfAReplicaThatIsBehind(t *testing.T) {
+	for _, isEmptied := range []bool{false, true} {
+		f := newFixture(t, newTestMap(t, 1, 4, 4, 1))
+		learner := getNodeID(3)
+		f.stalled[learner] = true
+		f.controller.Step(protocol.Address{}, &protocol.Drain{Node: getNodeID(0)})
+		f.runFor(2 * time.Second)
+		if isEmptied {
+			f.startNode(f.clusterMap.Nodes[1].NodeInfo)
+		}
+		f.changeLeader()
+		f.reportProgress(f.clusterMap.Nodes[1], 0)
+		f.reportProgress(f.clusterMap.Nodes[3], 0)
+		f.env.Time += planInterval
+		for _, change := range f.controller.Flush(f.clusterMap) {
+			f.applyChange(change)
+		}
+		require.Equal(t, learner, f.clusterMap.Partitions[0].Learner)
+
+		f.stalled[learner] = false
+		f.runFor(2 * time.Second)
+		require.Contains(t, f.clusterMap.Partitions[0].Replicas, learner)
+	}
 }
 
 func TestLearnerWithAFullDiskIsReplaced(t *testing.T) {
@@ -232,6 +258,7 @@ func TestPartitionWithoutARunningReplicaKeepsItsReplicas(t *testing.T) {
 
 func TestTwoDeadReplicasDoNotBlockTheReleaseThatTheirRepairNeeds(t *testing.T) {
 	f := newFixture(t, newTestMap(t, 1, 6, 6, 1))
+	f.runFor(HeartbeatInterval) // The leader has a report of each replica.
 	f.stopped[getNodeID(0)], f.stopped[getNodeID(1)] = true, true
 	f.controller.Step(protocol.Address{}, &protocol.Drain{Node: getNodeID(2)})
 	f.runFor(DefaultDownTimeout)

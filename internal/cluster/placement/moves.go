@@ -110,7 +110,7 @@ func (p *movePlanner) planMoves(m *protocol.ClusterMap, now time.Duration) []pro
 			continue
 		case !p.canLearn(m.FindNode(partition.Learner)) || isBlockingRepair(m, partition) || p.isObsolete(m, id):
 			move.Kind = protocol.MoveCancel
-		case p.checkLearnerCaughtUp(partition, id, now):
+		case p.knowsPosition(m, id) && p.checkLearnerCaughtUp(partition, id, now):
 			move.Kind = protocol.MoveSwap
 		default:
 			continue
@@ -169,6 +169,21 @@ func (p *movePlanner) canRelease(m *protocol.ClusterMap, id protocol.PartitionID
 		}
 	}
 	return reachedCount > len(partition.Replicas)/2 || reachedCount > 0 && awaitedCount == 0
+}
+
+// knowsPosition reports whether the reports show how far a partition is. The first ones that a new leader gets may be those of a replica
+// that lags, or that is still copying what preceded its start. So it needs a majority of the others, or one and the reports of all that run.
+func (p *movePlanner) knowsPosition(m *protocol.ClusterMap, id protocol.PartitionID) bool {
+	replicas, currentCount, awaitedCount := m.Partitions[id].Replicas, 0, 0
+	for _, replica := range replicas {
+		switch node := m.FindNode(replica); {
+		case p.progress.hasReached(replica, id, node.StartPosition):
+			currentCount++
+		case !p.progress.hasReached(replica, id, 0) && !node.Down && !node.Dead && node.Roles&protocol.RoleStorage != 0:
+			awaitedCount++
+		}
+	}
+	return currentCount > len(replicas)/2 || currentCount > 0 && awaitedCount == 0
 }
 
 func (p *movePlanner) checkLearnerCaughtUp(partition *protocol.Partition, id protocol.PartitionID, now time.Duration) bool {
