@@ -18,10 +18,22 @@ function buildPurchase(show: string, capacity: number, customerCount = 100_000):
   return { order: crypto.randomUUID(), show, customer: `customer:${customer}`, quantity, capacity, details: "" };
 }
 
+type Seller = Pick<Shop, "decide">;
+
+/** Repeats a command with its key, as an application must, if a slow machine has stalled two of its owners. */
+function repeatAfterLostOwners(shop: Shop): Seller {
+  const decide: Seller["decide"] = (purchase, options) =>
+    shop.decide(purchase, options).catch((error: TagstoreError) => {
+      if (error.code !== "outcome_unknown" || !error.message.includes("two processes stopped responding")) throw error;
+      return decide(purchase, { idempotencyKey: error.idempotencyKey });
+    });
+  return { decide };
+}
+
 /** Runs 16 buyers per shop until `isDone`. Every other one has its own key. */
-async function runBuyers(shops: Shop[], getPurchase: () => Purchase, isDone: (answers: Answer[]) => boolean) {
+async function runBuyers(shops: Seller[], getPurchase: () => Purchase, isDone: (answers: Answer[]) => boolean) {
   const answers: Answer[] = [];
-  const buyTickets = async (shop: Shop, hasKey: boolean) => {
+  const buyTickets = async (shop: Seller, hasKey: boolean) => {
     while (!isDone(answers)) {
       const purchase = getPurchase();
       const outcome = await shop.decide(purchase, { idempotencyKey: hasKey ? purchase.order : undefined });
@@ -41,9 +53,10 @@ test("workers at three gateways sell a show out, and its commands meet in one of
       return fetch(url, init);
     };
   };
-  const shops = await Promise.all(
+  const handles = await Promise.all(
     [0, 1, 2].map((index) => closeAfter(context, registerShop(createClient(index, { fetch: recordReplies(index) })))),
   );
+  const shops = handles.map(repeatAfterLostOwners);
   const capacity = 5000;
   const getPurchase = () => buildPurchase("show:hot", capacity, 2000);
   const answers = await runBuyers(shops, getPurchase, ({ length }) => length >= 4000);
