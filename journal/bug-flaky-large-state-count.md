@@ -11,6 +11,8 @@ The test reset its count at that answer. In 48 instrumented runs no worker creat
 
 **Test.** It passes 48 of 48 runs under the same load. Without `trustsDecide` it fails with 9,019,002 folded events.
 
-**Wrong guess.** That a failed append or an eviction had lost the state.
+**Second cause.** With two suites on two busy cores it still failed, with up to 17,793 events and no repeated execution. A stalled worker loses its session, and with it all states. So the bound is now two states per session. With 24 clusters on one core, 10 of 12 runs opened 2 to 5 sessions, and all 12 passed.
+
+**Wrong guess.** That a failed append or an eviction had lost the state in the first case.
 
 **Cost.** None.

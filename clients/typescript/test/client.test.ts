@@ -114,10 +114,19 @@ test("concurrent appends reach a limit exactly", async () => {
 
 test("concurrent calls share requests and keep their own outcomes", async () => {
   const paths: string[] = [];
+  let hasFailure = false;
+  const sentKeys = new Set<string>();
   const client = createClient({
-    fetch: (url, init) => {
-      paths.push(new URL(String(url)).pathname);
-      return fetch(url, init);
+    attemptTimeoutMs: 60_000,
+    async fetch(url, init) {
+      // A slow cluster answers with transient errors. The resends that follow one do not count.
+      const keys = String(init?.body).match(/"idempotencyKey":".*?"/g);
+      if (!hasFailure || !keys?.every((key) => sentKeys.has(key))) paths.push(new URL(String(url)).pathname);
+      keys?.forEach((key) => sentKeys.add(key));
+      const response = await fetch(url, init);
+      const text = await response.text();
+      hasFailure ||= /"code":"(outcome_unknown|unavailable|overloaded)"/.test(text);
+      return new Response(text, response);
     },
   });
   const largeEvent = { type: "Large", tags: ["large"], data: "x".repeat(900_000) };

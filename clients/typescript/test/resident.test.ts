@@ -20,10 +20,11 @@ const ACTIONS = {
 };
 
 async function registerSeatMap(context: TestContext, name: string, options?: RegisterOptions) {
-  const counts = { foldedEvents: 0, replyLength: 0, executionCount: 0 };
+  const counts = { foldedEvents: 0, replyLength: 0, executionCount: 0, sessionCount: 0 };
   const client = createClient<Event>(0, {
     fetch(url, init) {
       if (String(url).includes("/tasks/")) counts.replyLength += String(init!.body).length;
+      if (String(url).endsWith("/v1/workers")) counts.sessionCount++;
       return fetch(url, init);
     },
   });
@@ -69,9 +70,10 @@ test("with trustsDecide, a decision on a large state costs only its events", asy
     outcomes.map((_, index) => 4001 + index),
   );
   // Each event is folded into the working state and, at any later time, into the committed one, so the count includes
-  // the first decision. Only a failed append, which repeats an execution, makes the worker build a further state.
+  // the first decision. Further states need a stall: a new session has none, and a failed append repeats an execution.
   const [eventCount, repeatedCount] = [5001, counts.executionCount - 1001];
-  assert.ok(counts.foldedEvents <= 2 * eventCount + repeatedCount * (eventCount + 1), JSON.stringify(counts));
+  const stateCount = 2 * counts.sessionCount + repeatedCount;
+  assert.ok(counts.foldedEvents <= stateCount * eventCount + repeatedCount, JSON.stringify(counts));
   assert.ok(counts.replyLength <= 200 * (1000 + repeatedCount), JSON.stringify(counts));
 });
 
