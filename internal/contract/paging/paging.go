@@ -39,8 +39,8 @@ const (
 	sequentialPageCount = 4
 )
 
-// ErrNoReadAhead is the result of a Source.ReadRange that would have to wait for memory. It must not wait, since the
-// later ranges of its own read may hold that memory. The read releases them, and continues with Source.ReadPage.
+// ErrNoReadAhead is the result of a Source.ReadRange that would have to wait for memory or admission. It must not wait,
+// since its own read may hold the memory that it, or the admitted reads, need. The read releases them, and continues with Source.ReadPage.
 var ErrNoReadAhead = errors.New("no memory is free for a page that is read ahead")
 
 // ReadPageFunc reads one page. It must be safe for concurrent use, and may retain its argument.

@@ -153,12 +153,18 @@ func (s *Server) newPageReader(ctx context.Context, account *readbudget.Account)
 	var hasPage atomic.Bool
 	return func(request *dcb.ReadRequest) (dcb.ReadPage, error) {
 		timeout, submit := creditTimeout, account.BindLane(s.selectLane(&s.unaryCallCount))
-		if hasPage.Load() {
+		isAhead := account.IsReadAhead(request)
+		if isAhead {
+			// The holders of all credit may wait for the pages of this read. A negative timeout has already expired.
+			timeout = -1
+		} else if hasPage.Load() {
 			timeout = 0
 		}
 		page, err := runCallWithCreditTimeout(ctx, s.pools.reads, estimateReadCost(request), timeout, submit, request, dcb.CodeUnavailable)
 		if err == nil {
 			hasPage.Store(true)
+		} else if isAhead && dcb.GetCode(err) == dcb.CodeOverloaded {
+			err = paging.ErrNoReadAhead
 		}
 		return page, err
 	}

@@ -9,7 +9,17 @@
 // read waits for a full page, which slow clients may hold, only if that pool is used up too.
 //
 // Either reservation is only a start. The lane extends it before it keeps a reply or decodes an event. If that is refused,
-// the read releases all that it has, waits for the amount that it has found to need, and is repeated. Nobody waits while holding a page.
+// the read releases all that it has, waits for the amount that it has found to need, and is repeated.
+//
+// # Order of acquisition
+//
+//  1. The admission of a call: credit of the API's pool of reads, or a read slot of the subscription hub.
+//  2. A page, or the reservation of an update.
+//  3. The lane, and then the client. Neither waits for 1 or 2, and a stalled client is aborted.
+//
+// A caller waits only for something later than all that it holds. A sequential read releases its page before it requests the next.
+// A read with ranges holds pages throughout, so a range waits for neither 1 nor 2. It fails with paging.ErrNoReadAhead,
+// which must not be retried. Only a backup takes its page before its admission, and it is refused if that takes over 200 ms.
 package readbudget
 
 import (
@@ -98,6 +108,12 @@ func (a *Account) Close() {
 
 // DisableTimeout makes reads wait for memory until their contexts end.
 func (a *Account) DisableTimeout() { a.hasNoTimeout.Store(true) }
+
+// IsReadAhead reports whether request is a running range of DeliverPages, which must not wait for admission or memory.
+func (a *Account) IsReadAhead(request *dcb.ReadRequest) bool {
+	_, isAhead := a.aheadRequests.Load(request)
+	return isAhead
+}
 
 // AcquireFullPage waits for the credit of one full page. Close releases it at the latest.
 func (a *Account) AcquireFullPage(ctx context.Context) error {
@@ -231,7 +247,7 @@ func (a *Account) awaitFullRead(lane backend.Backend, call backend.ReadCall, cos
 		timeout = 0
 	}
 	var err error
-	if _, isAhead := a.aheadRequests.Load(call.Request); !isAhead {
+	if !a.IsReadAhead(call.Request) {
 		err = a.fullPages.Acquire(cmp.Or(call.Context, context.Background()), cost, timeout)
 	} else if !a.fullPages.TryAcquire(cost) {
 		err = paging.ErrNoReadAhead

@@ -10,10 +10,14 @@
 //
 // Follower and Fanout decide what each update contains. The rest of the package drives them
 // with goroutines, and the simulator drives them without.
+//
+// A subscriber's own read takes a slot of Hub.readSlots and then a page, in the order that package readbudget
+// defines. A range that is read ahead takes no slot, and the tail waits neither for a slot nor for a subscriber.
 package subscription
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -22,6 +26,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/contract/paging"
 	"github.com/wildgate/tagstore/internal/runtime/memory"
 	"github.com/wildgate/tagstore/internal/server/readbudget"
 )
@@ -33,7 +38,7 @@ const (
 	heartbeatInterval = 3 * checkpointInterval
 	// minSharingSubscribers is the number of caught-up subscribers from which they share the tail.
 	minSharingSubscribers = 16
-	// maxConcurrentCalls bounds the backend calls of all subscribers together.
+	// maxConcurrentCalls bounds the sequential reads of all subscribers together, and separately their requests for a head.
 	maxConcurrentCalls = 256
 	// A transient backend error is retried every retryDelay until retryTimeout.
 	retryDelay   = 100 * time.Millisecond
@@ -46,7 +51,8 @@ type Hub struct {
 	lanes      []backend.Backend
 	budget     *readbudget.Budget
 	tailMemory *memory.Share
-	callSlots  *semaphore.Weighted
+	// The holders of readSlots may wait for memory, which must not delay the start of other subscriptions.
+	readSlots, headSlots *semaphore.Weighted
 
 	mutex sync.Mutex
 	// tail is nil when no subscriber is caught up.
@@ -55,7 +61,10 @@ type Hub struct {
 
 // NewHub returns a hub that reads from lanes. The tail reads within budget, and queues events within tailMemory.
 func NewHub(lanes []backend.Backend, budget *readbudget.Budget, tailMemory *memory.Share) *Hub {
-	return &Hub{lanes: lanes, budget: budget, tailMemory: tailMemory, callSlots: semaphore.NewWeighted(maxConcurrentCalls)}
+	return &Hub{
+		lanes: lanes, budget: budget, tailMemory: tailMemory,
+		readSlots: semaphore.NewWeighted(maxConcurrentCalls), headSlots: semaphore.NewWeighted(maxConcurrentCalls),
+	}
 }
 
 // Subscribe calls deliver with consecutive updates until ctx ends or an error
@@ -66,7 +75,7 @@ func (h *Hub) Subscribe(ctx context.Context, account *readbudget.Account, reques
 	if err := request.Validate(); err != nil {
 		return err
 	}
-	head, err := callWithRetries(ctx, h, h.selectLane().SubmitCounts, &dcb.CountRequest{})
+	head, err := callWithRetries(ctx, h.headSlots, h.selectLane().SubmitCounts, &dcb.CountRequest{})
 	if err != nil {
 		return err
 	}
@@ -107,16 +116,21 @@ func (h *Hub) releaseTail() {
 	}
 }
 
+// callWithRetries holds one of slots, unless that is nil, during each attempt.
 func callWithRetries[Request, Result any](
-	ctx context.Context, h *Hub, submit func([]backend.Call[Request, Result]), request Request,
+	ctx context.Context, slots *semaphore.Weighted, submit func([]backend.Call[Request, Result]), request Request,
 ) (result Result, err error) {
 	for deadline := time.Now().Add(retryTimeout); ; time.Sleep(retryDelay) {
-		if err := h.callSlots.Acquire(ctx, 1); err != nil {
-			return result, err
+		if slots != nil {
+			if err := slots.Acquire(ctx, 1); err != nil {
+				return result, err
+			}
 		}
 		result, err = backend.Await(ctx, submit, request, dcb.CodeUnavailable)
-		h.callSlots.Release(1)
-		if !dcb.GetCode(err).IsTransient() || ctx.Err() != nil || time.Now().After(deadline) {
+		if slots != nil {
+			slots.Release(1)
+		}
+		if !dcb.GetCode(err).IsTransient() || errors.Is(err, paging.ErrNoReadAhead) || ctx.Err() != nil || time.Now().After(deadline) {
 			return result, err
 		}
 	}

@@ -36,11 +36,15 @@ func (s *subscriber) readUpTo(ctx context.Context, head uint64, getHead func() u
 	if s.cursor >= head {
 		return nil
 	}
+	readPage := func(request *dcb.ReadRequest) (dcb.ReadPage, error) {
+		return callWithRetries(ctx, s.hub.readSlots, s.account.BindLane(s.hub.selectLane()), request)
+	}
+	// The holders of all slots may wait for the pages of this read. The budget's paging.Reader bounds the ranges instead.
 	readRange := func(request *dcb.ReadRequest) (dcb.ReadPage, error) {
-		return callWithRetries(ctx, s.hub, s.account.BindLane(s.hub.selectLane()), request)
+		return callWithRetries(ctx, nil, s.account.BindLane(s.hub.selectLane()), request)
 	}
 	source := paging.Source{GetHead: getHead, ReadRange: readRange, ReadPage: func(request *dcb.ReadRequest) (dcb.ReadPage, error) {
-		return s.readWithHeartbeats(readRange, request)
+		return s.readWithHeartbeats(readPage, request)
 	}}
 	return s.account.DeliverPages(s.BuildRead(head), source, func(page dcb.ReadPage) error {
 		return s.deliverUpdate(dcb.Update{Events: page.Events, Position: page.Position})
