@@ -14,7 +14,7 @@ A replay proves a difference only if it has seen the states of the commit. So af
 |---|---|---|
 | Equal events | Any | Duplicate |
 | Other events, or none | No | `idempotency_key_reused` |
-| Equal types, tags and quantities, and the commit is erased | Yes | Duplicate. The store compares erased events in the same way after a restore |
+| Equal types, tags, quantities and [remaining data](bug-replay-ignores-intact-data.md), and the commit is erased | Yes | Duplicate. The store compares erased events in the same way after a restore |
 | Anything else | Yes | `outcome_unknown` with the positions, and a message that names the cause |
 
 **Options that were rejected.**
@@ -23,7 +23,7 @@ A replay proves a difference only if it has seen the states of the commit. So af
 - Counting any erased event in a fold as a reason for doubt. One old erasure would make every reuse of a key on that item unknown for good.
 - Keeping a keyed command hash through the erasure. It would be exact, but needs a new row format, helps no key that is already erased, and backups may hold no digest.
 
-**What remains.** In the third row, a command that differs only in data is acknowledged. In the last one the information no longer exists.
+**What remains.** In the third row, a command that differs only in erased data is acknowledged. In the last one the information no longer exists.
 A command whose rule has changed since its commit was erased gets `idempotency_key_reused`, as a plain append in a new form does.
 
 **Tests.** `TestRepeatedKeyAfterErasure`, `erasure.test.ts` (caller and worker), `test_erased_key_acknowledges_only_its_command`.

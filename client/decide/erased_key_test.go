@@ -98,3 +98,34 @@ func TestKnownBugOtherDataIsAcknowledgedAfterTheCommitAndItsFoldAreErased(t *tes
 	}
 	knownbug.Expect(t, decide.ErrResultUnavailable.Error(), err)
 }
+
+func TestRepeatedKeyComparesTheDataOfEventsThatAreNotErased(t *testing.T) {
+	store, ctx := tagstoretest.Start(t).Client, t.Context()
+	decider := newGreetingDecider(false)
+	decideGreeting := decider.Decide
+	decider.Decide = func(command greeting, states []decide.State) ([]dcb.Event, string, error) {
+		events, result, err := decideGreeting(command, states)
+		return append(events, dcb.Event{Type: "Logged", Data: []byte(command.Text)}), result, err
+	}
+	_, err := store.Append(ctx, dcb.AppendRequest{Events: []dcb.Event{{Type: "Named", Tags: []string{"ada"}, Data: []byte("Ada")}}})
+	require.NoError(t, err)
+	_, err = decide.RunCommand(ctx, store, decider, "key", greeting{Person: "ada", Text: "hello"})
+	require.NoError(t, err)
+	_, err = store.Erase(ctx, dcb.EraseRequest{Query: dcb.Query{Items: []dcb.QueryItem{{Tags: []string{"ada"}}}}, Confirm: true})
+	require.NoError(t, err)
+	handle, err := decide.Register(store, decider, decide.Options{})
+	require.NoError(t, err)
+	t.Cleanup(handle.Close)
+	for _, text := range []string{"hello", "bye"} {
+		_, runErr := decide.RunCommand(ctx, store, decider, "key", greeting{Person: "ada", Text: text})
+		_, handleErr := handle.DecideWithKey(ctx, "key", greeting{Person: "ada", Text: text})
+		for _, err := range []error{runErr, handleErr} {
+			if text == "hello" {
+				require.ErrorIs(t, err, decide.ErrResultUnavailable)
+			} else {
+				require.NotErrorIs(t, err, decide.ErrResultUnavailable)
+				require.Equal(t, dcb.CodeOutcomeUnknown, dcb.GetCode(err), err)
+			}
+		}
+	}
+}

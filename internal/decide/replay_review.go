@@ -1,6 +1,7 @@
 package decide
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -13,7 +14,8 @@ const unprovenRetryDelay = time.Minute
 
 // ReplayReview follows a replay that has not given the committed events. That proves another command only if the replay has
 // seen the states of the commit, which it has not if an event of its folds was erased since. The command then counts as
-// repeated if its append is erased too and has the same types, tags and quantities. Otherwise its outcome is unknown.
+// repeated if its append is erased too and has the same types, tags and quantities, and the same data in each event that is not erased.
+// Otherwise its outcome is unknown.
 type ReplayReview struct {
 	// Request is the next read.
 	Request dcb.ReadRequest
@@ -49,7 +51,7 @@ func (r *ReplayReview) CompleteRead(page *dcb.ReadPage, err error) (answer Answe
 	case err != nil:
 		return newStoredAnswer(KeyReused, r.original), true
 	case r.hasFoundErasure:
-		if len(page.Events) != 1 || !hasSameNamesAndQuantity(&page.Events[0].Event, &r.events[r.comparedCount]) {
+		if len(page.Events) != 1 || !matchesStoredEvent(&page.Events[0].Event, &r.events[r.comparedCount]) {
 			return r.buildUnprovenAnswer(), true
 		}
 		r.comparedCount++
@@ -76,8 +78,9 @@ func (r *ReplayReview) erasesReplayedEvent(event dcb.SequencedEvent) bool {
 	return isTombstone && erasure.Position < r.original.FirstPosition
 }
 
-func hasSameNamesAndQuantity(first, second *dcb.Event) bool {
-	return first.Type == second.Type && first.GetQuantity() == second.GetQuantity() && containsAll(first.Tags, second.Tags) && containsAll(second.Tags, first.Tags)
+func matchesStoredEvent(stored, replayed *dcb.Event) bool {
+	return stored.Type == replayed.Type && stored.GetQuantity() == replayed.GetQuantity() && (stored.Erased || bytes.Equal(stored.Data, replayed.Data)) &&
+		containsAll(stored.Tags, replayed.Tags) && containsAll(replayed.Tags, stored.Tags)
 }
 
 func (r *ReplayReview) buildUnprovenAnswer() Answer {

@@ -12,7 +12,7 @@ import type { FoldItem } from "./fold.js";
 import { toQueryItem, type EncodedDecision, type Rules } from "./rules.js";
 import { Guard, GuardedTotal } from "./total.js";
 import type { Transport } from "./transport.js";
-import type { Event, KeyStatus } from "./types.js";
+import type { KeyStatus } from "./types.js";
 
 type Commit = Extract<KeyStatus, { committed: true }>;
 
@@ -25,7 +25,7 @@ export interface Replay {
 /**
  * Decides on the log before `commit`. Other events prove another command only if the folds have the states of that commit,
  * which they lack if one of their events was erased since. The command then counts as the same if its append is erased
- * too and has the same types, tags and quantities.
+ * too and has the same types, tags and quantities, and the same data in each event that is not erased.
  */
 export async function replayCommand(
   client: Client,
@@ -52,7 +52,7 @@ export async function replayCommand(
   const isSame =
     commit.erased &&
     decision &&
-    (await hasSameNamesAndQuantities(client, decision.events, commit, call.signal).catch(ignoreRefusal));
+    (await matchesStoredEvents(client, JSON.parse(decision.eventsText), commit, call.signal).catch(ignoreRefusal));
   return isSame ? { verdict: "same", decision } : { verdict: "unknown" };
 }
 
@@ -88,17 +88,30 @@ async function hasLaterErasure(client: Client, command: PreparedCommand, commit:
   return false;
 }
 
-async function hasSameNamesAndQuantities(
+async function matchesStoredEvents(
   client: Client,
-  events: readonly Event[],
+  events: readonly WireEvent[],
   { firstPosition, lastPosition }: Commit,
   signal?: AbortSignal,
 ): Promise<boolean> {
   if (events.length !== lastPosition - firstPosition + 1) return false;
-  for (const [index, { type, tags = [], quantity = 1 }] of events.entries()) {
+  for (const [index, event] of events.entries()) {
+    const { type, tags = [], quantity = 1 } = event;
     const range = { after: firstPosition + index - 1, before: firstPosition + index + 1, clusterId: client.clusterId };
     const [stored] = (await client.read({ query: { items: [{ types: [type], tags }] }, ...range }, { signal })).events;
     if (!stored || (stored.quantity ?? 1) !== quantity || stored.tags?.some((tag) => !tags.includes(tag))) return false;
+    if (!stored.erased && normalizeData(encodeEvent(stored) as WireEvent) !== normalizeData(event)) return false;
   }
   return true;
+}
+
+/** A read returns bytes that are valid JSON as `data`, even if they were sent as `dataBase64`. */
+function normalizeData({ data, dataBase64 }: WireEvent): string {
+  if (!dataBase64) return JSON.stringify(data ?? null);
+  try {
+    const bytes = Uint8Array.from(atob(dataBase64), (character) => character.charCodeAt(0));
+    return JSON.stringify(JSON.parse(new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }).decode(bytes)));
+  } catch {
+    return `base64:${dataBase64}`;
+  }
 }

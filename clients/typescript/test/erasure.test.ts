@@ -175,3 +175,32 @@ test("commands whose fold keeps failing share its reads", async (context) => {
   assert.deepEqual(new Set(errors.map(({ code }) => code)), new Set(["decider_failed"]));
   assert.equal(foldCount, 2);
 });
+
+test("a repeated key compares the data of the events that are not erased", async () => {
+  const client = createClient<Event>(0, OPTIONS);
+  const names = client.defineFold<unknown>({ types: ["Named"], initialState: "", evolve: (_, { data }) => data ?? "" });
+  const encoders = [
+    (amount: number) => ({ amount }),
+    (amount: number) => new TextEncoder().encode(`[1, ${amount}]`),
+    (amount: number) => Uint8Array.of(255, amount),
+  ];
+  for (const [index, encodeData] of encoders.entries()) {
+    const tag = `payer-${index}`;
+    const payment = client.defineDecider({
+      name: tag,
+      query: (_: number) => [names.select(tag)],
+      decide: (amount, [name]) => ({
+        events: [
+          { type: "Paid", data: encodeData(amount) },
+          { type: "Greeted", tags: [tag], data: name },
+        ],
+        result: "paid",
+      }),
+    });
+    await client.append({ events: [{ type: "Named", tags: [tag], data: "Ada" }] });
+    await client.decide(payment, 10, { idempotencyKey: tag });
+    await client.erase({ query: { items: [{ tags: [tag] }] }, confirm: true });
+    assert.ok((await client.decide(payment, 10, { idempotencyKey: tag })).commit);
+    await assert.rejects(client.decide(payment, 90, { idempotencyKey: tag }), { code: "outcome_unknown" });
+  }
+});

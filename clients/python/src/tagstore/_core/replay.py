@@ -1,6 +1,7 @@
 """Tells whether a key has committed a command, if its receipt is erased or has another command hash."""
 
 import json
+from base64 import b64decode
 from collections.abc import Iterator, Sequence
 from contextlib import aclosing, contextmanager
 from typing import Literal, NamedTuple
@@ -30,7 +31,7 @@ async def replay_command(
 
     Other events prove another command only if the folds have the states of that commit, which they lack if one of
     their events was erased since. The command then counts as the same if its append is erased too and has the same
-    types, tags and quantities.
+    types, tags and quantities, and the same data in each event that is not erased.
     """
     decision, has_later_erasure = None, False
     with _suppress_refusal():
@@ -45,7 +46,7 @@ async def replay_command(
         return Replay("other")
     if decision and receipt.erased:
         with _suppress_refusal():
-            if await _has_same_names_and_quantities(session, json.loads(decision.body)["events"], receipt):
+            if await _matches_stored_events(session, json.loads(decision.body)["events"], receipt):
                 return Replay("same", decision)
     return Replay("unknown")
 
@@ -94,7 +95,7 @@ async def _has_later_erasure(session: Session, items: Sequence[TotalItem | FoldI
     return False
 
 
-async def _has_same_names_and_quantities(session: Session, events: list[Fields], receipt: Receipt) -> bool:
+async def _matches_stored_events(session: Session, events: list[Fields], receipt: Receipt) -> bool:
     if len(events) != receipt.last_position - receipt.first_position + 1:
         return False
     for position, event in enumerate(events, receipt.first_position):
@@ -103,7 +104,20 @@ async def _has_same_names_and_quantities(session: Session, events: list[Fields],
         stored = (await session.execute_request("read", encode_json({"query": query, **bounds})))["events"]
         if not stored or _get_tags_and_quantity(stored[0]) != _get_tags_and_quantity(event):
             return False
+        if not stored[0].get("erased") and _normalize_data(stored[0]) != _normalize_data(event):
+            return False
     return True
+
+
+def _normalize_data(fields: Fields) -> bytes:
+    """A read returns bytes that are valid JSON as `data`, even if they were sent as `dataBase64`."""
+    if not fields.get("dataBase64"):
+        return encode_json(fields.get("data"))
+    data = b64decode(fields["dataBase64"])
+    try:
+        return encode_json(json.loads(data.decode()))
+    except (ValueError, TagstoreError):
+        return data
 
 
 def _get_tags_and_quantity(fields: Fields) -> tuple[set[str], int]:
