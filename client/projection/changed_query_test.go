@@ -76,3 +76,18 @@ func TestInvalidQueryIsRefused(t *testing.T) {
 	definition.Query.Items = []dcb.QueryItem{{}}
 	require.Equal(t, dcb.CodeInvalidArgument, dcb.GetCode(projection.Run(t.Context(), tagstoretest.Start(t).Client, definition)))
 }
+
+func TestRefusedQueryCommitsNoSplit(t *testing.T) {
+	store := tagstoretest.Start(t).Client
+	_, err := store.Append(t.Context(), dcb.AppendRequest{Events: []dcb.Event{{Type: "Passed", Tags: []string{"show:1"}}}})
+	require.NoError(t, err)
+	definition := newCopier(0, acceptEvent)
+	require.NoError(t, runThroughNewInput(t, store, definition))
+	// The passed event belongs to only one of the members.
+	for index := range uint32(2) {
+		definition.Group = &dcb.Group{TagPrefix: "show:", MemberCount: 2, MemberIndex: index}
+		require.ErrorContains(t, runThroughNewInput(t, store, definition, "Passed"), "skipped the event at position 1,")
+		_, err = projection.GetCheckpoint(t.Context(), store, definition.Name)
+		require.NoError(t, err, "the projection must still have no group")
+	}
+}

@@ -138,12 +138,43 @@ func (p *pass) loadProgress(ctx context.Context, maySplit bool) error {
 		if !maySplit {
 			return latest.Split.newMismatchError()
 		}
-		err = commitSplit(ctx, p.store, &latest, p.Group)
+		if err = p.checkQuery(ctx, latest); err == nil {
+			err = commitSplit(ctx, p.store, &latest, p.Group)
+		}
 	}
 	if err == nil {
 		p.progress, err = readProgress(ctx, p.store, latest, p.Group)
 	}
 	return err
+}
+
+// checkQuery lets the store check a changed query before a split stops the running instances.
+// It covers the events of all members, since the split of one stops the predecessors of all.
+func (p *pass) checkQuery(ctx context.Context, latest checkpoint) error {
+	stored, err := readProgress(ctx, p.store, latest, nil)
+	if err != nil {
+		return err
+	}
+	whole := pass{Projection: p.Projection, progress: stored, store: p.store, signature: p.signature}
+	whole.Group = nil
+	start, isQueryChanged, err := whole.formatStart()
+	if err != nil || !isQueryChanged {
+		return err
+	}
+	for update, err := range p.store.Subscribe(ctx, client.SubscribeRequest{Query: p.Query, Cursor: start}) {
+		if dcb.GetCode(err) == dcb.CodeInvalidArgument {
+			return explainChangedQuery(err)
+		}
+		// An update at the start may precede the check. A later one follows, since a checkpoint event is after the position that it names.
+		if err != nil || update.Position > stored.start.Start {
+			return err
+		}
+	}
+	return errRestart
+}
+
+func explainChangedQuery(err error) error {
+	return fmt.Errorf("the query has changed since the checkpoint; restore it, rebuild under a new Name, or set SkipsEarlierEvents: %w", err)
 }
 
 // formatStart returns the cursor of the stored progress. With isQueryChanged, the store checks it for skipped events.
@@ -172,7 +203,7 @@ func (p *pass) followQuery(ctx context.Context) error {
 	}
 	for update, err := range p.store.Subscribe(ctx, client.SubscribeRequest{Query: p.Query, Group: p.Group, Cursor: start}) {
 		if isQueryChanged && dcb.GetCode(err) == dcb.CodeInvalidArgument {
-			return fmt.Errorf("the query has changed since the checkpoint; restore it, rebuild under a new Name, or set SkipsEarlierEvents: %w", err)
+			return explainChangedQuery(err)
 		} else if err != nil {
 			return classifyStoreError(err)
 		}
