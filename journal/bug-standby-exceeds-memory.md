@@ -8,7 +8,7 @@
 
 **Fix.** Pages and batches are charged by their decoded size, to the node's share for transfers. The source names that size in the header of its response, and the standby reserves it before it receives the message.
 If it does not fit, the standby ends the request and repeats it once it does. Only the next page to commit may exceed the window, so a copy cannot deadlock.
-A source of the previous release names no size, and each of its pages reserves 12 MiB until it has arrived.
+A source of the previous release names no size, so [its pages reserve an upper bound](bug-standby-of-earlier-source-is-slow.md).
 
 | Option | Why not |
 |---|---|

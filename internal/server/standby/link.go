@@ -32,6 +32,9 @@ const (
 
 // endpoint is one address of a cluster. Addresses that the cluster advertises are never used, since another region may not reach them.
 type endpoint struct {
+	// hasSmallUnannouncedPages is set if the latest page had no announced size, and at most smallPageBytes.
+	hasSmallUnannouncedPages atomic.Bool
+
 	tagstorev1.BackupClient
 	address, token string
 	connection     *grpc.ClientConn

@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/status"
 
 	"github.com/wildgate/tagstore/internal/server/transfer"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
@@ -19,20 +21,39 @@ import (
 // unannouncedPageBytes is assumed for a source of the first release with standbys. It covers a full page that ends with the largest append.
 const unannouncedPageBytes = 12 << 20
 
+// smallPageBytes covers the usual page of a transfer.RangeReader.
+const smallPageBytes = 3 << 19
+
 // readAnnouncedPage calls reserve between the header of the response and its message. See transfer.RangeReader.ReadPage.
 func (e *endpoint) readAnnouncedPage(ctx context.Context, request *tagstorev1.ReadAppendsRequest, reserve func(decodedBytes int64) bool) (*tagstorev1.ReadAppendsResponse, error) {
+	// Reserving unannouncedPageBytes for each page would leave few requests in flight. gRPC refuses a larger message before it decodes it.
+	if e.hasSmallUnannouncedPages.Load() {
+		page, err := e.receivePage(ctx, request, reserve, smallPageBytes, grpc.MaxCallRecvMsgSize(smallPageBytes))
+		if status.Code(err) != codes.ResourceExhausted {
+			return page, tagstorev1.FromGRPCError(err)
+		}
+		e.hasSmallUnannouncedPages.Store(false)
+	}
+	page, err := e.receivePage(ctx, request, reserve, unannouncedPageBytes)
+	return page, tagstorev1.FromGRPCError(err)
+}
+
+// receivePage reserves decodedBytes unless the source announces a size.
+func (e *endpoint) receivePage(ctx context.Context, request *tagstorev1.ReadAppendsRequest, reserve func(decodedBytes int64) bool,
+	decodedBytes int64, options ...grpc.CallOption,
+) (*tagstorev1.ReadAppendsResponse, error) {
 	ctx, cancel := context.WithCancel(addToken(ctx, e.token))
 	defer cancel()
-	stream, err := e.connection.NewStream(ctx, &grpc.StreamDesc{}, tagstorev1.Backup_ReadAppends_FullMethodName)
+	stream, err := e.connection.NewStream(ctx, &grpc.StreamDesc{}, tagstorev1.Backup_ReadAppends_FullMethodName, options...)
 	if err == nil {
 		err = stream.SendMsg(request)
 	}
 	if err != nil {
-		return nil, tagstorev1.FromGRPCError(err)
+		return nil, err
 	}
 	// A failed call has no header, and RecvMsg returns its error.
-	if header, _ := stream.Header(); header != nil {
-		decodedBytes := int64(unannouncedPageBytes)
+	header, _ := stream.Header()
+	if header != nil {
 		for _, value := range header.Get(transfer.DecodedBytesHeader) {
 			if announced, err := strconv.ParseUint(value, 10, 32); err == nil {
 				decodedBytes = int64(announced)
@@ -43,7 +64,11 @@ func (e *endpoint) readAnnouncedPage(ctx context.Context, request *tagstorev1.Re
 		}
 	}
 	page := new(tagstorev1.ReadAppendsResponse)
-	return page, tagstorev1.FromGRPCError(stream.RecvMsg(page))
+	if err := stream.RecvMsg(page); err != nil {
+		return nil, err
+	}
+	e.hasSmallUnannouncedPages.Store(len(header.Get(transfer.DecodedBytesHeader)) == 0 && page.SizeVT() <= smallPageBytes)
+	return page, nil
 }
 
 // monitoredCredentials stores the time of each read of its connections in receivedAt.
