@@ -9,8 +9,13 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/server/transfer"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
 // The values of ImportOptions.EqualEvents.
@@ -43,25 +48,37 @@ func (s *Store) ImportLines(ctx context.Context, input io.ReadSeeker, options Im
 		return Summary{}, explainUnchangedStore(err)
 	}
 	var eventCount uint64
+	refusalCount, hasEarlierNode := 0, false
 	for progressTime := time.Now(); ; time.Sleep(retryDelay) {
 		importedCount := file.storedEvents.importedCount
 		summary, err := s.planAndWrite(ctx, file)
 		eventCount += summary.EventCount
 		if summary.EventCount > 0 || file.storedEvents.importedCount > importedCount {
-			progressTime = time.Now()
+			progressTime, refusalCount, hasEarlierNode = time.Now(), 0, false
+		}
+		if errors.Is(err, errRefusedPlan) {
+			refusalCount, hasEarlierNode = refusalCount+1, hasEarlierNode || errors.Is(err, errEarlierNode)
+			s.gatewayIndex.Add(1)
 		}
 		switch {
 		case err == nil:
 			return Summary{EventCount: eventCount, SkippedCount: file.eventCount - eventCount, Position: summary.Position}, nil
 		case !errors.Is(err, errOutdatedPlan):
 			return Summary{EventCount: eventCount, SkippedCount: summary.SkippedCount}, err
+		case hasEarlierNode && refusalCount >= 2*max(len(s.Client.Gateways()), len(s.Endpoints)): // The period of selectAddress.
+			return Summary{EventCount: eventCount}, file.explainEarlyEnd(errEarlierNode)
 		case time.Since(progressTime) > retryTimeout:
 			return Summary{EventCount: eventCount}, fmt.Errorf("no progress for %v: %w", retryTimeout, err)
 		}
 	}
 }
 
-var errOutdatedPlan = errors.New("another import has written since the comparison with the store, or the sequencer's leader runs an earlier release")
+var (
+	errOutdatedPlan = errors.New("another import has written since the comparison with the store, or the sequencer's leader runs an earlier release")
+	errRefusedPlan  = fmt.Errorf("%w", errOutdatedPlan)
+	errEarlierNode  = errors.New("an online import of lines without keys requires a leader and a gateway of this release, but a node runs an earlier one; " +
+		"finish the upgrade, and then repeat the command")
+)
 
 // planAndWrite fails with errOutdatedPlan if it must be repeated.
 func (s *Store) planAndWrite(ctx context.Context, file *importFile) (Summary, error) {
@@ -88,6 +105,9 @@ func (s *Store) planAndWrite(ctx context.Context, file *importFile) (Summary, er
 		return s.importExclusively(ctx, write, plan)
 	}
 	summary, err := s.writeOnline(ctx, plan)
+	if errors.Is(err, errRefusedPlan) && s.detectEarlierNode(ctx, state) {
+		err = errors.Join(err, errEarlierNode)
+	}
 	if err == nil {
 		state, err = s.GetRestoreState(ctx)
 		summary.Position = state.GetHead()
@@ -103,11 +123,33 @@ func (s *Store) writeOnline(ctx context.Context, plan *importPlan) (Summary, err
 	}
 	file.mayHaveWritten = true
 	summary, err := s.writeLines(ctx, plan, writeFence{restoreVersion: rand.Uint64() | protocol.PlanIDBit, planPosition: plan.position})
+	if dcb.GetCode(err) == dcb.CodeFenced {
+		return summary, errRefusedPlan
+	}
 	// A duplicate may be the line of another file, with another receipt.
-	if err == nil && summary.EventCount < plan.newEventCount || dcb.GetCode(err) == dcb.CodeFenced || errors.Is(err, errOtherFile) {
+	if err == nil && summary.EventCount < plan.newEventCount || errors.Is(err, errOtherFile) {
 		err = errOutdatedPlan
 	}
 	return summary, err
+}
+
+// detectEarlierNode reports whether the refusal of a plan for the state planned involves a node of the sixth release.
+// Such a leader refuses every plan, and such a gateway drops its position.
+func (s *Store) detectEarlierNode(ctx context.Context, planned *tagstorev1.RestoreState) bool {
+	state, err := s.GetRestoreState(ctx)
+	if err != nil || state.Version != planned.Version || state.SourceId != 0 || state.Standby != nil {
+		return false
+	}
+	// Nothing has been written that could outdate the plan.
+	if state.Head == planned.Head {
+		return true
+	}
+	var header metadata.MD
+	err = s.retryOnGateways(ctx, func(ctx context.Context, service tagstorev1.BackupClient, _ func()) error {
+		_, err := service.ReadAppends(ctx, &tagstorev1.ReadAppendsRequest{After: state.Head - 1, Through: state.Head, OmitsIntactAppends: true}, grpc.Header(&header))
+		return err
+	})
+	return err == nil && len(header.Get(transfer.DecodedBytesHeader)) == 0
 }
 
 func (f *importFile) explainEarlyEnd(err error) error {
