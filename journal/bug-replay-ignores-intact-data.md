@@ -11,3 +11,4 @@
 **Tests.** `TestRepeatedKeyComparesTheDataOfEventsThatAreNotErased`, `test_erased_key_compares_the_data_that_is_not_erased`, `erasure.test.ts`.
 
 **Cost.** No further request. The same command gets `outcome_unknown` if it copies erased data into an event that is not erased.
+`TestNoDecisionCommitsOnErasedData` has such a command, and now computes which of the two answers it must get.

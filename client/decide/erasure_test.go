@@ -114,9 +114,27 @@ func runDonations(t *testing.T, decider decide.Decider[int, string], options dec
 	}
 	require.True(t, slices.ContainsFunc(page.Events, func(event dcb.SequencedEvent) bool { return event.Erased }))
 
+	// The "Seen" event of the first donation is not erased. A replay gives its data only if no later erasure has changed the sums.
+	status, err := store.Client.LookupKey(t.Context(), dcb.KeyRequest{IdempotencyKey: "1"})
+	require.NoError(t, err)
+	campaignSum, donorSum := 0, 0
+	for _, event := range page.Events[:status.FirstPosition-1] {
+		if event.Type == "Donated" {
+			campaignSum += parseAmount(&event.Event)
+			if slices.Contains(event.Tags, formatDonor(1)) {
+				donorSum += parseAmount(&event.Event)
+			}
+		}
+	}
 	outcome, err := handle.DecideWithKey(t.Context(), "1", 1)
-	require.ErrorIs(t, err, decide.ErrResultUnavailable)
-	require.True(t, outcome.Committed)
+	require.Equal(t, status.FirstPosition, outcome.FirstPosition)
+	if string(page.Events[status.LastPosition-1].Data) == fmt.Sprint(campaignSum, donorSum) {
+		require.ErrorIs(t, err, decide.ErrResultUnavailable)
+		require.True(t, outcome.Committed)
+	} else {
+		require.NotErrorIs(t, err, decide.ErrResultUnavailable)
+		require.Equal(t, dcb.CodeOutcomeUnknown, dcb.GetCode(err), err)
+	}
 }
 
 func TestFoldsReceiveTheErasedFlag(t *testing.T) {
