@@ -79,7 +79,7 @@ func (p *copierPlanner) planChange(o copierObservation) *protocol.StandbyChange 
 		p.reachedAt = o.now
 	}
 	stallDuration := min(o.sampledAt.Sub(p.stalledAt), o.now.Sub(o.receivedAt))
-	downIndex := slices.IndexFunc(o.copiers, func(id protocol.NodeID) bool { return id != p.node && isDown(o.clusterMap, id) })
+	downIndex := slices.IndexFunc(o.copiers, func(id protocol.NodeID) bool { return id != p.node && cannotCopy(o.clusterMap, id) })
 	switch {
 	case o.now.Sub(p.reachedAt) >= p.stallTimeout:
 		return &protocol.StandbyChange{Action: protocol.ActionRemoveCopier, Copier: p.node}
@@ -99,9 +99,10 @@ func (p *copierPlanner) planChange(o copierObservation) *protocol.StandbyChange 
 	return nil
 }
 
-func isDown(clusterMap *protocol.ClusterMap, id protocol.NodeID) bool {
+// cannotCopy reports whether the node id runs no planner that could remove it.
+func cannotCopy(clusterMap *protocol.ClusterMap, id protocol.NodeID) bool {
 	node := clusterMap.FindNode(id)
-	return node == nil || node.Down
+	return node == nil || node.Down || node.Roles&protocol.RoleGateway == 0
 }
 
 func (p *copierPlanner) observeCopiers(o copierObservation) {
@@ -156,7 +157,7 @@ func (s *session) maintainCopiers(ctx context.Context) {
 		}
 		if change := planner.planChange(o); change != nil {
 			if change.Action == protocol.ActionRemoveCopier {
-				if o.isReachable && !isDown(o.clusterMap, change.Copier) && !s.confirmStall(ctx, o.ownHead) {
+				if o.isReachable && !cannotCopy(o.clusterMap, change.Copier) && !s.confirmStall(ctx, o.ownHead) {
 					continue
 				}
 				s.config.Logger.Warn("removing a copier of the standby, because it is down, does not reach the source, or has stopped the head", "node", change.Copier, "head", o.ownHead)

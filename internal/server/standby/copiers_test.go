@@ -3,6 +3,8 @@ package standby
 import (
 	"context"
 	"log/slog"
+	"net"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -39,7 +41,7 @@ func newPlannerHarness() *plannerHarness {
 		now: time.Unix(1e9, 0), clusterMap: &protocol.ClusterMap{}, copiers: []protocol.NodeID{"a", "b", "c"}, ownHead: stripeLength, sourceHead: 2 * stripeLength, isReachable: true,
 	}}
 	for _, id := range h.copierObservation.copiers {
-		h.clusterMap.Nodes = append(h.clusterMap.Nodes, protocol.Node{NodeInfo: protocol.NodeInfo{ID: id}})
+		h.clusterMap.Nodes = append(h.clusterMap.Nodes, protocol.Node{NodeInfo: protocol.NodeInfo{ID: id, Roles: protocol.RoleGateway}})
 	}
 	h.planAfter(0)
 	return h
@@ -117,6 +119,25 @@ func TestDownCopierIsRemovedAtOnceAndARemovedOneWaits(t *testing.T) {
 	require.Equal(t, added, h.planAfter(rejoinDelay))
 }
 
+func TestCopierWithoutTheGatewayRoleIsRemovedAtOnce(t *testing.T) {
+	h := newPlannerHarness()
+	h.clusterMap.Nodes[1].Roles = protocol.RoleStorage
+	require.Equal(t, &protocol.StandbyChange{Action: protocol.ActionRemoveCopier, Copier: "b"}, h.planAfter(0))
+}
+
+func TestKeepalivePingIsNoPartOfAPage(t *testing.T) {
+	var receivedAt atomic.Pointer[time.Time]
+	near, far := net.Pipe()
+	defer near.Close()
+	const pingBytes, segmentBytes = 17, 536
+	for _, byteCount := range []int{pingBytes, segmentBytes} {
+		go func() { _, _ = far.Write(make([]byte, byteCount)) }()
+		_, err := monitoredConnection{near, &receivedAt}.Read(make([]byte, segmentBytes))
+		require.NoError(t, err)
+		require.Equal(t, byteCount == segmentBytes, receivedAt.Load() != nil)
+	}
+}
+
 // slowSource serves a page after pageDelay.
 type slowSource struct {
 	pageDelay time.Duration
@@ -147,7 +168,7 @@ func TestCopierIsRemovedOnlyIfItIsSlowerThanTheSource(t *testing.T) {
 			state, view, archive := backend.RestoreState{Restore: protocol.Restore{Standby: &protocol.Standby{}}}, &protocol.View{Map: &protocol.ClusterMap{}}, &removalRecorder{}
 			for index := range protocol.MaxCopierCount {
 				id := protocol.NodeID(rune('b' + index))
-				state.Standby.Copiers, view.Map.Nodes = append(state.Standby.Copiers, id), append(view.Map.Nodes, protocol.Node{NodeInfo: protocol.NodeInfo{ID: id}})
+				state.Standby.Copiers, view.Map.Nodes = append(state.Standby.Copiers, id), append(view.Map.Nodes, protocol.Node{NodeInfo: protocol.NodeInfo{ID: id, Roles: protocol.RoleGateway}})
 			}
 			s := &session{Follower: NewFollower(Config{Node: "a", Archive: archive, GetView: func() *protocol.View { return view }, Logger: slog.New(slog.DiscardHandler)})}
 			ctx, cancel := context.WithTimeout(t.Context(), 5*commitInterval)

@@ -1,6 +1,7 @@
 package standby_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/backup"
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -32,6 +34,12 @@ func TestStandbyReportsAnEventThatOnlyItsRestoredSourceHasErased(t *testing.T) {
 	require.NoError(t, follower.followSource(restored.getLink()))
 
 	follower.waitForProblem("the event at position 3,")
+	served, err := follower.Read(t.Context(), dcb.ReadRequest{})
+	require.NoError(t, err)
+	if !served.Events[2].Erased {
+		err = errors.New("the standby serves the erased data")
+	}
+	knownbug.Expect(t, "serves the erased data", err)
 	follower.stopNode()
 	follower.startNode()
 	follower.waitForProblem("the event at position 3,")

@@ -71,7 +71,7 @@ func (e *endpoint) receivePage(ctx context.Context, request *tagstorev1.ReadAppe
 	return page, nil
 }
 
-// monitoredCredentials stores the time of each read of its connections in receivedAt.
+// monitoredCredentials stores the time of each read of page data in receivedAt.
 type monitoredCredentials struct {
 	credentials.TransportCredentials
 	receivedAt *atomic.Pointer[time.Time]
@@ -89,6 +89,9 @@ func (c monitoredCredentials) ClientHandshake(ctx context.Context, authority str
 	return monitoredConnection{connection, c.receivedAt}, info, nil
 }
 
+// maxControlBytes covers the few HTTP/2 control frames that arrive together on an idle connection, such as a keepalive ping.
+const maxControlBytes = 64
+
 type monitoredConnection struct {
 	net.Conn
 	receivedAt *atomic.Pointer[time.Time]
@@ -96,7 +99,7 @@ type monitoredConnection struct {
 
 func (c monitoredConnection) Read(buffer []byte) (int, error) {
 	byteCount, err := c.Conn.Read(buffer)
-	if byteCount > 0 {
+	if byteCount > maxControlBytes {
 		c.receivedAt.Store(new(time.Now()))
 	}
 	return byteCount, err
