@@ -180,3 +180,5 @@ The files `bug-*.md` are not listed. Each has one bug's symptom, cause, fix and 
 - [The last figures of the record write path](runs-record-path.md)
 - [The columnar write path on 48 machines](columnar-on-48-machines.md)
 - [Where the time goes](time-breakdown.md)
+- [What the fixes since the sixth release cost](cost-of-the-fixes.md)
+- [Audit of fields that a copy or comparison omits](audit-omitted-fields.md)

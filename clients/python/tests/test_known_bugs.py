@@ -1,4 +1,4 @@
-"""Each test asserts the right behaviour, and is expected to fail. docs/known-issues.md lists them."""
+"""Each test asserts the right behaviour, and is expected to fail. README.md lists them."""
 
 import asyncio
 from contextlib import suppress

@@ -108,7 +108,7 @@ test("a command refreshes all its outdated folds together", async () => {
   assert.deepEqual([result, executionCount], [80, 3]);
 });
 
-// docs/known-issues.md lists this test. The append should commit.
+// README.md lists this test. The append should commit.
 test("known bug: an upload that advances times out", async (context) => {
   const server = createServer(async (request, response) => {
     try {

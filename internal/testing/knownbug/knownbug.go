@@ -1,4 +1,4 @@
-// Package knownbug marks a test of an open bug as expected to fail. docs/known-issues.md lists each such test.
+// Package knownbug marks a test of an open bug as expected to fail. README.md lists each such test.
 package knownbug
 
 import "strings"
@@ -18,7 +18,7 @@ func Expect(t Reporter, symptom string, checkError error) {
 	case symptom == "":
 		t.Fatalf("symptom is empty, and would match every error")
 	case checkError == nil:
-		t.Fatalf("the known bug with symptom %q did not occur: if it is fixed, assert the check and remove the known issue from docs/known-issues.md", symptom)
+		t.Fatalf("the known bug with symptom %q did not occur: if it is fixed, assert the check and remove the known issue from README.md", symptom)
 	case !strings.Contains(checkError.Error(), symptom):
 		t.Fatalf("expected the known symptom %q, got another failure: %v", symptom, checkError)
 	default:
