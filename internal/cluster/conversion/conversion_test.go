@@ -110,7 +110,7 @@ func TestConversionWithoutSpaceChangesNothing(t *testing.T) {
 // findRequiredSpace returns the least free space that CheckSpace accepts.
 func (n *testNode) findRequiredSpace() uint64 {
 	return uint64(sort.Search(1<<30, func(freeBytes int) bool {
-		return CheckSpace(&limitedFS{n.mountDisk(), []uint64{uint64(freeBytes)}}, "/replica") == nil
+		return CheckSpace(&limitedFS{n.mountDisk(), []uint64{uint64(freeBytes)}}, "/replica", true) == nil
 	}))
 }
 

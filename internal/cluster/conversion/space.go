@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// A node starts only if its conversion is expected to leave spareBytes free. The start itself uses
-	// a part of them, so the conversion requires only minFreeBytes, and stops when fewer are free.
+	// The first start requires that the conversion is expected to leave spareBytes free. It uses a part of them
+	// itself, so later starts and the conversion require only minFreeBytes. The conversion stops when fewer are free.
 	spareBytes   = 3 * segmentBytes
 	minFreeBytes = segmentBytes
 	// logGrowthPercent covers the headers of blocks, and their smaller units of compression.
@@ -22,7 +22,13 @@ const (
 )
 
 // CheckSpace returns an error if the storage directory has data of an earlier format, and its disk lacks the space to convert that.
-func CheckSpace(fs vfs.FS, directory string) error { return checkSpace(fs, directory, spareBytes) }
+// isFirstStart is set while the earlier release still opens the data directory. Any later start follows one that has used a part of spareBytes.
+func CheckSpace(fs vfs.FS, directory string, isFirstStart bool) error {
+	if isFirstStart {
+		return checkSpace(fs, directory, spareBytes)
+	}
+	return checkSpace(fs, directory, minFreeBytes)
+}
 
 // checkSpace estimates only the new log, because the new index is built in the space of the old files.
 func checkSpace(fs vfs.FS, directory string, marginBytes uint64) error {

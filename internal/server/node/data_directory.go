@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"log/slog"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -32,8 +33,8 @@ func (n *Node) openDataDirectory() error {
 	if err := divergence.Check(vfs.Default, n.getPath("replica")); err != nil {
 		return fmt.Errorf("data-dir: %w", err)
 	}
-	// The previous release can still open a directory that this check refuses.
-	if err := conversion.CheckSpace(vfs.Default, n.getPath("replica")); err != nil {
+	// This precedes loadIdentity, so that the previous release can still open a directory whose first start is refused.
+	if err := checkConversionSpace(vfs.Default, directory); err != nil {
 		return fmt.Errorf("data-dir: %w", err)
 	}
 	n.identity = identityStore{directory: directory, logger: n.config.Logger, view: &n.view}
@@ -41,6 +42,16 @@ func (n *Node) openDataDirectory() error {
 		return err
 	}
 	return n.credentials.bindInitialTokens(n.getPath(tokenNamespacesName))
+}
+
+// checkConversionSpace identifies the first start of an upgrade by the stored format version, which loadIdentity raises.
+func checkConversionSpace(fileSystem vfs.FS, dataDirectory string) error {
+	// loadIdentity logs any damage.
+	stored := identityStore{directory: dataDirectory, logger: slog.New(slog.DiscardHandler)}
+	if _, _, err := stored.readIdentity(fileSystem); err != nil {
+		return err
+	}
+	return conversion.CheckSpace(fileSystem, filepath.Join(dataDirectory, "replica"), stored.FormatVersion < formatVersion)
 }
 
 func hasReplicaFiles(dataDirectory string) bool {
