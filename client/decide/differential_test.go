@@ -164,9 +164,13 @@ func runDifferentialTest[P any](t *testing.T, cluster *localcluster.Cluster, opt
 				_, err := s.observer.Append(s.ctx, dcb.AppendRequest{Events: []dcb.Event{foreign}})
 				assert.NoError(t, err)
 			}
-			if handle, key := handles[callerID%handleCount], []string{"", c.command.ID}[random.IntN(2)]; callIndex%2 == 0 {
-				c.outcome, c.err = handle.DecideWithKey(s.ctx, key, c.command)
-			} else {
+			handle, key := handles[callerID%handleCount], []string{"", c.command.ID}[random.IntN(2)]
+			// On a busy machine a queue can exceed its bound in time. That refusal writes nothing, or the log would have the command twice.
+			for isRefused := true; isRefused; isRefused = dcb.GetCode(c.err) == dcb.CodeOverloaded && s.ctx.Err() == nil {
+				if callIndex%2 == 0 {
+					c.outcome, c.err = handle.DecideWithKey(s.ctx, key, c.command)
+					continue
+				}
 				answered := make(chan struct{})
 				handle.DecideAsync(s.ctx, key, c.command, func(outcome decide.Outcome[string], err error) {
 					c.outcome, c.err = outcome, err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -142,7 +143,12 @@ func newScenario(t *testing.T, cluster *localcluster.Cluster, processCount int, 
 }
 
 func (s *scenario) connectClient() *client.Client {
-	c, err := client.Connect(s.ctx, client.Config{Endpoints: s.cluster.GRPCEndpoints()[len(s.processes)%3:]})
+	config := client.Config{Endpoints: s.cluster.GRPCEndpoints()[len(s.processes)%3:]}
+	c, err := client.Connect(s.ctx, config)
+	// Connect waits 5 s, which a node on a busy machine may exceed.
+	for dcb.GetCode(err) == dcb.CodeUnavailable && strings.Contains(err.Error(), context.DeadlineExceeded.Error()) && s.ctx.Err() == nil {
+		c, err = client.Connect(s.ctx, config)
+	}
 	require.NoError(s.t, err)
 	s.t.Cleanup(func() { _ = c.Close() })
 	return c
