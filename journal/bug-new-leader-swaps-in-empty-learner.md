@@ -9,3 +9,6 @@
 **Fix.** A replica's report counts only once it has reached the position of its registration. A swap needs a majority of those, or one of them and a report from every running replica, so that a partition with two lost replicas is still repaired.
 
 **Test.** `TestNewLeaderSwapsInNoLearnerOnTheReportOfAReplicaThatIsBehind`, for an emptied replica and for one that only lags.
+
+**The first fix caused another outage**, which a second tester found: replicas that restart on full disks never reach that position, so they could not be replaced. It now suffices that the learner has reached it
+(`TestLearnerReplacesReplicasThatHaveRestartedOnAFullDisk`).

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/wildgate/tagstore/internal/cluster/machine/machinetest"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 const testDeadTimeout = 6 * time.Second
@@ -232,6 +234,39 @@ func TestNewLeaderSwapsInNoLearnerOnTheReportOfAReplicaThatIsBehind(t *testing.T
 		f.runFor(2 * time.Second)
 		require.Contains(t, f.clusterMap.Partitions[0].Replicas, learner)
 	}
+}
+
+// drainStalledReplicas restarts the replicas, which then make nothing durable, and drains them onto three other nodes.
+func drainStalledReplicas(t *testing.T) *fixture {
+	f := newFixture(t, newTestMap(t, 1, 6, 6, 1))
+	f.runFor(time.Second)
+	for _, id := range f.clusterMap.Partitions[0].Replicas {
+		f.stalled[id] = true
+		f.startNode(f.clusterMap.FindNode(id).NodeInfo)
+		f.controller.Step(protocol.Address{}, &protocol.Drain{Node: id})
+	}
+	f.runFor(time.Minute)
+	return f
+}
+
+func TestLearnerReplacesReplicasThatHaveRestartedOnAFullDisk(t *testing.T) {
+	require.Positive(t, drainStalledReplicas(t).countMoves(protocol.MoveSwap))
+}
+
+func TestKnownBugDrainOfThreeFullReplicasStopsAfterOneSwap(t *testing.T) {
+	var err error
+	if count := drainStalledReplicas(t).countMoves(protocol.MoveSwap); count < ReplicaCount {
+		err = fmt.Errorf("%d of %d replicas are replaced", count, ReplicaCount)
+	}
+	knownbug.Expect(t, "1 of 3 replicas are replaced", err)
+}
+
+func TestNewLeaderRepairsAPartitionWithTwoLostReplicas(t *testing.T) {
+	f := newFixture(t, newTestMap(t, 1, 6, 6, 1))
+	f.stopped[getNodeID(0)], f.stopped[getNodeID(1)] = true, true
+	f.controller.Step(protocol.Address{}, &protocol.Drain{Node: getNodeID(2)})
+	f.runFor(DefaultDownTimeout + time.Minute)
+	require.ElementsMatch(t, []protocol.NodeID{getNodeID(3), getNodeID(4), getNodeID(5)}, f.clusterMap.Partitions[0].Replicas)
 }
 
 func TestLearnerWithAFullDiskIsReplaced(t *testing.T) {

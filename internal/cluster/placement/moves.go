@@ -177,10 +177,13 @@ func (p *movePlanner) knowsPosition(m *protocol.ClusterMap, id protocol.Partitio
 	replicas, currentCount, awaitedCount := m.Partitions[id].Replicas, 0, 0
 	for _, replica := range replicas {
 		switch node := m.FindNode(replica); {
-		case p.progress.hasReached(replica, id, node.StartPosition):
+		case !p.progress.hasReached(replica, id, 0):
+			if !node.Down && !node.Dead && node.Roles&protocol.RoleStorage != 0 {
+				awaitedCount++
+			}
+		// A replica with a full disk may supply positions that it cannot make durable.
+		case p.progress.hasReached(replica, id, node.StartPosition) || p.progress.hasReached(m.Partitions[id].Learner, id, node.StartPosition):
 			currentCount++
-		case !p.progress.hasReached(replica, id, 0) && !node.Down && !node.Dead && node.Roles&protocol.RoleStorage != 0:
-			awaitedCount++
 		}
 	}
 	return currentCount > len(replicas)/2 || currentCount > 0 && awaitedCount == 0
