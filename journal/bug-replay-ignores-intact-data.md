@@ -8,6 +8,8 @@
 
 **Fix.** They also compare the data of each event that is not erased. A difference gives `outcome_unknown`, since the erased fold may have caused it.
 
+A second tester found that TypeScript and Python took the bytes `1.10` and `1.1` for equal, because HTTP returns both as a number. Bytes that are valid JSON now never count as equal, so even the same command gets `outcome_unknown` there.
+
 **Tests.** `TestRepeatedKeyComparesTheDataOfEventsThatAreNotErased`, `test_erased_key_compares_the_data_that_is_not_erased`, `erasure.test.ts`.
 
 **Cost.** No further request. The same command gets `outcome_unknown` if it copies erased data into an event that is not erased.

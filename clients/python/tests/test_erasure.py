@@ -86,7 +86,7 @@ def test_fold_fails_only_on_data_that_is_not_erased(store: Client, tag: str) -> 
     assert store.decide(decider, tag).result == 1
 
 
-@pytest.mark.parametrize(("data", "other_data"), [({"amount": 1}, {"amount": True}), (b"[1, 2]", b"[1]"), (b"a", b"b")])
+@pytest.mark.parametrize(("data", "other_data"), [({"amount": 1}, {"amount": True}), (b"1.10", b"1.1"), (b"a", b"b")])
 def test_erased_key_compares_the_data_that_is_not_erased(store: Client, tag: str, data: Any, other_data: Any) -> None:
     def decide_payment(is_original: bool, states: Sequence[Any]) -> Decision[str]:
         paid = Event("Paid", [], data if is_original else other_data)
@@ -96,6 +96,8 @@ def test_erased_key_compares_the_data_that_is_not_erased(store: Client, tag: str
     store.append([Event("Named", [tag], "Ada")])
     store.decide(decider, True, idempotency_key=tag)
     store.erase([QueryItem(tags=[tag])], confirm=True)
-    assert store.decide(decider, True, idempotency_key=tag).commit
+    # A read does not return bytes that are valid JSON as they were sent.
+    if data != b"1.10":
+        assert store.decide(decider, True, idempotency_key=tag).commit
     with pytest.raises(TagstoreError, match=r"^outcome_unknown"):
         store.decide(decider, False, idempotency_key=tag)

@@ -105,13 +105,7 @@ async function matchesStoredEvents(
   return true;
 }
 
-/** A read returns bytes that are valid JSON as `data`, even if they were sent as `dataBase64`. */
+/** A read returns bytes that are valid JSON as a value, which may stand for other bytes too. So sent bytes never equal one. */
 function normalizeData({ data, dataBase64 }: WireEvent): string {
-  if (!dataBase64) return JSON.stringify(data ?? null);
-  try {
-    const bytes = Uint8Array.from(atob(dataBase64), (character) => character.charCodeAt(0));
-    return JSON.stringify(JSON.parse(new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }).decode(bytes)));
-  } catch {
-    return `base64:${dataBase64}`;
-  }
+  return dataBase64 ? `base64:${dataBase64}` : JSON.stringify(data ?? null);
 }

@@ -1,7 +1,6 @@
 """Tells whether a key has committed a command, if its receipt is erased or has another command hash."""
 
 import json
-from base64 import b64decode
 from collections.abc import Iterator, Sequence
 from contextlib import aclosing, contextmanager
 from typing import Literal, NamedTuple
@@ -109,15 +108,9 @@ async def _matches_stored_events(session: Session, events: list[Fields], receipt
     return True
 
 
-def _normalize_data(fields: Fields) -> bytes:
-    """A read returns bytes that are valid JSON as `data`, even if they were sent as `dataBase64`."""
-    if not fields.get("dataBase64"):
-        return encode_json(fields.get("data"))
-    data = b64decode(fields["dataBase64"])
-    try:
-        return encode_json(json.loads(data.decode()))
-    except (ValueError, TagstoreError):
-        return data
+def _normalize_data(fields: Fields) -> str | bytes:
+    """A read returns bytes that are valid JSON as a value, which may stand for other bytes too. So none equal one."""
+    return fields.get("dataBase64") or encode_json(fields.get("data"))
 
 
 def _get_tags_and_quantity(fields: Fields) -> tuple[set[str], int]:
