@@ -12,3 +12,5 @@ The [earlier fix](bug-named-free-space-is-too-little.md) had lowered the margin 
 **Test.** `TestRestartDuringAConversionRequiresOnlyTheSmallerMargin`.
 
 **Cost.** Each start reads the identity files twice.
+
+**Still open**, found by a second tester: if the first start is killed after it has raised the format version but before it has used its 23 MiB, the next one names a margin without them, and exits with that amount.

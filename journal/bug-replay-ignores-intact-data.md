@@ -10,6 +10,8 @@
 
 A second tester found that TypeScript and Python took the bytes `1.10` and `1.1` for equal, because HTTP returns both as a number. Bytes that are valid JSON now never count as equal, so even the same command gets `outcome_unknown` there.
 
+**Still open:** the mirror case, in which the stored event has such bytes and the other command sends the value that they parse to. It needs the stored text, which these clients do not keep.
+
 **Tests.** `TestRepeatedKeyComparesTheDataOfEventsThatAreNotErased`, `test_erased_key_compares_the_data_that_is_not_erased`, `erasure.test.ts`.
 
 **Cost.** No further request. The same command gets `outcome_unknown` if it copies erased data into an event that is not erased.

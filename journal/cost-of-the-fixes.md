@@ -14,3 +14,14 @@ The commits alternated. Every answer was checked, and none was missing. The late
 | Server µs | 32.5, 32.5, 32.6 | 31.9, 31.8, 32.0 |
 
 The cause of the run with 320 ms is unknown. `decide` is near this machine's limit at that rate.
+
+`decide` again at `e4f41f89`, on a host that was busy during the first three of the six runs, in their order:
+
+| Commit | Seconds that the cores waited for the host | Thousand purchases/s | p99 of the hot show, ms | Unanswered |
+|---|--:|--:|--:|--:|
+| `0b4a788c` | 630 | 208.2 | | 886,087 |
+| `e4f41f89` | 319 | 227.9 | 6,062 | 0 |
+| `0b4a788c` | 169 | 253.8 | | 60,942 |
+| `e4f41f89` | 12 | 303.1 | 116 | 0 |
+| `0b4a788c` | 1 | 304.4 | 99 | 0 |
+| `e4f41f89` | 2 | 303.9 | 79 | 0 |
