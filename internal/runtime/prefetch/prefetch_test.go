@@ -6,9 +6,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// elements is a package variable, because the address of a local one changes when the stack grows.
+var elements [burstLength * LineBytes / 8]uint64
+
 func TestQueueStartsEachLineOnceAndIgnoresInvalidAddresses(t *testing.T) {
-	q, elements := Queue{Addresses: []uintptr{0}}, make([]uint64, burstLength*LineBytes/8)
-	AddElements(&q, elements)
+	q := Queue{Addresses: []uintptr{0}}
+	AddElements(&q, elements[:])
 	require.Equal(t, GetAddress(&elements[len(elements)-LineBytes/8]), q.Addresses[burstLength])
 	for _, expectedCount := range []int{burstLength, burstLength + 1, burstLength + 1} {
 		q.StartBurst()
