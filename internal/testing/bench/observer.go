@@ -103,7 +103,7 @@ func (o *observer) printProgress(start time.Time) {
 		o.records.mutex.Lock()
 		sample, totals := o.records.timeline.GetSample(second-1), o.records.timeline.Totals
 		o.records.mutex.Unlock()
-		fmt.Fprintf(o.Progress, "%4d s  %7d commits/s (%d hot)  p99 %v  total: %d committed, %d refused, %d failed\n",
+		fmt.Fprintf(o.Progress, "%4d s  %7d commits/s (%d hot)  p99 %v  total: %d committed, %d refused, %d unanswered\n",
 			second, sample.CommitCount, sample.HotCommitCount, sample.P99, totals.CommitCount, totals.RefusalCount, totals.UnansweredCount)
 	}
 }

@@ -74,7 +74,8 @@ func (b Benchmark) Run(ctx context.Context) (*Report, error) {
 	if err != nil {
 		return nil, fmt.Errorf("get the head after the run: %w", err)
 	}
-	fmt.Fprintf(b.Progress, "Checking %d answers against %d events\n", records.timeline.ArrivalCount, head-records.base)
+	fmt.Fprintf(b.Progress, "Checking %d arrivals, %d of them unanswered, against %d events\n",
+		records.timeline.ArrivalCount, records.timeline.UnansweredCount, head-records.base)
 	log, err := b.newLogReader(records.base, head).ReadLog(ctx, records.logParts, &report.Violations)
 	if err != nil {
 		return nil, fmt.Errorf("read the final log: %w", err)

@@ -29,6 +29,8 @@ const (
 	flushInterval = 100 * time.Millisecond
 )
 
+var errDropped = dcb.Errorf("dropped", "the load generator did not submit the arrival: its process had %d operations in flight", maxInFlight)
+
 // Store is the part of the client that the plain styles use. A callback must
 // not run inside the call that submits it.
 type Store interface {
@@ -145,6 +147,8 @@ func (w *Worker) generateLoad(source workload.Source) {
 		}
 		if w.inFlight.Load() < maxInFlight {
 			w.startOperation(sequence, arrival)
+		} else {
+			w.addRecord(w.Plan.GetOperation(w.Index, sequence), arrival, w.convertFailure(errDropped))
 		}
 	}
 }
