@@ -85,3 +85,8 @@ On five machines it made 204,700 without one, through 11 power losses of all and
 - **Ten minutes at p99 94 ms, as at 6450be2b, would repeat.** The alternating runs cannot separate the commits from the hosts. The client's longer pause between messages may add a few ms.
 - **A probe finds quiet client machines.** The one that lost half of its cores for ten minutes had lost nothing in the probe.
 - One script paused two replicas of a set by mistake, and so found that [their appends fill the client's window](bug-lost-quorum-fills-append-window.md).
+
+## Questions for the waits in series
+
+6. Where does the time go after the fixes that followed 0b4a788c, in both styles?
+7. Which of the timers in series pay for themselves? Settings that rotate every 3 s within one run meet the same hosts, which single runs did not. One machine has neither the packets' cost nor the hosts' pauses.
