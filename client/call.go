@@ -171,6 +171,8 @@ func (c *Client) enqueueCall(unsent *call) {
 	c.queue = append(c.queue, unsent)
 	if len(c.queue) == 1 && c.batches.count == 0 {
 		c.notifySender()
+	} else if len(c.queue) == fullBatchCalls && c.current != nil {
+		setSignal(c.current.fullSignal)
 	}
 }
 

@@ -36,6 +36,8 @@ const (
 	minBusyCallCount = 128
 	busyPauseDivisor = 2
 	maxBusyPause     = 6 * time.Millisecond
+	// fullBatchCalls queued calls end the pause, since their message adds only a sixth to their cost.
+	fullBatchCalls = 64
 	// A loop over calls starts to load the one that is prefetchDistance ahead.
 	prefetchDistance = 4
 )
@@ -57,8 +59,8 @@ type session struct {
 	// firstResponse has the advice that applies once the session is installed.
 	firstResponse *tagstorev1.PipelineResponse
 	startTime     time.Time
-	// sendSignal wakes the sender when Client.queue has calls.
-	sendSignal chan struct{}
+	// sendSignal wakes the sender when Client.queue has calls, and fullSignal ends its pause.
+	sendSignal, fullSignal chan struct{}
 	// subscriptionCount counts the streams of subscriptions that end with ctx.
 	subscriptionCount atomic.Int32
 
@@ -89,7 +91,7 @@ func (c *Client) openSession(ctx context.Context, address string) (*session, err
 
 func (c *Client) openSessionOn(ctx context.Context, shared *connection) (*session, error) {
 	address := shared.address
-	s := &session{connection: shared, sendSignal: make(chan struct{}, 1), pending: pendingTable{}, startTime: time.Now()}
+	s := &session{connection: shared, sendSignal: make(chan struct{}, 1), fullSignal: make(chan struct{}, 1), pending: pendingTable{}, startTime: time.Now()}
 	s.ctx, s.cancel = context.WithCancelCause(c.ctx)
 	stop := context.AfterFunc(ctx, func() { s.cancel(ctx.Err()) })
 	shared.waitForPeer(s.ctx)
@@ -166,17 +168,28 @@ func (s *session) newStoreClient() tagstorev1.EventStoreClient {
 }
 
 func (c *Client) notifySender() {
-	if c.current == nil || len(c.queue) == 0 {
-		return
+	if c.current != nil && len(c.queue) > 0 {
+		setSignal(c.current.sendSignal)
 	}
+}
+
+func setSignal(signal chan struct{}) {
 	select {
-	case c.current.sendSignal <- struct{}{}:
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+func clearSignal(signal chan struct{}) {
+	select {
+	case <-signal:
 	default:
 	}
 }
 
 // sendCalls sends a call at once, unless the previous send or the pause after it is in progress.
 func (c *Client) sendCalls(s *session) {
+	pauseTimer := time.NewTimer(0)
 	for s.ctx.Err() == nil {
 		var batch mem.Buffer
 		var pause time.Duration
@@ -185,6 +198,7 @@ func (c *Client) sendCalls(s *session) {
 			inFlightCount := s.window.inFlightCount
 			if batch = c.takeBatch(s, completed); batch != nil {
 				pause = getSendPause(batch.Len(), inFlightCount, s.window.latency)
+				clearSignal(s.fullSignal)
 			}
 		})
 		if batch == nil {
@@ -198,7 +212,13 @@ func (c *Client) sendCalls(s *session) {
 		if s.stream.SendMsg(mem.BufferSlice{mem.SliceBuffer(header), batch}) != nil {
 			return // receiveResults gets the stream's error.
 		}
-		time.Sleep(pause)
+		if pause > 0 {
+			pauseTimer.Reset(pause)
+			select {
+			case <-pauseTimer.C:
+			case <-s.fullSignal:
+			}
+		}
 	}
 }
 
