@@ -65,7 +65,8 @@ func (c *committer) needsLeader() bool {
 
 // flushSession maintains the lease, and submits the ready attempts. It reports whether there were any.
 func (c *committer) flushSession() (hasSubmitted bool) {
-	isResendDue := c.now >= c.resendAt || c.pathNumber != c.leader.pathNumber
+	hasNewPath := c.pathNumber != c.leader.pathNumber
+	isResendDue := c.now >= c.resendAt || hasNewPath
 	c.pathNumber = c.leader.pathNumber
 	switch {
 	case c.lease == 0:
@@ -76,6 +77,10 @@ func (c *committer) flushSession() (hasSubmitted bool) {
 	case c.intake.unfinishedCount == 0 && !c.locks.needsLease() && c.now-c.intake.usedAt >= leaseIdleTimeout:
 		c.changeLease(0)
 		return false
+	}
+	if hasNewPath {
+		// A new leader grants no lock until each lane has named its generation. The reply has that, and waits for no log entry.
+		c.sendHeartbeat()
 	}
 	previousNumber := c.lastNumber
 	if isResendDue || len(c.batches) == 0 {
@@ -90,12 +95,16 @@ func (c *committer) flushSession() (hasSubmitted bool) {
 	}
 	clear(c.preparer.ready)
 	if c.preparer.ready = c.preparer.ready[:0]; c.now-c.sentAt >= heartbeatInterval || c.sentGeneration != c.locks.generation {
-		c.sendBatch(&commitBatch{mapVersion: c.topology.clusterMap.Version})
+		c.sendHeartbeat()
 	}
 	if hasSubmitted = c.lastNumber > previousNumber; hasSubmitted && len(c.reader.heads.waiters) == 0 {
 		c.reader.requestDeferredHeads()
 	}
 	return hasSubmitted
+}
+
+func (c *committer) sendHeartbeat() {
+	c.sendBatch(&commitBatch{mapVersion: c.topology.clusterMap.Version})
 }
 
 func (c *committer) requestLease() {
