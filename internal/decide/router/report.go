@@ -30,7 +30,7 @@ type reporter struct {
 	samples        [tagstorev1.MaxRouteSampleCount]routeSample
 	forwardedBytes uint64
 	appendAddress  string
-	// busyTime is the time in batches since the last report, which left at reportedAt with these totals.
+	// busyTime is the time in batches, and intake has the waits for the router, since the last report at reportedAt.
 	busyTime, reportedAt time.Duration
 	intake               Timer
 	// startedCount and finishedCount count the commands that have entered and left the executor. Like busyFraction, they cover about smoothedReportCount reports.
@@ -91,8 +91,7 @@ func (p *reporter) queueReports() {
 // takeDelays returns the mean intake, and the wait that a faster member would save. That is none if it would have
 // to read the history, or if this one is working off a burst. The executor's queue does not count if the store or a lock causes it.
 func (p *reporter) takeDelays() (intakeDelay, delay time.Duration) {
-	intake := p.timers.Intake
-	intakeDelay = (intake.Total - p.intake.Total) / time.Duration(max(intake.Count-p.intake.Count, 1))
+	intakeDelay = p.intake.Total / time.Duration(max(p.intake.Count, 1))
 	delay = intakeDelay
 	// Answers come in bursts, so one interval says little.
 	p.busyFraction += (float64(p.busyTime)/float64(max(p.now-p.reportedAt, pacing.HeartbeatInterval)) - p.busyFraction) / smoothedReportCount
@@ -101,7 +100,7 @@ func (p *reporter) takeDelays() (intakeDelay, delay time.Duration) {
 	} else if p.busyFraction > 2.0/3 || intakeDelay > pacing.MaxFrameInterval {
 		delay += p.config.Executor.GetQueueDelay()
 	}
-	p.intake, p.reportedAt = intake, p.now
+	p.intake, p.reportedAt = Timer{}, p.now
 	p.startedCount -= p.startedCount / smoothedReportCount
 	p.finishedCount -= p.finishedCount / smoothedReportCount
 	return intakeDelay, delay

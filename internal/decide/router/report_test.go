@@ -2,6 +2,7 @@ package router
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,4 +16,15 @@ func TestOwnerCanHandOverOnlyWithASnapshot(t *testing.T) {
 		f.reporter.takeSnapshots()
 		require.Equal(t, data != nil, f.reporter.canHandOver)
 	}
+}
+
+// Every member waits for its window while one owner is slow. If all reported that as their own delay, none could succeed the owner.
+func TestWaitForTheCallWindowIsNoQueueDelay(t *testing.T) {
+	f := newFixture(t)
+	f.reporter.canHandOver = true
+	f.SetTime(time.Second)
+	f.Submit(&decide.Command{Value: "command", Items: newItems("hot"), Key: "key", Call: t.Context(), AdmittedAt: time.Second - time.Millisecond})
+	intakeDelay, queueDelay := f.reporter.takeDelays()
+	require.Equal(t, time.Millisecond, intakeDelay)
+	require.Equal(t, time.Millisecond, queueDelay)
 }

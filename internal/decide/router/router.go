@@ -165,6 +165,8 @@ func (r *Router) recordIntake(command *decide.Command) {
 	r.network.endIdleness()
 	command.RoutedAt = r.now
 	r.timers.Intake.recordDuration(r.now - command.ArrivedAt)
+	// A wait for the driver's window is due to the owners of earlier commands, and must not count against this member.
+	r.reporter.intake.recordDuration(r.now - max(command.ArrivedAt, command.AdmittedAt))
 }
 
 func (r *Router) returnCommand(command *decide.Command) {
