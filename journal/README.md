@@ -123,6 +123,7 @@ The files `bug-*.md` are not listed. Each has one bug's symptom, cause, fix and 
 - [A bound on the wait for turns](bounded-waits.md)
 - [Ownership: who runs a contended command, and how it gets there](ownership.md)
 - [Owners under continuing load: outages, slow machines and moves](owners-under-load.md)
+- [Owners on starved machines](stalled-owners.md)
 - [To the owner and back](relays.md)
 - [The latency of routed decisions with round trips](decide-latency-with-round-trips.md)
 - [Relays are chosen by their delays too](relay-delays.md)

@@ -43,4 +43,4 @@ An owner loses its items if 12 round trips in a row are 50 ms late, or if its qu
 (`measure.py slow-client`, `decide` at 30,000/s), the p99 was 160 to 410 ms throughout, against 60 to 90 before and after. With one of 4 it was 1.4 to 2.8 s, on a busier machine.
 
 The owner would have to report its stalls as nodes do, which adds a field to the public protocol. Its own callers would still wait for it.
-On the 48 machines the median client lost a fifth of its time, so a rule without runs there could move the hot show again and again.
+On the 48 machines the median client lost a fifth of its time, so a rule without runs there could move the hot show again and again. [It was built later](stalled-owners.md).

@@ -221,6 +221,7 @@ func (d *Driver) runLoops() {
 	}
 	defer d.client.WatchMoves(&d.execution)()
 	go d.group.runTicks()
+	go d.group.stalls.runUntil(d.group.lifetime.Done())
 	go d.execution.loop.runUntil(d.loopsClosed)
 	d.routing.runUntil(d.loopsClosed)
 }
@@ -233,6 +234,7 @@ func (d *Driver) routeInputs(inputs []any) (flushAt time.Duration, isPacing bool
 	d.applyInputs(inputs)
 	now := d.GetTime()
 	releaseAt := d.releaseCommands(now)
+	d.machine.Router.RecordStall(d.group.stalls.takeStallTime())
 	if flushAt = min(d.machine.flushRouter(now), releaseAt); d.canReleaseCommand() {
 		flushAt = now
 	}

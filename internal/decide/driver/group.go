@@ -18,6 +18,7 @@ type group struct {
 	streams      map[router.SessionID]*stream
 	ticker       *time.Ticker
 	tickInterval time.Duration
+	stalls       *stallMeter
 	// isPacing is that of the last output.
 	isPacing bool
 	// lifetime ends with close, and with it the ticker and all streams. running counts the streams.
@@ -27,7 +28,7 @@ type group struct {
 }
 
 func newGroup(d *Driver) *group {
-	g := &group{driver: d, streams: map[router.SessionID]*stream{}, ticker: time.NewTicker(pacing.HeartbeatInterval)}
+	g := &group{driver: d, streams: map[router.SessionID]*stream{}, ticker: time.NewTicker(pacing.HeartbeatInterval), stalls: newStallMeter()}
 	g.lifetime, g.cancel = context.WithCancel(context.Background())
 	return g
 }
@@ -65,6 +66,7 @@ func (g *group) applyOutput(output *router.Output) {
 	if interval := g.driver.machine.Router.GetTickInterval(); interval != g.tickInterval {
 		g.tickInterval = interval
 		g.ticker.Reset(interval)
+		g.stalls.setEnabled(g.driver.config.TrustsPeers && interval == pacing.HeartbeatInterval)
 	}
 	g.isPacing = output.IsPacing
 }

@@ -30,15 +30,15 @@ type reporter struct {
 	samples        [tagstorev1.MaxRouteSampleCount]routeSample
 	forwardedBytes uint64
 	appendAddress  string
-	// busyTime is the time in batches, and intake has the waits for the router, since the last report at reportedAt.
-	busyTime, reportedAt time.Duration
-	intake               Timer
+	// busyTime is the time in batches, stallTime that of RecordStall, and intake has the waits for the router, since the last report at reportedAt.
+	busyTime, stallTime, reportedAt time.Duration
+	intake                          Timer
 	// startedCount and finishedCount count the commands that have entered and left the executor. Like busyFraction, they cover about smoothedReportCount reports.
 	busyFraction                float64
 	startedCount, finishedCount int
 	setWaitCount                uint64
-	// canHandOver is set if a successor could start from the state of the last owned item.
-	canHandOver bool
+	// canHandOver is set if a successor could start from the state of the last owned item, and isStateShareable if it could from that of the last loaded one.
+	canHandOver, isStateShareable bool
 	// lastOwnedItem is the route of the latest owned command, so each item is that in proportion to its load.
 	lastOwnedItem decide.Item
 	// snapshotTimes has the time of the next snapshot by key, until that time.
@@ -85,7 +85,7 @@ func (p *reporter) queueReports() {
 			}
 		}
 	}
-	p.commandCount, p.forwardedBytes, p.busyTime, p.setWaitCount = 0, 0, 0, p.config.Executor.GetSetWaitCount()
+	p.commandCount, p.forwardedBytes, p.busyTime, p.stallTime, p.setWaitCount = 0, 0, 0, 0, p.config.Executor.GetSetWaitCount()
 }
 
 // takeDelays returns the mean intake, and the wait that a faster member would save. That is none if it would have
@@ -112,6 +112,9 @@ func (p *reporter) buildReport(intakeDelay, queueDelay time.Duration) *tagstorev
 		CommandCount: p.commandCount, ForwardedBytes: p.forwardedBytes, TableVersion: p.table.GetVersion(),
 		QueueDelayNanoseconds: int64(queueDelay), LockSetWaitCount: uint32(p.config.Executor.GetSetWaitCount() - p.setWaitCount),
 		BusyMicroseconds: uint32(p.busyTime.Microseconds()), IntakeMicroseconds: uint32(intakeDelay.Microseconds()),
+	}
+	if p.isStateShareable {
+		report.StallMicroseconds = uint32(min(p.stallTime, time.Hour).Microseconds())
 	}
 	messages := make([]tagstorev1.RouteSample, min(p.commandCount, tagstorev1.MaxRouteSampleCount))
 	for i, sample := range p.samples[:len(messages)] {
@@ -144,7 +147,8 @@ func (p *reporter) takeSnapshots() []*tagstorev1.StateSnapshot {
 		return nil
 	}
 	p.snapshotTimes[item.Key] = p.now + snapshotInterval + snapshotInterval*time.Duration(len(snapshot.GetData()))/snapshotIntervalBytes
-	if p.canHandOver = item.Fold.IsPortable && len(snapshot.GetData()) <= tagstorev1.MaxSnapshotBytes; snapshot == nil || !p.canHandOver {
+	p.isStateShareable = item.Fold.IsPortable && len(snapshot.GetData()) <= tagstorev1.MaxSnapshotBytes
+	if p.canHandOver = p.isStateShareable; snapshot == nil || !p.canHandOver {
 		return nil
 	}
 	return []*tagstorev1.StateSnapshot{snapshot}

@@ -28,3 +28,17 @@ func TestWaitForTheCallWindowIsNoQueueDelay(t *testing.T) {
 	require.Equal(t, time.Millisecond, intakeDelay)
 	require.Equal(t, time.Millisecond, queueDelay)
 }
+
+// The last item of an owner with a backlog is often not loaded yet, which must not hide its stalls.
+func TestStallsAreReportedOnceAStateWasShareable(t *testing.T) {
+	f := newFixture(t)
+	f.RecordStall(time.Millisecond)
+	for _, step := range []struct {
+		tag, state           string
+		expectedMicroseconds uint32
+	}{{"cold", "", 0}, {"hot", "state", 1000}, {"cold", "", 1000}} {
+		f.executor.snapshot.Data, f.reporter.lastOwnedItem = append([]byte(nil), step.state...), decide.NewItem(&decide.Fold{IsPortable: true}, []string{step.tag})
+		f.reporter.takeSnapshots()
+		require.Equal(t, step.expectedMicroseconds, f.reporter.buildReport(0, 0).StallMicroseconds)
+	}
+}

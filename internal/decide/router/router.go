@@ -132,6 +132,9 @@ func (r *Router) SetAppendAddress(address string) { r.reporter.appendAddress = a
 // RecordBusyTime takes time that the host has spent on running commands.
 func (r *Router) RecordBusyTime(duration time.Duration) { r.reporter.busyTime += duration }
 
+// RecordStall takes time in which the process did not run although it could have.
+func (r *Router) RecordStall(duration time.Duration) { r.reporter.stallTime += duration }
+
 // GetTimers returns the sums since New.
 func (r *Router) GetTimers() Timers { return r.timers }
 

@@ -92,6 +92,15 @@ func (c *cluster) startApplication(rules *decider) *application {
 
 func (a *application) getTime() time.Duration { return a.now - a.startedAt }
 
+// pauseProcess also stands for the stall meter of a driver.
+func (a *application) pauseProcess() (resume func()) {
+	pausedAt, resumeProcess := a.now, a.suspender.pauseProcess()
+	return func() {
+		a.router.RecordStall(a.now - pausedAt)
+		resumeProcess()
+	}
+}
+
 // runStep runs step as an input. The steps that follow within the cluster's flush delay share one flush.
 func (a *application) runStep(step func()) {
 	a.runUnlessSuspended(func() {

@@ -1,17 +1,13 @@
 package simulation
 
 import (
-	"errors"
 	"testing"
 	"time"
-
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
-// See journal/gateway-stalls.md.
-func TestKnownBugOwnerWithShortStallsLosesItsItem(t *testing.T) {
+// See journal/stalled-owners.md.
+func TestOwnerWithShortStallsLosesItsItem(t *testing.T) {
 	t.Parallel()
-	var checkError error
 	s := &sale{scenario: newScenario(t, 0, repeatRoles(allRoles, 3))}
 	s.NoError(s.runScript(func() {
 		s.waitUntilConverged()
@@ -23,10 +19,9 @@ func TestKnownBugOwnerWithShortStallsLosesItsItem(t *testing.T) {
 			s.advanceTime(s.addJitter(15 * time.Millisecond))
 			resume()
 		}
-		if s.findHotOwner() == stalling {
-			checkError = errors.New("the stalling process still owns the item")
-		}
+		s.NotSame(stalling, s.findHotOwner(), "the stalling process still owns the hot item")
+		s.False(stalling.router.HasItems())
+		s.Zero(s.countRepeatedRuns())
 		s.clients.isRunning = false
 	}).Err)
-	knownbug.Expect(t, "still owns", checkError)
 }

@@ -313,8 +313,10 @@ type MemberReport struct {
 	BusyMicroseconds uint32 `protobuf:"varint,14,opt,name=busy_microseconds,json=busyMicroseconds,proto3" json:"busy_microseconds,omitempty"`
 	// The mean wait of inputs for the member's loop. It is shortest on the fastest machines.
 	IntakeMicroseconds uint32 `protobuf:"varint,15,opt,name=intake_microseconds,json=intakeMicroseconds,proto3" json:"intake_microseconds,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The time since the last report in which the member's process did not run. It is 0 if no other member could start from its states.
+	StallMicroseconds uint32 `protobuf:"varint,16,opt,name=stall_microseconds,json=stallMicroseconds,proto3" json:"stall_microseconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *MemberReport) Reset() {
@@ -448,6 +450,13 @@ func (x *MemberReport) GetBusyMicroseconds() uint32 {
 func (x *MemberReport) GetIntakeMicroseconds() uint32 {
 	if x != nil {
 		return x.IntakeMicroseconds
+	}
+	return 0
+}
+
+func (x *MemberReport) GetStallMicroseconds() uint32 {
+	if x != nil {
+		return x.StallMicroseconds
 	}
 	return 0
 }
@@ -1532,7 +1541,7 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\n" +
 	"gateway_id\x18\x05 \x01(\x06R\tgatewayId\x12\x1d\n" +
 	"\n" +
-	"is_proxied\x18\x06 \x01(\bR\tisProxied\"\xa4\x05\n" +
+	"is_proxied\x18\x06 \x01(\bR\tisProxied\"\xd3\x05\n" +
 	"\fMemberReport\x12/\n" +
 	"\x05table\x18\x01 \x01(\v2\x19.tagstore.v1.RoutingTableR\x05table\x12\x1f\n" +
 	"\vowner_count\x18\x02 \x01(\rR\n" +
@@ -1553,7 +1562,8 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\x17queue_delay_nanoseconds\x18\f \x01(\x03R\x15queueDelayNanoseconds\x12-\n" +
 	"\x13lock_set_wait_count\x18\r \x01(\rR\x10lockSetWaitCount\x12+\n" +
 	"\x11busy_microseconds\x18\x0e \x01(\rR\x10busyMicroseconds\x12/\n" +
-	"\x13intake_microseconds\x18\x0f \x01(\rR\x12intakeMicroseconds\"R\n" +
+	"\x13intake_microseconds\x18\x0f \x01(\rR\x12intakeMicroseconds\x12-\n" +
+	"\x12stall_microseconds\x18\x10 \x01(\rR\x11stallMicroseconds\"R\n" +
 	"\vRouteSample\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\"\n" +
 	"\n" +

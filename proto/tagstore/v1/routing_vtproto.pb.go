@@ -215,6 +215,13 @@ func (m *MemberReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StallMicroseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StallMicroseconds))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.IntakeMicroseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IntakeMicroseconds))
 		i--
@@ -1393,6 +1400,9 @@ func (m *MemberReport) SizeVT() (n int) {
 	}
 	if m.IntakeMicroseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.IntakeMicroseconds))
+	}
+	if m.StallMicroseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StallMicroseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2587,6 +2597,25 @@ func (m *MemberReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.IntakeMicroseconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StallMicroseconds", wireType)
+			}
+			m.StallMicroseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StallMicroseconds |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

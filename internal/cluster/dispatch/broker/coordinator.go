@@ -52,9 +52,12 @@ type member struct {
 	hasReachedRelay      bool
 	latency              latencyMonitor
 	queue                queueMonitor
+	stalls               stallMonitor
 }
 
-func (m *member) isFit() bool { return m.hasReachedRelay && !m.isLeaving && !m.latency.isSlow() }
+func (m *member) isFit() bool { return m.hasReachedRelay && !m.isLeaving && !m.isSlow() }
+
+func (m *member) isSlow() bool { return m.latency.isSlow() || m.stalls.isDismissed }
 
 func newCoordinator(b *Broker, seed string) *coordinator {
 	return &coordinator{
@@ -103,6 +106,7 @@ func (c *coordinator) handleReport(s *Session, report *tagstorev1.MemberReport) 
 	m.ownerCount, m.isLeaving, m.appendAddress = int(min(report.OwnerCount, tagstorev1.SlotCount)), report.IsLeaving, report.AppendAddress
 	m.roundTrips, m.missedReports, m.isStandby = report.RoundTrips, 0, report.IsStandby
 	m.queue.recordReport(report)
+	m.stalls.recordReport(report)
 	isNewCandidate := !m.hasReachedRelay && c.getBestRoundTrip(m) != unreachable
 	m.hasReachedRelay = m.hasReachedRelay || isNewCandidate
 	if len(report.Samples) > 0 {
@@ -186,6 +190,7 @@ func (c *coordinator) handleTick() {
 	c.relays.handleTick(c.table.Relays, c.members)
 	shouldMoveSlots := false
 	if c.load != nil {
+		dismissStalledMembers(c.members, c.load.links.coreCount)
 		shouldMoveSlots = c.load.handleTick(c.table)
 	}
 	c.remainingAdoptionTicks = max(c.remainingAdoptionTicks-1, 0)
@@ -235,14 +240,14 @@ func (m *member) getRoundTrip(gatewayID uint64) (latest, expected int64) {
 
 // chooseOwners keeps the current owners that are fit, and adds the newest other members,
 // which are the last that a rolling restart replaces. Unfit members serve only if no other can.
-func (c *coordinator) chooseOwners() []uint64 {
+func (c *coordinator) chooseOwners(current []uint64) []uint64 {
 	var fit, unfit []uint64
 	ownerCount := 1
 	for _, m := range slices.Backward(c.members) {
 		ownerCount = max(ownerCount, m.ownerCount)
 		switch id := m.session.memberID; {
 		case m.isLeaving:
-		case !m.latency.isSlow() && (m.hasReachedRelay || slices.Contains(c.table.Owners, id)):
+		case !m.isSlow() && (m.hasReachedRelay || slices.Contains(current, id)):
 			fit = append(fit, id)
 		default:
 			unfit = append(unfit, id)
@@ -251,7 +256,7 @@ func (c *coordinator) chooseOwners() []uint64 {
 	if len(fit) == 0 {
 		fit = unfit
 	}
-	owners := slices.DeleteFunc(slices.Clone(c.table.Owners), func(id uint64) bool { return !slices.Contains(fit, id) })
+	owners := slices.DeleteFunc(slices.Clone(current), func(id uint64) bool { return !slices.Contains(fit, id) })
 	for _, id := range fit {
 		if len(owners) < ownerCount && !slices.Contains(owners, id) {
 			owners = append(owners, id)
@@ -268,12 +273,14 @@ func (c *coordinator) updateTable(shouldMoveSlots bool) {
 	if c.remainingAdoptionTicks > 0 || !c.isActing() {
 		return
 	}
-	next := &tagstorev1.RoutingTable{Version: c.table.Version + 1, Owners: c.chooseOwners(), Slots: c.table.Slots, IsRouting: c.table.IsRouting}
+	current := &tagstorev1.RoutingTable{Owners: slices.Clone(c.table.Owners), Slots: c.table.Slots}
+	replaceStalledOwners(c.members, current.Owners, c.load.sumOwnerRates(c.table))
+	next := &tagstorev1.RoutingTable{Version: c.table.Version + 1, Owners: c.chooseOwners(current.Owners), Slots: c.table.Slots, IsRouting: c.table.IsRouting}
 	if c.load != nil {
 		next.IsRouting = c.load.sharing.shouldRoute(c.table.IsRouting)
 	}
-	if !slices.Equal(next.Owners, c.table.Owners) || shouldMoveSlots {
-		next.Slots = assignSlots(c.table, next.Owners, c.load)
+	if !slices.Equal(next.Owners, current.Owners) || shouldMoveSlots {
+		next.Slots = assignSlots(current, next.Owners, c.load)
 	}
 	rates := c.load.sumOwnerRates(next)
 	if !slices.Equal(next.Slots, c.table.Slots) {

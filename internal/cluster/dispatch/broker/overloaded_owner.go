@@ -24,7 +24,7 @@ const (
 
 // queueMonitor follows the queue delay of one member.
 type queueMonitor struct {
-	// meanBusyTime is that of one report, with the wait for the router. It is 0 until the member has had a command.
+	// meanBusyTime is that of one report, with the wait for the router and the stalls. It is 0 until the member has had a command.
 	delay, meanBusyTime time.Duration
 	saturatedTicks      int
 	// remainingPenaltyTicks is positive for a member that recently lost its slots for its queue delay.
@@ -34,6 +34,7 @@ type queueMonitor struct {
 func (q *queueMonitor) recordReport(report *tagstorev1.MemberReport) {
 	q.delay = time.Duration(report.QueueDelayNanoseconds)
 	if busyTime := (time.Duration(report.BusyMicroseconds) + time.Duration(report.IntakeMicroseconds)) * time.Microsecond; busyTime > 0 {
+		busyTime += time.Duration(report.StallMicroseconds) * time.Microsecond
 		q.meanBusyTime = (3*cmp.Or(q.meanBusyTime, busyTime) + busyTime) / 4
 	}
 }
@@ -58,30 +59,33 @@ func replaceOverloadedOwner(members []*member, owners []uint64, rates []float64)
 			requiredTicks *= 4
 		}
 	}
+	for _, saturated := range members {
+		if saturated.queue.saturatedTicks >= requiredTicks && saturated.queue.delay > maxQueueDelay && exchangeSlots(saturated, members, owners, rates) != nil {
+			saturated.queue.saturatedTicks, saturated.queue.remainingPenaltyTicks = 0, penaltyTicks
+			return
+		}
+	}
+}
+
+// exchangeSlots swaps previous with its best successor in owners, whose rates are given. It returns nil if there is none.
+func exchangeSlots(previous *member, members []*member, owners []uint64, rates []float64) (successor *member) {
 	getRate := func(m *member) float64 {
 		if index := slices.Index(owners, m.session.memberID); index >= 0 {
 			return rates[index]
 		}
 		return 0
 	}
-	for _, saturated := range members {
-		if saturated.queue.saturatedTicks < requiredTicks || saturated.queue.delay <= maxQueueDelay {
-			continue
-		}
-		var successor *member
-		for _, m := range members {
-			if m.isFit() && m.queue.saturatedTicks+m.queue.remainingPenaltyTicks == 0 && getRate(m) < maxSuccessorRateRatio*getRate(saturated) &&
-				(successor == nil || m.queue.getRank() < successor.queue.getRank()) {
-				successor = m
-			}
-		}
-		if successor != nil {
-			from, to := slices.Index(owners, saturated.session.memberID), slices.Index(owners, successor.session.memberID)
-			if owners[from] = successor.session.memberID; to >= 0 {
-				owners[to] = saturated.session.memberID
-			}
-			saturated.queue.saturatedTicks, saturated.queue.remainingPenaltyTicks = 0, penaltyTicks
-			return
+	for _, m := range members {
+		if m.isFit() && m.queue.saturatedTicks+m.queue.remainingPenaltyTicks == 0 && getRate(m) < maxSuccessorRateRatio*getRate(previous) &&
+			(successor == nil || m.queue.getRank() < successor.queue.getRank()) {
+			successor = m
 		}
 	}
+	if successor != nil {
+		from, to := slices.Index(owners, previous.session.memberID), slices.Index(owners, successor.session.memberID)
+		if owners[from] = successor.session.memberID; to >= 0 {
+			owners[to] = previous.session.memberID
+		}
+	}
+	return successor
 }
