@@ -112,7 +112,7 @@ func notifyHangups() <-chan os.Signal {
 }
 
 func runNode(command *cobra.Command, config node.Config, hangups <-chan os.Signal) error {
-	node.TuneGarbageCollector(config.MemoryBytes, config.PreallocateMemory)
+	node.TuneGarbageCollector(config.MemoryBytes, config.PreallocateMemory, config.DataDirectory)
 	running, err := node.Start(config)
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package prefault
 import (
 	"runtime/debug"
 	"sync"
+	"time"
 	"unsafe"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -14,6 +15,8 @@ const (
 	hugePageBytes = 2 << 20
 	// threadCount leaves cores to other nodes on the machine.
 	threadCount = 8
+	// backgroundPauseFactor limits MapHeapInBackground to a fifth of a core.
+	backgroundPauseFactor = 4
 )
 
 // GetAvailableBytes returns the machine's available memory, or the limit of the
@@ -39,21 +42,41 @@ func GetAvailableBytes() int64 {
 // would be useless but harmless: it never reads or changes the contents of
 // memory. A kernel that refuses the advice faults the pages in on first use.
 func MapHeap(byteCount int) {
-	partBytes := uintptr(byteCount / threadCount / hugePageBytes * hugePageBytes)
+	address, partBytes := reserveHeap(byteCount), uintptr(byteCount/threadCount/hugePageBytes*hugePageBytes)
+	var threads sync.WaitGroup
+	for part := range uintptr(threadCount) {
+		threads.Go(func() { populatePages(address+part*partBytes, partBytes, 0) })
+	}
+	threads.Wait()
+}
+
+// MapHeapInBackground is MapHeap on a small share of one core. It returns at once, with a channel that is closed at the end.
+func MapHeapInBackground(byteCount int) <-chan struct{} {
+	address, done := reserveHeap(byteCount), make(chan struct{})
+	go func() {
+		defer close(done)
+		populatePages(address, uintptr(byteCount/hugePageBytes*hugePageBytes), backgroundPauseFactor)
+	}()
+	return done
+}
+
+// reserveHeap returns the address of the next byteCount bytes of the heap, and selects huge pages for them.
+func reserveHeap(byteCount int) uintptr {
 	address := uintptr(unsafe.Pointer(unsafe.SliceData(make([]byte, byteCount))))
 	// The runtime now counts the range as released, so it does not release it again.
 	debug.FreeOSMemory()
-	advisePages(address, threadCount*partBytes, unix.MADV_HUGEPAGE)
-	var threads sync.WaitGroup
-	for part := range uintptr(threadCount) {
-		threads.Go(func() {
-			// Each call holds the process's mapping lock, which a new thread needs.
-			for offset := part * partBytes; offset < (part+1)*partBytes; offset += hugePageBytes {
-				advisePages(address+offset, hugePageBytes, unix.MADV_POPULATE_WRITE)
-			}
-		})
+	advisePages(address, uintptr(byteCount), unix.MADV_HUGEPAGE)
+	return address
+}
+
+// populatePages pauses after each page, for pauseFactor times as long as that took.
+func populatePages(address, byteCount uintptr, pauseFactor time.Duration) {
+	// Each call holds the process's mapping lock, which a new thread needs.
+	for offset := uintptr(0); offset < byteCount; offset += hugePageBytes {
+		start := time.Now()
+		advisePages(address+offset, hugePageBytes, unix.MADV_POPULATE_WRITE)
+		time.Sleep(pauseFactor * time.Since(start))
 	}
-	threads.Wait()
 }
 
 func advisePages(address, byteCount, advice uintptr) {

@@ -31,6 +31,14 @@ func TestHeapGrowsIntoMappedPagesAndKeepsItsContents(t *testing.T) {
 	require.Less(t, int(after.Minflt-before.Minflt), blockBytes/os.Getpagesize()/2)
 }
 
+func TestHeapKeepsWhatIsWrittenWhileItIsMapped(t *testing.T) {
+	const blockBytes = 16 << 20
+	done := MapHeapInBackground(4 * blockBytes)
+	block := bytes.Repeat([]byte{7}, blockBytes)
+	<-done
+	require.Equal(t, blockBytes, bytes.Count(block, []byte{7}))
+}
+
 func TestAvailableMemoryIsWithinTheTotal(t *testing.T) {
 	var info unix.Sysinfo_t
 	require.NoError(t, unix.Sysinfo(&info))

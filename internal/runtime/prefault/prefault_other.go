@@ -7,3 +7,10 @@ func GetAvailableBytes() int64 { return 0 }
 
 // MapHeap does nothing.
 func MapHeap(int) {}
+
+// MapHeapInBackground returns a closed channel.
+func MapHeapInBackground(int) <-chan struct{} {
+	done := make(chan struct{})
+	close(done)
+	return done
+}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"os"
+	"path/filepath"
 	"runtime/debug"
 	"strings"
 
@@ -73,7 +74,7 @@ func newBallast(byteCount int64) *strings.Builder {
 // TuneGarbageCollector spends a share of memoryBytes on fewer collections, maps the
 // heap if shouldPreallocate is set, and sets the soft memory limit of the Go
 // runtime. It affects the whole process, and does nothing if GOGC or GOMEMLIMIT is set.
-func TuneGarbageCollector(memoryBytes int64, shouldPreallocate bool) {
+func TuneGarbageCollector(memoryBytes int64, shouldPreallocate bool, dataDirectory string) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
@@ -84,10 +85,18 @@ func TuneGarbageCollector(memoryBytes int64, shouldPreallocate bool) {
 	}
 	heapBallast = newBallast(ballastBytes)
 	runtimeBytes := memory.NewPlan(memoryBytes, memory.Roles{}).RuntimeBytes
-	if shouldPreallocate {
-		// A sixteenth of the runtime's memory lies outside the heap.
-		prefault.MapHeap(int(min(runtimeBytes-runtimeBytes/16, maxPreallocatedBytes)))
+	// A sixteenth of the runtime's memory lies outside the heap.
+	if heapBytes := int(min(runtimeBytes-runtimeBytes/16, maxPreallocatedBytes)); shouldPreallocate && isRestart(dataDirectory) {
+		// Calls may be waiting for this node, and a virtual machine takes seconds for memory that its host has reclaimed.
+		prefault.MapHeapInBackground(heapBytes)
+	} else if shouldPreallocate {
+		prefault.MapHeap(heapBytes)
 	}
 	debug.SetGCPercent(garbagePercent)
 	debug.SetMemoryLimit(runtimeBytes + int64(heapBallast.Cap()))
+}
+
+func isRestart(dataDirectory string) bool {
+	_, err := os.Stat(filepath.Join(dataDirectory, identityNames[0]))
+	return err == nil
 }
