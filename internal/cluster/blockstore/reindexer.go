@@ -10,11 +10,14 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/storage/durablefs"
 	"github.com/wildgate/tagstore/internal/storage/entryindex"
+	"github.com/wildgate/tagstore/internal/storage/format"
 )
 
 const (
-	// maxReindexedEntries ends a step after the run that reaches it.
-	maxReindexedEntries = 8192
+	// A step ends after the run with which it has one entry per memoryPerReindexedEntry of Config.MemoryBytes, within these bounds.
+	minReindexedEntries, maxReindexedEntries, memoryPerReindexedEntry = 8192, 32768, 8192
+	// readAheadBytesPerEntry covers the log of small events. Larger ones are read singly.
+	readAheadBytesPerEntry = 192
 	// maxConcurrentSteps, or the core count, read consecutive ranges at once. Their reading takes seven times as long as their application.
 	maxConcurrentSteps = 4
 )
@@ -30,8 +33,8 @@ type reindexer struct {
 	runningCount int
 	// stepLength is the number of positions that fill three quarters of a step, or 0 if that is unknown.
 	stepLength uint64
-	// batches are only kept for their memory.
-	batches [maxConcurrentSteps]entryBatch
+	// buffers are only kept for their memory.
+	buffers [maxConcurrentSteps]reindexBuffers
 	retryAt time.Duration
 	// unreadableUntil is 0 unless the device has failed every step since deviceFailureTimeout before it.
 	unreadableUntil time.Duration
@@ -58,13 +61,21 @@ func (r *reindexer) findLaggingPartitions() {
 	}
 }
 
+// reindexBuffers is the memory of a step. The events alias tags.
+type reindexBuffers struct {
+	entryBatch
+	tags      []format.Fingerprint
+	readAhead []byte
+}
+
 // reindexStep holds the entries of partitions in the positions (reader.after, through].
 type reindexStep struct {
-	entryBatch
-	hasher     protocol.Hasher
-	partitions protocol.PartitionSet
-	reader     rangeReader
-	through    uint64
+	reindexBuffers
+	maxEntryCount int
+	hasher        protocol.Hasher
+	partitions    protocol.PartitionSet
+	reader        rangeReader
+	through       uint64
 	// The step ends before the first append that starts above lastStart. That position may lie inside an append, unlike through.
 	lastStart uint64
 	err       error
@@ -88,7 +99,7 @@ func (r *reindexer) advanceReindexing() {
 	steps, dropCount := r.splitStep(r.planStep()), x.dropCount
 	r.runningCount = len(steps)
 	for _, step := range steps {
-		r.env.RunInBackground(step.readEntries, func() {
+		r.env.RunInBackground(step.readEntriesAhead, func() {
 			if r.runningCount--; r.runningCount == 0 {
 				r.applySteps(steps, dropCount)
 			}
@@ -106,11 +117,12 @@ func (r *reindexer) splitStep(first *reindexStep) []*reindexStep {
 			break
 		}
 		next := *previous
-		previous.lastStart, next.reader.after = boundary, boundary
+		previous.lastStart, next.reader.after, next.reader.log = boundary, boundary, r.log.NewSnapshot()
 		steps = append(steps, &next)
 	}
 	for index, step := range steps {
-		step.entryBatch = entryBatch{r.batches[index].keys[:0], r.batches[index].events[:0]}
+		used := &r.buffers[index]
+		step.reindexBuffers = reindexBuffers{entryBatch{used.keys[:0], used.events[:0]}, used.tags[:0], used.readAhead}
 	}
 	return steps
 }
@@ -118,6 +130,9 @@ func (r *reindexer) splitStep(first *reindexStep) []*reindexStep {
 // applySteps ends after the first incomplete step. Only the first step reports its error, since only its range starts between two appends.
 func (r *reindexer) applySteps(steps []*reindexStep, dropCount int) {
 	x := r.indexer
+	for index, step := range steps {
+		r.buffers[index] = step.reindexBuffers
+	}
 	for index, step := range steps {
 		if x.dropCount != dropCount || index > 0 && (step.err != nil || x.index.IsBacklogged()) {
 			break
@@ -134,14 +149,15 @@ func (r *reindexer) applySteps(steps []*reindexStep, dropCount int) {
 			}
 			break
 		}
-		const targetEntries = maxReindexedEntries * 3 / 4
-		r.stepLength = (step.through - step.reader.after) * targetEntries / uint64(max(step.getLength(), targetEntries/2))
-		if r.batches[index] = step.entryBatch; step.through < step.lastStart {
+		targetEntries := uint64(step.maxEntryCount * 3 / 4)
+		r.stepLength = (step.through - step.reader.after) * targetEntries / max(uint64(step.getLength()), targetEntries/2)
+		if step.through < step.lastStart {
 			break
 		}
 	}
 	if x.lagging == nil {
-		r.stepLength, r.batches = 0, [maxConcurrentSteps]entryBatch{}
+		r.env.Logger().Info("the index has caught up with the log")
+		r.stepLength, r.buffers = 0, [maxConcurrentSteps]reindexBuffers{}
 	}
 }
 
@@ -155,7 +171,18 @@ func (r *reindexer) planStep() *reindexStep {
 	sections := r.directory.listSections(x.lagging, after, maxPosition)
 	next := sections[slices.IndexFunc(sections, func(next section) bool { return next.after == after && next.partitions.Contains(last) })]
 	reader := rangeReader{directoryState: next.directoryState, log: r.log.NewSnapshot(), after: after, through: next.through, needsOnlyColumns: true}
-	return &reindexStep{hasher: r.view.Map.Hasher, partitions: next.partitions, reader: reader, through: next.through, lastStart: next.through}
+	return &reindexStep{
+		maxEntryCount: int(min(max(r.config.MemoryBytes/memoryPerReindexedEntry, minReindexedEntries), maxReindexedEntries)),
+		hasher:        r.view.Map.Hasher, partitions: next.partitions, reader: reader, through: next.through, lastStart: next.through,
+	}
+}
+
+func (s *reindexStep) readEntriesAhead() {
+	if s.readAhead == nil {
+		s.readAhead = make([]byte, s.maxEntryCount*readAheadBytesPerEntry)
+	}
+	defer s.reader.log.StartReadAhead(s.readAhead)()
+	s.readEntries()
 }
 
 func (s *reindexStep) readEntries() {
@@ -164,7 +191,7 @@ func (s *reindexStep) readEntries() {
 		if rows = slices.DeleteFunc(rows, func(row committedRow) bool { return row.position > s.through }); len(rows) == 0 {
 			return false
 		}
-		if s.getLength() >= maxReindexedEntries || rows[0].position > s.lastStart {
+		if s.getLength() >= s.maxEntryCount || rows[0].position > s.lastStart {
 			s.through = rows[0].position - 1
 			return false
 		}
@@ -178,7 +205,8 @@ func (s *reindexStep) readEntries() {
 		}
 		// The reader reuses the memory of the columns.
 		columns := block.Columns
-		columns.Tags = slices.Clone(columns.Tags)
+		s.tags = append(s.tags, columns.Tags...)
+		columns.Tags = s.tags[len(s.tags)-len(columns.Tags):]
 		s.addRows(&columns, block.extent, timestamp, rows)
 		return excessIndex < 0
 	})
