@@ -86,6 +86,8 @@ type indexer struct {
 	// entryCount is that of the interval which ends at busyDueAt.
 	entryCount int
 	busyDueAt  time.Duration
+	// rotationEntryCount counts the entries since rotateMemtables has last requested a flush.
+	rotationEntryCount int
 }
 
 // newIndexConfig completes Config.Index.
@@ -129,7 +131,17 @@ func (x *indexer) applyEntries(partitions protocol.PartitionSet, through uint64)
 	}
 	x.index.Apply(partitions, x.batch.keys, x.batch.events, through)
 	x.entryCount += x.batch.getLength()
+	x.rotateMemtables(x.batch.getLength())
 	x.batch = entryBatch{x.batch.keys[:0], x.batch.events[:0]}
+}
+
+// rotateMemtables flushes each memtable once per Config.MaxReplayEntries. Equal distances keep the flushes from taking several cores at once.
+func (x *indexer) rotateMemtables(entryCount int) {
+	distance := max(x.config.MaxReplayEntries/max(countPartitions(x.hosted), 1), 1)
+	if x.rotationEntryCount += entryCount; x.rotationEntryCount >= distance {
+		x.rotationEntryCount %= distance
+		x.index.RequestOldestFlush()
+	}
 }
 
 // closeReader reports whether the results of reader are valid.

@@ -51,6 +51,8 @@ type Config struct {
 	MaxUnsyncedBytes uint64
 	// MaxReplayBytes bounds the log that a restart reads for the index, by flushing that early.
 	MaxReplayBytes uint64
+	// MaxReplayEntries does the same for the keys and events that it applies, which take a core about 0.4 µs each. See journal/restart.md.
+	MaxReplayEntries int
 	// ScrubInterval separates two steps of the scrub.
 	ScrubInterval time.Duration
 	// Sleep, if set, paces the merges of the index on a node with few cores, and the attempts of a failed read during a start.
@@ -70,6 +72,7 @@ func (c *Config) applyDefaults() {
 	c.PageSpanCount = cmp.Or(c.PageSpanCount, 1024)
 	c.MaxUnsyncedBytes = cmp.Or(c.MaxUnsyncedBytes, 64<<20)
 	c.MaxReplayBytes = cmp.Or(c.MaxReplayBytes, max(8*uint64(c.SegmentBytes), 2*uint64(c.MemoryBytes)))
+	c.MaxReplayEntries = cmp.Or(c.MaxReplayEntries, c.CoreCount*512<<10)
 	c.ScrubInterval = cmp.Or(c.ScrubInterval, 250*time.Millisecond)
 }
 

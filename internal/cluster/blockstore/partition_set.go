@@ -78,3 +78,10 @@ func iteratePartitions(set protocol.PartitionSet) iter.Seq[protocol.PartitionID]
 func listPartitions(set protocol.PartitionSet) []protocol.PartitionID {
 	return slices.Collect(iteratePartitions(set))
 }
+
+func countPartitions(set protocol.PartitionSet) (count int) {
+	for _, word := range set {
+		count += bits.OnesCount64(word)
+	}
+	return count
+}

@@ -400,6 +400,23 @@ func TestRestartReadsABoundedPartOfTheLog(t *testing.T) {
 	c.requireComplete()
 }
 
+func TestRestartAppliesABoundedNumberOfEntries(t *testing.T) {
+	c := newFaultCluster(t, 1, 1)
+	c.config.MemoryBytes, c.config.MaxReplayEntries = 64<<20, 100
+	c.restartAfterPowerLoss(0)
+	c.appendEpochs(200)
+	c.runRounds(50)
+	c.restartAfterPowerLoss(0)
+	flushedPositions := map[uint64]bool{}
+	for id := range iteratePartitions(hostedPartitions) {
+		position := c.a.store.indexer.index.GetFlushedPosition(int(id))
+		require.Greater(t, position, c.committed[len(c.committed)/2].commit.Position)
+		flushedPositions[position] = true
+	}
+	require.Greater(t, len(flushedPositions), 1, "the partitions flush in turn")
+	c.requireComplete()
+}
+
 func TestLostAndReturnedSegmentsDoNotWaitForTheScrub(t *testing.T) {
 	for _, state := range []string{"running", "stopped"} {
 		c := newFaultCluster(t, 1, 1)

@@ -122,6 +122,20 @@ func (x *Index) RequestFlushThrough(partition int, position uint64) {
 	x.measureMemtables()
 }
 
+// RequestOldestFlush makes a flush due for the memtable that has been active for the most entries.
+func (x *Index) RequestOldestFlush() {
+	var oldest *shard
+	for _, s := range x.usedShards {
+		if m := s.active; m.through > m.after && m.after >= s.flushThrough && s.damage == nil && (oldest == nil || m.startBytes < oldest.active.startBytes) {
+			oldest = s
+		}
+	}
+	if oldest != nil {
+		oldest.flushThrough = oldest.active.through
+		x.measureMemtables()
+	}
+}
+
 // SuspendMerges starts none while isSuspended is set.
 func (x *Index) SuspendMerges(isSuspended bool) {
 	x.areMergesSuspended, x.mayNeedMaintenance = isSuspended, x.mayNeedMaintenance || x.areMergesSuspended != isSuspended
