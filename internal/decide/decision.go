@@ -158,7 +158,7 @@ func (e *Executor) startAttempt(d *decision) {
 		e.refuseExcess(d)
 		return
 	}
-	if d.exceedsRouteLimit(e.now) || d.isRouteOverloaded(e.now) {
+	if !e.scheduler.outage.ExcusesBacklog(e.now) && (d.exceedsRouteLimit(e.now) || d.isRouteOverloaded(e.now)) {
 		e.failDecision(d, ErrOverloaded)
 		return
 	}

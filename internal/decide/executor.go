@@ -99,6 +99,8 @@ type Executor struct {
 
 	// appendCount counts the appends in flight.
 	appendCount int
+	// awaitsStore is set if the last Flush has left requests or retries, and the store has served nothing since.
+	awaitsStore bool
 	// answeredMembers have replies that the next Flush applies.
 	answeredMembers []*Append
 	freeDecisions   freeList[decision]
@@ -141,7 +143,29 @@ func (e *Executor) ImportSnapshot(item Item, snapshot Snapshot) {
 }
 
 // Complete takes a request with its reply. The host must not use the request afterwards.
-func (e *Executor) Complete(request Request) { request.applyReply(e) }
+func (e *Executor) Complete(request Request) {
+	e.awaitsStore = e.awaitsStore && isOutageFailure(request)
+	request.applyReply(e)
+}
+
+func isOutageFailure(request Request) bool {
+	var err error
+	switch r := request.(type) {
+	case *Append:
+		err = r.Err
+	case *Read:
+		err = r.Err
+	case *Lookup:
+		err = r.Err
+	case *Acquisition:
+		err = r.Err
+	}
+	if err == nil {
+		return false
+	}
+	code := dcb.GetCode(err)
+	return code == dcb.CodeUnavailable || code == dcb.CodeOutcomeUnknown
+}
 
 // Flush takes the results of the last batch, and advances the decisions that can.
 // now is monotonic time since any origin, and is not negative.
@@ -152,6 +176,7 @@ func (e *Executor) Flush(now time.Duration) *Output {
 		e.scheduler.window.addBusyTime(elapsed)
 	}
 	e.now = now
+	e.scheduler.outage.RecordState(now, e.awaitsStore)
 	e.completeMembers()
 	e.runner.recordFoldDurations(elapsed)
 	e.limitRunCount(elapsed)
@@ -175,6 +200,7 @@ func (e *Executor) Flush(now time.Duration) *Output {
 	e.continueCatchUps()
 	e.items.sendReads()
 	e.runner.addCopySlots(&e.items)
+	e.awaitsStore = e.requestCount+len(e.scheduler.delayed) > 0
 
 	e.output.Batch, e.output.FlushAt = e.runner.getBatch(), e.getFlushTime()
 	clear(e.returned.Requests)

@@ -4,6 +4,8 @@ import (
 	"container/heap"
 	"slices"
 	"time"
+
+	"github.com/wildgate/tagstore/internal/runtime/credit"
 )
 
 const (
@@ -25,6 +27,8 @@ type scheduler struct {
 	// backlogs are those of the routes, each of which has a full window of decisions.
 	backlogs []*routeBacklog
 	window   window
+	// outage suspends the refusals for the age of a backlog.
+	outage credit.StallDetector
 	// isSuspended stops new attempts.
 	isSuspended bool
 }
@@ -82,7 +86,7 @@ func (h *retryHeap) Pop() any {
 }
 
 func (s *scheduler) isOverloaded(now time.Duration) bool {
-	return len(s.decisions) >= MaxCommandCount || s.queued.getDelay(now) > maxQueueDelay
+	return len(s.decisions) >= MaxCommandCount || s.queued.getDelay(now) > maxQueueDelay && !s.outage.ExcusesBacklog(now)
 }
 
 func (s *scheduler) addDecision(d *decision) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/decide"
+	"github.com/wildgate/tagstore/internal/runtime/credit"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -36,6 +37,8 @@ type forwarder struct {
 	waiting  waitQueue
 	// unansweredCount counts the commands in waiting, in forwards and in the queues of owners.
 	unansweredCount int
+	// outage suspends the refusals for the age of a queue.
+	outage credit.StallDetector
 	// closeErr is set by Router.Close.
 	closeErr error
 	// message is reused for each command.
@@ -152,8 +155,10 @@ func hashItems(items []decide.Item) (hash uint64) {
 
 // isOverloaded reports whether a new command must be refused.
 func (f *forwarder) isOverloaded(command *decide.Command) bool {
+	f.outage.RecordState(f.now, f.unansweredCount > 0)
 	owner := f.findRemoteOwner(command)
-	return owner != nil && len(owner.queue) > 0 && f.now-owner.queue[0].RoutedAt > maxQueueDelay || f.unansweredCount >= decide.MaxCommandCount
+	isLate := owner != nil && len(owner.queue) > 0 && f.now-owner.queue[0].RoutedAt > maxQueueDelay
+	return isLate && !f.outage.ExcusesBacklog(f.now) || f.unansweredCount >= decide.MaxCommandCount
 }
 
 func (f *forwarder) sendCommand(command *decide.Command, owner *remoteOwner) {
@@ -213,6 +218,7 @@ func (f *forwarder) handleReply(reply *receivedReply) {
 		f.config.OnDecline(errDeclined)
 	}
 	if reply.isAnswer {
+		f.outage.RecordState(f.now, false)
 		f.answerCommand(command, reply.answer)
 		f.routes.recordWrites(command)
 		return
