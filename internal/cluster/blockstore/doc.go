@@ -62,10 +62,11 @@
 // segment that the checkpoint should list, but does not, is ignored. Files from before a rollback therefore locate no other
 // events.
 //
-// A start copies the last segment, and replays the log from the checkpoint, which is written after each 64 MiB. It then brings
-// the index up to date on up to four cores, from at most 512 MiB of log or twice the storage's share of memory, whichever is
-// more. A partition's replay ends at the first span that it lacks, and at the first damaged block if it has another host.
-// Without a checkpoint, the whole log is replayed.
+// A start copies the last segment, and replays the log from the checkpoint, which is written after 8 MiB per core, at most 64.
+// It then brings the index up to date on up to four cores. That takes about 524,288 keys and events per core, and at most
+// 512 MiB of log or twice the storage's share of memory, whichever is more. A partition's replay ends at the first span that
+// it lacks, and at the first damaged block if it has another host. Without a checkpoint, the whole log is replayed.
+// Meanwhile PreloadFiles reads the routing tables into the page cache.
 //
 // # Readiness
 //

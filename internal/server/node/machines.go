@@ -2,14 +2,18 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/wildgate/tagstore/internal/cluster/blockstore"
 	"github.com/wildgate/tagstore/internal/cluster/conversion"
 	"github.com/wildgate/tagstore/internal/cluster/eventloop"
 	"github.com/wildgate/tagstore/internal/cluster/forwarding"
@@ -71,6 +75,9 @@ func (n *Node) startMachines() error {
 		OnLaterRegistration: n.reportLaterRegistration,
 	})
 	n.addCleanup(n.transport.Close)
+	if n.runsReplica {
+		n.startPreload()
+	}
 	if err := n.startSequencer(n.loops[protocol.ActorSequencer]); err != nil {
 		return fmt.Errorf("open the sequencer: %w", err)
 	}
@@ -185,6 +192,16 @@ func (n *Node) startSequencer(loop *eventloop.Loop) error {
 		n.sequencer = startActor(n, loop, opened)
 	}
 	return err
+}
+
+func (n *Node) startPreload() {
+	ctx, cancel := context.WithCancel(context.Background())
+	var preload sync.WaitGroup
+	preload.Go(func() { blockstore.PreloadFiles(ctx, os.DirFS(n.getPath("replica")), getCacheableLogBytes()) })
+	n.addCleanup(func() {
+		cancel()
+		preload.Wait()
+	})
 }
 
 func (n *Node) startReplica(loop *eventloop.Loop) error {
