@@ -64,6 +64,8 @@ type epochQueue struct {
 
 	pool        *readPool
 	freeBatches []*lookupBatch
+	// hasFastSearches describes the latest large request.
+	hasFastSearches bool
 }
 
 func (q *epochQueue) addRequest(lane protocol.Address, request *protocol.EpochRequest) {

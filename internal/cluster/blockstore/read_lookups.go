@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/storage/entryindex"
@@ -15,6 +16,13 @@ const (
 	maxRarePostings  = 256
 	maxShortPostings = 2048
 	maxLongPostings  = entryindex.DefaultMaxScanPostings
+)
+
+// A reader waits for each of its reads in turn. So after a start, and after a request that took maxFastSearchDuration,
+// the lookups of a large request are split among up to maxPartCount readers. See journal/restart.md.
+const (
+	maxFastSearchDuration        = 10 * time.Millisecond
+	minPartLookups, maxPartCount = 64, 16
 )
 
 // maxFreeLookupBatches keep their buffers.
@@ -41,28 +49,51 @@ func (q *epochQueue) executeLookups(epoch *waitingEpoch, partitions protocol.Par
 	}
 	b.keyResults = slices.Grow(b.keyResults[:0], len(request.Keys))[:len(request.Keys)]
 	b.totalResults = slices.Grow(b.totalResults[:0], len(b.queries))[:len(b.queries)]
-	reader, covered := q.indexer.index.OpenReader(), q.getApplied(partitions)
-	reader.AddKeys(request.Keys, b.keyResults)
-	reader.AddTotals(b.queries, cmp.Or(request.Through, math.MaxUint64), b.totalResults)
-	finishLookups := func(hasRun bool) {
-		if epoch.isReading = false; q.indexer.closeReader(reader, hasRun) {
-			b.fillReply(epoch, covered)
-		} else {
-			epoch.refuseLookups()
-		}
-		if len(q.freeBatches) < maxFreeLookupBatches {
-			q.freeBatches = append(q.freeBatches, b)
-		}
+	covered, lookupCount, startedAt := q.getApplied(partitions), len(request.Keys)+len(b.queries), q.env.Now()
+	partCount := 1
+	if !q.hasFastSearches && !request.IsLong {
+		partCount = min(max(lookupCount/minPartLookups, 1), maxPartCount)
 	}
+	unfinishedCount, isValid := partCount, true
+	for part := range partCount {
+		reader := q.indexer.index.OpenReader()
+		reader.AddKeys(selectPart(request.Keys, part, partCount), selectPart(b.keyResults, part, partCount))
+		reader.AddTotals(selectPart(b.queries, part, partCount), cmp.Or(request.Through, math.MaxUint64), selectPart(b.totalResults, part, partCount))
+		epoch.isReading = true
+		q.completeReader(epoch, reader, func(hasRun bool) {
+			isValid = q.indexer.closeReader(reader, hasRun) && isValid
+			if unfinishedCount--; unfinishedCount > 0 {
+				return
+			}
+			if lookupCount >= 2*minPartLookups {
+				q.hasFastSearches = q.env.Now()-startedAt < maxFastSearchDuration
+			}
+			if epoch.isReading = false; isValid {
+				b.fillReply(epoch, covered)
+			} else {
+				epoch.refuseLookups()
+			}
+			if len(q.freeBatches) < maxFreeLookupBatches {
+				q.freeBatches = append(q.freeBatches, b)
+			}
+		})
+	}
+}
+
+func selectPart[Element any](elements []Element, part, partCount int) []Element {
+	return elements[len(elements)*part/partCount : len(elements)*(part+1)/partCount]
+}
+
+func (q *epochQueue) completeReader(epoch *waitingEpoch, reader *entryindex.Reader, finish func(hasRun bool)) {
 	if reader.IsComplete() {
-		finishLookups(true)
+		finish(true)
 		return
 	}
 	q.env.Probe("blockstore.cold_lookup")
-	if epoch.isReading = true; request.IsLong {
-		q.pool.addTask(longClass, readTask{receivedAt: epoch.receivedAt, work: longSearchWork, run: reader.Run, finish: finishLookups})
+	if epoch.request.IsLong {
+		q.pool.addTask(longClass, readTask{receivedAt: epoch.receivedAt, work: longSearchWork, run: reader.Run, finish: finish})
 	} else {
-		q.pool.addSearch(checkClass, epoch.receivedAt, reader, nil, finishLookups)
+		q.pool.addSearch(checkClass, epoch.receivedAt, reader, nil, finish)
 	}
 }
 
