@@ -8,7 +8,11 @@ import (
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
 )
 
-const checkpointName = "checkpoint"
+const (
+	checkpointName = "checkpoint"
+	// A start replays checkpointBytesPerCore in about 30 ms.
+	checkpointBytesPerCore = 8 << 20
+)
 
 // checkpoint bounds the log that a restart replays. It is derived data: without one, the whole log is replayed.
 type checkpoint struct {
@@ -65,7 +69,7 @@ func codeAddressRange(addresses *recordlog.AddressRange, c *protocol.Codec) {
 	c.Uvarint(&addresses.End)
 }
 
-// checkpointer writes a checkpoint after each segment's worth of log, and on request.
+// checkpointer writes a checkpoint after checkpointBytesPerCore or a segment's worth of log, and on request.
 type checkpointer struct {
 	*node
 	prepared  *preparedTable
@@ -85,7 +89,7 @@ func (k *checkpointer) isOutdated() bool { return k.isCheckpointRequested || k.i
 
 // advanceCheckpoint takes none while a span is open, because that may refer to blocks that have left the prepared table.
 func (k *checkpointer) advanceCheckpoint(isSpanClosed bool) {
-	isDue := k.isCheckpointRequested || isSpanClosed && k.log.GetEnd() >= k.durable.logEnd+uint64(k.config.SegmentBytes)
+	isDue := k.isCheckpointRequested || isSpanClosed && k.log.GetEnd() >= k.durable.logEnd+uint64(min(k.config.SegmentBytes, k.config.CoreCount*checkpointBytesPerCore))
 	if isDue && k.next == nil && len(k.directory.unlogged) == 0 && k.env.Now() >= k.retryAt {
 		k.next = &checkpoint{
 			replayFrom: k.prepared.getFirstAddress(), logEnd: k.log.GetEnd(), chains: k.directory.listChains(), history: k.history.point, lineage: k.directory.lineage.listMarks(),

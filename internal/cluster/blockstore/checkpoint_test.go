@@ -25,3 +25,15 @@ func FuzzDecodeCheckpoint(f *testing.F) {
 		}
 	})
 }
+
+func TestNodeWithOneCoreWritesACheckpointWithinASegment(t *testing.T) {
+	c := newFaultCluster(t, 1, 1)
+	c.config.MemoryBytes, c.config.SegmentBytes, c.config.CoreCount = 1<<30, 64<<20, 1
+	c.restartAfterPowerLoss(0)
+	c.appendEpochs(5)
+	c.runRounds(50)
+	store := c.a.store
+	expectedEnd := store.log.Append(kindFiller, nil, make([]byte, checkpointBytesPerCore)) + checkpointBytesPerCore
+	c.appendEpochs(5)
+	c.runUntil("no checkpoint follows the filler", func() bool { return store.checkpoints.durable.logEnd > expectedEnd })
+}

@@ -26,7 +26,7 @@ type Config struct {
 	CacheableLogBytes int64
 	// MaxOpenLogFiles is recordlog.Config.MaxOpenFiles.
 	MaxOpenLogFiles int
-	// SegmentBytes is the greatest size of one log file, and the distance between two checkpoints.
+	// SegmentBytes is the greatest size of one log file, and the greatest distance between two checkpoints.
 	SegmentBytes int
 	// CoreCount sizes the groups of writes, and the budget of copies.
 	CoreCount int
