@@ -108,7 +108,7 @@ func (f *feedFollower) acceptFrame(c *feedCursor, from protocol.NodeID, frame *p
 		// The leaders of the positions beyond the frame are not known yet.
 		if trimmed := min(frame.Partitions[index].Trimmed, frame.To); trimmed > c.listed {
 			f.env.Probe("blockstore.feed_trimmed")
-			c.pending, c.frames, c.pendingAfter, c.listed = nil, nil, trimmed, trimmed
+			c.pending, c.frames, c.pendingAfter, c.listed, c.gapFeeds = nil, nil, trimmed, trimmed, frame.Partitions
 		}
 	}
 	c.addFrame(listedFrame{frame.To, frame.Fences, frame.Partitions}, &f.merger)

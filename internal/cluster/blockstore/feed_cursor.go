@@ -31,6 +31,18 @@ type feedCursor struct {
 	pendingAfter, listed uint64
 	// frames are those that are not completely applied.
 	frames []listedFrame
+	// gapFeeds are those of the frame that has set pendingAfter.
+	gapFeeds []protocol.PartitionFeed
+}
+
+// findTrimmedPartitions returns those that are known to lack commits after applied in the feed.
+func (c *feedCursor) findTrimmedPartitions(applied uint64) (partitions protocol.PartitionSet) {
+	for _, part := range c.gapFeeds {
+		if part.Trimmed > applied {
+			partitions.Add(part.Partition)
+		}
+	}
+	return partitions
 }
 
 func (c *feedCursor) addFrame(frame listedFrame, merger *commitMerger) {

@@ -251,6 +251,27 @@ func TestStalledPartitionKeepsTheBlocksThatItHasAcknowledged(t *testing.T) {
 	}
 }
 
+func TestGapOfOnePartitionDoesNotHideTheLastCopyOfAnother(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.waitUntilCurrent()
+	c.filterMessage = func(next testMessage) bool {
+		_, isTransfer := next.message.(*protocol.SpanRequest)
+		_, isPoll := next.message.(*protocol.FeedRequest)
+		return !isTransfer && (!isPoll || next.from.Node != "a")
+	}
+	// Nodes a and b store appends of partitions 1 and 2. Nodes b and c then store some of partition 0, which the feed trims.
+	c.writable = protocol.PartitionSet{0b110}
+	c.commitWithoutNode(2, 10)
+	head := c.head
+	require.Positive(t, head)
+	c.writable = protocol.PartitionSet{0b001}
+	c.commitWithoutNode(0, 50)
+	c.runUntil("the feed is not trimmed", func() bool { return c.trimmed[0] > head })
+	c.nodes[1].disk, c.filterMessage, c.writable = disk.New(c.random), nil, nil
+	c.restartAfterPowerLoss(1)
+	c.requireReplicasAnswer()
+}
+
 func TestAcknowledgmentOmitsPartitionsThatAreNotCurrent(t *testing.T) {
 	c := startClusterWithTwoSets(t)
 	c.runLoad(50, func() {})

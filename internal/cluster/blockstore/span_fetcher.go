@@ -26,7 +26,8 @@ func (r *replacement) restartFetch(partitions protocol.PartitionSet) {
 // spanFetcher requests what a group lacks from peers that have applied it: a missing block, or a range that the sequencer has trimmed.
 //
 // No cycle of waits exists. Take the lowest position at which any group is stalled. Each partition that stores that append
-// has a majority with its block. Those nodes apply it, because they split their groups from the partitions that still lack it.
+// has a majority with its block. Those nodes apply it, because they split their groups from the partitions that still lack it,
+// and from those whose gap would hide its commit.
 type spanFetcher struct {
 	transferClient
 	writer   *logWriter
@@ -178,6 +179,10 @@ func (f *spanFetcher) separateFailingPartitions(g *group) bool {
 	}
 	// The partitions that do not store the missing append need no peer for it.
 	if !g.hasGap() && f.applier.table.splitGroup(g, g.feed.findStoringPartitions()) {
+		return true
+	}
+	// Those without a gap of their own need no copy. The peers may be waiting for a block that only this node has.
+	if g.hasGap() && f.applier.table.splitGroup(g, g.feed.findTrimmedPartitions(g.getApplied())) {
 		return true
 	}
 	if f.applier.table.splitGroup(g, failing) {
