@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -25,6 +26,10 @@ func startUnsentAppends(ctx context.Context, c *Client, count int) <-chan error 
 }
 
 func TestAppendsThatShareAContextEndWithIt(t *testing.T) {
+	// Append takes channels from a sync.Pool, and synctest.Wait never returns while a goroutine waits on one from outside the bubble.
+	// Two collections empty every pool. The calls below fail, so they return no channel to it.
+	runtime.GC()
+	runtime.GC()
 	synctest.Test(t, func(t *testing.T) {
 		const callCount = 2 * minSharingCallCount
 		c := &Client{ctx: t.Context(), config: Config{RetryTimeout: time.Minute}}
