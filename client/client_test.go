@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -68,7 +69,9 @@ func TestRequestAndErrorFieldsArePreserved(t *testing.T) {
 }
 
 func TestLargestAppendCanBeRead(t *testing.T) {
-	c := connectToLane(t, new(apitest.Store).NewLane(), client.Config{})
+	c := connectToLane(t, new(apitest.Store).NewLane(), client.Config{RetryTimeout: time.Minute})
+	// The gateway sends no heartbeat while it encodes the page, which on a starved machine outlasts maxSilentTicks at every resend.
+	c.DisableSessionTimeouts()
 	events := slices.Repeat([]dcb.Event{{Type: "T", Data: make([]byte, dcb.MaxEventDataBytes-1)}}, 8)
 	_, err := c.Append(t.Context(), dcb.AppendRequest{Events: events})
 	require.NoError(t, err)

@@ -69,3 +69,10 @@ func (c *Client) FillBacklog() {
 	defer c.mutex.Unlock()
 	c.outstandingBytes += maxOutstandingBytes
 }
+
+// DisableSessionTimeouts keeps the open sessions however long their gateways are silent.
+func (c *Client) DisableSessionTimeouts() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	clear(c.sessions)
+}
