@@ -13,7 +13,7 @@ import (
 const (
 	// A write with its fsync costs more than the rows of one block. A write therefore waits for the blocks of one in
 	// groupLaneDivisor active lanes, until groupProcessorTime, divided by the core count, after the previous one.
-	groupProcessorTime = 16 * time.Millisecond
+	groupProcessorTime = 4 * time.Millisecond
 	groupLaneDivisor   = 2
 	// writeRetryDelay is the pause after a write that found no space or no file descriptor.
 	writeRetryDelay = 200 * time.Millisecond
