@@ -20,6 +20,7 @@ The files `bug-*.md` are not listed. Each has one bug's symptom, cause, fix and 
 - [Columnar epochs: the first slice](columnar-epochs.md)
 - [The columnar lane](columnar-lane.md)
 - [Epochs: capacity on many small machines](epochs.md)
+- [The waits in series](waits-in-series.md)
 - [The gateway's cost per append](gateway.md)
 - [Group commit across lanes](group-commit.md)
 - [The latency of an append at the peak](append-latency.md)

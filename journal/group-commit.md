@@ -29,3 +29,5 @@ Groups were first removed for their latency. The next run, of 325 s, showed that
 and the load [grows towards that](hot-replicas.md#long-runs). A group also collects enough disk reads to start them together. Groups were therefore restored.
 
 A lane has one epoch in flight, so waiting can only bring the frames of other lanes. With up to four active lanes nothing waits.
+
+The interval has since [become a quarter as long](waits-in-series.md).

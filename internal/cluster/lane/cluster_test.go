@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -85,7 +86,7 @@ func startCluster(t testing.TB, seed uint64, storeCount int, config Config) *tes
 
 func startClusterWithWindow(t testing.TB, seed uint64, storeCount int, config Config, windowCapacity int) *testCluster {
 	c := &testCluster{t: t, config: config, windowCapacity: windowCapacity, random: rand.New(rand.NewPCG(seed, 1)), probes: map[string]int{}}
-	c.config.MaxEpochWait = 5 * roundDuration
+	c.config.MaxEpochWait = cmp.Or(c.config.MaxEpochWait, 5*roundDuration)
 	c.voters, c.stores, c.gateways = c.addNodes(3, protocol.RoleSequencer), c.addNodes(storeCount, protocol.RoleStorage), c.addNodes(2, protocol.RoleGateway)
 	for _, node := range c.nodes {
 		c.startNode(node)

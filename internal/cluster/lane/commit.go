@@ -254,6 +254,8 @@ func (c *committer) handleVerdicts(from protocol.NodeID, reply *protocol.Verdict
 	if c.batches = slices.Delete(c.batches, index, index+1); index == 0 && c.resendAt > c.now {
 		c.resendAt = c.now + sessionResendDelay
 	}
+	latest := b.attempts[len(b.attempts)-1].epoch
+	c.preparer.commitLatency.RecordLatency(max(latest.releasedAt-latest.startedAt, 0) + c.now - b.sentAt)
 	var run stageRun
 	for index, a := range b.attempts {
 		if r := a.getRow(); r != nil {

@@ -86,6 +86,31 @@ func TestReadyRowsOfALateEpochDoNotWaitForALongInterval(t *testing.T) {
 	require.Len(t, h.takeCommitBatch().Requests, 1)
 }
 
+func TestLongIntervalFollowsTheCommitLatency(t *testing.T) {
+	const fullInterval = 24 * time.Millisecond
+	for latency, expected := range map[time.Duration]time.Duration{
+		10 * time.Millisecond:  fullInterval * 3 / 5,
+		40 * time.Millisecond:  16 * time.Millisecond,
+		150 * time.Millisecond: fullInterval + testMaxEpochWait,
+	} {
+		t.Run(latency.String(), func(t *testing.T) {
+			h := newEpochHarness(t)
+			h.lane.config.FrameInterval = fullInterval / 2
+			for index := range uint64(100) {
+				h.submitAppend(newRequest("", "x"))
+				h.acknowledgePrepares("a", "b")
+				h.env.Time += latency
+				h.decideBatch(h.takeCommitBatch(), protocol.Verdict{Position: initialHead + 1 + index})
+			}
+			h.submitAppend(newRequest("", "stays unacknowledged"))
+			require.Len(t, h.takePrepares(), 3)
+			startedAt := h.env.Time
+			h.submitAppend(newRequest("", "waits for the next epoch"))
+			require.InDelta(t, expected, h.env.FlushAt-startedAt, float64(10*time.Microsecond))
+		})
+	}
+}
+
 func TestStagesAddUpToTheLatency(t *testing.T) {
 	h := newEpochHarness(t)
 	h.submitAppend(newRequest("", "starts the first epoch"))

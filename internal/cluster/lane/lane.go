@@ -42,7 +42,7 @@ const (
 
 // Config tunes a lane.
 type Config struct {
-	// FrameInterval is the least mean time between two frames of a busy lane to storage nodes.
+	// FrameInterval is the least mean time between two frames of a busy lane to storage nodes. Fast commits shorten it by up to 2/5.
 	FrameInterval time.Duration
 	// MaxEpochWait bounds how long an incomplete epoch delays the next one, and its own complete rows.
 	MaxEpochWait time.Duration

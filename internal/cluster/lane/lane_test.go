@@ -125,7 +125,7 @@ func TestIdleLaneCollectsRowsOnlyWhileTheyKeepArriving(t *testing.T) {
 		isFullInterval  bool
 	}{"Continuing": {interval, true}, "Stopped": {4 * roundDuration, false}} {
 		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, 1, 3, Config{FrameInterval: interval / 3})
+			c := startCluster(t, 1, 3, Config{FrameInterval: interval / 3, MaxEpochWait: interval})
 			c.runAppend(c.newRequestOn(0))
 			c.runFor(time.Second)
 			first := c.startAppend(c.newRequestOn(0))

@@ -1,12 +1,17 @@
 package lane
 
-import "time"
+import (
+	"cmp"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/runtime/peerhealth"
+)
 
 // This file decides when the next epoch starts. A frame costs far more than a row in it, so work is batched once, here.
 // An epoch starts with one frame to each storage node that the waiting work needs. The next one starts
 //
-//   - when this one is complete, but not before Config.FrameInterval has passed for each of its frames, nor before getBusyInterval;
-//   - at the latest Config.MaxEpochWait after that, so a partition without a quorum delays no others;
+//   - when this one is complete, but not before getFrameInterval, nor before getBusyInterval;
+//   - at the latest after getIncompleteWait more, so a partition without a quorum delays no others;
 //   - at once, if nothing that was sent is unanswered, so a lone caller never waits. But if many rows have
 //     arrived meanwhile, only when no further ones do: callers that wait for their answers stop, and others do not;
 //   - at once, if maxWaitingLargeBytes of large rows wait.
@@ -34,6 +39,28 @@ func (p *preparer) getBusyInterval() time.Duration {
 	return 0
 }
 
+// getLatencyShare returns the interval at which the mean wait for an epoch adds a fifth to the latency of its rows, or 0 before the first commit.
+// Shorter epochs then gain little. And if machines queue, their frames would lengthen those queues. See journal/waits-in-series.md.
+func (p *preparer) getLatencyShare() time.Duration { return p.commitLatency.GetLatency() * 2 / 5 }
+
+// getFrameInterval returns Config.FrameInterval for each frame of the latest group. If that is long and commits are fast, it returns as little as 3/5 of it.
+func (p *preparer) getFrameInterval(isRouted bool) time.Duration {
+	if isRouted {
+		// More frequent epochs would have smaller blocks than the direct ones that they replace.
+		return time.Duration(max(p.frameCount, p.config.MaxEpochFrames)) * p.config.FrameInterval
+	}
+	fullInterval := time.Duration(p.frameCount) * p.config.FrameInterval
+	return min(fullInterval, max(cmp.Or(p.getLatencyShare(), fullInterval), fullInterval*3/5, p.config.MaxEpochWait))
+}
+
+// getIncompleteWait returns for how long the incomplete epoch e extends its interval. A long interval has collected enough rows, unless commits are slow.
+func (p *preparer) getIncompleteWait(e *epoch) time.Duration {
+	if e.isRouted {
+		return p.config.MaxEpochWait
+	}
+	return min(max(max(p.getLatencyShare(), 2*p.config.MaxEpochWait)-p.interval, 0), p.config.MaxEpochWait)
+}
+
 // pacer holds the timing of the latest group of frames.
 type pacer struct {
 	// The next group may start at nextAt, after interval.
@@ -44,10 +71,12 @@ type pacer struct {
 	quietAt        time.Duration
 	// releasedAt is the latest time at which rows of an epoch became ready.
 	releasedAt time.Duration
+	// commitLatency runs from the start of an epoch to its verdicts, without any wait for locks or dependencies in the lane.
+	commitLatency peerhealth.Latency
 }
 
 func (p *pacer) recordFrames(now, interval time.Duration) {
-	*p = pacer{nextAt: now + interval, interval: interval, releasedAt: p.releasedAt}
+	*p = pacer{nextAt: now + interval, interval: interval, releasedAt: p.releasedAt, commitLatency: p.commitLatency}
 }
 
 // getSearchTime returns when the ready rows of the incomplete epoch e may commit. Each of its

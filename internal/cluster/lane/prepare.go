@@ -61,7 +61,7 @@ type preparer struct {
 func (p *preparer) isEpochDue(isIdle bool) bool {
 	var extraWait time.Duration
 	if count := len(p.incomplete); count > 0 && p.incomplete[count-1] == p.epochs[len(p.epochs)-1] {
-		extraWait = p.config.MaxEpochWait
+		extraWait = p.getIncompleteWait(p.incomplete[count-1])
 	}
 	rowCount := p.intake.countWaitingRows()
 	startAt := p.getStartTime(p.now, extraWait, isIdle, rowCount)
@@ -98,11 +98,8 @@ func (p *preparer) startEpochs(isIdle bool) {
 		p.sendLookups()
 	}
 	if hasWork {
-		// More frequent epochs would have smaller blocks than the direct ones that they replace.
-		if slices.ContainsFunc(p.incomplete[firstNew:], func(e *epoch) bool { return e.isRouted }) {
-			p.frameCount = max(p.frameCount, p.config.MaxEpochFrames)
-		}
-		p.recordFrames(p.now, max(time.Duration(p.frameCount)*p.config.FrameInterval, busyInterval))
+		isRouted := slices.ContainsFunc(p.incomplete[firstNew:], func(e *epoch) bool { return e.isRouted })
+		p.recordFrames(p.now, max(p.getFrameInterval(isRouted), busyInterval))
 	}
 	for _, e := range p.incomplete[firstNew:] {
 		// Rows that need no answer are ready at once.

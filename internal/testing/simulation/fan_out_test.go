@@ -120,16 +120,18 @@ func (s scenario) sellFor(gateways []*node, duration time.Duration) {
 
 func TestFramesPerNodeStayBounded(t *testing.T) {
 	// Each bound is of the frames that one node sends and receives in a second.
-	const maxGatewayRate, maxStorageRate, maxLeaderRate = 4000, 7000, 11_000
+	const maxStorageRate, maxLeaderRate = 7000, 11_000
 	for _, size := range []struct {
 		storageCount, gatewayCount int
 		latency                    time.Duration
+		maxGatewayRate             int
 	}{
-		{24, 19, time.Millisecond},
-		{48, 43, time.Millisecond},
+		// Direct epochs that commit this fast have their shortest interval.
+		{24, 19, time.Millisecond, 6000},
+		{48, 43, time.Millisecond, 6000},
 		// Every epoch is late.
-		{66, 57, 6 * time.Millisecond},
-		{135, 110, time.Millisecond},
+		{66, 57, 6 * time.Millisecond, 4000},
+		{135, 110, time.Millisecond, 4000},
 	} {
 		t.Run(fmt.Sprint(size.storageCount, "+", size.gatewayCount, "_", size.latency), func(t *testing.T) {
 			runWideScenario(t, size.storageCount, size.gatewayCount, func(s scenario, storage, gateways []*node) {
@@ -140,7 +142,7 @@ func TestFramesPerNodeStayBounded(t *testing.T) {
 				gatewayRate, storageRate, leaderRate := frames.getMaxRate(gateways), frames.getMaxRate(storage), frames.getMaxRate([]*node{s.findLeader()})
 				t.Logf("frames per second: gateway %d, storage node %d, leader %d", gatewayRate, storageRate, leaderRate)
 				s.Equal(size.storageCount > 2*lane.DefaultMaxEpochFrames, frames.envelopeCount > 0)
-				s.Less(gatewayRate, maxGatewayRate)
+				s.Less(gatewayRate, size.maxGatewayRate)
 				s.Less(storageRate, maxStorageRate)
 				s.Less(leaderRate, maxLeaderRate)
 			})
