@@ -1,5 +1,7 @@
 # Gateways measure their own stalls
 
+The timer remains, but [stolen-time.md](stolen-time.md) has replaced the comparison.
+
 ## Problem
 
 On 48 machines, a gateway that lost a third of its time to the host had check and commit stages of 38 and 18 ms, against the median's 13 and 7.

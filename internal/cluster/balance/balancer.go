@@ -42,7 +42,7 @@ const (
 type Config struct {
 	Registry  *Registry
 	CoreCount int
-	// GetBusyTimes leaves BusyTimes.Machine 0 unless includesMachine is set.
+	// GetBusyTimes leaves BusyTimes.Machine and Stolen 0 unless includesMachine is set.
 	GetBusyTimes func(includesMachine bool) BusyTimes
 	// IsReady reports whether the node accepts clients.
 	IsReady func() bool
@@ -76,7 +76,7 @@ type Balancer struct {
 	meter loadMeter
 	// stalls runs while this node leads, or the leader probes it. leaderStalls has its samples since this node became the leader.
 	stalls       stallMeter
-	leaderStalls delayWindow
+	leaderStalls stallAverage
 	// ownsMachine reports whether no other node of the map shares the machine. Nodes that nobody probes never evaluate it.
 	ownsMachine func() bool
 }
@@ -87,6 +87,8 @@ type peer struct {
 	report     protocol.LoadReport
 	reportedAt time.Duration
 	roundTrips delayWindow
+	// stalls is 0 unless this node leads, since only the leader's probes ask for them.
+	stalls stallAverage
 	// slowUntil is when a gateway stops counting as slow.
 	slowUntil time.Duration
 	// mayReturnEarlyAt follows an early end of slowUntil by twice slownessPenalty.
@@ -183,7 +185,7 @@ func (b *Balancer) adoptView(view *protocol.View) {
 		}
 	}
 	if !wasLeading && len(b.gateways) > 0 {
-		b.leaderStalls = delayWindow{}
+		b.leaderStalls = stallAverage{}
 		b.inheritSlowGateways()
 	}
 }
@@ -199,10 +201,10 @@ func (b *Balancer) inheritSlowGateways() {
 
 func (b *Balancer) startRound() {
 	b.roundStartedAt = max(b.roundStartedAt+RoundInterval, b.env.Now()-maxRoundLateness)
-	if b.isRoundOpen = len(b.gateways) > 0; b.isRoundOpen {
-		b.leaderStalls.addSample(0, b.stalls.takeDelay(b.env.Now()), b.roundStartedAt)
-	}
 	b.measureLoad()
+	if b.isRoundOpen = len(b.gateways) > 0; b.isRoundOpen {
+		b.leaderStalls.addSample(b.takeStallDelay())
+	}
 	probes := make([]protocol.LoadProbe, max(1, (len(b.gateways)+maxTablePartSize-1)/maxTablePartSize))
 	getPartIndex := func(id protocol.NodeID) int {
 		index, _ := slices.BinarySearch(b.gateways, id)
@@ -240,7 +242,7 @@ func (b *Balancer) handleProbe(from protocol.Address, probe *protocol.LoadProbe)
 		report.Utilization, report.MachineUtilization, report.IsReady = b.meter.process, b.meter.machine, b.config.IsReady()
 		report.ClientCount, report.Clients = b.config.Registry.sampleClients(report.GetLoad(), b.env.Now())
 		if from.Node != b.getNodeID() {
-			report.StallDelay = b.stalls.takeDelay(b.env.Now())
+			report.StallDelay = b.takeStallDelay()
 		}
 		quorumDelay, isKnown := b.estimateQuorumDelay()
 		report.QuorumDelay, report.CanLead = quorumDelay.high, isKnown && b.env.Now() >= b.mayLeadAt
@@ -266,7 +268,8 @@ func (b *Balancer) handleReport(from protocol.NodeID, report *protocol.LoadRepor
 		return
 	}
 	p.report, p.reportedAt = *report, now
-	p.roundTrips.addSample(now-report.ProbeSentAt, report.StallDelay, b.roundStartedAt)
+	p.roundTrips.addSample(now-report.ProbeSentAt, b.roundStartedAt)
+	p.stalls.addSample(report.StallDelay)
 }
 
 // balanceGateways plans and sends the moves of one round, and builds the table.

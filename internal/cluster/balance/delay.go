@@ -18,9 +18,6 @@ import (
 const (
 	// delaySampleCount is the number of rounds that a judgment covers.
 	delaySampleCount = 8
-	// stallWeight converts a node's mean stall delay into a round trip that costs its clients as much. An append
-	// waits for its gateway in each of its stages, and its tail latency follows the longest pauses.
-	stallWeight = 16
 	// minDelayExcess keeps noise from making a node slow among peers with short round trips.
 	minDelayExcess = 25 * time.Millisecond
 	// slownessPenalty is how long a node that was slow gets neither clients nor
@@ -31,22 +28,20 @@ const (
 )
 
 // delayWindow holds the shortest round trip that ended in each of the latest
-// rounds, and the stall delay reported in it. The reports that one pause held back thus count once.
+// rounds. The reports that one pause held back thus count once.
 type delayWindow struct {
-	samples     [delaySampleCount]delaySample
+	samples     [delaySampleCount]time.Duration
 	sampleCount int
 	latestRound time.Duration
 }
 
-type delaySample struct{ roundTrip, stallDelay time.Duration }
-
-func (w *delayWindow) addSample(roundTrip, stallDelay, round time.Duration) {
+func (w *delayWindow) addSample(roundTrip, round time.Duration) {
 	if w.sampleCount > 0 && round == w.latestRound {
 		latest := &w.samples[(w.sampleCount-1)%delaySampleCount]
-		*latest = delaySample{min(latest.roundTrip, roundTrip), latest.stallDelay + stallDelay}
+		*latest = min(*latest, roundTrip)
 		return
 	}
-	w.samples[w.sampleCount%delaySampleCount], w.latestRound = delaySample{roundTrip, stallDelay}, round
+	w.samples[w.sampleCount%delaySampleCount], w.latestRound = roundTrip, round
 	w.sampleCount++
 }
 
@@ -57,13 +52,8 @@ type delayRange struct{ low, high time.Duration }
 
 // estimateDelay takes the utilization of the node that is evaluated. The more of
 // its delays that can explain, the more rounds must be late for a high low end.
-func (w *delayWindow) estimateDelay(utilization protocol.Utilization, includesStalls bool) delayRange {
-	var sorted [delaySampleCount]time.Duration
-	for index, sample := range w.samples {
-		if sorted[index] = sample.roundTrip; includesStalls {
-			sorted[index] += stallWeight * sample.stallDelay
-		}
-	}
+func (w *delayWindow) estimateDelay(utilization protocol.Utilization) delayRange {
+	sorted := w.samples
 	slices.Sort(sorted[:])
 	lowIndex := 0
 	if utilization < busyUtilization {
@@ -84,11 +74,11 @@ func (b *Balancer) isDelayKnown(id protocol.NodeID) bool {
 }
 
 // selectDelay returns the known delay of ids that has rank, counted from 1, or else false.
-func (b *Balancer) selectDelay(ids []protocol.NodeID, includesStalls bool, getRank func(knownCount int) int) (selected delayRange, isKnown bool) {
+func (b *Balancer) selectDelay(ids []protocol.NodeID, getRank func(knownCount int) int) (selected delayRange, isKnown bool) {
 	var lows, highs []time.Duration
 	for _, id := range ids {
 		if b.isDelayKnown(id) {
-			delay := b.peers[id].roundTrips.estimateDelay(b.meter.process, includesStalls)
+			delay := b.peers[id].roundTrips.estimateDelay(b.meter.process)
 			lows, highs = append(lows, delay.low), append(highs, delay.high)
 		}
 	}
@@ -102,14 +92,14 @@ func (b *Balancer) selectDelay(ids []protocol.NodeID, includesStalls bool, getRa
 }
 
 // estimateGatewayDelay returns the lower median over the gateways, or zero.
-func (b *Balancer) estimateGatewayDelay(includesStalls bool) delayRange {
-	delay, _ := b.selectDelay(b.gateways, includesStalls, func(knownCount int) int { return (knownCount + 1) / 2 })
+func (b *Balancer) estimateGatewayDelay() delayRange {
+	delay, _ := b.selectDelay(b.gateways, func(knownCount int) int { return (knownCount + 1) / 2 })
 	return delay
 }
 
 // estimateQuorumDelay returns the round trip that a commit would take with this node as the leader.
 func (b *Balancer) estimateQuorumDelay() (delay delayRange, isKnown bool) {
-	return b.selectDelay(b.voters, false, func(int) int { return (len(b.voters) + 1) / 2 })
+	return b.selectDelay(b.voters, func(int) int { return (len(b.voters) + 1) / 2 })
 }
 
 // listKnownGateways returns those whose delay is known, shortest delay first.
@@ -118,7 +108,7 @@ func (b *Balancer) listKnownGateways() []protocol.NodeID {
 	delays := map[protocol.NodeID]time.Duration{}
 	for _, id := range b.gateways {
 		if b.isDelayKnown(id) {
-			known, delays[id] = append(known, id), b.peers[id].roundTrips.estimateDelay(0, true).low
+			known, delays[id] = append(known, id), b.peers[id].roundTrips.estimateDelay(0).low+b.peers[id].stalls.getCost()
 		}
 	}
 	slices.SortStableFunc(known, func(x, y protocol.NodeID) int { return cmp.Compare(delays[x], delays[y]) })
@@ -138,22 +128,41 @@ func (b *Balancer) sumSpareCapacity() (spare protocol.Utilization) {
 	return spare
 }
 
+// listStallingGateways returns those of known that stall clearly more than the best quarter, which would get their clients.
+func (b *Balancer) listStallingGateways(known []protocol.NodeID) []protocol.NodeID {
+	if len(known) == 0 {
+		return nil
+	}
+	reference := slices.SortedStableFunc(slices.Values(known), func(x, y protocol.NodeID) int {
+		return cmp.Compare(b.peers[x].stalls.delay, b.peers[y].stalls.delay)
+	})[(len(known)-1)/4]
+	return slices.DeleteFunc(slices.Clone(known), func(id protocol.NodeID) bool {
+		// A gateway that has returned early is needed, and the stalls of a busy one would follow its clients.
+		p := b.peers[id]
+		return !p.stalls.exceeds(b.peers[reference].stalls) || b.env.Now() < p.mayReturnEarlyAt || p.report.Utilization >= busyUtilization || b.shareMachine(id, reference)
+	})
+}
+
 // markSlowGateways leaves at least half of the gateways unmarked.
 func (b *Balancer) markSlowGateways() {
-	now, spareCapacity := b.env.Now(), b.sumSpareCapacity()
-	typicalRoundTrip, typicalDelay := b.estimateGatewayDelay(false).high, b.estimateGatewayDelay(true).high
-	for _, id := range slices.Backward(b.listKnownGateways()) {
+	now, spareCapacity, known := b.env.Now(), b.sumSpareCapacity(), b.listKnownGateways()
+	typicalRoundTrip, stalling := b.estimateGatewayDelay().high, b.listStallingGateways(known)
+	// Stalls displace only the marks of gateways that have recovered. Two that stall would otherwise take turns.
+	freeMarkCount := len(b.gateways) / 2
+	for _, id := range stalling {
+		if now < b.peers[id].slowUntil {
+			freeMarkCount--
+		}
+	}
+	for _, id := range slices.Backward(known) {
 		p := b.peers[id]
-		roundTrip, delay := p.roundTrips.estimateDelay(p.report.Utilization, false).low, p.roundTrips.estimateDelay(p.report.Utilization, true).low
-		// A gateway that has returned early is needed, and the stalls of a busy one would follow its clients.
-		isStalling := isClearlySlower(delay, typicalDelay) && now >= p.mayReturnEarlyAt && p.report.Utilization < busyUtilization
-		mayExclude := now < p.slowUntil || spareCapacity > overloadUtilization
-		if isClearlySlower(roundTrip, typicalRoundTrip) || isStalling && mayExclude {
+		roundTrip := p.roundTrips.estimateDelay(p.report.Utilization).low
+		mayExclude := now < p.slowUntil || spareCapacity > overloadUtilization && freeMarkCount > 0
+		if isClearlySlower(roundTrip, typicalRoundTrip) || mayExclude && slices.Contains(stalling, id) {
 			if now >= p.slowUntil {
-				spareCapacity -= overloadUtilization
+				spareCapacity, freeMarkCount = spareCapacity-overloadUtilization, freeMarkCount-1
 				b.env.Probe("balance.slow_gateway")
-				b.env.Logger().Warn("directing clients away from a slow gateway", "gateway", id, "round_trip", roundTrip, "typical_round_trip", typicalRoundTrip,
-					"delay_with_stalls", delay, "typical_delay_with_stalls", typicalDelay)
+				b.env.Logger().Warn("directing clients away from a slow gateway", "gateway", id, "round_trip", roundTrip, "typical_round_trip", typicalRoundTrip, "stall_delay", p.stalls.delay)
 			}
 			p.slowUntil = now + slownessPenalty
 		}
@@ -174,10 +183,10 @@ func (b *Balancer) markSlowGateways() {
 // brief delay must not cost capacity that is needed. If the gateway is slow
 // again under load, it serves the whole penalty.
 func (b *Balancer) readmitGateway() {
-	now, typicalDelay := b.env.Now(), b.estimateGatewayDelay(false).high
+	now, typicalDelay := b.env.Now(), b.estimateGatewayDelay().high
 	for _, id := range b.listKnownGateways() {
 		p := b.peers[id]
-		if now < p.slowUntil && now >= p.mayReturnEarlyAt && !isClearlySlower(p.roundTrips.estimateDelay(0, false).high, typicalDelay) {
+		if now < p.slowUntil && now >= p.mayReturnEarlyAt && !isClearlySlower(p.roundTrips.estimateDelay(0).high, typicalDelay) {
 			p.slowUntil, p.mayReturnEarlyAt = now, now+2*slownessPenalty
 			return
 		}
@@ -186,24 +195,25 @@ func (b *Balancer) readmitGateway() {
 
 // estimateSuccessorDelay returns the round trip of a commit with the voter id as the leader, with the cost of its stalls.
 func (b *Balancer) estimateSuccessorDelay(id protocol.NodeID) time.Duration {
-	p := b.peers[id]
-	return p.report.QuorumDelay + p.roundTrips.estimateDelay(0, true).high - p.roundTrips.estimateDelay(0, false).high
+	return b.peers[id].report.QuorumDelay + b.peers[id].stalls.getCost()
 }
 
-// handOverIfSlow requires a late leader to be far from the gateways too. Otherwise a successor would only exchange
-// a long commit for a long path to the leader. A starved leader requires a successor on another machine that is not busy.
+// handOverIfSlow requires a late leader to be far from the gateways too. Otherwise a successor would only exchange a long commit
+// for a long path to the leader. A leader that stalls or is starved requires a successor on another machine, the latter one that is not busy.
 func (b *Balancer) handOverIfSlow() {
 	quorumDelay, _ := b.estimateQuorumDelay()
-	delay, isStarved := min(quorumDelay.low, b.estimateGatewayDelay(false).low), b.meter.starvedRoundCount >= delaySampleCount
-	// The stalls of a busy leader would follow the leadership. A handover delays all commits, so it takes more late rounds than a move of clients.
-	if b.meter.process < busyUtilization {
-		delay += b.leaderStalls.estimateDelay(busyUtilization, true).low
+	isStarved, stalls := b.meter.starvedRoundCount >= delaySampleCount, b.leaderStalls
+	if b.meter.process >= busyUtilization {
+		// The stalls of a busy leader would follow the leadership.
+		stalls = stallAverage{}
 	}
+	delay := min(quorumDelay.low, b.estimateGatewayDelay().low) + stalls.getCost()
 	successors := slices.DeleteFunc(slices.Clone(b.voters), func(id protocol.NodeID) bool {
-		report, successorDelay := &b.peers[id].report, b.estimateSuccessorDelay(id)
-		hasSpareProcessor := report.GetLoad() < busyUtilization && !b.sharesMachine(id) && !isClearlySlower(successorDelay, delay)
-		isFaster := isClearlySlower(delay, successorDelay) || isStarved && hasSpareProcessor
-		return !b.isResponsive(b.peers[id]) || !report.CanLead || !isFaster
+		p, successorDelay := b.peers[id], b.estimateSuccessorDelay(id)
+		hasSpareProcessor := p.report.GetLoad() < busyUtilization && !isClearlySlower(successorDelay, delay)
+		stallsLess := stalls.exceeds(p.stalls) && successorDelay < quorumDelay.high+stalls.getCost()
+		isFaster := isClearlySlower(delay, successorDelay) || (stallsLess || isStarved && hasSpareProcessor) && !b.shareMachine(b.getNodeID(), id)
+		return !b.isResponsive(p) || !p.report.CanLead || !isFaster
 	})
 	if len(successors) == 0 {
 		return
@@ -213,13 +223,13 @@ func (b *Balancer) handOverIfSlow() {
 	})
 	if b.env.Now() >= b.mayLeadAt {
 		b.env.Probe("balance.slow_leader")
-		b.env.Logger().Warn("this leader is slower than other voters", "delay_with_stalls", delay, "their_delay_with_stalls", b.estimateSuccessorDelay(successors[0]), "is_starved", isStarved)
+		b.env.Logger().Warn("this leader is slower than other voters", "delay_with_stalls", delay, "their_delay_with_stalls", b.estimateSuccessorDelay(successors[0]), "stall_delay", stalls.delay, "is_starved", isStarved)
 	}
 	b.mayLeadAt = b.env.Now() + slownessPenalty
 	b.config.HandOver(successors)
 }
 
-func (b *Balancer) sharesMachine(id protocol.NodeID) bool {
-	own, other := b.view.Map.FindNode(b.getNodeID()), b.view.Map.FindNode(id)
-	return own == nil || other == nil || own.Machine == other.Machine
+func (b *Balancer) shareMachine(firstID, secondID protocol.NodeID) bool {
+	first, second := b.view.Map.FindNode(firstID), b.view.Map.FindNode(secondID)
+	return first == nil || second == nil || first.Machine == second.Machine
 }

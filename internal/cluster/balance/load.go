@@ -25,6 +25,8 @@ type BusyTimes struct {
 	Lane, Sequencer time.Duration
 	// Machine is the mean time for which the machine's cores were not idle, or 0 if that is unknown.
 	Machine time.Duration
+	// Stolen is the part of Machine in which the hypervisor withheld the cores.
+	Stolen time.Duration
 }
 
 // loadMeter smooths utilizations over about two rounds.
@@ -33,6 +35,8 @@ type loadMeter struct {
 	totals     BusyTimes
 	// machine is the utilization of the lanes or of the whole machine, whichever is higher.
 	process, machine protocol.Utilization
+	// stolenShare is that of the latest sample.
+	stolenShare float64
 	// starvedRoundCount counts the consecutive rounds in which the process lacked processor time that others used.
 	starvedRoundCount int
 }
@@ -48,8 +52,8 @@ func (m *loadMeter) addSample(totals BusyTimes, coreCount int, now time.Duration
 		return float64(total-previous) / float64(now-m.measuredAt)
 	}
 	usedCores, sequencerShare, machineShare := getShare(totals.Process, m.totals.Process), getShare(totals.Sequencer, m.totals.Sequencer), 0.0
-	if m.totals.Machine != 0 {
-		machineShare = getShare(totals.Machine, m.totals.Machine)
+	if m.stolenShare = 0; m.totals.Machine != 0 {
+		machineShare, m.stolenShare = getShare(totals.Machine, m.totals.Machine), getShare(totals.Stolen, m.totals.Stolen)
 	}
 	processShare := usedCores / float64(coreCount)
 	m.process = smoothUtilization(m.process, processShare)

@@ -34,19 +34,19 @@ func getProcessorTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// getMachineBusyTime includes the time that a hypervisor withheld. It returns 0 without Linux's /proc.
-func getMachineBusyTime() time.Duration {
+// getMachineTimes returns means over the cores. busy includes stolen, which a hypervisor withheld. Both are 0 without Linux's /proc.
+func getMachineTimes() (busy, stolen time.Duration) {
 	fs, err := procfs.NewDefaultFS()
 	if err != nil {
-		return 0
+		return 0, 0
 	}
 	statistics, err := fs.Stat()
 	if err != nil {
-		return 0
+		return 0, 0
 	}
 	total := statistics.CPUTotal
-	seconds := total.User + total.Nice + total.System + total.IRQ + total.SoftIRQ + total.Steal
-	return time.Duration(seconds * float64(time.Second) / float64(max(len(statistics.CPU), 1)))
+	scale := float64(time.Second) / float64(max(len(statistics.CPU), 1))
+	return time.Duration((total.User + total.Nice + total.System + total.IRQ + total.SoftIRQ + total.Steal) * scale), time.Duration(total.Steal * scale)
 }
 
 func (n *Node) getBusyTimes(includesMachine bool) balance.BusyTimes {
@@ -58,7 +58,7 @@ func (n *Node) getBusyTimes(includesMachine bool) balance.BusyTimes {
 		times.Sequencer = n.sequencer.loop.BusyTime()
 	}
 	if includesMachine {
-		times.Machine = getMachineBusyTime()
+		times.Machine, times.Stolen = getMachineTimes()
 	}
 	return times
 }

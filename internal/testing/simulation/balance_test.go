@@ -431,6 +431,60 @@ func TestBusyLeaderHandsOverOnlyIfItLacksProcessorTime(t *testing.T) {
 	}
 }
 
+// runWithStolenTime runs clients for duration, while the host of each node takes its percentage of the time. No timer shows that.
+func (s scenario) runWithStolenTime(clients []*modelClient, percents map[*node]int, duration time.Duration) {
+	for end := s.now + duration; s.now < end; s.runModelClients(clients, loadStep) {
+		for n, percent := range percents {
+			stolen, totals := loadStep*time.Duration(percent)/100, &n.process.busyTimes
+			totals.Machine, totals.Stolen = totals.Machine+stolen, totals.Stolen+stolen
+		}
+	}
+}
+
+func TestLeaderThatLosesAFifthOfItsTimeHandsOverToTheBestVoter(t *testing.T) {
+	runScenario(t, listSeparateRoles(5, 3, 3), func(s scenario) {
+		s.advanceTime(warmUpTime)
+		leader := s.findLeader()
+		followers := slices.DeleteFunc(slices.Clone(s.nodes[:5]), func(n *node) bool { return n == leader })
+		// Followers that lose 10% would lose nearly as much as the leader under its load.
+		percents := map[*node]int{leader: 20, followers[0]: 10, followers[1]: 30, followers[2]: 10, followers[3]: 10}
+		s.requireStableFor(10*time.Second, func() { s.runWithStolenTime(nil, percents, 10*time.Second) })
+		percents[followers[2]] = 1
+		s.runWithStolenTime(nil, percents, 6*time.Second)
+		s.Same(followers[2], s.findLeader())
+		percents[leader], percents[followers[2]] = 14, 5
+		s.runWithStolenTime(nil, percents, 35*time.Second)
+		s.Same(followers[2], s.findLeader())
+		s.Equal(1, s.counters["balance.slow_leader"])
+	})
+}
+
+func TestBriefLossOfTimeMovesNothing(t *testing.T) {
+	runScenario(t, listSeparateRoles(3, 3, 4), func(s scenario) {
+		s.advanceTime(warmUpTime)
+		s.requireStableFor(15*time.Second, func() {
+			s.runWithStolenTime(nil, map[*node]int{s.findLeader(): 50, s.nodes[6]: 50}, 600*time.Millisecond)
+			s.advanceTime(5 * time.Second)
+		})
+	})
+}
+
+func TestGatewaysThatLoseAFifthOfTheirTimeAreSlowUpToHalfOfAll(t *testing.T) {
+	runScenario(t, listSeparateRoles(3, 3, 8), func(s scenario) {
+		gateways, clients := s.nodes[6:], s.connectClientPerGateway(s.nodes[6:], 10)
+		s.runModelClients(clients, warmUpTime)
+		percents := map[*node]int{gateways[0]: 20, gateways[1]: 10}
+		s.runWithStolenTime(clients, percents, 5*time.Second)
+		s.Equal([]protocol.NodeID{gateways[0].info.ID}, s.listSlowGateways())
+		for _, gateway := range gateways[:6] {
+			percents[gateway] = 25
+		}
+		s.runWithStolenTime(clients, percents, 10*time.Second)
+		s.Len(s.listSlowGateways(), 4)
+		s.Equal(4, s.counters["balance.slow_gateway"])
+	})
+}
+
 func TestHeavyClientsGetOneGatewayEach(t *testing.T) {
 	for _, size := range []struct{ gatewayCount, clientCount int }{{19, 16}, {110, 100}} {
 		t.Run(fmt.Sprint(size.gatewayCount), func(t *testing.T) {
