@@ -86,6 +86,8 @@ The files `bug-*.md` are not listed. Each has one bug's symptom, cause, fix and 
 - [Assigning clients to gateways, and slow machines](balancing.md)
 - [Fewer balancing rules](fewer-balancing-rules.md)
 - [Gateways measure their own stalls](gateway-stalls.md)
+- [Machines whose host takes their time](stolen-time.md)
+- [The cost of a handover, and of one lost machine](planned-handover.md)
 - [The slow first second](first-second.md)
 - [Large clusters](large-clusters.md)
 - [Scaling out, and what limits the design next](scale-out.md)
