@@ -122,6 +122,21 @@ func TestNoCallIsRefusedWithoutASustainedOverload(t *testing.T) {
 	}
 }
 
+func TestBacklogOfAnOutageWaitsInFrontOfTheWindow(t *testing.T) {
+	p := &modelProcess{admission: newAdmission(), holdsCalls: true, capacity: 50, latency: 20 * time.Millisecond, served: map[time.Duration][]time.Duration{}}
+	p.runLoad(20, 5*time.Second)
+	p.capacity = 0
+	p.runLoad(20, 5*time.Second)
+	require.Less(t, p.activeCount, int64(2*initialCallWindow))
+	p.capacity = 50
+	require.Zero(t, p.runLoad(20, 5*time.Second).refusalCount)
+	require.Zero(t, p.heldCount)
+
+	p.capacity = 0
+	p.runLoad(10, 10*time.Second)
+	require.Zero(t, p.heldCount, "the commands of a long outage must reach their timeouts")
+}
+
 func TestOverloadEndsAlthoughTheLatencyStaysHigh(t *testing.T) {
 	runModels(t, func(t *testing.T, p *modelProcess) {
 		p.runLoad(100, 5*time.Second)

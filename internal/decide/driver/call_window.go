@@ -10,6 +10,11 @@ import (
 
 const minCallWindow, initialCallWindow = 512, 4096
 
+// A full window without any answer may hold only the commands of one blocked item, so it grows. From minOutagePeriods on, an
+// outage is more likely, whose backlog must stay in front of it: behind it, the queues would lose the order and refuse commands.
+// From maxOutagePeriods on it grows again, so that all commands reach the timeouts of their requests.
+const minOutagePeriods, maxOutagePeriods = 4, 60
+
 // callWindow finds the number of calls that saturates the path of a process, with a queue delay of at most credit.MaxQueueDelay.
 type callWindow struct {
 	size int64
@@ -18,6 +23,8 @@ type callWindow struct {
 	// beforeShrinking is the first sample of the current series of late ones, or zero.
 	beforeShrinking windowSample
 	previousRate    float64
+	// silentCount counts the consecutive periods in which the window was full, and no command was answered.
+	silentCount int
 }
 
 // windowSample describes one period.
@@ -38,6 +45,11 @@ func (w *callWindow) getLateLatency() time.Duration {
 }
 
 func (w *callWindow) adjustSize(sample windowSample) {
+	if w.silentCount++; sample.meanLatency > 0 || !sample.isFull {
+		w.silentCount = 0
+	} else if minOutagePeriods <= w.silentCount && w.silentCount < maxOutagePeriods {
+		return
+	}
 	// A period without an answer continues the previous state.
 	if sample.isLate {
 		w.shrinkSize(sample)
