@@ -1,10 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -29,7 +31,7 @@ func readClock(at time.Time) (milliseconds uint64) {
 	return uint64(max(at.Sub(clockOrigin).Milliseconds(), 0))
 }
 
-// call is one operation. Until it finishes it is in Client.queue or Client.backlog, in the
+// call is one operation. Until it finishes it is in a queue of the Client or in its backlog, in the
 // pending table of one session, or in Client.delayed.
 type call struct {
 	ctx context.Context
@@ -149,7 +151,11 @@ func (c *Client) admitCall(started *call, message *tagstorev1.PipelineCall) (err
 	if started.blocking != nil {
 		started.blocking.isWatched = c.watchCall(started)
 	}
-	c.enqueueCall(started)
+	if c.backlog.overload.HasBacklog() && resend.IsFollowUp(started.ctx) {
+		c.enqueuePriorityCall(started)
+	} else {
+		c.enqueueCall(started)
+	}
 	return nil
 }
 
@@ -175,6 +181,15 @@ func (c *Client) enqueueCall(unsent *call) {
 		setSignal(c.current.fullSignal)
 	}
 }
+
+// enqueuePriorityCall takes a call whose caller has waited in the queue before. Behind a backlog it would time out while newer calls are served.
+func (c *Client) enqueuePriorityCall(unsent *call) {
+	index, _ := slices.BinarySearchFunc(c.priorityQueue, unsent, compareCallIDs)
+	c.priorityQueue = slices.Insert(c.priorityQueue, index, unsent)
+	c.notifySender()
+}
+
+func compareCallIDs(a, b *call) int { return cmp.Compare(a.id, b.id) }
 
 func (c *Client) finishCall(finished *call, result *tagstorev1.PipelineResult, err error, completed *completions) {
 	if finished.isFinished {
@@ -243,8 +258,11 @@ func (c *Client) scheduleResend(failed *call) {
 			case failed.sends.WasOverloaded():
 				c.backlog.refused = append(c.backlog.refused, failed)
 				c.resendRefusedCalls()
-			default:
+			case failed.isExempt:
+				// Its partition fails while others serve. Such resends must not take the whole window.
 				c.enqueueCall(failed)
+			default:
+				c.enqueuePriorityCall(failed)
 			}
 		})
 	})

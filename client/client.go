@@ -72,8 +72,9 @@ type Client struct {
 	current *session
 	// sessions holds current, and replaced sessions that still await results.
 	sessions map[*session]struct{}
-	// queue holds the unsent calls in submission order.
-	queue   []*call
+	// The queues hold the unsent calls in submission order. priorityQueue has resends and follow-ups, and is sent first.
+	priorityQueue, queue []*call
+
 	backlog backlog
 	batches openBatches
 	watch   contextWatch

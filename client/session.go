@@ -59,7 +59,7 @@ type session struct {
 	// firstResponse has the advice that applies once the session is installed.
 	firstResponse *tagstorev1.PipelineResponse
 	startTime     time.Time
-	// sendSignal wakes the sender when Client.queue has calls, and fullSignal ends its pause.
+	// sendSignal wakes the sender when a queue of the Client has calls, and fullSignal ends its pause.
 	sendSignal, fullSignal chan struct{}
 	// subscriptionCount counts the streams of subscriptions that end with ctx.
 	subscriptionCount atomic.Int32
@@ -68,6 +68,9 @@ type session struct {
 	pending pendingTable
 	window  appendWindow
 	info    *tagstorev1.GatewayInfo
+	// batch has the calls of the message that takeBatch is building.
+	batch      []*call
+	batchBytes int
 	// silentTicks counts the ticks since the channel had lastReadCount.
 	silentTicks   int
 	lastReadCount uint64
@@ -168,7 +171,7 @@ func (s *session) newStoreClient() tagstorev1.EventStoreClient {
 }
 
 func (c *Client) notifySender() {
-	if c.current != nil && len(c.queue) > 0 {
+	if c.current != nil && len(c.priorityQueue)+len(c.queue) > 0 {
 		setSignal(c.current.sendSignal)
 	}
 }
@@ -236,18 +239,38 @@ func getSendPause(batchBytes, inFlightCount int, latency time.Duration) time.Dur
 	return pause
 }
 
-// takeBatch moves calls from the queue to s.pending and returns their message, or nil.
-func (c *Client) takeBatch(s *session, completed *completions) mem.Buffer {
+// takeBatch moves calls from the queues to s.pending and returns their message, or nil.
+func (c *Client) takeBatch(s *session, completed *completions) (batch mem.Buffer) {
 	if c.current != s {
 		return nil
 	}
-	sent := c.queue[:0]
-	now, batchBytes, takenCount := time.Now(), 0, 0
-	for index, next := range c.queue {
-		if index+prefetchDistance < len(c.queue) {
-			prefetch.StartValue(c.queue[index+prefetchDistance])
+	now := time.Now()
+	if c.priorityQueue = c.takeCalls(s, c.priorityQueue, now, completed); len(c.priorityQueue) == 0 {
+		c.queue = c.takeCalls(s, c.queue, now, completed)
+	}
+	if len(s.batch) > 0 {
+		batch = joinEncodings(s.batch, s.batchBytes)
+	}
+	for _, next := range s.batch {
+		if next.sendTime = now; next.hasNoResult {
+			c.finishCall(next, nil, nil, completed)
+		} else {
+			s.pending.addCall(next)
 		}
-		if len(sent) == maxBatchCalls || batchBytes > 0 && batchBytes+len(next.encoded) > tagstorev1.MaxBatchBytes {
+	}
+	clear(s.batch)
+	s.batch, s.batchBytes = s.batch[:0], 0
+	return batch
+}
+
+// takeCalls moves the first calls of queue to s.batch, and returns the rest.
+func (c *Client) takeCalls(s *session, queue []*call, now time.Time, completed *completions) []*call {
+	takenCount := 0
+	for index, next := range queue {
+		if index+prefetchDistance < len(queue) {
+			prefetch.StartValue(queue[index+prefetchDistance])
+		}
+		if len(s.batch) == maxBatchCalls || s.batchBytes > 0 && s.batchBytes+len(next.encoded) > tagstorev1.MaxBatchBytes {
 			break
 		}
 		if next.usesWindow() && s.window.isFull() || c.batches.holdsCall(next, now) {
@@ -262,26 +285,12 @@ func (c *Client) takeBatch(s *session, completed *completions) mem.Buffer {
 		}
 		next.sends.RecordSend()
 		prefetch.StartRange(prefetch.GetAddress(unsafe.SliceData(next.encoded)), uintptr(min(len(next.encoded), smallCallBytes)))
-		sent, batchBytes = append(sent, next), batchBytes+len(next.encoded)
+		s.batch, s.batchBytes = append(s.batch, next), s.batchBytes+len(next.encoded)
 	}
-	var batch mem.Buffer
-	if len(sent) > 0 {
-		batch = joinEncodings(sent, batchBytes)
+	if clear(queue[:takenCount]); takenCount == len(queue) {
+		return queue[:0]
 	}
-	for _, next := range sent {
-		if next.sendTime = now; next.hasNoResult {
-			c.finishCall(next, nil, nil, completed)
-		} else {
-			s.pending.addCall(next)
-		}
-	}
-	clear(c.queue[:takenCount])
-	if takenCount == len(c.queue) {
-		c.queue = c.queue[:0]
-	} else {
-		c.queue = c.queue[takenCount:]
-	}
-	return batch
+	return queue[takenCount:]
 }
 
 func (c *Client) receiveResults(s *session) {
@@ -368,7 +377,7 @@ func (c *Client) handleResult(answered *call, result *tagstorev1.PipelineResult,
 	}
 }
 
-// removeSession returns the pending calls of an ended session to the front of the queue. A call that
+// removeSession returns the pending calls of an ended session to the priority queue. A call that
 // has lost a session before may be the cause, like one above a proxy's size limit, and backs off instead.
 func (c *Client) removeSession(s *session, completed *completions) {
 	cause := fmt.Errorf("%s: %w", s.connection.address, context.Cause(s.ctx))
@@ -376,7 +385,6 @@ func (c *Client) removeSession(s *session, completed *completions) {
 	if c.current == s {
 		c.current, c.connectionError = nil, cause
 	}
-	var resends []*call
 	for unanswered := range s.pending.iterateCalls {
 		if c.ctx.Err() != nil {
 			c.abortCall(unanswered, ErrClosed, completed)
@@ -384,12 +392,11 @@ func (c *Client) removeSession(s *session, completed *completions) {
 			if unanswered.hasLostSession {
 				c.scheduleResend(unanswered)
 			} else {
-				unanswered.hasLostSession, resends = true, append(resends, unanswered)
+				unanswered.hasLostSession, c.priorityQueue = true, append(c.priorityQueue, unanswered)
 			}
 		}
 	}
-	slices.SortFunc(resends, func(a, b *call) int { return cmp.Compare(a.id, b.id) })
-	c.queue = slices.Insert(c.queue, 0, resends...)
+	slices.SortFunc(c.priorityQueue, compareCallIDs)
 	c.notifySender()
 }
 
@@ -407,6 +414,7 @@ func (c *Client) runTimeouts() {
 			lastTickTime = now
 			if isClosed || now.After(nextScanTime) {
 				c.queue, c.backlog.refused = slices.DeleteFunc(c.queue, isFinished), slices.DeleteFunc(c.backlog.refused, isFinished)
+				c.priorityQueue = slices.DeleteFunc(c.priorityQueue, isFinished)
 				nextScanTime = now.Add(min(scanPauseFactor*time.Since(now), maxScanPause))
 			}
 			for waiting := range c.delayed {

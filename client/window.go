@@ -162,7 +162,7 @@ func (c *Client) countBlockedCalls(now time.Time) int {
 	if len(c.queue) == 0 || c.getAge(c.queue[0], now) < tickInterval/2 {
 		return 0
 	}
-	return len(c.queue)
+	return len(c.priorityQueue) + len(c.queue)
 }
 
 // mustShed reports whether an unsent call must fail as overloaded.
@@ -178,7 +178,7 @@ func (c *Client) mustShed(unsent *call, now time.Time) bool {
 // resendRefusedCalls queues as many as the credit allows.
 func (c *Client) resendRefusedCalls() {
 	for b := &c.backlog; len(b.refused) > 0 && b.resendCredit >= resendCost; b.resendCredit -= resendCost {
-		c.enqueueCall(b.refused[0])
+		c.enqueuePriorityCall(b.refused[0])
 		b.refused[0], b.refused = nil, b.refused[1:]
 	}
 }
