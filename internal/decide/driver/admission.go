@@ -30,7 +30,7 @@ var errSaturated = credit.NewRefusal("this process gets more commands than it an
 type admission struct {
 	// windowSize and lateLatency are those of window. heldCount calls wait for it.
 	windowSize, lateLatency, heldCount atomic.Int64
-	isOverloaded                       atomic.Bool
+	isOverloaded, isRecovering         atomic.Bool
 	// These describe the current period. A call has waited for the window, was refused, or was refused by a later queue.
 	hasHeld, hasRefused, hasOverflowed                            atomic.Bool
 	periodStart, arrivalCount, answerCount, lateCount, latencySum atomic.Int64
@@ -99,6 +99,7 @@ func (a *admission) advanceTime(callCount int64, now time.Duration) {
 	a.window.adjustSize(sample)
 	a.windowSize.Store(a.window.size)
 	a.lateLatency.Store(int64(a.window.getLateLatency()))
+	a.isRecovering.Store(a.window.remainingRecoveryCount > 0)
 	backlog := credit.BacklogSample{Duration: elapsed, CallCount: int(arrivalCount), ResultCount: int(answerCount), HasOverflowed: hasOverflowed}
 	if hasRefused || !a.overload.IsOverloaded {
 		a.lastRefusalAt = now

@@ -129,8 +129,11 @@ func TestBacklogOfAnOutageWaitsInFrontOfTheWindow(t *testing.T) {
 	p.runLoad(20, 5*time.Second)
 	require.Less(t, p.activeCount, int64(2*initialCallWindow))
 	p.capacity = 50
-	require.Zero(t, p.runLoad(20, 5*time.Second).refusalCount)
+	require.Zero(t, p.runLoad(20, time.Second).refusalCount)
+	require.True(t, p.admission.isRecovering.Load())
+	require.Zero(t, p.runLoad(20, 4*time.Second).refusalCount)
 	require.Zero(t, p.heldCount)
+	require.False(t, p.admission.isRecovering.Load())
 
 	p.capacity = 0
 	p.runLoad(10, 10*time.Second)

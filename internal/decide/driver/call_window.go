@@ -13,7 +13,7 @@ const minCallWindow, initialCallWindow = 512, 4096
 // A full window without any answer may hold only the commands of one blocked item, so it grows. From minOutagePeriods on, an
 // outage is more likely, whose backlog must stay in front of it: behind it, the queues would lose the order and refuse commands.
 // From maxOutagePeriods on it grows again, so that all commands reach the timeouts of their requests.
-const minOutagePeriods, maxOutagePeriods = 4, 60
+const minOutagePeriods, maxOutagePeriods, maxRecoveryPeriods = 4, 60, 100
 
 // callWindow finds the number of calls that saturates the path of a process, with a queue delay of at most credit.MaxQueueDelay.
 type callWindow struct {
@@ -25,6 +25,8 @@ type callWindow struct {
 	previousRate    float64
 	// silentCount counts the consecutive periods in which the window was full, and no command was answered.
 	silentCount int
+	// remainingRecoveryCount is positive during an outage, and then while the window stays full, for at most maxRecoveryPeriods.
+	remainingRecoveryCount int
 }
 
 // windowSample describes one period.
@@ -45,9 +47,13 @@ func (w *callWindow) getLateLatency() time.Duration {
 }
 
 func (w *callWindow) adjustSize(sample windowSample) {
+	if w.remainingRecoveryCount--; !sample.isFull {
+		w.remainingRecoveryCount = 0
+	}
 	if w.silentCount++; sample.meanLatency > 0 || !sample.isFull {
 		w.silentCount = 0
 	} else if minOutagePeriods <= w.silentCount && w.silentCount < maxOutagePeriods {
+		w.remainingRecoveryCount = maxRecoveryPeriods
 		return
 	}
 	// A period without an answer continues the previous state.

@@ -234,7 +234,10 @@ func (d *Driver) routeInputs(inputs []any) (flushAt time.Duration, isPacing bool
 	d.applyInputs(inputs)
 	now := d.GetTime()
 	releaseAt := d.releaseCommands(now)
-	d.machine.Router.RecordStall(d.group.stalls.takeStallTime())
+	// The backlog of an outage stalls every member in turn, and a new owner would first have to read the history.
+	if stallTime := d.group.stalls.takeStallTime(); len(d.held.commands) == 0 || !d.admission.isRecovering.Load() {
+		d.machine.Router.RecordStall(stallTime)
+	}
 	if flushAt = min(d.machine.flushRouter(now), releaseAt); d.canReleaseCommand() {
 		flushAt = now
 	}
