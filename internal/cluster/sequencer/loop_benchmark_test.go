@@ -27,6 +27,8 @@ type chainedSale struct {
 	// positions holds, for each show and promo code, the last position that its writer knows and all later ones.
 	positions map[protocol.Fingerprint][]uint64
 	isLocked  map[protocol.Fingerprint]bool
+	// sequences has that of the latest purchase for each show.
+	sequences map[protocol.Fingerprint]uint64
 	types     []protocol.Fingerprint
 }
 
@@ -47,13 +49,22 @@ func (s *chainedSale) buildGuard(tag protocol.Fingerprint, isWritten bool) proto
 		positions = positions[1:]
 	}
 	guard := protocol.Guard{Item: protocol.Item{Types: s.types, Tags: []protocol.Fingerprint{tag}}, Checked: positions[0], MaxCount: uint64(len(positions) - 1)}
-	if guard.Checked+saleWindowLength/16 < s.head {
+	if guard.Checked+saleWindowLength/2 < s.head {
 		guard.Checked = s.head - saleInFlightCount - saleBatchLength
 	}
 	if s.positions[tag] = positions; isWritten {
 		s.positions[tag] = append(positions, s.head+1)
 	}
 	return guard
+}
+
+// appendErasureGuards repeats guards for the tombstones of their items, as a lane does.
+func appendErasureGuards(guards []protocol.Guard) []protocol.Guard {
+	for _, guard := range guards {
+		item := protocol.Item{Types: []protocol.Fingerprint{guard.Item.Types[0].DeriveErasureType()}, Tags: []protocol.Fingerprint{guard.Item.Tags[0].DeriveErasureTag()}}
+		guards = append(guards, protocol.Guard{Item: item, Checked: guard.Checked})
+	}
+	return guards
 }
 
 // buildRequest returns a purchase with promos, or one time in 50 a refusal.
@@ -64,18 +75,22 @@ func (s *chainedSale) buildRequest(owner *saleOwner, known uint64, promos ...pro
 	}
 	owner.sequence++
 	request := protocol.CommitRequest{
-		Sequence: owner.sequence, Key: buildFingerprint(s.random.Uint64()), KeyChecked: known, FenceToken: dcb.FenceToken{Position: known, LogIndex: 1},
+		Sequence: owner.sequence, Key: buildFingerprint(s.random.Uint64()), KeyChecked: known + saleBatchLength*(s.random.Uint64N(5)/4)*min(known, 1),
+		FenceToken: dcb.FenceToken{Position: known - min(known, saleBatchLength*(s.random.Uint64N(5)/4)), LogIndex: 1},
+
 		Writer: protocol.Writer{Chain: 1}, EndsHold: len(promos) > 0, IsFence: len(promos) == 0 && owner.sequence%50 == 1,
 	}
 	if request.Guards = []protocol.Guard{s.buildGuard(show, !request.IsFence)}; request.IsFence {
+		request.Guards = appendErasureGuards(request.Guards)
 		return request
 	}
 	for _, promo := range promos {
 		request.Guards = append(request.Guards, s.buildGuard(promo, true))
 	}
-	if request.Guards[0].MaxCount > 0 {
-		request.DependsOn = []uint64{owner.sequence - 1}
+	if request.Guards = appendErasureGuards(request.Guards); request.Guards[0].MaxCount > 0 {
+		request.DependsOn = []uint64{s.sequences[show]}
 	}
+	s.sequences[show] = owner.sequence
 	tags := append([]protocol.Fingerprint{buildFingerprint(s.random.Uint64()), show}, promos...)
 	for _, name := range append(tags, request.Key) {
 		request.Partitions = append(request.Partitions, benchmarkHasher.GetPartition(name))
@@ -100,7 +115,7 @@ func (s *chainedSale) buildBatches(owner *saleOwner) []protocol.Message {
 		}
 		claim := owner.claims[0]
 		requests[index], owner.claims, s.isLocked[claim.Name] = s.buildRequest(owner, known, claim.Name), owner.claims[1:], false
-		locks.Operations = append(locks.Operations, protocol.LockOperation{Kind: protocol.LockRelease, ID: claim.ID, Name: claim.Name, Sequence: owner.sequence, Note: make([]byte, 8)})
+		locks.Operations = append(locks.Operations, protocol.LockOperation{Kind: protocol.LockRelease, ID: claim.ID, Name: claim.Name, Sequence: owner.sequence, Note: make([]byte, 20)})
 	}
 	for len(owner.claims) < len(requests)/10 {
 		if name := buildFingerprint(1<<20 + uint64(50_000*math.Pow(s.random.Float64(), 2.5))); !s.isLocked[name] {
@@ -185,6 +200,7 @@ func BenchmarkLeaderLoop(b *testing.B) {
 	types := []protocol.Fingerprint{buildFingerprint(math.MaxUint64)}
 	b.Run("decide", func(b *testing.B) {
 		sale := &chainedSale{random: rand.New(rand.NewPCG(1, 2)), positions: map[protocol.Fingerprint][]uint64{}, isLocked: map[protocol.Fingerprint]bool{}, types: types}
+		sale.sequences = map[protocol.Fingerprint]uint64{}
 		measureLeaderLoop(b, sale.buildBatches, &sale.head)
 	})
 	// With few seats, the limit of a show does not hold for all recent events together.
