@@ -1,6 +1,10 @@
 package protocol
 
-import "github.com/wildgate/tagstore/internal/storage/format"
+import (
+	"slices"
+
+	"github.com/wildgate/tagstore/internal/storage/format"
+)
 
 // A tombstone is indexed under names that derive from those of the erased event, and that no string has. So it changes no
 // total and fails no condition, while the item with the derived names matches exactly the tombstones of an item's events.
@@ -20,6 +24,11 @@ func (f Fingerprint) DeriveErasureType() Fingerprint {
 
 // IsErasureType reports whether f is a result of DeriveErasureType.
 func (f Fingerprint) IsErasureType() bool { return format.Fingerprint(f).IsErasureType() }
+
+// MatchesOnlyTombstones reports whether i has types, and all of them are erasure types.
+func (i *Item) MatchesOnlyTombstones() bool {
+	return len(i.Types) > 0 && !slices.ContainsFunc(i.Types, func(eventType Fingerprint) bool { return !eventType.IsErasureType() })
+}
 
 // EraseEvent returns an EncodedEvent without its data and metadata, which is no longer than encoded.
 func EraseEvent(encoded []byte) ([]byte, error) {

@@ -41,6 +41,7 @@ func (w *Window) growHashTablesIfDue(runInBackground func(work, done func())) {
 		// A cache's tail may now belong to another chain.
 		clear(w.caches.byList)
 		clear(w.caches.extended[:])
+		clear(w.histories)
 		w.capacity, w.isGrowing = w.maxCapacity, false
 	})
 }

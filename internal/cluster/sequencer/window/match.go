@@ -19,7 +19,7 @@ const (
 	minIntersectionDivisor     = 32
 	// maxUncachedCount is the number of postings above which a sum creates a listCache.
 	maxUncachedCount = 8
-	// maxLinkCount bounds the walk of hasShortChain. Beyond it a listCache is faster.
+	// maxLinkCount bounds the walks that need no budget. Beyond it a cache is faster.
 	maxLinkCount = 24
 )
 
@@ -45,17 +45,21 @@ func (w *Window) findPostingAfter(position uint64) uint64 {
 	return w.postings.widenIndex(w.boundaries.getElement(position).postingIndex)
 }
 
-// getSpareCount returns how many recent events a condition on one tag admits, if that is at most maxLinkCount.
-func getSpareCount(guard *protocol.Guard) (count uint64, isSmall bool) {
-	count = guard.MaxCount - guard.Base.Count
-	return count, !guard.IsLimit && len(guard.Item.Tags) == 1 && guard.Base.Count <= guard.MaxCount && count <= maxLinkCount
-}
-
-// hasShortChain reports whether guard holds even if every recent posting in the chain of its tag matches.
+// hasShortChain reports whether a condition holds even if every recent posting in the chain of one of its tags matches.
 // That needs no posting, and is true of most conditions that hold.
 func (w *Window) hasShortChain(guard *protocol.Guard) bool {
-	count, isSmall := getSpareCount(guard)
-	return isSmall && w.postings.isChainShort(w.postings.findChain(guard.Item.Tags[0]), w.findPostingAfter(guard.Checked), count)
+	// The intersection of several tags usually has far fewer events than the history of one.
+	if guard.IsLimit || guard.Base.Count > guard.MaxCount || len(guard.Item.Tags) > 1 && guard.MaxCount > maxWalkedCount {
+		return false
+	}
+	return slices.ContainsFunc(guard.Item.Tags, func(tag protocol.Fingerprint) bool {
+		return w.hasAtMostPostings(tag, w.findPostingAfter(guard.Checked), guard.MaxCount-guard.Base.Count)
+	})
+}
+
+// lacksTombstones reports whether a condition on tombstones holds because there is no recent one.
+func (w *Window) lacksTombstones(guard *protocol.Guard) bool {
+	return !guard.IsLimit && guard.Checked >= w.tombstonePosition && guard.Base.Count <= guard.MaxCount && guard.Item.MatchesOnlyTombstones()
 }
 
 // lacksTag reports whether guard holds because no recent event has one of its tags.

@@ -44,12 +44,19 @@ type Window struct {
 	// postings holds types and tags. Keys are separate, so that none shares the chain of a hot tag.
 	postings, keys postingTable
 	caches         listCaches
+	histories      tagHistories
+	// collected is the result of collectPostings.
+	collected []uint32
+	// walkCredit was that of collectPostings when the postings ended at creditedIndex.
+	walkCredit, creditedIndex uint64
 	// runKeys and runNames belong to CommitRun.
 	runKeys, runNames runLinks
 	// PrefetchQueue is advanced by every check.
 	PrefetchQueue prefetch.Queue
 	// unsummedPosition is the latest event that boundary.magnitude lacks.
 	unsummedPosition uint64
+	// tombstonePosition is that of the latest tombstone, or 0.
+	tombstonePosition uint64
 	// scanCost measures the work on the current request. Beyond ScanLimit, its verdict is VerdictRetry.
 	scanCost  uint64
 	ScanLimit uint64
@@ -73,6 +80,7 @@ func New(head uint64, capacity int) *Window {
 		postings:    newPostingTable(capacity*postingsPerEvent + maxAppendPostings),
 		keys:        newPostingTable(capacity + 1),
 		caches:      listCaches{byList: map[protocol.Fingerprint]*listCache{}},
+		histories:   newTagHistories(capacity),
 		ScanLimit:   DefaultScanLimit,
 	}
 	tables := allocateHashTables(w.capacity)
@@ -178,7 +186,7 @@ func (w *Window) checkGuards(request *protocol.CommitRequest, refusal *protocol.
 	w.resetScanCost()
 	for index := range request.Guards {
 		guard := &request.Guards[index]
-		if guard.IsLimit && w.hasCapacityForAllEvents(guard) || w.hasShortChain(guard) || w.lacksTag(guard) || w.lacksTypes(guard) {
+		if guard.IsLimit && w.hasCapacityForAllEvents(guard) || w.lacksTombstones(guard) || w.hasShortChain(guard) || w.lacksTag(guard) || w.lacksTypes(guard) {
 			continue
 		}
 		recent := w.matchItem(&guard.Item, guard.Checked)
@@ -232,19 +240,30 @@ func (w *Window) insertAppend(request *protocol.CommitRequest) {
 		w.postings.insertPosting(event.Type, location, event.Quantity)
 		for _, tag := range event.Tags {
 			location++
-			if w.postings.insertPosting(tag, location, event.Quantity); w.caches.extended[tag.High%uint64(len(w.caches.extended))].list == tag {
-				w.updateExtendedCaches(w.postings.end - 1)
-			}
+			w.insertTag(tag, location, event.Quantity)
 		}
-		magnitude := uint64(max(event.Quantity, -event.Quantity))
-		if magnitude > maxSummedMagnitude {
-			magnitude, w.unsummedPosition = 0, w.Head()+1
+		if w.pushBoundary(event.Quantity); event.Type.IsErasureType() {
+			w.tombstonePosition = w.Head()
 		}
-		next, previous := w.boundaries.pushElement(), w.last
-		total := protocol.Total{QuantityLow: previous.quantityLow, QuantityHigh: previous.quantityHigh}.Add(protocol.NewTotal(event.Quantity))
-		next.quantityLow, next.quantityHigh, next.magnitude = total.QuantityLow, total.QuantityHigh, previous.magnitude+magnitude
-		next.postingIndex, next.keyIndex, w.last = uint32(w.postings.end), uint32(w.keys.end), next
 	}
+}
+
+func (w *Window) insertTag(tag protocol.Fingerprint, location uint64, quantity int64) {
+	if w.postings.insertPosting(tag, location, quantity); w.caches.extended[tag.High%uint64(len(w.caches.extended))].list == tag {
+		w.updateExtendedCaches(w.postings.end - 1)
+	}
+}
+
+// pushBoundary advances the head by an event whose postings have been inserted.
+func (w *Window) pushBoundary(quantity int64) {
+	magnitude := uint64(max(quantity, -quantity))
+	if magnitude > maxSummedMagnitude {
+		magnitude, w.unsummedPosition = 0, w.Head()+1
+	}
+	next, previous := w.boundaries.pushElement(), w.last
+	total := protocol.Total{QuantityLow: previous.quantityLow, QuantityHigh: previous.quantityHigh}.Add(protocol.NewTotal(quantity))
+	next.quantityLow, next.quantityHigh, next.magnitude = total.QuantityLow, total.QuantityHigh, previous.magnitude+magnitude
+	next.postingIndex, next.keyIndex, w.last = uint32(w.postings.end), uint32(w.keys.end), next
 }
 
 // isOverfull reports whether the window lacks capacity for spareCount further events.
@@ -263,5 +282,6 @@ func (w *Window) evictEvents() {
 	if w.postings.start-w.caches.sweptStart > w.capacity/2 {
 		w.caches.sweptStart = w.postings.start
 		w.caches.sweepCaches(w.Start())
+		w.sweepHistories()
 	}
 }
