@@ -59,13 +59,9 @@ func (t *Table) MustWait(lease protocol.LeaseID, request *protocol.CommitRequest
 	}
 	for index := range request.Events {
 		event := &request.Events[index]
-		if l := t.locks.findLock(event.Type); l != nil {
-			t.matches = append(t.matches, match{l, index})
-		}
+		t.addMatch(event.Type, index)
 		for _, tag := range event.Tags {
-			if l := t.locks.findLock(tag); l != nil {
-				t.matches = append(t.matches, match{l, index})
-			}
+			t.addMatch(tag, index)
 		}
 	}
 	chain := chainID{lease, request.Writer}
@@ -83,16 +79,33 @@ func (t *Table) MustWait(lease protocol.LeaseID, request *protocol.CommitRequest
 	return false
 }
 
+func (t *Table) addMatch(name protocol.Fingerprint, eventIndex int) {
+	if l := t.locks.findLock(name); l != nil {
+		t.matches = append(t.matches, match{l, eventIndex})
+	}
+}
+
+// admitsChain reports whether l blocks no event of chain.
+func (l *lock) admitsChain(chain chainID) bool {
+	c := l.holder
+	return c == nil && len(l.draining) == 0 || c != nil && (c.kind == ClaimAppends || c.kind == ClaimChain && c.owner.writer == chain.writer) ||
+		slices.ContainsFunc(l.draining, func(h *handoff) bool { return h.chain == chain })
+}
+
+func (l *lock) recordEvent(eventType protocol.Fingerprint, position uint64) {
+	if l.touchedAt, l.wasUsed = position, true; matchesType(l.types, eventType) {
+		l.changedAt = l.touchedAt
+	}
+}
+
 // blocksEvent reports whether an event of request, which has eventType and the name of l, must wait.
 func (l *lock) blocksEvent(chain chainID, request *protocol.CommitRequest, eventType protocol.Fingerprint) bool {
 	c := l.holder
 	switch {
-	case c != nil && (c.kind == ClaimAppends || c.kind == ClaimChain && c.owner.writer == chain.writer):
-		return false
-	case slices.ContainsFunc(l.draining, func(h *handoff) bool { return h.chain == chain }):
+	case l.admitsChain(chain):
 		return false
 	case c == nil:
-		return len(l.draining) > 0 && matchesType(l.types, eventType)
+		return matchesType(l.types, eventType)
 	default:
 		return matchesType(c.types, eventType) && (c.kind != ClaimRetry || !l.admitsRetry(chain.lease, request))
 	}
@@ -202,10 +215,7 @@ func (t *Table) RecordVerdict(lease protocol.LeaseID, request *protocol.CommitRe
 	if verdict.Code == protocol.VerdictCommitted {
 		lastPosition = verdict.Position + uint64(len(request.Events)) - 1
 		for _, m := range t.matches {
-			l := m.lock
-			if l.touchedAt, l.wasUsed = verdict.Position+uint64(m.eventIndex), true; matchesType(l.types, request.Events[m.eventIndex].Type) {
-				l.changedAt = l.touchedAt
-			}
+			m.lock.recordEvent(request.Events[m.eventIndex].Type, verdict.Position+uint64(m.eventIndex))
 		}
 		if t.retryHoldCount > 0 {
 			t.endRetryHolds(request, verdict.Position)

@@ -41,9 +41,9 @@ type note struct {
 	handoff  *handoff
 }
 
-func (t *Table) setNote(l *lock, replacement note) {
-	t.noteBytes += len(replacement.data) - len(l.note.data)
-	l.note = replacement
+func (t *Table) dropNote(l *lock) {
+	t.noteBytes -= len(l.note.data)
+	l.note = note{}
 }
 
 // isReadableBy reports whether the chain c may receive n.
@@ -116,7 +116,7 @@ func (t *Table) startChainHold(l *lock, c *claim) {
 	}
 	// A lock cannot tell whether a tombstone concerns it. Its note may have the erased data.
 	if l.changedAt = max(l.changedAt, t.tombstonePosition); l.note.handoff == nil && l.note.position < t.tombstonePosition {
-		t.setNote(l, note{})
+		t.dropNote(l)
 	}
 	committedHead, decidedHead := t.host.GetHeads()
 	c.chain.changedAt, c.chain.decidedHead, c.chain.isGranted = l.changedAt, decidedHead, false
@@ -234,15 +234,17 @@ func (t *Table) releaseForChain(lease protocol.LeaseID, operation *protocol.Lock
 		}
 		return
 	}
-	left := note{token: c.owner.writer.Token, format: c.chain.noteFormat}
+	var lastAttempt *handoff
+	var position uint64
 	if _, decidedHead := t.host.GetHeads(); operation.Sequence != 0 {
-		left.handoff = t.startHandoff(l, c.owner, operation.Sequence)
+		lastAttempt = t.startHandoff(l, c.owner, operation.Sequence)
 	} else if operation.Position <= decidedHead {
-		left.position = operation.Position
+		position = operation.Position
 	}
-	if len(operation.Note) > 0 && left.format != 0 && (left.handoff != nil || left.position != 0) {
-		left.data = bytes.Clone(operation.Note)
-		t.setNote(l, left)
+	if len(operation.Note) > 0 && c.chain.noteFormat != 0 && (lastAttempt != nil || position != 0) {
+		left := &l.note
+		t.noteBytes += len(operation.Note) - len(left.data)
+		left.data, left.token, left.format, left.position, left.handoff = bytes.Clone(operation.Note), c.owner.writer.Token, c.chain.noteFormat, position, lastAttempt
 	}
 	t.endHold(l)
 }

@@ -8,7 +8,11 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
-const deadlockTimeout = 150 * time.Millisecond
+const (
+	deadlockTimeout = 150 * time.Millisecond
+	// handoffGroupLength handoffs share an allocation.
+	handoffGroupLength = 32
+)
 
 // handoff is the last attempt of a chain that has released locks.
 type handoff struct {
@@ -34,7 +38,11 @@ func (t *Table) startHandoff(l *lock, chain chainID, sequence uint64) *handoff {
 			return nil
 		}
 		t.handoffCount++
-		h = &handoff{chain: chain, sequence: sequence, number: t.handoffCount, startedAt: t.host.Now()}
+		if len(t.spareHandoffs) == 0 {
+			t.spareHandoffs = make([]handoff, handoffGroupLength)
+		}
+		h, t.spareHandoffs = &t.spareHandoffs[0], t.spareHandoffs[1:]
+		h.chain, h.sequence, h.number, h.startedAt = chain, sequence, t.handoffCount, t.host.Now()
 		h.locks = h.inlineLock[:0]
 		*link, t.handoffQueue = h, append(t.handoffQueue, h)
 	}
@@ -148,7 +156,7 @@ func (t *Table) recordHandoffVerdict(h *handoff, code protocol.VerdictCode, last
 // and in a long queue they would be handed on faster than their attempts fail.
 func (t *Table) dropTentativeNotes(l *lock) {
 	if l.note.handoff != nil {
-		t.setNote(l, note{})
+		t.dropNote(l)
 	}
 	if c := l.holder; c != nil && c.kind == ClaimChain {
 		t.host.Probe("lock_tentative_state_failed")

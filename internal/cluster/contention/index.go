@@ -1,48 +1,49 @@
 package contention
 
 import (
-	"runtime"
+	"slices"
+	"unsafe"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/prefetch"
 )
 
 const (
-	bucketCount = maxLockCount / 2
+	// Few locks share a chain, even at maxLockCount.
+	chainCount = 2 * maxLockCount
+	// chainsPerFilter adjacent chains share one element of lockIndex.filters.
+	chainsPerFilter = 4
 	// prefetchGroupLength is the number of requests or operations that are prefetched together.
-	prefetchGroupLength   = 32
-	prefetchedChainLength = 3
+	prefetchGroupLength = 32
 )
 
 // lockIndex is a hash table of locks. The leader's loop misses the cache on nearly
 // every access to it, and unlike a map it lets a batch overlap those misses.
 type lockIndex struct {
-	// buckets is nil until the first lock is added.
-	buckets *[bucketCount]bucket
+	// chains and filters are nil until the first lock is added.
+	chains *[chainCount]*lock
+	// filters has the signatures of the locks in its chains. Most names have no lock, and need only this far smaller array.
+	filters *[chainCount / chainsPerFilter]uint16
 	count   int
 }
 
-type bucket struct {
-	first *lock
-	// signatures has a bit for each lock in the chain, so an absent name rarely loads one.
-	signatures uint64
+func getSignature(name protocol.Fingerprint) uint16 { return 1<<(name.Low>>60) | 1<<(name.Low>>56%16) }
+
+func (x *lockIndex) getFilter(name protocol.Fingerprint) *uint16 {
+	return &x.filters[name.Low%chainCount/chainsPerFilter]
 }
 
-func getSignature(name protocol.Fingerprint) uint64 { return 1 << (name.Low >> 58) }
-
-// findChain returns a chain that holds the lock with name if there is one. It requires that count is not 0.
-func (x *lockIndex) findChain(name protocol.Fingerprint) *lock {
-	if b := &x.buckets[name.Low%bucketCount]; b.signatures&getSignature(name) != 0 {
-		return b.first
-	}
-	return nil
+// mayHaveLock requires that count is not 0.
+func (x *lockIndex) mayHaveLock(name protocol.Fingerprint) bool {
+	return getSignature(name)&^*x.getFilter(name) == 0
 }
 
 // findLock returns the lock with name, or nil.
 func (x *lockIndex) findLock(name protocol.Fingerprint) *lock {
-	if x.count == 0 {
+	if x.count == 0 || !x.mayHaveLock(name) {
 		return nil
 	}
-	l := x.findChain(name)
+	l := x.chains[name.Low%chainCount]
 	for l != nil && l.name != name {
 		l = l.next
 	}
@@ -50,72 +51,63 @@ func (x *lockIndex) findLock(name protocol.Fingerprint) *lock {
 }
 
 func (x *lockIndex) addLock(added *lock) {
-	if x.buckets == nil {
-		x.buckets = new([bucketCount]bucket)
+	if x.chains == nil {
+		x.chains, x.filters = new([chainCount]*lock), new([chainCount / chainsPerFilter]uint16)
 	}
-	b := &x.buckets[added.name.Low%bucketCount]
-	added.next, b.first, b.signatures = b.first, added, b.signatures|getSignature(added.name)
+	first := &x.chains[added.name.Low%chainCount]
+	added.next, *first = *first, added
+	*x.getFilter(added.name) |= getSignature(added.name)
 	x.count++
 }
 
 func (x *lockIndex) removeLock(removed *lock) {
-	b := &x.buckets[removed.name.Low%bucketCount]
-	b.signatures = 0
-	for link := &b.first; *link != nil; {
-		if l := *link; l == removed {
-			*link = l.next
-		} else {
-			link, b.signatures = &l.next, b.signatures|getSignature(l.name)
+	filter := x.getFilter(removed.name)
+	*filter = 0
+	for index := range uint64(chainsPerFilter) {
+		for link := &x.chains[removed.name.Low%chainCount^index]; *link != nil; {
+			if l := *link; l == removed {
+				*link = l.next
+			} else {
+				link, *filter = &l.next, *filter|getSignature(l.name)
+			}
 		}
 	}
 	x.count--
 }
 
-// prefetchNames loads the buckets of names, then their locks, and then what those point to.
-// Each loop has independent loads and few unpredictable branches, which keeps many loads in flight.
-func (x *lockIndex) prefetchNames(names []protocol.Fingerprint) {
-	var checksum uint64
+// prefetchLocks starts to load the locks that names probably have. Each loop has independent loads, which keeps many in flight.
+func (x *lockIndex) prefetchLocks(names []protocol.Fingerprint) {
 	for _, name := range names {
-		checksum += x.buckets[name.Low%bucketCount].signatures
+		prefetch.StartLine(prefetch.GetAddress(&x.chains[name.Low%chainCount]))
+		prefetch.StartLine(prefetch.GetAddress(x.getFilter(name)))
 	}
-	locks := make([]*lock, 0, 2*prefetchGroupLength)
 	for _, name := range names {
-		if l := x.findChain(name); l != nil {
-			names[len(locks)], locks = name, append(locks, l)
+		if l := x.chains[name.Low%chainCount]; l != nil {
+			prefetch.StartRange(prefetch.GetAddress(l), unsafe.Offsetof(l.enqueuedAt))
 		}
 	}
-	for range prefetchedChainLength {
-		for _, l := range locks {
-			checksum += l.name.High + l.changedAt + l.round + l.note.token + uint64(l.enqueuedAt)
-		}
-		for index, l := range locks {
-			if l.name != names[index] && l.next != nil {
-				locks[index] = l.next
-			}
-		}
-	}
-	for _, l := range locks {
-		if holder := l.holder; holder != nil {
-			checksum += uint64(holder.kind) + uint64(holder.deadline) + holder.firstCommit + holder.inlineMember[0].id
-		} else if len(l.draining) > 0 {
-			checksum += l.draining[0].sequence + uint64(len(l.draining[0].followers))
-		} else if len(l.note.data) > 0 {
-			checksum += uint64(l.note.data[0])
-		}
-	}
-	runtime.KeepAlive(checksum)
 }
 
 // Prefetch is a hint that events with tags are decided next.
 func (t *Table) Prefetch(tags []protocol.EncodedName) {
-	if t.locks.count == 0 {
-		return
+	if t.locks.count > 0 {
+		t.prefetched = t.prefetched[:0]
+		t.selectNames(tags)
+		t.locks.prefetchLocks(t.prefetched)
 	}
-	t.prefetched = t.prefetched[:0]
+}
+
+// selectNames adds those of tags that may have a lock to t.prefetched. It has no branch that waits for a filter.
+func (t *Table) selectNames(tags []protocol.EncodedName) {
+	count := len(t.prefetched)
+	names := slices.Grow(t.prefetched, len(tags))[:count+len(tags)]
 	for index := range tags {
-		t.prefetched = append(t.prefetched, tags[index].Decode())
+		name := tags[index].Decode()
+		if names[count] = name; t.locks.mayHaveLock(name) {
+			count++
+		}
 	}
-	t.locks.prefetchNames(t.prefetched)
+	t.prefetched = names[:count]
 }
 
 // CountUnlocked returns how many of the first maxCount requests of run precede one that may name a lock.
@@ -147,16 +139,30 @@ func (t *Table) prefetchOperations(operations []protocol.LockOperation) {
 	for index := range operations {
 		names = append(names, operations[index].Name)
 	}
-	t.locks.prefetchNames(names)
+	for _, spare := range t.spareClaims[max(len(t.spareClaims)-len(operations)/2, 0):] {
+		prefetch.StartValue(spare)
+	}
+	t.locks.prefetchLocks(names)
+	for index := range operations {
+		if operation := &operations[index]; operation.Kind == protocol.LockRelease {
+			if l := t.locks.findLock(operation.Name); l != nil && l.holder != nil {
+				prefetch.StartValue(l.holder)
+			}
+		}
+	}
 }
 
 // handoffIndex is a hash table of the undecided handoffs. Those of one batch are neighbors, unlike in a map.
 type handoffIndex [1 << 13]*handoff
 
+func (x *handoffIndex) getChain(lease protocol.LeaseID, sequence uint64) **handoff {
+	const leaseStride, sequencesPerChain = 5063, 2
+	return &x[(uint64(lease)*leaseStride+sequence/sequencesPerChain)%uint64(len(x))]
+}
+
 // findLink returns the pointer to the handoff of an attempt, or the nil pointer that ends its chain.
 func (x *handoffIndex) findLink(lease protocol.LeaseID, sequence uint64) **handoff {
-	const leaseStride, sequencesPerChain = 5063, 2
-	link := &x[(uint64(lease)*leaseStride+sequence/sequencesPerChain)%uint64(len(x))]
+	link := x.getChain(lease, sequence)
 	for h := *link; h != nil && (h.sequence != sequence || h.chain.lease != lease); h = *link {
 		link = &h.next
 	}

@@ -29,15 +29,15 @@ type lock struct {
 	note     note
 	// wasUsed is set by any use since enqueuedAt. isWatched is set while Table.watched has the lock.
 	wasUsed, isWatched bool
-	inlineQueue        [1]*claim
-	inlineDraining     [1]*handoff
-
-	// An uncontended use needs none of the remaining fields.
-	enqueuedAt time.Duration
 	// hasServedChain is set if a chain has held the lock since the last retry claim.
 	hasServedChain bool
 	// retryDuration sums the exclusive retry holds that have ended in a commit.
-	retryDuration time.Duration
+	retryDuration  time.Duration
+	inlineQueue    [1]*claim
+	inlineDraining [1]*handoff
+
+	// An uncontended use needs none of the remaining fields.
+	enqueuedAt time.Duration
 	// A condition that starts in [raceStart, raceEnd) was current in the last exclusive retry hold, and has lost to its commit.
 	raceStart, raceEnd uint64
 	// retriesBlockedUntil follows a retry claim that timed out.
@@ -144,7 +144,10 @@ func (t *Table) enqueueClaim(l *lock, kind ClaimKind, owner chainID, isInSet boo
 	} else {
 		added = new(claim)
 	}
-	*added = claim{kind: kind, owner: owner, isInSet: isInSet, round: l.round + 1, initialRetryDuration: l.retryDuration, hasWaited: l.holder != nil || len(l.draining) > 0}
+	// Copying a literal would wait for all earlier stores, which often miss the cache.
+	*added = claim{}
+	added.kind, added.owner, added.isInSet, added.round = kind, owner, isInSet, l.round+1
+	added.initialRetryDuration, added.hasWaited = l.retryDuration, l.holder != nil || len(l.draining) > 0
 	if added.members = added.inlineMember[:0]; isInSet {
 		t.queuedSetCounts[owner]++
 	}

@@ -75,6 +75,8 @@ type Table struct {
 	// lateHandoffs have left that queue unfinished, after dcb.LockYieldTimeout.
 	lateHandoffs []*handoff
 	handoffCount uint64
+	// spareHandoffs is the rest of one allocation.
+	spareHandoffs []handoff
 
 	// recentTypes is shared by the locks that have equal types, and spareClaims
 	// are reused. Both save cache misses.
@@ -200,7 +202,7 @@ func (t *Table) evictLocks(now time.Duration) {
 		if l.holder != nil {
 			t.notifyHolder(l, protocol.LockNotice{Kind: protocol.NoticeYield})
 		}
-		t.setNote(l, note{})
+		t.dropNote(l)
 		l.holder = nil
 		t.locks.removeLock(l)
 	}
