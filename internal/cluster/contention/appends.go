@@ -85,6 +85,28 @@ func (t *Table) addMatch(name protocol.Fingerprint, eventIndex int) {
 	}
 }
 
+// AdmitsChainRow reports whether MustWait is certain to pass the row of c, which is an append. It queues nothing.
+func (t *Table) AdmitsChainRow(lease protocol.LeaseID, c *protocol.ChainRows, row *protocol.ChainRow) bool {
+	t.matches = t.matches[:0]
+	t.addMatch(c.GetShape(row).EventType, 0)
+	tags := c.GetEventTags(row)
+	for index := range tags {
+		t.addMatch(tags[index].Decode(), 0)
+	}
+	return !slices.ContainsFunc(t.matches, func(m match) bool { return !m.lock.admitsChain(chainID{lease, row.Writer}) })
+}
+
+// RecordChainRow is RecordVerdict for a row that has passed the latest call of AdmitsChainRow, and has committed at position. It must be a chain member that has never waited.
+func (t *Table) RecordChainRow(lease protocol.LeaseID, c *protocol.ChainRows, row *protocol.ChainRow, position uint64) {
+	shape := c.GetShape(row)
+	for _, m := range t.matches {
+		m.lock.recordEvent(shape.EventType, position)
+	}
+	if shape.EndsHold {
+		t.finishHandoff(*t.handoffs.findLink(lease, row.Sequence), position)
+	}
+}
+
 // admitsChain reports whether l blocks no event of chain.
 func (l *lock) admitsChain(chain chainID) bool {
 	c := l.holder

@@ -110,6 +110,44 @@ func (t *Table) selectNames(tags []protocol.EncodedName) {
 	t.prefetched = names[:count]
 }
 
+// AppendFilterAddresses appends those that FindLockedRows loads for tags.
+func (t *Table) AppendFilterAddresses(addresses []uintptr, tags []protocol.EncodedName) []uintptr {
+	for index := 0; index < len(tags) && t.locks.count > 0; index++ {
+		addresses = append(addresses, prefetch.GetAddress(t.locks.getFilter(tags[index].Decode())))
+	}
+	return addresses
+}
+
+// FindLockedRows sets the elements of mayMeetLock for the rows of c. The others need neither AdmitsChainRow nor RecordChainRow.
+func (t *Table) FindLockedRows(lease protocol.LeaseID, c *protocol.ChainRows, mayMeetLock *[protocol.MaxChainRowCount]bool) {
+	if t.locks.count == 0 {
+		clear(mayMeetLock[:len(c.Rows)])
+		return
+	}
+	for index := range c.Rows {
+		row := &c.Rows[index]
+		shape, tags := c.GetShape(row), c.GetEventTags(row)
+		// Each of these differences has its high bit set if the filter has the signature.
+		found := uint64(getSignature(shape.EventType)&^*t.locks.getFilter(shape.EventType)) - 1
+		for tagIndex := range tags {
+			name := tags[tagIndex].Decode()
+			found |= uint64(getSignature(name)&^*t.locks.getFilter(name)) - 1
+		}
+		mayMeetLock[index] = int64(found) < 0
+	}
+	t.prefetched = t.prefetched[:0]
+	for index := range c.Rows {
+		if row := &c.Rows[index]; c.GetShape(row).EndsHold {
+			mayMeetLock[index] = true
+			prefetch.StartLinePair(prefetch.GetAddress(*t.handoffs.getChain(lease, row.Sequence)))
+		}
+		if mayMeetLock[index] {
+			t.selectNames(c.GetEventTags(&c.Rows[index]))
+		}
+	}
+	t.locks.prefetchLocks(t.prefetched)
+}
+
 // CountUnlocked returns how many of the first maxCount requests of run precede one that may name a lock.
 // Their commits need neither MustWait nor RecordVerdict.
 func (t *Table) CountUnlocked(run *protocol.RequestRun, maxCount int) int {

@@ -19,7 +19,10 @@ type RequestReader struct {
 	dependencies []uint64
 	partitions   []PartitionID
 	run          RequestRun
-	// copied holds the latest request that was decoded from a run.
+	chainRows    ChainRows
+	// chainRowBuffer backs chainRows, after a row with the context before them.
+	chainRowBuffer [1 + MaxChainRowCount]ChainRow
+	// copied holds the latest request that was decoded from a run or a ChainRow.
 	copied struct {
 		request    CommitRequest
 		guards     []Guard
@@ -59,6 +62,10 @@ type requestShape struct {
 	types, tags []Fingerprint
 	tagIndexes  []int
 	tagCount    int
+	// The definition of the shape is input[start:end].
+	start, end int
+	// chainGuards belongs to ExpandChainRow. The bounds of guards are the context of the next row.
+	chainGuards []Guard
 }
 
 // Decode returns the requests of l, up to a malformed one.
@@ -89,7 +96,7 @@ func (r *CommitRequest) cloneRequest() CommitRequest {
 // Reset starts to read list.
 func (r *RequestReader) Reset(list RequestList) {
 	for slots := r.definedSlots; slots != 0; slots &= slots - 1 {
-		r.run.shapes[bits.TrailingZeros32(slots)] = RunShape{}
+		r.run.shapes[bits.TrailingZeros32(slots)], r.chainRows.shapes[bits.TrailingZeros32(slots)] = RunShape{}, ChainShape{}
 	}
 	r.readerContext, r.run.Summaries = readerContext{}, nil
 	input := requestBytes(list.Encoded)
@@ -143,7 +150,7 @@ func (r *RequestReader) ReadRequest() *CommitRequest {
 		r.identities = nil
 		return nil
 	}
-	r.readNames(shape)
+	shape.copyNames(request, &r.identities[0], r.tags)
 	count, offset := input.readUvarint(offset)
 	if count > uint64(cap(r.partitions)) {
 		r.partitions = make([]PartitionID, input.limitCount(count))
@@ -165,12 +172,11 @@ func (r *RequestReader) ReadRequest() *CommitRequest {
 	return request
 }
 
-// readNames copies the identity and the tags of the next request, which has shape.
-func (r *RequestReader) readNames(shape *requestShape) {
-	request, identity := &r.request, &r.identities[0]
+// copyNames copies identity to request, and the tags from the start of column to s.
+func (s *requestShape) copyNames(request *CommitRequest, identity *Identity, column []EncodedName) {
 	request.Key, request.Digest, request.CallID = identity.GetKey(), identity.GetDigest(), binary.LittleEndian.Uint32(identity[fingerprintBytes+8:])
-	column, tags := r.tags, shape.tags[:len(shape.tagIndexes)]
-	for index, source := range shape.tagIndexes {
+	tags := s.tags[:len(s.tagIndexes)]
+	for index, source := range s.tagIndexes {
 		tags[index] = column[source].Decode()
 	}
 }
@@ -224,18 +230,14 @@ func (r *RequestReader) readGuardChanges(g *Guard, flags byte, offset int) int {
 func (r *RequestReader) readHeader(flags uint64, slot byte, offset int) int {
 	input, request, shape := r.input, &r.request, &r.shapes[slot]
 	if flags&requestHasShape != 0 {
-		offset, r.shape, r.definedSlots = shape.readShape(input, offset), nil, r.definedSlots|1<<slot
-		if r.run.shapes[slot] = (RunShape{}); offset <= r.rowsEnd {
-			r.run.shapes[slot] = shape.getRunShape()
-		}
+		offset = r.defineShape(slot, offset)
 	}
 	if r.definedSlots&(1<<slot) == 0 {
 		return len(input) + 1
 	}
 	if shape != r.shape {
-		r.shape, request.Events, request.Guards = shape, shape.events, shape.guards
-		request.FencesRefusal, request.EndsHold, request.IsFence = shape.flags&shapeFencesRefusal != 0, shape.flags&shapeEndsHold != 0, shape.flags&shapeIsFence != 0
-		request.IsProvisional, request.IsOutOfTurn, request.HasGeneratedKey = shape.flags&shapeIsProvisional != 0, shape.flags&shapeIsOutOfTurn != 0, shape.flags&shapeHasGeneratedKey != 0
+		r.shape = shape
+		shape.copyFields(request)
 	}
 	previousSequence := request.Sequence - 1
 	if r.previousFlags = flags; flags&requestHasSequence != 0 {
@@ -268,12 +270,7 @@ func (r *RequestReader) readHeader(flags uint64, slot byte, offset int) int {
 		offset = input.readDelta(&request.CallScope, offset)
 	}
 	if flags&requestHasWriter != 0 {
-		if slot, offset = input.readByte(offset); slot >= writerSlotCount {
-			var literal Fingerprint
-			literal, offset = input.readFingerprint(offset)
-			r.writers[slot%writerSlotCount] = Writer{Token: literal.High, Chain: literal.Low}
-		}
-		request.Writer = r.writers[slot%writerSlotCount]
+		request.Writer, offset = r.readWriter(offset)
 	}
 	if request.WaitCount, request.Generation, request.HandoffPosition = 0, 0, 0; flags&requestHasLockState != 0 {
 		request.WaitCount, offset = input.readByte(offset)
@@ -283,11 +280,41 @@ func (r *RequestReader) readHeader(flags uint64, slot byte, offset int) int {
 	return offset
 }
 
+func (r *RequestReader) readWriter(offset int) (Writer, int) {
+	slot, offset := r.input.readByte(offset)
+	if slot >= writerSlotCount {
+		var literal Fingerprint
+		literal, offset = r.input.readFingerprint(offset)
+		r.writers[slot%writerSlotCount] = Writer{Token: literal.High, Chain: literal.Low}
+	}
+	return r.writers[slot%writerSlotCount], offset
+}
+
+// defineShape reads the shape at offset into slot, unless ReadChainRows has done so and then left the row.
+func (r *RequestReader) defineShape(slot byte, offset int) int {
+	shape := &r.shapes[slot]
+	if r.definedSlots&(1<<slot) == 0 || shape.start != offset {
+		end := shape.readShape(r.input, offset)
+		shape.start, shape.end, r.shape, r.definedSlots = offset, end, nil, r.definedSlots|1<<slot
+		if r.run.shapes[slot], r.chainRows.shapes[slot] = (RunShape{}), (ChainShape{}); end <= r.rowsEnd {
+			r.run.shapes[slot], r.chainRows.shapes[slot] = shape.getRunShape(), shape.getChainShape()
+		}
+	}
+	return shape.end
+}
+
+// copyFields gives request the flags, the events and the guards of s.
+func (s *requestShape) copyFields(request *CommitRequest) {
+	request.Events, request.Guards = s.events, s.guards
+	request.FencesRefusal, request.EndsHold, request.IsFence = s.flags&shapeFencesRefusal != 0, s.flags&shapeEndsHold != 0, s.flags&shapeIsFence != 0
+	request.IsProvisional, request.IsOutOfTurn, request.HasGeneratedKey = s.flags&shapeIsProvisional != 0, s.flags&shapeIsOutOfTurn != 0, s.flags&shapeHasGeneratedKey != 0
+}
+
 func (s *requestShape) readShape(input requestBytes, offset int) int {
 	if max(cap(s.events), cap(s.guards), cap(s.types), cap(s.tags)) > maxRetainedElements {
 		*s = requestShape{}
 	}
-	*s = requestShape{events: s.events[:0], guards: s.guards[:0], types: s.types[:0], tags: s.tags[:0], tagIndexes: s.tagIndexes[:0]}
+	*s = requestShape{events: s.events[:0], guards: s.guards[:0], types: s.types[:0], tags: s.tags[:0], tagIndexes: s.tagIndexes[:0], chainGuards: s.chainGuards[:0]}
 	var previousType Fingerprint
 	var count, length uint64
 	readType := func() Fingerprint {

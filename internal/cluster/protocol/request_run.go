@@ -301,7 +301,7 @@ func (r *RequestReader) readRunRequest() *CommitRequest {
 		r.identities, run.Summaries = nil, nil
 		return nil
 	}
-	r.readNames(shape)
+	shape.copyNames(&r.request, &r.identities[0], r.tags)
 	offset = r.readHeader(flags, slot, offset+1)
 	copied.guards, copied.partitions, shape.events[0].Quantity = append(copied.guards[:0], shape.guards...), copied.partitions[:0], summary.GetQuantity()
 	offset = r.readGuards(copied.guards, offset)

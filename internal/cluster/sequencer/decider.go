@@ -28,6 +28,8 @@ type decider struct {
 	// generationEnds belongs to the applied state.
 	generationEnds *generationEnds
 	runCommitCount uint64
+	// followsChainRows is set if the latest request of any batch was a chain row.
+	followsChainRows bool
 	// No append with a RestoredAppend.Version follows importedThrough. importVersion is that of the latest, or 0 if it precedes this leader.
 	importedThrough, importVersion uint64
 
@@ -37,6 +39,9 @@ type decider struct {
 	requests protocol.RequestReader
 	// previousSequence is that of the batch's latest commit.
 	previousSequence uint64
+	// rowCommits are the latest commits of chain rows, which the result lacks. They have the sequences from firstRowSequence to rowSequence.
+	rowCommits                    []protocol.PackedCommit
+	firstRowSequence, rowSequence uint64
 }
 
 // batchInput is a batch with the leader's speculative state.
@@ -63,7 +68,7 @@ func (d *decider) decideBatch(input batchInput, commits commitList) batchResult 
 	return d.batchResult
 }
 
-// decideRequests decides the requests in order. Those of a run that are certain to commit do so together, and the others one by one.
+// decideRequests decides the requests in order. Those of a run that are certain to commit do so together, and chain rows are decoded ahead.
 func (d *decider) decideRequests() {
 	// Another core has received the batch, and the processor would notice each of its columns too late.
 	prefetch.AddElements(&d.window.PrefetchQueue, d.batch.Requests.Encoded)
@@ -78,15 +83,22 @@ func (d *decider) decideRequests() {
 		if admitsRuns && index >= retryIndex {
 			if run = d.requests.PeekRun(); run != nil {
 				end = index + len(run.Summaries)
+			} else if rows := d.requests.ReadChainRows(d.prefetchChainRow); len(rows.Rows) > 0 {
+				d.decideChainRows(rows)
+				prefetchedCount, d.followsChainRows = max(prefetchedCount, d.verdicts.Len()), true
+				continue
 			}
 		}
-		if end > readyCount {
+		if run == nil && d.followsChainRows {
+			// Further chain rows probably follow this request, and they start their own loads.
+			prefetchedCount = max(prefetchedCount, end)
+		} else if end > readyCount {
 			// The loads for these requests were queued during earlier ones, unless the batch or a long run has just started.
 			prefetchedCount = d.prefetchRequests(index, prefetchedCount, end)
 			d.window.PrefetchQueue.Flush()
 			readyCount, prefetchedCount = prefetchedCount, d.prefetchRequests(index, prefetchedCount, prefetchedCount+max(end-index, requestGroupLength))
 		}
-		if run != nil {
+		if d.followsChainRows = false; run != nil {
 			count := d.commitRun(run)
 			if count >= minRunGain {
 				pauseLength = 0

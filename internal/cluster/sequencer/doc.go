@@ -29,6 +29,13 @@
 // one of its tags. The first request that is uncertain is removed again with all later ones, and is decided from its full
 // encoding. The verdicts are those of the serial order.
 //
+// # Chain rows
+//
+// A member of a chain admits an exact number of events, depends on earlier members and may end the hold of a lock, so no
+// margin covers it. The leader decodes up to 128 such requests ahead into compact rows, and meanwhile loads the memory that
+// they need. It then checks and commits them in order, and logs them as runs. Only a row that is not certain to commit is
+// expanded to its full request, and decided like any other.
+//
 // # Key fences
 //
 // A final refusal must stop the earlier calls with its key, wherever they are delayed.

@@ -64,9 +64,13 @@ func (f *fenceIndex) getLastIndex() uint64 {
 func (f *fenceIndex) prefetchKeys(q *prefetch.Queue, keys []protocol.Identity) {
 	addresses := q.Addresses
 	for index := range keys {
-		addresses = append(addresses, prefetch.GetAddress(&f.latestPositions[keys[index].GetKey().Low%fenceBucketCount]))
+		addresses = append(addresses, f.getBucketAddress(keys[index].GetKey()))
 	}
 	q.Addresses = addresses
+}
+
+func (f *fenceIndex) getBucketAddress(key protocol.Fingerprint) uintptr {
+	return prefetch.GetAddress(&f.latestPositions[key.Low%fenceBucketCount])
 }
 
 // indexKey links the next fence of the last group.

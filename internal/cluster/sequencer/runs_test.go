@@ -125,12 +125,13 @@ func TestRunsGetTheVerdictsOfTheSerialOrder(t *testing.T) {
 
 // A malformed list must get a verdict for each request, and must not put a malformed entry into the log.
 func FuzzDecideBatch(f *testing.F) {
-	load, requests := mixedLoad{Rand: rand.New(rand.NewPCG(1, 2)), tokens: make([]dcb.FenceToken, 1), fencedKeys: make([]protocol.Fingerprint, 1)}, make([]protocol.CommitRequest, 6)
+	load, requests := mixedLoad{Rand: rand.New(rand.NewPCG(1, 2)), tokens: make([]dcb.FenceToken, 1), fencedKeys: make([]protocol.Fingerprint, 1)}, make([]protocol.CommitRequest, 12)
+	load.leader = new(leader)
 	for index := range requests {
-		requests[index] = load.buildRequest(0)
+		requests[index] = []func(uint64) protocol.CommitRequest{load.buildRequest, load.buildMember}[index/6](0)
 	}
 	list := protocol.EncodeRequests(requests...)
-	for offset := range 200 {
+	for offset := range 400 {
 		damaged := slices.Clone(list.Encoded)
 		damaged[offset] ^= 1 << (offset % 8)
 		f.Add(damaged)

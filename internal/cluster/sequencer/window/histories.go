@@ -109,3 +109,10 @@ func (w *Window) checkHistory(tag protocol.Fingerprint, head, lowest, maxCount u
 	}
 	return h.tail < lowest
 }
+
+// extendHistory adds the latest posting, which has tag, if it follows the head of the history. The next check then walks no link.
+func (w *Window) extendHistory(tag protocol.Fingerprint) {
+	if h, index := w.histories.findHistory(tag), w.postings.end-1; h.tag == tag && w.postings.getPrevious(index) == h.head {
+		h.indexes, h.head = append(h.indexes, uint32(index)), index
+	}
+}

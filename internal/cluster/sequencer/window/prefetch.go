@@ -13,22 +13,25 @@ func (w *Window) Prefetch(skippedCount int, keys []protocol.Identity, tags []pro
 	if len(keys) == 0 {
 		return
 	}
-	q := &w.PrefetchQueue
-	postingCount := len(keys) + len(tags)
-	skippedPostingCount := skippedCount * postingCount / len(keys)
-	w.keys.prefetchRange(q, w.keys.end+uint64(skippedCount), len(keys))
-	w.postings.prefetchRange(q, w.postings.end+uint64(skippedPostingCount), postingCount)
-	w.boundaries.prefetchRange(q, w.boundaries.end+uint64(skippedCount), len(keys))
-	w.keys.links.prefetchRange(q, w.keys.end+uint64(skippedCount), len(keys))
-	w.postings.links.prefetchRange(q, w.postings.end+uint64(skippedPostingCount), postingCount)
-	addresses := q.Addresses
+	w.prefetchTails(skippedCount, len(keys), len(keys)+len(tags))
+	addresses := w.PrefetchQueue.Addresses
 	for index, slots := 0, w.keys.slots; index < len(keys); index++ {
 		addresses = append(addresses, prefetch.GetAddress(findSlot(slots, keys[index].GetKey())))
 	}
 	for index, slots := 0, w.postings.slots; index < len(tags); index++ {
 		addresses = append(addresses, prefetch.GetAddress(findSlot(slots, tags[index].Decode())))
 	}
-	q.Addresses = addresses
+	w.PrefetchQueue.Addresses = addresses
+}
+
+// prefetchTails adds the memory that count appends with postingCount postings would fill. count must not be 0.
+func (w *Window) prefetchTails(skippedCount, count, postingCount int) {
+	q, skippedPostingCount := &w.PrefetchQueue, skippedCount*postingCount/count
+	w.keys.prefetchRange(q, w.keys.end+uint64(skippedCount), count)
+	w.postings.prefetchRange(q, w.postings.end+uint64(skippedPostingCount), postingCount)
+	w.boundaries.prefetchRange(q, w.boundaries.end+uint64(skippedCount), count)
+	w.keys.links.prefetchRange(q, w.keys.end+uint64(skippedCount), count)
+	w.postings.links.prefetchRange(q, w.postings.end+uint64(skippedPostingCount), postingCount)
 }
 
 // prefetchRange adds count elements from index on, as far as they are in one allocated page.

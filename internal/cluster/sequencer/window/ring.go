@@ -1,6 +1,11 @@
 package window
 
-import "math/bits"
+import (
+	"math/bits"
+	"unsafe"
+
+	"github.com/wildgate/tagstore/internal/runtime/prefetch"
+)
 
 const (
 	// pageLength is the number of elements that a ring recycles at a time.
@@ -42,6 +47,12 @@ func (r *ring[T]) getPageSlot(page uint64) *[]T {
 
 func (r *ring[T]) getElement(index uint64) *T {
 	return &(*r.getPageSlot(index / pageLength))[index%pageLength]
+}
+
+// getAddress is that of the element at index, for a prefetch. Its page need not exist.
+func (r *ring[T]) getAddress(index uint64) uintptr {
+	var element T
+	return prefetch.GetAddress(unsafe.SliceData(*r.getPageSlot(index / pageLength))) + uintptr(index%pageLength)*unsafe.Sizeof(element)
 }
 
 // pushElement extends the ring by one element, which the caller must overwrite.

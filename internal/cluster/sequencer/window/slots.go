@@ -35,9 +35,13 @@ func findSlot(slots []slot, fingerprint protocol.Fingerprint) *slot {
 // findChain returns the head of a chain with all live postings of fingerprint. The head may be evicted.
 func (t *postingTable) findChain(fingerprint protocol.Fingerprint) uint64 {
 	if home := t.slots[getSlotIndex(fingerprint.Low, len(t.slots))]; signatures[uint8(fingerprint.Low)]&^home == 0 {
-		return t.end - 1 - uint64(uint32(t.end)-1-uint32(home))
+		return t.getSlotHead(home)
 	}
 	return 0
+}
+
+func (t *postingTable) getSlotHead(home slot) uint64 {
+	return t.end - 1 - uint64(uint32(t.end)-1-uint32(home))
 }
 
 // pushHead makes the posting with index, which follows the live ones from start on, the head of s. It returns its link.
