@@ -49,7 +49,7 @@
 //
 // An append that needs several locks keeps the earlier ones while it waits for the next. After 4 waits or 1 s it ignores locks.
 // Lock messages share the frames of commit batches and verdicts. A busy lane adds at most one frame per epoch, and the leader
-// 500 a second. If the leader hosts no replicas, has two gateways per follower and is under 55% busy, a lane sends them every 4
+// 500 a second. If the leader hosts no replicas, has two gateways per follower and is under 30% busy, a lane sends them every 4
 // ms, and the leader up to 5,000 times a second.
 //
 // A release names the chain's last append, which is usually still being prepared, and may leave a note: the state after that

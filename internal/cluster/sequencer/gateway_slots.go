@@ -14,7 +14,8 @@ const (
 	// redirectInterval separates the notices that keep a lane on its router.
 	redirectInterval = time.Second
 	// The loop has no spare capacity for busyHoldTime after it was minBusyUtilization busy.
-	minBusyUtilization = 0.55
+	// On 2 cores, the packets of frequent frames would then saturate the machine long before the loop.
+	minBusyUtilization = 0.3
 	busyHoldTime       = 5 * time.Second
 )
 

@@ -210,8 +210,8 @@ func TestBusyLeaderAcceptsNoFrequentFrames(t *testing.T) {
 			}
 			return isAccepted
 		}
-		s.True(acceptsAfter(time.Second, 35))
-		s.False(acceptsAfter(time.Second, 80))
-		s.True(acceptsAfter(6*time.Second, 25))
+		s.True(acceptsAfter(time.Second, 20))
+		s.False(acceptsAfter(time.Second, 45))
+		s.True(acceptsAfter(6*time.Second, 14))
 	})
 }
