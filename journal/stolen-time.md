@@ -28,6 +28,7 @@ From each machine's `/proc/stat`, per second, in two runs at 310,000/s (210 s). 
 A node reports the greater of its timer's lateness beyond 1 ms, which is the runtime's resolution, and 5 ms times the stolen share. The message is unchanged, and an earlier release only looks 0.5 ms worse.
 The leader averages that over about 16 rounds. A node stalls if it exceeds 1.5 times its reference by the equivalent of 15%. The reference is the successor, or the gateway at the lower quartile.
 It must be on another machine, so the nodes of one busy host never judge each other. Round trips keep their own rule.
+A process that uses half of its cores omits its timer, which it delays by itself. Its stolen time still counts: a leader used up to 47% with `decide`.
 
 The thresholds come from a replay of the recorded shares, with the table above as the cost. It is a model, without the cost of a move.
 

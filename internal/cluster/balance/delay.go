@@ -137,9 +137,9 @@ func (b *Balancer) listStallingGateways(known []protocol.NodeID) []protocol.Node
 		return cmp.Compare(b.peers[x].stalls.delay, b.peers[y].stalls.delay)
 	})[(len(known)-1)/4]
 	return slices.DeleteFunc(slices.Clone(known), func(id protocol.NodeID) bool {
-		// A gateway that has returned early is needed, and the stalls of a busy one would follow its clients.
+		// A gateway that has returned early is needed.
 		p := b.peers[id]
-		return !p.stalls.exceeds(b.peers[reference].stalls) || b.env.Now() < p.mayReturnEarlyAt || p.report.Utilization >= busyUtilization || b.shareMachine(id, reference)
+		return !p.stalls.exceeds(b.peers[reference].stalls) || b.env.Now() < p.mayReturnEarlyAt || b.shareMachine(id, reference)
 	})
 }
 
@@ -203,10 +203,6 @@ func (b *Balancer) estimateSuccessorDelay(id protocol.NodeID) time.Duration {
 func (b *Balancer) handOverIfSlow() {
 	quorumDelay, _ := b.estimateQuorumDelay()
 	isStarved, stalls := b.meter.starvedRoundCount >= delaySampleCount, b.leaderStalls
-	if b.meter.process >= busyUtilization {
-		// The stalls of a busy leader would follow the leadership.
-		stalls = stallAverage{}
-	}
 	delay := min(quorumDelay.low, b.estimateGatewayDelay().low) + stalls.getCost()
 	successors := slices.DeleteFunc(slices.Clone(b.voters), func(id protocol.NodeID) bool {
 		p, successorDelay := b.peers[id], b.estimateSuccessorDelay(id)

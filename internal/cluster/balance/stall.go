@@ -40,7 +40,12 @@ func (a stallAverage) getCost() time.Duration { return stallWeight * a.delay }
 
 // takeStallDelay returns that of this node since the previous call. It must follow measureLoad.
 func (b *Balancer) takeStallDelay() time.Duration {
-	return max(b.stalls.takeDelay(b.env.Now()), time.Duration(b.meter.stolenShare*float64(fullStealDelay)))
+	lateness := b.stalls.takeDelay(b.env.Now())
+	if b.meter.process >= busyUtilization {
+		// A busy process delays its own timers, and that would follow its work to any other node.
+		lateness = 0
+	}
+	return max(lateness, time.Duration(b.meter.stolenShare*float64(fullStealDelay)))
 }
 
 // stallMeter measures how late the process runs a periodic timer. Each expiry

@@ -45,6 +45,7 @@ type LoadReport struct {
 	// MachineUtilization is that of the gateway's lanes or of its whole machine, whichever is higher.
 	MachineUtilization Utilization
 	// StallDelay is the mean time for which work had to wait until the process ran, over the round since its previous report.
+	// It is estimated from a timer, and from the time that the host has taken.
 	StallDelay time.Duration
 }
 

@@ -459,6 +459,16 @@ func TestLeaderThatLosesAFifthOfItsTimeHandsOverToTheBestVoter(t *testing.T) {
 	})
 }
 
+func TestBusyLeaderHandsOverIfItsHostTakesItsTime(t *testing.T) {
+	runScenario(t, listSeparateRoles(3, 3, 3), func(s scenario) {
+		leader := s.findLeader()
+		load := s.connectClientPerGateway([]*node{leader}, 60)
+		s.runModelClients(load, warmUpTime)
+		s.runWithStolenTime(load, map[*node]int{leader: 20}, 6*time.Second)
+		s.NotContains([]*node{nil, leader}, s.findLeader())
+	})
+}
+
 func TestBriefLossOfTimeMovesNothing(t *testing.T) {
 	runScenario(t, listSeparateRoles(3, 3, 4), func(s scenario) {
 		s.advanceTime(warmUpTime)
