@@ -20,6 +20,9 @@ the search for the new leader, resend timers and the reclaiming of locks.
 So the guess was wrong for plain appends. The successor announces itself to all nodes, and a lane then resends at once: no timer expires. Raft needs about four round trips, and the repeated lookup the rest.
 With processes at 30,000/s, the p99 of the seconds with a handover was 35 to 42 ms instead of 28.
 
+Two handovers on 48 machines at 310,000/s agree. The successor led 13 and 9 ms after the start of the transfer. The p99 by second was 187, 225, 223, **187**, 93 ms and 123, 224, **177**, 102 ms,
+with the new leader's first commits in the bold one. The long latencies belong to the slow leader's last seconds, in which the commit stage took 40 to 50 ms.
+
 One timer did count. A new leader grants no lock until each lane with a lease has named its generation, which an idle lane learned only from its next heartbeat. It now sends one when its path changes.
 The first command on a shared item takes 23 to 26 ms instead of 92 to 110 (six seeds).
 
@@ -44,4 +47,4 @@ The cells have the p99 in ms of the second of the fault and of the next two. Wit
 | Storage node stopped | 30, 30, 30; longest 46 | 74, 60, 58; longest 135, and 115 without a fault |
 | Storage node killed | 29, 30, 28; longest 51 | |
 
-None of this has the peak's rate, at which the backlog of a pause must pass the leader twice.
+None of these faults ran at the peak's rate, at which the backlog of a pause must pass the leader twice.

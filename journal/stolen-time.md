@@ -23,6 +23,13 @@ From each machine's `/proc/stat`, per second, in two runs at 310,000/s (210 s). 
 - It lasts. After 3 s at 20 to 25%, the next 10 s averaged 21%. After 3 s under 5%, they averaged 4%.
 - An idle machine shows it too, since each wakeup waits for the host. With a client it lost about 1.4 times as much. Dividing by the busy time would overrate it several times.
 
+The leader is more sensitive, and all calls wait for it. From four runs, with the median gateway's mean per second:
+
+| Share that the leader's host took | Under 5% | 5 to 10% | 10 to 15% | 15 to 20% | 20 to 25% | More |
+|---|--:|--:|--:|--:|--:|--:|
+| Seconds | 387 | 78 | 39 | 15 | 12 | 7 |
+| Commit stage, ms | 9.5 | 13 | 18 | 22 | 30 | 44 |
+
 ## Decision
 
 A node reports the greater of its timer's lateness beyond 1 ms, which is the runtime's resolution, and 5 ms times the stolen share. The message is unchanged, and an earlier release only looks 0.5 ms worse.
@@ -40,6 +47,7 @@ The thresholds come from a replay of the recorded shares, with the table above a
 | **15%** | **Quartile** | 22 | 2.1% | 6.0 | 5% |
 | 10% | Quartile | 39 | 1.8% | 8.1 | 4% |
 
+A margin of 10% for the leader alone was built and reverted. It found a stopped leader after 1.3, 3.0 and 2.9 s instead of 2.0, 3.0 and 2.6, and bursts of 600 ms caused handovers.
 The replay let a former leader return if it had been clearly better as a leader. The code keeps the simpler pause of 30 s, which also bounds flapping.
 
 ## Measurements
