@@ -103,6 +103,8 @@ type entry struct {
 	// readEventCount counts the foreign events that were read since the last request for the lock. foldDuration estimates the time of all folds since then.
 	readEventCount int
 	foldDuration   time.Duration
+	// isRoute is set for good once the item has been a route.
+	isRoute bool
 	// isNarrow and isReadOnly describe the last decision with the item, and the last accepted one.
 	isNarrow, isReadOnly bool
 }

@@ -45,6 +45,7 @@ func (s *itemStore) pinInputs(d *decision) {
 		d.inputs = append(d.inputs, input{entry: s.cache.pinEntry(item)})
 	}
 	d.route = d.inputs[d.command.RouteIndex].entry
+	d.route.isRoute = true
 	for i := range d.inputs {
 		in := &d.inputs[i]
 		in.isNarrow = in.entry.Key != d.route.Key && in.entry.IsSubsetOf(d.route.Item)

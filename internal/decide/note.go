@@ -188,8 +188,12 @@ func (s *itemStore) exportSnapshot(item Item) (Snapshot, bool) {
 	if cached == nil || cached.isStale() {
 		return Snapshot{}, false
 	}
-	committed := cached.findCommittedState()
-	data := s.notes.appendRecord(nil, item, committed.version)
+	return s.encodeSnapshot(cached)
+}
+
+func (s *itemStore) encodeSnapshot(item *entry) (Snapshot, bool) {
+	committed := item.findCommittedState()
+	data := s.notes.appendRecord(nil, item.Item, committed.version)
 	return Snapshot{Data: data, Position: committed.position}, len(data) > 0
 }
 
@@ -202,6 +206,7 @@ func (s *itemStore) importSnapshot(item Item, snapshot Snapshot) {
 		return
 	}
 	cached := s.cache.pinEntry(item)
+	cached.isRoute = true
 	if len(cached.tentative) == 0 && snapshot.Position > cached.position {
 		s.adoptVersion(cached, imported, snapshot.Position)
 		cached.staleAt = s.clock

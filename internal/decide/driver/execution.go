@@ -137,6 +137,13 @@ func (e *execution) ExportSnapshot(item core.Item) (core.Snapshot, bool) {
 	return e.driver.machine.Executor.ExportSnapshot(item)
 }
 
+// ReleaseRoutes also waits for that.
+func (e *execution) ReleaseRoutes(isSelected func(key uint64) bool) []core.RouteSnapshot {
+	e.loop.stepMutex.Lock()
+	defer e.loop.stepMutex.Unlock()
+	return e.driver.machine.Executor.ReleaseRoutes(isSelected)
+}
+
 func (e *execution) SetPeerCount(count int) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

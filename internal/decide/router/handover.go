@@ -26,8 +26,6 @@ type handover struct {
 
 	// runningCounts counts the owned commands in the executor by slot.
 	runningCounts [tagstorev1.SlotCount]int32
-	// lastItems has the route of the last owned command of each slot, which is probably its hottest item.
-	lastItems [tagstorev1.SlotCount]decide.Item
 
 	// isGained is set for a slot from its move to this member until its first command.
 	isGained [tagstorev1.SlotCount]bool
@@ -42,6 +40,8 @@ type handover struct {
 
 	// lostSlots are released to successors once they are idle. Later commands for them return to their origins.
 	lostSlots, successors []uint64
+	// finalSnapshots are the states of released slots that have not been sent.
+	finalSnapshots []decide.RouteSnapshot
 
 	// remainingTicks ends both directions.
 	remainingTicks int
@@ -51,7 +51,13 @@ type handover struct {
 // knows who has last run a slot. Each table is therefore released to all owners, and a new owner waits for all.
 func (h *handover) startHandover(previous *tagstorev1.RoutingTable, snapshots []*tagstorev1.StateSnapshot) {
 	h.storeSnapshots(snapshots)
-	maps.DeleteFunc(h.snapshots, func(key uint64, _ decide.Snapshot) bool { return !h.isOwner(key % tagstorev1.SlotCount) })
+	for _, key := range slices.Sorted(maps.Keys(h.snapshots)) {
+		if !h.isOwner(key % tagstorev1.SlotCount) {
+			// No command has needed the state here, so the executor does not have it.
+			h.finalSnapshots = append(h.finalSnapshots, decide.RouteSnapshot{Key: key, Snapshot: h.snapshots[key]})
+			delete(h.snapshots, key)
+		}
+	}
 	h.successors = slices.DeleteFunc(slices.Clone(h.table.Owners), func(memberID uint64) bool { return memberID == h.memberID })
 	h.remainingTicks = maxHandoverTicks
 	hasGained := false
@@ -85,8 +91,7 @@ func (h *handover) executeCommand(command *decide.Command) {
 	h.config.Executor.Submit(command)
 	if command.IsOwned {
 		h.runningCounts[slot]++
-		h.lastItems[slot] = command.Items[command.RouteIndex]
-		h.reporter.lastOwnedItem = h.lastItems[slot]
+		h.reporter.lastOwnedItem = command.Items[command.RouteIndex]
 	}
 }
 
@@ -147,7 +152,7 @@ func (h *handover) handleTick() {
 	if h.remainingTicks = max(h.remainingTicks-1, 0); h.remainingTicks == 0 {
 		h.resumeReleasedSlots()
 		clear(h.releasedVersions)
-		h.lostSlots, h.successors = nil, nil
+		h.lostSlots, h.successors, h.finalSnapshots = nil, nil, nil
 	}
 }
 
@@ -158,6 +163,9 @@ func (h *handover) releaseLostSlots() {
 	}
 	if h.hasCommandsInLostSlots() {
 		return
+	}
+	if len(h.lostSlots) > 0 {
+		h.collectFinalSnapshots()
 	}
 	h.successors = slices.DeleteFunc(h.successors, func(memberID uint64) bool {
 		l := h.network.chooseLink(memberID)
@@ -175,20 +183,27 @@ func (h *handover) repeatRelease(memberID uint64) {
 	}
 }
 
-// takeFinalSnapshots removes the slots of a successor from lostSlots, and returns their states.
+// collectFinalSnapshots empties lostSlots, which are idle.
+func (h *handover) collectFinalSnapshots() {
+	var isLost [tagstorev1.SlotCount]bool
+	for _, slot := range h.lostSlots {
+		isLost[slot] = !h.isOwner(slot)
+	}
+	h.lostSlots = nil
+	h.finalSnapshots = append(h.config.Executor.ReleaseRoutes(func(key uint64) bool { return isLost[key%tagstorev1.SlotCount] }), h.finalSnapshots...)
+}
+
+// takeFinalSnapshots removes the states of a successor from finalSnapshots, and returns those that fit into a release.
 func (h *handover) takeFinalSnapshots(successorID uint64) (snapshots []*tagstorev1.StateSnapshot) {
 	byteCount := 0
-	h.lostSlots = slices.DeleteFunc(h.lostSlots, func(slot uint64) bool {
-		if findOwnerID(h.table, slot) != successorID {
+	h.finalSnapshots = slices.DeleteFunc(h.finalSnapshots, func(snapshot decide.RouteSnapshot) bool {
+		if findOwnerID(h.table, snapshot.Key%tagstorev1.SlotCount) != successorID {
 			return false
 		}
-		if item := h.lastItems[slot]; item.Fold != nil && byteCount < tagstorev1.MaxSnapshotBytes {
-			snapshot, _ := h.exportSnapshot(item)
-			if byteCount += len(snapshot.GetData()); snapshot != nil && len(snapshot.Data) <= tagstorev1.MaxSnapshotBytes {
-				snapshots = append(snapshots, snapshot)
-			}
+		if byteCount < tagstorev1.MaxSnapshotBytes && len(snapshot.Data) <= tagstorev1.MaxSnapshotBytes {
+			message := &tagstorev1.StateSnapshot{Key: snapshot.Key, Position: snapshot.Position, Data: snapshot.Data}
+			snapshots, byteCount = append(snapshots, message), byteCount+message.SizeVT()
 		}
-		h.lastItems[slot] = decide.Item{}
 		return true
 	})
 	return snapshots

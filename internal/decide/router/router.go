@@ -33,6 +33,7 @@ type Executor interface {
 	GetFenceToken() dcb.FenceToken
 	RaiseFenceToken(dcb.FenceToken)
 	ExportSnapshot(decide.Item) (decide.Snapshot, bool)
+	ReleaseRoutes(isSelected func(key uint64) bool) []decide.RouteSnapshot
 	ImportSnapshot(decide.Item, decide.Snapshot)
 }
 

@@ -48,6 +48,13 @@ func (e *fakeExecutor) ExportSnapshot(decide.Item) (decide.Snapshot, bool) {
 	return e.snapshot, e.snapshot.Data != nil
 }
 
+func (e *fakeExecutor) ReleaseRoutes(isSelected func(uint64) bool) []decide.RouteSnapshot {
+	if key := newItems("hot")[0].Key; isSelected(key) && e.snapshot.Data != nil {
+		return []decide.RouteSnapshot{{Key: key, Snapshot: e.snapshot}}
+	}
+	return nil
+}
+
 // fixture plays the gateway of a router whose peer owns every item.
 type fixture struct {
 	*Router
@@ -480,6 +487,19 @@ func TestSuccessorGetsTheBacklogAndTheFinalState(t *testing.T) {
 	successor.receiveBatch(previous.takeSent())
 	require.Len(t, successor.executor.submitted, 1)
 	require.Equal(t, previous.executor.snapshot, successor.executor.snapshot)
+}
+
+// When several processes close, a slot passes through owners that get no command for most of its items.
+func TestUnusedStatePassesOnToTheNextOwner(t *testing.T) {
+	f := newFixture(t)
+	received := []*tagstorev1.StateSnapshot{{Key: 5, Position: 1, Data: []byte("state")}}
+	f.receiveFrame(&tagstorev1.GatewayFrame{Table: newTable(2, f.memberID)})
+	f.receiveBatch(&tagstorev1.CommandBatch{ReleasedVersion: 2, Snapshots: received})
+	require.Empty(t, f.takeSent().Snapshots)
+	f.receiveFrame(&tagstorev1.GatewayFrame{Table: newTable(3, peerMemberID)})
+	sent := f.takeSent().Snapshots
+	require.Len(t, sent, 1)
+	require.Equal(t, "state", string(sent[0].Data))
 }
 
 func TestFormerOwnerReturnsACommandOnlyOnce(t *testing.T) {

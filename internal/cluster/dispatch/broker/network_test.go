@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -368,6 +369,16 @@ func (m *member) Submit(command *decide.Command) {
 // ExportSnapshot uses the time as the position.
 func (m *member) ExportSnapshot(item decide.Item) (decide.Snapshot, bool) {
 	return decide.Snapshot{Data: []byte(item.Tags[0]), Position: uint64(m.network.now)}, true
+}
+
+func (m *member) ReleaseRoutes(isSelected func(uint64) bool) (snapshots []decide.RouteSnapshot) {
+	for _, tag := range slices.Sorted(maps.Keys(m.network.executions)) {
+		if item := buildItems(tag)[0]; isSelected(item.Key) && m.network.executions[tag][m] > 0 {
+			snapshot, _ := m.ExportSnapshot(item)
+			snapshots = append(snapshots, decide.RouteSnapshot{Key: item.Key, Snapshot: snapshot})
+		}
+	}
+	return snapshots
 }
 
 func (m *member) ImportSnapshot(item decide.Item, snapshot decide.Snapshot) {
