@@ -113,7 +113,7 @@ func (p *workerProcesses) exchangeMessages(ctx context.Context, task assignment,
 	}
 	err = record.ReadStream(output, func(message *record.Message) error {
 		if message.Summary != nil {
-			markFinished()
+			defer markFinished()
 		}
 		if err := p.sink(message); err != nil || started {
 			return err

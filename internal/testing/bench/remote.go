@@ -43,7 +43,7 @@ func (b Benchmark) RunShare(ctx context.Context, share Share, output io.Writer) 
 		group = b.startFollowers(ctx, share, base, sink)
 	}
 	defer group.stopTasks()
-	err = b.Generator(ctx, sink, func() time.Time {
+	err = b.Generator(ctx, b.delayClosing(ctx, sink), func() time.Time {
 		fmt.Fprintf(b.Progress, "The workers are connected; the run starts in %v\n", time.Until(b.StartAt).Round(time.Millisecond))
 		return b.StartAt
 	})
@@ -58,6 +58,18 @@ func (b Benchmark) RunShare(ctx context.Context, share Share, output io.Writer) 
 	group.stopTasks()
 	fmt.Fprintf(b.Progress, "Reading 1/%d of %d events\n", share.Count, head-base)
 	return b.newLogReader(base, head).SendShare(ctx, share.Index, share.Count, sink)
+}
+
+// delayClosing keeps a worker running after its summary while other machines still commit, since it may own their
+// items. Otherwise the last machine would inherit all items, and fold their histories for its last commands.
+func (b Benchmark) delayClosing(ctx context.Context, sink record.Sink) record.Sink {
+	return func(message *record.Message) error {
+		err := sink(message)
+		if err == nil && message.Summary != nil && b.Plan.TrustsPeers {
+			_, _ = b.waitForFinalHead(ctx) // RunShare calls it again, and reports a lasting error.
+		}
+		return err
+	}
 }
 
 // waitForFinalHead keeps this machine's reads from delaying the last answers of other machines.
