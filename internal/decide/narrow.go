@@ -14,11 +14,17 @@ import (
 // maxGapCount bounds the concurrent reads of one route's history.
 const maxGapCount = 6
 
+// A backfill only saves the reads of narrow items, and all routes of a new owner need one at the same time. So each request for a
+// narrow item allows backfillEventsPerRequest events, and a page is read once those add up to the history or to maxBackfillPageCost.
+const backfillEventsPerRequest, maxBackfillPageCost = 2, 2048
+
 // tracking is the state of a route in the tag filter.
 type tracking struct {
 	id uint64
 	// gaps has the events that the filter lacks, because a note or snapshot has skipped them. It is sorted.
 	gaps []*gap
+	// allowedEventCount is the number of events that backfills may still read. It is negative after a larger page.
+	allowedEventCount int
 }
 
 // gap is the nonempty range (after, through].
@@ -26,6 +32,8 @@ type gap struct {
 	tracking       *tracking
 	after, through uint64
 	isReading      bool
+	// cost is what the read in flight has taken from allowedEventCount.
+	cost int
 }
 
 func (t *tracking) hasGap() bool { return len(t.gaps) > 0 }
@@ -61,9 +69,14 @@ func (s *itemStore) deriveFromRoute(route, item *entry) bool {
 }
 
 func (s *itemStore) requestBackfills(route *entry) {
-	for _, g := range route.tracking.gaps {
-		if !g.isReading {
-			g.isReading = true
+	t, cost := route.tracking, int(min(route.committed.eventCount, maxBackfillPageCost))
+	if !t.hasGap() {
+		return
+	}
+	t.allowedEventCount = min(t.allowedEventCount+backfillEventsPerRequest, maxGapCount*maxBackfillPageCost)
+	for _, g := range t.gaps {
+		if !g.isReading && t.allowedEventCount >= cost {
+			g.isReading, g.cost, t.allowedEventCount = true, cost, t.allowedEventCount-cost
 			s.sendRequest(&Read{entries: []*entry{route}, backfill: g, IsBulk: s.now < s.reader.bulkUntil, Request: dcb.ReadRequest{
 				Query: dcb.Query{Items: []dcb.QueryItem{route.toQueryItem()}, IncludesErasures: true}, After: g.after, Head: g.through,
 			}})
@@ -77,6 +90,7 @@ func (s *itemStore) applyBackfill(r *Read) {
 	if g.isReading = false; r.Err != nil || route.tracking != t {
 		return
 	}
+	t.allowedEventCount -= max(len(r.Page.Events)-g.cost, 0)
 	stamp := s.takeStamp()
 	for i := range r.Page.Events {
 		s.filter.addEvent(route, &r.Page.Events[i].Event, stamp)

@@ -3,6 +3,7 @@ package decide
 import (
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -59,4 +60,18 @@ func TestLateCommitOfACutMemberStoresNoOutdatedNarrowVersion(t *testing.T) {
 	h.answerRead(14, foreignEvent)
 	m := takeRequest[*Append](h)
 	require.Equal(t, 3, getNarrowCount(m), "the condition starts after %v", getCondition(m).ItemAfter)
+}
+
+func TestBackfillOfALongHistoryIsPacedByTheNarrowItems(t *testing.T) {
+	const eventCount = 200
+	h := newHarness(t)
+	h.ImportSnapshot(newItem("show"), Snapshot{Data: h.encodeCount("show", eventCount), Position: 1000})
+	submitSales := func(count int) (backfills []*Read) {
+		for range count {
+			h.submitSale(unlimited, "show", strconv.Itoa(h.keyCount)+"+show")
+		}
+		return slices.DeleteFunc(takeRequests[*Read](h), func(read *Read) bool { return read.backfill == nil })
+	}
+	require.Empty(t, submitSales(eventCount/backfillEventsPerRequest-1))
+	require.Len(t, submitSales(1), 1)
 }
