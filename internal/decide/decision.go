@@ -103,7 +103,8 @@ func (e *Executor) Submit(command *Command) {
 	d.command, d.arrivedAt, d.queuedAt, d.chain, d.executionCount = command, e.takeStamp(), Never, &e.chains[0], command.Answer.ExecutionCount
 	e.precheck.requireCommandLookup(d, e.now)
 	e.scheduler.window.recordArrival()
-	isOverloaded := e.scheduler.isOverloaded(e.now)
+	e.scheduler.monitor.RecordArrival()
+	isOverloaded := e.scheduler.refusesCommand(command)
 	if e.scheduler.addDecision(d); isOverloaded {
 		e.failDecision(d, ErrOverloaded)
 	} else {
@@ -158,7 +159,7 @@ func (e *Executor) startAttempt(d *decision) {
 		e.refuseExcess(d)
 		return
 	}
-	if !e.scheduler.outage.ExcusesBacklog(e.now) && (d.exceedsRouteLimit(e.now) || d.isRouteOverloaded(e.now)) {
+	if e.scheduler.mayRefuse(d.command) && (d.exceedsRouteLimit(e.now) || d.isRouteOverloaded(e.now)) {
 		e.failDecision(d, ErrOverloaded)
 		return
 	}
@@ -389,6 +390,7 @@ func (e *Executor) finishDecision(d *decision, answer Answer) {
 	assert(d.state != stateFinished, "a decision was answered twice")
 	if e.leaveLocks(d); d.isAdmitted && answer.Verdict != Failed {
 		d.recordAnswer(e.now)
+		e.scheduler.monitor.RecordVerdict()
 	}
 	e.scheduler.leaveRoute(d)
 	if answer.Verdict == Refused || answer.Verdict == TokenOutdated {

@@ -41,7 +41,8 @@
 //     usually before the previous holder's append has committed.
 //   - Narrow items. Active when: an item lies inside the route (customer AND show inside show). Effect: a Bloom filter of the
 //     route's tags proves most such items empty; they need no read, and the route's condition covers them. A table remembers
-//     the others' states, if those consist of integers, booleans and strings.
+//     the others' states, if those consist of integers, booleans and strings. A route that starts from a snapshot needs a read
+//     per narrow item until the filter has its history, which is read in proportion to those.
 //
 // # Commands with totals
 //
@@ -114,6 +115,10 @@
 // shrinks while the store is slower or chains are cut. One route also has at most that many started commands. The others wait
 // without locks. New commands get overloaded while the oldest waiting one, of all or of their route with at least 1,024
 // commands, is 1 s old, or while such a route has waited 1 s for its lock.
+//
+// For owned commands, these bounds and the next apply only in an overload: once the backlog has grown for 2 s, or for 10 s if
+// the executor has recently served the demand, and not within 5 s of taking over a long route.
+// They never refuse a command that may have committed.
 //
 // Started commands can wait too, for a lock or behind cuts. So a route with at least 64 of them counts its answers in periods
 // of 1 s, and refuses new commands beyond a limit. It does so only once it has reached 1,024 commands. The limit ends 2 s after

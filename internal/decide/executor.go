@@ -140,6 +140,9 @@ func (e *Executor) ExportSnapshot(item Item) (Snapshot, bool) { return e.items.e
 // In any case the next decision reads the events after the cached state.
 func (e *Executor) ImportSnapshot(item Item, snapshot Snapshot) {
 	e.items.importSnapshot(item, snapshot)
+	if cached := e.items.cache.findEntry(item); cached != nil && cached.committed.eventCount >= minInheritedEventCount {
+		e.scheduler.monitor.hasInherited = true
+	}
 }
 
 // Complete takes a request with its reply. The host must not use the request afterwards.
@@ -185,6 +188,7 @@ func (e *Executor) Flush(now time.Duration) *Output {
 	if now >= e.maintenanceAt {
 		e.maintenanceAt = now + maintenanceInterval
 		e.sweepDecisions()
+		e.scheduler.monitor.RecordBacklog(now, len(e.scheduler.decisions), e.GetQueueDelay())
 		e.startLateCatchUps()
 		for i := range e.chains {
 			e.chains[i].locker.expireLocks()

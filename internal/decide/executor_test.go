@@ -220,6 +220,7 @@ func TestStarvingDecisionClosesItsRouteUntilItFinishes(t *testing.T) {
 
 func TestClosedRouteRefusesCommandsOnlyWithAFullWindow(t *testing.T) {
 	h := startStarvingDecision(t)
+	h.assumeOverload()
 	h.submitSale(unlimited, "show")
 	h.time += maxQueueDelay + 1
 	for range minWindowSize - 2 {
@@ -343,6 +344,7 @@ func TestSnapshotSavesTheHistoryAndTheFilterIsRebuilt(t *testing.T) {
 
 func TestQueueDelayRefusesNewCommands(t *testing.T) {
 	h := newHarness(t)
+	h.assumeOverload()
 	h.loadShow()
 	for range minWindowSize + 1 {
 		h.Submit(h.newSale(unlimited, "show"))
@@ -364,6 +366,7 @@ func TestQueueDelayRefusesNewCommands(t *testing.T) {
 
 func TestBacklogOfOneRouteTakesNoLocksAndDelaysNoOtherRoute(t *testing.T) {
 	h := newHarness(t)
+	h.assumeOverload()
 	for range minWindowSize {
 		h.Submit(h.newSale(unlimited, "loading"))
 	}

@@ -89,6 +89,9 @@ func (h *harness) submitSale(capacity int, items ...string) *Command {
 	return command
 }
 
+// assumeOverload makes the bounds on the age of a backlog apply to owned commands.
+func (h *harness) assumeOverload() { h.scheduler.monitor.overloadedUntil = Never }
+
 func (h *harness) flushAll() {
 	for {
 		output := h.Flush(h.time)

@@ -30,6 +30,7 @@ func TestExpiredLockRequestIsRepeatedWithoutARelease(t *testing.T) {
 
 func TestLongChainThatWaitsForItsLockReadsAndRefusesNewCommands(t *testing.T) {
 	h := newHarness(t)
+	h.assumeOverload()
 	h.config.StateCodec = nil
 	h.loadShow()
 	h.submitSale(unlimited, "show")

@@ -10,6 +10,7 @@ import (
 func TestBacklogOfAnOutageRefusesNoCommandUntilItCouldHaveDrained(t *testing.T) {
 	const outageDuration = 3 * time.Second
 	h := newHarness(t)
+	h.assumeOverload()
 	h.loadShow()
 	for range 4 * minWindowSize {
 		h.Submit(h.newSale(unlimited, "show"))

@@ -27,8 +27,9 @@ type scheduler struct {
 	// backlogs are those of the routes, each of which has a full window of decisions.
 	backlogs []*routeBacklog
 	window   window
-	// outage suspends the refusals for the age of a backlog.
-	outage credit.StallDetector
+	// outage suspends the refusals for the age of a backlog, and monitor those of owned commands.
+	outage  credit.StallDetector
+	monitor BacklogMonitor
 	// isSuspended stops new attempts.
 	isSuspended bool
 }
@@ -85,8 +86,13 @@ func (h *retryHeap) Pop() any {
 	return last
 }
 
-func (s *scheduler) isOverloaded(now time.Duration) bool {
-	return len(s.decisions) >= MaxCommandCount || s.queued.getDelay(now) > maxQueueDelay && !s.outage.ExcusesBacklog(now)
+// mayRefuse reports whether the age of a backlog may refuse command. That would leave the outcome of a resent one unknown.
+func (s *scheduler) mayRefuse(command *Command) bool {
+	return !command.MayHaveCommitted && !s.outage.ExcusesBacklog(s.now) && (!command.IsOwned || s.monitor.IsOverloaded(s.now))
+}
+
+func (s *scheduler) refusesCommand(command *Command) bool {
+	return len(s.decisions) >= MaxCommandCount || s.queued.getDelay(s.now) > maxQueueDelay && s.mayRefuse(command)
 }
 
 func (s *scheduler) addDecision(d *decision) {

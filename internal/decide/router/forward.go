@@ -17,7 +17,7 @@ const (
 	// An owner's window is divided among the links of a relay. It bounds the unanswered commands of all members at one owner. So
 	// a burst, or the backlog of an outage, stays in the senders' queues instead of flooding the relay and the owner's loop.
 	ownerWindowBytes, ownerWindowCount = 32 << 20, 1 << 15
-	// New commands are refused while the oldest in the queue for their owner has waited for maxQueueDelay, as an executor does.
+	// New commands are refused while the oldest in the queue for their owner has waited for maxQueueDelay in an overload, as an executor does.
 	maxQueueDelay = time.Second
 )
 
@@ -58,6 +58,7 @@ type remoteOwner struct {
 	queue                            []*decide.Command
 	// sweepIndex is where dropCommands continues in queue.
 	sweepIndex int
+	monitor    decide.BacklogMonitor
 }
 
 func (o *remoteOwner) isWindowFull() bool {
@@ -153,11 +154,28 @@ func hashItems(items []decide.Item) (hash uint64) {
 	return hash
 }
 
-// isOverloaded reports whether a new command must be refused.
+func (o *remoteOwner) getQueueDelay(now time.Duration) time.Duration {
+	if len(o.queue) == 0 {
+		return 0
+	}
+	return now - o.queue[0].RoutedAt
+}
+
+// recordBacklogs runs in each tick.
+func (f *forwarder) recordBacklogs() {
+	for _, owner := range f.owners {
+		owner.monitor.RecordBacklog(f.now, len(owner.queue), owner.getQueueDelay(f.now))
+	}
+}
+
+// isOverloaded counts a new command, and reports whether it must be refused.
 func (f *forwarder) isOverloaded(command *decide.Command) bool {
 	f.outage.RecordState(f.now, f.unansweredCount > 0)
 	owner := f.findRemoteOwner(command)
-	isLate := owner != nil && len(owner.queue) > 0 && f.now-owner.queue[0].RoutedAt > maxQueueDelay
+	if owner != nil {
+		owner.monitor.RecordArrival()
+	}
+	isLate := owner != nil && owner.getQueueDelay(f.now) > maxQueueDelay && owner.monitor.IsOverloaded(f.now)
 	return isLate && !f.outage.ExcusesBacklog(f.now) || f.unansweredCount >= decide.MaxCommandCount
 }
 
@@ -218,6 +236,9 @@ func (f *forwarder) handleReply(reply *receivedReply) {
 		f.config.OnDecline(errDeclined)
 	}
 	if reply.isAnswer {
+		if reply.answer.Verdict != decide.Failed {
+			reply.owner.monitor.RecordVerdict()
+		}
 		f.outage.RecordState(f.now, false)
 		f.answerCommand(command, reply.answer)
 		f.routes.recordWrites(command)

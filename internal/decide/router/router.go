@@ -291,6 +291,7 @@ func (r *Router) Tick() {
 	r.handleEndedLinks()
 	r.responder.submitHeldCommands(true)
 	r.handover.handleTick()
+	r.forwarder.recordBacklogs()
 	r.forwarder.dropCommands(maxSweepCount, func(command *decide.Command) error { return command.Call.Err() })
 	r.output.NeedsProbe = r.output.NeedsProbe || r.forwarder.waiting.startProbe()
 }

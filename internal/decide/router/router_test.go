@@ -548,8 +548,14 @@ func TestBacklogStaysAtItsOriginAndRefusesNewCommands(t *testing.T) {
 	for range ownerWindowCount + 1 {
 		f.submitCommand(t.Context(), "command")
 	}
-	require.Len(t, f.takeSent().Commands, ownerWindowCount)
+	sent := f.takeSent().Commands
+	require.Len(t, sent, ownerWindowCount)
 	f.SetTime(f.now + maxQueueDelay)
+	f.forwarder.recordBacklogs()
+	require.NoError(t, f.submitCommand(t.Context(), "slowdown").Answer.Err)
+	f.receiveReply(&tagstorev1.RoutedReply{Kind: tagstorev1.ReplyKind_REPLY_KIND_REFUSED, Id: sent[1].Id})
+	f.SetTime(f.now + 12*maxQueueDelay)
+	f.forwarder.recordBacklogs()
 	require.ErrorIs(t, f.submitCommand(t.Context(), "refused").Answer.Err, decide.ErrOverloaded)
 	f.receiveReply(&tagstorev1.RoutedReply{Kind: tagstorev1.ReplyKind_REPLY_KIND_REFUSED})
 	require.NoError(t, f.submitCommand(t.Context(), "queued").Answer.Err)
