@@ -144,5 +144,5 @@ So figures from different hours do not compare, and the third build was dropped.
 
 - At 310,000/s the benchmark starts 17 processes by default. On 16 client machines, one then had two, and a hot owner there sold 32,000/s for two minutes. Later runs pass `--processes 16`.
 - One client machine that lost 55% of its CPU time probably caused the failures in set C. It was not replaced before those runs.
-- After the last arrival of the ten-minute `decide` run, about 500 commands finished over 10 s, and 178 never. No command had failed before. The cause is not known; processes close at that time.
+- After the last arrival of the ten-minute `decide` run, about 500 commands finished over 10 s, and 178 never. No command had failed before. Processes close at that time, [which is the cause](stalled-owners.md#the-commands-that-finished-10-s-after-the-last-arrival).
 - On 128 machines only 48 store, and those saturate first: 1.53 busy cores at 848,000/s, where the leader's loop is 77% busy. More storage machines need fewer frames per epoch, so two levels of fan-out come next.

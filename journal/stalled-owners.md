@@ -7,7 +7,7 @@ We had blamed the owner of the hot show. The stage timers of the 16 client proce
 
 | Processes | Mean execution, ms | Commands executed |
 |---|--:|--:|
-| The two that owned the hot show | 95 and 184 | 1.5 and 2.6 million |
+| The two with the most commands, which must have owned the hot show | 95 and 184 | 1.5 and 2.6 million |
 | Five ordinary owners with a mean intake of 97 ms or more | 160 to 529 | 0.5 to 1.1 million |
 | The other nine | 62 to 99 | 1.0 to 1.1 million |
 
@@ -26,7 +26,7 @@ and logged the executors' queues. The hot owner was stopped for 70% of the time,
 
 | Option | Result |
 |---|---|
-| Only the third cause fixed (kept) | At 40,000/s the show moved after 8 s, where it had not moved in 10 s. At 30,000/s it stayed |
+| Only the third cause fixed (kept) | At 40,000/s the show moved after 8 s, where it had not moved in 10 s. At 30,000/s the p99 did not change |
 | Members report the lateness of a timer of 5 ms, and a stalled owner is dismissed (kept) | The show moved after 0.5 s. See below |
 | An exchange instead of a dismissal | Not built: the starved process would still delay a fifteenth of all commands |
 | The lateness of the router's own deadlines | Not built: it has few at low rates, and a worker's round trips would count |
@@ -50,3 +50,47 @@ The p99 of each second of the stalls, in ms, in three alternating runs at 30,000
 - A return moves slots too, and each moved show has its history read again. So a recovered member stays in reserve for five minutes, and replaces the next stalled one.
 
 The thresholds are estimates. They have not run on separate machines, where the pauses affect single cores and their lengths are unknown.
+
+## The cost of a move
+
+A dismissal moves thousands of shows. Their successors had a snapshot for one show per slot, and read the history of each at once, to fold it or to fill the tag filter.
+
+These runs had the real mix at 33,000/s. After 35 s, an ordinary owner was stopped for half of the time. The builds alternated, and each cell has the p99 of the worst second of three runs, in ms.
+
+| Build | Worst second |
+|---|---|
+| Before | 1,270, 938, 532 |
+| Backfills in proportion to the narrow items that are requested (kept) | 406, 565, 340 |
+| Also snapshots of the 4,096 longest routes (kept) | 153, 257, 203 |
+| Only those snapshots | 819 against 918, in one pair |
+
+A paced backfill lasts longer, and each decision on its route needs a read until then. By its constants that is a quarter to a half of the sale's age. No other pace was tried.
+Sending the filter itself was rejected by argument: it has up to 64 MiB, which the starved machine would have to send.
+
+## Refusals
+
+An owner refused new commands once its backlog was 1 s old. That is about as long as its replacement takes. It now uses the client's detector of overloads.
+
+| Variant | Failed calls in the simulator, with all owners four times slower for 4 s |
+|---|--:|
+| Before | 421 |
+| The detector | 421: the show moved, and was new demand for its successor |
+| Also 5 s without an overload after taking over a long route (kept) | 0 |
+
+With real processes I found no disturbance that made the earlier build refuse calls, once outages were excused. The cost is a longer first backlog in a real overload of one item.
+Returning a refused command to its origin was rejected by argument: the owner would spend its time on repeated refusals.
+
+## The commands that finished 10 s after the last arrival
+
+I expected a hot item that had fallen back to one commit per round trip, and could not provoke one. The cause was the end of the benchmark.
+On separate machines, each closed its deciders with its own last answer. The slowest one inherited all items, and folded the history of every show for its last few hundred commands.
+Those that had not finished after 10 s were canceled, which gives `outcome_unknown` for an append in flight.
+
+Six shares on one machine reproduce the slow end, if one has a link of 70 ms and is paused at its last arrivals. After 50 s at 36,000/s, the seconds after the last arrival had 1,350, 6, 558 and 87 commits.
+More snapshots did not help (1,196, 257, 305, 263), because they went to processes that were closing too. Workers now run until the log stops growing, as they already did on one machine. All commands then finished in the first second, in one run of 30 s.
+
+**An application that closes all but one of its processes at once still has this wait.** The coordinator keeps only 256 snapshots.
+
+## Not changed: the waits in series
+
+Each of a forwarded command's four frames waits up to 5 ms. Shorter pauses need more packets, which small machines lack the time for. The hot owner's loop takes about 10 µs per decision, spread over many functions.
