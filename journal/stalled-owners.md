@@ -44,12 +44,21 @@ The p99 of each second of the stalls, in ms, in three alternating runs at 30,000
 
 ## Limits on moves
 
-- Stalls count beyond those of the median member, so a group on equally bad machines stays as it is.
+- Stalls count beyond those of the best quarter of the members, so a group on equally bad machines stays as it is. I first used the median, but in the first second of the run above, half of the client machines lost about 50% or more.
+- A timer [misses most stolen time](stolen-time.md), so members also read the kernel's count. That has only a unit test, since a local run cannot produce it.
 - The load itself can make timers late. A successor therefore has four times the budget of its predecessor for 30 s.
 - My first bound on dismissals was a quarter of the members. The run above needed five of 16, so it is half, while the others have the processor time.
 - A return moves slots too, and each moved show has its history read again. So a recovered member stays in reserve for five minutes, and replaces the next stalled one.
 
-The thresholds are estimates. They have not run on separate machines, where the pauses affect single cores and their lengths are unknown.
+I replayed the stolen time of 16 client machines in six runs (666 s) through the coordinator's rule, with random noise per tick. In the run above, owners that lost about 40% had a mean execution of 84 to 99 ms, and most of those at 50 to 60% had over 230.
+
+| Weight of stolen time | Dismissals after the first 5 s | Seconds of an owner above 45%, of 1,441 without dismissals |
+|---|--:|--:|
+| 1 | 48 | 23 |
+| 3/4 (chosen) | 28 | 63 |
+| 2/3 | 25 | 111 |
+
+The replay ignores that stolen time follows the load. The thresholds are estimates. They have not run on separate machines, where the pauses affect single cores and their lengths are unknown.
 
 ## The cost of a move
 

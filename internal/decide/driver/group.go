@@ -7,6 +7,7 @@ import (
 
 	"github.com/wildgate/tagstore/internal/contract/pacing"
 	"github.com/wildgate/tagstore/internal/decide/router"
+	"github.com/wildgate/tagstore/internal/runtime/cputime"
 )
 
 // lingerTimeout bounds how long Close waits for the gateways to take the last replies.
@@ -28,7 +29,7 @@ type group struct {
 }
 
 func newGroup(d *Driver) *group {
-	g := &group{driver: d, streams: map[router.SessionID]*stream{}, ticker: time.NewTicker(pacing.HeartbeatInterval), stalls: newStallMeter()}
+	g := &group{driver: d, streams: map[router.SessionID]*stream{}, ticker: time.NewTicker(pacing.HeartbeatInterval), stalls: newStallMeter(cputime.GetMachineTimes)}
 	g.lifetime, g.cancel = context.WithCancel(context.Background())
 	return g
 }

@@ -28,14 +28,15 @@
 //   - If an owner lacks processor time: after 1.2 s with a queue delay above 25 ms, it exchanges its slots with the fastest
 //     process that has under 2/3 of its rate. Each exchange in the last 30 s quadruples that time. An owner stays if it is
 //     catching up or still folding the history, or if its state cannot be shared.
-//   - If an owner's process stalls: each 100 ms may have 25 ms of pauses beyond those of the median process. Once the excess adds
-//     up to 200 ms, the owner loses all its slots until it has been within that budget for 5 minutes, or is needed. A hot item
-//     goes to the fastest process, which has four times the budget for 30 s. At most half of the processes are without slots
-//     for that, and fewer if the others would need over 2/3 of a core each for the decisions. An owner whose state cannot be shared stays.
-//   - How a slot moves: the previous owner returns the commands that have no append in flight, and then sends the final
-//     states of its 4,096 longest routes in those slots, up to 1 MiB per successor.
-//     The new owner waits up to 1 s for that, and rebuilds the filter in the background. Until then it spreads
-//     its reads over the gateways. After a crash it starts from the last snapshot.
+//   - If an owner's process stalls: each 100 ms may have 25 ms of pauses, or 33 ms of stolen time, beyond those of the best
+//     quarter. Once the excess adds up to 200 ms, the owner loses all its slots until it has been within that budget for 5
+//     minutes, or is needed. A hot item goes to the fastest process, which has four times the budget for 30 s. At most half of
+//     the processes are without slots for that, and fewer if the others would need over 2/3 of a core each for the decisions.
+//     An owner whose state cannot be shared stays.
+//   - How a slot moves: the previous owner returns the commands that have no append in flight, and then sends the final states
+//     of its 4,096 longest routes in those slots, up to 1 MiB per successor. The new owner waits up to 1 s for that, and
+//     rebuilds the filter in the background. Until then it spreads its reads over the gateways. After a crash it starts from
+//     the last snapshot.
 //   - How much an owner gets: about 32,000 unanswered commands or 32 MiB. Further ones wait at their origins, which refuse new
 //     ones for that owner once the oldest has waited 1 s in an overload (decide.BacklogMonitor).
 //   - Which gateways relay: one per four owners, if gateways without the group's appends exist; at least one per 65 MB/s; and a

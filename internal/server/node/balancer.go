@@ -5,10 +5,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"github.com/wildgate/tagstore/internal/cluster/balance"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/cputime"
 	"github.com/wildgate/tagstore/internal/server/api"
 )
 
@@ -34,21 +33,6 @@ func getProcessorTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// getMachineTimes returns means over the cores. busy includes stolen, which a hypervisor withheld. Both are 0 without Linux's /proc.
-func getMachineTimes() (busy, stolen time.Duration) {
-	fs, err := procfs.NewDefaultFS()
-	if err != nil {
-		return 0, 0
-	}
-	statistics, err := fs.Stat()
-	if err != nil {
-		return 0, 0
-	}
-	total := statistics.CPUTotal
-	scale := float64(time.Second) / float64(max(len(statistics.CPU), 1))
-	return time.Duration((total.User + total.Nice + total.System + total.IRQ + total.SoftIRQ + total.Steal) * scale), time.Duration(total.Steal * scale)
-}
-
 func (n *Node) getBusyTimes(includesMachine bool) balance.BusyTimes {
 	times := balance.BusyTimes{Process: getProcessorTime()}
 	for _, gateway := range n.lanes {
@@ -58,7 +42,7 @@ func (n *Node) getBusyTimes(includesMachine bool) balance.BusyTimes {
 		times.Sequencer = n.sequencer.loop.BusyTime()
 	}
 	if includesMachine {
-		times.Machine, times.Stolen = getMachineTimes()
+		times.Machine, times.Stolen = cputime.GetMachineTimes()
 	}
 	return times
 }

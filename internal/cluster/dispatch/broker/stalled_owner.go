@@ -12,7 +12,7 @@ import (
 // Fewer slots would not help it, so it is dismissed. See journal/stalled-owners.md.
 
 const (
-	// In each tick, a member may stall for stallAllowance more than the median member. It is dismissed once the
+	// In each tick, a member may stall for stallAllowance more than the best quarter of the members. It is dismissed once the
 	// excess adds up to stallBudget. A tick counts with at most stallBudget, so a single pause does not suffice.
 	stallAllowance, stallBudget = 25 * time.Millisecond, 200 * time.Millisecond
 	// For penaltyTicks, a successor has successorBudgetFactor times the budget of its predecessor, since the load may cause the stalls.
@@ -45,9 +45,9 @@ func (s *stallMonitor) getBudget() time.Duration {
 	return stallBudget
 }
 
-func (s *stallMonitor) handleTick(medianStallTime time.Duration) {
+func (s *stallMonitor) handleTick(referenceStallTime time.Duration) {
 	s.remainingRaisedTicks = max(s.remainingRaisedTicks-1, 0)
-	s.excess, s.stallTime = min(max(s.excess+s.stallTime-medianStallTime-stallAllowance, 0), s.getBudget()), 0
+	s.excess, s.stallTime = min(max(s.excess+s.stallTime-referenceStallTime-stallAllowance, 0), s.getBudget()), 0
 	if s.ticksWithinBudget++; s.excess == s.getBudget() {
 		s.ticksWithinBudget = 0
 	}
@@ -55,14 +55,14 @@ func (s *stallMonitor) handleTick(medianStallTime time.Duration) {
 
 // dismissStalledMembers runs once per tick. coreCount is the processor time that all members spend on decisions, per second.
 func dismissStalledMembers(members []*member, coreCount float64) {
-	stallTimes := make([]int64, len(members))
+	stallTimes := make([]time.Duration, len(members))
 	for i, m := range members {
-		stallTimes[i] = int64(m.stalls.stallTime)
+		stallTimes[i] = m.stalls.stallTime
 	}
-	median := time.Duration(getLowerMedian(stallTimes))
+	slices.Sort(stallTimes)
 	var dismissed, candidates []*stallMonitor
 	for _, m := range members {
-		if m.stalls.handleTick(median); m.stalls.isDismissed {
+		if m.stalls.handleTick(stallTimes[(len(members)-1)/4]); m.stalls.isDismissed {
 			dismissed = append(dismissed, &m.stalls)
 		} else if m.stalls.ticksWithinBudget == 0 {
 			candidates = append(candidates, &m.stalls)

@@ -63,7 +63,7 @@ func TestStalledOwnerIsDismissedUntilItsStallsHaveEnded(t *testing.T) {
 func TestSinglePauseSmallStallsAndCommonStallsDismissNobody(t *testing.T) {
 	require.Empty(t, newStallFixture().runTicks(1, time.Second, 0))
 	require.Empty(t, newStallFixture().runTicks(1000, stallAllowance, 0))
-	require.Empty(t, newStallFixture().runTicks(1000, halfTick, 0, 1, 2, 3, 4))
+	require.Empty(t, newStallFixture().runTicks(1000, halfTick, 0, 1, 2, 3, 4, 5, 6))
 }
 
 func TestStallsThatFollowTheHotItemMoveItWithIncreasingDelays(t *testing.T) {
@@ -79,7 +79,7 @@ func TestStallsThatFollowTheHotItemMoveItWithIncreasingDelays(t *testing.T) {
 
 func TestAtMostHalfOfTheMembersAreDismissed(t *testing.T) {
 	f := newStallFixture()
-	require.Equal(t, []int{1, 2, 4, 5}, f.runTicks(100, halfTick, 1, 2, 4, 5))
+	require.Equal(t, []int{1, 2, 4, 5}, f.runTicks(100, halfTick, 1, 2, 4, 5, 6))
 	require.Equal(t, []int{2, 4, 5, 6}, f.runTicks(2*recoveryTicks, halfTick, 2, 4, 5, 6))
 }
 
