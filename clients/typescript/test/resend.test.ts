@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer, type ServerResponse } from "node:http";
-import type { AddressInfo } from "node:net";
+import { connect, type AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
 import { setFlagsFromString } from "node:v8";
@@ -130,9 +130,16 @@ test("calls are numbered within the scope that the cluster has issued", async ()
 });
 
 test("a refused connection is a definite failure", async (context) => {
-  const { server, endpoints } = await startServer(context, []);
-  await once(server.close(), "close");
-  const client = new Client({ endpoints, retryTimeoutMs: 0 });
+  const { server } = await startServer(context, []);
+  // The local port of a connection refuses others, and unlike that of a closed server, no other test can get it.
+  const socket = connect({
+    host: "127.0.0.1",
+    port: (server.address() as AddressInfo).port,
+    localAddress: "127.0.0.1",
+  });
+  await once(socket, "connect");
+  context.after(() => socket.on("error", () => {}).destroy());
+  const client = new Client({ endpoints: [`http://127.0.0.1:${socket.localPort}`], retryTimeoutMs: 0 });
   await assert.rejects(client.append(request), { code: "unavailable" });
   await assert.rejects(client.subscribe().next(), { code: "unavailable" });
 });

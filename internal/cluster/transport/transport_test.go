@@ -15,6 +15,7 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/transport/handshake"
 	"github.com/wildgate/tagstore/internal/runtime/memory"
 	"github.com/wildgate/tagstore/internal/storage/format"
+	"github.com/wildgate/tagstore/internal/testing/ports"
 )
 
 const testTimeout = 30 * time.Second
@@ -32,7 +33,9 @@ type testNode struct {
 }
 
 func openListener(t testing.TB) (net.Listener, protocol.Address) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	var reservedAddress string
+	ports.ReserveForTest(t, &reservedAddress)
+	listener, err := net.Listen("tcp", reservedAddress)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
 	return listener, protocol.Address{Node: protocol.NodeID(listener.Addr().String()), Actor: protocol.ActorReplica}

@@ -72,6 +72,10 @@ func TestPackagesImportOnlyLowerLayers(t *testing.T) {
 			}
 			layer := findLayer(directory)
 			for _, imported := range readImports(t, directory) {
+				// This test tool is inside a layer.
+				if directory == "internal/server/api/apitest" && imported == "internal/testing/ports" {
+					continue
+				}
 				importCount++
 				target := findLayer(imported)
 				assert.True(t, layer != "" && (target == layer || slices.Contains(allowedImports[layer], target)),

@@ -12,6 +12,7 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/server/api"
+	"github.com/wildgate/tagstore/internal/testing/ports"
 )
 
 // Server is an api.Server that listens on free loopback ports until its test ends.
@@ -33,7 +34,10 @@ func StartServer(t testing.TB, lane backend.Backend, config api.Config) *Server 
 		config.IsReady = func() bool { return true }
 	}
 	server := api.New(config)
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	// After a test has stopped the server, its port must refuse connections, and not lead to a server of another test.
+	var address string
+	ports.ReserveForTest(t, &address)
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", address)
 	require.NoError(t, err)
 	go func() { _ = server.GRPCServer().Serve(listener) }()
 	httpServer := httptest.NewServer(server.HTTPHandler())
