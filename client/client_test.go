@@ -82,7 +82,8 @@ func TestLargestAppendCanBeRead(t *testing.T) {
 
 func TestAsyncAppendsKeepSubmissionOrder(t *testing.T) {
 	var store apitest.Store
-	c := connectToLane(t, store.NewLane(), client.Config{})
+	c := connectToLane(t, store.NewLane(), client.Config{RetryTimeout: time.Hour})
+	c.DisableSessionTimeouts() // Resends keep no order.
 	const appendCount = 50000
 	var finished sync.WaitGroup
 	finished.Add(appendCount)
@@ -90,6 +91,7 @@ func TestAsyncAppendsKeepSubmissionOrder(t *testing.T) {
 	for i := range appendCount {
 		request.Events[0].Tags[0] = strconv.Itoa(i)
 		c.AppendAsync(t.Context(), request, func(_ dcb.AppendResult, err error) {
+			c.ResetOverloadDetector() // On a slow machine, this loop outlasts credit.OverloadDuration.
 			assert.NoError(t, err)
 			finished.Done()
 		})

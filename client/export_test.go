@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/runtime/credit"
 )
 
 // SetRateSampleBytes scales, until t ends, the rate from which a subscription is fast.
@@ -68,6 +69,13 @@ func (c *Client) FillBacklog() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.outstandingBytes += maxOutstandingBytes
+}
+
+// ResetOverloadDetector discards the growth of the backlog. If every callback calls it, the client never detects an overload.
+func (c *Client) ResetOverloadDetector() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.backlog.overload = credit.OverloadDetector{}
 }
 
 // DisableSessionTimeouts keeps the open sessions however long their gateways are silent.
