@@ -47,4 +47,4 @@ The cells have the p99 in ms of the second of the fault and of the next two. Wit
 | Storage node stopped | 30, 30, 30; longest 46 | 74, 60, 58; longest 135, and 115 without a fault |
 | Storage node killed | 29, 30, 28; longest 51 | |
 
-None of these faults ran at the peak's rate, at which the backlog of a pause must pass the leader twice.
+In one run of `totals` on 48 machines at 310,000/s, a paused leader cost one second at a p99 of 473 ms. A leader at half its speed handed over after 1.3 s, and that second had 109 ms.

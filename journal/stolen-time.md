@@ -60,4 +60,7 @@ That exercises only the timer. The stolen share is tested in the simulator.
 | Leader | not in 11 s | 3.0, 2.6, 2.4 s | 52, 50, 55 ms | 37, 39, 39 ms |
 | Gateway | 7.3, 8.2, 9.6 s | 3.4, 3.6, 3.1 s | 43, 49, 43 ms | 39, 33, 32 ms |
 
-The gateway's runs ignore the load of the machine, which had other users. With it, the other three gateways seemed to lack capacity: neither build moved a client, except the new one once.
+On 48 machines with mostly quiet hosts, a leader that lost 12% with `decide` handed over 2.6 s after the start. The commit stage fell from 20 to 8 ms, and the p99 by second was 115, 134 with the handover, and 99 ms.
+Two runs of 45 s without injected faults marked one and two gateways. The rule has not run on busy hosts.
+
+The local gateway's runs ignore the load of the machine, which had other users. With it, the other three gateways seemed to lack capacity: neither build moved a client, except the new one once.
