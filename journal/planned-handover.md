@@ -47,4 +47,6 @@ The cells have the p99 in ms of the second of the fault and of the next two. Wit
 | Storage node stopped | 30, 30, 30; longest 46 | 74, 60, 58; longest 135, and 115 without a fault |
 | Storage node killed | 29, 30, 28; longest 51 | |
 
-In one run of `totals` on 48 machines at 310,000/s, a paused leader cost one second at a p99 of 473 ms. A leader at half its speed handed over after 1.3 s, and that second had 109 ms.
+In one run of `totals` on 48 machines at 310,000/s, a paused leader cost two seconds with a p99 of 483 and 473 ms, and a paused gateway one with 510.
+At half speed, the worst second had 109 ms for the leader and 57 for a gateway. A paused storage node left the p99 under 50 ms.
+Another was killed while that one was still catching up, and four seconds had 1.0 to 3.8 s, spent waiting for a quorum. The two probably shared a replica set.
