@@ -9,7 +9,7 @@ import (
 )
 
 func TestClientPackagesImportNoServerPackage(t *testing.T) {
-	const allowedImports = `^(github\.com/wildgate/tagstore/(client|dcb|proto|internal/(contract|decide)|internal/runtime/(compression|memory|credit|peerhealth|prefetch|tcp))|` +
+	const allowedImports = `^(github\.com/wildgate/tagstore/(client|dcb|proto|internal/(contract|decide)|internal/runtime/(compression|cputime|memory|credit|peerhealth|prefetch|tcp))|` +
 		`go\.opentelemetry\.io/otel/(attribute|baggage|codes|internal|propagation|semconv|trace)|` +
 		`google\.golang\.org|golang\.org/x|github\.com/(planetscale/vtprotobuf|cespare/xxhash|dchest/siphash|klauspost/compress))(/|$)`
 	output, err := exec.Command("go", "list", "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}", "./...").Output()
