@@ -36,7 +36,11 @@ func (o *benchOptions) runBench(command *cobra.Command) (err error) {
 	if err := o.resolveFlags(command); err != nil {
 		return err
 	}
-	defer bench.TuneMergerGC()()
+	if o.shareText == "" {
+		defer bench.TuneMergerGC()()
+	} else {
+		defer bench.TuneShareGC()()
+	}
 	return o.provideCluster(command, o.runOnCluster)
 }
 

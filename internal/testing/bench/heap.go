@@ -11,16 +11,23 @@ import (
 const (
 	mergerGCPercent    = 10
 	mergerBallastBytes = 1280 << 20
+	// A share keeps no records. Its follower faults in a tenth of the ballast's size while the workers beside it start.
+	shareBallastBytes = 160 << 20
 )
 
 // TuneMergerGC prepares this process to hold the records of a long run, unless
 // GOGC is set. The ballast raises the first heap goal. Its pages are never
 // touched, so it takes no memory. The returned function undoes both settings.
-func TuneMergerGC() (restore func()) {
+func TuneMergerGC() (restore func()) { return tuneGC(mergerBallastBytes) }
+
+// TuneShareGC is TuneMergerGC for a process that calls RunShare.
+func TuneShareGC() (restore func()) { return tuneGC(shareBallastBytes) }
+
+func tuneGC(ballastBytes int) (restore func()) {
 	if os.Getenv("GOGC") != "" {
 		return func() {}
 	}
-	ballast, previous := make([]byte, mergerBallastBytes), debug.SetGCPercent(mergerGCPercent)
+	ballast, previous := make([]byte, ballastBytes), debug.SetGCPercent(mergerGCPercent)
 	return func() {
 		runtime.KeepAlive(ballast)
 		debug.SetGCPercent(previous)
