@@ -25,7 +25,7 @@ const (
 	maxInFlight = 1 << 17
 	// minSleep bounds timer wake-ups at high rates. The delay that it adds
 	// counts as latency, which runs from the scheduled arrival.
-	minSleep      = 3 * time.Millisecond
+	minSleep      = time.Millisecond
 	flushInterval = 100 * time.Millisecond
 )
 
