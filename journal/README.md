@@ -89,6 +89,7 @@ The files `bug-*.md` are not listed. Each has one bug's symptom, cause, fix and 
 - [Machines whose host takes their time](stolen-time.md)
 - [The cost of a handover, and of one lost machine](planned-handover.md)
 - [The slow first second](first-second.md)
+- [A client process that falls behind](client-backlog.md)
 - [Large clusters](large-clusters.md)
 - [Scaling out, and what limits the design next](scale-out.md)
 - [Bounded fan-out](bounded-fan-out.md)

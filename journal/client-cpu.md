@@ -117,3 +117,22 @@ We had assumed that the pause was active at the peak. It follows the least laten
 The longer pause costs [callers that wait for their answers](roofline.md#larger-batches-on-one-machine) up to a tenth. Neither change helps the executor's path: the `decide` style stays at 50 µs.
 
 What remains is spread thin. The hash of the command has 3%, the collector 6%, and the application with its generator 20%. A waiting call still holds a stack of 4 KiB and about 3.5 KB of state.
+
+## A full batch ends the pause
+
+At 19,400/s, a call waited about 3 ms for the client's pause, and 1.5 ms for the generator. One client ran against one node behind a delay of 30 ms, three alternating runs each. Writes include wake-ups of the poller.
+
+| Variant | p50, ms | Writes/s |
+|---|--:|--:|
+| A pause of 6 ms | 38.4–39.2 | 240–255 |
+| The pause is the time in which 64 calls arrive | 36.7–37.3 | 370–380 |
+| It ends once 32 calls wait | 35.9–36.7 | 700–720 |
+| Once 48 wait | 36.0–36.5 | 510–530 |
+| **Once 64 wait** | 35.9–37.1 | 400–430 |
+| That, and the generator wakes each millisecond instead of every third | 35.0–35.8 | 470–490 |
+
+The count bounds the added messages to one per 64 calls, and leaves a client below 10,000/s as it was. In five further rounds the three kept stages had medians of 38.6, 36.5 and 35.3 ms, for 20.2, 20.5 and 23.9 µs per call.
+With each thread [stopped](client-backlog.md#method) for 55% of the time they had 52.2, 47.3 and 44.4 ms, and no clear change of the p99. The last step is the benchmark's gain, and not the product's.
+
+A lone node with one client starts an epoch per message, and used 40% more processor time. Three nodes with two clients showed no change, nor did 1,024 callers that wait for their answers.
+Sending just before the lane's next epoch would hide the pause altogether. It was not built, since the client would need the lane's clock.

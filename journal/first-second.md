@@ -23,8 +23,7 @@ and the table would mean 50 µs or more per fault. That is an inference: no run 
 | Leases, or hedges before any latency is known | Wrong, by the same scenario |
 | Handshakes between nodes | By reading: idle gateways keep those connections open |
 | The client's first window | By reading: it admits 105 ms of arrivals, and follows the answers from the first tick on |
+| Servers that start slowly | Wrong. On gateways with quiet hosts, the stages of the first second take as long as those of the third |
 
-The slow start remains. Neither remedy was built:
-
-- **The library maps memory in advance.** Go returns unused pages, so the library would have to hold 30 MB in every idle application, and force a collection when the load begins.
-- **Decisions on totals wait at the admission window, before they allocate.** That would halve the memory of a backlog, but starts only at 4,096 calls, and moves the timeouts of those calls.
+In four runs, the clients with a slow start had lost 1.8 to 2.9 of their 4 cores. On quiet hosts the first second of `totals` had a p99 of 58 ms, against 48 for its run.
+One client with imitated slow faults and stops reproduces the slow start. It remains on such hosts: [client-backlog.md](client-backlog.md) has the remedies that failed.
