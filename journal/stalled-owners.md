@@ -40,6 +40,8 @@ The p99 of each second of the stalls, in ms, in three alternating runs at 30,000
 | Third cause fixed | 541; 183 to 395; 193 to 222 | 291 to 502; 200 to 481; 268 to 594 |
 | With dismissals | 281 to 336; 389 to 545; 387 to 444 | 114 to 222; 100 to 171; 111 to 200 |
 
+At half speed and 12,000/s on the hot show, two pairs of runs had 97 to 214 ms before. With dismissals they had 93 to 170, after one second of 246 and 214 for the move.
+
 **A p99 of 100 ms is not restored here**, because the stopped process's own callers are over 1% of all.
 
 ## Limits on moves
@@ -99,6 +101,18 @@ Six shares on one machine reproduce the slow end, if one has a link of 70 ms and
 More snapshots did not help (1,196, 257, 305, 263), because they went to processes that were closing too. Workers now run until the log stops growing, as they already did on one machine. All commands then finished in the first second, in one run of 30 s.
 
 **An application that closes all but one of its processes at once still has this wait.** The coordinator keeps only 256 snapshots.
+
+## The window at the start of a sale
+
+On quiet hosts, the hot show's p99 was 246 ms in the first second at the peak, and 120 in the next. An executor's base window followed the arrivals of 200 ms, so it began at 1,024.
+It now also follows the last 20 ms. The table has the first second's p99 in ms, with one node, three processes and 45,000/s on the hot show, in alternating runs.
+
+| Delay of each write | Before | After | A fixed base of 4,096 |
+|---|---|---|---|
+| 12 ms | 147, 112, 79, 76 | 72, 73, 75, 79 | 83, 72, 84, 75 |
+| 22 ms | 113, 144, 132 | 115, 119, 126 | |
+
+That removes the worse starts here. Whether it explains the 246 ms was not measured.
 
 ## Not changed: the waits in series
 

@@ -110,8 +110,9 @@
 // # The window
 //
 // An executor has a base number of requests in flight, plus one for each member that has succeeded in the last 200 ms, up to
-// 32,768. The base is a quarter of that period's arrivals, between 1,024 and 4,096, so owners share a saturated store by
-// demand. Only time with appends in flight counts. So the window does not bind while the store answers within 200 ms, and
+// 32,768. The base is a quarter of that period's arrivals, or of those at the rate of the last 20 ms, between 1,024 and 4,096,
+// so owners share a saturated store by demand.
+// Only time with appends in flight counts. So the window does not bind while the store answers within 200 ms, and
 // shrinks while the store is slower or chains are cut. One route also has at most that many started commands. The others wait
 // without locks. New commands get overloaded while the oldest waiting one, of all or of their route with at least 1,024
 // commands, is 1 s old, or while such a route has waited 1 s for its lock.

@@ -44,7 +44,9 @@ func (w *window) getSize() int {
 
 // getFullSize ignores a congestion.
 func (w *window) getFullSize() int {
-	baseSize := min(max(w.total.arrivalCount/4, minWindowSize), maxBaseWindowSize)
+	// A sale starts at its full rate, which the last complete period shows long before the total does.
+	lastPeriod := &w.periods[(w.periodNumber+windowPeriodCount-1)%windowPeriodCount]
+	baseSize := min(max(w.total.arrivalCount/4, lastPeriod.arrivalCount*windowPeriodCount/4, minWindowSize), maxBaseWindowSize)
 	return min(baseSize+w.total.successCount, maxWindowSize)
 }
 
