@@ -30,9 +30,12 @@ func (g *mixedLoad) buildMember(checked uint64) protocol.CommitRequest {
 		r.IsFence, r.Events, r.Partitions, g.fencedKeys = true, nil, nil, append(g.fencedKeys, r.Key)
 	case 10:
 		g.sequence += 10_000
-	case 11:
-		r.Writer.Chain = 0
-	case 12:
+	case 11, 12, 13:
+		// A dependency keeps a plain append out of runs. It uses the retry hold of a tag that only its guard has.
+		if r.Writer.Chain, r.DependsOn = 0, []uint64{g.sequence - 1}; len(r.Events) == 1 {
+			r.Events[0].Tags, r.Guards[0].MaxCount, r.Guards[0].Checked = r.Events[0].Tags[1:], 100, g.leader.state.head
+		}
+	case 14:
 		if len(r.Events) > 0 && g.IntN(20) == 0 {
 			r.Events[0].Type = r.Events[0].Type.DeriveErasureType()
 		}
