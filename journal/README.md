@@ -44,6 +44,7 @@ The files `bug-*.md` are not listed. Each has one bug's symptom, cause, fix and 
 - [The sequencer's ceiling](sequencer-throughput.md)
 - [Less work per commit request, and why the window has no shards](sequencer-shapes-and-shards.md)
 - [Runs: the leader commits most requests without decoding them](sequencer-runs.md)
+- [Chain rows: the leader's cost of the plain condition](sequencer-chain-rows.md)
 - [A change of leader under load](leader-change.md)
 - [Recovering a voter whose disk may be old](sequencer-recovery.md)
 - [Voters and zones](voters-and-zones.md)

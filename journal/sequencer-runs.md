@@ -103,7 +103,7 @@ In the `decide` style on 48 machines with busy hosts, the leader's loop was 94% 
 | Lock operations, and their timeouts | 19 |
 | Raft, replies and the rest | 25 |
 
-**Runs for chains were not built.** A guard of a member admits exactly the events in flight, so a margin's bit length cannot cover it, and one member in ten ends a hold of a lock.
+**Runs for chains were not built**; [chain rows](sequencer-chain-rows.md) came later. A guard of a member admits exactly the events in flight, so a margin's bit length cannot cover it, and one member in ten ends a hold of a lock.
 A run would end after a few requests, unless it had exact counts and the lock table in its loops. No single line has over 7%.
 
 The one gain is outside the loop: [head requests](decide-latency-with-round-trips.md#stages-in-virtual-time) no longer have frames of their own, which were an eighth of the leader's in the simulator.
