@@ -2,6 +2,7 @@ package prefault
 
 import (
 	"runtime/debug"
+	"strings"
 	"sync"
 	"time"
 	"unsafe"
@@ -62,7 +63,12 @@ func MapHeapInBackground(byteCount int) <-chan struct{} {
 
 // reserveHeap returns the address of the next byteCount bytes of the heap, and selects huge pages for them.
 func reserveHeap(byteCount int) uintptr {
-	address := uintptr(unsafe.Pointer(unsafe.SliceData(make([]byte, byteCount))))
+	// make would write all of the range whenever it happens to include one page that was used before.
+	var block strings.Builder
+	block.Grow(byteCount)
+	block.WriteByte(0)
+	address := uintptr(unsafe.Pointer(unsafe.StringData(block.String())))
+	block.Reset()
 	// The runtime now counts the range as released, so it does not release it again.
 	debug.FreeOSMemory()
 	advisePages(address, uintptr(byteCount), unix.MADV_HUGEPAGE)

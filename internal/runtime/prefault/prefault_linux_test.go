@@ -3,6 +3,7 @@ package prefault
 import (
 	"bytes"
 	"os"
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -37,6 +38,20 @@ func TestHeapKeepsWhatIsWrittenWhileItIsMapped(t *testing.T) {
 	block := bytes.Repeat([]byte{7}, blockBytes)
 	<-done
 	require.Equal(t, blockBytes, bytes.Count(block, []byte{7}))
+}
+
+func TestReservationWritesNoPageAlsoInMemoryThatWasUsed(t *testing.T) {
+	const usedBytes, byteCount = 128 << 20, 512 << 20
+	if race.IsEnabled {
+		t.Skip("the race detector's shadow memory causes page faults of its own")
+	}
+	require.Len(t, bytes.Repeat([]byte{7}, usedBytes)[:1], 1)
+	runtime.GC()
+	var before, after unix.Rusage
+	require.NoError(t, unix.Getrusage(unix.RUSAGE_SELF, &before))
+	reserveHeap(byteCount)
+	require.NoError(t, unix.Getrusage(unix.RUSAGE_SELF, &after))
+	require.Less(t, after.Maxrss-before.Maxrss, int64(byteCount>>10/4))
 }
 
 func TestAvailableMemoryIsWithinTheTotal(t *testing.T) {
