@@ -40,9 +40,6 @@ const (
 	maxAvoidDuration = 800 * time.Millisecond
 	// avoidDuration is how long a peer that is catching up, or is silent and gets no requests, is not preferred.
 	avoidDuration = 250 * time.Millisecond
-	// refusedResendDelay follows the refusal of a lookup that every replica has had. They are starting, and a refusal
-	// costs them little. With more than maxPromptResends open lookups, the copies would take their time for the index.
-	refusedResendDelay, maxPromptResends = 50 * time.Millisecond, 256
 	// idleRequestCount is credited to the hedge budget at each pass, so that a lane without new lookups still hedges.
 	idleRequestCount = 256
 	// Beyond maxLateLookups, a lookup of a lost set does not wait, because its call holds credit that others need.
@@ -199,8 +196,6 @@ func (t *lookupTable) handleReply(from protocol.NodeID, id uint64, reply protoco
 		} else if from == l.peer.address.Node && l.sendCount < len(l.set.peers) {
 			l.peer.RecordFailure(t.now, minAvoidDuration, maxAvoidDuration)
 			t.sendCopy(l, t.chooseNextPeer(l))
-		} else if from == l.peer.address.Node && t.openCount <= maxPromptResends {
-			l.resendAt = min(l.resendAt, t.now+refusedResendDelay)
 		}
 		return
 	}

@@ -83,20 +83,6 @@ func TestReplicaThatIsCatchingUpGetsNoLookups(t *testing.T) {
 	}
 }
 
-func TestLookupThatAllReplicasRefuseIsRepeatedWithoutABackoff(t *testing.T) {
-	h := newHarness(t)
-	h.submitAppend(newRequest("k", "x"))
-	h.acknowledgePrepares("a", "b", "c")
-	l := h.lane.lookups.open[0]
-	for range 12 {
-		sendCount := l.sendCount
-		h.deliverMessage(l.peer.address.Node, &protocol.EpochReply{ID: l.id, HasResults: true, IsUnavailable: true})
-		for start := h.env.Time; l.sendCount == sendCount; h.advanceTime(machine.TickInterval) {
-			require.LessOrEqual(t, h.env.Time-start, refusedResendDelay+machine.TickInterval)
-		}
-	}
-}
-
 // answerLate submits an append, and answers its lookups after delay. It returns their targets.
 func (h *harness) answerLate(delay time.Duration) (targets []protocol.NodeID) {
 	h.submitAppend(newRequest(fmt.Sprint(h.env.Now()), "x"))
