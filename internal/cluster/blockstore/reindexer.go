@@ -10,14 +10,11 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/storage/durablefs"
 	"github.com/wildgate/tagstore/internal/storage/entryindex"
-	"github.com/wildgate/tagstore/internal/storage/format"
 )
 
 const (
-	// A step ends after the run with which it has one entry per memoryPerReindexedEntry of Config.MemoryBytes, within these bounds.
-	minReindexedEntries, maxReindexedEntries, memoryPerReindexedEntry = 8192, 32768, 8192
-	// readAheadBytesPerEntry covers the log of small events. Larger ones are read singly.
-	readAheadBytesPerEntry = 192
+	// maxReindexedEntries ends a step after the run that reaches it.
+	maxReindexedEntries = 8192
 	// maxConcurrentSteps, or the core count, read consecutive ranges at once. Their reading takes seven times as long as their application.
 	maxConcurrentSteps = 4
 )
@@ -33,8 +30,8 @@ type reindexer struct {
 	runningCount int
 	// stepLength is the number of positions that fill three quarters of a step, or 0 if that is unknown.
 	stepLength uint64
-	// buffers are only kept for their memory.
-	buffers [maxConcurrentSteps]reindexBuffers
+	// batches are only kept for their memory.
+	batches [maxConcurrentSteps]entryBatch
 	retryAt time.Duration
 	// unreadableUntil is 0 unless the device has failed every step since deviceFailureTimeout before it.
 	unreadableUntil time.Duration
@@ -61,21 +58,13 @@ func (r *reindexer) findLaggingPartitions() {
 	}
 }
 
-// reindexBuffers is the memory of a step. The events alias tags.
-type reindexBuffers struct {
-	entryBatch
-	tags      []format.Fingerprint
-	readAhead []byte
-}
-
 // reindexStep holds the entries of partitions in the positions (reader.after, through].
 type reindexStep struct {
-	reindexBuffers
-	maxEntryCount int
-	hasher        protocol.Hasher
-	partitions    protocol.PartitionSet
-	reader        rangeReader
-	through       uint64
+	entryBatch
+	hasher     protocol.Hasher
+	partitions protocol.PartitionSet
+	reader     rangeReader
+	through    uint64
 	// The step ends before the first append that starts above lastStart. That position may lie inside an append, unlike through.
 	lastStart uint64
 	err       error
@@ -99,7 +88,7 @@ func (r *reindexer) advanceReindexing() {
 	steps, dropCount := r.splitStep(r.planStep()), x.dropCount
 	r.runningCount = len(steps)
 	for _, step := range steps {
-		r.env.RunInBackground(step.readEntriesAhead, func() {
+		r.env.RunInBackground(step.readEntries, func() {
 			if r.runningCount--; r.runningCount == 0 {
 				r.applySteps(steps, dropCount)
 			}
@@ -117,12 +106,11 @@ func (r *reindexer) splitStep(first *reindexStep) []*reindexStep {
 			break
 		}
 		next := *previous
-		previous.lastStart, next.reader.after, next.reader.log = boundary, boundary, r.log.NewSnapshot()
+		previous.lastStart, next.reader.after = boundary, boundary
 		steps = append(steps, &next)
 	}
 	for index, step := range steps {
-		used := &r.buffers[index]
-		step.reindexBuffers = reindexBuffers{entryBatch{used.keys[:0], used.events[:0]}, used.tags[:0], used.readAhead}
+		step.entryBatch = entryBatch{r.batches[index].keys[:0], r.batches[index].events[:0]}
 	}
 	return steps
 }
@@ -130,9 +118,6 @@ func (r *reindexer) splitStep(first *reindexStep) []*reindexStep {
 // applySteps ends after the first incomplete step. Only the first step reports its error, since only its range starts between two appends.
 func (r *reindexer) applySteps(steps []*reindexStep, dropCount int) {
 	x := r.indexer
-	for index, step := range steps {
-		r.buffers[index] = step.reindexBuffers
-	}
 	for index, step := range steps {
 		if x.dropCount != dropCount || index > 0 && (step.err != nil || x.index.IsBacklogged()) {
 			break
@@ -149,15 +134,15 @@ func (r *reindexer) applySteps(steps []*reindexStep, dropCount int) {
 			}
 			break
 		}
-		targetEntries := uint64(step.maxEntryCount * 3 / 4)
-		r.stepLength = (step.through - step.reader.after) * targetEntries / max(uint64(step.getLength()), targetEntries/2)
-		if step.through < step.lastStart {
+		const targetEntries = maxReindexedEntries * 3 / 4
+		r.stepLength = (step.through - step.reader.after) * targetEntries / uint64(max(step.getLength(), targetEntries/2))
+		if r.batches[index] = step.entryBatch; step.through < step.lastStart {
 			break
 		}
 	}
 	if x.lagging == nil {
 		r.env.Logger().Info("the index has caught up with the log")
-		r.stepLength, r.buffers = 0, [maxConcurrentSteps]reindexBuffers{}
+		r.stepLength, r.batches = 0, [maxConcurrentSteps]entryBatch{}
 	}
 }
 
@@ -171,18 +156,7 @@ func (r *reindexer) planStep() *reindexStep {
 	sections := r.directory.listSections(x.lagging, after, maxPosition)
 	next := sections[slices.IndexFunc(sections, func(next section) bool { return next.after == after && next.partitions.Contains(last) })]
 	reader := rangeReader{directoryState: next.directoryState, log: r.log.NewSnapshot(), after: after, through: next.through, needsOnlyColumns: true}
-	return &reindexStep{
-		maxEntryCount: int(min(max(r.config.MemoryBytes/memoryPerReindexedEntry, minReindexedEntries), maxReindexedEntries)),
-		hasher:        r.view.Map.Hasher, partitions: next.partitions, reader: reader, through: next.through, lastStart: next.through,
-	}
-}
-
-func (s *reindexStep) readEntriesAhead() {
-	if s.readAhead == nil {
-		s.readAhead = make([]byte, s.maxEntryCount*readAheadBytesPerEntry)
-	}
-	defer s.reader.log.StartReadAhead(s.readAhead)()
-	s.readEntries()
+	return &reindexStep{hasher: r.view.Map.Hasher, partitions: next.partitions, reader: reader, through: next.through, lastStart: next.through}
 }
 
 func (s *reindexStep) readEntries() {
@@ -191,7 +165,7 @@ func (s *reindexStep) readEntries() {
 		if rows = slices.DeleteFunc(rows, func(row committedRow) bool { return row.position > s.through }); len(rows) == 0 {
 			return false
 		}
-		if s.getLength() >= s.maxEntryCount || rows[0].position > s.lastStart {
+		if s.getLength() >= maxReindexedEntries || rows[0].position > s.lastStart {
 			s.through = rows[0].position - 1
 			return false
 		}
@@ -205,8 +179,7 @@ func (s *reindexStep) readEntries() {
 		}
 		// The reader reuses the memory of the columns.
 		columns := block.Columns
-		s.tags = append(s.tags, columns.Tags...)
-		columns.Tags = s.tags[len(s.tags)-len(columns.Tags):]
+		columns.Tags = slices.Clone(columns.Tags)
 		s.addRows(&columns, block.extent, timestamp, rows)
 		return excessIndex < 0
 	})

@@ -19,8 +19,6 @@ type Reader struct {
 	startAddress uint64
 	// device, if set, replaces the shared files of segments.
 	device *deviceReader
-	// ahead is set by StartReadAhead.
-	ahead *readAhead
 }
 
 // NewSnapshot returns a reader of the entries appended so far. It is safe on any goroutine.
@@ -99,12 +97,6 @@ func (r *Reader) ReadEntry(address uint64, payloadLength int) ([]byte, error) {
 	if address >= r.startAddress && readEntrySize(data) == HeaderBytes+payloadLength {
 		// The checksum was computed from this very memory.
 		return data[HeaderBytes:], nil
-	}
-	if data == nil && r.ahead != nil {
-		// After a failure, the read below finds its cause.
-		if payload, err := r.VerifyEntry(address, r.ahead.findBytes(address, HeaderBytes+payloadLength)); err == nil {
-			return payload, nil
-		}
 	}
 	if data == nil {
 		data = make([]byte, HeaderBytes+payloadLength)

@@ -207,14 +207,9 @@ func (f *segmentFile) skipUnreadableBlocks() (*segmentFile, *skippingReader) {
 	return &segmentFile{content: content, contentBytes: f.contentBytes, omissions: f.omissions, patches: f.patches}, content
 }
 
-// findOmission returns the index of the first one that ends above offset.
-func (f *segmentFile) findOmission(offset uint64) int {
-	return sort.Search(len(f.omissions), func(index int) bool { return uint64(f.omissions[index].End) > offset })
-}
-
 // translateOffset returns where the content holds length bytes at offset from the segment's base.
 func (f *segmentFile) translateOffset(offset uint64, length int) (int64, error) {
-	next := f.findOmission(offset)
+	next := sort.Search(len(f.omissions), func(index int) bool { return uint64(f.omissions[index].End) > offset })
 	if next < len(f.omissions) && uint64(f.omissions[next].Start) < offset+uint64(length) {
 		return 0, fmt.Errorf("%w: the range was discarded", ErrDamaged)
 	}
