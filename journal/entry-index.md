@@ -175,6 +175,6 @@ These are the six nodes of one run each, at a load average of 50 to 80, and the 
 
 The reading is what remains. Two thirds of it derives the tags, which the log omits [to save 200 bytes per purchase](block-bytes.md).
 By calculation, each of 24 storage nodes holds about a third as much of those 3.1 million purchases, so it needs about 1.2 s of processor time. That was not measured, nor was a restart with a cold page cache.
-Smaller memtables would shorten the replay, but add runs and merges to every purchase. They were not tried.
+Smaller memtables would shorten the replay, but add runs and merges to every purchase. They were [adopted later](restart.md).
 
 In one run afterwards, three nodes at 80,000 purchases/s were down for 3 s, at a load average of 50 to 60. Commits resumed about 6 s after their start, and reached 90% of the rate after about 12 s. The target is 10 s.

@@ -119,7 +119,8 @@
 //
 // For owned commands, these bounds and the next apply only in an overload: once the backlog has grown for 2 s, or for 10 s if
 // the executor has recently served the demand, and not within 5 s of taking over a long route.
-// They never refuse a command that may have committed.
+// They never refuse a command that may have committed. Once the store has served no request for 0.5 s, they refuse none at all.
+// They resume as long after that outage as it has lasted, at most 10 s.
 //
 // Started commands can wait too, for a lock or behind cuts. So a route with at least 64 of them counts its answers in periods
 // of 1 s, and refuses new commands beyond a limit. It does so only once it has reached 1,024 commands. The limit ends 2 s after

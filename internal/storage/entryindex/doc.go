@@ -50,7 +50,7 @@
 //
 // New entries go to a memtable. When all memtables exceed their budget, the largest is written as an immutable sorted run with
 // a routing table, which maps 36 bits of each name, and 8 bits of each other tag, to its runs. Routes are a tenth of the bytes,
-// so they are merged often enough to keep three tables per partition.
+// so they are merged often enough to keep three tables per partition. The owner bounds a restart with RequestOldestFlush.
 //
 // From 16 to 31 runs of one level start a merge, of at most 1 GiB. While a node gets more than 2,000 entries per second and
 // core, it waits for four times as many, unless they average less than 64 KiB.
