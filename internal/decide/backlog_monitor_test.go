@@ -69,3 +69,19 @@ func TestNewDemandIsAnOverloadThatSparesResentCommands(t *testing.T) {
 	s.flushAll()
 	require.NoError(t, resent.Answer.Err)
 }
+
+func TestQueueDelayRefusesAnUnownedCommandWithoutAnOverload(t *testing.T) {
+	h := newHarness(t)
+	h.loadShow()
+	for range minWindowSize + 1 {
+		h.Submit(h.newSale(unlimited, "show"))
+	}
+	h.flushAll()
+	h.time += maxQueueDelay + 1
+	require.NoError(t, h.submitSale(unlimited, "show").Answer.Err)
+	unowned := h.newSale(unlimited, "show")
+	unowned.IsOwned = false
+	h.Submit(unowned)
+	h.flushAll()
+	require.Equal(t, ErrOverloaded, unowned.Answer.Err)
+}

@@ -129,6 +129,8 @@ func TestFramesPerNodeStayBounded(t *testing.T) {
 		// Direct epochs that commit this fast have their shortest interval.
 		{24, 19, time.Millisecond, 6000},
 		{48, 43, time.Millisecond, 6000},
+		// Slower commits restore the full interval.
+		{24, 19, 10 * time.Millisecond, 4000},
 		// Every epoch is late.
 		{66, 57, 6 * time.Millisecond, 4000},
 		{135, 110, time.Millisecond, 4000},
