@@ -29,7 +29,8 @@
 //   - after 300 ms in a sustained overload, which a burst, an outage or a fixed number of callers does not cause;
 //   - at once, while the client has 256 MiB of unfinished requests.
 //
-// A command with totals can fail in these ways only until its first append or check is answered.
+// A command with totals can fail in these ways only until its first append or check is answered. Its later calls are
+// sent ahead of a backlog, and so are resends, except those for a partition without a quorum.
 //
 // # Long reads
 //

@@ -50,6 +50,8 @@
 //
 //   - New commands get dcb.CodeOverloaded while the oldest of their owner, or of their hot item, has been queued for 1 s.
 //     An item that has reached 1,024 commands in a process, and falls behind, admits about what it answers in 1 s.
+//     Neither applies during an outage of the store, nor afterwards for its duration, at most 10 s. At an owner, both apply
+//     only once the queue has grown for up to 2 s, or for 10 s if the owner has recently served that rate.
 //   - Without Options.TrustsPeers, no command waits for another process's lock for longer than about 4 s.
 //   - Concurrent calls with one key run in sequence. Those that have waited 1 s behind its refusals get
 //     dcb.CodeOverloaded, except the first of them.

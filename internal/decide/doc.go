@@ -117,8 +117,8 @@
 // without locks. New commands get overloaded while the oldest waiting one, of all or of their route with at least 1,024
 // commands, is 1 s old, or while such a route has waited 1 s for its lock.
 //
-// For owned commands, these bounds and the next apply only in an overload: once the backlog has grown for 2 s, or for 10 s if
-// the executor has recently served the demand, and not within 5 s of taking over a long route.
+// For owned commands, these bounds and the next apply only in an overload: once the backlog is 10 s old, or has grown for up to
+// 2 s, or for 10 s if the executor has recently served the demand. Growth starts none within 5 s of taking over a long route.
 // They never refuse a command that may have committed. Once the store has served no request for 0.5 s, they refuse none at all.
 // They resume as long after that outage as it has lasted, at most 10 s.
 //

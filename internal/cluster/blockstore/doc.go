@@ -23,7 +23,7 @@
 // moves it costs more (journal/group-reads.md). A block stays prepared until every group that may have acknowledged it has
 // applied its fence.
 //
-// A write waits for the blocks of half of the active lanes, but at most 16 ms divided by the core count after the previous one.
+// A write waits for the blocks of half of the active lanes, but at most 4 ms divided by the core count after the previous one.
 // An idle node wakes only for its feed and its progress reports.
 //
 // # Files

@@ -38,7 +38,7 @@
 //     rebuilds the filter in the background. Until then it spreads its reads over the gateways. After a crash it starts from
 //     the last snapshot.
 //   - How much an owner gets: about 32,000 unanswered commands or 32 MiB. Further ones wait at their origins, which refuse new
-//     ones for that owner once the oldest has waited 1 s in an overload (decide.BacklogMonitor).
+//     ones for that owner once the oldest has waited 1 s in an overload (decide.BacklogMonitor), except for an outage.
 //   - Which gateways relay: one per four owners, if gateways without the group's appends exist; at least one per 65 MB/s; and a
 //     standby. The sender of a message selects its relay, from four relays on together with the recipient. A stream sends at
 //     once, or every 2 to 5 ms if that combines messages. Heartbeats are 100 ms apart, and 2 s in a group without commands.
