@@ -25,7 +25,7 @@ const (
 	maxInFlight = 1 << 17
 	// minSleep bounds timer wake-ups at high rates. The delay that it adds
 	// counts as latency, which runs from the scheduled arrival.
-	minSleep      = time.Millisecond
+	minSleep      = 3 * time.Millisecond
 	flushInterval = 100 * time.Millisecond
 )
 
