@@ -72,3 +72,7 @@ None was kept.
 
 A share had the heap goal of the merging process. Its follower so took 32,000 faults in the first seconds, on a client's machine. With a ballast of 160 MiB it takes 5,500, for the same processor time.
 Without any, it took 13,000 to 17,000, and 60% more processor time. Three alternating runs each.
+
+## The generator's batches
+
+Batches of 1 ms instead of 3 (f947b27c) lowered the reported median by 1.2 ms, and cost each client 2 µs per purchase on one machine of 32 cores. That is no gain of the product, so it was reverted.
