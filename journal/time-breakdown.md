@@ -112,6 +112,16 @@ The new `totals` runs met somewhat calmer clients, so part of their better tail 
 
 All servers were also killed for 3 s, once per style. With `totals` no call failed, and the seconds after their start had 0, 90,000 and 699,000 commits.
 With `decide` they had 0, 6,000, 43,000, 95,000 and 295,000, and [the backlog never drained](bug-decide-backlog-outlasts-outage.md).
+Two runs left 714,874 and 762,986 arrivals unanswered, and one of the code before 3.6 million.
+
+| 930,000 arrivals/s for 10 s, alternating | Before | After |
+|---|---|---|
+| Thousand purchases/s | 800, 728, 833 | 776, 758, 727 |
+| Unanswered | 337,107, 412,621, 0 | 788,253, 941,252, 154,645 |
+| Server µs | 42, 45, 40 | 47, 47, 49 |
+| Cores taken of the leader; of the worst client | 0.27, 0.25, 0.23; 1.4, 2.0, 1.5 | 0.22, 0.22, 0.19; 1.2, 1.9, 1.3 |
+
+The ranges overlap, but **the mean is 4% lower**, and more calls were refused. The epochs were equally long. The shorter group commit and the smaller memtables are the likely costs; neither was isolated.
 
 ### What stands in the way now
 
