@@ -22,6 +22,7 @@ import (
 
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/cluster/transport/handshake"
 	"github.com/wildgate/tagstore/internal/testing/localcluster"
 	"github.com/wildgate/tagstore/internal/testing/localcluster/clustertest"
@@ -156,7 +157,7 @@ func TestAuthorityRotatesOnRunningCluster(t *testing.T) {
 	formerPeer, err := tls.DialWithDialer(&net.Dialer{Timeout: operatorTestTimeout}, "tcp", c.Nodes()[0].PeerAddress, formerTLS)
 	require.NoError(t, err)
 	defer formerPeer.Close()
-	require.NoError(t, handshake.Write(formerPeer, handshake.Hello{Node: "former"}))
+	require.NoError(t, handshake.Write(formerPeer, handshake.Hello{Node: "former", Versions: protocol.SupportedVersions}))
 
 	for index, step := range []string{"--rotate-authority", "--renew", "--retire-authority"} {
 		require.NoError(t, runOperatorCommand(t, "certs", step, "--output-dir", c.directory))

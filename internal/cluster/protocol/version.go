@@ -12,8 +12,11 @@ type ClusterVersion uint16
 // FirstClusterVersion continues the numbers of data formats 1 to 5, whose releases could not run together.
 const FirstClusterVersion ClusterVersion = 6
 
+// ClusterVersion7 gates the encodings and effects that the sixth release lacks.
+const ClusterVersion7 ClusterVersion = 7
+
 // SupportedVersions are those at which this binary can be a member of a cluster. It reads the stored data of all earlier ones too.
-var SupportedVersions = VersionRange{Min: 6, Max: 6}
+var SupportedVersions = VersionRange{Min: FirstClusterVersion, Max: ClusterVersion7}
 
 // VersionRange is inclusive. A zero bound, as in the registrations of data formats 1 to 5, means FirstClusterVersion.
 type VersionRange struct{ Min, Max ClusterVersion }

@@ -21,17 +21,18 @@ import (
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/backup"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
 // A fixture, testdata/format-N.zip, holds a data directory and its backup as
-// format version N wrote them. Once that version is released, its fixture and
+// data format or cluster version N wrote them. Once that version is released, its fixture and
 // buildFixtureAppend must not change. Until then, regenerate it with:
 //
 //	go test ./internal/server/node -run TestStoredFormats -update-fixture
 //
 // format-2.zip has an uncompressed log, and format-2-frames.zip a compressed one.
 // format-5-restored.zip was written by the binary of 51206d2, which had restored the backup of format-5.zip.
-var updateFixture = flag.Bool("update-fixture", false, "rewrite the fixture of the current format version")
+var updateFixture = flag.Bool("update-fixture", false, "rewrite the fixture of the highest cluster version, which must be unreleased")
 
 const (
 	fixtureAppendCount = 300
@@ -136,7 +137,7 @@ func verifyFixtureContent(t *testing.T, store *client.Client) []dcb.SequencedEve
 }
 
 func TestStoredFormatsRemainReadable(t *testing.T) {
-	currentPath := fmt.Sprintf("testdata/format-%d.zip", formatVersion)
+	currentPath := fmt.Sprintf("testdata/format-%d.zip", protocol.SupportedVersions.Max)
 	if *updateFixture {
 		writeFixture(t, currentPath)
 	}

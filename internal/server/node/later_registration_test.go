@@ -21,7 +21,7 @@ func TestOnlyVoterStopsAtTheHelloOfAPeerThatRefusesIt(t *testing.T) {
 	defer socket.Close()
 	require.NoError(t, handshake.Write(socket, handshake.Hello{
 		Node: socket.LocalAddr().String(), Process: handshake.Process{Nonce: 2, HistoryID: view.Map.GetHistoryID()},
-		DialedNode: name, DialedIncarnation: view.Incarnation + 1,
+		DialedNode: name, DialedIncarnation: view.Incarnation + 1, Versions: voter.Info().Versions,
 	}))
 	select {
 	case err := <-voter.Failures():

@@ -39,7 +39,7 @@ func TestRestartedVoterRefusesAProcessThatItsLogHasReplaced(t *testing.T) {
 	defer socket.Close()
 	require.NoError(t, socket.SetDeadline(time.Now().Add(20*time.Second)))
 	earlier := handshake.Process{Nonce: 2, HistoryID: view.Map.GetHistoryID(), Incarnation: view.Incarnation - 1}
-	require.NoError(t, handshake.Write(socket, handshake.Hello{Node: string(member.Info().ID), Process: earlier}))
+	require.NoError(t, handshake.Write(socket, handshake.Hello{Node: string(member.Info().ID), Process: earlier, Versions: member.Info().Versions}))
 	_, err = io.Copy(io.Discard, socket)
 	require.NoError(t, err, "the voter closes the connection")
 }

@@ -128,7 +128,7 @@ func (c *cluster) addNode(roles protocol.Roles) *node {
 		// This name sorts first, so the next initialization has another first voter.
 		name = fmt.Sprintf("m%d", len(c.nodes))
 	}
-	added := &node{info: protocol.NodeInfo{ID: protocol.NodeID(name), GRPCAddress: name, Machine: name, Roles: roles}, disk: disk.New(c.random)}
+	added := &node{info: protocol.NodeInfo{ID: protocol.NodeID(name), GRPCAddress: name, Machine: name, Roles: roles, Versions: protocol.SupportedVersions}, disk: disk.New(c.random)}
 	c.nodes, c.nodesByID[added.info.ID] = append(c.nodes, added), added
 	c.startProcess(added)
 	c.markRecovering(added)
