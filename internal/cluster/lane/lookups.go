@@ -79,6 +79,8 @@ type lookup struct {
 	sendCount        int
 	hedges           peerhealth.Backoff
 	sentAt, resendAt time.Duration
+	// isRefused is set if peer has refused the latest copy, so that only another copy can get an answer.
+	isRefused bool
 }
 
 // plannedHedge is a copy of lookup that peer gets at dueAt, unless the first has been answered.
@@ -170,7 +172,7 @@ func (t *lookupTable) attachLookup(l *lookup, carrierID uint64) {
 }
 
 func (t *lookupTable) sendCopy(l *lookup, p *peer) {
-	l.peer = p
+	l.peer, l.isRefused = p, false
 	l.sendCount++
 	p.recordRequest(t.now)
 	t.env.Send(p.address, l.request)
@@ -196,6 +198,8 @@ func (t *lookupTable) handleReply(from protocol.NodeID, id uint64, reply protoco
 		} else if from == l.peer.address.Node && l.sendCount < len(l.set.peers) {
 			l.peer.RecordFailure(t.now, minAvoidDuration, maxAvoidDuration)
 			t.sendCopy(l, t.chooseNextPeer(l))
+		} else if from == l.peer.address.Node {
+			l.isRefused = true
 		}
 		return
 	}
@@ -291,7 +295,8 @@ func (t *lookupTable) checkLateLookup(l *lookup) {
 			// A peer's latency is that of checks, which do not wait in its queue of long reads.
 			isUseful = l.peer.GetSilence(t.now) >= minHedgeDelays[longClass]
 		}
-		if (isUseful || age >= maxHedgeDelays[l.class]) && t.hedgeBudget.AdmitRetry() {
+		// The copy after a refusal duplicates no work, so it needs no budget.
+		if l.isRefused || (isUseful || age >= maxHedgeDelays[l.class]) && t.hedgeBudget.AdmitRetry() {
 			t.env.Probe("gateway.lookup_hedged")
 			t.sendCopy(l, next)
 		}

@@ -83,6 +83,30 @@ func TestReplicaThatIsCatchingUpGetsNoLookups(t *testing.T) {
 	}
 }
 
+// The lookups outnumber the hedge budget, as those of deciders do after a restart of all replicas.
+func TestRefusedLookupsAreRepeatedBeyondTheHedgeBudget(t *testing.T) {
+	const lookupCount = 5000
+	h := newHarness(t)
+	h.setReplicas("abc")
+	for index := range lookupCount {
+		h.lane.reader.findKeyUse(protocol.Fingerprint{}, uint64(index), replicaTimeout, func(keyUse, *dcb.Error) {})
+	}
+	for h.env.Time < replicaTimeout/2 {
+		h.advanceTime(machine.TickInterval)
+		for sent := machinetest.TakeMessages[*protocol.EventRequest](h.env); len(sent) > 0; sent = machinetest.TakeMessages[*protocol.EventRequest](h.env) {
+			for _, request := range sent {
+				h.deliverMessage(request.To.Node, &protocol.EventReply{ID: request.Message.ID, Status: protocol.LookupUnavailable})
+			}
+		}
+	}
+	h.advanceTime(maxHedgeDelays[readClass])
+	repeatedIDs := map[uint64]bool{}
+	for _, request := range machinetest.TakeMessages[*protocol.EventRequest](h.env) {
+		repeatedIDs[request.Message.ID] = true
+	}
+	require.Equal(t, lookupCount, len(repeatedIDs))
+}
+
 // answerLate submits an append, and answers its lookups after delay. It returns their targets.
 func (h *harness) answerLate(delay time.Duration) (targets []protocol.NodeID) {
 	h.submitAppend(newRequest(fmt.Sprint(h.env.Now()), "x"))
