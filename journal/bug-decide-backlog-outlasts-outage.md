@@ -10,3 +10,5 @@ A second run left 762,986 arrivals unanswered. At 0eda5df8 the same machines lef
 and [a process with a growing backlog](client-backlog.md) costs several times as much per call. The clients took 80 µs per purchase, against 58 without the fault.
 
 **Test.** None yet. Three local nodes at an eighth of the rate [drain such a backlog](restart.md).
+
+**Question for separate machines.** Does the hot show move while the backlog drains, and does it drain if no stall or queue moves it? Only hosts that steal time in proportion to the load can show that.
