@@ -70,6 +70,14 @@ type RestoreState struct {
 	Head uint64
 	// FormerClusterIDs is the result of protocol.ClusterMap.ListFormerHistoryIDs.
 	FormerClusterIDs []string
+	// PurgeVersion is that of protocol.ClusterMap.
+	PurgeVersion uint64
+}
+
+// PurgeOptions is the request of a PurgeCall.
+type PurgeOptions struct {
+	// FollowsSource is set if a standby repeats a purge of its source. A read-only cluster refuses any other.
+	FollowsSource bool
 }
 
 // NewRestoreInProgressError refuses a call that needs the whole history.
@@ -99,7 +107,7 @@ type (
 	// RestoreChangeCall applies its change, unless that is nil or void, and returns the state afterwards.
 	RestoreChangeCall = Call[*protocol.RestoreChange, RestoreState]
 	// PurgeCall commits a protocol.PurgeRequest.
-	PurgeCall = Call[struct{}, struct{}]
+	PurgeCall = Call[PurgeOptions, struct{}]
 )
 
 // Archive is the part of a gateway lane that serves backup, restore and erasure. The

@@ -50,7 +50,9 @@ func (q *restoreChangeQuery) handleHead(head uint64) {
 	q.chains.wakeHeadWaiters()
 	switch change := q.call.Request; {
 	case change == nil || !q.heads.restore.AdmitsChange(change, head):
-		q.finishCall(backend.RestoreState{Restore: q.heads.restore, Head: head, FormerClusterIDs: q.topology.clusterMap.ListFormerHistoryIDs()}, nil)
+		q.finishCall(backend.RestoreState{
+			Restore: q.heads.restore, Head: head, FormerClusterIDs: q.topology.clusterMap.ListFormerHistoryIDs(), PurgeVersion: q.heads.purgeVersion,
+		}, nil)
 	case q.now-q.startedAt >= replicaTimeout:
 		q.continueCall(dcb.Errorf(dcb.CodeOutcomeUnknown, "the sequencer has not applied the change of the restore state within %v", replicaTimeout))
 	default:

@@ -84,7 +84,7 @@ func (e entry) SubmitPurges(calls []backend.PurgeCall) {
 
 // purgeQuery requests heads until one shows a purge that has committed after the first. That of a concurrent call serves too.
 type purgeQuery struct {
-	queryCall[struct{}, struct{}]
+	queryCall[backend.PurgeOptions, struct{}]
 	request *protocol.PurgeRequest
 }
 
@@ -98,7 +98,7 @@ func (q *purgeQuery) handleHead(uint64) {
 		q.request = &protocol.PurgeRequest{ExpectedVersion: q.heads.purgeVersion}
 	}
 	switch {
-	case q.heads.restore.IsReadOnly():
+	case q.heads.restore.IsReadOnly() && !q.call.Request.FollowsSource:
 		q.continueCall(q.heads.restore.ExplainReadOnly())
 	case q.heads.purgeVersion != q.request.ExpectedVersion:
 		q.finishCall(struct{}{}, nil)

@@ -129,6 +129,7 @@ func (b *backupService) submitRestoreChange(ctx context.Context, right Right, ch
 		Version: state.Version, SourceId: state.SourceID, ChangePosition: state.Position, Head: state.Head, ClusterId: b.server.config.GetClusterID(),
 		Histories: tagstorev1.FromHistories(state.Histories), ClusterVersion: uint32(b.server.config.GetClusterVersion()),
 		Standby: describeStandby(state.Standby, right), PredecessorId: state.PredecessorID, SuccessorId: state.SuccessorID, FormerClusterIds: state.FormerClusterIDs,
+		PurgeVersion: state.PurgeVersion,
 	}, nil
 }
 

@@ -22,6 +22,13 @@ const (
 	maxOrphanWordCount = 1 << 16
 )
 
+// erasure is a request with its selection among the matching events.
+type erasure struct {
+	*dcb.EraseRequest
+	// keepsIntactEvents selects only the erased events without a tombstone.
+	keepsIntactEvents bool
+}
+
 func (s *Server) eraseEvents(ctx context.Context, request *dcb.EraseRequest) (result dcb.EraseResult, err error) {
 	if err := s.admitRequest(getCaller(ctx), RightAdmin, request); err != nil {
 		return result, err
@@ -29,6 +36,35 @@ func (s *Server) eraseEvents(ctx context.Context, request *dcb.EraseRequest) (re
 	if request.Confirm {
 		defer func() { s.LogAdminAction(ctx, "erase", request.Query.Items, err) }()
 	}
+	// Without a tombstone, nothing else would remove the refused or repeated appends that match the query.
+	if result, err = s.runErasePasses(ctx, erasure{EraseRequest: request}); err == nil && request.Confirm && result.EventCount == 0 {
+		if _, err := backend.Await(ctx, s.config.Archive.SubmitPurges, backend.PurgeOptions{}, dcb.CodeUnavailable); err != nil {
+			return dcb.EraseResult{}, err
+		}
+	}
+	return result, err
+}
+
+func (s *Server) appendMissingTombstones(ctx context.Context, query dcb.Query) error {
+	request := &dcb.EraseRequest{Query: query, Confirm: true}
+	if err := s.admitRequest(getCaller(ctx), RightBackup, request); err != nil {
+		return err
+	}
+	state, err := backend.Await(ctx, s.config.Archive.SubmitRestoreChanges, nil, dcb.CodeUnavailable)
+	if err != nil {
+		return err
+	}
+	if state.Standby != nil {
+		return s.config.RequestSourceTombstones(ctx, state.Standby, query)
+	}
+	result, err := s.runErasePasses(ctx, erasure{EraseRequest: request, keepsIntactEvents: true})
+	if result.EventCount > 0 {
+		s.LogAdminAction(ctx, "append-missing-tombstones", query.Items, err)
+	}
+	return err
+}
+
+func (s *Server) runErasePasses(ctx context.Context, request erasure) (result dcb.EraseResult, err error) {
 	orphanCredit := s.pools.calls.OpenAccount(newClient(ctx, nil))
 	defer orphanCredit.Close()
 	if s.findLatestFork() > 0 {
@@ -46,17 +82,11 @@ func (s *Server) eraseEvents(ctx context.Context, request *dcb.EraseRequest) (re
 			break
 		}
 	}
-	// Without a tombstone, nothing else would remove the refused or repeated appends that match the query.
-	if request.Confirm && result.EventCount == 0 {
-		if _, err := backend.Await(ctx, s.config.Archive.SubmitPurges, struct{}{}, dcb.CodeUnavailable); err != nil {
-			return dcb.EraseResult{}, err
-		}
-	}
 	return result, nil
 }
 
 // runErasePass advances result to a fresh head.
-func (s *Server) runErasePass(ctx context.Context, request *dcb.EraseRequest, result *dcb.EraseResult) error {
+func (s *Server) runErasePass(ctx context.Context, request erasure, result *dcb.EraseResult) error {
 	for isComplete := false; !isComplete; {
 		// An event through copiedThrough may have been copied after its erasure, without the tombstone that deletes its other copies.
 		// orphans has each such event, until the read finds its tombstone. If it fills up, the events after it wait for the next read.
@@ -68,7 +98,7 @@ func (s *Server) runErasePass(ctx context.Context, request *dcb.EraseRequest, re
 				orphans.removePosition(erasure.Position)
 			case fullAt != 0:
 			case !event.Erased:
-				return true
+				return !request.keepsIntactEvents
 			case event.Position <= copiedThrough && !orphans.addPosition(event.Position):
 				fullAt = event.Position
 			default:
@@ -156,4 +186,8 @@ func (s *Server) appendTombstones(ctx context.Context, lane backend.Backend, tom
 func (e *eventStoreService) Erase(ctx context.Context, message *tagstorev1.EraseRequest) (*tagstorev1.EraseResponse, error) {
 	result, err := e.server.eraseEvents(ctx, message.ToDCB())
 	return tagstorev1.FromEraseResult(result), tagstorev1.ToGRPCError(err)
+}
+
+func (b *backupService) AppendMissingTombstones(ctx context.Context, request *tagstorev1.AppendMissingTombstonesRequest) (*tagstorev1.AppendMissingTombstonesResponse, error) {
+	return &tagstorev1.AppendMissingTombstonesResponse{}, tagstorev1.ToGRPCError(b.server.appendMissingTombstones(ctx, request.Query.ToDCB()))
 }

@@ -50,7 +50,7 @@ func TestErasureFindsMoreMissingTombstonesThanItsMemoryHolds(t *testing.T) {
 	defer s.GRPCServer().Stop()
 	for _, isConfirmed := range []bool{false, true} {
 		var result dcb.EraseResult
-		require.NoError(t, s.runErasePass(t.Context(), &dcb.EraseRequest{Confirm: isConfirmed}, &result))
+		require.NoError(t, s.runErasePass(t.Context(), erasure{EraseRequest: &dcb.EraseRequest{Confirm: isConfirmed}}, &result))
 		require.EqualValues(t, eventCount-4, result.EventCount)
 		require.EqualValues(t, 4, result.AlreadyErasedCount)
 	}

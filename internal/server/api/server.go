@@ -58,6 +58,8 @@ type Config struct {
 	Archive backend.Archive
 	// Writer commits the appends of restores and imports through Archive.
 	Writer *transfer.Writer
+	// RequestSourceTombstones calls AppendMissingTombstones on the source of standby. It is set whenever Archive is.
+	RequestSourceTombstones func(ctx context.Context, standby *protocol.Standby, query dcb.Query) error
 	// Tokens are the accepted credentials. Without any, every caller has all rights.
 	Tokens []Token
 	// Logger, if set, receives denials and admin actions.
@@ -139,13 +141,14 @@ func New(config Config) *Server {
 		pools:         newPools(config.Memory, len(config.Lanes)),
 		mux:           http.NewServeMux(),
 		grpcRights: map[string]Right{
-			tagstorev1.EventStore_Append_FullMethodName:       RightAppend,
-			tagstorev1.EventStore_Erase_FullMethodName:        RightAdmin,
-			tagstorev1.EventStore_Status_FullMethodName:       RightMonitor,
-			tagstorev1.Backup_ReadAppends_FullMethodName:      RightBackup,
-			tagstorev1.Backup_GetSourceState_FullMethodName:   RightBackup,
-			tagstorev1.Monitoring_ReportBackup_FullMethodName: RightBackup,
-			tagstorev1.EventStore_Pipeline_FullMethodName:     rightConnect, // Each call is checked.
+			tagstorev1.EventStore_Append_FullMethodName:              RightAppend,
+			tagstorev1.EventStore_Erase_FullMethodName:               RightAdmin,
+			tagstorev1.EventStore_Status_FullMethodName:              RightMonitor,
+			tagstorev1.Backup_ReadAppends_FullMethodName:             RightBackup,
+			tagstorev1.Backup_GetSourceState_FullMethodName:          RightBackup,
+			tagstorev1.Backup_AppendMissingTombstones_FullMethodName: RightBackup,
+			tagstorev1.Monitoring_ReportBackup_FullMethodName:        RightBackup,
+			tagstorev1.EventStore_Pipeline_FullMethodName:            rightConnect, // Each call is checked.
 		},
 	}
 	s.hub = subscription.NewHub(config.Lanes, s.readBudget, config.Memory.SubscriptionTail)

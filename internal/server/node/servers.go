@@ -17,6 +17,7 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/lane"
 	"github.com/wildgate/tagstore/internal/server/api"
 	"github.com/wildgate/tagstore/internal/server/console"
+	"github.com/wildgate/tagstore/internal/server/standby"
 	"github.com/wildgate/tagstore/internal/server/tracing"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
@@ -56,7 +57,7 @@ func (n *Node) startServers() error {
 	if len(n.lanes) > 0 {
 		config.IssueCallScope, config.GetFenceToken = n.issueCallScope, n.getFenceToken
 		config.Archive = lane.NewArchive(n.lanes[0].machine, n.lanes[0].loop.Post)
-		config.Writer = n.startFollower(config.Archive)
+		config.Writer, config.RequestSourceTombstones = n.startFollower(config.Archive), standby.RequestTombstones
 	}
 	server := api.New(config)
 	n.listEndpoints = server.ListEndpoints

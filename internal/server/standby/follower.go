@@ -66,6 +66,8 @@ type Follower struct {
 	successorID string
 	retiredAt   time.Time
 	erasures    erasureCheck
+	// repeatedPurge is the latest one that this process has repeated on the standby.
+	repeatedPurge sourcePurge
 }
 
 // NewFollower returns a follower that does nothing before Run.

@@ -62,6 +62,8 @@ type promoter struct {
 	mayHaveSuccessor bool
 	// retired is the state in which the source was read-only when takeOver ended the standby, or nil.
 	retired *tagstorev1.RestoreState
+	// comparedVersion is that of the standby's state for which compareErasures has succeeded.
+	comparedVersion uint64
 }
 
 // Promote ends the standby of config. After an interruption it resumes, and on a promoted cluster it only makes the source read-only.
@@ -192,6 +194,13 @@ func (p *promoter) promoteWithoutLoss(ctx context.Context) (*tagstorev1.RestoreS
 		if err == nil {
 			err = compareAppends(ctx, p.standby.readPage, p.source.readPage, own.Head)
 		}
+		// Only a writable source can append tombstones, and the run that has made it read-only has compared.
+		if err == nil && source.SuccessorId == "" && !p.AcceptsDataLoss && own.Version != p.comparedVersion {
+			if err = p.compareErasures(ctx, own); err == nil {
+				p.comparedVersion = own.Version
+				continue
+			}
+		}
 		startTime := time.Now()
 		if err == nil && source.SuccessorId == "" && own.Head < source.Head {
 			err = p.waitForHead(catchUpContext, source.Head)
@@ -208,6 +217,25 @@ func (p *promoter) promoteWithoutLoss(ctx context.Context) (*tagstorev1.RestoreS
 		voidCount++
 	}
 	return nil, errConcurrentChange
+}
+
+// compareErasures repeats the standby's own comparison, whose progress only one of its gateways knows.
+func (p *promoter) compareErasures(ctx context.Context, own *tagstorev1.RestoreState) error {
+	comparison := erasureComparison{
+		readStandby: p.standby.readPage, readSource: p.source.readSelectedPage, requestTombstones: p.source.requestTombstones,
+		waitForSource: func(ctx context.Context) error {
+			source, err := p.source.getState(ctx)
+			if err != nil {
+				return err
+			}
+			return p.waitForHead(ctx, source.Head)
+		},
+	}
+	var err error
+	for after, through := uint64(0), findLastSuspectPosition(own.Histories.ToDCB(), own.Standby.SourceId, own.ChangePosition); after < through && err == nil; {
+		after, err = comparison.comparePage(ctx, after, through)
+	}
+	return err
 }
 
 // takeOver performs the two steps. It returns a state with a standby if either was void.

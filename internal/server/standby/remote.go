@@ -156,7 +156,27 @@ func (c *remoteCluster) changeState(ctx context.Context, request *tagstorev1.Cha
 }
 
 func (c *remoteCluster) readPage(ctx context.Context, after, through uint64) (*tagstorev1.ReadAppendsResponse, error) {
+	return c.readSelectedPage(ctx, &tagstorev1.ReadAppendsRequest{After: after, Through: through})
+}
+
+func (c *remoteCluster) readSelectedPage(ctx context.Context, request *tagstorev1.ReadAppendsRequest) (*tagstorev1.ReadAppendsResponse, error) {
 	return callCluster(ctx, c, func(ctx context.Context, target *endpoint) (*tagstorev1.ReadAppendsResponse, error) {
-		return target.ReadAppends(ctx, &tagstorev1.ReadAppendsRequest{After: after, Through: through})
+		return target.ReadAppends(ctx, request)
 	})
+}
+
+// getSourceState requires the backup right.
+func (c *remoteCluster) getSourceState(ctx context.Context) (*tagstorev1.RestoreState, error) {
+	return callCluster(ctx, c, func(ctx context.Context, target *endpoint) (*tagstorev1.RestoreState, error) {
+		return target.GetSourceState(ctx, &tagstorev1.GetRestoreStateRequest{})
+	})
+}
+
+// requestTombstones selects an endpoint that answers. The call itself has no timeout, since it reads all events that match query.
+func (c *remoteCluster) requestTombstones(ctx context.Context, query dcb.Query) error {
+	_, err := c.getSourceState(ctx)
+	if err == nil {
+		_, err = c.endpoints[0].AppendMissingTombstones(selectCluster(ctx, c.clusterID), &tagstorev1.AppendMissingTombstonesRequest{Query: tagstorev1.FromQuery(query)})
+	}
+	return err
 }

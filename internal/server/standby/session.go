@@ -2,6 +2,7 @@ package standby
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +17,8 @@ type session struct {
 	state    backend.RestoreState
 	source   sourceEndpoints
 	isCopier atomic.Bool
+	// sourcePurgeVersion is the highest that the source has reported. Follower.mutex guards it.
+	sourcePurgeVersion uint64
 	// reader keeps the length of its ranges from one copy to the next.
 	reader transfer.RangeReader
 	cancel context.CancelFunc
@@ -32,7 +35,14 @@ func (f *Follower) startSession(ctx context.Context, state backend.RestoreState)
 	s.tasks.Go(func() { s.loadLastTimestamp(ctx) })
 	s.tasks.Go(func() { s.maintainCopiers(ctx) })
 	s.tasks.Go(func() { s.checkErasures(ctx) })
+	s.tasks.Go(func() { s.repeatPurges(ctx) })
 	return s
+}
+
+// isFirstCopier selects one gateway for the work that the standby needs only once.
+func (s *session) isFirstCopier() bool {
+	copiers := s.GetState().Standby.Copiers
+	return len(copiers) > 0 && slices.Min(copiers) == s.config.Node
 }
 
 // stopSession does nothing if s is nil.

@@ -192,6 +192,7 @@ func (s *session) pollEndpoint(ctx context.Context, polled, pages *endpoint) err
 	s.source.recordPoll(context.WithoutCancel(ctx), polled.address, pages, nil)
 	s.recordSample(headSample{source.Head, requestedAt})
 	s.recordSuccessor(source.SuccessorId)
+	s.updateLocked(func() { s.sourcePurgeVersion = max(s.sourcePurgeVersion, source.PurgeVersion) })
 	select {
 	case s.source.headChanges <- struct{}{}:
 	default:

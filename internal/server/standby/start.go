@@ -50,9 +50,7 @@ func Start(ctx context.Context, config client.Config, link protocol.SourceLink) 
 		if err != nil {
 			return "", err
 		}
-		followed, err := callCluster(ctx, source, func(ctx context.Context, target *endpoint) (*tagstorev1.RestoreState, error) {
-			return target.GetSourceState(ctx, &tagstorev1.GetRestoreStateRequest{})
-		})
+		followed, err := source.getSourceState(ctx)
 		if err == nil {
 			source.clusterID, err = followed.ClusterId, checkStart(own, followed)
 		}

@@ -81,7 +81,7 @@ func (x ChangeStandbyStateRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeStandbyStateRequest_Action.Descriptor instead.
 func (ChangeStandbyStateRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{9, 0}
+	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // StoredAppend is an append with everything that a restore keeps. Backup files
@@ -353,6 +353,87 @@ func (x *ReadAppendsResponse) GetCovered() uint64 {
 	return 0
 }
 
+type AppendMissingTombstonesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It must have an item.
+	Query         *Query `protobuf:"bytes,1,opt,name=query,proto3" json:"query,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AppendMissingTombstonesRequest) Reset() {
+	*x = AppendMissingTombstonesRequest{}
+	mi := &file_tagstore_v1_backup_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppendMissingTombstonesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppendMissingTombstonesRequest) ProtoMessage() {}
+
+func (x *AppendMissingTombstonesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tagstore_v1_backup_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppendMissingTombstonesRequest.ProtoReflect.Descriptor instead.
+func (*AppendMissingTombstonesRequest) Descriptor() ([]byte, []int) {
+	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *AppendMissingTombstonesRequest) GetQuery() *Query {
+	if x != nil {
+		return x.Query
+	}
+	return nil
+}
+
+type AppendMissingTombstonesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AppendMissingTombstonesResponse) Reset() {
+	*x = AppendMissingTombstonesResponse{}
+	mi := &file_tagstore_v1_backup_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppendMissingTombstonesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppendMissingTombstonesResponse) ProtoMessage() {}
+
+func (x *AppendMissingTombstonesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tagstore_v1_backup_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppendMissingTombstonesResponse.ProtoReflect.Descriptor instead.
+func (*AppendMissingTombstonesResponse) Descriptor() ([]byte, []int) {
+	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{5}
+}
+
 type WriteAppendsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The length of the batch's prefix that is committed.
@@ -365,7 +446,7 @@ type WriteAppendsResponse struct {
 
 func (x *WriteAppendsResponse) Reset() {
 	*x = WriteAppendsResponse{}
-	mi := &file_tagstore_v1_backup_proto_msgTypes[4]
+	mi := &file_tagstore_v1_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -377,7 +458,7 @@ func (x *WriteAppendsResponse) String() string {
 func (*WriteAppendsResponse) ProtoMessage() {}
 
 func (x *WriteAppendsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_backup_proto_msgTypes[4]
+	mi := &file_tagstore_v1_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -390,7 +471,7 @@ func (x *WriteAppendsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteAppendsResponse.ProtoReflect.Descriptor instead.
 func (*WriteAppendsResponse) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{4}
+	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WriteAppendsResponse) GetAcknowledgedCount() uint32 {
@@ -417,7 +498,7 @@ type FindKeysResponse struct {
 
 func (x *FindKeysResponse) Reset() {
 	*x = FindKeysResponse{}
-	mi := &file_tagstore_v1_backup_proto_msgTypes[5]
+	mi := &file_tagstore_v1_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +510,7 @@ func (x *FindKeysResponse) String() string {
 func (*FindKeysResponse) ProtoMessage() {}
 
 func (x *FindKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_backup_proto_msgTypes[5]
+	mi := &file_tagstore_v1_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +523,7 @@ func (x *FindKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindKeysResponse.ProtoReflect.Descriptor instead.
 func (*FindKeysResponse) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{5}
+	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FindKeysResponse) GetUses() []*KeyUse {
@@ -466,7 +547,7 @@ type KeyUse struct {
 
 func (x *KeyUse) Reset() {
 	*x = KeyUse{}
-	mi := &file_tagstore_v1_backup_proto_msgTypes[6]
+	mi := &file_tagstore_v1_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +559,7 @@ func (x *KeyUse) String() string {
 func (*KeyUse) ProtoMessage() {}
 
 func (x *KeyUse) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_backup_proto_msgTypes[6]
+	mi := &file_tagstore_v1_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +572,7 @@ func (x *KeyUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyUse.ProtoReflect.Descriptor instead.
 func (*KeyUse) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{6}
+	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *KeyUse) GetPosition() uint64 {
@@ -523,7 +604,7 @@ type GetRestoreStateRequest struct {
 
 func (x *GetRestoreStateRequest) Reset() {
 	*x = GetRestoreStateRequest{}
-	mi := &file_tagstore_v1_backup_proto_msgTypes[7]
+	mi := &file_tagstore_v1_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +616,7 @@ func (x *GetRestoreStateRequest) String() string {
 func (*GetRestoreStateRequest) ProtoMessage() {}
 
 func (x *GetRestoreStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_backup_proto_msgTypes[7]
+	mi := &file_tagstore_v1_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +629,7 @@ func (x *GetRestoreStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRestoreStateRequest.ProtoReflect.Descriptor instead.
 func (*GetRestoreStateRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{7}
+	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{9}
 }
 
 type ChangeRestoreStateRequest struct {
@@ -566,7 +647,7 @@ type ChangeRestoreStateRequest struct {
 
 func (x *ChangeRestoreStateRequest) Reset() {
 	*x = ChangeRestoreStateRequest{}
-	mi := &file_tagstore_v1_backup_proto_msgTypes[8]
+	mi := &file_tagstore_v1_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +659,7 @@ func (x *ChangeRestoreStateRequest) String() string {
 func (*ChangeRestoreStateRequest) ProtoMessage() {}
 
 func (x *ChangeRestoreStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_backup_proto_msgTypes[8]
+	mi := &file_tagstore_v1_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +672,7 @@ func (x *ChangeRestoreStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRestoreStateRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRestoreStateRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{8}
+	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ChangeRestoreStateRequest) GetExpectedVersion() uint64 {
@@ -631,7 +712,7 @@ type ChangeStandbyStateRequest struct {
 
 func (x *ChangeStandbyStateRequest) Reset() {
 	*x = ChangeStandbyStateRequest{}
-	mi := &file_tagstore_v1_backup_proto_msgTypes[9]
+	mi := &file_tagstore_v1_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +724,7 @@ func (x *ChangeStandbyStateRequest) String() string {
 func (*ChangeStandbyStateRequest) ProtoMessage() {}
 
 func (x *ChangeStandbyStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_backup_proto_msgTypes[9]
+	mi := &file_tagstore_v1_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +737,7 @@ func (x *ChangeStandbyStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeStandbyStateRequest.ProtoReflect.Descriptor instead.
 func (*ChangeStandbyStateRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{9}
+	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ChangeStandbyStateRequest) GetExpectedVersion() uint64 {
@@ -716,7 +797,7 @@ type SourceLink struct {
 
 func (x *SourceLink) Reset() {
 	*x = SourceLink{}
-	mi := &file_tagstore_v1_backup_proto_msgTypes[10]
+	mi := &file_tagstore_v1_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +809,7 @@ func (x *SourceLink) String() string {
 func (*SourceLink) ProtoMessage() {}
 
 func (x *SourceLink) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_backup_proto_msgTypes[10]
+	mi := &file_tagstore_v1_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +822,7 @@ func (x *SourceLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceLink.ProtoReflect.Descriptor instead.
 func (*SourceLink) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{10}
+	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SourceLink) GetEndpoints() []string {
@@ -783,7 +864,7 @@ type Standby struct {
 
 func (x *Standby) Reset() {
 	*x = Standby{}
-	mi := &file_tagstore_v1_backup_proto_msgTypes[11]
+	mi := &file_tagstore_v1_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +876,7 @@ func (x *Standby) String() string {
 func (*Standby) ProtoMessage() {}
 
 func (x *Standby) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_backup_proto_msgTypes[11]
+	mi := &file_tagstore_v1_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +889,7 @@ func (x *Standby) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standby.ProtoReflect.Descriptor instead.
 func (*Standby) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{11}
+	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Standby) GetSourceId() string {
@@ -846,13 +927,15 @@ type RestoreState struct {
 	SuccessorId string `protobuf:"bytes,11,opt,name=successor_id,json=successorId,proto3" json:"successor_id,omitempty"`
 	// Has each ID that this cluster had before a forced recovery. Unlike histories, it has none of another cluster.
 	FormerClusterIds []string `protobuf:"bytes,12,rep,name=former_cluster_ids,json=formerClusterIds,proto3" json:"former_cluster_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Increases whenever an erasure without a tombstone removes the appends that never committed.
+	PurgeVersion  uint64 `protobuf:"varint,13,opt,name=purge_version,json=purgeVersion,proto3" json:"purge_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoreState) Reset() {
 	*x = RestoreState{}
-	mi := &file_tagstore_v1_backup_proto_msgTypes[12]
+	mi := &file_tagstore_v1_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +947,7 @@ func (x *RestoreState) String() string {
 func (*RestoreState) ProtoMessage() {}
 
 func (x *RestoreState) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_backup_proto_msgTypes[12]
+	mi := &file_tagstore_v1_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +960,7 @@ func (x *RestoreState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreState.ProtoReflect.Descriptor instead.
 func (*RestoreState) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{12}
+	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RestoreState) GetVersion() uint64 {
@@ -957,6 +1040,13 @@ func (x *RestoreState) GetFormerClusterIds() []string {
 	return nil
 }
 
+func (x *RestoreState) GetPurgeVersion() uint64 {
+	if x != nil {
+		return x.PurgeVersion
+	}
+	return 0
+}
+
 // Histories lists the earlier event sequences that a cluster continues, oldest first.
 type Histories struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -967,7 +1057,7 @@ type Histories struct {
 
 func (x *Histories) Reset() {
 	*x = Histories{}
-	mi := &file_tagstore_v1_backup_proto_msgTypes[13]
+	mi := &file_tagstore_v1_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1069,7 @@ func (x *Histories) String() string {
 func (*Histories) ProtoMessage() {}
 
 func (x *Histories) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_backup_proto_msgTypes[13]
+	mi := &file_tagstore_v1_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1082,7 @@ func (x *Histories) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histories.ProtoReflect.Descriptor instead.
 func (*Histories) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{13}
+	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Histories) GetHistories() []*History {
@@ -1016,7 +1106,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_tagstore_v1_backup_proto_msgTypes[14]
+	mi := &file_tagstore_v1_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1118,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_backup_proto_msgTypes[14]
+	mi := &file_tagstore_v1_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1131,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{14}
+	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *History) GetClusterId() string {
@@ -1087,7 +1177,10 @@ const file_tagstore_v1_backup_proto_rawDesc = "" +
 	"\x14omits_intact_appends\x18\x03 \x01(\bR\x12omitsIntactAppends\"d\n" +
 	"\x13ReadAppendsResponse\x123\n" +
 	"\aappends\x18\x01 \x03(\v2\x19.tagstore.v1.StoredAppendR\aappends\x12\x18\n" +
-	"\acovered\x18\x02 \x01(\x04R\acovered\"y\n" +
+	"\acovered\x18\x02 \x01(\x04R\acovered\"J\n" +
+	"\x1eAppendMissingTombstonesRequest\x12(\n" +
+	"\x05query\x18\x01 \x01(\v2\x12.tagstore.v1.QueryR\x05query\"!\n" +
+	"\x1fAppendMissingTombstonesResponse\"y\n" +
 	"\x14WriteAppendsResponse\x12-\n" +
 	"\x12acknowledged_count\x18\x01 \x01(\rR\x11acknowledgedCount\x122\n" +
 	"\x15duplicate_event_count\x18\x02 \x01(\x04R\x13duplicateEventCount\";\n" +
@@ -1126,7 +1219,7 @@ const file_tagstore_v1_backup_proto_rawDesc = "" +
 	"\x05token\x18\x04 \x01(\tR\x05token\"S\n" +
 	"\aStandby\x12\x1b\n" +
 	"\tsource_id\x18\x01 \x01(\tR\bsourceId\x12+\n" +
-	"\x04link\x18\x02 \x01(\v2\x17.tagstore.v1.SourceLinkR\x04link\"\xae\x03\n" +
+	"\x04link\x18\x02 \x01(\v2\x17.tagstore.v1.SourceLinkR\x04link\"\xd3\x03\n" +
 	"\fRestoreState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tsource_id\x18\x02 \x01(\x06R\bsourceId\x12'\n" +
@@ -1140,7 +1233,8 @@ const file_tagstore_v1_backup_proto_rawDesc = "" +
 	"\x0epredecessor_id\x18\n" +
 	" \x01(\tR\rpredecessorId\x12!\n" +
 	"\fsuccessor_id\x18\v \x01(\tR\vsuccessorId\x12,\n" +
-	"\x12former_cluster_ids\x18\f \x03(\tR\x10formerClusterIdsJ\x04\b\x05\x10\x06\"?\n" +
+	"\x12former_cluster_ids\x18\f \x03(\tR\x10formerClusterIds\x12#\n" +
+	"\rpurge_version\x18\r \x01(\x04R\fpurgeVersionJ\x04\b\x05\x10\x06\"?\n" +
 	"\tHistories\x122\n" +
 	"\thistories\x18\x01 \x03(\v2\x14.tagstore.v1.HistoryR\thistories\"n\n" +
 	"\aHistory\x12\x1d\n" +
@@ -1148,13 +1242,14 @@ const file_tagstore_v1_backup_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12#\n" +
 	"\rfork_position\x18\x02 \x01(\x04R\fforkPosition\x12\x1f\n" +
 	"\vis_complete\x18\x03 \x01(\bR\n" +
-	"isComplete2\xcb\x04\n" +
+	"isComplete2\xc1\x05\n" +
 	"\x06Backup\x12P\n" +
 	"\vReadAppends\x12\x1f.tagstore.v1.ReadAppendsRequest\x1a .tagstore.v1.ReadAppendsResponse\x12O\n" +
 	"\fWriteAppends\x12\x18.tagstore.v1.AppendBatch\x1a!.tagstore.v1.WriteAppendsResponse(\x010\x01\x12G\n" +
 	"\bFindKeys\x12\x18.tagstore.v1.AppendBatch\x1a\x1d.tagstore.v1.FindKeysResponse(\x010\x01\x12Q\n" +
 	"\x0fGetRestoreState\x12#.tagstore.v1.GetRestoreStateRequest\x1a\x19.tagstore.v1.RestoreState\x12P\n" +
-	"\x0eGetSourceState\x12#.tagstore.v1.GetRestoreStateRequest\x1a\x19.tagstore.v1.RestoreState\x12W\n" +
+	"\x0eGetSourceState\x12#.tagstore.v1.GetRestoreStateRequest\x1a\x19.tagstore.v1.RestoreState\x12t\n" +
+	"\x17AppendMissingTombstones\x12+.tagstore.v1.AppendMissingTombstonesRequest\x1a,.tagstore.v1.AppendMissingTombstonesResponse\x12W\n" +
 	"\x12ChangeRestoreState\x12&.tagstore.v1.ChangeRestoreStateRequest\x1a\x19.tagstore.v1.RestoreState\x12W\n" +
 	"\x12ChangeStandbyState\x12&.tagstore.v1.ChangeStandbyStateRequest\x1a\x19.tagstore.v1.RestoreStateB;Z9github.com/wildgate/tagstore/proto/tagstore/v1;tagstorev1b\x06proto3"
 
@@ -1171,58 +1266,64 @@ func file_tagstore_v1_backup_proto_rawDescGZIP() []byte {
 }
 
 var file_tagstore_v1_backup_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tagstore_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_tagstore_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_tagstore_v1_backup_proto_goTypes = []any{
-	(ChangeStandbyStateRequest_Action)(0), // 0: tagstore.v1.ChangeStandbyStateRequest.Action
-	(*StoredAppend)(nil),                  // 1: tagstore.v1.StoredAppend
-	(*AppendBatch)(nil),                   // 2: tagstore.v1.AppendBatch
-	(*ReadAppendsRequest)(nil),            // 3: tagstore.v1.ReadAppendsRequest
-	(*ReadAppendsResponse)(nil),           // 4: tagstore.v1.ReadAppendsResponse
-	(*WriteAppendsResponse)(nil),          // 5: tagstore.v1.WriteAppendsResponse
-	(*FindKeysResponse)(nil),              // 6: tagstore.v1.FindKeysResponse
-	(*KeyUse)(nil),                        // 7: tagstore.v1.KeyUse
-	(*GetRestoreStateRequest)(nil),        // 8: tagstore.v1.GetRestoreStateRequest
-	(*ChangeRestoreStateRequest)(nil),     // 9: tagstore.v1.ChangeRestoreStateRequest
-	(*ChangeStandbyStateRequest)(nil),     // 10: tagstore.v1.ChangeStandbyStateRequest
-	(*SourceLink)(nil),                    // 11: tagstore.v1.SourceLink
-	(*Standby)(nil),                       // 12: tagstore.v1.Standby
-	(*RestoreState)(nil),                  // 13: tagstore.v1.RestoreState
-	(*Histories)(nil),                     // 14: tagstore.v1.Histories
-	(*History)(nil),                       // 15: tagstore.v1.History
-	(*Event)(nil),                         // 16: tagstore.v1.Event
+	(ChangeStandbyStateRequest_Action)(0),   // 0: tagstore.v1.ChangeStandbyStateRequest.Action
+	(*StoredAppend)(nil),                    // 1: tagstore.v1.StoredAppend
+	(*AppendBatch)(nil),                     // 2: tagstore.v1.AppendBatch
+	(*ReadAppendsRequest)(nil),              // 3: tagstore.v1.ReadAppendsRequest
+	(*ReadAppendsResponse)(nil),             // 4: tagstore.v1.ReadAppendsResponse
+	(*AppendMissingTombstonesRequest)(nil),  // 5: tagstore.v1.AppendMissingTombstonesRequest
+	(*AppendMissingTombstonesResponse)(nil), // 6: tagstore.v1.AppendMissingTombstonesResponse
+	(*WriteAppendsResponse)(nil),            // 7: tagstore.v1.WriteAppendsResponse
+	(*FindKeysResponse)(nil),                // 8: tagstore.v1.FindKeysResponse
+	(*KeyUse)(nil),                          // 9: tagstore.v1.KeyUse
+	(*GetRestoreStateRequest)(nil),          // 10: tagstore.v1.GetRestoreStateRequest
+	(*ChangeRestoreStateRequest)(nil),       // 11: tagstore.v1.ChangeRestoreStateRequest
+	(*ChangeStandbyStateRequest)(nil),       // 12: tagstore.v1.ChangeStandbyStateRequest
+	(*SourceLink)(nil),                      // 13: tagstore.v1.SourceLink
+	(*Standby)(nil),                         // 14: tagstore.v1.Standby
+	(*RestoreState)(nil),                    // 15: tagstore.v1.RestoreState
+	(*Histories)(nil),                       // 16: tagstore.v1.Histories
+	(*History)(nil),                         // 17: tagstore.v1.History
+	(*Event)(nil),                           // 18: tagstore.v1.Event
+	(*Query)(nil),                           // 19: tagstore.v1.Query
 }
 var file_tagstore_v1_backup_proto_depIdxs = []int32{
-	16, // 0: tagstore.v1.StoredAppend.events:type_name -> tagstore.v1.Event
+	18, // 0: tagstore.v1.StoredAppend.events:type_name -> tagstore.v1.Event
 	1,  // 1: tagstore.v1.AppendBatch.appends:type_name -> tagstore.v1.StoredAppend
 	1,  // 2: tagstore.v1.ReadAppendsResponse.appends:type_name -> tagstore.v1.StoredAppend
-	7,  // 3: tagstore.v1.FindKeysResponse.uses:type_name -> tagstore.v1.KeyUse
-	14, // 4: tagstore.v1.ChangeRestoreStateRequest.histories:type_name -> tagstore.v1.Histories
-	0,  // 5: tagstore.v1.ChangeStandbyStateRequest.action:type_name -> tagstore.v1.ChangeStandbyStateRequest.Action
-	14, // 6: tagstore.v1.ChangeStandbyStateRequest.histories:type_name -> tagstore.v1.Histories
-	11, // 7: tagstore.v1.ChangeStandbyStateRequest.link:type_name -> tagstore.v1.SourceLink
-	11, // 8: tagstore.v1.Standby.link:type_name -> tagstore.v1.SourceLink
-	14, // 9: tagstore.v1.RestoreState.histories:type_name -> tagstore.v1.Histories
-	12, // 10: tagstore.v1.RestoreState.standby:type_name -> tagstore.v1.Standby
-	15, // 11: tagstore.v1.Histories.histories:type_name -> tagstore.v1.History
-	3,  // 12: tagstore.v1.Backup.ReadAppends:input_type -> tagstore.v1.ReadAppendsRequest
-	2,  // 13: tagstore.v1.Backup.WriteAppends:input_type -> tagstore.v1.AppendBatch
-	2,  // 14: tagstore.v1.Backup.FindKeys:input_type -> tagstore.v1.AppendBatch
-	8,  // 15: tagstore.v1.Backup.GetRestoreState:input_type -> tagstore.v1.GetRestoreStateRequest
-	8,  // 16: tagstore.v1.Backup.GetSourceState:input_type -> tagstore.v1.GetRestoreStateRequest
-	9,  // 17: tagstore.v1.Backup.ChangeRestoreState:input_type -> tagstore.v1.ChangeRestoreStateRequest
-	10, // 18: tagstore.v1.Backup.ChangeStandbyState:input_type -> tagstore.v1.ChangeStandbyStateRequest
-	4,  // 19: tagstore.v1.Backup.ReadAppends:output_type -> tagstore.v1.ReadAppendsResponse
-	5,  // 20: tagstore.v1.Backup.WriteAppends:output_type -> tagstore.v1.WriteAppendsResponse
-	6,  // 21: tagstore.v1.Backup.FindKeys:output_type -> tagstore.v1.FindKeysResponse
-	13, // 22: tagstore.v1.Backup.GetRestoreState:output_type -> tagstore.v1.RestoreState
-	13, // 23: tagstore.v1.Backup.GetSourceState:output_type -> tagstore.v1.RestoreState
-	13, // 24: tagstore.v1.Backup.ChangeRestoreState:output_type -> tagstore.v1.RestoreState
-	13, // 25: tagstore.v1.Backup.ChangeStandbyState:output_type -> tagstore.v1.RestoreState
-	19, // [19:26] is the sub-list for method output_type
-	12, // [12:19] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	19, // 3: tagstore.v1.AppendMissingTombstonesRequest.query:type_name -> tagstore.v1.Query
+	9,  // 4: tagstore.v1.FindKeysResponse.uses:type_name -> tagstore.v1.KeyUse
+	16, // 5: tagstore.v1.ChangeRestoreStateRequest.histories:type_name -> tagstore.v1.Histories
+	0,  // 6: tagstore.v1.ChangeStandbyStateRequest.action:type_name -> tagstore.v1.ChangeStandbyStateRequest.Action
+	16, // 7: tagstore.v1.ChangeStandbyStateRequest.histories:type_name -> tagstore.v1.Histories
+	13, // 8: tagstore.v1.ChangeStandbyStateRequest.link:type_name -> tagstore.v1.SourceLink
+	13, // 9: tagstore.v1.Standby.link:type_name -> tagstore.v1.SourceLink
+	16, // 10: tagstore.v1.RestoreState.histories:type_name -> tagstore.v1.Histories
+	14, // 11: tagstore.v1.RestoreState.standby:type_name -> tagstore.v1.Standby
+	17, // 12: tagstore.v1.Histories.histories:type_name -> tagstore.v1.History
+	3,  // 13: tagstore.v1.Backup.ReadAppends:input_type -> tagstore.v1.ReadAppendsRequest
+	2,  // 14: tagstore.v1.Backup.WriteAppends:input_type -> tagstore.v1.AppendBatch
+	2,  // 15: tagstore.v1.Backup.FindKeys:input_type -> tagstore.v1.AppendBatch
+	10, // 16: tagstore.v1.Backup.GetRestoreState:input_type -> tagstore.v1.GetRestoreStateRequest
+	10, // 17: tagstore.v1.Backup.GetSourceState:input_type -> tagstore.v1.GetRestoreStateRequest
+	5,  // 18: tagstore.v1.Backup.AppendMissingTombstones:input_type -> tagstore.v1.AppendMissingTombstonesRequest
+	11, // 19: tagstore.v1.Backup.ChangeRestoreState:input_type -> tagstore.v1.ChangeRestoreStateRequest
+	12, // 20: tagstore.v1.Backup.ChangeStandbyState:input_type -> tagstore.v1.ChangeStandbyStateRequest
+	4,  // 21: tagstore.v1.Backup.ReadAppends:output_type -> tagstore.v1.ReadAppendsResponse
+	7,  // 22: tagstore.v1.Backup.WriteAppends:output_type -> tagstore.v1.WriteAppendsResponse
+	8,  // 23: tagstore.v1.Backup.FindKeys:output_type -> tagstore.v1.FindKeysResponse
+	15, // 24: tagstore.v1.Backup.GetRestoreState:output_type -> tagstore.v1.RestoreState
+	15, // 25: tagstore.v1.Backup.GetSourceState:output_type -> tagstore.v1.RestoreState
+	6,  // 26: tagstore.v1.Backup.AppendMissingTombstones:output_type -> tagstore.v1.AppendMissingTombstonesResponse
+	15, // 27: tagstore.v1.Backup.ChangeRestoreState:output_type -> tagstore.v1.RestoreState
+	15, // 28: tagstore.v1.Backup.ChangeStandbyState:output_type -> tagstore.v1.RestoreState
+	21, // [21:29] is the sub-list for method output_type
+	13, // [13:21] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_tagstore_v1_backup_proto_init() }
@@ -1237,7 +1338,7 @@ func file_tagstore_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tagstore_v1_backup_proto_rawDesc), len(file_tagstore_v1_backup_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

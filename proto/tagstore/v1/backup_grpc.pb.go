@@ -19,13 +19,14 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Backup_ReadAppends_FullMethodName        = "/tagstore.v1.Backup/ReadAppends"
-	Backup_WriteAppends_FullMethodName       = "/tagstore.v1.Backup/WriteAppends"
-	Backup_FindKeys_FullMethodName           = "/tagstore.v1.Backup/FindKeys"
-	Backup_GetRestoreState_FullMethodName    = "/tagstore.v1.Backup/GetRestoreState"
-	Backup_GetSourceState_FullMethodName     = "/tagstore.v1.Backup/GetSourceState"
-	Backup_ChangeRestoreState_FullMethodName = "/tagstore.v1.Backup/ChangeRestoreState"
-	Backup_ChangeStandbyState_FullMethodName = "/tagstore.v1.Backup/ChangeStandbyState"
+	Backup_ReadAppends_FullMethodName             = "/tagstore.v1.Backup/ReadAppends"
+	Backup_WriteAppends_FullMethodName            = "/tagstore.v1.Backup/WriteAppends"
+	Backup_FindKeys_FullMethodName                = "/tagstore.v1.Backup/FindKeys"
+	Backup_GetRestoreState_FullMethodName         = "/tagstore.v1.Backup/GetRestoreState"
+	Backup_GetSourceState_FullMethodName          = "/tagstore.v1.Backup/GetSourceState"
+	Backup_AppendMissingTombstones_FullMethodName = "/tagstore.v1.Backup/AppendMissingTombstones"
+	Backup_ChangeRestoreState_FullMethodName      = "/tagstore.v1.Backup/ChangeRestoreState"
+	Backup_ChangeStandbyState_FullMethodName      = "/tagstore.v1.Backup/ChangeStandbyState"
 )
 
 // BackupClient is the client API for Backup service.
@@ -48,6 +49,9 @@ type BackupClient interface {
 	GetRestoreState(ctx context.Context, in *GetRestoreStateRequest, opts ...grpc.CallOption) (*RestoreState, error)
 	// GetSourceState is GetRestoreState for the backup right. It is unavailable during a restore.
 	GetSourceState(ctx context.Context, in *GetRestoreStateRequest, opts ...grpc.CallOption) (*RestoreState, error)
+	// AppendMissingTombstones appends a tombstone for each matching event that is erased and has none, as after a restore
+	// or a promotion that has cut it off. It erases nothing, and needs the backup right. A standby passes the call to its source.
+	AppendMissingTombstones(ctx context.Context, in *AppendMissingTombstonesRequest, opts ...grpc.CallOption) (*AppendMissingTombstonesResponse, error)
 	// ChangeRestoreState starts, takes over or ends a restore, and returns the state
 	// afterwards. During a restore the cluster answers only this service and Status.
 	ChangeRestoreState(ctx context.Context, in *ChangeRestoreStateRequest, opts ...grpc.CallOption) (*RestoreState, error)
@@ -120,6 +124,16 @@ func (c *backupClient) GetSourceState(ctx context.Context, in *GetRestoreStateRe
 	return out, nil
 }
 
+func (c *backupClient) AppendMissingTombstones(ctx context.Context, in *AppendMissingTombstonesRequest, opts ...grpc.CallOption) (*AppendMissingTombstonesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AppendMissingTombstonesResponse)
+	err := c.cc.Invoke(ctx, Backup_AppendMissingTombstones_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *backupClient) ChangeRestoreState(ctx context.Context, in *ChangeRestoreStateRequest, opts ...grpc.CallOption) (*RestoreState, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RestoreState)
@@ -160,6 +174,9 @@ type BackupServer interface {
 	GetRestoreState(context.Context, *GetRestoreStateRequest) (*RestoreState, error)
 	// GetSourceState is GetRestoreState for the backup right. It is unavailable during a restore.
 	GetSourceState(context.Context, *GetRestoreStateRequest) (*RestoreState, error)
+	// AppendMissingTombstones appends a tombstone for each matching event that is erased and has none, as after a restore
+	// or a promotion that has cut it off. It erases nothing, and needs the backup right. A standby passes the call to its source.
+	AppendMissingTombstones(context.Context, *AppendMissingTombstonesRequest) (*AppendMissingTombstonesResponse, error)
 	// ChangeRestoreState starts, takes over or ends a restore, and returns the state
 	// afterwards. During a restore the cluster answers only this service and Status.
 	ChangeRestoreState(context.Context, *ChangeRestoreStateRequest) (*RestoreState, error)
@@ -190,6 +207,9 @@ func (UnimplementedBackupServer) GetRestoreState(context.Context, *GetRestoreSta
 }
 func (UnimplementedBackupServer) GetSourceState(context.Context, *GetRestoreStateRequest) (*RestoreState, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetSourceState not implemented")
+}
+func (UnimplementedBackupServer) AppendMissingTombstones(context.Context, *AppendMissingTombstonesRequest) (*AppendMissingTombstonesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AppendMissingTombstones not implemented")
 }
 func (UnimplementedBackupServer) ChangeRestoreState(context.Context, *ChangeRestoreStateRequest) (*RestoreState, error) {
 	return nil, status.Error(codes.Unimplemented, "method ChangeRestoreState not implemented")
@@ -286,6 +306,24 @@ func _Backup_GetSourceState_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Backup_AppendMissingTombstones_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AppendMissingTombstonesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServer).AppendMissingTombstones(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backup_AppendMissingTombstones_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServer).AppendMissingTombstones(ctx, req.(*AppendMissingTombstonesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Backup_ChangeRestoreState_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ChangeRestoreStateRequest)
 	if err := dec(in); err != nil {
@@ -340,6 +378,10 @@ var Backup_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetSourceState",
 			Handler:    _Backup_GetSourceState_Handler,
+		},
+		{
+			MethodName: "AppendMissingTombstones",
+			Handler:    _Backup_AppendMissingTombstones_Handler,
 		},
 		{
 			MethodName: "ChangeRestoreState",
