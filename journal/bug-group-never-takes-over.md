@@ -1,9 +1,15 @@
-# A group never takes over from a busy projection without one (open)
+# A group never took over from a busy projection without one
 
 **Found by** an independent tester, a model.
 
-**Cause.** The first split copies the position of the latest checkpoint, so its condition fails if the running instance commits within each round trip.
+**Cause.** The first split copies the position of the latest checkpoint, so its condition failed if the running instance committed within each round trip.
 
-**Why it is open.** A split without that condition cannot carry the position. Released clients would take its older position for the start, and handle events twice.
+**Fix.** After such a conflict, the member appends a pause: a checkpoint event without a position, whose only condition is that no split has committed. The running instance
+conflicts with it and waits, so the next split succeeds. If none follows within 10 s, the instance continues. With a round trip of 20 ms, the takeover then took 0.4 s.
 
-**Test.** `TestKnownBugGroupTakesOverFromABusyProjectionWithoutAGroup`.
+A split without a condition was rejected: earlier releases would take its outdated position for the start, and handle events twice. They refuse a pause as invalid data instead.
+The split's append repeats the last position, so that their members never read the pause.
+
+**Test.** `TestGroupTakesOverFromABusyProjectionWithoutAGroup`.
+
+**Cost.** An instance of an earlier release that reads a pause exits with "invalid data". If the member dies between the pause and the split, it keeps doing so until an instance of this release has committed.

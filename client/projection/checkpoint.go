@@ -3,7 +3,6 @@ package projection
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"slices"
 
 	"github.com/wildgate/tagstore/client"
@@ -24,12 +23,14 @@ const (
 	maxCheckpointBytes = 1600
 )
 
-// checkpointData is the data of a checkpoint event. It has either Position or Split.
+// checkpointData is the data of a checkpoint event. It has one of Position, Split and IsPause.
 type checkpointData struct {
 	// Position is the position through which all events were handled.
 	Position uint64 `json:"position,omitzero"`
 	// Split is set in each checkpoint under a projection's own tag, once a group has taken over.
 	Split *groupSplit `json:"split,omitzero"`
+	// IsPause marks an event that only stops an instance without a group; see takeover.go.
+	IsPause bool `json:"isPause,omitzero"`
 	// Query describes the query for which Position or Split.After holds. If empty, as from earlier releases, it is any query.
 	Query cursor.Signature `json:"query,omitzero"`
 }
@@ -41,6 +42,8 @@ type checkpoint struct {
 	eventPosition uint64
 	// readPosition: a later checkpoint with tag, or with the projection's own tag, was written by another pass.
 	readPosition uint64
+	// isPaused is set if a pause follows the event.
+	isPaused bool
 }
 
 // GetCheckpoint returns the position of the last event whose result the named
@@ -86,7 +89,12 @@ func readCheckpoint(ctx context.Context, store *client.Client, name, tag string,
 	}
 	event := page.Events[0]
 	latest.eventPosition = event.Position
-	if json.Unmarshal(event.Data, &latest.checkpointData) != nil || (latest.Position == 0) == (latest.Split == nil) || !latest.Split.isValid() {
+	if err = json.Unmarshal(event.Data, &latest.checkpointData); err == nil && latest.IsPause {
+		latest, err = readCheckpoint(ctx, store, name, tag, after, event.Position)
+		latest.readPosition, latest.isPaused = page.Position, true
+		return latest, err
+	}
+	if err != nil || (latest.Position == 0) == (latest.Split == nil) || !latest.Split.isValid() {
 		return checkpoint{}, dcb.Errorf(dcb.CodeInvalidArgument, "the checkpoint at position %d has invalid data %.60q", event.Position, event.Data)
 	}
 	// An import that omits events moves a checkpoint before the position that it names.
@@ -103,18 +111,24 @@ func selectCheckpoints(tags ...string) (query dcb.Query) {
 	return query
 }
 
+// buildEvent returns a successor of c.
+func (c *checkpoint) buildEvent(data checkpointData) dcb.Event {
+	encoded, _ := json.Marshal(data) // Cannot fail.
+	event := dcb.Event{Type: CheckpointType, Tags: []string{c.tag}, Data: encoded}
+	if data.Split != nil && c.Split == nil {
+		event.Quantity = new(firstSplitQuantity)
+	}
+	return event
+}
+
 // commitSuccessor appends derived and the next checkpoint, unless another pass has replaced c or split the projection.
 func (c *checkpoint) commitSuccessor(ctx context.Context, store *client.Client, data checkpointData, derived []dcb.Event) error {
-	encoded, err := json.Marshal(data)
-	if err != nil {
-		return fmt.Errorf("encode the checkpoint: %w", err)
-	}
 	result, err := store.Append(resend.TrustPositions(ctx), dcb.AppendRequest{
-		Events:    append(derived, dcb.Event{Type: CheckpointType, Tags: []string{c.tag}, Data: encoded}),
+		Events:    append(derived, c.buildEvent(data)),
 		Condition: &dcb.AppendCondition{FailIfEventsMatch: selectCheckpoints(c.tag, checkpointTagPrefix+c.name), After: c.readPosition},
 	})
 	if err == nil {
-		c.checkpointData, c.eventPosition, c.readPosition = data, result.LastPosition, result.LastPosition
+		c.checkpointData, c.eventPosition, c.readPosition, c.isPaused = data, result.LastPosition, result.LastPosition, false
 	}
 	return err
 }

@@ -25,7 +25,19 @@ type groupSplit struct {
 	MemberCount uint32 `json:"memberCount"`
 	// After is the position up to which the projection had run before its first split.
 	After uint64 `json:"after"`
+	// Replaces is the previous division if the split is tentative; see takeover.go.
+	Replaces *groupSplit `json:"replaces,omitzero"`
 }
+
+// newSplit returns the division of member, which may be nil.
+func newSplit(member *dcb.Group) groupSplit {
+	if member == nil {
+		return groupSplit{MemberCount: 1}
+	}
+	return groupSplit{TagPrefix: member.TagPrefix, MemberCount: member.MemberCount}
+}
+
+func (s *groupSplit) isTentative() bool { return s != nil && s.Replaces != nil }
 
 func (s *groupSplit) getStart() uint64 {
 	if s == nil {
@@ -43,14 +55,14 @@ func (s *groupSplit) hasMember(member *dcb.Group) bool {
 }
 
 func (s *groupSplit) getMember(index uint32) *dcb.Group {
-	if s.TagPrefix == "" {
+	if s.hasMember(nil) {
 		return nil
 	}
 	return &dcb.Group{TagPrefix: s.TagPrefix, MemberCount: s.MemberCount, MemberIndex: index}
 }
 
 func (s *groupSplit) isValid() bool {
-	return s == nil || s.getMember(0).Validate() == nil && s.getMember(0).GetMemberCount() == int(s.MemberCount)
+	return s == nil || s.getMember(0).Validate() == nil && s.getMember(0).GetMemberCount() == int(s.MemberCount) && s.Replaces.isValid()
 }
 
 func (s *groupSplit) newMismatchError() error {
@@ -60,13 +72,15 @@ func (s *groupSplit) newMismatchError() error {
 	return dcb.Errorf(dcb.CodeInvalidArgument, "the projection now runs as a group with tagPrefix %q and memberCount %d", s.TagPrefix, s.MemberCount)
 }
 
-// commitSplit starts the division of member. latest is the checkpoint under the projection's own tag.
-func commitSplit(ctx context.Context, store *client.Client, latest *checkpoint, member *dcb.Group) error {
-	split := &groupSplit{MemberCount: 1, After: max(latest.Position, latest.Split.getStart())}
-	if member != nil {
-		split.TagPrefix, split.MemberCount = member.TagPrefix, member.MemberCount
+// commitSplit starts the division split. latest is the checkpoint under the projection's own tag.
+func commitSplit(ctx context.Context, store *client.Client, latest *checkpoint, split groupSplit) error {
+	var preceding []dcb.Event
+	if latest.isPaused && latest.Position != 0 {
+		// Members of earlier releases read the checkpoint before a split, and would refuse a pause.
+		preceding = append(preceding, latest.buildEvent(latest.checkpointData))
 	}
-	return latest.commitSuccessor(ctx, store, checkpointData{Split: split, Query: latest.Query}, nil)
+	split.After = max(latest.Position, latest.Split.getStart())
+	return latest.commitSuccessor(ctx, store, checkpointData{Split: &split, Query: latest.Query}, preceding)
 }
 
 // progress is the stored state of one member, or of a projection without a group.

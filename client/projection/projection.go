@@ -45,6 +45,8 @@ const (
 // errRestart ends a pass whose checkpoint may be outdated.
 var errRestart = errors.New("the checkpoint may be outdated")
 
+var errChangedQuery = errors.New("the query has changed since the checkpoint; restore it, rebuild under a new Name, or set SkipsEarlierEvents")
+
 // Projection derives events from the events that match a query.
 type Projection struct {
 	// Name identifies the checkpoint. A new name starts from position 1.
@@ -82,9 +84,10 @@ func Run(ctx context.Context, store *client.Client, projection Projection) error
 	commitContext, cancelCommits := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancelCommits()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(finalCommitTimeout, cancelCommits) })()
+	var wait takeoverWait
 	for maySplit := true; ; {
 		current := &pass{store: store, Projection: projection, signature: signature, commitContext: commitContext}
-		err := classifyStoreError(current.loadProgress(ctx, maySplit))
+		err := classifyStoreError(current.loadProgress(ctx, maySplit, &wait))
 		if err == nil {
 			maySplit, err = false, current.followQuery(ctx)
 		}
@@ -131,50 +134,17 @@ func (b *batch) addBatch(later batch) {
 	b.handleDuration += later.handleDuration
 }
 
-// loadProgress replaces another division only if maySplit is set, so that running instances of two divisions do not alternate.
-func (p *pass) loadProgress(ctx context.Context, maySplit bool) error {
-	latest, err := readProjectionCheckpoint(ctx, p.store, p.Name, p.Group)
-	if err == nil && !latest.Split.hasMember(p.Group) {
-		if !maySplit {
-			return latest.Split.newMismatchError()
-		}
-		if err = p.checkQuery(ctx, latest); err == nil {
-			err = commitSplit(ctx, p.store, &latest, p.Group)
-		}
-	}
+// loadProgress has the arguments of joinDivision.
+func (p *pass) loadProgress(ctx context.Context, maySplit bool, wait *takeoverWait) error {
+	latest, err := p.joinDivision(ctx, maySplit, wait)
 	if err == nil {
 		p.progress, err = readProgress(ctx, p.store, latest, p.Group)
 	}
 	return err
 }
 
-// checkQuery lets the store check a changed query before a split stops the running instances.
-// It covers the events of all members, since the split of one stops the predecessors of all.
-func (p *pass) checkQuery(ctx context.Context, latest checkpoint) error {
-	stored, err := readProgress(ctx, p.store, latest, nil)
-	if err != nil {
-		return err
-	}
-	whole := pass{Projection: p.Projection, progress: stored, store: p.store, signature: p.signature}
-	whole.Group = nil
-	start, isQueryChanged, err := whole.formatStart()
-	if err != nil || !isQueryChanged {
-		return err
-	}
-	for update, err := range p.store.Subscribe(ctx, client.SubscribeRequest{Query: p.Query, Cursor: start}) {
-		if dcb.GetCode(err) == dcb.CodeInvalidArgument {
-			return explainChangedQuery(err)
-		}
-		// An update at the start may precede the check. A later one follows, since a checkpoint event is after the position that it names.
-		if err != nil || update.Position > stored.start.Start {
-			return err
-		}
-	}
-	return errRestart
-}
-
 func explainChangedQuery(err error) error {
-	return fmt.Errorf("the query has changed since the checkpoint; restore it, rebuild under a new Name, or set SkipsEarlierEvents: %w", err)
+	return fmt.Errorf("%w: %w", errChangedQuery, err)
 }
 
 // formatStart returns the cursor of the stored progress. With isQueryChanged, the store checks it for skipped events.

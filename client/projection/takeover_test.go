@@ -2,10 +2,9 @@ package projection_test
 
 import (
 	"bytes"
-	"context"
-	"fmt"
-	"sync/atomic"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -13,56 +12,91 @@ import (
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/client/projection"
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/server/api"
 	"github.com/wildgate/tagstore/internal/server/api/apitest"
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
-// laneWithSplitHook calls beforeSplit before each append of a split.
-type laneWithSplitHook struct {
-	*apitest.Lane
-	beforeSplit func()
-}
-
-func (l laneWithSplitHook) SubmitAppends(calls []backend.AppendCall) {
-	for _, call := range calls {
-		if bytes.Contains(call.Request.Events[0].Data, []byte(`"split"`)) {
-			l.beforeSplit()
+// connectToStore runs beforeSplit before each append of a split by the returned client.
+func connectToStore(t *testing.T, store *apitest.Store, beforeSplit func()) *client.Client {
+	lane := store.NewLane()
+	lane.Append = func(request *dcb.AppendRequest) (dcb.AppendResult, error) {
+		if bytes.Contains(request.Events[len(request.Events)-1].Data, []byte(`"split"`)) {
+			beforeSplit()
 		}
+		return store.Append(request)
 	}
-	l.Lane.SubmitAppends(calls)
+	return apitest.Connect(t, client.Config{}, apitest.StartServer(t, lane, api.Config{}).GRPCAddress)
 }
 
-func TestKnownBugGroupTakesOverFromABusyProjectionWithoutAGroup(t *testing.T) {
-	const maxSplitCount = 4
-	ctx, cancel := context.WithCancelCause(t.Context())
-	defer cancel(nil)
+func TestGroupTakesOverFromABusyProjectionWithoutAGroup(t *testing.T) {
 	var store apitest.Store
-	var splitCount atomic.Int32
-	_, err := store.Append(&dcb.AppendRequest{Events: []dcb.Event{{Type: "Other"}, {Type: "Input"}}})
-	require.NoError(t, err)
-	// The instance without a group commits a checkpoint within each round trip of the member.
-	lane := laneWithSplitHook{store.NewLane(), func() {
-		_, err := store.Append(&dcb.AppendRequest{Events: []dcb.Event{{Type: projection.CheckpointType, Tags: []string{"tagstore.projection:copier"}, Data: []byte(`{"position":1}`)}}})
-		if assert.NoError(t, err); splitCount.Add(1) > maxSplitCount {
-			cancel(fmt.Errorf("%d splits have conflicted with checkpoints", maxSplitCount))
+	running := connectToStore(t, &store, func() {})
+	handled := make(chan struct{}, 100)
+	result := make(chan error, 1)
+	go func() {
+		result <- projection.Run(t.Context(), running, newCopier(1, func(dcb.SequencedEvent) error {
+			handled <- struct{}{}
+			return nil
+		}))
+	}()
+	// The running instance handles an event within each round trip of the member, and commits it unless it is paused.
+	member := connectToStore(t, &store, func() {
+		events := store.GetEvents()
+		isPaused := len(events) > 0 && bytes.Contains(events[len(events)-1].Data, []byte("isPause"))
+		position := appendInputs(t, running, 1)
+		if <-handled; !isPaused {
+			waitForCheckpoint(t, running, position)
 		}
-	}}
-	member := apitest.Connect(t, client.Config{}, apitest.StartServer(t, lane, api.Config{}).GRPCAddress)
-	hasTakenOver := false
-	err = projection.Run(ctx, member, projection.Projection{
-		Name: "copier", Query: selectType("Input"), Group: listMembers("show:", 1)[0],
-		Handle: func(context.Context, dcb.SequencedEvent) ([]dcb.Event, error) {
-			hasTakenOver = true
-			cancel(nil)
-			return nil, nil
-		},
 	})
-	require.ErrorIs(t, err, context.Canceled)
-	var checkError error
-	if !hasTakenOver {
-		checkError = context.Cause(ctx)
+	definition := newCopier(1, acceptEvent)
+	definition.Group = listMembers("show:", 1)[0]
+	startInstance(t, member, definition)
+	select {
+	case err := <-result:
+		require.ErrorContains(t, err, "now runs as a group")
+	case <-time.After(time.Minute):
+		require.Fail(t, "the group has not taken over")
 	}
-	knownbug.Expect(t, "splits have conflicted with checkpoints", checkError)
+	position := appendInputs(t, running, 1)
+	require.Eventually(t, func() bool {
+		actual, err := projection.GetMemberCheckpoint(t.Context(), running, definition.Name, definition.Group)
+		return err == nil && actual >= position
+	}, time.Minute, time.Millisecond)
+	requireCopies(t, running, 1)
+}
+
+func TestQueryThatIsRefusedAfterItsSplitStopsNoRunningInstance(t *testing.T) {
+	for _, runningGroup := range []*dcb.Group{nil, listMembers("customer:", 1)[0]} {
+		var store apitest.Store
+		running, definition := connectToStore(t, &store, func() {}), newCopier(1, acceptEvent)
+		definition.Group = runningGroup
+		startInstance(t, running, definition)
+		handleNewInput := func() {
+			position := appendInputs(t, running, 1)
+			assert.Eventually(t, func() bool {
+				actual, err := projection.GetMemberCheckpoint(t.Context(), running, "copier", runningGroup)
+				return err == nil && actual >= position
+			}, time.Minute, time.Millisecond)
+		}
+		handleNewInput()
+		// The running instance passes a newly matching event after the first check, and notices the split before it is resolved.
+		splitCount := 0
+		var mutex sync.Mutex
+		deployed := connectToStore(t, &store, func() {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if splitCount++; splitCount == 1 {
+				_, err := store.Append(&dcb.AppendRequest{Events: []dcb.Event{{Type: "Passed"}}})
+				assert.NoError(t, err)
+				handleNewInput()
+			} else {
+				appendInputs(t, running, 1)
+				time.Sleep(400 * time.Millisecond)
+			}
+		})
+		definition.Group, definition.Query = listMembers("show:", 1)[0], dcb.Query{Items: []dcb.QueryItem{{Types: []string{"Input", "Passed"}}}}
+		require.ErrorContains(t, projection.Run(t.Context(), deployed, definition), "the query has changed")
+		handleNewInput()
+		requireCopies(t, running, 1)
+	}
 }
