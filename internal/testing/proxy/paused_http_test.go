@@ -2,19 +2,16 @@ package proxy
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 // The HTTP clients abort a request at their attempt timeout, which nginx does not count as a failure of the node.
-func TestKnownBugProxyStopsSendingHTTPRequestsToAPausedNode(t *testing.T) {
+func TestProxyStopsSendingHTTPRequestsToAPausedNode(t *testing.T) {
 	const requestCount, maxLostCount = 30, 3
 	aborts := make(chan context.CancelFunc, 1)
 	paused := httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
@@ -40,9 +37,5 @@ func TestKnownBugProxyStopsSendingHTTPRequestsToAPausedNode(t *testing.T) {
 		require.Equal(t, http.StatusOK, response.StatusCode)
 		(<-aborts)()
 	}
-	var checkError error
-	if lostCount > maxLostCount {
-		checkError = fmt.Errorf("%d of %d requests have reached the paused node", lostCount, requestCount)
-	}
-	knownbug.Expect(t, "have reached the paused node", checkError)
+	require.LessOrEqual(t, lostCount, maxLostCount, "requests that have reached the paused node")
 }
