@@ -19,11 +19,11 @@ func TestLagGrowsWhileAHeartbeatIsBlocked(t *testing.T) {
 			}
 			return lag
 		}
-		deliver, stop := lags.trackDeliveries("reader", func(dcb.Update) error {
+		deliver, stop := lags.trackDeliveries("reader", nil, adaptUnqueuedDelivery(func(dcb.Update) error {
 			time.Sleep(time.Minute)
 			require.Equal(t, time.Minute, getLag())
 			return nil
-		})
+		}))
 		defer stop()
 		require.NoError(t, deliver(dcb.Update{}))
 		require.Zero(t, getLag())

@@ -3,9 +3,11 @@ package api_test
 import (
 	"bytes"
 	"encoding/binary"
-	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"net/http/httptest"
+	"runtime"
 	"testing"
 	"time"
 
@@ -15,11 +17,10 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/server/api"
 	"github.com/wildgate/tagstore/internal/server/api/apitest"
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 // The event exceeds the subscriber's flow control window, so most of it stays in the gateway.
-func TestKnownBugLagOmitsWhatTheGatewayHasBuffered(t *testing.T) {
+func TestLagIncludesWhatTheGatewayHasBuffered(t *testing.T) {
 	const windowBytes, eventBytes, grpcHeaderBytes = 64, 512, 5
 	var store apitest.Store
 	_, err := store.Append(&dcb.AppendRequest{Events: []dcb.Event{{Type: "Sold", Data: make([]byte, eventBytes)}}})
@@ -42,26 +43,46 @@ func TestKnownBugLagOmitsWhatTheGatewayHasBuffered(t *testing.T) {
 		require.NoError(t, err)
 		messageBytes = binary.BigEndian.Uint32(message[len(message)-4:])
 	}
+	requireGrowingLag(t, registry)
+}
 
-	getLag := func() float64 {
-		families, err := registry.Gather()
-		require.NoError(t, err)
+// The events fit in the node's send buffer, and exceed the subscriber's receive buffer.
+func TestLagIncludesWhatTheSocketHasBuffered(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux reports the send queue")
+	}
+	var store apitest.Store
+	_, err := store.Append(&dcb.AppendRequest{Events: []dcb.Event{{Type: "Sold", Data: make([]byte, 256<<10)}}})
+	require.NoError(t, err)
+	registry := prometheus.NewRegistry()
+	server := apitest.StartServer(t, store.NewLane(), api.Config{Registry: registry})
+	httpServer := httptest.NewUnstartedServer(nil)
+	httpServer.Config = server.NewHTTPServer()
+	httpServer.Start()
+	defer httpServer.Close()
+	subscriber, err := new(net.Dialer).DialContext(t.Context(), "tcp", httpServer.Listener.Addr().String())
+	require.NoError(t, err)
+	defer func() { _ = subscriber.Close() }()
+	require.NoError(t, subscriber.(*net.TCPConn).SetReadBuffer(32<<10))
+	_, err = io.WriteString(subscriber, "GET /v1/subscribe HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n")
+	require.NoError(t, err)
+	requireGrowingLag(t, registry)
+}
+
+// requireGrowingLag waits until the lag has grown between many consecutive samples, as only that of a stalled subscriber does.
+func requireGrowingLag(t *testing.T, registry *prometheus.Registry) {
+	previousLag, growthCount := 0.0, 0
+	require.Eventually(t, func() bool {
+		families, _ := registry.Gather()
 		for _, family := range families {
 			if family.GetName() == "tagstore_subscriber_lag_seconds" {
-				return family.GetMetric()[0].GetGauge().GetValue()
+				lag := family.GetMetric()[0].GetGauge().GetValue()
+				if growthCount++; lag <= previousLag {
+					growthCount = 0
+				}
+				previousLag = lag
 			}
 		}
-		require.Fail(t, "the metric is missing")
-		return 0
-	}
-	// A correct lag grows between any two samples.
-	var checkError error
-	for deadline := time.Now().Add(30 * time.Second); checkError == nil && time.Now().Before(deadline); {
-		previous := getLag()
-		time.Sleep(20 * time.Millisecond)
-		if lag := getLag(); lag <= previous {
-			checkError = fmt.Errorf("the lag does not grow: it was %g s, and is %g s", previous, lag)
-		}
-	}
-	knownbug.Expect(t, "the lag does not grow", checkError)
+		return growthCount == 20
+	}, time.Minute, 20*time.Millisecond)
 }

@@ -72,7 +72,7 @@ func (e *eventStoreService) ReadPage(message *tagstorev1.ReadPageRequest, stream
 
 func newPageSender(stream grpc.ServerStream) func(dcb.ReadPage) error {
 	return func(page dcb.ReadPage) error {
-		return sendEvents(stream, page.Events, page.HasMore, &tagstorev1.ReadResponse{
+		return sendEvents(stream, page.Events, page.HasMore, nil, &tagstorev1.ReadResponse{
 			Position: page.Position, Head: page.Head, HasMore: page.HasMore, PartialEventCount: uint32(page.PartialEventCount),
 		})
 	}
@@ -94,8 +94,8 @@ func (e *eventStoreService) Subscribe(message *tagstorev1.SubscribeRequest, stre
 	if err != nil {
 		return tagstorev1.ToGRPCError(err)
 	}
-	return tagstorev1.ToGRPCError(e.server.subscribeToEvents(ctx, e.server.openStreamAccount(ctx), request, start, func(update dcb.Update) error {
-		return sendEvents(stream, update.Events, false, &tagstorev1.SubscribeResponse{Position: update.Position, Cursor: update.Cursor, CaughtUp: update.CaughtUp})
+	return tagstorev1.ToGRPCError(e.server.subscribeToEvents(ctx, e.server.openStreamAccount(ctx), request, start, func(update dcb.Update, onDequeued func()) error {
+		return sendEvents(stream, update.Events, false, onDequeued, &tagstorev1.SubscribeResponse{Position: update.Position, Cursor: update.Cursor, CaughtUp: update.CaughtUp})
 	}))
 }
 

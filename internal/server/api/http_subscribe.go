@@ -35,7 +35,7 @@ func (s *Server) handleSubscribe(writer http.ResponseWriter, request *http.Reque
 		stream.start, err = s.resolveStart(request.Context(), &parsed)
 	}
 	if err == nil {
-		err = s.subscribeToEvents(request.Context(), s.openResponseAccount(request.Context(), writer), parsed, stream.start, stream.writeUpdate)
+		err = s.subscribeToEvents(request.Context(), s.openResponseAccount(request.Context(), writer), parsed, stream.start, adaptUnqueuedDelivery(stream.writeUpdate))
 	}
 	// Any status but 200 ends an EventSource permanently, while it reconnects after the end of a stream.
 	reconnects := strings.Contains(request.Header.Get("Accept"), eventStreamType) || request.Header.Get("Last-Event-ID") != ""

@@ -22,6 +22,8 @@ import (
 const (
 	// maxQueuedMessageBytes is the largest message that sendEvents leaves in gRPC's queue.
 	maxQueuedMessageBytes = 8 << 10
+	// gRPC returns a buffer to its pool only from this capacity on.
+	minReleasedBufferBytes = 1<<10 + 1
 	// responsePartBytes is the step in which sendOnlyResponse observes progress.
 	responsePartBytes = maxFrameBytes
 	// writeQuotaBytes is how much of a stream gRPC queues before the next SendMsg blocks.
@@ -63,7 +65,8 @@ func (c connectionCredentials) ServerHandshake(connection net.Conn) (net.Conn, c
 // sendEvents sends one message that has events and the fields of trailer. It
 // returns when a large message has been written. SendMsg alone only queues it,
 // so each stalled stream would keep one page outside the read budget.
-func sendEvents(stream grpc.ServerStream, events []dcb.SequencedEvent, hasMore bool, trailer interface{ MarshalVT() ([]byte, error) }) error {
+// onDequeued, unless nil, runs when gRPC has written or compressed the message.
+func sendEvents(stream grpc.ServerStream, events []dcb.SequencedEvent, hasMore bool, onDequeued func(), trailer interface{ MarshalVT() ([]byte, error) }) error {
 	encodedTrailer, err := trailer.MarshalVT()
 	if err != nil {
 		return err
@@ -80,7 +83,11 @@ func sendEvents(stream grpc.ServerStream, events []dcb.SequencedEvent, hasMore b
 			unwrittenCount++
 		}
 	}
-	if err := stream.SendMsg(append(message, mem.SliceBuffer(encodedTrailer))); err != nil {
+	var trailerBuffer mem.Buffer = mem.SliceBuffer(encodedTrailer)
+	if onDequeued != nil {
+		trailerBuffer = mem.NewBuffer(new(append(make([]byte, 0, minReleasedBufferBytes), encodedTrailer...)), releaseCallback(onDequeued))
+	}
+	if err := stream.SendMsg(append(message, trailerBuffer)); err != nil {
 		return err
 	}
 	if unwrittenCount > 0 && isCompressed(stream) {
@@ -132,6 +139,13 @@ func waitForPart(ctx context.Context, written <-chan struct{}) error {
 	}
 	return nil
 }
+
+// releaseCallback is the mem.BufferPool of one buffer. It runs when gRPC frees that.
+type releaseCallback func()
+
+func (releaseCallback) Get(length int) *[]byte { return new(make([]byte, length)) }
+
+func (f releaseCallback) Put(*[]byte) { f() }
 
 // sliceSignal is releaseSignal for parts that share one array, and therefore are not reused.
 type sliceSignal chan struct{}

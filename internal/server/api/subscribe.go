@@ -53,7 +53,7 @@ func (s *Server) resolvePosition(position uint64, group *dcb.Group) (*cursor.Res
 
 // subscribeToEvents serves a request that resolveStart has accepted.
 func (s *Server) subscribeToEvents(
-	ctx context.Context, account *readbudget.Account, request dcb.SubscribeRequest, start *cursor.Resumption, deliver func(dcb.Update) error,
+	ctx context.Context, account *readbudget.Account, request dcb.SubscribeRequest, start *cursor.Resumption, send deliverFunc,
 ) error {
 	defer account.Close()
 	indexCredit := s.pools.subscriptions.OpenAccount(newClient(ctx, nil))
@@ -66,7 +66,11 @@ func (s *Server) subscribeToEvents(
 	}
 	s.metrics.subscriptions.Inc()
 	defer s.metrics.subscriptions.Dec()
-	deliver, stopTracking := s.subscriberLags.trackDeliveries(GetCallerName(ctx), deliver)
+	socket := getSocket(ctx)
+	if limited := getConnection(ctx); limited != nil {
+		socket = limited.Conn
+	}
+	deliver, stopTracking := s.subscriberLags.trackDeliveries(GetCallerName(ctx), socket, send)
 	defer stopTracking()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
