@@ -1,9 +1,14 @@
-# TypeScript and Python abort uploads that advance (open)
+# TypeScript and Python aborted uploads that advanced
 
 **Found by** an independent tester, a model. At 10 Mbit/s, an append of 5 MB never committed.
 
-**Cause.** One attempt timeout covers the connection, the whole upload and the response's headers.
+**Cause.** One attempt timeout covered the connection, the whole upload and the response's headers.
 
-**Why it is open.** A write completes when the kernel has buffered it, which can be megabytes ahead of the link, and `fetch` reports no progress. Restarting the timer at each write would only move the limit.
+**Fix.** During each period of that timeout, a large request probes `/healthz` of its endpoint, and an answer gives it another period. A paused endpoint is thus detected as early as before.
+The periods end when the body would have taken longer than at 64 kB/s, or after the gateway's own 60 s.
 
-**Tests.** `test_known_bug_upload_that_advances_does_not_time_out`, and "known bug: an upload that advances times out" in `failover.test.ts`.
+Restarting the timer at each write was rejected: a write completes when the kernel has buffered it, which can be megabytes ahead of the link, and `fetch` reports no progress.
+
+**Tests.** `test_upload_outlasts_the_attempt_timeout_only_while_its_endpoint_answers`, and its equivalent in `failover.test.ts`.
+
+**Cost.** Behind a proxy, another node can answer the probe. A request of over 192 kB that has reached a paused node then waits for up to its size divided by 64 kB/s, instead of 3 s.

@@ -15,6 +15,12 @@ const CALL_SCOPE_HEADER = "Tagstore-Call-Scope";
 const FENCE_TOKEN_HEADER = "Tagstore-Fence-Token";
 const MAX_QUOTED_BODY_LENGTH = 200;
 const LIVENESS_PATH = "/healthz";
+/**
+ * The kernel hides the progress of an upload. One may therefore outlast the attempt timeout while its endpoint answers
+ * other requests, down to this rate and up to the gateway's own timeout. Behind a proxy, another node may give those answers.
+ */
+const MIN_UPLOAD_LENGTH_PER_MS = 64;
+const MAX_UPLOAD_MS = 60_000;
 /** The longest delay of setTimeout. */
 const MAX_TIMEOUT_MS = 2 ** 31 - 1;
 /**
@@ -150,12 +156,8 @@ export class Transport {
     const abortCall = () => controller.abort(call.signal?.reason);
     const watchEndpoint = async () => {
       while ((await waitForSettlement(undefined, attemptTimeoutMs, signal), !signal.aborted)) {
-        try {
-          for await (const _ of this.streamResponse(index, { path: LIVENESS_PATH, signal }, attemptTimeoutMs));
-        } catch (error) {
-          const { cause } = error as TagstoreError;
-          if (cause && !(cause instanceof HttpStatusError)) controller.abort(cause);
-        }
+        const cause = await this.#probeEndpoint(index, signal);
+        if (cause) controller.abort(cause);
       }
     };
     addAbortListener(call.signal, abortCall);
@@ -166,6 +168,17 @@ export class Transport {
       removeAbortListener(call.signal, abortCall);
       controller.abort();
     }
+  }
+
+  /** Returns the cause unless the endpoint answers, with any status. */
+  async #probeEndpoint(index: number, signal: AbortSignal): Promise<unknown> {
+    try {
+      for await (const _ of this.streamResponse(index, { path: LIVENESS_PATH, signal }, this.options.attemptTimeoutMs));
+    } catch (error) {
+      const { cause } = error as TagstoreError;
+      if (!(cause instanceof HttpStatusError)) return cause;
+    }
+    return undefined;
   }
 
   /** Sends `call` once, in a request of its own. */
@@ -188,16 +201,27 @@ export class Transport {
   async *streamResponse(index: number, call: Call, timeoutMs: number): AsyncGenerator<string, void> {
     const controller = new AbortController();
     const abortRequest = () => controller.abort(call.signal?.reason);
-    const applyTimeout = <Value>(pending: Promise<Value>) => {
-      const timer = setTimeout(() => controller.abort(new Error(`no response within ${timeoutMs} ms`)), timeoutMs);
-      return pending.finally(() => clearTimeout(timer));
+    const applyTimeout = <Value>(pending: Promise<Value>, uploadMs = 0) => {
+      let timer: ReturnType<typeof setTimeout>;
+      let probeTimer: typeof timer | undefined;
+      const startPeriod = () => {
+        let isAlive = false;
+        // The answer must arrive within the period, so a paused endpoint takes no longer to detect.
+        const probeEndpoint = async () => (isAlive = !(await this.#probeEndpoint(index, controller.signal)));
+        if ((uploadMs -= timeoutMs) > 0) probeTimer = setTimeout(probeEndpoint, timeoutMs / 4);
+        const buildError = () => new Error(`no response within ${timeoutMs} ms`);
+        timer = setTimeout(() => (isAlive ? startPeriod() : controller.abort(buildError())), timeoutMs);
+      };
+      startPeriod();
+      return pending.finally(() => (clearTimeout(timer), clearTimeout(probeTimer)));
     };
     addAbortListener(call.signal, abortRequest);
     let isComplete = false;
     let isConnected = false;
     let refusal: TagstoreError | undefined;
     try {
-      const response = await applyTimeout(this.#sendRequest(index, call, controller.signal));
+      const uploadMs = Math.min((call.body?.length ?? 0) / MIN_UPLOAD_LENGTH_PER_MS, MAX_UPLOAD_MS);
+      const response = await applyTimeout(this.#sendRequest(index, call, controller.signal), uploadMs);
       isConnected = true;
       this.#pinClusterId(response);
       this.fenceTokens.recordCallScope(response.getHeader(CALL_SCOPE_HEADER));

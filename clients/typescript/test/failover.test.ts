@@ -5,7 +5,6 @@ import { once } from "node:events";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { test } from "node:test";
-import { setTimeout } from "node:timers/promises";
 import { Client, type Event } from "@wildgate/tagstore";
 import { cluster, createClient } from "./workers.js";
 
@@ -108,21 +107,22 @@ test("a command refreshes all its outdated folds together", async () => {
   assert.deepEqual([result, executionCount], [80, 3]);
 });
 
-// README.md lists this test. The append should commit.
-test("known bug: an upload that advances times out", async (context) => {
-  const server = createServer(async (request, response) => {
-    try {
-      // 6 MB take at least 3 s, in steps of about 30 ms.
-      for await (const chunk of request) await setTimeout(chunk.length / 2000);
-      response.end('{"firstPosition":1,"lastPosition":1}');
-    } catch {
-      response.destroy();
-    }
-  });
-  await once(server.listen(0, "127.0.0.1"), "listening");
-  context.after(() => server.close().closeAllConnections());
-  const endpoints = [`http://127.0.0.1:${(server.address() as AddressInfo).port}`];
-  const client = new Client<Event>({ endpoints, attemptTimeoutMs: 500, retryTimeoutMs: 0 });
-  const append = client.append({ events: Array(6).fill({ type: "Uploaded", data: "x".repeat(1_000_000) }) });
-  await assert.rejects(append, { code: "outcome_unknown", message: /no response within 500 ms/ });
+test("an upload outlasts the attempt timeout only while its endpoint answers", async (context) => {
+  for (const isPaused of [false, true]) {
+    let probeCount = 0;
+    let finishUpload: (() => void) | undefined;
+    const server = createServer((request, response) => {
+      if (request.method === "POST")
+        finishUpload = () => request.resume().on("end", () => response.end('{"firstPosition":1,"lastPosition":1}'));
+      // The second probe follows the attempt timeout.
+      else if (!isPaused && (response.end(), ++probeCount === 2)) finishUpload!();
+    });
+    await once(server.listen(0, "127.0.0.1"), "listening");
+    context.after(() => server.close().closeAllConnections());
+    const endpoints = [`http://127.0.0.1:${(server.address() as AddressInfo).port}`];
+    const client = new Client<Event>({ endpoints, attemptTimeoutMs: isPaused ? 100 : 3000, retryTimeoutMs: 0 });
+    const append = client.append({ events: [{ type: "Uploaded", data: "x".repeat(1_000_000) }] });
+    if (isPaused) await assert.rejects(append, { code: "outcome_unknown", message: /no response within 100 ms/ });
+    else assert.equal((await append).lastPosition, 1);
+  }
 });

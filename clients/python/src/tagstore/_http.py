@@ -2,10 +2,11 @@
 
 import asyncio
 import json
+import math
 import ssl
 import time
-from collections.abc import AsyncGenerator, Sequence
-from contextlib import aclosing, suppress
+from collections.abc import AsyncGenerator, AsyncIterator, Sequence
+from contextlib import aclosing, asynccontextmanager, suppress
 from functools import partial
 from io import BytesIO
 from typing import Any
@@ -24,6 +25,10 @@ _SUBSCRIPTION_IDLE_TIMEOUT = 10.0
 _ERASE_TIMEOUT = 86_400.0
 _LIVENESS_PATH = "/healthz"
 _MAX_QUOTED_BODY_BYTES = 200
+# The kernel hides the progress of an upload. One may therefore outlast the attempt timeout while its endpoint answers
+# other requests, down to this rate and up to the gateway's own timeout. Behind a proxy, another node may answer those.
+_MIN_UPLOAD_BYTES_PER_SECOND = 64_000
+_MAX_UPLOAD_DURATION = 60.0
 
 
 class HttpDriver:
@@ -103,15 +108,43 @@ class HttpDriver:
         reading = asyncio.create_task(_read_body(stream))
         try:
             while not (await asyncio.wait([reading], timeout=self._attempt_timeout))[0]:
-                try:
-                    await _read_body(self._stream_response(index, _LIVENESS_PATH, None, False, self._attempt_timeout))
-                except SendError as error:
-                    if "httpStatus" not in error.details and not reading.done():
-                        raise
+                if (error := await self._probe_endpoint(index)) and not reading.done():
+                    raise error
             return reading.result()
         finally:
             reading.cancel()
             await asyncio.gather(reading, return_exceptions=True)
+
+    async def _probe_endpoint(self, index: int) -> SendError | None:
+        """Returns the failure unless the endpoint answers, with any status."""
+        try:
+            await _read_body(self._stream_response(index, _LIVENESS_PATH, None, False, self._attempt_timeout))
+        except SendError as error:
+            return None if "httpStatus" in error.details else error
+        return None
+
+    @asynccontextmanager
+    async def _limit_upload(self, index: int, byte_count: int, timeout: float) -> AsyncIterator[None]:
+        """Is asyncio.timeout, with a further period after each in which the endpoint has answered a probe."""
+        loop = asyncio.get_running_loop()
+        start_time = loop.time()
+        period_count = math.ceil(min(byte_count / _MIN_UPLOAD_BYTES_PER_SECOND, _MAX_UPLOAD_DURATION) / timeout)
+
+        async def extend_timeout() -> None:
+            with suppress(TagstoreError):  # The client is closed.
+                for period_index in range(period_count - 1):
+                    await asyncio.sleep(start_time + (period_index + 0.25) * timeout - loop.time())
+                    if await self._probe_endpoint(index) or limit.expired():
+                        return
+                    limit.reschedule(start_time + (period_index + 2) * timeout)
+
+        async with asyncio.timeout(timeout) as limit:
+            extension = asyncio.create_task(extend_timeout()) if period_count > 1 else None
+            try:
+                yield
+            finally:
+                if extension:
+                    extension.cancel()
 
     def stream_subscription(self, endpoint_index: int, body: bytes) -> AsyncGenerator[list[bytes], None]:
         self._check_event_loop()
@@ -132,7 +165,7 @@ class HttpDriver:
     ) -> AsyncGenerator[bytes, None]:
         """Yields the body of a successful response. `timeout` bounds each wait for the network, not their sum."""
         try:
-            async with asyncio.timeout(timeout):
+            async with self._limit_upload(index, len(body or b""), timeout):
                 response = await self._open_session().request(
                     "GET" if body is None else "POST",
                     self._endpoints[index] + path,
