@@ -219,9 +219,9 @@ func (c *Client) handleFailure(failed *call, failure *dcb.Error, completed *comp
 	}
 	mustResend = failed.sends.RecordFailure(failure) && !c.config.DisableRetries
 	if failed.sends.Fence.RecordFailure(failure, c.getAge(failed, time.Now())) {
-		c.outstandingBytes -= len(failed.encoded)
-		mustResend = failed.encodeFenceToken() == nil
-		c.outstandingBytes += len(failed.encoded)
+		mustResend = c.editAppend(failed, func(message *tagstorev1.AppendRequest) { message.FenceToken.SetToken(failed.sends.Fence.Token) }) == nil
+	} else if mustResend && failed.sends.RecordKeyFence() {
+		mustResend = c.editAppend(failed, func(message *tagstorev1.AppendRequest) { message.IdempotencyKey = c.generateKey() }) == nil
 	}
 	if !mustResend {
 		c.finishCall(failed, nil, failed.sends.GetFinalError(), completed)
@@ -268,12 +268,14 @@ func (c *Client) scheduleResend(failed *call) {
 	})
 }
 
-// encodeFenceToken puts the renewed token into the encoding of an append.
-func (k *call) encodeFenceToken() (err error) {
+// editAppend changes the encoding of an append for its next sends.
+func (c *Client) editAppend(unsent *call, editMessage func(*tagstorev1.AppendRequest)) error {
 	var batch tagstorev1.PipelineRequest
-	if err = batch.UnmarshalVT(k.encoded); err == nil {
-		batch.Calls[0].Append.FenceToken.SetToken(k.sends.Fence.Token)
-		k.encoded, err = batch.MarshalVT()
+	if err := batch.UnmarshalVT(unsent.encoded); err != nil {
+		return err
 	}
+	editMessage(batch.Calls[0].Append)
+	encoded, err := batch.MarshalVT()
+	c.outstandingBytes, unsent.encoded = c.outstandingBytes+len(encoded)-len(unsent.encoded), encoded
 	return err
 }

@@ -87,6 +87,8 @@ type Client struct {
 	// lockWatchers holds the arguments of WatchLocks by chain ID.
 	lockWatchers map[uint64]func(dcb.LockName)
 	moveWatchers map[MoveWatcher]struct{}
+	// readTagPrefixes is that of the latest session, and is read without the mutex.
+	readTagPrefixes atomic.Pointer[[]string]
 	// connectionError is the reason why current is nil.
 	connectionError error
 	// connectionRefusal is set while current is nil and an endpoint refuses the

@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"slices"
+	"strings"
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/contract/resend"
@@ -30,6 +32,12 @@ func (c *Client) ReleaseLock(release *dcb.LockRelease) {
 		message.Note = nil
 	}
 	_ = c.admitCall(&call{ctx: c.ctx, sends: resend.Call{IsChained: true}, hasNoResult: true, done: noCallback{}}, &tagstorev1.PipelineCall{ReleaseLock: message})
+}
+
+// MayLockTag reports whether tag is in the read scope of the client's token, as a lock requires.
+func (c *Client) MayLockTag(tag string) bool {
+	prefixes := c.readTagPrefixes.Load()
+	return prefixes == nil || len(*prefixes) == 0 || slices.ContainsFunc(*prefixes, func(prefix string) bool { return strings.HasPrefix(tag, prefix) })
 }
 
 // WatchLocks calls yield when the chain should release a lock, because another

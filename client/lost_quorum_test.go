@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -14,7 +13,6 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/server/api"
 	"github.com/wildgate/tagstore/internal/server/api/apitest"
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 const tagWithoutQuorum = "partition:lost"
@@ -52,16 +50,36 @@ func TestAppendsWithoutAQuorumDoNotBlockOthersOfTheirClient(t *testing.T) {
 	}
 }
 
-// See journal/bug-lost-quorum-fills-append-window.md.
-func TestKnownBugUninterruptedAppendsWithoutAQuorumBlockTheirClient(t *testing.T) {
+type laneWithStallNotice struct{ laneWithLostQuorum }
+
+func (laneWithStallNotice) HasStalledPartition() bool { return true }
+
+func TestUninterruptedAppendsWithoutAQuorumDoNotBlockTheirClient(t *testing.T) {
 	var store apitest.Store
-	address := apitest.StartServer(t, laneWithLostQuorum{store.NewLane()}, api.Config{}).GRPCAddress
-	c := apitest.Connect(t, client.Config{}, address)
+	c := apitest.Connect(t, client.Config{}, apitest.StartServer(t, laneWithStallNotice{laneWithLostQuorum{store.NewLane()}}, api.Config{}).GRPCAddress)
 	startAppendsWithoutQuorum(t, c, 4096)
-	var checkError error
-	if err := appendWithQuorum(t, c, time.Second); err != nil {
-		checkError = fmt.Errorf("an append with a quorum was not sent: %w", err)
+	require.NoError(t, appendWithQuorum(t, c, time.Minute))
+}
+
+func TestGeneratedKeyIsReplacedOnlyAfterItsFence(t *testing.T) {
+	fenced := &dcb.Error{Code: dcb.CodeUnavailable, HasFencedKey: true}
+	for _, callersKey := range []string{"", "order"} {
+		failures := []*dcb.Error{{Code: dcb.CodeOutcomeUnknown}, {Code: dcb.CodeUnavailable}, fenced, {Code: dcb.CodeReadOnly}}
+		keys, lane := make(chan string, len(failures)), new(apitest.Store).NewLane()
+		lane.Append = func(request *dcb.AppendRequest) (dcb.AppendResult, error) {
+			failure := *failures[len(keys)]
+			keys <- request.IdempotencyKey
+			return dcb.AppendResult{}, &failure
+		}
+		request := apitest.NewAppend(1, "a")
+		request.IdempotencyKey = callersKey
+		_, err := apitest.Connect(t, client.Config{}, apitest.StartServer(t, lane, api.Config{}).GRPCAddress).Append(t.Context(), *request)
+		require.Len(t, keys, len(failures))
+		firstKey := <-keys
+		require.Equal(t, []string{firstKey, firstKey}, []string{<-keys, <-keys})
+		require.Equal(t, callersKey != "", <-keys == firstKey)
+		if callersKey == "" {
+			require.Equal(t, dcb.CodeReadOnly, dcb.GetCode(err), "the fence has stopped the first send")
+		}
 	}
-	require.NoError(t, appendWithQuorum(t, apitest.Connect(t, client.Config{}, address), time.Minute), "the gateway must serve another client")
-	knownbug.Expect(t, "an append with a quorum was not sent", checkError)
 }

@@ -78,13 +78,17 @@ func (c *Client) AppendAsync(ctx context.Context, request *dcb.AppendRequest, do
 	c.startAppend(ctx, new(call), request, appendCallback(done))
 }
 
+func (c *Client) generateKey() string {
+	return resend.GenerateKey(cryptorand.Text()[:keyNameLength], c.ClusterID(), c.GetFenceToken().Position)
+}
+
 // startAppend requires that started is zero, except for its field blocking.
 func (c *Client) startAppend(ctx context.Context, started *call, request *dcb.AppendRequest, done appendReceiver) {
 	buffer := appendBuffers.Get().(*tagstorev1.AppendBuffer)
 	defer appendBuffers.Put(buffer)
 	message := buffer.Convert(request)
 	if message.IdempotencyKey == "" {
-		message.IdempotencyKey, message.IsNewKey = resend.GenerateKey(cryptorand.Text()[:keyNameLength], c.ClusterID(), c.seenPosition.Load()), true
+		message.IdempotencyKey, message.IsNewKey = c.generateKey(), true
 		callerDone := done
 		done = appendCallback(func(result dcb.AppendResult, err error) {
 			// Only this call knows a generated key, so no earlier call used it.

@@ -153,6 +153,7 @@ func (c *Client) installSession(s *session) {
 		c.assignedGateway = s.connection.address
 	}
 	c.applyAdvice(s.firstResponse)
+	c.readTagPrefixes.Store(&s.firstResponse.ReadTagPrefixes)
 	c.recordScopeAndToken(s, s.firstResponse)
 	c.notifySender()
 	go c.sendCalls(s)
@@ -321,6 +322,9 @@ func (c *Client) handleResponse(s *session, response *tagstorev1.PipelineRespons
 	*completed = slices.Grow(*completed, len(response.Results))
 	position, now, wasFull := c.seenPosition.Load(), time.Now(), s.window.isFull()
 	s.window.size = cmp.Or(int(response.AppendWindow), s.window.size)
+	if response.HasStalledPartition {
+		s.window.stallTicks = maxSilentTicks
+	}
 	for index, result := range response.Results {
 		if index+prefetchDistance < len(response.Results) {
 			prefetch.StartRange(prefetch.GetAddress(s.pending.findCall(response.Results[index+prefetchDistance].Id)), unsafe.Offsetof(blockingAppend{}.encoding))

@@ -38,6 +38,9 @@ type appendWindow struct {
 	exemptCount int
 	// lastSuccesses[i] is the last sent append that had succeeded i ticks ago.
 	lastSuccesses [1 + maxExpectedLatency/tickInterval]sendOrder
+	// stallTicks counts down from the gateway's latest notice of a stalled partition. Meanwhile only size applies,
+	// since the calls that wait for that partition can fill rateLimit before any other call overtakes them.
+	stallTicks int
 	// promptSuccessTime is that of the latest success without a queue delay.
 	promptSuccessTime time.Time
 	// rateLimit is what the cluster answers within maxExpectedLatency, or 0 before the first
@@ -61,7 +64,7 @@ func (k *call) precedes(other sendOrder) bool {
 func (k *call) usesWindow() bool { return k.sends.IsAppend && !k.sends.IsChained || k.sends.IsCheck }
 
 func (w *appendWindow) isFull() bool {
-	return w.size != 0 && (w.inFlightCount >= max(w.size, minWindowSize) || w.inFlightCount-w.exemptCount >= cmp.Or(w.rateLimit, initialRateLimit))
+	return w.size != 0 && (w.inFlightCount >= max(w.size, minWindowSize) || w.stallTicks == 0 && w.inFlightCount-w.exemptCount >= cmp.Or(w.rateLimit, initialRateLimit))
 }
 
 // addCall exempts the resend of an unavailable call while others succeed promptly. Its refusals would otherwise shrink rateLimit.
@@ -110,6 +113,7 @@ func (w *appendWindow) recordResult(code dcb.Code, latency time.Duration) {
 
 func (w *appendWindow) recordTick() {
 	copy(w.lastSuccesses[1:], w.lastSuccesses[:])
+	w.stallTicks = max(w.stallTicks-1, 0)
 	latency := w.current.TakeLatency()
 	if latency == 0 {
 		return

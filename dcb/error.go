@@ -64,7 +64,8 @@ type Error struct {
 	// Totals is set for the CodeLimitExceeded of a provisional append or a check. It has the total of each limit without the append's
 	// own events, at Position. That was the head during the call, and the key was unused and the condition held there.
 	Totals []Total `json:",omitempty"`
-	// HasFencedKey is set with Totals if the failure has fenced the key because of Limit.FencesKey.
+	// HasFencedKey is set with Totals if the failure has fenced the key because of Limit.FencesKey,
+	// and with CodeUnavailable if the append has AppendRequest.IsNewKey and may succeed with another key.
 	HasFencedKey bool `json:",omitzero"`
 	// TooLarge marks a CodeInvalidArgument caused by a byte size limit.
 	TooLarge bool

@@ -50,7 +50,9 @@ The second phase was tested only in a model of the window. With a round trip of 
 **Cost.** None was visible, on a machine with a load of about 60. `bench onsale` at 60,000/s on four cores had a hot p99 of 110, 76 and 105 ms before, and 67, 47 and 98 ms after.
 At 200,000/s on three cores, a twofold overload, 8 s gave 738, 706 and 741 thousand commits before, and 779, 641 and 744 thousand after.
 
-**Still open.** If a whole window of consecutive appends lacks a quorum, nothing overtakes them, and the client cannot tell that from a stalled cluster. It sends no other call until the lane refuses them, after about 3 s.
-An exact fix needs the partitions of a call in the client, or a notice from the gateway.
+**Consecutive appends.** If a whole window of appends lacks a quorum, nothing overtakes them, and the client cannot tell that from a stalled cluster. It sent no other call for about 3 s.
+The lane now reports a replica set whose majority has left appends unanswered for 250 ms, unless that holds for all sets. Heartbeats carry the notice, and `rateLimit` does not apply while it lasts.
+A timeout in the client was rejected: it would also lift the bound during each election. On 9 nodes with two replicas just paused, an append behind 3,000 without a quorum took 0.3 s.
+The cost is that only the gateway's grant bounds a client while a set is silent.
 
-**Tests.** `TestAppendsWithoutAQuorumDoNotBlockOthersOfTheirClient` and `TestWindowKeepsTheRateOfCallsWithAQuorum`. `TestKnownBugUninterruptedAppendsWithoutAQuorumBlockTheirClient` is expected to fail.
+**Tests.** `TestAppendsWithoutAQuorumDoNotBlockOthersOfTheirClient`, `TestWindowKeepsTheRateOfCallsWithAQuorum`, `TestUninterruptedAppendsWithoutAQuorumDoNotBlockTheirClient` and `TestLaneReportsAPartitionWithSilentReplicas`.

@@ -3,8 +3,6 @@ package decide
 import (
 	"slices"
 	"time"
-
-	"github.com/wildgate/tagstore/dcb"
 )
 
 // A route admits one window of decisions at a time, and the others hold no locks.
@@ -38,10 +36,10 @@ type routeBacklog struct{ restarted, queued decisionQueue }
 
 // isRouteOverloaded reports whether d would join a backlog that is already too old.
 // A route with less than a window of decisions is only waiting for a starving one.
-func (d *decision) isRouteOverloaded(now time.Duration) bool {
+func (d *decision) isRouteOverloaded(e *environment) bool {
 	backlog := d.route.backlog
 	return !d.isAdmitted && backlog != nil && int(d.route.admittedCount)+backlog.queued.getLength() >= minWindowSize &&
-		(backlog.queued.getDelay(now) > maxQueueDelay || d.isNew() && d.isRouteLockLate(now))
+		(backlog.queued.getDelay(e.now) > maxQueueDelay || d.isNew() && d.isRouteLockLate(e))
 }
 
 func (d *decision) isNew() bool {
@@ -49,12 +47,12 @@ func (d *decision) isNew() bool {
 }
 
 // isRouteLockLate reports whether the admitted decisions have waited for maxQueueDelay for the lock of their route.
-func (d *decision) isRouteLockLate(now time.Duration) bool {
+func (d *decision) isRouteLockLate(e *environment) bool {
 	if len(d.route.Tags) == 0 {
 		return false
 	}
-	l := d.chain.locker.locks[dcb.LockName{Tag: d.route.Tags[0]}]
-	return l != nil && l.state == lockRequested && (l.acquisition.repetitionCount > 0 || now-l.acquisition.sentAt > maxQueueDelay)
+	l := d.chain.locker.locks[e.config.selectLock(d.route.Tags)]
+	return l != nil && l.state == lockRequested && (l.acquisition.repetitionCount > 0 || e.now-l.acquisition.sentAt > maxQueueDelay)
 }
 
 // admitDecision reports whether d may start an attempt. Otherwise it defers d.

@@ -159,7 +159,7 @@ func (e *Executor) startAttempt(d *decision) {
 		e.refuseExcess(d)
 		return
 	}
-	if e.scheduler.mayRefuse(d.command) && (d.exceedsRouteLimit(e.now) || d.isRouteOverloaded(e.now)) {
+	if e.scheduler.mayRefuse(d.command) && (d.exceedsRouteLimit(e.now) || d.isRouteOverloaded(&e.environment)) {
 		e.failDecision(d, ErrOverloaded)
 		return
 	}

@@ -46,6 +46,8 @@ type Config struct {
 	MaxRunCount int
 	// HasRemoteHost is set if each batch costs a round trip. Batches are then as large as the wait of other items allows.
 	HasRemoteHost bool
+	// MayLockTag, if set, restricts the locks to the read scope of the token.
+	MayLockTag func(tag string) bool
 	// These switches measure what a mechanism gains; see journal/decision-engine.md.
 	DisableChains, DisableLocks, DisableHandoffs bool
 	// OnConflict, if set, observes each conflict, with the condition's items in query order.

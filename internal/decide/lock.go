@@ -91,6 +91,14 @@ func (e *Executor) needsLockToWrite(d *decision, in *input) bool {
 	}
 }
 
+// selectLock returns the lock of an item with tags: that of the first tag which the token may lock.
+func (c *Config) selectLock(tags []string) dcb.LockName {
+	if len(tags) == 1 || c.MayLockTag == nil {
+		return dcb.LockName{Tag: tags[0]}
+	}
+	return dcb.LockName{Tag: tags[max(slices.IndexFunc(tags, c.MayLockTag), 0)]}
+}
+
 // chooseLocks sets d.locks.
 func (e *Executor) chooseLocks(d *decision) {
 	d.locks = d.inlineLocks[:0]
@@ -100,7 +108,7 @@ func (e *Executor) chooseLocks(d *decision) {
 		case !e.needsLock(d, in):
 			e.foreignWriters.invalidateInput(d, in)
 		case len(in.entry.Tags) > 0:
-			e.addLock(d, in, dcb.LockName{Tag: in.entry.Tags[0]})
+			e.addLock(d, in, e.config.selectLock(in.entry.Tags))
 		default:
 			for _, eventType := range in.entry.Fold.Types {
 				e.addLock(d, in, dcb.LockName{Type: eventType})
@@ -192,7 +200,7 @@ func (e *Executor) restartAfterConflict(d *decision, conflicting *input) {
 		in.entry.staleAt, in.entry.sharedUntil = e.clock, e.now+contentionDuration
 		if d.lockPolicy == lockAll && len(in.entry.Tags) > 0 {
 			// The notice of the lock's loss may have been lost.
-			e.Yield(d.chain.id, dcb.LockName{Tag: in.entry.Tags[0]})
+			e.Yield(d.chain.id, e.config.selectLock(in.entry.Tags))
 		}
 	}
 	if d.lockPolicy == lockAll && !e.config.DisableLocks {

@@ -195,3 +195,57 @@ def test_command_refreshes_all_outdated_folds_together(store: Client, tag: str) 
         store.append([Event("Sold", [seat])])
     outcome = store.decide(decider, seats)
     assert (outcome.result, outcome.execution_count) == (40, 3)
+
+
+@pytest.mark.parametrize("idempotency_key", [None, "order"])
+def test_generated_key_is_replaced_only_after_its_fence(idempotency_key: str | None) -> None:
+    client = AsyncClient(["http://first"], **LONG_TIMEOUTS)
+    keys: list[str] = []
+    failures = [
+        TagstoreError("outcome_unknown", "scripted"),
+        TagstoreError("unavailable", "scripted"),
+        TagstoreError("unavailable", "scripted", {"hasFencedKey": True}),
+        TagstoreError("read_only", "scripted"),
+    ]
+
+    async def send_request(_index: int, _operation: str, body: bytes) -> None:
+        keys.append(json.loads(body)["idempotencyKey"])
+        raise failures.pop(0)
+
+    client._driver.send_request = send_request
+    with pytest.raises(TagstoreError, match="^outcome_unknown" if idempotency_key else "^read_only"):
+        asyncio.run(client.append([Event("Sold")], idempotency_key=idempotency_key))
+    assert [key == keys[0] for key in keys] == [True, True, True, bool(idempotency_key)]
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_upload_outlasts_the_attempt_timeout_only_while_its_endpoint_answers(is_paused: bool) -> None:
+    async def run_scenario() -> None:
+        probes = asyncio.Semaphore(0)
+        is_resumed = asyncio.Event()
+
+        async def handle_request(request: web.BaseRequest) -> web.Response:
+            if is_paused:
+                await is_resumed.wait()
+            elif request.method == "GET":
+                probes.release()
+            else:
+                # The second probe follows the attempt timeout.
+                await probes.acquire()
+                await probes.acquire()
+                await request.release()
+            return web.json_response({"firstPosition": 1, "lastPosition": 1})
+
+        events = [Event("Uploaded", data="x" * 1_000_000)]
+        async with (
+            run_server(handle_request) as endpoint,
+            AsyncClient([endpoint], attempt_timeout=0.1 if is_paused else 3, retry_timeout=0) as client,
+        ):
+            if is_paused:
+                with pytest.raises(TagstoreError, match="no response within"):
+                    await client.append(events)
+                is_resumed.set()
+            else:
+                assert (await client.append(events)).last_position == 1
+
+    asyncio.run(run_scenario())

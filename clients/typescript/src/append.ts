@@ -1,11 +1,12 @@
+import { isAbortReason } from "./abort.js";
 import { decodeEvent, encodeEvent, encodeJSON } from "./codec.js";
 import { hasCode, isClusterFailure } from "./error.js";
 import { convertFailure, type FencedCall } from "./fence.js";
 import { copyAppendRequest } from "./request.js";
-import type { Transport } from "./transport.js";
+import type { Call, Transport } from "./transport.js";
 import type { AppendRequest, AppendResult, CheckResult } from "./types.js";
 
-/** Implements Client.append. The request is encoded once, so every resend has the same key and events. */
+/** Implements Client.append. The request is encoded once, so every resend has the same events. */
 export async function appendEvents(
   transport: Transport,
   original: AppendRequest,
@@ -14,14 +15,17 @@ export async function appendEvents(
   const request = copyAppendRequest(original);
   for (const bounds of [request.condition, ...(request.limits ?? [])]) transport.nameHistory(bounds);
   const isNewKey = !request.idempotencyKey || undefined;
-  const key = (request.idempotencyKey ||= transport.fenceTokens.generateKey(transport.clusterId));
-  const text = encodeJSON({ ...request, events: request.events.map(encodeEvent), isNewKey });
+  const generateKey = () => transport.fenceTokens.generateKey(transport.clusterId);
+  let key = request.idempotencyKey || generateKey();
+  const text = encodeJSON({ ...request, idempotencyKey: undefined, events: request.events.map(encodeEvent), isNewKey });
+  const formatFields = () => `${text.slice(1, -1)},"idempotencyKey":${JSON.stringify(key)}`;
+  const replaceKey = isNewKey && (() => ((key = generateKey()), formatFields()));
   const call = transport.fenceTokens.startCall(!!isNewKey, signal);
   try {
-    return await sendAppend(transport, call, text.slice(1, -1));
+    return await sendAppend(transport, call, formatFields(), undefined, replaceKey);
   } catch (cause) {
     throw convertFailure(call, cause, ["conflict", "limit_exceeded", "fenced", "idempotency_key_reused"], key, () =>
-      decodeRequest(text),
+      decodeRequest(`{${formatFields()}}`),
     );
   }
 }
@@ -29,21 +33,27 @@ export async function appendEvents(
 /**
  * Sends the append with the JSON `fields` until it has an answer. The caller passes a failure to convertFailure.
  * `onClusterFailure` follows each send whose error satisfies isClusterFailure.
+ * `replaceKey` returns the fields with another generated key, after the gateway has fenced one whose partition has no quorum.
  */
 export async function sendAppend(
   transport: Transport,
   call: FencedCall,
   fields: string,
   onClusterFailure?: () => void,
+  replaceKey?: () => string,
 ): Promise<AppendResult> {
   const { signal, waitForResend } = call;
-  const onFailure = (error: unknown) => {
-    call.isInDoubt ||= hasCode(error, "outcome_unknown");
-    if (isClusterFailure(error)) onClusterFailure?.();
-  };
   const result = await transport.fenceTokens.runCall(call, (fenceFields) => {
+    const onFailure = (error: unknown) => {
+      call.isInDoubt ||= hasCode(error, "outcome_unknown");
+      if (isClusterFailure(error)) onClusterFailure?.();
+      if (replaceKey && !isAbortReason(error, signal) && hasCode(error, "unavailable") && error.hasFencedKey) {
+        [fields, call.isInDoubt] = [replaceKey(), false];
+        request.body = `{${fields},${fenceFields}}`;
+      }
+    };
     const body = `{${fields},${fenceFields}}`;
-    return transport.executeCall<AppendResult>({
+    const request: Call = {
       path: "/v1/append",
       operation: "append",
       body,
@@ -51,7 +61,8 @@ export async function sendAppend(
       isAppend: true,
       onFailure,
       waitForResend,
-    });
+    };
+    return transport.executeCall<AppendResult>(request);
   });
   transport.fenceTokens.recordPosition(result.lastPosition);
   return result;

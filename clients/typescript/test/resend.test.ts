@@ -68,6 +68,24 @@ for (const [name, responder, isInDoubt] of firstAnswers) {
   });
 }
 
+test("a generated key is replaced only after its fence", async (context) => {
+  for (const idempotencyKey of [undefined, "order"]) {
+    const { client, received } = await startServer(context, [
+      dropConnection,
+      createRefusal("unavailable"),
+      createRefusal("unavailable", { hasFencedKey: true }),
+      createRefusal("read_only"),
+    ]);
+    const code = idempotencyKey ? "outcome_unknown" : "read_only";
+    await assert.rejects(client.append({ ...request, idempotencyKey }), { code });
+    const keys = received.map(({ body }) => JSON.parse(body).idempotencyKey);
+    assert.deepEqual(
+      keys.map((key) => key === keys[0]),
+      [true, true, true, !!idempotencyKey],
+    );
+  }
+});
+
 test("an abort in flight is an unknown outcome that carries the request to resend", async (context) => {
   const controller = new AbortController();
   const result = { firstPosition: 1, lastPosition: 1, duplicate: true };
@@ -252,7 +270,7 @@ test("an update has whole appends, and a stream that ends inside one resumes bef
 test("the part of a burst that cannot be sent in time is refused without being sent", async () => {
   let sentCount = 0;
   const answerNothing: typeof fetch = async (_url, init) => {
-    sentCount += String(init!.body).split("\n").length;
+    if (init!.method === "POST") sentCount += String(init!.body).split("\n").length;
     await once(init!.signal!, "abort");
     await new Promise((resolve) => setTimeout(resolve, 10));
     throw init!.signal!.reason;

@@ -75,3 +75,9 @@ type Backend interface {
 	SubmitKeyLookups(calls []KeyCall)
 	SubmitLocks(calls []LockCall)
 }
+
+// StallReporter is an optional part of a Backend.
+type StallReporter interface {
+	// HasStalledPartition reports whether appends wait for the silent replicas of some partitions, but not of all. It never blocks.
+	HasStalledPartition() bool
+}

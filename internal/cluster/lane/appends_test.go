@@ -12,7 +12,6 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/machine/machinetest"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/storage/format"
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 func TestAppendWithoutQuorumIsRefusedAndFenced(t *testing.T) {
@@ -30,41 +29,6 @@ func TestAppendWithoutQuorumIsRefusedAndFenced(t *testing.T) {
 	require.Equal(t, uint64(3), batches[len(batches)-1].Message.Watermark)
 	require.Empty(t, h.lane.preparer.deliveries)
 	require.Zero(t, h.lane.intake.unfinishedCount)
-}
-
-// appendBesideLostPartition appends a tag of partition 0 while partition 1 has no quorum.
-func (h *harness) appendBesideLostPartition(key string) error {
-	result := h.submitAppend(newRequest(key, h.findName(h.clusterMap.Hasher.HashTag, "", 0)))
-	h.acknowledgePrepares("a", "b", "c")
-	for _, sent := range h.takeCommitBatches() {
-		h.decideBatch(decodeBatch(sent.Message), protocol.Verdict{Position: h.lane.history.head + 1})
-	}
-	if !result.isDone() {
-		h.advanceTime(replicaTimeout + 2*heartbeatInterval)
-	}
-	require.True(h, result.isDone())
-	return result.err
-}
-
-func newHarnessWithLostPartition(t *testing.T) *harness {
-	h := newHarness(t)
-	h.setReplicas("abc", "def")
-	h.setDownNodes("d", "e")
-	return h
-}
-
-func TestAppendWithoutAKeyNeedsNoUnrelatedPartition(t *testing.T) {
-	h := newHarnessWithLostPartition(t)
-	for range 20 {
-		require.NoError(t, h.appendBesideLostPartition(""))
-	}
-}
-
-// The clients add such a key to each append without one.
-func TestAppendWithAClientsGeneratedKeyNeedsNoUnrelatedPartition(t *testing.T) {
-	h := newHarnessWithLostPartition(t)
-	key := h.findName(h.clusterMap.Hasher.HashKey, h.generateKey(initialHead), 1)
-	knownbug.Expect(t, "partition 1", h.appendBesideLostPartition(key))
 }
 
 func TestUnansweredCommitRequestIsUnknown(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 // maxCallbackRows bounds a batch of calls with callbacks.
 const maxCallbackRows = 1 << (sizeClassCount - 1)
 
-// entry is the way into a lane from other goroutines. It implements backend.Backend and backend.Batcher.
+// entry is the way into a lane from other goroutines. It implements backend.Backend, backend.Batcher and backend.StallReporter.
 type entry struct {
 	lane *Lane
 	post func(func())
@@ -35,6 +35,8 @@ func (e entry) openBatch(source backend.BatchSource) *batch {
 	b.names.startColumn(known.hasher)
 	return b
 }
+
+func (e entry) HasStalledPartition() bool { return e.lane.preparer.hasStalledSet.Load() }
 
 func (e entry) OpenBatch(source backend.BatchSource) backend.Batch {
 	if b := e.openBatch(source); b != nil {

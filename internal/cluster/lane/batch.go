@@ -35,6 +35,8 @@ type row struct {
 	// longCheck is set while a guard is being summed apart from an epoch. The timeouts of the row exclude checkDuration.
 	longCheck     *longCheck
 	checkDuration time.Duration
+	// keyFence is nil on the common path.
+	keyFence *keyFence
 	// header is as in protocol/row_header.go, and events as in protocol.AppendEvents. The key starts at header[summaryBytes].
 	header, events []byte
 	contentDigest  uint64
@@ -64,6 +66,8 @@ type row struct {
 
 	hasGeneratedKey      bool
 	hasTagOnKeyPartition bool
+	// isKeyReplaceable is set if the client has generated the key, and a fence stops all its sends.
+	isKeyReplaceable bool
 	// isSubmitted is set while a commit request is outstanding. Only then can the row commit.
 	isSubmitted bool
 	// isUncertain is set once a commit request was outstanding as its lease expired. Only a key check then gives a definite outcome.
@@ -179,29 +183,20 @@ func (b *batch) AddAppend(request *dcb.AppendRequest, call backend.BatchedCall) 
 	if condition := request.Condition; condition != nil && condition.Chain != nil {
 		b.addMember(r, condition.Chain)
 	}
+	b.addEvents(r, request.Events)
 	if r.hasGeneratedKey = key == ""; r.hasGeneratedKey {
-		key = b.generateKey()
+		key = b.generateKey(commit.Events)
 	} else {
 		// The position may exceed the head that this gateway knows. The sequencer validates it.
 		position, isGenerated := resend.ParseGeneratedKey(key, b.identity.historyID)
 		commit.KeyChecked, commit.FencesRefusal = position, request.NeedsFence() || !isGenerated && r.member == nil && !request.IsProvisional
+		r.isKeyReplaceable = request.IsNewKey && !request.IsProvisional && !request.FenceToken.IsZero()
 	}
 	commit.Key, commit.FenceToken, commit.CallID, commit.CallScope = b.identity.hasher.HashKey(key), request.FenceToken, request.CallID, request.CallScope
 	commit.IsProvisional, commit.IsFence = request.IsProvisional, len(request.Events) == 0 && !r.hasGeneratedKey
-	b.addEvents(r, request.Events)
 	b.addGuards(r, request.Condition, request.Limits)
 	b.addPayload(r, key, request)
 	b.addParticipants(r)
-}
-
-// generateKey omits the keys of lost partitions, which the append itself may not need.
-func (b *batch) generateKey() string {
-	hasher, lost := b.identity.hasher, b.identity.lostPartitions
-	for {
-		if key := b.entry.lane.keys.GenerateKey(); lost == nil || !lost.Contains(hasher.GetPartition(hasher.HashKey(key))) {
-			return key
-		}
-	}
 }
 
 func (b *batch) addEvents(r *row, events []dcb.Event) {

@@ -82,7 +82,7 @@ func (w *checkWriter) addRow(a attempt, rowIndex int32, longChecks *longChecker)
 	r.pendingCheckCount = 0
 	if r.hasGeneratedKey && !r.isUncertain {
 		r.commit.KeyChecked = head // No attempt with this key can have committed.
-	} else if r.commit.KeyChecked < recent {
+	} else if r.commit.KeyChecked < recent && (r.keyFence == nil || r.commit.KeyChecked < w.history.windowStart) {
 		checks := &w.sets[w.topology.locations[r.keyPartition].set.index]
 		checks.request.Keys, checks.keyRows = append(checks.request.Keys, format.Fingerprint(r.commit.Key)), append(checks.keyRows, rowIndex)
 		checks.request.MinApplied = max(checks.request.MinApplied, recent)

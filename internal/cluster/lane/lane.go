@@ -91,6 +91,8 @@ type identity struct {
 	historyID string
 	// lostPartitions has those whose replicas are mostly down, unless that holds for all.
 	lostPartitions protocol.PartitionSet
+	// setIndexes has the replica set of each partition.
+	setIndexes []int
 }
 
 // New returns a lane that refuses calls until it receives a protocol.View.
@@ -189,7 +191,7 @@ func (l *Lane) installMap(clusterMap *protocol.ClusterMap) {
 	}
 	l.topology.rankPeers(l.env.Random(), l.now)
 	l.history.recordRestore(&clusterMap.Restore, l.env.WallTime())
-	l.identity.Store(&identity{clusterMap.Hasher, l.topology.historyID, l.topology.findLostPartitions()})
+	l.identity.Store(&identity{clusterMap.Hasher, l.topology.historyID, l.topology.findLostPartitions(), l.topology.listSetIndexes()})
 }
 
 // Flush implements machine.Machine.

@@ -31,6 +31,8 @@ type pageDraft struct {
 	// maySplitAppend is set if a source can stop inside an append of which another has further matches.
 	maySplitAppend      bool
 	round, pendingCount int
+	// deferredError is that of a source. It ends the read after the round, unless the others have returned every position.
+	deferredError *dcb.Error
 	// cutPosition is where the append starts, in read order, that buildPage has found incomplete. isScan is set by startScan.
 	cutPosition uint64
 	isScan      bool

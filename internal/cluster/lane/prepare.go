@@ -2,6 +2,7 @@ package lane
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -55,6 +56,8 @@ type preparer struct {
 	checks     checkWriter
 	longChecks longChecker
 	refusals   refusalCache
+	// hasStalledSet is read by other goroutines.
+	hasStalledSet atomic.Bool
 }
 
 // isEpochDue reports whether the next epoch may start. isIdle is set if nothing that the lane has sent is unanswered.
@@ -193,7 +196,10 @@ func (p *preparer) admitRow(r *row, hasBlockedSet bool) *dcb.Error {
 	}
 	for _, partition := range r.participants {
 		if set := p.topology.locations[partition].set; set.isDown() && !r.skipsWrite {
-			return translate.NewNoQuorumError(partition, "are down")
+			if refusal := translate.NewNoQuorumError(partition, "are down"); !p.convertToKeyFence(r, partition, refusal) {
+				return refusal
+			}
+			return nil
 		} else if set.window.refusesRow(r) && !r.batch.isLight && !r.isRetried && r.member == nil {
 			// The refusal of a chain member would fail all behind it, and its writer has its own window.
 			p.env.Probe("gateway.partition_overloaded")

@@ -89,10 +89,19 @@ func (p *preparer) failRefusedRows(e *epoch, status protocol.PrepareStatus) {
 		if a.endAttempt(); status == protocol.PrepareOverloaded {
 			p.intake.failRow(r, credit.NewRefusal("the replicas of partition %d are overloaded", r.participants[index]))
 		} else {
-			p.intake.failRow(r, translate.NewNoQuorumError(r.participants[index], "have a full disk"))
+			p.refuseWithoutQuorum(r, r.participants[index], "have a full disk")
 		}
 		return true
 	})
+}
+
+// refuseWithoutQuorum takes a row whose attempt ends, and the reason of translate.NewNoQuorumError.
+func (p *preparer) refuseWithoutQuorum(r *row, partition protocol.PartitionID, reason string) {
+	if refusal := translate.NewNoQuorumError(partition, reason); p.convertToKeyFence(r, partition, refusal) {
+		p.intake.retryRow(r)
+	} else {
+		p.intake.failRow(r, refusal)
+	}
 }
 
 // finishChecks takes the answer to checks, or err.
@@ -212,6 +221,7 @@ func (p *preparer) changeLease(lease protocol.LeaseID) {
 // sweepEpochs adjusts the windows, and handles the epochs that are very late.
 func (p *preparer) sweepEpochs() {
 	p.adjustWindows()
+	p.hasStalledSet.Store(p.isAnySetStalled())
 	for _, e := range p.incomplete {
 		if p.now-e.oldestAt >= prepareResendDelay {
 			e.removePreparing(p.abandonLateRow)
@@ -239,6 +249,17 @@ func (p *preparer) adjustWindows() {
 	}
 }
 
+// isAnySetStalled implements backend.StallReporter.
+func (p *preparer) isAnySetStalled() bool {
+	stalledCount := 0
+	for _, set := range p.topology.sets {
+		if set.window.Used > 0 && !set.hasMajority(func(replica *peer) bool { return replica.GetSilence(p.now) < prepareResendDelay }) {
+			stalledCount++
+		}
+	}
+	return stalledCount > 0 && stalledCount < len(p.topology.sets)
+}
+
 // abandonLateRow ends the attempt a if nobody waits for it, or its quorums are void.
 func (p *preparer) abandonLateRow(a attempt, r *row) (isEnded bool) {
 	partition, isMissing := a.epoch.findMissingQuorum(r)
@@ -253,7 +274,7 @@ func (p *preparer) abandonLateRow(a attempt, r *row) (isEnded bool) {
 		p.env.Probe("gateway.append_retried")
 		p.intake.retryRow(r)
 	case isMissing && p.topology.locations[partition].set.isDown():
-		p.intake.failRow(r, translate.NewNoQuorumError(partition, "are down"))
+		p.refuseWithoutQuorum(r, partition, "are down")
 	default:
 		return false
 	}

@@ -286,7 +286,7 @@ func (q *pageQuery) advanceRead() {
 	for ; len(d.unsent) > 0 && d.pendingCount < maxPendingRequests; d.unsent = d.unsent[1:] {
 		q.sendRequest(d.unsent[0])
 	}
-	if d.pendingCount > 0 {
+	if d.pendingCount > 0 || d.deferredError != nil && !q.continueRead(d, d.deferredError) {
 		return
 	}
 	if d.sortSources(); d.needsRound() {
@@ -337,6 +337,20 @@ func (q *pageQuery) countCalls() int {
 	return 1 + len(q.joined)
 }
 
+// readsShortRange reports whether q selects all events of a range that one append can fill.
+func (q *pageQuery) readsShortRange() bool {
+	return len(q.items) == 1 && q.nameCount == 0 && q.draft.request.Before != 0 && q.draft.through-q.draft.after <= dcb.MaxAppendEvents
+}
+
+// dropNeedlessSources ends the draft once it has an event at every position, so that the read of an append needs only its home.
+func (q *pageQuery) dropNeedlessSources() {
+	d := q.draft
+	if span := int(d.through - d.after); (d.pendingCount > 0 || d.deferredError != nil) && q.readsShortRange() && d.eventCount >= span && len(d.mergeMatches()) == span {
+		q.draft = new(*d)
+		q.draft.sources, q.draft.unsent, q.draft.pendingCount, q.draft.deferredError = nil, nil, 0, nil
+	}
+}
+
 // estimateVisitedEvents returns the work of request for its replica.
 func (q *pageQuery) estimateVisitedEvents(request *protocol.EventRequest) uint64 {
 	span, eventCount := request.Through-request.After, uint64(request.MaxEvents)
@@ -355,12 +369,16 @@ func (q *pageQuery) sendRequest(s *source) {
 	d.pendingCount++
 	l := q.requestEvents(&request, s.set, class, func(reply *protocol.EventReply, err *dcb.Error) {
 		switch q.maxLatency = max(q.maxLatency, q.now-sentAt); {
+		case err != nil && err != errMapChanged && q.draft == d && d.pendingCount > 1 && q.readsShortRange():
+			// Another replica set may return every position.
+			d.deferredError, d.pendingCount = err, d.pendingCount-1
 		case !q.continueRead(d, err):
 		case reply.Status == protocol.LookupTooCommon:
 			q.chooseRarerTag(s)
 		default:
 			q.recordMatches(s, reply)
 			if q.continueRead(d, d.addReply(s, reply)) {
+				q.dropNeedlessSources()
 				q.advanceRead()
 			}
 		}

@@ -85,6 +85,15 @@ func (s *replicaSet) hasMajority(isCounted func(*peer) bool) bool {
 	return count > len(s.peers)/2
 }
 
+// listSetIndexes implements identity.setIndexes.
+func (t *topology) listSetIndexes() []int {
+	indexes := make([]int, len(t.locations))
+	for partition := range t.locations {
+		indexes[partition] = t.locations[partition].set.index
+	}
+	return indexes
+}
+
 // findLostPartitions implements identity.lostPartitions.
 func (t *topology) findLostPartitions() (lost protocol.PartitionSet) {
 	lostCount := 0

@@ -46,6 +46,9 @@ func (c *committer) applyVerdict(r *row, verdict *protocol.Verdict) {
 	case protocol.VerdictCommitted:
 		c.intake.acknowledgeRow(r, verdict.Position, false)
 	case protocol.VerdictDuplicate, protocol.VerdictKeyReused:
+		if r.keyFence != nil {
+			r.commit.Events = r.keyFence.events
+		}
 		answerUsedKey(c.intake, c.reader, r, verdict.Position, verdict.Code == protocol.VerdictDuplicate)
 	case protocol.VerdictKeyFenced:
 		c.handleFence(r, verdict)
@@ -84,6 +87,10 @@ func (c *committer) handleFailedGuard(r *row, verdict *protocol.Verdict) {
 }
 
 func (c *committer) handleFence(r *row, verdict *protocol.Verdict) {
+	if r.keyFence != nil {
+		c.intake.finishRow(r, dcb.AppendResult{}, r.keyFence.refusal)
+		return
+	}
 	if r.commit.IsFence {
 		c.intake.acknowledgeRow(r, verdict.Position+1, false)
 		return

@@ -44,6 +44,14 @@ func (c *Call) RecordFailure(failure *dcb.Error) (mayResend bool) {
 	return failure.Code.IsTransient() && !c.IsChained
 }
 
+// RecordKeyFence reports whether the failure that RecordFailure has taken lets the next send have another generated key.
+// The gateway has then fenced the previous one, whose partition has no quorum, so no earlier send can commit.
+func (c *Call) RecordKeyFence() (mustReplaceKey bool) {
+	mustReplaceKey = c.Fence.IsNewKey && c.lastError.Code == dcb.CodeUnavailable && c.lastError.HasFencedKey
+	c.isInDoubt = c.isInDoubt && !mustReplaceKey
+	return mustReplaceKey
+}
+
 // LongChecksMessage is the message with which a Pipeline stream refuses an append whose checks still advance.
 const LongChecksMessage = "the checks of the append take longer than a Pipeline call may last; send it as a single append"
 

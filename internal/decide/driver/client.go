@@ -22,6 +22,7 @@ type Client interface {
 
 	AcquireLockAsync(ctx context.Context, request *dcb.LockRequest, done func(dcb.LockGrant, error))
 	ReleaseLock(release *dcb.LockRelease)
+	MayLockTag(tag string) bool
 	WatchLocks(chainID uint64, yield func(dcb.LockName)) (stop func())
 	WatchMoves(watcher moveWatcher) (stop func())
 

@@ -30,7 +30,7 @@ type Config struct {
 	WorkerAddress string
 	// Position has committed, or is 0.
 	Position uint64
-	// The driver sets Random in both machines' configurations, and Router.Executor.
+	// The driver sets Random in both machines' configurations, Executor.MayLockTag and Router.Executor.
 	Executor core.Config
 	Router   router.Config
 	Decoder  router.Decoder
@@ -86,6 +86,7 @@ func Start(config Config) *Driver {
 	d.lifetime, d.cancel = context.WithCancel(resend.TrustPositions(context.Background()))
 	d.sender = sender{driver: d, handoffs: make(chan []core.Request, maxHandoffCount)}
 	config.Executor.Random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	config.Executor.MayLockTag = config.Client.MayLockTag
 	d.routing, d.group = newLoop(d.GetTime, d.routeInputs), newGroup(d)
 	d.execution.driver, d.execution.loop = d, newLoop(d.GetTime, d.execution.handleInputs)
 	d.execution.ObservePosition(config.Position)

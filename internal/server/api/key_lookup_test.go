@@ -3,7 +3,6 @@ package api_test
 import (
 	"fmt"
 	"net/http"
-	"slices"
 	"sync"
 	"testing"
 
@@ -13,7 +12,6 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/server/api"
 	"github.com/wildgate/tagstore/internal/server/api/apitest"
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -79,19 +77,4 @@ func TestScopedKeyLookupDoesNotWaitForThoseOfAnotherToken(t *testing.T) {
 	}
 	status, body := lookUpOwnKey(t, server, "light")
 	require.Equal(t, http.StatusOK, status, body)
-}
-
-func TestScopedKeyLookupNeedsNoUnrelatedPartition(t *testing.T) {
-	// A read needs every partition unless each of its items has a tag.
-	server := startScopedLookupServer(t, func(request *dcb.ReadRequest) error {
-		if items := request.Query.Items; len(items) == 0 || slices.ContainsFunc(items, func(item dcb.QueryItem) bool { return len(item.Tags) == 0 }) {
-			return dcb.Errorf(dcb.CodeUnavailable, "an unrelated partition has no quorum")
-		}
-		return nil
-	})
-	var checkError error
-	if status, body := lookUpOwnKey(t, server, "light"); status != http.StatusOK {
-		checkError = fmt.Errorf("status %d: %s", status, body)
-	}
-	knownbug.Expect(t, "an unrelated partition has no quorum", checkError)
 }

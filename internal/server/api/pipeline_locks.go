@@ -21,6 +21,14 @@ func (t *Token) describeCaller() backend.Caller {
 	return backend.Caller{ID: hash.Sum64(), MayRead: t.Rights&RightRead != 0, Name: t.Name}
 }
 
+// getReadTagPrefixes returns nil if the scope of t does not restrict the tags that it may lock.
+func (t *Token) getReadTagPrefixes() []string {
+	if t.Scope == nil {
+		return nil
+	}
+	return t.Scope.Read.TagPrefixes
+}
+
 func (p *pipeline) collectLockRequest(call *pipelineCall, request *dcb.LockRequest) error {
 	err := call.admitRequest(lockRights, request)
 	if err == nil {

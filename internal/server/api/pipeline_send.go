@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -74,7 +75,7 @@ func (p *pipeline) sendResponses(ctx context.Context) error {
 	callScope, sentToken := p.server.config.IssueCallScope(), p.server.config.GetFenceToken()
 	err := p.stream.Send(&tagstorev1.PipelineResponse{
 		Gateway: sentInfo, MoveTo: redirect, AppendWindow: p.getAppendWindow(), FallbackGateway: client.GetFallback(), CallScope: callScope,
-		FenceToken: new(tagstorev1.FenceToken).SetToken(sentToken),
+		FenceToken: new(tagstorev1.FenceToken).SetToken(sentToken), ReadTagPrefixes: getCaller(p.ctx).getReadTagPrefixes(),
 	})
 	var calls []*pipelineCall
 	var batched batchSender
@@ -96,7 +97,7 @@ func (p *pipeline) sendResponses(ctx context.Context) error {
 		case address := <-client.Moves:
 			err = p.sendResponse(&tagstorev1.PipelineResponse{MoveTo: address})
 		case <-heartbeats:
-			heartbeat := &tagstorev1.PipelineResponse{FallbackGateway: client.GetFallback(), AppendWindow: p.getAppendWindow()}
+			heartbeat := &tagstorev1.PipelineResponse{FallbackGateway: client.GetFallback(), AppendWindow: p.getAppendWindow(), HasStalledPartition: p.server.hasStalledPartition()}
 			if callScope == 0 {
 				callScope = p.server.config.IssueCallScope()
 				heartbeat.CallScope = callScope
@@ -156,6 +157,13 @@ func (p *pipeline) sendResultMessage(message any, size int) error {
 
 func (p *pipeline) sendResponse(response *tagstorev1.PipelineResponse) error {
 	return p.account.Send(func() error { return p.stream.Send(response) })
+}
+
+func (s *Server) hasStalledPartition() bool {
+	return slices.ContainsFunc(s.config.Lanes, func(lane backend.Backend) bool {
+		reporter, isReporter := lane.(backend.StallReporter)
+		return isReporter && reporter.HasStalledPartition()
+	})
 }
 
 func (p *pipeline) getAppendWindow() uint32 {

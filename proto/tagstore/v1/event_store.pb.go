@@ -2866,9 +2866,13 @@ type PipelineResponse struct {
 	// Not 0 in at most one response: a value for AppendRequest.call_scope that no other stream or request receives.
 	CallScope uint64 `protobuf:"varint,7,opt,name=call_scope,json=callScope,proto3" json:"call_scope,omitempty"`
 	// In the first response and in heartbeats, if it has changed: a token for the calls that begin afterwards.
-	FenceToken    *FenceToken `protobuf:"bytes,8,opt,name=fence_token,json=fenceToken,proto3" json:"fence_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FenceToken *FenceToken `protobuf:"bytes,8,opt,name=fence_token,json=fenceToken,proto3" json:"fence_token,omitempty"`
+	// In heartbeats: appends wait for the silent replicas of some partitions, so their latency says nothing about the cluster's load.
+	HasStalledPartition bool `protobuf:"varint,9,opt,name=has_stalled_partition,json=hasStalledPartition,proto3" json:"has_stalled_partition,omitempty"`
+	// In the first response: the tag prefixes of the token's read scope, if it has any. Only such tags can be locked.
+	ReadTagPrefixes []string `protobuf:"bytes,10,rep,name=read_tag_prefixes,json=readTagPrefixes,proto3" json:"read_tag_prefixes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PipelineResponse) Reset() {
@@ -2953,6 +2957,20 @@ func (x *PipelineResponse) GetCallScope() uint64 {
 func (x *PipelineResponse) GetFenceToken() *FenceToken {
 	if x != nil {
 		return x.FenceToken
+	}
+	return nil
+}
+
+func (x *PipelineResponse) GetHasStalledPartition() bool {
+	if x != nil {
+		return x.HasStalledPartition
+	}
+	return false
+}
+
+func (x *PipelineResponse) GetReadTagPrefixes() []string {
+	if x != nil {
+		return x.ReadTagPrefixes
 	}
 	return nil
 }
@@ -3380,7 +3398,7 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\vYieldNotice\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\x06R\achainId\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\tR\x03tag\x12\x12\n" +
-	"\x04type\x18\x03 \x01(\tR\x04type\"\x91\x03\n" +
+	"\x04type\x18\x03 \x01(\tR\x04type\"\xf1\x03\n" +
 	"\x10PipelineResponse\x12#\n" +
 	"\rappend_window\x18\x0f \x01(\rR\fappendWindow\x125\n" +
 	"\aresults\x18\x01 \x03(\v2\x1b.tagstore.v1.PipelineResultR\aresults\x122\n" +
@@ -3391,7 +3409,10 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\n" +
 	"call_scope\x18\a \x01(\x04R\tcallScope\x128\n" +
 	"\vfence_token\x18\b \x01(\v2\x17.tagstore.v1.FenceTokenR\n" +
-	"fenceTokenJ\x04\b\x03\x10\x04R\vshould_move\"\x96\x03\n" +
+	"fenceToken\x122\n" +
+	"\x15has_stalled_partition\x18\t \x01(\bR\x13hasStalledPartition\x12*\n" +
+	"\x11read_tag_prefixes\x18\n" +
+	" \x03(\tR\x0freadTagPrefixesJ\x04\b\x03\x10\x04R\vshould_move\"\x96\x03\n" +
 	"\x0ePipelineResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
 	"\x06append\x18\x02 \x01(\v2\x1b.tagstore.v1.AppendResponseR\x06append\x12-\n" +

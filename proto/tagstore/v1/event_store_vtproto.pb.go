@@ -2606,6 +2606,25 @@ func (m *PipelineResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
+	if len(m.ReadTagPrefixes) > 0 {
+		for iNdEx := len(m.ReadTagPrefixes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ReadTagPrefixes[iNdEx])
+			copy(dAtA[i:], m.ReadTagPrefixes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReadTagPrefixes[iNdEx])))
+			i--
+			dAtA[i] = 0x52
+		}
+	}
+	if m.HasStalledPartition {
+		i--
+		if m.HasStalledPartition {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.FenceToken != nil {
 		size, err := m.FenceToken.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3877,6 +3896,15 @@ func (m *PipelineResponse) SizeVT() (n int) {
 	if m.FenceToken != nil {
 		l = m.FenceToken.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasStalledPartition {
+		n += 2
+	}
+	if len(m.ReadTagPrefixes) > 0 {
+		for _, s := range m.ReadTagPrefixes {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.AppendWindow != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppendWindow))
@@ -10712,6 +10740,58 @@ func (m *PipelineResponse) UnmarshalVT(dAtA []byte) error {
 			if err := m.FenceToken.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasStalledPartition", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasStalledPartition = bool(v != 0)
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadTagPrefixes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReadTagPrefixes = append(m.ReadTagPrefixes, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 15:
 			if wireType != 0 {

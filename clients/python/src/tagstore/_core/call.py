@@ -37,22 +37,34 @@ class Call:
         self._session = session
         self._token, self.start_time = _call_start.get((cluster.fence_token, session.driver.get_time()))
         self.is_key_generated = idempotency_key is None
-        if idempotency_key is None:
-            # The cluster need not search for this key before the position in its suffix.
-            suffix = cluster.cluster_id and f"@{cluster.cluster_id[:8]}:{self._token[0]}"
-            idempotency_key = secrets.token_hex(16) + suffix
-        self.key = idempotency_key
+        self.key = idempotency_key or self._generate_key(self._token[0])
         self.identity: Fields = {"idempotencyKey": self.key, **cluster.allocate_call_id()}
         self.doubt = Doubt()
+
+    def _generate_key(self, position: int) -> str:
+        """The cluster need not search for the key before `position`."""
+        cluster_id = self._session.cluster.cluster_id
+        return secrets.token_hex(16) + (cluster_id and f"@{cluster_id[:8]}:{position}")
 
     async def send_append(self, body: bytes, on_unavailable: Callable[[], None] | None = None) -> AppendResult:
         """Sends the JSON object `body` with the call's fields. The caller passes a failure to `check_doubt`."""
         session, cluster = self._session, self._session.cluster
         fenced_count = 0
-        while True:
+
+        def build_body() -> bytes:
             fields = encode_json({**self.identity, "fenceToken": f"{self._token[0]}.{self._token[1]}"})
+            return merge_objects(body, fields)
+
+        def replace_key() -> bytes:
+            self.key = self.identity["idempotencyKey"] = self._generate_key(cluster.fence_token[0])
+            self.doubt.is_set = False
+            return build_body()
+
+        while True:
             try:
-                reply = await session.execute_request("append", merge_objects(body, fields), self.doubt, on_unavailable)
+                reply = await session.execute_request(
+                    "append", build_body(), self.doubt, on_unavailable, replace_key if self.is_key_generated else None
+                )
             except TagstoreError as error:
                 token = error.details.get("fenceToken")
                 cluster.record_token(token)

@@ -136,10 +136,12 @@ class Session:
         body: bytes | None,
         doubt: Doubt | None = None,
         on_unavailable: Callable[[], None] | None = None,
+        replace_key: Callable[[], bytes] | None = None,
     ) -> Fields:
         """Resends `body` until a result, a final error, or the retry timeout.
 
         `on_unavailable` follows each answer by which the request may need a partition without a quorum.
+        `replace_key` returns the body with another generated key, after the gateway has fenced one of such a partition.
         """
         await self._permits.acquire()
         held_permits: asyncio.Semaphore | None = self._permits
@@ -159,6 +161,8 @@ class Session:
                     is_in_doubt |= error.code == "outcome_unknown"
                     if doubt and error.code == "outcome_unknown":
                         doubt.is_set = True
+                    if replace_key and error.code == "unavailable" and error.details.get("hasFencedKey"):
+                        body, is_in_doubt = replace_key(), False
                     if not error.is_transient and error.code not in _ENDPOINT_REFUSAL_CODES:
                         raise
                     # Concurrent failures of one endpoint advance the index once.
