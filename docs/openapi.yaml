@@ -573,7 +573,8 @@ components:
       description: |
         A *generated key* has the form `NAME@CLUSTER:POSITION`, with the first 8 characters of the cluster ID and a committed
         position or 0. A recent position saves the lookup of the key, and one beyond the head is `invalid_argument`. For such a
-        key, `isNewKey` says that no other call has it, so that a conflict needs no fence.
+        key, `isNewKey` says that no other call has it, so that a conflict needs no fence. If only the key's partition has no
+        quorum, an append with `isNewKey` and a `fenceToken` gets `unavailable` with `hasFencedKey`, and may be sent with another key.
 
         With `returnMissedEvents` and the read right, a conflict can carry up to 1,024 matching events. The `retryAfterMs` of a
         conflict grows with the writers that wait for its item. While a decider holds the lock of a tag, other appends on it wait
