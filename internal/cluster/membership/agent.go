@@ -75,6 +75,8 @@ type Agent struct {
 	// removed is set once the map has dropped this process's incarnation. A
 	// process registers only once, so the agent then stops for good.
 	removed bool
+	// offeredBindings are those of OfferTokenBindings that clusterMap lacks.
+	offeredBindings protocol.TokenBindings
 
 	discovery      discovery
 	seedPolls      seedPolls
@@ -269,6 +271,7 @@ func (a *Agent) handleMapUpdate(from protocol.Address, update *protocol.MapUpdat
 		}
 		a.clusterMap, a.tree, changed = next, placement.NewRelayTree(next), true
 		a.forgetRemovedPeers()
+		a.dropBoundOffers()
 	}
 	if a.clusterMap == nil {
 		a.setHints([]protocol.Address{from})

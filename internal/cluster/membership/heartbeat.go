@@ -101,6 +101,9 @@ func (a *Agent) flushHeartbeat() {
 	if a.view == nil && a.clusterMap != nil {
 		heartbeat.Registrations = append(heartbeat.Registrations, protocol.Register{Info: a.config.Info, Nonce: a.nonce, MapVersion: a.clusterMap.Version})
 	}
+	if a.acceptsTokenBindings() {
+		heartbeat.TokenBindings = heartbeat.TokenBindings.AddBindings(a.offeredBindings)
+	}
 	targets := a.listHeartbeatTargets()
 	for index, target := range targets {
 		if !slices.Contains(targets[:index], target) {

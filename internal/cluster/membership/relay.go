@@ -18,6 +18,8 @@ type relay struct {
 	batch map[protocol.NodeID]*protocol.Register
 	// progress holds the reports received since then, the agent's own too.
 	progress map[protocol.NodeID]protocol.ProgressReport
+	// tokenBindings are the offers received since then.
+	tokenBindings protocol.TokenBindings
 }
 
 func newRelay(env machine.Environment) relay {
@@ -45,6 +47,9 @@ func (a *Agent) relayHeartbeat(from protocol.NodeID, heartbeat *protocol.Heartbe
 			a.relay.progress[from] = progress.Report
 		}
 	}
+	if len(heartbeat.TokenBindings) > 0 {
+		a.relay.tokenBindings, a.upstream.urgent = a.relay.tokenBindings.AddBindings(heartbeat.TokenBindings), true
+	}
 	a.relay.publisher.AnswerHeartbeat(from, heartbeat.MapVersion)
 }
 
@@ -58,6 +63,7 @@ func (r *relay) moveBatchTo(heartbeat *protocol.Heartbeat) {
 	for _, id := range slices.Sorted(maps.Keys(r.progress)) {
 		heartbeat.Progress = append(heartbeat.Progress, protocol.NodeProgress{Node: id, Report: r.progress[id]})
 	}
+	heartbeat.TokenBindings, r.tokenBindings = r.tokenBindings, nil
 	clear(r.batch)
 	clear(r.progress)
 }

@@ -25,6 +25,9 @@ func Apply(m *protocol.ClusterMap, change protocol.MapChange, index, head uint64
 	if change.Purge != nil && change.Purge.ExpectedVersion == m.PurgeVersion {
 		next.PurgeVersion, changed = index, true
 	}
+	if unbound := m.TokenBindings.ListUnbound(change.TokenBindings); len(unbound) > 0 && m.GetClusterVersion() >= protocol.ClusterVersion7 {
+		next.TokenBindings, changed = m.TokenBindings.AddBindings(unbound), true
+	}
 	if changed {
 		return next
 	}

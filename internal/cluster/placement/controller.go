@@ -55,11 +55,12 @@ type Controller struct {
 	// tree belongs to clusterMap. relayedSince holds the nodes that should report directly, and since when they do so only through others.
 	tree         RelayTree
 	relayedSince map[protocol.NodeID]time.Duration
-	// registrations, drains and raise wait for the next change. Their senders repeat
+	// registrations, drains, raise and tokenBindings wait for the next change. Their senders repeat
 	// them until the map shows the outcome.
 	registrations map[protocol.NodeID]protocol.Register
 	drains        map[protocol.NodeID]bool
 	raise         *protocol.VersionRaise
+	tokenBindings protocol.TokenBindings
 
 	// removalVersion is at least the version of the latest map that removed a node.
 	removalVersion uint64
@@ -120,6 +121,7 @@ func (c *Controller) Step(from protocol.Address, message protocol.Message) {
 		for index := range message.Registrations {
 			c.queueRegistration(&message.Registrations[index])
 		}
+		c.tokenBindings = c.tokenBindings.AddBindings(c.clusterMap.TokenBindings.ListUnbound(message.TokenBindings))
 		for _, progress := range message.Progress {
 			c.planner.observeProgress(c.clusterMap, &progress, c.env.Now())
 		}
@@ -192,7 +194,7 @@ func (c *Controller) Flush(m *protocol.ClusterMap) []protocol.MapChange {
 		// This process was suspended, so missing heartbeats prove nothing.
 		clear(c.liveness)
 	}
-	change := protocol.MapChange{Nodes: c.planNodeChanges(now), Moves: c.planner.planMoves(m, now), Raise: c.raise}
+	change := protocol.MapChange{Nodes: c.planNodeChanges(now), Moves: c.planner.planMoves(m, now), Raise: c.raise, TokenBindings: m.TokenBindings.ListUnbound(c.tokenBindings)}
 	for _, id := range slices.Sorted(maps.Keys(c.registrations)) {
 		if registration := c.registrations[id]; c.isRegistrationCurrent(&registration) {
 			change.Registrations = append(change.Registrations, registration)
@@ -200,8 +202,8 @@ func (c *Controller) Flush(m *protocol.ClusterMap) []protocol.MapChange {
 	}
 	clear(c.registrations)
 	clear(c.drains)
-	c.plannedAt, c.raise = now, nil
-	c.awaitingProposal = len(change.Nodes)+len(change.Moves)+len(change.Registrations) > 0 || change.Raise != nil
+	c.plannedAt, c.raise, c.tokenBindings = now, nil, nil
+	c.awaitingProposal = len(change.Nodes)+len(change.Moves)+len(change.Registrations)+len(change.TokenBindings) > 0 || change.Raise != nil
 	if !c.awaitingProposal {
 		return nil
 	}
@@ -213,7 +215,7 @@ func (c *Controller) getPlanDelay() time.Duration {
 	switch {
 	case c.awaitingProposal:
 		return proposalTimeout
-	case len(c.registrations) > 0:
+	case len(c.registrations)+len(c.tokenBindings) > 0:
 		return batchDelay
 	default:
 		return max(batchDelay, planInterval)

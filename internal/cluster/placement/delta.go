@@ -8,6 +8,9 @@ import (
 
 func computeDelta(base, next *protocol.ClusterMap) *protocol.MapDelta {
 	delta := &protocol.MapDelta{BaseVersion: base.Version, Version: next.Version, ClusterVersion: next.ClusterVersion, PurgeVersion: next.PurgeVersion, Voters: next.Voters, Restore: next.Restore}
+	if len(next.TokenBindings) != len(base.TokenBindings) {
+		delta.TokenBindings = base.TokenBindings.ListUnbound(next.TokenBindings)
+	}
 	for index := range next.Nodes {
 		node := &next.Nodes[index]
 		if previous := base.FindNode(node.ID); previous == nil || *previous != *node {
@@ -35,6 +38,7 @@ func ApplyDelta(base *protocol.ClusterMap, delta *protocol.MapDelta) *protocol.C
 	}
 	next := cloneMap(base, delta.Version)
 	next.ClusterVersion, next.PurgeVersion, next.Voters, next.Restore = delta.ClusterVersion, delta.PurgeVersion, delta.Voters, delta.Restore
+	next.TokenBindings = base.TokenBindings.AddBindings(delta.TokenBindings)
 	for index := range delta.Nodes {
 		putNode(next, delta.Nodes[index])
 	}

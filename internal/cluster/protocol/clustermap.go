@@ -102,6 +102,8 @@ type ClusterMap struct {
 	Voters     []Voter
 	History    History
 	Restore    Restore
+	// TokenBindings only grows.
+	TokenBindings TokenBindings
 }
 
 // FindNode returns the node with id, or nil.

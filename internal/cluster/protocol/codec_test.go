@@ -161,18 +161,18 @@ func FuzzDecodeMessage(f *testing.F) {
 }
 
 func FuzzDecodeMapChange(f *testing.F) {
-	random := rand.New(rand.NewPCG(1, 2))
+	random, version := rand.New(rand.NewPCG(1, 2)), SupportedVersions.Max
 	for range 20 {
 		var change, decoded MapChange
 		fillRandomly(random, reflect.ValueOf(&change).Elem())
-		require.NoError(f, Decode(Encode(nil, &change), &decoded))
+		require.NoError(f, decodeAt(EncodeAt(nil, version, &change), version, &decoded))
 		require.Equal(f, change, decoded)
-		f.Add(Encode(nil, &change))
+		f.Add(EncodeAt(nil, version, &change))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first, second MapChange
-		if Decode(data, &first) == nil {
-			require.NoError(t, Decode(Encode(nil, &first), &second))
+		if decodeAt(data, version, &first) == nil {
+			require.NoError(t, decodeAt(EncodeAt(nil, version, &first), version, &second))
 			require.Equal(t, first, second)
 		}
 	})

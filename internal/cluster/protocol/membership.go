@@ -24,6 +24,8 @@ type Heartbeat struct {
 	Registrations []Register
 	// Progress holds the new reports of the sender and of the relayed nodes.
 	Progress []NodeProgress
+	// TokenBindings are those that the sender and the relayed nodes offer, and that their maps lack.
+	TokenBindings TokenBindings
 }
 
 // NodeProgress is the ProgressReport of one node.
@@ -57,6 +59,8 @@ type MapDelta struct {
 	Partitions []ChangedPartition
 	Voters     []Voter
 	Restore    Restore
+	// TokenBindings were added.
+	TokenBindings TokenBindings
 }
 
 // ChangedPartition is the new placement of partition ID.
@@ -139,6 +143,8 @@ type MapChange struct {
 	// Raise is checked after the other parts.
 	Raise *VersionRaise
 	Purge *PurgeRequest
+	// TokenBindings apply to the digests that the map lacks.
+	TokenBindings TokenBindings
 }
 
 // NodeChangeKind is a transition of a node's state.

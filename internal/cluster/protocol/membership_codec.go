@@ -85,6 +85,7 @@ func (m *ClusterMap) CodePlacement(c *Codec) {
 		CodeUint(c, &m.ClusterVersion)
 		c.Uvarint(&m.PurgeVersion)
 	}
+	m.TokenBindings.Code(c)
 }
 
 // Code implements Codable.
@@ -100,6 +101,7 @@ func (m *Heartbeat) Code(c *Codec) {
 	CodeSlice(c, &m.Relayed, (*NodeID).Code)
 	CodeSlice(c, &m.Registrations, (*Register).Code)
 	CodeSlice(c, &m.Progress, (*NodeProgress).Code)
+	m.TokenBindings.Code(c)
 }
 
 // Code implements Codable.
@@ -129,6 +131,7 @@ func (d *MapDelta) Code(c *Codec) {
 	CodeSlice(c, &d.Partitions, (*ChangedPartition).Code)
 	CodeSlice(c, &d.Voters, (*Voter).Code)
 	d.Restore.Code(c)
+	d.TokenBindings.Code(c)
 }
 
 // Code implements Codable.
@@ -192,6 +195,7 @@ func (m *MapChange) Code(c *Codec) {
 		CodeOptional(c, &m.Raise, (*VersionRaise).Code)
 		CodeOptional(c, &m.Purge, (*PurgeRequest).Code)
 	}
+	m.TokenBindings.Code(c)
 }
 
 // Code implements Codable.

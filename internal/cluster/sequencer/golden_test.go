@@ -19,6 +19,7 @@ func TestEncodingsMatchTheirGoldenFiles(t *testing.T) {
 	example := buildCompleteCommand()
 	example.mapChange.Raise = &protocol.VersionRaise{Version: 19, MapVersion: 20}
 	example.mapChange.Purge = &protocol.PurgeRequest{ExpectedVersion: 21}
+	example.mapChange.TokenBindings = protocol.TokenBindings{{Digest: 22, Namespace: "shop"}}
 	for version := protocol.FirstClusterVersion; version <= protocol.SupportedVersions.Max; version++ {
 		for name, values := range map[string]struct{ example, decoded protocol.Codable }{
 			"command": {&example, new(command)}, "snapshot": {c.nodes[0].state, new(state)},

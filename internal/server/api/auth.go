@@ -69,6 +69,8 @@ type Token struct {
 	Rights Right
 	// Scope is nil for a token that Rights alone restrict.
 	Scope *Scope
+	// digest is HashSecret of the secret that a caller has sent, or 0.
+	digest uint64
 }
 
 // Equal compares the scopes by value.

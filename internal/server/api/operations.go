@@ -7,6 +7,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/contract/paging"
 	"github.com/wildgate/tagstore/internal/server/readbudget"
 )
@@ -51,6 +52,9 @@ func (s *Server) prepareRequest(caller *Token, right Right, request interface{ V
 	}
 	if s.lifetime.Err() != nil {
 		return newShutdownError()
+	}
+	if caller.digest != 0 && s.config.AdmitTokenBinding != nil {
+		return s.config.AdmitTokenBinding(protocol.TokenBinding{Digest: caller.digest, Namespace: caller.GetNamespace()})
 	}
 	return nil
 }

@@ -62,6 +62,8 @@ type Config struct {
 	RequestSourceTombstones func(ctx context.Context, standby *protocol.Standby, query dcb.Query) error
 	// Tokens are the accepted credentials. Without any, every caller has all rights.
 	Tokens []Token
+	// AdmitTokenBinding, if set, returns the reason, if any, why a request with that secret and namespace may not reach a lane. It may block.
+	AdmitTokenBinding func(protocol.TokenBinding) error
 	// Logger, if set, receives denials and admin actions.
 	Logger *slog.Logger
 	// TLS secures the gRPC server, and is the TLSConfig of NewHTTPServer.

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"strings"
 	"sync"
@@ -18,7 +19,7 @@ type grant struct {
 	revoke   context.CancelFunc
 }
 
-// unrestrictedGrant belongs to every caller of a server without tokens.
+// unrestrictedGrant belongs to every caller of a server without tokens that sends no secret.
 var unrestrictedGrant = &grant{Token: Token{Rights: allRights}, lifetime: context.Background()}
 
 // authenticator holds the current tokens.
@@ -48,7 +49,7 @@ func (a *authenticator) replaceTokens(tokens []Token) {
 	defer a.mutex.Unlock()
 	former, next := *a.grants.Load(), map[[sha256.Size]byte]*grant{}
 	for _, token := range tokens {
-		token.Rights = expandRights(token.Rights)
+		token.Rights, token.digest = expandRights(token.Rights), HashSecret(token.Secret)
 		digest := sha256.Sum256([]byte(token.Secret))
 		granted := former[digest]
 		if granted == nil || !granted.Equal(&token) {
@@ -65,13 +66,25 @@ func (a *authenticator) replaceTokens(tokens []Token) {
 	}
 }
 
+// HashSecret returns the Digest of a protocol.TokenBinding.
+func HashSecret(secret string) uint64 {
+	digest := sha256.Sum256([]byte(secret))
+	return binary.BigEndian.Uint64(digest[:])
+}
+
 // findGrant checks an Authorization header.
 func (a *authenticator) findGrant(header string) (*grant, error) {
-	if !a.isEnabled {
-		return unrestrictedGrant, nil
-	}
 	scheme, secret, _ := strings.Cut(header, " ")
-	if secret = strings.TrimSpace(secret); !strings.EqualFold(scheme, "Bearer") || secret == "" {
+	secret = strings.TrimSpace(secret)
+	switch hasSecret := strings.EqualFold(scheme, "Bearer") && secret != ""; {
+	case !a.isEnabled && hasSecret:
+		// Other nodes may give the secret a namespace.
+		granted := *unrestrictedGrant
+		granted.digest = HashSecret(secret)
+		return &granted, nil
+	case !a.isEnabled:
+		return unrestrictedGrant, nil
+	case !hasSecret:
 		return nil, dcb.Errorf(dcb.CodeUnauthenticated, `a token is required in the header "Authorization: Bearer TOKEN"`)
 	}
 	if found := (*a.grants.Load())[sha256.Sum256([]byte(secret))]; found != nil {

@@ -24,13 +24,19 @@ const certificatePollInterval = 2 * time.Second
 // credentials loads and reloads the TLS files and the tokens, each of which may be absent.
 type credentials struct {
 	config *Config
-	// node and replaceTokens are set by startReloading.
+	// getClusterBindings returns those of the map. getClusterVersion is set by bindInitialTokens.
+	getClusterBindings func() protocol.TokenBindings
+	getClusterVersion  func() protocol.ClusterVersion
+	// node, replaceTokens and offerBindings are set by startReloading.
 	node          protocol.NodeID
 	replaceTokens func([]api.Token)
+	offerBindings func(protocol.TokenBindings)
 
 	tls atomic.Pointer[tlsState]
 	// initialTokens are those of the start. Reloaded ones go to replaceTokens.
 	initialTokens []api.Token
+	// acceptedTokens are those in use, once the data directory is open.
+	acceptedTokens atomic.Pointer[[]api.Token]
 	// problems is replaced after each reload.
 	problems atomic.Pointer[[]dcb.Problem]
 
@@ -39,8 +45,6 @@ type credentials struct {
 	namespaces            *tokenNamespaces
 	tlsError, tokensError error
 	warningTime           time.Time
-	// acceptedTokens are those in use.
-	acceptedTokens []api.Token
 }
 
 type tlsState struct {
@@ -81,7 +85,7 @@ func (c *credentials) loadFiles() (err error) {
 func (c *credentials) inheritCredentials(previous *credentials) {
 	previous.mutex.Lock()
 	defer previous.mutex.Unlock()
-	c.initialTokens, c.namespaces, c.tlsError, c.tokensError = previous.acceptedTokens, previous.namespaces, previous.tlsError, previous.tokensError
+	c.initialTokens, c.namespaces, c.tlsError, c.tokensError = *previous.acceptedTokens.Load(), previous.namespaces, previous.tlsError, previous.tokensError
 	c.tls.Store(previous.tls.Load())
 	c.problems.Store(previous.problems.Load())
 }
@@ -98,17 +102,28 @@ func (c *credentials) readTokens() ([]api.Token, error) {
 }
 
 // bindInitialTokens requires the lock of the data directory, which has the file at path.
-func (c *credentials) bindInitialTokens(path string) error {
-	if len(c.initialTokens) == 0 {
-		return nil
-	}
-	if c.acceptedTokens = c.initialTokens; c.namespaces == nil {
+func (c *credentials) bindInitialTokens(path string, getClusterVersion func() protocol.ClusterVersion) error {
+	if c.getClusterVersion = getClusterVersion; c.namespaces == nil {
 		c.namespaces = openTokenNamespaces(path, c.config.Logger)
 	}
-	if err := c.namespaces.bindTokens(c.initialTokens); err != nil {
+	if err := c.acceptTokens(c.initialTokens); err != nil {
 		return fmt.Errorf("tokens-file %s: %w", c.config.TokensFile, err)
 	}
 	return nil
+}
+
+// acceptTokens refuses tokens if one is known to change the namespace of its secret. The map overrides
+// the node's file, which may have a namespace that the node accepted before it joined.
+func (c *credentials) acceptTokens(tokens []api.Token) (err error) {
+	if c.getClusterVersion() >= protocol.ClusterVersion7 {
+		err = checkTokenBindings(c.getClusterBindings(), tokens)
+	} else {
+		err = c.namespaces.bindTokens(tokens)
+	}
+	if err == nil {
+		c.acceptedTokens.Store(&tokens)
+	}
+	return err
 }
 
 func (c *credentials) readCertificates() (*certificates.Loaded, error) {
@@ -149,8 +164,9 @@ func (c *credentials) newPeerTLS() func() (*tls.Config, context.Context) {
 
 // startReloading polls the TLS files until stop is called. Tokens wait for
 // ReloadCredentials, because a partly written list of them can be valid.
-func (c *credentials) startReloading(node protocol.NodeID, replaceTokens func([]api.Token)) (stop func()) {
-	c.node, c.replaceTokens = node, replaceTokens
+func (c *credentials) startReloading(node protocol.NodeID, replaceTokens func([]api.Token), offerBindings func(protocol.TokenBindings)) (stop func()) {
+	c.node, c.replaceTokens, c.offerBindings = node, replaceTokens, offerBindings
+	offerBindings(c.namespaces.listBindings(c.initialTokens))
 	if !c.usesTLS() {
 		return func() {}
 	}
@@ -190,8 +206,8 @@ func (c *credentials) reloadFiles() {
 	}
 	var tokens []api.Token
 	if tokens, c.tokensError = c.readTokens(); len(tokens) > 0 {
-		if c.tokensError = c.namespaces.bindTokens(tokens); c.tokensError == nil {
-			c.acceptedTokens = tokens
+		if c.tokensError = c.acceptTokens(tokens); c.tokensError == nil {
+			c.offerBindings(c.namespaces.listBindings(tokens))
 			c.replaceTokens(tokens)
 			c.config.Logger.Info("reloaded the tokens", "count", len(tokens))
 		}

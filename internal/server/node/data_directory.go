@@ -41,7 +41,7 @@ func (n *Node) openDataDirectory() error {
 	if err := n.identity.loadIdentity(n.info.ID); err != nil {
 		return err
 	}
-	return n.credentials.bindInitialTokens(n.getPath(tokenNamespacesName))
+	return n.credentials.bindInitialTokens(n.getPath(tokenNamespacesName), n.versionMarker.GetVersion)
 }
 
 // checkConversionSpace identifies the first start of an upgrade by the stored format version, which loadIdentity raises.

@@ -46,6 +46,7 @@ func TestDamagedIdentityIsRepaired(t *testing.T) {
 			writeFile(t, config.DataDirectory, name, string(content[:len(content)/2]))
 		}
 		n := &Node{config: config, info: protocol.NodeInfo{ID: testIdentity.Node}}
+		n.credentials.config = &n.config
 		require.NoError(t, n.openDataDirectory())
 		require.NoError(t, n.Stop())
 		return n.identity.identity

@@ -256,6 +256,7 @@ func (n *Node) publishView(view *protocol.View) {
 		return // The node is stopping.
 	}
 	n.transport.SetClusterID(view.Map.ClusterID)
+	n.renewBindingDeadline()
 	// The API must know the cluster ID before any lane answers a call.
 	n.view.Store(view)
 	n.transport.SetView(view)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -47,6 +48,8 @@ type Node struct {
 	lanes      []actor[*lane.Lane]
 	// view is nil until the node has registered.
 	view atomic.Pointer[protocol.View]
+	// bindingDeadline ends the waits of admitTokenBinding.
+	bindingDeadline atomic.Pointer[time.Time]
 
 	// follower is nil without the gateway role.
 	follower atomic.Pointer[standby.Follower]
@@ -83,7 +86,7 @@ func Start(config Config) (*Node, error) {
 		failures:       make(chan error, 1),
 		historyChanges: make(chan error, 1),
 	}
-	n.credentials.config = &n.config
+	n.credentials.config, n.credentials.getClusterBindings = &n.config, n.getTokenBindings
 	for _, runPhase := range []func() error{n.credentials.loadFiles, n.openListeners, n.openDataDirectory, n.startMachines, n.startChecker, n.startServers} {
 		if err := runPhase(); err != nil {
 			return nil, errors.Join(err, n.Stop())

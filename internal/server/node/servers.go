@@ -44,6 +44,7 @@ func (n *Node) startServers() error {
 		GetHistories:      n.getHistories,
 		IsReady:           n.IsReady,
 		Tokens:            n.credentials.initialTokens,
+		AdmitTokenBinding: n.admitTokenBinding,
 		Logger:            n.config.Logger,
 		TLS:               n.credentials.newClientTLS(),
 		Registry:          n.newRegistry(),
@@ -61,7 +62,7 @@ func (n *Node) startServers() error {
 	}
 	server := api.New(config)
 	n.listEndpoints = server.ListEndpoints
-	n.addCleanup(n.credentials.startReloading(n.info.ID, server.ReplaceTokens))
+	n.addCleanup(n.credentials.startReloading(n.info.ID, server.ReplaceTokens, n.offerTokenBindings))
 	config.Registry.MustRegister(prometheus.CollectorFunc(func(sink chan<- prometheus.Metric) {
 		n.credentials.collectMetrics(sink)
 		n.collectConnectionMetrics(sink)

@@ -36,7 +36,7 @@ func (n *Node) startChecker() error {
 
 // takeSnapshot returns the state of the node's machines.
 func (n *Node) takeSnapshot() *health.Snapshot {
-	s := &health.Snapshot{Warnings: n.credentials.listProblems()}
+	s := &health.Snapshot{Warnings: n.credentials.listProblems(), Faults: n.listTokenFaults()}
 	n.addStandbyReport(s)
 	s.Membership = queryActor(s, n.membership, (*membership.Agent).Status)
 	s.Sequencer = queryActor(s, n.sequencer, (*sequencer.Sequencer).Status)

@@ -1,8 +1,9 @@
 package node
 
 import (
-	"errors"
-	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,10 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/server/api"
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 	"github.com/wildgate/tagstore/internal/testing/ports"
 )
 
@@ -144,27 +144,59 @@ func TestSecretKeepsItsNamespaceAcrossRestartsAndRemovals(t *testing.T) {
 	require.NotContains(t, string(stored), testSecret)
 }
 
-func TestKnownBugNewNodeGivesASecretAnotherNamespace(t *testing.T) {
+func TestNewNodeCannotGiveASecretAnotherNamespace(t *testing.T) {
+	t.Parallel()
+	namespaced := testTokenEntry + "  namespace: shop\n"
 	config := NewStandaloneConfig(t.TempDir())
-	config.TokensFile = writeFile(t, t.TempDir(), "tokens.yaml", testTokenEntry)
+	config.TokensFile = writeFile(t, t.TempDir(), "tokens.yaml", namespaced)
 	first, err := StartStandalone(t.Context(), config)
 	require.NoError(t, err)
 	defer func() { require.NoError(t, first.Stop()) }()
-	config.DataDirectory, config.Roles, config.Seeds = t.TempDir(), []string{"gateway"}, []string{string(first.Info().ID)}
-	config.TokensFile = writeFile(t, t.TempDir(), "tokens.yaml", testTokenEntry+"  namespace: shop\n")
-	second, err := Start(config)
-	require.NoError(t, err)
-	defer func() { require.NoError(t, second.Stop()) }()
-	require.Eventually(t, second.IsReady, time.Minute, standalonePollInterval)
-	var result dcb.AppendResult
-	for _, target := range []*Node{first, second} {
-		store, err := client.Connect(t.Context(), client.Config{Endpoints: []string{target.Info().GRPCAddress}, Token: testSecret, DisableDiscovery: true, RetryTimeout: time.Minute})
+	sendAppend := func(target *Node) string {
+		body := strings.NewReader(`{"events":[{"type":"Sold"}],"idempotencyKey":"order-1"}`)
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+target.Info().HTTPAddress+"/v1/append", body)
 		require.NoError(t, err)
-		result, err = store.Append(t.Context(), dcb.AppendRequest{Events: []dcb.Event{{Type: "Sold"}}, IdempotencyKey: "order-1"})
-		require.NoError(t, errors.Join(err, store.Close()))
+		request.Header.Set("Authorization", "Bearer "+testSecret)
+		request.Close = true
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		answer, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		return string(answer)
 	}
-	if result.FirstPosition != 1 {
-		err = fmt.Errorf("the key has committed again at position %d", result.FirstPosition)
+	waitForAnswer := func(target *Node, expected string) {
+		require.Eventually(t, func() bool { return strings.Contains(sendAppend(target), expected) }, time.Minute, standalonePollInterval)
 	}
-	knownbug.Expect(t, "has committed again", err)
+	startGateway := func(tokensFile string) *Node {
+		config.DataDirectory, config.Roles, config.Seeds, config.TokensFile = t.TempDir(), []string{"gateway"}, []string{string(first.Info().ID)}, tokensFile
+		started, err := Start(config)
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, started.Stop()) })
+		require.Contains(t, sendAppend(started), dcb.CodeUnavailable)
+		waitForAnswer(started, `but \"shop\" in the cluster`)
+		return started
+	}
+	waitForAnswer(first, `"firstPosition":1,`)
+	startGateway("")
+	directory := t.TempDir()
+	second := startGateway(writeFile(t, directory, "tokens.yaml", testTokenEntry))
+	require.False(t, second.IsReady())
+	require.Contains(t, second.listTokenFaults()[0].Description, `token "a" changes the namespace of its secret`)
+
+	// The node's own file has the wrong namespace, and must not refuse the correction.
+	writeFile(t, directory, "tokens.yaml", namespaced)
+	second.ReloadCredentials()
+	require.Eventually(t, second.IsReady, time.Minute, standalonePollInterval)
+	waitForAnswer(second, `"firstPosition":1,`)
+	writeFile(t, directory, "tokens.yaml", testTokenEntry)
+	second.ReloadCredentials()
+	require.Contains(t, second.credentials.listProblems()[0].Description, "changes the namespace of its secret")
+}
+
+func TestStoredNamespacesAreOfferedToTheMap(t *testing.T) {
+	path := filepath.Join(t.TempDir(), tokenNamespacesName)
+	require.NoError(t, openTokenNamespaces(path, slog.Default()).bindTokens([]api.Token{{Secret: testSecret, Scope: &api.Scope{Namespace: "shop"}}}))
+	offered := openTokenNamespaces(path, slog.Default()).listBindings([]api.Token{{Secret: testSecret}})
+	require.Equal(t, protocol.TokenBindings{{Digest: api.HashSecret(testSecret), Namespace: "shop"}}, offered)
 }
