@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/wildgate/tagstore/internal/cluster/machine/machinetest"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 const testDeadTimeout = 6 * time.Second
@@ -26,8 +24,9 @@ type fixture struct {
 	changes    []protocol.MapChange
 	// stopped nodes send nothing; stalled nodes report position 0.
 	stopped, stalled map[protocol.NodeID]bool
-	// fullNode reports a full disk.
-	fullNode protocol.NodeID
+	// fullNode reports a full disk, and so do the stalled nodes if areStalledDisksFull is set.
+	fullNode            protocol.NodeID
+	areStalledDisksFull bool
 	// partitionBytes is nil if the partitions are empty. A learner takes its whole size at once.
 	partitionBytes []int64
 	diskBytes      map[protocol.NodeID]int64
@@ -71,7 +70,8 @@ func (f *fixture) applyChange(change protocol.MapChange) {
 }
 
 func (f *fixture) reportProgress(node protocol.Node, durable uint64) {
-	report := &protocol.ProgressReport{Incarnation: node.Incarnation, MapVersion: f.clusterMap.Version, DiskFull: node.ID == f.fullNode, SpareBytes: f.diskBytes[node.ID]}
+	report := &protocol.ProgressReport{Incarnation: node.Incarnation, MapVersion: f.clusterMap.Version, SpareBytes: f.diskBytes[node.ID]}
+	report.DiskFull = node.ID == f.fullNode || f.areStalledDisksFull && f.stalled[node.ID]
 	for index, partition := range f.clusterMap.Partitions {
 		if partition.Learner == node.ID || partition.Outgoing == node.ID || slices.Contains(partition.Replicas, node.ID) {
 			progress := protocol.PartitionProgress{Partition: protocol.PartitionID(index), Durable: durable}
@@ -237,8 +237,9 @@ func TestNewLeaderSwapsInNoLearnerOnTheReportOfAReplicaThatIsBehind(t *testing.T
 }
 
 // drainStalledReplicas restarts the replicas, which then make nothing durable, and drains them onto three other nodes.
-func drainStalledReplicas(t *testing.T) *fixture {
+func drainStalledReplicas(t *testing.T, areDisksFull bool) *fixture {
 	f := newFixture(t, newTestMap(t, 1, 6, 6, 1))
+	f.areStalledDisksFull = areDisksFull
 	f.runFor(time.Second)
 	for _, id := range f.clusterMap.Partitions[0].Replicas {
 		f.stalled[id] = true
@@ -250,15 +251,11 @@ func drainStalledReplicas(t *testing.T) *fixture {
 }
 
 func TestLearnerReplacesReplicasThatHaveRestartedOnAFullDisk(t *testing.T) {
-	require.Positive(t, drainStalledReplicas(t).countMoves(protocol.MoveSwap))
+	require.Positive(t, drainStalledReplicas(t, false).countMoves(protocol.MoveSwap))
 }
 
-func TestKnownBugDrainOfThreeFullReplicasStopsAfterOneSwap(t *testing.T) {
-	var err error
-	if count := drainStalledReplicas(t).countMoves(protocol.MoveSwap); count < ReplicaCount {
-		err = fmt.Errorf("%d of %d replicas are replaced", count, ReplicaCount)
-	}
-	knownbug.Expect(t, "1 of 3 replicas are replaced", err)
+func TestDrainReplacesThreeFullReplicas(t *testing.T) {
+	require.Equal(t, ReplicaCount, drainStalledReplicas(t, true).countMoves(protocol.MoveRelease))
 }
 
 func TestNewLeaderRepairsAPartitionWithTwoLostReplicas(t *testing.T) {

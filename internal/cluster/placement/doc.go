@@ -13,6 +13,8 @@
 //     partition. With dozens of tags per append, a repair doubles a node's data. Without that capacity a partition goes on with two
 //     replicas, and tagstore status names the withheld repair. To repair a whole zone of three, the others need capacity for half
 //     as much data again, plus that margin.
+//   - Once a disk has been full for 30 s, its replicas move to nodes with that capacity, half of them at a time, unless that
+//     narrows their spread. They return when it has the capacity again.
 //   - With default roles at most 48 nodes store, and with divided ones 3 per partition. Beyond 48, a busy gateway writes
 //     through routers. Each of up to 24 groups of storage nodes gets three on idle machines, or else uses its own replicas.
 //   - Further nodes are spares, which send heartbeats, follow the map and may route. They do not slow a failover, and their
@@ -23,6 +25,6 @@
 // # Moves
 //
 // The new replica copies as a learner, one log entry swaps it in, and the old one keeps its data until its successor has
-// applied that entry. It also waits for a majority, unless the other replicas are dead, or down and drained. If the successor
-// is, a majority suffices. A learner with a full disk is replaced.
+// applied that entry. It also waits for a majority, unless the other replicas are dead, or drained and either down or
+// without disk space. If the successor is down and drained, a majority suffices. A learner with a full disk is replaced.
 package placement

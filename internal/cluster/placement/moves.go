@@ -20,6 +20,8 @@ const (
 	// diskFullTimeout is how long a node is no learner after it reported a full
 	// disk. It exceeds the time between two reports of a node without partitions.
 	diskFullTimeout = 10 * time.Second
+	// evacuationDelay is how long the disk of a node stays full before its replicas move away. Reclaiming may free space sooner.
+	evacuationDelay = 30 * time.Second
 )
 
 // catchUpTarget is the position that a learner must reach before deadline.
@@ -32,12 +34,15 @@ type catchUpTarget struct {
 	mapVersion uint64
 }
 
+// fullDisk has the times of the first and the latest of consecutive reports of a full disk.
+type fullDisk struct{ firstReportedAt, lastReportedAt time.Duration }
+
 // movePlanner derives the next steps of replica moves from the map and the
 // progress reports. Its state is soft: a new leader resumes from the map alone.
 type movePlanner struct {
 	progress progressTable
-	// diskFullUntil holds the nodes that cannot be learners, with the expiry of that state.
-	diskFullUntil map[protocol.NodeID]time.Duration
+	// fullDisks holds the nodes that cannot be learners.
+	fullDisks map[protocol.NodeID]fullDisk
 	// targets is indexed by partition.
 	targets []catchUpTarget
 	// targetLayout is the layout that the moves lead to. It is nil until the first review, and valid for the map targetLayoutVersion.
@@ -50,7 +55,7 @@ type movePlanner struct {
 }
 
 func newMovePlanner(m *protocol.ClusterMap) movePlanner {
-	p := movePlanner{progress: progressTable{}, diskFullUntil: map[protocol.NodeID]time.Duration{}, targets: make([]catchUpTarget, len(m.Partitions))}
+	p := movePlanner{progress: progressTable{}, fullDisks: map[protocol.NodeID]fullDisk{}, targets: make([]catchUpTarget, len(m.Partitions))}
 	p.observeMap(m)
 	return p
 }
@@ -79,19 +84,35 @@ func (p *movePlanner) observeProgress(m *protocol.ClusterMap, progress *protocol
 }
 
 func (p *movePlanner) recordFullDisk(id protocol.NodeID, now time.Duration) {
-	p.diskFullUntil[id] = now + diskFullTimeout
+	disk, isKnown := p.fullDisks[id]
+	if disk.lastReportedAt = now; !isKnown {
+		disk.firstReportedAt = now
+	}
+	p.fullDisks[id] = disk
+}
+
+func (p *movePlanner) hasFullDisk(id protocol.NodeID) bool {
+	_, isFull := p.fullDisks[id]
+	return isFull
+}
+
+// needsEvacuation reports whether replicas should leave node id, because its disk stays full. Its storage must
+// report that too, since the sequencer may have another disk.
+func (p *movePlanner) needsEvacuation(id protocol.NodeID) bool {
+	disk := p.fullDisks[id]
+	return p.progress[id].isDiskFull && disk.lastReportedAt-disk.firstReportedAt >= evacuationDelay
 }
 
 func (p *movePlanner) expireFullDisks(now time.Duration) {
-	for id, until := range p.diskFullUntil {
-		if now >= until {
-			delete(p.diskFullUntil, id)
+	for id, disk := range p.fullDisks {
+		if now >= disk.lastReportedAt+diskFullTimeout {
+			delete(p.fullDisks, id)
 		}
 	}
 }
 
 func (p *movePlanner) canLearn(node *protocol.Node) bool {
-	return isEligible(node, protocol.RoleStorage) && p.diskFullUntil[node.ID] == 0 && !p.progress.lacksHeadroom(node.ID)
+	return isEligible(node, protocol.RoleStorage) && !p.hasFullDisk(node.ID) && !p.progress.lacksHeadroom(node.ID)
 }
 
 func (p *movePlanner) planMoves(m *protocol.ClusterMap, now time.Duration) []protocol.Move {
@@ -120,10 +141,10 @@ func (p *movePlanner) planMoves(m *protocol.ClusterMap, now time.Duration) []pro
 	return moves
 }
 
-// isObsolete reports whether a move leads away from the target layout, and neither repairs nor spreads its partition.
+// isObsolete reports whether a move leads away from the target layout, and neither repairs nor spreads its partition, nor leaves a full disk.
 func (p *movePlanner) isObsolete(m *protocol.ClusterMap, id protocol.PartitionID) bool {
 	partition := &m.Partitions[id]
-	return !slices.Contains(p.targetLayout[id], partition.Learner) && !p.newStep(m, int(id), partition.Source, m.FindNode(partition.Learner)).isNeeded()
+	return !slices.Contains(p.targetLayout[id], partition.Learner) && !p.progress[partition.Source].isDiskFull && !p.newStep(m, int(id), partition.Source, m.FindNode(partition.Learner)).isNeeded()
 }
 
 // isBlockingRepair reports whether the move replaces a live replica while a
@@ -145,7 +166,7 @@ func isBlockingRepair(m *protocol.ClusterMap, partition *protocol.Partition) boo
 // replicas are not awaited, because their repair cannot start before the release.
 // The exception is the successor, which holds the replacement copy: without a
 // majority it is awaited until the operator drains it. A node without the storage role counts as dead.
-// A drained replica that is down is not awaited either, if a running successor has all that the outgoing one had.
+// A drained replica that is down or has a full disk is not awaited either, if a running successor has all that the outgoing one had.
 // If that replica is the successor, a majority suffices.
 func (p *movePlanner) canRelease(m *protocol.ClusterMap, id protocol.PartitionID) bool {
 	partition := &m.Partitions[id]
@@ -163,7 +184,7 @@ func (p *movePlanner) canRelease(m *protocol.ClusterMap, id protocol.PartitionID
 			awaitedCount++
 		case isSuccessor:
 			return false
-		case node.Down && node.Draining && isSuccessorUp:
+		case (node.Down || p.progress[replica].isDiskFull) && node.Draining && isSuccessorUp:
 		default:
 			awaitedCount++
 		}

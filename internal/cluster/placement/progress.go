@@ -17,6 +17,7 @@ type nodeProgress struct {
 	partitions  map[protocol.PartitionID]protocol.PartitionProgress
 	// storedBytes is the sum over partitions.
 	spareBytes, storedBytes int64
+	isDiskFull              bool
 }
 
 func hasIncarnation(m *protocol.ClusterMap, id protocol.NodeID, incarnation uint64) bool {
@@ -29,7 +30,7 @@ func (t progressTable) recordReport(m *protocol.ClusterMap, id protocol.NodeID, 
 		return false
 	}
 	recorded := nodeProgress{
-		incarnation: report.Incarnation, mapVersion: report.MapVersion, spareBytes: report.SpareBytes,
+		incarnation: report.Incarnation, mapVersion: report.MapVersion, spareBytes: report.SpareBytes, isDiskFull: report.DiskFull,
 		partitions: make(map[protocol.PartitionID]protocol.PartitionProgress, len(report.Partitions)),
 	}
 	for _, progress := range report.Partitions {

@@ -42,7 +42,8 @@ func (p *movePlanner) newStep(m *protocol.ClusterMap, index int, source protocol
 }
 
 // reviewLayout replaces the target layout if the nodes have changed, and returns the moves to start. Each one repairs a partition, or spreads it further, or
-// brings it nearer to the target layout without narrowing its spread, so the moves end. Repairs come first, and while one lacks space no move merely balances.
+// brings it nearer to the target layout without narrowing its spread, so the moves end.
+// One that leaves a full disk is undone only once that has capacity for it, and for appends. Repairs come first, and while one lacks space no move merely balances.
 func (p *movePlanner) reviewLayout(m *protocol.ClusterMap) (moves []protocol.Move) {
 	if p.targetLayout == nil {
 		p.targetLayout = planLayout(m, getHostLimits(m, getLayout(m)))
@@ -66,6 +67,7 @@ func (p *movePlanner) reviewLayout(m *protocol.ClusterMap) (moves []protocol.Mov
 				isRepairWithheld = isRepairWithheld || isRepairPass
 			case next != nil && (next.isNeeded() || !isRepairWithheld):
 				space.startLearner(next.learner, index)
+				space.leavingCounts[next.source]++
 				moves = append(moves, protocol.Move{
 					Kind: protocol.MoveStart, Partition: protocol.PartitionID(index), Learner: next.learner, Source: next.source, ChangedVersion: partition.ChangedVersion,
 				})
@@ -106,7 +108,11 @@ func findRepair(m *protocol.ClusterMap, replicas []protocol.NodeID) (source prot
 // listSteps returns the allowed moves of a partition to running nodes. While a replica is down, only a repair is allowed.
 func (p *movePlanner) listSteps(m *protocol.ClusterMap, index int, space *spaceTable) (steps []step) {
 	replicas, targetLayout := m.Partitions[index].Replicas, p.targetLayout[index]
-	sources := slices.DeleteFunc(slices.Clone(replicas), func(id protocol.NodeID) bool { return slices.Contains(targetLayout, id) })
+	// At most half of its replicas leave a full disk at a time, since the others may then fit.
+	isEvacuated := func(id protocol.NodeID) bool {
+		return p.needsEvacuation(id) && 2*space.leavingCounts[id] < len(p.progress[id].partitions)
+	}
+	sources := slices.DeleteFunc(slices.Clone(replicas), func(id protocol.NodeID) bool { return slices.Contains(targetLayout, id) && !isEvacuated(id) })
 	if source, isRepair := findRepair(m, replicas); isRepair {
 		sources = []protocol.NodeID{source}
 	} else if slices.ContainsFunc(replicas, func(id protocol.NodeID) bool { return m.FindNode(id).Down }) {
@@ -115,7 +121,7 @@ func (p *movePlanner) listSteps(m *protocol.ClusterMap, index int, space *spaceT
 	for _, source := range sources {
 		for _, id := range slices.Concat(targetLayout, space.listNodesByFreeSpace()) {
 			if learner := m.FindNode(id); isEligible(learner, protocol.RoleStorage) && !slices.Contains(replicas, learner.ID) {
-				if next := p.newStep(m, index, source, learner); next.isNeeded() || next.isInTargetLayout && next.overlapChange == 0 {
+				if next := p.newStep(m, index, source, learner); next.isNeeded() || (next.isInTargetLayout || isEvacuated(source)) && next.overlapChange == 0 {
 					steps = append(steps, next)
 				}
 			}

@@ -24,6 +24,8 @@ type spaceTable struct {
 	copyBytes    []int64
 	learners     map[protocol.NodeID][]int
 	learnerCount int
+	// leavingCounts counts the moves of which a node is the source.
+	leavingCounts map[protocol.NodeID]int
 	// batches holds the learners that this review starts, and reservedBytes sums the copyBytes of the earlier ones.
 	batches       map[protocol.NodeID]copyBatch
 	reservedBytes map[protocol.NodeID]int64
@@ -43,7 +45,7 @@ func (b copyBatch) getBytes() int64 { return min(b.sumBytes, b.sourceBytes) }
 
 func newSpaceTable(m *protocol.ClusterMap, progress progressTable) *spaceTable {
 	t := &spaceTable{
-		progress: progress, partitions: m.Partitions,
+		progress: progress, partitions: m.Partitions, leavingCounts: map[protocol.NodeID]int{},
 		learners: map[protocol.NodeID][]int{}, batches: map[protocol.NodeID]copyBatch{}, reservedBytes: map[protocol.NodeID]int64{},
 	}
 	for index, partition := range m.Partitions {
@@ -55,6 +57,7 @@ func newSpaceTable(m *protocol.ClusterMap, progress progressTable) *spaceTable {
 		}
 		if t.copyBytes = append(t.copyBytes, copyBytes); partition.Learner != "" {
 			t.addLearner(partition.Learner, index)
+			t.leavingCounts[partition.Source]++
 			t.reservedBytes[partition.Learner] += max(copyBytes, 0)
 		}
 	}

@@ -187,7 +187,7 @@ func getMembership(m *protocol.ClusterMap, id protocol.NodeID) int {
 // A node that reports a full disk becomes one only if there is no other candidate, which it could block as a learner.
 // That report starts while the replica still has two segments free, so the Raft log may still fit.
 func (c *Controller) MarkUnreachableNodes(m *protocol.ClusterMap) *protocol.ClusterMap {
-	if len(c.relayedSince)+len(c.planner.diskFullUntil) == 0 {
+	if len(c.relayedSince)+len(c.planner.fullDisks) == 0 {
 		return m
 	}
 	marked := cloneMap(m, m.Version)
@@ -201,11 +201,11 @@ func (c *Controller) MarkUnreachableNodes(m *protocol.ClusterMap) *protocol.Clus
 		}
 	}
 	if !slices.ContainsFunc(marked.Nodes, func(node protocol.Node) bool {
-		return isEligible(&node, protocol.RoleSequencer) && c.planner.diskFullUntil[node.ID] == 0 && getMembership(m, node.ID) != membershipVoter
+		return isEligible(&node, protocol.RoleSequencer) && !c.planner.hasFullDisk(node.ID) && getMembership(m, node.ID) != membershipVoter
 	}) {
 		return marked
 	}
-	for id := range c.planner.diskFullUntil {
+	for id := range c.planner.fullDisks {
 		if node := marked.FindNode(id); node != nil && getMembership(m, id) != membershipVoter {
 			node.Down, node.Dead = true, true
 		}
