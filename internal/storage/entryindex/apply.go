@@ -132,7 +132,9 @@ func (x *Index) addWideEvent(event *Event) {
 		return
 	}
 	// The positions of the shared shard count its lists, because partitions that catch up add old events.
-	x.advanceMemtable(lists, listPosition)
+	if x.advanceMemtable(lists, listPosition); event.Position <= x.config.ReplayThrough {
+		lists.lastReplayedList = listPosition
+	}
 	name := computePositionName(event.Position)
 	e := x.addEntry(lists, name, entryDetail+len(event.Tags)*shortTagBytes)
 	e.storeKeyFields(name, listPosition, 0, 0)

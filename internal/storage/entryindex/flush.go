@@ -27,17 +27,19 @@ type flush struct {
 	// entries is the memtable's arena, followed by the saved totals.
 	entries arena
 	kinds   []kind
+	// storedLists may be nil.
+	storedLists *storedListFilter
 }
 
 // writeFlush advances totals, and saves those that are due in the run.
-func (d *shardDirectory) writeFlush(m *memtable, totals []cachedTotal, blockBytes int, buffers *jobBuffers) (*run, *routingTable, error) {
+func (d *shardDirectory) writeFlush(m *memtable, totals []cachedTotal, storedLists *storedListFilter, blockBytes int, buffers *jobBuffers) (*run, *routingTable, error) {
 	if m.after == 0 {
 		// A failed or a concurrent flush may have created the parent without syncing it.
 		if err := durablefs.CreateRootDirectory(d.fs, d.path); err != nil {
 			return nil, nil, err
 		}
 	}
-	f := &flush{jobBuffers: buffers, entries: m.forkArena()}
+	f := &flush{jobBuffers: buffers, entries: m.forkArena(), storedLists: storedLists}
 	advanceTotals(totals, m, &f.entries)
 	header := runHeader{base: m.base, types: slices.SortedFunc(slices.Values(m.types), compareNames)}
 	f.kinds = header.mapKinds(m.types)
@@ -108,11 +110,36 @@ func (f *flush) writeTerms(w *runWriter) error {
 			prefetchSpan(f.entries.getEntry(address(order[index+flushLookahead])), 0)
 		}
 		if index+1 == len(order) || order[index+1]>>32 != element>>32 {
-			f.writeHashGroup(w, order[start:index+1])
-			start = index + 1
+			group := order[start : index+1]
+			if start = index + 1; f.storedLists != nil {
+				var err error
+				if group, err = f.removeStoredLists(group); err != nil {
+					return err
+				}
+			}
+			f.writeHashGroup(w, group)
 		}
 	}
 	return nil
+}
+
+// removeStoredLists takes the tag lists of one hash. Only the newest of a name counts, so all of that name go with it.
+func (f *flush) removeStoredLists(group []uint64) ([]uint64, error) {
+	for index := 0; index < len(group); index++ {
+		term := f.getTerm(group[index])
+		hasTerm := func(element uint64) bool { return f.getTerm(element) == term }
+		if slices.ContainsFunc(group[index+1:], hasTerm) {
+			continue
+		}
+		if isStored, err := f.storedLists.isStored(f.entries.getEntry(address(group[index]))); err != nil {
+			return nil, err
+		} else if isStored {
+			laterCount := len(group) - index - 1
+			group = slices.DeleteFunc(group, hasTerm)
+			index = len(group) - laterCount - 1
+		}
+	}
+	return group, nil
 }
 
 // writeHashGroup writes the entries of one hash. They are nearly always one term.

@@ -43,6 +43,8 @@ type Config struct {
 	// GetStamp, if set, is called on any goroutine for each new file. A file whose stamp HasStamp rejects during Open is damage.
 	GetStamp func() Stamp
 	HasStamp func(Stamp) bool
+	// ReplayThrough is the highest position that an earlier process may have applied. The tag lists up to it are stored only if no run has them.
+	ReplayThrough uint64
 	// MemoryBytes bounds the memtables and caches of all partitions together.
 	MemoryBytes int64
 	// StaggerOffset differs between nodes, so that the replicas of a partition flush and merge at different times.

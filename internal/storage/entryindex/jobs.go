@@ -203,9 +203,9 @@ func (x *Index) freezeMemtable(s *shard) {
 func (x *Index) newFlushJob(s *shard) *Job {
 	var output *run
 	var table *routingTable
-	m, totals, blockBytes := s.frozen, s.frozenTotals, x.config.BlockBytes
+	m, totals, storedLists, blockBytes := s.frozen, s.frozenTotals, x.newStoredListFilter(s), x.config.BlockBytes
 	return x.newJob(jobFlush, s, func(buffers *jobBuffers) (err error) {
-		output, table, err = s.directory.writeFlush(m, totals, blockBytes, buffers)
+		output, table, err = s.directory.writeFlush(m, totals, storedLists, blockBytes, buffers)
 		return err
 	}, func() {
 		s.runs, s.tables, s.frozenTotals = append(s.runs, output), append(s.tables, table), nil
@@ -378,7 +378,7 @@ func (x *Index) startRemoval(s *shard) *Job {
 			return s.directory.removeDirectory()
 		}, func() { s.dropped = s.dropped[droppedCount:] })
 	}
-	if len(s.retired) == 0 || s.isPending[jobScrub] {
+	if len(s.retired) == 0 || s.isPending[jobScrub] || s.isPending[jobFlush] && s.frozen.lastReplayedList > 0 {
 		return nil
 	}
 	files, s.retired = s.retired, nil

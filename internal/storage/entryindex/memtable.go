@@ -21,6 +21,8 @@ type memtable struct {
 	base     Match
 	// lastTagList is the position of the shared shard that the wide events need.
 	lastTagList uint64
+	// lastReplayedList is the position of the last tag list in this memtable that a run may already have, or 0.
+	lastReplayedList uint64
 	// startBytes is Index.appliedBytes at the first Apply.
 	startBytes uint64
 	lists      listCache

@@ -1,6 +1,9 @@
 package entryindex
 
-import "encoding/binary"
+import (
+	"bytes"
+	"encoding/binary"
+)
 
 // A posting holds the other tags of its event, so that a query with several tags needs nothing else.
 // That would be quadratic for a wide event, which has more than maxNarrowTags. Its postings hold only a
@@ -90,4 +93,37 @@ func (x *searcher) findRecentTagList(name Fingerprint) otherTags {
 		}
 	}
 	return nil
+}
+
+// storedListFilter finds the tag lists of a memtable that the runs before it already have. A start applies all events
+// above the runs of their partitions again, although their lists were flushed earlier.
+type storedListFilter struct {
+	searcher
+	// lastPosition is memtable.lastReplayedList.
+	lastPosition uint64
+}
+
+// newStoredListFilter returns nil unless the frozen memtable of s has replayed lists. The files of s must stay until its last use.
+func (x *Index) newStoredListFilter(s *shard) *storedListFilter {
+	if s.frozen.lastReplayedList == 0 {
+		return nil
+	}
+	filter := &storedListFilter{lastPosition: s.frozen.lastReplayedList}
+	x.initializeSearcher(&filter.searcher)
+	filter.tagListRuns = s.getSnapshot()
+	return filter
+}
+
+// isStored compares the content too: after a forced recovery, the position of a list may have another event.
+func (f *storedListFilter) isStored(list entry) (bool, error) {
+	if list.getPosition() > f.lastPosition {
+		return false, nil
+	}
+	// The names ascend, so only the latest pages are needed again.
+	const maxKeptPages = 32
+	if len(f.misses) >= maxKeptPages {
+		f.misses = f.misses[:0]
+	}
+	stored, isFound, err := f.findInRuns(f.tagListRuns, list.getName(), kindTagList)
+	return isFound && bytes.Equal(stored.detail, list[entryDetail:list.getSize()]), err
 }

@@ -113,6 +113,7 @@ func (f *fixture) crashAndReopen() {
 		f.finishReader(0)
 	}
 	drawSizes(f.random, &f.config)
+	f.config.ReplayThrough = f.head
 	recovered := f.openAfterCrash(f.config.FS.(*vfs.MemFS), drawElement(f.random, 0, 50, 100))
 	f.index.Close()
 	for len(f.jobs) > 0 {
