@@ -176,18 +176,35 @@ func (d *directory) restoreSpan(found foundSpan) protocol.PartitionSet {
 
 // restoreFallbackSpan adds a replayed span that counts only where no present chain does. It reports false, and adds nothing, if those cover it.
 func (d *directory) restoreFallbackSpan(found foundSpan) bool {
-	countPositions := func(positions positionRange) uint64 {
-		return uint64(len(listPartitions(positions.partitions))) * (positions.through - positions.after)
+	if d.coversRange(found.positionRange) {
+		return false
 	}
-	uncoveredCount := countPositions(found.positionRange)
-	for _, covered := range d.listSections(found.partitions, found.after, found.through) {
+	d.chains = slices.Insert(d.chains, 0, newChain(found.partitions, found.after))
+	d.addReplayedSpan(d.chains[0], found)
+	return true
+}
+
+// coversRange reports whether the chains have all of positions.
+func (d *directory) coversRange(positions positionRange) bool {
+	countPositions := func(counted positionRange) uint64 {
+		return uint64(len(listPartitions(counted.partitions))) * (counted.through - counted.after)
+	}
+	uncoveredCount := countPositions(positions)
+	for _, covered := range d.listSections(positions.partitions, positions.after, positions.through) {
 		uncoveredCount -= countPositions(covered.positionRange)
 	}
-	if uncoveredCount > 0 {
-		d.chains = slices.Insert(d.chains, 0, newChain(found.partitions, found.after))
-		d.addReplayedSpan(d.chains[0], found)
+	return uncoveredCount == 0
+}
+
+// dropSupersededChains removes each chain with a part of positions that later ones cover entirely, unless it may still get a span.
+func (d *directory) dropSupersededChains(positions positionRange) {
+	for index := len(d.chains) - 2; index >= 0; index-- {
+		h, later := d.chains[index], directory{chains: d.chains[index+1:]}
+		if h.intersects(positions) && !slices.Contains(d.unlogged, h) && !slices.ContainsFunc(d.groups, func(g *group) bool { return g.chain == h }) &&
+			later.coversRange(positionRange{h.open.partitions, h.after, h.open.through}) {
+			d.chains = slices.Delete(d.chains, index, index+1)
+		}
 	}
-	return uncoveredCount > 0
 }
 
 func (d *directory) addReplayedSpan(h *chain, found foundSpan) {

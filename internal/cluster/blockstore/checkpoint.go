@@ -89,7 +89,12 @@ func (k *checkpointer) isOutdated() bool { return k.isCheckpointRequested || k.i
 
 // advanceCheckpoint takes none while a span is open, because that may refer to blocks that have left the prepared table.
 func (k *checkpointer) advanceCheckpoint(isSpanClosed bool) {
-	isDue := k.isCheckpointRequested || isSpanClosed && k.log.GetEnd() >= k.durable.logEnd+uint64(min(k.config.SegmentBytes, k.config.CoreCount*checkpointBytesPerCore))
+	// Refused appends extend the log without any span. The addresses that a start has skipped count only with one.
+	previousEnd := k.durable.logEnd
+	if !isSpanClosed {
+		previousEnd = max(previousEnd, k.log.GetStartAddress())
+	}
+	isDue := k.isCheckpointRequested || k.log.GetEnd() >= previousEnd+uint64(min(k.config.SegmentBytes, k.config.CoreCount*checkpointBytesPerCore))
 	if isDue && k.next == nil && len(k.directory.unlogged) == 0 && k.env.Now() >= k.retryAt {
 		k.next = &checkpoint{
 			replayFrom: k.prepared.getFirstAddress(), logEnd: k.log.GetEnd(), chains: k.directory.listChains(), history: k.history.point, lineage: k.directory.lineage.listMarks(),

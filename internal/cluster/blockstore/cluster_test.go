@@ -124,7 +124,7 @@ type testCluster struct {
 
 func newTestCluster(t *testing.T, seed uint64) *testCluster {
 	c := &testCluster{t: t, random: rand.New(rand.NewPCG(seed, 1)), expectations: map[uint64]func(protocol.Message){}, probes: map[string]int{}}
-	c.clusterMap = &protocol.ClusterMap{ClusterID: 1, Hasher: protocol.Hasher{PartitionCount: partitionCount}, Voters: []protocol.Voter{{Node: "voter"}}}
+	c.clusterMap = &protocol.ClusterMap{ClusterID: 1, ClusterVersion: segmentMergeVersion, Hasher: protocol.Hasher{PartitionCount: partitionCount}, Voters: []protocol.Voter{{Node: "voter"}}}
 	c.config, c.leaders = Config{MemoryBytes: 128 << 10, SegmentBytes: 64 << 10, PageSpanCount: 4, MaxShortRead: 8}, protocol.LeaderSpans{{Nonce: 1}}
 	ids := []protocol.NodeID{"a", "b", "c"}
 	c.clusterMap.Partitions = []protocol.Partition{{Replicas: ids}, {Replicas: ids}, {Replicas: ids}, {Replicas: []protocol.NodeID{"d"}}}

@@ -32,6 +32,7 @@
 //	replica/blocks-<cluster ID>-v1/
 //	    log/<address>.frames               a segment of 8 to 64 MiB, by `memory`, as it was written
 //	    log/<address>.<n>-<hash>.compact   that segment after n rewrites; the highest n is used
+//	    log/<address>.<n>-<hash>-<last>.compact   the same, and it supersedes all segments through the address last
 //	    checkpoint                         where replay starts, the directory, and the size of each segment
 //	    index/                             the index, which the log can rebuild
 //	    reserve                            16 MiB for a full disk
@@ -173,11 +174,14 @@
 // a sealed segment with a file without them, in which all else keeps its address. It keeps what the durable checkpoint refers
 // to, needs space for one segment, and survives a crash at any point.
 //
-//   - The checkpoint has passed a segment. Segments: that one. Rewritten if: its spans show a quarter of garbage.
+//   - The checkpoint has passed a segment. Segments: that one, one per second unless most of it is garbage. Rewritten if: its
+//     spans show a quarter of garbage.
 //   - A partition has left. Segments: all, one per second, also across restarts. Rewritten if: a quarter is garbage.
 //   - A repair has ended. Segments: the damaged one. Rewritten if: it has damage, or a quarter of garbage.
 //   - An erasure, and ahead of one while the node is quiet. Segments: those since the last such pass. Rewritten if: it has any
 //     garbage.
+//   - Such a pass has left small segments, at cluster version 7. Segments: adjacent ones with at most the addresses of a full
+//     one, which become one file. Rewritten if: no further one can join, or the first has at most twice the addresses of the others.
 //
 // The segments that a start has replayed wait until the node has caught up. A rewrite evicts its segment from the log's tail in
 // memory, so the work ahead of an erasure leaves those segments until 10 s after the latest read.

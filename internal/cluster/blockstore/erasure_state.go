@@ -84,15 +84,15 @@ func (s *erasureState) addTombstones(block *format.Columns, rows []committedRow)
 	s.waiting = s.waiting.addTargets(targets)
 }
 
-// findRevertedSegment returns the first segment whose file may precede a purge: k lists a later generation of it, or none.
-func (k *checkpoint) findRevertedSegment(log *recordlog.Log) (base uint64, found bool) {
+// listRevertedSegments returns the segments whose files may precede a purge or a merge: k lists a later generation of each, or none.
+func (k *checkpoint) listRevertedSegments(log *recordlog.Log) (bases []uint64) {
 	for _, present := range log.ListSegmentSizes() {
 		index, isListed := slices.BinarySearchFunc(k.segments, present.Base, compareSegmentBase)
 		if present.Base < k.logEnd && (!isListed || present.Generation < k.segments[index].Generation) {
-			return present.Base, true
+			bases = append(bases, present.Base)
 		}
 	}
-	return 0, false
+	return bases
 }
 
 // repeatPurge takes the start of a segment whose file has been put back, and so may have the rows that a purge has removed.

@@ -14,7 +14,6 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/storage/format"
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 	"github.com/wildgate/tagstore/internal/testing/residue"
 )
 
@@ -381,23 +380,4 @@ func TestMergeSkipsARemovedCopyOfACommittedRow(t *testing.T) {
 	merged, err := filter.mergeReplies([]*protocol.SpanReply{{Covered: 2, Commits: protocol.EncodeCommits(commits...), Blocks: []format.Block{first, buildBlock(2)}}})
 	require.NoError(t, err)
 	require.Equal(t, commits, merged.Commits.Decode())
-}
-
-func TestLogFilesFollowTheDataAndNotTheNumberOfErasures(t *testing.T) {
-	const roundCount = 8
-	c := newErasureCluster(t, 1)
-	c.appendEpochs(2)
-	for c.a.store.erasures.roundCount < roundCount {
-		c.appendTombstones(1)
-		for round := 0; !c.a.store.eraser.isIdle(); round++ {
-			require.Less(t, round, 20000, "an erasure does not end")
-			c.runRound()
-		}
-	}
-	c.runRounds(2000)
-	var checkError error
-	if fileCount := len(c.listSegments(c.a)); fileCount >= roundCount+c.measureLog()/c.config.SegmentBytes {
-		checkError = fmt.Errorf("each erasure has added a file: %d files hold %d bytes", fileCount, c.measureLog())
-	}
-	knownbug.Expect(t, "each erasure has added a file", checkError)
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
@@ -161,4 +162,37 @@ func TestNodeThatRestartsOnAFullDiskAnswersReads(t *testing.T) {
 	require.Empty(t, c.a.store.getAcknowledging())
 	c.a.disk.Space = disk.SpaceSufficient
 	c.requireSelfSufficient()
+}
+
+// preallocationFS fails each preallocation with *err, unless that is nil.
+type preallocationFS struct {
+	vfs.FS
+	err *error
+}
+
+type preallocationFile struct {
+	vfs.File
+	err *error
+}
+
+func (f preallocationFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := f.FS.Create(path, category)
+	if err == nil && f.PathBase(path) == reserveName {
+		file = preallocationFile{file, f.err}
+	}
+	return file, err
+}
+
+func (f preallocationFile) Preallocate(int64, int64) error { return *f.err }
+
+func TestFailedPreallocationOfTheReserveIsRepeated(t *testing.T) {
+	for _, finalError := range []error{nil, syscall.EOPNOTSUPP} {
+		c, err := newFaultCluster(t, 1, 3), error(syscall.ENOSPC)
+		c.a.wrapFS = func(fs vfs.FS) vfs.FS { return preallocationFS{fs, &err} }
+		c.restartAfterPowerLoss(0)
+		c.runRounds(500)
+		require.False(t, c.a.store.disk.hasReserve)
+		err = finalError
+		c.runUntil("the preallocation is not repeated", func() bool { return c.a.store.disk.hasReserve })
+	}
 }

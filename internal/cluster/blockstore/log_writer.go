@@ -140,9 +140,9 @@ func (w *logWriter) maintainFiles() {
 		return
 	}
 	if file, err := w.config.FS.Create(w.getPath(reserveName), vfs.WriteCategoryUnspecified); err == nil {
-		// A file system that cannot preallocate has no reserve.
-		_, _ = file.Preallocate(0, int64(w.getMinFreeBytes()/reserveDivisor)), file.Close()
-		w.disk.hasReserve = true
+		// A file system that cannot preallocate has no reserve. After any other error, the next call tries again.
+		err = errors.Join(file.Preallocate(0, int64(w.getMinFreeBytes()/reserveDivisor)), file.Close())
+		w.disk.hasReserve = err == nil || errors.Is(err, errors.ErrUnsupported)
 	}
 }
 

@@ -182,9 +182,13 @@ func (r *reclaimer) advanceReclaiming() {
 			return
 		}
 	}
-	if r.isDue(&r.sweepDueAt, r.getMaintenanceInterval()) {
+	// An only replica requests a checkpoint after each rewrite. The wait for it must not cost an interval.
+	if !r.checkpoints.isOutdated() && r.isDue(&r.sweepDueAt, r.getMaintenanceInterval()) {
 		if r.advanceSweep(); !r.isRunning {
 			r.purgeIfQuiet()
+		}
+		if !r.isRunning {
+			r.mergeSmallSegments()
 		}
 	}
 }
@@ -227,7 +231,7 @@ func (r *reclaimer) advanceSweep() {
 		if _, isReady := r.prepareSegment(r.sweptEnd); !isReady {
 			return
 		}
-	} else if segment.End == r.sweptEnd || segment.End > r.getLimit() || !r.log.IsSealed(r.sweptEnd) || r.checkpoints.isOutdated() {
+	} else if segment.End == r.sweptEnd || segment.End > r.getLimit() || !r.log.IsSealed(r.sweptEnd) {
 		return
 	}
 	_, _, isCompacted := r.log.DescribeSegment(r.sweptEnd)
@@ -252,12 +256,14 @@ const (
 	// reclaimInspected rewrites the segment if that frees enough.
 	reclaimInspected
 	reclaimAll
+	// reclaimMerged is reclaimAll for consecutive segments, which become one.
+	reclaimMerged
 )
 
 // startReclaiming calls finish unless the job must be repeated. Only a purge is repeated after damage.
 func (r *reclaimer) startReclaiming(segment recordlog.AddressRange, mode reclaimMode, finish func()) {
 	stored, generation, log := r.checkpoints.durable, r.generation, r.log.NewSnapshot()
-	edit := &segmentEdit{filter: partitionFilter{r.view.Map.Hasher, r.hosted}, isPurge: mode == reclaimAll}
+	edit := &segmentEdit{filter: partitionFilter{r.view.Map.Hasher, r.hosted}, isPurge: mode >= reclaimAll}
 	var snapshot directory
 	for index := range stored.chains {
 		snapshot.chains = append(snapshot.chains, &stored.chains[index])
@@ -287,7 +293,15 @@ func (r *reclaimer) startReclaiming(segment recordlog.AddressRange, mode reclaim
 			done(nil)
 			return
 		}
-		r.startRewrite(segment.Start, recordlog.Rewrite{Edit: edit.editEntry, IsComplete: edit.isComplete, IsOptional: mode != reclaimAll}, done)
+		// At one segment per interval, refused appends could outpace the sweep. Garbage that does not exceed the live bytes can wait.
+		if mode == reclaimEstimated && 2*liveBytes < fileBytes {
+			r.sweepDueAt = 0
+		}
+		rewrite := recordlog.Rewrite{Edit: edit.editEntry, IsComplete: edit.isComplete, IsOptional: mode < reclaimAll}
+		if mode == reclaimMerged {
+			rewrite.MergeEnd = segment.End
+		}
+		r.startRewrite(segment.Start, rewrite, done)
 	})
 }
 
@@ -331,8 +345,8 @@ func (r *reclaimer) startRewrite(address uint64, rewrite recordlog.Rewrite, done
 		}
 		if path, _, _ := r.log.DescribeSegment(address); path != previousPath {
 			r.env.Probe("blockstore.segment_rewritten")
-			// This spares the next start an audit. See suspectRewrittenSegments.
-			r.isCheckpointRequested = r.isCheckpointRequested || r.selectUnreplicated(r.hosted) != nil
+			// This spares the next start an audit. See restoreStages and suspectRewrittenSegments.
+			r.isCheckpointRequested = r.isCheckpointRequested || rewrite.MergeEnd > 0 || r.selectUnreplicated(r.hosted) != nil
 		}
 		r.env.RunInBackground(func() { err = job.RemoveOriginal() }, func() { finish(err) })
 	})

@@ -280,3 +280,23 @@ func TestPurgeAheadWaitsForTheIndex(t *testing.T) {
 	c.runUntil("the index lags", func() bool { return c.a.store.indexer.lagging == nil })
 	require.True(t, c.mayPurgeAheadAfterQuietInterval())
 }
+
+func TestSweepOfGarbageWaitsForNeitherACommitNorItsInterval(t *testing.T) {
+	c := newFaultCluster(t, 1, 1)
+	c.config.ScrubInterval = 250 * time.Millisecond
+	c.restartAfterPowerLoss(0)
+	c.appendEpochs(1)
+	c.runRounds(200)
+	const segmentCount = 20
+	garbage := make([]byte, c.config.SegmentBytes/2)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(garbage)
+	for range 2 * segmentCount {
+		c.a.store.appendEntry(kindFiller, garbage)
+	}
+	// No commit follows.
+	c.a.store.writer.isRequested = true
+	startedAt := c.now
+	c.runUntil("the garbage is not written", func() bool { return c.a.store.log.GetDurableEnd() == c.a.store.log.GetEnd() })
+	c.runUntil("the garbage stays", func() bool { return c.measureLog() < 3*c.config.SegmentBytes })
+	require.Less(t, c.now-startedAt, segmentCount/4*c.a.store.getMaintenanceInterval())
+}

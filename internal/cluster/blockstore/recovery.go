@@ -67,8 +67,13 @@ func (s *Store) openFiles() error {
 func (s *Store) openLog(stored *checkpoint) (err error) {
 	// The auditor and the searcher try an unreadable block again, so the start does not wait for it.
 	confirmFailure := func(read func() error) (bool, error) { return s.confirmDeviceFailure(0, read) }
-	isForeign := func(base uint64) bool {
-		_, isListed := slices.BinarySearchFunc(stored.segments, base, compareSegmentBase)
+	isForeign := func(base uint64, previous recordlog.SegmentSize) bool {
+		index, isListed := slices.BinarySearchFunc(stored.segments, base, compareSegmentBase)
+		// The files from before a merge may stand in for its result.
+		if !isListed && 0 < index && index < len(stored.segments) {
+			merged := stored.segments[index-1]
+			isListed = stored.segments[index].Base-merged.Base <= uint64(s.config.SegmentBytes) && merged.Generation > 0 && (previous.Base != merged.Base || previous.Generation < merged.Generation)
+		}
 		return !isListed && base < min(stored.logEnd, stored.searchFrom) && !slices.Contains(stored.missingBases, base)
 	}
 	s.log, err = recordlog.Open(recordlog.Config{
@@ -115,6 +120,10 @@ func (s *Store) restoreStages(stored *checkpoint) error {
 			s.repairer.missingBases = slices.Insert(s.repairer.missingBases, offset, size.Base)
 		}
 		s.repairer.addSuspect(addresses)
+	}
+	// A file from before a merge lacks the later segments.
+	for _, base := range stored.listRevertedSegments(s.log) {
+		s.repairer.addSuspect(s.log.FindSegment(base))
 	}
 	s.suspectRewrittenSegments(stored)
 	return nil
@@ -167,6 +176,9 @@ func (s *Store) readCheckpoint() (*checkpoint, error) {
 func (s *Store) openIndex() error {
 	config := s.newIndexConfig()
 	config.GetStamp, config.HasStamp = s.directory.lineage.getStamp, s.directory.lineage.hasStamp
+	for _, positions := range s.directory.partitions {
+		config.ReplayThrough = max(config.ReplayThrough, positions.logged)
+	}
 	var index *entryindex.Index
 	isUnreadable, err := s.confirmDeviceFailure(deviceFailureTimeout, func() (err error) {
 		if index, err = entryindex.Open(config); err == nil {

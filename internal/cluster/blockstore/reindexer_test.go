@@ -61,3 +61,30 @@ func TestConcurrentReindexStepsMayStartInsideAppends(t *testing.T) {
 		})
 	}
 }
+
+func TestRestartsStoreNoTagListAgain(t *testing.T) {
+	c := newFaultCluster(t, 1, 3)
+	c.config.Index.MemoryBytes = 64 << 20
+	c.restartAfterPowerLoss(0)
+	c.editAppend = func(drawn *modelAppend) {
+		for index := range drawn.events {
+			for range 8 {
+				drawn.events[index].tags = append(drawn.events[index].tags, format.Fingerprint{Low: c.random.Uint64()})
+			}
+		}
+	}
+	c.appendEpochs(60)
+	c.runRounds(200)
+	var listBytes []uint64
+	for range 3 {
+		c.restartAfterPowerLoss(0)
+		c.runUntil("the index lags", func() bool { return c.a.store.indexer.lagging == nil })
+		// The shard of the tag lists follows those of the partitions.
+		index := c.a.store.indexer.index
+		listCount := index.GetAppliedPosition(partitionCount)
+		index.RequestFlushThrough(partitionCount, listCount)
+		c.runUntil("the tag lists are not flushed", func() bool { return index.GetFlushedPosition(partitionCount) == listCount })
+		listBytes = append(listBytes, index.GetPartitionBytes(partitionCount))
+	}
+	require.Less(t, listBytes[2], listBytes[0]*11/10)
+}

@@ -97,14 +97,15 @@ func (r *logReplay) replaySpan(logged *span, found foundSpan, extent logExtent) 
 // replayErasures applies the tombstones of the replayed blocks, or of the whole log if a segment has been reverted.
 func (r *logReplay) replayErasures() error {
 	s := r.store
-	base, isReverted := r.stored.findRevertedSegment(s.log)
+	reverted := r.stored.listRevertedSegments(s.log)
+	isReverted := len(reverted) > 0
 	if isReverted {
-		s.reclaimer.purgedEnd = min(s.reclaimer.purgedEnd, base)
+		s.reclaimer.purgedEnd = min(s.reclaimer.purgedEnd, reverted[0])
 		s.erasures.purgedVersion = 0
 	}
 	if isReverted = isReverted && r.stored.erasures.lastTombstone > 0; isReverted {
 		s.env.Probe("blockstore.segment_reverted")
-		s.env.Logger().Warn("a segment may be older than an erasure, so all erasures are repeated", "address", base)
+		s.env.Logger().Warn("a segment may be older than an erasure, so all erasures are repeated", "address", reverted[0])
 		// The first segments may be missing.
 		r.tombstoneAddresses = s.log.ListSegments()
 		r.tombstoneAddresses[0].Start = 0

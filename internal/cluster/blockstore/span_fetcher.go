@@ -247,4 +247,5 @@ func (f *spanFetcher) replacePiece(partitions protocol.PartitionSet, piece *prot
 		commits = commits[len(f.applier.addRun(target, block, rowIndex, commits)):]
 	}
 	f.applier.directory.advanceChain(target, piece.Covered)
+	f.applier.directory.dropSupersededChains(positionRange{partitions, piece.After, piece.Covered})
 }

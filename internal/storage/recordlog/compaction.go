@@ -43,6 +43,8 @@ type Compaction struct {
 	target       *segment
 	sourceSuffix string
 	sourceBytes  int64
+	// sources is nil unless the job is a merge. It starts with target.
+	sources []mergeSource
 	// garbage is found with rewrite.Edit.
 	garbage []span
 	rewrite Rewrite
@@ -53,8 +55,8 @@ type Compaction struct {
 	outputBytes  int64
 	// lossCount is that of target before the job read it.
 	lossCount int64
-	// replaced is the reader of the original file, if it had one.
-	replaced *segmentFile
+	// replaced has the readers of the original files, or nil for one without a reader.
+	replaced []*segmentFile
 	err      error
 }
 
@@ -63,6 +65,10 @@ func (c *Compaction) Run() { c.err = c.rewriteSegment() }
 
 func (c *Compaction) rewriteSegment() (err error) {
 	c.segments.updateSegment(c.target.base, func(target *segment) { c.lossCount = target.lossCount })
+	if c.sources != nil {
+		return c.mergeSegments()
+	}
+	lastAddress := parseLastAddress(c.target.base, c.sourceSuffix)
 	// Read-ahead would queue megabytes before the log's writes.
 	source, err := c.segments.openFile(c.target.base, c.sourceSuffix, vfs.RandomReadsOption)
 	if err != nil {
@@ -70,8 +76,7 @@ func (c *Compaction) rewriteSegment() (err error) {
 			return classifyReadError(err)
 		}
 		c.isComplete = true
-		c.outputSuffix, c.outputBytes, err = c.segments.writeCompactedFile(c.target.base, parseGeneration(c.sourceSuffix)+1, nil, nil)
-		return err
+		return c.writeOutput(nil, lastAddress)
 	}
 	buffer := segmentBuffers.Get().(*[]byte)
 	defer segmentBuffers.Put(buffer)
@@ -92,11 +97,16 @@ func (c *Compaction) rewriteSegment() (err error) {
 	if loss != nil && !c.isComplete {
 		return classifyReadError(loss)
 	}
-	content, omissions, err := removeGarbage(*buffer, c.garbage)
+	return c.writeOutput(*buffer, lastAddress)
+}
+
+// writeOutput overwrites data.
+func (c *Compaction) writeOutput(data []byte, lastAddress uint64) error {
+	content, omissions, err := removeGarbage(data, c.garbage)
 	if err != nil {
 		return err
 	}
-	c.outputSuffix, c.outputBytes, err = c.segments.writeCompactedFile(c.target.base, parseGeneration(c.sourceSuffix)+1, omissions, content)
+	c.outputSuffix, c.outputBytes, err = c.segments.writeCompactedFile(c.target.base, lastAddress, parseGeneration(c.sourceSuffix)+1, omissions, content)
 	return err
 }
 
@@ -136,19 +146,28 @@ func (l *Log) FinishCompaction(compaction *Compaction) error {
 	if compaction.err != nil || compaction.outputSuffix == "" {
 		return compaction.err
 	}
+	l.evictSegment(compaction.target.base)
+	for _, source := range compaction.sources {
+		l.evictSegment(source.Start)
+	}
 	l.segments.updateSegment(compaction.target.base, func(target *segment) {
 		target.suffix, target.fileBytes = compaction.outputSuffix, compaction.outputBytes
 		target.isAdopted, target.wasIncomplete, target.predatesOpen = false, false, false
 		target.checkedLossCount = max(target.checkedLossCount, compaction.lossCount)
-		compaction.replaced = l.segments.removeReader(target)
+		if compaction.sources != nil {
+			compaction.replaced = l.segments.removeMergedSegments(target)
+		}
+		compaction.replaced = append(compaction.replaced, l.segments.removeReader(target))
 	})
-	l.evictSegment(compaction.target.base)
 	return nil
 }
 
 // RemoveOriginal frees the space of the replaced file. It leaves no other file of the segment, or fails.
 func (c *Compaction) RemoveOriginal() error {
-	if c.replaced.releaseFile(); c.rewrite.IsOptional && !c.isComplete {
+	for _, reader := range c.replaced {
+		reader.releaseFile()
+	}
+	if (c.rewrite.IsOptional || c.sources != nil) && !c.isComplete {
 		return nil
 	}
 	return c.segments.removeSupersededFiles(c.target.base, cmp.Or(c.outputSuffix, c.sourceSuffix), c.isComplete)

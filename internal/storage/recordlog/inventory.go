@@ -39,7 +39,7 @@ func (s *segmentSet) listSizes(durableEnd uint64) (sizes []SegmentSize) {
 }
 
 // CheckSegment takes an element of ListSegmentSizes before a restart. It reports false if the file is missing, may be truncated,
-// or is suspect, and returns the errors that say nothing about the file. The log never removes a segment. It must precede the first Append.
+// or is suspect, and returns the errors that say nothing about the file. A merge since then makes its later segments missing. It must precede the first Append.
 func (l *Log) CheckSegment(expected SegmentSize) (isComplete bool, _ error) {
 	s := l.segments
 	index := s.findIndex(expected.Base)
@@ -96,9 +96,12 @@ func (s *segmentSet) measureFile(base uint64) (fileBytes int64, isComplete bool,
 	target := s.list[s.findIndex(base)]
 	suffix, expectedBytes := target.suffix, target.fileBytes
 	s.mutex.Unlock()
+	if target.base != base {
+		return 0, true, nil // It has been merged.
+	}
 	info, err := s.fs.Stat(s.getPath(base, suffix))
 	s.mutex.Lock()
-	isReplaced := target.suffix != suffix
+	isReplaced := target.suffix != suffix || s.list[s.findIndex(base)] != target
 	s.mutex.Unlock()
 	switch {
 	case isReplaced:
@@ -111,11 +114,13 @@ func (s *segmentSet) measureFile(base uint64) (fileBytes int64, isComplete bool,
 	return info.Size(), info.Size() >= expectedBytes, nil
 }
 
-// updateSegment calls update with the segment base, under mutex. It is safe on any goroutine.
+// updateSegment calls update with the segment base, under mutex, unless a merge has removed it. It is safe on any goroutine.
 func (s *segmentSet) updateSegment(base uint64, update func(*segment)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	update(s.list[s.findIndex(base)])
+	if target := s.list[s.findIndex(base)]; target.base == base {
+		update(target)
+	}
 }
 
 // hasContent reports whether the file extended over its content up to the offset end when it was opened.

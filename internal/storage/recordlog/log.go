@@ -47,10 +47,23 @@ type Config struct {
 	// that was rolled back does not assign the names of its lost segments again.
 	ExtraSkippedBytes uint64
 	// IsForeign, if set, reports the segments that belong to another history of the directory. Their files are neither used nor removed.
-	IsForeign func(base uint64) bool
+	// previous has the Base and the Generation of the used segment before base, or is zero.
+	IsForeign func(base uint64, previous SegmentSize) bool
 	// ConfirmDeviceFailure calls read until it ends without a device error, or until that error counts as permanent,
 	// and returns the last result. Replay skips a permanently unreadable block. If it is nil, Replay fails instead.
 	ConfirmDeviceFailure func(read func() error) (isPermanent bool, err error)
+}
+
+// admitsSegment reports whether the log uses a file of the segment base. previous is the used segment before it, or nil.
+func (c *Config) admitsSegment(base uint64, previous *segment) bool {
+	var size SegmentSize
+	if previous != nil {
+		if previous.supersedes(base) {
+			return false
+		}
+		size = SegmentSize{Base: previous.base, Generation: parseGeneration(previous.suffix)}
+	}
+	return c.IsForeign == nil || !c.IsForeign(base, size)
 }
 
 // chunk is a part of the tail within one segment. Its bytes never change, so
@@ -94,8 +107,10 @@ func Open(config Config, minimumEnd uint64) (*Log, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open record log %s: %w", config.Directory, err)
 	}
+	var previous *segment
 	segments.list = slices.DeleteFunc(segments.list, func(listed *segment) bool {
-		if config.IsForeign == nil || !config.IsForeign(listed.base) {
+		if config.admitsSegment(listed.base, previous) {
+			previous = listed
 			return false
 		}
 		segments.unusedNames = append(segments.unusedNames, config.FS.PathBase(segments.getPath(listed.base, listed.suffix)))

@@ -36,6 +36,9 @@ func (s *segmentSet) acquireSegment(address uint64) (acquiredSegment, error) {
 		if err := s.openReader(target); err != nil {
 			return acquiredSegment{}, err
 		}
+		// A merge may have removed target meanwhile.
+		index = s.findIndex(address)
+		target = s.list[index]
 	}
 	target.reader.referenceCount.Add(1)
 	acquired := acquiredSegment{target.reader, target.base, math.MaxUint64, !target.isCompacted() && index >= len(s.list)-s.recentSegmentCount}
@@ -51,7 +54,7 @@ func (s *segmentSet) openReader(target *segment) error {
 	s.mutex.Unlock()
 	target.openMutex.Lock()
 	defer target.openMutex.Unlock()
-	if s.mutex.Lock(); target.reader != nil {
+	if s.mutex.Lock(); target.reader != nil || s.list[s.findIndex(target.base)] != target {
 		return nil
 	}
 	suffix, generation := target.suffix, target.generation

@@ -122,21 +122,22 @@ func (s *segmentSet) repairsCompactedEntries(base uint64, earlierSuffix, compact
 	return compactedError == nil && earlierError == nil && hasRepair && len(unmatchedLengths) == 0 && earlier.getSegmentBytes() >= compacted.getSegmentBytes()
 }
 
-// removeSupersededFiles removes the files of the segment base but that with usedSuffix. Unless isComplete is set,
-// it keeps and reports a file that may have an intact entry which the used one has neither intact nor omitted.
+// removeSupersededFiles removes the files of the segment base but that with usedSuffix, and of the segments that were merged into it.
+// Unless isComplete is set, it keeps and reports a file that may have an intact entry which the used one has neither intact nor omitted.
 func (s *segmentSet) removeSupersededFiles(base uint64, usedSuffix string, isComplete bool) error {
 	names, err := s.fs.List(s.directory)
 	slices.Sort(names)
+	used := &segment{base: base, suffix: usedSuffix}
 	for _, name := range names {
 		otherBase, suffix, _ := parseFileName(name)
-		if attachedSuffix, _, _ := strings.Cut(suffix, detachedInfix); otherBase == base && suffix != usedSuffix && isSegmentSuffix(attachedSuffix) {
-			err = errors.Join(err, s.removeSupersededFile(base, suffix, usedSuffix, isComplete))
+		if attachedSuffix, _, _ := strings.Cut(suffix, detachedInfix); used.supersedes(otherBase) && (otherBase != base || suffix != usedSuffix) && isSegmentSuffix(attachedSuffix) {
+			err = errors.Join(err, s.removeSupersededFile(otherBase, suffix, used, isComplete))
 		}
 	}
 	return errors.Join(err, durablefs.SyncDirectory(s.fs, s.directory))
 }
 
-func (s *segmentSet) removeSupersededFile(base uint64, suffix, usedSuffix string, isComplete bool) (err error) {
+func (s *segmentSet) removeSupersededFile(base uint64, suffix string, successor *segment, isComplete bool) (err error) {
 	path := s.getPath(base, suffix)
 	if isComplete {
 		return s.fs.Remove(path)
@@ -147,7 +148,7 @@ func (s *segmentSet) removeSupersededFile(base uint64, suffix, usedSuffix string
 		}
 		_, suffix, _ = parseFileName(s.fs.PathBase(path))
 	}
-	used, err := s.openFile(base, usedSuffix)
+	used, err := s.openFile(successor.base, successor.suffix)
 	if err != nil {
 		return err
 	}
@@ -160,7 +161,7 @@ func (s *segmentSet) removeSupersededFile(base uint64, suffix, usedSuffix string
 	isSuperseded := true
 	err = s.codec.scanFile(other, base, func(entry Entry) {
 		data := make([]byte, HeaderBytes+len(entry.Payload))
-		if offset, omittedError := used.translateOffset(entry.Address-base, len(data)); omittedError == nil {
+		if offset, omittedError := used.translateOffset(entry.Address-successor.base, len(data)); omittedError == nil {
 			readError := readFull(used.content, data, offset)
 			_, isValid := s.codec.decodeEntry(entry.Address, data)
 			isSuperseded = isSuperseded && readError == nil && isValid

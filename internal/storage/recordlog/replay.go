@@ -140,7 +140,7 @@ func (r *Reader) ScanSegment(base uint64, visit func(Entry)) error {
 		return classifyReadError(err)
 	}
 	defer acquired.releaseFile()
-	return r.codec.scanFile(acquired.segmentFile, base, visit)
+	return r.codec.scanFile(acquired.segmentFile, acquired.base, visit)
 }
 
 func (c entryCodec) scanFile(source *segmentFile, base uint64, visit func(Entry)) error {

@@ -16,9 +16,13 @@ func (l *Log) AdoptSegments(names []string) (bases []uint64) {
 	defer s.mutex.Unlock()
 	for _, name := range slices.SortedFunc(slices.Values(names), compareFileNames) {
 		base, suffix, err := parseFileName(name)
-		previous := s.findIndex(base)
-		if err != nil || !isSegmentSuffix(suffix) || previous >= 0 && (s.list[previous].base == base || s.list[previous].end > base) ||
-			l.config.IsForeign != nil && l.config.IsForeign(base) {
+		var previous *segment
+		index := s.findIndex(base)
+		if index >= 0 {
+			previous = s.list[index]
+		}
+		// Only Open lets a merged file replace the segments that it holds.
+		if err != nil || !isSegmentSuffix(suffix) || previous != nil && previous.end > base || !l.config.admitsSegment(base, previous) || s.findIndex(parseLastAddress(base, suffix)) > index {
 			continue
 		}
 		if base >= l.startAddress {
@@ -28,7 +32,7 @@ func (l *Log) AdoptSegments(names []string) (bases []uint64) {
 			l.continueAbove(base)
 		}
 		bases = append(bases, base)
-		s.list = slices.Insert(s.list, previous+1, &segment{base: base, suffix: suffix, isAdopted: true})
+		s.list = slices.Insert(s.list, index+1, &segment{base: base, suffix: suffix, isAdopted: true})
 	}
 	return bases
 }

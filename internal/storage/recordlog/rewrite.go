@@ -19,6 +19,9 @@ type Rewrite struct {
 	IsComplete func() bool
 	// IsOptional spares the write unless IsComplete holds, and either damage goes or a quarter of the bytes.
 	IsOptional bool
+	// MergeEnd, unless 0, is the end of a later sealed segment, at most Config.SegmentBytes away. If IsComplete holds, one file replaces
+	// all segments up to it, and otherwise nothing changes. A binary without cluster version 7 cannot open that file.
+	MergeEnd uint64
 }
 
 // AddressRange is the addresses [Start, End).
@@ -59,8 +62,8 @@ func (l *Log) getSegmentRange(index int) AddressRange {
 
 // DescribeSegment returns the path and the durable size of the file of the segment with address, or "" if there is none.
 func (l *Log) DescribeSegment(address uint64) (path string, fileBytes int64, isCompacted bool) {
-	if l.segments.findIndex(address) >= 0 {
-		l.segments.updateSegment(address, func(found *segment) {
+	if index := l.segments.findIndex(address); index >= 0 {
+		l.segments.updateSegment(l.segments.list[index].base, func(found *segment) {
 			path, fileBytes, isCompacted = l.segments.getPath(found.base, found.suffix), found.fileBytes, found.isCompacted()
 		})
 	}
@@ -86,7 +89,11 @@ func (l *Log) StartRewrite(address uint64, rewrite Rewrite) *Compaction {
 	target := l.segments.list[index]
 	l.segments.mutex.Lock()
 	defer l.segments.mutex.Unlock()
-	return &Compaction{segments: l.segments, target: target, sourceSuffix: target.suffix, sourceBytes: target.fileBytes, rewrite: rewrite}
+	job := &Compaction{segments: l.segments, target: target, sourceSuffix: target.suffix, sourceBytes: target.fileBytes, rewrite: rewrite}
+	for ; index < len(l.segments.list) && l.segments.list[index].base < rewrite.MergeEnd; index++ {
+		job.sources = append(job.sources, mergeSource{l.getSegmentRange(index), l.segments.list[index].suffix})
+	}
+	return job
 }
 
 // editSegment applies c.rewrite to data, fills c.garbage, and reports whether the result needs a file.

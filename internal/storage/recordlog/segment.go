@@ -40,8 +40,24 @@ func isSegmentSuffix(suffix string) bool {
 	return isOriginalSuffix(suffix) || isCompactedSuffix(suffix)
 }
 
-func formatCompactedSuffix(generation, contentHash uint64) string {
+// formatCompactedSuffix adds lastAddress if the file holds later segments than that of base.
+func formatCompactedSuffix(base, lastAddress, generation, contentHash uint64) string {
+	if lastAddress > base {
+		return fmt.Sprintf("%d-%016x-%016x.%s", generation, contentHash, lastAddress, compactSuffix)
+	}
 	return fmt.Sprintf("%d-%016x.%s", generation, contentHash, compactSuffix)
+}
+
+// parseLastAddress returns the last address of the segments that were merged into the file, or base.
+func parseLastAddress(base uint64, suffix string) uint64 {
+	fields, _, _ := strings.Cut(suffix, ".")
+	_, fields, _ = strings.Cut(fields, "-")
+	if _, digits, isMerged := strings.Cut(fields, "-"); isMerged {
+		if lastAddress, err := strconv.ParseUint(digits, 16, 64); err == nil {
+			return max(base, lastAddress)
+		}
+	}
+	return base
 }
 
 // parseGeneration orders the files of one segment. The highest is used.

@@ -184,7 +184,7 @@ func decodeFields(encoded []byte, fields ...any) error {
 }
 
 // writeCompactedFile overwrites content.
-func (s *segmentSet) writeCompactedFile(base, generation uint64, omissions []omission, content []byte) (suffix string, fileBytes int64, err error) {
+func (s *segmentSet) writeCompactedFile(base, lastAddress, generation uint64, omissions []omission, content []byte) (suffix string, fileBytes int64, err error) {
 	header := tableHeader{OmissionCount: uint32(len(omissions)), ContentBytes: uint32(len(content))}
 	stored, ends := compressInPlace(content)
 	var table []byte
@@ -196,7 +196,7 @@ func (s *segmentSet) writeCompactedFile(base, generation uint64, omissions []omi
 	table = encodeLeadingEntry(compressedVersion, table)
 	digest := xxhash.NewWithSeed(xxhash.Sum64(table))
 	_, _ = digest.Write(stored) // It cannot fail.
-	suffix = formatCompactedSuffix(generation, digest.Sum64())
+	suffix = formatCompactedSuffix(base, lastAddress, generation, digest.Sum64())
 	return suffix, int64(len(table) + len(stored)), replaceFile(s.fs, s.getPath(base, suffix), table, stored)
 }
 
