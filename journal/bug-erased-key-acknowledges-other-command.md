@@ -8,24 +8,28 @@ A related lead proved true: once an earlier event of its fold was erased, a retr
 **Cause.** An erasure removes the command hash, and the clients took a missing hash for a matching one. The store still has a keyed digest of the events.
 
 **Fix.** An erased receipt takes the path of a receipt with another hash: the command is replayed on the log before the commit, and the store compares the events.
-A replay proves a difference only if it has seen the states of the commit. So after a difference the client reads the command's folds from the commit on, and looks for the tombstone of an earlier event.
+A replay proves a difference only if it has seen the states of the commit. So after a difference the client reads the command's folds before the commit, and looks for an erased event whose tombstone is not among them.
 
-| Replay | Later erasure in a fold | Answer |
+| Replay | Such an event | Answer |
 |---|---|---|
 | Equal events | Any | Duplicate |
 | Other events, or none | No | `idempotency_key_reused` |
-| Equal types, tags, quantities and [remaining data](bug-replay-ignores-intact-data.md), and the commit is erased | Yes | Duplicate. The store compares erased events in the same way after a restore |
-| Anything else | Yes | `outcome_unknown` with the positions, and a message that names the cause |
+| Other events, or none | Yes | `outcome_unknown` with the positions, and a message that names the cause |
+
+**Wrong guesses.**
+
+- That the clients could compare what an erasure leaves. If the commit was erased too, equal types, tags and quantities counted as a duplicate. That [ignored intact data](bug-replay-ignores-intact-data.md),
+  then took the JSON value 1.1 for the stored bytes `1.10`, and always acknowledged a command that differs only in erased data. Two such commands leave the clients the same inputs, so the comparison is deleted.
+- That a later erasure has a tombstone after the commit. `restore --through` can keep the erased event and drop the tombstone, and the retry with a new trace ID got `idempotency_key_reused` again.
 
 **Options that were rejected.**
 
-- The replay alone. The existing tests of all three clients repeat a command whose event has data from an erased fold, and would have got `idempotency_key_reused`.
 - Counting any erased event in a fold as a reason for doubt. One old erasure would make every reuse of a key on that item unknown for good.
-- Keeping a keyed command hash through the erasure. It would be exact, but needs a new row format, helps no key that is already erased, and backups may hold no digest.
+- Keeping a keyed command hash through the erasure. It would be exact, but needs a new row format, helps no key that is already erased, and confirms guesses of the command.
 
-**What remains.** In the third row, a command that differs only in erased data is acknowledged. In the last one the information no longer exists.
 A command whose rule has changed since its commit was erased gets `idempotency_key_reused`, as a plain append in a new form does.
 
-**Tests.** `TestRepeatedKeyAfterErasure`, `erasure.test.ts` (caller and worker), `test_erased_key_acknowledges_only_its_command`.
+**Tests.** `TestRepeatedKeyAfterErasure`, `TestErasureBeforeTheCommitHidesNoReusedKey`, `TestFoldThatIsErasedWithoutATombstoneProvesNoOtherCommand`, `erasure.test.ts` (caller and worker), `test_erasure.py`.
 
-**Cost.** No new request for a first call or an intact receipt with the same hash. A repeated erased key costs a replay. A reused key costs one more read of the folds' events after its commit.
+**Cost.** The same command gets `outcome_unknown` too, if its receipt is erased and its events have data from an erased fold. No new request for a first call or an intact receipt with the same hash.
+A repeated erased key costs a replay, and a reused key a second read of the folds before its commit.

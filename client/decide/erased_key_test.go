@@ -7,7 +7,6 @@ import (
 
 	"github.com/wildgate/tagstore/client/decide"
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 	"github.com/wildgate/tagstore/tagstoretest"
 )
 
@@ -49,7 +48,8 @@ func TestRepeatedKeyAfterErasure(t *testing.T) {
 		"other data":                    {[]string{"Greeted"}, greeting{Person: "ada", Text: "bye"}, dcb.CodeIdempotencyKeyReused},
 		"other tag":                     {[]string{"Greeted", "Named"}, greeting{Person: "grace", Text: "hello"}, dcb.CodeIdempotencyKeyReused},
 		"invalid query":                 {[]string{"Greeted"}, greeting{}, dcb.CodeIdempotencyKeyReused},
-		"same command, erased fold":     {[]string{"Greeted", "Named"}, original, isRepeated},
+		"same command, erased fold":     {[]string{"Greeted", "Named"}, original, dcb.CodeOutcomeUnknown},
+		"other data, erased fold":       {[]string{"Greeted", "Named"}, greeting{Person: "ada", Text: "bye"}, dcb.CodeOutcomeUnknown},
 		"other quantity, erased fold":   {[]string{"Greeted", "Named"}, greeting{Person: "ada", Text: "hello", Quantity: 2}, dcb.CodeOutcomeUnknown},
 		"other trace, only fold erased": {[]string{"Named"}, greeting{Person: "ada", Text: "hello"}, dcb.CodeOutcomeUnknown},
 	} {
@@ -84,48 +84,14 @@ func TestRepeatedKeyAfterErasure(t *testing.T) {
 	}
 }
 
-func TestKnownBugOtherDataIsAcknowledgedAfterTheCommitAndItsFoldAreErased(t *testing.T) {
+func TestErasureBeforeTheCommitHidesNoReusedKey(t *testing.T) {
 	store, ctx := tagstoretest.Start(t).Client, t.Context()
 	_, err := store.Append(ctx, dcb.AppendRequest{Events: []dcb.Event{{Type: "Named", Tags: []string{"ada"}, Data: []byte("Ada")}}})
+	require.NoError(t, err)
+	_, err = store.Erase(ctx, dcb.EraseRequest{Query: dcb.Query{Items: []dcb.QueryItem{{Tags: []string{"ada"}}}}, Confirm: true})
 	require.NoError(t, err)
 	_, err = decide.RunCommand(ctx, store, newGreetingDecider(false), "key", greeting{Person: "ada", Text: "hello"})
 	require.NoError(t, err)
-	_, err = store.Erase(ctx, dcb.EraseRequest{Query: dcb.Query{Items: []dcb.QueryItem{{Tags: []string{"ada"}}}}, Confirm: true})
-	require.NoError(t, err)
 	_, err = decide.RunCommand(ctx, store, newGreetingDecider(false), "key", greeting{Person: "ada", Text: "bye"})
-	if dcb.GetCode(err) == dcb.CodeIdempotencyKeyReused {
-		err = nil
-	}
-	knownbug.Expect(t, decide.ErrResultUnavailable.Error(), err)
-}
-
-func TestRepeatedKeyComparesTheDataOfEventsThatAreNotErased(t *testing.T) {
-	store, ctx := tagstoretest.Start(t).Client, t.Context()
-	decider := newGreetingDecider(false)
-	decideGreeting := decider.Decide
-	decider.Decide = func(command greeting, states []decide.State) ([]dcb.Event, string, error) {
-		events, result, err := decideGreeting(command, states)
-		return append(events, dcb.Event{Type: "Logged", Data: []byte(command.Text)}), result, err
-	}
-	_, err := store.Append(ctx, dcb.AppendRequest{Events: []dcb.Event{{Type: "Named", Tags: []string{"ada"}, Data: []byte("Ada")}}})
-	require.NoError(t, err)
-	_, err = decide.RunCommand(ctx, store, decider, "key", greeting{Person: "ada", Text: "hello"})
-	require.NoError(t, err)
-	_, err = store.Erase(ctx, dcb.EraseRequest{Query: dcb.Query{Items: []dcb.QueryItem{{Tags: []string{"ada"}}}}, Confirm: true})
-	require.NoError(t, err)
-	handle, err := decide.Register(store, decider, decide.Options{})
-	require.NoError(t, err)
-	t.Cleanup(handle.Close)
-	for _, text := range []string{"hello", "bye"} {
-		_, runErr := decide.RunCommand(ctx, store, decider, "key", greeting{Person: "ada", Text: text})
-		_, handleErr := handle.DecideWithKey(ctx, "key", greeting{Person: "ada", Text: text})
-		for _, err := range []error{runErr, handleErr} {
-			if text == "hello" {
-				require.ErrorIs(t, err, decide.ErrResultUnavailable)
-			} else {
-				require.NotErrorIs(t, err, decide.ErrResultUnavailable)
-				require.Equal(t, dcb.CodeOutcomeUnknown, dcb.GetCode(err), err)
-			}
-		}
-	}
+	require.Equal(t, dcb.CodeIdempotencyKeyReused, dcb.GetCode(err), err)
 }

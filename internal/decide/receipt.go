@@ -108,7 +108,7 @@ func (e *Executor) verifyReplay(d *decision, run *Run) {
 		run.Events = run.probe.Events
 	}
 	if len(run.Events) == 0 {
-		e.finishReplay(d, nil, false)
+		e.finishReplay(d, false)
 		return
 	}
 	e.sendAppend(&Append{decision: d, request: dcb.AppendRequest{Events: run.Events, IdempotencyKey: d.command.Key}})
@@ -118,7 +118,7 @@ func (e *Executor) completeReplayAppend(d *decision, m *Append) {
 	if m.Err != nil && dcb.GetCode(m.Err) != dcb.CodeIdempotencyKeyReused && !IsRequestRefused(m.Err) {
 		e.failDecision(d, m.Err)
 	} else {
-		e.finishReplay(d, m.request.Events, m.Err == nil)
+		e.finishReplay(d, m.Err == nil)
 	}
 }
 

@@ -1,9 +1,7 @@
 package decide
 
 import (
-	"bytes"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -12,29 +10,25 @@ import (
 // unprovenRetryDelay keeps clients from resending a command whose answer cannot change.
 const unprovenRetryDelay = time.Minute
 
-// ReplayReview follows a replay that has not given the committed events. That proves another command only if the replay has
-// seen the states of the commit, which it has not if an event of its folds was erased since. The command then counts as
-// repeated if its append is erased too and has the same types, tags and quantities, and the same data in each event that is not erased.
-// Otherwise its outcome is unknown.
+// ReplayReview follows a replay that has not given the committed events. That proves another command only if the replay has seen the
+// states of the commit. So each erased event of its folds must have a tombstone before the commit. Otherwise the outcome is unknown.
 type ReplayReview struct {
 	// Request is the next read.
 	Request dcb.ReadRequest
 
 	command  *Command
 	original *dcb.KeyStatus
-	// events are those of the replay. Once hasFoundErasure is set, the first comparedCount of them equal the committed ones.
-	events          []dcb.Event
-	comparedCount   int
-	hasFoundErasure bool
+	// erasedPositions are those of the erased events whose tombstones have not been read.
+	erasedPositions map[uint64]bool
 }
 
-// ReviewAnswer takes the result of AnswerReplay and the events of that replay. It returns nil if answer is final.
-func (c *Command) ReviewAnswer(answer *Answer, original *dcb.KeyStatus, events []dcb.Event) *ReplayReview {
+// ReviewAnswer takes the result of AnswerReplay. It returns nil if answer is final.
+func (c *Command) ReviewAnswer(answer *Answer, original *dcb.KeyStatus) *ReplayReview {
 	if answer.Verdict != KeyReused || len(c.Items) == 0 {
 		return nil
 	}
-	review := &ReplayReview{command: c, original: original, events: events}
-	review.Request = dcb.ReadRequest{Query: dcb.Query{IncludesErasures: true}, After: original.LastPosition}
+	review := &ReplayReview{command: c, original: original, erasedPositions: map[uint64]bool{}}
+	review.Request = dcb.ReadRequest{Query: dcb.Query{IncludesErasures: true}, Before: original.FirstPosition}
 	for _, item := range c.Items {
 		review.Request.Query.Items = append(review.Request.Query.Items, item.toQueryItem())
 	}
@@ -43,44 +37,27 @@ func (c *Command) ReviewAnswer(answer *Answer, original *dcb.KeyStatus, events [
 
 // CompleteRead takes the reply to Request. Unless isFinal is set, the next Request follows.
 func (r *ReplayReview) CompleteRead(page *dcb.ReadPage, err error) (answer Answer, isFinal bool) {
-	switch {
-	case IsRequestRefused(err) && r.hasFoundErasure:
-		return r.buildUnprovenAnswer(), true
-	case err != nil && !IsRequestRefused(err):
-		return r.command.BuildFailure(r.original, err), true
-	case err != nil:
+	if IsRequestRefused(err) {
 		return newStoredAnswer(KeyReused, r.original), true
-	case r.hasFoundErasure:
-		if len(page.Events) != 1 || !matchesStoredEvent(&page.Events[0].Event, &r.events[r.comparedCount]) {
-			return r.buildUnprovenAnswer(), true
+	} else if err != nil {
+		return r.command.BuildFailure(r.original, err), true
+	}
+	for index := range page.Events {
+		event := &page.Events[index]
+		if erasure, isTombstone := event.GetErasure(); isTombstone {
+			delete(r.erasedPositions, erasure.Position)
+		} else if event.Erased {
+			r.erasedPositions[event.Position] = true
 		}
-		r.comparedCount++
-	case slices.ContainsFunc(page.Events, r.erasesReplayedEvent):
-		if r.hasFoundErasure = true; !r.original.Receipt.IsErased || uint64(len(r.events)) != r.original.LastPosition-r.original.FirstPosition+1 {
-			return r.buildUnprovenAnswer(), true
-		}
+	}
+	switch {
 	case page.HasMore:
 		r.Request = r.Request.ContinueAfter(page)
 		return Answer{}, false
-	default:
-		return newStoredAnswer(KeyReused, r.original), true
+	case len(r.erasedPositions) > 0:
+		return r.buildUnprovenAnswer(), true
 	}
-	if r.comparedCount == len(r.events) {
-		return newStoredAnswer(Repeated, r.original), true
-	}
-	event, position := &r.events[r.comparedCount], r.original.FirstPosition+uint64(r.comparedCount)
-	r.Request = dcb.ReadRequest{Query: dcb.Query{Items: []dcb.QueryItem{{Types: []string{event.Type}, Tags: event.Tags}}}, After: position - 1, Before: position + 1}
-	return Answer{}, false
-}
-
-func (r *ReplayReview) erasesReplayedEvent(event dcb.SequencedEvent) bool {
-	erasure, isTombstone := event.GetErasure()
-	return isTombstone && erasure.Position < r.original.FirstPosition
-}
-
-func matchesStoredEvent(stored, replayed *dcb.Event) bool {
-	return stored.Type == replayed.Type && stored.GetQuantity() == replayed.GetQuantity() && (stored.Erased || bytes.Equal(stored.Data, replayed.Data)) &&
-		containsAll(stored.Tags, replayed.Tags) && containsAll(replayed.Tags, stored.Tags)
+	return newStoredAnswer(KeyReused, r.original), true
 }
 
 func (r *ReplayReview) buildUnprovenAnswer() Answer {
@@ -101,10 +78,10 @@ func IsRequestRefused(err error) bool {
 	return code == dcb.CodeInvalidArgument || code == dcb.CodePermissionDenied
 }
 
-// finishReplay answers d, whose replay has given events, or reviews that answer.
-func (e *Executor) finishReplay(d *decision, events []dcb.Event, hasSameEvents bool) {
+// finishReplay answers d after its replay, or reviews that answer.
+func (e *Executor) finishReplay(d *decision, hasSameEvents bool) {
 	answer := d.command.AnswerReplay(d.original, d.lastRun, hasSameEvents)
-	if review := d.command.ReviewAnswer(&answer, d.original, events); review != nil {
+	if review := d.command.ReviewAnswer(&answer, d.original); review != nil {
 		e.sendReviewRead(d, review)
 	} else {
 		e.finishDecision(d, answer)

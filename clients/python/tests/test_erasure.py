@@ -31,8 +31,9 @@ def test_erasure_reaches_reads_subscribers_and_cached_folds(store: Client, tag: 
     assert (tombstone.type, tombstone.data) == (ERASURE_TYPE, {"position": position, "type": "Named"})
     assert store.decide(greeting, tag).result == ""
 
-    repeated = store.decide(greeting, tag, idempotency_key=tag)
-    assert (repeated.result, repeated.commit and repeated.commit.duplicate) == (None, True)
+    with pytest.raises(TagstoreError, match=r"^outcome_unknown") as raised:
+        store.decide(greeting, tag, idempotency_key=tag)
+    assert raised.value.position == position + 1
 
 
 def decide_traced_greeting(command: dict[str, Any], states: Sequence[Any]) -> Decision[str]:
@@ -47,7 +48,8 @@ def decide_traced_greeting(command: dict[str, Any], states: Sequence[Any]) -> De
         (["Greeted"], {"trace_id": "2"}, None),
         (["Greeted"], {"text": "bye"}, "idempotency_key_reused"),
         (["Greeted", "Named"], {"person": "grace"}, "idempotency_key_reused"),
-        (["Greeted", "Named"], {}, None),
+        (["Greeted", "Named"], {}, "outcome_unknown"),
+        (["Greeted", "Named"], {"text": "bye"}, "outcome_unknown"),
         (["Greeted", "Named"], {"quantity": 2}, "outcome_unknown"),
         (["Named"], {"trace_id": "2"}, "outcome_unknown"),
     ],
@@ -86,8 +88,10 @@ def test_fold_fails_only_on_data_that_is_not_erased(store: Client, tag: str) -> 
     assert store.decide(decider, tag).result == 1
 
 
-@pytest.mark.parametrize(("data", "other_data"), [({"amount": 1}, {"amount": True}), (b"1.10", b"1.1"), (b"a", b"b")])
-def test_erased_key_compares_the_data_that_is_not_erased(store: Client, tag: str, data: Any, other_data: Any) -> None:
+@pytest.mark.parametrize(
+    ("data", "other_data"), [({"amount": 1}, {"amount": True}), (b"1.10", b"1.1"), (b"1.10", 1.1), (b"a", b"b")]
+)
+def test_erased_key_and_fold_acknowledge_no_other_data(store: Client, tag: str, data: Any, other_data: Any) -> None:
     def decide_payment(is_original: bool, states: Sequence[Any]) -> Decision[str]:
         paid = Event("Paid", [], data if is_original else other_data)
         return Decision("paid", [paid, Event("Greeted", [tag], states[0])])
@@ -96,8 +100,9 @@ def test_erased_key_compares_the_data_that_is_not_erased(store: Client, tag: str
     store.append([Event("Named", [tag], "Ada")])
     store.decide(decider, True, idempotency_key=tag)
     store.erase([QueryItem(tags=[tag])], confirm=True)
-    # A read does not return bytes that are valid JSON as they were sent.
-    if data != b"1.10":
-        assert store.decide(decider, True, idempotency_key=tag).commit
     with pytest.raises(TagstoreError, match=r"^outcome_unknown"):
         store.decide(decider, False, idempotency_key=tag)
+    # An erasure before the commit hides nothing.
+    store.decide(decider, True, idempotency_key=f"later {tag}")
+    with pytest.raises(TagstoreError, match=r"^idempotency_key_reused"):
+        store.decide(decider, False, idempotency_key=f"later {tag}")

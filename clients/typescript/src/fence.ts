@@ -36,6 +36,15 @@ export function convertFailure(
 ): unknown {
   const isAborted = isAbortReason(cause, call.signal);
   if (!call.isInDoubt || (!isAborted && hasCode(cause, ...finalCodes))) return cause;
+  // A gateway has found the key's commit, and cannot compare the command with it.
+  if (!isAborted && hasCode(cause, "outcome_unknown") && cause.lastPosition) {
+    const { message, position, lastPosition } = cause;
+    return new TagstoreError("outcome_unknown", message.replace(/^outcome_unknown: /, ""), {
+      position,
+      lastPosition,
+      idempotencyKey,
+    });
+  }
   const message = `the ${getRequest ? "append" : "command"} with idempotencyKey "${idempotencyKey}" may commit; its last send failed with ${formatCause(cause)}`;
   const retryAfterMs = !isAborted && isTransient(cause) ? cause.retryAfterMs : undefined;
   const details = getRequest ? { request: getRequest() } : { idempotencyKey, retryAfterMs };

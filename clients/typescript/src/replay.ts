@@ -24,8 +24,7 @@ export interface Replay {
 
 /**
  * Decides on the log before `commit`. Other events prove another command only if the folds have the states of that commit,
- * which they lack if one of their events was erased since. The command then counts as the same if its append is erased
- * too and has the same types, tags and quantities, and the same data in each event that is not erased.
+ * which they lack if one of their events was erased since.
  */
 export async function replayCommand(
   client: Client,
@@ -48,12 +47,7 @@ export async function replayCommand(
     const fields = `"events":${decision.eventsText},"idempotencyKey":${JSON.stringify(idempotencyKey)}`;
     if (await sendAppend(transport, call, fields).catch(ignoreRefusal)) return { verdict: "same", decision };
   }
-  if (!(await hasLaterErasure(client, command, commit).catch(ignoreRefusal))) return { verdict: "other" };
-  const isSame =
-    commit.erased &&
-    decision &&
-    (await matchesStoredEvents(client, JSON.parse(decision.eventsText), commit, call.signal).catch(ignoreRefusal));
-  return isSame ? { verdict: "same", decision } : { verdict: "unknown" };
+  return { verdict: (await hasLaterErasure(client, command, commit).catch(ignoreRefusal)) ? "unknown" : "other" };
 }
 
 async function decideBefore(
@@ -78,34 +72,17 @@ async function decideBefore(
   return rules.decideCommand(value, states);
 }
 
-/** Reports whether an event of the command's folds that precedes `commit` was erased after it. */
+/** Reports whether an erased event of the command's folds precedes `commit`, and its tombstone does not. */
 async function hasLaterErasure(client: Client, command: PreparedCommand, commit: Commit): Promise<boolean> {
   const items = command.items.filter((item) => "fold" in item).map(toQueryItem);
   if (items.length === 0) return false;
-  const request = { query: { items, includesErasures: true }, after: commit.lastPosition };
+  const request = { query: { items, includesErasures: true }, before: commit.firstPosition };
+  const erasedPositions = new Set<number>();
   for await (const { events } of readPages(client, request, { signal: command.call.signal }))
-    if (events.some((event) => (getErasure(event)?.position ?? Infinity) < commit.firstPosition)) return true;
-  return false;
-}
-
-async function matchesStoredEvents(
-  client: Client,
-  events: readonly WireEvent[],
-  { firstPosition, lastPosition }: Commit,
-  signal?: AbortSignal,
-): Promise<boolean> {
-  if (events.length !== lastPosition - firstPosition + 1) return false;
-  for (const [index, event] of events.entries()) {
-    const { type, tags = [], quantity = 1 } = event;
-    const range = { after: firstPosition + index - 1, before: firstPosition + index + 1, clusterId: client.clusterId };
-    const [stored] = (await client.read({ query: { items: [{ types: [type], tags }] }, ...range }, { signal })).events;
-    if (!stored || (stored.quantity ?? 1) !== quantity || stored.tags?.some((tag) => !tags.includes(tag))) return false;
-    if (!stored.erased && normalizeData(encodeEvent(stored) as WireEvent) !== normalizeData(event)) return false;
-  }
-  return true;
-}
-
-/** A read returns bytes that are valid JSON as a value, which may stand for other bytes too. So sent bytes never equal one. */
-function normalizeData({ data, dataBase64 }: WireEvent): string {
-  return dataBase64 ? `base64:${dataBase64}` : JSON.stringify(data ?? null);
+    for (const event of events) {
+      const erasure = getErasure(event);
+      if (erasure) erasedPositions.delete(erasure.position);
+      else if (event.erased) erasedPositions.add(event.position);
+    }
+  return erasedPositions.size > 0;
 }

@@ -44,8 +44,8 @@ for (const kind of ["caller", "worker"]) {
     }
     assert.equal((await handle.decide(kind)).result, "erased");
 
-    const { result, commit } = await handle.decide(kind, { idempotencyKey: kind });
-    assert.deepEqual([result, commit?.duplicate], [undefined, true]);
+    const expected = { code: "outcome_unknown", position: firstPosition + 2, idempotencyKey: kind };
+    await assert.rejects(handle.decide(kind, { idempotencyKey: kind }), expected);
   });
 }
 
@@ -70,7 +70,8 @@ const REPEATED_KEY_CASES = [
   ["other trace ID", ["Greeted"], { traceId: "2" }, true],
   ["other data", ["Greeted"], { text: "bye" }, "idempotency_key_reused"],
   ["other tag", ["Greeted", "Named"], { person: "grace" }, "idempotency_key_reused"],
-  ["same command, erased fold", ["Greeted", "Named"], {}, true],
+  ["same command, erased fold", ["Greeted", "Named"], {}, "outcome_unknown"],
+  ["other data, erased fold", ["Greeted", "Named"], { text: "bye" }, "outcome_unknown"],
   ["other quantity, erased fold", ["Greeted", "Named"], { quantity: 2 }, "outcome_unknown"],
   ["other trace ID, only the fold erased", ["Named"], { traceId: "2" }, "outcome_unknown"],
 ] as const;
@@ -176,12 +177,13 @@ test("commands whose fold keeps failing share its reads", async (context) => {
   assert.equal(foldCount, 2);
 });
 
-test("a repeated key compares the data of the events that are not erased", async () => {
+test("after the erasure of a commit and its fold, its key acknowledges no other data", async () => {
   const client = createClient<Event>(0, OPTIONS);
   const names = client.defineFold<unknown>({ types: ["Named"], initialState: "", evolve: (_, { data }) => data ?? "" });
   const encoders = [
     (amount: number) => ({ amount }),
     (amount: number) => new TextEncoder().encode(amount === 10 ? "1.10" : "1.1"),
+    (amount: number) => (amount === 10 ? new TextEncoder().encode("1.10") : 1.1),
     (amount: number) => Uint8Array.of(255, amount),
   ];
   for (const [index, encodeData] of encoders.entries()) {
@@ -200,8 +202,10 @@ test("a repeated key compares the data of the events that are not erased", async
     await client.append({ events: [{ type: "Named", tags: [tag], data: "Ada" }] });
     await client.decide(payment, 10, { idempotencyKey: tag });
     await client.erase({ query: { items: [{ tags: [tag] }] }, confirm: true });
-    // A read does not return bytes that are valid JSON as they were sent.
-    if (index !== 1) assert.ok((await client.decide(payment, 10, { idempotencyKey: tag })).commit);
     await assert.rejects(client.decide(payment, 90, { idempotencyKey: tag }), { code: "outcome_unknown" });
+    // An erasure before the commit hides nothing.
+    const options = { idempotencyKey: `later ${tag}` };
+    await client.decide(payment, 10, options);
+    await assert.rejects(client.decide(payment, 90, options), { code: "idempotency_key_reused" });
   }
 });

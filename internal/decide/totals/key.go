@@ -60,7 +60,7 @@ func (c *Call) CompleteCount(result dcb.CountResult, err error) Step {
 // verifyReplay resends the recomputed events with the used key. The store cannot commit them, and answers whether they equal the committed ones.
 func (c *Call) verifyReplay(run *core.Run) Step {
 	if c.lastRun = c.Command.RecordRun(run); len(run.Events) == 0 {
-		return c.finishReplay(nil, false)
+		return c.finishReplay(false)
 	}
 	c.Append = dcb.AppendRequest{Events: run.Events, IdempotencyKey: c.Command.Key}
 	return StepAppend
@@ -70,12 +70,12 @@ func (c *Call) completeReplay(err error) Step {
 	if err != nil && dcb.GetCode(err) != dcb.CodeIdempotencyKeyReused && !core.IsRequestRefused(err) {
 		return c.Fail(err)
 	}
-	return c.finishReplay(c.Append.Events, err == nil)
+	return c.finishReplay(err == nil)
 }
 
-func (c *Call) finishReplay(events []dcb.Event, hasSameEvents bool) Step {
+func (c *Call) finishReplay(hasSameEvents bool) Step {
 	answer := c.Command.AnswerReplay(c.original, &c.lastRun, hasSameEvents)
-	if c.Review = c.Command.ReviewAnswer(&answer, c.original, events); c.Review != nil {
+	if c.Review = c.Command.ReviewAnswer(&answer, c.original); c.Review != nil {
 		return StepRead
 	}
 	return c.finish(answer)

@@ -1,15 +1,14 @@
 """Tells whether a key has committed a command, if its receipt is erased or has another command hash."""
 
-import json
 from collections.abc import Iterator, Sequence
 from contextlib import aclosing, contextmanager
 from typing import Literal, NamedTuple
 
 from .call import Call
-from .codec import Fields, encode_json, encode_query, encode_range
+from .codec import encode_query
 from .errors import TagstoreError
 from .folds import CachedFold, FoldItem, is_tombstone
-from .model import QueryItem, Receipt
+from .model import Receipt
 from .reads import DEFAULT_PAGE_SIZE, count_items, read_whole_appends
 from .rules import Command, EncodedDecision
 from .session import Session
@@ -29,10 +28,8 @@ async def replay_command(
     """Decides on the log before the commit of `receipt`.
 
     Other events prove another command only if the folds have the states of that commit, which they lack if one of
-    their events was erased since. The command then counts as the same if its append is erased too and has the same
-    types, tags and quantities, and the same data in each event that is not erased.
+    their events was erased since.
     """
-    decision, has_later_erasure = None, False
     with _suppress_refusal():
         decision = await _decide_before(session, command, items, receipt.first_position)
         if decision:
@@ -40,14 +37,9 @@ async def replay_command(
             await call.send_append(decision.body)
             return Replay("same", decision)
     with _suppress_refusal():
-        has_later_erasure = await _has_later_erasure(session, items, receipt)
-    if not has_later_erasure:
-        return Replay("other")
-    if decision and receipt.erased:
-        with _suppress_refusal():
-            if await _matches_stored_events(session, json.loads(decision.body)["events"], receipt):
-                return Replay("same", decision)
-    return Replay("unknown")
+        if await _has_later_erasure(session, items, receipt):
+            return Replay("unknown")
+    return Replay("other")
 
 
 @contextmanager
@@ -80,38 +72,19 @@ async def _decide_before(
 
 
 async def _has_later_erasure(session: Session, items: Sequence[TotalItem | FoldItem], receipt: Receipt) -> bool:
-    """Reports whether an event of the folds that precedes the commit of `receipt` was erased after it."""
+    """Reports whether an erased event of the folds precedes the commit of `receipt`, and its tombstone does not."""
     folded = [item.item for item in items if isinstance(item, FoldItem)]
     if not folded:
         return False
     query, cluster_id = encode_query(folded, includes_erasures=True), session.cluster.cluster_id
+    erased_positions: set[int] = set()
     async with aclosing(
-        read_whole_appends(session, query, receipt.last_position, 0, cluster_id, DEFAULT_PAGE_SIZE)
+        read_whole_appends(session, query, 0, receipt.first_position, cluster_id, DEFAULT_PAGE_SIZE)
     ) as pages:
         async for events, _ in pages:
-            if any(is_tombstone(fields) and fields["data"]["position"] < receipt.first_position for fields in events):
-                return True
-    return False
-
-
-async def _matches_stored_events(session: Session, events: list[Fields], receipt: Receipt) -> bool:
-    if len(events) != receipt.last_position - receipt.first_position + 1:
-        return False
-    for position, event in enumerate(events, receipt.first_position):
-        query = encode_query([QueryItem([event["type"]], event.get("tags", ()))])
-        bounds = encode_range(position - 1, position + 1, session.cluster.cluster_id)
-        stored = (await session.execute_request("read", encode_json({"query": query, **bounds})))["events"]
-        if not stored or _get_tags_and_quantity(stored[0]) != _get_tags_and_quantity(event):
-            return False
-        if not stored[0].get("erased") and _normalize_data(stored[0]) != _normalize_data(event):
-            return False
-    return True
-
-
-def _normalize_data(fields: Fields) -> str | bytes:
-    """A read returns bytes that are valid JSON as a value, which may stand for other bytes too. So none equal one."""
-    return fields.get("dataBase64") or encode_json(fields.get("data"))
-
-
-def _get_tags_and_quantity(fields: Fields) -> tuple[set[str], int]:
-    return set(fields.get("tags", ())), fields.get("quantity", 1)
+            for fields in events:
+                if is_tombstone(fields):
+                    erased_positions.discard(fields["data"]["position"])
+                elif fields.get("erased"):
+                    erased_positions.add(fields["position"])
+    return bool(erased_positions)
