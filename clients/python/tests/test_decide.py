@@ -207,15 +207,15 @@ def test_call_that_waits_for_the_event_loop_is_fenced(
         may_continue.wait()
         return []
 
-    def queue_call(*arguments: Any, original: Any = asyncio.run_coroutine_threadsafe) -> Any:
-        future = original(*arguments)
+    def queue_call(*arguments: Any, original: Any = asyncio.BaseEventLoop.call_soon_threadsafe) -> Any:
+        handle = original(*arguments)
         is_queued.set()
-        return future
+        return handle
 
     with ThreadPoolExecutor() as threads, Client([url], **LONG_TIMEOUTS) as other:
         threads.submit(store.decide, Decider("block", block_event_loop, lambda _command, _states: Decision(0)), None)
         is_blocking.wait()
-        monkeypatch.setattr(asyncio, "run_coroutine_threadsafe", queue_call)
+        monkeypatch.setattr(asyncio.BaseEventLoop, "call_soon_threadsafe", queue_call)
         try:
             waiting = threads.submit(store.decide, sale, {"show": tag, "quantity": 1}, idempotency_key=tag)
             is_queued.wait()

@@ -3,6 +3,7 @@
 import asyncio
 import subprocess
 import sys
+import threading
 from pathlib import Path
 from typing import Any
 
@@ -25,37 +26,61 @@ assert not store.append([Event("Recorded")]).duplicate
 store.close()
 """
 
-CLOSING_PROGRAM = """
-import asyncio, contextlib, signal, sys
+# A trace function stands in for a signal handler, so that one runs before each line, also of the standard library.
+INTERRUPTED_PROGRAM = """
+import itertools, sys
 from tagstore import Client, Event, TagstoreError
-store = Client([sys.argv[1]])
-signal.signal(signal.SIGTERM, lambda *_: store.close())
-submit = asyncio.run_coroutine_threadsafe
-def submit_with_signal(*arguments):
-    asyncio.run_coroutine_threadsafe = submit
-    signal.raise_signal(signal.SIGTERM)
-    return submit(*arguments)
-asyncio.run_coroutine_threadsafe = submit_with_signal
-with contextlib.suppress(TagstoreError):
-    store.append([Event("Interrupted")])
-try:
-    store.read()
-except TagstoreError as error:
-    print(error)
+url, handler_action, phase = sys.argv[1:]
+
+def append_event():
+    try:
+        store.append([Event("Recorded")])
+    except TagstoreError as error:
+        assert handler_action == "close" or phase == "close", error
+
+def trace_line(frame, event, argument):
+    global remaining_count
+    if event == "line" and (remaining_count := remaining_count - 1) == 0:
+        store.close() if handler_action == "close" else append_event()
+    return trace_line
+
+for line_count in itertools.count(1):
+    with Client([url], attempt_timeout=60) as store:
+        if phase != "first":
+            append_event()
+        remaining_count = line_count
+        sys.settrace(trace_line)
+        store.close() if phase == "close" else append_event()
+        sys.settrace(None)
+    if remaining_count > 0:
+        break
+print(line_count)
 """
 
 
-def run_program(source: str, url: str) -> str:
+def run_program(source: str, *arguments: str) -> str:
     variables = {"PYTHONPATH": str(Path(__file__).parents[1] / "src")}
-    return subprocess.check_output([sys.executable, "-B", "-c", source, url], env=variables, text=True, timeout=120)
+    command = [sys.executable, "-B", "-c", source, *arguments]
+    return subprocess.check_output(command, env=variables, text=True, timeout=120)
 
 
 def test_forked_child_does_not_disturb_the_client_of_its_parent(url: str) -> None:
     run_program(FORKING_PROGRAM, url)
 
 
-def test_signal_handler_closes_the_client_during_a_call(url: str) -> None:
-    assert run_program(CLOSING_PROGRAM, url) == "invalid_argument: the client is closed\n"
+@pytest.mark.parametrize("phase", ["first", "later", "close"])
+@pytest.mark.parametrize("handler_action", ["append", "close"])
+def test_signal_handler_uses_the_client_at_any_line(url: str, handler_action: str, phase: str) -> None:
+    assert int(run_program(INTERRUPTED_PROGRAM, url, handler_action, phase)) > 10
+
+
+def test_new_client_has_no_object_that_gevent_would_have_to_patch(url: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    with monkeypatch.context() as patch:
+        for name in ("Lock", "RLock", "local", "Thread"):
+            patch.delattr(threading, name)
+        client = Client([url], **LONG_TIMEOUTS)
+    with client:
+        assert not client.append([Event("Started")]).duplicate
 
 
 def test_call_fails_if_the_event_loop_cannot_start(url: str, monkeypatch: pytest.MonkeyPatch) -> None:
