@@ -40,6 +40,8 @@ type Connection struct {
 	// requests holds the charged requests of an anonymous connection, oldest first.
 	requests []chargedRequest
 	isClosed bool
+	// firstCredential is the one for which the connection counts.
+	firstCredential context.Context
 	// credentials holds the functions that stop watching each credential.
 	credentials map[context.Context]func() bool
 }
@@ -185,7 +187,7 @@ func (c *Connection) Authenticate(credential context.Context) error {
 	if last := c.lastCredential.Load(); last != nil && *last == credential {
 		return nil
 	}
-	if !c.limiter.authenticateConnection(c) {
+	if !c.limiter.authenticateConnection(c, credential) {
 		return ErrTooManyConnections
 	}
 	c.isTrusted.Store(true)

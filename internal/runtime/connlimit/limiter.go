@@ -33,6 +33,8 @@ const (
 	anonymousCountDivisor = 8
 	// minSilence is how long a connection with an open request must have sent nothing before it can be displaced.
 	minSilence = 10 * time.Second
+	// At the limit, a credential displaces the connections of one that has over maxCountRatio times as many.
+	maxCountRatio = 7
 	// maxCandidateCount bounds the search for a connection to displace.
 	maxCandidateCount = 1024
 
@@ -86,7 +88,9 @@ type Limiter struct {
 	silent        list.List
 	totalCost     int64
 	authenticated map[*Connection]struct{}
-	evictedCount  uint64
+	// countsByCredential divides authenticated.
+	countsByCredential map[context.Context]int
+	evictedCount       uint64
 	// extendedGrace replaces minGracePeriod until extensionEnd.
 	extendedGrace, extensionEnd time.Duration
 }
@@ -94,7 +98,7 @@ type Limiter struct {
 // New returns a Limiter without listeners; see WrapListener.
 func New(config Config) *Limiter {
 	l := &Limiter{
-		config: config, baseCost: plainCost, startTime: time.Now(), authenticated: map[*Connection]struct{}{},
+		config: config, baseCost: plainCost, startTime: time.Now(), authenticated: map[*Connection]struct{}{}, countsByCredential: map[context.Context]int{},
 		maxAuthenticatedCount: config.MaxCount - max(config.MaxCount/anonymousCountDivisor, 1), getSilence: tcp.GetInitialSilence,
 	}
 	if config.UsesTLS {
@@ -193,7 +197,7 @@ func (l *Limiter) chargeConnection(c *Connection, cost int64, lifetime context.C
 }
 
 // authenticateConnection reports whether c has, or got, a share of maxAuthenticatedCount.
-func (l *Limiter) authenticateConnection(c *Connection) bool {
+func (l *Limiter) authenticateConnection(c *Connection, credential context.Context) bool {
 	var evicted evictions
 	defer evicted.closeSockets()
 	l.mutex.Lock()
@@ -202,14 +206,18 @@ func (l *Limiter) authenticateConnection(c *Connection) bool {
 		return true
 	}
 	if len(l.authenticated) >= l.getMaxAuthenticatedCount() {
-		unused := l.findUnusedConnection()
-		if unused == nil {
+		displaced := l.findUnusedConnection()
+		if displaced == nil {
+			displaced = l.findExcessConnection(l.countsByCredential[credential])
+		}
+		if displaced == nil {
 			return false
 		}
-		l.evictConnection(unused, &evicted)
+		l.evictConnection(displaced, &evicted)
 	}
 	l.recordAuthentication(c)
-	l.authenticated[c] = struct{}{}
+	l.authenticated[c], c.firstCredential = struct{}{}, credential
+	l.countsByCredential[credential]++
 	l.config.AuthenticatedMemory.AddBytes(l.baseCost)
 	return true
 }
@@ -249,6 +257,20 @@ func (l *Limiter) findUnusedConnection() (found *Connection) {
 		}
 	}
 	return found
+}
+
+// findExcessConnection returns a connection that a credential with ownCount connections may displace, or nil.
+func (l *Limiter) findExcessConnection(ownCount int) *Connection {
+	remaining := maxCandidateCount
+	for candidate := range l.authenticated {
+		if l.countsByCredential[candidate.firstCredential] > maxCountRatio*(ownCount+1) {
+			return candidate
+		}
+		if remaining--; remaining == 0 {
+			break
+		}
+	}
+	return nil
 }
 
 // evictions defers closing until the mutex is released, since Close waits for a read in progress.
@@ -312,6 +334,9 @@ func (l *Limiter) removeConnection(c *Connection) {
 	}
 	if _, isAuthenticated := l.authenticated[c]; isAuthenticated {
 		delete(l.authenticated, c)
+		if l.countsByCredential[c.firstCredential]--; l.countsByCredential[c.firstCredential] == 0 {
+			delete(l.countsByCredential, c.firstCredential)
+		}
 		l.config.AuthenticatedMemory.AddBytes(-l.baseCost)
 	}
 }

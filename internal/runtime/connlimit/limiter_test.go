@@ -146,6 +146,27 @@ func TestNewClientDisplacesIdleAndThenSilentConnections(t *testing.T) {
 	})
 }
 
+func TestCredentialWithFewConnectionsDisplacesOneWithNearlyAll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const maxCount = 80
+		limiter := New(Config{MaxCount: 1000, AnonymousMemory: memory.NewFixedShare(1 << 30), AuthenticatedMemory: memory.NewFixedShare(maxCount * plainCost)})
+		countStreams := func(credential context.Context) (streamCount int) {
+			for ; ; streamCount++ {
+				opened := acceptConnection(t, limiter)
+				if opened.BeginRequest(); opened.Authenticate(credential) != nil {
+					return streamCount
+				}
+			}
+		}
+		light, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		require.Equal(t, maxCount, countStreams(t.Context()))
+		require.Equal(t, maxCount/8, countStreams(light))
+		require.Zero(t, countStreams(t.Context()))
+		require.Equal(t, maxCount, limiter.GetStatistics().AuthenticatedCount)
+	})
+}
+
 func TestConnectionEndsWithAnyCredentialThatItUsed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limiter := New(Config{MaxCount: 100, AnonymousMemory: memory.NewFixedShare(1 << 30)})

@@ -86,9 +86,13 @@ func NewFixedPool(name string, share *memory.Share) *Pool {
 // GetMaxWindow returns the largest window of a pool of share.
 func GetMaxWindow(share *memory.Share) int64 { return share.MaxBytes - share.MaxBytes/3 }
 
+// getReservedBytes returns what the pool has added to its share. That includes the capacity which tokens
+// must leave to each other, since other shares would take it.
+func (p *Pool) getReservedBytes() int64 { return p.window.Used + p.window.Used/tokenShareFactor }
+
 // getLimit returns the size of the window. It is positive, so an unused pool grants any cost.
 func (p *Pool) getLimit() int64 {
-	capacity := p.share.GetLimit(p.window.Used)
+	capacity := p.share.GetLimit(p.getReservedBytes())
 	return max(min(p.window.limit, capacity-capacity/3), 1)
 }
 
@@ -120,7 +124,7 @@ func (p *Pool) IsMostlyFree() bool {
 }
 
 func (p *Pool) hasCapacity(f *flow, cost int64) bool {
-	return f.token.used+cost <= tokenShareFactor*(min(p.capacity, p.share.GetLimit(p.window.Used))-p.window.Used-cost)
+	return f.token.used+cost <= tokenShareFactor*(min(p.capacity, p.share.GetLimit(p.getReservedBytes()))-p.window.Used-cost)
 }
 
 // getShare counts f as active.
@@ -142,8 +146,9 @@ func (p *Pool) hasCredit(f *flow, cost int64) bool {
 // addCost takes a negative cost for a release, and 0 after a change of the waiters.
 func (p *Pool) addCost(a *Account, cost int64) {
 	f := a.flow
-	p.share.AddBytes(cost)
+	previousBytes := p.getReservedBytes()
 	a.held, f.used, f.token.used, p.window.Used = a.held+cost, f.used+cost, f.token.used+cost, p.window.Used+cost
+	p.share.AddBytes(p.getReservedBytes() - previousBytes)
 	if isActive := f.used > 0 || f.element != nil; isActive != f.isActive {
 		p.activeTokenCount -= min(f.token.activeFlowCount, 1)
 		if f.isActive = isActive; isActive {

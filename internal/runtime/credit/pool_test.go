@@ -96,6 +96,21 @@ func TestTokenLeavesCapacityToOthers(t *testing.T) {
 	require.NoError(t, openAccount(p, "light", "1").Charge(49))
 }
 
+func TestOtherUsesOfTheMemoryLeaveTheCapacityThatATokenHasLeft(t *testing.T) {
+	const cost = 32 << 10
+	plan := memory.NewPlan(512<<20, memory.Roles{HasStorage: true, HasSequencer: true})
+	p := NewFixedPool("streams", plan.Streams)
+	countCharges := func(token string) (chargeCount int) {
+		for account := openAccount(p, token, "1"); account.Charge(cost) == nil; {
+			chargeCount++
+		}
+		return chargeCount
+	}
+	heavyCount := countCharges("heavy")
+	plan.Connections.AddBytes(plan.Connections.GetLimit(0))
+	require.Greater(t, countCharges("light"), heavyCount/10)
+}
+
 func TestStalledClientIsAbortedOnlyWhileAnotherWaits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p, client := NewPool("calls", memory.NewFixedShare(1<<20), 10, 10), &Client{Connection: "stalled"}
