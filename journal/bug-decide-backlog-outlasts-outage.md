@@ -1,14 +1,21 @@
-# With folds, the backlog of an outage at the peak does not drain
+# With folds, the backlog of an outage at the peak does not drain in time
 
 **Open.** Found by a developer (a model), on 48 machines at e8a8130c. The hosts took 2.3 of the worst client's 4 cores.
 
-**How it showed.** All servers were killed for 3 s during `bench onsale --style decide --trust-peers --rate 310000`. The rate returned 4 s after their start, stayed at 300,000 to 450,000/s for six seconds, and then fell below 210,000/s.
-The generator dropped 420,756 arrivals, 294,118 calls were `overloaded`, and the hot show's median was 11 s. No answer was wrong.
-A second run left 762,986 arrivals unanswered. At 0eda5df8 the same machines left 3.6 million, so this is no regression.
+**How it showed.** All servers were killed for 3 s during `bench onsale --style decide --trust-peers --rate 310000`. The rate returned 4 s after their start, and stayed at 300,000 to 450,000/s.
+Two runs left 714,874 and 762,986 arrivals unanswered, as dropped or `overloaded`. No answer was wrong. At 0eda5df8 the same machines left 3.6 million. With `totals` the same fault drained at 700,000/s.
 
-**Cause.** Not established. With `totals` the same fault drained at 700,000/s. Two guesses: the hot show's one owner has little capacity beyond its 51,000 arrivals a second,
-and [a process with a growing backlog](client-backlog.md) costs several times as much per call. The clients took 80 µs per purchase, against 58 without the fault.
+**Question for separate machines.** Does the hot show move while the backlog drains, and does it drain if no stall or queue moves it?
+On one machine such a move cost a read per command for 6 s, so that was our guess. It was wrong. A private build of 563d2215 logged each executor and routing table:
 
-**Test.** None yet. Three local nodes at an eighth of the rate [drain such a backlog](restart.md).
+| | Unanswered | Moves of the hot show after the outage | Leader's loop before; while draining |
+|---|--:|--:|---|
+| Unchanged | 783,348 | 0 | 44%; 74 to 100%, on another machine |
+| No move for stalls or queues | 853,925 | 0 | 79%; 88 to 100% |
 
-**Question for separate machines.** Does the hot show move while the backlog drains, and does it drain if no stall or queue moves it? Only hosts that steal time in proportion to the load can show that.
+**Causes.**
+
+- The leader's loop is saturated at 320,000 to 450,000 chain members a second on those hosts. Its cost per member does not grow with the backlog. So 7 s of arrivals take over 15 s to drain, and deciders keep a backlog for 10 s.
+- Two of those seven seconds were lost to [the hedge budget](bug-refused-lookups-wait-for-hedge-budget.md), which is fixed.
+
+**Test.** None: it is a limit of processor time. Three local nodes at an eighth of the rate [drain such a backlog](restart.md).

@@ -48,6 +48,18 @@ func TestLateRouteRefusesNewCommandsAtOnceAndNamesItsItem(t *testing.T) {
 	require.NoError(t, h.submitSale(unlimited, "show").Answer.Err)
 }
 
+func TestWaitDuringAnOutageRefusesNoCommand(t *testing.T) {
+	h := newContendedHarness(t)
+	commands := []*Command{h.submitSale(unlimited, "item whose read gets no answer")}
+	for range 2 * maxLateCount {
+		commands = append(commands, h.submitSale(unlimited, "show"))
+		h.advanceClock(maintenanceInterval / 2)
+	}
+	for _, command := range commands {
+		require.NoError(t, command.Answer.Err)
+	}
+}
+
 func TestRouteThatWasLateKeepsItsLimit(t *testing.T) {
 	const limit = maxLateCount + 1
 	route := &entry{lateCount: maxLateCount, admittedCount: limit, load: &routeLoad{limit: limit}}
