@@ -81,7 +81,9 @@
 //   - Memtables: a third, at most 256 MiB, and at most 16 MiB each. At 1.5 times that, the node refuses appends.
 //   - Cached totals: up to 48 MiB, or a sixteenth. Each flush advances those of one tag and at most one type, so they never
 //     read a run.
-//   - Verified pages, and the files' metadata: the rest.
+//   - The files' metadata, about 0.2% of their size: up to a quarter. Beyond that, the largest files keep only a hundredth of
+//     theirs, and a lookup in one reads the rest and caches no page (sparse_metadata.go).
+//   - Verified pages: the rest.
 //
 // # Limits
 //

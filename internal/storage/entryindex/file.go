@@ -70,6 +70,7 @@ type shardDirectory struct {
 // sealedFile may be read concurrently.
 type sealedFile struct {
 	positionRange
+	pageWords
 	path     string
 	identity fileIdentity
 	stamp    Stamp

@@ -191,6 +191,7 @@ func (x *Index) recoverShards() error {
 		} else if err != nil {
 			return err
 		}
+		x.limitMetadata()
 	}
 	return nil
 }

@@ -308,7 +308,7 @@ func (x *Index) newRunMergeJob(s *shard, inputs []*run) *Job {
 		}
 		return s.directory.syncName(&output.sealedFile)
 	}, func() {
-		start := slices.Index(s.runs, inputs[0])
+		start := findRunAbove(s.runs, inputs[0].after)
 		s.runs = slices.Replace(s.runs, start, start+len(inputs), output)
 		for _, r := range inputs {
 			x.cache.evictPages(r.pages)

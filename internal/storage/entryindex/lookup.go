@@ -26,7 +26,7 @@ func (x *Index) prefetchLookups(lookups []lookup) {
 			}
 		}
 		for _, t := range l.shard.tables {
-			if t.through > l.after {
+			if t.through > l.after && !t.isSparse() {
 				reference := &t.pages[t.estimatePage(getPrefix(l.name))]
 				prefetchValue(reference, -cacheLineBytes/2)
 				prefetchValue(reference, cacheLineBytes/2)
@@ -45,10 +45,10 @@ func (x *Index) prefetchLookups(lookups []lookup) {
 		prefix, start := getPrefix(l.name), len(pages)
 		for _, t := range l.shard.tables {
 			pageIndex := 0
-			if t.through > l.after {
+			if t.through > l.after && !t.isSparse() {
 				pageIndex = t.findPage(prefix)
 				if reference := &t.pages[pageIndex]; reference.frame != 0 && reference.fence <= prefix {
-					offset := int(getRouteOffset(t.estimateRoute(reference, pageIndex, prefix), uint(reference.entryBits)))
+					offset := int(getRouteOffset(estimateRoute(reference, t.pages[pageIndex+1].fence, prefix), uint(reference.entryBits)))
 					prefetchSpan(x.cache.getFrame(reference.frame), offset-cacheLineBytes/2)
 				}
 			}

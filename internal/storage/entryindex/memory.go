@@ -82,17 +82,16 @@ func (x *Index) measureMemtables() {
 func (x *Index) measureFiles() {
 	statistics := &x.statistics
 	statistics.RunCount, statistics.RoutingTableCount, statistics.RunBytes, statistics.RoutingBytes = 0, 0, 0, 0
-	x.metadataBytes, x.addedTotalCount = 0, 0
+	x.addedTotalCount = 0
+	x.limitMetadata()
 	for _, s := range x.usedShards {
 		statistics.RunCount += len(s.runs)
 		statistics.RoutingTableCount += len(s.tables)
 		for _, r := range s.runs {
 			statistics.RunBytes += uint64(r.size)
-			x.metadataBytes += r.getMetadataBytes()
 		}
 		for _, t := range s.tables {
 			statistics.RoutingBytes += uint64(t.size)
-			x.metadataBytes += t.getMetadataBytes()
 		}
 	}
 	capacity := max(x.budget.cacheBytes-x.metadataBytes-x.measureTotals()-maxAddedTotals*cachedTotalBytes, x.budget.cacheBytes/16)
@@ -113,6 +112,7 @@ func (x *Index) markOversizedTables(byteCount int) {
 	for _, s := range x.shards {
 		tables = append(tables, s.tables...)
 	}
+	tables = slices.DeleteFunc(tables, (*routingTable).isSparse)
 	slices.SortStableFunc(tables, func(left, right *routingTable) int { return cmp.Compare(left.size, right.size) })
 	x.cache.mutex.Lock()
 	for _, t := range tables {

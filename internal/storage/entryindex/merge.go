@@ -18,7 +18,8 @@ type runCursor struct {
 	buffer                            []byte
 	bufferOffset, nextPage, nextBlock int
 	// rest holds the later records of the current block.
-	rest []byte
+	rest   []byte
+	groups groupReader
 }
 
 func (c *runCursor) readRecord() error {
@@ -41,7 +42,7 @@ func (c *runCursor) getBlockCount() int {
 
 func (c *runCursor) readBlock() (err error) {
 	if len(c.buffer) == 0 || c.nextBlock == c.getBlockCount() {
-		if c.isDone = c.nextPage == len(c.run.pageEntries); c.isDone {
+		if c.isDone = c.nextPage == c.run.pageCount; c.isDone {
 			return nil
 		}
 		if err := c.readSection(); err != nil {
@@ -57,9 +58,17 @@ func (c *runCursor) readBlock() (err error) {
 // readSection reads the directory page nextPage with its blocks, and verifies the page.
 func (c *runCursor) readSection() (err error) {
 	if c.bufferOffset = 0; c.nextPage > 0 {
-		c.bufferOffset = c.run.pageEntries[c.nextPage-1].offset + pageBytes
+		previous, err := c.run.loadPageEntry(&c.groups, c.nextPage-1)
+		if err != nil {
+			return err
+		}
+		c.bufferOffset = previous.offset + pageBytes
 	}
-	pageOffset := c.run.pageEntries[c.nextPage].offset
+	next, err := c.run.loadPageEntry(&c.groups, c.nextPage)
+	if err != nil {
+		return err
+	}
+	pageOffset := next.offset
 	if c.buffer, err = c.run.readBytes(c.buffer, c.bufferOffset, pageOffset+pageBytes-c.bufferOffset); err != nil {
 		return err
 	}

@@ -69,6 +69,7 @@ type pageReader struct {
 	skippedCount int
 	// loaded describes the page that was read last.
 	loaded pageReference
+	groups groupReader
 }
 
 // visitPage calls visit with the page of reference, which is at offset in file, and with a reference that has its header.
@@ -81,9 +82,23 @@ func (r *pageReader) visitPage(file *sealedFile, reference *pageReference, offse
 		return nil
 	}
 	if index := slices.Index(r.misses, reference); index >= 0 {
-		r.visitLoaded(r.buffer[index*pageBytes:][:pageBytes], reference, visit)
+		r.visitLoaded(r.buffer[index*pageBytes:][:pageBytes], reference.fence, visit)
 		return nil
 	}
+	if err := r.visitUncachedPage(file, reference.fence, offset, visit); err != nil {
+		return err
+	}
+	if isOversized {
+		r.skippedCount = (r.skippedCount + 1) % oversizedAdmissionInterval
+	}
+	if len(r.misses) < maxUsedPages && (!isOversized || r.skippedCount == 0) {
+		r.misses = append(r.misses, reference)
+	}
+	return nil
+}
+
+// visitUncachedPage is visitPage for a page without a reference. It reads that into buffer, behind the pages of misses.
+func (r *pageReader) visitUncachedPage(file *sealedFile, fence uint64, offset int, visit func(page, *pageReference)) error {
 	start := len(r.misses) * pageBytes
 	r.buffer = slices.Grow(r.buffer[:start], pageBytes)[:start+pageBytes]
 	r.readCount++
@@ -94,13 +109,7 @@ func (r *pageReader) visitPage(file *sealedFile, reference *pageReference, offse
 	if _, err := file.verifyUnit(data, offset); err != nil {
 		return err
 	}
-	if isOversized {
-		r.skippedCount = (r.skippedCount + 1) % oversizedAdmissionInterval
-	}
-	if len(r.misses) < maxUsedPages && (!isOversized || r.skippedCount == 0) {
-		r.misses = append(r.misses, reference)
-	}
-	r.visitLoaded(data, reference, visit)
+	r.visitLoaded(data, fence, visit)
 	return nil
 }
 
@@ -113,8 +122,8 @@ func (c *pageCache) visitFrame(file *sealedFile, reference *pageReference, visit
 	return reference.frame != 0, file.isOversized
 }
 
-func (r *pageReader) visitLoaded(data page, reference *pageReference, visit func(page, *pageReference)) {
-	r.loaded.fence = reference.fence
+func (r *pageReader) visitLoaded(data page, fence uint64, visit func(page, *pageReference)) {
+	r.loaded.fence = fence
 	r.loaded.copyHeader(data)
 	visit(data, &r.loaded)
 }

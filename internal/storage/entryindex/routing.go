@@ -47,8 +47,10 @@ type routingTable struct {
 	runEnds []uint64
 	// valueBits is the size of a packed route without its prefix.
 	valueBits uint
-	// The fence of a page is its first prefix. The last element is no page, and has a fence above all prefixes.
+	// The fence of a page is its first prefix. The last element is no page, and has a fence above all prefixes. A sparse table has none.
 	pages []pageReference
+	// groupFences has the fence of the first page of each group.
+	groupFences []uint64
 	// mergedAbove counts the routes that merges of newer tables have written since this one was opened.
 	mergedAbove int
 }
@@ -63,7 +65,12 @@ func (d *shardDirectory) openRoutingTable(positions positionRange) (_ *routingTa
 		return nil, err
 	}
 	t.routeCount, t.runEnds, t.valueBits = int(words[0]), append(t.runEnds, words[2:2+words[1]]...), getValueBits(int(words[1]))
-	fences := append(words[2+words[1]:], 1<<prefixBits)
+	fences := words[2+words[1]:]
+	t.describePageWords(fences, 1)
+	for group := range slices.Chunk(fences, groupPageCount) {
+		t.groupFences = append(t.groupFences, group[0])
+	}
+	fences = append(fences, 1<<prefixBits)
 	t.pages = make([]pageReference, len(fences))
 	for index, fence := range fences {
 		t.pages[index].fence = fence
@@ -71,15 +78,32 @@ func (d *shardDirectory) openRoutingTable(positions positionRange) (_ *routingTa
 	return t, nil
 }
 
-func (t *routingTable) getPageCount() int { return len(t.pages) - 1 }
+func (t *routingTable) isSparse() bool { return t.pages == nil }
+
+// loadFence returns one above all prefixes for the index that follows the last page.
+func (t *routingTable) loadFence(groups *groupReader, pageIndex int) (uint64, error) {
+	switch {
+	case pageIndex == t.pageCount:
+		return 1 << prefixBits, nil
+	case !t.isSparse():
+		return t.pages[pageIndex].fence, nil
+	case pageIndex%groupPageCount == 0:
+		return t.groupFences[pageIndex/groupPageCount], nil
+	}
+	words, err := groups.readWords(&t.sealedFile, pageIndex)
+	if err != nil {
+		return 0, err
+	}
+	return words[0], nil
+}
 
 func (t *routingTable) getMetadataBytes() int {
-	return 8*len(t.runEnds) + pageReferenceBytes*len(t.pages)
+	return 8*len(t.runEnds) + (8+checksumBytes)*len(t.groupFences) + pageReferenceBytes*len(t.pages)
 }
 
 // estimatePage interpolates, because prefixes are uniform.
 func (t *routingTable) estimatePage(prefix uint64) int {
-	return int(prefix * uint64(t.getPageCount()) >> prefixBits)
+	return int(prefix * uint64(t.pageCount) >> prefixBits)
 }
 
 // findPage returns the first page that can hold prefix.
@@ -107,8 +131,8 @@ func getOctile(prefix, fence, nextFence uint64) uint64 {
 }
 
 // estimateRoute returns the likely index of prefix in a page, whose header reference has, and whose fence is at most prefix.
-func (t *routingTable) estimateRoute(reference *pageReference, pageIndex int, prefix uint64) uint {
-	octile := getOctile(prefix, reference.fence, t.pages[pageIndex+1].fence)
+func estimateRoute(reference *pageReference, nextFence, prefix uint64) uint {
+	octile := getOctile(prefix, reference.fence, nextFence)
 	shift := octile >> fractionBits * 8 & 63
 	low, high := reference.octiles<<8>>shift&255, reference.octiles>>shift&255
 	return uint((low<<fractionBits + (high-low)*(octile%(1<<fractionBits))) * uint64(reference.entryCount) >> (8 + fractionBits))
@@ -154,9 +178,15 @@ func (r *pageReader) selectRuns(s *shard, query routeQuery, selection *runSelect
 		if t.through <= query.after {
 			continue
 		}
+		if t.isSparse() {
+			if err := r.searchSparseTable(t, &query, s.runs, selection); err != nil {
+				return err
+			}
+			continue
+		}
 		for pageIndex := t.findPage(query.prefix); t.pages[pageIndex].fence <= query.prefix; pageIndex++ {
 			err := r.visitPage(&t.sealedFile, &t.pages[pageIndex], pageIndex*pageBytes, func(data page, reference *pageReference) {
-				t.searchPage(data, reference, pageIndex, &query, s.runs, selection)
+				t.searchPage(data, reference, t.pages[pageIndex+1].fence, &query, s.runs, selection)
 			})
 			if err != nil {
 				return err
@@ -164,6 +194,23 @@ func (r *pageReader) selectRuns(s *shard, query routeQuery, selection *runSelect
 		}
 	}
 	return nil
+}
+
+// searchSparseTable visits each page whose fence and next fence enclose the prefix.
+func (r *pageReader) searchSparseTable(t *routingTable, query *routeQuery, runs []*run, selection *runSelection) error {
+	nextGroup, _ := slices.BinarySearch(t.groupFences, query.prefix)
+	pageIndex := max(nextGroup-1, 0) * groupPageCount
+	fence, err := t.loadFence(&r.groups, pageIndex)
+	for ; err == nil && fence <= query.prefix; pageIndex++ {
+		var nextFence uint64
+		if nextFence, err = t.loadFence(&r.groups, pageIndex+1); err == nil && nextFence >= query.prefix {
+			err = r.visitUncachedPage(&t.sealedFile, fence, pageIndex*pageBytes, func(data page, reference *pageReference) {
+				t.searchPage(data, reference, nextFence, query, runs, selection)
+			})
+		}
+		fence = nextFence
+	}
+	return err
 }
 
 // excludesRuns reports whether the cached pages show that query selects no run. Only the index's owner may
@@ -174,6 +221,8 @@ func (x *Index) excludesRuns(s *shard, query routeQuery, pages []int32) bool {
 	for index, t := range s.tables {
 		if t.through <= query.after {
 			continue
+		} else if t.isSparse() {
+			return false
 		}
 		var pageIndex int
 		if pages != nil {
@@ -187,7 +236,7 @@ func (x *Index) excludesRuns(s *shard, query routeQuery, pages []int32) bool {
 				return false
 			}
 			reference.isReferenced = true
-			if t.searchPage(x.cache.getFrame(reference.frame), reference, pageIndex, &query, s.runs, selection); len(selection.runs) > 0 {
+			if t.searchPage(x.cache.getFrame(reference.frame), reference, t.pages[pageIndex+1].fence, &query, s.runs, selection); len(selection.runs) > 0 {
 				return false
 			}
 		}
@@ -204,10 +253,10 @@ func (x *Index) excludesTerms(s *shard, query *Query, after uint64, pages []int3
 	return x.searcher.spendWork(len(runs)*len(query.Types)) == nil && !slices.ContainsFunc(runs, func(r *run) bool { return r.hasAnyType(query.Types) })
 }
 
-func (t *routingTable) searchPage(data page, reference *pageReference, pageIndex int, query *routeQuery, runs []*run, selection *runSelection) {
+func (t *routingTable) searchPage(data page, reference *pageReference, nextFence uint64, query *routeQuery, runs []*run, selection *runSelection) {
 	count, routeBits, valueBits := uint(reference.entryCount), uint(reference.entryBits), t.valueBits&63
 	low := (query.prefix - reference.fence) << valueBits
-	index := t.estimateRoute(reference, pageIndex, query.prefix)
+	index := estimateRoute(reference, nextFence, query.prefix)
 	for index > 0 && data.loadRoute(index-1, routeBits) >= low {
 		index--
 	}

@@ -129,6 +129,7 @@ type routeCursor struct {
 	// routes[consumed:] are decoded and not yet returned.
 	routes   []route
 	consumed int
+	groups   groupReader
 }
 
 // newRouteCursor returns a cursor whose routes have ordinals into runEnds.
@@ -145,10 +146,15 @@ func newRouteCursor(table *routingTable, runEnds []uint64) *routeCursor {
 func (c *routeCursor) readRoutes(limit uint64) ([]route, error) {
 	t := c.table
 	c.routes = c.routes[:copy(c.routes, c.routes[c.consumed:])]
-	for ; t.pages[c.nextPage].fence < limit; c.nextPage++ {
+	for ; ; c.nextPage++ {
+		fence, err := t.loadFence(&c.groups, c.nextPage)
+		if err != nil {
+			return nil, err
+		} else if fence >= limit {
+			break
+		}
 		if len(c.unread) == 0 {
-			var err error
-			if c.buffer, err = t.readBytes(c.buffer, c.nextPage*pageBytes, min(mergeReadPages, t.getPageCount()-c.nextPage)*pageBytes); err != nil {
+			if c.buffer, err = t.readBytes(c.buffer, c.nextPage*pageBytes, min(mergeReadPages, t.pageCount-c.nextPage)*pageBytes); err != nil {
 				return nil, err
 			}
 			c.unread = c.buffer
@@ -156,7 +162,7 @@ func (c *routeCursor) readRoutes(limit uint64) ([]route, error) {
 		if _, err := t.verifyUnit(c.unread[:pageBytes], c.nextPage*pageBytes); err != nil {
 			return nil, err
 		}
-		c.unpackRoutes(c.unread[:pageBytes], t.pages[c.nextPage].fence)
+		c.unpackRoutes(c.unread[:pageBytes], fence)
 		c.unread = c.unread[pageBytes:]
 	}
 	c.consumed = sort.Search(len(c.routes), func(index int) bool { return c.routes[index]>>prefixShift >= limit })

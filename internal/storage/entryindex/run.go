@@ -24,6 +24,8 @@ import (
 // the last position of the term from the record on. So the total above any position takes one block.
 const (
 	directoryEntryBytes = 40
+	// A page has runPageWordCount in the metadata, and runPageMetadataBytes in memory.
+	runPageWordCount, runPageMetadataBytes = 5, 48 + pageReferenceBytes
 	// endPosition is the position in the sort key of a term's last record.
 	endPosition = math.MaxUint64
 )
@@ -109,6 +111,8 @@ func (h *runHeader) mapKinds(types []Fingerprint) []kind {
 type run struct {
 	sealedFile
 	runHeader
+	// groupEnds has the last sort key of each group of pages. A sparse run has neither pageEntries nor pages.
+	groupEnds   []sortKey
 	pageEntries []directoryEntry
 	// The fence of a page is the Low of its last name.
 	pages []pageReference
@@ -126,15 +130,60 @@ func (d *shardDirectory) openRun(positions positionRange) (_ *run, err error) {
 	for index := range r.types {
 		r.types[index], words = Fingerprint{Low: words[0], High: words[1]}, words[2:]
 	}
-	r.pageEntries, r.pages = make([]directoryEntry, len(words)/5), make([]pageReference, len(words)/5)
+	r.describePageWords(words, runPageWordCount)
+	r.pageEntries, r.pages = make([]directoryEntry, r.pageCount), make([]pageReference, r.pageCount)
 	for index := range r.pages {
-		last := sortKey{Fingerprint{Low: words[0], High: words[1]}, words[2], kind(words[3])}
-		r.pageEntries[index], r.pages[index].fence, words = directoryEntry{last, int(words[4]), pageBytes}, words[0], words[5:]
+		r.pageEntries[index], r.pages[index].fence, words = parsePageEntry(words), words[0], words[runPageWordCount:]
+	}
+	for group := range slices.Chunk(r.pageEntries, groupPageCount) {
+		r.groupEnds = append(r.groupEnds, group[len(group)-1].last)
 	}
 	return r, nil
 }
 
-func (r *run) getMetadataBytes() int { return 16*len(r.types) + (48+pageReferenceBytes)*len(r.pages) }
+func parsePageEntry(words []uint64) directoryEntry {
+	return directoryEntry{sortKey{Fingerprint{Low: words[0], High: words[1]}, words[2], kind(words[3])}, int(words[4]), pageBytes}
+}
+
+func (r *run) isSparse() bool { return r.pages == nil }
+
+func (r *run) getMetadataBytes() int {
+	return 16*len(r.types) + (32+checksumBytes)*len(r.groupEnds) + runPageMetadataBytes*len(r.pages)
+}
+
+func (r *run) loadPageEntry(groups *groupReader, pageIndex int) (directoryEntry, error) {
+	if !r.isSparse() {
+		return r.pageEntries[pageIndex], nil
+	}
+	words, err := groups.readWords(&r.sealedFile, pageIndex)
+	if err != nil {
+		return directoryEntry{}, err
+	}
+	return parsePageEntry(words), nil
+}
+
+// visitDirectory visits the first page that does not end below key, if there is one.
+func (r *pageReader) visitDirectory(source *run, key *sortKey, visit func(page, *pageReference)) error {
+	if !source.isSparse() {
+		pageIndex := sort.Search(len(source.pages), func(index int) bool {
+			fence := source.pages[index].fence
+			return fence > key.name.Low || fence == key.name.Low && compareSortKeys(&source.pageEntries[index].last, key) >= 0
+		})
+		if pageIndex == len(source.pages) {
+			return nil
+		}
+		return r.visitPage(&source.sealedFile, &source.pages[pageIndex], source.pageEntries[pageIndex].offset, visit)
+	}
+	group := sort.Search(len(source.groupEnds), func(index int) bool { return compareSortKeys(&source.groupEnds[index], key) >= 0 })
+	for pageIndex := group * groupPageCount; pageIndex < source.pageCount; pageIndex++ {
+		if entry, err := source.loadPageEntry(&r.groups, pageIndex); err != nil {
+			return err
+		} else if compareSortKeys(&entry.last, key) >= 0 {
+			return r.visitUncachedPage(&source.sealedFile, entry.last.name.Low, entry.offset, visit)
+		}
+	}
+	return nil
+}
 
 // record aliases its block.
 type record struct {
@@ -227,21 +276,14 @@ type blockReader struct {
 // with the term's first posting at or above key.position, or else the term's last record. The record is valid
 // until the next call.
 func (b *blockReader) seekRecord(r *run, key sortKey, found *record) (isFound bool, err error) {
-	pageIndex := sort.Search(len(r.pages), func(index int) bool {
-		fence := r.pages[index].fence
-		return fence > key.name.Low || fence == key.name.Low && compareSortKeys(&r.pageEntries[index].last, &key) >= 0
-	})
-	if pageIndex == len(r.pages) {
-		return false, nil
-	}
 	var block directoryEntry
-	err = b.pages.visitPage(&r.sealedFile, &r.pages[pageIndex], r.pageEntries[pageIndex].offset, func(directory page, reference *pageReference) {
+	err = b.pages.visitDirectory(r, &key, func(directory page, reference *pageReference) {
 		block = directory.loadDirectoryEntry(sort.Search(int(reference.entryCount), func(index int) bool {
 			last := directory.loadDirectoryEntry(index).last
 			return last.name.Low > key.name.Low || last.name.Low == key.name.Low && compareSortKeys(&last, &key) >= 0
 		}))
 	})
-	if err != nil {
+	if err != nil || block.length == 0 {
 		return false, err
 	}
 	if err := b.loadBlock(r, block.offset, block.length); err != nil {

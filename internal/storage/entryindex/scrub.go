@@ -26,13 +26,13 @@ func (x *Index) StartScrubJob() *Job {
 			continue
 		}
 		if index := findRunAbove(s.runs, s.scrub.position); !s.scrub.isInTables && index < len(s.runs) {
-			return x.newScrubJob(s, &s.runs[index].sealedFile, len(s.runs[index].pages), s.runs[index].verifyPages)
+			return x.newScrubJob(s, &s.runs[index].sealedFile, s.runs[index].verifyPages)
 		} else if !s.scrub.isInTables {
 			s.scrub = scrubCursor{isInTables: true}
 		}
 		for _, t := range s.tables {
 			if t.through > s.scrub.position {
-				return x.newScrubJob(s, &t.sealedFile, t.getPageCount(), t.verifyPages)
+				return x.newScrubJob(s, &t.sealedFile, t.verifyPages)
 			}
 		}
 		s.scrub = scrubCursor{}
@@ -45,8 +45,8 @@ func (x *Index) StartScrubJob() *Job {
 // verifyPages verifies some pages from first on in device, which is a copy of the file, and returns the next page.
 type verifyPages func(device sealedFile, first int, buffer *[]byte) (next int, err error)
 
-func (x *Index) newScrubJob(s *shard, file *sealedFile, pageCount int, verify verifyPages) *Job {
-	cursor, device := s.scrub, *file
+func (x *Index) newScrubJob(s *shard, file *sealedFile, verify verifyPages) *Job {
+	cursor, device, pageCount := s.scrub, *file, file.pageCount
 	if cursor.file != file.positionRange {
 		cursor.file, cursor.nextPage = file.positionRange, 0
 	}
@@ -68,8 +68,8 @@ func (x *Index) newScrubJob(s *shard, file *sealedFile, pageCount int, verify ve
 }
 
 func (r *run) verifyPages(device sealedFile, first int, buffer *[]byte) (next int, err error) {
-	c := runCursor{run: &run{sealedFile: device, pageEntries: r.pageEntries}, buffer: *buffer, nextPage: first}
-	for byteCount := 0; byteCount < scrubStepBytes && c.nextPage < len(r.pageEntries) && err == nil; byteCount += len(c.buffer) {
+	c := runCursor{run: &run{sealedFile: device, pageEntries: r.pageEntries, pages: r.pages}, buffer: *buffer, nextPage: first}
+	for byteCount := 0; byteCount < scrubStepBytes && c.nextPage < r.pageCount && err == nil; byteCount += len(c.buffer) {
 		for err = c.readSection(); err == nil && c.nextBlock < c.getBlockCount(); {
 			err = c.readBlock()
 		}
@@ -79,7 +79,7 @@ func (r *run) verifyPages(device sealedFile, first int, buffer *[]byte) (next in
 }
 
 func (t *routingTable) verifyPages(device sealedFile, first int, buffer *[]byte) (next int, err error) {
-	next = min(first+scrubStepBytes/pageBytes, t.getPageCount())
+	next = min(first+scrubStepBytes/pageBytes, t.pageCount)
 	*buffer, err = device.readBytes(*buffer, first*pageBytes, (next-first)*pageBytes)
 	for index := first; index < next && err == nil; index++ {
 		_, err = device.verifyUnit((*buffer)[(index-first)*pageBytes:][:pageBytes], index*pageBytes)
