@@ -155,7 +155,7 @@ func (e *Executor) startAttempt(d *decision) {
 	if d.inputs == nil {
 		e.items.pinInputs(d)
 	}
-	if !e.scheduler.outage.ExcusesBacklog(e.now) && d.joinsLateQueue(e.now) {
+	if d.joinsLateQueue(e.now) {
 		e.refuseExcess(d)
 		return
 	}

@@ -23,7 +23,7 @@ func (e *Executor) boundWait(d *decision) {
 		return
 	}
 	switch wait := e.now - max(d.queuedAt, d.exemptUntil); {
-	case d.state == stateDelayed || e.scheduler.outage.ExcusesBacklog(e.now) || slices.ContainsFunc(d.inputs, input.readsHistory):
+	case d.state == stateDelayed || slices.ContainsFunc(d.inputs, input.readsHistory):
 		// An outage or a long history is no overload.
 		d.exemptUntil = e.now
 	case d.route.lockCount == 0 && len(d.locks) == 0:

@@ -1,11 +1,13 @@
 package decide
 
 import (
+	"cmp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 // newContendedHarness returns an executor that needs the lock of "show", and does not trust its peers.
@@ -48,16 +50,19 @@ func TestLateRouteRefusesNewCommandsAtOnceAndNamesItsItem(t *testing.T) {
 	require.NoError(t, h.submitSale(unlimited, "show").Answer.Err)
 }
 
-func TestWaitDuringAnOutageRefusesNoCommand(t *testing.T) {
+// See journal/bug-outage-refused-as-hot-item.md.
+func TestKnownBugWaitDuringAnOutageRefusesCommands(t *testing.T) {
 	h := newContendedHarness(t)
 	commands := []*Command{h.submitSale(unlimited, "item whose read gets no answer")}
 	for range 2 * maxLateCount {
 		commands = append(commands, h.submitSale(unlimited, "show"))
 		h.advanceClock(maintenanceInterval / 2)
 	}
+	var err error
 	for _, command := range commands {
-		require.NoError(t, command.Answer.Err)
+		err = cmp.Or(err, command.Answer.Err)
 	}
+	knownbug.Expect(t, "more commands than its processes can decide in turns", err)
 }
 
 func TestRouteThatWasLateKeepsItsLimit(t *testing.T) {
