@@ -13,8 +13,8 @@ import (
 )
 
 // Commits from before data format 5 have no leader's nonce, so no voter can confirm an imported history that ends with them. The node
-// then compares its rows with the feed and with its peers, range by range. Until then a partition serves nothing and reports no
-// progress, so the voters trim only commits that the other replicas have applied. journal/bug-old-copy-of-only-voter.md has the argument.
+// then compares its rows with the feed and with all its peers, range by range, since any of them may have the only copy of an append. Until then
+// a partition serves nothing and reports no progress. journal/bug-majority-outvotes-the-only-copy.md has the argument.
 
 const (
 	// comparisonMarkerName is a file that makes each start compare, until one has finished.
@@ -27,6 +27,13 @@ const (
 // comparison has partitions with the same replicas. They are compared through after, and the next range ends at most at through.
 type comparison struct {
 	positionRange
+	// peers is the result of listPeers when the range began.
+	peers []protocol.NodeID
+	// The feed has no commit through trimmed. Digests stand for those rows, unless the range starts before rowsThrough.
+	trimmed, rowsThrough uint64
+	// digestRequest is set while the range is compared by its digests. Those of the nodes that lack the range are 0.
+	digestRequest *protocol.SpanRequest
+	digests       map[protocol.NodeID]uint64
 	// positionCount, unless it is 0, bounds a range, so that damage of the node's own log stops the comparison no earlier than it must.
 	positionCount uint64
 	// id is 0 until the requests for the range are sent. A resend keeps it, so a slow answer still counts.
@@ -40,7 +47,7 @@ type comparison struct {
 	answers map[protocol.NodeID]*comparedRows
 	// peerRequest is nil until the feed has confirmed the node's own rows.
 	peerRequest *protocol.SpanRequest
-	// hasMismatch is set while a peer has other rows, and no peer has the same.
+	// hasMismatch is set while a peer has other rows.
 	hasMismatch bool
 }
 
@@ -79,11 +86,11 @@ func (k *comparer) startComparisons() error {
 	return nil
 }
 
-// listPeers returns the other replicas of a partition, except those that an operator has given up.
+// listPeers returns the other replicas of a partition, except those that an operator has given up, by a drain or by a change of their roles.
 func (k *comparer) listPeers(id protocol.PartitionID) []protocol.NodeID {
 	return slices.DeleteFunc(slices.Sorted(slices.Values(k.view.Map.Partitions[id].Replicas)), func(id protocol.NodeID) bool {
 		node := k.view.Map.FindNode(id)
-		return id == k.env.Address().Node || node == nil || node.Down && node.Draining
+		return id == k.env.Address().Node || node == nil || node.Down && node.Draining || node.Roles&protocol.RoleStorage == 0
 	})
 }
 
@@ -97,10 +104,15 @@ func (k *comparer) removeFinishedPartitions() {
 			}
 		}
 		if k.uncompared = uniteSets(k.uncompared, remaining); !areSetsEqual(remaining, c.partitions) {
-			*c = comparison{positionRange: positionRange{partitions: remaining, after: c.after}}
+			*c = c.restartRange(remaining)
 		}
 		return remaining == nil
 	})
+}
+
+// restartRange returns a comparison of partitions that continues after c.after.
+func (c *comparison) restartRange(partitions protocol.PartitionSet) comparison {
+	return comparison{positionRange: positionRange{partitions: partitions, after: c.after}, trimmed: c.trimmed, rowsThrough: c.rowsThrough}
 }
 
 // hasCompared reports whether the node may send its rows of a range to a peer that needs them.
@@ -130,14 +142,20 @@ func (k *comparer) advanceComparisons() {
 		if !k.hasTurn(c) {
 			continue
 		}
+		peers := k.listPeers(listPartitions(c.partitions)[0])
+		if c.id != 0 && !slices.Equal(c.peers, peers) {
+			*c = c.restartRange(c.partitions)
+			continue
+		}
 		if c.id == 0 {
-			c.id, c.through, c.answers = k.newRequestID(), maxPosition, map[protocol.NodeID]*comparedRows{}
+			c.id, c.through, c.answers, c.peers = k.newRequestID(), maxPosition, map[protocol.NodeID]*comparedRows{}, peers
 			for id := range iteratePartitions(c.partitions) {
 				c.through = min(c.through, k.ends[id])
 			}
 			if c.positionCount != 0 {
 				c.through = min(c.through, c.after+c.positionCount)
 			}
+			c.planDigests()
 		}
 		if k.env.Now() >= c.resendAt {
 			k.sendRequests(c)
@@ -159,9 +177,14 @@ func (k *comparer) startTurns() {
 
 func (k *comparer) sendRequests(c *comparison) {
 	c.resendAt = k.env.Now() + comparisonTimeout
+	if c.digestRequest != nil {
+		k.requestDigests(c)
+		return
+	}
 	if c.peerRequest != nil {
-		for _, id := range k.listPeers(listPartitions(c.partitions)[0]) {
-			if !slices.Contains(c.summarizing, id) {
+		for _, id := range c.peers {
+			// An operator may empty a peer that differs.
+			if answer := c.answers[id]; !slices.Contains(c.summarizing, id) && (answer == nil || c.hasMismatch) {
 				k.env.Send(protocol.Address{Node: id, Actor: protocol.ActorReplica}, c.peerRequest)
 			}
 		}
@@ -170,6 +193,12 @@ func (k *comparer) sendRequests(c *comparison) {
 	k.env.Send(protocol.Address{Node: k.feed.source.voter, Actor: protocol.ActorSequencer}, &protocol.FeedRequest{
 		ID: c.id, After: c.after, Partitions: c.partitions, Reached: k.history.listed.reached, ReachedSpan: k.history.listed.leader,
 	})
+	if c.frame != nil {
+		k.requestOwnRows(c)
+	}
+}
+
+func (k *comparer) requestOwnRows(c *comparison) {
 	if len(c.summarizing)+len(c.answers) == 0 {
 		k.env.Send(k.env.Address(), &protocol.SpanRequest{ID: c.id, After: c.after, Through: c.through, Partitions: c.partitions, MaxBytes: uint32(k.config.MaxTransferBytes), IsComparison: true})
 	}
@@ -183,15 +212,31 @@ func (k *comparer) findComparison(id uint64) *comparison {
 }
 
 func (k *comparer) handleFrame(frame *protocol.FeedFrame) {
-	if c := k.findComparison(frame.ID); c != nil && !frame.IsDivergent && c.peerRequest == nil {
-		c.frame = frame
-		k.compareWithFeed(c)
+	if c := k.findComparison(frame.ID); c != nil && !frame.IsDivergent && c.peerRequest == nil && c.digestRequest == nil {
+		isFirst := c.frame == nil
+		for _, part := range frame.Partitions {
+			c.trimmed = max(c.trimmed, part.Trimmed)
+		}
+		if c.frame = frame; !isFirst {
+			k.compareWithFeed(c)
+		} else if c.planDigests(); c.digestRequest != nil {
+			k.requestDigests(c)
+		} else {
+			k.requestOwnRows(c)
+		}
 	}
 }
 
 func (k *comparer) handleSpanReply(from protocol.NodeID, reply *protocol.SpanReply) {
 	c, isOwn := k.findComparison(reply.ID), from == k.env.Address().Node
-	if c == nil || reply.Covered <= reply.After && !reply.IsLacking || isOwn == (c.peerRequest != nil) {
+	if c == nil || reply.Covered <= reply.After && !reply.IsLacking {
+		return
+	}
+	if c.digestRequest != nil {
+		k.compareDigest(c, from, reply)
+		return
+	}
+	if isOwn == (c.peerRequest != nil) {
 		return
 	}
 	var answer *comparedRows
@@ -216,14 +261,11 @@ func (k *comparer) handleSpanReply(from protocol.NodeID, reply *protocol.SpanRep
 
 // compareWithFeed asks the peers once the feed does not contradict the node's own rows.
 func (k *comparer) compareWithFeed(c *comparison) {
-	own, hasPeers := c.answers[k.env.Address().Node], len(k.listPeers(listPartitions(c.partitions)[0])) > 0
+	own, hasPeers := c.answers[k.env.Address().Node], len(c.peers) > 0
 	if own == nil || c.frame == nil {
 		return
 	}
-	trimmed := c.after
-	for _, part := range c.frame.Partitions {
-		trimmed = max(trimmed, part.Trimmed)
-	}
+	trimmed := max(c.after, c.trimmed)
 	through := min(own.covered, max(c.frame.To, trimmed))
 	switch {
 	case !hasPeers && own.isLacking:
@@ -249,45 +291,50 @@ func (k *comparer) compareWithFeed(c *comparison) {
 	}
 }
 
-// compareWithPeers accepts a range once one peer has the same rows.
+// compareWithPeers accepts a range once every peer has answered, and none has other rows.
 func (k *comparer) compareWithPeers(c *comparison) {
-	own, peers := c.answers[k.env.Address().Node], k.listPeers(listPartitions(c.partitions)[0])
-	differingCount, awaitedCount := 0, 0
-	for _, id := range peers {
+	own, through := c.answers[k.env.Address().Node], c.peerRequest.Through
+	differingCount, awaitedCount, lackingCount := 0, 0, 0
+	for _, id := range c.peers {
 		switch answer := c.answers[id]; {
 		case answer == nil:
-			if !k.view.Map.FindNode(id).Down {
-				awaitedCount++
-			}
+			awaitedCount++
 		case !own.matchesPeer(answer):
 			differingCount++
-		case !answer.isLacking:
-			k.acceptRange(c, answer.covered)
-			return
+		case answer.isLacking:
+			lackingCount++
+		default:
+			through = min(through, answer.covered)
 		}
 	}
 	switch ids := listPartitions(c.partitions); {
-	case awaitedCount > 0 && differingCount == 0:
-	case len(ids) > 1:
-		// A peer may lack, or differ in, only some of the partitions.
-		k.comparisons = slices.DeleteFunc(k.comparisons, func(other *comparison) bool { return other == c })
-		for _, id := range ids {
-			single := &comparison{positionRange: positionRange{after: c.after}}
-			single.partitions.Add(id)
-			k.comparisons = append(k.comparisons, single)
-		}
+	case len(ids) > 1 && differingCount+lackingCount > 0:
+		k.splitComparison(c)
 	case differingCount > 1:
-		k.stopComparedNode("in partition %d, this node has other records than %v between positions %d and %d", ids[0], peers, c.after+1, c.peerRequest.Through)
-	case differingCount == 1:
-		c.hasMismatch = true
+		k.stopComparedNode("in partition %d, this node has other records than %v between positions %d and %d. "+
+			"It may have the only copy of an acknowledged append, so choose a version as docs/concepts.md describes under \"Divergent history\"", ids[0], c.peers, c.after+1, c.peerRequest.Through)
+	case differingCount+awaitedCount > 0:
+		c.hasMismatch = differingCount > 0
 	default:
-		// A majority has applied each trimmed commit, and has prepared each other one. If the lacking peer has not, this node is in that majority.
-		k.acceptRange(c, c.peerRequest.Through)
+		// A majority has applied each trimmed commit, and has prepared each other one. If a lacking peer has not, this node is in that majority.
+		k.acceptRange(c, through)
+	}
+}
+
+// splitComparison replaces c with one for each partition, since a peer may lack, or differ in, only some of them.
+func (k *comparer) splitComparison(c *comparison) {
+	k.comparisons = slices.DeleteFunc(k.comparisons, func(other *comparison) bool { return other == c })
+	for id := range iteratePartitions(c.partitions) {
+		var single protocol.PartitionSet
+		single.Add(id)
+		k.comparisons = append(k.comparisons, new(c.restartRange(single)))
 	}
 }
 
 func (k *comparer) acceptRange(c *comparison, through uint64) {
-	*c = comparison{positionRange: positionRange{partitions: c.partitions, after: through}, positionCount: 2 * min(c.positionCount, through)}
+	positionCount := 2 * min(c.positionCount, through)
+	*c = c.restartRange(c.partitions)
+	c.after, c.positionCount = through, positionCount
 }
 
 func (k *comparer) stopComparedNode(format string, arguments ...any) {

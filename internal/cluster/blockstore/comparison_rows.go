@@ -38,37 +38,52 @@ func (f partitionFilter) summarizeRows(reply *protocol.SpanReply) (*comparedRows
 		return nil, err
 	}
 	summary := &comparedRows{covered: reply.Covered, isLacking: reply.IsLacking}
-	var columns, itemBuffer []byte
+	var hasher rowHasher
 	for _, part := range parts {
 		// After partitions have left a node, its spans still list their emptied rows.
 		if !f.selectsRow(&part.block.Columns, part.row) {
 			continue
 		}
-		row, payloads := comparedRow{Commit: part.Commit}, xxhash.New()
-		if part.row.HasKey {
-			row.key = part.row.Key.Low ^ part.row.Digest
-		}
-		columns = columns[:0]
-		isErased := false
-		for _, event := range part.block.GetEvents(part.row) {
-			columns = format.AppendFingerprints(binary.AppendVarint(columns, event.Quantity), part.block.Types[event.TypeIndex])
-			columns = format.AppendFingerprints(columns, part.block.GetTags(&event)...)
-			payload, err := part.block.readItem(&itemBuffer, event.Payload)
-			if err != nil {
-				return nil, err
-			}
-			_, _ = payloads.Write(payload) // It never fails.
-			isErased = isErased || protocol.EncodedEvent(payload).IsErased()
-		}
-		if len(columns) > 0 {
-			row.events, row.payloads = xxhash.Sum64(columns), payloads.Sum64()
-		}
-		if isErased {
-			row.payloads = 0
+		row, err := hasher.hashRow(part)
+		if err != nil {
+			return nil, err
 		}
 		summary.rows = append(summary.rows, row)
 	}
 	return summary, err
+}
+
+// rowHasher is only kept for its memory.
+type rowHasher struct {
+	columns, itemBuffer []byte
+	payloads            xxhash.Digest
+}
+
+// hashRow takes a row whose block has its tags.
+func (h *rowHasher) hashRow(part peerRow) (comparedRow, error) {
+	row, isErased := comparedRow{Commit: part.Commit}, false
+	if part.row.HasKey {
+		row.key = part.row.Key.Low ^ part.row.Digest
+	}
+	h.columns = h.columns[:0]
+	h.payloads.Reset()
+	for _, event := range part.block.GetEvents(part.row) {
+		h.columns = format.AppendFingerprints(binary.AppendVarint(h.columns, event.Quantity), part.block.Types[event.TypeIndex])
+		h.columns = format.AppendFingerprints(h.columns, part.block.GetTags(&event)...)
+		payload, err := part.block.readItem(&h.itemBuffer, event.Payload)
+		if err != nil {
+			return row, err
+		}
+		_, _ = h.payloads.Write(payload) // It never fails.
+		isErased = isErased || protocol.EncodedEvent(payload).IsErased()
+	}
+	if len(h.columns) > 0 {
+		row.events, row.payloads = xxhash.Sum64(h.columns), h.payloads.Sum64()
+	}
+	if isErased {
+		row.payloads = 0
+	}
+	return row, nil
 }
 
 // selectRange returns the rows in (after, through].

@@ -11,7 +11,6 @@ import (
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/storage/format"
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 	"github.com/wildgate/tagstore/internal/testing/simulation/disk"
 )
 
@@ -50,7 +49,9 @@ func (c *testCluster) listWithLostCommit() []*modelAppend {
 func (c *testCluster) upgradeNodes(histories ...importedHistory) {
 	for index, n := range c.nodes {
 		n.isIsolated = true
-		c.changeMap(func(next *protocol.ClusterMap) { next.Nodes[index].Down = true })
+		c.changeMap(func(next *protocol.ClusterMap) {
+			next.Nodes[index].Down, next.Nodes[index].Roles = true, protocol.RoleStorage
+		})
 	}
 	for index, history := range histories {
 		c.upgradeNode(index, history)
@@ -108,24 +109,26 @@ func TestReplicaWithReusedPositionsStopsIfItReturnsAfterTheUpgrade(t *testing.T)
 		c.trimmed[0] = trimmed
 		c.upgradeNodes(importedHistory{applied: c.listWithLostCommit()}, importedHistory{applied: c.committed}, importedHistory{applied: c.committed})
 		require.ErrorContains(t, c.runUntilStopped(0), "in partition 0, this node has other records than [b c]")
+		c.upgradeNode(0, importedHistory{})
 		c.waitUntilReady(1, 2)
 	}
 }
 
 func TestMismatchOfTwoReplicasAwaitsTheThirdAcrossRestarts(t *testing.T) {
 	c := newUpgradedCluster(t)
-	c.trimmed[0] = c.head
+	// The first range must reach the lost commit, since none is accepted without node c.
+	c.trimmed[0], c.config.MaxTransferBytes = c.head, 1<<20
 	c.upgradeNodes(importedHistory{applied: c.listWithLostCommit()}, importedHistory{applied: c.committed})
 	// Node a now stores a nonce that the voters accept.
 	c.head++
 	require.NoError(t, c.runUntilStopped(0))
 	c.startNode(0)
 	require.NoError(t, c.runUntilStopped(0))
-	require.True(t, c.nodes[0].store.canAnswer(protocol.PartitionSet{0b10}, 0))
 	require.Contains(t, fmt.Sprint(c.nodes[1].store.GetHealth().Problems), "partitions [0] have other records than another replica")
 
 	c.upgradeNode(2, importedHistory{applied: c.committed})
 	require.ErrorContains(t, c.runUntilStopped(0), "other records than [b c]")
+	c.upgradeNode(0, importedHistory{})
 	c.waitUntilReady(1, 2)
 }
 
@@ -141,28 +144,20 @@ func TestPeerThatOnlyPreparedTheReplacementContradictsTheLostCommit(t *testing.T
 	c.upgradeNode(2, importedHistory{applied: c.committed[:15], prepared: c.committed[15:]})
 	require.ErrorContains(t, c.runUntilStopped(0), "other records than [b c]")
 	c.filterMessage = nil
+	c.upgradeNode(0, importedHistory{})
 	c.waitUntilReady(1, 2)
-}
-
-// See journal/impossibility-proofs.md.
-func TestMinorityStopsIfTwoReplicasStoreTheLostRecordOfAReusedAttemptID(t *testing.T) {
-	c := newUpgradedCluster(t)
-	c.upgradeNodes(importedHistory{applied: c.listWithLostCommit()}, importedHistory{applied: c.listWithLostCommit()})
-	c.waitUntilReady(0, 1)
-	c.upgradeNode(2, importedHistory{applied: c.committed})
-	require.ErrorContains(t, c.runUntilStopped(2), "other records than [a b]")
 }
 
 func TestFeedContradictsTwoReplicasWithTheSameLostCommit(t *testing.T) {
 	c := newUpgradedCluster(t)
-	c.upgradeNodes(importedHistory{applied: c.committed}, importedHistory{applied: c.committed})
+	c.upgradeNodes(importedHistory{applied: c.committed}, importedHistory{applied: c.committed}, importedHistory{applied: c.committed[:15]})
 	c.committed, c.nodes[1].mayFail = c.committed[:15], true
 	require.ErrorContains(t, c.runUntilStopped(0), "this node has other commits than the sequencer")
 }
 
-// In each case node c stays absent, and the feed is trimmed beyond the first commits.
-func TestUpgradeWithoutLostCommitsNeedsNoThirdReplica(t *testing.T) {
-	for _, peerState := range []string{"current", "lagging", "blocked", "empty", "damaged", "drained"} {
+// In each case node c is lost and then drained, and the feed is trimmed beyond the first commits.
+func TestUpgradeWithoutLostCommitsNeedsNoDrainedReplica(t *testing.T) {
+	for _, peerState := range []string{"current", "lagging", "blocked", "empty", "damaged", "drained", "without the role"} {
 		t.Run(peerState, func(t *testing.T) {
 			c := newUpgradedCluster(t)
 			c.trimmed[0] = 12
@@ -171,12 +166,17 @@ func TestUpgradeWithoutLostCommitsNeedsNoThirdReplica(t *testing.T) {
 				"current": {applied: c.committed}, "lagging": {applied: c.committed[:8]}, "blocked": {applied: c.committed[:8], prepared: c.committed[15:]},
 				"damaged": {applied: c.committed, lostIndex: 3},
 			}[peerState])
-			if peerState == "drained" {
+			if peerState == "drained" || peerState == "without the role" {
 				running, c.nodes[1].isIsolated = running[:1], true
-				c.changeMap(func(next *protocol.ClusterMap) {
-					next.Nodes[1].Down, next.Nodes[1].Draining, next.Nodes[2].Draining = true, true, true
-				})
 			}
+			require.NoError(t, c.runUntilStopped(0))
+			c.changeMap(func(next *protocol.ClusterMap) {
+				if next.Nodes[2].Draining = true; peerState == "drained" {
+					next.Nodes[1].Down, next.Nodes[1].Draining = true, true
+				} else if peerState == "without the role" {
+					next.Nodes[1].Roles = protocol.RoleGateway
+				}
+			})
 			c.waitUntilReady(running...)
 
 			c.nodes[1].isIsolated = true
@@ -203,6 +203,7 @@ func TestComparisonsTakeTurnsWithinMaxPiecesAhead(t *testing.T) {
 	c.addNode("silent2")
 	c.setReplicas(0, "", "a", "silent1", "silent2")
 	c.setReplicas(1, "", "a", "silent1", "c")
+	c.setReplicas(2, "", "a", "b")
 	c.upgradeNodes(importedHistory{applied: c.committed}, importedHistory{applied: c.committed})
 	c.changeMap(func(next *protocol.ClusterMap) {
 		for index := range next.Nodes {
@@ -225,21 +226,39 @@ func TestComparisonsTakeTurnsWithinMaxPiecesAhead(t *testing.T) {
 
 func TestComparisonReadsTheLogOnceForAllReplicaSets(t *testing.T) {
 	c := newUpgradedCluster(t)
+	for _, stored := range c.committed {
+		stored.events[0].tags = append(stored.events[0].tags, format.Fingerprint{High: 1, Low: 1}, format.Fingerprint{High: 2, Low: 2})
+	}
+	c.trimmed = [partitionCount]uint64{c.head, c.head, c.head}
 	c.setReplicas(1, "", "a", "b")
 	c.setReplicas(2, "", "a", "c")
-	passes := map[string]bool{}
+	replicaSets, rowRequestCount := map[uint64]bool{}, 0
 	c.filterMessage = func(next testMessage) bool {
-		if request, isRequest := next.message.(*protocol.SpanRequest); isRequest && request.IsComparison && request.After == 0 && next.from.Node == "a" && next.to.Node == "a" {
-			passes[fmt.Sprint(request.Partitions)] = true
+		if request, isRequest := next.message.(*protocol.SpanRequest); isRequest && request.IsComparison && next.to.Node == "a" {
+			if replicaSets[request.Partitions[0]] = true; request.MaxBytes != digestMaxBytes {
+				rowRequestCount++
+			}
 		}
 		return true
 	}
 	c.upgradeNodes(slices.Repeat([]importedHistory{{applied: c.committed}}, 3)...)
-	c.waitUntilReady(0)
-	require.NotEmpty(t, passes)
-	var checkError error
-	if len(passes) > 1 {
-		checkError = fmt.Errorf("the node reads its log once for each of %d replica sets", len(passes))
+	c.waitUntilReady(0, 1, 2)
+	require.Len(t, replicaSets, 3)
+	require.Zero(t, rowRequestCount)
+	require.Len(t, c.nodes[0].store.server.digests, 1)
+}
+
+// A node of the sixth release answers a request for a digest with the first row.
+func TestComparisonFallsBackToRowsIfAPeerSendsNoDigest(t *testing.T) {
+	c := newUpgradedCluster(t)
+	c.trimmed[0] = c.head
+	c.filterMessage = func(next testMessage) bool {
+		if request, isRequest := next.message.(*protocol.SpanRequest); isRequest && request.MaxBytes == digestMaxBytes && next.to.Node == "b" {
+			request.MaxBytes++
+		}
+		return true
 	}
-	knownbug.Expect(t, "once for each of 3 replica sets", checkError)
+	c.upgradeNodes(importedHistory{applied: c.committed}, importedHistory{applied: c.listWithLostCommit()}, importedHistory{applied: c.committed})
+	require.ErrorContains(t, c.runUntilStopped(1), "other records than [a c]")
+	require.NoError(t, c.runUntilStopped(0))
 }

@@ -39,6 +39,10 @@ type spanServer struct {
 	comparer  *comparer
 
 	transfers []*servedTransfer
+	// digests is dropped digestCacheTimeout after digestsUsedAt. isDigesting has the ranges that are being read.
+	digests       map[digestRange]rangeDigests
+	isDigesting   map[digestRange]bool
+	digestsUsedAt time.Duration
 }
 
 func (s *spanServer) addRequest(from protocol.Address, request *protocol.SpanRequest) {
@@ -60,6 +64,9 @@ func (s *spanServer) refuseTransfer(t *servedTransfer) {
 
 func (s *spanServer) startTransfers() {
 	if len(s.transfers) == 0 {
+		if s.digests != nil && s.env.Now() >= s.digestsUsedAt+digestCacheTimeout {
+			s.digests = nil
+		}
 		return
 	}
 	maxCount := max(1, int(s.config.MemoryBytes/memoryPerPiece))
@@ -78,6 +85,12 @@ func (s *spanServer) startTransfers() {
 		case t.request.After >= min(t.request.Through, s.getApplied(t.request.Partitions)) || s.mayLackTombstones(t.request) || s.env.Now() >= t.receivedAt+lookupTimeout:
 			s.refuseTransfer(t)
 			return true
+		case t.needsDigest():
+			isAnswered := s.advanceDigest(t, freeCounts[true])
+			if t.isRunning {
+				freeCounts[true]--
+			}
+			return isAnswered
 		case freeCounts[t.isCopy()] > 0:
 			freeCounts[t.isCopy()]--
 			s.startTransfer(t)

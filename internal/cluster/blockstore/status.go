@@ -136,8 +136,8 @@ func (s *Store) listProblems(unindexed protocol.PartitionSet) (problems []dcb.Pr
 		addProblem(s.hosted, "serve no events that precede the damaged part of the log, because that may have their tombstones", "wait until that damage is repaired")
 	}
 	mismatched := s.comparer.findMismatchedPartitions()
-	addProblem(subtractSets(s.uncompared, mismatched), "are comparing the records of an earlier data format with their other replicas", "wait, and start those replicas or drain the lost ones")
-	addProblem(mismatched, "have other records than another replica, because the voters lost commits under an earlier release", "start their third replica, so that the replica in the minority stops")
+	addProblem(subtractSets(s.uncompared, mismatched), "are comparing the records of an earlier data format with all their other replicas", "wait, and start each of those replicas or drain the lost ones")
+	addProblem(mismatched, "have other records than another replica, because the voters lost commits under an earlier release", "keep a copy of each replica's data directory, and choose a version as docs/concepts.md describes under \"Divergent history\"")
 	addProblem(blocked, "need records that no reachable replica has", s.describeAction(blocked, "start or reconnect their other replicas"))
 	addProblem(subtractSets(uniteSets(catchingUp, unindexed), learners), "are catching up", "wait, and keep their other replicas running")
 	return problems
