@@ -82,7 +82,7 @@ func (r *reindexer) advanceReindexing() {
 	if x.mayBeDamaged {
 		r.findLaggingPartitions()
 	}
-	if x.lagging == nil || r.isPaused && r.selectUnreplicated(r.hosted) == nil || r.runningCount > 0 || r.env.Now() < r.retryAt || x.index.IsBacklogged() {
+	if x.lagging == nil || r.isPaused || r.runningCount > 0 || r.env.Now() < r.retryAt || x.index.IsBacklogged() {
 		return
 	}
 	steps, dropCount := r.splitStep(r.planStep()), x.dropCount

@@ -166,8 +166,18 @@ func (s *Store) Flush() {
 	}
 }
 
-// PauseReindexing leaves the free space to the data that peers must supply, unless a partition has no peer. It must be called as a step of the machine.
-func (s *Store) PauseReindexing(isPaused bool) { s.reindexer.isPaused = isPaused }
+// PauseReindexing removes the index, and leaves its space to the data that peers must supply. It does nothing if a partition has no peer.
+// It must be called as a step of the machine.
+func (s *Store) PauseReindexing(isPaused bool) {
+	if isPaused = isPaused && s.selectUnreplicated(s.hosted) == nil; isPaused && !s.reindexer.isPaused {
+		s.env.Logger().Warn("the disk is full, so the index is removed, and is built once the log is complete")
+		for id := range iteratePartitions(s.hosted) {
+			s.indexer.dropPartition(int(id))
+		}
+		s.reindexer.findLaggingPartitions()
+	}
+	s.reindexer.isPaused = isPaused
+}
 
 // GetIdleDuration implements machine.Idler.
 func (s *Store) GetIdleDuration() time.Duration {

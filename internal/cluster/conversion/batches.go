@@ -27,8 +27,9 @@ type batch struct {
 	// locations is sorted by position. An append has several if it is split, or was stored again.
 	locations []location
 	byteCount int
-	// pieces is the result of the conversion.
-	pieces []piece
+	// pieces and damagedAddresses are the result of the conversion.
+	pieces           []piece
+	damagedAddresses []uint64
 }
 
 // listCursor is a position in a list of records. records has the next ones, and is empty only at the end.

@@ -83,6 +83,16 @@ func readRecords(log *recordlog.Reader, hasher protocol.Hasher, locations []loca
 	return results, nil
 }
 
+// listDamagedAddresses takes the results of readRecords for locations.
+func listDamagedAddresses(locations []location, results []readResult) (addresses []uint64) {
+	for index := range results {
+		if results[index].damage != nil {
+			addresses = append(addresses, locations[index].getEntryAddress())
+		}
+	}
+	return addresses
+}
+
 // chooseRecord returns the best of the copies of one append. A key entry serves only if no damaged one may have had the events.
 func chooseRecord(copies []readResult) (chosen *record, damage error) {
 	for index := range copies {
@@ -100,7 +110,7 @@ func (s *source) convertBatch(log *recordlog.Reader, b *batch) error {
 	hasher, indexed := s.clusterMap.Hasher, new(indexedRange)
 	results, err := readRecords(log, hasher, b.locations)
 	// The tags of any other partition would be missing.
-	if s.isOnlyHost(b.partitions) && slices.ContainsFunc(results, func(result readResult) bool { return result.damage != nil }) {
+	if b.damagedAddresses = listDamagedAddresses(b.locations, results); s.isOnlyHost(b.partitions) && len(b.damagedAddresses) > 0 {
 		indexed, err = s.readIndexedRange(b.positionRange)
 	}
 	if err != nil {
@@ -135,13 +145,13 @@ func (s *source) convertBatch(log *recordlog.Reader, b *batch) error {
 }
 
 // convertUnapplied returns the blocks of the intact records at locations.
-func convertUnapplied(log *recordlog.Reader, hasher protocol.Hasher, hosted protocol.PartitionSet, locations []location) (blocks []format.Block, damagedCount int, _ error) {
+func convertUnapplied(log *recordlog.Reader, hasher protocol.Hasher, hosted protocol.PartitionSet, locations []location) (blocks []format.Block, damagedAddresses []uint64, _ error) {
 	results, err := readRecords(log, hasher, locations)
+	damagedAddresses = listDamagedAddresses(locations, results)
 	results = slices.DeleteFunc(results, func(result readResult) bool { return result.damage != nil })
 	slices.SortFunc(results, func(a, b readResult) int {
 		return cmp.Or(cmp.Compare(a.attempt.Lease, b.attempt.Lease), cmp.Compare(a.attempt.Sequence, b.attempt.Sequence), len(b.events)-len(a.events))
 	})
-	damagedCount = len(locations) - len(results)
 	results = slices.CompactFunc(results, func(a, b readResult) bool { return a.attempt == b.attempt })
 	// A key entry does not tell which other partitions store its append, so its block covers only its own.
 	writers := make([]blockWriter, 1+hasher.PartitionCount)
@@ -158,7 +168,7 @@ func convertUnapplied(log *recordlog.Reader, hasher protocol.Hasher, hosted prot
 	for index := range writers {
 		blocks = append(blocks, writers[index].takeBlocks()...)
 	}
-	return blocks, damagedCount, err
+	return blocks, damagedAddresses, err
 }
 
 // blockWriter puts consecutive records of one lease into a block, so that a read in order of position needs each block once.

@@ -4,6 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wildgate/tagstore/internal/cluster/blockstore"
 	"github.com/wildgate/tagstore/internal/storage/durablefs"
@@ -15,12 +18,18 @@ import (
 //  2. The old directory is renamed to "converted", or to "converted-damaged" if it lacked anything. This decides the conversion.
 //  3. "converting" gets the name under which the store opens it.
 //  4. "converted" is removed at once, and "converted-damaged" when the store has all that it lacked.
+//
+// A node without peers never gets that. It marks the damaged segments before step 2, and removes the other old files once its disk is full.
 const (
 	oldNamePrefix = "cluster-"
 	oldNameFormat = oldNamePrefix + "%016x-v1"
+	oldLogName    = "log"
 	newName       = "converting"
 	convertedName = "converted"
 	damagedName   = "converted-damaged"
+	// The names of a segment's files start with its address in segmentNameFormat. An empty file with damageSuffix marks it.
+	segmentNameFormat = "%016x."
+	damageSuffix      = "has-damage"
 )
 
 // storageDirectory is the directory of the store of one cluster.
@@ -58,6 +67,41 @@ func (d storageDirectory) resumeSteps() (needsConversion, keepsOldFiles bool, _ 
 		err = d.removeDirectory(convertedName)
 	}
 	return false, hasName(damagedName), err
+}
+
+// markDamagedSegment takes the address of a segment of the old directory.
+func (d storageDirectory) markDamagedSegment(base uint64) error {
+	path := d.FS.PathJoin(d.getPath(d.getOldName()), fmt.Sprintf(segmentNameFormat, base)+damageSuffix)
+	file, err := d.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(durablefs.SyncFile(file), file.Close(), durablefs.SyncParentDirectory(d.FS, path))
+}
+
+// removeIntactFiles leaves only the marked segments in damagedName, unless there is no mark.
+func (d storageDirectory) removeIntactFiles() error {
+	path := d.getPath(damagedName)
+	names, err := d.FS.List(path)
+	var prefixes []string
+	for _, name := range names {
+		if prefix, isMark := strings.CutSuffix(name, damageSuffix); isMark {
+			prefixes = append(prefixes, prefix)
+		}
+	}
+	if err != nil || len(prefixes) == 0 {
+		return err
+	}
+	for _, directory := range []string{path, d.FS.PathJoin(path, oldLogName)} {
+		names, listError := d.FS.List(directory)
+		for _, name := range slices.Sorted(slices.Values(names)) {
+			if name != oldLogName && !slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) }) {
+				err = errors.Join(err, d.FS.RemoveAll(d.FS.PathJoin(directory, name)))
+			}
+		}
+		err = errors.Join(err, listError, durablefs.SyncDirectory(d.FS, directory))
+	}
+	return err
 }
 
 func (d storageDirectory) renameDirectory(from, to string) error {

@@ -34,6 +34,9 @@ const (
 	oldPath     = "/replica/cluster-c796af15ea8988e0-v1"
 )
 
+// testSegmentBytes is that of the store, whose disk is full below twice that.
+const testSegmentBytes = 16 << 10
+
 var (
 	hasher        = protocol.Hasher{Secret: [2]uint64{0x29a808be68d75f2a, 0x8eb4e3965eb53bd7}, PartitionCount: 4}
 	allPartitions = protocol.PartitionSet{0b1111}
@@ -125,7 +128,7 @@ func (n *testNode) startStore(crashAt int) error {
 			mount.Detach()
 		}
 	})
-	config := blockstore.Config{FS: mount, Directory: "/replica", MemoryBytes: 1 << 20, SegmentBytes: 16 << 10, CoreCount: 1}
+	config := blockstore.Config{FS: mount, Directory: "/replica", MemoryBytes: 1 << 20, SegmentBytes: testSegmentBytes, CoreCount: 1}
 	if n.wrapFS != nil {
 		config.FS = n.wrapFS(mount)
 	}
@@ -144,7 +147,7 @@ func (n *testNode) startStore(crashAt int) error {
 func (n *testNode) newClusterMap() *protocol.ClusterMap {
 	clusterMap := &protocol.ClusterMap{ClusterID: clusterID, Hasher: hasher, Voters: []protocol.Voter{{Node: "voter"}}, Partitions: slices.Repeat([]protocol.Partition{{Replicas: n.replicas}}, 4)}
 	for _, id := range n.replicas {
-		clusterMap.Nodes = append(clusterMap.Nodes, protocol.Node{NodeInfo: protocol.NodeInfo{ID: id}, StartPosition: n.head})
+		clusterMap.Nodes = append(clusterMap.Nodes, protocol.Node{NodeInfo: protocol.NodeInfo{ID: id, Roles: protocol.RoleStorage}, StartPosition: n.head})
 	}
 	return clusterMap
 }
@@ -290,6 +293,7 @@ type oldLog struct {
 }
 
 func (n *testNode) openOldLog() oldLog {
+	const segmentBytes = 128 << 10
 	n.createDirectory(oldPath + "/log")
 	log, err := recordlog.Open(recordlog.Config{FS: n.mountDisk(), Directory: oldPath + "/log", Salt: uint32(hasher.HashType("").Low), SegmentBytes: segmentBytes}, 0)
 	require.NoError(n.t, err)

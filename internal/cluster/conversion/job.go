@@ -34,6 +34,8 @@ type job struct {
 	listed, converted []*batch
 	// position is the highest one that is written, and endPosition the last one to write.
 	position, endPosition uint64
+	// damagedAddresses has those of the unreadable records.
+	damagedAddresses []uint64
 	// keepsOldFiles is set if the new files lack anything that is committed, or may be.
 	keepsOldFiles, isFinished bool
 }
@@ -198,11 +200,12 @@ func (j *job) advanceBatches() error {
 }
 
 func (j *job) writeBatches(batches []*batch) error {
-	if err := requireFreeSpace(j.FS, j.Directory, minFreeBytes); err != nil {
+	if err := requireFreeSpace(j.FS, j.Directory, minFreeBytes, spareBytes); err != nil {
 		return fmt.Errorf("at position %d of %d, the estimate has proved too low: %w", j.position, j.endPosition, err)
 	}
 	for _, b := range batches {
 		after := j.position
+		j.damagedAddresses = append(j.damagedAddresses, b.damagedAddresses...)
 		for _, next := range b.pieces {
 			if err := j.writePiece(b.partitions, &next); err != nil {
 				return err
@@ -238,16 +241,16 @@ func (j *job) writePiece(partitions protocol.PartitionSet, written *piece) error
 // writeUnapplied converts some of the records whose commit only the sequencer may know.
 func (j *job) writeUnapplied() error {
 	parts := j.lister.takeUnapplied()
-	blocks, damagedCounts, log := make([][]format.Block, len(parts)), make([]int, len(parts)), j.lister.log.NewSnapshot()
+	blocks, damagedAddresses, log := make([][]format.Block, len(parts)), make([][]uint64, len(parts)), j.lister.log.NewSnapshot()
 	if err := j.runTasks(len(parts), func(index int) (err error) {
-		blocks[index], damagedCounts[index], err = convertUnapplied(log, j.clusterMap.Hasher, j.hosted, parts[index])
+		blocks[index], damagedAddresses[index], err = convertUnapplied(log, j.clusterMap.Hasher, j.hosted, parts[index])
 		return err
 	}); err != nil {
 		return err
 	}
-	if slices.Max(damagedCounts) > 0 {
+	if damaged := slices.Concat(damagedAddresses...); len(damaged) > 0 {
 		// If one has committed, checkFeedCommits finds that.
-		j.keepsOldFiles = true
+		j.keepsOldFiles, j.damagedAddresses = true, append(j.damagedAddresses, damaged...)
 		j.logger.Error("prepared records of the earlier format are damaged; those that have committed must come from other nodes")
 	}
 	for _, block := range slices.Concat(blocks...) {
@@ -259,6 +262,25 @@ func (j *job) writeUnapplied() error {
 	return j.importer.WriteLog()
 }
 
+// markDamagedSegments does nothing if a partition has a peer. Otherwise all that the conversion has omitted is at damagedAddresses.
+func (j *job) markDamagedSegments() error {
+	if !j.keepsOldFiles || !slices.Equal(j.hosted, j.unreplicated) {
+		return nil
+	}
+	slices.Sort(j.damagedAddresses)
+	remaining := j.damagedAddresses
+	// An address in a missing file marks the segment before it, which only keeps more.
+	for _, size := range slices.Backward(j.lister.log.ListSegmentSizes()) {
+		if first, _ := slices.BinarySearch(remaining, size.Base); first < len(remaining) {
+			if err := j.markDamagedSegment(size.Base); err != nil {
+				return err
+			}
+			remaining = remaining[:first]
+		}
+	}
+	return nil
+}
+
 func (j *job) replaceDirectory() error {
 	if err := j.checkFeedCommits(); err != nil {
 		return err
@@ -267,7 +289,7 @@ func (j *job) replaceDirectory() error {
 	if j.keepsOldFiles {
 		name = damagedName
 	}
-	err := errors.Join(j.importer.Finish(), j.closeFiles())
+	err := errors.Join(j.markDamagedSegments(), j.importer.Finish(), j.closeFiles())
 	if err == nil {
 		err = j.renameDirectory(j.getOldName(), name)
 	}

@@ -107,7 +107,7 @@ func (s *source) openSource(directory string) (err error) {
 		return err
 	}
 	stored, err := s.readCheckpoint(s.FS.PathJoin(directory, "checkpoint"))
-	logDirectory := s.FS.PathJoin(directory, "log")
+	logDirectory := s.FS.PathJoin(directory, oldLogName)
 	if err == nil {
 		err = durablefs.CreateDirectory(s.FS, logDirectory)
 	}

@@ -15,6 +15,7 @@ import (
 const (
 	// The first start requires that the conversion is expected to leave spareBytes free. It uses a part of them
 	// itself, so later starts and the conversion require only minFreeBytes. The conversion stops when fewer are free.
+	// A refusal always names spareBytes, since the next start may still have to use its part.
 	spareBytes   = 3 * segmentBytes
 	minFreeBytes = segmentBytes
 	// logGrowthPercent covers the headers of blocks, and their smaller units of compression.
@@ -50,14 +51,15 @@ func checkSpace(fs vfs.FS, directory string, marginBytes uint64) error {
 	if err := errors.Join(oldError, newError); err != nil {
 		return err
 	}
-	return requireFreeSpace(fs, directory, expectedBytes+marginBytes-min(unfinishedBytes, expectedBytes))
+	expectedBytes -= min(unfinishedBytes, expectedBytes)
+	return requireFreeSpace(fs, directory, expectedBytes+marginBytes, expectedBytes+spareBytes)
 }
 
-func requireFreeSpace(fs vfs.FS, directory string, requiredBytes uint64) error {
+func requireFreeSpace(fs vfs.FS, directory string, requiredBytes, namedBytes uint64) error {
 	usage, err := fs.GetDiskUsage(directory)
 	if err == nil && usage.AvailBytes < requiredBytes {
 		return fmt.Errorf("converting %s to the new data format needs %d MiB of free space, but %d MiB are free; free some space or enlarge the disk",
-			directory, requiredBytes>>20+1, usage.AvailBytes>>20)
+			directory, namedBytes>>20+1, usage.AvailBytes>>20)
 	}
 	return err
 }

@@ -2,13 +2,15 @@ package conversion
 
 import (
 	"fmt"
+	"path"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 // boundedFS reports the free space of a disk of capacityBytes that has the files of node.
@@ -59,27 +61,44 @@ func (n *testNode) checkMargin(capacityBytes uint64) error {
 	return nil
 }
 
-func TestKnownBugIndexOfALaggingNodeTakesTheSpaceOfItsMissingData(t *testing.T) {
+// fillDiskAt makes the store see a full disk once the files exceed the estimate, as it would with segments of the usual size.
+func (n *testNode) fillDiskAt(capacityBytes uint64) {
+	n.wrapFS = func(mount vfs.FS) vfs.FS {
+		return boundedFS{mount, n, capacityBytes - minFreeBytes + 2*testSegmentBytes}
+	}
+	require.NoError(n.t, n.startStore(0))
+}
+
+func TestLaggingNodeLeavesTheSpaceOfItsIndexToItsMissingData(t *testing.T) {
 	n, capacityBytes := newNodeWithManyTags(t, "a", "b", "c")
 	n.head++
 	n.feed[1] = []protocol.Commit{{Attempt: protocol.AttemptID{Lease: 1 << 20, Sequence: 1}, Position: n.head}}
 	require.NoError(t, n.startStore(0))
 	require.LessOrEqual(t, n.measureUsedBytes()+minFreeBytes, capacityBytes, "the new log alone exceeds the estimate")
-	knownbug.Expect(t, "the old files remain: true", n.checkMargin(capacityBytes))
+	n.fillDiskAt(capacityBytes)
+	require.NoError(t, n.checkMargin(capacityBytes))
+	require.True(t, n.store.hasFilledDisk)
+	require.False(t, n.store.GetHealth().DiskFull)
+	require.True(t, n.hasPath("/replica/"+damagedName))
 }
 
-func TestKnownBugDamagedSingleNodeExceedsTheSpaceThatItHasNamed(t *testing.T) {
+func TestDamagedSingleNodeKeepsOnlyItsDamagedSegmentOnAFullDisk(t *testing.T) {
 	n, capacityBytes := newNodeWithManyTags(t, "a")
 	n.damagePayload("payload 2")
-	err := n.startStore(0)
-	if err == nil {
-		err = n.checkMargin(capacityBytes)
-	} else {
-		// A refusal that names the larger amount is right too.
-		require.ErrorContains(t, err, "MiB of free space")
-		err = nil
-	}
-	knownbug.Expect(t, "the old files remain: true", err)
+	damagedPath := strings.Replace(n.listPaths(oldPath + "/log")[0], oldPath, "/replica/"+damagedName, 1)
+	require.NoError(t, n.startStore(0))
+	require.Greater(t, len(n.listPaths(path.Dir(damagedPath))), 1)
+	n.fillDiskAt(capacityBytes)
+	require.NoError(t, n.checkMargin(capacityBytes))
+	require.False(t, n.store.GetHealth().DiskFull)
+	require.Equal(t, []string{damagedPath}, n.listPaths(path.Dir(damagedPath)))
+}
+
+// The first start may be killed between raising the format version and using its part of spareBytes.
+func TestLaterStartNamesTheSpaceThatTheFirstWouldHaveUsed(t *testing.T) {
+	n := newFixtureNode(t, "a")
+	fs := &limitedFS{n.mountDisk(), slices.Repeat([]uint64{1 << 20}, 2)}
+	require.Equal(t, CheckSpace(fs, "/replica", true), CheckSpace(fs, "/replica", false))
 }
 
 func TestIntactNodeStaysWithinTheSpaceThatItHasNamed(t *testing.T) {

@@ -41,7 +41,9 @@ type Store struct {
 	// position and endPosition are those of job after its latest step.
 	position, endPosition uint64
 	// keepsOldFiles is set while damaged old files wait for the store to complete its log.
-	keepsOldFiles    bool
+	keepsOldFiles bool
+	// hasFilledDisk is set once the disk has been full beside those files.
+	hasFilledDisk    bool
 	startedAt, dueAt time.Duration
 }
 
@@ -132,16 +134,25 @@ func (s *Store) Flush() {
 // removeOldFilesIfUnneeded does not wait for the index, which is built in their space.
 func (s *Store) removeOldFilesIfUnneeded() {
 	health := s.Store.GetHealth()
-	s.PauseReindexing(health.DiskFull && !health.HasCompleteLog)
-	if s.dueAt = s.env.Now() + removalInterval; health.HasCompleteLog {
-		var err error
-		s.dueAt = time.Duration(1<<63 - 1)
-		s.env.RunInBackground(func() { err = s.directory.removeDirectory(damagedName) }, func() {
-			if s.keepsOldFiles = false; err != nil {
-				s.env.Fail(fmt.Errorf("remove the files of the earlier data format: %w", err))
-			}
-		})
+	isNewlyFull := health.DiskFull && !s.hasFilledDisk
+	s.hasFilledDisk = s.hasFilledDisk || health.DiskFull
+	s.PauseReindexing(s.hasFilledDisk && !health.HasCompleteLog)
+	if s.dueAt = s.env.Now() + removalInterval; !health.HasCompleteLog && !isNewlyFull {
+		return
 	}
+	var err error
+	s.dueAt = time.Duration(1<<63 - 1)
+	s.env.RunInBackground(func() {
+		if health.HasCompleteLog {
+			err = s.directory.removeDirectory(damagedName)
+		} else {
+			err = s.directory.removeIntactFiles()
+		}
+	}, func() {
+		if s.keepsOldFiles, s.dueAt = !health.HasCompleteLog, 0; err != nil {
+			s.env.Fail(fmt.Errorf("remove the files of the earlier data format: %w", err))
+		}
+	})
 }
 
 // GetIdleDuration implements machine.Idler.

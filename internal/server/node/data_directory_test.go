@@ -31,5 +31,5 @@ func TestRestartDuringAConversionRequiresOnlyTheSmallerMargin(t *testing.T) {
 	store := identityStore{directory: directory, logger: slog.New(slog.DiscardHandler)}
 	require.NoError(t, store.loadIdentity("a"))
 	require.NoError(t, checkConversionSpace(fixedUsageFS{vfs.Default, 150}, directory))
-	require.ErrorContains(t, checkConversionSpace(fixedUsageFS{vfs.Default, 63}, directory), "needs 65 MiB")
+	require.ErrorContains(t, checkConversionSpace(fixedUsageFS{vfs.Default, 63}, directory), "needs 193 MiB")
 }
