@@ -29,9 +29,9 @@ func (e *Event) IsTombstone() bool {
 	return isTombstone
 }
 
-// GetErasure reports whether e is a tombstone, and returns its content. Data formats 1 to 5 may have ordinary events of ErasureType.
+// GetErasure reports whether e is a tombstone, and returns its content.
 func (e *Event) GetErasure() (erasure Erasure, isTombstone bool) {
-	if e.Type != ErasureType || e.GetQuantity() != 0 {
+	if e.Type != ErasureType || e.GetQuantity() != 0 || e.Ordinary {
 		return Erasure{}, false
 	}
 	var decoded Erasure
@@ -90,7 +90,7 @@ func (r *AppendRequest) ValidateCopy() error {
 			event.Type = erasure.Type
 		}
 		if event.Type == ErasureType {
-			event.Type = "ordinary"
+			event.Type, event.Ordinary = "ordinary", false
 		}
 		event.Erased = false
 	}

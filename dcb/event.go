@@ -18,6 +18,9 @@ type Event struct {
 	Quantity *int64
 	// Erased is set in a stored event whose Data and Metadata an erasure has removed. An append must not set it.
 	Erased bool `json:",omitzero"`
+	// Ordinary is set in a stored event that has ErasureType and the quantity 0, but is no tombstone. Data formats 1 to 5 admitted
+	// that type. An append must not set it.
+	Ordinary bool `json:",omitzero"`
 }
 
 // GetQuantity returns Quantity, or 1 when it is nil.

@@ -209,6 +209,9 @@ func validateEvent(event *Event) (int, *Error) {
 	if event.Erased {
 		return 0, newInvalidError(".erased is true; only an erasure sets it")
 	}
+	if event.Ordinary {
+		return 0, newInvalidError(".ordinary is true; only a copy of an event of the type %q may set it", ErasureType)
+	}
 	if err := validateNames(event.Tags, MaxEventTags); err != nil {
 		return 0, prependPath(err, ".tags")
 	}

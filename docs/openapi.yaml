@@ -566,6 +566,7 @@ components:
         metadata: { type: object, additionalProperties: { type: string } }
         quantity: { type: integer, format: int64 }
         erased: { type: boolean }
+        ordinary: { type: boolean }
         historyId: { type: string }
         timestamp: { type: string, format: date-time }
         endsAppend: { type: boolean }

@@ -20,7 +20,7 @@ func cloneEvents(events []dcb.Event) []dcb.Event {
 	})
 	clones, tags, quantities := memory.events[:0], memory.tags[:0], memory.quantities[:0]
 	for i := range events {
-		event, clone := &events[i], dcb.Event{Type: events[i].Type, Erased: events[i].Erased}
+		event, clone := &events[i], dcb.Event{Type: events[i].Type, Erased: events[i].Erased, Ordinary: events[i].Ordinary}
 		if len(event.Tags) > 0 {
 			tags, clone.Tags = appendSortedTags(tags[len(tags):], event.Tags)
 		}
@@ -49,7 +49,7 @@ type scratchEvent struct {
 
 // copyEvent returns a copy of event, which is valid until the next call.
 func (s *scratchEvent) copyEvent(event *dcb.Event) *dcb.Event {
-	s.event = dcb.Event{Type: event.Type, Erased: event.Erased, Metadata: maps.Clone(event.Metadata)}
+	s.event = dcb.Event{Type: event.Type, Erased: event.Erased, Ordinary: event.Ordinary, Metadata: maps.Clone(event.Metadata)}
 	if len(event.Tags) > 0 {
 		s.tags = append(s.tags[:0], event.Tags...)
 		s.event.Tags = slices.Clip(s.tags)

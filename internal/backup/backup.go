@@ -35,14 +35,14 @@ func (s *Store) WriteBackup(ctx context.Context, path string) (Summary, error) {
 		return Summary{}, err
 	}
 	summary := Summary{EventCount: d.Position - d.getEnd(), SkippedCount: d.getEnd(), Position: d.Position}
-	isVerified := map[segment]bool{}
+	isVerified, earlierEnd := map[segment]bool{}, d.getEnd()
 	for _, listed := range d.Segments {
 		isVerified[listed] = true
 	}
 	if err := s.copySegments(ctx, d); err != nil {
 		return summary, err
 	}
-	if err := d.applyErasures(ctx); err != nil {
+	if err := s.applyErasures(ctx, d, earlierEnd, nil); err != nil {
 		return summary, err
 	}
 	if err := d.verifySegments(ctx, slices.DeleteFunc(slices.Clone(d.Segments), func(listed segment) bool { return isVerified[listed] })); err != nil {
@@ -81,10 +81,10 @@ func (s *Store) beginBackup(ctx context.Context, path string) (*directory, error
 	}
 	// A restored store may lack the tombstones of its erased events. This precedes the change of origin, after which no run compares them.
 	if d.ClusterVersion = max(d.ClusterVersion, source.ClusterVersion); !isSource && len(erased.onlyInStore) > 0 {
-		if err := d.eraseInSegments(ctx, erased.onlyInStore); err != nil {
+		if err := s.applyErasures(ctx, d, d.getEnd(), erased.onlyInStore); err != nil {
 			return nil, err
 		}
-		if err := d.verifyChecksums(ctx, erased.onlyInStore[0]-1, d.getEnd()); err != nil {
+		if err := d.verifyChecksums(ctx, 0, d.getEnd()); err != nil {
 			return nil, fmt.Errorf("%w; back up into an empty directory on another device", err)
 		}
 	}

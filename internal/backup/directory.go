@@ -44,6 +44,8 @@ type directory struct {
 	HasCompleteHistories bool `json:"hasCompleteHistories,omitzero"`
 	// ErasedThrough is the position through which the segments lack what their tombstones have erased.
 	ErasedThrough uint64 `json:"erasedThrough,omitzero"`
+	// ConfirmedThrough is the position through which the source has confirmed those erasures. The sixth release drops it, and took ordinary events for tombstones.
+	ConfirmedThrough uint64 `json:"confirmedThrough,omitzero"`
 	// Segments cover the positions from 1 without a gap.
 	Segments []segment `json:"segments"`
 }

@@ -16,7 +16,7 @@ import (
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
-// A run copies tombstones like other events, and then replaces the segments whose events they name.
+// A run copies tombstones like other events, and then copies the segments again whose events they name. So it erases only what the store has erased.
 
 var segmentNamePattern = regexp.MustCompile(`^\d{20}(\.\d+)?` + regexp.QuoteMeta(segmentSuffix) + `$`)
 
@@ -30,33 +30,37 @@ func hasErasedEvent(stored *storedAppend) bool {
 	return slices.ContainsFunc(stored.Events, (*tagstorev1.Event).GetErased)
 }
 
-// eraseEvents does to stored what an erasure does in the store, and reports whether that has changed it.
-func eraseEvents(stored *storedAppend, isErased func(index int) bool) (isChanged bool) {
+// eraseEvents does to stored what an erasure does in the store.
+func eraseEvents(stored *storedAppend, isErased func(index int) bool) {
 	for index, event := range stored.Events {
 		if isErased(index) && !event.Erased {
 			event.Data, event.Metadata, event.Erased = nil, nil, true
-			stored.Result, stored.CommandHash, isChanged = nil, 0, true
+			stored.Result, stored.CommandHash = nil, 0
 		}
 	}
-	return isChanged
+}
+
+func hasPosition(sorted []uint64, position uint64) bool {
+	_, found := slices.BinarySearch(sorted, position)
+	return found
 }
 
 // erasePositions is eraseEvents for the sorted positions.
-func erasePositions(stored *storedAppend, positions []uint64) (isChanged bool) {
-	return eraseEvents(stored, func(index int) bool {
-		_, isListed := slices.BinarySearch(positions, stored.Position+uint64(index))
-		return isListed
-	})
+func erasePositions(stored *storedAppend, positions []uint64) {
+	eraseEvents(stored, func(index int) bool { return hasPosition(positions, stored.Position+uint64(index)) })
 }
 
-// alignErasures returns two copies of one append, without the events that are erased in either.
+// alignErasures returns two copies of one append, without the events that are erased in either, and without the marks of ordinary events.
 func alignErasures(first, second *storedAppend) (_, _ *storedAppend) {
-	if len(first.Events) != len(second.Events) || !hasErasedEvent(first) && !hasErasedEvent(second) {
+	if len(first.Events) != len(second.Events) || !hasErasedEvent(first) && !hasErasedEvent(second) && !hasOrdinaryEvent(first) && !hasOrdinaryEvent(second) {
 		return first, second
 	}
 	first, second = proto.CloneOf(first), proto.CloneOf(second)
 	eraseEvents(first, func(index int) bool { return second.Events[index].Erased })
 	eraseEvents(second, func(index int) bool { return first.Events[index].Erased })
+	for index := range first.Events {
+		first.Events[index].Ordinary, second.Events[index].Ordinary = false, false
+	}
 	return first, second
 }
 
@@ -101,25 +105,22 @@ func (d *directory) listUnappliedErasures() (positions []uint64, err error) {
 	return positions, err
 }
 
-// eraseInSegments replaces the segments that have one of the sorted positions.
-func (d *directory) eraseInSegments(ctx context.Context, positions []uint64) (err error) {
-	for index := 0; err == nil && index < len(d.Segments); index++ {
-		listed := d.Segments[index]
-		if first, _ := slices.BinarySearch(positions, listed.After+1); first < len(positions) && positions[first] <= listed.Through {
-			err = d.replaceSegment(ctx, index, positions)
+// applyErasures leaves no file with erased bytes. A later run completes an interrupted one. It copies each segment again that has one of
+// positions, an unconfirmed tombstone or its event. It omits those beyond copiedAfter, which this run has read after all listed tombstones.
+func (s *Store) applyErasures(ctx context.Context, d *directory, copiedAfter uint64, positions []uint64) error {
+	positions = slices.Clone(positions)
+	var tombstoneAppends []uint64
+	err := d.visitTombstones(d.ConfirmedThrough, func(tombstoneAppend *storedAppend, position uint64) {
+		positions, tombstoneAppends = append(positions, position), append(tombstoneAppends, tombstoneAppend.Position)
+	})
+	slices.Sort(positions)
+	for index := 0; err == nil && index < len(d.Segments) && d.Segments[index].Through <= copiedAfter; index++ {
+		if listed := d.Segments[index]; listed.hasAnyPosition(positions) || listed.hasAnyPosition(tombstoneAppends) {
+			err = s.replaceSegment(ctx, d, index, positions)
 		}
 	}
-	return err
-}
-
-// applyErasures leaves no file with erased bytes. A later run completes an interrupted one.
-func (d *directory) applyErasures(ctx context.Context) error {
-	positions, err := d.listUnappliedErasures()
-	if err == nil {
-		err = d.eraseInSegments(ctx, positions)
-	}
-	if err == nil && len(positions) > 0 {
-		d.ErasedThrough = d.getEnd()
+	if err == nil && len(tombstoneAppends) > 0 {
+		d.ErasedThrough, d.ConfirmedThrough = d.getEnd(), d.getEnd()
 		err = d.writeManifest()
 	}
 	if err != nil {
@@ -128,17 +129,43 @@ func (d *directory) applyErasures(ctx context.Context) error {
 	return errors.Join(d.removeUnlistedVerifications(), d.removeUnlistedSegments())
 }
 
-func (d *directory) replaceSegment(ctx context.Context, index int, positions []uint64) error {
-	listed, isChanged := d.Segments[index], false
+func (s segment) hasAnyPosition(sorted []uint64) bool {
+	first, _ := slices.BinarySearch(sorted, s.After+1)
+	return first < len(sorted) && sorted[first] <= s.Through
+}
+
+// listErasedPositions returns the sorted positions of the erased events of a segment.
+func (d *directory) listErasedPositions(listed segment) (positions []uint64, err error) {
+	err = readSegment(d.getSegmentPath(listed), listed, func(stored *storedAppend) error {
+		for index, event := range stored.Events {
+			if event.Erased {
+				positions = append(positions, stored.Position+uint64(index))
+			}
+		}
+		return nil
+	})
+	return positions, err
+}
+
+// replaceSegment takes the events at the sorted positions as the store has them. Any other erased event stays erased.
+func (s *Store) replaceSegment(ctx context.Context, d *directory, index int, positions []uint64) error {
+	listed := d.Segments[index]
+	erased, err := d.listErasedPositions(listed)
+	if err != nil {
+		return err
+	}
+	erased = slices.DeleteFunc(erased, func(position uint64) bool { return hasPosition(positions, position) })
 	writer, err := d.createSegment(segment{After: listed.After, Revision: listed.Revision + 1})
 	if err != nil {
 		return err
 	}
-	err = readSegment(d.getSegmentPath(listed), listed, func(stored *storedAppend) error {
-		isChanged = erasePositions(stored, positions) || isChanged
-		return errors.Join(ctx.Err(), writer.writeAppends([]*storedAppend{stored}))
+	err = s.readAppends(ctx, listed.After, listed.Through, func(page []*storedAppend) error {
+		for _, stored := range page {
+			erasePositions(stored, erased)
+		}
+		return writer.writeAppends(page)
 	})
-	if err = errors.Join(err, writer.finishFile()); err != nil || !isChanged {
+	if err = errors.Join(err, writer.finishFile()); err != nil {
 		return errors.Join(err, os.Remove(writer.file.Name()))
 	}
 	d.Segments[index] = writer.segment

@@ -51,7 +51,7 @@ func validateFile(ctx context.Context, input io.ReadSeeker, options ImportOption
 	if !slices.Contains([]string{"", SkipEqualEvents, AppendEqualEvents}, options.EqualEvents) {
 		return nil, fmt.Errorf("--equal-events is %q; expected %s or %s", options.EqualEvents, SkipEqualEvents, AppendEqualEvents)
 	}
-	f = &importFile{input: input, options: options, targets: tombstoneTargets{indexes: map[uint64]uint32{}}}
+	f = &importFile{input: input, options: options, targets: tombstoneTargets{indexes: map[uint64]uint32{}, events: map[uint64]namedEvent{}}}
 	if f.inputBytes, err = input.Seek(0, io.SeekEnd); err != nil {
 		return nil, err
 	}

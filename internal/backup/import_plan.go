@@ -131,6 +131,9 @@ func (s *Store) planWithKeys(ctx context.Context, file *importFile, state *tagst
 	var pending []parsedAppend
 	var eventCount uint64
 	err = p.visitAppends(func(parsed parsedAppend) (err error) {
+		if err := checkOrdinaryEvents(parsed.storedAppend, state.ClusterVersion); err != nil {
+			return refuseLine(parsed, "%w", err)
+		}
 		eventCount += uint64(len(parsed.Events))
 		if s.reportProgress(eventCount, 0); file.isRepetition[parsed.index] {
 			return nil

@@ -26,8 +26,9 @@ func replaceEventIndex(tombstone *tagstorev1.Event, erasure dcb.Erasure, index u
 }
 
 // omitEventIndex returns the form in which event is compared, since the sixth release imported tombstones unchanged.
+// It ignores the mark of an ordinary event, which a line may lack.
 func omitEventIndex(event *tagstorev1.Event) *tagstorev1.Event {
-	if erasure, isTombstone := getErasure(event); isTombstone {
+	if erasure, isTombstone := getErasure(&tagstorev1.Event{Type: event.Type, Data: event.Data, Quantity: event.Quantity}); isTombstone {
 		return replaceEventIndex(event, erasure, 0)
 	}
 	return event
@@ -39,6 +40,8 @@ type tombstoneTargets struct {
 	positions []uint64
 	// indexes has, by position, the index of each in its append in the store, once that is known.
 	indexes map[uint64]uint32
+	// events has, by position, those that the file has.
+	events map[uint64]namedEvent
 }
 
 // addTombstones refuses one that would erase an event which does not exist yet.
@@ -48,7 +51,7 @@ func (t *tombstoneTargets) addTombstones(parsed parsedAppend) error {
 		if !isTombstone || parsed.linePosition == 0 {
 			continue
 		}
-		if erasure.Position >= parsed.linePosition {
+		if erasure.Position >= parsed.linePosition && !parsed.lineOrigin.predatesErasures {
 			return refuseLine(parsed, "the append has a tombstone for position %d; expected a position before its own, %d", erasure.Position, parsed.linePosition)
 		}
 		t.positions = append(t.positions, erasure.Position)
@@ -88,14 +91,21 @@ func (t *tombstoneTargets) readStoredAppends(ctx context.Context, store *Store, 
 	})
 }
 
-// correctTombstones must see the appends of the file in order.
+// correctTombstones also marks the ordinary events. It must see the appends of the file in order.
 func (t *tombstoneTargets) correctTombstones(parsed parsedAppend) {
 	if len(t.positions) == 0 || parsed.linePosition == 0 {
 		return
 	}
 	t.recordAppend(parsed.linePosition, len(parsed.Events))
 	for number, event := range parsed.Events {
+		position := parsed.linePosition + uint64(number)
+		if hasPosition(t.positions, position) {
+			t.events[position] = namedEvent{parsed.lineOrigin, event.Erased}
+		}
 		if erasure, isTombstone := getErasure(event); isTombstone {
+			if event.Ordinary = parsed.lineOrigin.isOrdinary(position, t.events[erasure.Position]); event.Ordinary {
+				continue
+			}
 			if index, isKnown := t.indexes[erasure.Position]; isKnown && index != erasure.IndexInAppend {
 				parsed.Events[number] = replaceEventIndex(event, erasure, index)
 			}

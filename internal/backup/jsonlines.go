@@ -106,6 +106,7 @@ type parsedAppend struct {
 	// continuesPart is set unless the previous line is the stated end of a part that is no export,
 	// or the historyId changes to one that the previous line did not announce.
 	continuesPart bool
+	lineOrigin    lineOrigin
 	// hasDerivedKey is set once the import has given a key to a line without one.
 	hasDerivedKey bool
 }
@@ -118,8 +119,9 @@ type lineParser struct {
 	// events, and openDataBytes that of their data.
 	open                     parsedAppend
 	openBytes, openDataBytes int
-	// previous is the latest line.
+	// previous is the latest line, and origin is its own.
 	previous eventLine
+	origin   lineOrigin
 }
 
 // parseLines passes each append of input to visit.
@@ -189,9 +191,10 @@ func (p *lineParser) addLine(lineNumber int, text []byte) error {
 		return err
 	}
 	timestamp, eventBytes := line.getDigestTimestamp(&p.previous), event.GetSize()-event.CountNamespaceBytes()
+	p.origin.advanceToLine(lineNumber, &line, &p.previous)
 	if p.previous = line; !continuesAppend {
 		p.open = parsedAppend{storedAppend: stored, lineNumber: lineNumber, linePosition: line.Position, lineTimestamp: timestamp, export: line.Export}
-		p.open.isExported, p.open.continuesPart = line.EventCount != 0, continuesPart
+		p.open.isExported, p.open.continuesPart, p.open.lineOrigin = line.EventCount != 0, continuesPart, p.origin
 		p.open.export.ClusterID = cmp.Or(line.Export.ClusterID, line.HistoryID)
 		p.openBytes, p.openDataBytes = eventBytes, len(event.Data)
 		return nil

@@ -12,24 +12,6 @@ import (
 	"github.com/wildgate/tagstore/internal/testing/residue"
 )
 
-// Format version 1 has no tombstones, so the second event is an ordinary one.
-func TestKnownBugEarlierEventOfTheErasureTypeErasesAnother(t *testing.T) {
-	registered, ordinary := newStoredAppend(1, "key-1", "Registered"), newStoredAppend(2, "key-2", dcb.ErasureType)
-	registered.Events[0].Data = []byte("Ada")
-	ordinary.Events[0].Data, ordinary.Events[0].Quantity = []byte(`{"position":1,"type":"Registered"}`), new(int64)
-	d, err := openBackup(writeBackupOf(t, []*storedAppend{registered, ordinary}), 0)
-	require.NoError(t, err)
-	d.Segments[0].LastTombstone = 0
-	require.NoError(t, d.writeManifest())
-	require.Equal(t, formatVersion, d.FormatVersion)
-
-	var checkError error
-	if readEvents(t, startRestoredStore(t, d.path, RestoreOptions{}).Client)[0].Erased {
-		checkError = errors.New("the restore has erased position 1")
-	}
-	knownbug.Expect(t, "has erased position 1", checkError)
-}
-
 // The restored node has never had the secret, and has no tombstone that would start a purge.
 func TestKnownBugRetryOfAnErasedAppendStoresItsDataAgain(t *testing.T) {
 	const maxRetryCount = 1000

@@ -53,14 +53,17 @@ func (s *Store) RestoreBackup(ctx context.Context, path string, options RestoreO
 	}
 	summary, err := s.writeAppends(ctx, writeFence{restoreVersion: write.state.Version}, through-head, func(emit func(*storedAppend) error) error {
 		// An interrupted backup may have tombstones that it has not applied, also beyond through.
-		erased, err := d.listUnappliedErasures()
+		unapplied, err := d.listUnappliedErasures()
 		if err != nil {
 			return err
 		}
+		erasures := restoredErasures{directory: d, head: head, unapplied: unapplied, earlier: map[segment][]uint64{}}
 		return d.readAppends(head, through, func(stored *storedAppend) error {
-			erasePositions(stored, erased)
 			if stored.GetLastPosition() > through {
 				return nil
+			}
+			if err := cmp.Or(erasures.prepareAppend(stored), checkOrdinaryEvents(stored, write.state.ClusterVersion)); err != nil {
+				return err
 			}
 			return emit(stored)
 		})

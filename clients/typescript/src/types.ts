@@ -25,6 +25,8 @@ export type SequencedEvent<E extends Event = Event> = E & {
   historyId: string;
   /** An erasure has removed `data` and `metadata`, whatever E says of them. */
   erased?: true;
+  /** The event has the type and quantity of a tombstone, but is none. Data formats 1 to 5 admitted that type. */
+  ordinary?: true;
 };
 
 /** Records the erasure of one earlier event, and has its tags. */

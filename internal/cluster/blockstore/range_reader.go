@@ -21,6 +21,8 @@ type rangeReader struct {
 	skipsRun func(*run) bool
 	// needsOnlyColumns accepts a block whose chunks are damaged.
 	needsOnlyColumns bool
+	// ordinaryType is the fingerprint of dcb.ErasureType, which no tombstone has. A reply marks the events with it.
+	ordinaryType format.Fingerprint
 
 	// failedAfter is the position that precedes the span or the run at which a forward read has failed.
 	failedAfter uint64

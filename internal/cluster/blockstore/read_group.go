@@ -95,13 +95,15 @@ type memberRead struct {
 	// visitedBytes sums the blocks of the runs.
 	visitedBytes int
 	header       protocol.EventHeader
+	// isOrdinary is the argument of readMatches.
+	isOrdinary map[uint64]bool
 	// items is open for itemsBlock.
 	items      format.ItemReader
 	itemsBlock logExtent
 }
 
 func (r *rangeReader) readMemberEvents(cache *slotCache, sections []section, request *protocol.EventRequest) (*protocol.EventReply, error) {
-	m := &memberRead{rangeReader: r, request: request, types: entryindex.NewTypeSet(request.Types), cache: cache}
+	m := &memberRead{rangeReader: r, request: request, types: entryindex.NewTypeSet(request.Types), cache: cache, isOrdinary: map[uint64]bool{}}
 	for slot := range m.hasSlot {
 		m.hasSlot[slot] = request.Group.GetSlotMember(uint8(slot)) == request.Group.MemberIndex
 	}
@@ -145,7 +147,7 @@ func (r *rangeReader) readMemberEvents(cache *slotCache, sections []section, req
 	}
 	selected, reply := *request, &protocol.EventReply{ID: request.ID, Covered: request.Through}
 	selected.Group = nil
-	return reply, readMatches(r.log, &selected, reply, m.matches, bounds)
+	return reply, readMatches(r.log, &selected, reply, m.matches, bounds, m.isOrdinary)
 }
 
 func (m *memberRead) addMatches(listed *run, homes protocol.PartitionSet) error {
@@ -163,6 +165,9 @@ func (m *memberRead) addMatches(listed *run, homes protocol.PartitionSet) error 
 		if m.after < position && position <= m.through && homes.Contains(protocol.PartitionID(event.home)) && m.types.SelectsType(slotted.types[event.typeIndex]) {
 			source := newChunkLocator(listed.block, event.chunkOffset, event.ordinal)
 			m.matches = append(m.matches, entryindex.Match{Position: position, Timestamp: listed.timestamp, Locator: uint64(source)})
+			if slotted.types[event.typeIndex] == m.ordinaryType {
+				m.isOrdinary[position] = true
+			}
 		}
 	}
 	return nil

@@ -2,6 +2,7 @@ package blockstore
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -54,8 +55,14 @@ func prefetchItems(log *recordlog.Reader, matches []entryindex.Match) {
 	}
 }
 
+// errNeedsColumns reports an event of dcb.ErasureType, of which neither the index nor its payload tells whether it is a tombstone.
+var errNeedsColumns = errors.New("the reply needs the columns of its events")
+
 // readMatches adds the items of matches to reply, in new chunks that hold nothing else.
-func readMatches(log *recordlog.Reader, request *protocol.EventRequest, reply *protocol.EventReply, matches []entryindex.Match, bounds matchBounds) error {
+// isOrdinary has the positions of those with rangeReader.ordinaryType. It is nil if the caller has not read their columns.
+func readMatches(
+	log *recordlog.Reader, request *protocol.EventRequest, reply *protocol.EventReply, matches []entryindex.Match, bounds matchBounds, isOrdinary map[uint64]bool,
+) error {
 	items, limit := itemReaders.Get().(*itemReader), newReplyLimit(request)
 	defer items.releaseBuffers()
 	writer := &items.writer
@@ -87,6 +94,16 @@ func readMatches(log *recordlog.Reader, request *protocol.EventRequest, reply *p
 		}
 		if appendStart = start; !request.Group.Includes(header.Tags) {
 			continue
+		}
+		// No query names dcb.ErasureType, so a request with types finds only its tombstones.
+		if items.readsEvents && len(request.Types) == 0 && protocol.EncodedEvent(item.Data).HasErasureType() {
+			if isOrdinary == nil {
+				return errNeedsColumns
+			} else if isOrdinary[match.Position] {
+				if item.Data, err = protocol.MarkOrdinaryEvent(item.Data); err != nil {
+					return &addressError{items.address, format.ErrCorrupt}
+				}
+			}
 		}
 		if request.IsStrict && limit.byteCount+len(item.Data) > limit.maxBytes {
 			reply.Status, reply.Covered, reply.NextEventBytes, bounds.isComplete = protocol.LookupPartial, match.Position-1, uint32(len(item.Data)), true

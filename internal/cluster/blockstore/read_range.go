@@ -18,6 +18,8 @@ type homeRead struct {
 	reply   *protocol.EventReply
 	limit   replyLimit
 	types   entryindex.TypeSet
+	// ordinaryType is that of the rangeReader.
+	ordinaryType format.Fingerprint
 	// chunkNumbers holds, for each chunk of the current block, 1 + its index in the reply, or 0. It is an element of blockChunks.
 	chunkNumbers []uint32
 	blockChunks  map[logExtent][]uint32
@@ -30,6 +32,7 @@ type homeRead struct {
 // readHomeEvents takes the set of request.Types.
 func (r *rangeReader) readHomeEvents(request *protocol.EventRequest, types entryindex.TypeSet) (*protocol.EventReply, error) {
 	read := homeRead{request: request, types: types, reply: &protocol.EventReply{ID: request.ID, Covered: request.Through}, limit: newReplyLimit(request), blockChunks: map[logExtent][]uint32{}}
+	read.ordinaryType = r.ordinaryType
 	r.after, r.through, r.isBackward = request.After, request.Through, request.IsBackward
 	if err := r.visitRuns(read.visitRun); err != nil {
 		return nil, err
@@ -98,7 +101,7 @@ func (h *homeRead) addEvents(block *loadedBlock, row *format.Row, firstPosition 
 		if position <= request.After || position > request.Through || !h.types.SelectsType(block.Types[event.TypeIndex]) {
 			continue
 		}
-		h.addItem(block, event.Payload, position, timestamp)
+		h.addEvent(block, event, position, timestamp)
 	}
 }
 
@@ -108,9 +111,31 @@ func (h *homeRead) addAppend(block *loadedBlock, row *format.Row, firstPosition 
 		return
 	}
 	h.addItem(block, row.Header, firstPosition, timestamp)
-	for number, event := range block.GetEvents(row) {
-		h.addItem(block, event.Payload, firstPosition+uint64(number), timestamp)
+	events := block.GetEvents(row)
+	for number := range events {
+		h.addEvent(block, &events[number], firstPosition+uint64(number), timestamp)
 	}
+}
+
+// addEvent gives an event with ordinaryType and the quantity 0 a chunk of its own, with its mark.
+func (h *homeRead) addEvent(block *loadedBlock, event *format.Event, position uint64, timestamp int64) {
+	if event.Quantity != 0 || block.Types[event.TypeIndex] != h.ordinaryType || event.Payload == 0 {
+		h.addItem(block, event.Payload, position, timestamp)
+		return
+	}
+	var items format.ItemReader
+	item, err := items.ReadItem(block.encoded, &block.Columns, event.Payload)
+	if err == nil {
+		item.Data, err = protocol.MarkOrdinaryEvent(item.Data)
+	}
+	if err != nil {
+		h.err = block.extent.wrapError(fmt.Errorf("event at position %d: %w", position, format.ErrCorrupt))
+		return
+	}
+	var writer format.ChunkWriter
+	h.reply.Events = append(h.reply.Events, protocol.EventLocation{Position: position, Timestamp: timestamp, Chunk: uint32(len(h.reply.Chunks)), Item: writer.AddItem(item)})
+	chunk := writer.AppendChunk(nil)
+	h.reply.Chunks, h.limit.byteCount = append(h.reply.Chunks, chunk), h.limit.byteCount+len(chunk)
 }
 
 // addItem ships the chunk of item as it is.

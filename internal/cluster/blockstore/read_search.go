@@ -27,6 +27,8 @@ type indexSearch struct {
 	reply   *protocol.EventReply
 	matches []entryindex.Match
 	bounds  matchBounds
+	// isOrdinary is the argument of readMatches. Only planRefreshedRead sets it.
+	isOrdinary map[uint64]bool
 }
 
 func (q *readQueue) startKeySearch(read waitingRead) *indexSearch {
@@ -105,5 +107,5 @@ func (s *indexSearch) listMatches() {
 
 // readItems is a readJob. Without matches it reads nothing.
 func (s *indexSearch) readItems(reader *rangeReader) (*protocol.EventReply, error) {
-	return s.reply, readMatches(reader.log, s.request, s.reply, s.matches, s.bounds)
+	return s.reply, readMatches(reader.log, s.request, s.reply, s.matches, s.bounds, s.isOrdinary)
 }

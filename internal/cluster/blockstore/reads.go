@@ -1,12 +1,15 @@
 package blockstore
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/format"
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
 )
 
@@ -147,12 +150,15 @@ func (q *readQueue) startRead(read waitingRead) {
 			work = min(work, newReplyLimit(request).maxEvents)
 		}
 		overlapping := q.directory.listOverlappingSections(positionRange{request.Homes, request.After, request.Through})
+		ordinaryType := q.hashOrdinaryType()
 		job := func(reader *rangeReader) (*protocol.EventReply, error) {
+			reader.ordinaryType = ordinaryType
 			return reader.readSections(resolveOverlaps(overlapping), request)
 		}
 		if request.Group != nil && !request.SelectsAppends {
 			cache := q.openSlotCache()
 			job = func(reader *rangeReader) (*protocol.EventReply, error) {
+				reader.ordinaryType = ordinaryType
 				return reader.readMemberEvents(cache, resolveOverlaps(overlapping), request)
 			}
 		}
@@ -164,6 +170,10 @@ func (q *readQueue) startRead(read waitingRead) {
 	default:
 		q.searchIndex(read, q.startEventSearch(request))
 	}
+}
+
+func (q *readQueue) hashOrdinaryType() format.Fingerprint {
+	return format.Fingerprint(q.view.Map.Hasher.HashType(dcb.ErasureType))
 }
 
 // searchIndex completes s, and reads its items. That is one task if they are few.
@@ -232,12 +242,16 @@ func runReadJob(log *recordlog.Reader, job readJob) (*protocol.EventReply, error
 
 // sendReply takes the outcome of every read that was not refused.
 func (q *readQueue) sendReply(read waitingRead, reply *protocol.EventReply, err error) {
-	if s := read.search; s != nil && isLogDamage(err) && read.events.Through <= q.getApplied(read.partitions) {
-		q.env.Probe("blockstore.locators_refreshed")
-		read.search = nil
-		q.readLog(read, len(s.matches), s.planRefreshedRead(q.directory, read.partitions))
+	needsColumns := errors.Is(err, errNeedsColumns)
+	if s := read.search; s != nil && (needsColumns || isLogDamage(err)) && read.events.Through <= q.getApplied(read.partitions) {
+		if read.search = nil; !needsColumns {
+			q.env.Probe("blockstore.locators_refreshed")
+		}
+		q.readLog(read, len(s.matches), s.planRefreshedRead(q.directory, read.partitions, q.hashOrdinaryType()))
 	} else if err != nil {
-		q.reportReadFailure(err)
+		if !needsColumns {
+			q.reportReadFailure(err)
+		}
 		q.refuseRead(read)
 	} else {
 		reply.StallLevel = q.stalls.getLevel()

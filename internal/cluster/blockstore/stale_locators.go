@@ -13,12 +13,18 @@ import (
 // A repair gives positions new addresses, and leaves the index alone. No address is assigned twice, so
 // a stale locator yields either the right item or an error. The directory then has the present one.
 
-// planRefreshedRead returns a job that repeats readItems, which has had matches. partitions are those of the request.
-func (s *indexSearch) planRefreshedRead(d *directory, partitions protocol.PartitionSet) readJob {
+// planRefreshedRead returns a job that repeats readItems, which has had matches, with the columns of their blocks. partitions are those of the request.
+func (s *indexSearch) planRefreshedRead(d *directory, partitions protocol.PartitionSet, ordinaryType format.Fingerprint) readJob {
 	first, last := s.matches[0].Position, s.matches[len(s.matches)-1].Position
 	overlapping := d.listOverlappingSections(positionRange{partitions, min(first, last) - 1, max(first, last)})
 	return func(reader *rangeReader) (*protocol.EventReply, error) {
-		if err := refreshLocators(reader.log, resolveOverlaps(overlapping), s.matches, s.request.Key != nil); err != nil {
+		s.isOrdinary = map[uint64]bool{}
+		visitType := func(position uint64, eventType format.Fingerprint) {
+			if eventType == ordinaryType {
+				s.isOrdinary[position] = true
+			}
+		}
+		if err := refreshLocators(reader.log, resolveOverlaps(overlapping), s.matches, s.request.Key != nil, visitType); err != nil {
 			return nil, err
 		}
 		s.reply.Events, s.reply.Chunks = nil, nil
@@ -26,8 +32,8 @@ func (s *indexSearch) planRefreshedRead(d *directory, partitions protocol.Partit
 	}
 }
 
-// refreshLocators overwrites the locators of matches, which are those of row headers if areKeys is set.
-func refreshLocators(log *recordlog.Reader, sections []section, matches []entryindex.Match, areKeys bool) error {
+// refreshLocators overwrites the locators of matches, which are those of row headers if areKeys is set. Otherwise it passes their types to visitType.
+func refreshLocators(log *recordlog.Reader, sections []section, matches []entryindex.Match, areKeys bool, visitType func(position uint64, eventType format.Fingerprint)) error {
 	sorted := make([]*entryindex.Match, len(matches))
 	for index := range matches {
 		sorted[index] = &matches[index]
@@ -60,7 +66,9 @@ func refreshLocators(log *recordlog.Reader, sections []section, matches []entryi
 						if areKeys && row.HasKey {
 							item = row.Header
 						} else if !areKeys && row.EventCount > 0 {
-							item = block.GetEvents(row)[match.Position-committed.position].Payload
+							event := &block.GetEvents(row)[match.Position-committed.position]
+							item = event.Payload
+							visitType(match.Position, block.Types[event.TypeIndex])
 						}
 						if reached = max(reached, match.Position); item != 0 {
 							match.Locator = uint64(newLocator(&block.Columns, block.extent, item))

@@ -33,7 +33,7 @@ func TestRefreshedLocatorComesFromTheRowThatHasTheItem(t *testing.T) {
 		items, sections := itemReader{log: importer.log.NewSnapshot()}, importer.directory.listSections(protocol.PartitionSet{0b11}, 0, 1)
 		for areKeys, expected := range map[bool]string{false: "payload", true: "header of the key"} {
 			matches := []entryindex.Match{{Position: 1}}
-			require.NoError(t, refreshLocators(items.log, sections, matches, areKeys))
+			require.NoError(t, refreshLocators(items.log, sections, matches, areKeys, func(uint64, format.Fingerprint) {}))
 			item, err := items.readItem(locator(matches[0].Locator))
 			require.NoError(t, err)
 			require.Equal(t, expected, string(item.Data))

@@ -3,6 +3,7 @@ package protocol
 import (
 	"slices"
 
+	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/storage/format"
 )
 
@@ -37,7 +38,22 @@ func EraseEvent(encoded []byte) ([]byte, error) {
 		return nil, err
 	}
 	event.Data, event.Metadata, event.Erased = nil, nil, true
-	return appendEvent(nil, &event), nil
+	return appendMarkedEvent(nil, &event, event.Ordinary), nil
+}
+
+// HasErasureType reports whether the name of e's type is dcb.ErasureType. Only the columns of its block tell whether it is a tombstone.
+func (e EncodedEvent) HasErasureType() bool {
+	const end = checksumBytes + 1 + len(dcb.ErasureType)
+	return len(e) > end && int(e[checksumBytes]) == len(dcb.ErasureType) && string(e[checksumBytes+1:end]) == dcb.ErasureType
+}
+
+// MarkOrdinaryEvent takes an EncodedEvent with HasErasureType that is no tombstone, and returns its form for a reply.
+func MarkOrdinaryEvent(encoded []byte) ([]byte, error) {
+	event, err := EncodedEvent(encoded).Decode()
+	if err != nil {
+		return nil, err
+	}
+	return appendMarkedEvent(nil, &event, event.GetQuantity() == 0), nil
 }
 
 // IsErased reports whether e is an intact erased event.

@@ -26,6 +26,7 @@ type Record []byte
 //	        uvarint(metadata count) (bytes(name) bytes(value))... data
 //
 // Tags and metadata names are sorted and distinct. An erased event has the complement of its checksum, so the mark takes no space.
+// Only a reply has the mark for dcb.Event.Ordinary: the quantity 0 in two bytes, which earlier releases read as 0. No digest covers it.
 type EncodedEvent []byte
 
 // ErrCorruptRecord reports a malformed encoding or a checksum mismatch.
@@ -87,6 +88,10 @@ func appendString(buffer []byte, value string) []byte {
 }
 
 func appendEvent(buffer []byte, event *dcb.Event) []byte {
+	return appendMarkedEvent(buffer, event, false)
+}
+
+func appendMarkedEvent(buffer []byte, event *dcb.Event, isOrdinary bool) []byte {
 	start := len(buffer)
 	buffer = appendString(append(buffer, 0, 0, 0, 0), event.Type)
 	var inlineNames [8]string
@@ -96,6 +101,9 @@ func appendEvent(buffer []byte, event *dcb.Event) []byte {
 	buffer = binary.AppendUvarint(buffer, uint64(len(tags)))
 	for _, tag := range tags {
 		buffer = appendString(buffer, tag)
+	}
+	if isOrdinary {
+		buffer = append(buffer, 0x80)
 	}
 	buffer = binary.AppendVarint(buffer, event.GetQuantity())
 	buffer = binary.AppendUvarint(buffer, uint64(len(event.Metadata)))
@@ -124,6 +132,8 @@ type EventHeader struct {
 	Tags     []string
 	Quantity int64
 	IsErased bool
+	// IsOrdinary is dcb.Event.Ordinary.
+	IsOrdinary bool
 }
 
 func (e EncodedEvent) compareChecksum() (isIntact, isErased bool) {
@@ -154,7 +164,9 @@ func (e EncodedEvent) readHeader(header *EventHeader) fieldReader {
 	for range tagCount {
 		header.Tags = append(header.Tags, viewString(fields.readBytes()))
 	}
+	quantityOffset := fields.offset
 	header.Quantity = fields.readVarint()
+	header.IsOrdinary = header.Quantity == 0 && fields.offset > quantityOffset+1
 	return fields
 }
 
@@ -196,7 +208,7 @@ func copyToSlab[Value any](slab *[]Value, values ...Value) []Value {
 // DecodeEvent verifies and decodes encoded. The result aliases the encoding.
 func (d *EventDecoder) DecodeEvent(encoded EncodedEvent) (dcb.Event, error) {
 	fields := encoded.readHeader(&d.header)
-	event := dcb.Event{Type: d.header.Type, Erased: d.header.IsErased}
+	event := dcb.Event{Type: d.header.Type, Erased: d.header.IsErased, Ordinary: d.header.IsOrdinary}
 	if len(d.header.Tags) > 0 {
 		event.Tags = copyToSlab(&d.tags, d.header.Tags...)
 	}

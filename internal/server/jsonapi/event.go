@@ -25,11 +25,12 @@ type Event struct {
 	Metadata   map[string]string `json:"metadata,omitempty"`
 	Quantity   *int64            `json:"quantity,omitzero"`
 	Erased     bool              `json:"erased,omitzero"`
+	Ordinary   bool              `json:"ordinary,omitzero"`
 }
 
 // ToDCB converts the event. The stored bytes are the text of Data, unchanged.
 func (e *Event) ToDCB() (dcb.Event, error) {
-	event := dcb.Event{Type: e.Type, Tags: e.Tags, Data: e.Data, Metadata: e.Metadata, Quantity: e.Quantity, Erased: e.Erased}
+	event := dcb.Event{Type: e.Type, Tags: e.Tags, Data: e.Data, Metadata: e.Metadata, Quantity: e.Quantity, Erased: e.Erased, Ordinary: e.Ordinary}
 	if e.DataBase64 != nil {
 		if e.Data != nil {
 			return event, errors.New("both data and dataBase64 are set; expected at most one")
@@ -49,7 +50,7 @@ type SequencedEvent struct {
 
 // FromSequencedEvent converts event to its JSON form.
 func FromSequencedEvent(event *dcb.SequencedEvent) *SequencedEvent {
-	converted := Event{Type: event.Type, Tags: event.Tags, Metadata: event.Metadata, Quantity: event.Quantity, Erased: event.Erased}
+	converted := Event{Type: event.Type, Tags: event.Tags, Metadata: event.Metadata, Quantity: event.Quantity, Erased: event.Erased, Ordinary: event.Ordinary}
 	if isEmbeddable(event.Data) {
 		converted.Data = event.Data
 	} else {
@@ -122,6 +123,9 @@ func AppendEventFields(buffer []byte, event *dcb.Event) []byte {
 	}
 	if event.Erased {
 		buffer = append(buffer, `,"erased":true`...)
+	}
+	if event.Ordinary {
+		buffer = append(buffer, `,"ordinary":true`...)
 	}
 	return buffer
 }

@@ -45,6 +45,7 @@ func buildValues[Message, Value any](messages []*Message, convert func(*Message)
 
 func fillEvent(m *Event, event *dcb.Event) {
 	m.Type, m.Tags, m.Data, m.Metadata, m.Quantity, m.Erased = event.Type, event.Tags, event.Data, event.Metadata, event.Quantity, event.Erased
+	m.Ordinary = event.Ordinary
 }
 
 // ToDCB converts the message.
@@ -52,7 +53,7 @@ func (m *Event) ToDCB() dcb.Event {
 	if m == nil {
 		return dcb.Event{}
 	}
-	return dcb.Event{Type: m.Type, Tags: m.Tags, Data: m.Data, Metadata: m.Metadata, Quantity: m.Quantity, Erased: m.Erased}
+	return dcb.Event{Type: m.Type, Tags: m.Tags, Data: m.Data, Metadata: m.Metadata, Quantity: m.Quantity, Erased: m.Erased, Ordinary: m.Ordinary}
 }
 
 // FromSequencedEvents converts events to messages.

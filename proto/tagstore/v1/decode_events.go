@@ -33,6 +33,7 @@ const (
 	indexInAppendTag = 4<<3 | byte(protowire.VarintType)
 	quantityTag      = 5<<3 | byte(protowire.VarintType)
 	erasedTag        = 6<<3 | byte(protowire.VarintType)
+	ordinaryTag      = 7<<3 | byte(protowire.VarintType)
 )
 
 type unmarshaler interface{ UnmarshalVT([]byte) error }

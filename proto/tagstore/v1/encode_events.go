@@ -62,6 +62,9 @@ func computeEventSize(event *dcb.Event) int {
 	if event.Erased {
 		size += 2
 	}
+	if event.Ordinary {
+		size += 2
+	}
 	return size
 }
 
@@ -84,6 +87,9 @@ func appendEventFields(buffer []byte, event *dcb.Event) []byte {
 	}
 	if event.Erased {
 		buffer = append(buffer, erasedTag, 1)
+	}
+	if event.Ordinary {
+		buffer = append(buffer, ordinaryTag, 1)
 	}
 	return buffer
 }

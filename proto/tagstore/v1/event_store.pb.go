@@ -31,7 +31,9 @@ type Event struct {
 	// The amount that limits and counts sum; 1 when absent.
 	Quantity *int64 `protobuf:"zigzag64,5,opt,name=quantity,proto3,oneof" json:"quantity,omitempty"`
 	// An erasure has removed data and metadata. An append must not set it.
-	Erased        bool `protobuf:"varint,6,opt,name=erased,proto3" json:"erased,omitempty"`
+	Erased bool `protobuf:"varint,6,opt,name=erased,proto3" json:"erased,omitempty"`
+	// The event has the type and quantity of a tombstone, but is none. Data formats 1 to 5 admitted that type. An append must not set it.
+	Ordinary      bool `protobuf:"varint,7,opt,name=ordinary,proto3" json:"ordinary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -104,6 +106,13 @@ func (x *Event) GetQuantity() int64 {
 func (x *Event) GetErased() bool {
 	if x != nil {
 		return x.Erased
+	}
+	return false
+}
+
+func (x *Event) GetOrdinary() bool {
+	if x != nil {
+		return x.Ordinary
 	}
 	return false
 }
@@ -3143,14 +3152,15 @@ var File_tagstore_v1_event_store_proto protoreflect.FileDescriptor
 
 const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtagstore/v1/event_store.proto\x12\vtagstore.v1\x1a\x18tagstore/v1/status.proto\"\x84\x02\n" +
+	"\x1dtagstore/v1/event_store.proto\x12\vtagstore.v1\x1a\x18tagstore/v1/status.proto\"\xa0\x02\n" +
 	"\x05Event\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x12\n" +
 	"\x04tags\x18\x02 \x03(\tR\x04tags\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12<\n" +
 	"\bmetadata\x18\x04 \x03(\v2 .tagstore.v1.Event.MetadataEntryR\bmetadata\x12\x1f\n" +
 	"\bquantity\x18\x05 \x01(\x12H\x00R\bquantity\x88\x01\x01\x12\x16\n" +
-	"\x06erased\x18\x06 \x01(\bR\x06erased\x1a;\n" +
+	"\x06erased\x18\x06 \x01(\bR\x06erased\x12\x1a\n" +
+	"\bordinary\x18\a \x01(\bR\bordinary\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\v\n" +

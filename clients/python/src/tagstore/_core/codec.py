@@ -58,6 +58,7 @@ def decode_event(fields: Fields) -> SequencedEvent:
         fields["historyId"],
         fields["timestamp"],
         fields.get("erased", False),
+        fields.get("ordinary", False),
     )
 
 

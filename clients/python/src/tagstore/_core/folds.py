@@ -22,8 +22,7 @@ _MAX_UNREPORTED_BYTES = 1024
 
 
 def is_tombstone(fields: Fields) -> bool:
-    """Data formats 1 to 5 may have ordinary events of ERASURE_TYPE."""
-    return bool(fields["type"] == ERASURE_TYPE and fields.get("quantity") == 0)
+    return bool(fields["type"] == ERASURE_TYPE and fields.get("quantity") == 0 and not fields.get("ordinary"))
 
 
 class Fold(Generic[StateT]):

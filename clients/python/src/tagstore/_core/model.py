@@ -35,6 +35,8 @@ class SequencedEvent:
     timestamp: str
     # An erasure has removed `data` and `metadata`.
     erased: bool = False
+    # The event has the type and quantity of a tombstone, but is none. Data formats 1 to 5 admitted that type.
+    ordinary: bool = False
 
 
 @dataclass(frozen=True, slots=True)
