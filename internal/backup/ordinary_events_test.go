@@ -30,7 +30,6 @@ func requireNoErasure(t *testing.T, store *Store) {
 	t.Helper()
 	byTag := dcb.Query{Items: []dcb.QueryItem{{Tags: []string{"person:1"}}}}
 	for _, request := range []dcb.ReadRequest{{}, {Limit: 2}, {Query: byTag}, {Group: &dcb.Group{TagPrefix: "person:", MemberCount: 1}}} {
-		request.Before = 3
 		page, err := store.Client.Read(t.Context(), request)
 		require.NoError(t, err)
 		require.Len(t, page.Events, 2)

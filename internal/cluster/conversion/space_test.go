@@ -1,6 +1,7 @@
 package conversion
 
 import (
+	"bytes"
 	"fmt"
 	"path"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 // boundedFS reports the free space of a disk of capacityBytes that has the files of node.
@@ -92,6 +94,17 @@ func TestDamagedSingleNodeKeepsOnlyItsDamagedSegmentOnAFullDisk(t *testing.T) {
 	require.NoError(t, n.checkMargin(capacityBytes))
 	require.False(t, n.store.GetHealth().DiskFull)
 	require.Equal(t, []string{damagedPath}, n.listPaths(path.Dir(damagedPath)))
+}
+
+// The first start cannot know of the damage, and only these files have the remains of the records.
+func TestKnownBugDamagedSegmentsOfASingleNodeExceedTheSpaceThatItHasNamed(t *testing.T) {
+	n, capacityBytes := newNodeWithManyTags(t, "a")
+	for _, name := range n.listPaths(oldPath + "/log") {
+		n.changeFile(name, func(content []byte) []byte { return bytes.Replace(content, []byte("payload"), []byte("Payload"), 1) })
+	}
+	require.NoError(t, n.startStore(0))
+	n.fillDiskAt(capacityBytes)
+	knownbug.Expect(t, "the old files remain: true", n.checkMargin(capacityBytes))
 }
 
 // The first start may be killed between raising the format version and using its part of spareBytes.
