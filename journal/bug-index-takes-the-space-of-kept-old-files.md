@@ -1,24 +1,33 @@
-# Open: a node that keeps its old files can fill its disk in the upgrade
+# A node that kept its old files filled its disk in the upgrade
 
 **Found by:** an independent tester (a model), on a small tmpfs.
 
-**Cause of both cases.** The estimate of `conversion/space.go` leaves the space of the old files to the index. A node whose converted log lacks anything keeps those files, and builds its index beside them.
-More free space ends both, and nothing is lost.
+**Cause.** The estimate of `conversion/space.go` leaves the space of the old files to the index. A node whose converted log lacks anything keeps those files, and builds its index beside them.
 
 ## A far-lagging node
 
-**Symptom.** A node that had missed 150 MiB named 356 MiB, got 526, and stayed "catching up": old files 319, index 242, log 203, free 41 MiB.
-The index pauses only on a full disk, so it has taken the space of the missing data by then. The [earlier fix](bug-named-free-space-is-too-little.md) covers a lag of about 64 MiB.
+**Symptom.** A node that had missed 200 MiB named 355 MiB, got 525, and stayed "catching up". The index paused only on a full disk, and had taken the space of the missing data by then.
 
-**Test.** `TestKnownBugIndexOfALaggingNodeTakesTheSpaceOfItsMissingData`.
+**Fix.** A full disk now removes the index, which waits until the log is complete and the old files are gone. The same run became ready. The missing data itself needs space that no estimate can know.
+Pausing from the start was rejected: a node with one damaged record and ample space would serve no lookup while its peers are absent.
 
-**Not fixed.** Pausing the index until the log is complete is one line. But a node with one damaged record and ample space would then serve no lookup while its peers are absent, or for good if they lack that record too.
-An exact fix removes the index once the disk is full and the log is incomplete. That was not tried.
+**Test.** `TestLaggingNodeLeavesTheSpaceOfItsIndexToItsMissingData`.
+
+**Cost.** Such a node builds a part of its index twice, and serves no lookup until its log is complete or it restarts.
 
 ## A single node with a damaged record
 
-**Symptom.** The node named 355 MiB, got 375, filled its disk, and refused all reads and appends. Its old files (321 MiB) stay for good, and its index takes 375 MiB. With 600 MiB more, it served both.
+**Symptom.** The node named 355 MiB, got 375, filled its disk, and refused all reads and appends, because its old files stay for good.
 
-**Test.** `TestKnownBugDamagedSingleNodeExceedsTheSpaceThatItHasNamed`.
+**Fix.** The conversion marks the damaged segments, and a full disk removes all other old files, whose content is converted. Refusing the conversion instead would leave no release that serves.
 
-**Not fixed.** The damage is known before `replaceDirectory`, which could still refuse and name the larger amount. That needs an upper bound of the index's size, which the conversion does not have.
+**Test.** `TestDamagedSingleNodeKeepsOnlyItsDamagedSegmentOnAFullDisk`.
+
+**Open.** The damaged segments have the only remains of their records, and the first start cannot find damage without the cluster's secret. So each needs up to 64 MiB beyond the named amount
+(`TestKnownBugDamagedSegmentsOfASingleNodeExceedTheSpaceThatItHasNamed`). Keeping only the damaged frames was not tried.
+
+## A first start that was killed early
+
+**Cause.** A later start requires only the smaller margin, and named that too, although it had still to use 24 to 41 MiB.
+
+**Fix.** Every refusal names the whole margin (`TestLaterStartNamesTheSpaceThatTheFirstWouldHaveUsed`). This was not run on real processes.

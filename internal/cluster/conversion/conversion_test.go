@@ -94,7 +94,7 @@ func TestConversionWithoutSpaceChangesNothing(t *testing.T) {
 	for message, freeBytes := range map[string][]uint64{
 		// That covers the log, but not the fingerprints.
 		"needs 194 MiB of free space, but 65 MiB are free": {minFreeBytes + logBytes*logGrowthPercent/100 + 1000},
-		"the estimate has proved too low":                 {1 << 30, 1 << 30},
+		"the estimate has proved too low":                  {1 << 30, 1 << 30},
 	} {
 		n.wrapFS = func(mount vfs.FS) vfs.FS { return &limitedFS{mount, freeBytes} }
 		require.ErrorContains(t, n.startStore(0), message)
