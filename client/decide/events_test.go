@@ -10,7 +10,7 @@ import (
 )
 
 func TestCopiesOfAnEventHaveEveryField(t *testing.T) {
-	event := dcb.Event{Type: "Sold", Tags: []string{"show:1"}, Data: []byte("1"), Metadata: map[string]string{"a": "b"}, Quantity: new(int64(2)), Erased: true}
+	event := dcb.Event{Type: "Sold", Tags: []string{"show:1"}, Data: []byte("1"), Metadata: map[string]string{"a": "b"}, Quantity: new(int64(2)), Erased: true, Ordinary: true}
 	for field, value := range reflect.ValueOf(event).Fields() {
 		require.False(t, value.IsZero(), "this test must set Event.%s", field.Name)
 	}

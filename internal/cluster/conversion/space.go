@@ -20,6 +20,8 @@ const (
 	minFreeBytes = segmentBytes
 	// logGrowthPercent covers the headers of blocks, and their smaller units of compression.
 	logGrowthPercent = 115
+	// The new index takes up to indexBytesPerPosting, and indexNamePercent of the old one for its names (journal/bug-named-free-space-is-too-little.md).
+	indexBytesPerPosting, indexNamePercent = 26, 75
 )
 
 // CheckSpace returns an error if the storage directory has data of an earlier format, and its disk lacks the space to convert that.
@@ -31,7 +33,7 @@ func CheckSpace(fs vfs.FS, directory string, isFirstStart bool) error {
 	return checkSpace(fs, directory, minFreeBytes)
 }
 
-// checkSpace estimates only the new log, because the new index is built in the space of the old files.
+// checkSpace estimates the new log, and the part of the new index that does not fit into the space of the old files.
 func checkSpace(fs vfs.FS, directory string, marginBytes uint64) error {
 	names, err := fs.List(directory)
 	index := slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, oldNamePrefix) })
@@ -40,10 +42,13 @@ func checkSpace(fs vfs.FS, directory string, marginBytes uint64) error {
 	} else if err != nil {
 		return err
 	}
+	var oldBytes, indexBytes uint64
 	expectedBytes, oldError := sumFiles(fs, fs.PathJoin(directory, names[index]), func(path string, fileBytes uint64) uint64 {
-		if strings.HasSuffix(path, ".run") {
+		if oldBytes += fileBytes; strings.HasSuffix(path, ".run") {
+			postingCount := countPostings(fs, path)
+			indexBytes += postingCount*indexBytesPerPosting + fileBytes*indexNamePercent/100
 			// A block has a fingerprint for about each posting, which no compression shortens.
-			return countPostings(fs, path) * format.FingerprintBytes
+			return postingCount * format.FingerprintBytes
 		}
 		return fileBytes * logGrowthPercent / 100
 	})
@@ -51,6 +56,7 @@ func checkSpace(fs vfs.FS, directory string, marginBytes uint64) error {
 	if err := errors.Join(oldError, newError); err != nil {
 		return err
 	}
+	expectedBytes += indexBytes - min(oldBytes, indexBytes)
 	expectedBytes -= min(unfinishedBytes, expectedBytes)
 	return requireFreeSpace(fs, directory, expectedBytes+marginBytes, expectedBytes+spareBytes)
 }

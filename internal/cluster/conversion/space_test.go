@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/format"
 	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
@@ -105,6 +106,15 @@ func TestKnownBugDamagedSegmentsOfASingleNodeExceedTheSpaceThatItHasNamed(t *tes
 	require.NoError(t, n.startStore(0))
 	n.fillDiskAt(capacityBytes)
 	knownbug.Expect(t, "the old files remain: true", n.checkMargin(capacityBytes))
+}
+
+// The index of an event of a few bytes is larger than its record.
+func TestNamedSpaceCoversAnIndexThatExceedsTheOldFiles(t *testing.T) {
+	n := newFixtureNode(t, "a")
+	require.NoError(t, n.mountDisk().RemoveAll(oldPath+"/log"))
+	postingCount, err := sumFiles(n.mountDisk(), oldPath, func(path string, _ uint64) uint64 { return countPostings(n.mountDisk(), path) })
+	require.NoError(t, err)
+	require.Greater(t, n.findRequiredSpace(), spareBytes+postingCount*format.FingerprintBytes)
 }
 
 // The first start may be killed between raising the format version and using its part of spareBytes.
