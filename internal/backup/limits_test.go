@@ -239,7 +239,7 @@ func TestEveryStoredFieldIsCopied(t *testing.T) {
 		}
 		return names
 	}
-	require.Equal(t, []string{"Type", "Tags", "Data", "Metadata", "Quantity", "Erased"}, listFields(reflect.TypeFor[dcb.Event]()))
+	require.Equal(t, []string{"Type", "Tags", "Data", "Metadata", "Quantity", "Erased", "Ordinary"}, listFields(reflect.TypeFor[dcb.Event]()))
 	require.Equal(t, []string{"Result", "CommandHash", "IsErased"}, listFields(reflect.TypeFor[dcb.Receipt]()))
 	require.Equal(t, []string{"IdempotencyKey", "Events", "Position", "TimestampUnixMicros", "Result", "CommandHash"}, listFields(reflect.TypeFor[storedAppend]()))
 

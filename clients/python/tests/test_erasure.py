@@ -6,6 +6,7 @@ from typing import Any
 import pytest
 
 from tagstore import ERASURE_TYPE, Client, Decider, Decision, Event, Fold, QueryItem, SequencedEvent, TagstoreError
+from tagstore._core.folds import is_tombstone
 
 names: Fold[str] = Fold(types=["Named"], initial_state="", evolve=lambda _, event: "" if event.erased else event.data)
 
@@ -106,3 +107,7 @@ def test_erased_key_and_fold_acknowledge_no_other_data(store: Client, tag: str, 
     store.decide(decider, True, idempotency_key=f"later {tag}")
     with pytest.raises(TagstoreError, match=r"^idempotency_key_reused"):
         store.decide(decider, False, idempotency_key=f"later {tag}")
+
+
+def test_ordinary_event_of_an_earlier_release_is_no_tombstone() -> None:
+    assert not is_tombstone({"type": ERASURE_TYPE, "quantity": 0, "ordinary": True})

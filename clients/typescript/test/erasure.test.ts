@@ -209,3 +209,8 @@ test("after the erasure of a commit and its fold, its key acknowledges no other 
     await assert.rejects(client.decide(payment, 90, options), { code: "idempotency_key_reused" });
   }
 });
+
+test("an ordinary event of an earlier release is no tombstone", () => {
+  const event = { type: "tagstore:Erasure", quantity: 0, data: { position: 1, type: "Named" }, ordinary: true };
+  assert.equal(getErasure(event), undefined);
+});
