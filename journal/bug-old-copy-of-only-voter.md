@@ -58,7 +58,7 @@ The [review of the proofs](impossibility-proofs.md#review) showed what the first
 since the loss is not in that majority, so both of its peers have every trimmed commit. Conversely, a peer that lacks one proves that this replica has reported since, which is the case of the
 [proof](impossibility-proofs.md#3-an-earlier-release-has-assigned-positions-twice). So comparing the common prefix is exact, provided that the feed checks the rest. The feed also contradicts two replicas that confirm each other.
 
-**Fix.** A node whose stored point has no nonce compares each partition, range by range, and reports no progress in it meanwhile. The ranges are ordinary copy requests, to its peers and to itself,
+**Fix,** [since changed](bug-majority-outvotes-the-only-copy.md) to await every replica. A node whose stored point has no nonce compares each partition, range by range, and reports no progress in it meanwhile. The ranges are ordinary copy requests, to its peers and to itself,
 whose replies hold a hash of each record. A marker file repeats the comparison after a restart, since the node may have stored a nonce by then.
 
 | Answers for a range | Result |

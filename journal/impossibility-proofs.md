@@ -77,13 +77,13 @@ in the first execution, so it does in the second, where s was acknowledged at p.
 
 The same holds if X resumes under data format 5, which compares no records either.
 
-**Other designs.** An upgrade that awaits every replica and compares all their records finds the disagreement. It drops the requirement: one absent replica would block it.
+**Other designs.** An upgrade that awaits every replica and compares all their records finds the disagreement. It drops the requirement: one absent replica blocks it. That [has since been built](bug-majority-outvotes-the-only-copy.md), so this proof now covers only clusters that have run the fifth or sixth release.
 
 The proof needs X to resume under an earlier release. A replica that first returns under this one [is checked](bug-old-copy-of-only-voter.md#the-comparison).
 
 From data format 5 on, each commit has its leader's random ID, and the check is exact.
 
-**Test.** `sequencer.TestPositionsThatAnEarlierReleaseReusedAreCheckedByTime`, and `replica.TestUpgradeWithoutLostCommitsNeedsNoThirdReplica` for the requirement.
+**Test.** `sequencer.TestPositionsThatAnEarlierReleaseReusedAreCheckedByTime`.
 
 ## 4. Two groups that do not name each other each run `init`
 
@@ -200,4 +200,4 @@ Its directory stays intact, but the node that stops is the minority, not necessa
 
 It needs a peer that stores r and has run under an earlier release since the loss, and a replacement with the same position, timestamp and attempt ID. The fault model's line now names exactly those.
 It does not prove that Z must stop: Z, X and Y cannot tell this execution from one in which Z alone holds the lost record, so stopping the minority is a choice. The alternative stops the partition whenever one replica has a lost commit.
-`replica.TestMinorityStopsIfTwoReplicasStoreTheLostRecordOfAReusedAttemptID` runs the wrong execution.
+That alternative [is now the choice](bug-majority-outvotes-the-only-copy.md).
