@@ -17,3 +17,6 @@ A later independent tester (a model), operator's tools, showed that a voter that
 
 **Attempt.** Awaiting those nodes only beside an empty log made that test pass. But an old roster then elected a leader in `TestUnversionedIdentityThatFollowsAnIntactLogIsAwaited`, so it was undone.
 In both tests, three voters have intact logs, and an identity names a silent node that no log lists. It was drained in one and is a successor in the other, and a snapshot keeps no trace of a drained node.
+
+**Why no rule is exact.** One could skip a node that the voter's own log lists and a reporter's later map lacks, since that proves a drain. But the address may have rejoined after both logs were written, and replaced this voter,
+whose identity names it for that reason. Format 4 gives the identity no version, so the three voters have the same files in both cases. This is the [proof for an absent node](bug-absent-node-blocks-restart.md), and no premise of it is a choice of this release.

@@ -67,4 +67,4 @@ A client library does not help: a number that a new process passes to it has no 
 The only escapes are to refuse every bare position in every cluster, which fails execution 1, or to make the number identify its history, which dense positions exclude.
 The same proof covers the source of a restore, which has no record of its copies. After `restore --complete` the operator has stated that no such position exists.
 
-A position with its ID is refused in all of these cases (`TestLostPositionIsRefusedByAnEmptyReplacement`).
+Both escapes [have been tried](bug-bare-position-on-replaced-cluster.md). A position with its ID is refused in all of these cases (`TestLostPositionIsRefusedByAnEmptyReplacement`).

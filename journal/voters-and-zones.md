@@ -68,7 +68,7 @@ B waits, and with a start that trusts C, the two have a leader at position 1 of 
 | C's confirmation expires, and a replacement waits that long | A suspended machine stops its clock too. Durability would depend on a clock. |
 | Count a resumed process as the one old disk | It would be sound, and the two voters would then be the simplest design. It drops (b) for as long as a hung process may exist, which status cannot know. |
 
-So this stays a known issue. A fourth node with only the `sequencer` role ends it for the loss of any one node, and five, with at most two in each zone, for the loss of a zone.
+So this stays a known issue, also after [a run with two voters](bug-restart-awaits-lost-voter.md). A fourth node with only the `sequencer` role ends it for the loss of any one node, and five, with at most two in each zone, for the loss of a zone.
 
 ## Evidence
 

@@ -16,6 +16,7 @@ import (
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/server/api/apitest"
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -186,6 +187,20 @@ func TestGroupResumesFromCursorsOfTwoHistories(t *testing.T) {
 func TestCompleteRestoreKeepsBarePositions(t *testing.T) {
 	forked := startForkedNode(t, RestoreOptions{IsComplete: true})
 	require.JSONEq(t, `{"events":[],"position":9}`, forked.postRequest("read", `{"after":9}`, nil))
+}
+
+// See journal/bug-bare-position-on-replaced-cluster.md.
+func TestKnownBugEmptyReplacementAcceptsABareLostPosition(t *testing.T) {
+	lost, replacement := startStore(t), startStore(t)
+	appendShowEvents(t, lost, 3)
+	page, err := lost.Client.Read(t.Context(), dcb.ReadRequest{Query: showQuery})
+	require.NoError(t, err)
+	appendShowEvents(t, replacement, 3)
+	var checkError error
+	if _, err := replacement.Client.Append(t.Context(), newSale(page.Position, "")); err == nil {
+		checkError = errors.New("the append has committed, although its caller has read none of the matching events")
+	}
+	knownbug.Expect(t, "the append has committed", checkError)
 }
 
 func TestLostPositionIsRefusedByAnEmptyReplacement(t *testing.T) {

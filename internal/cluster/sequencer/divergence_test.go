@@ -86,7 +86,7 @@ func TestTermsWithoutCommitsTakeNoSpace(t *testing.T) {
 	require.Len(t, s.termStarts, 3)
 }
 
-// Truncating the list hid lost histories. See journal/bug-old-copy-of-only-voter.md.
+// Truncating the list hides lost histories or stops intact nodes. See journal/bug-term-starts-are-unbounded.md.
 func TestTermStartsAreBounded(t *testing.T) {
 	const maxStartCount = 1024
 	s := &state{}

@@ -124,3 +124,26 @@ func TestPeerThatSawTheFinalStateOfAVoterCannotConfirmItsDisk(t *testing.T) {
 		})
 	}
 }
+
+// This fails if the two running voters remove the lost one, and then confirm each other. See journal/bug-restart-awaits-lost-voter.md.
+func TestReplacedProcessDoesNotConfirmAnOldDiskAfterAnOutage(t *testing.T) {
+	c := startCluster(t, 3, Config{DownTimeout: placement.DefaultDownTimeout})
+	c.commitEvents(1)
+	peer, followers := c.waitForLeader()
+	lost, restarted := followers[0], followers[1]
+	lost.cutPower()
+	c.runWithHeartbeats(10 * time.Second)
+	oldDisk := restarted.copyDisk()
+
+	peer.isolated = true
+	c.replaceProcess(peer, vfs.NewCrashableMem())
+	c.startNode(lost, lost.fs)
+	c.runWithHeartbeats(10 * time.Second)
+	c.commitEvents(2)
+
+	c.startNode(restarted, oldDisk)
+	c.partitionNetwork([]*testNode{restarted, peer})
+	peer.suspended, peer.isolated = false, false
+	c.runFor(5 * time.Second)
+	require.False(t, slices.ContainsFunc([]*testNode{restarted, peer}, func(node *testNode) bool { return node.leader != nil && node.state.head == 1 }))
+}
