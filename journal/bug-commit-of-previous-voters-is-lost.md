@@ -22,4 +22,4 @@ Its removal cases first passed without the fix, because the leader removed a lag
 and showed the removal on real processes with an old disk: an acknowledged append was lost in 3 of 4 runs without the fix, and in 0 of 4 with it.
 
 **Cost.** While there are four voters, a restarted one waits for all three others, as it waits for both others of three. With six, it waits for four.
-The replacement of a dead voter has four voters for about 100 ms. A restart of the new voter in that interval now stops the cluster until the dead one returns or an operator acts.
+The replacement of a dead voter has four voters for about 100 ms. The new voter [is exempt](bug-new-voter-awaits-the-dead-one.md) from cluster version 7 on.

@@ -83,6 +83,8 @@ type Voter struct {
 	Node     NodeID
 	MemberID uint64
 	Learner  bool
+	// IsLatestPromotion is set if the previous set of voters is the current one without this member. It needs ClusterVersion7.
+	IsLatestPromotion bool
 }
 
 // ClusterMap is the replicated membership and placement. It is immutable once

@@ -61,7 +61,11 @@ func (p *Partition) Code(c *Codec) {
 func (v *Voter) Code(c *Codec) {
 	v.Node.Code(c)
 	c.Uvarint(&v.MemberID)
-	c.Bool(&v.Learner)
+	if c.GetVersion() >= ClusterVersion7 {
+		c.Bool(&v.Learner, &v.IsLatestPromotion)
+	} else {
+		c.Bool(&v.Learner)
+	}
 }
 
 // Code implements Codable.

@@ -59,7 +59,7 @@ type testNode struct {
 }
 
 func buildNodeInfo(id protocol.NodeID) protocol.NodeInfo {
-	return protocol.NodeInfo{ID: id, Machine: string(id), Roles: protocol.RoleSequencer | protocol.RoleStorage}
+	return protocol.NodeInfo{ID: id, Machine: string(id), Roles: protocol.RoleSequencer | protocol.RoleStorage, Versions: protocol.SupportedVersions}
 }
 
 // startCluster bootstraps a cluster and waits until every voter is ready.

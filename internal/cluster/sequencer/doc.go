@@ -84,9 +84,10 @@
 //   - Sequencer voter: a restarted voter compares its log with enough other voters to intersect every majority before it votes.
 //     Those fence the voters that did not answer, so none completes a majority with a forgotten vote or acknowledgment. The
 //     same applies to every newer or pending set of voters that they report. With 4 or 6 voters it needs one more report, to
-//     cover the previous set. A node outside the group stores the newest list of voters, so a former voter never confirms an
-//     old one. The only voter first asks its seeds and known nodes whether the cluster has grown, and always makes a seed the
-//     second voter. Voters whose quorum needs an empty log ask theirs whether they were replaced.
+//     cover the previous set, unless its own promotion has ended that set. A node outside the group stores the newest list of
+//     voters, so a former voter never confirms an old one. The only voter first asks its seeds and known nodes whether the
+//     cluster has grown, and always makes a seed the second voter. Voters whose quorum needs an empty log ask theirs whether
+//     they were replaced.
 //   - Hung voter that resumes after its replacement: each start claims the next epoch of its node. It votes once enough voters
 //     have stored that in sequencer/peers for every later recovery to learn it, and is ready once as many have as it compared
 //     its log with. Messages between voters carry all known epochs, so no majority counts a lower one. A process that learns of

@@ -118,7 +118,7 @@ func TestSeedThatCannotVoteAllowsNoGrowth(t *testing.T) {
 	c, _ := startOnlyVoter(t, 2)
 	gateway := c.addNode()
 	c.nodes[0].Step(protocol.Address{Node: gateway.id}, &protocol.Register{
-		Info: protocol.NodeInfo{ID: gateway.id, Roles: protocol.RoleGateway}, Nonce: 1, MapVersion: c.nodes[0].roster.Version,
+		Info: protocol.NodeInfo{ID: gateway.id, Roles: protocol.RoleGateway, Versions: protocol.SupportedVersions}, Nonce: 1, MapVersion: c.nodes[0].roster.Version,
 	})
 	c.commitEvents(1)
 	c.config.KnownVoters = []protocol.NodeID{"node0", "node1"}
@@ -223,7 +223,7 @@ func TestGrownClusterReportsSeedsThatCannotHaveBeenVoters(t *testing.T) {
 	c, _ := growToThreeVoters(t)
 	leader, _ := c.waitForLeader()
 	leader.Step(protocol.Address{Node: "gateway"}, &protocol.Register{
-		Info: protocol.NodeInfo{ID: "gateway", Roles: protocol.RoleGateway}, Nonce: 1, MapVersion: leader.roster.Version,
+		Info: protocol.NodeInfo{ID: "gateway", Roles: protocol.RoleGateway, Versions: protocol.SupportedVersions}, Nonce: 1, MapVersion: leader.roster.Version,
 	})
 	c.commitEvents(1)
 	c.isNodeNamed = nil

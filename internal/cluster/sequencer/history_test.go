@@ -15,7 +15,7 @@ import (
 func (c *testCluster) registerClient() {
 	leader, _ := c.waitForLeader()
 	leader.Step(protocol.Address{Node: clientAddress.Node, Actor: protocol.ActorMembership}, &protocol.Register{
-		Info: protocol.NodeInfo{ID: clientAddress.Node, Roles: protocol.RoleGateway}, Nonce: c.random.Uint64(), MapVersion: leader.state.clusterMap.Version,
+		Info: protocol.NodeInfo{ID: clientAddress.Node, Roles: protocol.RoleGateway, Versions: protocol.SupportedVersions}, Nonce: c.random.Uint64(), MapVersion: leader.state.clusterMap.Version,
 	})
 	c.runFor(time.Second)
 }

@@ -199,7 +199,7 @@ func TestOnlyVoterAwaitsASeedThatHadNoSequencerRole(t *testing.T) {
 	c := startCluster(t, 1, Config{})
 	first := c.nodes[0]
 	for range 2 {
-		info := protocol.NodeInfo{ID: c.addNode().id, Roles: protocol.RoleGateway}
+		info := protocol.NodeInfo{ID: c.addNode().id, Roles: protocol.RoleGateway, Versions: protocol.SupportedVersions}
 		first.Step(protocol.Address{Node: info.ID}, &protocol.Register{Info: info, Nonce: 2, MapVersion: first.roster.Version})
 	}
 	c.runFor(time.Second)
@@ -221,7 +221,7 @@ func TestRestartedStorageNodeConfirmsOrRefutesTheOnlyVoter(t *testing.T) {
 		c := startCluster(t, 1, Config{})
 		voter, members := c.nodes[0], []protocol.NodeID{"absent", "restarted"}
 		for _, id := range members {
-			voter.Step(protocol.Address{Node: id}, &protocol.Register{Info: protocol.NodeInfo{ID: id, Roles: protocol.RoleStorage}, Nonce: 1, MapVersion: 1})
+			voter.Step(protocol.Address{Node: id}, &protocol.Register{Info: protocol.NodeInfo{ID: id, Roles: protocol.RoleStorage, Versions: protocol.SupportedVersions}, Nonce: 1, MapVersion: 1})
 		}
 		c.runFor(time.Second)
 		c.commitEvents(1)

@@ -41,6 +41,40 @@ func (c *testCluster) commitBeforeRemoval(leader, holder, drained *testNode, bat
 	require.Zero(c.t, findMemberID(leader.state.clusterMap.Voters, drained.id))
 }
 
+// requireCommitAfterLostDisk stops the leader once commitBatch has left four voters, and restarts holder without that commit.
+func (c *testCluster) requireCommitAfterLostDisk(holder, drained *testNode, isDiskEmpty bool, commitBatch func(*testCluster, *testNode, *testNode, *testNode, *protocol.CommitBatch)) {
+	c.commitEvents(1)
+	batch := buildBatch(c.grantLease(), 1, 1)
+	leader, _ := c.waitForLeader()
+	disk := holder.copyDisk()
+	if isDiskEmpty {
+		disk = vfs.NewCrashableMem()
+	}
+	commitBatch(c, leader, holder, drained, batch)
+	c.waitUntil("there are four voters", func() bool { return leader.state.countVoters() == 4 })
+	c.runFor(10 * roundDuration)
+	replies := takeReplies[*protocol.VerdictBatch](c)
+	require.Len(c.t, replies, 1)
+	require.Equal(c.t, protocol.ListVerdicts(protocol.Verdict{Position: 2}), replies[0].Verdicts)
+
+	clusterMap := leader.state.clusterMap
+	c.isDeliverable = nil
+	leader.cutPower()
+	// An empty voter awaits the survey answer of the removed one, which does not describe its log.
+	if !isDiskEmpty && findMemberID(clusterMap.Voters, drained.id) == 0 {
+		drained.cutPower()
+	}
+	c.startNode(holder, disk)
+	for _, node := range c.listRunningNodes() {
+		node.Step(clientAddress, &protocol.View{Map: clusterMap})
+	}
+	c.runFor(5 * time.Second)
+	if !slices.ContainsFunc(c.listRunningNodes(), func(node *testNode) bool { return node.leader != nil }) {
+		c.startNode(leader, leader.fs)
+	}
+	require.NoError(c.t, c.checkHead(2))
+}
+
 func TestCommitOnAMajorityOfThePreviousVotersSurvivesALostDisk(t *testing.T) {
 	for voterCount, commitBatch := range map[int]func(*testCluster, *testNode, *testNode, *testNode, *protocol.CommitBatch){
 		3: (*testCluster).commitBesidePromotion, 5: (*testCluster).commitBeforeRemoval,
@@ -48,38 +82,26 @@ func TestCommitOnAMajorityOfThePreviousVotersSurvivesALostDisk(t *testing.T) {
 		for _, isDiskEmpty := range []bool{true, false} {
 			t.Run(fmt.Sprintf("voterCount=%d,isDiskEmpty=%t", voterCount, isDiskEmpty), func(t *testing.T) {
 				c := startCluster(t, voterCount, Config{})
-				c.commitEvents(1)
-				batch := buildBatch(c.grantLease(), 1, 1)
-				leader, followers := c.waitForLeader()
-				holder, disk := followers[1], followers[1].copyDisk()
-				if isDiskEmpty {
-					disk = vfs.NewCrashableMem()
-				}
-				commitBatch(c, leader, holder, followers[0], batch)
-				c.waitUntil("there are four voters", func() bool { return leader.state.countVoters() == 4 })
-				c.runFor(10 * roundDuration)
-				replies := takeReplies[*protocol.VerdictBatch](c)
-				require.Len(t, replies, 1)
-				require.Equal(t, protocol.ListVerdicts(protocol.Verdict{Position: 2}), replies[0].Verdicts)
-
-				clusterMap := leader.state.clusterMap
-				c.isDeliverable = nil
-				leader.cutPower()
-				// An empty voter awaits the survey answer of the removed one, which does not describe its log.
-				if !isDiskEmpty && findMemberID(clusterMap.Voters, followers[0].id) == 0 {
-					followers[0].cutPower()
-				}
-				c.startNode(holder, disk)
-				for _, node := range c.listRunningNodes() {
-					node.Step(clientAddress, &protocol.View{Map: clusterMap})
-				}
-				c.runFor(5 * time.Second)
-				if !slices.ContainsFunc(c.listRunningNodes(), func(node *testNode) bool { return node.leader != nil }) {
-					c.startNode(leader, leader.fs)
-				}
-				require.NoError(t, c.checkHead(2))
+				_, followers := c.waitForLeader()
+				c.requireCommitAfterLostDisk(followers[1], followers[0], isDiskEmpty, commitBatch)
 			})
 		}
+	}
+}
+
+func TestLatestPromotedVoterNeedsTheFurtherReportAfterARemoval(t *testing.T) {
+	for _, isDiskEmpty := range []bool{true, false} {
+		c := startCluster(t, 3, Config{})
+		leader, followers := c.waitForLeader()
+		c.addNode()
+		c.addNode()
+		c.registerNodes()
+		c.waitUntil("there are five voters", func() bool { return leader.state.countVoters() == 5 })
+		c.waitUntilConverged()
+		promoted := leader.state.clusterMap.Voters[4]
+		require.True(t, promoted.IsLatestPromotion)
+		holder := c.nodes[slices.IndexFunc(c.nodes, func(node *testNode) bool { return node.id == promoted.Node })]
+		c.requireCommitAfterLostDisk(holder, followers[0], isDiskEmpty, (*testCluster).commitBeforeRemoval)
 	}
 }
 

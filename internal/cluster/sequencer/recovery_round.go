@@ -201,6 +201,13 @@ func mergeVoterSets(sets [][]protocol.NodeID) (union []protocol.NodeID) {
 // countRequiredReports returns how many of otherCount other voters intersect every majority.
 func countRequiredReports(otherCount int) int { return min(otherCount, otherCount/2+1) }
 
+// mayHaveVotedInPreviousRoster is false for a learner, and for the voter whose promotion has made the roster. Neither was part of an earlier majority.
+func (r *recovery) mayHaveVotedInPreviousRoster() bool {
+	return slices.ContainsFunc(r.roster.Voters, func(voter protocol.Voter) bool {
+		return voter.MemberID == r.memberID && !voter.Learner && !voter.IsLatestPromotion
+	})
+}
+
 // listAwaitedVoters returns the voters without a usable report, in the sets that need more
 // reports, and whether all sets have enough. Two members that both lost their logs cannot
 // confirm each other's recovery, unless no voter has ever stored an entry, or this is the first start of the
@@ -218,9 +225,8 @@ func (r *recovery) listAwaitedVoters() (awaited []protocol.NodeID, hasQuorum boo
 		requiredCount := countRequiredReports(len(others))
 		if isNewCluster {
 			requiredCount = len(others)
-		} else if index == 0 && slices.Contains(r.roster.Voters, protocol.Voter{Node: r.env.Address().Node, MemberID: r.memberID}) {
+		} else if index == 0 && r.mayHaveVotedInPreviousRoster() {
 			// The latest commits may be on a majority of the previous roster only, which had one voter more or fewer.
-			// A learner was part of no majority.
 			requiredCount = min(len(others), countRequiredReports(len(others)+1))
 		}
 		if len(others)-len(missing) < requiredCount {

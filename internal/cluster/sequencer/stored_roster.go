@@ -25,7 +25,13 @@ type rosterFile struct {
 }
 
 func (f *rosterFile) mustStoreRoster() bool {
-	return hasFormed(&f.roster) && !f.isInRoster() && (f.roster.RecoveryCount != f.stored.RecoveryCount || !slices.Equal(f.roster.Voters, f.stored.Voters))
+	return hasFormed(&f.roster) && !f.isInRoster() && (f.roster.RecoveryCount != f.stored.RecoveryCount || !slices.EqualFunc(f.roster.Voters, f.stored.Voters, isSameMember))
+}
+
+// isSameMember ignores IsLatestPromotion, which the file does not have.
+func isSameMember(a, b protocol.Voter) bool {
+	a.IsLatestPromotion = b.IsLatestPromotion
+	return a == b
 }
 
 // storeRosterIfDue blocks the loop, which has no other work on such a node. A voter writes only to repair

@@ -49,9 +49,16 @@ func applyVoterChange(clusterMap *protocol.ClusterMap, change *raftpb.ConfChange
 	changed := *clusterMap
 	changed.Version = index
 	changed.Voters = slices.DeleteFunc(slices.Clone(clusterMap.Voters), func(voter protocol.Voter) bool { return voter.MemberID == change.GetNodeId() })
+	isPromotion := change.GetType() == raftpb.ConfChangeAddNode
+	if isPromotion || slices.ContainsFunc(clusterMap.Voters, func(voter protocol.Voter) bool { return voter.MemberID == change.GetNodeId() && !voter.Learner }) {
+		for index := range changed.Voters {
+			changed.Voters[index].IsLatestPromotion = false
+		}
+	}
 	if change.GetType() != raftpb.ConfChangeRemoveNode {
 		changed.Voters = append(changed.Voters, protocol.Voter{
-			Node: protocol.NodeID(change.GetContext()), MemberID: change.GetNodeId(), Learner: change.GetType() == raftpb.ConfChangeAddLearnerNode,
+			Node: protocol.NodeID(change.GetContext()), MemberID: change.GetNodeId(), Learner: !isPromotion,
+			IsLatestPromotion: isPromotion && clusterMap.GetClusterVersion() >= protocol.ClusterVersion7,
 		})
 	}
 	return &changed

@@ -77,6 +77,7 @@ var clusterMutations = []mutation{
 	{"map of an abandoned cluster expires", "cluster/membership/agent.go", "a.expireInitialMap()", ""},
 	forceCondition("only a durable cluster takes precedence", "cluster/sequencer/bootstrap.go", "reply.Roster.Version != 0"),
 	{"timestamps never decrease", "cluster/sequencer/state.go", "max(s.timestamp, c.timestamp)", "c.timestamp"},
+	{"removal ends the latest promotion", "cluster/sequencer/voters.go", "changed.Voters[index].IsLatestPromotion = false", "_ = index"},
 	{"voter compares its log before it votes", "cluster/sequencer/recovery_round.go", "case hasQuorum && len(r.selectReported(r.round.reporters)) == len(r.round.reporters):", "case true:"},
 	forceCondition("vote floor", "cluster/sequencer/recovery.go", "last.Compare(s.recovery.getFloor()) >= 0"),
 	{"restarted voter adopts the highest term", "cluster/sequencer/recovery.go", "s.recovery.highestTerm, ", ""},
