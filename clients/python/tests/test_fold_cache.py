@@ -12,10 +12,6 @@ LIMIT_BYTES = 1 << 20
 EVENT_BYTES = LIMIT_BYTES // 10
 
 
-class LimitExceededError(Exception):
-    """The cache holds more than its limit."""
-
-
 def check_cached_bytes(monkeypatch: pytest.MonkeyPatch, fold: Fold[Any]) -> None:
     monkeypatch.setattr(decide, "_MAX_CACHED_FOLD_BYTES", LIMIT_BYTES)
     caches = decide.DecisionCaches()
@@ -29,8 +25,7 @@ def check_cached_bytes(monkeypatch: pytest.MonkeyPatch, fold: Fold[Any]) -> None
         cached_bytes, _ = tracemalloc.get_traced_memory()
     finally:
         tracemalloc.stop()
-    if cached_bytes > 3 * LIMIT_BYTES:
-        raise LimitExceededError(cached_bytes)
+    assert cached_bytes <= 3 * LIMIT_BYTES
 
 
 def test_cached_events_are_bounded(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -41,8 +36,23 @@ def test_primitive_states_are_bounded(monkeypatch: pytest.MonkeyPatch) -> None:
     check_cached_bytes(monkeypatch, Fold(initial_state="", evolve=lambda _, event: event.data))
 
 
-@pytest.mark.xfail(strict=True, raises=LimitExceededError)
-def test_known_bug_cloned_states_are_bounded(monkeypatch: pytest.MonkeyPatch) -> None:
+def test_cloned_states_are_bounded(monkeypatch: pytest.MonkeyPatch) -> None:
     check_cached_bytes(
         monkeypatch, Fold(initial_state=list, evolve=lambda notes, event: [*notes, event.data], clone=list)
     )
+
+
+def test_states_that_exceed_their_events_are_bounded(monkeypatch: pytest.MonkeyPatch) -> None:
+    fold = Fold(initial_state=dict, evolve=lambda _, event: {event.data * 4: True}, trusts_decide=True)
+    check_cached_bytes(monkeypatch, fold)
+
+
+def test_constant_of_all_states_evicts_none(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(decide, "_MAX_CACHED_FOLD_BYTES", LIMIT_BYTES)
+    catalog = ["x" * LIMIT_BYTES]
+    fold = Fold(initial_state=lambda: {"catalog": catalog}, evolve=lambda state, _: state, clone=dict)
+    caches = decide.DecisionCaches()
+    folds = [caches.open_fold(fold.select(f"note:{index}")) for index in range(3)]
+    for cached in folds:
+        cached.build_rule_state()
+    assert caches.open_fold(fold.select("note:0")) is folds[0]

@@ -13,12 +13,15 @@ from .errors import wrap_rule_error
 from .model import ERASURE_TYPE, QueryItem, SequencedEvent
 from .reads import DEFAULT_PAGE_SIZE, read_whole_appends
 from .session import Session
+from .state_size import collect_objects, measure_state
 
 StateT = TypeVar("StateT")
 
 _PRIMITIVE_TYPES = frozenset((type(None), bool, int, float, str, bytes))
 _SLOW_REFOLD_EVENT_COUNT = 1000
 _MAX_UNREPORTED_BYTES = 1024
+# An event is assumed to add this much to a state, beside the length of its data.
+_EVENT_OVERHEAD_BYTES = 256
 
 
 def is_tombstone(fields: Fields) -> bool:
@@ -54,10 +57,18 @@ class Fold(Generic[StateT]):
         self.clone = clone
         self.trusts_decide = trusts_decide
         self._has_logged_refold = False
+        # The objects that two initial states have in common, such as a catalog, by ID. No cached state owns them.
+        self._shared_objects: dict[int, Any] | None = None
 
     def select(self, *tags: str) -> "FoldItem":
         """Returns the item of the fold's events that have all of `tags`."""
         return FoldItem(self, build_item(self.types, tags))
+
+    def _measure_state(self, state: Any) -> int:
+        if self._shared_objects is None:
+            first, second = (collect_objects(_create_state(self.initial_state)) for _ in range(2))
+            self._shared_objects = {key: value for key, value in first.items() if key in second}
+        return measure_state(state, self._shared_objects)
 
     def _log_slow_refold(self, event_count: int) -> None:
         if event_count >= _SLOW_REFOLD_EVENT_COUNT and not self._has_logged_refold:
@@ -84,7 +95,7 @@ class CachedFold:
     def __init__(
         self, fold_item: FoldItem, report_bytes: Callable[["CachedFold", int], None] = lambda *_: None
     ) -> None:
-        """`report_bytes` receives the size of the cached events, or of a primitive state."""
+        """`report_bytes` receives the size of the state and the cached events."""
         self._fold = fold_item.fold
         self._report_bytes = report_bytes
         self._reported_bytes = 0
@@ -107,7 +118,9 @@ class CachedFold:
         # The state is `_origin`, an initial state or the latest primitive one, with `_later_events` folded.
         self._origin: Any = self._fold.initial_state
         self._later_events: list[str] = []
-        self._byte_count = 0
+        self._event_bytes = 0
+        # The state had `_measured_bytes` before the latest events, which may have added `_estimated_bytes`.
+        self._measured_bytes = self._estimated_bytes = 0
         # Has that state, unless it is empty. No rule can change it.
         self._current: list[Any] = []
 
@@ -148,16 +161,26 @@ class CachedFold:
         self.version += 1
         if not fold.clone and not fold.trusts_decide:
             self._later_events.append(json.dumps(fields))
-            self._byte_count += sys.getsizeof(self._later_events[-1])
+            self._event_bytes += sys.getsizeof(self._later_events[-1])
         state = fold.evolve(self._get_current_state(), decode_event(fields))
         self._current = [state]
         if type(state) in _PRIMITIVE_TYPES:
             self._origin = state
             self._later_events.clear()
-            self._byte_count = sys.getsizeof(state)
-        if abs(self._byte_count - self._reported_bytes) > _MAX_UNREPORTED_BYTES:
-            self._reported_bytes = self._byte_count
-            self._report_bytes(self, self._byte_count)
+            self._event_bytes = self._estimated_bytes = 0
+            self._measured_bytes = sys.getsizeof(state)
+        else:
+            self._estimated_bytes += _EVENT_OVERHEAD_BYTES + len(str(fields.get("data", fields.get("dataBase64"))))
+            # A traversal thus costs each event in proportion to its own size.
+            if 2 * self._estimated_bytes > self._measured_bytes:
+                self._measured_bytes, self._estimated_bytes = fold._measure_state(state), 0
+        self._report_size()
+
+    def _report_size(self) -> None:
+        byte_count = self._event_bytes + self._measured_bytes + self._estimated_bytes
+        if abs(byte_count - self._reported_bytes) > _MAX_UNREPORTED_BYTES:
+            self._reported_bytes = byte_count
+            self._report_bytes(self, byte_count)
 
     def _get_current_state(self) -> Any:
         if not self._current:
@@ -167,6 +190,9 @@ class CachedFold:
     def build_rule_state(self) -> Any:
         """Returns the state for one execution of a rule."""
         fold, state = self._fold, self._get_current_state()
+        if not self._measured_bytes and type(state) not in _PRIMITIVE_TYPES:
+            self._measured_bytes = fold._measure_state(state) or 1
+            self._report_size()
         if fold.trusts_decide or type(state) in _PRIMITIVE_TYPES:
             return state
         if fold.clone:
