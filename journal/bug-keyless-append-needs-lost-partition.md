@@ -28,4 +28,4 @@ That fails across a change of leader, and for a TypeScript or Python client that
 
 **Tests.** `internal/cluster/lane/lost_partition_test.go`, and `TestGeneratedKeyIsReplacedOnlyAfterItsFence` with its TypeScript and Python equivalents. Open: `TestKnownBugSomeGeneratedKeysOnALostPartitionAreNotReplaced`.
 
-**Cost.** One fence per replaced key. Clients of the sixth release keep their key, and cause one per resend. The further hashes of a gateway's key were not timed.
+**Cost.** One fence per replaced key. Clients of the sixth release keep their key, and cause one per resend. The further hashes of a gateway's key were not timed. With a caller's key, `BenchmarkPurchase` took 2.6 to 2.7 µs before and 2.4 to 2.8 after on 3 stores, and 4.0 to 5.1 before and 4.8 to 5.6 after on 24, on a shared machine.
