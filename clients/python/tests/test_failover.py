@@ -249,3 +249,67 @@ def test_upload_outlasts_the_attempt_timeout_only_while_its_endpoint_answers(is_
                 assert (await client.append(events)).last_position == 1
 
     asyncio.run(run_scenario())
+
+
+def script_sends(client: AsyncClient, get_code: Callable[[int, str], Awaitable[Any]]) -> list[tuple[str, int]]:
+    """`get_code` takes an endpoint index and a tag, and returns an error code or "". Returns the sends."""
+    sends: list[tuple[str, int]] = []
+
+    async def send_request(index: int, _operation: str, body: bytes) -> Any:
+        tag = json.loads(body)["events"][0]["tags"][0]
+        sends.append((tag, index))
+        if code := await get_code(index, tag):
+            raise TagstoreError(code, "scripted")
+        return {"firstPosition": 1, "lastPosition": 1}
+
+    client._driver.send_request = send_request
+    return sends
+
+
+def test_lost_partition_moves_no_other_call_to_a_silent_endpoint() -> None:
+    async def run_scenario() -> None:
+        client = AsyncClient(["http://running", "http://paused"], **LONG_TIMEOUTS)
+        has_reached_paused, has_recovered = asyncio.Event(), asyncio.Event()
+
+        async def get_code(index: int, tag: str) -> str:
+            if index == 0:
+                return "unavailable" if tag == "lost" and not has_recovered.is_set() else ""
+            if tag == "lost":
+                has_reached_paused.set()
+                await has_recovered.wait()
+            raise SendError("outcome_unknown", "no response")
+
+        sends = script_sends(client, get_code)
+        blocked = asyncio.create_task(client.append([Event("Sold", ["lost"])]))
+        await has_reached_paused.wait()
+        await client.append([Event("Sold", ["healthy"])])
+        has_recovered.set()
+        await blocked
+        assert sends == [("lost", 0), ("lost", 1), ("healthy", 0), ("lost", 0)]
+
+    asyncio.run(run_scenario())
+
+
+def test_all_calls_move_to_an_endpoint_that_has_served_a_failed_call() -> None:
+    async def run_scenario() -> None:
+        client = AsyncClient(["http://isolated", "http://running"], **LONG_TIMEOUTS)
+        sends = script_sends(client, lambda index, _: asyncio.sleep(0, "" if index else "unavailable"))
+        for tag in "first", "second":
+            await client.append([Event("Sold", [tag])])
+        assert sends == [("first", 0), ("first", 1), ("second", 1)]
+
+    asyncio.run(run_scenario())
+
+
+@pytest.mark.parametrize("code", ["unauthenticated", "cluster_changed"])
+def test_refusing_endpoint_ends_no_call_during_an_outage(code: str) -> None:
+    client, codes = AsyncClient(["http://running", "http://stale"], **LONG_TIMEOUTS), ["", *["unavailable"] * 4]
+    script_sends(client, lambda index, _: asyncio.sleep(0, code if index else codes.pop()))
+    asyncio.run(client.append([Event("Sold", ["order"])]))
+
+
+def test_generated_key_that_stays_fenced_ends_its_call() -> None:
+    client = AsyncClient(["http://running"], retry_timeout=0.05)
+    script_sends(client, lambda *_: asyncio.sleep(0, "fenced"))
+    with pytest.raises(TagstoreError, match=r"^unavailable: the generated key was still fenced"):
+        asyncio.run(client.append([Event("Sold", ["order"])]))

@@ -3,6 +3,7 @@
 // end it, or came before and was unknown to the process. So a call continues only if it is younger than the fence.
 
 import { isAbortReason } from "./abort.js";
+import { waitForRetry } from "./backoff.js";
 import type { ResendWaiter } from "./call_limiter.js";
 import { formatCause, hasCode, isTransient, TagstoreError, type ErrorCode } from "./error.js";
 import type { AppendRequest } from "./types.js";
@@ -59,6 +60,9 @@ export class FenceTokens {
   #callScope = "";
   #lastCallId = 0;
 
+  /** A generated key is resent for `timeoutMs` after its first fence. */
+  constructor(private readonly timeoutMs: number) {}
+
   get needsCallScope(): boolean {
     return !this.#callScope || this.#lastCallId === MAX_CALL_ID;
   }
@@ -107,7 +111,7 @@ export class FenceTokens {
   /** Runs `send` with the JSON fields of `call`, and again after a fence that may precede the call. */
   async runCall<Result>(call: FencedCall, send: (fenceFields: string) => Promise<Result>): Promise<Result> {
     const { isNewKey, signal, startTime } = call;
-    for (let fencedCount = 0; ;) {
+    for (let fencedCount = 0, deadline = Infinity; ;) {
       try {
         return await send(`"fenceToken":"${call.token}",${this.nameCall(call)}`);
       } catch (error) {
@@ -116,8 +120,13 @@ export class FenceTokens {
         if (!hasCode(error, "fenced")) throw error;
         const isLater = performance.now() - startTime < (error.fenceAgeMs ?? 0);
         // The latest token may also pass a fence that was set after this error, and whose age is unknown.
-        if (isNewKey) call.token = this.latestToken;
-        else if (error.fenceToken && isLater && !error.hasEqualCallId) call.token = error.fenceToken;
+        if (isNewKey) {
+          if (performance.now() >= deadline)
+            throw new TagstoreError("unavailable", `the generated key was still fenced after ${this.timeoutMs} ms`);
+          if (fencedCount++ === 0) deadline = performance.now() + this.timeoutMs;
+          else await waitForRetry(fencedCount, undefined, signal);
+          call.token = this.latestToken;
+        } else if (error.fenceToken && isLater && !error.hasEqualCallId) call.token = error.fenceToken;
         else if (++fencedCount === MAX_FENCED_COUNT)
           throw isLater || error.isFenceAssumed ? buildUnprovenError() : error;
       }

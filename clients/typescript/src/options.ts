@@ -2,6 +2,9 @@ import { TagstoreError } from "./error.js";
 import type { ClientOptions } from "./types.js";
 import { checkFields } from "./validation.js";
 
+/** Outlasts the 3 s after which a gateway refuses a call, whose outcome would otherwise stay unknown. */
+const DEFAULT_ATTEMPT_TIMEOUT_MS = 3_250;
+
 /** setTimeout treats a longer delay as 1 ms. */
 const MAX_TIMEOUT_MS = 2 ** 31 - 1;
 
@@ -30,7 +33,7 @@ export function resolveOptions(options: ClientOptions): ResolvedOptions {
     token: parseHeaderValue("token", options.token),
     // An ID that a program has taken from a cursor ends with the signature of that cursor's query.
     clusterId: parseHeaderValue("clusterId", options.clusterId).replace(/(?<=.)~.*/, ""),
-    attemptTimeoutMs: checkTimeout("attemptTimeoutMs", options.attemptTimeoutMs ?? 3_000, 1),
+    attemptTimeoutMs: checkTimeout("attemptTimeoutMs", options.attemptTimeoutMs ?? DEFAULT_ATTEMPT_TIMEOUT_MS, 1),
     retryTimeoutMs: checkTimeout("retryTimeoutMs", options.retryTimeoutMs ?? 10_000, 0),
     subscriptionIdleTimeoutMs: checkTimeout(
       "subscriptionIdleTimeoutMs",

@@ -1,5 +1,6 @@
 import { waitForRetry } from "./backoff.js";
 import { decodeEvent, encodeJSON, type WireEvent } from "./codec.js";
+import { EndpointRefusals } from "./endpoints.js";
 import { isEndpointRefusal, isProxyRefusal, isTransient, parseError, TagstoreError } from "./error.js";
 import { parseJSON } from "./json.js";
 import { MessageParser, type Message } from "./sse.js";
@@ -26,11 +27,12 @@ export async function* subscribeToEvents<E extends Event>(
   let hasCaughtUp = false;
   let failureCount = 0;
   let hasUpdate = false;
-  const refusingIndexes = new Set<number>();
+  const { endpoints } = transport;
+  const refusals = new EndpointRefusals(transport.options.endpoints.length);
   // The deadline applies until the first update, so that a wrong endpoint or certificate is reported,
   // and again while a proxy refuses.
   let deadline = performance.now() + transport.options.retryTimeoutMs;
-  for (let index = transport.endpointIndex; !signal?.aborted; index = transport.getNextIndex(index)) {
+  for (let index = endpoints.currentIndex; !signal?.aborted; index = endpoints.getNextIndex(index)) {
     // A proxy's limit on URLs could admit the query, and then refuse it with its cursor.
     const call = { path: "/v1/subscribe", body: `{${selection},"after":${JSON.stringify(String(after))}}`, signal };
     let retryAfterMs: number | undefined;
@@ -39,7 +41,7 @@ export async function* subscribeToEvents<E extends Event>(
         transport.streamResponse(index, call, transport.options.subscriptionIdleTimeoutMs),
       )) {
         if (signal?.aborted) return;
-        if (failureCount > 0) refusingIndexes.clear();
+        if (failureCount > 0) refusals.clear();
         [failureCount, deadline, hasUpdate] = [0, Infinity, true];
         update.caughtUp &&= !hasCaughtUp;
         if (update.position <= position && !update.caughtUp) continue;
@@ -53,7 +55,7 @@ export async function* subscribeToEvents<E extends Event>(
       );
     } catch (error) {
       if (!isTransient(error) && !isEndpointRefusal(error)) throw error;
-      if (isEndpointRefusal(error) && transport.recordRefusal(refusingIndexes, index)) throw error;
+      if (refusals.recordFailure(index, error)) throw error;
       if (hasUpdate && !isProxyRefusal(error)) deadline = Infinity;
       // One silent endpoint can take the whole retry timeout.
       const hasTriedAll = failureCount + 1 >= transport.options.endpoints.length;

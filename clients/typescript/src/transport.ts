@@ -1,7 +1,8 @@
-import { addAbortListener, removeAbortListener } from "./abort.js";
+import { addAbortListener, isAbortReason, removeAbortListener } from "./abort.js";
 import { waitForRetry, waitForSettlement } from "./backoff.js";
 import { Batcher } from "./batcher.js";
 import { CallLimiter, type ResendWaiter } from "./call_limiter.js";
+import { EndpointRefusals, EndpointSelector, isGatewayAnswer } from "./endpoints.js";
 import { formatCause, HttpStatusError, isEndpointRefusal, isTransient, parseError, TagstoreError } from "./error.js";
 import { FenceTokens } from "./fence.js";
 import { sendRequest, type HttpResponse } from "./http.js";
@@ -53,11 +54,10 @@ export interface Call extends CallOptions {
 
 /** Sends calls with timeouts, resends and failover. */
 export class Transport {
-  /** The endpoint that new calls use. */
-  endpointIndex = 0;
+  readonly endpoints: EndpointSelector;
   /** The cluster that executes all of the client's calls, or "" before the first answer. */
   clusterId: string;
-  readonly fenceTokens = new FenceTokens();
+  readonly fenceTokens: FenceTokens;
   /** One per endpoint. */
   readonly #batchers: Batcher[];
   readonly #appends: CallLimiter;
@@ -65,6 +65,8 @@ export class Transport {
 
   constructor(readonly options: ResolvedOptions) {
     this.clusterId = options.clusterId;
+    this.endpoints = new EndpointSelector(options.endpoints.length);
+    this.fenceTokens = new FenceTokens(Math.max(options.attemptTimeoutMs, options.retryTimeoutMs));
     this.#appends = new CallLimiter(MAX_PERMIT_COUNT, options);
     this.#reads = new CallLimiter(MAX_PERMIT_COUNT, options);
     this.#batchers = options.endpoints.map((_, index) => this.createBatcher(index, () => "/v1/batch"));
@@ -82,16 +84,6 @@ export class Transport {
     );
   }
 
-  /** Returns the index of the endpoint that replaces the one at `index`. */
-  getNextIndex(index: number): number {
-    return (index + 1) % this.options.endpoints.length;
-  }
-
-  /** Adds `index` to the endpoints that have refused a call. Reports whether all have done so, or that one twice. */
-  recordRefusal(refusingIndexes: Set<number>, index: number): boolean {
-    return refusingIndexes.has(index) || refusingIndexes.add(index).size === this.options.endpoints.length;
-  }
-
   /** Resends `call` until a result, a final error, an abort, or the retry timeout. */
   executeCall<Result>(call: Call): Promise<Result> {
     const send = (index: number) =>
@@ -104,33 +96,48 @@ export class Transport {
     return calls.runCall(call.signal, permitCount, (waitForResend) => this.repeatSend(call, send, waitForResend));
   }
 
-  /** Is executeCall with a function that sends once to the endpoint at `index`. */
+  /** Is executeCall with a function that sends once to the endpoint at `index`. One that ignores `index` needs its own `endpoints`. */
   async repeatSend<Result>(
     call: Pick<Call, "signal" | "onFailure">,
     send: (index: number) => Promise<Result>,
     waitForResend?: ResendWaiter,
+    endpoints = this.endpoints,
   ): Promise<Result> {
     const { attemptTimeoutMs, retryTimeoutMs } = this.options;
     let deadline = performance.now() + retryTimeoutMs;
-    let refusingIndexes: Set<number> | undefined;
-    for (let failureCount = 0; ; failureCount++) {
+    let refusals: EndpointRefusals | undefined;
+    let lastAnswer: TagstoreError | undefined;
+    for (let failureCount = 0, index = endpoints.currentIndex; ; failureCount++) {
       call.signal?.throwIfAborted();
-      const index = this.endpointIndex;
+      const { currentIndex } = endpoints;
+      let error: unknown;
+      endpoints.startSend(index);
       try {
-        return await send(index);
-      } catch (error) {
-        call.onFailure?.(error);
-        if (!isTransient(error) && !isEndpointRefusal(error)) throw error;
-        call.signal?.throwIfAborted();
-        // Concurrent failures of one endpoint advance the index once.
-        if (this.endpointIndex === index) this.endpointIndex = this.getNextIndex(index);
-        if (isEndpointRefusal(error) && this.recordRefusal((refusingIndexes ??= new Set()), index)) throw error;
-        // The caller may have blocked the thread before the first send, as the loop of a burst does.
-        if (failureCount === 0) deadline = Math.max(deadline, performance.now() - attemptTimeoutMs + retryTimeoutMs);
-        if (performance.now() + (error.retryAfterMs ?? 0) >= deadline) throw error;
-        await waitForResend?.(error);
-        await waitForRetry(failureCount, error.retryAfterMs, call.signal);
+        const result = await send(index);
+        endpoints.recordResult(index, currentIndex);
+        return result;
+      } catch (caught) {
+        error = caught;
+      } finally {
+        endpoints.endSend(index);
       }
+      call.onFailure?.(error);
+      if (!isTransient(error) && !isEndpointRefusal(error)) {
+        if (!isAbortReason(error, call.signal)) endpoints.recordResult(index, currentIndex);
+        throw error;
+      }
+      call.signal?.throwIfAborted();
+      endpoints.recordFailure(index, error);
+      if ((refusals ??= new EndpointRefusals(this.options.endpoints.length)).recordFailure(index, error)) throw error;
+      if (isGatewayAnswer(error)) lastAnswer = error;
+      // The caller may have blocked the thread before the first send, as the loop of a burst does.
+      if (failureCount === 0) deadline = Math.max(deadline, performance.now() - attemptTimeoutMs + retryTimeoutMs);
+      if (performance.now() + (error.retryAfterMs ?? 0) >= deadline)
+        throw (isEndpointRefusal(error) && lastAnswer) || error;
+      await waitForResend?.(error);
+      await waitForRetry(failureCount, error.retryAfterMs, call.signal);
+      // A gateway that has fenced the key reaches the cluster.
+      if (!error.hasFencedKey) index = endpoints.selectForResend(index, currentIndex);
     }
   }
 

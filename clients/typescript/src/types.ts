@@ -229,7 +229,7 @@ export interface ClientOptions {
   token?: string;
   /** The only cluster that the client uses, and the history of every position whose request names none. */
   clusterId?: string;
-  /** Time without response bytes after which one send fails, including its upload. Default 3,000. */
+  /** Time without response bytes after which one send fails, including its upload. Default 3,250. */
   attemptTimeoutMs?: number;
   /**
    * Time after which a call is no longer resent; 0 disables resends. Default 10,000. A subscription that has connected

@@ -3,6 +3,7 @@ import { computeCodeId, findVariantIndex } from "./code_id.js";
 import { encodeJSON } from "./codec.js";
 import type { PreparedCommand } from "./command.js";
 import type { Outcome } from "./decide.js";
+import { EndpointSelector } from "./endpoints.js";
 import { hasCode, isTransient, type TagstoreError } from "./error.js";
 import { convertFailure } from "./fence.js";
 import type { RegisterOptions } from "./handle.js";
@@ -17,6 +18,8 @@ const REFUSED_REGISTRATION_DELAY_MS = 1000;
 
 /** Runs the commands of one decider through a gateway. It keeps the process alive until it is closed. */
 export class Worker {
+  /** Commands go to the endpoint of the session, so their answers must not move the other calls. */
+  #commandEndpoints?: EndpointSelector;
   #session!: Session;
   readonly #closing = new AbortController();
 
@@ -72,7 +75,12 @@ export class Worker {
     const { transport } = this;
     try {
       return await transport.fenceTokens.runCall(call, (fence) =>
-        transport.repeatSend({ signal, onFailure }, () => sendCommand(fence), waitForResend),
+        transport.repeatSend(
+          { signal, onFailure },
+          () => sendCommand(fence),
+          waitForResend,
+          (this.#commandEndpoints ??= new EndpointSelector(transport.options.endpoints.length)),
+        ),
       );
     } catch (cause) {
       // The gateway answers a resend with these codes only once no earlier send can commit.
@@ -108,7 +116,7 @@ export class Worker {
       this.runner.residents.dropAllStates();
       await waitForRetry(failureCount, delayMs, signal);
       if (signal.aborted) return;
-      index = this.transport.getNextIndex(index);
+      index = this.transport.endpoints.getNextIndex(index);
       try {
         await this.#openSession(index);
         [failureCount, delayMs, reportedCode] = [0, 0, undefined];

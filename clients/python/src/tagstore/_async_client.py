@@ -44,13 +44,14 @@ class AsyncClient:
         token: str = "",
         ssl_context: ssl.SSLContext | None = None,
         cluster_id: str = "",
-        attempt_timeout: float = 3.0,
+        attempt_timeout: float = 3.25,
         retry_timeout: float = 10.0,
         tracer_provider: Any = None,
     ) -> None:
         """`endpoints` are URLs of gateways. `cluster_id` is the default history of positions. Times are seconds.
 
         `attempt_timeout` bounds one wait for the network, and `retry_timeout` the resends, each to the next endpoint.
+        The default of the former outlasts the 3 s after which a gateway refuses a call.
         For a private certificate authority, pass `ssl.create_default_context(cafile="ca.crt")` as `ssl_context`.
         With an OpenTelemetry `tracer_provider`, calls under a sampled span are traced.
         """

@@ -5,6 +5,7 @@ that its client knew at its start. A later fence either came during the call, an
 and was unknown to the client. So a call continues only if it is younger than the fence.
 """
 
+import math
 import secrets
 from collections.abc import Callable
 from contextvars import Context, ContextVar, copy_context
@@ -49,7 +50,7 @@ class Call:
     async def send_append(self, body: bytes, on_unavailable: Callable[[], None] | None = None) -> AppendResult:
         """Sends the JSON object `body` with the call's fields. The caller passes a failure to `check_doubt`."""
         session, cluster = self._session, self._session.cluster
-        fenced_count = 0
+        fenced_count, fence_deadline = 0, math.inf
 
         def build_body() -> bytes:
             fields = encode_json({**self.identity, "fenceToken": f"{self._token[0]}.{self._token[1]}"})
@@ -72,7 +73,15 @@ class Call:
                     raise
                 is_younger = session.driver.get_time() - self.start_time < error.details.get("fenceAgeMs", 0) / 1000
                 if self.is_key_generated:
-                    self._token = cluster.fence_token
+                    now = session.driver.get_time()
+                    if now > fence_deadline:
+                        message = f"the generated key was still fenced after {session.retry_timeout} s"
+                        raise TagstoreError("unavailable", message) from error
+                    if fenced_count:
+                        await session.wait_for_retry(fenced_count, 0)
+                    else:
+                        fence_deadline = now + session.retry_timeout
+                    self._token, fenced_count = cluster.fence_token, fenced_count + 1
                 elif token and is_younger and not error.details.get("hasEqualCallId"):
                     self._token = parse_token(token)
                 elif (fenced_count := fenced_count + 1) == _MAX_FENCED_COUNT:

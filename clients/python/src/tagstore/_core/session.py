@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from typing import Literal, Protocol
 
 from .codec import Fields
+from .endpoints import ENDPOINT_REFUSAL_CODES, EndpointRefusals, EndpointSelector, is_gateway_answer
 from .errors import SendError, TagstoreError
 
 Operation = Literal["append", "check", "read", "count", "range", "key", "head", "erase"]
@@ -16,8 +17,6 @@ MAX_CALL_ID = 2**32 - 1
 _MAX_RUNNING_CALL_COUNT = 1024
 _INITIAL_DELAY = 0.005
 _MAX_DELAY = 0.5
-# One endpoint may have an outdated tokens file, or belong to another cluster.
-_ENDPOINT_REFUSAL_CODES = ("unauthenticated", "cluster_changed")
 
 
 class Driver(Protocol):
@@ -98,22 +97,6 @@ class Doubt:
     is_set: bool = False
 
 
-class EndpointRefusals:
-    """The endpoints that have refused one call with a code that another endpoint may not give."""
-
-    def __init__(self, endpoint_count: int) -> None:
-        self._endpoint_count = endpoint_count
-        self._indexes: set[int] = set()
-
-    def is_final(self, index: int, error: TagstoreError) -> bool:
-        """Records `error`. Such a refusal ends the call if all endpoints have given one, or this one has given two."""
-        if error.code not in _ENDPOINT_REFUSAL_CODES:
-            return not error.is_transient
-        is_repeated = index in self._indexes
-        self._indexes.add(index)
-        return is_repeated or len(self._indexes) == self._endpoint_count
-
-
 class Session:
     """Sends requests with resends and failover."""
 
@@ -122,7 +105,7 @@ class Session:
         self.cluster = cluster
         self.endpoint_count = endpoint_count
         self.retry_timeout = retry_timeout
-        self.endpoint_index = 0
+        self.endpoints = EndpointSelector(endpoint_count)
         self._permits = asyncio.Semaphore(_MAX_RUNNING_CALL_COUNT)
         # The calls that the cluster has refused as unavailable must not stop those that it can serve.
         self._resend_permits = asyncio.Semaphore(_MAX_RUNNING_CALL_COUNT)
@@ -149,27 +132,27 @@ class Session:
         refusals = EndpointRefusals(self.endpoint_count)
         failure_count = 0
         is_in_doubt = False
+        last_answer: TagstoreError | None = None
+        index = self.endpoints.current_index
         try:
             while True:
-                index = self.endpoint_index
+                current_index = self.endpoints.current_index
                 try:
-                    reply = await self.driver.send_request(index, operation, body)
-                    self.last_send_failure = ""
-                    return reply
+                    return await self._send_once(index, operation, body)
                 except TagstoreError as error:
-                    self.last_send_failure = error.message if isinstance(error, SendError) else ""
                     is_in_doubt |= error.code == "outcome_unknown"
                     if doubt and error.code == "outcome_unknown":
                         doubt.is_set = True
                     if replace_key and error.code == "unavailable" and error.details.get("hasFencedKey"):
                         body, is_in_doubt = replace_key(), False
-                    if not error.is_transient and error.code not in _ENDPOINT_REFUSAL_CODES:
+                    if refusals.is_final(index, error):
                         raise
-                    # Concurrent failures of one endpoint advance the index once.
-                    if self.endpoint_index == index:
-                        self.endpoint_index = (index + 1) % self.endpoint_count
-                    if refusals.is_final(index, error) or self.driver.get_time() + error.retry_after >= deadline:
+                    if self.driver.get_time() + error.retry_after >= deadline:
+                        if last_answer and error.code in ENDPOINT_REFUSAL_CODES:
+                            raise last_answer from None
                         raise
+                    if is_gateway_answer(error):
+                        last_answer = error
                     if error.code in ("unavailable", "outcome_unknown") and not isinstance(error, SendError):
                         if on_unavailable:
                             on_unavailable()
@@ -179,10 +162,31 @@ class Session:
                             self._permits.release()
                             held_permits = await self._acquire_resend_permit(deadline, error)
                     await self.wait_for_retry(failure_count, error.retry_after)
+                    # A gateway that has fenced the key reaches the cluster.
+                    if not error.details.get("hasFencedKey"):
+                        index = self.endpoints.select_for_resend(index, current_index, self.driver.get_time())
                 failure_count += 1
         finally:
             if held_permits:
                 held_permits.release()
+
+    async def _send_once(self, index: int, operation: Operation, body: bytes | None) -> Fields:
+        endpoints, current_index = self.endpoints, self.endpoints.current_index
+        endpoints.start_send(index, self.driver.get_time())
+        try:
+            reply = await self.driver.send_request(index, operation, body)
+        except TagstoreError as error:
+            self.last_send_failure = error.message if isinstance(error, SendError) else ""
+            if error.is_transient or error.code in ENDPOINT_REFUSAL_CODES:
+                endpoints.record_failure(index, error, self.driver.get_time())
+            else:
+                endpoints.record_result(index, current_index)
+            raise
+        finally:
+            endpoints.end_send(index)
+        self.last_send_failure = ""
+        endpoints.record_result(index, current_index)
+        return reply
 
     async def _acquire_resend_permit(self, deadline: float, error: TagstoreError) -> asyncio.Semaphore:
         try:

@@ -7,10 +7,11 @@ from collections.abc import AsyncGenerator, Iterator
 from contextlib import aclosing
 
 from .codec import Fields, decode_event, encode_group, encode_json
+from .endpoints import EndpointRefusals
 from .errors import TagstoreError, decode_error
 from .model import Group, SequencedEvent, Update
 from .response_json import decode_response
-from .session import EndpointRefusals, Session
+from .session import Session
 
 
 async def subscribe_to_events(
@@ -35,7 +36,7 @@ async def subscribe_to_events(
     # and again while a proxy refuses.
     deadline = driver.get_time() + session.retry_timeout
     # Its reconnections do not move the client's other calls.
-    index = session.endpoint_index
+    index = session.endpoints.current_index
     while True:
         parser = UpdateParser()
         try:

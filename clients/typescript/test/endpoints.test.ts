@@ -1,0 +1,72 @@
+// Scripts the answers of several endpoints, which are named by their host.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Client, type ClientOptions } from "@wildgate/tagstore";
+
+/** Returns an error code, "" for a commit, or a promise for a silent endpoint. */
+type Script = (host: string, tag: string) => string | Promise<never>;
+
+function createClient(hosts: string[], script: Script, options: Partial<ClientOptions> = {}) {
+  const sends: string[] = [];
+  const fetchAnswer: typeof fetch = async (url, request) => {
+    const [host, tag] = [new URL(`${url}`).hostname, JSON.parse(`${request!.body}`).events[0].tags[0]];
+    sends.push(`${tag} ${host}`);
+    const code = await script(host, tag);
+    return code
+      ? Response.json({ error: { code, message: "scripted" } }, { status: 400 })
+      : Response.json({ firstPosition: 1, lastPosition: 1 });
+  };
+  const endpoints = hosts.map((host) => `http://${host}`);
+  const client = new Client({
+    endpoints,
+    fetch: fetchAnswer,
+    attemptTimeoutMs: 60_000,
+    retryTimeoutMs: 60_000,
+    ...options,
+  });
+  const appendTag = (tag: string) => client.append({ events: [{ type: "Sold", tags: [tag] }] });
+  return { appendTag, sends };
+}
+
+test("a lost partition moves no other call to a silent endpoint", async () => {
+  let failSend!: (error: Error) => void;
+  let reportSend!: () => void;
+  const hasReachedPaused = new Promise<void>((resolve) => (reportSend = resolve));
+  let isLost = true;
+  const { appendTag, sends } = createClient(["running", "paused"], (host, tag) => {
+    if (host === "running") return tag === "lost" && isLost ? "unavailable" : "";
+    if (tag !== "lost") throw new Error("no response");
+    return new Promise<never>((_, reject) => ((failSend = reject), reportSend()));
+  });
+  const blocked = appendTag("lost");
+  await hasReachedPaused;
+  await appendTag("healthy");
+  isLost = false;
+  failSend(new Error("no response"));
+  await blocked;
+  assert.deepEqual(sends, ["lost running", "lost paused", "healthy running", "lost running"]);
+});
+
+test("all calls move to an endpoint that has served a failed call", async () => {
+  const { appendTag, sends } = createClient(["isolated", "running"], (host) =>
+    host === "isolated" ? "unavailable" : "",
+  );
+  await appendTag("first");
+  await appendTag("second");
+  assert.deepEqual(sends, ["first isolated", "first running", "second running"]);
+});
+
+for (const code of ["unauthenticated", "cluster_changed"])
+  test(`an endpoint that answers ${code} ends no call during an outage`, async () => {
+    let failureCount = 0;
+    const { appendTag } = createClient(["running", "stale"], (host) =>
+      host === "stale" ? code : failureCount++ < 4 ? "unavailable" : "",
+    );
+    await appendTag("order");
+  });
+
+test("a generated key that stays fenced ends its call", async () => {
+  const { appendTag } = createClient(["running"], () => "fenced", { attemptTimeoutMs: 200, retryTimeoutMs: 0 });
+  await assert.rejects(appendTag("order"), /still fenced|no response within/);
+});
