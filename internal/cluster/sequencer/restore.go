@@ -40,13 +40,6 @@ func (s *state) applyRestoreChange(change *protocol.RestoreChange) {
 	s.clusterMap = changed
 }
 
-func getSourceToken(clusterMap *protocol.ClusterMap) string {
-	if standby := clusterMap.Restore.Standby; standby != nil {
-		return standby.Link.Token
-	}
-	return ""
-}
-
 // newPromotionFences fences every key against the calls that began before a promotion. A standby does not get the fences of its source.
 func newPromotionFences(promoted *protocol.Restore, now time.Duration) keyFences {
 	return keyFences{floor: fenceGroup{token: dcb.FenceToken{Position: promoted.Position, LogIndex: promoted.Version}, knownAt: now}}

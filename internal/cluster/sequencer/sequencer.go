@@ -32,6 +32,9 @@ type Sequencer struct {
 	abandonedUntil     time.Duration
 	// viewLeader is the leader according to the node's membership agent.
 	viewLeader protocol.NodeID
+	// viewMap is the map of that view, or nil.
+	viewMap   *protocol.ClusterMap
+	tokenScan tokenScan
 
 	// recovery is nil once the member holds all that it may have acknowledged.
 	recovery *recovery
@@ -144,6 +147,7 @@ func (s *Sequencer) Step(from protocol.Address, message protocol.Message) {
 	case *protocol.View:
 		// A view follows a registration, so its map is newer than anything on the disk.
 		s.viewLeader, s.unloggedNodes = message.Leader, nil
+		s.viewMap = message.Map
 		s.adoptMap(message.Map)
 		s.rosterFile.storeRosterIfDue()
 	}
@@ -163,6 +167,10 @@ func (s *Sequencer) Flush() {
 			s.env.Fail(fmt.Errorf("sequencer stopped after log index %d: %w", s.state.applied.Index, err))
 			return
 		}
+	}
+	if err := s.removeReplacedTokens(); err != nil {
+		s.env.Fail(fmt.Errorf("remove a replaced source token from %s: %w", s.config.Directory, err))
+		return
 	}
 	s.slots.expireSlotsIfDue()
 	s.answerFeedPolls()
