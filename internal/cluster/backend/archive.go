@@ -76,8 +76,8 @@ type RestoreState struct {
 
 // PurgeOptions is the request of a PurgeCall.
 type PurgeOptions struct {
-	// FollowsSource is set if a standby repeats a purge of its source. A read-only cluster refuses any other.
-	FollowsSource bool
+	// AllowsReadOnly is set unless an operator erases, which a read-only cluster refuses.
+	AllowsReadOnly bool
 }
 
 // NewRestoreInProgressError refuses a call that needs the whole history.

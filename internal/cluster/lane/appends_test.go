@@ -63,6 +63,7 @@ func TestExpiredLeaseIsResolvedByGeneratedKey(t *testing.T) {
 	require.Equal(t, original.Key, batch.Requests[0].Key)
 	require.Equal(t, original.KeyChecked, batch.Requests[0].KeyChecked)
 	h.decideBatch(batch, protocol.Verdict{Code: protocol.VerdictDuplicate, Position: 1001})
+	h.answerIntactKey(1001)
 	require.Equal(t, dcb.AppendResult{FirstPosition: 1001, LastPosition: 1001}, result.result)
 }
 

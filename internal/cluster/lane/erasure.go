@@ -98,7 +98,7 @@ func (q *purgeQuery) handleHead(uint64) {
 		q.request = &protocol.PurgeRequest{ExpectedVersion: q.heads.purgeVersion}
 	}
 	switch {
-	case q.heads.restore.IsReadOnly() && !q.call.Request.FollowsSource:
+	case q.heads.restore.IsReadOnly() && !q.call.Request.AllowsReadOnly:
 		q.continueCall(q.heads.restore.ExplainReadOnly())
 	case q.heads.purgeVersion != q.request.ExpectedVersion:
 		q.finishCall(struct{}{}, nil)

@@ -221,6 +221,7 @@ func (l *Lane) Flush() {
 	}
 	l.lookups.hedgeLookups()
 	l.reader.advanceRereads()
+	answerDuplicates(&l.intake, &l.reader)
 	l.contended.sendOverdueReplies()
 	l.contended.resumeRows()
 	l.preparer.startRechecks()

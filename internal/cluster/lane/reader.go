@@ -27,6 +27,8 @@ type reader struct {
 	headlessPages []*pageQuery
 	// largeAppendReads starts with the one that is running (erased_keys.go).
 	largeAppendReads []func()
+	// duplicates have a head, and wait for answerDuplicates.
+	duplicates []usedKeyRow
 }
 
 // query is a read, a count or a key lookup.

@@ -24,7 +24,7 @@ func (s *session) repeatPurges(ctx context.Context) {
 		if latest.version == 0 || latest == repeated || !s.isFirstCopier() {
 			continue
 		}
-		if _, err := backend.Await(ctx, s.config.Archive.SubmitPurges, backend.PurgeOptions{FollowsSource: true}, dcb.CodeUnavailable); err == nil {
+		if _, err := backend.Await(ctx, s.config.Archive.SubmitPurges, backend.PurgeOptions{AllowsReadOnly: true}, dcb.CodeUnavailable); err == nil {
 			s.updateLocked(func() { s.repeatedPurge = latest })
 		}
 	}

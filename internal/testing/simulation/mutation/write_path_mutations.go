@@ -12,7 +12,7 @@ var laneMutations = []mutation{
 	{"lane: unanswered commit request is unknown", "cluster/lane/intake.go", "r.isSubmitted || r.isUncertain", "r.isUncertain"},
 	{"lane: expired lease is unknown", "cluster/lane/quorum.go", "r.isUncertain = r.isUncertain || r.isSubmitted", ""},
 	{"lane: uncertain generated key is looked up", "cluster/lane/checks.go", "r.hasGeneratedKey && !r.isUncertain", "r.hasGeneratedKey"},
-	{"lane: only a check returns a used key", "cluster/lane/verdict.go", "case r.call.Label.IsCheck:", "case len(r.commit.Events) == 0:"},
+	{"lane: only a check returns a used key", "cluster/lane/used_keys.go", "case u.call.Label.IsCheck:", "case len(u.commit.Events) == 0:"},
 	{"lane: shared total has the same position", "cluster/lane/checks.go", "(item.Low+guard.Checked)%sharedTotalSlots]\n\tif total.number != w.number || total.item != item || total.after != guard.Checked", "item.Low%sharedTotalSlots]\n\tif total.number != w.number || total.item != item"},
 	forceCondition("lane: read shares no earlier head request", "cluster/lane/heads.go", "waiter.minimumID <= reply.ID"),
 	{"lane: partition totals at one position", "cluster/lane/totals.go", ", Through: q.through,", ","},
