@@ -30,4 +30,12 @@ but changes a committed event. A stored mark would change the digests, and so th
 **Test.** `ordinary_events_test.go` in `internal/backup`. On real processes, a store of the second or fifth release was converted by the sixth, backed up and exported by each, and upgraded node by node. Four restores, four imports and a standby then kept the event.
 
 **Cost.** After an erasure a backup reads each affected segment from the store, not only from its disk. A read by tags alone that meets a tombstone also loads the blocks of its events.
-A line with a position, but without `export` and `historyId`, is a tombstone only if its file has the erased event. Speed was not measured.
+A line with a position, but without `export` and `historyId`, is a tombstone only if its file has the erased event.
+
+| Processor time of one node in ms, three alternating runs on a busy machine | Before | Now |
+|---|---|---|
+| 3,000 reads of one event | 1,620, 1,100, 1,070 | 1,410, 1,030, 1,310 |
+| 4 reads of 150,000 events by tag | 1,150, 1,400, 1,230 | 1,370, 1,170, 1,310 |
+| 2 reads of all 300,000 events | 830, 780, 890 | 1,010, 880, 940 |
+
+The time of a backup after an erasure was not measured.

@@ -20,6 +20,7 @@ Pausing from the start was rejected: a node with one damaged record and ample sp
 **Symptom.** The node named 355 MiB, got 375, filled its disk, and refused all reads and appends, because its old files stay for good.
 
 **Fix.** The conversion marks the damaged segments, and a full disk removes all other old files, whose content is converted. Refusing the conversion instead would leave no release that serves.
+With the [corrected estimate](bug-named-free-space-is-too-little.md) the same node named 445 MiB, got 465, and served reads and appends.
 
 **Test.** `TestDamagedSingleNodeKeepsOnlyItsDamagedSegmentOnAFullDisk`.
 
@@ -30,4 +31,4 @@ Pausing from the start was rejected: a node with one damaged record and ample sp
 
 **Cause.** A later start requires only the smaller margin, and named that too, although it had still to use 24 to 41 MiB.
 
-**Fix.** Every refusal names the whole margin (`TestLaterStartNamesTheSpaceThatTheFirstWouldHaveUsed`). This was not run on real processes.
+**Fix.** Every refusal names the whole margin (`TestLaterStartNamesTheSpaceThatTheFirstWouldHaveUsed`). A real node that was killed once it had raised its format version then started with the named amount, and had not before.
