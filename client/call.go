@@ -31,7 +31,7 @@ func readClock(at time.Time) (milliseconds uint64) {
 	return uint64(max(at.Sub(clockOrigin).Milliseconds(), 0))
 }
 
-// call is one operation. Until it finishes it is in a queue of the Client or in its backlog, in the
+// call is one operation. Until it finishes it is in a queue of the Client, its backlog or its blocked calls, in the
 // pending table of one session, or in Client.delayed.
 type call struct {
 	ctx context.Context
@@ -49,12 +49,18 @@ type call struct {
 	isFinished bool
 	// hasLostSession is set once a session has ended while the call was pending.
 	hasLostSession bool
+	// silentSessionCount of those sessions have ended with errUnresponsive, up to maxSilenceDoublings.
+	silentSessionCount uint8
+	// isBlocked is set while the call needs a partition that is down.
+	isBlocked bool
 	// isExempt is set while the call is part of appendWindow.exemptCount.
 	isExempt bool
 	// watchSlot is 0 unless the call is in Client.watch.
 	watchSlot int32
 	sends     resend.Call
 	sendTime  time.Time
+	// transferTicks is the value of session.transferTicks at sendTime.
+	transferTicks uint32
 }
 
 // callback converts a result, which it must not retain, for the caller's
@@ -196,6 +202,7 @@ func (c *Client) finishCall(finished *call, result *tagstorev1.PipelineResult, e
 		return
 	}
 	finished.isFinished = true
+	finished.setBlocked(false)
 	c.outstandingBytes -= len(finished.encoded) + callOverheadBytes
 	c.watch.removeCall(finished)
 	finished.releaseEncoding()
@@ -227,6 +234,7 @@ func (c *Client) handleFailure(failed *call, failure *dcb.Error, completed *comp
 		c.finishCall(failed, nil, failed.sends.GetFinalError(), completed)
 		return false
 	}
+	failed.setBlocked(failed.sends.NeedsDownPartition())
 	return !c.expireUnsentCall(failed, time.Now(), completed)
 }
 
@@ -258,9 +266,9 @@ func (c *Client) scheduleResend(failed *call) {
 			case failed.sends.WasOverloaded():
 				c.backlog.refused = append(c.backlog.refused, failed)
 				c.resendRefusedCalls()
-			case failed.isExempt:
-				// Its partition fails while others serve. Such resends must not take the whole window.
-				c.enqueueCall(failed)
+			case failed.isBlocked:
+				c.blocked.calls = append(c.blocked.calls, failed)
+				c.resendBlockedCalls()
 			default:
 				c.enqueuePriorityCall(failed)
 			}

@@ -76,6 +76,7 @@ type Client struct {
 	priorityQueue, queue []*call
 
 	backlog backlog
+	blocked blockedCalls
 	batches openBatches
 	watch   contextWatch
 	// delayed holds the calls that wait for the timer of a resend.

@@ -70,8 +70,6 @@ func TestRequestAndErrorFieldsArePreserved(t *testing.T) {
 
 func TestLargestAppendCanBeRead(t *testing.T) {
 	c := connectToLane(t, new(apitest.Store).NewLane(), client.Config{RetryTimeout: time.Minute})
-	// The gateway sends no heartbeat while it encodes the page, which on a starved machine outlasts maxSilentTicks at every resend.
-	c.DisableSessionTimeouts()
 	events := slices.Repeat([]dcb.Event{{Type: "T", Data: make([]byte, dcb.MaxEventDataBytes-1)}}, 8)
 	_, err := c.Append(t.Context(), dcb.AppendRequest{Events: events})
 	require.NoError(t, err)

@@ -30,7 +30,7 @@
 //   - at once, while the client has 256 MiB of unfinished requests.
 //
 // A command with totals can fail in these ways only until its first append or check is answered. Its later calls are
-// sent ahead of a backlog, and so are resends, except those for a partition without a quorum.
+// sent ahead of a backlog, and so are resends, except those for a partition that is down. Those share 2,560 resends per second.
 //
 // # Long reads
 //

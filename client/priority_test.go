@@ -31,9 +31,9 @@ func TestResendsAndFollowUpsPrecedeABacklog(t *testing.T) {
 			require.Len(t, sent, 1)
 			return sent[0]
 		}
-		failCall := func(failed *call, code dcb.Code) {
+		failCall := func(failed *call, failure *dcb.Error) {
 			c.updateCalls(func(completed *completions) {
-				c.handleResult(failed, &tagstorev1.PipelineResult{Error: tagstorev1.FromError(&dcb.Error{Code: code})}, completed)
+				c.handleResult(failed, &tagstorev1.PipelineResult{Error: tagstorev1.FromError(failure)}, completed)
 			})
 			time.Sleep(resend.MaxRetryDelay)
 		}
@@ -44,10 +44,10 @@ func TestResendsAndFollowUpsPrecedeABacklog(t *testing.T) {
 		overloaded, unavailable, withoutQuorum := sendOneCall(), sendOneCall(), sendOneCall()
 		c.backlog.recordTick(len(c.queue), tickInterval)
 		followUp := submitCall(context.WithValue(t.Context(), resend.FollowUpKey{}, true))
-		withoutQuorum.isExempt = true
-		failCall(withoutQuorum, dcb.CodeUnavailable)
-		failCall(unavailable, dcb.CodeUnavailable)
-		failCall(overloaded, dcb.CodeOverloaded)
+		c.blocked.recordTick()
+		failCall(withoutQuorum, &dcb.Error{Code: dcb.CodeUnavailable, IsPartitionDown: true})
+		failCall(unavailable, &dcb.Error{Code: dcb.CodeUnavailable})
+		failCall(overloaded, &dcb.Error{Code: dcb.CodeOverloaded})
 		for _, expected := range []*call{overloaded, unavailable, followUp, calls[3], calls[4], withoutQuorum} {
 			require.Equal(t, expected.id, sendOneCall().id)
 		}

@@ -24,8 +24,14 @@ const (
 	// maxSilentTicks consecutive ticks without a received byte fail a session.
 	// Counting ticks, and only those with an empty socket, tolerates a pause or a backlog of the client process.
 	maxSilentTicks = 4
-	// responseTimeout fails a session that sends heartbeats but no result.
+	// A gateway is also silent while it encodes a large page, at each resend. So the bound doubles each time that it has failed a pending call.
+	maxSilenceDoublings = 5
+	// responseTimeout fails a session that sends heartbeats but no result. It excludes the time in which a response is in transfer.
 	responseTimeout = 20 * time.Second
+	// maxTransferTicks bounds one transfer, since the received bytes may be those of another stream.
+	maxTransferTicks = int(5 * time.Minute / tickInterval)
+	// The kernel hides the progress of an upload, so each byte of the largest pending call adds uploadTimePerByte (64 kB/s).
+	uploadTimePerByte, maxUploadTime = time.Second / 64_000, time.Minute
 	// maxBatchCalls and tagstorev1.MaxBatchBytes bound one message. Further calls go in the next.
 	maxBatchCalls = 4096
 	// A batch below largeBatchBytes is followed by a pause of an append's latency divided by sendPauseDivisor.
@@ -74,7 +80,10 @@ type session struct {
 	// silentTicks counts the ticks since the channel had lastReadCount.
 	silentTicks   int
 	lastReadCount uint64
-	failures      gatewayFailures
+	// transferTicks counts all ticks without a complete response, and ticksSinceResponse those since the latest one.
+	transferTicks      uint32
+	ticksSinceResponse int
+	failures           gatewayFailures
 	// unhealthyTicks counts consecutive ticks at which the gateway was failing or not ready.
 	unhealthyTicks int
 	// stalledTicks counts consecutive ticks at which the gateway was not ready and had sent no result.
@@ -253,7 +262,7 @@ func (c *Client) takeBatch(s *session, completed *completions) (batch mem.Buffer
 		batch = joinEncodings(s.batch, s.batchBytes)
 	}
 	for _, next := range s.batch {
-		if next.sendTime = now; next.hasNoResult {
+		if next.sendTime, next.transferTicks = now, s.transferTicks; next.hasNoResult {
 			c.finishCall(next, nil, nil, completed)
 		} else {
 			s.pending.addCall(next)
@@ -282,7 +291,7 @@ func (c *Client) takeCalls(s *session, queue []*call, now time.Time, completed *
 			continue
 		}
 		if next.usesWindow() {
-			s.window.addCall(next, now)
+			s.window.addCall(next)
 		}
 		next.sends.RecordSend()
 		prefetch.StartRange(prefetch.GetAddress(unsafe.SliceData(next.encoded)), uintptr(min(len(next.encoded), smallCallBytes)))
@@ -311,7 +320,7 @@ func (c *Client) receiveResults(s *session) {
 }
 
 func (c *Client) handleResponse(s *session, response *tagstorev1.PipelineResponse, completed *completions) {
-	s.info = cmp.Or(response.Gateway, s.info)
+	s.info, s.ticksSinceResponse = cmp.Or(response.Gateway, s.info), 0
 	if len(response.Results) > 0 {
 		s.stalledTicks = 0
 	}
@@ -335,7 +344,7 @@ func (c *Client) handleResponse(s *session, response *tagstorev1.PipelineRespons
 		}
 		code := dcb.Code(result.Error.GetCode())
 		if answered.usesWindow() {
-			s.window.removeCall(answered, code, now)
+			s.window.removeCall(answered, code)
 		}
 		if answered.sends.IsAppend || answered.sends.IsCheck {
 			s.window.recordResult(code, now.Sub(answered.sendTime))
@@ -353,12 +362,19 @@ func (c *Client) handleResponse(s *session, response *tagstorev1.PipelineRespons
 		if result.Error == nil {
 			position = max(position, result.Append.GetLastPosition(), result.Check.GetPosition(), result.Read.GetHead())
 		}
+		wasBlocked := answered.isBlocked
 		if result.Error == nil || !c.resendLongAppend(s, answered, result.Error) {
 			c.handleResult(answered, result, completed)
+		}
+		if wasBlocked && !code.IsTransient() {
+			c.blocked.resendCredit += unblockedResendCount
+		} else if !wasBlocked && answered.isBlocked && answered.usesWindow() {
+			s.window.recordBlockedCall()
 		}
 	}
 	c.seenPosition.Store(max(position, c.seenPosition.Load()))
 	c.recordScopeAndToken(s, response)
+	c.resendBlockedCalls()
 	if c.resendRefusedCalls(); wasFull {
 		c.notifySender()
 	}
@@ -389,7 +405,11 @@ func (c *Client) removeSession(s *session, completed *completions) {
 	if c.current == s {
 		c.current, c.connectionError = nil, cause
 	}
+	wasUnresponsive := errors.Is(cause, errUnresponsive)
 	for unanswered := range s.pending.iterateCalls {
+		if wasUnresponsive {
+			unanswered.silentSessionCount = min(unanswered.silentSessionCount+1, maxSilenceDoublings)
+		}
 		if c.ctx.Err() != nil {
 			c.abortCall(unanswered, ErrClosed, completed)
 		} else if c.handleFailure(unanswered, unanswered.sends.BuildUnansweredError(cause.Error()), completed) {
@@ -418,7 +438,7 @@ func (c *Client) runTimeouts() {
 			lastTickTime = now
 			if isClosed || now.After(nextScanTime) {
 				c.queue, c.backlog.refused = slices.DeleteFunc(c.queue, isFinished), slices.DeleteFunc(c.backlog.refused, isFinished)
-				c.priorityQueue = slices.DeleteFunc(c.priorityQueue, isFinished)
+				c.priorityQueue, c.blocked.calls = slices.DeleteFunc(c.priorityQueue, isFinished), slices.DeleteFunc(c.blocked.calls, isFinished)
 				nextScanTime = now.Add(min(scanPauseFactor*time.Since(now), maxScanPause))
 			}
 			for waiting := range c.delayed {
@@ -427,6 +447,8 @@ func (c *Client) runTimeouts() {
 				}
 			}
 			c.resendRefusedCalls()
+			c.blocked.recordTick()
+			c.resendBlockedCalls()
 			for s := range c.sessions {
 				c.checkSession(s, now, completed)
 			}
@@ -461,14 +483,22 @@ func (c *Client) checkSession(s *session, now time.Time, completed *completions)
 	if s.stalledTicks++; s.info.GetReady() {
 		s.stalledTicks, s.unreadyTicks = 0, 0
 	}
-	isUnresponsive := s.silentTicks >= maxSilentTicks
+	if s.ticksSinceResponse++; s.ticksSinceResponse > 1 {
+		s.transferTicks++
+	}
+	var longestWait time.Duration
+	var largestBytes int
+	var doublingCount uint8
 	for unanswered := range s.pending.iterateCalls {
 		if cause := c.getCancellation(unanswered); cause != nil {
 			c.abortCall(unanswered, cause, completed)
 		}
 		s.window.exemptOvertakenCall(unanswered)
-		isUnresponsive = isUnresponsive || now.Sub(unanswered.sendTime) > responseTimeout
+		longestWait = max(longestWait, now.Sub(unanswered.sendTime)-time.Duration(s.transferTicks-unanswered.transferTicks)*tickInterval)
+		largestBytes, doublingCount = max(largestBytes, len(unanswered.encoded)), max(doublingCount, unanswered.silentSessionCount)
 	}
+	isUnresponsive := s.silentTicks >= maxSilentTicks<<doublingCount || s.ticksSinceResponse > maxTransferTicks ||
+		longestWait > responseTimeout+min(time.Duration(largestBytes)*uploadTimePerByte, maxUploadTime)
 	// A subscription leaves by itself after its next message, whose transfer may outlast any session.
 	isInUse := len(s.pending) > 0 || s.subscriptionCount.Load() > 0 && s.info.GetReady()
 	if isUnresponsive {

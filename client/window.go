@@ -41,8 +41,6 @@ type appendWindow struct {
 	// stallTicks counts down from the gateway's latest notice of a stalled partition. Meanwhile only size applies,
 	// since the calls that wait for that partition can fill rateLimit before any other call overtakes them.
 	stallTicks int
-	// promptSuccessTime is that of the latest success without a queue delay.
-	promptSuccessTime time.Time
 	// rateLimit is what the cluster answers within maxExpectedLatency, or 0 before the first
 	// result. A gateway learns of a queue only after it has formed, which takes seconds on a slow cluster.
 	rateLimit, answeredCount int
@@ -67,27 +65,21 @@ func (w *appendWindow) isFull() bool {
 	return w.size != 0 && (w.inFlightCount >= max(w.size, minWindowSize) || w.stallTicks == 0 && w.inFlightCount-w.exemptCount >= cmp.Or(w.rateLimit, initialRateLimit))
 }
 
-// addCall exempts the resend of an unavailable call while others succeed promptly. Its refusals would otherwise shrink rateLimit.
-func (w *appendWindow) addCall(sent *call, now time.Time) {
+// addCall exempts the resend of a blocked call, which blockedCalls bounds.
+func (w *appendWindow) addCall(sent *call) {
 	w.inFlightCount++
-	if sent.isExempt = sent.sends.WasUnavailable() && now.Sub(w.promptSuccessTime) < maxExpectedLatency; sent.isExempt {
+	if sent.isExempt = sent.isBlocked; sent.isExempt {
 		w.exemptCount++
 	}
 }
 
 // removeCall takes the code "" for a success.
-func (w *appendWindow) removeCall(answered *call, code dcb.Code, now time.Time) {
+func (w *appendWindow) removeCall(answered *call, code dcb.Code) {
 	if w.inFlightCount--; answered.isExempt {
 		w.exemptCount--
 	}
-	if code != "" {
-		return
-	}
-	if !answered.precedes(w.lastSuccesses[0]) {
+	if code == "" && !answered.precedes(w.lastSuccesses[0]) {
 		w.lastSuccesses[0] = sendOrder{answered.sendTime, answered.id}
-	}
-	if now.Sub(answered.sendTime) <= w.baseLatency+credit.MaxQueueDelay {
-		w.promptSuccessTime = now
 	}
 }
 
@@ -110,6 +102,9 @@ func (w *appendWindow) recordResult(code dcb.Code, latency time.Duration) {
 		w.current.RecordLatency(latency)
 	}
 }
+
+// recordBlockedCall counts the refusal that has blocked a call as an answer, or a rate of such calls would shrink rateLimit below itself.
+func (w *appendWindow) recordBlockedCall() { w.answeredCount++ }
 
 func (w *appendWindow) recordTick() {
 	copy(w.lastSuccesses[1:], w.lastSuccesses[:])

@@ -141,11 +141,13 @@ func TestWindowKeepsTheRateOfCallsWithAQuorum(t *testing.T) {
 			if answered.isFinished = true; answered.id%3 != 0 {
 				successCounts[elapsed/time.Second]++
 			} else if code = dcb.CodeUnavailable; now.Before(answered.deadline) {
-				resent := &call{id: answered.id, deadline: answered.deadline, sends: answered.sends}
-				resent.sends.RecordFailure(&dcb.Error{Code: code})
+				resent := &call{id: answered.id, deadline: answered.deadline, sends: answered.sends, isBlocked: true}
+				if !answered.isBlocked {
+					w.recordBlockedCall()
+				}
 				resends[elapsed+resendDelay] = append(resends[elapsed+resendDelay], resent)
 			}
-			w.removeCall(answered, code, now)
+			w.removeCall(answered, code)
 			w.recordResult(code, now.Sub(answered.sendTime))
 		}
 		if elapsed%tickInterval == 0 {
@@ -165,7 +167,7 @@ func TestWindowKeepsTheRateOfCallsWithAQuorum(t *testing.T) {
 			if sent.sendTime = now; sent.id%3 == 0 {
 				answeredAt = max(answeredAt, holdDuration)
 			}
-			w.addCall(sent, now)
+			w.addCall(sent)
 			inFlight, results[answeredAt] = append(inFlight, sent), append(results[answeredAt], sent)
 		}
 	}

@@ -67,6 +67,9 @@ type Error struct {
 	// HasFencedKey is set with Totals if the failure has fenced the key because of Limit.FencesKey,
 	// and with CodeUnavailable if the append has AppendRequest.IsNewKey and may succeed with another key.
 	HasFencedKey bool `json:",omitzero"`
+	// IsPartitionDown is set with CodeUnavailable or CodeOutcomeUnknown if the call needs a partition that is
+	// known to have no quorum, because its replicas are down or have full disks. Other calls may succeed meanwhile.
+	IsPartitionDown bool `json:",omitzero"`
 	// TooLarge marks a CodeInvalidArgument caused by a byte size limit.
 	TooLarge bool
 	// Missed is the first page of the events that the condition matches. It is

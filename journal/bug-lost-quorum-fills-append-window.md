@@ -35,7 +35,7 @@ prolonged the outage. The clients' windows were not recorded in that run, so a f
 | Exempt overtaken calls and resends | Chosen |
 
 **Fix.** A call stops counting against `rateLimit` three ticks after a later call has succeeded. A slow cluster answers in order, so its bound stays. The call counts as answered, so that the limit does not shrink.
-The resend of an `unavailable` call is exempt while other calls succeed without a queue delay. Both still count against the gateway's grant. Only the backoff and that grant bound the resends.
+The resend of an `unavailable` call was exempt while other calls succeeded without a queue delay, until [the error replaced that guess](bug-resends-for-a-lost-partition-starve-other-calls.md). Both still count against the gateway's grant.
 
 The first row's scenario, on one cluster with alternating clients, in commits per second for each 0.5 s of the first 3 s:
 

@@ -74,10 +74,13 @@ type callContext struct {
 	isFollowUp atomic.Bool
 }
 
-// Value also answers resend.FollowUpKey.
+// Value also answers resend.FollowUpKey and resend.BlockedCountKey.
 func (c *callContext) Value(key any) any {
 	if key == (resend.FollowUpKey{}) && c.isFollowUp.Load() {
 		return true
+	}
+	if key == (resend.BlockedCountKey{}) && c.driver != nil {
+		return &c.driver.BlockedCount
 	}
 	return c.Context.Value(key)
 }

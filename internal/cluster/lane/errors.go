@@ -11,5 +11,7 @@ func newLookupTimeoutError(set *replicaSet) *dcb.Error {
 	for !set.partitions.Contains(first) {
 		first++
 	}
-	return translate.NewLookupTimeoutError(first)
+	failure := translate.NewLookupTimeoutError(first)
+	failure.IsPartitionDown = set.isDown()
+	return failure
 }

@@ -139,3 +139,15 @@ func TestLaneReportsAPartitionWithSilentReplicas(t *testing.T) {
 	h.advanceTime(sweepInterval)
 	require.False(t, reporter.HasStalledPartition())
 }
+
+func TestOnlyAPartitionThatIsMarkedDownIsReportedAsDown(t *testing.T) {
+	for _, downNodes := range [][]protocol.NodeID{{"d", "e"}, nil} {
+		h := newHarnessWithTwoSets(t, downNodes...)
+		result := h.submitAppend(h.newRequestOn(1))
+		for range replicaTimeout/sweepInterval + 1 {
+			h.advanceTime(sweepInterval)
+		}
+		require.Equal(t, dcb.CodeUnavailable, dcb.GetCode(result.err))
+		require.Equal(t, downNodes != nil, dcb.ConvertError(result.err).IsPartitionDown)
+	}
+}

@@ -196,7 +196,7 @@ func (p *preparer) admitRow(r *row, hasBlockedSet bool) *dcb.Error {
 	}
 	for _, partition := range r.participants {
 		if set := p.topology.locations[partition].set; set.isDown() && !r.skipsWrite {
-			if refusal := translate.NewNoQuorumError(partition, "are down"); !p.convertToKeyFence(r, partition, refusal) {
+			if refusal := translate.NewPartitionDownError(partition, "are down"); !p.convertToKeyFence(r, partition, refusal) {
 				return refusal
 			}
 			return nil

@@ -97,7 +97,7 @@ func (p *preparer) failRefusedRows(e *epoch, status protocol.PrepareStatus) {
 
 // refuseWithoutQuorum takes a row whose attempt ends, and the reason of translate.NewNoQuorumError.
 func (p *preparer) refuseWithoutQuorum(r *row, partition protocol.PartitionID, reason string) {
-	if refusal := translate.NewNoQuorumError(partition, reason); p.convertToKeyFence(r, partition, refusal) {
+	if refusal := translate.NewPartitionDownError(partition, reason); p.convertToKeyFence(r, partition, refusal) {
 		p.intake.retryRow(r)
 	} else {
 		p.intake.failRow(r, refusal)

@@ -34,6 +34,13 @@ func NewNoQuorumError(partition protocol.PartitionID, reason string) *dcb.Error 
 	return dcb.Errorf(dcb.CodeUnavailable, "partition %d has no quorum: too many of its replicas %s", partition, reason)
 }
 
+// NewPartitionDownError is NewNoQuorumError for a reason that applies to every call and gateway.
+func NewPartitionDownError(partition protocol.PartitionID, reason string) *dcb.Error {
+	failure := NewNoQuorumError(partition, reason)
+	failure.IsPartitionDown = true
+	return failure
+}
+
 // NewLookupTimeoutError reports an unanswered lookup.
 func NewLookupTimeoutError(partition protocol.PartitionID) *dcb.Error {
 	return dcb.Errorf(dcb.CodeUnavailable, "no current replica of partition %d answered within %v", partition, ReplicaTimeout)
@@ -51,7 +58,7 @@ func NewMissingAppendError(partition protocol.PartitionID, position uint64) *dcb
 
 // NewOutcomeUnknownError replaces cause for an append that may have committed.
 func NewOutcomeUnknownError(cause *dcb.Error) *dcb.Error {
-	return dcb.Errorf(dcb.CodeOutcomeUnknown, "%s; resend with the same idempotency key", cause.Message)
+	return &dcb.Error{Code: dcb.CodeOutcomeUnknown, Message: cause.Message + "; resend with the same idempotency key", IsPartitionDown: cause.IsPartitionDown}
 }
 
 // NewBeyondHeadError refuses the position in field.

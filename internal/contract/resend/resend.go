@@ -3,6 +3,7 @@
 package resend
 
 import (
+	"strings"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -53,6 +54,7 @@ func (c *Call) RecordKeyFence() (mustReplaceKey bool) {
 }
 
 // LongChecksMessage is the message with which a Pipeline stream refuses an append whose checks still advance.
+// It is part of the protocol: the clients and gateways of the sixth release have no other mark for that refusal.
 const LongChecksMessage = "the checks of the append take longer than a Pipeline call may last; send it as a single append"
 
 // NeedsUnaryCall reports whether a call that failed with message may succeed outside a Pipeline stream.
@@ -65,9 +67,13 @@ func (c *Call) WasOverloaded() bool {
 	return c.lastError != nil && c.lastError.Code == dcb.CodeOverloaded
 }
 
-// WasUnavailable reports whether the last send has failed as unavailable, or with an unknown outcome.
-func (c *Call) WasUnavailable() bool {
-	return c.lastError != nil && (c.lastError.Code == dcb.CodeUnavailable || c.lastError.Code == dcb.CodeOutcomeUnknown)
+// NeedsDownPartition reports whether the next send needs a partition that the latest failure has reported as down.
+func (c *Call) NeedsDownPartition() bool {
+	if c.lastError == nil || c.lastError.HasFencedKey {
+		return false
+	}
+	// A gateway of the sixth release does not set IsPartitionDown.
+	return c.lastError.IsPartitionDown || strings.Contains(c.lastError.Message, "has no quorum: too many of its replicas are down")
 }
 
 // RecordAbort ends the call in any state. unsent is the error of a call that was never sent.

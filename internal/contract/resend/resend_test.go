@@ -92,3 +92,7 @@ func TestProvisionalRefusalSettlesAnEarlierSendOnlyIfItIsPermanent(t *testing.T)
 		require.Equal(t, expected, call.GetFinalError().Code)
 	}
 }
+
+func TestLongChecksMessageIsThatOfTheSixthRelease(t *testing.T) {
+	require.Equal(t, "the checks of the append take longer than a Pipeline call may last; send it as a single append", LongChecksMessage)
+}

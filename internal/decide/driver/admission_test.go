@@ -3,6 +3,7 @@ package driver
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -146,5 +147,22 @@ func TestOverloadEndsAlthoughTheLatencyStaysHigh(t *testing.T) {
 		p.latency = 400 * time.Millisecond
 		p.runLoad(20, 10*time.Second)
 		require.Zero(t, p.runLoad(20, 30*time.Second).refusalCount)
+	})
+}
+
+func TestCallsForADownPartitionCauseNoRefusal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := &Driver{admission: newAdmission(), startedAt: time.Now()}
+		for step := range 20_000 {
+			time.Sleep(time.Millisecond)
+			for range 10 {
+				_, err := d.CheckAdmission()
+				require.NoError(t, err, "step %d", step)
+			}
+			d.callCount.Add(9)
+			d.BlockedCount.Add(9)
+			// The answers become later than the first ones.
+			d.admission.recordAnswer(&core.Answer{Verdict: core.Committed}, time.Duration(min(step, 300)+1)*time.Millisecond)
+		}
 	})
 }

@@ -45,6 +45,9 @@ type Config struct {
 // Driver connects the executor of one decider to the client, the group and the application's code.
 // One loop owns the executor. Another owns the rest of the machine, and the group.
 type Driver struct {
+	// BlockedCount is the value of resend.BlockedCountKey for the calls that run outside the executor.
+	BlockedCount atomic.Int64
+
 	client    Client
 	config    Config
 	machine   *Machine
@@ -130,12 +133,15 @@ func (d *Driver) Submit(command *core.Command) (err error) {
 
 // CheckAdmission refuses a new call while this process is overloaded. Otherwise it returns the value for Command.AdmittedAt.
 func (d *Driver) CheckAdmission() (now time.Duration, err error) {
-	if now = d.GetTime(); !d.admission.admitsCall(d.callCount.Load(), now) {
+	if now = d.GetTime(); !d.admission.admitsCall(d.countUnblockedCalls(), now) {
 		d.monitor.recordFailure(errSaturated)
 		return 0, errSaturated
 	}
 	return now, nil
 }
+
+// countUnblockedCalls omits the calls that wait for a partition that is down. They are no load, and no refusal of others would end them.
+func (d *Driver) countUnblockedCalls() int64 { return max(d.callCount.Load()-d.BlockedCount.Load(), 0) }
 
 // AdmitCall counts a call for status, for the bound on unanswered commands, and for Close. Unless it fails, EndCall must follow.
 func (d *Driver) AdmitCall(command *core.Command) (err error) {

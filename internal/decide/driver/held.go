@@ -41,7 +41,7 @@ func (d *Driver) releaseCommands(now time.Duration) time.Duration {
 		})
 	}
 	setFlag(&d.admission.hasHeld)
-	d.admission.advanceTime(d.callCount.Load(), now)
+	d.admission.advanceTime(d.countUnblockedCalls(), now)
 	return now + admissionPeriod
 }
 

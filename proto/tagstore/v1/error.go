@@ -33,7 +33,7 @@ func FromError(err error) *Error {
 		Code: string(failure.Code), Message: strings.ToValidUTF8(failure.Message, "?"), Position: failure.Position, ItemIndex: int32(failure.ItemIndex),
 		RetryAfterMicros: failure.RetryAfter.Microseconds(), LimitIndex: int32(failure.LimitIndex), TooLarge: failure.TooLarge,
 		LastPosition: failure.LastPosition, FenceToken: new(FenceToken).SetToken(failure.FenceToken), FenceAgeMicros: failure.FenceAge.Microseconds(),
-		IsFenceAssumed: failure.IsFenceAssumed, HasEqualCallId: failure.HasEqualCallID, HasFencedKey: failure.HasFencedKey,
+		IsFenceAssumed: failure.IsFenceAssumed, HasEqualCallId: failure.HasEqualCallID, HasFencedKey: failure.HasFencedKey, IsPartitionDown: failure.IsPartitionDown,
 	}
 	if failure.Code == dcb.CodeLimitExceeded {
 		m.Total, m.Totals = new(Total), buildMessages(failure.Totals, fillTotal)
@@ -52,7 +52,7 @@ func (m *Error) ToDCB() *dcb.Error {
 		RetryAfter: time.Duration(m.RetryAfterMicros) * time.Microsecond,
 		LimitIndex: int(m.LimitIndex), Total: m.Total.ToDCB(), Totals: buildValues(m.Totals, (*Total).ToDCB), TooLarge: m.TooLarge,
 		LastPosition: m.LastPosition, FenceToken: m.FenceToken.ToDCB(), FenceAge: time.Duration(m.FenceAgeMicros) * time.Microsecond,
-		IsFenceAssumed: m.IsFenceAssumed, HasEqualCallID: m.HasEqualCallId, HasFencedKey: m.HasFencedKey,
+		IsFenceAssumed: m.IsFenceAssumed, HasEqualCallID: m.HasEqualCallId, HasFencedKey: m.HasFencedKey, IsPartitionDown: m.IsPartitionDown,
 	}
 	if m.Missed != nil {
 		failure.Missed = new(m.Missed.ToDCB())

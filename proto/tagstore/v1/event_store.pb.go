@@ -2137,9 +2137,11 @@ type Error struct {
 	// refused events. position was the head during the call, and the key was unused and the condition held there.
 	Totals []*Total `protobuf:"bytes,11,rep,name=totals,proto3" json:"totals,omitempty"`
 	// With totals: the failure has fenced the key because of Limit.fences_key.
-	HasFencedKey  bool `protobuf:"varint,19,opt,name=has_fenced_key,json=hasFencedKey,proto3" json:"has_fenced_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasFencedKey bool `protobuf:"varint,19,opt,name=has_fenced_key,json=hasFencedKey,proto3" json:"has_fenced_key,omitempty"`
+	// With "unavailable" or "outcome_unknown": the call needs a partition whose replicas are down or have full disks.
+	IsPartitionDown bool `protobuf:"varint,20,opt,name=is_partition_down,json=isPartitionDown,proto3" json:"is_partition_down,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -2280,6 +2282,13 @@ func (x *Error) GetTotals() []*Total {
 func (x *Error) GetHasFencedKey() bool {
 	if x != nil {
 		return x.HasFencedKey
+	}
+	return false
+}
+
+func (x *Error) GetIsPartitionDown() bool {
+	if x != nil {
+		return x.IsPartitionDown
 	}
 	return false
 }
@@ -3330,7 +3339,7 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x1b.tagstore.v1.SequencedEventR\x06events\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1b\n" +
 	"\tcaught_up\x18\x03 \x01(\bR\bcaughtUp\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\xe9\x04\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\x95\x05\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1a\n" +
@@ -3351,7 +3360,8 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\n" +
 	"item_index\x18\x10 \x01(\x05R\titemIndex\x12*\n" +
 	"\x06totals\x18\v \x03(\v2\x12.tagstore.v1.TotalR\x06totals\x12$\n" +
-	"\x0ehas_fenced_key\x18\x13 \x01(\bR\fhasFencedKey\"|\n" +
+	"\x0ehas_fenced_key\x18\x13 \x01(\bR\fhasFencedKey\x12*\n" +
+	"\x11is_partition_down\x18\x14 \x01(\bR\x0fisPartitionDown\"|\n" +
 	"\x0fPipelineRequest\x12/\n" +
 	"\x05calls\x18\x01 \x03(\v2\x19.tagstore.v1.PipelineCallR\x05calls\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x12\x1d\n" +
