@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -39,10 +40,11 @@ func TestKeyLookupRequiresReadAndFenceAlsoAppend(t *testing.T) {
 func startScopedLookupServer(t *testing.T, beforeRead func(*dcb.ReadRequest) error) *apitest.Server {
 	store := new(apitest.Store)
 	var tokens []api.Token
+	filter := api.Filter{Types: []string{"T"}}
 	for _, name := range []string{"heavy", "light"} {
 		_, err := store.Append(&dcb.AppendRequest{IdempotencyKey: name, Events: []dcb.Event{{Type: "T", Tags: []string{name}}}})
 		require.NoError(t, err)
-		tokens = append(tokens, api.Token{Name: name, Secret: name, Rights: api.RightRead, Scope: &api.Scope{Read: api.Filter{Types: []string{"T"}}}})
+		tokens = append(tokens, api.Token{Name: name, Secret: name, Rights: api.RightRead | api.RightAppend, Scope: &api.Scope{Read: filter, Append: filter}})
 	}
 	lane := store.NewLane()
 	lane.Read = func(request *dcb.ReadRequest) (dcb.ReadPage, error) {
@@ -77,4 +79,24 @@ func TestScopedKeyLookupDoesNotWaitForThoseOfAnotherToken(t *testing.T) {
 	}
 	status, body := lookUpOwnKey(t, server, "light")
 	require.Equal(t, http.StatusOK, status, body)
+}
+
+func TestReusedKeyIsNotReportedAsOutOfScopeAfterAFailedRead(t *testing.T) {
+	var isReadable atomic.Bool
+	server := startScopedLookupServer(t, func(*dcb.ReadRequest) error {
+		if !isReadable.Load() {
+			return dcb.Errorf(dcb.CodeUnavailable, "no replica has answered")
+		}
+		return nil
+	})
+	reuseKey := func() string {
+		_, body := sendRequest(t, server.URL+"/v1/append", `{"idempotencyKey": "light", "events": [{"type": "T"}]}`, "Authorization", "Bearer light")
+		return body
+	}
+	require.Contains(t, reuseKey(), `"code":"unavailable"`)
+
+	isReadable.Store(true)
+	body := reuseKey()
+	require.Contains(t, body, `"code":"idempotency_key_reused"`)
+	require.Contains(t, body, `"position":2`)
 }

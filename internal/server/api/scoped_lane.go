@@ -119,22 +119,22 @@ func (s scopedSink) authorizeKeyResult(result backend.BatchedResult) {
 
 // authorizeKey takes a committed status, or else the error of a reused key. It returns the error for the caller, or nil if that may have status.
 func (l *scopedLane) authorizeKey(status dcb.KeyStatus, reuse error) *dcb.Error {
+	var original *dcb.Error
 	if reuse != nil {
-		original := dcb.ConvertError(reuse)
-		if isVisible, _ := l.isAppendVisible(original.Position, original.LastPosition); isVisible {
-			return original
-		}
+		original = dcb.ConvertError(reuse)
+		status.FirstPosition, status.LastPosition = original.Position, original.LastPosition
+	}
+	switch isVisible, err := l.isAppendVisible(status.FirstPosition, status.LastPosition); {
+	case err != nil:
+		return dcb.ConvertError(err)
+	case isVisible:
+		return original
+	case reuse != nil:
 		return dcb.Errorf(dcb.CodeIdempotencyKeyReused, "the idempotency key has already committed, with other events; their positions are withheld from token %q", l.caller.Name)
 	}
-	isVisible, err := l.isAppendVisible(status.FirstPosition, status.LastPosition)
-	if err == nil && !isVisible {
-		err = l.caller.newScopeError("read", "the append of idempotencyKey")
-		l.server.audit.logDenial(l.caller, err)
-	}
-	if err != nil {
-		return dcb.ConvertError(err)
-	}
-	return nil
+	denial := l.caller.newScopeError("read", "the append of idempotencyKey")
+	l.server.audit.logDenial(l.caller, denial)
+	return dcb.ConvertError(denial)
 }
 
 func (l *scopedLane) isAppendVisible(firstPosition, lastPosition uint64) (bool, error) {
