@@ -1,29 +1,31 @@
 package backup
 
 import (
-	"errors"
+	"net/http"
 	"os"
-	"strings"
+	"regexp"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
-// The readiness probe of the Helm chart is /readyz.
-func TestKnownBugClientServiceHasNoPodDuringARestore(t *testing.T) {
-	services, err := os.ReadFile("../../deploy/helm/tagstore/templates/services.yaml")
+func TestPodOfTheChartStaysReadyDuringARestore(t *testing.T) {
+	template, err := os.ReadFile("../../deploy/helm/tagstore/templates/statefulset.yaml")
 	require.NoError(t, err)
-	_, clientService, exists := strings.Cut(string(services), "---")
-	require.True(t, exists)
+	probePath := string(regexp.MustCompile(`readinessProbe:\s+httpGet: { path: "?([^",]+)`).FindSubmatch(template)[1])
 	target := startRestartableNode(t)
 	restoreTestBackup(t, target.Store, writeBackupOf(t, []*storedAppend{newStoredAppend(1, "key-1", "Sold")}), RestoreOptions{StaysOffline: true})
 	require.Contains(t, target.postRequest("read", `{}`, nil), "a restore or import has not finished")
 
-	var checkError error
-	if !target.running.IsReady() && !strings.Contains(clientService, "publishNotReadyAddresses: true") {
-		checkError = errors.New("the Service omits the node that the restore needs")
+	passesProbe := func(path string) bool {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+target.running.Info().HTTPAddress+path, nil)
+		require.NoError(t, err)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		return response.StatusCode == http.StatusOK
 	}
-	knownbug.Expect(t, "the Service omits the node", checkError)
+	require.Eventually(t, func() bool { return passesProbe(probePath) }, time.Minute, 10*time.Millisecond)
+	require.False(t, passesProbe("/readyz"))
 }

@@ -36,7 +36,7 @@ env: []
 
 tls:
   # A Secret with ca.crt, tls.crt and tls.key. If it is empty, the chart creates an authority.
-  # Set it and existingTokensSecret with Argo CD or `helm template`, which would replace generated Secrets at each run.
+  # Argo CD and `helm template` require it and existingTokensSecret, because they cannot read the Secrets that an earlier run has generated.
   # The certificate must name *.RELEASE-nodes.NAMESPACE.svc.cluster.local and RELEASE.NAMESPACE.svc.cluster.local,
   # and allow server and client authentication. Its authority must sign nothing else.
   existingSecret: ""

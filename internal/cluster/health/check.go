@@ -143,6 +143,12 @@ func (c *Checker) getStage(k *check) stage {
 	}
 }
 
+// IsReadyExceptForRestore reports whether the node of report is ready, or would be without an unfinished restore.
+// RestoreProblem is the last of the problems that make a node not ready.
+func IsReadyExceptForRestore(report *protocol.HealthReport) bool {
+	return report.IsReady || report.Incarnation != 0 && len(report.Problems) > 0 && report.Problems[0].Description == RestoreProblem
+}
+
 func (c *Checker) buildReport(k *check) *protocol.HealthReport {
 	return k.buildReport(c.getNodeID(), c.scaleTimeout(checkTimeout))
 }

@@ -191,8 +191,12 @@ func (s *Server) handleHead(writer http.ResponseWriter, request *http.Request) e
 	return err
 }
 
-func (s *Server) handleReadiness(writer http.ResponseWriter, _ *http.Request) error {
-	if !s.isReady() {
+func (s *Server) handleReadiness(writer http.ResponseWriter, request *http.Request) error {
+	isReady := s.config.IsReady
+	if request.URL.Query().Get("exclude") == "restore" {
+		isReady = s.config.IsReadyExceptForRestore
+	}
+	if s.lifetime.Err() != nil || !isReady() {
 		return dcb.Errorf(dcb.CodeUnavailable, "this node is not ready; /v1/status lists the problems")
 	}
 	WriteJSON(writer, map[string]bool{"ready": true})

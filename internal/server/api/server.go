@@ -41,6 +41,8 @@ type Config struct {
 	Lanes     []backend.Backend
 	GetStatus func() dcb.Status
 	IsReady   func() bool
+	// IsReadyExceptForRestore answers /readyz?exclude=restore. The default is IsReady.
+	IsReadyExceptForRestore func() bool
 	// Memory has the shares of requests. The default is that of a gateway with memory.DefaultBytes.
 	Memory *memory.Plan
 	// GetClusterID, if set, returns the ClusterID of the status without blocking.
@@ -112,6 +114,9 @@ type Server struct {
 func New(config Config) *Server {
 	if config.Registry == nil {
 		config.Registry = prometheus.NewRegistry()
+	}
+	if config.IsReadyExceptForRestore == nil {
+		config.IsReadyExceptForRestore = config.IsReady
 	}
 	if config.GetClusterID == nil {
 		config.GetClusterID = func() string { return "" }

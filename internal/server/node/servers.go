@@ -52,6 +52,7 @@ func (n *Node) startServers() error {
 		HealthMetrics:     n.newHealthRegistry(),
 		AllowedHosts:      []string{advertisedHost},
 	}
+	config.IsReadyExceptForRestore = n.isReadyExceptForRestore
 	for _, started := range n.lanes {
 		config.Lanes = append(config.Lanes, lane.NewBackend(started.machine, started.loop.Post, &recorder.Observer))
 	}

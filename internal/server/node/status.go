@@ -102,6 +102,8 @@ func (n *Node) checkHealth() *protocol.HealthReport {
 // IsReady reports whether the node has no fault, and holds every commit that preceded the call.
 func (n *Node) IsReady() bool { return n.checkHealth().IsReady }
 
+func (n *Node) isReadyExceptForRestore() bool { return health.IsReadyExceptForRestore(n.checkHealth()) }
+
 // isServing reports whether the node has joined and recovered. It waits for no
 // message, and so does not tell how far the node is behind.
 func (n *Node) isServing() bool {

@@ -25,21 +25,24 @@ const (
 	chartPath       = repositoryRoot + "/deploy/helm/tagstore"
 	serviceEndpoint = "tagstore." + namespaceName + ".svc.cluster.local:7401"
 	writerCount     = 8
+	existingSecrets = "tls.existingSecret=own-tls,existingTokensSecret=own-tokens"
 )
 
 func TestChartRefusesUnsafeValues(t *testing.T) {
 	for value, expected := range map[string]string{
 		"image=": "image must name", "replicas=2": "replicas", "replica=5": "replica", "replicas=5": "do not learn their zones",
 		"tokens.operator.rights=read": "operator", "tokens.other.secret=text": "rights",
+		// Argo CD also renders the chart without access to the cluster.
+		"tls.existingSecret=": "set tls.existingSecret", "existingTokensSecret=": "set existingTokensSecret",
 	} {
-		output, err := newToolCommand("helm", "template", chartPath, "--kube-version=1.34.0", "--set=image=tagstore", "--set="+value).CombinedOutput()
+		output, err := newToolCommand("helm", "template", chartPath, "--kube-version=1.34.0", "--set=image=tagstore,"+existingSecrets, "--set="+value).CombinedOutput()
 		require.Error(t, err, value)
 		require.Contains(t, string(output), expected)
 	}
 }
 
 func TestChartWithExistingSecretsCreatesNone(t *testing.T) {
-	output, err := newToolCommand("helm", "template", chartPath, "--set=image=tagstore,tls.existingSecret=own-tls,existingTokensSecret=own-tokens,podMonitor.enabled=true").CombinedOutput()
+	output, err := newToolCommand("helm", "template", chartPath, "--set=image=tagstore,podMonitor.enabled=true,"+existingSecrets).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	require.NotContains(t, string(output), "kind: Secret")
 	require.NotRegexp(t, "release-name-(tls|tokens)", string(output))

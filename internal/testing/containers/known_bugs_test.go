@@ -14,22 +14,6 @@ import (
 	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
-// Argo CD renders the chart like `helm template`, without access to the cluster. A refusal would be correct too.
-func TestKnownBugEachRenderingReplacesTheSecrets(t *testing.T) {
-	renderTemplate := func(name string) string {
-		output, err := newToolCommand("helm", "template", chartPath, "--set=image=tagstore", "--show-only=templates/"+name).CombinedOutput()
-		require.NoError(t, err, "%s", output)
-		return string(output)
-	}
-	for _, name := range []string{"tls.yaml", "tokens.yaml"} {
-		var checkError error
-		if first, second := renderTemplate(name), renderTemplate(name); first != second {
-			checkError = errors.New("two renderings have different secrets")
-		}
-		knownbug.Expect(t, "have different secrets", checkError)
-	}
-}
-
 // No pod runs: the test sets their status. --no-hooks stands for an eviction that follows the pre-upgrade hook.
 func TestKnownBugUpgradeStopsAPodWhileAnEvictedOneIsDown(t *testing.T) {
 	const timeout, pollInterval = 2 * time.Minute, 50 * time.Millisecond

@@ -82,8 +82,9 @@ spec:
             timeoutSeconds: 10
             failureThreshold: 6
           # /readyz commits a log entry, and succeeds once the node has stored everything before it.
+          # The pods stay in the Service during a restore, whose command needs them.
           readinessProbe:
-            httpGet: { path: /readyz, port: https, scheme: HTTPS }
+            httpGet: { path: "/readyz?exclude=restore", port: https, scheme: HTTPS }
             periodSeconds: 2
             timeoutSeconds: 3
           resources: {{ toJson .Values.resources }}

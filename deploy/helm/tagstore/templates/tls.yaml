@@ -1,4 +1,5 @@
 {{- if not .Values.tls.existingSecret }}
+{{- include "tagstore.requireLookup" (dict "root" . "setting" "tls.existingSecret") }}
 {{- $authorityName := printf "%s-authority" .Release.Name }}
 {{- $authority := dict }}
 {{- with (lookup "v1" "Secret" .Release.Namespace $authorityName).data }}

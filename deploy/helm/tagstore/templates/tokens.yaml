@@ -1,4 +1,5 @@
 {{- if not .Values.existingTokensSecret }}
+{{- include "tagstore.requireLookup" (dict "root" . "setting" "existingTokensSecret") }}
 {{- $entries := list }}
 {{- $operatorSecret := "" }}
 {{- range $name, $fields := set (deepCopy .Values.tokens) "operator" (dict "rights" "read,append,admin") }}
