@@ -27,6 +27,8 @@ const (
 	maxComparedSpan = 1024
 )
 
+const missingTombstoneAction = "upgrade the source if it runs an earlier release, or repeat on it each `tagstore erase --yes` that a restore or a forced promotion may have cut off"
+
 // missingTombstoneError names no tag, since a token that may only monitor gets the status.
 type missingTombstoneError struct {
 	position uint64
@@ -202,8 +204,5 @@ func (c *erasureCheck) listProblems() []dcb.Problem {
 	if c.failure == nil {
 		return nil
 	}
-	return []dcb.Problem{{
-		Description: c.failure.Error(),
-		Action:      "upgrade the source if it runs an earlier release, or repeat on it each `tagstore erase --yes` that a restore or a forced promotion may have cut off",
-	}}
+	return []dcb.Problem{{Description: c.failure.Error(), Action: missingTombstoneAction}}
 }

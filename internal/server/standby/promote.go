@@ -235,6 +235,9 @@ func (p *promoter) compareErasures(ctx context.Context, own *tagstorev1.RestoreS
 	for after, through := uint64(0), findLastSuspectPosition(own.Histories.ToDCB(), own.Standby.SourceId, own.ChangePosition); after < through && err == nil; {
 		after, err = comparison.comparePage(ctx, after, through)
 	}
+	if _, isMissing := errors.AsType[*missingTombstoneError](err); isMissing {
+		return fmt.Errorf("%w; %s", err, missingTombstoneAction)
+	}
 	return err
 }
 
