@@ -19,6 +19,13 @@ type blockedCalls struct {
 
 func (b *blockedCalls) recordTick() { b.resendCredit = blockedResendsPerTick }
 
+// HasDownPartition reports whether the client's gateway knows that some partitions, but not all, have lost their quorum.
+func (c *Client) HasDownPartition() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.current != nil && c.current.info.GetHasDownPartition()
+}
+
 func (k *call) setBlocked(isBlocked bool) {
 	if k.isBlocked == isBlocked {
 		return

@@ -83,3 +83,13 @@ func TestGeneratedKeyIsReplacedOnlyAfterItsFence(t *testing.T) {
 		}
 	}
 }
+
+type laneWithDownPartition struct{ *apitest.Lane }
+
+func (laneWithDownPartition) HasDownPartition() bool { return true }
+
+func TestClientLearnsOfADownPartition(t *testing.T) {
+	lane := new(apitest.Store).NewLane()
+	require.False(t, apitest.Connect(t, client.Config{}, apitest.StartServer(t, lane, api.Config{}).GRPCAddress).HasDownPartition())
+	require.True(t, apitest.Connect(t, client.Config{}, apitest.StartServer(t, laneWithDownPartition{lane}, api.Config{}).GRPCAddress).HasDownPartition())
+}

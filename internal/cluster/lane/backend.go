@@ -38,6 +38,12 @@ func (e entry) openBatch(source backend.BatchSource) *batch {
 
 func (e entry) HasStalledPartition() bool { return e.lane.preparer.hasStalledSet.Load() }
 
+// HasDownPartition implements GatewayInfo.has_down_partition. It never blocks.
+func (e entry) HasDownPartition() bool {
+	known := e.lane.identity.Load()
+	return known != nil && known.lostPartitions != nil
+}
+
 func (e entry) OpenBatch(source backend.BatchSource) backend.Batch {
 	if b := e.openBatch(source); b != nil {
 		return b

@@ -149,5 +149,6 @@ func TestOnlyAPartitionThatIsMarkedDownIsReportedAsDown(t *testing.T) {
 		}
 		require.Equal(t, dcb.CodeUnavailable, dcb.GetCode(result.err))
 		require.Equal(t, downNodes != nil, dcb.ConvertError(result.err).IsPartitionDown)
+		require.Equal(t, downNodes != nil, h.backend.(entry).HasDownPartition())
 	}
 }

@@ -28,6 +28,7 @@ var errSaturated = credit.NewRefusal("this process gets more commands than it an
 
 // admission measures the calls of a process. It has no clock, and is safe for concurrent use.
 type admission struct {
+	hasDownPartition func() bool
 	// windowSize and lateLatency are those of window. heldCount calls wait for it.
 	windowSize, lateLatency, heldCount atomic.Int64
 	isOverloaded, isRecovering         atomic.Bool
@@ -42,8 +43,8 @@ type admission struct {
 	lastRefusalAt time.Duration
 }
 
-func newAdmission() *admission {
-	a := &admission{window: callWindow{size: initialCallWindow}}
+func newAdmission(hasDownPartition func() bool) *admission {
+	a := &admission{hasDownPartition: hasDownPartition, window: callWindow{size: initialCallWindow}}
 	a.windowSize.Store(initialCallWindow)
 	a.lateLatency.Store(int64(core.Never))
 	return a
@@ -96,6 +97,7 @@ func (a *admission) advanceTime(callCount int64, now time.Duration) {
 		meanLatency: time.Duration(a.latencySum.Swap(0) / max(answerCount, 1)), isLate: 2*a.lateCount.Swap(0) > answerCount,
 		hasNewDemand: a.overload.ExceedsServedRate(float64(arrivalCount) / elapsed.Seconds()),
 	}
+	sample.hasDownPartition = sample.isFull && a.hasDownPartition()
 	a.window.adjustSize(sample)
 	a.windowSize.Store(a.window.size)
 	a.lateLatency.Store(int64(a.window.getLateLatency()))

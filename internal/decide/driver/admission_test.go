@@ -34,7 +34,7 @@ type modelResult struct {
 func runModels(t *testing.T, test func(*testing.T, *modelProcess)) {
 	for name, holdsCalls := range map[string]bool{"direct": false, "routed": true} {
 		t.Run(name, func(t *testing.T) {
-			p := &modelProcess{admission: newAdmission(), holdsCalls: holdsCalls, capacity: 25, latency: 20 * time.Millisecond, served: map[time.Duration][]time.Duration{}}
+			p := &modelProcess{admission: newAdmission(func() bool { return false }), holdsCalls: holdsCalls, capacity: 25, latency: 20 * time.Millisecond, served: map[time.Duration][]time.Duration{}}
 			require.Zero(t, p.runLoad(20, 5*time.Second).refusalCount)
 			test(t, p)
 		})
@@ -124,7 +124,7 @@ func TestNoCallIsRefusedWithoutASustainedOverload(t *testing.T) {
 }
 
 func TestBacklogOfAnOutageWaitsInFrontOfTheWindow(t *testing.T) {
-	p := &modelProcess{admission: newAdmission(), holdsCalls: true, capacity: 50, latency: 20 * time.Millisecond, served: map[time.Duration][]time.Duration{}}
+	p := &modelProcess{admission: newAdmission(func() bool { return false }), holdsCalls: true, capacity: 50, latency: 20 * time.Millisecond, served: map[time.Duration][]time.Duration{}}
 	p.runLoad(20, 5*time.Second)
 	p.capacity = 0
 	p.runLoad(20, 5*time.Second)
@@ -152,7 +152,7 @@ func TestOverloadEndsAlthoughTheLatencyStaysHigh(t *testing.T) {
 
 func TestCallsForADownPartitionCauseNoRefusal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		d := &Driver{admission: newAdmission(), startedAt: time.Now()}
+		d := &Driver{admission: newAdmission(func() bool { return false }), startedAt: time.Now()}
 		for step := range 20_000 {
 			time.Sleep(time.Millisecond)
 			for range 10 {
@@ -165,4 +165,14 @@ func TestCallsForADownPartitionCauseNoRefusal(t *testing.T) {
 			d.admission.recordAnswer(&core.Answer{Verdict: core.Committed}, time.Duration(min(step, 300)+1)*time.Millisecond)
 		}
 	})
+}
+
+func TestSilentWindowGrowsWhileAPartitionIsDown(t *testing.T) {
+	for _, hasDownPartition := range []bool{false, true} {
+		w := callWindow{size: minCallWindow, beforeShrinking: windowSample{isLate: true}}
+		for range 20 {
+			w.adjustSize(windowSample{activeCount: w.size, isFull: true, hasDownPartition: hasDownPartition})
+		}
+		require.Equal(t, hasDownPartition, w.size > initialCallWindow)
+	}
 }

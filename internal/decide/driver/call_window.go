@@ -37,6 +37,8 @@ type windowSample struct {
 	meanLatency time.Duration
 	// isLate is set if most answers were late, isFull if the window has stopped a call, and hasNewDemand if more calls arrive than were served before.
 	isLate, isFull, hasNewDemand bool
+	// hasDownPartition is set if the window is full while some partitions are down. Their commands then explain a silence.
+	hasDownPartition bool
 }
 
 func (w *callWindow) getLateLatency() time.Duration {
@@ -52,6 +54,8 @@ func (w *callWindow) adjustSize(sample windowSample) {
 	}
 	if w.silentCount++; sample.meanLatency > 0 || !sample.isFull {
 		w.silentCount = 0
+	} else if sample.hasDownPartition {
+		w.silentCount, w.beforeShrinking = 0, windowSample{}
 	} else if minOutagePeriods <= w.silentCount && w.silentCount < maxOutagePeriods {
 		w.remainingRecoveryCount = maxRecoveryPeriods
 		return

@@ -19,6 +19,7 @@ type Client interface {
 	Head(ctx context.Context) (uint64, error)
 	AllocateCallID() (scope uint64, id uint32)
 	ClusterID() string
+	HasDownPartition() bool
 
 	AcquireLockAsync(ctx context.Context, request *dcb.LockRequest, done func(dcb.LockGrant, error))
 	ReleaseLock(release *dcb.LockRelease)

@@ -83,7 +83,7 @@ type Driver struct {
 func Start(config Config) *Driver {
 	d := &Driver{
 		client: config.Client, config: config, loopsClosed: make(chan struct{}),
-		stopped: make(chan struct{}), drained: make(chan struct{}), startedAt: time.Now(), admission: newAdmission(),
+		stopped: make(chan struct{}), drained: make(chan struct{}), startedAt: time.Now(), admission: newAdmission(config.Client.HasDownPartition),
 	}
 	d.endDrain = sync.OnceFunc(func() { close(d.drained) })
 	d.lifetime, d.cancel = context.WithCancel(resend.TrustPositions(context.Background()))

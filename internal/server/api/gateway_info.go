@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/balance"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
@@ -64,6 +65,10 @@ func (s *Server) getRouting() dcb.Status {
 func (s *Server) buildGatewayInfo() *tagstorev1.GatewayInfo {
 	status := s.getRouting()
 	info := &tagstorev1.GatewayInfo{ClusterId: status.ClusterID, Ready: status.Ready && s.lifetime.Err() == nil && len(s.config.Lanes) > 0}
+	info.HasDownPartition = slices.ContainsFunc(s.config.Lanes, func(lane backend.Backend) bool {
+		reporter, isReporter := lane.(interface{ HasDownPartition() bool })
+		return isReporter && reporter.HasDownPartition()
+	})
 	for _, node := range status.Nodes {
 		if node.Alive && node.PreferredGateway {
 			info.Gateways = append(info.Gateways, node.GRPCAddress)

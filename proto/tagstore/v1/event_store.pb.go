@@ -3101,9 +3101,11 @@ type GatewayInfo struct {
 	// Whether the answering node is ready.
 	Ready bool `protobuf:"varint,2,opt,name=ready,proto3" json:"ready,omitempty"`
 	// The sorted gRPC addresses of the live preferred gateways that are not slow.
-	Gateways      []string `protobuf:"bytes,3,rep,name=gateways,proto3" json:"gateways,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Gateways []string `protobuf:"bytes,3,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	// Whether most replicas of some partitions are down, but not of all.
+	HasDownPartition bool `protobuf:"varint,5,opt,name=has_down_partition,json=hasDownPartition,proto3" json:"has_down_partition,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GatewayInfo) Reset() {
@@ -3155,6 +3157,13 @@ func (x *GatewayInfo) GetGateways() []string {
 		return x.Gateways
 	}
 	return nil
+}
+
+func (x *GatewayInfo) GetHasDownPartition() bool {
+	if x != nil {
+		return x.HasDownPartition
+	}
+	return false
 }
 
 var File_tagstore_v1_event_store_proto protoreflect.FileDescriptor
@@ -3442,12 +3451,13 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\n" +
 	"lookup_key\x18\x06 \x01(\v2\x1e.tagstore.v1.LookupKeyResponseR\tlookupKey\x12C\n" +
 	"\facquire_lock\x18\a \x01(\v2 .tagstore.v1.AcquireLockResponseR\vacquireLock\x120\n" +
-	"\x05check\x18\b \x01(\v2\x1a.tagstore.v1.CheckResponseR\x05check\"d\n" +
+	"\x05check\x18\b \x01(\v2\x1a.tagstore.v1.CheckResponseR\x05check\"\x92\x01\n" +
 	"\vGatewayInfo\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x1a\n" +
-	"\bgateways\x18\x03 \x03(\tR\bgatewaysJ\x04\b\x04\x10\x052\xc8\x06\n" +
+	"\bgateways\x18\x03 \x03(\tR\bgateways\x12,\n" +
+	"\x12has_down_partition\x18\x05 \x01(\bR\x10hasDownPartitionJ\x04\b\x04\x10\x052\xc8\x06\n" +
 	"\n" +
 	"EventStore\x12A\n" +
 	"\x06Append\x12\x1a.tagstore.v1.AppendRequest\x1a\x1b.tagstore.v1.AppendResponse\x12>\n" +
