@@ -57,10 +57,10 @@ type call struct {
 	isExempt bool
 	// watchSlot is 0 unless the call is in Client.watch.
 	watchSlot int32
-	sends     resend.Call
-	sendTime  time.Time
 	// transferTicks is the value of session.transferTicks at sendTime.
 	transferTicks uint32
+	sends         resend.Call
+	sendTime      time.Time
 }
 
 // callback converts a result, which it must not retain, for the caller's

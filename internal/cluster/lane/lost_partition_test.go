@@ -152,3 +152,15 @@ func TestOnlyAPartitionThatIsMarkedDownIsReportedAsDown(t *testing.T) {
 		require.Equal(t, downNodes != nil, h.backend.(entry).HasDownPartition())
 	}
 }
+
+func TestEarlierSendThatAReplicaFindsHasAllItsPositions(t *testing.T) {
+	h := newHarnessWithTwoSets(t, "d", "e")
+	h.submitAppend(h.newRequestWithClientKey(initialHead, 0))
+	digest := h.takeCommitBatch().Requests[0].Digest
+	h.lane.history.windowStart = initialHead / 2
+	result := h.submitAppend(h.newRequestWithClientKey(0, 0))
+	h.fillChecks(initialHead, func(_ *protocol.EpochRequest, reply *protocol.EpochReply) {
+		reply.UsedKeys = []protocol.UsedKey{{Position: 1, Digest: digest}}
+	})
+	require.Equal(t, dcb.AppendResult{FirstPosition: 1, LastPosition: 1, Duplicate: true}, result.result)
+}

@@ -26,7 +26,9 @@ func (r *row) mayBeStored() bool { return !r.skipsWrite || r.isRetried }
 
 // answerUsedKey takes the fields of a usedKeyRow, and finishes r.
 func answerUsedKey(n *intake, keys *reader, r *row, position uint64, hasEqualDigest bool) {
-	r.endLongCheck()
+	if r.endLongCheck(); r.keyFence != nil {
+		r.commit.Events = r.keyFence.events
+	}
 	if restored := r.getRestored(); restored != nil {
 		restored.answerUsedKey(n, keys, r, position, hasEqualDigest)
 		return

@@ -46,9 +46,6 @@ func (c *committer) applyVerdict(r *row, verdict *protocol.Verdict) {
 	case protocol.VerdictCommitted:
 		c.intake.acknowledgeRow(r, verdict.Position, false)
 	case protocol.VerdictDuplicate, protocol.VerdictKeyReused:
-		if r.keyFence != nil {
-			r.commit.Events = r.keyFence.events
-		}
 		answerUsedKey(c.intake, c.reader, r, verdict.Position, verdict.Code == protocol.VerdictDuplicate)
 	case protocol.VerdictKeyFenced:
 		c.handleFence(r, verdict)
