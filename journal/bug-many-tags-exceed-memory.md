@@ -21,3 +21,12 @@ the disk format and of every lookup. `TestIndexOfOneAppendWithManyTagsStaysWithi
 **Cost.** A partition whose flush is late now waits sooner. The twenty appends took no longer; other loads were not measured.
 
 **With the entry index,** which replaced these memtables and their tests, such an append takes 27 MiB (measured). That just fits the share of a node of 256 MiB. The expected failure now has the share of one of 128 MiB.
+
+**Measured again,** with one request at a time on three nodes. Refusing such appends on a small gateway would protect neither its replicas nor its readers, so that was not built.
+
+| Highest peak in MiB, at a `memory` of | 128 | 192 | 256 |
+|---|--:|--:|--:|
+| 262,144 tags: the gateway, which also stores | 164 | 208 | 238 |
+| The same: the other replicas | 149 | 151 | 234 |
+| A million metadata entries: the gateway of the append | 168 | 183 | 225 |
+| The same: the gateway of a read | 137 | 163 | 171 |

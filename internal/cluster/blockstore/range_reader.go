@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/wildgate/tagstore/internal/storage/entryindex"
@@ -11,6 +12,8 @@ import (
 // maxUnfinishedBytes bounds the blocks that a reader keeps for their later runs. It exceeds a piece of a copy.
 const maxUnfinishedBytes = 4 << 20
 
+var errLargeBlock = errors.New("a block exceeds rangeReader.maxBlockBytes")
+
 // rangeReader visits the applied appends of a range of positions. It may run on any goroutine.
 type rangeReader struct {
 	directoryState
@@ -19,6 +22,8 @@ type rangeReader struct {
 	isBackward     bool
 	// skipsRun, if set, spares the blocks of some runs their read.
 	skipsRun func(*run) bool
+	// maxBlockBytes, unless 0, fails the read with errLargeBlock before it loads a larger block.
+	maxBlockBytes uint32
 	// needsOnlyColumns accepts a block whose chunks are damaged.
 	needsOnlyColumns bool
 	// ordinaryType is the fingerprint of dcb.ErasureType, which no tombstone has. A reply marks the events with it.
@@ -131,6 +136,9 @@ func (r *rangeReader) visitSpan(visited *span, visit func(*run) (bool, error)) (
 
 // resolveRun returns the block of listed, and puts its rows into r.rows.
 func (r *rangeReader) resolveRun(listed *run) (*loadedBlock, error) {
+	if r.maxBlockBytes != 0 && listed.block.length > r.maxBlockBytes {
+		return nil, errLargeBlock
+	}
 	err := r.loadBlock(listed.block)
 	if err == nil {
 		r.rows, err = listed.resolveRows(r.rows, &r.block.Columns, r.open.partitions, r.after, r.through)

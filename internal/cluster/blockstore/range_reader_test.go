@@ -56,7 +56,7 @@ func TestReadOfCopiedPartitionsKeepsBlocksBetweenTheirRuns(t *testing.T) {
 		}))
 		require.Greater(t, runCount, len(loadCounts)+100, "the blocks have too few runs for this test")
 
-		reply, err := reader.readHomeEvents(&protocol.EventRequest{Through: c.head, Homes: reader.open.partitions, IsBackward: isBackward}, entryindex.TypeSet{})
+		reply, err := reader.readHomeEvents(&protocol.EventRequest{Through: c.head, Homes: reader.open.partitions, IsBackward: isBackward}, entryindex.TypeSet{}, 0)
 		require.NoError(t, err)
 		require.Equal(t, protocol.LookupComplete, reply.Status)
 		isSent := map[string]bool{}

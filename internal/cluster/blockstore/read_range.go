@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -24,15 +25,25 @@ type homeRead struct {
 	chunkNumbers []uint32
 	blockChunks  map[logExtent][]uint32
 	visitedBytes int
+	// maxAppendBytes, unless 0, ends the reply before an append that alone exceeds it.
+	maxAppendBytes int
 	// lastStart is the first position of the latest append that was visited, or 0.
 	lastStart uint64
 	err       error
 }
 
+// getMaxAppendBytes returns homeRead.maxAppendBytes for all sections of request.
+func getMaxAppendBytes(request *protocol.EventRequest) int {
+	if !request.IsStrict {
+		return 0
+	}
+	return int(cmp.Or(request.MaxBytes, maxReplyBytes))
+}
+
 // readHomeEvents takes the set of request.Types.
-func (r *rangeReader) readHomeEvents(request *protocol.EventRequest, types entryindex.TypeSet) (*protocol.EventReply, error) {
+func (r *rangeReader) readHomeEvents(request *protocol.EventRequest, types entryindex.TypeSet, maxAppendBytes int) (*protocol.EventReply, error) {
 	read := homeRead{request: request, types: types, reply: &protocol.EventReply{ID: request.ID, Covered: request.Through}, limit: newReplyLimit(request), blockChunks: map[logExtent][]uint32{}}
-	read.ordinaryType = r.ordinaryType
+	read.ordinaryType, read.maxAppendBytes = r.ordinaryType, maxAppendBytes
 	r.after, r.through, r.isBackward = request.After, request.Through, request.IsBackward
 	if err := r.visitRuns(read.visitRun); err != nil {
 		return nil, err
@@ -61,9 +72,11 @@ func (h *homeRead) visitRun(block *loadedBlock, timestamp int64, rows []committe
 		if h.lastStart = committed.position; row.EventCount == 0 || !request.Homes.Contains(protocol.PartitionID(row.Home)) {
 			continue
 		}
-		if request.SelectsAppends && request.IsStrict && committed.position > request.After && len(block.encoded) > h.limit.maxBytes {
-			if byteCount := h.measureMissingChunks(block, row); byteCount > h.limit.maxBytes {
-				h.reply.Status, h.reply.Covered, h.reply.NextEventBytes = protocol.LookupPartial, committed.position-1, uint32(byteCount)
+		if h.maxAppendBytes != 0 && len(block.encoded) > h.maxAppendBytes {
+			if byteCount := h.measureMissingChunks(block, row, committed.position); byteCount > h.maxAppendBytes {
+				if h.reply.Status, h.reply.Covered, h.reply.NextEventBytes = protocol.LookupPartial, max(committed.position-1, request.After), uint32(byteCount); request.IsBackward {
+					h.reply.Covered = min(committed.position+uint64(row.EventCount), request.Through+1)
+				}
 				return false
 			}
 		}
@@ -72,19 +85,33 @@ func (h *homeRead) visitRun(block *loadedBlock, timestamp int64, rows []committe
 	return h.err == nil
 }
 
-// measureMissingChunks returns the bytes that addAppend would add to the reply.
-func (h *homeRead) measureMissingChunks(block *loadedBlock, row *format.Row) (byteCount int) {
+// measureMissingChunks returns the bytes that addEvents would add to the reply.
+func (h *homeRead) measureMissingChunks(block *loadedBlock, row *format.Row, firstPosition uint64) (byteCount int) {
 	var counted []int
 	countChunk := func(item format.ItemLocation) {
-		if index := item.GetChunkIndex(); item != 0 && h.chunkNumbers[index] == 0 && !slices.Contains(counted, index) {
-			counted, byteCount = append(counted, index), byteCount+len(block.encoded.GetChunk(block.Chunks[index]))
+		if index := item.GetChunkIndex(); item != 0 && h.chunkNumbers[index] == 0 {
+			if offset, isCounted := slices.BinarySearch(counted, index); !isCounted {
+				counted, byteCount = slices.Insert(counted, offset, index), byteCount+len(block.encoded.GetChunk(block.Chunks[index]))
+			}
 		}
 	}
-	countChunk(row.Header)
-	for _, event := range block.GetEvents(row) {
-		countChunk(event.Payload)
+	selectsAppends := h.request.SelectsAppends
+	if selectsAppends && firstPosition <= h.request.After {
+		return 0
+	} else if selectsAppends {
+		countChunk(row.Header)
+	}
+	events := block.GetEvents(row)
+	for number := range events {
+		if selectsAppends || h.selectsEvent(block, &events[number], firstPosition+uint64(number)) {
+			countChunk(events[number].Payload)
+		}
 	}
 	return byteCount
+}
+
+func (h *homeRead) selectsEvent(block *loadedBlock, event *format.Event, position uint64) bool {
+	return h.request.After < position && position <= h.request.Through && h.types.SelectsType(block.Types[event.TypeIndex])
 }
 
 func (h *homeRead) addEvents(block *loadedBlock, row *format.Row, firstPosition uint64, timestamp int64) {
@@ -97,11 +124,9 @@ func (h *homeRead) addEvents(block *loadedBlock, row *format.Row, firstPosition 
 		if request.IsBackward {
 			number = len(events) - 1 - number
 		}
-		event, position := &events[number], firstPosition+uint64(number)
-		if position <= request.After || position > request.Through || !h.types.SelectsType(block.Types[event.TypeIndex]) {
-			continue
+		if event, position := &events[number], firstPosition+uint64(number); h.selectsEvent(block, event, position) {
+			h.addEvent(block, event, position, timestamp)
 		}
-		h.addEvent(block, event, position, timestamp)
 	}
 }
 

@@ -24,6 +24,8 @@ const (
 	// minEventBytes estimates how many matches can fit into a reply.
 	minEventBytes    = 128
 	tailUseIntervals = 10
+	// A strict read of events loads no block above both its MaxBytes and maxWalkedBlockBytes. The index leads it to single chunks instead.
+	maxWalkedBlockBytes = 1 << 20
 )
 
 // rangeReaders keeps the buffers of reads.
@@ -38,6 +40,8 @@ type waitingRead struct {
 	receivedAt time.Duration
 	// search is set while the read may be repeated with refreshed locators.
 	search *indexSearch
+	// hasLargeBlock is set once a walk has ended with errLargeBlock.
+	hasLargeBlock bool
 }
 
 // readQueue serves the requests for events. It searches the index, and reads all files, in the pool.
@@ -143,22 +147,25 @@ func (q *readQueue) startRead(read waitingRead) {
 		maxWalkedSpan *= groupSpanFactor
 	}
 	switch canLookUp := q.indexer.canLookUp(read.partitions, getReadStart(request)); {
-	case request.Key == nil && len(request.Tags) == 0 && (!canLookUp || request.SelectsAppends || !request.IsStrict && (len(request.Types) == 0 || span <= maxWalkedSpan)):
+	case request.Key == nil && len(request.Tags) == 0 && (!canLookUp || request.SelectsAppends || !read.hasLargeBlock && (len(request.Types) == 0 || span <= maxWalkedSpan)):
 		// The work follows the positions, of which the homes have only a share.
 		work := span * len(listPartitions(request.Homes)) / len(q.view.Map.Partitions)
 		if request.Group == nil && len(request.Types) == 0 {
 			work = min(work, newReplyLimit(request).maxEvents)
 		}
 		overlapping := q.directory.listOverlappingSections(positionRange{request.Homes, request.After, request.Through})
-		ordinaryType := q.hashOrdinaryType()
+		ordinaryType, maxBlockBytes := q.hashOrdinaryType(), uint32(0)
+		if canLookUp && request.IsStrict && !request.SelectsAppends {
+			maxBlockBytes = max(request.MaxBytes, maxWalkedBlockBytes)
+		}
 		job := func(reader *rangeReader) (*protocol.EventReply, error) {
-			reader.ordinaryType = ordinaryType
+			reader.ordinaryType, reader.maxBlockBytes = ordinaryType, maxBlockBytes
 			return reader.readSections(resolveOverlaps(overlapping), request)
 		}
 		if request.Group != nil && !request.SelectsAppends {
 			cache := q.openSlotCache()
 			job = func(reader *rangeReader) (*protocol.EventReply, error) {
-				reader.ordinaryType = ordinaryType
+				reader.ordinaryType, reader.maxBlockBytes = ordinaryType, maxBlockBytes
 				return reader.readMemberEvents(cache, resolveOverlaps(overlapping), request)
 			}
 		}
@@ -243,7 +250,12 @@ func runReadJob(log *recordlog.Reader, job readJob) (*protocol.EventReply, error
 // sendReply takes the outcome of every read that was not refused.
 func (q *readQueue) sendReply(read waitingRead, reply *protocol.EventReply, err error) {
 	needsColumns := errors.Is(err, errNeedsColumns)
-	if s := read.search; s != nil && (needsColumns || isLogDamage(err)) && read.events.Through <= q.getApplied(read.partitions) {
+	if errors.Is(err, errLargeBlock) {
+		q.env.Probe("blockstore.large_block_avoided")
+		read.hasLargeBlock = true
+		q.ready = append(q.ready, read)
+		q.env.ScheduleFlush(q.env.Now())
+	} else if s := read.search; s != nil && (needsColumns || isLogDamage(err)) && read.events.Through <= q.getApplied(read.partitions) {
 		if read.search = nil; !needsColumns {
 			q.env.Probe("blockstore.locators_refreshed")
 		}

@@ -13,7 +13,7 @@ func (r *rangeReader) readSections(sections []section, request *protocol.EventRe
 	types := entryindex.NewTypeSet(request.Types)
 	if len(sections) == 1 {
 		r.directoryState = sections[0].directoryState
-		return r.readHomeEvents(request, types)
+		return r.readHomeEvents(request, types, getMaxAppendBytes(request))
 	}
 	sortSections(sections, request.IsBackward)
 	merged, limit := &protocol.EventReply{ID: request.ID, Covered: request.Through}, newReplyLimit(request)
@@ -29,15 +29,14 @@ func (r *rangeReader) readSections(sections []section, request *protocol.EventRe
 		if part.Homes, part.After, part.Through = next.partitions, max(after, next.after), min(through, next.through); part.After >= part.Through {
 			continue
 		}
-		if r.directoryState = next.directoryState; !request.IsStrict {
-			part.MaxEvents, part.MaxBytes = uint32(scaleLimit(limit.maxEvents, part.Homes, request.Homes)), uint32(scaleLimit(limit.maxBytes, part.Homes, request.Homes))
-		}
-		reply, err := r.readHomeEvents(&part, types)
+		r.directoryState = next.directoryState
+		part.MaxEvents, part.MaxBytes = uint32(scaleLimit(limit.maxEvents, part.Homes, request.Homes)), uint32(scaleLimit(limit.maxBytes, part.Homes, request.Homes))
+		reply, err := r.readHomeEvents(&part, types, getMaxAppendBytes(request))
 		if err != nil {
 			return nil, err
 		}
 		if reply.Status == protocol.LookupPartial && request.IsBackward {
-			after = reply.Covered - 1
+			after, merged.NextEventBytes = reply.Covered-1, reply.NextEventBytes
 		} else if reply.Status == protocol.LookupPartial {
 			through, merged.NextEventBytes = reply.Covered, reply.NextEventBytes
 		}

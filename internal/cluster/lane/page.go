@@ -28,7 +28,7 @@ type pageDraft struct {
 	sources       []source
 	unsent        []*source
 	layoutVersion uint64
-	// maySplitAppend is set if a source can stop inside an append of which another has further matches.
+	// maySplitAppend is set if a source can stop inside an append that has further matches.
 	maySplitAppend      bool
 	round, pendingCount int
 	// deferredError is that of a source. It ends the read after the round, unless the others have returned every position.

@@ -16,7 +16,7 @@ type source struct {
 	item    *readItem
 	request protocol.EventRequest
 	set     *replicaSet
-	// nextEventBytes, unless 0, is the size of the event at getNextPosition.
+	// nextEventBytes, unless 0, is the size of the event at getNextPosition, or of the rest of its append.
 	nextEventBytes int
 }
 
@@ -50,7 +50,7 @@ func (d *pageDraft) addReply(s *source, reply *protocol.EventReply) *dcb.Error {
 	d.pendingCount--
 	if reply.Status == protocol.LookupPartial {
 		s.skipThrough(reply.Covered)
-		s.nextEventBytes = int(reply.NextEventBytes)
+		s.nextEventBytes, d.maySplitAppend = int(reply.NextEventBytes), d.maySplitAppend || reply.NextEventBytes > 0
 	} else {
 		s.request.After = s.request.Through
 	}

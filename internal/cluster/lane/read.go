@@ -247,10 +247,17 @@ func (q *pageQuery) selectTag(s *source, serving tagChoice) {
 	s.set, s.request.Tags, s.request.MayDecline = q.topology.findSet(tags[0]), convertNames(tags), serving.isPresumed
 }
 
+// needsStrictReplies reports whether no reply may exceed its share by an append. A reservation covers that only for one item with tags
+// in a full page, of which a node has few. Such an item would otherwise take several rounds for each large append.
+func (q *pageQuery) needsStrictReplies() bool {
+	d := q.draft
+	return !d.isScan && (len(q.items) > maxLenientItems || d.strictBytes != 0 || d.reserveMemory != nil && (len(q.items) > 1 || len(q.items[0].Tags) == 0))
+}
+
 // startRound continues the incomplete sources, which are in read order after the first round.
 func (q *pageQuery) startRound() {
 	d := q.draft
-	sources, isStrict := d.sources, len(q.items) > maxLenientItems && !d.isScan
+	sources, isStrict := d.sources, q.needsStrictReplies()
 	if d.round++; d.round > maxPageRounds {
 		sources = sources[:min(len(sources), maxLenientItems)]
 	}
@@ -262,13 +269,26 @@ func (q *pageQuery) startRound() {
 	} else if limit != 0 {
 		maxEvents = min(maxEvents, limit)
 	}
-	oversizedBytes := d.getMaxBytes()
+	oversizedBytes, expectedBytes := 0, 0
 	for index := range sources {
 		s := &sources[index]
-		if s.nextEventBytes > share && oversizedBytes <= 0 {
+		if s.nextEventBytes > share && (oversizedBytes >= d.getMaxBytes() || index > 0 && d.strictBytes != 0 && s.nextEventBytes > d.strictBytes) {
 			continue
-		} else if s.nextEventBytes > share {
-			oversizedBytes -= s.nextEventBytes
+		}
+		// A source that has stopped before an event will probably fill its reply.
+		if s.nextEventBytes > 0 && d.reserveMemory != nil {
+			byteCount := expectedBytes + max(share, s.nextEventBytes)
+			if d.reserveMemory(d.frameBytes+byteCount, s.nextEventBytes) {
+				expectedBytes = byteCount
+			} else if index > 0 {
+				continue
+			} else {
+				q.finishRead(dcb.ReadPage{}, backend.ErrNoMemory)
+				return
+			}
+		}
+		if s.nextEventBytes > share {
+			oversizedBytes += s.nextEventBytes
 		}
 		s.request.MaxEvents, s.request.MaxBytes, s.request.IsStrict = uint32(maxEvents), uint32(max(share, s.nextEventBytes)), isStrict
 		d.unsent = append(d.unsent, s)

@@ -101,7 +101,7 @@ type EventRequest struct {
 	// Without tags, MaxBytes counts compressed bytes.
 	MaxEvents, MaxBytes uint32
 	// IsStrict lets a reply stop before the event that would exceed MaxBytes, even inside an append or without progress.
-	// With SelectsAppends, it stops before an append that alone exceeds MaxBytes.
+	// Without Tags it may instead, and with SelectsAppends it does, stop before an append that alone exceeds MaxBytes.
 	IsStrict bool
 	// Types, unless empty, selects the events with one of them.
 	Types []format.Fingerprint
