@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 
+	"google.golang.org/grpc"
+
 	"github.com/wildgate/tagstore/internal/runtime/memory"
 	"github.com/wildgate/tagstore/internal/server/transfer"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
@@ -15,10 +17,7 @@ const readWindowBytes = 32 << 20
 // readAppends passes the appends in (after, through] to visit, in order and in non-empty pages.
 // Both positions must end an append. It fails unless every position is delivered exactly once.
 func (s *Store) readAppends(ctx context.Context, after, through uint64, visit func([]*storedAppend) error) error {
-	var reader transfer.RangeReader
-	reader.ReadPage = func(ctx context.Context, after, through uint64, _ func(int64) bool) (*tagstorev1.ReadAppendsResponse, error) {
-		return s.readPage(ctx, after, through)
-	}
+	reader := transfer.RangeReader{ReadPage: s.readReservedPage}
 	reader.GetNextRange = func(_ context.Context, position uint64) (uint64, uint64, error) { return position, through, nil }
 	position := after
 	err := reader.ReadAppends(ctx, transfer.NewWindow(memory.NewFixedShare(readWindowBytes), readWindowBytes), after, func(page []*storedAppend) error {
@@ -34,9 +33,14 @@ func (s *Store) readAppends(ctx context.Context, after, through uint64, visit fu
 	return err
 }
 
-func (s *Store) readPage(ctx context.Context, after, through uint64) (page *tagstorev1.ReadAppendsResponse, err error) {
-	err = s.retryOnGateways(ctx, func(ctx context.Context, service tagstorev1.BackupClient, _ func()) (err error) {
-		page, err = service.ReadAppends(ctx, &tagstorev1.ReadAppendsRequest{After: after, Through: through})
+func (s *Store) readPage(ctx context.Context, after, through uint64) (*tagstorev1.ReadAppendsResponse, error) {
+	return s.readReservedPage(ctx, after, through, func(int64) bool { return true })
+}
+
+// readReservedPage implements transfer.RangeReader.ReadPage.
+func (s *Store) readReservedPage(ctx context.Context, after, through uint64, reserve func(decodedBytes int64) bool) (page *tagstorev1.ReadAppendsResponse, err error) {
+	err = s.retryOnConnections(ctx, func(ctx context.Context, connection grpc.ClientConnInterface, _ func()) (err error) {
+		page, _, err = transfer.ReceivePage(ctx, connection, &tagstorev1.ReadAppendsRequest{After: after, Through: through}, reserve, 0)
 		return err
 	})
 	return page, err

@@ -11,11 +11,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/server/transfer"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -87,6 +89,13 @@ func (s *Store) selectAddress(index uint64) (address string, isDiscovered bool) 
 
 // retryOnGateways repeats run until it succeeds or fails permanently.
 func (s *Store) retryOnGateways(ctx context.Context, run attempt) error {
+	return s.retryOnConnections(ctx, func(ctx context.Context, connection grpc.ClientConnInterface, markProgress func()) error {
+		return run(ctx, tagstorev1.NewBackupClient(connection), markProgress)
+	})
+}
+
+// retryOnConnections is retryOnGateways for an attempt that needs the connection itself.
+func (s *Store) retryOnConnections(ctx context.Context, run func(context.Context, grpc.ClientConnInterface, func()) error) error {
 	for progressTime := time.Now(); ; {
 		index := s.gatewayIndex.Load()
 		address, isDiscovered := s.selectAddress(index)
@@ -96,7 +105,7 @@ func (s *Store) retryOnGateways(ctx context.Context, run attempt) error {
 		}
 		attemptContext, cancel := context.WithCancel(ctx)
 		timer := time.AfterFunc(responseTimeout, cancel)
-		err = tagstorev1.FromGRPCError(run(attemptContext, tagstorev1.NewBackupClient(connection), func() {
+		err = tagstorev1.FromGRPCError(run(attemptContext, connection, func() {
 			progressTime = time.Now()
 			timer.Reset(responseTimeout)
 		}))
@@ -108,6 +117,8 @@ func (s *Store) retryOnGateways(ctx context.Context, run attempt) error {
 		switch {
 		case err != nil && ctx.Err() != nil:
 			return context.Cause(ctx)
+		case errors.Is(err, transfer.ErrPageNotReserved):
+			return err
 		case status.Code(err) == codes.Unimplemented:
 			return fmt.Errorf("%w: %w", errEarlierRelease, err)
 		case !code.IsTransient() && code != dcb.CodeDependencyFailed && !mayBeOtherCluster:

@@ -19,9 +19,9 @@ type Call[Request, Result any] struct {
 	// MaxResultBytes, when not 0, is a strict bound on the events of a ReadCall's
 	// page. A page whose first append does not fit is empty and has HasMore set.
 	MaxResultBytes int
-	// ReserveMemory, if set, is asked before the page of a ReadCall grows to decodedBytes, beside the frameBytes of the replicas' replies.
-	// It must not block. After a refusal the page ends early, or the call fails with ErrNoMemory. In both cases, and after
-	// any other page, the latest arguments describe the result. It may be called from any goroutine, even after Done.
+	// ReserveMemory, if set, is asked before the page of a ReadCall or a RecordReadCall grows to decodedBytes, beside the frameBytes of the replicas' replies.
+	// It must not block. After a refusal the page ends early, or the call fails with ErrNoMemory. After the latter, and after
+	// any page of a ReadCall, the latest arguments describe the result. It may be called from any goroutine, even after Done.
 	ReserveMemory func(frameBytes, decodedBytes int) bool
 	// Context, if set, and Timeout, if not 0, stop the call. An append whose commit request was sent continues.
 	Context context.Context

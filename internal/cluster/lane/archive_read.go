@@ -3,6 +3,7 @@ package lane
 import (
 	"cmp"
 	"slices"
+	"unsafe"
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
@@ -68,12 +69,24 @@ func (q *appendsQuery) requestFromSet(index int, isStrict bool) {
 		case err == errMapChanged && q.now-q.startedAt < replicaTimeout:
 			q.requestAppends()
 		case q.continueCall(err):
-			q.replies[index] = reply
-			if q.pendingCount--; q.pendingCount == 0 && (!isStrict || !q.requestWithheldAppends()) {
-				q.answerWithPage(q.replies)
+			if q.replies[index] = reply; !q.reserveMemory(0) {
+				q.continueCall(backend.ErrNoMemory)
+			} else if q.pendingCount--; q.pendingCount == 0 && (!isStrict || !q.requestWithheldAppends()) {
+				q.answerWithPage()
 			}
 		}
 	})
+}
+
+// reserveMemory asks for the replies so far, and for decodedBytes beside them.
+func (q *appendsQuery) reserveMemory(decodedBytes int) bool {
+	frameBytes := 0
+	for _, reply := range q.replies {
+		if reply != nil {
+			frameBytes += measureFrame(reply)
+		}
+	}
+	return q.call.ReserveMemory == nil || q.call.ReserveMemory(frameBytes, decodedBytes)
 }
 
 // requestWithheldAppends requests those that the page has capacity for, in the order of their positions, and reports whether there are any.
@@ -101,11 +114,11 @@ func (q *appendsQuery) requestWithheldAppends() bool {
 	return count > 0
 }
 
-func (q *appendsQuery) answerWithPage(replies []*protocol.EventReply) {
+func (q *appendsQuery) answerWithPage() {
 	var page backend.RecordPage
 	var err *dcb.Error
 	through := q.call.Request.Through
-	q.env.RunInBackground(func() { bulk.Run(func() { page, err = mergeAppends(replies, through) }) }, func() { q.finishCall(page, err) })
+	q.env.RunInBackground(func() { bulk.Run(func() { page, err = mergeAppends(q.replies, through, q.reserveMemory) }) }, func() { q.finishCall(page, err) })
 }
 
 // listedAppend is one append of a reply.
@@ -116,9 +129,12 @@ type listedAppend struct {
 }
 
 // mergeAppends returns the appends up to through, or up to where the first reply has stopped or the page is full.
-func mergeAppends(replies []*protocol.EventReply, through uint64) (backend.RecordPage, *dcb.Error) {
+// It passes the page's size to reserveMemory before it decompresses the replies, and before it decodes an append that exceeds the last grant.
+func mergeAppends(replies []*protocol.EventReply, through uint64, reserveMemory func(decodedBytes int) bool) (backend.RecordPage, *dcb.Error) {
 	var listed []listedAppend
+	reservedBytes := 0
 	for _, reply := range replies {
+		reservedBytes += measureReply(reply)
 		if reply.Status == protocol.LookupPartial {
 			through = min(through, reply.Covered)
 		}
@@ -130,41 +146,85 @@ func mergeAppends(replies []*protocol.EventReply, through uint64) (backend.Recor
 			}
 		}
 	}
+	if !reserveMemory(reservedBytes) {
+		return backend.RecordPage{}, backend.ErrNoMemory
+	}
 	slices.SortFunc(listed, func(a, b listedAppend) int { return cmp.Compare(a.locations[0].Position, b.locations[0].Position) })
-	page, byteCount := backend.RecordPage{Appends: make([]backend.StoredAppend, 0, len(listed)), Covered: through}, 0
-	var decoder protocol.EventDecoder
+	page, byteCount, decodedBytes := backend.RecordPage{Appends: make([]backend.StoredAppend, 0, len(listed)), Covered: through}, 0, 0
+	var decoder appendDecoder
 	for _, next := range listed {
 		position := next.locations[0].Position
-		if position > through || byteCount >= pageBytes {
+		if position > through || byteCount >= pageBytes || decodedBytes >= maxDecodedPageBytes {
 			page.Covered = min(through, position-1)
 			break
 		}
-		decoded, appendBytes, err := next.decodeAppend(&decoder)
+		itemBytes, appendBytes, err := decoder.readItems(next)
+		if byteCount, decodedBytes = byteCount+itemBytes, decodedBytes+appendBytes; err == nil && decodedBytes > reservedBytes {
+			// The margin keeps the requests rare.
+			if reservedBytes = decodedBytes + min(decodedBytes, pageBytes)/8; !reserveMemory(reservedBytes) {
+				if len(page.Appends) == 0 {
+					return backend.RecordPage{}, backend.ErrNoMemory
+				}
+				page.Covered = position - 1
+				break
+			}
+		}
+		var decoded backend.StoredAppend
+		if err == nil {
+			decoded, err = decoder.decodeAppend(&next.locations[0])
+		}
 		if err != nil {
 			return backend.RecordPage{}, dcb.Errorf(dcb.CodeUnavailable, "append at position %d: %v", position, err)
 		}
-		page.Appends, byteCount = append(page.Appends, decoded), byteCount+appendBytes
+		page.Appends = append(page.Appends, decoded)
 	}
 	return page, nil
 }
 
-func (a listedAppend) decodeAppend(decoder *protocol.EventDecoder) (decoded backend.StoredAppend, byteCount int, _ error) {
-	item, err := a.items.readItem(&a.locations[0])
-	if err != nil {
-		return decoded, 0, err
+// appendDecoder measures an append, and then decodes it.
+type appendDecoder struct {
+	protocol.EventDecoder
+	// items has the header and the events of the latest readItems.
+	items [][]byte
+}
+
+// readItems returns the size of listed in a page, and its memory once it is decoded.
+func (d *appendDecoder) readItems(listed listedAppend) (itemBytes, decodedBytes int, _ error) {
+	d.items = d.items[:0]
+	for index := range listed.locations {
+		item, err := listed.items.readItem(&listed.locations[index])
+		if err != nil {
+			return 0, 0, err
+		}
+		if d.items = append(d.items, item.Data); index == 0 {
+			itemBytes, decodedBytes = len(item.Data), len(item.Data)+int(unsafe.Sizeof(backend.StoredAppend{}))
+		} else {
+			itemBytes, decodedBytes = itemBytes+max(len(item.Data), minEventBytes), decodedBytes+protocol.EncodedEvent(item.Data).EstimateDecodedBytes()
+		}
 	}
-	summary, key, err := protocol.DecodeRowHeader(item.Data, 0)
-	if err != nil || int(summary.EventCount) != len(a.locations)-1 {
-		return decoded, 0, format.ErrCorrupt
+	return itemBytes, decodedBytes, nil
+}
+
+// decodeAppend returns the append of the latest readItems, whose header is at location.
+func (d *appendDecoder) decodeAppend(location *protocol.EventLocation) (backend.StoredAppend, error) {
+	summary, key, err := protocol.DecodeRowHeader(d.items[0], 0)
+	if err != nil || int(summary.EventCount) != len(d.items)-1 {
+		return backend.StoredAppend{}, format.ErrCorrupt
 	}
-	byteCount, decoded = len(item.Data), backend.StoredAppend{
-		Position: a.locations[0].Position, Timestamp: a.locations[0].Timestamp, Key: string(key), Receipt: summary.Receipt, Events: make([]dcb.Event, summary.EventCount),
+	decoded := backend.StoredAppend{
+		Position: location.Position, Timestamp: location.Timestamp, Key: string(key), Receipt: summary.Receipt, Events: make([]dcb.Event, summary.EventCount),
 	}
 	for index := 0; index < len(decoded.Events) && err == nil; index++ {
-		if item, err = a.items.readItem(&a.locations[1+index]); err == nil {
-			decoded.Events[index], err = decoder.DecodeEvent(item.Data)
-		}
-		byteCount += max(len(item.Data), minEventBytes)
+		decoded.Events[index], err = d.DecodeEvent(d.items[1+index])
 	}
-	return decoded, byteCount, err
+	return decoded, err
+}
+
+// measureFrame returns the memory of reply itself.
+func measureFrame(reply *protocol.EventReply) int {
+	byteCount := len(reply.Events) * locationBytes
+	for _, chunk := range reply.Chunks {
+		byteCount += len(chunk)
+	}
+	return byteCount
 }

@@ -3,6 +3,7 @@ package lane
 import (
 	"fmt"
 	"hash/crc32"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/machine/machinetest"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/memory"
 	"github.com/wildgate/tagstore/internal/storage/format"
 )
 
@@ -177,4 +179,50 @@ func TestRestoredAppendWhosePredecessorFailedEarlierIsNotBeyondTheHead(t *testin
 	h.decideBatch(h.takeCommitBatch(), protocol.Verdict{Code: protocol.VerdictBeyondHead, Position: initialHead})
 	h.flushLane()
 	require.Equal(t, []dcb.Code{dcb.CodeDependencyFailed}, results.codes)
+}
+
+func TestPageOfAppendsIsReservedBeforeItIsDecoded(t *testing.T) {
+	c, metadata := startCluster(t, 1, 3, Config{}), map[string]string{}
+	for index := range dcb.MaxMetadataEntries {
+		metadata[fmt.Sprint(index)] = "v"
+	}
+	const eventCount, availableBytes = 200, 2 << 20
+	event := dcb.Event{Type: "T", Metadata: metadata}
+	c.runAppend(newRequest("small", "x"))
+	for index := range 3 {
+		c.runAppend(&dcb.AppendRequest{IdempotencyKey: fmt.Sprint("large", index), Events: slices.Repeat([]dcb.Event{event}, eventCount)})
+	}
+	archive, head, appendBytes := NewArchive(c.gateways[0].lane, func(step func()) { step() }), uint64(1+3*eventCount), eventCount*memory.EstimateEventBytes(&event)
+	readPage := func(after uint64, maxBytes int) (page backend.RecordPage, requestedBytes int, err error) {
+		page = runCall(c, func(calls []backend.RecordReadCall) {
+			done := calls[0].Done
+			calls[0].Done = func(page backend.RecordPage, failure error) {
+				err = failure
+				done(page, nil)
+			}
+			calls[0].ReserveMemory = func(_, decodedBytes int) bool {
+				requestedBytes = decodedBytes
+				return decodedBytes <= maxBytes
+			}
+			archive.SubmitRecordReads(calls)
+		}, backend.RecordRange{After: after, Through: head})
+		return page, requestedBytes, err
+	}
+
+	page, _, err := readPage(0, availableBytes)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, page.Covered)
+	require.Len(t, page.Appends, 1)
+
+	_, requestedBytes, err := readPage(1, availableBytes)
+	require.ErrorIs(t, err, backend.ErrNoMemory)
+	require.GreaterOrEqual(t, requestedBytes, appendBytes)
+
+	page, _, err = readPage(1, requestedBytes)
+	require.NoError(t, err)
+	require.Len(t, page.Appends, 1)
+
+	page, _, err = readPage(1, math.MaxInt)
+	require.NoError(t, err)
+	require.Len(t, page.Appends, 2, "the page ends at maxDecodedPageBytes")
 }

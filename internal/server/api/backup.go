@@ -59,34 +59,32 @@ func (b *backupService) sendPage(stream grpc.ServerStream, request *tagstorev1.R
 	}
 	account := b.server.openStreamAccount(ctx)
 	defer account.Close()
-	if err := account.AcquireFullPage(ctx); err != nil {
-		return err
-	}
-	response, err := b.readPage(ctx, selected)
+	encoded, err := account.EncodeRecordPage(ctx, func(reserveMemory func(frameBytes, decodedBytes int) bool) ([]byte, error) {
+		page, err := runCall(ctx, b.server.pools.reads, readbudget.FullPageBytes, func(calls []backend.RecordReadCall) {
+			calls[0].ReserveMemory = reserveMemory
+			b.server.config.Archive.SubmitRecordReads(calls)
+		}, selected, dcb.CodeUnavailable)
+		if err != nil {
+			return nil, err
+		}
+		return encodeRecordPage(stream, transfer.ConvertPage(page), request.OmitsIntactAppends)
+	})
 	if err != nil {
 		return err
 	}
-	if request.OmitsIntactAppends {
+	return sendOnlyResponse(stream, account.Client, encoded)
+}
+
+// encodeRecordPage also announces the decoded size of response in the header of stream.
+func encodeRecordPage(stream grpc.ServerStream, response *tagstorev1.ReadAppendsResponse, omitsIntactAppends bool) ([]byte, error) {
+	if omitsIntactAppends {
 		response.Appends = slices.DeleteFunc(response.Appends, func(stored *tagstorev1.StoredAppend) bool { return !stored.HasErasedEvent() })
 	}
 	decodedBytes := strconv.FormatInt(transfer.EstimateDecodedBytes(response.Appends), 10)
 	if err := stream.SetHeader(metadata.Pairs(transfer.DecodedBytesHeader, decodedBytes)); err != nil {
-		return err
-	}
-	encoded, err := response.MarshalVT()
-	if err != nil {
-		return err
-	}
-	account.ExtendFullPage(len(encoded))
-	return sendOnlyResponse(stream, account.Client, encoded)
-}
-
-func (b *backupService) readPage(ctx context.Context, selected backend.RecordRange) (*tagstorev1.ReadAppendsResponse, error) {
-	page, err := runCall(ctx, b.server.pools.reads, readbudget.FullPageBytes, b.server.config.Archive.SubmitRecordReads, selected, dcb.CodeUnavailable)
-	if err != nil {
 		return nil, err
 	}
-	return transfer.ConvertPage(page), nil
+	return response.MarshalVT()
 }
 
 func (b *backupService) GetRestoreState(ctx context.Context, _ *tagstorev1.GetRestoreStateRequest) (*tagstorev1.RestoreState, error) {

@@ -106,6 +106,41 @@ func TestBackupResponsesThatAreReadReleaseTheirCredit(t *testing.T) {
 	}
 }
 
+// metadataArchive has pages that exceed the window once they are decoded. The test finishes each call that has its memory.
+type metadataArchive struct {
+	backend.Archive
+	reserved chan backend.RecordReadCall
+}
+
+func (a *metadataArchive) SubmitRecordReads(calls []backend.RecordReadCall) {
+	if call := calls[0]; call.ReserveMemory == nil || call.ReserveMemory(1<<20, 100<<20) {
+		a.reserved <- call
+	} else {
+		call.Done(backend.RecordPage{}, backend.ErrNoMemory)
+	}
+}
+
+func TestLargeBackupPagesAreDecodedOneAtATime(t *testing.T) {
+	const callCount = 4
+	archive := &metadataArchive{reserved: make(chan backend.RecordReadCall, callCount)}
+	plan := memory.NewPlan(512<<20, memory.Roles{})
+	s := &pageServer{server: apitest.StartServer(t, new(apitest.Store).NewLane(), api.Config{Memory: plan, Archive: archive})}
+	service, errs := tagstorev1.NewBackupClient(s.dialWithSmallWindow(t)), make(chan error, callCount)
+	for range callCount {
+		go func() {
+			_, err := service.ReadAppends(t.Context(), &tagstorev1.ReadAppendsRequest{Through: 1})
+			errs <- err
+		}()
+	}
+	for range callCount {
+		call := <-archive.reserved
+		require.NotNil(t, call.ReserveMemory)
+		require.Empty(t, archive.reserved)
+		call.Done(backend.RecordPage{Covered: 1}, nil)
+		require.NoError(t, <-errs)
+	}
+}
+
 func TestUnreadPipelineResultsHoldCredit(t *testing.T) {
 	s := startPageServer(t)
 	service := tagstorev1.NewEventStoreClient(s.dialWithSmallWindow(t))

@@ -115,14 +115,24 @@ func (a *Account) IsReadAhead(request *dcb.ReadRequest) bool {
 	return isAhead
 }
 
-// AcquireFullPage waits for the credit of one full page. Close releases it at the latest.
-func (a *Account) AcquireFullPage(ctx context.Context) error {
-	return a.fullPages.Acquire(ctx, FullPageBytes, waitTimeout)
-}
-
-// ExtendFullPage raises the credit of AcquireFullPage to pageBytes, until Close.
-func (a *Account) ExtendFullPage(pageBytes int) {
-	a.fullPages.ChargeAllocated(int64(max(pageBytes-FullPageBytes, 0)))
+// EncodeRecordPage returns the encoding of a page of whole appends, whose credit the account holds until Close.
+// encodePage must pass reserveMemory to its backend.Call. It is repeated after backend.ErrNoMemory.
+func (a *Account) EncodeRecordPage(ctx context.Context, encodePage func(reserveMemory func(frameBytes, decodedBytes int) bool) ([]byte, error)) ([]byte, error) {
+	for cost := int64(FullPageBytes); ; {
+		if err := a.fullPages.Acquire(ctx, cost, waitTimeout); err != nil {
+			return nil, err
+		}
+		reserved := &Reservation{pool: a.fullPages, cost: cost, usesWindow: true}
+		encoded, err := encodePage(reserved.reservePage)
+		if err == nil {
+			reserved.fitEncoding(max(int64(len(encoded)), FullPageBytes))
+			return encoded, nil
+		}
+		if reserved.Release(); !errors.Is(err, backend.ErrNoMemory) {
+			return nil, err
+		}
+		cost = max(cost, reserved.getRequestedBytes())
+	}
 }
 
 // DeliverPages passes each page of request to deliver and then releases it.

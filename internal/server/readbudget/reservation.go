@@ -56,12 +56,24 @@ func (r *Reservation) fitPage(events []dcb.SequencedEvent) {
 			r.requestedBytes = max(r.requestedBytes, r.cost)
 		}
 	}
-	if r.requestedBytes > r.cost {
-		r.pool.ChargeAllocated(r.requestedBytes - r.cost)
+	r.setFinalCost(r.requestedBytes)
+}
+
+// fitEncoding changes the credit to byteCount, once only the encoding of the page remains.
+func (r *Reservation) fitEncoding(byteCount int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.setFinalCost(byteCount)
+}
+
+// setFinalCost requires r.mutex.
+func (r *Reservation) setFinalCost(cost int64) {
+	if cost > r.cost {
+		r.pool.ChargeAllocated(cost - r.cost)
 	} else {
-		r.pool.Release(r.cost - r.requestedBytes)
+		r.pool.Release(r.cost - cost)
 	}
-	r.cost, r.isFinal = r.requestedBytes, true
+	r.cost, r.isFinal = cost, true
 }
 
 // Covers reports whether r, which may be nil, has at least cost.

@@ -3,7 +3,6 @@ package standby
 import (
 	"context"
 	"net"
-	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -42,33 +41,11 @@ func (e *endpoint) readAnnouncedPage(ctx context.Context, request *tagstorev1.Re
 func (e *endpoint) receivePage(ctx context.Context, request *tagstorev1.ReadAppendsRequest, reserve func(decodedBytes int64) bool,
 	decodedBytes int64, options ...grpc.CallOption,
 ) (*tagstorev1.ReadAppendsResponse, error) {
-	ctx, cancel := context.WithCancel(addToken(ctx, e.token))
-	defer cancel()
-	stream, err := e.connection.NewStream(ctx, &grpc.StreamDesc{}, tagstorev1.Backup_ReadAppends_FullMethodName, options...)
+	page, isAnnounced, err := transfer.ReceivePage(addToken(ctx, e.token), e.connection, request, reserve, decodedBytes, options...)
 	if err == nil {
-		err = stream.SendMsg(request)
+		e.hasSmallUnannouncedPages.Store(!isAnnounced && page.SizeVT() <= smallPageBytes)
 	}
-	if err != nil {
-		return nil, err
-	}
-	// A failed call has no header, and RecvMsg returns its error.
-	header, _ := stream.Header()
-	if header != nil {
-		for _, value := range header.Get(transfer.DecodedBytesHeader) {
-			if announced, err := strconv.ParseUint(value, 10, 32); err == nil {
-				decodedBytes = int64(announced)
-			}
-		}
-		if !reserve(decodedBytes) {
-			return nil, transfer.ErrPageNotReserved
-		}
-	}
-	page := new(tagstorev1.ReadAppendsResponse)
-	if err := stream.RecvMsg(page); err != nil {
-		return nil, err
-	}
-	e.hasSmallUnannouncedPages.Store(len(header.Get(transfer.DecodedBytesHeader)) == 0 && page.SizeVT() <= smallPageBytes)
-	return page, nil
+	return page, err
 }
 
 // monitoredCredentials stores the time of each read of page data in receivedAt.

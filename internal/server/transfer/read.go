@@ -4,6 +4,9 @@ package transfer
 import (
 	"context"
 	"fmt"
+	"strconv"
+
+	"google.golang.org/grpc"
 
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
@@ -16,6 +19,38 @@ type storedAppend = tagstorev1.StoredAppend
 
 // PageReader returns one page of the appends that start in (after, through].
 type PageReader func(ctx context.Context, after, through uint64) (*tagstorev1.ReadAppendsResponse, error)
+
+// ReceivePage calls ReadAppends, and passes the page's DecodedBytesHeader to reserve before it receives the page. It passes
+// assumedBytes if the source announces no size. Its error is ErrPageNotReserved or one of gRPC.
+func ReceivePage(ctx context.Context, connection grpc.ClientConnInterface, request *tagstorev1.ReadAppendsRequest, reserve func(decodedBytes int64) bool,
+	assumedBytes int64, options ...grpc.CallOption,
+) (page *tagstorev1.ReadAppendsResponse, isAnnounced bool, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := connection.NewStream(ctx, &grpc.StreamDesc{}, tagstorev1.Backup_ReadAppends_FullMethodName, options...)
+	if err == nil {
+		err = stream.SendMsg(request)
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	// A failed call has no header, and RecvMsg returns its error.
+	if header, _ := stream.Header(); header != nil {
+		for _, value := range header.Get(DecodedBytesHeader) {
+			if announced, err := strconv.ParseUint(value, 10, 32); err == nil {
+				assumedBytes, isAnnounced = int64(announced), true
+			}
+		}
+		if !reserve(assumedBytes) {
+			return nil, isAnnounced, ErrPageNotReserved
+		}
+	}
+	page = new(tagstorev1.ReadAppendsResponse)
+	if err := stream.RecvMsg(page); err != nil {
+		return nil, isAnnounced, err
+	}
+	return page, isAnnounced, nil
+}
 
 // ConvertPage returns page as the Backup service sends it.
 func ConvertPage(page backend.RecordPage) *tagstorev1.ReadAppendsResponse {
