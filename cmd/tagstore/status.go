@@ -77,7 +77,7 @@ func printStatus(output io.Writer, status dcb.Status) error {
 	if len(status.Problems) == 0 {
 		fmt.Fprintln(table, "\nNo problems.")
 		if !status.Redundant {
-			fmt.Fprintln(table, "The cluster has fewer than 3 voters or replicas, so stopping a node can interrupt it.")
+			fmt.Fprintln(table, "The cluster has fewer than 3 voters or replicas, or only one gateway, so stopping a node can interrupt it.")
 		}
 	}
 	for _, problem := range status.Problems {

@@ -28,8 +28,8 @@ func listClusterProblems(clusterMap *protocol.ClusterMap, status *dcb.Status, av
 			fmt.Sprintf("Resolve the problems of the voters %v and of that node.", clusterMap.ListVotingNodes()))
 	}
 	if unavailable := listPartitions(status, dcb.HealthUnavailable); len(unavailable) > 0 {
-		addProblem(fmt.Sprintf("Partitions %s have no quorum, so appends to them are refused.", formatList(unavailable)),
-			"Restart or repair their nodes, with the data directories intact.")
+		addProblem(fmt.Sprintf("Partitions %s have no quorum, or no replica with a complete index, so appends to them are refused.", formatList(unavailable)),
+			"Resolve the problems of their nodes, and restart those that are down, with the data directories intact.")
 	}
 	var down, unknown []protocol.NodeID
 	for index := range clusterMap.Nodes {
@@ -58,6 +58,25 @@ func listClusterProblems(clusterMap *protocol.ClusterMap, status *dcb.Status, av
 		addProblem(fmt.Sprintf("Partitions %s have a replica that is not current.", formatList(degraded)), "Keep their other replicas running.")
 	}
 	return problems
+}
+
+// describeMissingGateway takes the nodes with that role, of which none can serve.
+func describeMissingGateway(gateways []protocol.NodeID) dcb.Problem {
+	if len(gateways) == 0 {
+		return dcb.Problem{Description: "No node has the gateway role, so all calls are refused.", Action: "Start a node whose `roles` include gateway."}
+	}
+	return dcb.Problem{
+		Description: fmt.Sprintf("None of the gateways %s answers and reaches the leader, so all calls fail.", formatList(gateways)),
+		Action:      "Restart or reconnect one of them, or start a node whose `roles` include gateway.",
+	}
+}
+
+func describeSuccessor(clusterID string) dcb.Problem {
+	return dcb.Problem{
+		Description: fmt.Sprintf("The cluster refuses all appends, because cluster %s takes over from it.", clusterID),
+		Action: "Point the clients at that cluster. If its promotion was interrupted, repeat `tagstore standby promote`, " +
+			"or make this cluster writable again with `tagstore standby cancel-promotion`.",
+	}
 }
 
 // isGainingRedundancy reports whether the cluster has the nodes to tolerate the loss of one, but does not yet.

@@ -44,12 +44,20 @@ func BuildStatus(self protocol.NodeID, view *protocol.View, reports map[protocol
 	var avoidable []string
 	status.SinglePointsOfFailure, avoidable = listSinglePoints(view.Map, usable)
 	status.Problems = slices.Concat([]dcb.Problem{}, listClusterProblems(view.Map, &status, avoidable), listNodeProblems(reporters, usable))
+	gateways := listGateways(view.Map)
+	lacksGateway := status.Leader != "" && !slices.ContainsFunc(gateways, func(id protocol.NodeID) bool { return usable[id] != nil && usable[id].Leader != "" })
+	if lacksGateway {
+		status.Problems = slices.Insert(status.Problems, 0, describeMissingGateway(gateways))
+	}
 	switch {
-	case status.Leader == "" || len(listPartitions(&status, dcb.HealthUnavailable)) > 0 || view.Map.Restore.IsInProgress():
+	case status.Leader == "" || lacksGateway || len(listPartitions(&status, dcb.HealthUnavailable)) > 0 || view.Map.Restore.IsInProgress():
 	case len(status.Problems) > 0:
 		status.Health = dcb.HealthDegraded
 	default:
-		status.Health, status.Redundant = dcb.HealthHealthy, isRedundant(view.Map)
+		status.Health, status.Redundant = dcb.HealthHealthy, isRedundant(view.Map) && len(gateways) > 1
+	}
+	if status.SuccessorID != "" {
+		status.Problems = append(status.Problems, describeSuccessor(status.SuccessorID))
 	}
 	addDeciders(&status, usable)
 	return status
@@ -156,6 +164,15 @@ func listPartitions(status *dcb.Status, health dcb.Health) (partitions []int) {
 		}
 	}
 	return partitions
+}
+
+func listGateways(clusterMap *protocol.ClusterMap) (gateways []protocol.NodeID) {
+	for index := range clusterMap.Nodes {
+		if node := &clusterMap.Nodes[index]; node.Roles&protocol.RoleGateway != 0 {
+			gateways = append(gateways, node.ID)
+		}
+	}
+	return gateways
 }
 
 func isRedundant(clusterMap *protocol.ClusterMap) bool {

@@ -18,11 +18,26 @@ func buildHealthyCluster() (*protocol.View, reportTable) {
 	}
 	reports, both := reportTable{}, protocol.PartitionSet{0b11}
 	for _, id := range []protocol.NodeID{"a", "b", "c", "d"} {
-		info := protocol.NodeInfo{ID: id, Roles: protocol.RoleSequencer | protocol.RoleStorage}
+		info := protocol.NodeInfo{ID: id, Roles: protocol.RoleSequencer | protocol.RoleStorage | protocol.RoleGateway}
 		clusterMap.Nodes = append(clusterMap.Nodes, protocol.Node{NodeInfo: info, Incarnation: 5})
 		reports[id] = &protocol.HealthReport{Node: id, Incarnation: 5, Leader: "a", IsReady: true, Writable: both, Current: both}
 	}
 	return &protocol.View{Map: clusterMap, Leader: "a"}, reports
+}
+
+// keepGateways leaves that role to the last count nodes.
+func keepGateways(clusterMap *protocol.ClusterMap, count int) {
+	for index := range len(clusterMap.Nodes) - count {
+		clusterMap.Nodes[index].Roles &^= protocol.RoleGateway
+	}
+}
+
+func TestClusterWithOneGatewayIsNotRedundant(t *testing.T) {
+	view, reports := buildHealthyCluster()
+	keepGateways(view.Map, 1)
+	status := BuildStatus("a", view, reports)
+	require.Equal(t, dcb.HealthHealthy, status.Health)
+	require.False(t, status.Redundant)
 }
 
 func TestStatusNamesEachProblem(t *testing.T) {
@@ -50,6 +65,16 @@ func TestStatusNamesEachProblem(t *testing.T) {
 		"warning of a peer": {func(_ *protocol.ClusterMap, r reportTable) {
 			r["c"].Problems = []protocol.HealthProblem{{Description: "its disk is full"}}
 		}, dcb.HealthDegraded, "Node c: its disk is full"},
+		"no gateway": {func(m *protocol.ClusterMap, _ reportTable) { keepGateways(m, 0) }, dcb.HealthUnavailable, "No node has the gateway role"},
+		"only gateway is down": {func(m *protocol.ClusterMap, r reportTable) {
+			keepGateways(m, 1)
+			delete(r, "d")
+		}, dcb.HealthUnavailable, "None of the gateways [d] answers"},
+		"only gateway has no leader": {func(m *protocol.ClusterMap, r reportTable) {
+			keepGateways(m, 1)
+			r["d"].Leader = ""
+		}, dcb.HealthUnavailable, "None of the gateways [d] answers"},
+		"read-only source": {func(m *protocol.ClusterMap, _ reportTable) { m.Restore.SuccessorID = "b2" }, dcb.HealthHealthy, "cancel-promotion"},
 		"no own report": {func(_ *protocol.ClusterMap, r reportTable) { delete(r, "a") }, dcb.HealthUnavailable, "unavailable through node a"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -97,7 +97,7 @@ func applyNodeChange(m *protocol.ClusterMap, change protocol.NodeChange) (change
 }
 
 // CheckDrain returns an error if node id is unknown, or if the cluster could
-// not keep its replica count and fault tolerance without it. It returns nil
+// not keep its replica count, its fault tolerance and a gateway without it. It returns nil
 // for a node that is already draining. Nodes that are down can take over from
 // no running node, but do not prevent the drain of another that is down.
 func CheckDrain(m *protocol.ClusterMap, id protocol.NodeID) error {
@@ -112,7 +112,10 @@ func CheckDrain(m *protocol.ClusterMap, id protocol.NodeID) error {
 			eligibleCount++
 		}
 	}
-	return checkDrainedMap(m, node, min(eligibleCount, ReplicaCount), node.Down)
+	if err := checkDrainedMap(m, node, min(eligibleCount, ReplicaCount), node.Down); err != nil {
+		return err
+	}
+	return checkRemainingNodes(m, node, protocol.RoleGateway, "gateway", 1, node.Down)
 }
 
 // DropRefusedDrains returns changes without each drain that CheckDrain refuses after the earlier ones. m must include all proposed changes.
