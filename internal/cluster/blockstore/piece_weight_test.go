@@ -3,6 +3,7 @@ package blockstore
 import (
 	"bytes"
 	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -44,14 +45,46 @@ func (c *testCluster) readOnePiece(heldFrom uint64) *protocol.SpanReply {
 	return reply
 }
 
+func TestCopyOmitsLargeRefusedRows(t *testing.T) {
+	c := newFaultCluster(t, 1, 3)
+	const blockCount, committedCount, refusedBytes = 10, 7, 8000
+	for range blockCount {
+		epoch := &modelEpoch{lease: 1}
+		for _, payloadBytes := range append(slices.Repeat([]int{10}, committedCount), refusedBytes) {
+			c.sequences[0]++
+			event := modelEvent{eventType: c.drawType(), tags: []format.Fingerprint{c.drawTag(3)}, payload: c.drawPayload(payloadBytes)}
+			epoch.appends = append(epoch.appends, &modelAppend{RowHeader: format.RowHeader{Sequence: c.sequences[0], EventCount: 1}, events: []modelEvent{event}})
+		}
+		for _, n := range c.nodes {
+			n.store.Step(laneAddress, &protocol.EpochRequest{ID: c.newID(), Block: c.buildBlock(epoch, hostedPartitions)})
+		}
+		for _, committed := range epoch.appends[:committedCount] {
+			c.head++
+			committed.commit = protocol.Commit{Attempt: protocol.AttemptID{Lease: 1, Sequence: committed.Sequence}, Position: c.head}
+			c.committed = append(c.committed, committed)
+		}
+		c.runRound()
+	}
+	c.waitUntilCurrent()
+	for heldFrom := range uint64(2) {
+		reply := c.readOnePiece(heldFrom)
+		require.Less(t, countBlockBytes(reply), 100*reply.Covered, "heldFrom %d", heldFrom)
+	}
+}
+
+// drawPayload returns incompressible bytes.
+func (c *testCluster) drawPayload(byteCount int) []byte {
+	payload := make([]byte, byteCount)
+	for index := range payload {
+		payload[index] = byte(c.random.Uint32())
+	}
+	return payload
+}
+
 func TestRefusedRowsDoNotEnlargeAPiece(t *testing.T) {
 	c := newFaultCluster(t, 1, 3)
 	c.commitFirstRows(60, 200, func() modelEvent {
-		payload := make([]byte, 4000)
-		for index := range payload {
-			payload[index] = byte(c.random.Uint32())
-		}
-		return modelEvent{eventType: c.drawType(), tags: []format.Fingerprint{c.drawTag(3)}, payload: payload}
+		return modelEvent{eventType: c.drawType(), tags: []format.Fingerprint{c.drawTag(3)}, payload: c.drawPayload(4000)}
 	})
 	for heldFrom := range uint64(2) {
 		require.Less(t, countBlockBytes(c.readOnePiece(heldFrom)), uint64(2*testTransferBytes))

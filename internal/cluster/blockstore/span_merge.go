@@ -49,6 +49,15 @@ type peerBlock struct {
 	items   format.ItemReader
 	// erasedItems replace those of encoded.
 	erasedItems map[format.ItemLocation][]byte
+	// isUsed is nil, or parallel to Rows. It marks those that the receiver needs.
+	isUsed []bool
+}
+
+func (b *peerBlock) markUsedRow(index int) {
+	if b.isUsed == nil {
+		b.isUsed = make([]bool, len(b.Rows))
+	}
+	b.isUsed[index] = true
 }
 
 // readItem returns nil for the location 0. The result is valid until buffer is used again,
@@ -104,13 +113,27 @@ func (f partitionFilter) mergeReplies(replies []*protocol.SpanReply) (*protocol.
 	return merged, err
 }
 
-// canPassOn reports whether blocks cover exactly the selected partitions, and usedRowCount is at least three quarters of their rows.
+// canPassOn reports whether blocks cover exactly the selected partitions, and the used rows are at least three quarters of them, by count and by weight.
 func (f partitionFilter) canPassOn(blocks []*peerBlock, usedRowCount int) bool {
 	rowCount := 0
 	for _, block := range blocks {
 		rowCount += len(block.Rows)
 	}
-	return f.isCoveredExactly(blocks) && 4*usedRowCount >= 3*rowCount
+	return f.isCoveredExactly(blocks) && 4*usedRowCount >= 3*rowCount && !hasHeavyUnusedRows(blocks)
+}
+
+// hasHeavyUnusedRows reports whether those exceed a quarter of the weight of blocks.
+func hasHeavyUnusedRows(blocks []*peerBlock) bool {
+	weight, unusedWeight := 0, 0
+	for _, block := range blocks {
+		weight += weighBlock(block.encoded, &block.Columns)
+		for index := range block.Rows {
+			if block.isUsed == nil || !block.isUsed[index] {
+				unusedWeight += weighRow(block.encoded, &block.Columns, &block.Rows[index])
+			}
+		}
+	}
+	return 4*unusedWeight > weight
 }
 
 func decodeBlocks(reply *protocol.SpanReply) (blocks []*peerBlock, err error) {
@@ -182,6 +205,7 @@ func appendRows(parts []peerRow, reply *protocol.SpanReply, blocks []*peerBlock,
 			}
 			if block := blocks[blockIndex]; block.Lease == uint64(commit.Attempt.Lease) {
 				if rowIndex, found := block.findRow(commit.Attempt.Sequence); found && !block.Rows[rowIndex].IsRemoved {
+					block.markUsedRow(rowIndex)
 					parts = append(parts, peerRow{commit, block, &block.Rows[rowIndex]})
 					break
 				}

@@ -17,6 +17,8 @@ const (
 	// A request declares the blocks of the heldPieceCount previous pieces as held.
 	// A block stays for retainedPieceCount pieces after its latest run, since the length of a piece is an estimate.
 	heldPieceCount, retainedPieceCount = 8, 24
+	// A row counts as refused unless it commits within heldPieceCount pieces of its block's, or within minNearPositions.
+	minNearPositions = 1024
 	// wholeBlocksPause follows a missing block. The peers then differ in their blocks, or one rebuilds them.
 	wholeBlocksPause = 10 * time.Second
 )
@@ -38,7 +40,8 @@ func (f *spanFetcher) dropUnusedCopies(g *group) {
 	})
 }
 
-// readWholeBlocks answers request from the blocks as they are stored. It returns nil if one covers other partitions than filter.
+// readWholeBlocks answers request from the blocks as they are stored. It returns nil if one covers other partitions than filter,
+// or if refused rows take too much of them.
 func (r *rangeReader) readWholeBlocks(filter partitionFilter, request *protocol.SpanRequest, maxBytes int) (*protocol.SpanReply, error) {
 	held := map[logExtent]bool{}
 	if request.HeldFrom <= request.After {
@@ -57,7 +60,31 @@ func (r *rangeReader) readWholeBlocks(filter partitionFilter, request *protocol.
 	if err != nil || !filter.isCoveredExactly(blocks) {
 		return nil, err
 	}
+	if r.markCommittedRows(blocks, reply.Covered); hasHeavyUnusedRows(blocks) {
+		return nil, nil
+	}
 	return reply, verifyChunks(blocks)
+}
+
+// markCommittedRows marks the rows of blocks that have committed in or near the piece that ends at covered. It reads no block.
+func (r *rangeReader) markCommittedRows(blocks []*peerBlock, covered uint64) {
+	byID, unusedCount := make(map[uint32]*peerBlock, len(blocks)), 0
+	for _, block := range blocks {
+		byID[getBlockID(&block.Columns)], unusedCount = block, unusedCount+len(block.Rows)
+	}
+	distance := max(heldPieceCount*(covered-r.after), minNearPositions)
+	near := rangeReader{directoryState: r.directoryState, log: r.log, after: r.after - min(r.after, distance), through: min(covered+distance, r.open.through)}
+	// A failure only causes a rebuild.
+	_ = near.visitListedRuns(func(listed *run) (bool, error) {
+		if block := byID[listed.blockID]; block != nil {
+			rows, _ := listed.decodeRows(r.rows, len(block.Rows))
+			for _, row := range rows {
+				block.markUsedRow(row.index)
+			}
+			r.rows, unusedCount = rows, unusedCount-len(rows)
+		}
+		return unusedCount > 0, nil
+	})
 }
 
 func (f partitionFilter) isCoveredExactly(blocks []*peerBlock) bool {
