@@ -13,6 +13,9 @@ const (
 	maxInboxBytes    = 128 << 20
 )
 
+// minLargeMessageBytes is the size from which Config.MaxLargeMessageBytes applies.
+const minLargeMessageBytes = 256 << 10
+
 // step is a posted function or, if function is nil, a message.
 type step struct {
 	function func()
@@ -25,6 +28,8 @@ type step struct {
 type inbox struct {
 	wakeup       chan struct{}
 	droppedCount atomic.Uint64
+	// maxLargeBytes is Config.MaxLargeMessageBytes.
+	maxLargeBytes int
 	// hasSteps changes under mutex, and may be read without it.
 	hasSteps atomic.Bool
 
@@ -32,18 +37,23 @@ type inbox struct {
 	steps        []step
 	messageCount int
 	messageBytes int
+	// largeBytes is the part of messageBytes that belongs to large messages.
+	largeBytes int
 }
 
 func (i *inbox) addStep(next step, size int) {
 	i.mutex.Lock()
 	if next.function == nil {
-		if i.messageCount >= maxInboxMessages || i.messageBytes >= maxInboxBytes {
+		isLarge := size >= minLargeMessageBytes && i.maxLargeBytes != 0
+		if i.messageCount >= maxInboxMessages || i.messageBytes >= maxInboxBytes || isLarge && i.largeBytes >= i.maxLargeBytes {
 			i.mutex.Unlock()
 			i.droppedCount.Add(1)
 			return
 		}
 		i.messageCount++
-		i.messageBytes += size
+		if i.messageBytes += size; isLarge {
+			i.largeBytes += size
+		}
 	}
 	if i.steps = append(i.steps, next); len(i.steps) == 1 {
 		i.hasSteps.Store(true)
@@ -62,6 +72,6 @@ func (i *inbox) swapSteps(finished []step) []step {
 	defer i.mutex.Unlock()
 	queued := i.steps
 	i.hasSteps.Store(false)
-	i.steps, i.messageCount, i.messageBytes = finished[:0], 0, 0
+	i.steps, i.messageCount, i.messageBytes, i.largeBytes = finished[:0], 0, 0, 0
 	return queued
 }

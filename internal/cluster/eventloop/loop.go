@@ -28,7 +28,7 @@ const maxIdleWorkerCount = 4
 // ErrStopped reports that the loop no longer runs steps.
 var ErrStopped = errors.New("the event loop has stopped")
 
-// Config connects a loop to its node. All fields are required.
+// Config connects a loop to its node. All fields but the last are required.
 type Config struct {
 	Address protocol.Address
 	Logger  *slog.Logger
@@ -38,6 +38,8 @@ type Config struct {
 	OnProbe func(name string)
 	// OnFailure is called when the machine stops the node.
 	OnFailure func(err error)
+	// MaxLargeMessageBytes, unless it is 0, makes Deliver drop a large message while those that wait have this size. Small ones still arrive.
+	MaxLargeMessageBytes int
 }
 
 // Loop implements machine.Environment.
@@ -84,7 +86,7 @@ func New(config Config) *Loop {
 	wakeup := make(chan struct{}, 1)
 	return &Loop{
 		config:      config,
-		inbox:       &inbox{wakeup: wakeup},
+		inbox:       &inbox{wakeup: wakeup, maxLargeBytes: config.MaxLargeMessageBytes},
 		urgentInbox: &inbox{wakeup: wakeup},
 		origin:      time.Now(),
 		random:      rand.New(rand.NewChaCha8(seed)),
@@ -157,6 +159,8 @@ func (l *Loop) runSteps(steps []step) {
 		} else {
 			l.machine.Step(next.from, next.message)
 		}
+		// The step may hold a large frame, and the backlog may take long.
+		steps[index] = step{}
 		l.now = time.Since(l.origin)
 	}
 	l.runUrgentSteps()

@@ -37,6 +37,22 @@ func TestFullInboxDropsDeliveriesButNotPosts(t *testing.T) {
 	require.EqualValues(t, 1, loop.DroppedCount())
 }
 
+func TestBacklogOfLargeMessagesDropsOnlyLargeOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop, recorder := New(Config{MaxLargeMessageBytes: 8 << 20}), &recordingMachine{}
+		for index := range 4 {
+			loop.Deliver(protocol.Address{}, index, 5<<20)
+		}
+		loop.Deliver(protocol.Address{}, "small", 100)
+		loop.Start(recorder)
+		synctest.Wait()
+		loop.Deliver(protocol.Address{}, "later", 5<<20)
+		synctest.Wait()
+		loop.Stop()
+		require.Equal(t, []protocol.Message{0, 1, "small", "later"}, recorder.messages)
+	})
+}
+
 func TestFlushRunsOnTicksAndWithinBacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		loop, recorder := New(Config{}), &recordingMachine{}

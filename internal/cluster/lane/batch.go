@@ -200,7 +200,12 @@ func (b *batch) AddAppend(request *dcb.AppendRequest, call backend.BatchedCall) 
 }
 
 func (b *batch) addEvents(r *row, events []dcb.Event) {
-	start, nameCount := len(b.events), 0
+	start, nameCount, maxNameCount := len(b.events), 0, 0
+	for index := range events {
+		maxNameCount += 1 + len(events[index].Tags)
+	}
+	// The summaries refer to the column, so each growth within the loop would keep the previous array alive.
+	b.names.column = slices.Grow(b.names.column, maxNameCount)
 	for index := range events {
 		event := &events[index]
 		summary := protocol.EventSummary{Type: b.names.hashType(event.Type)[0], Tags: b.names.hashEventTags(event.Tags), Quantity: event.GetQuantity()}

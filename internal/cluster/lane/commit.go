@@ -29,6 +29,8 @@ type commitBatch struct {
 	attempts           []attempt
 	// oldestAt is at most the arrival of any of its rows.
 	oldestAt, sentAt time.Duration
+	// resentAt is the time of its latest resend, or 0.
+	resentAt time.Duration
 }
 
 // committer owns the lease, and each attempt from its commit request to the verdict.
@@ -52,6 +54,8 @@ type committer struct {
 	// What is unanswered is resent at resendAt, or once the leader's path is not that with pathNumber.
 	sentAt, resendAt time.Duration
 	pathNumber       uint64
+	// answeredAt is the arrival of the latest verdicts, or of the answer to a heartbeat.
+	answeredAt time.Duration
 
 	writer     protocol.RequestWriter
 	stages     StageHistograms
@@ -86,8 +90,12 @@ func (c *committer) flushSession() (hasSubmitted bool) {
 	if isResendDue || len(c.batches) == 0 {
 		c.resendAt = c.now + sessionResendDelay
 		for _, b := range c.batches {
-			c.env.Probe("gateway.commit_batch_resent")
-			c.sendBatch(b)
+			// A leader that answers no heartbeat either is busy or cut off, and the copies would only queue on the way to it.
+			if hasNewPath || len(b.requests.Encoded) <= maxCommitBatchBytes || c.answeredAt > max(b.sentAt, b.resentAt) {
+				c.env.Probe("gateway.commit_batch_resent")
+				b.resentAt = c.now
+				c.sendBatch(b)
+			}
 		}
 	}
 	for next := 0; next < len(c.preparer.ready); {
@@ -236,6 +244,7 @@ func (c *committer) handleVerdicts(from protocol.NodeID, reply *protocol.Verdict
 	if from == c.leader.node {
 		c.leader.recordReply(from)
 	}
+	c.answeredAt = c.now
 	c.locks.observeGeneration(reply.Generation)
 	c.locks.maySendOften = reply.AcceptsFrequentFrames
 	// A call that follows one of these refusals must find the token.

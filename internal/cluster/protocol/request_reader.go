@@ -3,6 +3,7 @@ package protocol
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 )
 
 const (
@@ -331,6 +332,10 @@ func (s *requestShape) readShape(input requestBytes, offset int) int {
 			var index uint64
 			index, offset = input.readUvarint(offset)
 			source := input.limitCount(index)
+			// The earlier results keep each outgrown array alive. Under the growth of append, those would have four times the final size.
+			if len(s.tags) == cap(s.tags) {
+				s.tags = slices.Grow(s.tags, len(s.tags)+1)
+			}
 			s.tags, s.tagIndexes, s.tagCount = append(s.tags, Fingerprint{}), append(s.tagIndexes, source), max(s.tagCount, source+1)
 		}
 		return s.tags[start:]

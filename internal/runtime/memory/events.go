@@ -26,6 +26,9 @@ func EstimateDecodedBytes(contentBytes, tagCount, metadataCount int) int {
 	return byteCount
 }
 
+// EstimateMapBytes returns the memory of entryCount entries of large metadata maps, without their strings.
+func EstimateMapBytes(entryCount int) int64 { return int64(entryCount) * mapEntryBytes }
+
 // EstimateEventBytes is EstimateDecodedBytes for a decoded event.
 func EstimateEventBytes(event *dcb.Event) int {
 	return EstimateDecodedBytes(event.GetSize(), len(event.Tags), len(event.Metadata))

@@ -42,6 +42,8 @@ type pools struct {
 	streams, subscriptions *credit.Pool
 	// The message pools count bytes on the wire; see upload.go.
 	mediumMessages, largeMessages *credit.Pool
+	// metadataMaps has the decoded maps of the messages with many entries, from before they are decoded until they are answered.
+	metadataMaps *credit.Pool
 	// calls has the unanswered unary calls and lock requests.
 	calls *credit.Pool
 	// appends and reads have the work that lanes have accepted. Their windows follow the queue delay.
@@ -60,6 +62,7 @@ func newPools(plan *memory.Plan, laneCount int) pools {
 		subscriptions:  credit.NewFixedPool("subscriptions", plan.Subscriptions),
 		mediumMessages: newMessagePool(plan.MediumMessages),
 		largeMessages:  newMessagePool(plan.LargeMessages),
+		metadataMaps:   newMessagePool(plan.LargeMessages),
 		calls:          credit.NewFixedPool("unanswered requests", plan.Calls),
 		appends:        credit.NewPool("appends", plan.Appends, appendBytes/minWindowDivisor, appendBytes),
 		transfers:      credit.NewFixedPool("imported appends", plan.Transfers),

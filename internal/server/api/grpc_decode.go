@@ -31,10 +31,14 @@ type generatedMessage interface {
 }
 
 // decodeMessage returns a dcb.CodeInvalidArgument error for a malformed message or too many elements.
-func decodeMessage(encoded []byte, message generatedMessage) error {
+// It first passes the number of map entries of a large message to reserveMaps, and returns the error of that.
+func decodeMessage(encoded []byte, message generatedMessage, reserveMaps func(entryCount int) error) error {
 	if len(encoded) > maxUncountedBytes {
-		weight := 0
-		if err := getSchema(message.ProtoReflect().Descriptor()).checkCounts(encoded, &weight); err != nil {
+		var totals messageTotals
+		if err := getSchema(message.ProtoReflect().Descriptor()).checkCounts(encoded, &totals); err != nil {
+			return err
+		}
+		if err := reserveMaps(totals.mapEntryCount); err != nil {
 			return err
 		}
 	}
@@ -55,6 +59,7 @@ type fieldSchema struct {
 	name             string
 	maxCount, weight int
 	isList, isPacked bool
+	isMap            bool
 	fields           schema
 }
 
@@ -68,7 +73,7 @@ func getSchema(descriptor protoreflect.MessageDescriptor) schema {
 	var built schema
 	for index := range descriptor.Fields().Len() {
 		field := descriptor.Fields().Get(index)
-		described := fieldSchema{name: field.JSONName(), maxCount: maxMessageWeight, weight: 1, isList: field.IsList(), isPacked: field.IsPacked()}
+		described := fieldSchema{name: field.JSONName(), maxCount: maxMessageWeight, weight: 1, isList: field.IsList(), isPacked: field.IsPacked(), isMap: field.IsMap()}
 		if maxCount, ok := dcb.GetMaxEntries(described.name); ok && descriptor.ParentFile() == tagstorev1.File_tagstore_v1_event_store_proto {
 			described.maxCount = maxCount
 		}
@@ -82,8 +87,10 @@ func getSchema(descriptor protoreflect.MessageDescriptor) schema {
 	return built
 }
 
-// checkCounts adds the weight of encoded to weight.
-func (s schema) checkCounts(encoded []byte, weight *int) *dcb.Error {
+type messageTotals struct{ weight, mapEntryCount int }
+
+// checkCounts adds the fields of encoded to totals.
+func (s schema) checkCounts(encoded []byte, totals *messageTotals) *dcb.Error {
 	counts := append(make([]int, 0, 16), make([]int, len(s))...)
 	for len(encoded) > 0 {
 		number, content, err := consumeField(&encoded)
@@ -95,20 +102,22 @@ func (s schema) checkCounts(encoded []byte, weight *int) *dcb.Error {
 		}
 		field := &s[number]
 		counts[number]++
-		*weight += field.weight
+		totals.weight += field.weight
 		if field.isPacked {
-			*weight += len(content)
+			totals.weight += len(content)
+		} else if field.isMap {
+			totals.mapEntryCount++
 		}
 		if counts[number] > field.maxCount {
 			return dcb.NewTooManyEntriesError(field.name, field.maxCount)
 		}
-		if *weight > maxMessageWeight {
+		if totals.weight > maxMessageWeight {
 			return dcb.Errorf(dcb.CodeInvalidArgument, "%s: the message has more entries than any valid request", field.name)
 		}
 		if field.fields == nil {
 			continue
 		}
-		if err := field.fields.checkCounts(content, weight); err != nil {
+		if err := field.fields.checkCounts(content, totals); err != nil {
 			err.Message = field.formatPath(counts[number]-1) + "." + err.Message
 			return err
 		}

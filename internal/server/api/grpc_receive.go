@@ -81,7 +81,7 @@ func (r *receiver) receiveMessage(message any) error {
 	// A batch of a restore has more entries than decodeMessage admits, and only an administrator can send one.
 	_, isBatch := message.(*tagstorev1.AppendBatch)
 	if generated, isGenerated := message.(generatedMessage); isGenerated && !isBatch {
-		message = decoderFunc(func(encoded []byte) error { return decodeMessage(encoded, generated) })
+		message = decoderFunc(func(encoded []byte) error { return decodeMessage(encoded, generated, r.message.reserveMaps) })
 	}
 	return tagstorev1.ToGRPCError(tagstorev1.Codec{}.Unmarshal(data, message))
 }

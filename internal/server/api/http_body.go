@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/runtime/credit"
+	"github.com/wildgate/tagstore/internal/server/jsonapi"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -44,6 +46,12 @@ func (b *meteredBody) readAll(size int64) ([]byte, error) {
 	}
 	b.isComplete.Store(true)
 	b.message.finishUpload(len(body))
+	// Counting the colons is much cheaper than counting the entries.
+	if bytes.Count(body, []byte(":")) >= minReservedMapEntries {
+		if err := b.message.reserveMaps(jsonapi.CountMetadataEntries(body)); err != nil {
+			return nil, err
+		}
+	}
 	return body, b.account.Charge(expansionFactor * min(int64(len(body)), smallMessageBytes))
 }
 

@@ -33,6 +33,8 @@ type pipeline struct {
 	account *readbudget.Account
 	// A call holds credit until its result is sent. Without credit the stream is not read, and flow control blocks the client.
 	appendCredit, largeAppendCredit, readCredit, otherCredit *credit.Account
+	// mapCredit has the mapCost of the calls.
+	mapCredit *credit.Account
 	// meanAppendCost converts credit to a number of appends.
 	meanAppendCost atomic.Int64
 
@@ -72,7 +74,7 @@ type pipeline struct {
 type pipelineCall struct {
 	pipeline             *pipeline
 	credit               *credit.Account
-	cost                 int64
+	cost, mapCost        int64
 	startTime            time.Time
 	deadlineMilliseconds uint64
 	traceParent          string
@@ -110,6 +112,7 @@ func (s *Server) newPipeline(ctx context.Context, account *readbudget.Account) *
 		ctx: ctx, unanswered: semaphore.NewWeighted(math.MaxInt64), sendSignal: make(chan struct{}, 1),
 		appendCredit: s.pools.appends.OpenAccount(account.Client), readCredit: s.pools.reads.OpenAccount(account.Client),
 		largeAppendCredit: s.pools.largeAppends.OpenAccount(account.Client), otherCredit: s.pools.calls.OpenAccount(account.Client),
+		mapCredit: s.pools.metadataMaps.OpenAccount(account.Client),
 	}
 	p.meanAppendCost.Store(4 * callCost)
 	p.lockClient = backend.LockClient{Caller: p.caller.describeCaller(), Yield: p.enqueueYieldNotice}
@@ -122,6 +125,7 @@ func (p *pipeline) closeAccounts() {
 	p.largeAppendCredit.Close()
 	p.readCredit.Close()
 	p.otherCredit.Close()
+	p.mapCredit.Close()
 }
 
 func (p *pipeline) bindLane(lane backend.Backend) {

@@ -12,6 +12,7 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/runtime/credit"
+	"github.com/wildgate/tagstore/internal/runtime/memory"
 )
 
 // The field numbers of PipelineRequest.calls, clock_ms and cluster_id, and of PipelineCall.id.
@@ -167,6 +168,21 @@ func (p *pipeline) selectAppendCredit(cost int) (*credit.Account, int) {
 	return p.appendCredit, cost
 }
 
+// reserveMaps is upload.reserveMaps for one call of a stream.
+func (c *pipelineCall) reserveMaps(entryCount int) error {
+	if entryCount < minReservedMapEntries {
+		return nil
+	}
+	p, cost := c.pipeline, memory.EstimateMapBytes(entryCount)
+	// The collected calls may hold the credit.
+	p.submitCalls()
+	err := p.mapCredit.Acquire(p.ctx, cost, 0)
+	if p.now = time.Now(); err == nil {
+		c.mapCost = cost
+	}
+	return err
+}
+
 func (p *pipeline) decodeCall(call *pipelineCall, encoded []byte) (decoded decodedCall, err error) {
 	message, metrics := &p.message, p.server.metrics
 	if decoded.append = decodeSmallAppend(encoded, call); decoded.append != nil {
@@ -174,7 +190,7 @@ func (p *pipeline) decodeCall(call *pipelineCall, encoded []byte) (decoded decod
 		return decoded, nil
 	}
 	defer message.Reset()
-	if err := decodeMessage(encoded, message); err != nil {
+	if err := decodeMessage(encoded, message, call.reserveMaps); err != nil {
 		call.result.Id = findVarint(encoded, callIDFieldNumber)
 		return decoded, err
 	}

@@ -197,6 +197,9 @@ func (p *pipeline) releaseCalls(calls []*pipelineCall) {
 			c.credit.Release(cost)
 			cost = 0
 		}
+		if c.mapCost > 0 {
+			p.mapCredit.Release(c.mapCost)
+		}
 		p.account.ReleasePage(c.page)
 		c.recycleMemory()
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/runtime/credit"
+	"github.com/wildgate/tagstore/internal/runtime/memory"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -24,6 +25,8 @@ const (
 	minUploadBytesPerSecond = 256 << 10
 	// So does a complete message after holdTimeout, which only a client that reads no answers reaches.
 	holdTimeout = 20 * time.Second
+	// The maps of minReservedMapEntries metadata entries take about as much as a medium message. Fewer need no credit of their own.
+	minReservedMapEntries = 16 << 10
 )
 
 // upload has the credit of the message that a call or stream is receiving or processing. One goroutine uses it at a time.
@@ -31,6 +34,7 @@ type upload struct {
 	ctx           context.Context
 	client        *credit.Client
 	medium, large *credit.Pool
+	maps          *credit.Pool
 	// timeout is 0 for a stream, which cannot refuse one of its messages.
 	timeout time.Duration
 
@@ -39,10 +43,12 @@ type upload struct {
 	account       *credit.Account
 	reservedBytes int64
 	stallDeadline time.Time
+	// mapAccount is nil unless reserveMaps has taken credit.
+	mapAccount *credit.Account
 }
 
 func (s *Server) newUpload(ctx context.Context, abort func()) *upload {
-	return &upload{ctx: ctx, client: newClient(ctx, abort), medium: s.pools.mediumMessages, large: s.pools.largeMessages, timeout: uploadTimeout}
+	return &upload{ctx: ctx, client: newClient(ctx, abort), medium: s.pools.mediumMessages, large: s.pools.largeMessages, maps: s.pools.metadataMaps, timeout: uploadTimeout}
 }
 
 // reserveBytes precedes the reading of a message of size bytes. Unless isExact is set, size is a
@@ -91,8 +97,23 @@ func (u *upload) finishUpload(size int) {
 	}
 }
 
+// reserveMaps precedes the decoding of a message with entryCount metadata entries. Each takes over ten times its encoding.
+func (u *upload) reserveMaps(entryCount int) error {
+	if entryCount < minReservedMapEntries {
+		return nil
+	}
+	u.mapAccount = u.maps.OpenAccount(u.client)
+	u.setStallDeadline(time.Time{})
+	defer func() { u.setStallDeadline(time.Now().Add(holdTimeout)) }()
+	return u.mapAccount.Acquire(u.ctx, memory.EstimateMapBytes(entryCount), u.timeout)
+}
+
 // releaseCredit lets the next message use u.
 func (u *upload) releaseCredit() {
+	if u.mapAccount != nil {
+		u.mapAccount.Close()
+		u.mapAccount = nil
+	}
 	if u.pool != nil {
 		u.account.Close()
 		u.pool = nil

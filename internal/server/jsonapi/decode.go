@@ -10,6 +10,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"io"
 	"reflect"
 	"strconv"
 	"strings"
@@ -64,6 +65,27 @@ func refuseNullEntry(decoder *jsontext.Decoder, _ *string) error {
 		return err
 	}
 	return dcb.Errorf(dcb.CodeInvalidArgument, "%.200s is null; expected a string", formatPath(decoder.StackPointer()))
+}
+
+// CountMetadataEntries returns an upper bound of the entries in the metadata of documents, which may be the lines of a batch. It decodes no value.
+func CountMetadataEntries(documents []byte) (entryCount int) {
+	// Most documents have no such name, however it is escaped.
+	if !bytes.Contains(documents, []byte(`"metadata"`)) && !bytes.Contains(documents, []byte(`\u00`)) {
+		return 0
+	}
+	for decoder := jsontext.NewDecoder(bytes.NewBuffer(documents), dataOptions); ; {
+		token, err := decoder.ReadToken()
+		if kind, count := decoder.StackIndex(decoder.StackDepth()); err == nil && kind == '{' && count%2 == 1 && token.String() == "metadata" {
+			var value jsontext.Value
+			value, err = decoder.ReadValue()
+			entryCount += bytes.Count(value, []byte(":"))
+		}
+		if errors.Is(err, io.EOF) {
+			return entryCount
+		} else if err != nil {
+			return bytes.Count(documents, []byte(":"))
+		}
+	}
 }
 
 // Decode parses one JSON document into destination. It accepts a byte order

@@ -33,3 +33,14 @@ func TestDecodingStopsAtTheLimitOfItemAfter(t *testing.T) {
 	_, err := DecodeCheckRequest([]byte(`{"condition":{"itemAfter":[` + strings.Repeat("0,", maxUncountedBytes) + `0]}}`))
 	require.ErrorContains(t, err, "condition.itemAfter has at least 1025 entries")
 }
+
+func TestCountMetadataEntries(t *testing.T) {
+	for documents, expected := range map[string]int{
+		`{"events":[{"type":"metadata","data":{"a":1,"b":2}}]}`:                 0,
+		`{"events":[{"metadata":{"a":"1","b":"2"}},{"metadata":{"c":"3"}}]}`:    3,
+		`{"m\u0065tadata":{"a":"1"}}` + "\n" + `{"metadata":{"a":"1","b":"2"}}`: 3,
+		`{"broken"}` + "\n" + `{"metadata":{"a":"1"}}`:                          2,
+	} {
+		require.Equal(t, expected, CountMetadataEntries([]byte(documents)), documents)
+	}
+}

@@ -148,6 +148,11 @@ func (n *Node) createLoops() {
 }
 
 func (n *Node) newLoop(id protocol.Actor) *eventloop.Loop {
+	// No credit of this node covers the commit batches of other gateways. A loop holds the messages that it runs, and those that wait.
+	maxLargeMessageBytes := 0
+	if id == protocol.ActorSequencer {
+		maxLargeMessageBytes = int(n.memory.OverheadBytes / 2)
+	}
 	return eventloop.New(eventloop.Config{
 		Address: protocol.Address{Node: n.info.ID, Actor: id},
 		Logger:  n.config.Logger.With("loop", getActorName(id)),
@@ -156,6 +161,8 @@ func (n *Node) newLoop(id protocol.Actor) *eventloop.Loop {
 		},
 		OnProbe:   func(name string) { n.probes.WithLabelValues(name).Inc() },
 		OnFailure: func(err error) { n.reportFailure(fmt.Errorf("%s: %w", getActorName(id), err)) },
+
+		MaxLargeMessageBytes: maxLargeMessageBytes,
 	})
 }
 

@@ -84,7 +84,9 @@ func TuneGarbageCollector(memoryBytes int64, shouldPreallocate bool, dataDirecto
 		ballastBytes /= ballastMemoryDivisor
 	}
 	heapBallast = newBallast(ballastBytes)
-	runtimeBytes := memory.NewPlan(memoryBytes, memory.Roles{}).RuntimeBytes
+	// The limit is soft: the runtime maps a large allocation before it collects or releases other pages.
+	plan := memory.NewPlan(memoryBytes, memory.Roles{})
+	runtimeBytes := plan.RuntimeBytes - plan.GarbageBytes/2
 	// A sixteenth of the runtime's memory lies outside the heap.
 	if heapBytes := int(min(runtimeBytes-runtimeBytes/16, maxPreallocatedBytes)); shouldPreallocate && isRestart(dataDirectory) {
 		// Calls may be waiting for this node, and a virtual machine takes seconds for memory that its host has reclaimed.
