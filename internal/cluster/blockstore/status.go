@@ -27,6 +27,8 @@ type Health struct {
 	// LogEnd and DurableLogEnd are addresses in the log.
 	LogEnd, DurableLogEnd uint64
 	DiskFull              bool
+	// RefusesBlocks is set while the memtables are full, and disk operations such as their flushes fail.
+	RefusesBlocks bool
 	// Problems and Warnings do not name the node. Despite Warnings it serves reads.
 	Problems, Warnings []dcb.Problem
 }
@@ -38,6 +40,8 @@ type PartitionHealth struct {
 	// IsAcknowledging is true if the node's acknowledgments count for the partition.
 	IsAcknowledging bool
 	IsDamaged       bool
+	// RefusesLookups is set if the replica cannot look up a key, as every append with one needs.
+	RefusesLookups bool
 }
 
 // Status is a snapshot of a store for operators.
@@ -65,6 +69,7 @@ func (s *Store) GetHealth() Health {
 	// A lack of descriptors often hits all nodes at once, and each still serves what it has open.
 	if problems := s.listDiskErrorProblems(); problems != nil {
 		health.Problems, health.Ready = append(health.Problems, problems...), health.Ready && !durablefs.IsDeviceError(s.disk.latest)
+		health.RefusesBlocks = s.indexer.index.IsBacklogged()
 	}
 	health.HasCompleteLog = health.Ready || s.indexer.lagging != nil && len(s.listProblems(nil))+len(s.listDiskErrorProblems()) == 0
 	health.LogEnd, health.DurableLogEnd = s.log.GetEnd(), s.log.GetDurableEnd()
@@ -82,7 +87,12 @@ func (s *Store) GetHealth() Health {
 		}
 		health.AppliedPosition = min(health.AppliedPosition, g.getApplied())
 		for id := range iteratePartitions(g.partitions) {
-			health.Partitions[id] = PartitionHealth{Durable: s.directory.partitions[id].durable, IsAcknowledging: s.isCurrent(g) && !s.uncompared.Contains(id), IsDamaged: damaged.Contains(id)}
+			var partition protocol.PartitionSet
+			partition.Add(id)
+			health.Partitions[id] = PartitionHealth{
+				Durable: s.directory.partitions[id].durable, IsAcknowledging: s.isCurrent(g) && !s.uncompared.Contains(id), IsDamaged: damaged.Contains(id),
+				RefusesLookups: !s.canAnswer(partition, 0) || !s.indexer.canLookUp(partition, 0),
+			}
 		}
 	}
 	return health

@@ -118,7 +118,10 @@ func (e *evidence) evaluateReplica(report *protocol.HealthReport, clusterMap *pr
 		}
 		id := protocol.PartitionID(index)
 		partition := state.Partitions[id]
-		isWritable := partition.IsAcknowledging && !state.DiskFull && !isStalled
+		isWritable := partition.IsAcknowledging && !state.DiskFull && !state.RefusesBlocks && !isStalled
+		if partition.RefusesLookups {
+			report.Unindexed.Add(id)
+		}
 		if isWritable {
 			report.Writable.Add(id)
 		}

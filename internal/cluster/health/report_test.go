@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/blockstore"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
@@ -28,4 +29,14 @@ func TestWarningsOfEverySourceAreReportedAndLeaveTheNodeReady(t *testing.T) {
 	report := (&evidence{snapshot: snapshot, barrier: &protocol.Barrier{}}).buildReport("a", time.Second)
 	require.ElementsMatch(t, []protocol.HealthProblem{{Description: "node"}, {Description: "sequencer"}, {Description: "replica"}}, report.Problems)
 	require.True(t, report.IsReady)
+}
+
+func TestReportHasTheRefusalsOfBlocksAndLookups(t *testing.T) {
+	snapshot, report := &Snapshot{}, &protocol.HealthReport{Node: "a"}
+	snapshot.Replica.RefusesBlocks = true
+	snapshot.Replica.Partitions = map[protocol.PartitionID]blockstore.PartitionHealth{0: {IsAcknowledging: true}, 1: {IsAcknowledging: true, RefusesLookups: true}}
+	own := protocol.Partition{Replicas: []protocol.NodeID{"a"}}
+	(&evidence{snapshot: snapshot}).evaluateReplica(report, &protocol.ClusterMap{Partitions: []protocol.Partition{own, own}}, time.Second)
+	require.Empty(t, report.Writable)
+	require.Equal(t, protocol.PartitionSet{0b10}, report.Unindexed)
 }

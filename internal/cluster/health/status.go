@@ -132,7 +132,7 @@ func describePartitions(clusterMap *protocol.ClusterMap, reports reportTable) []
 	partitions := make([]dcb.PartitionStatus, len(clusterMap.Partitions))
 	for index, partition := range clusterMap.Partitions {
 		status := dcb.PartitionStatus{Partition: index, Learner: string(partition.Learner), Health: dcb.HealthHealthy}
-		writableCount := 0
+		writableCount, isIndexed := 0, false
 		for _, id := range partition.Replicas {
 			status.Replicas = append(status.Replicas, string(id))
 			report := reports[id]
@@ -140,6 +140,7 @@ func describePartitions(clusterMap *protocol.ClusterMap, reports reportTable) []
 				continue
 			}
 			status.AliveCount++
+			isIndexed = isIndexed || !report.Unindexed.Contains(protocol.PartitionID(index))
 			if report.Writable.Contains(protocol.PartitionID(index)) {
 				writableCount++
 			}
@@ -147,7 +148,7 @@ func describePartitions(clusterMap *protocol.ClusterMap, reports reportTable) []
 				status.CurrentCount++
 			}
 		}
-		if writableCount <= len(partition.Replicas)/2 {
+		if writableCount <= len(partition.Replicas)/2 || !isIndexed {
 			status.Health = dcb.HealthUnavailable
 		} else if status.CurrentCount < len(partition.Replicas) {
 			status.Health = dcb.HealthDegraded

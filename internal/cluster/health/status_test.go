@@ -65,6 +65,13 @@ func TestStatusNamesEachProblem(t *testing.T) {
 		"warning of a peer": {func(_ *protocol.ClusterMap, r reportTable) {
 			r["c"].Problems = []protocol.HealthProblem{{Description: "its disk is full"}}
 		}, dcb.HealthDegraded, "Node c: its disk is full"},
+		"one complete index": {func(_ *protocol.ClusterMap, r reportTable) {
+			r["a"].Unindexed, r["b"].Unindexed = r["a"].Writable, r["b"].Writable
+			r["a"].Problems = []protocol.HealthProblem{{Description: "catching up"}}
+		}, dcb.HealthDegraded, "Node a: catching up"},
+		"no complete index": {func(_ *protocol.ClusterMap, r reportTable) {
+			r["a"].Unindexed, r["b"].Unindexed, r["c"].Unindexed = r["a"].Writable, r["b"].Writable, r["c"].Writable
+		}, dcb.HealthUnavailable, "Partitions [0] have no quorum, or no replica with a complete index"},
 		"no gateway": {func(m *protocol.ClusterMap, _ reportTable) { keepGateways(m, 0) }, dcb.HealthUnavailable, "No node has the gateway role"},
 		"only gateway is down": {func(m *protocol.ClusterMap, r reportTable) {
 			keepGateways(m, 1)

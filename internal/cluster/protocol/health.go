@@ -51,6 +51,8 @@ type HealthReport struct {
 	// Writable holds the partitions for which the node's acknowledgments count.
 	// Current holds those of them that are intact and durable through Head.
 	Writable, Current PartitionSet
+	// Unindexed holds the partitions for which the node refuses the lookups of keys and conditions. It is sent from ClusterVersion7 on.
+	Unindexed PartitionSet
 	// UnreachablePeers did not return a HealthPing.
 	UnreachablePeers []NodeID
 	// Problems do not name the node.
@@ -114,4 +116,7 @@ func (r *HealthReport) Code(c *Codec) {
 	})
 	CodeSlice(c, &r.Deciders, (*DeciderReport).Code)
 	CodeOptional(c, &r.Standby, (*StandbyReport).Code)
+	if c.GetVersion() >= ClusterVersion7 {
+		r.Unindexed.Code(c)
+	}
 }
