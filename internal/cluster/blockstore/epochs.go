@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/format"
 )
 
 const (
@@ -14,6 +15,9 @@ const (
 	lookupTimeout = time.Second
 	// maxReplyDelay bounds the wait of an acknowledgment for the results, and their wait for it.
 	maxReplyDelay = 5 * time.Millisecond
+	// Blocks from minLargeBlockBytes are refused while the tags of the prepared blocks take 1/preparedTagDivisor of Config.MemoryBytes.
+	minLargeBlockBytes = 1 << 20
+	preparedTagDivisor = 4
 )
 
 // waitingEpoch is a request whose reply still lacks a part.
@@ -61,6 +65,8 @@ type epochQueue struct {
 	waiting []*waitingEpoch
 	// awaitedPosition is the highest position for which a request waits.
 	awaitedPosition uint64
+	// largeBlockEnds has the end in the log of each gateway's latest large block.
+	largeBlockEnds map[protocol.NodeID]uint64
 
 	pool        *readPool
 	freeBatches []*lookupBatch
@@ -121,7 +127,7 @@ func (q *epochQueue) storeBlock(epoch *waitingEpoch, isQueueFull bool) protocol.
 	case !slices.ContainsFunc(q.groups, q.keepsUpWithFeed):
 		q.env.Probe("blockstore.block_refused_feed_lag")
 		return protocol.PrepareOverloaded
-	case q.indexer.index.IsBacklogged() || q.prepared.rowCount >= q.config.MaxPreparedRows:
+	case q.indexer.index.IsBacklogged() || q.prepared.rowCount >= q.config.MaxPreparedRows || q.exceedsTagMemory(epoch):
 		q.env.Probe("blockstore.block_refused_overloaded")
 		return protocol.PrepareOverloaded
 	}
@@ -130,10 +136,30 @@ func (q *epochQueue) storeBlock(epoch *waitingEpoch, isQueueFull bool) protocol.
 		q.env.Logger().Error("a lane has sent an unusable block", "lane", epoch.lane, "error", err)
 		return protocol.PrepareNotReady
 	}
+	if len(epoch.request.Block) >= minLargeBlockBytes {
+		if q.largeBlockEnds == nil {
+			q.largeBlockEnds = map[protocol.NodeID]uint64{}
+		}
+		q.largeBlockEnds[epoch.lane.Node] = epoch.logEnd
+	}
 	if epoch.logEnd > q.log.GetDurableEnd() {
 		q.writer.blockCount++
 	}
 	return protocol.PrepareStored
+}
+
+// exceedsTagMemory admits one large block of each gateway in any case, since the rows of the others may be waiting for it.
+func (q *epochQueue) exceedsTagMemory(epoch *waitingEpoch) bool {
+	if len(epoch.request.Block) < minLargeBlockBytes {
+		return false
+	}
+	tagBytes, previousEnd, hasPrevious := int64(0), q.largeBlockEnds[epoch.lane.Node], false
+	for _, lease := range q.prepared.leases {
+		for _, block := range lease.blocks {
+			tagBytes, hasPrevious = tagBytes+int64(format.FingerprintBytes*len(block.Tags)), hasPrevious || block.extent.getEnd() == previousEnd
+		}
+	}
+	return hasPrevious && tagBytes >= q.config.MemoryBytes/preparedTagDivisor
 }
 
 func (q *epochQueue) keepsUpWithFeed(g *group) bool {

@@ -38,8 +38,10 @@ func TestNodeWhoseFlushesFailStopsFetchingMissingBlocks(t *testing.T) {
 	}
 	c.runRounds(100)
 	require.LessOrEqual(t, c.a.store.getApplied(hostedPartitions), head)
+	require.True(t, c.a.store.GetHealth().RefusesBlocks)
 	c.failOperation, c.filterMessage = nil, nil
 	c.requireComplete()
+	require.False(t, c.a.store.GetHealth().RefusesBlocks)
 }
 
 func TestCopyThatAwaitsAFlushDoesNotWaitForTheAgeOfItsSpan(t *testing.T) {

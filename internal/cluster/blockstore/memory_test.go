@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/runtime/memory"
 	"github.com/wildgate/tagstore/internal/storage/format"
 	"github.com/wildgate/tagstore/internal/testing/simulation/disk"
@@ -74,4 +75,30 @@ func TestSpareBlocksFitTheMemory(t *testing.T) {
 	table.dropBlocks(func(*preparedBlock) bool { return true })
 	require.NotEmpty(t, table.spares)
 	require.LessOrEqual(t, len(table.spares)*4096*format.FingerprintBytes, minSpareBytes)
+}
+
+func TestPreparedTagsBoundTheLargeBlocksOfEachGateway(t *testing.T) {
+	c := newFaultCluster(t, 1, 3)
+	c.a.store.config.MemoryBytes = preparedTagDivisor * 3 * minLargeBlockBytes / 2
+	isStored := func(gateway protocol.NodeID, eventCount int) bool {
+		c.sequences[0]++
+		added := &modelAppend{RowHeader: format.RowHeader{Sequence: c.sequences[0], EventCount: eventCount}}
+		for range eventCount {
+			event := modelEvent{eventType: c.drawType(), payload: []byte("data")}
+			for range 64 {
+				event.tags = append(event.tags, format.Fingerprint{Low: c.random.Uint64()})
+			}
+			added.events = append(added.events, event)
+		}
+		block, rowCount := c.buildBlock(&modelEpoch{lease: 1, appends: []*modelAppend{added}}, hostedPartitions), c.a.store.prepared.rowCount
+		c.a.store.Step(protocol.Address{Node: gateway, Actor: protocol.ActorGateway}, &protocol.EpochRequest{ID: c.newID(), Block: block})
+		return c.a.store.prepared.rowCount > rowCount
+	}
+	const largeEventCount = minLargeBlockBytes / format.FingerprintBytes / 64
+	require.True(t, isStored("first", largeEventCount))
+	require.True(t, isStored("first", largeEventCount))
+	require.False(t, isStored("first", largeEventCount))
+	require.True(t, isStored("first", 1))
+	require.True(t, isStored("second", largeEventCount))
+	require.False(t, isStored("second", largeEventCount))
 }

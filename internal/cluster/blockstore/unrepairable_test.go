@@ -104,12 +104,14 @@ func TestSingleNodeWithDamagedColumnsRefusesOnlyWhatNeedsThem(t *testing.T) {
 				require.True(t, c.canLookUp(protocol.EpochRequest{Names: names, Totals: []protocol.TotalLookup{{After: intactAfter, TagCount: 1}}}))
 				require.False(t, c.canLookUp(protocol.EpochRequest{Names: names, Totals: []protocol.TotalLookup{{After: damagedAfter, TagCount: 1}}}))
 				require.False(t, c.canLookUp(protocol.EpochRequest{Keys: names}))
+				require.True(t, c.a.store.GetHealth().Partitions[0].RefusesLookups)
 				require.False(t, c.readEverything())
 				c.appendEpochs(90)
 				require.Greater(t, c.a.store.indexer.index.GetFlushedPosition(0), intactAfter)
 			}
 			putBack()
 			c.requireComplete()
+			require.False(t, c.a.store.GetHealth().Partitions[0].RefusesLookups)
 			c.requireSelfSufficient()
 		})
 	}
