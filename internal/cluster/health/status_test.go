@@ -82,7 +82,7 @@ func TestStatusNamesEachProblem(t *testing.T) {
 			r["d"].Leader = ""
 		}, dcb.HealthUnavailable, "None of the gateways [d] answers"},
 		"read-only source": {func(m *protocol.ClusterMap, _ reportTable) { m.Restore.SuccessorID = "b2" }, dcb.HealthHealthy, "cancel-promotion"},
-		"no own report": {func(_ *protocol.ClusterMap, r reportTable) { delete(r, "a") }, dcb.HealthUnavailable, "unavailable through node a"},
+		"no own report":    {func(_ *protocol.ClusterMap, r reportTable) { delete(r, "a") }, dcb.HealthUnavailable, "unavailable through node a"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			view, reports := buildHealthyCluster()
