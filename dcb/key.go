@@ -42,6 +42,8 @@ type KeyStatus struct {
 	Committed                   bool
 	FirstPosition, LastPosition uint64
 	Receipt                     Receipt
+	// IsErasedCopy is set if a restore, an import or a standby has copied the append with erased events. A resend is not compared with their data.
+	IsErasedCopy bool `json:",omitzero"`
 }
 
 // FenceToken is a moment in the sequencer's history. An append that carries one

@@ -118,7 +118,8 @@ paths:
       description: |
         The answer has the append's receipt: its `result` (or bytes as `resultBase64`), its `commandHash`, and the time locations
         of a Go decider's result. The store does not interpret a receipt, reads do not return it, and a duplicate keeps that of
-        the original. Backups and exports carry it. `erased` says that an erasure has removed it.
+        the original. Backups and exports carry it. `erased` says that an erasure has removed it. `erasedCopy` says that a restore,
+        an import or a standby has copied the append with erased events, so a resend is not compared with their data.
         A check without guards makes the answer "not committed" a final refusal.
       parameters: *callHeaders
       requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/KeyRequest" } } } }
@@ -630,6 +631,7 @@ components:
         resultLocations: { $ref: "#/components/schemas/Value" }
         commandHash: { $ref: "#/components/schemas/Decimal" }
         erased: { type: boolean }
+        erasedCopy: { type: boolean }
     KeyRequest:
       type: object
       additionalProperties: false
@@ -649,6 +651,7 @@ components:
         resultLocations: { $ref: "#/components/schemas/Value" }
         commandHash: { $ref: "#/components/schemas/Decimal" }
         erased: { type: boolean }
+        erasedCopy: { type: boolean }
     ReadRequest:
       type: object
       additionalProperties: false

@@ -41,4 +41,8 @@ A lookup of the first line's key confirmed the guess too. So whoever reads the o
 | Let a tombstone remove the keys and command hashes of the whole file | A tombstone names one position, and every replica, standby and backup run derives the same bytes from it. This needs a new kind of tombstone, and a removal of keys from the index, where they never expire |
 | Replace the keys during the conversion to data format 6 | The converted store would differ from its own backup, which then cannot be continued, and a restore would bring the hashes back. The keys are also all that makes a repeated import of a file of the first four releases add nothing. And a client may have chosen a key of that form |
 
+The nearest of these was built: an export that replaces every such key with the position, and drops its command hash. The export then confirmed no guess, but the import of another store's export
+was no longer refused at its equal events (`TestContentKeysOfTheFifthReleaseAreRecognized`). It left the lookup, backups and disks as they were, so it was dropped.
+No design can do both: a store that recognizes the repeated import of the original file, and imports one with other data, [confirms a guess](bug-retry-confirms-erased-data.md) to whoever may import.
+
 The remedy is therefore the operator's: export, remove those keys and command hashes, and import with `--keep-positions` into a new cluster. For all three stores, that left none of the hashes, and the erased event stayed erased.

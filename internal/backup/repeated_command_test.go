@@ -35,3 +35,22 @@ func TestFoldThatIsErasedWithoutATombstoneProvesNoOtherCommand(t *testing.T) {
 	require.Equal(t, dcb.CodeOutcomeUnknown, dcb.GetCode(err), err)
 	require.Equal(t, original.FirstPosition, repeated.FirstPosition)
 }
+
+func TestRestoredErasedCommitAcknowledgesNoCommand(t *testing.T) {
+	source, path := startStore(t), t.TempDir()
+	_, err := decide.RunCommand(t.Context(), source.Client, newGreetingDecider(), "key", greeting{Text: "hello"})
+	require.NoError(t, err)
+	eraseTag(t, source, "greeting:1")
+	writeTestBackup(t, source, path)
+	restored := startRestoredStore(t, path, RestoreOptions{})
+	handle, err := decide.Register(restored.Client, newGreetingDecider(), decide.Options{})
+	require.NoError(t, err)
+	t.Cleanup(handle.Close)
+	requireUnknown := func(outcome decide.Outcome[string], err error) {
+		require.NotErrorIs(t, err, decide.ErrResultUnavailable)
+		require.Equal(t, dcb.CodeOutcomeUnknown, dcb.GetCode(err), err)
+		require.EqualValues(t, 1, outcome.FirstPosition)
+	}
+	requireUnknown(decide.RunCommand(t.Context(), restored.Client, newGreetingDecider(), "key", greeting{Text: "bye"}))
+	requireUnknown(handle.DecideWithKey(t.Context(), "key", greeting{Text: "bye"}))
+}

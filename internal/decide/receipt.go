@@ -127,6 +127,8 @@ func (c *Command) AnswerReplay(original *dcb.KeyStatus, run *RecordedRun, hasSam
 	hash := original.Receipt.CommandHash
 	confirmsResult := hash == 0 && !original.Receipt.IsErased || hash != 0 && hash&HasResultBit == 0 && (hash^run.Receipt.CommandHash)&^commandHalfMask == 0
 	switch {
+	case hasSameEvents && original.IsErasedCopy:
+		return c.buildUnprovenAnswer(original)
 	case !hasSameEvents && !c.hasReceipt(original):
 		return newStoredAnswer(KeyReused, original)
 	case hasSameEvents && confirmsResult && !hasStoredResult(original.Receipt):

@@ -55,21 +55,21 @@ func (r *ReplayReview) CompleteRead(page *dcb.ReadPage, err error) (answer Answe
 		r.Request = r.Request.ContinueAfter(page)
 		return Answer{}, false
 	case len(r.erasedPositions) > 0:
-		return r.buildUnprovenAnswer(), true
+		return r.command.buildUnprovenAnswer(r.original), true
 	}
 	return newStoredAnswer(KeyReused, r.original), true
 }
 
-func (r *ReplayReview) buildUnprovenAnswer() Answer {
-	first, last := r.original.FirstPosition, r.original.LastPosition
-	failure := dcb.Errorf(dcb.CodeOutcomeUnknown, "idempotency key %q has committed at positions %d to %d, but an erasure has since changed a fold "+
-		"of the command, so the client cannot tell whether that was this command; read those events", r.command.Key, first, last)
+func (c *Command) buildUnprovenAnswer(original *dcb.KeyStatus) Answer {
+	first, last := original.FirstPosition, original.LastPosition
+	failure := dcb.Errorf(dcb.CodeOutcomeUnknown, "idempotency key %q has committed at positions %d to %d, but an erasure has since removed data of that commit "+
+		"or of a fold, so the client cannot tell whether that was this command; read those events", c.Key, first, last)
 	failure.Position, failure.LastPosition, failure.RetryAfter = first, last, unprovenRetryDelay
-	if r.command.IsForwarded {
+	if c.IsForwarded {
 		// The router returns a command with a wrapped error to its origin. A reply would lose the positions.
-		return r.command.BuildFailure(r.original, fmt.Errorf("replaying the command: %w", failure))
+		return c.BuildFailure(original, fmt.Errorf("replaying the command: %w", failure))
 	}
-	return r.command.BuildFailure(r.original, failure)
+	return c.BuildFailure(original, failure)
 }
 
 // IsRequestRefused reports whether err follows from the content of a request, so that another run of the rule may not get it.

@@ -1,9 +1,14 @@
 """Erasures against a node."""
 
+import json
+import os
+import subprocess
 from collections.abc import Sequence
+from pathlib import Path
 from typing import Any
 
 import pytest
+from conftest import LONG_TIMEOUTS, run_node
 
 from tagstore import ERASURE_TYPE, Client, Decider, Decision, Event, Fold, QueryItem, SequencedEvent, TagstoreError
 from tagstore._core.folds import is_tombstone
@@ -111,3 +116,26 @@ def test_erased_key_and_fold_acknowledge_no_other_data(store: Client, tag: str, 
 
 def test_ordinary_event_of_an_earlier_release_is_no_tombstone() -> None:
     assert not is_tombstone({"type": ERASURE_TYPE, "quantity": 0, "ordinary": True})
+
+
+def test_imported_erased_commit_acknowledges_no_command(tmp_path: Path) -> None:
+    lines_path = tmp_path / "lines.jsonl"
+    lines_path.write_text('{"type":"Greeted","tags":["ada"],"erased":true,"idempotencyKey":"key"}\n')
+    decider = Decider(
+        "greeting",
+        lambda _: [names.select("ada")],
+        lambda text, _: Decision("greeted", [Event("Greeted", ["ada"], text)]),
+    )
+    with run_node(tmp_path / "node", [], []) as address, Client([f"http://{address}"], **LONG_TIMEOUTS) as store:
+        endpoint = json.loads((tmp_path / "node/cluster.json").read_text())["nodes"][0]["grpcAddress"]
+        command = [
+            os.environ["TAGSTORE_BINARY"],
+            "import",
+            str(lines_path),
+            "--expected-events=1",
+            f"--endpoints={endpoint}",
+        ]
+        subprocess.run(command, env={}, check=True)
+        with pytest.raises(TagstoreError, match=r"^outcome_unknown") as raised:
+            store.decide(decider, "bye", idempotency_key="key")
+        assert raised.value.position == 1

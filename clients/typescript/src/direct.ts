@@ -389,7 +389,7 @@ class DirectCall {
     if (replay.verdict === "unknown") {
       const message =
         `idempotencyKey "${idempotencyKey}" has committed at positions ${firstPosition} to ${lastPosition}, but an erasure has since ` +
-        "changed a fold of the command, so the client cannot tell whether that was this command; read those events";
+        "removed data of that commit or of a fold, so the client cannot tell whether that was this command; read those events";
       throw new TagstoreError("outcome_unknown", message, { ...details, idempotencyKey });
     }
     // A plain append may have stored no result.

@@ -45,7 +45,8 @@ export async function replayCommand(
   if (decision?.events.length) {
     // The store cannot commit the events under the used key, and answers whether they are the committed ones.
     const fields = `"events":${decision.eventsText},"idempotencyKey":${JSON.stringify(idempotencyKey)}`;
-    if (await sendAppend(transport, call, fields).catch(ignoreRefusal)) return { verdict: "same", decision };
+    if (await sendAppend(transport, call, fields).catch(ignoreRefusal))
+      return commit.erasedCopy ? { verdict: "unknown" } : { verdict: "same", decision };
   }
   return { verdict: (await hasLaterErasure(client, command, commit).catch(ignoreRefusal)) ? "unknown" : "other" };
 }

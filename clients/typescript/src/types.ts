@@ -107,6 +107,8 @@ export type KeyStatus =
       commandHash?: string;
       /** An erasure has removed the result and the command hash. */
       erased?: true;
+      /** A restore, an import or a standby has copied the append with erased events. A resend is not compared with their data. */
+      erasedCopy?: true;
     };
 
 /** Tests `condition` and all `limits` at one position, without events. If they hold, it is a final refusal of the key. */

@@ -74,3 +74,23 @@ test("a restored cluster accepts a position only with a history that it continue
   await assert.rejects(sellWithinQuota(new Client(options)), { message: expected.message });
   assert.ok((await sellWithinQuota(new Client(options), client.clusterId)).commit);
 });
+
+test("a commit that was restored as erased acknowledges no command", async (context) => {
+  const clusters = [new Cluster(), new Cluster()] as const;
+  context.after(() => Promise.all(clusters.map((cluster) => cluster.stop())));
+  await Promise.all(clusters.map((cluster) => cluster.start(1)));
+  const [source, copy] = clusters.map(({ endpoints }) => new Client({ endpoints, token: TOKENS.admin }));
+  const greet = (client: Client, text: string) => {
+    const sales = client.defineTotal({ types: ["Sold"] });
+    const decider = client.defineDecider({
+      name: "greet",
+      query: (_text: string) => [sales.select("show")],
+      decide: (data) => ({ events: [{ type: "Greeted", tags: ["show"], data }], result: "greeted" }),
+    });
+    return client.decide(decider, text, { idempotencyKey: "key" });
+  };
+  await greet(source!, "hello");
+  await source!.erase({ query, confirm: true });
+  clusters[1].restoreFrom(clusters[0]);
+  await assert.rejects(greet(copy!, "bye"), { code: "outcome_unknown", position: 1 });
+});

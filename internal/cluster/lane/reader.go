@@ -131,6 +131,7 @@ func decodeKeyUse(reply *protocol.EventReply) (keyUse, *dcb.Error) {
 		return keyUse{}, dcb.Errorf(dcb.CodeUnavailable, "append at position %d: %v", reply.KeyPosition, err)
 	}
 	status := dcb.KeyStatus{Committed: true, FirstPosition: reply.KeyPosition, LastPosition: reply.KeyPosition + uint64(summary.EventCount) - 1, Receipt: summary.Receipt}
+	status.IsErasedCopy = len(summary.ErasedEvents) > 0
 	return keyUse{status, summary.ContentDigest, summary.ErasedEvents, reply.NextEventBytes == protocol.KeyFollowsAllTombstones}, nil
 }
 

@@ -59,12 +59,16 @@ type KeyStatus struct {
 	FirstPosition uint64 `json:"firstPosition,omitzero"`
 	LastPosition  uint64 `json:"lastPosition,omitzero"`
 	Receipt
-	Erased bool `json:"erased,omitzero"`
+	Erased     bool `json:"erased,omitzero"`
+	ErasedCopy bool `json:"erasedCopy,omitzero"`
 }
 
 // FromKeyStatus converts status to its JSON form.
 func FromKeyStatus(status dcb.KeyStatus) KeyStatus {
-	return KeyStatus{Committed: status.Committed, FirstPosition: status.FirstPosition, LastPosition: status.LastPosition, Receipt: FromReceipt(status.Receipt), Erased: status.Receipt.IsErased}
+	return KeyStatus{
+		Committed: status.Committed, FirstPosition: status.FirstPosition, LastPosition: status.LastPosition,
+		Receipt: FromReceipt(status.Receipt), Erased: status.Receipt.IsErased, ErasedCopy: status.IsErasedCopy,
+	}
 }
 
 // CheckResult is the JSON form of dcb.CheckResult.

@@ -1178,7 +1178,9 @@ type LookupKeyResponse struct {
 	Result        []byte                 `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`
 	CommandHash   uint64                 `protobuf:"fixed64,5,opt,name=command_hash,json=commandHash,proto3" json:"command_hash,omitempty"`
 	// An erasure has removed result and command_hash.
-	Erased        bool `protobuf:"varint,6,opt,name=erased,proto3" json:"erased,omitempty"`
+	Erased bool `protobuf:"varint,6,opt,name=erased,proto3" json:"erased,omitempty"`
+	// A restore, an import or a standby has copied the append with erased events. A resend is not compared with their data.
+	ErasedCopy    bool `protobuf:"varint,7,opt,name=erased_copy,json=erasedCopy,proto3" json:"erased_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1251,6 +1253,13 @@ func (x *LookupKeyResponse) GetCommandHash() uint64 {
 func (x *LookupKeyResponse) GetErased() bool {
 	if x != nil {
 		return x.Erased
+	}
+	return false
+}
+
+func (x *LookupKeyResponse) GetErasedCopy() bool {
+	if x != nil {
+		return x.ErasedCopy
 	}
 	return false
 }
@@ -3279,14 +3288,16 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\rrequired_tags\x18\x03 \x03(\tR\frequiredTags\x12\x17\n" +
 	"\acall_id\x18\x0f \x01(\rR\x06callId\x12\x1d\n" +
 	"\n" +
-	"call_scope\x18\v \x01(\x04R\tcallScope\"\xd0\x01\n" +
+	"call_scope\x18\v \x01(\x04R\tcallScope\"\xf1\x01\n" +
 	"\x11LookupKeyResponse\x12\x1c\n" +
 	"\tcommitted\x18\x01 \x01(\bR\tcommitted\x12%\n" +
 	"\x0efirst_position\x18\x02 \x01(\x04R\rfirstPosition\x12#\n" +
 	"\rlast_position\x18\x03 \x01(\x04R\flastPosition\x12\x16\n" +
 	"\x06result\x18\x04 \x01(\fR\x06result\x12!\n" +
 	"\fcommand_hash\x18\x05 \x01(\x06R\vcommandHash\x12\x16\n" +
-	"\x06erased\x18\x06 \x01(\bR\x06erased\"z\n" +
+	"\x06erased\x18\x06 \x01(\bR\x06erased\x12\x1f\n" +
+	"\verased_copy\x18\a \x01(\bR\n" +
+	"erasedCopy\"z\n" +
 	"\x0eAppendResponse\x12%\n" +
 	"\x0efirst_position\x18\x01 \x01(\x04R\rfirstPosition\x12#\n" +
 	"\rlast_position\x18\x02 \x01(\x04R\flastPosition\x12\x1c\n" +

@@ -16,7 +16,7 @@ func (m *LookupKeyRequest) ToDCB() *dcb.KeyRequest {
 func FromKeyStatus(status dcb.KeyStatus) *LookupKeyResponse {
 	return &LookupKeyResponse{
 		Committed: status.Committed, FirstPosition: status.FirstPosition, LastPosition: status.LastPosition,
-		Result: status.Receipt.Result, CommandHash: status.Receipt.CommandHash, Erased: status.Receipt.IsErased,
+		Result: status.Receipt.Result, CommandHash: status.Receipt.CommandHash, Erased: status.Receipt.IsErased, ErasedCopy: status.IsErasedCopy,
 	}
 }
 
@@ -24,7 +24,7 @@ func FromKeyStatus(status dcb.KeyStatus) *LookupKeyResponse {
 func (m *LookupKeyResponse) ToDCB() dcb.KeyStatus {
 	return dcb.KeyStatus{
 		Committed: m.GetCommitted(), FirstPosition: m.GetFirstPosition(), LastPosition: m.GetLastPosition(),
-		Receipt: dcb.Receipt{Result: m.GetResult(), CommandHash: m.GetCommandHash(), IsErased: m.GetErased()},
+		Receipt: dcb.Receipt{Result: m.GetResult(), CommandHash: m.GetCommandHash(), IsErased: m.GetErased()}, IsErasedCopy: m.GetErasedCopy(),
 	}
 }
 

@@ -67,7 +67,12 @@ def decode_receipt(fields: Fields) -> Receipt | None:
         return None
     result = _decode_payload(fields, "result")
     return Receipt(
-        fields["firstPosition"], fields["lastPosition"], result, fields.get("commandHash"), "erased" in fields
+        fields["firstPosition"],
+        fields["lastPosition"],
+        result,
+        fields.get("commandHash"),
+        "erased" in fields,
+        "erasedCopy" in fields,
     )
 
 

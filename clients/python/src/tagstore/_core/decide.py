@@ -452,7 +452,7 @@ class CommandCall:
         if replay.verdict == "unknown":
             message = (
                 f"idempotency_key {key!r} has committed at positions {first} to {last}, but an erasure has since "
-                "changed a fold of the command, so the client cannot tell whether that was this command; "
+                "removed data of that commit or of a fold, so the client cannot tell whether that was this command; "
                 "read those events"
             )
             raise TagstoreError("outcome_unknown", message, {**details, "idempotencyKey": key})

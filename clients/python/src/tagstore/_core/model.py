@@ -114,6 +114,8 @@ class Receipt:
     command_hash: str | None
     # An erasure has removed `result` and `command_hash`.
     erased: bool = False
+    # A restore, an import or a standby has copied the append with erased events, whose data no resend is compared with.
+    erased_copy: bool = False
 
 
 @dataclass(frozen=True, slots=True)

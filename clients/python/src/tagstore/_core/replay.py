@@ -35,7 +35,7 @@ async def replay_command(
         if decision:
             # The store cannot commit under the used key, and answers whether these are the committed events.
             await call.send_append(decision.body)
-            return Replay("same", decision)
+            return Replay("unknown") if receipt.erased_copy else Replay("same", decision)
     with _suppress_refusal():
         if await _has_later_erasure(session, items, receipt):
             return Replay("unknown")
