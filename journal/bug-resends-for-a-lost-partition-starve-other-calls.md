@@ -22,7 +22,8 @@ and the second failure of [this exemption](bug-lost-quorum-fills-append-window.m
 Such a call is *blocked*. Its resends go behind the other calls, and all blocked calls share 256 resends per tick. Each that gets a definite answer allows 8 more, so a recovery takes a few round trips.
 The admission of a decider omits its blocked calls. They still count against its bound of 131,072 commands.
 
-**Cost.** With many blocked calls each is resent less often. If one of two lost partitions returns, and less than an eighth of the calls need it, some of those can time out although it serves.
+**Cost.** In six alternating runs on a shared machine, `BenchmarkPipelinedAppend` took 2.1 to 2.7 µs before and 1.9 to 2.5 after, and `BenchmarkTotals` 23 to 28 µs in both.
+With many blocked calls each is resent less often. If one of two lost partitions returns, and less than an eighth of the calls need it, some of those can time out although it serves.
 
 **Not changed.** After an outage, an append can commit after ones that are seconds younger. It is then waiting for its own resend delay of at most 0.5 s, and not in a queue:
 the longest latency was 5.8 s for an outage of 5 s and a restart. Resends have never kept an order.

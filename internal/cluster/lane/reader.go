@@ -155,7 +155,7 @@ func (q *keyQuery) startQuery(r *reader) {
 	q.openCall(r)
 	for _, name := range q.required {
 		if q.topology.findSet(name).isDown() {
-			q.continueCall(translate.NewNoQuorumError(q.topology.clusterMap.Hasher.GetPartition(name), "are down"))
+			q.continueCall(translate.NewPartitionDownError(q.topology.clusterMap.Hasher.GetPartition(name), "are down"))
 			return
 		}
 	}
