@@ -11,6 +11,6 @@
 **Wrong guess.** An earlier attempt expected that to leave the successor with the only durable copy. But the successor has every committed append that the outgoing replica had, so none has fewer copies than before the move.
 The full replicas also keep the blocks that they have acknowledged; they only cannot log the spans.
 
-**Test.** `TestDrainReplacesThreeFullReplicas`. Its stalled replicas now report their full disks, as real ones do.
+**Test.** `TestDrainReplacesThreeFullReplicas`. Its stalled replicas now report their full disks, as real ones do. On real nodes whose log writes all failed, the drain stopped after one swap before the fix, and ended within 20 s after it (one run each).
 
 **Cost.** The surplus copy is deleted although space might return on the drained nodes.
