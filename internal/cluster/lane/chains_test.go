@@ -11,6 +11,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
 var counterItem = dcb.QueryItem{Tags: []string{"counter"}}
@@ -184,4 +185,26 @@ func TestDependentsOfARefusedOrUnknownMemberFail(t *testing.T) {
 		codes = append(codes, dcb.GetCode(err))
 	}
 	require.Equal(t, []dcb.Code{dcb.CodeConflict, dcb.CodeDependencyFailed, "", dcb.CodeDependencyFailed, "", dcb.CodeDependencyFailed, ""}, codes)
+}
+
+// The first member has committed, but its verdict is lost with the lease. Its key may equally be that of
+// another call, at a position that the second member's counts do not cover, so that one must not commit.
+func TestDependentOfAMemberThatRepeatsItsOwnCommitFails(t *testing.T) {
+	h := newHarness(t)
+	first := h.submitAppend(newChainMember("first", 1))
+	h.acknowledgePrepares("a", "b")
+	h.answerChecks(initialHead)
+	require.Len(t, h.takeCommitBatch().Requests, 1)
+	second := h.submitAppend(newChainMember("", 2, 1))
+	h.deliverMessage("a", &protocol.LeaseExpired{Lease: firstLease})
+	h.grantLease(firstLease + 1)
+	h.acknowledgePrepares("a", "b")
+	h.answerChecks(initialHead)
+	h.decideBatch(h.takeCommitBatch(), protocol.Verdict{Code: protocol.VerdictDuplicate, Position: 1001}, protocol.Verdict{Code: protocol.VerdictDependencyFailed})
+	h.answerIntactKey(1001)
+	h.decideBatch(h.takeCommitBatch(), protocol.Verdict{Code: protocol.VerdictDependencyFailed})
+
+	require.Equal(t, dcb.AppendResult{FirstPosition: 1001, LastPosition: 1001, Duplicate: true}, first.result)
+	require.Equal(t, dcb.CodeDependencyFailed, dcb.GetCode(second.err))
+	require.ErrorContains(t, second.err, "duplicate")
 }

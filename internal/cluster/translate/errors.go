@@ -95,7 +95,7 @@ func ExplainBeyondHead(request *protocol.CommitRequest, verdict *protocol.Verdic
 
 // NewDependencyFailedError refuses a chain member.
 func NewDependencyFailedError() *dcb.Error {
-	return &dcb.Error{Code: dcb.CodeDependencyFailed, Message: "a chain member that this append depends on did not commit"}
+	return &dcb.Error{Code: dcb.CodeDependencyFailed, Message: "a chain member that this append depends on has failed, is a duplicate, or is not known to have committed"}
 }
 
 // NewConflictError names the committed event at position, which matches the condition's item at itemIndex.
