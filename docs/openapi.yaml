@@ -418,6 +418,8 @@ paths:
       operationId: checkReadiness
       summary: Check that the node has no fault and has caught up
       security: []
+      parameters:
+        - { name: exclude, in: query, description: Ignores an unfinished restore., schema: { type: string, enum: [restore] } }
       responses:
         "200": { description: It is ready., content: { application/json: { schema: { type: object, required: [ready], properties: { ready: { type: boolean } } } } } }
         default: *error
