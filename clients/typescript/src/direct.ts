@@ -231,6 +231,8 @@ class DirectCall {
   }
 
   #findCompetingAppend(): Promise<void> | undefined {
+    // After a failed guard the next check could fail again, whereas an append either commits or is refused.
+    if (this.#reportCount > 0) return;
     for (const { estimate, guard } of this.#totals) {
       const competitor = estimate?.findCompetingAppend(guard);
       if (competitor && this.#waitCount++ < MAX_WAIT_COUNT) return competitor;

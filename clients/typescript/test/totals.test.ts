@@ -358,12 +358,12 @@ test("after a lost answer a call has its stored result, or else an unknown outco
   }
 });
 
-test("a refund does not make every waiting buyer send an append", async (context) => {
+test("a refund that the client knows does not make every buyer send an append", async (context) => {
   const { decider, addQuantity } = defineSale(1);
   const { client, takeOperations } = createRecordingClient();
   await addQuantity(1);
   await client.decide(decider, 1);
-  await addQuantity(-1);
+  await client.decide(decider, -1);
   takeOperations();
   // A wait must not end by its timeout on a slow machine.
   const { setTimeout } = globalThis;

@@ -27,6 +27,7 @@ const (
 	maxResendCount = 3
 	maxResendAge   = 10 * time.Second
 	// A call waits up to maxWaitCount times for the appends of other calls, and no more after a wait has reached waitTimeout.
+	// Nor does it after a failed guard: its next check could fail again, whereas an append either commits or is refused.
 	maxWaitCount = 4
 	waitTimeout  = 250 * time.Millisecond
 	// A failure reports only guarded totals, so a rule that compares them in sequence learns one per run.
@@ -201,7 +202,7 @@ func (c *Call) CompleteRun(run *core.Run, condition *dcb.AppendCondition) Step {
 	if len(run.Events) == 0 {
 		return c.confirmRefusal(condition)
 	}
-	if c.Ready = c.Estimates.claimTotals(c.Totals, c.waitCount < maxWaitCount); c.Ready != nil {
+	if c.Ready = c.Estimates.claimTotals(c.Totals, c.waitCount < maxWaitCount && c.reportCount == 0); c.Ready != nil {
 		c.waitCount, c.Delay = c.waitCount+1, waitTimeout
 		return StepWait
 	}

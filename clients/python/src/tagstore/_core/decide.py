@@ -308,6 +308,9 @@ class CommandCall:
 
     async def _wait_for_competitor(self) -> bool:
         """Waits if the client's appends in flight would make a guard fail, and reports whether it did."""
+        if self._report_count:
+            # After a failed guard the next check could fail again, whereas an append either commits or is refused.
+            return False
         for total in self._totals:
             end = total.estimate.find_competing_append(total.guard) if total.estimate else None
             if end and self._wait_count < _MAX_WAIT_COUNT:
