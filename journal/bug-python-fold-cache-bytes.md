@@ -11,7 +11,10 @@ amount to half its size. In between, it is charged for those events. Objects tha
 
 An estimate by events alone would evict small states with long histories. Counting only objects without references from outside would miss cycles, and all that a rule's shallow copy holds.
 
-**Limits.** A shared object that only `evolve` adds counts once per state. A small event that enlarges a large state greatly counts only from the next traversal on.
+At first an object that `evolve` adds counted once per state. A tester's 40 states with one seat plan were then never cached, and 40 times slower.
+An object of 512 bytes or more now counts, with all that it reaches, only for the first state that is measured with it.
+
+**Limits.** A shared structure of only smaller objects counts once per state. A small event that enlarges a large state greatly counts only from the next traversal on.
 
 **Tests.** `clients/python/tests/test_fold_cache.py`.
 

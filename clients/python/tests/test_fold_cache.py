@@ -56,3 +56,15 @@ def test_constant_of_all_states_evicts_none(monkeypatch: pytest.MonkeyPatch) -> 
     for cached in folds:
         cached.build_rule_state()
     assert caches.open_fold(fold.select("note:0")) is folds[0]
+
+
+def test_object_that_several_states_reach_counts_once(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(decide, "_MAX_CACHED_FOLD_BYTES", LIMIT_BYTES)
+    plans = [[str(seat) for seat in range(2000)] for _ in range(2)]
+    fold = Fold(initial_state=dict, evolve=lambda _, event: {"plan": plans[event.data % 2]}, clone=dict)
+    fields = {"position": 1, "type": "Planned", "tags": [], "timestamp": "2026-01-01T00:00:00Z", "historyId": "1"}
+    caches = decide.DecisionCaches()
+    folds = [caches.open_fold(fold.select(f"show:{index}")) for index in range(100)]
+    for index, cached in enumerate(folds):
+        cached.apply_event({**fields, "data": index})
+    assert all(caches.open_fold(fold.select(f"show:{index}")) is cached for index, cached in enumerate(folds))

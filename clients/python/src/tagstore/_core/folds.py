@@ -13,7 +13,7 @@ from .errors import wrap_rule_error
 from .model import ERASURE_TYPE, QueryItem, SequencedEvent
 from .reads import DEFAULT_PAGE_SIZE, read_whole_appends
 from .session import Session
-from .state_size import collect_objects, measure_state
+from .state_size import Measurement, StateMeter
 
 StateT = TypeVar("StateT")
 
@@ -57,18 +57,16 @@ class Fold(Generic[StateT]):
         self.clone = clone
         self.trusts_decide = trusts_decide
         self._has_logged_refold = False
-        # The objects that two initial states have in common, such as a catalog, by ID. No cached state owns them.
-        self._shared_objects: dict[int, Any] | None = None
+        self._meter: StateMeter | None = None
 
     def select(self, *tags: str) -> "FoldItem":
         """Returns the item of the fold's events that have all of `tags`."""
         return FoldItem(self, build_item(self.types, tags))
 
-    def _measure_state(self, state: Any) -> int:
-        if self._shared_objects is None:
-            first, second = (collect_objects(_create_state(self.initial_state)) for _ in range(2))
-            self._shared_objects = {key: value for key, value in first.items() if key in second}
-        return measure_state(state, self._shared_objects)
+    def _measure_state(self, state: Any) -> Measurement:
+        if self._meter is None:
+            self._meter = StateMeter(_create_state(self.initial_state), _create_state(self.initial_state))
+        return self._meter.measure_state(state)
 
     def _log_slow_refold(self, event_count: int) -> None:
         if event_count >= _SLOW_REFOLD_EVENT_COUNT and not self._has_logged_refold:
@@ -121,6 +119,7 @@ class CachedFold:
         self._event_bytes = 0
         # The state had `_measured_bytes` before the latest events, which may have added `_estimated_bytes`.
         self._measured_bytes = self._estimated_bytes = 0
+        self._measurement: Measurement | None = None
         # Has that state, unless it is empty. No rule can change it.
         self._current: list[Any] = []
 
@@ -168,13 +167,18 @@ class CachedFold:
             self._origin = state
             self._later_events.clear()
             self._event_bytes = self._estimated_bytes = 0
-            self._measured_bytes = sys.getsizeof(state)
+            self._measured_bytes, self._measurement = sys.getsizeof(state), None
         else:
             self._estimated_bytes += _EVENT_OVERHEAD_BYTES + len(str(fields.get("data", fields.get("dataBase64"))))
             # A traversal thus costs each event in proportion to its own size.
             if 2 * self._estimated_bytes > self._measured_bytes:
-                self._measured_bytes, self._estimated_bytes = fold._measure_state(state), 0
+                self._measure_state(state)
         self._report_size()
+
+    def _measure_state(self, state: Any) -> None:
+        self._measurement = None
+        self._measurement = self._fold._measure_state(state)
+        self._measured_bytes, self._estimated_bytes = self._measurement.byte_count or 1, 0
 
     def _report_size(self) -> None:
         byte_count = self._event_bytes + self._measured_bytes + self._estimated_bytes
@@ -191,7 +195,7 @@ class CachedFold:
         """Returns the state for one execution of a rule."""
         fold, state = self._fold, self._get_current_state()
         if not self._measured_bytes and type(state) not in _PRIMITIVE_TYPES:
-            self._measured_bytes = fold._measure_state(state) or 1
+            self._measure_state(state)
             self._report_size()
         if fold.trusts_decide or type(state) in _PRIMITIVE_TYPES:
             return state
