@@ -2,12 +2,15 @@ package proxy
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 // The HTTP clients abort a request at their attempt timeout, which nginx does not count as a failure of the node.
@@ -38,4 +41,41 @@ func TestProxyStopsSendingHTTPRequestsToAPausedNode(t *testing.T) {
 		(<-aborts)()
 	}
 	require.LessOrEqual(t, lostCount, maxLostCount, "requests that have reached the paused node")
+}
+
+// See journal/bug-nginx-keeps-paused-node.md.
+func TestKnownBugProxyPrefersARefusingNode(t *testing.T) {
+	const requestCount = 300
+	isRefused := make(chan bool)
+	startNode := func(handle http.HandlerFunc) string {
+		node := httptest.NewServer(handle)
+		t.Cleanup(node.Close)
+		return node.Listener.Addr().String()
+	}
+	holdRequest := func(http.ResponseWriter, *http.Request) {
+		isRefused <- false
+		<-t.Context().Done()
+	}
+	refuseRequest := func(response http.ResponseWriter, _ *http.Request) {
+		response.WriteHeader(http.StatusServiceUnavailable)
+	}
+	p := startProxy(t, "db1.example.com:7400", startNode(refuseRequest), "db2.example.com:7400", startNode(holdRequest), "db3.example.com:7400", startNode(holdRequest))
+	refusedCount := 0
+	for range requestCount {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+p.httpAddress+"/v1/append", nil)
+		require.NoError(t, err)
+		go func() {
+			if response, err := http.DefaultClient.Do(request); err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusServiceUnavailable {
+				isRefused <- true
+			}
+		}()
+		if <-isRefused {
+			refusedCount++
+		}
+	}
+	var checkError error
+	if refusedCount > requestCount/2 {
+		checkError = fmt.Errorf("%d of %d requests have reached the refusing node", refusedCount, requestCount)
+	}
+	knownbug.Expect(t, "have reached the refusing node", checkError)
 }
