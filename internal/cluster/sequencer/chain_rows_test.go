@@ -82,7 +82,7 @@ func (g *lockedLoad) buildChainMessages(lease protocol.LeaseID, number uint64) (
 // The replies include the notices of the locks. A batch with Restored is decided request by request.
 func TestChainRowsGetTheVerdictsOfTheSerialOrder(t *testing.T) {
 	config, hasher := Config{LeaseTimeout: time.Hour, WindowCapacity: 1 << 15}, protocol.Hasher{PartitionCount: testPartitionCount}
-	actual, expected := startPartitionedCluster(t, 1, hasher, config), startPartitionedCluster(t, 1, hasher, config)
+	actual, expected := startPartitionedCluster(t, protocol.SupportedVersions.Max, 1, hasher, config), startPartitionedCluster(t, protocol.SupportedVersions.Max, 1, hasher, config)
 	lease := actual.grantLease()
 	require.Equal(t, lease, expected.grantLease())
 	load := lockedLoad{mixedLoad: mixedLoad{Rand: rand.New(rand.NewPCG(1, 2)), leader: actual.nodes[0].leader, fencedKeys: make([]protocol.Fingerprint, 1)}}

@@ -29,6 +29,7 @@ var clientAddress = protocol.Address{Node: "client", Actor: protocol.ActorGatewa
 // testCluster runs sequencers in lockstep rounds of simulated time.
 type testCluster struct {
 	t          testing.TB
+	version    protocol.ClusterVersion
 	config     Config
 	random     *rand.Rand
 	now        time.Duration
@@ -64,13 +65,25 @@ func buildNodeInfo(id protocol.NodeID) protocol.NodeInfo {
 
 // startCluster bootstraps a cluster and waits until every voter is ready.
 func startCluster(t *testing.T, voterCount int, config Config) *testCluster {
-	config.WindowCapacity = 1024
-	return startPartitionedCluster(t, voterCount, protocol.Hasher{PartitionCount: testPartitionCount}, config)
+	return startVersionedCluster(t, protocol.SupportedVersions.Max, voterCount, config)
 }
 
-func startPartitionedCluster(t testing.TB, voterCount int, hasher protocol.Hasher, config Config) *testCluster {
+// selectClusterVersion gives about half of the seeds the version of an upgraded cluster. No other choice uses its modulus.
+func selectClusterVersion(seed uint64) protocol.ClusterVersion {
+	if seed%11%2 == 1 {
+		return protocol.SupportedVersions.Min
+	}
+	return protocol.SupportedVersions.Max
+}
+
+func startVersionedCluster(t *testing.T, version protocol.ClusterVersion, voterCount int, config Config) *testCluster {
+	config.WindowCapacity = 1024
+	return startPartitionedCluster(t, version, voterCount, protocol.Hasher{PartitionCount: testPartitionCount}, config)
+}
+
+func startPartitionedCluster(t testing.TB, version protocol.ClusterVersion, voterCount int, hasher protocol.Hasher, config Config) *testCluster {
 	config.Directory, config.DownTimeout = testDirectory, cmp.Or(config.DownTimeout, time.Hour)
-	c := &testCluster{t: t, config: config, random: rand.New(rand.NewPCG(1, 2)), isNodeNamed: map[protocol.NodeID]bool{}}
+	c := &testCluster{t: t, version: version, config: config, random: rand.New(rand.NewPCG(1, 2)), isNodeNamed: map[protocol.NodeID]bool{}}
 	var infos []protocol.NodeInfo
 	for range voterCount {
 		infos = append(infos, buildNodeInfo(c.addNode().id))
@@ -78,6 +91,7 @@ func startPartitionedCluster(t testing.TB, voterCount int, hasher protocol.Hashe
 	var err error
 	c.initialMap, err = placement.NewInitialMap(testClusterID, hasher, infos)
 	require.NoError(t, err)
+	c.initialMap.ClusterVersion = version
 	for _, node := range c.nodes {
 		require.EqualValues(t, testClusterID, callNode[*protocol.BootstrapReply](c, node, &protocol.Bootstrap{Map: c.initialMap, Nonce: node.startNonce}).ClusterID)
 	}
@@ -141,7 +155,7 @@ func (c *testCluster) runRound() {
 }
 
 func (c *testCluster) deliverMessage(from *testNode, envelope machinetest.Envelope[protocol.Message]) {
-	message, err := protocol.DecodeMessage(protocol.AppendMessage(nil, envelope.Message))
+	message, err := protocol.DecodeMessageAt(protocol.AppendMessageAt(nil, c.version, envelope.Message), c.version)
 	require.NoError(c.t, err)
 	switch {
 	case envelope.To == clientAddress:

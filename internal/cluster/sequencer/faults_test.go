@@ -58,7 +58,7 @@ func runFaultSchedules(t *testing.T, injectFault func(*faultRun, *testNode)) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			c := startCluster(t, 3+2*int(seed%2), Config{SnapshotInterval: 8 << (seed % 7), SnapshotChunkBytes: 2048, LeaseTimeout: time.Hour})
+			c := startVersionedCluster(t, selectClusterVersion(seed), 3+2*int(seed%2), Config{SnapshotInterval: 8 << (seed % 7), SnapshotChunkBytes: 2048, LeaseTimeout: time.Hour})
 			run := faultRun{testCluster: c, lease: c.grantLease(), acknowledged: map[uint64]uint64{}, oldDisks: map[*testNode]*vfs.MemFS{}}
 			c.random, c.lossRate, c.delayRate = rand.New(rand.NewPCG(seed, 0)), 0.02, 0.3*float64(seed%3)
 			c.addNode()

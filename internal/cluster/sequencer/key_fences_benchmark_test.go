@@ -22,7 +22,7 @@ func measureLiveHeap() float64 {
 // BenchmarkRefusals measures a leader at 200,000 refusals a second, without sockets and disks. One operation is a log entry of 1,000 fences.
 func BenchmarkRefusals(b *testing.B) {
 	const entryLength, entryInterval = 1000, 5 * time.Millisecond
-	c := startPartitionedCluster(b, 1, benchmarkHasher, Config{LeaseTimeout: time.Hour})
+	c := startPartitionedCluster(b, protocol.SupportedVersions.Max, 1, benchmarkHasher, Config{LeaseTimeout: time.Hour})
 	lease, leader, requests := c.grantLease(), c.nodes[0], make([]protocol.CommitRequest, entryLength)
 	var durations []time.Duration
 	var busyTime time.Duration

@@ -214,7 +214,7 @@ func BenchmarkLeaderLoop(b *testing.B) {
 
 // measureLeaderLoop reports the median of the rounds, which a preempted round does not change.
 func measureLeaderLoop(b *testing.B, buildBatches func(*saleOwner) []protocol.Message, expectedHead *uint64) {
-	c := startPartitionedCluster(b, 1, benchmarkHasher, Config{WindowCapacity: saleWindowLength, LeaseTimeout: time.Hour})
+	c := startPartitionedCluster(b, protocol.SupportedVersions.Max, 1, benchmarkHasher, Config{WindowCapacity: saleWindowLength, LeaseTimeout: time.Hour})
 	owners := make([]saleOwner, saleOwnerCount)
 	for index := range owners {
 		owners[index] = saleOwner{index: uint64(index), lease: c.grantLease()}

@@ -109,7 +109,7 @@ func TestRandomReplacementsOfRunningProcessesLoseNoCommit(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			voterCount := 3 + 2*int(seed%2)
-			c := startCluster(t, voterCount, Config{SnapshotInterval: 8 << (seed % 7), LeaseTimeout: time.Hour})
+			c := startVersionedCluster(t, selectClusterVersion(seed), voterCount, Config{SnapshotInterval: 8 << (seed % 7), LeaseTimeout: time.Hour})
 			run := faultRun{testCluster: c, lease: c.grantLease(), acknowledged: map[uint64]uint64{}}
 			c.random, c.lossRate, c.delayRate = rand.New(rand.NewPCG(seed, 0)), 0.02, 0.3*float64(seed%3)
 			processes := []*testNode{c.nodes[0], c.replaceProcess(c.nodes[0], c.nodes[0].copyDisk())}

@@ -37,6 +37,25 @@ func TestRestartOfANewVoterDoesNotAwaitTheDeadOneThatItReplaces(t *testing.T) {
 	}
 }
 
+// A node of the sixth release applies the promotion without the mark, so all maps must lack it.
+func TestRestartedNewVoterAwaitsTheDeadOneAtClusterVersion6(t *testing.T) {
+	c := startVersionedCluster(t, protocol.FirstClusterVersion, 3, Config{})
+	c.commitEvents(1)
+	leader, followers := c.waitForLeader()
+	dead := followers[0]
+	dead.cutPower()
+	successor := c.replaceVoter(dead)
+	c.waitUntil("there are four voters", func() bool { return leader.state.countVoters() == 4 })
+	c.runFor(10 * roundDuration)
+	require.False(t, slices.ContainsFunc(leader.state.clusterMap.Voters, func(voter protocol.Voter) bool { return voter.IsLatestPromotion }))
+	c.startNode(successor, successor.copyDisk())
+	c.runFor(10 * time.Second)
+	require.Equal(t, []protocol.NodeID{dead.id}, successor.listBlockingVoters())
+
+	c.startNode(dead, dead.fs)
+	c.requireConvergedHead(1)
+}
+
 func TestOnlyTheVoterWhosePromotionMadeTheRosterIsMarked(t *testing.T) {
 	for _, version := range []protocol.ClusterVersion{protocol.FirstClusterVersion, protocol.ClusterVersion7} {
 		clusterMap := &protocol.ClusterMap{ClusterVersion: version, Voters: []protocol.Voter{{MemberID: 1}}}

@@ -17,7 +17,7 @@ func TestRandomRosterChangesAndOldDisksLoseNoCommit(t *testing.T) {
 	for seed := range *seedCount / 4 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			c := startCluster(t, 1+2*int(seed%3), Config{SnapshotInterval: 8 << (seed % 7), LeaseTimeout: time.Hour})
+			c := startVersionedCluster(t, selectClusterVersion(seed), 1+2*int(seed%3), Config{SnapshotInterval: 8 << (seed % 7), LeaseTimeout: time.Hour})
 			run := &rosterRun{faultRun: faultRun{testCluster: c, lease: c.grantLease(), acknowledged: map[uint64]uint64{}, oldDisks: map[*testNode]*vfs.MemFS{}}}
 			for len(c.nodes) < nodeCount {
 				c.addNode()

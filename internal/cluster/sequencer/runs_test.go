@@ -89,7 +89,7 @@ func (g *mixedLoad) buildMessages(lease protocol.LeaseID, number uint64) (*proto
 // A batch with Restored is decided request by request, which the window's tests compare with a model.
 func TestRunsGetTheVerdictsOfTheSerialOrder(t *testing.T) {
 	config, hasher := Config{LeaseTimeout: time.Hour, WindowCapacity: 1 << 15}, protocol.Hasher{PartitionCount: testPartitionCount}
-	actual, expected := startPartitionedCluster(t, 1, hasher, config), startPartitionedCluster(t, 1, hasher, config)
+	actual, expected := startPartitionedCluster(t, protocol.SupportedVersions.Max, 1, hasher, config), startPartitionedCluster(t, protocol.SupportedVersions.Max, 1, hasher, config)
 	lease := actual.grantLease()
 	require.Equal(t, lease, expected.grantLease())
 	load := mixedLoad{Rand: rand.New(rand.NewPCG(1, 2)), leader: actual.nodes[0].leader, fencedKeys: make([]protocol.Fingerprint, 1)}

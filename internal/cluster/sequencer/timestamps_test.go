@@ -125,7 +125,7 @@ func TestOneWrongClockDoesNotAdvanceTheTimestampOfAForcedRecovery(t *testing.T) 
 }
 
 func BenchmarkGetTimestamp(b *testing.B) {
-	leader, _ := startPartitionedCluster(b, 5, protocol.Hasher{PartitionCount: testPartitionCount}, Config{}).waitForLeader()
+	leader, _ := startPartitionedCluster(b, protocol.SupportedVersions.Max, 5, protocol.Hasher{PartitionCount: testPartitionCount}, Config{}).waitForLeader()
 	for b.Loop() {
 		leader.member.getTimestamp()
 	}

@@ -121,7 +121,7 @@ func runVoterChangeSeeds(t *testing.T, scenarios []voterChangeScenario, seeds ..
 }
 
 func startVoterChangeRun(t *testing.T, scenario voterChangeScenario, seed uint64) *voterChangeRun {
-	c := startCluster(t, scenario.voterCount, Config{})
+	c := startVersionedCluster(t, selectClusterVersion(seed), scenario.voterCount, Config{})
 	c.random = rand.New(rand.NewPCG(seed, 5))
 	c.commitEvents(1)
 	r := &voterChangeRun{

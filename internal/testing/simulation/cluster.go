@@ -28,6 +28,7 @@ const (
 type cluster struct {
 	scheduler
 	settings  settings
+	version   protocol.ClusterVersion
 	nodes     []*node
 	nodesByID map[protocol.NodeID]*node
 	// endedProcesses may still hold suspended tasks.
@@ -75,9 +76,18 @@ type node struct {
 	lastRecordFile string
 }
 
+// selectClusterVersion gives two of five seeds the version of an upgraded cluster. No other choice uses that modulus.
+func selectClusterVersion(seed uint64) protocol.ClusterVersion {
+	if seed%5%2 == 1 {
+		return protocol.SupportedVersions.Min
+	}
+	return protocol.SupportedVersions.Max
+}
+
 func newCluster(seed uint64, trace io.Writer) *cluster {
 	c := &cluster{
 		scheduler: scheduler{random: rand.New(rand.NewPCG(seed, 0))},
+		version:   selectClusterVersion(seed),
 		network:   network{links: map[linkID]*link{}, lostKinds: map[inboundKind]int{}},
 		nodesByID: map[protocol.NodeID]*node{},
 		observer:  newObserver(),
@@ -128,7 +138,8 @@ func (c *cluster) addNode(roles protocol.Roles) *node {
 		// This name sorts first, so the next initialization has another first voter.
 		name = fmt.Sprintf("m%d", len(c.nodes))
 	}
-	added := &node{info: protocol.NodeInfo{ID: protocol.NodeID(name), GRPCAddress: name, Machine: name, Roles: roles, Versions: protocol.SupportedVersions}, disk: disk.New(c.random)}
+	versions := protocol.VersionRange{Min: protocol.SupportedVersions.Min, Max: c.version}
+	added := &node{info: protocol.NodeInfo{ID: protocol.NodeID(name), GRPCAddress: name, Machine: name, Roles: roles, Versions: versions}, disk: disk.New(c.random)}
 	c.nodes, c.nodesByID[added.info.ID] = append(c.nodes, added), added
 	c.startProcess(added)
 	c.markRecovering(added)

@@ -33,6 +33,7 @@
 // # What a seed chooses
 //
 //   - Cluster: 1 to 6 nodes with all roles, 8 to 10 with one role each, or rarely 70. It has 1 to 8 partitions.
+//     Two of five seeds, also of the scenarios, run at the lowest supported cluster version, and the others at the highest.
 //   - Limits: the default or a tiny value for each, such as a window of 1 event or a snapshot every 3 entries.
 //   - Workload: appends with conditions, limits and chains, contending appends, resent and reused keys, paged reads and counts,
 //     with every query shape; key lookups and fences; provisional appends, checks and counts at a position; lock holders that

@@ -81,7 +81,7 @@ func (c *cluster) sendMessage(sender *process, sent envelope) {
 
 func (c *cluster) transmitMessage(sent envelope) {
 	n := &c.network
-	n.buffer = protocol.AppendMessage(n.buffer[:0], sent.message)
+	n.buffer = protocol.AppendMessageAt(n.buffer[:0], c.version, sent.message)
 	n.digest = crc32.Update(n.digest^uint32(c.now), crc32.IEEETable, n.buffer)
 	route := n.getLink(sent.from.Node, sent.to.Node)
 	inbound := inboundKind{sent.to.Node, n.buffer[0]}
@@ -92,7 +92,7 @@ func (c *cluster) transmitMessage(sent envelope) {
 		c.traceMessage("drop", sent)
 		return
 	}
-	decoded, err := protocol.DecodeMessage(slices.Clone(n.buffer))
+	decoded, err := protocol.DecodeMessageAt(slices.Clone(n.buffer), c.version)
 	if err != nil {
 		c.reportViolation("%s sent an invalid message: %w", sent.from.Node, err)
 		return

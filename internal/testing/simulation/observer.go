@@ -90,7 +90,7 @@ func (c *cluster) observeMap(clusterMap *protocol.ClusterMap) {
 	if known := o.maps[clusterMap.Version]; known == nil {
 		o.maps[clusterMap.Version] = clusterMap
 		c.writeTrace("%v", describedMap{clusterMap})
-	} else if !bytes.Equal(protocol.Encode(nil, known), protocol.Encode(nil, clusterMap)) {
+	} else if !bytes.Equal(protocol.EncodeAt(nil, protocol.SupportedVersions.Max, known), protocol.EncodeAt(nil, protocol.SupportedVersions.Max, clusterMap)) {
 		c.reportViolation("two maps have the same version: %+v and %+v", known, clusterMap)
 	}
 	if previous := o.latestMap; clusterMap.Version > previous.Version {
