@@ -175,3 +175,14 @@ func TestWindowKeepsTheRateOfCallsWithAQuorum(t *testing.T) {
 		require.InEpsilon(t, 2*callsPerStep/3*int(time.Second/step), count, 0.1, "second %d of %v", second, successCounts)
 	}
 }
+
+func TestStallNoticeSuspendsOnlyTheRateLimitAndExpires(t *testing.T) {
+	w := &appendWindow{size: 2 * initialRateLimit, inFlightCount: 2 * initialRateLimit, stallTicks: maxSilentTicks}
+	require.True(t, w.isFull())
+	w.inFlightCount = initialRateLimit
+	for range maxSilentTicks {
+		require.False(t, w.isFull())
+		w.recordTick()
+	}
+	require.True(t, w.isFull())
+}

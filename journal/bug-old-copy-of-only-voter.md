@@ -83,8 +83,8 @@ The last row first left a remainder: a lost commit with the position, timestamp 
 A peer that abstains is now sent a fetch for the feed's commits of the range, and answers with the hashes of those that it stores. A different hash counts as other records. Equal ones remain an abstention,
 since they cover only a part of the range. What is left [cannot be detected](impossibility-proofs.md#a-reused-attempt-id).
 
-**Test.** `TestReplicaWithReusedPositionsStopsIfItReturnsAfterTheUpgrade`, `TestDisputeOfTwoReplicasAwaitsTheThirdAcrossRestarts` and `TestFeedContradictsTwoReplicasWithTheSameLostCommit` fail without it.
-`TestUpgradeWithoutLostCommitsNeedsNoThirdReplica` has a peer that is current, lagging, empty, damaged or drained. The loss itself was not staged on real processes.
+**Test.** `TestReplicaWithReusedPositionsStopsIfItReturnsAfterTheUpgrade`, `TestMismatchOfTwoReplicasAwaitsTheThirdAcrossRestarts` and `TestFeedContradictsTwoReplicasWithTheSameLostCommit` fail without it.
+`TestUpgradeWithoutLostCommitsNeedsNoDrainedReplica` has a peer that is current, lagging, empty, damaged or drained. The loss itself was not staged on real processes.
 
 **Cost.** One read of each partition's records for the node and for each peer. On real processes, builds with the formats 1 to 5 took appends of up to 40 events, with a restart and a pause, and were killed under load.
 With 58 to 129 MB per node, three nodes were ready 8.6 to 11.3 s after the upgrade, against 3.2 s from format 5, which compares nothing. Four of five nodes were ready after 7.6 and 9.8 s. These are single runs on a busy machine.

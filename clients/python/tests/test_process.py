@@ -52,6 +52,13 @@ for line_count in itertools.count(1):
         sys.settrace(trace_line)
         store.close() if phase == "close" else append_event()
         sys.settrace(None)
+        if handler_action == "close" and remaining_count <= 0:
+            try:
+                store.read()
+            except TagstoreError as error:
+                assert str(error) == "invalid_argument: the client is closed", error
+            else:
+                raise AssertionError(f"the client is open after a close at line {line_count}")
     if remaining_count > 0:
         break
 print(line_count)

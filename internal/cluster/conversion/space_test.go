@@ -114,7 +114,10 @@ func TestNamedSpaceCoversAnIndexThatExceedsTheOldFiles(t *testing.T) {
 	require.NoError(t, n.mountDisk().RemoveAll(oldPath+"/log"))
 	postingCount, err := sumFiles(n.mountDisk(), oldPath, func(path string, _ uint64) uint64 { return countPostings(n.mountDisk(), path) })
 	require.NoError(t, err)
-	require.Greater(t, n.findRequiredSpace(), spareBytes+postingCount*format.FingerprintBytes)
+	oldBytes := uint64(n.disk.MeasureBytes(oldPath))
+	indexBytes := postingCount*indexBytesPerPosting + oldBytes*indexNamePercent/100
+	require.Greater(t, indexBytes, oldBytes)
+	require.InEpsilon(t, postingCount*format.FingerprintBytes+indexBytes-oldBytes, n.findRequiredSpace()-spareBytes, 0.01)
 }
 
 // The first start may be killed between raising the format version and using its part of spareBytes.

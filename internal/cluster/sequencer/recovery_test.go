@@ -253,3 +253,16 @@ func TestDamagedLogOfAFormerVoterIsNoProblem(t *testing.T) {
 	node.Step(clientAddress, &protocol.View{Map: &next})
 	require.Empty(t, node.Status().Problems)
 }
+
+// A removed voter does not campaign, so no other log may ever reach the end of its own.
+func TestReportOfARemovedVoterDoesNotStayTheFloor(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	c.commitEvents(1)
+	leader, followers := c.waitForLeader()
+	restarted, last := followers[0], leader.log.GetLastEntryID()
+	c.startNode(restarted, restarted.copyDisk())
+	last.Term += 100
+	restarted.recovery.reports["removed"] = voterReport{last: last, intact: true}
+	c.requireConvergedHead(1)
+	require.Nil(t, restarted.recovery)
+}

@@ -81,6 +81,20 @@ func TestScopedKeyLookupDoesNotWaitForThoseOfAnotherToken(t *testing.T) {
 	require.Equal(t, http.StatusOK, status, body)
 }
 
+// Only the read of a closed range can end without the other partitions: see lane.TestReadOfOneAppendNeedsOnlyItsHome.
+func TestScopedKeyLookupReadsOnlyThePositionsOfItsAppend(t *testing.T) {
+	requests := make(chan dcb.ReadRequest, 1)
+	server := startScopedLookupServer(t, func(request *dcb.ReadRequest) error {
+		requests <- *request
+		return nil
+	})
+	status, body := lookUpOwnKey(t, server, "light")
+	require.Equal(t, http.StatusOK, status, body)
+	request := <-requests
+	require.Empty(t, request.Query.Items)
+	require.Equal(t, []uint64{1, 3}, []uint64{request.After, request.Before})
+}
+
 func TestReusedKeyIsNotReportedAsOutOfScopeAfterAFailedRead(t *testing.T) {
 	var isReadable atomic.Bool
 	server := startScopedLookupServer(t, func(*dcb.ReadRequest) error {
