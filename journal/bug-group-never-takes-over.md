@@ -13,3 +13,7 @@ The split's append repeats the last position, so that their members never read t
 **Test.** `TestGroupTakesOverFromABusyProjectionWithoutAGroup`.
 
 **Cost.** An instance of an earlier release that reads a pause exits with "invalid data". If the member dies between the pause and the split, it keeps doing so until an instance of this release has committed.
+
+**A pause after a released split.** An independent tester (a model) started one member of each release at once. In 8 of 30 groups the pause followed the released member's split, which the limit
+cannot tell from a checkpoint, and that member never started again. Repeating the split failed in 14 of 30, since members read back through all splits.
+A member now reads again before it pauses (`TestNoPauseFollowsTheSplitOfAnEarlierRelease`). The race remains if a busy instance without a group runs as well, and the released split commits within that round trip.

@@ -85,9 +85,12 @@ func (p *pass) takeOver(ctx context.Context, latest *checkpoint) error {
 	if dcb.GetCode(conflict) != dcb.CodeConflict || latest.Split != nil {
 		return conflict
 	}
-	err := commitPause(ctx, p.store, latest)
-	if err == nil {
-		*latest, err = readProjectionCheckpoint(ctx, p.store, p.Name, p.Group)
+	// The limit of a pause does not notice the split of an earlier release, whose members would then refuse the pause.
+	var err error
+	if *latest, err = readProjectionCheckpoint(ctx, p.store, p.Name, p.Group); err == nil && latest.Split == nil {
+		if err = commitPause(ctx, p.store, latest); err == nil {
+			*latest, err = readProjectionCheckpoint(ctx, p.store, p.Name, p.Group)
+		}
 	}
 	if dcb.GetCode(err) == dcb.CodeLimitExceeded || err == nil && latest.Split != nil {
 		return conflict // Another member has committed its split.

@@ -100,3 +100,26 @@ func TestQueryThatIsRefusedAfterItsSplitStopsNoRunningInstance(t *testing.T) {
 		requireCopies(t, running, 1)
 	}
 }
+
+func TestNoPauseFollowsTheSplitOfAnEarlierRelease(t *testing.T) {
+	var store apitest.Store
+	definition := newCopier(1, acceptEvent)
+	definition.Group = listMembers("show:", 1)[0]
+	tags := []string{"tagstore.projection:" + definition.Name}
+	// Such a split has no quantity, so the limit of the pause passes.
+	member := connectToStore(t, &store, sync.OnceFunc(func() {
+		split := []byte(`{"split":{"tagPrefix":"show:","memberCount":1}}`)
+		_, err := store.Append(&dcb.AppendRequest{Events: []dcb.Event{{Type: projection.CheckpointType, Tags: tags, Data: split}}})
+		assert.NoError(t, err)
+	}))
+	startInstance(t, member, definition)
+	position := appendInputs(t, member, 1)
+	require.Eventually(t, func() bool {
+		actual, err := projection.GetMemberCheckpoint(t.Context(), member, definition.Name, definition.Group)
+		return err == nil && actual >= position
+	}, time.Minute, time.Millisecond)
+	page, err := member.Read(t.Context(), dcb.ReadRequest{Query: dcb.Query{Items: []dcb.QueryItem{{Tags: tags}}}})
+	require.NoError(t, err)
+	require.Equal(t, 1, len(page.Events), "checkpoints under the projection's own tag")
+	requireCopies(t, member, 1)
+}
