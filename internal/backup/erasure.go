@@ -106,11 +106,16 @@ func (d *directory) listUnappliedErasures() (positions []uint64, err error) {
 }
 
 // applyErasures leaves no file with erased bytes. A later run completes an interrupted one. It copies each segment again that has one of
-// positions, an unconfirmed tombstone or its event. It omits those beyond copiedAfter, which this run has read after all listed tombstones.
+// positions, a doubtful erasure, an unconfirmed tombstone or its event.
+// It omits those beyond copiedAfter, which this run has read after all listed tombstones.
 func (s *Store) applyErasures(ctx context.Context, d *directory, copiedAfter uint64, positions []uint64) error {
-	positions = slices.Clone(positions)
+	doubtful, err := d.listDoubtfulErasures(ctx)
+	if err != nil {
+		return err
+	}
+	positions = slices.Concat(positions, doubtful)
 	var tombstoneAppends []uint64
-	err := d.visitTombstones(d.ConfirmedThrough, func(tombstoneAppend *storedAppend, position uint64) {
+	err = d.visitTombstones(d.ConfirmedThrough, func(tombstoneAppend *storedAppend, position uint64) {
 		positions, tombstoneAppends = append(positions, position), append(tombstoneAppends, tombstoneAppend.Position)
 	})
 	slices.Sort(positions)
@@ -119,7 +124,7 @@ func (s *Store) applyErasures(ctx context.Context, d *directory, copiedAfter uin
 			err = s.replaceSegment(ctx, d, index, positions)
 		}
 	}
-	if err == nil && len(tombstoneAppends) > 0 {
+	if err == nil && (len(tombstoneAppends) > 0 || d.hasUnconfirmedRevision()) {
 		d.ErasedThrough, d.ConfirmedThrough = d.getEnd(), d.getEnd()
 		err = d.writeManifest()
 	}

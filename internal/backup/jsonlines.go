@@ -171,6 +171,9 @@ func (p *lineParser) addLine(lineNumber int, text []byte) error {
 	event, err := line.ToDCB()
 	receipt, receiptError := line.ToReceipt()
 	request := dcb.AppendRequest{IdempotencyKey: line.IdempotencyKey, Events: []dcb.Event{event}, Receipt: receipt}
+	if line.Position != 0 {
+		markMalformedTombstone(&request)
+	}
 	if err := errors.Join(err, receiptError, request.ValidateCopy()); err != nil {
 		return err
 	}

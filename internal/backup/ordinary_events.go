@@ -2,6 +2,7 @@ package backup
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 
@@ -26,6 +27,46 @@ func checkOrdinaryEvents(stored *storedAppend, clusterVersion uint32) error {
 	}
 	return fmt.Errorf("an event of the type %s is no tombstone, which needs cluster version %d, but the store has %d: upgrade the store, and run `tagstore raise-version %[2]d`",
 		dcb.ErasureType, ordinaryClusterVersion, clusterVersion)
+}
+
+// hasUnconfirmedRevision reports whether the sixth release may have erased an event of d by itself.
+func (d *directory) hasUnconfirmedRevision() bool {
+	return d.ConfirmedThrough == 0 && slices.ContainsFunc(d.Segments, func(listed segment) bool { return listed.Revision > 0 })
+}
+
+// listDoubtfulErasures returns the positions that the sixth release may have erased for an ordinary event which no longer names them.
+// That event is erased itself, or an interrupted run has copied it with its mark.
+func (d *directory) listDoubtfulErasures(ctx context.Context) (positions []uint64, err error) {
+	if !d.hasUnconfirmedRevision() {
+		return nil, nil
+	}
+	hasOrdinary := false
+	for _, listed := range d.Segments {
+		if listed.Revision == 0 {
+			continue
+		}
+		if err := readSegment(d.getSegmentPath(listed), listed, func(stored *storedAppend) error {
+			for index, event := range stored.Events {
+				if hasOrdinary = hasOrdinary || event.Type == dcb.ErasureType && (event.Erased || event.Ordinary); event.Erased {
+					positions = append(positions, stored.Position+uint64(index))
+				}
+			}
+			return ctx.Err()
+		}); err != nil {
+			return nil, err
+		}
+	}
+	if !hasOrdinary {
+		return nil, nil
+	}
+	return positions, nil
+}
+
+// markMalformedTombstone marks the only event of request as ordinary if no store can have written it as a tombstone, since it names no valid type.
+func markMalformedTombstone(request *dcb.AppendRequest) {
+	if event := &request.Events[0]; event.IsTombstone() && request.ValidateCopy() != nil {
+		event.Ordinary = true
+	}
 }
 
 // restoredErasures prepares the appends of a backup that follow head, in their order.

@@ -85,6 +85,45 @@ func TestNextBackupBringsBackWhatTheSixthReleaseHasErasedByMistake(t *testing.T)
 	require.Equal(t, repaired.Segments, writeTestBackup(t, store, d.path).Segments)
 }
 
+func TestNextBackupBringsBackAMistakenErasureWhoseOrdinaryEventIsErased(t *testing.T) {
+	// The store has erased the ordinary event, or only the backup has, as for one that names itself.
+	for _, isErasedInStore := range []bool{true, false} {
+		earlier := writeEarlierBackup(t)
+		appends := listAppends(t, startRestoredStore(t, earlier.path, RestoreOptions{}))
+		appends[1].Events[0].Tags = []string{"note"}
+		store := startRestoredStore(t, writeBackupOf(t, appends), RestoreOptions{})
+		if isErasedInStore {
+			_, err := store.Client.Erase(t.Context(), dcb.EraseRequest{Query: dcb.Query{Items: []dcb.QueryItem{{Tags: []string{"note"}}}}, Confirm: true})
+			require.NoError(t, err)
+		}
+		appends = listAppends(t, store)
+		for _, stored := range appends {
+			erasePositions(stored, []uint64{1, 2})
+			stored.Events[0].Ordinary = false
+		}
+		d := writeTestBackup(t, store, t.TempDir())
+		writer, err := d.createSegment(segment{Revision: 2})
+		require.NoError(t, errors.Join(err, writer.writeAppends(appends), writer.finishFile()))
+		d.Segments, d.ErasedThrough, d.ConfirmedThrough = []segment{writer.segment}, d.Position, 0
+		require.NoError(t, d.writeManifest())
+
+		repaired := writeTestBackup(t, store, d.path)
+		events := readEvents(t, startRestoredStore(t, d.path, RestoreOptions{}).Client)
+		require.Equal(t, `"Ada"`, string(events[0].Data))
+		require.Equal(t, isErasedInStore, events[1].Erased)
+		require.Equal(t, repaired.Segments, writeTestBackup(t, store, d.path).Segments)
+	}
+}
+
+func TestImportTakesAnExportedEventThatNamesNoTypeForAnOrdinaryOne(t *testing.T) {
+	exported := exportText(t, startRestoredStore(t, writeEarlierBackup(t).path, RestoreOptions{}), 0)
+	text, store := strings.NewReplacer(`,"ordinary":true`, "", `"position":1,"type":"Registered"}`, `"position":1}`).Replace(exported), startStore(t)
+	require.Contains(t, text, `"data":{"position":1}`)
+	_, err := store.ImportLines(t.Context(), strings.NewReader(text), ImportOptions{KeepsPositions: true})
+	require.NoError(t, err)
+	requireNoErasure(t, store)
+}
+
 func TestImportOfAnyReleasesOutputErasesNothing(t *testing.T) {
 	source := startRestoredStore(t, writeEarlierBackup(t).path, RestoreOptions{})
 	removeMark := strings.NewReplacer(`,"ordinary":true`, "").Replace
