@@ -12,6 +12,8 @@ const (
 	checkpointName = "checkpoint"
 	// A start replays checkpointBytesPerCore in about 30 ms.
 	checkpointBytesPerCore = 8 << 20
+	// contentHashVersion is the first cluster version whose checkpoints have recordlog.SegmentSize.ContentHash.
+	contentHashVersion protocol.ClusterVersion = 7
 )
 
 // checkpoint bounds the log that a restart replays. It is derived data: without one, the whole log is replayed.
@@ -54,7 +56,9 @@ func (k *checkpoint) Code(c *protocol.Codec) {
 		c.Varint(&size.FileBytes)
 		c.Varint(&size.NonzeroEnd)
 		c.Varint(&size.LossCount)
-		c.Uvarint(&size.Generation)
+		if c.Uvarint(&size.Generation); c.GetVersion() >= contentHashVersion {
+			c.Uvarint(&size.ContentHash)
+		}
 	})
 	protocol.CodeSlice(c, &k.suspects, codeAddressRange)
 	protocol.CodeSlice(c, &k.missingBases, func(base *uint64, c *protocol.Codec) { c.Uvarint(base) })
@@ -87,6 +91,16 @@ type checkpointer struct {
 // isOutdated reports whether a checkpoint was requested after the durable one was taken.
 func (k *checkpointer) isOutdated() bool { return k.isCheckpointRequested || k.isNextRequested }
 
+// prepareEdit reports whether the durable checkpoint is from this process, and otherwise requests one.
+// An earlier one would take the edit of a reverted segment for a rewrite of the file that it lists.
+func (k *checkpointer) prepareEdit() (isReady bool) {
+	if isReady = k.durable.logEnd >= k.log.GetStartAddress(); !isReady && !k.isOutdated() {
+		k.isCheckpointRequested = true
+		k.env.ScheduleFlush(k.env.Now())
+	}
+	return isReady
+}
+
 // advanceCheckpoint takes none while a span is open, because that may refer to blocks that have left the prepared table.
 func (k *checkpointer) advanceCheckpoint(isSpanClosed bool) {
 	// Refused appends extend the log without any span. The addresses that a start has skipped count only with one.
@@ -106,12 +120,12 @@ func (k *checkpointer) advanceCheckpoint(isSpanClosed bool) {
 		return
 	}
 	var err error
-	next, path := k.next, k.getPath(checkpointName)
+	next, path, version := k.next, k.getPath(checkpointName), k.view.Map.GetClusterVersion()
 	// A loss must be either in the sizes or among the suspects, so both are listed now.
 	next.segments, k.isWriting = k.log.ListSegmentSizes(), true
 	k.addState(next)
 	k.env.RunInBackground(func() {
-		next.encoded = protocol.Encode(nil, next)
+		next.encoded = protocol.EncodeAt(nil, version, next)
 		err = recordlog.WriteCheckpoint(k.config.FS, path, next.encoded)
 	}, func() {
 		if k.next, k.isWriting, k.isNextRequested = nil, false, false; err == nil {

@@ -84,15 +84,30 @@ func (s *erasureState) addTombstones(block *format.Columns, rows []committedRow)
 	s.waiting = s.waiting.addTargets(targets)
 }
 
-// listRevertedSegments returns the segments whose files may precede a purge or a merge: k lists a later generation of each, or none.
-func (k *checkpoint) listRevertedSegments(log *recordlog.Log) (bases []uint64) {
+// listRevertedSegments returns the segments whose files may precede a purge or a merge: they are neither those that k lists, nor rewrites of those.
+func (k *checkpoint) listRevertedSegments(log *recordlog.Log, config *Config) (bases []uint64) {
 	for _, present := range log.ListSegmentSizes() {
 		index, isListed := slices.BinarySearchFunc(k.segments, present.Base, compareSegmentBase)
-		if present.Base < k.logEnd && (!isListed || present.Generation < k.segments[index].Generation) {
+		if present.Base < k.logEnd && (!isListed || !k.isSameOrRewritten(present, k.segments[index], config)) {
 			bases = append(bases, present.Base)
 		}
 	}
 	return bases
+}
+
+// isSameOrRewritten reports whether present is known to be the file that k lists, or to derive from it. The generation of a rewrite
+// starts at the logEnd of the durable checkpoint, and each start skips more than getGenerationRange, so no file from before that start is as close to k.logEnd.
+func (k *checkpoint) isSameOrRewritten(present, listed recordlog.SegmentSize, config *Config) bool {
+	if present.Generation == listed.Generation {
+		return present.Generation == 0 || present.ContentHash == listed.ContentHash || listed.ContentHash == 0 && present.FileBytes == listed.FileBytes
+	}
+	return present.Generation > listed.Generation && max(present.Generation, k.logEnd)-min(present.Generation, k.logEnd) < config.getGenerationRange()
+}
+
+// getGenerationRange is how far checkpoints may advance during a rewrite. After a longer one, a crash may repeat all erasures.
+func (c *Config) getGenerationRange() uint64 {
+	const segmentCount = 8
+	return segmentCount * uint64(c.SegmentBytes)
 }
 
 // repeatPurge takes the start of a segment whose file has been put back, and so may have the rows that a purge has removed.

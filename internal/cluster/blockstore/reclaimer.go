@@ -160,7 +160,7 @@ func (r *reclaimer) advanceReclaiming() {
 	if r.noteGarbage(); r.isRunning || !r.hasRequests() && r.env.Now() < r.sweepDueAt {
 		return
 	}
-	if len(r.edits) > 0 && r.sealSegment(r.edits[0].address) {
+	if len(r.edits) > 0 && r.sealSegment(r.edits[0].address) && r.checkpoints.prepareEdit() {
 		request := r.edits[0]
 		r.edits = r.edits[1:]
 		r.startRewrite(request.address, recordlog.Rewrite{Edit: request.edit}, func(err error) {
@@ -324,6 +324,8 @@ func (r *reclaimer) reportRewriteFailure(err error) {
 }
 
 func (r *reclaimer) startRewrite(address uint64, rewrite recordlog.Rewrite, done func(error)) {
+	// See isSameOrRewritten.
+	rewrite.MinGeneration = r.checkpoints.durable.logEnd
 	job := r.log.StartRewrite(address, rewrite)
 	if job == nil {
 		done(&addressError{address, fmt.Errorf("%w: no segment holds it", recordlog.ErrDamaged)})

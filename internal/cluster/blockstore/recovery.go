@@ -67,19 +67,22 @@ func (s *Store) openFiles() error {
 func (s *Store) openLog(stored *checkpoint) (err error) {
 	// The auditor and the searcher try an unreadable block again, so the start does not wait for it.
 	confirmFailure := func(read func() error) (bool, error) { return s.confirmDeviceFailure(0, read) }
-	isForeign := func(base uint64, previous recordlog.SegmentSize) bool {
-		index, isListed := slices.BinarySearchFunc(stored.segments, base, compareSegmentBase)
-		// The files from before a merge may stand in for its result.
-		if !isListed && 0 < index && index < len(stored.segments) {
-			merged := stored.segments[index-1]
-			isListed = stored.segments[index].Base-merged.Base <= uint64(s.config.SegmentBytes) && merged.Generation > 0 && (previous.Base != merged.Base || previous.Generation < merged.Generation)
-		}
-		return !isListed && base < min(stored.logEnd, stored.searchFrom) && !slices.Contains(stored.missingBases, base)
+	knownBases := slices.Clone(stored.missingBases)
+	for _, size := range stored.segments {
+		knownBases = append(knownBases, size.Base)
+	}
+	slices.Sort(knownBases)
+	isForeign := func(base uint64) bool {
+		index, isKnown := slices.BinarySearch(knownBases, base)
+		// No start lies between two bases this close, so a file between them is of this history: the source of a merge, which may stand in for its result.
+		isEnclosed := 0 < index && index < len(knownBases) && knownBases[index]-knownBases[index-1] <= uint64(s.config.SegmentBytes)
+		return !isKnown && !isEnclosed && base < min(stored.logEnd, stored.searchFrom)
 	}
 	s.log, err = recordlog.Open(recordlog.Config{
 		FS: s.config.FS, Directory: s.getPath("log"), Salt: GetLogSalt(s.view.Map.Hasher, s.env.Address().Node), HasCompressedEntries: true,
 		SegmentBytes: s.config.getSegmentFileBytes(), TailBytes: int(s.config.MemoryBytes / 3), CacheableBytes: s.config.CacheableLogBytes,
-		ExtraSkippedBytes: s.env.Random().Uint64N(maxExtraSkippedBytes), IsForeign: isForeign, ConfirmDeviceFailure: confirmFailure, MaxOpenFiles: s.config.MaxOpenLogFiles,
+		ExtraSkippedBytes: s.config.getGenerationRange() + s.env.Random().Uint64N(maxExtraSkippedBytes),
+		IsForeign:         isForeign, ConfirmDeviceFailure: confirmFailure, MaxOpenFiles: s.config.MaxOpenLogFiles,
 	}, stored.logEnd)
 	if err == nil && len(s.log.ListUnusedFiles()) > 0 {
 		s.env.Logger().Warn("the log does not use some files of its directory", "directory", s.getPath("log"), "files", s.log.ListUnusedFiles())
@@ -122,7 +125,7 @@ func (s *Store) restoreStages(stored *checkpoint) error {
 		s.repairer.addSuspect(addresses)
 	}
 	// A file from before a merge lacks the later segments.
-	for _, base := range stored.listRevertedSegments(s.log) {
+	for _, base := range stored.listRevertedSegments(s.log, &s.config) {
 		s.repairer.addSuspect(s.log.FindSegment(base))
 	}
 	s.suspectRewrittenSegments(stored)

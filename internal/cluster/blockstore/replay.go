@@ -97,7 +97,7 @@ func (r *logReplay) replaySpan(logged *span, found foundSpan, extent logExtent) 
 // replayErasures applies the tombstones of the replayed blocks, or of the whole log if a segment has been reverted.
 func (r *logReplay) replayErasures() error {
 	s := r.store
-	reverted := r.stored.listRevertedSegments(s.log)
+	reverted := r.stored.listRevertedSegments(s.log, &s.config)
 	isReverted := len(reverted) > 0
 	if isReverted {
 		s.reclaimer.purgedEnd = min(s.reclaimer.purgedEnd, reverted[0])

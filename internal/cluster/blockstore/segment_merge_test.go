@@ -77,24 +77,37 @@ func TestSegmentMergeSurvivesPowerLosses(t *testing.T) {
 
 func TestFilesFromBeforeAMergeReplaceItsResultOnASingleNode(t *testing.T) {
 	t.Parallel()
-	c := newUnmergedCluster(t, 1, 1, 4)
-	old := c.readFiles(c.a, "log")
-	c.setClusterVersion(segmentMergeVersion)
-	c.runRounds(1000)
-	require.Less(t, len(c.listSegments(c.a)), len(old))
-	for _, path := range c.listSegments(c.a) {
-		if old[path] == nil {
-			c.replaceFile(c.a, path, nil)
-		}
+	for _, order := range []string{"AllAtOnce", "FirstToLast", "LastToFirst"} {
+		t.Run(order, func(t *testing.T) {
+			t.Parallel()
+			c := newUnmergedCluster(t, 1, 1, 4)
+			old := c.readFiles(c.a, "log")
+			c.setClusterVersion(segmentMergeVersion)
+			c.runRounds(1000)
+			require.Less(t, len(c.listSegments(c.a)), len(old))
+			for _, path := range c.listSegments(c.a) {
+				if old[path] == nil {
+					c.replaceFile(c.a, path, nil)
+				}
+			}
+			present, paths := c.listSegments(c.a), slices.Sorted(maps.Keys(old))
+			if order == "LastToFirst" {
+				slices.Reverse(paths)
+			}
+			for _, path := range paths {
+				if slices.Contains(present, path) {
+					continue
+				}
+				if order != "AllAtOnce" {
+					c.restartAfterPowerLoss(0)
+					c.runUntil("no checkpoint is written", func() bool { return !c.a.store.checkpoints.isOutdated() })
+				}
+				c.replaceFile(c.a, path, old[path])
+			}
+			c.restartAfterPowerLoss(0)
+			c.requireComplete()
+		})
 	}
-	present := c.listSegments(c.a)
-	for _, path := range slices.Sorted(maps.Keys(old)) {
-		if !slices.Contains(present, path) {
-			c.replaceFile(c.a, path, old[path])
-		}
-	}
-	c.restartAfterPowerLoss(0)
-	c.requireComplete()
 }
 
 func TestMergesBoundTheFilesAndTheRewrittenBytes(t *testing.T) {

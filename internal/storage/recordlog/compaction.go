@@ -106,7 +106,7 @@ func (c *Compaction) writeOutput(data []byte, lastAddress uint64) error {
 	if err != nil {
 		return err
 	}
-	c.outputSuffix, c.outputBytes, err = c.segments.writeCompactedFile(c.target.base, lastAddress, parseGeneration(c.sourceSuffix)+1, omissions, content)
+	c.outputSuffix, c.outputBytes, err = c.segments.writeCompactedFile(c.target.base, lastAddress, max(parseGeneration(c.sourceSuffix)+1, c.rewrite.MinGeneration), omissions, content)
 	return err
 }
 

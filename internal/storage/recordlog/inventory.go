@@ -20,8 +20,10 @@ type SegmentSize struct {
 	NonzeroEnd int64
 	// LossCount is 0 unless the segment is suspect. It then rises with each loss.
 	LossCount int64
-	// Generation rises with each compaction or rewrite.
+	// Generation exceeds that of the file's source. Files from different sources may have any order.
 	Generation uint64
+	// ContentHash is that in the name of a compacted file, or 0 if it is unknown.
+	ContentHash uint64
 }
 
 // ListSegmentSizes returns the least size of each durable segment's file, in address order.
@@ -32,7 +34,7 @@ func (s *segmentSet) listSizes(durableEnd uint64) (sizes []SegmentSize) {
 	defer s.mutex.Unlock()
 	for _, listed := range s.list {
 		if listed.base < durableEnd {
-			sizes = append(sizes, SegmentSize{listed.base, listed.fileBytes, listed.nonzeroEnd, listed.getUncheckedLossCount(), parseGeneration(listed.suffix)})
+			sizes = append(sizes, SegmentSize{listed.base, listed.fileBytes, listed.nonzeroEnd, listed.getUncheckedLossCount(), parseGeneration(listed.suffix), parseContentHash(listed.suffix)})
 		}
 	}
 	return sizes
@@ -82,7 +84,7 @@ func (r *Reader) ListIncompleteSegments(durableEnd uint64) (incomplete []Segment
 			listed.LossCount = r.segments.recordMeasurement(listed.Base, fileBytes, isComplete)
 		}
 		if err == nil && !isComplete {
-			incomplete = append(incomplete, SegmentSize{Base: listed.Base, FileBytes: fileBytes, LossCount: listed.LossCount, Generation: listed.Generation})
+			incomplete = append(incomplete, SegmentSize{Base: listed.Base, FileBytes: fileBytes, LossCount: listed.LossCount, Generation: listed.Generation, ContentHash: listed.ContentHash})
 		} else if listed.LossCount > 0 {
 			incomplete = append(incomplete, SegmentSize{Base: listed.Base, LossCount: listed.LossCount})
 		}

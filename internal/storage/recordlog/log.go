@@ -47,8 +47,7 @@ type Config struct {
 	// that was rolled back does not assign the names of its lost segments again.
 	ExtraSkippedBytes uint64
 	// IsForeign, if set, reports the segments that belong to another history of the directory. Their files are neither used nor removed.
-	// previous has the Base and the Generation of the used segment before base, or is zero.
-	IsForeign func(base uint64, previous SegmentSize) bool
+	IsForeign func(base uint64) bool
 	// ConfirmDeviceFailure calls read until it ends without a device error, or until that error counts as permanent,
 	// and returns the last result. Replay skips a permanently unreadable block. If it is nil, Replay fails instead.
 	ConfirmDeviceFailure func(read func() error) (isPermanent bool, err error)
@@ -56,14 +55,7 @@ type Config struct {
 
 // admitsSegment reports whether the log uses a file of the segment base. previous is the used segment before it, or nil.
 func (c *Config) admitsSegment(base uint64, previous *segment) bool {
-	var size SegmentSize
-	if previous != nil {
-		if previous.supersedes(base) {
-			return false
-		}
-		size = SegmentSize{Base: previous.base, Generation: parseGeneration(previous.suffix)}
-	}
-	return c.IsForeign == nil || !c.IsForeign(base, size)
+	return (previous == nil || !previous.supersedes(base)) && (c.IsForeign == nil || !c.IsForeign(base))
 }
 
 // chunk is a part of the tail within one segment. Its bytes never change, so

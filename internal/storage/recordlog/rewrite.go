@@ -22,6 +22,8 @@ type Rewrite struct {
 	// MergeEnd, unless 0, is the end of a later sealed segment, at most Config.SegmentBytes away. If IsComplete holds, one file replaces
 	// all segments up to it, and otherwise nothing changes. A binary without cluster version 7 cannot open that file.
 	MergeEnd uint64
+	// MinGeneration is the least SegmentSize.Generation of the new file.
+	MinGeneration uint64
 }
 
 // AddressRange is the addresses [Start, End).

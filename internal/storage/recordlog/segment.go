@@ -60,6 +60,17 @@ func parseLastAddress(base uint64, suffix string) uint64 {
 	return base
 }
 
+// parseContentHash returns 0 if suffix has none.
+func parseContentHash(suffix string) uint64 {
+	_, fields, _ := strings.Cut(strings.TrimSuffix(suffix, "."+compactSuffix), "-")
+	if digits, _, _ := strings.Cut(fields, "-"); digits != "" {
+		if contentHash, err := strconv.ParseUint(digits, 16, 64); err == nil {
+			return contentHash
+		}
+	}
+	return 0
+}
+
 // parseGeneration orders the files of one segment. The highest is used.
 func parseGeneration(suffix string) uint64 {
 	digits, _, _ := strings.Cut(suffix, "-")

@@ -1,0 +1,123 @@
+package blockstore
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/recordlog"
+)
+
+// finishErasures ends with a checkpoint whose mask is empty.
+func (c *erasureCluster) finishErasures() {
+	c.requireComplete()
+	c.runUntil("an erasure does not end", c.a.store.eraser.isIdle)
+	c.a.store.isCheckpointRequested = true
+	c.runUntil("no checkpoint is written", func() bool { return !c.a.store.checkpoints.isOutdated() && !c.a.store.reclaimer.isRunning })
+}
+
+// readLargestSegment returns the largest file of the first node whose name starts with prefix.
+func (c *erasureCluster) readLargestSegment(prefix string) (path string, content []byte) {
+	files := c.readFiles(c.a, "log")
+	maps.DeleteFunc(files, func(path string, _ []byte) bool { return !strings.HasPrefix(filepath.Base(path), prefix) })
+	path = slices.MaxFunc(slices.Sorted(maps.Keys(files)), func(a, b string) int { return len(files[a]) - len(files[b]) })
+	return path, files[path]
+}
+
+func TestCopyFromBeforeAnEarlierRepairServesNoErasedEvent(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		version protocol.ClusterVersion
+		// getGeneration, if set, renames the copy, since the sixth release has left any order of generations.
+		getGeneration func(current uint64) uint64
+	}{
+		"Unchanged":        {version: 6},
+		"HigherGeneration": {6, func(current uint64) uint64 { return current + 1<<40 }},
+		"EqualGeneration":  {6, func(current uint64) uint64 { return current }},
+		"EqualWithHashes":  {7, func(current uint64) uint64 { return current }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := addErasures(newFaultCluster(t, 1, 1))
+			c.setClusterVersion(test.version)
+			c.appendEpochs(20)
+			// No merge crosses a start.
+			c.restartAfterPowerLoss(0)
+			olderPath, older := c.readLargestSegment("")
+			base, _, _ := strings.Cut(filepath.Base(olderPath), ".")
+			putBack := func(path string, content []byte) {
+				current, _ := c.readLargestSegment(base)
+				c.replaceFile(c.a, current, nil)
+				c.replaceFile(c.a, path, content)
+				c.restartAfterPowerLoss(0)
+				c.finishErasures()
+			}
+			for range 6 {
+				c.appendTombstones(1)
+				c.finishErasures()
+			}
+			newerPath, newer := c.readLargestSegment(base)
+			putBack(olderPath, older)
+			c.appendTombstones(3)
+			c.finishErasures()
+			if test.getGeneration != nil {
+				address, err := strconv.ParseUint(base, 16, 64)
+				require.NoError(t, err)
+				sizes := c.a.store.log.ListSegmentSizes()
+				index, _ := slices.BinarySearchFunc(sizes, address, compareSegmentBase)
+				_, hashAndSuffix, _ := strings.Cut(filepath.Base(newerPath), "-")
+				newerPath = filepath.Join(filepath.Dir(newerPath), fmt.Sprintf("%s.%d-%s", base, test.getGeneration(sizes[index].Generation), hashAndSuffix))
+			}
+			putBack(newerPath, newer)
+			require.Equal(t, c.listLiveSecrets(), c.findSecrets(c.a))
+		})
+	}
+}
+
+func TestCheckpointTrustsOnlyItsFileAndLaterRewrites(t *testing.T) {
+	type file = recordlog.SegmentSize
+	const logEnd = 1 << 40
+	stored, config := &checkpoint{logEnd: logEnd}, &Config{SegmentBytes: 1 << 20}
+	for name, test := range map[string]struct {
+		listed, present file
+		isTrusted       bool
+	}{
+		"GrownOriginal":              {file{FileBytes: 1}, file{FileBytes: 2}, true},
+		"SameFileWithoutHash":        {file{Generation: 4, FileBytes: 1}, file{Generation: 4, FileBytes: 1, ContentHash: 9}, true},
+		"OtherHash":                  {file{Generation: 4, FileBytes: 1, ContentHash: 8}, file{Generation: 4, FileBytes: 1, ContentHash: 9}, false},
+		"CountOfTheSixthRelease":     {file{Generation: 4}, file{Generation: 8}, false},
+		"RewriteAfterCheckpoint":     {file{Generation: 4}, file{Generation: logEnd + 1}, true},
+		"RewriteDuringCheckpoint":    {file{Generation: 4}, file{Generation: logEnd - 1<<20}, true},
+		"RewriteOfEarlierProcess":    {file{}, file{Generation: logEnd - config.getGenerationRange()}, false},
+		"EarlierRewriteOfTheProcess": {file{Generation: logEnd}, file{Generation: logEnd - 1}, false},
+	} {
+		require.Equal(t, test.isTrusted, stored.isSameOrRewritten(test.present, test.listed, config), name)
+	}
+}
+
+// The checkpoint from before the start must not take the edited file for a rewrite of the one that it lists.
+func TestRevertedSegmentIsNotEditedBeforeACheckpointListsIt(t *testing.T) {
+	t.Parallel()
+	c := addErasures(newFaultCluster(t, 1, 1))
+	c.appendEpochs(20)
+	c.restartAfterPowerLoss(0)
+	path, content := c.readLargestSegment("")
+	c.appendTombstones(3)
+	c.finishErasures()
+	current, _ := c.readLargestSegment(strings.TrimSuffix(filepath.Base(path), "frames"))
+	c.replaceFile(c.a, current, nil)
+	c.replaceFile(c.a, path, content)
+	c.restartAfterPowerLoss(0)
+	c.a.store.checkpoints.retryAt = math.MaxInt64
+	c.runUntil("no edit waits", func() bool { return len(c.a.store.reclaimer.edits) > 0 })
+	c.runRounds(100)
+	require.Contains(t, c.listSegments(c.a), path)
+}
