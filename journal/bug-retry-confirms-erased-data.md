@@ -27,6 +27,8 @@ The proof needs no digest or format. It needs a retry that has nothing but the r
 
 Both turn the leak into a wrong answer to an ordinary caller, and neither removes the digests from the blocks and the index. A limit on guesses would only slow them. So a running store keeps (a) and (b).
 
+The proof does not exclude a third design, which was not built: `outcome_unknown` with the positions for every resend under an erased key. It drops (a) without a wrong answer, also on a copy, but clients resend after that code.
+
 ## A copy has (a) and (c)
 
 A backup has no digest, so two stores that differ only in erased data have equal backups. A restored cluster thus acknowledges other data in an erased event, or else refuses the true retry. That is also so after an import, and on a standby that copied the append after its erasure.

@@ -223,8 +223,10 @@ def test_upload_outlasts_the_attempt_timeout_only_while_its_endpoint_answers(is_
     async def run_scenario() -> None:
         probes = asyncio.Semaphore(0)
         is_resumed = asyncio.Event()
+        methods: list[str] = []
 
         async def handle_request(request: web.BaseRequest) -> web.Response:
+            methods.append(request.method)
             if is_paused:
                 await is_resumed.wait()
             elif request.method == "GET":
@@ -245,6 +247,7 @@ def test_upload_outlasts_the_attempt_timeout_only_while_its_endpoint_answers(is_
                 with pytest.raises(TagstoreError, match="no response within"):
                     await client.append(events)
                 is_resumed.set()
+                assert methods.count("GET") <= 1, "an unanswered probe must end the upload"
             else:
                 assert (await client.append(events)).last_position == 1
 

@@ -114,8 +114,9 @@ test("an upload outlasts the attempt timeout only while its endpoint answers", a
     const server = createServer((request, response) => {
       if (request.method === "POST")
         finishUpload = () => request.resume().on("end", () => response.end('{"firstPosition":1,"lastPosition":1}'));
+      else if (isPaused) probeCount++;
       // The second probe follows the attempt timeout.
-      else if (!isPaused && (response.end(), ++probeCount === 2)) finishUpload!();
+      else if ((response.end(), ++probeCount === 2)) finishUpload!();
     });
     await once(server.listen(0, "127.0.0.1"), "listening");
     context.after(() => server.close().closeAllConnections());
@@ -124,5 +125,6 @@ test("an upload outlasts the attempt timeout only while its endpoint answers", a
     const append = client.append({ events: [{ type: "Uploaded", data: "x".repeat(1_000_000) }] });
     if (isPaused) await assert.rejects(append, { code: "outcome_unknown", message: /no response within 100 ms/ });
     else assert.equal((await append).lastPosition, 1);
+    assert.ok(!isPaused || probeCount <= 1, "an unanswered probe must end the upload");
   }
 });

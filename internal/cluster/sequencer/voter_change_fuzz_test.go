@@ -16,7 +16,7 @@ import (
 
 var voterChangeSeedCount = flag.Uint64("sequencer.voter-change-seeds", 25, "number of random fault schedules during a change of the voters")
 
-// voterChangeRegressionSeeds end without a leader if a removed voter's report stays the floor.
+// voterChangeRegressionSeeds have failed on earlier code. TestReportOfARemovedVoterDoesNotStayTheFloor has their cause.
 var voterChangeRegressionSeeds = []uint64{1016687, 2016927, 3000672}
 
 type voterChangeScenario struct {
