@@ -115,7 +115,7 @@
 //     and a less loaded one comes first.
 //   - What is sent: blocks as they are, if they cover exactly those partitions and no purge is pending, except those that the
 //     last 8 pieces have had. Otherwise, and if refused rows are over a quarter of them, the peer builds new ones from the
-//     requested rows. Both ends verify every chunk.
+//     requested rows. Of several sets, only one sends the events of an append. Both ends verify every chunk.
 //   - What is stored: the replies of several sets are merged, so an append is logged once for the group. A partition that
 //     arrives later stores it again.
 //   - How much at a time: from 2 to 16 pieces, by memory, of 256 KiB per core, at most 2 MiB each. Replies that queue for 50 ms

@@ -52,6 +52,10 @@ func (s *setRequest) recordFailure() {
 	s.current, s.failureCount = nil, s.failureCount+1
 }
 
+func (s *setRequest) isFailing(minCount int) bool {
+	return s.reply == nil && (int(s.failureCount) >= minCount || len(s.peers) == 0)
+}
+
 // rangeFetch obtains a range from one peer of each replica set, one piece after another. after advances with each.
 type rangeFetch struct {
 	positionRange
@@ -87,7 +91,7 @@ func (f *rangeFetch) isPaced() bool { return f.isCopy || f.followsCopy }
 // findFailingPartitions returns those whose request has failed at least minCount times.
 func (f *rangeFetch) findFailingPartitions(minCount int) (partitions protocol.PartitionSet) {
 	for _, set := range f.requests {
-		if set.reply == nil && (int(set.failureCount) >= minCount || len(set.peers) == 0) {
+		if set.isFailing(minCount) {
 			partitions = uniteSets(partitions, set.request.Partitions)
 		}
 	}
@@ -244,6 +248,9 @@ func (c *transferClient) planRequests(f *rangeFetch, after, through uint64) (req
 		set.request = protocol.SpanRequest{
 			ID: c.newRequestID(), After: after, Through: through, Limit: f.through, Partitions: set.request.Partitions,
 			MaxBytes: uint32(maxBytes), IsCopy: f.isCopy, MinApplied: f.minApplied, PurgeVersion: purgeVersion,
+		}
+		if len(requests) > 1 {
+			set.request.Fetched = f.partitions
 		}
 	}
 	if len(requests) == 1 {

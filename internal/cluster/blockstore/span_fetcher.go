@@ -11,6 +11,8 @@ const (
 	// A group is split once it has not advanced for splitDelay, and a request has failed splitFailureCount times.
 	splitDelay        = 250 * time.Millisecond
 	splitFailureCount = 2
+	// slowLinkRoundTrips is how long a copy awaits the reply of one set after that of another.
+	slowLinkRoundTrips = 8
 )
 
 // replacement fetches an applied range again.
@@ -174,7 +176,7 @@ func (f *spanFetcher) separateFailingPartitions(g *group) bool {
 		return false
 	}
 	failing := g.fetch.findFailingPartitions(splitFailureCount)
-	if failing == nil {
+	if failing == nil || f.mayAwaitSlowLink(g.fetch) {
 		return false
 	}
 	// The partitions that do not store the missing append need no peer for it.
@@ -190,6 +192,23 @@ func (f *spanFetcher) separateFailingPartitions(g *group) bool {
 	}
 	// A peer may have some of the partitions further than others.
 	return len(g.fetch.requests) > 1 && f.applier.table.splitGroup(g, g.fetch.requests[0].request.Partitions)
+}
+
+// mayAwaitSlowLink reports whether each failing request of a copy awaits the reply of a running peer. Its timeouts
+// then prove nothing, and after a split each part would copy and log the appends that they share.
+func (f *spanFetcher) mayAwaitSlowLink(fetch *rangeFetch) bool {
+	isAwaited := func(peer peerAttempt) bool {
+		node := f.view.Map.FindNode(peer.id)
+		return peer.isAwaited && node != nil && !node.Down
+	}
+	// The reply of another set shows how slow the link is.
+	timeout := noProgressTimeout
+	if slices.ContainsFunc(fetch.requests, func(set *setRequest) bool { return set.reply != nil }) {
+		timeout = min(timeout, slowLinkRoundTrips*f.roundTrip)
+	}
+	return fetch.isCopy && f.env.Now() < fetch.plannedAt+timeout && !slices.ContainsFunc(fetch.requests, func(set *setRequest) bool {
+		return set.isFailing(splitFailureCount) && !slices.ContainsFunc(set.peers, isAwaited)
+	})
 }
 
 // replaceRange fetches the applied positions (after, through] of partitions again, for as long as it takes. Both must end an append.

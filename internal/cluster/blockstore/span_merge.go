@@ -42,6 +42,26 @@ func (f partitionFilter) selectsRow(block *format.Columns, row *format.Row) bool
 	return f.selectsKey(row) || f.selectsEvents(block, row)
 }
 
+// ownsEvents reports whether f has the one partition of fetched that supplies the events of row. That is its home if possible, and otherwise
+// that of its least tag. Every replica of a row has its home and all its tags, so all peers agree. Each set supplies a tombstone.
+func (f partitionFilter) ownsEvents(block *format.Columns, row *format.Row, fetched protocol.PartitionSet) bool {
+	events := block.GetEvents(row)
+	if len(events) == 0 || block.Types[events[0].TypeIndex].IsErasureType() {
+		return true
+	}
+	if home := protocol.PartitionID(row.Home); fetched.Contains(home) {
+		return f.partitions.Contains(home)
+	}
+	var least *format.Fingerprint
+	all, tags := partitionFilter{f.hasher, fetched}, block.Tags[events[0].FirstTag:events[len(events)-1].TagEnd]
+	for index := range tags {
+		if tag := &tags[index]; all.selectsName(*tag) && (least == nil || cmp.Or(cmp.Compare(tag.High, least.High), cmp.Compare(tag.Low, least.Low)) < 0) {
+			least = tag
+		}
+	}
+	return least == nil || f.selectsName(*least)
+}
+
 // peerBlock is a block of a reply.
 type peerBlock struct {
 	preparedBlock
@@ -76,11 +96,22 @@ type peerRow struct {
 	protocol.Commit
 	block *peerBlock
 	row   *format.Row
+	// omitsEvents is set if another reply supplies them.
+	omitsEvents bool
+}
+
+func (f partitionFilter) selectsEventsOfPart(part peerRow) bool {
+	return !part.omitsEvents && f.selectsEvents(&part.block.Columns, part.row)
 }
 
 // mergeReplies returns one reply whose blocks cover exactly the selected partitions, and have the row of each commit. It verifies every
 // chunk that it passes on, so that no damage spreads. Blocks for other sets have other parts of an append, and further appends, and are rebuilt.
 func (f partitionFilter) mergeReplies(replies []*protocol.SpanReply) (*protocol.SpanReply, error) {
+	return f.mergeOwnedRows(replies, nil)
+}
+
+// mergeOwnedRows is mergeReplies for a receiver that fetches all of fetched, unless that is nil. It omits the events that f does not own.
+func (f partitionFilter) mergeOwnedRows(replies []*protocol.SpanReply, fetched protocol.PartitionSet) (*protocol.SpanReply, error) {
 	merged := &protocol.SpanReply{After: replies[0].After, Covered: replies[0].Covered}
 	for _, reply := range replies {
 		merged.Covered = min(merged.Covered, reply.Covered)
@@ -94,14 +125,17 @@ func (f partitionFilter) mergeReplies(replies []*protocol.SpanReply) (*protocol.
 		if err != nil {
 			return nil, err
 		}
-		if len(replies) == 1 && f.canPassOn(blocks, len(parts)) {
+		if len(replies) == 1 && fetched == nil && f.canPassOn(blocks, len(parts)) {
 			return reply, verifyChunks(blocks)
 		}
 	}
 	if err := f.deriveTags(parts); err != nil {
 		return nil, err
 	}
-	parts = slices.DeleteFunc(parts, func(part peerRow) bool { return !f.selectsRow(&part.block.Columns, part.row) })
+	for index := range parts {
+		parts[index].omitsEvents = fetched != nil && !f.ownsEvents(&parts[index].block.Columns, parts[index].row, fetched)
+	}
+	parts = slices.DeleteFunc(parts, func(part peerRow) bool { return !f.selectsKey(part.row) && !f.selectsEventsOfPart(part) })
 	commits := make([]protocol.Commit, len(parts))
 	for index := range parts {
 		commits[index] = parts[index].Commit
@@ -206,7 +240,7 @@ func appendRows(parts []peerRow, reply *protocol.SpanReply, blocks []*peerBlock,
 			if block := blocks[blockIndex]; block.Lease == uint64(commit.Attempt.Lease) {
 				if rowIndex, found := block.findRow(commit.Attempt.Sequence); found && !block.Rows[rowIndex].IsRemoved {
 					block.markUsedRow(rowIndex)
-					parts = append(parts, peerRow{commit, block, &block.Rows[rowIndex]})
+					parts = append(parts, peerRow{Commit: commit, block: block, row: &block.Rows[rowIndex]})
 					break
 				}
 			}
@@ -269,7 +303,7 @@ func (f partitionFilter) addMergedRow(builder *rowMerger, parts []peerRow) (byte
 		if f.selectsKey(part.row) {
 			merged.HasKey, merged.Key, merged.Digest = true, part.row.Key, part.row.Digest
 		}
-		if f.selectsEvents(&part.block.Columns, part.row) && (source.row == nil || part.block.GetEvents(part.row)[0].Payload != 0) {
+		if f.selectsEventsOfPart(part) && (source.row == nil || part.block.GetEvents(part.row)[0].Payload != 0) {
 			source, merged.EventCount, merged.Home = part, part.row.EventCount, part.row.Home
 		}
 	}

@@ -160,7 +160,7 @@ func (n *node) planSpanRead(d *directory, request protocol.SpanRequest) func() (
 			}
 			replies, request.Limit = append(replies[:index], reply), reply.Covered
 		}
-		merged, err := filter.mergeReplies(replies)
+		merged, err := filter.mergeOwnedRows(replies, request.Fetched)
 		if err != nil || !mustRebuild {
 			return merged, err
 		}

@@ -48,6 +48,50 @@ func TestCatchUpTransfersEachBlockOnceInBoundedReplies(t *testing.T) {
 	require.Len(t, senders, 2)
 }
 
+func TestCopyFromSeveralReplicaSetsTransfersEachAppendOnce(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.addNode("e")
+	c.addNode("f")
+	c.setReplicas(1, "", "a", "e", "f")
+	c.setReplicas(2, "", "a", "b", "e")
+	c.editAppend = func(drawn *modelAppend) {
+		for index := range drawn.events {
+			drawn.events[index].payload = c.drawPayload(500)
+		}
+	}
+	for index := range c.nodes {
+		c.restartAfterPowerLoss(index)
+	}
+	c.waitUntilCurrent()
+	c.runLoad(200, func() {})
+	c.waitUntilCurrent()
+	c.runFor(2 * progressInterval)
+	c.nodes[0].disk = disk.New(c.random)
+	// The first replies outlast several timeouts, as on a slow link.
+	var delayed []testMessage
+	c.filterMessage = func(next testMessage) bool {
+		_, isReply := next.message.(*protocol.SpanReply)
+		if isReply {
+			delayed = append(delayed, next)
+		}
+		return !isReply
+	}
+	c.restartAfterPowerLoss(0)
+	c.runUntil("the copy does not start", func() bool { return delayed != nil })
+	c.runFor(time.Second)
+	require.Len(t, c.nodes[0].store.groups, 1)
+	c.filterMessage = nil
+	for _, next := range delayed {
+		c.deliverMessage(next)
+	}
+	c.requireReplicasAnswer()
+	payloadBytes := 0
+	for _, committed := range c.committed {
+		payloadBytes += 500 * len(committed.events)
+	}
+	require.InEpsilon(t, payloadBytes, c.nodes[0].store.Status().TransferredBytes, 0.3)
+}
+
 // commitInterleavedRows commits two rows of each of epochCount blocks, the second one after the first of 6 later blocks.
 func (c *testCluster) commitInterleavedRows(epochCount int) {
 	var delayed []*modelAppend

@@ -190,6 +190,9 @@ type SpanRequest struct {
 	HeldFrom uint64
 	// PurgeVersion is that of the sender's map. A peer that has not finished that purge sends only committed rows.
 	PurgeVersion uint64
+	// Fetched, unless it is nil, has all partitions whose replies the sender merges. The reply may then omit the events of an append
+	// that another of those replies has: see partitionFilter.ownsEvents of package blockstore. It is sent from ClusterVersion7 on.
+	Fetched PartitionSet
 }
 
 // NodeLoad says how much a storage node delays its acknowledgments.
@@ -202,7 +205,8 @@ const (
 	LoadSaturated
 )
 
-// SpanReply lists every append in (After, Covered] that the requested partitions store. Its blocks cover exactly those.
+// SpanReply lists every append in (After, Covered] that the requested partitions store, except as SpanRequest.Fetched allows.
+// Its blocks cover exactly those partitions.
 // Covered equals After if it has none to offer.
 type SpanReply struct {
 	ID             uint64

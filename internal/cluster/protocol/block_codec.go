@@ -121,6 +121,9 @@ func (m *SpanRequest) Code(c *Codec) {
 	c.Position(&m.MinApplied)
 	c.Position(&m.HeldFrom)
 	c.Uvarint(&m.PurgeVersion)
+	if c.GetVersion() >= ClusterVersion7 {
+		m.Fetched.Code(c)
+	}
 }
 
 // Code implements Codable.
