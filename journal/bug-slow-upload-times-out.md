@@ -12,3 +12,4 @@ Restarting the timer at each write was rejected: a write completes when the kern
 **Tests.** `test_upload_outlasts_the_attempt_timeout_only_while_its_endpoint_answers`, and its equivalent in `failover.test.ts`.
 
 **Cost.** Behind a proxy, another node can answer the probe. A request of over 192 kB that has reached a paused node then waits for up to its size divided by 64 kB/s, instead of 3 s.
+In Python that wait at first used up the retry timeout, as an independent tester found. A first send now counts with at most the attempt timeout, as in TypeScript (`test_upload_that_outlasts_the_retry_timeout_is_resent`).

@@ -316,3 +316,19 @@ def test_generated_key_that_stays_fenced_ends_its_call() -> None:
     script_sends(client, lambda *_: asyncio.sleep(0, "fenced"))
     with pytest.raises(TagstoreError, match=r"^unavailable: the generated key was still fenced"):
         asyncio.run(client.append([Event("Sold", ["order"])]))
+
+
+def test_upload_that_outlasts_the_retry_timeout_is_resent(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def run_scenario() -> None:
+        async def get_code(_index: int, _tag: str) -> str:
+            if len(sends) > 1:
+                return ""
+            end_time = client._driver.get_time() + 600
+            monkeypatch.setattr(client._driver, "get_time", lambda: end_time)
+            return "outcome_unknown"
+
+        async with AsyncClient(["http://localhost:1"]) as client:
+            sends = script_sends(client, get_code)
+            assert (await client.append([Event("Uploaded", ["large"])])).last_position == 1
+
+    asyncio.run(run_scenario())

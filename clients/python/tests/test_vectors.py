@@ -130,7 +130,7 @@ class VectorRunner:
     def start_call(self, name: str, key: str | None) -> tuple[ScriptedDriver, asyncio.Task[Any]]:
         driver = ScriptedDriver()
         self.identities[name] = {"idempotencyKey": key} if key else {}
-        session = Session(driver, self.cluster, 1, 10.0)
+        session = Session(driver, self.cluster, 1, 3.25, 10.0)
         task = asyncio.create_task(CommandCall(session, self.caches, self.command, key).run())
         task.add_done_callback(lambda _task: driver.outputs.put_nowait(Output("answer", task)))
         return driver, task

@@ -69,7 +69,7 @@ class AsyncClient:
         self._cluster = ClusterState(cluster_id)
         urls = [endpoint.rstrip("/") for endpoint in endpoints]
         self._driver = HttpDriver(urls, self._cluster, token, ssl_context, attempt_timeout, tracer_provider)
-        self._session = Session(self._driver, self._cluster, len(urls), retry_timeout)
+        self._session = Session(self._driver, self._cluster, len(urls), attempt_timeout, retry_timeout)
         self._caches = DecisionCaches()
 
     async def __aenter__(self) -> Self:

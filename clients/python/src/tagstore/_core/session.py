@@ -100,11 +100,14 @@ class Doubt:
 class Session:
     """Sends requests with resends and failover."""
 
-    def __init__(self, driver: Driver, cluster: ClusterState, endpoint_count: int, retry_timeout: float) -> None:
+    def __init__(
+        self, driver: Driver, cluster: ClusterState, endpoint_count: int, attempt_timeout: float, retry_timeout: float
+    ) -> None:
         self.driver = driver
         self.cluster = cluster
         self.endpoint_count = endpoint_count
         self.retry_timeout = retry_timeout
+        self._attempt_timeout = attempt_timeout
         self.endpoints = EndpointSelector(endpoint_count)
         self._permits = asyncio.Semaphore(_MAX_RUNNING_CALL_COUNT)
         # The calls that the cluster has refused as unavailable must not stop those that it can serve.
@@ -147,6 +150,9 @@ class Session:
                         body, is_in_doubt = replace_key(), False
                     if refusals.is_final(index, error):
                         raise
+                    if failure_count == 0:
+                        # A large upload may have outlasted the retry timeout.
+                        deadline = max(deadline, self.driver.get_time() - self._attempt_timeout + self.retry_timeout)
                     if self.driver.get_time() + error.retry_after >= deadline:
                         if last_answer and error.code in ENDPOINT_REFUSAL_CODES:
                             raise last_answer from None
