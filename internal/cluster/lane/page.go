@@ -242,7 +242,7 @@ func matchesRead(request *dcb.ReadRequest, event *dcb.Event, position uint64) bo
 			return true
 		}
 	}
-	return false
+	return len(request.Query.Items) == 0
 }
 
 // measureAppend returns the decoded size of the leading matches that belong to the append at appendPosition.

@@ -221,7 +221,8 @@ func (q *pageQuery) startDraft() {
 // return most of that append, so the new draft reads all events from there on, once, and selects the matches itself.
 func (q *pageQuery) startScan() bool {
 	previous := q.draft
-	if previous.round < maxPageRounds && previous.byteCount < pageBytes || len(previous.sources) <= maxLenientItems || slices.ContainsFunc(q.topology.sets, q.lookups.isLost) {
+	// The sources of one item share no append, and a scan would only exceed the reservation.
+	if len(q.items) == 1 || previous.round < maxPageRounds && previous.byteCount < pageBytes || len(previous.sources) <= maxLenientItems || slices.ContainsFunc(q.topology.sets, q.lookups.isLost) {
 		return false
 	}
 	d := &pageDraft{

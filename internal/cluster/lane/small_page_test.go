@@ -1,6 +1,8 @@
 package lane
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -69,5 +71,26 @@ func TestFullPageReservesALargeAppendBeforeItIsFetched(t *testing.T) {
 			require.Len(t, page.Events, 4)
 			checkRead(c, log, request, 5*dataBytes)
 		}
+	}
+}
+
+func TestReadWithoutItemsOfManyReplicaSetsReturnsAnAppendAboveAPage(t *testing.T) {
+	const eventCount, dataBytes, smallAppendCount = 20, 400_000, 120
+	c := startCluster(t, 1, 18, Config{})
+	// Each replica set has more events on both sides of the large append than the rounds of a page fetch.
+	appendSmallEvents := func() {
+		for index := range smallAppendCount {
+			c.runAppend(&dcb.AppendRequest{Events: slices.Repeat([]dcb.Event{{Type: "T", Tags: []string{fmt.Sprint("tag:", index)}}}, eventCount)})
+		}
+	}
+	appendSmallEvents()
+	c.runAppend(&dcb.AppendRequest{Events: slices.Repeat([]dcb.Event{{Type: "T", Data: newRandomData(1, dataBytes)}}, eventCount)})
+	appendSmallEvents()
+	const after = smallAppendCount * eventCount
+	for _, request := range []dcb.ReadRequest{{After: after, Limit: eventCount}, {Before: after + eventCount + 1, Backwards: true, Limit: eventCount}} {
+		page, err := startCall(c, c.gateways[0].backend.SubmitReads, backend.ReadCall{Request: &request, ReserveMemory: func(int, int) bool { return true }}).awaitAnswer(c)
+		require.NoError(t, err)
+		require.Equal(t, eventCount, len(page.Events))
+		require.Equal(t, dataBytes, len(page.Events[0].Data))
 	}
 }
