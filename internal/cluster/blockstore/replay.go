@@ -98,12 +98,13 @@ func (r *logReplay) replaySpan(logged *span, found foundSpan, extent logExtent) 
 func (r *logReplay) replayErasures() error {
 	s := r.store
 	reverted := r.stored.listRevertedSegments(s.log, &s.config)
-	isReverted := len(reverted) > 0
-	if isReverted {
-		s.reclaimer.purgedEnd = min(s.reclaimer.purgedEnd, reverted[0])
+	// An unused file is never served, but may have the bytes that a purge has removed.
+	if unpurged := append(s.log.ListSegmentsWithUnusedFiles(), reverted...); len(unpurged) > 0 {
+		s.reclaimer.purgedEnd = min(s.reclaimer.purgedEnd, slices.Min(unpurged))
 		s.erasures.purgedVersion = 0
 	}
-	if isReverted = isReverted && r.stored.erasures.lastTombstone > 0; isReverted {
+	isReverted := len(reverted) > 0 && r.stored.erasures.lastTombstone > 0
+	if isReverted {
 		s.env.Probe("blockstore.segment_reverted")
 		s.env.Logger().Warn("a segment may be older than an erasure, so all erasures are repeated", "address", reverted[0])
 		// The first segments may be missing.

@@ -121,3 +121,29 @@ func TestRevertedSegmentIsNotEditedBeforeACheckpointListsIt(t *testing.T) {
 	c.runRounds(100)
 	require.Contains(t, c.listSegments(c.a), path)
 }
+
+func TestOlderFilesBesideTheCurrentOnesKeepNoErasedBytes(t *testing.T) {
+	t.Parallel()
+	for _, replicaCount := range []int{1, 3} {
+		c := addErasures(newFaultCluster(t, 1, replicaCount))
+		c.appendEpochs(20)
+		// No merge crosses a start, and no later purge reaches the first segments.
+		c.restartAfterPowerLoss(0)
+		c.changeMap(func(next *protocol.ClusterMap) { next.PurgeVersion = next.Version })
+		c.waitUntilCurrent()
+		c.finishErasures()
+		old := c.readFiles(c.a, "log")
+		c.appendTombstones(5)
+		c.finishErasures()
+		for _, path := range slices.Sorted(maps.Keys(old)) {
+			if strings.HasSuffix(path, ".compact") {
+				c.replaceFile(c.a, path, old[path])
+			}
+		}
+		require.NotEqual(t, c.listLiveSecrets(), c.findSecrets(c.a))
+		c.restartAfterPowerLoss(0)
+		require.NotZero(t, c.a.store.Status().PendingErasureCount)
+		c.finishErasures()
+		require.Equal(t, c.listLiveSecrets(), c.findSecrets(c.a))
+	}
+}

@@ -175,3 +175,14 @@ func (s *segmentSet) removeSupersededFile(base uint64, suffix string, successor 
 
 // ListUnusedFiles returns the names of the files that Open has neither used nor removed, because they may hold entries that the log lacks.
 func (l *Log) ListUnusedFiles() []string { return l.segments.unusedNames }
+
+// ListSegmentsWithUnusedFiles returns the base of each used segment that has an element of ListUnusedFiles, which its next complete rewrite removes.
+func (l *Log) ListSegmentsWithUnusedFiles() (bases []uint64) {
+	for _, name := range l.segments.unusedNames {
+		base, _, _ := parseFileName(name)
+		if index := l.segments.findIndex(base); index >= 0 && l.segments.list[index].supersedes(base) {
+			bases = append(bases, l.segments.list[index].base)
+		}
+	}
+	return bases
+}
