@@ -14,7 +14,7 @@ import or standby erased the event that it named. The upgraded store kept the da
 | The store | A reply marks such an event as `ordinary`, from its columns. So a store that the sixth release has converted needs no rewrite. A copy with the mark is written with plain columns |
 | A backup | It no longer erases by itself, but copies the named segments again from the store. The first run does so for every listed tombstone, which brings back what the sixth release has erased by mistake |
 | A restore | An event without the mark is a tombstone only if the backup has erased the named event, or lists that as still to be done |
-| An import | It is none if the file is from the fifth release or earlier, or if the same export or read shows the named event intact |
+| An import | It is none in an export of the fourth or fifth release, or if the same export shows the named event intact. [An ambiguous line is refused](bug-copy-takes-tombstone-for-ordinary.md) |
 
 Between nodes the mark is the quantity 0 in two bytes, which the sixth release reads as 0. Its gateways drop the field of a copy, so writing one needs cluster version 7.
 
@@ -30,7 +30,6 @@ but changes a committed event. A stored mark would change the digests, and so th
 **Test.** `ordinary_events_test.go` in `internal/backup`. On real processes, a store of the second or fifth release was converted by the sixth, backed up and exported by each, and upgraded node by node. Four restores, four imports and a standby then kept the event.
 
 **Cost.** After an erasure a backup reads each affected segment from the store, not only from its disk. A read by tags alone that meets a tombstone also loads the blocks of its events.
-A line with a position, but without `export` and `historyId`, is a tombstone only if its file has the erased event.
 
 | Processor time of one node in ms, three alternating runs on a busy machine | Before | Now |
 |---|---|---|

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -115,17 +116,22 @@ func (s *Store) applyErasures(ctx context.Context, d *directory, copiedAfter uin
 	}
 	positions = slices.Concat(positions, doubtful)
 	var tombstoneAppends []uint64
+	check := &erasureCheck{store: s, tombstoneAppends: map[uint64][]uint64{}}
 	err = d.visitTombstones(d.ConfirmedThrough, func(tombstoneAppend *storedAppend, position uint64) {
 		positions, tombstoneAppends = append(positions, position), append(tombstoneAppends, tombstoneAppend.Position)
+		check.tombstoneAppends[position] = append(check.tombstoneAppends[position], tombstoneAppend.Position)
 	})
 	slices.Sort(positions)
 	for index := 0; err == nil && index < len(d.Segments) && d.Segments[index].Through <= copiedAfter; index++ {
 		if listed := d.Segments[index]; listed.hasAnyPosition(positions) || listed.hasAnyPosition(tombstoneAppends) {
-			err = s.replaceSegment(ctx, d, index, positions)
+			err = s.replaceSegment(ctx, d, index, positions, check)
 		}
 	}
 	if err == nil && (len(tombstoneAppends) > 0 || d.hasUnconfirmedRevision()) {
-		d.ErasedThrough, d.ConfirmedThrough = d.getEnd(), d.getEnd()
+		// A gateway of the sixth release drops the mark, so a later run asks again.
+		if d.ErasedThrough = d.getEnd(); !check.hasUnappliedTombstone || d.ClusterVersion >= ordinaryClusterVersion {
+			d.ConfirmedThrough = d.getEnd()
+		}
 		err = d.writeManifest()
 	}
 	if err != nil {
@@ -152,21 +158,59 @@ func (d *directory) listErasedPositions(listed segment) (positions []uint64, err
 	return positions, err
 }
 
-// replaceSegment takes the events at the sorted positions as the store has them. Any other erased event stays erased.
-func (s *Store) replaceSegment(ctx context.Context, d *directory, index int, positions []uint64) error {
+// erasureCheck decides about the events that only the backup has erased. The sixth release imported tombstones that its store did not apply.
+type erasureCheck struct {
+	store *Store
+	// tombstoneAppends has, by position, the appends that name it in the backup.
+	tombstoneAppends map[uint64][]uint64
+	// hasUnappliedTombstone is set once hasTombstoneInStore has reported one.
+	hasUnappliedTombstone bool
+}
+
+func (c *erasureCheck) hasTombstoneInStore(ctx context.Context, position uint64) (bool, error) {
+	for _, appendPosition := range c.tombstoneAppends[position] {
+		stored, err := c.store.readAppendAt(ctx, appendPosition)
+		if err != nil {
+			return false, err
+		}
+		for _, event := range stored.Events {
+			if erasure, isTombstone := getErasure(event); isTombstone && erasure.Position == position {
+				c.hasUnappliedTombstone = true
+				return true, nil
+			}
+		}
+	}
+	return false, nil
+}
+
+// replaceSegment takes the events at the sorted positions as the store has them, unless it has their tombstone. Any other erased event stays erased.
+func (s *Store) replaceSegment(ctx context.Context, d *directory, index int, positions []uint64, check *erasureCheck) error {
 	listed := d.Segments[index]
 	erased, err := d.listErasedPositions(listed)
 	if err != nil {
 		return err
 	}
-	erased = slices.DeleteFunc(erased, func(position uint64) bool { return hasPosition(positions, position) })
 	writer, err := d.createSegment(segment{After: listed.After, Revision: listed.Revision + 1})
 	if err != nil {
 		return err
 	}
 	err = s.readAppends(ctx, listed.After, listed.Through, func(page []*storedAppend) error {
 		for _, stored := range page {
-			erasePositions(stored, erased)
+			var checkError error
+			eraseEvents(stored, func(index int) bool {
+				position := stored.Position + uint64(index)
+				if stored.Events[index].Erased || !hasPosition(erased, position) {
+					return false
+				} else if !hasPosition(positions, position) {
+					return true
+				}
+				hasTombstone, err := check.hasTombstoneInStore(ctx, position)
+				checkError = cmp.Or(checkError, err)
+				return hasTombstone
+			})
+			if checkError != nil {
+				return checkError
+			}
 		}
 		return writer.writeAppends(page)
 	})

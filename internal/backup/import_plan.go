@@ -73,7 +73,9 @@ func (p *importPlan) visitAppends(visit func(parsedAppend) error) error {
 		if parsed.hasDerivedKey = parsed.IdempotencyKey == ""; parsed.hasDerivedKey {
 			assignKey(parsed)
 		}
-		p.file.targets.correctTombstones(parsed)
+		if err := p.file.targets.correctTombstones(parsed); err != nil {
+			return err
+		}
 		return visit(parsed)
 	})
 }

@@ -46,12 +46,12 @@ type tombstoneTargets struct {
 
 // addTombstones refuses one that would erase an event which does not exist yet.
 func (t *tombstoneTargets) addTombstones(parsed parsedAppend) error {
-	for _, event := range parsed.Events {
+	for number, event := range parsed.Events {
 		erasure, isTombstone := getErasure(event)
 		if !isTombstone || parsed.linePosition == 0 {
 			continue
 		}
-		if erasure.Position >= parsed.linePosition && !parsed.lineOrigin.predatesErasures {
+		if erasure.Position >= parsed.linePosition && (!parsed.lineOrigin.mayPredateErasures || slices.Contains(parsed.statedIndexes, number)) {
 			return refuseLine(parsed, "the append has a tombstone for position %d; expected a position before its own, %d", erasure.Position, parsed.linePosition)
 		}
 		t.positions = append(t.positions, erasure.Position)
@@ -91,10 +91,10 @@ func (t *tombstoneTargets) readStoredAppends(ctx context.Context, store *Store, 
 	})
 }
 
-// correctTombstones also marks the ordinary events. It must see the appends of the file in order.
-func (t *tombstoneTargets) correctTombstones(parsed parsedAppend) {
+// correctTombstones also marks the ordinary events, and refuses a line that may be either. It must see the appends of the file in order.
+func (t *tombstoneTargets) correctTombstones(parsed parsedAppend) error {
 	if len(t.positions) == 0 || parsed.linePosition == 0 {
-		return
+		return nil
 	}
 	t.recordAppend(parsed.linePosition, len(parsed.Events))
 	for number, event := range parsed.Events {
@@ -103,12 +103,18 @@ func (t *tombstoneTargets) correctTombstones(parsed parsedAppend) {
 			t.events[position] = namedEvent{parsed.lineOrigin, event.Erased}
 		}
 		if erasure, isTombstone := getErasure(event); isTombstone {
-			if event.Ordinary = parsed.lineOrigin.isOrdinary(position, t.events[erasure.Position]); event.Ordinary {
-				continue
+			if !slices.Contains(parsed.statedIndexes, number) {
+				var isKnown bool
+				if event.Ordinary, isKnown = parsed.lineOrigin.isOrdinary(position, erasure, t.events[erasure.Position]); !isKnown {
+					return refuseLine(parsed, `the event at position %d may be the tombstone of position %d, which the file does not have as erased; `+
+						`add "ordinary":false to each line of the type %s that an erasure has appended, and "ordinary":true to each that you appended before the sixth release`,
+						position, erasure.Position, dcb.ErasureType)
+				}
 			}
-			if index, isKnown := t.indexes[erasure.Position]; isKnown && index != erasure.IndexInAppend {
+			if index, isKnown := t.indexes[erasure.Position]; isKnown && !event.Ordinary && index != erasure.IndexInAppend {
 				parsed.Events[number] = replaceEventIndex(event, erasure, index)
 			}
 		}
 	}
+	return nil
 }

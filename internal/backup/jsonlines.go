@@ -107,6 +107,8 @@ type parsedAppend struct {
 	// or the historyId changes to one that the previous line did not announce.
 	continuesPart bool
 	lineOrigin    lineOrigin
+	// statedIndexes has the events whose lines have `ordinary`, true or false.
+	statedIndexes []int
 	// hasDerivedKey is set once the import has given a key to a line without one.
 	hasDerivedKey bool
 }
@@ -164,14 +166,19 @@ func (p *lineParser) addLine(lineNumber int, text []byte) error {
 	case trimmed[0] == '[':
 		return errors.New("found a JSON array; expected one event object per line")
 	}
-	var line eventLine
-	if err := jsonapi.Decode(text, &line); err != nil {
+	var decoded struct {
+		eventLine
+		Ordinary *bool `json:"ordinary"`
+	}
+	if err := jsonapi.Decode(text, &decoded); err != nil {
 		return err
 	}
+	line, isStated := decoded.eventLine, decoded.Ordinary != nil
+	line.Ordinary = isStated && *decoded.Ordinary
 	event, err := line.ToDCB()
 	receipt, receiptError := line.ToReceipt()
 	request := dcb.AppendRequest{IdempotencyKey: line.IdempotencyKey, Events: []dcb.Event{event}, Receipt: receipt}
-	if line.Position != 0 {
+	if line.Position != 0 && !isStated {
 		markMalformedTombstone(&request)
 	}
 	if err := errors.Join(err, receiptError, request.ValidateCopy()); err != nil {
@@ -200,7 +207,13 @@ func (p *lineParser) addLine(lineNumber int, text []byte) error {
 		p.open.isExported, p.open.continuesPart, p.open.lineOrigin = line.EventCount != 0, continuesPart, p.origin
 		p.open.export.ClusterID = cmp.Or(line.Export.ClusterID, line.HistoryID)
 		p.openBytes, p.openDataBytes = eventBytes, len(event.Data)
+		if isStated {
+			p.open.statedIndexes = []int{0}
+		}
 		return nil
+	}
+	if isStated {
+		p.open.statedIndexes = append(p.open.statedIndexes, len(p.open.Events))
 	}
 	p.open.Events, p.openBytes = append(p.open.Events, stored.Events...), p.openBytes+eventBytes
 	p.openDataBytes += len(event.Data)

@@ -90,18 +90,24 @@ func (r *restoredErasures) prepareAppend(stored *storedAppend) error {
 			if err != nil {
 				return err
 			}
-			event.Ordinary = !isErased
+			// The segments of the fifth release and earlier ones list no tombstone.
+			event.Ordinary = !isErased || r.findSegment(stored.Position).LastTombstone < stored.Position
 		}
 	}
 	return nil
+}
+
+// findSegment requires a position of the backup.
+func (d *directory) findSegment(position uint64) segment {
+	index, _ := slices.BinarySearchFunc(d.Segments, position, func(listed segment, position uint64) int { return cmp.Compare(listed.Through, position) })
+	return d.Segments[index]
 }
 
 func (r *restoredErasures) isErased(position uint64) (_ bool, err error) {
 	if isUnapplied := hasPosition(r.unapplied, position); isUnapplied || position > r.head {
 		return isUnapplied || hasPosition(r.erased, position), nil
 	}
-	index, _ := slices.BinarySearchFunc(r.Segments, position, func(listed segment, position uint64) int { return cmp.Compare(listed.Through, position) })
-	listed := r.Segments[index]
+	listed := r.findSegment(position)
 	if _, isRead := r.earlier[listed]; !isRead {
 		r.earlier[listed], err = r.listErasedPositions(listed)
 	}
@@ -110,9 +116,9 @@ func (r *restoredErasures) isErased(position uint64) (_ bool, err error) {
 
 // lineOrigin tells when the source has served a line of a file.
 type lineOrigin struct {
-	// predatesErasures is set for the output of the fifth release or an earlier one.
-	predatesErasures bool
-	// exportHead is that of an export when it read the line. firstLineNumber identifies one output of `tagstore read`.
+	// mayPredateErasures is set for the output of the fifth release or an earlier one, and for an edited line without `export` and `historyId`.
+	mayPredateErasures bool
+	// exportHead is that of an export when it read the line. firstLineNumber identifies one output of `tagstore read`, with those that continue it after an interruption.
 	exportHead      uint64
 	firstLineNumber int
 }
@@ -121,10 +127,10 @@ type lineOrigin struct {
 func (o *lineOrigin) advanceToLine(lineNumber int, line, previous *eventLine) {
 	switch exported := &line.Export; {
 	case !exported.isSet():
-		o.predatesErasures = line.Position != 0 && line.HistoryID == ""
+		o.mayPredateErasures = line.Position != 0 && line.HistoryID == ""
 	case exported.Version == 0 || line.Position == exported.After+1 || !previous.Export.isSet() || exported.After != previous.Export.After:
 		// The fifth release has the current version, and hashes in the first line of an export.
-		o.predatesErasures = exported.Version == 0 || exported.FirstHash != ""
+		o.mayPredateErasures = exported.Version == 0 || exported.FirstHash != ""
 	}
 	if o.exportHead = line.Export.Through; previous.NextPosition == 0 {
 		o.firstLineNumber = lineNumber
@@ -137,7 +143,16 @@ type namedEvent struct {
 	isErased bool
 }
 
-// isOrdinary reports whether the line of o with position, which names target, is no tombstone. target is zero if the file lacks it.
-func (o lineOrigin) isOrdinary(position uint64, target namedEvent) bool {
-	return !target.isErased && (o.predatesErasures || target.exportHead >= position || target.firstLineNumber == o.firstLineNumber)
+// isOrdinary reports whether the unmarked line of o with position, which names target, is no tombstone. target is zero if the file lacks it.
+// isKnown is false if both a tombstone and an ordinary event can result in this file.
+func (o lineOrigin) isOrdinary(position uint64, erasure dcb.Erasure, target namedEvent) (isOrdinary, isKnown bool) {
+	switch {
+	case erasure.Position >= position || o.mayPredateErasures && o.exportHead != 0:
+		return true, true
+	case target.isErased:
+		return false, true
+	case target.exportHead >= position:
+		return true, true
+	}
+	return false, !o.mayPredateErasures && target.firstLineNumber != o.firstLineNumber
 }

@@ -134,12 +134,10 @@ func TestImportOfAnyReleasesOutputErasesNothing(t *testing.T) {
 		return exportPattern.ReplaceAllString(removeMark(text), fields+`"type"`)
 	}
 	for name, files := range map[string][]string{
-		"Current":     {whole},
-		"Sixth":       {removeMark(whole)},
-		"Fifth":       {replaceExport(first, `"export":{"after":0,"through":1,"version":2,"firstHash":"1"},`), replaceExport(second, `"export":{"after":1,"through":2,"version":2,"firstHash":"1"},`)},
-		"Fourth":      {replaceExport(first, `"export":{"after":0,"through":1},`), replaceExport(second, `"export":{"after":1,"through":2},`)},
-		"Third":       {replaceExport(first, ""), replaceExport(second, "")},
-		"ReadBySixth": {replaceExport(first, `"historyId":"0123456789abcdef","nextPosition":2,`) + "\n" + replaceExport(second, `"historyId":"0123456789abcdef",`)},
+		"Current": {whole},
+		"Sixth":   {removeMark(whole)},
+		"Fifth":   {replaceExport(first, `"export":{"after":0,"through":1,"version":2,"firstHash":"1"},`), replaceExport(second, `"export":{"after":1,"through":2,"version":2,"firstHash":"1"},`)},
+		"Fourth":  {replaceExport(first, `"export":{"after":0,"through":1},`), replaceExport(second, `"export":{"after":1,"through":2},`)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			store := startStore(t)
@@ -150,6 +148,68 @@ func TestImportOfAnyReleasesOutputErasesNothing(t *testing.T) {
 			requireNoErasure(t, store)
 		})
 	}
+	// A real tombstone gives the same lines in an edited export, and in a read that was continued after the erasure.
+	for name, files := range map[string][]string{
+		"Third":        {replaceExport(first, ""), replaceExport(second, "")},
+		"EditedExport": {"", replaceExport(first, "") + "\n" + replaceExport(second, "")},
+		"Read":         {"", replaceExport(first, `"historyId":"0123456789abcdef","nextPosition":2,`) + "\n" + replaceExport(second, `"historyId":"0123456789abcdef",`)},
+	} {
+		for _, isOrdinary := range []bool{true, false} {
+			t.Run(fmt.Sprint(name, "/", isOrdinary), func(t *testing.T) {
+				store := startStore(t)
+				importText := func(text string) error {
+					_, err := store.ImportLines(t.Context(), strings.NewReader(text), ImportOptions{KeepsPositions: true, AllowsPartial: true})
+					return err
+				}
+				require.NoError(t, importText(files[0]))
+				require.ErrorContains(t, importText(files[1]), `add "ordinary":false`)
+				typeField := fmt.Sprintf(`"type":%q`, dcb.ErasureType)
+				for range 2 {
+					require.NoError(t, importText(strings.Replace(files[1], typeField, fmt.Sprintf(`"ordinary":%v,%s`, isOrdinary, typeField), 1)))
+				}
+				if isOrdinary {
+					requireNoErasure(t, store)
+				} else {
+					require.True(t, readEvents(t, store.Client)[0].Erased)
+				}
+			})
+		}
+	}
+}
+
+func TestRestoreKeepsAnOrdinaryEventWhoseNamedEventIsErased(t *testing.T) {
+	appends := listAppends(t, startRestoredStore(t, writeEarlierBackup(t).path, RestoreOptions{}))
+	erasePositions(appends[0], []uint64{1})
+	appends[1].Events[0].Ordinary = false
+	d, err := openBackup(writeBackupOf(t, appends), 0)
+	require.NoError(t, err)
+	d.Segments[0].LastTombstone = 0
+	require.NoError(t, d.writeManifest())
+	require.True(t, readEvents(t, startRestoredStore(t, d.path, RestoreOptions{}).Client)[1].Ordinary)
+}
+
+// The sixth release has imported tombstones with the index of another append. One that precedes its event is as ineffective, and never masks it.
+func TestBackupKeepsAnErasureWhoseTombstoneTheStoreHasNotApplied(t *testing.T) {
+	appends := []*storedAppend{newStoredAppend(1, "key-1", dcb.ErasureType), newStoredAppend(2, "key-2", "Registered")}
+	appends[0].Events[0].Data, appends[0].Events[0].Quantity = []byte(`{"position":2,"type":"Registered"}`), new(int64)
+	appends[1].Events[0].Data = []byte(`"Ada"`)
+	d, err := openBackup(writeBackupOf(t, appends), 0)
+	require.NoError(t, err)
+	store := startStore(t)
+	write, err := store.newExclusiveWrite(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, store.beginRestore(t.Context(), write, d, 2))
+	_, err = store.writeAppends(t.Context(), writeFence{restoreVersion: write.state.Version}, 2, func(emit func(*storedAppend) error) error {
+		return errors.Join(emit(appends[0]), emit(appends[1]))
+	})
+	require.NoError(t, errors.Join(err, write.endWrite(t.Context(), nil)))
+	stored := readEvents(t, store.Client)
+	require.True(t, stored[0].IsTombstone() && !stored[1].Erased)
+
+	erasePositions(appends[1], []uint64{2})
+	path := writeBackupOf(t, appends)
+	writeTestBackup(t, store, path)
+	require.True(t, readEvents(t, startRestoredStore(t, path, RestoreOptions{}).Client)[1].Erased)
 }
 
 // The file equals the export of a real tombstone.
