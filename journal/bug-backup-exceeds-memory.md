@@ -13,6 +13,6 @@ The command ignored the size that a page announces in its header, and so decoded
 **Fix.** The lane asks for each reply, for the decompressed items and for each append before it decodes that. A refusal ends the page, or the call waits for the measured amount and is repeated.
 A page also ends at 8 MiB of decoded events. The command receives pages with the standby's code, which reserves the announced size first.
 
-**Tests.** `TestPageOfAppendsIsReservedBeforeItIsDecoded`, `TestLargeBackupPagesAreDecodedOneAtATime`, `TestPageIsReservedBeforeItIsReceived`. In the reported case the gateway's peak rose from the preallocated 487 MiB to 489.
+**Tests.** `TestPageOfAppendsIsReservedBeforeItIsDecoded`, `TestLargeBackupPagesAreDecodedOneAtATime`, `TestPageIsReservedBeforeItIsReceived`. In the reported case the nodes now peak at 467 MiB, nearly all preallocated, and the commands `backup` and `export` at up to 270.
 
 **Cost.** Under pressure a large page is fetched twice, and the command may ask for it again.

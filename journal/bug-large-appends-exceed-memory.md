@@ -25,7 +25,9 @@ The two columns and the margin have no test of their own.
 | Highest peak of three nodes on 4 shared cores, MiB | Before | After |
 |---|---|---|
 | Tags | 638, 649 | 487, 489, 496 |
-| Mix | 599 | 492 |
+| Mix | 599 | 492, 516, 491, 494, 496, 492 |
 | Data | 531 | 504 |
+
+**Open.** One run of the mix exceeded the setting by 4 MiB. Four further runs with a profiler did not, so its cause is unknown. The default setting was not measured again.
 
 **Cost.** The runtime's limit and the preallocated heap are 5% smaller. A JSON body with 16,384 colons and metadata is scanned once more. The runs with tags committed 53 to 59 appends in 20 s, against 41 before.
