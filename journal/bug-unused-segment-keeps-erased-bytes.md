@@ -11,4 +11,6 @@
 **Test.** `TestOlderFilesBesideTheCurrentOnesKeepNoErasedBytes`. The tester's script passes on a real node.
 
 **Cost.** A crash between a rewrite and the removal of its source also repeats the purge from that segment. Not timed.
-The file of a segment that the node does not count as its own, such as one from before a rollback of its disk, is still only named in a warning.
+
+**What remains.** A file that returns after peers have repaired its loss may count as foreign, and is then only named in a warning (`TestKnownBugFileThatReturnsAfterItsRepairFromPeersKeepsErasedBytes`).
+The checkpoint no longer tells it from a file of a rolled-back history, which may be the only copy of commits, so no purge removes it. Keeping the bases of repaired segments in the checkpoint would; that was not built.

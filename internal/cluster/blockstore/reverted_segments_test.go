@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 // finishErasures ends with a checkpoint whose mask is empty.
@@ -146,4 +148,39 @@ func TestOlderFilesBesideTheCurrentOnesKeepNoErasedBytes(t *testing.T) {
 		c.finishErasures()
 		require.Equal(t, c.listLiveSecrets(), c.findSecrets(c.a))
 	}
+}
+
+// A checkpoint of cluster version 6 has only the generation and the size of a file.
+func TestKnownBugCopyWithTheSameGenerationAndSizePassesForTheListedFile(t *testing.T) {
+	listed, present := recordlog.SegmentSize{Generation: 4, FileBytes: 1, ContentHash: 8}, recordlog.SegmentSize{Generation: 4, FileBytes: 1, ContentHash: 9}
+	var stored checkpoint
+	require.NoError(t, protocol.Decode(protocol.EncodeAt(nil, contentHashVersion-1, &checkpoint{segments: []recordlog.SegmentSize{listed}}), &stored))
+	var checkError error
+	if stored.isSameOrRewritten(present, stored.segments[0], new(Config)) {
+		checkError = errors.New("the checkpoint trusts another file")
+	}
+	knownbug.Expect(t, "trusts another file", checkError)
+}
+
+func TestKnownBugFileThatReturnsAfterItsRepairFromPeersKeepsErasedBytes(t *testing.T) {
+	t.Parallel()
+	c := newErasureCluster(t, 1)
+	c.appendEpochs(20)
+	c.restartAfterPowerLoss(0)
+	c.appendEpochs(1)
+	c.finishErasures()
+	path := c.listSegments(c.a)[0]
+	content := c.readFiles(c.a, "log")[path]
+	c.replaceFile(c.a, path, nil)
+	c.restartAfterPowerLoss(0)
+	c.appendTombstones(5)
+	c.finishErasures()
+	c.replaceFile(c.a, path, content)
+	c.restartAfterPowerLoss(0)
+	c.finishErasures()
+	var checkError error
+	if !slices.Equal(c.listLiveSecrets(), c.findSecrets(c.a)) {
+		checkError = errors.New("the unused file keeps removed bytes")
+	}
+	knownbug.Expect(t, "keeps removed bytes", checkError)
 }
