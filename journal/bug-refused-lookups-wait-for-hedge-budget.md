@@ -12,3 +12,5 @@ The budget then admitted 1,600 copies a second, although no replica was working 
 An earlier attempt had shortened that backoff, and [gained nothing](restart.md): it used up the budget sooner.
 
 **Test.** `TestRefusedLookupsAreRepeatedBeyondTheHedgeBudget`. Without the fix, 640 of 5,000 lookups are repeated within 400 ms.
+
+**Question for separate machines.** Does the full rate now return sooner after a restart of all servers, and does a power loss at the peak lose a purchase?

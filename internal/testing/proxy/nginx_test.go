@@ -146,7 +146,9 @@ func TestConfigurationPassesLargeAppends(t *testing.T) {
 
 func TestConfigurationResendsNoAppend(t *testing.T) {
 	p := startProxy(t)
-	p.gateways[0].resetsConnections.Store(true)
+	for index := range p.gateways {
+		p.gateways[index].resetsConnections.Store(true)
+	}
 	response := p.postBody(t, "/v1/append", `{"events": [{"type": "T"}]}`)
 	defer response.Body.Close()
 	require.Equal(t, http.StatusBadGateway, response.StatusCode)
