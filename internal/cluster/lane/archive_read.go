@@ -29,10 +29,11 @@ type appendsQuery struct {
 	queryCall[backend.RecordRange, backend.RecordPage]
 	// startCount voids the requests of an earlier map.
 	startCount int
-	// replies is parallel to sets.
-	sets         []*replicaSet
-	replies      []*protocol.EventReply
-	pendingCount int
+	// replies is parallel to sets, which belong to the topology with layoutVersion.
+	layoutVersion uint64
+	sets          []*replicaSet
+	replies       []*protocol.EventReply
+	pendingCount  int
 }
 
 func (q *appendsQuery) startQuery(r *reader) {
@@ -46,7 +47,7 @@ func (q *appendsQuery) startQuery(r *reader) {
 }
 
 func (q *appendsQuery) requestAppends() {
-	q.startCount++
+	q.startCount, q.layoutVersion = q.startCount+1, q.topology.layoutVersion
 	q.sets, q.replies, q.pendingCount = q.topology.sets, make([]*protocol.EventReply, len(q.topology.sets)), len(q.topology.sets)
 	for index := range q.sets {
 		q.requestFromSet(index, len(q.sets) > 1)
@@ -91,7 +92,7 @@ func (q *appendsQuery) reserveMemory(decodedBytes int) bool {
 
 // requestWithheldAppends requests those that the page has capacity for, in the order of their positions, and reports whether there are any.
 func (q *appendsQuery) requestWithheldAppends() bool {
-	if !slices.Equal(q.sets, q.topology.sets) {
+	if q.layoutVersion != q.topology.layoutVersion {
 		q.requestAppends()
 		return true
 	}

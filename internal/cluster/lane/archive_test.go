@@ -57,6 +57,21 @@ func TestPageOfAppendsSharesItsBytesAmongTheReplicaSets(t *testing.T) {
 	require.Equal(t, expected, page.result)
 }
 
+func TestPageOfAppendsOutlastsAMapWithTheSameReplicas(t *testing.T) {
+	h := newHarness(t)
+	h.setReplicas("abc", "def")
+	page := &outcome[backend.RecordPage]{}
+	NewArchive(h.lane, func(step func()) { step() }).SubmitRecordReads([]backend.RecordReadCall{{Request: backend.RecordRange{Through: 2}, Done: page.recordResult}})
+	h.answerReadHeads(initialHead)
+	h.flushLane()
+	for index, sent := range machinetest.TakeMessages[*protocol.EventRequest](h.env) {
+		h.changeMap(func(*protocol.ClusterMap) {})
+		h.deliverMessage(sent.To.Node, buildAppendsReply(sent.Message.ID, uint64(1+index)))
+	}
+	h.env.CompleteTasks()
+	require.Len(t, page.result.Appends, 2)
+}
+
 func TestPageOfAppendsFetchesFewLargeAppends(t *testing.T) {
 	const setCount, appendBytes = 20, dcb.MaxEventDataBytes + 100
 	h, fetchedCount := newHarness(t), 0
