@@ -12,6 +12,10 @@ Found by an independent tester (a model). It came with the [common memory](memor
 **Fix.** A pool holds a seventh of its use in its share, beyond that use. At the limit of connections, a token displaces those of one that has over seven times as many.
 The first change alone admitted 15 of 100 subscriptions. A fixed reserve of connections would not help, since that limit also shrinks.
 
-**Cost.** The pools together get up to an eighth less of the common memory.
+A second tester then filled the pool of subscriptions first. That of streams had only its minimum left, of which another token got 11. Both kinds now have one pool, with four times their former minimums.
+
+**Open.** Nothing bounds a token's use of the common memory across pools. If it takes that with idle connections, the others get an eighth of the minimum, which is 88 streams at 2 GiB by calculation.
+
+**Cost.** The pools together get up to an eighth less of the common memory, and that is 24 MiB smaller at 2 GiB.
 
 **Tests.** `TestOtherUsesOfTheMemoryLeaveTheCapacityThatATokenHasLeft`, `TestCredentialWithFewConnectionsDisplacesOneWithNearlyAll`.

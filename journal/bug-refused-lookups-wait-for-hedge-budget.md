@@ -14,3 +14,9 @@ An earlier attempt had shortened that backoff, and [gained nothing](restart.md):
 **Test.** `TestRefusedLookupsAreRepeatedBeyondTheHedgeBudget`. Without the fix, 640 of 5,000 lookups are repeated within 400 ms.
 
 **Question for separate machines.** Does the full rate now return sooner after a restart of all servers, and does a power loss at the peak lose a purchase?
+The first has this answer, on 48 machines at 310,000 arrivals/s, in two alternating pairs of 28 s. The later build has other fixes too.
+
+| Build | Thousands of commits in the second to fourth second after the start | Unanswered |
+|---|---|--:|
+| 563d2215 | 5, 22, 29; and 7, 13, 77 | 979,750; 803,768 |
+| 2dc10902 | 50, 221, 428; and 8, 161, 352 | 245,941; 686,057 |

@@ -36,7 +36,7 @@ type Plan struct {
 	ConflictWindowBytes, SequencerLogBytes int64
 
 	AnonymousConnections, PeerHandshakes, Connections *Share
-	HTTP2Requests, Streams, Subscriptions, Calls      *Share
+	HTTP2Requests, Streams, Calls                     *Share
 	MediumMessages, LargeMessages                     *Share
 	Appends, LargeAppends, Reads                      *Share
 	// SmallPages and FullPages have the events that are being read or sent. SubscriptionTail has those that wait for live subscribers.
@@ -87,7 +87,7 @@ func NewPlan(settingBytes int64, roles Roles) *Plan {
 	newWindowShare := func(minCount, windowBytes int64) *Share { return newShare(minCount, windowBytes+windowBytes/2) }
 	const minPageWindowBytes, maxPageWindowBytes = 12 << 20, 144 << 20
 	p.AnonymousConnections, p.PeerHandshakes, p.Connections = newShare(1, settingBytes/4), newShare(1, settingBytes/16), newShare(3, settingBytes/2)
-	p.HTTP2Requests, p.Streams, p.Subscriptions = newShare(1, settingBytes/4), newShare(1, settingBytes/4), newShare(1, settingBytes/4)
+	p.HTTP2Requests, p.Streams = newShare(1, settingBytes/4), newShare(8, settingBytes/4)
 	p.Calls = newShare(2, settingBytes/8)
 	p.MediumMessages, p.LargeMessages = newWindowShare(1, settingBytes/32), newWindowShare(0, settingBytes/32)
 	p.Appends, p.LargeAppends, p.Reads = newWindowShare(6, settingBytes/16), newWindowShare(0, settingBytes/16), newWindowShare(1, settingBytes/24)

@@ -38,8 +38,9 @@ const (
 type pools struct {
 	// http2Requests has the streams of the HTTP port, with their unread bodies.
 	http2Requests *credit.Pool
-	// streams has the calls on which a client sends many messages.
-	streams, subscriptions *credit.Pool
+	// streams has the calls on which a client sends many messages, and the subscriptions.
+	// With a pool for each, one token could take all common memory in the first, and leave the others almost none in the second.
+	streams *credit.Pool
 	// The message pools count bytes on the wire; see upload.go.
 	mediumMessages, largeMessages *credit.Pool
 	// metadataMaps has the decoded maps of the messages with many entries, from before they are decoded until they are answered.
@@ -58,8 +59,7 @@ func newPools(plan *memory.Plan, laneCount int) pools {
 	appendBytes, readBytes := min(credit.GetMaxWindow(plan.Appends), int64(max(laneCount, 1))*maxLaneAppendBytes), credit.GetMaxWindow(plan.Reads)
 	return pools{
 		http2Requests:  credit.NewFixedPool("HTTP/2 requests", plan.HTTP2Requests),
-		streams:        credit.NewFixedPool("streams", plan.Streams),
-		subscriptions:  credit.NewFixedPool("subscriptions", plan.Subscriptions),
+		streams:        credit.NewFixedPool("streams and subscriptions", plan.Streams),
 		mediumMessages: newMessagePool(plan.MediumMessages),
 		largeMessages:  newMessagePool(plan.LargeMessages),
 		metadataMaps:   newMessagePool(plan.LargeMessages),

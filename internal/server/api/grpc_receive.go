@@ -181,7 +181,7 @@ func (s *Server) meterService(service grpc.ServiceDesc, maxStreamedBytes int64) 
 		case method.ClientStreams:
 			service.Streams[index].Handler = s.meterClientStream(method.Handler, maxStreamedBytes)
 		case "/"+service.ServiceName+"/"+method.StreamName == tagstorev1.EventStore_Subscribe_FullMethodName:
-			service.Streams[index].Handler = s.meterServerStream(method.Handler, s.pools.subscriptions)
+			service.Streams[index].Handler = s.meterServerStream(method.Handler, s.pools.streams)
 		default:
 			service.Streams[index].Handler = s.meterServerStream(method.Handler, s.pools.calls)
 		}

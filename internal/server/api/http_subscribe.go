@@ -27,7 +27,7 @@ const (
 func (s *Server) handleSubscribe(writer http.ResponseWriter, request *http.Request) error {
 	stream := eventStream{writer: writer, getClusterID: s.config.GetClusterID}
 	parsed, requestBytes, err := s.readSubscribeRequest(writer, request)
-	account, refusal := openAccount(request.Context(), s.pools.subscriptions, responseStreamCost+expansionFactor*requestBytes)
+	account, refusal := openAccount(request.Context(), s.pools.streams, responseStreamCost+expansionFactor*requestBytes)
 	if refusal == nil {
 		defer account.Close()
 	}

@@ -56,7 +56,7 @@ func (s *Server) subscribeToEvents(
 	ctx context.Context, account *readbudget.Account, request dcb.SubscribeRequest, start *cursor.Resumption, send deliverFunc,
 ) error {
 	defer account.Close()
-	indexCredit := s.pools.subscriptions.OpenAccount(newClient(ctx, nil))
+	indexCredit := s.pools.streams.OpenAccount(newClient(ctx, nil))
 	defer indexCredit.Close()
 	// The index of the largest query exceeds the capacity of a small node, which then admits only one.
 	if cost := int64(subscription.EstimateIndexBytes(&request)); !indexCredit.TryAcquire(cost) {
