@@ -332,3 +332,46 @@ def test_upload_that_outlasts_the_retry_timeout_is_resent(monkeypatch: pytest.Mo
             assert (await client.append([Event("Uploaded", ["large"])])).last_position == 1
 
     asyncio.run(run_scenario())
+
+
+@pytest.mark.parametrize(
+    ("probe_error", "expected_index"),
+    [(SendError("unavailable", "no response"), 1), (TagstoreError("unavailable", "no leader"), 1), (None, 0)],
+    ids=["paused", "isolated", "healthy"],
+)
+def test_cancelled_calls_leave_only_a_failed_endpoint(probe_error: TagstoreError | None, expected_index: int) -> None:
+    async def run_scenario() -> None:
+        client = AsyncClient(["http://first", "http://second"], **LONG_TIMEOUTS)
+        append_indexes: asyncio.Queue[int] = asyncio.Queue()
+        probe_indexes: list[int] = []
+        may_answer = asyncio.Event()
+
+        async def send_request(index: int, operation: str, _body: bytes | None) -> Any:
+            if operation == "append":
+                append_indexes.put_nowait(index)
+                await asyncio.Event().wait()
+            probe_indexes.append(index)
+            await may_answer.wait()
+            if probe_error and index == 0:
+                raise probe_error
+            return {"position": 1}
+
+        async def cancel_append() -> int:
+            call = asyncio.create_task(client.append([Event("Sold")]))
+            index = await append_indexes.get()
+            call.cancel()
+            await asyncio.wait([call])
+            return index
+
+        client._driver.send_request = send_request
+        assert [await cancel_append() for _ in range(4)] == [0] * 4
+        assert probe_indexes == [0]
+        may_answer.set()
+        await asyncio.gather(*asyncio.all_tasks() - {asyncio.current_task()})
+        assert await cancel_append() == expected_index
+        may_answer.clear()
+        await cancel_append()
+        await client.close()
+        assert asyncio.all_tasks() == {asyncio.current_task()}
+
+    asyncio.run(run_scenario())

@@ -10,6 +10,8 @@ const MAX_SILENCE_MS = 250;
 export class EndpointSelector {
   /** The endpoint that new calls use. */
   currentIndex = 0;
+  /** True if a caller has aborted a send to the current endpoint, which may therefore be silent without any send failing. */
+  needsProbe = false;
   /** `silentSince` is Infinity after an answer, -Infinity after a failure without one, and otherwise the time of the next send. */
   readonly #states: { sendCount: number; silentSince: number }[];
 
@@ -43,6 +45,10 @@ export class EndpointSelector {
   recordResult(index: number, previousCurrentIndex: number): void {
     this.#states[index]!.silentSince = Infinity;
     if (this.currentIndex === previousCurrentIndex) this.currentIndex = index;
+  }
+
+  recordAbort(index: number): void {
+    if (index === this.currentIndex && this.#states.length > 1) this.needsProbe = true;
   }
 
   /** Takes a transient error or an endpoint's refusal. */

@@ -62,6 +62,7 @@ export class Transport {
   readonly #batchers: Batcher[];
   readonly #appends: CallLimiter;
   readonly #reads: CallLimiter;
+  #isProbing = false;
 
   constructor(readonly options: ResolvedOptions) {
     this.clusterId = options.clusterId;
@@ -86,6 +87,7 @@ export class Transport {
 
   /** Resends `call` until a result, a final error, an abort, or the retry timeout. */
   executeCall<Result>(call: Call): Promise<Result> {
+    if (this.endpoints.needsProbe && !this.#isProbing) void this.#probeWithFailover();
     const send = (index: number) =>
       traceSend(this.options.openTelemetry, call.operation ?? call.path.split("/")[2]!, (traceparent) =>
         this.#sendCall(index, traceparent ? { ...call, traceparent } : call),
@@ -121,6 +123,7 @@ export class Transport {
       } finally {
         endpoints.endSend(index);
       }
+      if (call.signal?.aborted) endpoints.recordAbort(index);
       call.onFailure?.(error);
       if (!isTransient(error) && !isEndpointRefusal(error)) {
         if (!isAbortReason(error, call.signal)) endpoints.recordResult(index, currentIndex);
@@ -139,6 +142,13 @@ export class Transport {
       // A gateway that has fenced the key reaches the cluster.
       if (!error.hasFencedKey) index = endpoints.selectForResend(index, currentIndex);
     }
+  }
+
+  /** Runs a call that no caller aborts and that needs no partition. Like any call, it moves all calls off a failed endpoint. */
+  async #probeWithFailover(): Promise<void> {
+    this.#isProbing = true;
+    await this.repeatSend({}, (index) => this.fetchJSON(index, { path: "/v1/head" })).catch(() => {});
+    this.#isProbing = this.endpoints.needsProbe = false;
   }
 
   #sendCall(index: number, call: Call): Promise<unknown> {

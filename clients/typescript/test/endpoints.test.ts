@@ -70,3 +70,47 @@ test("a generated key that stays fenced ends its call", async () => {
   const { appendTag } = createClient(["running"], () => "fenced", { attemptTimeoutMs: 200, retryTimeoutMs: 0 });
   await assert.rejects(appendTag("order"), /still fenced|no response within/);
 });
+
+for (const [firstHost, expectedHost] of [
+  ["paused", "second"],
+  ["isolated", "second"],
+  ["healthy", "healthy"],
+])
+  test(`aborted calls to the ${firstHost} endpoint continue at the ${expectedHost} one`, async () => {
+    const [appendHosts, probeHosts]: [string[], string[]] = [[], []];
+    let controller!: AbortController;
+    let allowAnswers!: () => void;
+    let reportSuccess!: () => void;
+    const mayAnswer = new Promise<void>((resolve) => (allowAnswers = resolve));
+    const hasSucceeded = new Promise<void>((resolve) => (reportSuccess = resolve));
+    const fetchAnswer: typeof fetch = async (url) => {
+      const { hostname, pathname } = new URL(`${url}`);
+      if (pathname !== "/v1/head") {
+        appendHosts.push(hostname);
+        controller.abort();
+        throw controller.signal.reason;
+      }
+      probeHosts.push(hostname);
+      await mayAnswer;
+      if (hostname === "paused") throw new Error("no response");
+      if (hostname === "isolated") return Response.json({ error: { code: "unavailable" } }, { status: 503 });
+      // Only microtasks separate the end of this body from the end of the probe.
+      const body = new ReadableStream({
+        start: (stream) => stream.enqueue(new TextEncoder().encode('{"position":1}')),
+        pull: (stream) => (stream.close(), void setImmediate(reportSuccess)),
+      });
+      return new Response(body);
+    };
+    const endpoints = [`http://${firstHost}`, "http://second"];
+    const client = new Client({ endpoints, fetch: fetchAnswer, attemptTimeoutMs: 60_000, retryTimeoutMs: 60_000 });
+    const abortAppend = () => {
+      controller = new AbortController();
+      return assert.rejects(client.append({ events: [{ type: "Sold" }] }, { signal: controller.signal }));
+    };
+    for (let count = 0; count < 4; count++) await abortAppend();
+    assert.deepEqual(probeHosts, [firstHost]);
+    allowAnswers();
+    await hasSucceeded;
+    await abortAppend();
+    assert.deepEqual(appendHosts, [...Array(4).fill(firstHost), expectedHost]);
+  });

@@ -80,6 +80,7 @@ class AsyncClient:
 
     async def close(self) -> None:
         """Closes all connections. Running calls and subscriptions fail."""
+        await self._session.stop_probe()
         await self._driver.close()
 
     @property

@@ -26,6 +26,8 @@ class EndpointSelector:
 
     def __init__(self, endpoint_count: int) -> None:
         self.current_index = 0
+        # True if a caller has cancelled a send to the current endpoint, which may be silent without any send failing.
+        self.needs_probe = False
         self._send_counts = [0] * endpoint_count
         # This is inf after an answer, -inf after a failure without one, and otherwise the time of the next send.
         self._silent_since = [math.inf] * endpoint_count
@@ -53,6 +55,10 @@ class EndpointSelector:
         self._silent_since[index] = math.inf
         if self.current_index == previous_current_index:
             self.current_index = index
+
+    def record_cancellation(self, index: int) -> None:
+        if index == self.current_index and len(self._send_counts) > 1:
+            self.needs_probe = True
 
     def record_failure(self, index: int, error: TagstoreError, now: float) -> None:
         """Takes a transient error or an endpoint's refusal."""

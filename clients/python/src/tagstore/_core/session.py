@@ -3,6 +3,8 @@
 import asyncio
 import random
 from collections.abc import AsyncGenerator, Callable, Mapping
+from contextlib import suppress
+from contextvars import Context
 from dataclasses import dataclass
 from typing import Literal, Protocol
 
@@ -115,6 +117,11 @@ class Session:
         # The message of the SendError of the latest send, or "" if a gateway has answered that.
         self.last_send_failure = ""
         self._jitter = random.Random()
+        self._probe: asyncio.Task[None] | None = None
+
+    async def stop_probe(self) -> None:
+        if self._probe and self._probe.cancel():
+            await asyncio.wait([self._probe])
 
     async def execute_request(
         self,
@@ -129,6 +136,9 @@ class Session:
         `on_unavailable` follows each answer by which the request may need a partition without a quorum.
         `replace_key` returns the body with another generated key, after the gateway has fenced one of such a partition.
         """
+        if self.endpoints.needs_probe and (not self._probe or self._probe.done()):
+            # The empty context keeps the probe out of the caller's trace.
+            self._probe = asyncio.create_task(self._probe_with_failover(), context=Context())
         await self._permits.acquire()
         held_permits: asyncio.Semaphore | None = self._permits
         deadline = self.driver.get_time() + self.retry_timeout
@@ -176,6 +186,14 @@ class Session:
             if held_permits:
                 held_permits.release()
 
+    async def _probe_with_failover(self) -> None:
+        """Runs a call that no caller cancels and that needs no partition. Like any call, it may move all calls."""
+        # An eager task factory runs this before `_probe` is assigned.
+        self._probe = asyncio.current_task()
+        with suppress(TagstoreError):
+            await self.execute_request("head", None)
+        self.endpoints.needs_probe = False
+
     async def _send_once(self, index: int, operation: Operation, body: bytes | None) -> Fields:
         endpoints, current_index = self.endpoints, self.endpoints.current_index
         endpoints.start_send(index, self.driver.get_time())
@@ -187,6 +205,9 @@ class Session:
                 endpoints.record_failure(index, error, self.driver.get_time())
             else:
                 endpoints.record_result(index, current_index)
+            raise
+        except asyncio.CancelledError:
+            endpoints.record_cancellation(index)
             raise
         finally:
             endpoints.end_send(index)
