@@ -103,3 +103,26 @@ func runPartitionOutage(t *testing.T, refusal *dcb.Error) {
 	}
 	require.Zero(t, blockedCount.Load(), "all calls finish soon after the recovery")
 }
+
+func TestRefusalsThatBlockCallsKeepTheRateLimit(t *testing.T) {
+	getRateLimit := func(failure *dcb.Error) (rateLimit int) {
+		synctest.Test(t, func(t *testing.T) {
+			const roundTrip, tickCount, callsPerTick = 20 * time.Millisecond, 20, minWindowSize
+			m := newSessionModel(t)
+			for range tickCount {
+				for range callsPerTick {
+					m.submitCheck(t.Context(), func(error) {})
+				}
+				m.exchangeBatch(roundTrip, func(*call) *dcb.Error { return failure })
+				m.updateCalls(func(*completions) {
+					m.session.window.recordTick()
+					rateLimit = m.session.window.rateLimit
+				})
+			}
+		})
+		return rateLimit
+	}
+	expected := getRateLimit(nil)
+	require.Greater(t, expected, 2*minWindowSize)
+	require.GreaterOrEqual(t, getRateLimit(&dcb.Error{Code: dcb.CodeUnavailable, IsPartitionDown: true}), expected)
+}

@@ -16,7 +16,8 @@ With both, the nine nodes of three runs peaked at 182 to 242 MiB.
 **Still open.** A record is indexed whole, so one such append takes about 34 MiB of memtables (calculated) whatever the setting. Bounding that needs runs that end within a record, which is a change of
 the disk format and of every lookup. `TestIndexOfOneAppendWithManyTagsStaysWithinItsMemtables` is expected to fail.
 
-**Tests.** `TestMemtableThatWaitsForAFlushIsBounded`, `TestRecordLargerThanBothMemtablesIsFlushedBeforeTheNext`, `TestParseOfARecordIsKeptUntilAllPartitionsHaveAppliedIt` and `TestMemtableGrowsOnceForARecordWithManyTags`.
+**Tests.** Those of this fix were removed with its memtables and the parse cache. In the entry index, `TestFullDiskCausesABacklogAndNoWrongAnswer` covers the backlog of memtables that await a flush,
+and `TestMemtablesOfManyPartitionsStayWithinTheirShareOfMemory` their memory with many tags. The tests of the parse cache and of a memtable's single growth have no successor.
 
 **Cost.** A partition whose flush is late now waits sooner. The twenty appends took no longer; other loads were not measured.
 

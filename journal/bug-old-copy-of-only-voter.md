@@ -46,8 +46,8 @@ So it is not exact, and it stops a good node. In the last case the lagging repli
 Comparing only their common prefix would end that wait, but would accept a lost commit beyond the prefix. Requiring both peers would detect the second case, but then any absent replica blocks the upgrade.
 
 **Test.** `TestFeedRefusesLostHistoryWhateverItsTimestamps` and `TestLostHistoryIsContradictedWhateverFollowedIt` in the sequencer, with `TestFrameListsEverySpanSinceTheReachedPoint`;
-`TestRestartedNodeNamesTheLeaderOfItsLatestCommit` and `TestRestartedNodeNamesTheLeaderOfItsAppliedPosition` in the replica. For polls without a nonce, `TestLostHistoryIsContradictedWithoutTheNonceOfItsLeader`
-and `TestRestartBelowTheStoredSpansNamesTheEarliestOne`. The earlier clock was not staged on real processes.
+`TestRestartedNodeNamesTheLeaderOfItsAppliedPosition` and `TestNodeForgetsTheLeadersWhoseCommitsItHasApplied` in the block store, which has replaced the replica package. For polls without a nonce, `TestLostHistoryIsContradictedWithoutTheNonceOfItsLeader`.
+The test of a restart below the stored leaders has no successor of its own: the block store resumes at its applied position and names that leader, as its first test shows. The earlier clock was not staged on real processes.
 
 **Cost.** 32 bytes of memory per election with commits, about 10 bytes per poll, frame and applied batch, and 1 per log entry.
 A new storage node receives about 12 bytes per earlier election with commits, and repeats them in each applied batch until its copies have passed them. Data format 5 and wire version 10. Speed was not measured.

@@ -14,8 +14,10 @@ The first change alone admitted 15 of 100 subscriptions. A fixed reserve of conn
 
 A second tester then filled the pool of subscriptions first. That of streams had only its minimum left, of which another token got 11. Both kinds now have one pool, with four times their former minimums.
 
-**Open.** Nothing bounds a token's use of the common memory across pools. If it takes that with idle connections, the others get an eighth of the minimum, which is 88 streams at 2 GiB by calculation.
+**Open.** Nothing bounds a token's use of the common memory across pools. If it takes that with idle connections, the others get an eighth of the minimum, which is 88 streams at 2 GiB instead of 1,199.
+`TestKnownBugIdleConnectionsOfOneTokenLeaveOthersFewStreams` shows that with the limiter and a pool, and is expected to fail.
+No fix was attempted. I would count each token's use of the common memory across all shares, and stop it at seven eighths.
 
 **Cost.** The pools together get up to an eighth less of the common memory, and that is 24 MiB smaller at 2 GiB.
 
-**Tests.** `TestOtherUsesOfTheMemoryLeaveTheCapacityThatATokenHasLeft`, `TestCredentialWithFewConnectionsDisplacesOneWithNearlyAll`.
+**Tests.** `TestOtherUsesOfTheMemoryLeaveTheCapacityThatATokenHasLeft`, `TestCredentialWithFewConnectionsDisplacesOneWithNearlyAll`, `TestTokenThatFillsSubscriptionsAndThenStreamsLeavesStreamsToAnother`.

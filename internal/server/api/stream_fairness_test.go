@@ -1,0 +1,57 @@
+package api_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/runtime/memory"
+	"github.com/wildgate/tagstore/internal/server/api"
+	"github.com/wildgate/tagstore/internal/server/api/apitest"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+)
+
+func TestTokenThatFillsSubscriptionsAndThenStreamsLeavesStreamsToAnother(t *testing.T) {
+	t.Parallel()
+	server := apitest.StartServer(t, new(apitest.Store).NewLane(), api.Config{
+		Memory: memory.NewPlan(128<<20, memory.Roles{HasStorage: true, HasSequencer: true}),
+		Tokens: []api.Token{{Name: "heavy", Secret: "heavy", Rights: api.RightAdmin}, {Name: "light", Secret: "light", Rights: api.RightAdmin}},
+	})
+	connection, err := grpc.NewClient(server.GRPCAddress, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, connection.Close()) })
+	store := tagstorev1.NewEventStoreClient(connection)
+	openSubscription := func(ctx context.Context) error {
+		stream, err := store.Subscribe(ctx, tagstorev1.FromSubscribeRequest(dcb.SubscribeRequest{Query: selectTag("a")}))
+		if err == nil {
+			_, err = stream.Recv()
+		}
+		return err
+	}
+	openStream := func(ctx context.Context) error {
+		stream, err := store.Pipeline(ctx)
+		if err == nil {
+			_, err = stream.Recv()
+		}
+		return err
+	}
+	openUntilRefused := func(secret string, openCall func(context.Context) error) int {
+		ctx := metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer "+secret)
+		for openCount := 0; ; openCount++ {
+			if err := openCall(ctx); err != nil {
+				require.Equal(t, dcb.CodeOverloaded, dcb.GetCode(tagstorev1.FromGRPCError(err)), err)
+				return openCount
+			}
+		}
+	}
+	subscriptionCount := openUntilRefused("heavy", openSubscription)
+	require.Greater(t, subscriptionCount, 100)
+	openUntilRefused("heavy", openStream)
+	// A token leaves one part in eight, and a stream costs as much as about two subscriptions.
+	require.Greater(t, openUntilRefused("light", openStream), subscriptionCount/25)
+}
