@@ -88,6 +88,8 @@ class DirectCall {
   #conflictCount = 0;
   #waitCount = 0;
   #reportCount = 0;
+  /** That of the last failed guard of an append, if the rule has then refused. That guard of the next append fences the key. */
+  #refusedTotalIndex?: number;
   /** A failure of an append may fence nothing, and a duplicate of its request may commit later. */
   #hasSentAppend = false;
   /** The position of the last failure that has reported totals. */
@@ -225,6 +227,7 @@ class DirectCall {
     const isReported = this.#totals.every(isConfirmed);
     if (isReported || failed.hasFencedKey)
       hasAlwaysRefused[failed.totalIndex] = isReported && isRefusal && hasAlwaysRefused[failed.totalIndex] !== false;
+    this.#refusedTotalIndex = isReported && isRefusal ? failed.totalIndex : undefined;
     const isFinal = failed.hasFencedKey && isReported && isRefusal && foldVersionSum === failed.foldVersionSum;
     if (isFinal) this.command.call.isInDoubt = false;
     return isFinal;
@@ -257,7 +260,8 @@ class DirectCall {
   #encodeGuards(decision?: EncodedDecision): string {
     const limits = decision ? [...decision.limits] : [];
     for (const [index, { key, guard, own }] of this.#totals.entries()) {
-      const fenceField = decision && this.runner.hasAlwaysRefused[index] ? ',"fencesKey":true' : "";
+      const expectsRefusal = this.runner.hasAlwaysRefused[index] || index === this.#refusedTotalIndex;
+      const fenceField = decision && expectsRefusal ? ',"fencesKey":true' : "";
       if (guard.isBounded)
         limits.push(`{"item":${key}${guard.encodeBounds(decision ? own : ZERO_TOTAL)}${fenceField}}`);
     }

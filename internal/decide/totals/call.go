@@ -102,6 +102,9 @@ type Call struct {
 	// failedTotalBit is that of the total at which the last append has failed, until the next run. isKeyFenced is set if that failure has fenced the key.
 	failedTotalBit uint32
 	isKeyFenced    bool
+	// refusedTotalBit is that of the last failed guard of an append, if the rule has then refused. That guard of the next
+	// append fences the key, since the check of a second refusal could fail as the first has.
+	refusedTotalBit uint32
 	// lastRun is the last one that was sent, or else the replay. original is set from the start of a replay.
 	lastRun  core.RecordedRun
 	original *dcb.KeyStatus
@@ -217,9 +220,9 @@ func (c *Call) CompleteRun(run *core.Run, condition *dcb.AppendCondition) Step {
 	return StepAppend
 }
 
-// requestFences marks the guards, which end limits, whose failures have always led to a refusal.
+// requestFences marks the guards, which end limits, whose failures have always led to a refusal, or have just done so in this call.
 func (c *Call) requestFences(limits []dcb.Limit) {
-	refusingBits := c.Estimates.getRefusingBits()
+	refusingBits := c.Estimates.getRefusingBits() | c.refusedTotalBit
 	for i := len(c.Totals) - 1; i >= 0 && refusingBits != 0; i-- {
 		if c.Totals[i].isGuarded() {
 			limits[len(limits)-1].FencesKey, limits = refusingBits&getTotalBit(i) != 0, limits[:len(limits)-1]
@@ -232,6 +235,9 @@ func (c *Call) settleFailure(isRefusal bool) (isFinal bool) {
 	isConfirmed := c.isConfirmedByReport()
 	if isConfirmed || c.isKeyFenced {
 		c.Estimates.recordFailure(c.failedTotalBit, isConfirmed && isRefusal)
+	}
+	if c.refusedTotalBit = 0; isConfirmed && isRefusal {
+		c.refusedTotalBit = c.failedTotalBit
 	}
 	isFinal = c.isKeyFenced && isConfirmed && isRefusal
 	c.failedTotalBit, c.isKeyFenced = 0, false

@@ -122,6 +122,8 @@ class CommandCall:
         self._has_always_refused = caches.open_refusal_flags(command.decider.name)
         # That of the last append, until the next execution.
         self._failed_guard: _FailedGuard | None = None
+        # That of the last failed guard, if the rule has then refused. That guard of the next append fences the key.
+        self._refused_total_index: int | None = None
 
     async def run(self) -> Outcome[Any]:
         self._has_permit = await self._caches.permits.acquire()
@@ -301,6 +303,7 @@ class CommandCall:
         if is_reported or failed.has_fenced_key:
             flags = self._has_always_refused
             flags[failed.total_index] = is_reported and is_refusal and flags.get(failed.total_index, True)
+        self._refused_total_index = failed.total_index if is_reported and is_refusal else None
         is_final = failed.has_fenced_key and is_reported and is_refusal and self._fold_versions == failed.fold_versions
         if is_final:
             self._call.doubt.is_set = False
@@ -319,13 +322,16 @@ class CommandCall:
                 return True
         return False
 
+    def _expects_refusal(self, total_index: int) -> bool:
+        return self._has_always_refused.get(total_index, False) or total_index == self._refused_total_index
+
     def _encode_guards(self, decision: EncodedDecision | None) -> Fields:
         """Returns the fields that confirm what the execution has seen. Its guards follow the decision's limits."""
         guards = [
             {
                 "item": encode_item(total.item),
                 **total.guard.encode_bounds(total.own if decision else ZERO_TOTAL),
-                **(_FENCES_KEY if decision and self._has_always_refused.get(index) else {}),
+                **(_FENCES_KEY if decision and self._expects_refusal(index) else {}),
             }
             for index, total in enumerate(self._totals)
             if total.guard.is_bounded
