@@ -20,3 +20,5 @@ The first has this answer, on 48 machines at 310,000 arrivals/s, in two alternat
 |---|---|--:|
 | 563d2215 | 5, 22, 29; and 7, 13, 77 | 979,750; 803,768 |
 | 2dc10902 | 50, 221, 428; and 8, 161, 352 | 245,941; 686,057 |
+
+A power loss of all 48 servers at that rate, with `totals` at 2dc10902, lost no purchase and failed no call. It ran once.
