@@ -17,7 +17,7 @@ It needs no partition and has the ordinary failover. So it moves all calls if th
 Now 72 of 100 appends commit, including the last 50. With a lost partition, two silent endpoints and timeouts of 1 s, all appends with a quorum commit within 0.03 s.
 The Go client did not have the bug: 100 of 100, with and without discovery.
 
-**Cost.** One more request after an abort. The move takes the caller's timeout plus the attempt timeout. A running probe keeps a Node.js process alive until its retry timeout and last send have ended.
+**Cost.** One more request after an abort. The move takes the caller's timeout plus the attempt timeout. A running probe keeps a Node.js process alive for up to two attempt timeouts. At first it did so for the whole retry timeout, as a second tester found.
 A token without the read permission is denied `head` at once, so its probe detects a silent endpoint, but not one that is cut off.
 
 **Tests.** "aborted calls to the paused endpoint continue at the second one" and its variants in `endpoints.test.ts`, and `test_cancelled_calls_leave_only_a_failed_endpoint`.

@@ -144,10 +144,12 @@ export class Transport {
     }
   }
 
-  /** Runs a call that no caller aborts and that needs no partition. Like any call, it moves all calls off a failed endpoint. */
+  /** Runs a call that no caller can abort and that needs no partition. Like any call, it moves all calls off a failed endpoint. */
   async #probeWithFailover(): Promise<void> {
     this.#isProbing = true;
-    await this.repeatSend({}, (index) => this.fetchJSON(index, { path: "/v1/head" })).catch(() => {});
+    // The probe keeps the process alive, so it outlasts only one silent endpoint. The next abort starts another.
+    const signal = AbortSignal.timeout(Math.min(Math.ceil(2 * this.options.attemptTimeoutMs), 2 ** 31 - 1));
+    await this.repeatSend({ signal }, (index) => this.fetchJSON(index, { path: "/v1/head", signal })).catch(() => {});
     this.#isProbing = this.endpoints.needsProbe = false;
   }
 

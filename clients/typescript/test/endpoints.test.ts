@@ -114,3 +114,33 @@ for (const [firstHost, expectedHost] of [
     await abortAppend();
     assert.deepEqual(appendHosts, [...Array(4).fill(firstHost), expectedHost]);
   });
+
+test("the probe after an abort ends before the retry timeout", async () => {
+  let controller = new AbortController();
+  let reportAbort!: () => void;
+  const isAborted = new Promise<void>((resolve) => (reportAbort = resolve));
+  const createTimeout = AbortSignal.timeout;
+  const probeController = new AbortController();
+  const fetchAnswer: typeof fetch = (url, options) => {
+    if (!`${url}`.endsWith("/v1/head")) {
+      controller.abort();
+      return Promise.reject(controller.signal.reason);
+    }
+    return new Promise((_, reject) =>
+      options!.signal!.addEventListener("abort", () => (reportAbort(), reject(options!.signal!.reason))),
+    );
+  };
+  const timeouts: number[] = [];
+  AbortSignal.timeout = (timeoutMs) => (timeouts.push(timeoutMs), probeController.signal);
+  try {
+    const endpoints = ["http://first", "http://second"];
+    const client = new Client({ endpoints, fetch: fetchAnswer, attemptTimeoutMs: 60_000, retryTimeoutMs: 600_000 });
+    for (let count = 0; count < 2; count++, controller = new AbortController())
+      await assert.rejects(client.append({ events: [{ type: "Sold" }] }, { signal: controller.signal }));
+  } finally {
+    AbortSignal.timeout = createTimeout;
+  }
+  assert.deepEqual(timeouts, [120_000]);
+  probeController.abort();
+  await isAborted;
+});
