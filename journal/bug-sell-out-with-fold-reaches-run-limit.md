@@ -1,7 +1,7 @@
 # A sell-out with refunds, a fold and a price tier reaches the limit of 32 runs
 
 **Found by** a tester. Four processes with 100 callers each buy and refund seats of a sold-out show. The query has a fold, and the rule compares the show's total with a price tier.
-In three runs, 5 to 82 of 43,000 to 107,000 commands ended with `overloaded` after 32 runs. No answer was wrong.
+In three runs, 5 to 82 of 43,000 to 107,000 commands ended with `overloaded` after 32 runs. No answer was wrong. None failed without the fold, the tier or the refunds.
 
 **Cause.** With a fold, a failed append is a final refusal only if it has fenced the key. A client asked for that fence only while all failures of the total had led to refusals,
 so one failure at the tier disabled it for good. Then each refusal needed a check, a refund failed the check, and another buyer took the seat before the next append.
@@ -17,4 +17,7 @@ The maximum was 24, so the limit of 32 can still be reached: a run after a failu
 
 **Cost.** If that append then fails at the tier, it has fenced the key without a refusal, which costs one request.
 
-**Test.** The vector "a call whose check fails after a refusal fences with its next append, although the rule has not always refused".
+**Test.** The vector "a call whose check fails after a refusal fences with its next append, although the rule has not always refused", and `TestSellOutAfterAFailureAtAPriceTierEndsInARefusal`.
+
+**Open.** A second tester put the tier four seats below the capacity, so that the total crosses both. Then 0.4 to 0.8% of the commands failed, and 3.2% in Python, against 0.5% in all before this fix.
+A failure at the tier clears the call's mark, so the next refusal needs a check again (`TestKnownBugTotalThatCrossesATierAndTheCapacityRuns32Times`).

@@ -19,8 +19,8 @@ type sellOutModel struct {
 	position  uint64
 }
 
-// buySeat runs one command. The show has soldAtAppend sold seats at each of its appends, and soldAtCheck at each check.
-func (m *sellOutModel) buySeat(soldAtAppend, soldAtCheck int64) core.Answer {
+// buySeat runs one command. The show has soldAtCheck sold seats at each of its checks, and those of soldAtAppends in turn at its appends.
+func (m *sellOutModel) buySeat(soldAtCheck int64, soldAtAppends ...int64) core.Answer {
 	tags := []string{"show"}
 	sale := []dcb.Event{{Type: "Sold", Tags: tags, Quantity: new(int64(1))}}
 	c := startVectorCall(m.t, &vector{Items: []dcb.QueryItem{{Tags: tags}}}, m.estimates, "")
@@ -38,7 +38,8 @@ func (m *sellOutModel) buySeat(soldAtAppend, soldAtCheck int64) core.Answer {
 			c.step = c.CompleteRun(&run, new(dcb.AppendCondition))
 		case StepAppend:
 			result := dcb.AppendResult{FirstPosition: m.position, LastPosition: m.position}
-			c.step = c.CompleteAppend(result, m.checkGuards(c.Append.Limits, soldAtAppend, sale), 0)
+			c.step = c.CompleteAppend(result, m.checkGuards(c.Append.Limits, soldAtAppends[0], sale), 0)
+			soldAtAppends = append(soldAtAppends[1:], soldAtAppends[0])
 		default:
 			require.Equal(m.t, StepCheck, c.step)
 			c.step = c.CompleteCheck(dcb.CheckResult{Position: m.position}, m.checkGuards(c.Check.Limits, soldAtCheck, nil))
@@ -56,16 +57,20 @@ func (m *sellOutModel) checkGuards(guards []dcb.Limit, soldCount int64, events [
 	return &dcb.Error{Code: dcb.CodeLimitExceeded, Position: m.position, Totals: []dcb.Total{total}, HasFencedKey: guards[0].FencesKey}
 }
 
-// See journal/bug-sell-out-with-fold-runs-32-times.md.
-func TestKnownBugSellOutAfterAFailureAtAPriceTierRuns32Times(t *testing.T) {
-	runSellOut := func(initialSoldCount int64) core.Answer {
-		m := &sellOutModel{t: t, estimates: NewEstimates(100)}
-		require.Equal(t, core.Committed, m.buySeat(initialSoldCount, initialSoldCount).Verdict)
-		require.Equal(t, core.Refused, m.buySeat(seatCount, seatCount).Verdict)
-		// A refund precedes each check, and another buyer takes that seat before each append.
-		return m.buySeat(seatCount, seatCount-1)
-	}
-	require.Equal(t, core.Refused, runSellOut(0).Verdict, "no guard has failed at the price tier")
-	answer := runSellOut(cheapSeatCount)
-	knownbug.Expect(t, "the command has run 32 times", answer.Err)
+// startSellOut returns a model whose guard has failed at the price tier, and then at the capacity.
+func startSellOut(t *testing.T) *sellOutModel {
+	m := &sellOutModel{t: t, estimates: NewEstimates(100)}
+	require.Equal(t, core.Committed, m.buySeat(cheapSeatCount, cheapSeatCount).Verdict)
+	require.Equal(t, core.Refused, m.buySeat(seatCount, seatCount).Verdict)
+	return m
+}
+
+// A refund precedes each check, and another buyer takes that seat before each append.
+func TestSellOutAfterAFailureAtAPriceTierEndsInARefusal(t *testing.T) {
+	require.Equal(t, core.Refused, startSellOut(t).buySeat(seatCount-1, seatCount).Verdict)
+}
+
+// See journal/bug-sell-out-with-fold-reaches-run-limit.md.
+func TestKnownBugTotalThatCrossesATierAndTheCapacityRuns32Times(t *testing.T) {
+	knownbug.Expect(t, "the command has run 32 times", startSellOut(t).buySeat(seatCount-1, cheapSeatCount-1, seatCount).Err)
 }
