@@ -14,6 +14,7 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/storage/format"
+	"github.com/wildgate/tagstore/internal/storage/recordlog"
 	"github.com/wildgate/tagstore/internal/testing/residue"
 )
 
@@ -139,6 +140,29 @@ func TestErasureRelocatesABlockWhoseChunkGrows(t *testing.T) {
 		c.appendEpochs(20)
 		c.appendTombstones(10)
 		c.requireErased()
+	}
+}
+
+func TestRelocationContinuesWithThePartitionsThatStay(t *testing.T) {
+	t.Parallel()
+	for _, hasReturned := range []bool{false, true} {
+		c := newErasureCluster(t, 1)
+		c.appendEpochs(20)
+		c.requireComplete()
+		store, isDone, replicas := c.a.store, false, c.clusterMap.Partitions[2].Replicas
+		logEnd := store.log.GetEnd()
+		store.fetcher.relocateRanges([]positionRange{{hostedPartitions, 0, c.head}}, func(err error) {
+			require.NoError(t, err)
+			isDone = true
+		})
+		c.setReplicas(2, "", slices.DeleteFunc(slices.Clone(replicas), func(id protocol.NodeID) bool { return id == c.a.id })...)
+		if c.sendView(0); hasReturned {
+			c.setReplicas(2, "", replicas...)
+			c.sendView(0)
+		}
+		c.runUntil("the relocation does not end", func() bool { return isDone && len(store.directory.unlogged) == 0 })
+		oldBlocks := listReferences(store.log.NewSnapshot(), store.directory.listSections(protocol.PartitionSet{0b011}, 0, c.head), recordlog.AddressRange{End: logEnd})
+		require.Zero(t, len(oldBlocks.runs), "runs in the blocks from before the relocation; hasReturned is %v", hasReturned)
 	}
 }
 

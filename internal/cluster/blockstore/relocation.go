@@ -42,7 +42,7 @@ func (f *spanFetcher) relocateRanges(ranges []positionRange, done func(error)) {
 		return
 	}
 	next := &ranges[0]
-	if next.partitions = intersectSets(next.partitions, f.hosted); next.partitions == nil || f.getApplied(next.partitions) < next.through {
+	if next.partitions = f.selectApplied(next.partitions, next.through); next.partitions == nil {
 		f.relocateRanges(ranges[1:], done) // They have left the node meanwhile.
 		return
 	}
@@ -62,11 +62,21 @@ func (f *spanFetcher) relocateRanges(ranges []positionRange, done func(error)) {
 			done(err)
 			return
 		}
-		// A round that has started meanwhile would miss the new blocks.
-		if roundCount == f.erasures.roundCount {
+		// A round that has started meanwhile would miss the new blocks. If a partition has left, the others need another piece.
+		if roundCount == f.erasures.roundCount && f.getApplied(next.partitions) >= piece.Covered {
 			f.replacePiece(next.partitions, piece)
 			next.after = piece.Covered
 		}
 		f.relocateRanges(ranges, done)
 	})
+}
+
+// selectApplied returns those of partitions that are hosted and have applied position. One that has left and returned has not.
+func (f *spanFetcher) selectApplied(partitions protocol.PartitionSet, position uint64) protocol.PartitionSet {
+	for _, g := range f.groups {
+		if g.getApplied() < position {
+			partitions = subtractSets(partitions, g.partitions)
+		}
+	}
+	return intersectSets(partitions, f.hosted)
 }
