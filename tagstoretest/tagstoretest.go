@@ -12,6 +12,9 @@ import (
 	"github.com/wildgate/tagstore/internal/server/node"
 )
 
+// memoryBytes is a bound, and is not allocated. With the least setting, the pages of 256 concurrent reads can leave no memory for further calls.
+const memoryBytes = 512 << 20
+
 const startTimeout = time.Minute
 
 // Store is a running store.
@@ -27,6 +30,7 @@ type Store struct {
 func Start(t testing.TB) *Store {
 	t.Helper()
 	config := node.NewStandaloneConfig(t.TempDir())
+	config.MemoryBytes = memoryBytes
 	config.Logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelError}))
 	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
 	defer cancel()
