@@ -59,7 +59,8 @@ func GetMemberCheckpoint(ctx context.Context, store *client.Client, name string,
 		return 0, err
 	}
 	// The lowest checkpoint of a group stays behind for as long as one member is idle.
-	if member == nil && !latest.Split.hasMember(nil) {
+	// A tentative split may be undone, and none of its members commits before it is confirmed.
+	if member == nil && !latest.Split.hasMember(nil) && !latest.Split.tentativelyReplaces(nil) {
 		return 0, latest.Split.newMismatchError()
 	}
 	stored, err := readProgress(ctx, store, latest, member)

@@ -39,6 +39,11 @@ func newSplit(member *dcb.Group) groupSplit {
 
 func (s *groupSplit) isTentative() bool { return s != nil && s.Replaces != nil }
 
+// tentativelyReplaces reports whether s is tentative, and member, which may be nil, belongs to the previous division.
+func (s *groupSplit) tentativelyReplaces(member *dcb.Group) bool {
+	return s.isTentative() && s.Replaces.hasMember(member)
+}
+
 func (s *groupSplit) getStart() uint64 {
 	if s == nil {
 		return 0

@@ -58,7 +58,7 @@ func (p *pass) joinDivision(ctx context.Context, maySplit bool, wait *takeoverWa
 	case isMember:
 	case maySplit:
 		err = p.takeOver(ctx, &latest)
-	case !latest.Split.isTentative() || !latest.Split.Replaces.hasMember(p.Group):
+	case !latest.Split.tentativelyReplaces(p.Group):
 		err = latest.Split.newMismatchError()
 	case wait.hasExpired():
 		err = commitSplit(ctx, p.store, &latest, newSplit(p.Group))
