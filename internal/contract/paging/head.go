@@ -14,9 +14,13 @@ const (
 
 // HeadPoller publishes the head to any number of readers that follow it.
 type HeadPoller struct {
-	latest atomic.Pointer[headVersion]
-	// failure is nil unless the head is stale.
-	failure atomic.Pointer[error]
+	latest    atomic.Pointer[headVersion]
+	freshness atomic.Pointer[headFreshness]
+}
+
+type headFreshness struct {
+	ctx    context.Context
+	cancel context.CancelCauseFunc
 }
 
 type headVersion struct {
@@ -29,18 +33,23 @@ type headVersion struct {
 func StartHeadPoller(ctx context.Context, head uint64, fetchHead func(context.Context) (uint64, error)) *HeadPoller {
 	p := new(HeadPoller)
 	p.latest.Store(&headVersion{head, make(chan struct{})})
+	p.renewFreshness()
 	go func() {
 		successTime := time.Now()
+		// staleTimer is nil unless the last poll has failed. The next one may take longer than the rest of staleHeadTimeout.
+		var staleTimer *time.Timer
 		for ticks := time.Tick(headPollInterval); ctx.Err() == nil; <-ticks {
 			head, err := fetchHead(ctx)
 			if err != nil {
-				if time.Since(successTime) > staleHeadTimeout {
-					p.failure.Store(new(err))
+				if current := p.freshness.Load(); staleTimer == nil {
+					staleTimer = time.AfterFunc(staleHeadTimeout-time.Since(successTime), func() { current.cancel(err) })
 				}
 				continue
 			}
-			successTime = time.Now()
-			if p.failure.Store(nil); head > p.GetHead() {
+			if staleTimer != nil && !staleTimer.Stop() {
+				p.renewFreshness()
+			}
+			if successTime, staleTimer = time.Now(), nil; head > p.GetHead() {
 				close(p.latest.Swap(&headVersion{head, make(chan struct{})}).superseded)
 			}
 		}
@@ -51,13 +60,13 @@ func StartHeadPoller(ctx context.Context, head uint64, fetchHead func(context.Co
 // GetHead returns the latest published head.
 func (p *HeadPoller) GetHead() uint64 { return p.latest.Load().position }
 
-// CheckHead returns the error of the latest poll if the head is stale. Without
-// it, a follower could not distinguish an idle cluster from an unreachable one.
-func (p *HeadPoller) CheckHead() error {
-	if failure := p.failure.Load(); failure != nil {
-		return *failure
-	}
-	return nil
+// GetFreshness returns a context that ends when the head is stale, with the error of a poll as its cause.
+// Without it, a follower could not distinguish an idle cluster from an unreachable one.
+func (p *HeadPoller) GetFreshness() context.Context { return p.freshness.Load().ctx }
+
+func (p *HeadPoller) renewFreshness() {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	p.freshness.Store(&headFreshness{ctx, cancel})
 }
 
 // WaitForHead returns the head as soon as it is greater than after.

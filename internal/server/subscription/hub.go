@@ -16,6 +16,7 @@
 package subscription
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -92,7 +93,12 @@ func (h *Hub) Subscribe(ctx context.Context, account *readbudget.Account, reques
 	}
 	shared := h.acquireTail(s.cursor)
 	defer h.releaseTail()
-	return s.followHead(ctx, shared)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	freshness := shared.poller.GetFreshness()
+	defer context.AfterFunc(freshness, cancel)()
+	err = s.followHead(ctx, shared)
+	return cmp.Or(context.Cause(freshness), err)
 }
 
 func (h *Hub) selectLane() backend.Backend { return h.lanes[rand.N(len(h.lanes))] }

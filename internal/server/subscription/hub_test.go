@@ -216,3 +216,51 @@ func TestIdleSubscribersReceiveHeartbeatsUntilTheHeadIsUnavailable(t *testing.T)
 		})
 	}
 }
+
+// asyncLane returns from SubmitReads before the reads end, as a real lane does.
+type asyncLane struct{ backend.Backend }
+
+func (l asyncLane) SubmitReads(calls []backend.ReadCall) { go l.Backend.SubmitReads(calls) }
+
+// Each call of a lane that is cut off fails only after its timeout.
+func TestSubscriptionsEndFiveSecondsAfterTheLastHead(t *testing.T) {
+	const callTimeout, staleTimeout = 3 * time.Second, 5 * time.Second
+	for _, subscriberCount := range []int{1, 20} {
+		for _, isReading := range []bool{false, true} {
+			runScenario(t, func(f *fixture) {
+				f.hub = subscription.NewHub([]backend.Backend{asyncLane{f.lane}}, f.budget, memory.NewFixedShare(1<<20))
+				var isIsolated atomic.Bool
+				failCall := func() error {
+					time.Sleep(callTimeout)
+					return dcb.Errorf(dcb.CodeUnavailable, "no answer")
+				}
+				f.lane.Count = func(request *dcb.CountRequest) (dcb.CountResult, error) {
+					if isIsolated.Load() {
+						return dcb.CountResult{}, failCall()
+					}
+					return f.store.Count(request)
+				}
+				f.lane.Read = func(*dcb.ReadRequest) (dcb.ReadPage, error) {
+					isIsolated.Store(true)
+					return dcb.ReadPage{}, failCall()
+				}
+				errs := make(chan error, subscriberCount)
+				for range subscriberCount {
+					go func() {
+						errs <- f.hub.Subscribe(f.ctx, f.budget.OpenAccount(new(credit.Client)), dcb.SubscribeRequest{}, func(dcb.Update) error { return nil })
+					}()
+				}
+				if time.Sleep(2500 * time.Millisecond); isReading {
+					f.appendEvents(apitest.NewAppend(1))
+				} else {
+					isIsolated.Store(true)
+				}
+				time.Sleep(staleTimeout - 50*time.Millisecond)
+				require.Empty(f.t, errs)
+				time.Sleep(100 * time.Millisecond)
+				require.Len(f.t, errs, subscriberCount)
+				require.EqualError(f.t, <-errs, "unavailable: no answer")
+			})
+		}
+	}
+}

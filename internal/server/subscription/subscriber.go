@@ -84,9 +84,6 @@ func (s *subscriber) followHead(ctx context.Context, shared *tail) error {
 		if err := s.followTail(ctx, shared); err != nil {
 			return err
 		}
-		if err := shared.poller.CheckHead(); err != nil {
-			return err
-		}
 		waitContext, cancel := context.WithTimeout(ctx, checkpointInterval)
 		head, err := shared.poller.WaitForHead(waitContext, s.cursor)
 		cancel()
@@ -101,7 +98,7 @@ func (s *subscriber) followHead(ctx context.Context, shared *tail) error {
 	}
 }
 
-// followTail returns nil when the tail refuses or detaches the subscriber, or the head is stale.
+// followTail returns nil when the tail refuses or detaches the subscriber.
 func (s *subscriber) followTail(ctx context.Context, shared *tail) error {
 	start, isAttached := shared.attachFollower(s.Follower, s.account.Client)
 	if !isAttached {
@@ -136,7 +133,7 @@ func (s *subscriber) deliverQueue(ctx context.Context, shared *tail) (isAttached
 	}
 	for err == nil {
 		update, isAttached := shared.takeUpdate(s.Follower, reserveMemory)
-		if !isAttached || shared.poller.CheckHead() != nil {
+		if !isAttached {
 			return false, nil
 		} else if update != nil {
 			return true, s.sendUpdate(*update)
