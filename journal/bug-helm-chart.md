@@ -1,4 +1,4 @@
-# Three faults of the Helm chart
+# Faults of the Helm chart
 
 **Found by** an independent tester (a model), by reading.
 
@@ -22,6 +22,21 @@
 Deriving the Secrets from a value was rejected, because that value would be a secret in the repository that Argo CD reads.
 
 **Test.** `TestChartRefusesUnsafeValues`. **Cost.** `helm template` and `--dry-run=client` need both existing Secrets. `--dry-run=server` does not.
+
+## Argo CD could not install the chart
+
+**Cause.** Argo CD cannot tell an installation from an upgrade, and runs a `pre-upgrade` hook before every synchronization. So the check of redundancy ran before any node existed. This is from Argo CD's documentation and source; it was not run.
+With `helm template`, the hook was a plain job whose immutable template broke the next change of the image.
+
+**Fix.** The chart renders the hook only with access to the cluster. Argo CD's own hook annotation was rejected, because it leaves the second case.
+
+**Test.** `TestChartWithoutClusterAccessHasNoHook`. **Cost.** There, the operator checks redundancy before an upgrade.
+
+## The PodMonitor named a Secret that nothing created
+
+**Cause.** Its default Secret exists only if the chart generates the token `monitoring`. The refusal above made `existingTokensSecret` common, and the scrape then stopped without an error.
+
+**Fix.** The chart then requires `podMonitor.tokenSecret`. **Test.** `TestChartRefusesUnsafeValues`.
 
 ## Open: an eviction during an upgrade can leave two pods down
 

@@ -34,6 +34,7 @@ func TestChartRefusesUnsafeValues(t *testing.T) {
 		"tokens.operator.rights=read": "operator", "tokens.other.secret=text": "rights",
 		// Argo CD also renders the chart without access to the cluster.
 		"tls.existingSecret=": "set tls.existingSecret", "existingTokensSecret=": "set existingTokensSecret",
+		"podMonitor.enabled=true": "set podMonitor.tokenSecret",
 	} {
 		output, err := newToolCommand("helm", "template", chartPath, "--kube-version=1.34.0", "--set=image=tagstore,"+existingSecrets, "--set="+value).CombinedOutput()
 		require.Error(t, err, value)
@@ -42,10 +43,18 @@ func TestChartRefusesUnsafeValues(t *testing.T) {
 }
 
 func TestChartWithExistingSecretsCreatesNone(t *testing.T) {
-	output, err := newToolCommand("helm", "template", chartPath, "--set=image=tagstore,podMonitor.enabled=true,"+existingSecrets).CombinedOutput()
+	output, err := newToolCommand("helm", "template", chartPath, "--set=image=tagstore,podMonitor.enabled=true,podMonitor.tokenSecret=own-monitor,"+existingSecrets).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	require.NotContains(t, string(output), "kind: Secret")
-	require.NotRegexp(t, "release-name-(tls|tokens)", string(output))
+	require.NotRegexp(t, "release-name-(tls|token)", string(output))
+}
+
+// Argo CD runs a pre-upgrade hook before every synchronization, including the first.
+func TestChartWithoutClusterAccessHasNoHook(t *testing.T) {
+	output, err := newToolCommand("helm", "template", chartPath, "--set=image=tagstore,"+existingSecrets).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Contains(t, string(output), "kind: StatefulSet")
+	require.NotContains(t, string(output), "helm.sh/hook")
 }
 
 func TestChartInstallsUpgradesAndGrowsUnderLoad(t *testing.T) {

@@ -17,10 +17,14 @@ app.kubernetes.io/component: node
 {{ .Values.existingTokensSecret | default (printf "%s-tokens" .Release.Name) }}
 {{- end }}
 
-{{/* Fails unless `lookup` works, which keeps the generated Secrets. .setting names the value that replaces them.
-With access to a cluster, even an empty list has a kind. */}}
+{{/* Empty unless `lookup` works. With access to a cluster, even an empty list has a kind. */}}
+{{- define "tagstore.hasClusterAccess" -}}
+{{ if lookup "v1" "Secret" .Release.Namespace "" }}true{{ end }}
+{{- end }}
+
+{{/* Fails unless `lookup` works, which keeps the generated Secrets. .setting names the value that replaces them. */}}
 {{- define "tagstore.requireLookup" -}}
-{{- if not (lookup "v1" "Secret" .root.Release.Namespace "") }}
+{{- if not (include "tagstore.hasClusterAccess" .root) }}
 {{- fail (printf "set %s: without access to the cluster, as in Argo CD, `helm template` or --dry-run=client, each rendering would replace the generated Secrets" .setting) }}
 {{- end }}
 {{- end }}

@@ -10,6 +10,8 @@ metadata:
 spec:
   backoffLimit: 20
   template: {{- $pod | nindent 4 }}
+{{- /* Argo CD and `kubectl apply` would also run the hook at the installation, where it cannot succeed. */}}
+{{- if include "tagstore.hasClusterAccess" . }}
 ---
 {{- $service := printf "%s.%s.svc.%s" .Release.Name .Release.Namespace .Values.clusterDomain }}
 # The StatefulSet controller stops a pod for an upgrade even while another one is down.
@@ -23,3 +25,4 @@ metadata:
 spec:
   backoffLimit: 1
   template: {{- include "tagstore.operatorPod" (dict "root" . "arguments" (list "status" "--require-redundant" (printf "--endpoints=%s:7401" $service))) | nindent 4 }}
+{{- end }}

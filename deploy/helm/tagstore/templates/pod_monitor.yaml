@@ -1,4 +1,7 @@
 {{- if .Values.podMonitor.enabled }}
+{{- if and (not .Values.podMonitor.tokenSecret) (or .Values.existingTokensSecret (not .Values.tokens.monitoring)) }}
+{{- fail "set podMonitor.tokenSecret: the chart creates no Secret for the token \"monitoring\"" }}
+{{- end }}
 apiVersion: monitoring.coreos.com/v1
 kind: PodMonitor
 metadata:
