@@ -29,4 +29,4 @@ Now they leave, and from 12 s after the cut the worst delay was 0.2 s. With a cu
 **Cost.** An idle gateway without replicas sends three empty prepare batches about every 2 s, also without workers.
 If all gateways are cut, all are unready. A new Go client then still connected, and read from the remaining replica.
 
-**Not covered.** `/readyz` is unchanged, and so is a gateway that has a replica.
+**Not covered.** A gateway that has a replica stays ready. `/readyz` followed [later](bug-cut-gateway-passes-readiness.md).

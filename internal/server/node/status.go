@@ -56,6 +56,9 @@ func (n *Node) takeSnapshot() *health.Snapshot {
 			s.Faults = append(s.Faults, dcb.Problem{Description: "its gateway does not have the cluster map yet", Action: "wait"})
 		}
 	}
+	if n.probeStorage() {
+		s.Faults = append(s.Faults, dcb.Problem{Description: "its gateway reaches too few of the running storage nodes", Action: "check its connections to their peer addresses"})
+	}
 	if n.stopping.Load() {
 		s.Faults = append(s.Faults, dcb.Problem{Description: "it is shutting down", Action: "keep the other nodes running until it is back"})
 	}
@@ -108,7 +111,6 @@ func (n *Node) isReadyExceptForRestore() bool { return health.IsReadyExceptForRe
 // message, and so does not tell how far the node is behind.
 func (n *Node) isServing() bool {
 	s := n.takeSnapshot()
-	n.probeStorage() // The lane's IsIsolated includes the result.
 	for _, gateway := range n.lanes {
 		if queryActor(s, gateway, (*lane.Lane).Status).IsIsolated {
 			return false

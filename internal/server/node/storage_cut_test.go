@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -46,8 +47,13 @@ func TestGatewayWithoutStorageEndsWorkerSessionsAndIsUnready(t *testing.T) {
 	require.Contains(t, string(messages), "running storage nodes")
 	registerWorker(http.StatusServiceUnavailable)
 	require.Eventually(t, func() bool { return !idleGateway.getRouting().Ready }, testTimeout, testPollInterval)
+	require.Eventually(t, func() bool {
+		report := idleGateway.checkHealth()
+		return !report.IsReady && strings.Contains(fmt.Sprint(report.Problems), "running storage nodes")
+	}, testTimeout, testPollInterval)
 
 	endOutage()
 	require.Eventually(t, func() bool { return idleGateway.isServing() && workerGateway.isServing() }, testTimeout, testPollInterval)
+	require.Eventually(t, idleGateway.IsReady, testTimeout, testPollInterval)
 	registerWorker(http.StatusOK)
 }
