@@ -113,6 +113,15 @@ def test_subscription_starts_now_or_at_a_cursor(store: Client, tag: str) -> None
         assert [event.type for event in next(update for update in stream if update.events).events] == ["New"]
 
 
+def test_joined_cursors_may_repeat_their_marks_beyond_the_size_limit_of_a_request(store: Client, tag: str) -> None:
+    query = [QueryItem(tags=[tag])]
+    store.append([Event("Old", [tag])])
+    cursor = next(update for update in store.subscribe(query) if update.events).cursor
+    store.append([Event("New", [tag])])
+    updates = store.subscribe(query, after=",".join([cursor] * 256 * 256))
+    assert [event.type for event in next(update for update in updates if update.events).events] == ["New"]
+
+
 def test_close_ends_a_blocked_subscription(url: str, tag: str) -> None:
     with ThreadPoolExecutor() as threads, Client([url], **LONG_TIMEOUTS) as client:
         updates = client.subscribe([QueryItem(tags=[tag])])

@@ -21,7 +21,8 @@ async def subscribe_to_events(
     selection: Fields = {"query": query}
     if group:
         selection["group"] = encode_group(group)
-    cursor = str(after)
+    # Each of joined cursors may repeat the marks of all previous members.
+    cursor = ",".join(dict.fromkeys(str(after).split(",")))
     if cursor == "now":
         # A fixed position, unlike the server's fromNow, survives the loss of the first connection.
         head = await session.execute_request("head", None)
