@@ -103,7 +103,15 @@ func (o *observer) printProgress(start time.Time) {
 		o.records.mutex.Lock()
 		sample, totals := o.records.timeline.GetSample(second-1), o.records.timeline.Totals
 		o.records.mutex.Unlock()
-		fmt.Fprintf(o.Progress, "%4d s  %7d commits/s (%d hot)  p99 %v  total: %d committed, %d refused, %d unanswered\n",
-			second, sample.CommitCount, sample.HotCommitCount, sample.P99, totals.CommitCount, totals.RefusalCount, totals.UnansweredCount)
+		fmt.Fprintln(o.Progress, formatProgress(sample, totals))
 	}
+}
+
+func formatProgress(sample measure.Sample, totals measure.Totals) string {
+	p99 := sample.P99.String()
+	if sample.P99 == 0 {
+		p99 = "unknown" // No arrival of that second has ended yet.
+	}
+	return fmt.Sprintf("%4d s  %7d commits/s (%d hot)  p99 %s  total: %d committed, %d refused, %d unanswered",
+		sample.Second+1, sample.CommitCount, sample.HotCommitCount, p99, totals.CommitCount, totals.RefusalCount, totals.UnansweredCount)
 }
