@@ -24,6 +24,8 @@ The comparisons of decisions remain there, to reveal a false declaration. Their 
 **Tests.** `TestEveryAnswerFollowsTheCapacityOfItsCaller` and `TestStateFromAnotherSettingIsNotUsed` in `client/decide`, and `settings.test.ts` for workers.
 `isolation_test.go` runs the default in the simulator, under random faults and under load. The tests of forwarding and of handed-over states now set the option.
 
+**Open.** A false declaration still oversells: `TestKnownBugSettingThatVersionOmitsOversells`. The table above has the attempts.
+
 ## Cost
 
 The default is slower wherever several processes write one item. Each reads all of the item's events, a new process reads its whole history, and the lock passes through all of them.

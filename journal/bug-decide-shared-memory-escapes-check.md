@@ -1,6 +1,7 @@
 # A Go fold can modify shared memory without an error
 
 **Outcome.** The check and its tests were deleted. Such a fold is outside [the contract](go-states.md), and `CheckRules` finds it.
+`TestKnownBugImpureRuleChangesTheStateOfAnotherItem` shows the effect, in place of the tests that are named below.
 
 **Found by** an independent tester (a model), clients.
 

@@ -16,4 +16,5 @@ The split's append repeats the last position, so that their members never read t
 
 **A pause after a released split.** An independent tester (a model) started one member of each release at once. In 8 of 30 groups the pause followed the released member's split, which the limit
 cannot tell from a checkpoint, and that member never started again. Repeating the split failed in 14 of 30, since members read back through all splits.
-A member now reads again before it pauses (`TestNoPauseFollowsTheSplitOfAnEarlierRelease`). The race remains if a busy instance without a group runs as well, and the released split commits within that round trip.
+A member now reads again before it pauses (`TestNoPauseFollowsTheSplitOfAnEarlierRelease`). The race remains if a busy instance without a group runs as well, and the released split commits within that round trip
+(`TestKnownBugPauseFollowsAConcurrentSplitOfAnEarlierRelease`). Only a condition that also fails on the ungrouped instance's checkpoints notices such a split, and those are the reason for the pause.
