@@ -7,7 +7,7 @@ import "time"
 // CheckpointType is the event type of the checkpoints of projections. The namespace of a token separates their tags.
 const CheckpointType = "tagstore.ProjectionCheckpoint"
 
-// Event is an immutable fact. Type and Tags are compared byte for byte.
+// Event is a fact that only an erasure changes. Type and Tags are compared byte for byte.
 type Event struct {
 	Type string
 	// Tags is a set: order and repetition carry no meaning.

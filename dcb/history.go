@@ -9,8 +9,8 @@ type History struct {
 	ClusterID string `json:"clusterId"`
 	// ForkPosition is the last position at which that history is known to have the cluster's events.
 	ForkPosition uint64 `json:"forkPosition"`
-	// IsComplete records the statement of `restore --complete`: no client holds a position of that history,
-	// or of a copy of it, whose event the cluster lacks.
+	// IsComplete records the statement of `restore --complete`, or of a promotion without loss: no client holds a position
+	// of that history, or of a copy of it, whose event the cluster lacks.
 	IsComplete bool `json:"isComplete,omitempty"`
 }
 

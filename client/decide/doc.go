@@ -1,7 +1,7 @@
 // Package decide runs read-decide-append loops that stay fast on contended tags. docs/decisions.md introduces it.
 //
-// The application describes its rules as a [Decider]. A rule that compares a [Total] takes one round trip from the
-// caller's goroutine. For a [Fold], the package caches states, pipelines appends in chains, and coordinates with the
+// The application describes its rules as a [Decider]. A rule that compares a [Total] usually takes one round trip from
+// the caller's goroutine. For a [Fold], the package caches states, pipelines appends in chains, and coordinates with the
 // other processes that registered the same decider. The store checks every answer, so no result depends on a cache or
 // on that coordination. A query with both runs in the caller too, until its folds conflict repeatedly.
 //
@@ -52,11 +52,12 @@
 //     An item that has reached 1,024 commands in a process, and falls behind, admits about what it answers in 1 s.
 //     Neither applies during an outage of the store, nor afterwards for its duration, at most 10 s. At an owner, both apply
 //     only once the queue has grown for up to 2 s, or for 10 s if the owner has recently served that rate.
-//   - Without Options.TrustsPeers, no command waits for another process's lock for longer than about 4 s.
+//   - Without Options.TrustsPeers, a command gets dcb.CodeOverloaded after about 4 s of waiting for another process's lock,
+//     not counting an outage or the read of a long history. README.md lists the loads under which answers take longer.
 //   - Concurrent calls with one key run in sequence. Those that have waited 1 s behind its refusals get
 //     dcb.CodeOverloaded, except the first of them.
 //   - A lock passes through the waiting processes in sequence. One that needs over 500 ms for a batch of decisions loses
-//     the lock and repeats them, so after a burst its commands can wait for tens of seconds.
+//     the lock and repeats them, so with Options.TrustsPeers its commands can wait for tens of seconds after a burst.
 //   - If an item's chain fails many times a second, as by exceeded limits, racing keys, writes to unselected items or other
 //     writers, its commands are not served in arrival order, and under overload one can reach its deadline.
 //   - If a fold panics on a stored event, every command on that item fails until the fold is fixed.

@@ -1,6 +1,6 @@
 import type { OpenTelemetry } from "./tracing.js";
 
-/** An immutable fact. Applications narrow it to a union that is discriminated by `type`. */
+/** A fact that only an erasure changes. Applications narrow it to a union that is discriminated by `type`. */
 export interface Event {
   type: string;
   tags?: readonly string[];
@@ -231,7 +231,7 @@ export interface ClientOptions {
   token?: string;
   /** The only cluster that the client uses, and the history of every position whose request names none. */
   clusterId?: string;
-  /** Time without response bytes after which one send fails, including its upload. Default 3,250. */
+  /** Time without response bytes after which one send fails. Default 3,250, or more for an upload while its endpoint answers. */
   attemptTimeoutMs?: number;
   /**
    * Time after which a call is no longer resent; 0 disables resends. Default 10,000. A subscription that has connected

@@ -212,6 +212,6 @@ class AsyncClient:
 
         A repeated key returns its stored result, also one from TypeScript. An exception of a rule becomes
         `decider_failed` once the store has confirmed what the rule saw. `overloaded` follows 32 executions, and
-        `retry_timeout` of waiting for the other writers of a fold. The client caches 10,000 folded items of any size.
+        `retry_timeout` of waiting for the other writers of a fold. The client caches 10,000 folded items or 256 MiB.
         """
         return await CommandCall(self._session, self._caches, Command(decider, command), idempotency_key).run()
