@@ -21,3 +21,18 @@ The maximum was 24, so the limit of 32 can still be reached: a run after a failu
 
 **Open.** A second tester put the tier four seats below the capacity, so that the total crosses both. Then 0.4 to 0.8% of the commands failed, and 3.2% in Python, against 0.5% in all before this fix.
 A failure at the tier clears the call's mark, so the next refusal needs a check again (`TestKnownBugTotalThatCrossesATierAndTheCapacityRuns32Times`).
+
+Four attempts were built in all three clients, and undone. Each row has runs of 12 s with 26,000 to 33,000 calls, a sixth of which share their key with another:
+
+| Attempt | Failed commands per run |
+|---|---|
+| None | 196, 238 |
+| A failure at the tier keeps the mark | 144, 197 |
+| Every append after a failure asks for the fence | 168, 177 |
+| The mark is kept, and the sequencer fences again if only the call's own fence follows its token | 133, 119 |
+| Every such append asks, and the sequencer fences again | 133; 36 without shared keys |
+
+The first attempt passes the test, so the mark is only a small part of the cause. Traces of the failed calls show three others.
+The sequencer fences once per token, so a call's later refusals need a check again. A call that another has fenced can never fence.
+And all callers react to the same report, so the total crosses the tier in most round trips, and no failure there can be final.
+Optimistic runs have no bound under that load. A fix needs turns, such as a lock for a call that keeps failing.
