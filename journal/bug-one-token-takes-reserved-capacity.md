@@ -14,10 +14,19 @@ The first change alone admitted 15 of 100 subscriptions. A fixed reserve of conn
 
 A second tester then filled the pool of subscriptions first. That of streams had only its minimum left, of which another token got 11. Both kinds now have one pool, with four times their former minimums.
 
-**Open.** Nothing bounds a token's use of the common memory across pools. If it takes that with idle connections, the others get an eighth of the minimum, which is 88 streams at 2 GiB instead of 1,199.
-`TestKnownBugIdleConnectionsOfOneTokenLeaveOthersFewStreams` shows that with the limiter and a pool, and is expected to fail.
-No fix was attempted. I would count each token's use of the common memory across all shares, and stop it at seven eighths.
-
 **Cost.** The pools together get up to an eighth less of the common memory, and that is 24 MiB smaller at 2 GiB.
 
 **Tests.** `TestOtherUsesOfTheMemoryLeaveTheCapacityThatATokenHasLeft`, `TestCredentialWithFewConnectionsDisplacesOneWithNearlyAll`, `TestTokenThatFillsSubscriptionsAndThenStreamsLeavesStreamsToAnother`.
+
+## Idle connections
+
+**How it showed.** A token first took all common memory with idle connections, and then opened streams. Another got an eighth of the pool's minimum: 88 streams at 2 GiB instead of 1,199.
+
+**Fix.** A stream that lacks common memory closes idle connections of a token whose connections take over seven times as much as its own token's streams and connections.
+A new connection could already displace them. On a node of 512 MiB the second token got 301 streams instead of 21, and 283 in a run without the idle connections.
+
+Counting each token's use across all shares was not built. It would take an eighth of the connections from a node with one token, and refuse its streams while appends use the common memory.
+
+**Tests.** `TestIdleConnectionsOfOneTokenLeaveOthersTheirStreams` replaces the expected failure, with the server's own pool. `TestStreamsDisplaceNoConnectionWithARequest`.
+
+**Cost.** A refused stream searches up to 1,024 connections. An HTTP request that crosses the closing of its idle connection fails, as at the limit of connections.

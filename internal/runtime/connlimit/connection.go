@@ -117,6 +117,24 @@ func (c *Connection) Exempt() {
 	}
 }
 
+// DisplaceIdleConnection frees memory for the credential of c, which needs heldBytes besides its connections.
+// It reports whether it has closed an idle connection of a credential whose connections take over maxCountRatio times as much.
+func (c *Connection) DisplaceIdleConnection(heldBytes int64) bool {
+	if c == nil {
+		return false
+	}
+	l := c.limiter
+	var evicted evictions
+	defer evicted.closeSockets()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	displaced := l.findExcessConnection(l.countsByCredential[c.firstCredential]+int(heldBytes/l.baseCost), true)
+	if displaced != nil {
+		l.evictConnection(displaced, &evicted)
+	}
+	return displaced != nil
+}
+
 // BeginRequest counts a request until EndRequest, which the caller must call.
 func (c *Connection) BeginRequest() {
 	if c != nil {

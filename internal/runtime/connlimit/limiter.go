@@ -208,7 +208,7 @@ func (l *Limiter) authenticateConnection(c *Connection, credential context.Conte
 	if len(l.authenticated) >= l.getMaxAuthenticatedCount() {
 		displaced := l.findUnusedConnection()
 		if displaced == nil {
-			displaced = l.findExcessConnection(l.countsByCredential[credential])
+			displaced = l.findExcessConnection(l.countsByCredential[credential], false)
 		}
 		if displaced == nil {
 			return false
@@ -260,10 +260,10 @@ func (l *Limiter) findUnusedConnection() (found *Connection) {
 }
 
 // findExcessConnection returns a connection that a credential with ownCount connections may displace, or nil.
-func (l *Limiter) findExcessConnection(ownCount int) *Connection {
+func (l *Limiter) findExcessConnection(ownCount int, mustBeIdle bool) *Connection {
 	remaining := maxCandidateCount
 	for candidate := range l.authenticated {
-		if l.countsByCredential[candidate.firstCredential] > maxCountRatio*(ownCount+1) {
+		if l.countsByCredential[candidate.firstCredential] > maxCountRatio*(ownCount+1) && (!mustBeIdle || candidate.requestCount.Load() == 0) {
 			return candidate
 		}
 		if remaining--; remaining == 0 {

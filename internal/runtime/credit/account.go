@@ -97,15 +97,25 @@ func (a *Account) Close() {
 
 // Charge takes cost from the pool's capacity regardless of its window, or refuses.
 func (a *Account) Charge(cost int64) error {
+	for {
+		tokenBytes, mayReclaim, err := a.tryCharge(cost)
+		if !mayReclaim || !a.pool.ReclaimMemory(a.client, tokenBytes) {
+			return err
+		}
+	}
+}
+
+// tryCharge is one attempt of Charge. With mayReclaim, tokenBytes is the argument of Pool.ReclaimMemory.
+func (a *Account) tryCharge(cost int64) (tokenBytes int64, mayReclaim bool, err error) {
 	p := a.pool
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if a.isClosed || !p.hasCapacity(a.flow, cost) {
 		p.abortStalledClients()
-		return p.refusal
+		return a.flow.token.used + cost, p.ReclaimMemory != nil && !a.isClosed && p.share.GetLimit(p.getReservedBytes()) < p.capacity, p.refusal
 	}
 	p.addCost(a, cost)
-	return nil
+	return 0, false, nil
 }
 
 // ChargeAllocated takes cost for memory that exists already, also beyond the capacity. It does nothing after Close.

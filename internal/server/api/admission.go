@@ -2,10 +2,12 @@ package api
 
 import (
 	"context"
+	"net"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/runtime/connlimit"
 	"github.com/wildgate/tagstore/internal/runtime/credit"
 	"github.com/wildgate/tagstore/internal/runtime/memory"
 	"github.com/wildgate/tagstore/internal/server/readbudget"
@@ -59,7 +61,7 @@ func newPools(plan *memory.Plan, laneCount int) pools {
 	appendBytes, readBytes := min(credit.GetMaxWindow(plan.Appends), int64(max(laneCount, 1))*maxLaneAppendBytes), credit.GetMaxWindow(plan.Reads)
 	return pools{
 		http2Requests:  credit.NewFixedPool("HTTP/2 requests", plan.HTTP2Requests),
-		streams:        credit.NewFixedPool("streams and subscriptions", plan.Streams),
+		streams:        newStreamPool(plan.Streams),
 		mediumMessages: newMessagePool(plan.MediumMessages),
 		largeMessages:  newMessagePool(plan.LargeMessages),
 		metadataMaps:   newMessagePool(plan.LargeMessages),
@@ -76,6 +78,16 @@ func (p *pools) selectAppendPool(cost int) *credit.Pool {
 		return p.largeAppends
 	}
 	return p.appends
+}
+
+// newStreamPool returns a pool that takes back the common memory which another token holds with idle connections.
+func newStreamPool(share *memory.Share) *credit.Pool {
+	pool := credit.NewFixedPool("streams and subscriptions", share)
+	pool.ReclaimMemory = func(client *credit.Client, tokenBytes int64) bool {
+		socket, _ := client.Connection.(net.Conn)
+		return connlimit.Find(socket).DisplaceIdleConnection(tokenBytes)
+	}
+	return pool
 }
 
 func newMessagePool(share *memory.Share) *credit.Pool {
