@@ -229,7 +229,7 @@ paths:
         | `outcome_unknown`, which follows after 15 s, or no answer | Repeat the request with the same key. A command during which two workers were lost may be the cause, and gets a `retryAfterMs` of one minute. |
 
         Two commands are equal if their JSON differs only in white space and the order of fields. After a refusal, no earlier
-        request with that key can commit, except one that its gateway had not started yet. The commands that a worker sends to
+        request with that key can commit, except one that the worker's gateway had not read yet. The commands that a worker sends to
         `/v1/workers/{id}/commands` do not have that exception.
       parameters: *callHeaders
       requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/CommandRequest" } } } }
@@ -458,8 +458,8 @@ components:
         The sequencer remembers the latest 131,072 fences, and for a minute the keys of 2.2 million more. It stops an older call,
         which may be among the forgotten ones. `fenced` then has `isFenceAssumed`, as it has for those further keys, and for a
         fence from before a restart or a change of leader. The clients, and a gateway for a call without a token, report `fenced`
-        only for a known refusal of another call. After `isFenceAssumed` or `hasEqualCallId` they report `unavailable`, and a new
-        call may use the key.
+        only for a known fence of another call, which may have only expected a refusal. After `isFenceAssumed` or
+        `hasEqualCallId` they report `unavailable`, and a new call may use the key.
       type: string
       pattern: "^[0-9]+\\.[0-9]+$"
     Cursor:
