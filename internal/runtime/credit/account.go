@@ -96,9 +96,15 @@ func (a *Account) Close() {
 }
 
 // Charge takes cost from the pool's capacity regardless of its window, or refuses.
-func (a *Account) Charge(cost int64) error {
+func (a *Account) Charge(cost int64) error { return a.chargeWithinShare(cost, false) }
+
+// ChargeWithMargin takes any cost while the window is not full. Beyond that it refuses earlier than Charge,
+// so the token can still charge its other uses, and the common memory has room for their connections.
+func (a *Account) ChargeWithMargin(cost int64) error { return a.chargeWithinShare(cost, true) }
+
+func (a *Account) chargeWithinShare(cost int64, hasMargin bool) error {
 	for {
-		tokenBytes, mayReclaim, err := a.tryCharge(cost)
+		tokenBytes, mayReclaim, err := a.tryCharge(cost, hasMargin)
 		if !mayReclaim || !a.pool.ReclaimMemory(a.client, tokenBytes) {
 			return err
 		}
@@ -106,11 +112,15 @@ func (a *Account) Charge(cost int64) error {
 }
 
 // tryCharge is one attempt of Charge. With mayReclaim, tokenBytes is the argument of Pool.ReclaimMemory.
-func (a *Account) tryCharge(cost int64) (tokenBytes int64, mayReclaim bool, err error) {
+func (a *Account) tryCharge(cost int64, hasMargin bool) (tokenBytes int64, mayReclaim bool, err error) {
 	p := a.pool
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if a.isClosed || !p.hasCapacity(a.flow, cost) {
+	hasCapacity := p.hasCapacity(a.flow, cost, tokenShareFactor)
+	if hasMargin {
+		hasCapacity = !p.isFull() || p.hasCapacity(a.flow, cost, marginShareFactor)
+	}
+	if a.isClosed || !hasCapacity {
 		p.abortStalledClients()
 		return a.flow.token.used + cost, p.ReclaimMemory != nil && !a.isClosed && p.share.GetLimit(p.getReservedBytes()) < p.capacity, p.refusal
 	}

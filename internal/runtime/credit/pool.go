@@ -12,6 +12,8 @@ import (
 const (
 	// A token may hold at most tokenShareFactor times what is free: 7/8 of the capacity if it is alone.
 	tokenShareFactor = 7
+	// marginShareFactor replaces it in Account.ChargeWithMargin: 5/6 of the capacity.
+	marginShareFactor = 5
 	// MaxLightBytes is the credit up to which a connection counts as light. Large calls, which may exceed the capacity, cannot displace it.
 	MaxLightBytes = 64 << 10
 	// maxBaseLatency keeps a sample from a stall from excusing a long queue.
@@ -127,8 +129,8 @@ func (p *Pool) IsMostlyFree() bool {
 	return 2*p.window.Used < p.getLimit()
 }
 
-func (p *Pool) hasCapacity(f *flow, cost int64) bool {
-	return f.token.used+cost <= tokenShareFactor*(min(p.capacity, p.share.GetLimit(p.getReservedBytes()))-p.window.Used-cost)
+func (p *Pool) hasCapacity(f *flow, cost, shareFactor int64) bool {
+	return f.token.used+cost <= shareFactor*(min(p.capacity, p.share.GetLimit(p.getReservedBytes()))-p.window.Used-cost)
 }
 
 // getShare counts f as active.
@@ -144,7 +146,7 @@ func (p *Pool) getShare(f *flow) int64 {
 }
 
 func (p *Pool) hasCredit(f *flow, cost int64) bool {
-	return !p.isFull() || f.used+cost <= p.getShare(f) && (f.used+cost <= MaxLightBytes || p.hasCapacity(f, cost))
+	return !p.isFull() || f.used+cost <= p.getShare(f) && (f.used+cost <= MaxLightBytes || p.hasCapacity(f, cost, tokenShareFactor))
 }
 
 // addCost takes a negative cost for a release, and 0 after a change of the waiters.

@@ -51,7 +51,7 @@ func TestTokenThatFillsSubscriptionsAndThenStreamsLeavesStreamsToAnother(t *test
 	}
 	subscriptionCount := openUntilRefused("heavy", openSubscription)
 	require.Greater(t, subscriptionCount, 100)
-	openUntilRefused("heavy", openStream)
+	require.Greater(t, openUntilRefused("heavy", openStream), subscriptionCount/100, "streams of the subscribers' own token")
 	// A token leaves one part in eight, and a stream costs as much as about two subscriptions.
 	require.Greater(t, openUntilRefused("light", openStream), subscriptionCount/25)
 }

@@ -58,11 +58,9 @@ func (s *Server) subscribeToEvents(
 	defer account.Close()
 	indexCredit := s.pools.streams.OpenAccount(newClient(ctx, nil))
 	defer indexCredit.Close()
-	// The index of the largest query exceeds the capacity of a small node, which then admits only one.
-	if cost := int64(subscription.EstimateIndexBytes(&request)); !indexCredit.TryAcquire(cost) {
-		if err := indexCredit.Charge(cost); err != nil {
-			return err
-		}
+	// The margin is for the token's writers. The index of the largest query exceeds the capacity of a small node, which then admits only one.
+	if err := indexCredit.ChargeWithMargin(int64(subscription.EstimateIndexBytes(&request))); err != nil {
+		return err
 	}
 	s.metrics.subscriptions.Inc()
 	defer s.metrics.subscriptions.Dec()
