@@ -36,7 +36,6 @@ The files `bug-*.md` are not listed. Each has one bug's symptom, cause, fix and 
 - [Hedging lookups](hedging.md)
 - [Long lookups and large reads](long-lookups.md)
 - [Bounded lookups](bounded-lookups.md)
-- [The check stage at the peak](check-stage.md)
 
 ## Sequencer and voters
 
@@ -89,6 +88,7 @@ The files `bug-*.md` are not listed. Each has one bug's symptom, cause, fix and 
 - [Gateways measure their own stalls](gateway-stalls.md)
 - [Machines whose host takes their time](stolen-time.md)
 - [The cost of a handover, and of one lost machine](planned-handover.md)
+- [The restart of all servers under load](restart.md)
 - [The slow first second](first-second.md)
 - [A client process that falls behind](client-backlog.md)
 - [Large clusters](large-clusters.md)

@@ -32,7 +32,7 @@
 | Requests per purchase | One; more after a wrong estimate | Usually one | The package's comment now says so too |
 | An item that is not selected | Later commands conflict; until the deadline | The second | The page says so, beside the known issue |
 | Plain writers beside a lock | In order, within 1 s; one can wait longer | The second, if others have short timeouts | The bound stays, with a known issue |
-| Stored events | They never change; they can be erased | The second | The page was merged, and three comments now name the erasure |
+| Stored events | They never change; they can be erased | The second | The page was merged, and the comments of Go and TypeScript now name the erasure |
 | The speed of workers | That of Go; a lower figure from another commit | | Both are removed |
 | Python | Only Go and TypeScript mark a call's start and shorten joined cursors | It sends a fence token. Ran: it sent joined cursors whole, and was refused | [Fixed](bug-joined-cursors-too-long.md) |
 | `ErrResultUnavailable` | Do not repeat; its code means "repeat" | `Committed` tells them apart. Another code would change released programs | The table of answers has that condition |

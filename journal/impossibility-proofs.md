@@ -124,7 +124,7 @@ Requiring a token in every keyed append would refuse the second column, so that 
 the plain HTTP append with an idempotency key, for which every caller would need the [token protocol](../docs/api.md#final-refusals). A caller who needs (a) has that protocol, and both clients use it.
 A clock that counts suspensions would make the first column rarer, but a hypervisor can stop that one too.
 
-**Test.** `sequencer.TestCallIsFencedOnlyIfItsClockDatesItBeforeTheRefusal`. `gateway.TestEveryAppendWithACallersKeyHasAToken` covers the start of a call without a token.
+**Test.** `sequencer.TestCallIsFencedOnlyIfItsClockDatesItBeforeTheRefusal`. `gateway.TestEveryAppendWithACallersKeyHasAToken` covers the start of a call without a token, and `TestKnownBugDelayedSendWithoutAFenceTokenCommitsAfterARefusal` its effect.
 
 ## 6. A refusal without a log entry cannot stop a copy of its request
 
@@ -144,6 +144,8 @@ With an idempotency key the append still commits at most once, and its condition
 
 **Other designs.** Without (a), every call through a cut-off or overloaded gateway would end as `outcome_unknown`, or would need a log entry when the cluster can least afford one.
 A request could name the one gateway that may accept it, which drops (b) for every caller behind a load balancer.
+
+**Test.** `TestKnownBugDefiniteErrorHidesACommitBehindAProxyThatResends`.
 
 ## Review
 
