@@ -34,8 +34,13 @@ func (f partitionFilter) selectsKey(row *format.Row) bool {
 
 func (f partitionFilter) selectsEvents(block *format.Columns, row *format.Row) bool {
 	events := block.GetEvents(row)
-	return len(events) > 0 && (f.partitions.Contains(protocol.PartitionID(row.Home)) || block.Types[events[0].TypeIndex].IsErasureType() ||
-		slices.ContainsFunc(block.Tags[events[0].FirstTag:events[len(events)-1].TagEnd], f.selectsName))
+	return len(events) > 0 && (f.partitions.Contains(protocol.PartitionID(row.Home)) ||
+		slices.ContainsFunc(block.Tags[events[0].FirstTag:events[len(events)-1].TagEnd], f.selectsName) || isTombstoneRow(block, row))
+}
+
+// isTombstoneRow reports whether all partitions store row. An imported append may have a tombstone behind other events.
+func isTombstoneRow(block *format.Columns, row *format.Row) bool {
+	return slices.ContainsFunc(block.GetEvents(row), func(event format.Event) bool { return block.Types[event.TypeIndex].IsErasureType() })
 }
 
 func (f partitionFilter) selectsRow(block *format.Columns, row *format.Row) bool {
@@ -46,7 +51,7 @@ func (f partitionFilter) selectsRow(block *format.Columns, row *format.Row) bool
 // that of its least tag. Every replica of a row has its home and all its tags, so all peers agree. Each set supplies a tombstone.
 func (f partitionFilter) ownsEvents(block *format.Columns, row *format.Row, fetched protocol.PartitionSet) bool {
 	events := block.GetEvents(row)
-	if len(events) == 0 || block.Types[events[0].TypeIndex].IsErasureType() {
+	if len(events) == 0 || isTombstoneRow(block, row) {
 		return true
 	}
 	if home := protocol.PartitionID(row.Home); fetched.Contains(home) {

@@ -227,7 +227,7 @@ func (t *Table) removeWait(attempt protocol.AttemptID, wait *appendWait) {
 // RecordVerdict must follow every verdict. A commit must be the subject of the latest
 // call of MustWait, and the host's decided head must include it.
 func (t *Table) RecordVerdict(lease protocol.LeaseID, request *protocol.CommitRequest, verdict *protocol.Verdict) {
-	if verdict.Code == protocol.VerdictCommitted && len(request.Events) > 0 && request.Events[0].Type.IsErasureType() {
+	if verdict.Code == protocol.VerdictCommitted && slices.ContainsFunc(request.Events, func(event protocol.EventSummary) bool { return event.Type.IsErasureType() }) {
 		t.tombstonePosition = verdict.Position + uint64(len(request.Events)) - 1
 	}
 	if t.locks.count == 0 {
