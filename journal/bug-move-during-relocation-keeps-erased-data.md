@@ -11,6 +11,6 @@ The round then ended, the mask lost its targets, and the other partitions kept t
 
 **Affected stores.** In one run, a node of the sixth release served 8 erased events, and none after its upgrade. Deleting its checkpoint also repeats all erasures, but was not tested alone.
 
-**Lead.** A repair drops a piece in the same way, but only if a partition leaves and returns between two of its steps.
+**Other jobs.** [Their audit](bug-lagging-partitions-undo-an-erasure.md) found three more bugs. A repair can drop a piece too, but is then repeated.
 
 **Test.** `TestRelocationContinuesWithThePartitionsThatStay`.

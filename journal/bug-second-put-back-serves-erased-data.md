@@ -14,12 +14,13 @@
 
 **Fix.** A start trusts the listed file, and a higher generation within eight segments of `logEnd`. It repeats the erasures for any other, so also for a higher count of the sixth release.
 A process edits nothing before its first checkpoint, or a crash would leave a half-erased copy that the previous checkpoint trusts.
-Of two files with one generation, the content hash tells the listed one from cluster version 7, and the size before.
+Of two files with one generation, the content hash tells the listed one. A checkpoint of cluster version 6 has no field for it, and stores it as a negative count of losses, which the sixth release ignores.
+A real node went back to that release and forward again without a warning, and then distrusted a file whose name had another hash.
 
-**What remains.** Both take two repairs of one segment, and the first under the sixth release. A copy that the sixth release has already accepted stays in use. Until a checkpoint of cluster version 7, a copy with the generation and the exact size of the lost file passes for it:
-the checkpoint has nothing else about that file. The upgrade step in the changelog, deleting the checkpoint, covers the first.
+**What remains.** Both take two repairs of one segment, and the first under the sixth release. A copy that the sixth release has already accepted stays in use. At the first start after the upgrade, a copy with the generation and the exact size of the lost file passes for it:
+the checkpoint of the sixth release has nothing else about that file. Distrusting all its files would make every upgraded node with tombstones read its whole log before it serves. The upgrade step in the changelog, deleting the checkpoint, covers the first.
 
-**Tests.** `TestCopyFromBeforeAnEarlierRepairServesNoErasedEvent`, `TestCheckpointTrustsOnlyItsFileAndLaterRewrites`, `TestRevertedSegmentIsNotEditedBeforeACheckpointListsIt`. The tester's script passes on a real node.
+**Tests.** `TestCopyFromBeforeAnEarlierRepairServesNoErasedEvent`, `TestCheckpointTrustsOnlyItsFileAndLaterRewrites`, `TestCheckpointOfEachVersionDistrustsACopyWithTheSameGenerationAndSize`, `TestRevertedSegmentIsNotEditedBeforeACheckpointListsIt`. The tester's script passes on a real node.
 
 **Cost.** Not timed. A node that has tombstones reads its whole log at a start if the sixth release has rewritten a segment after its last checkpoint (once, at the upgrade), if a rewrite that preceded a crash took longer than 512 MiB of appends,
-or if, below cluster version 7, a compacted file is truncated. It serves no event until the repair of that file. A checkpoint of version 7 has up to 10 bytes more per segment.
+or if, below cluster version 7, the checkpoint lists a compacted file as truncated. It serves no event until the repair of that file. A checkpoint has up to 10 bytes more per segment.

@@ -12,5 +12,17 @@
 
 **Cost.** A crash between a rewrite and the removal of its source also repeats the purge from that segment. Not timed.
 
-**What remains.** A file that returns after peers have repaired its loss may count as foreign, and is then only named in a warning (`TestKnownBugFileThatReturnsAfterItsRepairFromPeersKeepsErasedBytes`).
-The checkpoint no longer tells it from a file of a rolled-back history, which may be the only copy of commits, so no purge removes it. Keeping the bases of repaired segments in the checkpoint would; that was not built.
+## A file that returned after peers had repaired its loss
+
+**Cause.** The checkpoint forgot a missing segment once its repair had ended. The file then counted as one of another history, which no purge removes.
+
+**Fix.** The checkpoint keeps those addresses in its list of missing segments, so the next start uses the file, repeats the erasures, and purges it. The sixth release reads that list in the same way.
+
+**Test.** `TestFileThatReturnsAfterItsRepairFromPeersKeepsNoErasedBytes`. On three real nodes the bytes stayed before the fix, and went with it.
+
+**Cost.** Up to 10 bytes of the checkpoint per lost segment, for good. The start after such a return reads the whole log.
+
+## What remains
+
+A file that the checkpoint does not know is only named in a warning (`TestKnownBugUnusedFileFromBeforeAWipeKeepsErasedBytes`): one from before a wipe, one that was lost before any checkpoint listed it, or one whose repair ended under the sixth release.
+It looks exactly like a file of a rolled-back history. That may be the only copy of acknowledged commits which the voters have lost too, so the node must not delete it.

@@ -98,6 +98,7 @@ func (a *applier) applyCommits(g *group, commits []protocol.Commit, through uint
 		commits, block.usedAtCopiedWeight = commits[len(rows):], a.prepared.copiedWeight
 	}
 	if through > g.getApplied() {
+		a.erasures.repeatActiveTargets(g.getApplied(), through)
 		a.indexer.applyEntries(g.partitions, through)
 		a.directory.advanceChain(g.chain, through)
 		a.recordProgress(g)

@@ -12,8 +12,10 @@ const (
 	checkpointName = "checkpoint"
 	// A start replays checkpointBytesPerCore in about 30 ms.
 	checkpointBytesPerCore = 8 << 20
-	// contentHashVersion is the first cluster version whose checkpoints have recordlog.SegmentSize.ContentHash.
+	// contentHashVersion is the first cluster version whose checkpoints have a field for recordlog.SegmentSize.ContentHash.
 	contentHashVersion protocol.ClusterVersion = 7
+	// hashSignBit is the bit of that hash which an earlier version does not store.
+	hashSignBit = 1 << 63
 )
 
 // checkpoint bounds the log that a restart replays. It is derived data: without one, the whole log is replayed.
@@ -30,7 +32,7 @@ type checkpoint struct {
 	// segments lists the files below logEnd, and suspects the ranges that no audit has cleared.
 	segments []recordlog.SegmentSize
 	suspects []recordlog.AddressRange
-	// missingBases lists the segments among those whose files may still return.
+	// missingBases lists the lost segments, whose files may still return.
 	missingBases []uint64
 	// searchFrom, scrubCursor, reclaiming and uncertainRanges are the state of their stages.
 	searchFrom, scrubCursor uint64
@@ -51,21 +53,32 @@ func (k *checkpoint) Code(c *protocol.Codec) {
 	k.sizes.Code(c)
 	k.erasures.Code(c)
 	protocol.CodeSlice(c, &k.lineage, (*logMark).Code)
-	protocol.CodeSlice(c, &k.segments, func(size *recordlog.SegmentSize, c *protocol.Codec) {
-		c.Uvarint(&size.Base)
-		c.Varint(&size.FileBytes)
-		c.Varint(&size.NonzeroEnd)
-		c.Varint(&size.LossCount)
-		if c.Uvarint(&size.Generation); c.GetVersion() >= contentHashVersion {
-			c.Uvarint(&size.ContentHash)
-		}
-	})
+	protocol.CodeSlice(c, &k.segments, codeSegmentSize)
 	protocol.CodeSlice(c, &k.suspects, codeAddressRange)
 	protocol.CodeSlice(c, &k.missingBases, func(base *uint64, c *protocol.Codec) { c.Uvarint(base) })
 	for _, address := range []*uint64{&k.searchFrom, &k.scrubCursor, &k.reclaiming.sweptEnd, &k.reclaiming.inspectionEnd, &k.reclaiming.purgedEnd} {
 		c.Uvarint(address)
 	}
 	protocol.CodeSlice(c, &k.uncertainRanges, codeAddressRange)
+}
+
+// codeSegmentSize stores the hash as a negative LossCount below contentHashVersion. The sixth release only tests whether that is positive.
+func codeSegmentSize(size *recordlog.SegmentSize, c *protocol.Codec) {
+	c.Uvarint(&size.Base)
+	c.Varint(&size.FileBytes)
+	c.Varint(&size.NonzeroEnd)
+	lossCount := size.LossCount
+	if c.GetVersion() < contentHashVersion && lossCount == 0 && size.ContentHash != 0 {
+		lossCount = int64(size.ContentHash | hashSignBit)
+	}
+	if c.Varint(&lossCount); c.IsDecoding() && lossCount < 0 {
+		size.ContentHash = uint64(lossCount)
+	} else if c.IsDecoding() {
+		size.LossCount = lossCount
+	}
+	if c.Uvarint(&size.Generation); c.GetVersion() >= contentHashVersion {
+		c.Uvarint(&size.ContentHash)
+	}
 }
 
 func codeAddressRange(addresses *recordlog.AddressRange, c *protocol.Codec) {

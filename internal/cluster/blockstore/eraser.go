@@ -158,9 +158,8 @@ func (e *eraser) startRoundIfDue() {
 	})
 }
 
-// selectTargets returns those of the round whose appends start in (after, through].
-func (r *eraseRound) selectTargets(after, through uint64) []format.Target {
-	targets := r.mask[0]
+// selectTargets returns those of the sorted targets whose appends start in (after, through].
+func selectTargets(targets []format.Target, after, through uint64) []format.Target {
 	countThrough := func(position uint64) int {
 		count, _ := slices.BinarySearch(targets, format.NewTarget(position+1, 0))
 		return count
@@ -169,7 +168,7 @@ func (r *eraseRound) selectTargets(after, through uint64) []format.Target {
 }
 
 func (r *eraseRound) repeatRange(after, through uint64) {
-	r.unfinished = append(r.unfinished, r.selectTargets(after, through)...)
+	r.unfinished = append(r.unfinished, selectTargets(r.mask[0], after, through)...)
 }
 
 // findBlocks adds the rows of the targets in next to blocks. It reads only spans, and continues after an error.
@@ -188,7 +187,7 @@ func (r *eraseRound) findBlocks(next section, log *recordlog.Reader, blocks map[
 		rowsError = cmp.Or(rowsError, runError)
 		return true
 	}
-	for targets := r.selectTargets(next.after, next.through); len(targets) > 0; {
+	for targets := selectTargets(r.mask[0], next.after, next.through); len(targets) > 0; {
 		count := 1
 		for count < len(targets) && targets[count].GetAppendPosition()-targets[count-1].GetAppendPosition() <= maxTargetGap {
 			count++

@@ -84,6 +84,14 @@ func (s *erasureState) addTombstones(block *format.Columns, rows []committedRow)
 	s.waiting = s.waiting.addTargets(targets)
 }
 
+// repeatActiveTargets takes the positions (after, through] that a group applies. The running round has not seen their blocks,
+// and its purge keeps them, although the index of another group may still locate their events.
+func (s *erasureState) repeatActiveTargets(after, through uint64) {
+	if len(s.active) > 0 {
+		s.waiting = s.waiting.addTargets(selectTargets(s.active, after, through))
+	}
+}
+
 // listRevertedSegments returns the segments whose files may precede a purge or a merge: they are neither those that k lists, nor rewrites of those.
 func (k *checkpoint) listRevertedSegments(log *recordlog.Log, config *Config) (bases []uint64) {
 	for _, present := range log.ListSegmentSizes() {
@@ -99,9 +107,19 @@ func (k *checkpoint) listRevertedSegments(log *recordlog.Log, config *Config) (b
 // starts at the logEnd of the durable checkpoint, and each start skips more than getGenerationRange, so no file from before that start is as close to k.logEnd.
 func (k *checkpoint) isSameOrRewritten(present, listed recordlog.SegmentSize, config *Config) bool {
 	if present.Generation == listed.Generation {
-		return present.Generation == 0 || present.ContentHash == listed.ContentHash || listed.ContentHash == 0 && present.FileBytes == listed.FileBytes
+		// Only a checkpoint of the sixth release lacks the hash of a file without losses.
+		return present.Generation == 0 || present.ContentHash|hashSignBit == listed.ContentHash|hashSignBit ||
+			listed.ContentHash == 0 && listed.LossCount == 0 && present.FileBytes == listed.FileBytes
 	}
 	return present.Generation > listed.Generation && max(present.Generation, k.logEnd)-min(present.Generation, k.logEnd) < config.getGenerationRange()
+}
+
+// isSupersededByOtherStart reports whether logged has positions of k, and is not from the start that has logged k's latest span.
+// The addresses of a start are random, so it may then precede an erasure that k has finished.
+func (k *checkpoint) isSupersededByOtherStart(logged *span) bool {
+	return len(k.lineage) > 0 && logged.nonce != k.lineage[len(k.lineage)-1].nonce && slices.ContainsFunc(k.chains, func(h chain) bool {
+		return h.intersects(positionRange{logged.partitions, logged.after, logged.through})
+	})
 }
 
 // getGenerationRange is how far checkpoints may advance during a rewrite. After a longer one, a crash may repeat all erasures.
@@ -113,6 +131,21 @@ func (c *Config) getGenerationRange() uint64 {
 // repeatPurge takes the start of a segment whose file has been put back, and so may have the rows that a purge has removed.
 func (d *directory) repeatPurge(base uint64) {
 	d.garbageFrom, d.erasures.purgedVersion = min(d.garbageFrom, base), 0
+}
+
+// purgeLaggingPartitions requests a round if a partition is about to leave the directory before the latest tombstone.
+// It may have copied erased events after their round, and will not apply the tombstones that would repeat that.
+func (d *directory) purgeLaggingPartitions() {
+	var leaving protocol.PartitionSet
+	for _, h := range d.chains {
+		if h.after < h.open.through {
+			leaving = uniteSets(leaving, subtractSets(h.open.partitions, d.hosted))
+		}
+	}
+	if !d.coversRange(positionRange{leaving, 0, d.erasures.lastTombstone}) {
+		// No append starts at position 0, so this target only causes the purge.
+		d.erasures.waiting = d.erasures.waiting.addTargets([]format.Target{format.NewTarget(0, 0)})
+	}
 }
 
 func compareSegmentBase(size recordlog.SegmentSize, base uint64) int {

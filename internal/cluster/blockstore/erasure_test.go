@@ -62,7 +62,12 @@ func (c *erasureCluster) appendTombstones(epochCount int) {
 	c.tombstonePercent = 20
 	c.appendEpochs(epochCount)
 	c.tombstonePercent = 0
-	for _, stored := range c.committed[start:] {
+	c.eraseInModel(c.committed[start:])
+}
+
+// eraseInModel applies the tombstones of appends.
+func (c *erasureCluster) eraseInModel(appends []*modelAppend) {
+	for _, stored := range appends {
 		for _, tombstone := range stored.events {
 			if target := format.Target(tombstone.quantity); tombstone.eventType.IsErasureType() {
 				index := slices.IndexFunc(c.committed, func(a *modelAppend) bool { return a.commit.Position == target.GetAppendPosition() })
@@ -149,14 +154,13 @@ func TestRelocationContinuesWithThePartitionsThatStay(t *testing.T) {
 		c := newErasureCluster(t, 1)
 		c.appendEpochs(20)
 		c.requireComplete()
-		store, isDone, replicas := c.a.store, false, c.clusterMap.Partitions[2].Replicas
+		store, isDone := c.a.store, false
 		logEnd := store.log.GetEnd()
 		store.fetcher.relocateRanges([]positionRange{{hostedPartitions, 0, c.head}}, func(err error) {
 			require.NoError(t, err)
 			isDone = true
 		})
-		c.setReplicas(2, "", slices.DeleteFunc(slices.Clone(replicas), func(id protocol.NodeID) bool { return id == c.a.id })...)
-		if c.sendView(0); hasReturned {
+		if replicas := c.removeReplica(2); hasReturned {
 			c.setReplicas(2, "", replicas...)
 			c.sendView(0)
 		}

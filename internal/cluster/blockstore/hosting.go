@@ -72,6 +72,7 @@ func (t *groupTable) reconcileGroups() {
 }
 
 func (t *groupTable) removeUnhostedPartitions() {
+	t.directory.purgeLaggingPartitions()
 	t.directory.retainPartitions(t.hosted)
 	t.sizeCounter.retainPartitions(t.hosted)
 	t.groups = slices.DeleteFunc(t.groups, func(g *group) bool {

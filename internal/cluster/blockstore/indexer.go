@@ -116,7 +116,10 @@ func (x *indexer) dropPartition(partition int) {
 
 // dropUnhostedPartitions also makes a job remove their files.
 func (x *indexer) dropUnhostedPartitions() {
-	x.lagging = intersectSets(x.lagging, x.hosted)
+	if !isSubset(x.lagging, x.hosted) {
+		// The running step of the reindexer may have the first entries of such a partition.
+		x.lagging, x.dropCount = intersectSets(x.lagging, x.hosted), x.dropCount+1
+	}
 	for id := range x.view.Map.Partitions {
 		if !x.hosted.Contains(protocol.PartitionID(id)) && (x.index.GetAppliedPosition(id) > 0 || x.index.GetDamage(id) != nil) {
 			x.dropPartition(id)

@@ -88,3 +88,15 @@ func TestRestartsStoreNoTagListAgain(t *testing.T) {
 	}
 	require.Less(t, listBytes[2], listBytes[0]*11/10)
 }
+
+func TestPartitionThatLeavesDuringItsFirstReindexStepKeepsNoEntries(t *testing.T) {
+	c := newFaultCluster(t, 1, 3)
+	c.appendEpochs(20)
+	c.restartWithoutIndex()
+	c.a.store.Flush()
+	require.Positive(t, c.a.store.reindexer.runningCount)
+	c.removeReplica(2)
+	c.runUntil("the index lags", func() bool { return c.a.store.indexer.lagging == nil })
+	require.Zero(t, c.a.store.indexer.index.GetAppliedPosition(2))
+	c.requireComplete()
+}

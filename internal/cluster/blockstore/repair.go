@@ -53,6 +53,7 @@ type repairer struct {
 
 	suspects []*suspect
 	// missingBases lists the segments that the log lacks, although it had them, in order.
+	// They stay after their repair, so that a file which returns is purged instead of taken for one of another history.
 	missingBases []uint64
 	// current is the audit of audited, which is nil if that has changed since. startedAt is its start.
 	current   *audit
@@ -172,7 +173,6 @@ func (r *repairer) clearRepairedSuspects() {
 		if s.repairedEnd == 0 || s.hadDamage && r.log.GetDurableEnd() < s.repairedEnd {
 			return false
 		}
-		r.missingBases = slices.DeleteFunc(r.missingBases, func(base uint64) bool { return base == s.Start })
 		if r.isCheckpointRequested = true; s.hadDamage {
 			r.env.Probe("blockstore.log_repaired")
 			r.env.Logger().Info("the log is intact again", "address", s.Start)

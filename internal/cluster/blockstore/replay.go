@@ -19,6 +19,8 @@ type logReplay struct {
 	failed             []positionRange
 	tombstoneAddresses []recordlog.AddressRange
 	readError          error
+	// foreignBases has the segments above the checkpoint that may be copies from before a wipe or a rollback.
+	foreignBases []uint64
 }
 
 // replayLog restores the prepared table, and extends the directory by each span that continues it and whose blocks are intact.
@@ -74,6 +76,9 @@ func (r *logReplay) replayBlock(entry recordlog.Entry, extent logExtent) {
 func (r *logReplay) replaySpan(logged *span, found foundSpan, extent logExtent) {
 	s, d := r.store, &r.store.directory
 	d.lineage.addMark(logMark{logged.nonce, extent.getEnd()})
+	if r.stored.isSupersededByOtherStart(logged) {
+		r.foreignBases = append(r.foreignBases, s.log.FindSegment(extent.address).Start)
+	}
 	var err error
 	if found.partitions, err = r.reader.findIntactPartitions(logged); err != nil && !isLogDamage(err) {
 		r.readError = err
@@ -97,7 +102,7 @@ func (r *logReplay) replaySpan(logged *span, found foundSpan, extent logExtent) 
 // replayErasures applies the tombstones of the replayed blocks, or of the whole log if a segment has been reverted.
 func (r *logReplay) replayErasures() error {
 	s := r.store
-	reverted := r.stored.listRevertedSegments(s.log, &s.config)
+	reverted := append(r.stored.listRevertedSegments(s.log, &s.config), r.foreignBases...)
 	// An unused file is never served, but may have the bytes that a purge has removed.
 	if unpurged := append(s.log.ListSegmentsWithUnusedFiles(), reverted...); len(unpurged) > 0 {
 		s.reclaimer.purgedEnd = min(s.reclaimer.purgedEnd, slices.Min(unpurged))

@@ -150,19 +150,31 @@ func TestOlderFilesBesideTheCurrentOnesKeepNoErasedBytes(t *testing.T) {
 	}
 }
 
-// A checkpoint of cluster version 6 has only the generation and the size of a file.
+func TestCheckpointOfEachVersionDistrustsACopyWithTheSameGenerationAndSize(t *testing.T) {
+	for _, version := range []protocol.ClusterVersion{contentHashVersion - 1, contentHashVersion} {
+		for _, listed := range []recordlog.SegmentSize{{ContentHash: 8}, {ContentHash: hashSignBit + 8}, {ContentHash: 8, LossCount: 1}} {
+			listed.Generation, listed.FileBytes = 4, 1
+			var stored checkpoint
+			require.NoError(t, protocol.Decode(protocol.EncodeAt(nil, version, &checkpoint{segments: []recordlog.SegmentSize{listed}}), &stored))
+			require.Equal(t, listed.LossCount, stored.segments[0].LossCount)
+			require.Equal(t, listed.LossCount == 0 || version == contentHashVersion, stored.isSameOrRewritten(listed, stored.segments[0], new(Config)))
+			other := recordlog.SegmentSize{Generation: 4, FileBytes: 1, ContentHash: 9}
+			require.False(t, stored.isSameOrRewritten(other, stored.segments[0], new(Config)), "version %d, listed %+v", version, listed)
+		}
+	}
+}
+
+// A checkpoint of the sixth release has only the generation and the size of a file.
 func TestKnownBugCopyWithTheSameGenerationAndSizePassesForTheListedFile(t *testing.T) {
-	listed, present := recordlog.SegmentSize{Generation: 4, FileBytes: 1, ContentHash: 8}, recordlog.SegmentSize{Generation: 4, FileBytes: 1, ContentHash: 9}
-	var stored checkpoint
-	require.NoError(t, protocol.Decode(protocol.EncodeAt(nil, contentHashVersion-1, &checkpoint{segments: []recordlog.SegmentSize{listed}}), &stored))
+	listed, present := recordlog.SegmentSize{Generation: 4, FileBytes: 1}, recordlog.SegmentSize{Generation: 4, FileBytes: 1, ContentHash: 9}
 	var checkError error
-	if stored.isSameOrRewritten(present, stored.segments[0], new(Config)) {
+	if new(checkpoint).isSameOrRewritten(present, listed, new(Config)) {
 		checkError = errors.New("the checkpoint trusts another file")
 	}
 	knownbug.Expect(t, "trusts another file", checkError)
 }
 
-func TestKnownBugFileThatReturnsAfterItsRepairFromPeersKeepsErasedBytes(t *testing.T) {
+func TestFileThatReturnsAfterItsRepairFromPeersKeepsNoErasedBytes(t *testing.T) {
 	t.Parallel()
 	c := newErasureCluster(t, 1)
 	c.appendEpochs(20)
@@ -177,7 +189,47 @@ func TestKnownBugFileThatReturnsAfterItsRepairFromPeersKeepsErasedBytes(t *testi
 	c.finishErasures()
 	c.replaceFile(c.a, path, content)
 	c.restartAfterPowerLoss(0)
+	// The index still locates the events in that file.
+	c.a.store.eraser.round = &eraseRound{isWorking: true}
+	c.requireComplete()
+	c.requireErasedAnswers(0)
+	c.a.store.eraser.round = nil
 	c.finishErasures()
+	require.Equal(t, c.listLiveSecrets(), c.findSecrets(c.a))
+	c.requireSelfSufficient()
+}
+
+// returnFileOfWipedDisk puts a segment from before a wipe and an erasure back. Its address is above or below those of the new log.
+func returnFileOfWipedDisk(t *testing.T, isAbove bool) *erasureCluster {
+	c := newErasureCluster(t, 1)
+	c.appendEpochs(20)
+	old, oldEnd := c.readFiles(c.a, "log"), c.a.store.log.GetEnd()
+	for {
+		c.removeFiles("")
+		if c.restartAfterPowerLoss(0); c.a.store.log.GetEnd() < oldEnd == isAbove {
+			break
+		}
+	}
+	c.appendTombstones(5)
+	c.finishErasures()
+	c.writeFirstSegment(old)
+	c.restartAfterPowerLoss(0)
+	c.finishErasures()
+	return c
+}
+
+func TestFileFromBeforeAWipeThatIsReplayedServesNoErasedEvent(t *testing.T) {
+	t.Parallel()
+	c := returnFileOfWipedDisk(t, true)
+	require.Equal(t, c.listLiveSecrets(), c.findSecrets(c.a))
+	c.requireSelfSufficient()
+	require.Equal(t, 1, c.probes["blockstore.segment_reverted"])
+}
+
+// Nothing tells this file from one of a history that was rolled back, which may have the only copy of its commits.
+func TestKnownBugUnusedFileFromBeforeAWipeKeepsErasedBytes(t *testing.T) {
+	t.Parallel()
+	c := returnFileOfWipedDisk(t, false)
 	var checkError error
 	if !slices.Equal(c.listLiveSecrets(), c.findSecrets(c.a)) {
 		checkError = errors.New("the unused file keeps removed bytes")
