@@ -12,7 +12,17 @@
 
 **Cause.** `selectLock` takes the first tag that the process's own token may lock. One group holds `show:0` and the other `tenant:a`, so their chains conflict instead of taking turns.
 
-**Open.** No fix was attempted. I would let a decision that still conflicts under its lock take the locks of all the item's tags that its token may lock.
-Deciders whose scopes share a tag of the item then take turns, without a new message. That also delays the other writers of a broad tag, and does not help two scopes without a common tag.
+**Open.** Two fixes were built and undone. Both act on an item after six conflicts under its lock. Each row has runs of the case above, on three cores.
 
-**Test.** `TestKnownBugDecidersWithDifferentScopesLockDifferentTags` is expected to fail. It compares the first lock requests, so that fix would have to add the conflicts to it.
+| The item's lock after those conflicts | Commits | `overloaded` |
+|---|---|---|
+| Unchanged | 45,000 | 210,000 |
+| Its first and its last tag | 46,000 | 17,000, and the scoped processes still starved |
+| Only its last tag (three runs) | 188,000 to 234,000 | 36,000, 0 and 7 |
+| For comparison, equal scopes | 233,000 | 0 |
+
+The second makes the error rarer, but a decider cannot tell those conflicts from others. With equal scopes and 20 shows, commands that also write a second show
+made nearly all items lock the tenant. Plain appends to another show of that tenant then fell from 33,000 to between 7,000 and 8,000, in both runs.
+An exact choice needs the scopes of the other deciders' tokens, which no message carries.
+
+**Test.** `TestKnownBugDecidersWithDifferentScopesLockDifferentTags` is expected to fail.
