@@ -27,3 +27,6 @@ On an overloaded machine the case above committed through the Go client after 12
 
 **Cost.** The Go client repeats the first 15 s of checks. It does so [only within `RetryTimeout`](bug-long-append-is-resent-after-retry-timeout.md), and only its context then bounds the call.
 A chain member, and a client with `DisableRetries`, still get the refusal.
+
+**Open.** `TestChainMemberIsNotRefusedWhileItsChecksAdvance` is expected to fail. Lifting the limit for chain members is the first attempt above.
+A decider could send a member without dependencies as a plain append. That was not built: the default `RetryTimeout` of 10 s ends before the refusal, so the client would not resend it as a unary call.

@@ -22,3 +22,8 @@ A `proxy_read_timeout` below 3 s was rejected: it would mark healthy nodes as fa
 | `random two least_conn`, in a later run | 66% | 17,053 | 1.4 s | 0 |
 
 nginx counts a 503 as a failure only if it may resend the request. The last method is kept, since a paused node gave `outcome_unknown`. Its test is `TestKnownBugProxyPrefersARefusingNode`.
+
+A health check was built and undone. It mirrors a fifth of the calls as `GET /readyz` to the same upstream, with `http_503`, so that an unready node counts as failed for 10 s.
+With 30 callers and one node that had restarted during a cut, that node got at most 0.1% of the calls instead of 66%, in four runs.
+But when a second node was killed for 6 s, nginx marked all three. It answered 16,264 calls with 502 instead of 12, which hides whether an append was sent, and commits resumed 2.4 s after the nodes were ready instead of 0.1 s.
+`random` admits no `backup` servers, and the check misses a node that is ready and refuses.
