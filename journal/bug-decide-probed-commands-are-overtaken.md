@@ -8,4 +8,6 @@ At twice that rate both versions reorder commands, and the longest waits are sec
 
 **Cause.** Later commands do not wait for a probe. If a deposit has made room meanwhile, the probed command runs again behind them.
 
-**Open.** No fix was tried. `TestProbedCommandIsNotOvertaken` in `internal/decide` is expected to fail.
+**Open.** One fix was built and undone: the later commands of a route waited for its probes. Each probe then costs the route a round trip, as the cut did that it replaces.
+In the simulator, the seed of `TestNoCommandStarvesBehindFrequentCuts` that passed answered 4,278 commands instead of about 11,000. The other failed, as did both tests of bursts.
+`TestProbedCommandIsNotOvertaken` in `internal/decide` is expected to fail.
