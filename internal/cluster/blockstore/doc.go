@@ -158,7 +158,7 @@
 //   - A write lacks file descriptors or memory: it is repeated.
 //   - A failed fsync, or any other failed write of the log: the node stops. Its next start trusts only the device.
 //   - Less than 128 MiB free, or ENOSPC or EDQUOT for the log, a flush or the checkpoint: blocks are refused, reads continue on
-//     reserved space, and the node resumes when space returns.
+//     reserved space, and the node resumes when space returns. An erasure continues while 64 MiB stay free.
 //
 // The scrub reads the device with O_DIRECT: each second up to 8 MiB or 1,024 blocks of the log, and 4 MiB of the index. Under
 // load it takes an eighth of that: while the log grows by 8 MiB/s, or 512 KiB/s with up to 2 cores. A pass starts at most every

@@ -60,6 +60,13 @@ func (w *logWriter) admitTransfer() bool {
 	return w.log.GetEnd() < w.transferEnd && !w.isBacklogged()
 }
 
+// admitRelocation reports whether byteCount further bytes leave the space for the rewrite of a segment, which frees their originals.
+// It measures anew, since a relocation can log more than that between two regular measurements.
+func (w *logWriter) admitRelocation(byteCount uint64) bool {
+	w.measureFreeSpace()
+	return !w.lacksSpace(uint64(w.config.SegmentBytes) + w.log.GetEnd() - w.log.GetDurableEnd() + byteCount)
+}
+
 func (w *logWriter) isBacklogged() bool {
 	return w.log.GetEnd()-w.log.GetDurableEnd() >= w.config.MaxUnsyncedBytes
 }

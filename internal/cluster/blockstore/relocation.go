@@ -55,7 +55,7 @@ func (f *spanFetcher) relocateRanges(ranges []positionRange, done func(error)) {
 			err = erasureMask(nil).rebuildSpans(filter, piece)
 		}
 	}, func() {
-		if err == nil && f.writer.isDiskFull() {
+		if err == nil && !f.writer.admitRelocation(countBlockBytes(piece)) {
 			err = recordlog.ErrDiskFull
 		}
 		if err != nil {
