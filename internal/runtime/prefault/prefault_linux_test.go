@@ -3,6 +3,7 @@ package prefault
 import (
 	"bytes"
 	"os"
+	"os/exec"
 	"runtime"
 	"testing"
 
@@ -12,8 +13,15 @@ import (
 	"github.com/wildgate/tagstore/internal/testing/race"
 )
 
+// MapHeap is for the start of a process. After other tests, the heap has free ranges that it would use first.
 func TestHeapGrowsIntoMappedPagesAndKeepsItsContents(t *testing.T) {
-	const blockBytes = 16 << 20
+	const blockBytes, childVariable = 16 << 20, "TAGSTORE_TEST_HAS_NEW_HEAP"
+	if os.Getenv(childVariable) == "" {
+		t.Setenv(childVariable, "1")
+		output, err := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$").CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		return
+	}
 	existing := bytes.Repeat([]byte{7}, blockBytes)
 	if unix.Madvise(existing, unix.MADV_POPULATE_WRITE) != nil {
 		t.Skip("MADV_POPULATE_WRITE needs Linux 5.14")

@@ -3,6 +3,7 @@ package entryindex
 import (
 	"fmt"
 	"math"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -21,7 +22,8 @@ func newPartitionedFixture(t *testing.T, partitionCount int, memoryBytes int64) 
 }
 
 // applyWideEvents applies count events with dcb.MaxEventTags new tags each, and runs no job.
-func (f *fixture) applyWideEvents(count int) {
+// It returns the bytes that the index has allocated for them.
+func (f *fixture) applyWideEvents(count int) (allocatedBytes uint64) {
 	events := make([]Event, count)
 	for index := range events {
 		f.head++
@@ -30,7 +32,20 @@ func (f *fixture) applyWideEvents(count int) {
 			events[index].Tags = append(events[index].Tags, newName(number<<32+f.head))
 		}
 	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
 	f.index.Apply(slices.Repeat([]uint64{math.MaxUint64}, (f.config.PartitionCount+63)/64), nil, events, f.head)
+	runtime.ReadMemStats(&after)
+	return after.TotalAlloc - before.TotalAlloc
+}
+
+// Only the hash tables are copied when they grow.
+func TestMemtablesLeaveLittleGarbageWhileOneAppendWithManyTagsFillsThem(t *testing.T) {
+	for _, partitionCount := range []int{1, 64} {
+		f := newPartitionedFixture(t, partitionCount, smallNodeIndexBytes)
+		allocatedBytes := f.applyWideEvents(dcb.MaxAppendEvents)
+		require.Less(t, allocatedBytes, uint64(f.index.activeBytes)*3/2, "%d partitions", partitionCount)
+	}
 }
 
 // See journal/bug-many-tags-exceed-memory.md.
