@@ -25,7 +25,7 @@ With the [corrected estimate](bug-named-free-space-is-too-little.md) the same no
 **Test.** `TestDamagedSingleNodeKeepsOnlyItsDamagedSegmentOnAFullDisk`.
 
 **Open.** The damaged segments have the only remains of their records, and the first start cannot find damage without the cluster's secret. So each needs up to 64 MiB beyond the named amount
-(`TestKnownBugDamagedSegmentsOfASingleNodeExceedTheSpaceThatItHasNamed`). Keeping only the damaged frames was not tried.
+(`TestKnownBugDamagedSegmentsOfASingleNodeExceedTheSpaceThatItHasNamed`). Keeping only the damaged frames was not built: a rewrite keeps only what a frame decodes to, so it would drop the raw bytes that are the reason to keep the file.
 
 ## A first start that was killed early
 

@@ -17,11 +17,12 @@ With both, the nine nodes of three runs peaked at 182 to 242 MiB.
 the disk format and of every lookup. `TestIndexOfOneAppendWithManyTagsStaysWithinItsMemtables` is expected to fail.
 
 **Tests.** Those of this fix were removed with its memtables and the parse cache. In the entry index, `TestFullDiskCausesABacklogAndNoWrongAnswer` covers the backlog of memtables that await a flush,
-and `TestMemtablesOfManyPartitionsStayWithinTheirShareOfMemory` their memory with many tags. The tests of the parse cache and of a memtable's single growth have no successor.
+and `TestMemtablesOfManyPartitionsStayWithinTheirShareOfMemory` their memory with many tags. `TestMemtablesLeaveLittleGarbageWhileOneAppendWithManyTagsFillsThem` bounds what their growth allocates. The parse cache is gone, and so are its tests.
 
 **Cost.** A partition whose flush is late now waits sooner. The twenty appends took no longer; other loads were not measured.
 
 **With the entry index,** which replaced these memtables and their tests, such an append takes 27 MiB (measured). That just fits the share of a node of 256 MiB. The expected failure now has the share of one of 128 MiB.
+Filling the hash tables to seven eighths instead of half gave 24.5 MiB instead of 26.5, against a share of 13.5, and was undone. The postings alone take 16.5 MiB (calculated), so a fix must store an event's fields once for all its tags, which changes every reader of a memtable.
 
 **Measured again,** with one request at a time on three nodes. Refusing such appends on a small gateway would protect neither its replicas nor its readers, so that was not built.
 
