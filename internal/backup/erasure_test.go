@@ -63,9 +63,8 @@ func TestNextBackupErasesAndRestoreKeepsTheErasure(t *testing.T) {
 	_, err = target.RestoreBackup(t.Context(), path, RestoreOptions{})
 	require.NoError(t, err)
 	requireSameEvents(t, source.Client, target.Client)
-	repeated, err := target.Client.Append(t.Context(), first)
-	require.NoError(t, err)
-	require.Equal(t, dcb.AppendResult{FirstPosition: 1, LastPosition: 2, Duplicate: true}, repeated)
+	_, err = target.Client.Append(t.Context(), first)
+	requireErasedCopyError(t, err)
 
 	for name, changeEvents := range map[string]func(events []dcb.Event){
 		"type of the erased event":     func(events []dcb.Event) { events[1].Type = "Refunded" },
@@ -79,6 +78,7 @@ func TestNextBackupErasesAndRestoreKeepsTheErasure(t *testing.T) {
 		_, err = target.Client.Append(t.Context(), changed)
 		require.Error(t, err, name)
 		require.Equal(t, dcb.CodeIdempotencyKeyReused, dcb.ConvertError(err).Code, name)
+		require.False(t, dcb.ConvertError(err).IsErasedCopy, name)
 	}
 }
 
