@@ -73,7 +73,7 @@ func (s *erasureSearch) recordMiss(err *dcb.Error) {
 		s.err = err
 	}
 	if s.pendingCount--; s.pendingCount == 0 && s.done != nil {
-		s.done(false, cmp.Or(s.err, dcb.Errorf(dcb.CodeUnavailable, "no replica has returned the append at position %d", s.position)))
+		s.done(false, cmp.Or(s.err, dcb.Errorf(dcb.CodeUnavailable, "no replica has returned the append of the idempotency key")))
 	}
 }
 
@@ -110,7 +110,7 @@ func (s *erasureSearch) inspectAppend(reply *protocol.EventReply, release func()
 		items := newItemReader(reply)
 		for index := 1; index < len(reply.Events) && !isErased && failure == nil; index++ {
 			if item, err := items.readItem(&reply.Events[index]); err != nil {
-				failure = dcb.Errorf(dcb.CodeUnavailable, "append at position %d: %v", s.position, err)
+				failure = dcb.Errorf(dcb.CodeUnavailable, "append of the idempotency key: %v", err)
 			} else {
 				isErased = protocol.EncodedEvent(item.Data).IsErased()
 			}

@@ -92,6 +92,7 @@ type keyUse struct {
 }
 
 // findKeyUse searches the history up to at least through for key. It follows changes of the map until timeoutAt.
+// No error about a key may name a position, because the append may be outside the scope of the caller's token.
 func (r *reader) findKeyUse(key protocol.Fingerprint, through uint64, timeoutAt time.Duration, done func(keyUse, *dcb.Error)) {
 	request := &protocol.EventRequest{Through: through, Key: new(format.Fingerprint(key))}
 	r.requestEvents(request, r.topology.findSet(key), readClass, func(reply *protocol.EventReply, err *dcb.Error) {
@@ -128,7 +129,7 @@ func decodeKeyUse(reply *protocol.EventReply) (keyUse, *dcb.Error) {
 		summary, _, err = protocol.DecodeRowHeader(header.Data, reply.KeyDigest)
 	}
 	if err != nil {
-		return keyUse{}, dcb.Errorf(dcb.CodeUnavailable, "append at position %d: %v", reply.KeyPosition, err)
+		return keyUse{}, dcb.Errorf(dcb.CodeUnavailable, "append of the idempotency key: %v", err)
 	}
 	status := dcb.KeyStatus{Committed: true, FirstPosition: reply.KeyPosition, LastPosition: reply.KeyPosition + uint64(summary.EventCount) - 1, Receipt: summary.Receipt}
 	status.IsErasedCopy = len(summary.ErasedEvents) > 0

@@ -79,7 +79,7 @@ func (u usedKeyRow) inspectAppend(n *intake, keys *reader) {
 		case err != nil:
 			n.failRow(u.row, err)
 		case use.status.FirstPosition != u.position:
-			n.failRow(u.row, translate.NewMissingAppendError(u.keyPartition, u.position))
+			n.failRow(u.row, translate.NewMissingAppendError(u.keyPartition))
 		case u.call.Label.IsCheck:
 			n.finishRow(u.row, dcb.AppendResult{}, nil).Key = &use.status
 		case use.status.Receipt.IsErased && u.mayBeStored():

@@ -66,3 +66,37 @@ func TestOnlyARetryOfAnErasedAppendCommitsAPurge(t *testing.T) {
 	require.True(t, resend("", withMetadata))
 	require.True(t, resend(dcb.CodeIdempotencyKeyReused, withOtherData))
 }
+
+// The API passes these errors to a scoped token, for which the append may be hidden.
+func TestFailedLookupOfAKeyNamesNoPosition(t *testing.T) {
+	const position = 777
+	withoutReceipt := func(request *protocol.EventRequest) *protocol.EventReply {
+		if request.Key == nil {
+			return new(protocol.EventReply)
+		}
+		return &protocol.EventReply{KeyPosition: position}
+	}
+	for name, buildReply := range map[string]func(*protocol.EventRequest) *protocol.EventReply{
+		"missing key":    func(*protocol.EventRequest) *protocol.EventReply { return new(protocol.EventReply) },
+		"missing events": withoutReceipt,
+		"invalid header": func(*protocol.EventRequest) *protocol.EventReply {
+			return &protocol.EventReply{KeyPosition: position, Events: []protocol.EventLocation{{Position: position}}}
+		},
+	} {
+		h := newHarness(t)
+		result := h.submitAppend(h.newRequestOn(0))
+		h.acknowledgePrepares("a", "b", "c")
+		h.answerChecks(initialHead)
+		h.decideBatch(h.takeCommitBatch(), protocol.Verdict{Code: protocol.VerdictKeyReused, Position: position})
+		h.answerHeads(initialHead)
+		for range 2 {
+			for _, sent := range machinetest.TakeMessages[*protocol.EventRequest](h.env) {
+				reply := buildReply(sent.Message)
+				reply.ID = sent.Message.ID
+				h.deliverMessage(sent.To.Node, reply)
+			}
+		}
+		require.ErrorContains(t, result.err, "append", name)
+		require.NotContains(t, result.err.Error(), fmt.Sprint(position), name)
+	}
+}

@@ -52,8 +52,8 @@ func NewCheckTimeoutError(participants []protocol.PartitionID) *dcb.Error {
 }
 
 // NewMissingAppendError reports a replica that lacks the append which holds a key.
-func NewMissingAppendError(partition protocol.PartitionID, position uint64) *dcb.Error {
-	return dcb.Errorf(dcb.CodeUnavailable, "partition %d did not return the append at position %d", partition, position)
+func NewMissingAppendError(partition protocol.PartitionID) *dcb.Error {
+	return dcb.Errorf(dcb.CodeUnavailable, "partition %d did not return the append of the idempotency key", partition)
 }
 
 // NewOutcomeUnknownError replaces cause for an append that may have committed.

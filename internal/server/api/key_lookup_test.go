@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -113,4 +114,20 @@ func TestReusedKeyIsNotReportedAsOutOfScopeAfterAFailedRead(t *testing.T) {
 	body := reuseKey()
 	require.Contains(t, body, `"code":"idempotency_key_reused"`)
 	require.Contains(t, body, `"position":2`)
+}
+
+func TestFailedReadOfAKeyRevealsNoPositionToAScopedToken(t *testing.T) {
+	server := startScopedLookupServer(t, func(*dcb.ReadRequest) error {
+		return &dcb.Error{Code: dcb.CodeOverloaded, Message: "event at position 2: checksum mismatch", RetryAfter: time.Second}
+	})
+	for path, request := range map[string]string{
+		"/v1/key":    `{"idempotencyKey": "light"}`,
+		"/v1/check":  `{"idempotencyKey": "light"}`,
+		"/v1/append": `{"idempotencyKey": "light", "events": [{"type": "T"}]}`,
+	} {
+		_, body := sendRequest(t, server.URL+path, request, "Authorization", "Bearer light")
+		require.Contains(t, body, `"code":"overloaded"`, path)
+		require.Contains(t, body, `"retryAfterMs":1000`, path)
+		require.NotContains(t, body, "position 2", path)
+	}
 }

@@ -127,7 +127,10 @@ func (l *scopedLane) authorizeKey(status dcb.KeyStatus, reuse error) *dcb.Error 
 	}
 	switch isVisible, err := l.isAppendVisible(status.FirstPosition, status.LastPosition); {
 	case err != nil:
-		return dcb.ConvertError(err)
+		// The message of the read may name a position of the append.
+		failure := *dcb.ConvertError(err)
+		failure.Message = "the gateway could not read the append of idempotencyKey, to compare it with the scope of the token"
+		return &failure
 	case isVisible:
 		return original
 	case reuse != nil && original.IsErasedCopy:
