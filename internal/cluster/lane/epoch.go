@@ -89,7 +89,7 @@ func (e *epoch) completePart(set *replicaSet, now time.Duration) {
 	if progress.pendingCount--; progress.pendingCount == 0 {
 		e.pendingSetCount--
 		e.hasProgressed = true
-		set.window.Used, set.progressedAt = set.window.Used-int64(progress.rowCount), now
+		set.window.Used, set.window.progressedAt = set.window.Used-int64(progress.rowCount), now
 		set.window.RecordLatency(now - e.startedAt)
 	}
 }

@@ -146,3 +146,20 @@ func TestEndedAppendDoesNotWaitForALease(t *testing.T) {
 	h.advanceTime(3 * sweepInterval)
 	require.Equal(t, backend.ErrCallEnded, result.err)
 }
+
+func TestWindowOfAReplicaSetOutlastsAMapWithTheSameReplicas(t *testing.T) {
+	h := newHarness(t)
+	h.setReplicas("abc", "def")
+	for range minSetWindow {
+		h.submitAppend(h.newRequestOn(1))
+	}
+	for range 3 {
+		h.changeMap(func(*protocol.ClusterMap) {})
+		h.passTimeWithFastCommits()
+	}
+	h.changeMap(func(*protocol.ClusterMap) {})
+	require.Equal(t, translate.ErrPartitionOverloaded, h.submitAppend(h.newRequestOn(1)).err)
+
+	h.advanceTime(2 * replicaTimeout)
+	require.Zero(t, h.lane.topology.sets[1].window.Used)
+}

@@ -260,7 +260,7 @@ func (p *preparer) sendEpoch(e *epoch) {
 		if progress.pendingCount > 0 {
 			e.pendingSetCount++
 			if set.window.Used == 0 {
-				set.progressedAt = p.now
+				set.window.progressedAt = p.now
 			}
 			set.window.Used += int64(progress.rowCount)
 		}

@@ -239,7 +239,7 @@ func (p *preparer) adjustWindows() {
 		if latencies[index] = set.window.TakeLatency(); latencies[index] != 0 && (base == 0 || latencies[index] < base) {
 			base = latencies[index]
 		} else if latencies[index] == 0 && set.window.Used > 0 {
-			latencies[index] = p.now - set.progressedAt
+			latencies[index] = p.now - set.window.progressedAt
 		}
 	}
 	for index, set := range p.topology.sets {

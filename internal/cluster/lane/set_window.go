@@ -23,11 +23,13 @@ type setWindow struct {
 	credit.Window
 	// smallRows is never the smaller limit.
 	smallRows credit.Window
+	// progressedAt is the latest time at which the set completed its part of an epoch, or had none.
+	progressedAt time.Duration
 }
 
-func newSetWindow() setWindow {
+func newSetWindow() *setWindow {
 	window := credit.NewWindow(minSetWindow, maxSetWindow)
-	return setWindow{window, window}
+	return &setWindow{Window: window, smallRows: window}
 }
 
 func (w *setWindow) adjustLimits(queueDelay time.Duration) {

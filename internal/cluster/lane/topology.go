@@ -68,10 +68,9 @@ type replicaSet struct {
 	index      int
 	partitions protocol.PartitionSet
 	// peers is sorted by rank.
-	peers  []*peer
-	window setWindow
-	// progressedAt is the latest time at which the set completed its part of an epoch, or had none.
-	progressedAt time.Duration
+	peers []*peer
+	// window is shared with the sets of earlier maps, unless each partition has changed since.
+	window *setWindow
 }
 
 // hasMajority reports whether isCounted holds for most peers.
@@ -132,7 +131,7 @@ type topology struct {
 	zoneNodes map[protocol.NodeID]bool
 }
 
-// newTopology takes the peers of previous, which may be nil.
+// newTopology takes the peers and the windows of previous, which may be nil.
 func newTopology(clusterMap *protocol.ClusterMap, previous *topology, localNode protocol.NodeID) *topology {
 	t := &topology{
 		clusterMap: clusterMap, historyID: clusterMap.FormatHistoryID(),
@@ -156,6 +155,9 @@ func newTopology(clusterMap *protocol.ClusterMap, previous *topology, localNode 
 		}
 		t.locations[index].set = setsByReplicas[name]
 		t.locations[index].set.partitions.Add(protocol.PartitionID(index))
+		if previous != nil && index < len(previous.locations) && partition.ChangedVersion <= previous.clusterMap.Version {
+			t.locations[index].set.window = previous.locations[index].set.window
+		}
 	}
 	for _, node := range nodes {
 		t.addHost(node, hosted[node])
