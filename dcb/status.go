@@ -9,7 +9,8 @@ const (
 	HealthHealthy Health = "healthy"
 	// HealthDegraded: calls succeed, but there is a problem.
 	HealthDegraded Health = "degraded"
-	// HealthUnavailable: calls through the answering node fail for lack of a leader, a gateway, a quorum or an index, or during a restore or import.
+	// HealthUnavailable: calls through the answering node fail for lack of a leader, a gateway, a quorum or an index, during a restore or import,
+	// or because a standby takes over from the cluster.
 	HealthUnavailable Health = "unavailable"
 )
 

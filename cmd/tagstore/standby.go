@@ -163,5 +163,6 @@ func printStandby(table io.Writer, status dcb.Status) {
 		lag += fmt.Sprintf("; the source has reported position %d", position)
 	}
 	fmt.Fprintf(table, "Standby of\t%s at %s\n", status.Standby.SourceID, strings.Join(status.Standby.SourceEndpoints, ","))
+	fmt.Fprintln(table, "Read-only\tuntil `tagstore standby promote`; send appends to the source")
 	fmt.Fprintf(table, "Lag\t%s\n", lag)
 }

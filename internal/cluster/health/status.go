@@ -49,15 +49,15 @@ func BuildStatus(self protocol.NodeID, view *protocol.View, reports map[protocol
 	if lacksGateway {
 		status.Problems = slices.Insert(status.Problems, 0, describeMissingGateway(gateways))
 	}
+	if status.SuccessorID != "" {
+		status.Problems = append(status.Problems, describeSuccessor(status.SuccessorID))
+	}
 	switch {
-	case status.Leader == "" || lacksGateway || len(listPartitions(&status, dcb.HealthUnavailable)) > 0 || view.Map.Restore.IsInProgress():
+	case status.Leader == "" || lacksGateway || len(listPartitions(&status, dcb.HealthUnavailable)) > 0 || view.Map.Restore.IsInProgress() || status.SuccessorID != "":
 	case len(status.Problems) > 0:
 		status.Health = dcb.HealthDegraded
 	default:
 		status.Health, status.Redundant = dcb.HealthHealthy, isRedundant(view.Map) && len(gateways) > 1
-	}
-	if status.SuccessorID != "" {
-		status.Problems = append(status.Problems, describeSuccessor(status.SuccessorID))
 	}
 	addDeciders(&status, usable)
 	return status

@@ -81,7 +81,7 @@ func TestStatusNamesEachProblem(t *testing.T) {
 			keepGateways(m, 1)
 			r["d"].Leader = ""
 		}, dcb.HealthUnavailable, "None of the gateways [d] answers"},
-		"read-only source": {func(m *protocol.ClusterMap, _ reportTable) { m.Restore.SuccessorID = "b2" }, dcb.HealthHealthy, "cancel-promotion"},
+		"read-only source": {func(m *protocol.ClusterMap, _ reportTable) { m.Restore.SuccessorID = "b2" }, dcb.HealthUnavailable, "cancel-promotion"},
 		"no own report":    {func(_ *protocol.ClusterMap, r reportTable) { delete(r, "a") }, dcb.HealthUnavailable, "unavailable through node a"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -91,7 +91,7 @@ func (n *Node) collectHealthMetrics(sink metricSink) {
 			sink.addGauge("problems", "Problems that status reports.", float64(len(status.Problems)))
 			sink.addZoneMetrics(&status)
 			sink.addFlag("redundant", "1 if any one node may stop or lose its disk.", status.Redundant)
-			sink.addFlag("available", "1 if a leader commits, every partition has a quorum, and no restore or import is unfinished.", status.Health != dcb.HealthUnavailable)
+			sink.addFlag("available", "1 if a leader commits, every partition has a quorum, no restore or import is unfinished, and no standby takes over.", status.Health != dcb.HealthUnavailable)
 		})
 	}
 	report := n.checkHealth()
