@@ -4,7 +4,7 @@
 
 **Symptom.** After a restore, an import or a standby's copy of an erased append, a plain append under its key was a duplicate even if it differed in the erased data. Nothing of it was stored.
 
-**Cause.** A backup has no digest of erased data, so the copy [cannot tell a retry from other data](bug-retry-confirms-erased-data.md#a-copy-has-a-and-c). It acknowledged both.
+**Cause.** A backup has no digest of erased data, so the copy [cannot tell a retry from other data](bug-retry-confirms-erased-data.md#a-copy-lacks-a-or-b). It acknowledged both.
 
 **Options.** Neither may be acknowledged, so both need an error with the original positions. Each code was built, and answered the three clients of the sixth release on a restored node.
 

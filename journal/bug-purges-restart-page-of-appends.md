@@ -6,6 +6,6 @@ Found by an independent tester (a model). It came with the purge that follows su
 
 **Cause.** Each purge is a new version of the map. A page of appends compared its replica sets by address, so every version started it again.
 
-**Fix.** It compares the version of the layout, as other reads do. Each version still resets the gateways' windows of the replica sets.
+**Fix.** It compares the version of the layout, as other reads do. Each version also [reset the gateways' windows](bug-map-version-resets-windows.md).
 
 **Test.** `TestPageOfAppendsOutlastsAMapWithTheSameReplicas`.

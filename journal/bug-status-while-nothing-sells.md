@@ -17,7 +17,7 @@
 **Options.** Removing a replica without an index from `Writable` needs no new field, but reports an outage while one complete index serves all appends. Full memtables alone are ordinary overload, so they count only beside failing disk operations.
 
 **Fix.** Health is `unavailable` if no gateway answers and reaches the leader, or if no replica of a partition answers lookups. A replica with full memtables and disk errors is not writable. One gateway is not `redundant`, and the drain of the last is refused.
-That check is not part of applying the log entry, whose result must not differ between releases. A read-only source has a problem with the remedies. Its health stays that of its nodes, like a standby's.
+That check is not part of applying the log entry, whose result must not differ between releases. A read-only source has a problem with the remedies. Its health [followed later](bug-read-only-source-is-healthy.md).
 
 **Tests.** `TestStatusNamesEachProblem`, `TestClusterWithOneGatewayIsNotRedundant`, `TestDrainOfTheLastGatewayIsRefused`, `TestReportHasTheRefusalsOfBlocksAndLookups`, and assertions in `TestNodeWhoseFlushesFailStopsFetchingMissingBlocks` and `TestSingleNodeWithDamagedColumnsRefusesOnlyWhatNeedsThem`.
 
