@@ -39,7 +39,7 @@ var requiredCounters = map[uint64][]string{
 		"blockstore.block_refused_feed_lag", "blockstore.block_refused_overloaded", "blockstore.block_refused_write_backlog", "blockstore.block_repeated",
 		"blockstore.cold_lookup", "blockstore.disk_operation_repeated", "blockstore.feed_source_switched", "blockstore.feed_trimmed",
 		"blockstore.fence_dropped_rows", "blockstore.file_out_of_space", "blockstore.group_split", "blockstore.groups_merged",
-		"blockstore.index_damaged", "blockstore.log_repair_started", "blockstore.log_repaired", "blockstore.log_searched",
+		"blockstore.checkpoint_damaged", "blockstore.index_damaged", "blockstore.log_repair_started", "blockstore.log_repaired", "blockstore.log_searched",
 		"blockstore.long_read", "blockstore.lookup_abandoned", "blockstore.partition_retired", "blockstore.replay_gap",
 		"blockstore.segment_rewritten", "blockstore.span_refused", "blockstore.span_requested", "blockstore.span_timeout",
 		"blockstore.write_out_of_space", "gateway.handoff_moved", "gateway.long_check_outlasted_attempt", "gateway.quorum_voided",
@@ -47,9 +47,10 @@ var requiredCounters = map[uint64][]string{
 		"erasure", "erased event read", "key.erased", "blockstore.erasure_finished",
 	},
 	5_000: {
-		"blockstore.checkpoint_damaged", "blockstore.checkpoint_rewritten", "blockstore.locators_refreshed",
+		"blockstore.checkpoint_rewritten", "blockstore.locators_refreshed", "blockstore.range_found_in_log", "blockstore.segment_changed",
+		"blockstore.index_damaged at the start of a damaged node", "blockstore.replay_gap at the start of a damaged node",
 		"sequencer_handoff_lost",
 		"sequencer_attempt_fenced", "sequencer_bootstrap_abandoned", "sequencer_log_repaired",
 	},
-	50_000: {"blockstore.range_found_in_log", "sequencer_proposal_dropped"},
+	50_000: {"blockstore.segment_restored", "blockstore.segment_reverted", "sequencer_proposal_dropped"},
 }

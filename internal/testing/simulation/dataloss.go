@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -101,16 +102,28 @@ func (c *cluster) rollBackDisk(target *node) {
 	})
 }
 
-// flipBits often restarts target, because most files are read only at a start.
+func (c *cluster) getStoreDirectory() string {
+	return fmt.Sprintf("%s/blocks-%016x-v1/", replicaDirectory, c.observer.latestMap.ClusterID)
+}
+
+// flipBits may also remove or truncate a file of the replica. It often restarts target, because most files are read only at a start.
 // Until an eviction or a power loss, only the scrubs can see the damage.
 func (c *cluster) flipBits(target *node) {
 	if !c.mayLoseData(target) {
 		return
 	}
 	target.hasFlippedBits = true
+	// The checkpoint is one file among many, so it has a draw of its own.
+	store := c.getStoreDirectory()
 	for range 1 + c.random.IntN(maxFlippedBits) {
-		path := target.disk.FlipBit(drawElement(c.random, sequencerDirectory, replicaDirectory, replicaDirectory, replicaDirectory))
+		path := target.disk.FlipBit(drawElement(c.random, sequencerDirectory, store+"checkpoint", replicaDirectory, replicaDirectory, replicaDirectory))
 		c.writeTrace("%s has a flipped bit in %q", target.info.ID, path)
+	}
+	switch c.random.IntN(4) {
+	case 0:
+		c.writeTrace("%s has lost the file %q", target.info.ID, target.disk.RemoveFile(drawElement(c.random, store, store+"log")))
+	case 1:
+		c.writeTrace("%s has lost the end of %q", target.info.ID, target.disk.TruncateFile(drawElement(c.random, store, store+"log")))
 	}
 	if !c.drawOneIn(3) {
 		target.disk.EvictPages(100)

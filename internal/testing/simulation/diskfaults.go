@@ -66,6 +66,10 @@ type damageAuditor struct{ *environment }
 
 func (a damageAuditor) Probe(name string) {
 	a.environment.Probe(name)
+	// A replica opens its files in the step of its first view. Torn writes leave gaps too.
+	if a.view == nil && a.node.hasFlippedBits && (name == "blockstore.index_damaged" || name == "blockstore.replay_gap") {
+		a.environment.Probe(name + " at the start of a damaged node")
+	}
 	// A jump of the clock can make a brief EIO look permanent.
 	isExempt := a.hasEnded || a.node.hasFlippedBits || a.hasClockJumped && a.mount.HasTransientError
 	pathPart, isRepair := repairProbes[name]

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"fmt"
 	"syscall"
 	"testing"
 	"time"
@@ -57,7 +56,7 @@ func TestScrubsFindDamageBelowThePageCache(t *testing.T) {
 		}
 		s.advanceTime(65 * time.Second)
 		damaged.hasFlippedBits = true
-		store := fmt.Sprintf("%s/blocks-%016x-v1/", replicaDirectory, s.observer.latestMap.ClusterID)
+		store := s.getStoreDirectory()
 		for _, scrubbed := range []struct{ prefix, probe string }{
 			{sequencerDirectory, "sequencer_log_repaired"}, {store + "log", "blockstore.log_repaired"}, {store + "index", "blockstore.index_damaged"},
 		} {

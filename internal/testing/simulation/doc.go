@@ -45,8 +45,9 @@
 //
 //   - Process: crash, pause, power loss of one or all nodes, crash at any file operation (also during recovery), jumps of both
 //     clocks, leader handover.
-//   - Disk: failed fsync, full disk, exhausted quota, slow disk, empty disk, old disk, flipped bits, and opens and reads that
-//     fail for a while (EMFILE, ENOMEM, EIO, ...). A power loss keeps any subset of the unsynced sectors and directory changes.
+//   - Disk: failed fsync, full disk, exhausted quota, slow disk, empty disk, old disk, flipped bits with or without a removed or
+//     truncated file, and opens and reads that fail for a while (EMFILE, ENOMEM, EIO, ...). A power loss keeps any subset of the
+//     unsynced sectors and directory changes.
 //   - Page cache: every file has one, which outlives its process. A failed writeback, reported or hidden by a crash, leaves the
 //     pages readable and clean. Bits flip below cached pages. Evictions and power losses drop pages.
 //   - Network: full, partial and one-way cuts; loss of any or of selected kinds of messages; delay, duplication and reordering
@@ -93,8 +94,8 @@
 //     internal/testing/history.
 //   - Per campaign: the rare branches in coverage_test.go were reached.
 //
-// The simulation does not cover the transport, the public API, backups, the conversion of old data, data races, or the queue
-// limits that only real load reaches.
+// The simulation does not cover the transport, the public API, backups, the conversion of old data, data races, the queue
+// limits that only real load reaches, or damage to an only replica, which has a random test in package blockstore.
 //
 // # Applications
 //

@@ -11,8 +11,11 @@
 package disk
 
 import (
+	"bytes"
 	"io/fs"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"syscall"
 )
@@ -88,19 +91,46 @@ func (d *Disk) getAllocationError(operation, name string) error {
 	}
 }
 
-// FlipBit inverts one bit of a random durable byte in a file whose path starts
-// with prefix. It skips zero bytes, most of which are padding. It returns the
-// file's path, or "" if it changed nothing. The page cache hides the damage.
-func (d *Disk) FlipBit(prefix string) (flippedPath string) {
-	var target *inode
+// drawFile returns a file with durable bytes whose path starts with prefix, or nil.
+func (d *Disk) drawFile(prefix string) (target *inode, targetPath string) {
 	fileCount := 0
 	d.root.visitTree("/", func(name string, visited *inode) {
 		if len(visited.stored) > 0 && strings.HasPrefix(name, prefix) {
 			if fileCount++; d.random.IntN(fileCount) == 0 {
-				target, flippedPath = visited, name
+				target, targetPath = visited, name
 			}
 		}
 	})
+	return target, targetPath
+}
+
+// TruncateFile shortens a random file whose path starts with prefix, also in the page cache. It returns the file's path, or "".
+func (d *Disk) TruncateFile(prefix string) string {
+	target, targetPath := d.drawFile(prefix)
+	if target != nil {
+		length := d.random.IntN(max(1, len(bytes.TrimRight(target.stored, "\x00"))))
+		target.stored, target.cached = slices.Clone(target.stored[:length]), slices.Clone(target.cached[:min(length, len(target.cached))])
+		target.unsyncedWrites = nil
+	}
+	return targetPath
+}
+
+// RemoveFile durably removes a random file whose path starts with prefix. Open descriptors keep its content. It returns the file's path, or "".
+func (d *Disk) RemoveFile(prefix string) string {
+	target, targetPath := d.drawFile(prefix)
+	d.root.visitTree("/", func(_ string, visited *inode) {
+		isTarget := func(_ string, child *inode) bool { return child == target }
+		maps.DeleteFunc(visited.entries, isTarget)
+		maps.DeleteFunc(visited.syncedEntries, isTarget)
+	})
+	return targetPath
+}
+
+// FlipBit inverts one bit of a random durable byte in a file whose path starts
+// with prefix. It skips zero bytes, most of which are padding. It returns the
+// file's path, or "" if it changed nothing. The page cache hides the damage.
+func (d *Disk) FlipBit(prefix string) (flippedPath string) {
+	target, flippedPath := d.drawFile(prefix)
 	for tryCount := 0; target != nil && tryCount < len(target.stored); tryCount++ {
 		if flipped := &target.stored[d.random.IntN(len(target.stored))]; *flipped != 0 {
 			*flipped ^= 1 << d.random.IntN(8)
