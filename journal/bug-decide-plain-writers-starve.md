@@ -132,3 +132,7 @@ With 40 seeds each of one and four processes, 2 runs failed before, and 1 after:
 
 With seeds 0 to 49, 2 of 100 runs fail: seed 30 with one process waits 1.25 s, and seed 37 with four has a goodput of 88%. In a trace of the latter, a pass of the lock's queue takes 200 to 280 ms, and a purchase counts up to 250.
 No lock is revoked, so that is the trade between the two limits that the budget per chain sets. Each change of the timing selects other seeds, so no expected-failure test names them.
+
+At `19fe46a0`, again 2 of 100 runs fail, with 1.11 s and 89%; the test's own nine wait at most 835 ms. The results are identical with 1, 2 and 3 threads, and with the processor's optional instructions off.
+So a commit either always passes or always fails. At that rate, about one in six changes of the simulated timing makes one of the nine fail.
+`TestIsolatedSaleOnASaturatedStoreRecoversFromAnOutage` is as deterministic, and 12 seeds reach 75% to 77% of its required 75%.

@@ -15,3 +15,5 @@
 **Limit.** In a second such run on one core, which is 29 times the default parallelism, the retries kept most requests above the nodes' timeouts, and no scenario ended in 5 minutes.
 
 **Cost.** One hidden flag.
+
+**A later report.** The test failed twice on 0.6 of a core, without a saved log. Five runs on one core beside a busy loop passed, with the default parallelism, 8 and 32.

@@ -8,6 +8,6 @@
 
 **Fix.** Scans from 256 KiB have a queue of their own, and start only while the running ones read less than an eighth of the replica's memory.
 
-**Test.** `TestLargeScansRunWithinTheirShareOfMemory`. The first case now peaks at 167 MiB, and other appends have a median of 7 ms.
+**Test.** In the block store, `TestRunningReadsFitTheirShareOfMemory`; on a real node, `TestLookupsOfALargeAppendStayWithinTheMemory`. The first case now peaks at 167 MiB, and other appends have a median of 7 ms.
 
 **Cost.** Fewer large reads run at once on a small node; not measured.

@@ -47,7 +47,7 @@ Comparing only their common prefix would end that wait, but would accept a lost 
 
 **Test.** `TestFeedRefusesLostHistoryWhateverItsTimestamps` and `TestLostHistoryIsContradictedWhateverFollowedIt` in the sequencer, with `TestFrameListsEverySpanSinceTheReachedPoint`;
 `TestRestartedNodeNamesTheLeaderOfItsAppliedPosition` and `TestNodeForgetsTheLeadersWhoseCommitsItHasApplied` in the block store, which has replaced the replica package. For polls without a nonce, `TestLostHistoryIsContradictedWithoutTheNonceOfItsLeader`.
-The test of a restart below the stored leaders has no successor of its own: the block store resumes at its applied position and names that leader, as its first test shows. The earlier clock was not staged on real processes.
+`TestRestartBelowTheStoredLeaderStillNamesIt` covers a node whose partitions are all behind its stored point. The earlier clock was not staged on real processes.
 
 **Cost.** 32 bytes of memory per election with commits, about 10 bytes per poll, frame and applied batch, and 1 per log entry.
 A new storage node receives about 12 bytes per earlier election with commits, and repeats them in each applied batch until its copies have passed them. Data format 5 and wire version 10. Speed was not measured.

@@ -196,3 +196,34 @@ func TestFailedPreallocationOfTheReserveIsRepeated(t *testing.T) {
 		c.runUntil("the preallocation is not repeated", func() bool { return c.a.store.disk.hasReserve })
 	}
 }
+
+// The catch-up needs the space that only the sweep can free. See journal/bug-full-disk-awaits-its-own-catch-up.md.
+func TestKnownBugFullDiskIsNotSweptBeforeTheNodeHasCaughtUp(t *testing.T) {
+	c := newFaultCluster(t, 1, 3)
+	c.appendEpochs(10)
+	c.writable = protocol.PartitionSet{0b110}
+	c.appendEpochs(200)
+	c.writable = nil
+	c.appendEpochs(5)
+	c.trimFeed()
+	c.a.disk, c.config.MaxTransferBytes = disk.New(c.random), 2000
+	c.restartAfterPowerLoss(0)
+	c.filterMessage = func(next testMessage) bool {
+		request, isRequest := next.message.(*protocol.SpanRequest)
+		return !isRequest || request.After <= c.head/2
+	}
+	c.runUntil("the copy does not advance", func() bool { return c.a.getDurablePosition() > c.head/2 })
+	c.a.disk.Space = disk.SpaceLow
+	c.runRounds(100)
+	rowCount := c.countStoredRows()
+	c.dropPartitions(1, 2)
+	c.runRounds(2000)
+	require.False(t, c.a.store.GetHealth().Ready)
+	var checkError error
+	if c.countStoredRows() >= rowCount/2 {
+		checkError = errors.New("the rows of the partitions that have left remain")
+	}
+	knownbug.Expect(t, "remain", checkError)
+	c.a.disk.Space, c.filterMessage = disk.SpaceSufficient, nil
+	c.requireSelfSufficient()
+}

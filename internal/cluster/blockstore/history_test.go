@@ -149,3 +149,39 @@ func TestMessagesFromAnEarlierHistoryAreIgnored(t *testing.T) {
 	c.restartAfterPowerLoss(1)
 	c.runUntil("the node has not caught up", func() bool { return n.store.GetHealth().Ready })
 }
+
+// The node's partitions have left, and it has copied only the start of another one.
+func TestRestartBelowTheStoredLeaderStillNamesIt(t *testing.T) {
+	for _, isHistoryLost := range []bool{false, true} {
+		c := newFaultCluster(t, 1, 3)
+		c.config.MaxTransferBytes = 1000
+		c.dropPartitions(2)
+		c.restartAfterPowerLoss(0)
+		c.appendEpochs(30)
+		expected := protocol.LeaderSpan{Start: c.head, Nonce: 2}
+		c.leaders = append(c.leaders, expected)
+		c.appendEpochs(5)
+		c.trimFeed()
+		c.dropPartitions(0, 1)
+		require.True(t, c.runPurge())
+		c.startMove(2, "c", "a")
+		c.runUntil("the copy does not start", func() bool { return c.a.store.hosted != nil && c.a.store.getApplied(c.a.store.hosted) > 0 })
+		c.isolatePeers(true)
+		c.runRounds(100)
+		c.waitForCheckpoint(c.a)
+
+		if isHistoryLost {
+			c.leaders[1].Nonce++
+		}
+		c.restartAfterPowerLoss(0)
+		require.Less(t, c.a.getDurablePosition(), expected.Start)
+		poll := c.answerPoll(c.a)
+		require.Equal(t, expected, poll.ReachedSpan)
+		require.Greater(t, poll.Reached.Position, expected.Start)
+		if isHistoryLost {
+			require.ErrorContains(t, c.a.env.Failure, "history diverges")
+		} else {
+			require.NoError(t, c.a.env.Failure)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package blockstore
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -101,4 +102,55 @@ func TestPreparedTagsBoundTheLargeBlocksOfEachGateway(t *testing.T) {
 	require.True(t, isStored("first", 1))
 	require.True(t, isStored("second", largeEventCount))
 	require.False(t, isStored("second", largeEventCount))
+}
+
+func TestRunningReadsFitTheirShareOfMemory(t *testing.T) {
+	const readCount, expectedRunningCount = 20, 6
+	c := newFaultCluster(t, 1, 1)
+	c.config.MemoryBytes, c.config.CoreCount = expectedRunningCount*16<<20, 64
+	c.restartAfterPowerLoss(0)
+	c.appendEpochs(20)
+	c.requireComplete()
+	c.expectOnlyAnswers()
+	for range readCount {
+		c.startRead(0, protocol.EventRequest{Through: c.head, Homes: hostedPartitions})
+	}
+	maxRunningCount := 0
+	c.runUntil("a read has no answer", func() bool {
+		maxRunningCount = max(maxRunningCount, c.a.store.pool.queues[longClass].runningCount)
+		return len(c.expectations) == 0
+	})
+	require.Equal(t, expectedRunningCount, maxRunningCount)
+}
+
+// The groups share the decoded columns of a block. They apply it without a peer, and without a read of the log.
+func TestDecodedBlockIsKeptUntilAllGroupsHaveAppliedIt(t *testing.T) {
+	c := newFaultCluster(t, 1, 3)
+	c.dropPartitions(2)
+	c.appendEpochs(2)
+	c.setReplicas(2, "", "a", "b", "c")
+	c.runUntil("the partition has no current group of its own", func() bool {
+		return len(c.a.store.groups) == 2 && areSetsEqual(c.a.store.getAcknowledging(), hostedPartitions)
+	})
+	for _, g := range c.a.store.groups {
+		g.mergeAt = time.Hour
+	}
+	c.filterMessage = func(next testMessage) bool {
+		poll, isPoll := next.message.(*protocol.FeedRequest)
+		return !isPoll || next.from.Node != c.a.id || !poll.Partitions.Contains(2)
+	}
+	c.network = nil
+	c.startEpoch()
+	c.sendToNode(0, laneAddress, c.epochs[0].requests[0])
+	c.runUntil("the first group has not applied the epoch", func() bool {
+		return len(c.epochs) == 0 && c.a.store.getApplied(protocol.PartitionSet{0b011}) == c.head
+	})
+	c.runFor(4 * fenceInterval)
+	require.Less(t, c.a.store.getApplied(hostedPartitions), c.head)
+	require.NotEmpty(t, c.a.store.prepared.leases)
+
+	c.isolatePeers(true)
+	c.filterMessage, c.trimmed = nil, [partitionCount]uint64{}
+	c.requireComplete()
+	c.runUntil("the decoded block remains", func() bool { return len(c.a.store.prepared.leases) == 0 })
 }

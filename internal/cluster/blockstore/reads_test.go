@@ -192,3 +192,24 @@ func TestExpensiveSearchContinuesInTheLongQueue(t *testing.T) {
 	require.Equal(t, 1, afterRunCount)
 	require.Equal(t, uint64(eventCount), totals[0].Total.Count)
 }
+
+func TestReadsOfAPartitionThatLeavesGetRightAnswersOrRefusals(t *testing.T) {
+	c := newFaultCluster(t, 1, 3)
+	c.fillStore()
+	c.a.isDiskStalled = true
+	for range 20 {
+		c.startRead(0, protocol.EventRequest{Through: c.head, Tags: []format.Fingerprint{c.drawTag(1)}})
+		c.startRead(0, protocol.EventRequest{Through: c.head, Homes: protocol.PartitionSet{1}})
+	}
+	c.runRounds(10)
+	for _, class := range []readClass{shortClass, longClass} {
+		require.Positive(t, c.a.store.pool.queues[class].runningCount)
+	}
+	c.dropPartitions(0)
+	c.runRounds(10)
+	c.a.isDiskStalled = false
+	c.runUntil("a read has no answer", func() bool { return len(c.expectations) == 0 })
+	c.runUntil("the index of the partition remains", func() bool { return len(c.readFiles(c.a, "index/0")) == 0 })
+	require.Empty(t, c.describeProblems())
+	c.requireNoDamageProbes()
+}

@@ -388,3 +388,21 @@ func TestMemoryBoundsTheCopiesThatANodeReadsAtATime(t *testing.T) {
 	c.runRound()
 	require.Len(t, slices.DeleteFunc(c.a.store.server.transfers, func(transfer *servedTransfer) bool { return !transfer.isRunning }), 2)
 }
+
+func TestCopySkipsNothingIfEachPeerHasOtherDamage(t *testing.T) {
+	c := newFaultCluster(t, 1, 3)
+	c.config.ScrubInterval = time.Hour
+	c.appendEpochs(12)
+	c.trimFeed()
+	for index := 1; index < len(c.nodes); index++ {
+		c.waitForCheckpoint(c.nodes[index])
+		c.restartAfterPowerLoss(index)
+		c.waitUntilCurrent()
+		runs := listAllReferences(c.nodes[index]).runs
+		c.damageEntry(c.nodes[index], runs[index*len(runs)/3].extent)
+	}
+	c.a.disk = disk.New(c.random)
+	c.restartAfterPowerLoss(0)
+	c.requireComplete()
+	require.Positive(t, c.probes["blockstore.span_refused"]+c.probes["blockstore.log_repair_started"])
+}

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,4 +24,26 @@ func TestRowHeaderSurvivesItsEncodingAndRefusesTruncation(t *testing.T) {
 	}
 	_, _, err = DecodeRowHeader([]byte{rowFlagLimit}, digest)
 	require.ErrorIs(t, err, format.ErrCorrupt)
+}
+
+func FuzzDecodeRowHeader(f *testing.F) {
+	const digest = 7
+	summary := RecordSummary{EventCount: 3, ContentDigest: 9, ErasedEvents: []byte{1}, Receipt: dcb.Receipt{CommandHash: 5, Result: []byte("result")}}
+	f.Add(append(AppendRowSummary(nil, &summary, digest), "key"...))
+	f.Add([]byte{rowFlagErasedReceipt})
+	f.Fuzz(func(t *testing.T, header []byte) {
+		summary, key, err := DecodeRowHeader(header, digest)
+		if err != nil {
+			require.ErrorIs(t, err, format.ErrCorrupt)
+			return
+		}
+		require.True(t, bytes.HasSuffix(header, key))
+		erased, err := EraseRowReceipt(header)
+		require.NoError(t, err)
+		erasedSummary, erasedKey, err := DecodeRowHeader(erased, digest)
+		require.NoError(t, err)
+		require.Equal(t, string(key), string(erasedKey))
+		require.Equal(t, summary.EventCount, erasedSummary.EventCount)
+		require.Empty(t, erasedSummary.Receipt.Result)
+	})
 }

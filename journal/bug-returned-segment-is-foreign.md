@@ -1,0 +1,27 @@
+# A single node ignored its newest segment when that was put back
+
+**Found by** a developer (a model), with a random test of an only replica: 7 of 2,000 seeds.
+
+**How it showed.** A single node erased events, took 20 further appends, and lost its newest segment. The operator put the file back and restarted it, as the status advised.
+The node logged the file as unused, and its partitions stayed `unavailable`. Nothing was lost: without its checkpoint the node used the file.
+
+**Cause.** A purge ends with a checkpoint that lists the active segment, but refers to nothing in it. The audit of the missing segment therefore found no damage, and the next checkpoint omitted its base.
+A start takes an unlisted file below `searchFrom` for one from before a rollback. `searchFrom` was the old `replayFrom`, which lies inside that segment, above its base.
+
+**Fix.** Since `ec968cee`, which was made for erased bytes in such a file, the checkpoint keeps the base of a missing segment after its audit.
+Lowering `searchFrom` to that base also passed the tests and the real node, and was dropped as redundant.
+
+**Test.** `TestMissingSegmentWithOnlySpansAboveTheCheckpointIsUsedOnceItIsPutBack`. The real node failed without the fix, and read all 20 events with it.
+`TestPurgesOfADamagedOnlyReplicaLoseNothingThatItsFileRestores` passes 3,200 seeds.
+
+## An old checkpoint hides a relocated span (open)
+
+The other 77 failures had an old copy of the checkpoint. It lists a span whose rows two overlapping relocations have superseded, and a purge has discarded.
+The first relocation's span has lost the rows of the second, so the replay takes it for damaged, and lets it count only where the checkpoint has no chain.
+The search of the log supplies only whole runs of the old span, and finds no source for one that the relocation has divided.
+
+Reads of those positions are refused, and nothing is purged. Every seed recovered all events once the checkpoint was deleted. This was not run on real processes.
+
+No fix was built. Ignoring a checkpoint that lists an earlier generation would replay the whole log after any crash between a rewrite and its checkpoint, and would drop its state of erasures.
+
+**Test.** `TestKnownBugOldCheckpointHidesARelocatedSpanOfAnOnlyReplica`.
