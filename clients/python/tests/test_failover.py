@@ -5,6 +5,7 @@ import json
 import ssl
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable
 from contextlib import aclosing, asynccontextmanager
+from itertools import groupby
 from typing import Any
 
 import pytest
@@ -375,3 +376,53 @@ def test_cancelled_calls_leave_only_a_failed_endpoint(probe_error: TagstoreError
         assert asyncio.all_tasks() == {asyncio.current_task()}
 
     asyncio.run(run_scenario())
+
+
+@pytest.mark.parametrize("may_read", [True, False])
+@pytest.mark.parametrize(
+    ("is_cancelled", "hosts", "expected_hosts"),
+    [
+        (False, "isolated isolated paused refusing isolated running", "isolated running"),
+        (True, "isolated isolated paused refusing isolated running", "isolated running"),
+        (True, "paused proxy", "paused proxy"),
+        (True, "running other", "running"),
+        # A partition is lost, or a gateway reaches the sequencer but not the replicas.
+        (False, "running paused isolated refusing", "running"),
+        (False, "running paused other", "running other running"),
+    ],
+)
+def test_short_calls_move_only_to_a_serving_endpoint(
+    may_read: bool, is_cancelled: bool, hosts: str, expected_hosts: str
+) -> None:
+    used_hosts: list[str] = []
+
+    async def send_request(index: int, operation: str, _body: bytes | None) -> Any:
+        host = hosts.split()[index]
+        if operation == "append":
+            used_hosts.append(host)
+            if is_cancelled:
+                raise asyncio.CancelledError
+        if host == "paused":
+            raise SendError("unavailable", "no response")
+        if host == "refusing" and operation != "ready":
+            raise TagstoreError("unauthenticated", "scripted")
+        if operation == "head" and not may_read:
+            raise TagstoreError("permission_denied", "scripted")
+        if operation == "ready" and host == "proxy":
+            error = SendError("unavailable", "HTTP status 404")
+            error.details = {"httpStatus": 404}
+            raise error
+        if operation == "append" or host == "isolated":
+            raise TagstoreError("unavailable", "scripted")
+        return {"position": 1}
+
+    async def run_scenario() -> None:
+        async with AsyncClient([f"http://{host}" for host in hosts.split()], retry_timeout=0) as client:
+            client._driver.send_request = send_request
+            for _ in range(6):
+                with pytest.raises(asyncio.CancelledError if is_cancelled else TagstoreError):
+                    await client.append([Event("Sold")])
+                await asyncio.gather(*asyncio.all_tasks() - {asyncio.current_task()})
+
+    asyncio.run(run_scenario())
+    assert " ".join(host for host, _ in groupby(used_hosts)) == expected_hosts

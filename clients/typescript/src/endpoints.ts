@@ -1,5 +1,6 @@
 // A gateway's own error, such as that of a lost partition, does not show that another endpoint is better. So it moves
 // only the failed call. All calls move when their endpoint gives no answer or refuses the client, or when another has served a call that it failed.
+// A call may end before it finds such an endpoint. A probe then searches all endpoints, whatever the timeouts of the calls are.
 
 import { isEndpointRefusal, type TagstoreError } from "./error.js";
 
@@ -10,8 +11,9 @@ const MAX_SILENCE_MS = 250;
 export class EndpointSelector {
   /** The endpoint that new calls use. */
   currentIndex = 0;
-  /** True if a caller has aborted a send to the current endpoint, which may therefore be silent without any send failing. */
-  needsProbe = false;
+  /** The first endpoint to test, and the current one when the probe was requested. */
+  #probeRequest: { firstIndex: number; previousCurrentIndex: number } | undefined;
+  #isProbing = false;
   /** `silentSince` is Infinity after an answer, -Infinity after a failure without one, and otherwise the time of the next send. */
   readonly #states: { sendCount: number; silentSince: number }[];
 
@@ -47,8 +49,36 @@ export class EndpointSelector {
     if (this.currentIndex === previousCurrentIndex) this.currentIndex = index;
   }
 
-  recordAbort(index: number): void {
-    if (index === this.currentIndex && this.#states.length > 1) this.needsProbe = true;
+  /**
+   * Takes a call that has ended with an abort or a transient error. `previousCurrentIndex` was current at its start.
+   * Unless a gateway has failed the call, that endpoint may be healthy, and is tested first.
+   */
+  requestProbe(previousCurrentIndex: number, hasGatewayFailed: boolean): void {
+    if (previousCurrentIndex !== this.currentIndex || this.#states.length === 1) return;
+    const firstIndex = hasGatewayFailed ? this.getNextIndex(previousCurrentIndex) : previousCurrentIndex;
+    this.#probeRequest = { firstIndex, previousCurrentIndex };
+  }
+
+  get needsProbe(): boolean {
+    return !this.#isProbing && this.#probeRequest?.previousCurrentIndex === this.currentIndex;
+  }
+
+  /** Moves all calls to the first endpoint in cyclic order that `canServe` accepts, if there is one. `canServe` must not reject. */
+  async runProbe(canServe: (index: number) => Promise<boolean>): Promise<void> {
+    const { firstIndex, previousCurrentIndex } = this.#probeRequest!;
+    const indexes = this.#states.map((_, offset) => (firstIndex + offset) % this.#states.length);
+    this.#isProbing = true;
+    // The others are tested at once, so the duration does not depend on the number of failed endpoints.
+    const answers = [canServe(firstIndex)];
+    if (!(await answers[0])) answers.push(...indexes.slice(1).map(canServe));
+    for (const [offset, answer] of answers.entries()) {
+      if (!(await answer)) continue;
+      if (this.currentIndex === previousCurrentIndex) this.currentIndex = indexes[offset]!;
+      break;
+    }
+    await Promise.all(answers);
+    this.#probeRequest = undefined;
+    this.#isProbing = false;
   }
 
   /** Takes a transient error or an endpoint's refusal. */

@@ -16,6 +16,7 @@ const CALL_SCOPE_HEADER = "Tagstore-Call-Scope";
 const FENCE_TOKEN_HEADER = "Tagstore-Fence-Token";
 const MAX_QUOTED_BODY_LENGTH = 200;
 const LIVENESS_PATH = "/healthz";
+const READINESS_PATH = "/readyz";
 /**
  * The kernel hides the progress of an upload. One may therefore outlast the attempt timeout while its endpoint answers
  * other requests, down to this rate and up to the gateway's own timeout. Behind a proxy, another node may give those answers.
@@ -62,7 +63,6 @@ export class Transport {
   readonly #batchers: Batcher[];
   readonly #appends: CallLimiter;
   readonly #reads: CallLimiter;
-  #isProbing = false;
 
   constructor(readonly options: ResolvedOptions) {
     this.clusterId = options.clusterId;
@@ -87,7 +87,6 @@ export class Transport {
 
   /** Resends `call` until a result, a final error, an abort, or the retry timeout. */
   executeCall<Result>(call: Call): Promise<Result> {
-    if (this.endpoints.needsProbe && !this.#isProbing) void this.#probeWithFailover();
     const send = (index: number) =>
       traceSend(this.options.openTelemetry, call.operation ?? call.path.split("/")[2]!, (traceparent) =>
         this.#sendCall(index, traceparent ? { ...call, traceparent } : call),
@@ -109,48 +108,66 @@ export class Transport {
     let deadline = performance.now() + retryTimeoutMs;
     let refusals: EndpointRefusals | undefined;
     let lastAnswer: TagstoreError | undefined;
-    for (let failureCount = 0, index = endpoints.currentIndex; ; failureCount++) {
-      call.signal?.throwIfAborted();
-      const { currentIndex } = endpoints;
-      let error: unknown;
-      endpoints.startSend(index);
-      try {
-        const result = await send(index);
-        endpoints.recordResult(index, currentIndex);
-        return result;
-      } catch (caught) {
-        error = caught;
-      } finally {
-        endpoints.endSend(index);
+    call.signal?.throwIfAborted();
+    if (this.endpoints.needsProbe) this.#startProbe();
+    const initialIndex = endpoints.currentIndex;
+    try {
+      for (let failureCount = 0, index = initialIndex; ; failureCount++) {
+        call.signal?.throwIfAborted();
+        const { currentIndex } = endpoints;
+        let error: unknown;
+        endpoints.startSend(index);
+        try {
+          const result = await send(index);
+          endpoints.recordResult(index, currentIndex);
+          return result;
+        } catch (caught) {
+          error = caught;
+        } finally {
+          endpoints.endSend(index);
+        }
+        call.onFailure?.(error);
+        if (!isTransient(error) && !isEndpointRefusal(error)) {
+          if (!isAbortReason(error, call.signal)) endpoints.recordResult(index, currentIndex);
+          throw error;
+        }
+        call.signal?.throwIfAborted();
+        endpoints.recordFailure(index, error);
+        if ((refusals ??= new EndpointRefusals(this.options.endpoints.length)).recordFailure(index, error)) throw error;
+        if (isGatewayAnswer(error)) lastAnswer = error;
+        // The caller may have blocked the thread before the first send, as the loop of a burst does.
+        if (failureCount === 0) deadline = Math.max(deadline, performance.now() - attemptTimeoutMs + retryTimeoutMs);
+        if (performance.now() + (error.retryAfterMs ?? 0) >= deadline)
+          throw (isEndpointRefusal(error) && lastAnswer) || error;
+        await waitForResend?.(error);
+        await waitForRetry(failureCount, error.retryAfterMs, call.signal);
+        // A gateway that has fenced the key reaches the cluster.
+        if (!error.hasFencedKey) index = endpoints.selectForResend(index, currentIndex);
       }
-      if (call.signal?.aborted) endpoints.recordAbort(index);
-      call.onFailure?.(error);
-      if (!isTransient(error) && !isEndpointRefusal(error)) {
-        if (!isAbortReason(error, call.signal)) endpoints.recordResult(index, currentIndex);
-        throw error;
-      }
-      call.signal?.throwIfAborted();
-      endpoints.recordFailure(index, error);
-      if ((refusals ??= new EndpointRefusals(this.options.endpoints.length)).recordFailure(index, error)) throw error;
-      if (isGatewayAnswer(error)) lastAnswer = error;
-      // The caller may have blocked the thread before the first send, as the loop of a burst does.
-      if (failureCount === 0) deadline = Math.max(deadline, performance.now() - attemptTimeoutMs + retryTimeoutMs);
-      if (performance.now() + (error.retryAfterMs ?? 0) >= deadline)
-        throw (isEndpointRefusal(error) && lastAnswer) || error;
-      await waitForResend?.(error);
-      await waitForRetry(failureCount, error.retryAfterMs, call.signal);
-      // A gateway that has fenced the key reaches the cluster.
-      if (!error.hasFencedKey) index = endpoints.selectForResend(index, currentIndex);
+    } catch (error) {
+      if (call.signal?.aborted || isTransient(error)) endpoints.requestProbe(initialIndex, lastAnswer !== undefined);
+      throw error;
     }
   }
 
-  /** Runs a call that no caller can abort and that needs no partition. Like any call, it moves all calls off a failed endpoint. */
-  async #probeWithFailover(): Promise<void> {
-    this.#isProbing = true;
-    // The probe keeps the process alive, so it outlasts only one silent endpoint. The next abort starts another.
-    const signal = AbortSignal.timeout(Math.min(Math.ceil(2 * this.options.attemptTimeoutMs), 2 ** 31 - 1));
-    await this.repeatSend({ signal }, (index) => this.fetchJSON(index, { path: "/v1/head", signal })).catch(() => {});
-    this.#isProbing = this.endpoints.needsProbe = false;
+  /** The probe keeps the process alive, so only a further call starts it. No caller can abort it. */
+  #startProbe(): void {
+    const signal = AbortSignal.timeout(Math.min(Math.ceil(2 * this.options.attemptTimeoutMs), MAX_TIMEOUT_MS));
+    void this.endpoints.runProbe((index) => this.#canServe(index, signal));
+  }
+
+  /** Reports whether the endpoint accepts the client and reaches its cluster. `head` needs no partition. */
+  async #canServe(index: number, signal: AbortSignal): Promise<boolean> {
+    const getError = (path: string) =>
+      this.fetchJSON(index, { path, signal }).then(
+        () => undefined,
+        (error: unknown) => error as TagstoreError,
+      );
+    const headError = await getError("/v1/head");
+    if (headError?.code !== "permission_denied") return !headError;
+    // The token may only append. A proxy need not forward this path.
+    const readinessError = await getError(READINESS_PATH);
+    return !readinessError || readinessError.cause instanceof HttpStatusError;
   }
 
   #sendCall(index: number, call: Call): Promise<unknown> {

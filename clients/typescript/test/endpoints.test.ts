@@ -144,3 +144,47 @@ test("the probe after an abort ends before the retry timeout", async () => {
   probeController.abort();
   await isAborted;
 });
+
+/** Returns a client whose calls end after one send, and a function that returns the host of one more append. */
+function createProbingClient(hosts: string[], mayRead: boolean, isAborted: boolean) {
+  let appendHost = "";
+  let controller!: AbortController;
+  const refuse = (code: string) => Response.json({ error: { code, message: "scripted" } }, { status: 400 });
+  const fetchAnswer: typeof fetch = async (url) => {
+    const { hostname, pathname } = new URL(`${url}`);
+    const isProbe = pathname === "/v1/head" || pathname === "/readyz";
+    if (!isProbe) appendHost = hostname;
+    if (!isProbe && isAborted) throw (controller.abort(), controller.signal.reason);
+    if (hostname === "paused") throw new Error("no response");
+    if (hostname === "refusing" && pathname !== "/readyz") return refuse("unauthenticated");
+    if (pathname === "/v1/head" && !mayRead) return refuse("permission_denied");
+    if (pathname === "/readyz" && hostname === "proxy") return new Response("not found", { status: 404 });
+    return isProbe && hostname !== "isolated" ? Response.json({ position: 1 }) : refuse("unavailable");
+  };
+  const endpoints = hosts.map((host) => `http://${host}`);
+  const client = new Client({ endpoints, fetch: fetchAnswer, attemptTimeoutMs: 60_000, retryTimeoutMs: 0 });
+  return async () => {
+    controller = new AbortController();
+    await assert.rejects(client.append({ events: [{ type: "Sold" }] }, { signal: controller.signal }));
+    // The scripted answers need no timer and no I/O, so a probe has ended after these turns of the event loop.
+    for (let count = 0; count < 10; count++) await new Promise(setImmediate);
+    return appendHost;
+  };
+}
+
+for (const mayRead of [true, false])
+  for (const [isAborted, hosts, expectedHosts] of [
+    [false, "isolated isolated paused refusing isolated running", "isolated running"],
+    [true, "isolated isolated paused refusing isolated running", "isolated running"],
+    [true, "paused proxy", "paused proxy"],
+    [true, "running other", "running"],
+    // A partition is lost, or a gateway reaches the sequencer but not the replicas.
+    [false, "running paused isolated refusing", "running"],
+    [false, "running paused other", "running other running"],
+  ] as const)
+    test(`short calls use ${expectedHosts} of ${hosts} (aborted: ${isAborted}, read permission: ${mayRead})`, async () => {
+      const getAppendHost = createProbingClient(hosts.split(" "), mayRead, isAborted);
+      const usedHosts: string[] = [];
+      for (let count = 0; count < 6; count++) usedHosts.push(await getAppendHost());
+      assert.equal(usedHosts.filter((host, index) => host !== usedHosts[index - 1]).join(" "), expectedHosts);
+    });

@@ -24,6 +24,7 @@ _SUBSCRIPTION_IDLE_TIMEOUT = 10.0
 # An erasure answers when it has finished.
 _ERASE_TIMEOUT = 86_400.0
 _LIVENESS_PATH = "/healthz"
+_READINESS_PATH = "/readyz"
 _MAX_QUOTED_BODY_BYTES = 200
 # The kernel hides the progress of an upload. One may therefore outlast the attempt timeout while its endpoint answers
 # other requests, down to this rate and up to the gateway's own timeout. Behind a proxy, another node may answer those.
@@ -94,7 +95,8 @@ class HttpDriver:
                 return result
         may_commit = operation == "append"
         timeout = _ERASE_TIMEOUT if operation == "erase" else self._attempt_timeout
-        stream = self._stream_response(endpoint_index, f"/v1/{operation}", body, may_commit, timeout, traceparent)
+        path = _READINESS_PATH if operation == "ready" else f"/v1/{operation}"
+        stream = self._stream_response(endpoint_index, path, body, may_commit, timeout, traceparent)
         text = await (self._read_long_response(endpoint_index, stream) if operation == "erase" else _read_body(stream))
         try:
             return dict(decode_response(text))

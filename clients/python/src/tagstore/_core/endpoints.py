@@ -2,11 +2,14 @@
 
 A gateway's own error, such as that of a lost partition, does not show that another endpoint is better. So it moves
 only the failed call. All calls move when their endpoint gives no answer or refuses the client, or when another has
-served a call that it failed.
+served a call that it failed. A call may end before it finds such an endpoint. A probe then searches all endpoints,
+whatever the timeouts of the calls are.
 """
 
+import asyncio
 import math
-from collections.abc import Iterator
+from collections.abc import Callable, Coroutine, Iterator
+from typing import Any
 
 from .errors import SendError, TagstoreError
 
@@ -26,8 +29,8 @@ class EndpointSelector:
 
     def __init__(self, endpoint_count: int) -> None:
         self.current_index = 0
-        # True if a caller has cancelled a send to the current endpoint, which may be silent without any send failing.
-        self.needs_probe = False
+        # The first endpoint to test, and the current one when the probe was requested.
+        self._probe_request: tuple[int, int] | None = None
         self._send_counts = [0] * endpoint_count
         # This is inf after an answer, -inf after a failure without one, and otherwise the time of the next send.
         self._silent_since = [math.inf] * endpoint_count
@@ -53,12 +56,36 @@ class EndpointSelector:
     def record_result(self, index: int, previous_current_index: int) -> None:
         """Takes a result or a final error. `previous_current_index` was current at the start of the send."""
         self._silent_since[index] = math.inf
-        if self.current_index == previous_current_index:
-            self.current_index = index
+        self._move_calls(index, previous_current_index)
 
-    def record_cancellation(self, index: int) -> None:
-        if index == self.current_index and len(self._send_counts) > 1:
-            self.needs_probe = True
+    def request_probe(self, previous_current_index: int, has_gateway_failed: bool) -> None:
+        """Takes a call that has ended by cancellation or with a transient error, and the current endpoint at its start.
+
+        Unless a gateway has failed the call, that endpoint may be healthy, and is tested first.
+        """
+        count = len(self._send_counts)
+        if previous_current_index == self.current_index and count > 1:
+            self._probe_request = (self.current_index + has_gateway_failed) % count, self.current_index
+
+    @property
+    def needs_probe(self) -> bool:
+        return self._probe_request is not None and self._probe_request[1] == self.current_index
+
+    async def run_probe(self, can_serve: Callable[[int], Coroutine[Any, Any, bool]]) -> None:
+        """Moves all calls to the first endpoint in cyclic order that `can_serve` accepts, if there is one."""
+        assert self._probe_request
+        first_index, previous_current_index = self._probe_request
+        if await can_serve(first_index):
+            self._move_calls(first_index, previous_current_index)
+        else:
+            # The others are tested at once, so the duration does not depend on the number of failed endpoints.
+            async with asyncio.TaskGroup() as group:
+                others = list(self._iterate_after(first_index))[:-1]
+                for index, answer in [(index, group.create_task(can_serve(index))) for index in others]:
+                    if await answer:
+                        self._move_calls(index, previous_current_index)
+                        break
+        self._probe_request = None
 
     def record_failure(self, index: int, error: TagstoreError, now: float) -> None:
         """Takes a transient error or an endpoint's refusal."""
@@ -67,6 +94,10 @@ class EndpointSelector:
         if not is_answer and self.current_index == index:
             others = list(self._iterate_after(index))
             self.current_index = next((other for other in others if self._is_responsive(other, now)), others[0])
+
+    def _move_calls(self, index: int, previous_current_index: int) -> None:
+        if self.current_index == previous_current_index:
+            self.current_index = index
 
     def _is_responsive(self, index: int, now: float) -> bool:
         return now - self._silent_since[index] < _MAX_SILENCE

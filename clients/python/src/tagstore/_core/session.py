@@ -3,7 +3,6 @@
 import asyncio
 import random
 from collections.abc import AsyncGenerator, Callable, Mapping
-from contextlib import suppress
 from contextvars import Context
 from dataclasses import dataclass
 from typing import Literal, Protocol
@@ -12,7 +11,7 @@ from .codec import Fields
 from .endpoints import ENDPOINT_REFUSAL_CODES, EndpointRefusals, EndpointSelector, is_gateway_answer
 from .errors import SendError, TagstoreError
 
-Operation = Literal["append", "check", "read", "count", "range", "key", "head", "erase"]
+Operation = Literal["append", "check", "read", "count", "range", "key", "head", "erase", "ready"]
 
 MAX_CALL_ID = 2**32 - 1
 # The rest of a burst waits in the process. Sent at once, it would time out with unknown outcomes.
@@ -138,7 +137,7 @@ class Session:
         """
         if self.endpoints.needs_probe and (not self._probe or self._probe.done()):
             # The empty context keeps the probe out of the caller's trace.
-            self._probe = asyncio.create_task(self._probe_with_failover(), context=Context())
+            self._probe = asyncio.create_task(self.endpoints.run_probe(self._can_serve), context=Context())
         await self._permits.acquire()
         held_permits: asyncio.Semaphore | None = self._permits
         deadline = self.driver.get_time() + self.retry_timeout
@@ -146,7 +145,7 @@ class Session:
         failure_count = 0
         is_in_doubt = False
         last_answer: TagstoreError | None = None
-        index = self.endpoints.current_index
+        index = initial_index = self.endpoints.current_index
         try:
             while True:
                 current_index = self.endpoints.current_index
@@ -163,12 +162,12 @@ class Session:
                     if failure_count == 0:
                         # A large upload may have outlasted the retry timeout.
                         deadline = max(deadline, self.driver.get_time() - self._attempt_timeout + self.retry_timeout)
+                    if is_gateway_answer(error):
+                        last_answer = error
                     if self.driver.get_time() + error.retry_after >= deadline:
                         if last_answer and error.code in ENDPOINT_REFUSAL_CODES:
                             raise last_answer from None
                         raise
-                    if is_gateway_answer(error):
-                        last_answer = error
                     if error.code in ("unavailable", "outcome_unknown") and not isinstance(error, SendError):
                         if on_unavailable:
                             on_unavailable()
@@ -182,17 +181,28 @@ class Session:
                     if not error.details.get("hasFencedKey"):
                         index = self.endpoints.select_for_resend(index, current_index, self.driver.get_time())
                 failure_count += 1
+        except (asyncio.CancelledError, TagstoreError) as error:
+            if isinstance(error, asyncio.CancelledError) or error.is_transient:
+                self.endpoints.request_probe(initial_index, last_answer is not None)
+            raise
         finally:
             if held_permits:
                 held_permits.release()
 
-    async def _probe_with_failover(self) -> None:
-        """Runs a call that no caller cancels and that needs no partition. Like any call, it may move all calls."""
-        # An eager task factory runs this before `_probe` is assigned.
-        self._probe = asyncio.current_task()
-        with suppress(TagstoreError):
-            await self.execute_request("head", None)
-        self.endpoints.needs_probe = False
+    async def _can_serve(self, index: int) -> bool:
+        """Reports whether the endpoint accepts the client and reaches its cluster. `head` needs no partition."""
+        try:
+            await self.driver.send_request(index, "head", None)
+            return True
+        except TagstoreError as error:
+            if error.code != "permission_denied":
+                return False
+        # The token may only append. A proxy need not forward this request.
+        try:
+            await self.driver.send_request(index, "ready", None)
+            return True
+        except TagstoreError as error:
+            return "httpStatus" in error.details
 
     async def _send_once(self, index: int, operation: Operation, body: bytes | None) -> Fields:
         endpoints, current_index = self.endpoints, self.endpoints.current_index
@@ -205,9 +215,6 @@ class Session:
                 endpoints.record_failure(index, error, self.driver.get_time())
             else:
                 endpoints.record_result(index, current_index)
-            raise
-        except asyncio.CancelledError:
-            endpoints.record_cancellation(index)
             raise
         finally:
             endpoints.end_send(index)
