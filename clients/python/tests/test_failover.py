@@ -426,3 +426,25 @@ def test_short_calls_move_only_to_a_serving_endpoint(
 
     asyncio.run(run_scenario())
     assert " ".join(host for host, _ in groupby(used_hosts)) == expected_hosts
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="known bug: the gateway passes the probe")
+def test_known_bug_cancelled_calls_stay_at_a_gateway_that_answers_only_head() -> None:
+    append_indexes: list[int] = []
+
+    async def send_request(index: int, operation: str, _body: bytes | None) -> Any:
+        if operation == "append":
+            append_indexes.append(index)
+            raise asyncio.CancelledError
+        return {"position": 1}
+
+    async def run_scenario() -> None:
+        async with AsyncClient(["http://without-replicas", "http://running"]) as client:
+            client._driver.send_request = send_request
+            for _ in range(20):
+                with pytest.raises(asyncio.CancelledError):
+                    await client.append([Event("Sold")])
+                await asyncio.gather(*asyncio.all_tasks() - {asyncio.current_task()})
+
+    asyncio.run(run_scenario())
+    assert 1 in append_indexes

@@ -1,0 +1,53 @@
+# TypeScript and Python never leave an endpoint that is cut off from its cluster
+
+**Found by** a tester (a model). The first listed nodes lose their links to the others, and answer `unavailable` after 3 s.
+No append committed for the whole cut with one such node and a retry timeout of at most 3 s, or with four and the default options.
+With three and callers that abort after 2 s, only Python recovered. The previous release had only that last case.
+
+**Cause.** Since [an earlier fix](bug-lost-partition-moves-calls-to-silent-endpoint.md), a gateway's error moved all calls only if the same call then succeeded elsewhere.
+Every call began at the same endpoint, so it had to last 3 s per cut-off one. The [probe after an abort](bug-short-timeouts-stay-on-silent-endpoint.md) was such a call too.
+
+## The cases
+
+Each earlier fix had broken another case, so this one began with all of them.
+
+| The current endpoint | Required | What moves the calls |
+|---|---|---|
+| Is down or paused, or a proxy fails in its place | Leave | The failed send |
+| Refuses the token, or belongs to another cluster | Leave | The failed send |
+| Is cut off, stale or overloaded, and calls outlast that | Leave | The result of the resend |
+| The same, and the retry timeout or the caller ends each call first | Leave | The probe, from the next endpoint |
+| Is paused or cut off, and callers abort before any failure | Leave | The probe, from the current endpoint |
+| Reaches the sequencer but not the replicas, and calls end after one failure | Leave | The probe, from the next endpoint |
+| Is healthy, and a partition is lost | Never move to a silent, refusing or cut-off endpoint | The probe, only among those that serve |
+| Is healthy, and a caller aborts | Stay | Nothing: it passes the probe |
+| Is the only one, such as a load balancer | No further request | Nothing |
+
+## The options
+
+| Option | Result |
+|---|---|
+| Move after every gateway error, as the previous release did | Rejected: with a lost partition, the calls rest on silent endpoints |
+| Count "the sequencer did not answer" as silence | Rejected: it depends on a message, and an aborted call never gets it |
+| Let each failure of the earlier probe move the calls | Rejected: it takes 3 s per endpoint, and stays at one that answers `head` but fails appends |
+| After a call that ends without a result, move to the next endpoint that passes a test | Chosen |
+
+**Fix.** If a call ends with an abort or a transient error, and the calls have not moved since its start, the next call starts a probe.
+It sends `head` to the next endpoint, or to the current one if no gateway had failed the call. If that fails, it asks all others at once.
+The calls move to the first in cyclic order that answers, so they reach every serving endpoint in turn. For a token that is denied `head`, `/readyz` decides.
+
+| Nodes, cut off | Client | Last failed append began, after the cut |
+|---|---|---|
+| 3, 1 | Retry timeout 3 s or 0 | 2.4 to 3.0 s |
+| 12, 4 | Defaults, one call at a time | Only the call at the cut failed |
+| 9, 3 | Aborts after 2 s | 7.3 and 7.5 s |
+| 5, 2 | Aborts after 2 s, and may only append | 2.8 and 3.3 s |
+
+The Go client moves after a handshake, and was not changed.
+
+**Cost.** Up to one `head` per endpoint after a failed call, one probe at a time. While calls fail everywhere, as for a lost partition, the client cycles through the serving endpoints.
+A probe still keeps a Node.js process alive for up to two attempt timeouts.
+
+**Not covered.** Callers that always abort within 3 s stay at a gateway that answers `head` but completes no append. The client cannot tell that from a lost partition or a slow call.
+
+**Tests.** "short calls use ..." in `endpoints.test.ts`, and `test_short_calls_move_only_to_a_serving_endpoint`.
