@@ -21,7 +21,8 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Event is an immutable fact. Types and tags are compared byte for byte.
+// Event is a fact. Once stored, it changes only if an erasure removes its data and metadata.
+// Types and tags are compared byte for byte.
 type Event struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Type     string                 `protobuf:"bytes,1,opt,name=type,proto3" json:"type,omitempty"`
