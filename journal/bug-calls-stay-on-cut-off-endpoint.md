@@ -49,5 +49,7 @@ The Go client moves after a handshake, and was not changed.
 A probe still keeps a Node.js process alive for up to two attempt timeouts.
 
 **Not covered.** Callers that always abort within 3 s stay at a gateway that answers `head` but completes no append. The client cannot tell that from a lost partition or a slow call.
+Starting every probe at the next endpoint would cover it. That was not built: each harmless abort would move all calls, also onto such a gateway.
+Only a scripted test shows this case, `test_known_bug_cancelled_calls_stay_at_a_gateway_that_answers_only_head`.
 
 **Tests.** "short calls use ..." in `endpoints.test.ts`, and `test_short_calls_move_only_to_a_serving_endpoint`.

@@ -18,6 +18,6 @@ Now 72 of 100 appends commit, including the last 50. With a lost partition, two 
 The Go client did not have the bug: 100 of 100, with and without discovery.
 
 **Cost.** One more request after an abort. The move takes the caller's timeout plus the attempt timeout. A running probe keeps a Node.js process alive for up to two attempt timeouts. At first it did so for the whole retry timeout, as a second tester found.
-A token without the read permission is denied `head` at once, so its probe detects a silent endpoint, but not one that is cut off.
+The probe did not pass several cut-off endpoints, or one for a token without the read permission, and [was replaced](bug-calls-stay-on-cut-off-endpoint.md).
 
 **Tests.** "aborted calls to the paused endpoint continue at the second one" and its variants in `endpoints.test.ts`, and `test_cancelled_calls_leave_only_a_failed_endpoint`.
