@@ -8,6 +8,6 @@
 
 **Fix.** A cluster with a successor is `unavailable`. A standby keeps its health, since it was never meant to accept appends. The status command now says that it is read-only until its promotion.
 
-**Test.** The case "read-only source" of `TestStatusNamesEachProblem`, which expected `healthy`.
+**Test.** The case "read-only source" of `TestStatusNamesEachProblem`, which expected `healthy`. So did the end of `verify` with a standby, which now requires `unavailable` with no other problem.
 
 **Cost.** The alert `TagstoreUnavailable` fires for a replaced source until it is stopped or no longer scraped, and `--require-redundant` fails there.

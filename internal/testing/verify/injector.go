@@ -125,10 +125,15 @@ func (i *injector) waitForStatus(ctx context.Context, node int, condition string
 }
 
 // waitForSettlement requires that an idle cluster commits or drops every prepared record, and is healthy.
-func (i *injector) waitForSettlement(ctx context.Context) error {
+// If hasSuccessor is set, it must instead be unavailable, with the promotion of its standby as its only problem.
+func (i *injector) waitForSettlement(ctx context.Context, hasSuccessor bool) error {
 	return applyToNodes(i.members, func(node int) error {
 		return i.waitForStatus(ctx, node, "no record is in doubt and there is no problem", func(status *dcb.Status) bool {
-			return status.InDoubtCount == 0 && status.Health == dcb.HealthHealthy
+			if !hasSuccessor {
+				return status.InDoubtCount == 0 && status.Health == dcb.HealthHealthy
+			}
+			problems := slices.DeleteFunc(slices.Clone(status.Problems), func(problem dcb.Problem) bool { return problem.Decider != "" })
+			return status.InDoubtCount == 0 && status.Health == dcb.HealthUnavailable && status.SuccessorID != "" && len(problems) == 1
 		})
 	})
 }

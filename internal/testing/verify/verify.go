@@ -154,5 +154,5 @@ func runTraffic(ctx context.Context, traffic *load, faults *injector, follower *
 		}
 	}
 	traffic.stopTraffic()
-	return faults.waitForSettlement(ctx)
+	return faults.waitForSettlement(ctx, follower != nil)
 }
