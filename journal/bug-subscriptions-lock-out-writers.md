@@ -15,3 +15,22 @@ Found by an independent tester (a model). It came with the [single pool of strea
 **Test.** `TestTokenThatFillsSubscriptionsAndThenStreamsLeavesStreamsToAnother`. On real nodes of 128 MiB, 512 MiB and 2 GiB, a Go client now appends beside a full set of HTTP or gRPC subscriptions.
 
 **Cost.** At 2 GiB, a token gets 18,817 gRPC subscriptions instead of 19,758, and 9,462 HTTP subscriptions instead of 9,691.
+
+## Idle connections took the margin
+
+Found by a second tester (a model).
+
+**How it showed.** With 2,800 subscriptions of the Python client on a node of 512 MiB, of which 2,233 fit, 10 of 10 new Go clients were refused. So was one beside 350 subscriptions and 4,500 idle connections.
+
+**Cause.** The margin is only free common memory. Refused subscribers keep their connections, which took it, and a stream displaced only the idle connections of another token.
+
+| Option | Result |
+|---|---|
+| Close the connection of a refused subscription | Rejected. Other idle connections take the margin too |
+| Close the token's idle connections one by one until the stream fits | Rejected. Each refused subscriber would close all of them, including those of its HTTP writers |
+| Close as many as the stream needs, longest idle first, and none if there are too few | Chosen |
+
+**Tests.** `TestIdleConnectionsLeaveTheMarginToTheWritersOfTheirToken` and `TestStreamsDisplaceNoIdleConnectionOfALightToken`. On real nodes of 128 MiB, 512 MiB and 2 GiB, the Go client now appends beside refused subscribers.
+The earlier test of two tokens had required that a token never displaces its own idle connections. Those now stay busy while it opens its streams.
+
+**Cost.** A stream that lacks common memory searches about 1,024 connections a second time. An HTTP request that crosses the closing of its idle connection fails, as at the limit of connections.

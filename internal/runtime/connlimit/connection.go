@@ -117,9 +117,10 @@ func (c *Connection) Exempt() {
 	}
 }
 
-// DisplaceIdleConnection frees memory for the credential of c, which needs heldBytes besides its connections.
-// It reports whether it has closed an idle connection of a credential whose connections take over maxCountRatio times as much.
-func (c *Connection) DisplaceIdleConnection(heldBytes int64) bool {
+// DisplaceIdleConnections frees memory for the credential of c, which needs heldBytes besides its connections and lacks missingBytes.
+// It closes an idle connection of a credential whose connections take over maxCountRatio times as much,
+// or else enough of the credential's own. It reports whether it has closed any.
+func (c *Connection) DisplaceIdleConnections(heldBytes, missingBytes int64) bool {
 	if c == nil {
 		return false
 	}
@@ -128,11 +129,14 @@ func (c *Connection) DisplaceIdleConnection(heldBytes int64) bool {
 	defer evicted.closeSockets()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	displaced := l.findExcessConnection(l.countsByCredential[c.firstCredential]+int(heldBytes/l.baseCost), true)
-	if displaced != nil {
+	if displaced := l.findExcessConnection(l.countsByCredential[c.firstCredential]+int(heldBytes/l.baseCost), true); displaced != nil {
+		l.evictConnection(displaced, &evicted)
+		return true
+	}
+	for _, displaced := range l.findIdleConnections(c.firstCredential, missingBytes) {
 		l.evictConnection(displaced, &evicted)
 	}
-	return displaced != nil
+	return len(evicted) > 0
 }
 
 // BeginRequest counts a request until EndRequest, which the caller must call.

@@ -12,9 +12,11 @@
 package connlimit
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -271,6 +273,29 @@ func (l *Limiter) findExcessConnection(ownCount int, mustBeIdle bool) *Connectio
 		}
 	}
 	return nil
+}
+
+// findIdleConnections returns the longest idle connections of credential that together free byteCount bytes of the common memory.
+// If there are too few, it returns none: a client that is refused anyway must not close the connections of others at each attempt.
+func (l *Limiter) findIdleConnections(credential context.Context, byteCount int64) (found []*Connection) {
+	count := int((byteCount + l.baseCost - 1) / l.baseCost)
+	if int64(len(l.authenticated))*l.baseCost-l.config.AuthenticatedMemory.MinBytes < byteCount {
+		return nil
+	}
+	remaining := maxCandidateCount + count
+	for candidate := range l.authenticated {
+		if candidate.firstCredential == credential && candidate.requestCount.Load() == 0 {
+			found = append(found, candidate)
+		}
+		if remaining--; remaining == 0 {
+			break
+		}
+	}
+	if len(found) < count {
+		return nil
+	}
+	slices.SortFunc(found, func(a, b *Connection) int { return cmp.Compare(a.lastReadTime.Load(), b.lastReadTime.Load()) })
+	return found[:count]
 }
 
 // evictions defers closing until the mutex is released, since Close waits for a read in progress.

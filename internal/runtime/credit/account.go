@@ -104,28 +104,33 @@ func (a *Account) ChargeWithMargin(cost int64) error { return a.chargeWithinShar
 
 func (a *Account) chargeWithinShare(cost int64, hasMargin bool) error {
 	for {
-		tokenBytes, mayReclaim, err := a.tryCharge(cost, hasMargin)
-		if !mayReclaim || !a.pool.ReclaimMemory(a.client, tokenBytes) {
+		tokenBytes, missingBytes, err := a.tryCharge(cost, hasMargin)
+		if missingBytes == 0 || !a.pool.ReclaimMemory(a.client, tokenBytes, missingBytes) {
 			return err
 		}
 	}
 }
 
-// tryCharge is one attempt of Charge. With mayReclaim, tokenBytes is the argument of Pool.ReclaimMemory.
-func (a *Account) tryCharge(cost int64, hasMargin bool) (tokenBytes int64, mayReclaim bool, err error) {
+// tryCharge is one attempt of Charge. It returns the arguments of Pool.ReclaimMemory, or 0 if that cannot help.
+func (a *Account) tryCharge(cost int64, hasMargin bool) (tokenBytes, missingBytes int64, err error) {
 	p := a.pool
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	hasCapacity := p.hasCapacity(a.flow, cost, tokenShareFactor)
+	shareFactor := int64(tokenShareFactor)
 	if hasMargin {
-		hasCapacity = !p.isFull() || p.hasCapacity(a.flow, cost, marginShareFactor)
+		shareFactor = marginShareFactor
 	}
-	if a.isClosed || !hasCapacity {
-		p.abortStalledClients()
-		return a.flow.token.used + cost, p.ReclaimMemory != nil && !a.isClosed && p.share.GetLimit(p.getReservedBytes()) < p.capacity, p.refusal
+	if !a.isClosed && (hasMargin && !p.isFull() || p.hasCapacity(a.flow, cost, shareFactor)) {
+		p.addCost(a, cost)
+		return 0, 0, nil
 	}
-	p.addCost(a, cost)
-	return 0, false, nil
+	p.abortStalledClients()
+	tokenBytes = a.flow.token.used + cost
+	requiredBytes := p.window.Used + cost + (tokenBytes+shareFactor-1)/shareFactor
+	if p.ReclaimMemory == nil || a.isClosed || requiredBytes > p.capacity {
+		return 0, 0, p.refusal
+	}
+	return tokenBytes, max(requiredBytes-p.share.GetLimit(p.getReservedBytes()), 1), p.refusal
 }
 
 // ChargeAllocated takes cost for memory that exists already, also beyond the capacity. It does nothing after Close.

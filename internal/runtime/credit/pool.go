@@ -27,8 +27,9 @@ const (
 // connections. So a light client never waits for a heavy one. Waiting connections are served in rotation.
 type Pool struct {
 	// ReclaimMemory, if set, runs when a Charge of client fails because other shares use the common memory.
-	// Its token would hold tokenBytes. It reports whether it has freed any memory, and the Charge is then repeated.
-	ReclaimMemory func(client *Client, tokenBytes int64) bool
+	// Its token would hold tokenBytes, and the pool lacks missingBytes for that.
+	// It reports whether it has freed any memory, and the Charge is then repeated.
+	ReclaimMemory func(client *Client, tokenBytes, missingBytes int64) bool
 
 	share    *memory.Share
 	capacity int64

@@ -80,12 +80,12 @@ func (p *pools) selectAppendPool(cost int) *credit.Pool {
 	return p.appends
 }
 
-// newStreamPool returns a pool that takes back the common memory which another token holds with idle connections.
+// newStreamPool returns a pool that takes back the common memory which idle connections hold.
 func newStreamPool(share *memory.Share) *credit.Pool {
 	pool := credit.NewFixedPool("streams and subscriptions", share)
-	pool.ReclaimMemory = func(client *credit.Client, tokenBytes int64) bool {
+	pool.ReclaimMemory = func(client *credit.Client, tokenBytes, missingBytes int64) bool {
 		socket, _ := client.Connection.(net.Conn)
-		return connlimit.Find(socket).DisplaceIdleConnection(tokenBytes)
+		return connlimit.Find(socket).DisplaceIdleConnections(tokenBytes, missingBytes)
 	}
 	return pool
 }

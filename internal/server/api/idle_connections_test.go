@@ -21,41 +21,69 @@ func (pipeAcceptor) Accept() (net.Conn, error) {
 	return socket, nil
 }
 
-// countStreamsOfSecondToken returns how many streams a token gets after another has opened all that it can, and how many
-// connections that has closed. If prepareConnection is not nil, the other token first opens all connections that it can.
-func countStreamsOfSecondToken(t *testing.T, prepareConnection func(*connlimit.Connection)) (streamCount int, evictedCount uint64) {
+// connectionFixture has the limiter and the pool of streams of a node with 2 GiB.
+type connectionFixture struct {
+	t       *testing.T
+	limiter *connlimit.Limiter
+	pool    *credit.Pool
+}
+
+func newConnectionFixture(t *testing.T) connectionFixture {
 	plan := memory.NewPlan(2<<30, memory.Roles{HasStorage: true, HasSequencer: true})
 	limiter := connlimit.New(connlimit.Config{MaxCount: 1 << 20, AnonymousMemory: plan.AnonymousConnections, AuthenticatedMemory: plan.Connections, UsesTLS: true})
-	connectClient := func(token string, credential context.Context) (*credit.Client, *connlimit.Connection) {
-		socket, err := limiter.WrapListener(pipeAcceptor{}).Accept()
-		require.NoError(t, err)
-		t.Cleanup(func() { _ = socket.Close() })
-		require.NoError(t, connlimit.Find(socket).Authenticate(credential))
-		return &credit.Client{Token: token, Connection: socket}, connlimit.Find(socket)
+	return connectionFixture{t, limiter, newPools(plan, 1).streams}
+}
+
+// connectClient returns a client whose connection has a request.
+func (f connectionFixture) connectClient(token string, credential context.Context) (*credit.Client, *connlimit.Connection) {
+	socket, err := f.limiter.WrapListener(pipeAcceptor{}).Accept()
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { _ = socket.Close() })
+	require.NoError(f.t, connlimit.Find(socket).Authenticate(credential))
+	connlimit.Find(socket).BeginRequest()
+	return &credit.Client{Token: token, Connection: socket}, connlimit.Find(socket)
+}
+
+// fillConnections opens all further connections that fit. Each has a request.
+func (f connectionFixture) fillConnections(token string, credential context.Context) (connections []*connlimit.Connection) {
+	statistics := f.limiter.GetStatistics()
+	for range statistics.MaxAuthenticatedCount - statistics.AuthenticatedCount {
+		_, connection := f.connectClient(token, credential)
+		connections = append(connections, connection)
 	}
-	first, _ := connectClient("first", t.Context())
-	second, _ := connectClient("second", context.Background())
-	for i := 2; prepareConnection != nil && i < limiter.GetStatistics().MaxAuthenticatedCount; i++ {
-		_, connection := connectClient("first", t.Context())
-		prepareConnection(connection)
+	return connections
+}
+
+func countCharges(charge func(int64) error) (count int) {
+	for charge(clientStreamCost) == nil {
+		count++
 	}
-	pool := newPools(plan, 1).streams
-	countStreams := func(client *credit.Client) (count int) {
-		connlimit.Find(client.Connection.(net.Conn)).BeginRequest()
-		for account := pool.OpenAccount(client); account.Charge(clientStreamCost) == nil; {
-			count++
-		}
-		return count
+	return count
+}
+
+// countStreamsOfSecondToken returns how many streams a token gets after another has opened all that it can, and how many
+// connections that has closed. If updateConnection is not nil, the other token first opens all connections that it can,
+// and updateConnection takes each of them after that token's streams.
+func countStreamsOfSecondToken(t *testing.T, updateConnection func(*connlimit.Connection)) (streamCount int, evictedCount uint64) {
+	f := newConnectionFixture(t)
+	first, _ := f.connectClient("first", t.Context())
+	second, _ := f.connectClient("second", context.Background())
+	var connections []*connlimit.Connection
+	if updateConnection != nil {
+		connections = f.fillConnections("first", t.Context())
 	}
-	countStreams(first)
-	require.Zero(t, limiter.GetStatistics().EvictedCount, "a token has displaced its own connections")
-	return countStreams(second), limiter.GetStatistics().EvictedCount
+	countCharges(f.pool.OpenAccount(first).Charge)
+	require.Zero(t, f.limiter.GetStatistics().EvictedCount)
+	for _, connection := range connections {
+		updateConnection(connection)
+	}
+	return countCharges(f.pool.OpenAccount(second).Charge), f.limiter.GetStatistics().EvictedCount
 }
 
 func TestIdleConnectionsOfOneTokenLeaveOthersTheirStreams(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		baseline, _ := countStreamsOfSecondToken(t, nil)
-		actual, evictedCount := countStreamsOfSecondToken(t, func(*connlimit.Connection) {})
+		actual, evictedCount := countStreamsOfSecondToken(t, (*connlimit.Connection).EndRequest)
 		require.Greater(t, actual, baseline*3/4)
 		require.Less(t, actual, baseline*5/4, "the second token has displaced %d connections", evictedCount)
 	})
@@ -63,7 +91,40 @@ func TestIdleConnectionsOfOneTokenLeaveOthersTheirStreams(t *testing.T) {
 
 func TestStreamsDisplaceNoConnectionWithARequest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		_, evictedCount := countStreamsOfSecondToken(t, (*connlimit.Connection).BeginRequest)
+		_, evictedCount := countStreamsOfSecondToken(t, func(*connlimit.Connection) {})
 		require.Zero(t, evictedCount)
+	})
+}
+
+func TestIdleConnectionsLeaveTheMarginToTheWritersOfTheirToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newConnectionFixture(t)
+		client, _ := f.connectClient("first", t.Context())
+		for range 5000 {
+			f.connectClient("first", t.Context())
+		}
+		account := f.pool.OpenAccount(client)
+		countCharges(account.ChargeWithMargin)
+		for _, connection := range f.fillConnections("first", t.Context()) {
+			connection.EndRequest()
+		}
+		require.Error(t, account.ChargeWithMargin(2*clientStreamCost))
+		require.Zero(t, f.limiter.GetStatistics().EvictedCount, "a refused subscription has closed connections")
+		require.NoError(t, account.Charge(clientStreamCost))
+		require.Less(t, f.limiter.GetStatistics().EvictedCount, uint64(4))
+	})
+}
+
+func TestStreamsDisplaceNoIdleConnectionOfALightToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newConnectionFixture(t)
+		client, _ := f.connectClient("heavy", t.Context())
+		for range 500 {
+			_, connection := f.connectClient("light", context.Background())
+			connection.EndRequest()
+		}
+		f.fillConnections("heavy", t.Context())
+		countCharges(f.pool.OpenAccount(client).Charge)
+		require.Zero(t, f.limiter.GetStatistics().EvictedCount)
 	})
 }
