@@ -42,9 +42,6 @@ type Error struct {
 	Position, LastPosition uint64
 	// Receipt is that of the original append, for CodeIdempotencyKeyReused in the answer to a worker's command.
 	Receipt *Receipt
-	// IsErasedCopy is set for CodeIdempotencyKeyReused if the events may be those of the original append: they are equal
-	// except for data that was erased before a restore, an import or a standby copied that append, which cannot be compared.
-	IsErasedCopy bool `json:",omitzero"`
 	// FenceToken lets a later call use the key, for CodeConflict, CodeLimitExceeded and CodeFenced.
 	FenceToken FenceToken `json:",omitzero"`
 	// FenceAge is a lower bound of the time since the key was fenced, for CodeFenced.

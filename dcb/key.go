@@ -42,7 +42,7 @@ type KeyStatus struct {
 	Committed                   bool
 	FirstPosition, LastPosition uint64
 	Receipt                     Receipt
-	// IsErasedCopy is set if a restore, an import or a standby has copied the append with erased events. A resend cannot be compared with their data, and is never a duplicate.
+	// IsErasedCopy is set if a restore, an import or a standby has copied the append with erased events. A resend is not compared with their data.
 	IsErasedCopy bool `json:",omitzero"`
 }
 

@@ -119,8 +119,7 @@ paths:
         The answer has the append's receipt: its `result` (or bytes as `resultBase64`), its `commandHash`, and the time locations
         of a Go decider's result. The store does not interpret a receipt, reads do not return it, and a duplicate keeps that of
         the original. Backups and exports carry it. `erased` says that an erasure has removed it. `erasedCopy` says that a restore,
-        an import or a standby has copied the append with erased events, so a resend cannot be compared with their data.
-        If the rest is equal, it gets `idempotency_key_reused` with `erasedCopy`.
+        an import or a standby has copied the append with erased events, so a resend is not compared with their data.
         A check without guards makes the answer "not committed" a final refusal.
       parameters: *callHeaders
       requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/KeyRequest" } } } }
@@ -793,7 +792,6 @@ components:
         isFenceAssumed: { type: boolean }
         hasEqualCallId: { type: boolean }
         hasFencedKey: { type: boolean }
-        erasedCopy: { type: boolean }
         itemIndex: { type: integer, format: int64, minimum: 0 }
         limitIndex: { type: integer, format: int64, minimum: 0 }
         total: { $ref: "#/components/schemas/Total" }

@@ -1,12 +1,12 @@
-# A copy of an erased append acknowledged any data under its key
+# A copy of an erased append acknowledges any data under its key
 
-**Found by** an independent tester (a model).
+**Found by** an independent tester (a model). **Not fixed:** the fix was undone.
 
-**Symptom.** After a restore, an import or a standby's copy of an erased append, a plain append under its key was a duplicate even if it differed in the erased data. Nothing of it was stored.
+**Symptom.** After a restore, an import or a standby's copy of an erased append, a plain append under its key is a duplicate even if it differs in the erased data. Nothing of it is stored.
 
-**Cause.** A backup has no digest of erased data, so the copy [cannot tell a retry from other data](bug-retry-confirms-erased-data.md#a-copy-lacks-a-or-b). It acknowledged both.
+**Cause.** A backup has no digest of erased data, so the copy [cannot tell a retry from other data](bug-retry-confirms-erased-data.md#a-copy-has-a-and-c). It acknowledges both.
 
-**Options.** Neither may be acknowledged, so both need an error with the original positions. Each code was built, and answered the three clients of the sixth release on a restored node.
+**Options.** To acknowledge neither, both need an error with the original positions. Each code was built, and answered the three clients of the sixth release on a restored node.
 
 | Answer | Go | TypeScript and Python |
 |---|---|---|
@@ -17,12 +17,9 @@
 
 Each resend also commits a purge, and a program that obeys the manual repeats an unknown outcome for ever.
 
-**Fix.** The last row. The error has `erasedCopy`, and its message says that the events may be the original ones. A difference in anything that the erasure has left gives the ordinary error.
-The code is true: the key has committed, and this call has not. The commit was on another cluster, and no client lists both.
-`Decide` turns `erasedCopy` into `outcome_unknown`, as before. An import and a standby have their own comparison, and projections use no keys.
-The original cluster, and a standby that copied the append before its erasure, have the digest, and still answer a retry as a duplicate.
+**The attempt** is commit e9ac49df: the last row, with a field `erasedCopy` in the error. On real processes, both releases' clients ended within a second on each kind of copy.
 
-**Tests.** `TestRestoredErasedAppendAcknowledgesNoOtherData`, `restore.test.ts` and `test_erasure.py`. On real processes, both releases' clients ended within a second on each kind of copy.
+**Why it was undone.** A second tester showed that it moves the wrong answer to correct programs. A client of the sixth release does not know the field, so the true retry of a committed append learns that its key has "other events". A program may then report a failure, or sell again under a new key.
+The bug needs a program that reuses a key with the same types, tags and quantities, so no total or condition is affected. The sixth release documents that comparison.
 
-**Cost.** On a copy, the true retry of an erased append is no longer a duplicate. A program that answers `idempotency_key_reused` with a new key would append it again.
-`TestNextBackupErasesAndRestoreKeepsTheErasure` and `TestRetryOfAnErasedAppendLeavesNoDataOnDisk` expected the duplicate, and now expect the error. The error has one more field.
+**Test.** `TestKnownBugRestoredErasedAppendAcknowledgesOtherData`.

@@ -22,7 +22,7 @@ A replay proves a difference only if it has seen the states of the commit. So af
 - That the clients could compare what an erasure leaves. If the commit was erased too, equal types, tags and quantities counted as a duplicate. That [ignored intact data](bug-replay-ignores-intact-data.md),
   then took the JSON value 1.1 for the stored bytes `1.10`, and always acknowledged a command that differs only in erased data. Two such commands leave the clients the same inputs, so the comparison is deleted.
 - That a later erasure has a tombstone after the commit. `restore --through` can keep the erased event and drop the tombstone, and the retry with a new trace ID got `idempotency_key_reused` again.
-- That the store's answer always proves equality. After a restore, an import or a standby's copy it has [no digest of the erased data](bug-retry-confirms-erased-data.md#a-copy-lacks-a-or-b). A key lookup now says so with `erasedCopy`.
+- That the store's answer always proves equality. After a restore, an import or a standby's copy it has [no digest of the erased data](bug-retry-confirms-erased-data.md#a-copy-has-a-and-c). A key lookup now says so with `erasedCopy`.
 
 **Options that were rejected.**
 

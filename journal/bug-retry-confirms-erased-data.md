@@ -28,11 +28,10 @@ The proof needs no digest or format. It needs a retry that has nothing but the r
 Both turn the leak into a wrong answer to an ordinary caller, and neither removes the digests from the blocks and the index. A limit on guesses would only slow them. So a running store keeps (a) and (b).
 
 A third design drops (a) without a wrong answer: `outcome_unknown` with the positions for every resend under an erased key. It [was built for copies](bug-erased-copy-acknowledges-other-data.md), where released clients resent for 10 s or blocked for 60 s, and two of them dropped the positions.
-The definite error that copies now use would be false here, because the erased commit can be an earlier send of the same call.
 
-## A copy lacks (a) or (b)
+## A copy has (a) and (c)
 
 A backup has no digest, so two stores that differ only in erased data have equal backups. A restored cluster thus acknowledges other data in an erased event, or else refuses the true retry. That is also so after an import, and on a standby that copied the append after its erasure.
-It [now refuses both](bug-erased-copy-acknowledges-other-data.md), and so has (b) and (c).
+A plain append keeps (a) there. `Decide` gives it up, since it [can report the commit's positions in an error](bug-erased-key-acknowledges-other-command.md).
 
-**Test.** `TestKnownBugRetryConfirmsAGuessOfErasedData`.
+**Tests.** `TestKnownBugRetryConfirmsAGuessOfErasedData`, `TestKnownBugRestoredErasedAppendAcknowledgesOtherData`.

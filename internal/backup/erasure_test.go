@@ -63,8 +63,9 @@ func TestNextBackupErasesAndRestoreKeepsTheErasure(t *testing.T) {
 	_, err = target.RestoreBackup(t.Context(), path, RestoreOptions{})
 	require.NoError(t, err)
 	requireSameEvents(t, source.Client, target.Client)
-	_, err = target.Client.Append(t.Context(), first)
-	requireErasedCopyError(t, err)
+	repeated, err := target.Client.Append(t.Context(), first)
+	require.NoError(t, err)
+	require.Equal(t, dcb.AppendResult{FirstPosition: 1, LastPosition: 2, Duplicate: true}, repeated)
 
 	for name, changeEvents := range map[string]func(events []dcb.Event){
 		"type of the erased event":     func(events []dcb.Event) { events[1].Type = "Refunded" },
@@ -78,7 +79,6 @@ func TestNextBackupErasesAndRestoreKeepsTheErasure(t *testing.T) {
 		_, err = target.Client.Append(t.Context(), changed)
 		require.Error(t, err, name)
 		require.Equal(t, dcb.CodeIdempotencyKeyReused, dcb.ConvertError(err).Code, name)
-		require.False(t, dcb.ConvertError(err).IsErasedCopy, name)
 	}
 }
 

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -24,4 +25,17 @@ func TestKnownBugRetryConfirmsAGuessOfErasedData(t *testing.T) {
 	wrong.Events[0].Data = []byte("Eve")
 	_, err = store.Client.Append(t.Context(), wrong)
 	knownbug.Expect(t, string(dcb.CodeIdempotencyKeyReused), err)
+}
+
+func TestKnownBugRestoredErasedAppendAcknowledgesOtherData(t *testing.T) {
+	source, path := startStore(t), t.TempDir()
+	request, _ := appendPerson(t, source, "person:1")
+	eraseTag(t, source, "person:1")
+	writeTestBackup(t, source, path)
+	request.Events[1].Data = []byte("Eve")
+	var checkError error
+	if _, err := startRestoredStore(t, path, RestoreOptions{}).Client.Append(t.Context(), request); err == nil {
+		checkError = errors.New("other data counts as a duplicate")
+	}
+	knownbug.Expect(t, "counts as a duplicate", checkError)
 }

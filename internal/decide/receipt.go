@@ -118,18 +118,8 @@ func (e *Executor) completeReplayAppend(d *decision, m *Append) {
 	if m.Err != nil && dcb.GetCode(m.Err) != dcb.CodeIdempotencyKeyReused && !IsRequestRefused(m.Err) {
 		e.failDecision(d, m.Err)
 	} else {
-		e.finishReplay(d, RecordComparison(d.original, m.Err))
+		e.finishReplay(d, m.Err == nil)
 	}
-}
-
-// RecordComparison takes the result of the resend of a replay under the key of original. It reports whether the store has found no difference.
-func RecordComparison(original *dcb.KeyStatus, err error) (hasSameEvents bool) {
-	if err == nil || !dcb.ConvertError(err).IsErasedCopy {
-		return err == nil
-	}
-	// A gateway of the sixth release omits the field from a lookup.
-	original.IsErasedCopy = true
-	return true
 }
 
 // AnswerReplay answers c after run, its replay on the log before original.

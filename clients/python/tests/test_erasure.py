@@ -139,6 +139,3 @@ def test_imported_erased_commit_acknowledges_no_command(tmp_path: Path) -> None:
         with pytest.raises(TagstoreError, match=r"^outcome_unknown") as raised:
             store.decide(decider, "bye", idempotency_key="key")
         assert raised.value.position == 1
-        with pytest.raises(TagstoreError, match=r"^idempotency_key_reused.*cannot be compared") as raised:
-            store.append([Event("Greeted", ["ada"], "bye")], idempotency_key="key")
-        assert (raised.value.position, raised.value.details["erasedCopy"]) == (1, True)

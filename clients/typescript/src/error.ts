@@ -23,7 +23,6 @@ type ErrorDetails = Pick<
   TagstoreError,
   | "position"
   | "lastPosition"
-  | "erasedCopy"
   | "fenceToken"
   | "fenceAgeMs"
   | "isFenceAssumed"
@@ -51,8 +50,6 @@ export class TagstoreError extends Error {
   declare readonly position?: number;
   /** The last position of the original append, for `idempotency_key_reused`. */
   declare readonly lastPosition?: number;
-  /** For `idempotency_key_reused`: the events may be the original ones, but the cluster has copied those after an erasure. */
-  declare readonly erasedCopy?: true;
   /** The stored result of the command that has committed, for `idempotency_key_reused` from a registered decider. */
   declare readonly result?: unknown;
   /** The suggested delay for `overloaded` and `conflict`, and for `outcome_unknown` from a registered decider. */

@@ -45,13 +45,8 @@ export async function replayCommand(
   if (decision?.events.length) {
     // The store cannot commit the events under the used key, and answers whether they are the committed ones.
     const fields = `"events":${decision.eventsText},"idempotencyKey":${JSON.stringify(idempotencyKey)}`;
-    try {
-      await sendAppend(transport, call, fields);
+    if (await sendAppend(transport, call, fields).catch(ignoreRefusal))
       return commit.erasedCopy ? { verdict: "unknown" } : { verdict: "same", decision };
-    } catch (error) {
-      ignoreRefusal(error);
-      if (hasCode(error, "idempotency_key_reused") && error.erasedCopy) return { verdict: "unknown" };
-    }
   }
   return { verdict: (await hasLaterErasure(client, command, commit).catch(ignoreRefusal)) ? "unknown" : "other" };
 }

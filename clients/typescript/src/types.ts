@@ -107,7 +107,7 @@ export type KeyStatus =
       commandHash?: string;
       /** An erasure has removed the result and the command hash. */
       erased?: true;
-      /** A restore, an import or a standby has copied the append with erased events. A resend cannot be compared with their data, and is never a duplicate. */
+      /** A restore, an import or a standby has copied the append with erased events. A resend is not compared with their data. */
       erasedCopy?: true;
     };
 

@@ -93,6 +93,4 @@ test("a commit that was restored as erased acknowledges no command", async (cont
   await source!.erase({ query, confirm: true });
   clusters[1].restoreFrom(clusters[0]);
   await assert.rejects(greet(copy!, "bye"), { code: "outcome_unknown", position: 1 });
-  const request = { events: [{ type: "Greeted", tags: ["show"], data: "bye" }], idempotencyKey: "key" };
-  await assert.rejects(copy!.append(request), { code: "idempotency_key_reused", position: 1, erasedCopy: true });
 });

@@ -58,6 +58,14 @@ func (r *row) getItemIndex(guardIndex int) int {
 	return guardIndex
 }
 
+// repeatsContent reports whether r has the events of use. It ignores metadata, and data that was erased before a restore.
+func (r *row) repeatsContent(use *keyUse) bool {
+	if len(use.erasedEvents) == 0 {
+		return r.contentDigest == use.contentDigest
+	}
+	return use.hasRemainingContent(r.batch.identity.hasher, r.events)
+}
+
 // hasRemainingContent reports whether encoded, a result of protocol.AppendEvents, equals the events of u after the same erasures.
 func (u *keyUse) hasRemainingContent(hasher protocol.Hasher, encoded []byte) bool {
 	digest, err := protocol.ComputeErasedDigest(hasher, encoded, u.erasedEvents)

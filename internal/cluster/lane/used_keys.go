@@ -2,7 +2,6 @@ package lane
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -103,14 +102,9 @@ func (u usedKeyRow) purgeAttempts(n *intake, keys *reader, use *keyUse) {
 }
 
 func (u usedKeyRow) answerAppend(n *intake, use *keyUse) {
-	if u.hasEqualDigest || u.contentDigest == use.contentDigest {
+	if u.hasEqualDigest || u.repeatsContent(use) {
 		n.acknowledgeRow(u.row, u.position, true)
-		return
+	} else {
+		n.finishRow(u.row, dcb.AppendResult{}, dcb.NewKeyReusedError(u.getKey(), u.position, use.status.LastPosition))
 	}
-	failure := dcb.NewKeyReusedError(u.getKey(), u.position, use.status.LastPosition)
-	if failure.IsErasedCopy = use.status.IsErasedCopy && use.hasRemainingContent(u.batch.identity.hasher, u.events); failure.IsErasedCopy {
-		failure.Message = fmt.Sprintf("idempotency key %q has already committed at positions %d to %d, possibly with these events; "+
-			"their data cannot be compared, because it was erased before this cluster copied that append", u.getKey(), failure.Position, failure.LastPosition)
-	}
-	n.finishRow(u.row, dcb.AppendResult{}, failure)
 }

@@ -70,7 +70,7 @@ func (c *Call) completeReplay(err error) Step {
 	if err != nil && dcb.GetCode(err) != dcb.CodeIdempotencyKeyReused && !core.IsRequestRefused(err) {
 		return c.Fail(err)
 	}
-	return c.finishReplay(core.RecordComparison(c.original, err))
+	return c.finishReplay(err == nil)
 }
 
 func (c *Call) finishReplay(hasSameEvents bool) Step {

@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	"golang.org/x/sync/semaphore"
@@ -133,9 +132,6 @@ func (l *scopedLane) authorizeKey(status dcb.KeyStatus, reuse error) *dcb.Error 
 		return &failure
 	case isVisible:
 		return original
-	case reuse != nil && original.IsErasedCopy:
-		return &dcb.Error{Code: dcb.CodeIdempotencyKeyReused, IsErasedCopy: true, Message: fmt.Sprintf(
-			"the idempotency key has already committed, possibly with these events, whose data was erased; their positions are withheld from token %q", l.caller.Name)}
 	case reuse != nil:
 		return dcb.Errorf(dcb.CodeIdempotencyKeyReused, "the idempotency key has already committed, with other events; their positions are withheld from token %q", l.caller.Name)
 	}

@@ -16,7 +16,6 @@ type errorBody struct {
 	Message                string         `json:"message"`
 	Position               uint64         `json:"position,omitzero"`
 	LastPosition           uint64         `json:"lastPosition,omitzero"`
-	ErasedCopy             bool           `json:"erasedCopy,omitzero"`
 	RetryAfterMilliseconds float64        `json:"retryAfterMs,omitzero"`
 	FenceToken             dcb.FenceToken `json:"fenceToken,omitzero"`
 	FenceAgeMilliseconds   float64        `json:"fenceAgeMs,omitzero"`
@@ -40,7 +39,7 @@ type missedPage struct {
 // FromError converts failure to its JSON form.
 func FromError(failure *dcb.Error) ErrorResponse {
 	body := errorBody{
-		Code: failure.Code, Message: failure.Message, Position: failure.Position, LastPosition: failure.LastPosition, ErasedCopy: failure.IsErasedCopy,
+		Code: failure.Code, Message: failure.Message, Position: failure.Position, LastPosition: failure.LastPosition,
 		RetryAfterMilliseconds: float64(failure.RetryAfter) / float64(time.Millisecond),
 		FenceToken:             failure.FenceToken, FenceAgeMilliseconds: float64(failure.FenceAge) / float64(time.Millisecond),
 		IsFenceAssumed: failure.IsFenceAssumed, HasEqualCallID: failure.HasEqualCallID, HasFencedKey: failure.HasFencedKey,

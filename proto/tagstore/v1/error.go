@@ -34,7 +34,6 @@ func FromError(err error) *Error {
 		RetryAfterMicros: failure.RetryAfter.Microseconds(), LimitIndex: int32(failure.LimitIndex), TooLarge: failure.TooLarge,
 		LastPosition: failure.LastPosition, FenceToken: new(FenceToken).SetToken(failure.FenceToken), FenceAgeMicros: failure.FenceAge.Microseconds(),
 		IsFenceAssumed: failure.IsFenceAssumed, HasEqualCallId: failure.HasEqualCallID, HasFencedKey: failure.HasFencedKey, IsPartitionDown: failure.IsPartitionDown,
-		ErasedCopy: failure.IsErasedCopy,
 	}
 	if failure.Code == dcb.CodeLimitExceeded {
 		m.Total, m.Totals = new(Total), buildMessages(failure.Totals, fillTotal)
@@ -54,7 +53,6 @@ func (m *Error) ToDCB() *dcb.Error {
 		LimitIndex: int(m.LimitIndex), Total: m.Total.ToDCB(), Totals: buildValues(m.Totals, (*Total).ToDCB), TooLarge: m.TooLarge,
 		LastPosition: m.LastPosition, FenceToken: m.FenceToken.ToDCB(), FenceAge: time.Duration(m.FenceAgeMicros) * time.Microsecond,
 		IsFenceAssumed: m.IsFenceAssumed, HasEqualCallID: m.HasEqualCallId, HasFencedKey: m.HasFencedKey, IsPartitionDown: m.IsPartitionDown,
-		IsErasedCopy: m.ErasedCopy,
 	}
 	if m.Missed != nil {
 		failure.Missed = new(m.Missed.ToDCB())

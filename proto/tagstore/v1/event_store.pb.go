@@ -1180,8 +1180,7 @@ type LookupKeyResponse struct {
 	CommandHash   uint64                 `protobuf:"fixed64,5,opt,name=command_hash,json=commandHash,proto3" json:"command_hash,omitempty"`
 	// An erasure has removed result and command_hash.
 	Erased bool `protobuf:"varint,6,opt,name=erased,proto3" json:"erased,omitempty"`
-	// A restore, an import or a standby has copied the append with erased events.
-	// A resend cannot be compared with their data, and is never a duplicate.
+	// A restore, an import or a standby has copied the append with erased events. A resend is not compared with their data.
 	ErasedCopy    bool `protobuf:"varint,7,opt,name=erased_copy,json=erasedCopy,proto3" json:"erased_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2151,11 +2150,8 @@ type Error struct {
 	HasFencedKey bool `protobuf:"varint,19,opt,name=has_fenced_key,json=hasFencedKey,proto3" json:"has_fenced_key,omitempty"`
 	// With "unavailable" or "outcome_unknown": the call needs a partition whose replicas are down or have full disks.
 	IsPartitionDown bool `protobuf:"varint,20,opt,name=is_partition_down,json=isPartitionDown,proto3" json:"is_partition_down,omitempty"`
-	// With "idempotency_key_reused": the events may be those of the original append. They are equal except for data
-	// that was erased before a restore, an import or a standby copied that append, which cannot be compared.
-	ErasedCopy    bool `protobuf:"varint,21,opt,name=erased_copy,json=erasedCopy,proto3" json:"erased_copy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -2303,13 +2299,6 @@ func (x *Error) GetHasFencedKey() bool {
 func (x *Error) GetIsPartitionDown() bool {
 	if x != nil {
 		return x.IsPartitionDown
-	}
-	return false
-}
-
-func (x *Error) GetErasedCopy() bool {
-	if x != nil {
-		return x.ErasedCopy
 	}
 	return false
 }
@@ -3371,7 +3360,7 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x1b.tagstore.v1.SequencedEventR\x06events\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1b\n" +
 	"\tcaught_up\x18\x03 \x01(\bR\bcaughtUp\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\xb6\x05\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\x95\x05\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1a\n" +
@@ -3393,9 +3382,7 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"item_index\x18\x10 \x01(\x05R\titemIndex\x12*\n" +
 	"\x06totals\x18\v \x03(\v2\x12.tagstore.v1.TotalR\x06totals\x12$\n" +
 	"\x0ehas_fenced_key\x18\x13 \x01(\bR\fhasFencedKey\x12*\n" +
-	"\x11is_partition_down\x18\x14 \x01(\bR\x0fisPartitionDown\x12\x1f\n" +
-	"\verased_copy\x18\x15 \x01(\bR\n" +
-	"erasedCopy\"|\n" +
+	"\x11is_partition_down\x18\x14 \x01(\bR\x0fisPartitionDown\"|\n" +
 	"\x0fPipelineRequest\x12/\n" +
 	"\x05calls\x18\x01 \x03(\v2\x19.tagstore.v1.PipelineCallR\x05calls\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\x12\x1d\n" +

@@ -1954,18 +1954,6 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ErasedCopy {
-		i--
-		if m.ErasedCopy {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xa8
-	}
 	if m.IsPartitionDown {
 		i--
 		if m.IsPartitionDown {
@@ -3713,9 +3701,6 @@ func (m *Error) SizeVT() (n int) {
 		n += 3
 	}
 	if m.IsPartitionDown {
-		n += 3
-	}
-	if m.ErasedCopy {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -9266,26 +9251,6 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsPartitionDown = bool(v != 0)
-		case 21:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ErasedCopy", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ErasedCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

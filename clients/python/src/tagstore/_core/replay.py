@@ -34,12 +34,7 @@ async def replay_command(
         decision = await _decide_before(session, command, items, receipt.first_position)
         if decision:
             # The store cannot commit under the used key, and answers whether these are the committed events.
-            try:
-                await call.send_append(decision.body)
-            except TagstoreError as error:
-                if error.details.get("erasedCopy"):
-                    return Replay("unknown")
-                raise
+            await call.send_append(decision.body)
             return Replay("unknown") if receipt.erased_copy else Replay("same", decision)
     with _suppress_refusal():
         if await _has_later_erasure(session, items, receipt):
