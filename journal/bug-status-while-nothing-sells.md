@@ -10,13 +10,14 @@
 | That node is drained, which succeeded | `healthy` |
 | A single node lacks a segment, or all indexes are being rebuilt | `degraded` |
 | All index directories are read-only | `degraded` |
+| Every gateway is cut off from the storage nodes, but reaches the leader (a later find) | `degraded` |
 | A promotion has made the source read-only | `healthy`, with "No problems" |
 
 **Cause.** Neither status nor the check of a drain counted gateways. A partition counted as available if a majority acknowledged writes, although an append also needs one replica that looks up its key, and although a replica with full memtables refuses every block.
 
 **Options.** Removing a replica without an index from `Writable` needs no new field, but reports an outage while one complete index serves all appends. Full memtables alone are ordinary overload, so they count only beside failing disk operations.
 
-**Fix.** Health is `unavailable` if no gateway answers and reaches the leader, or if no replica of a partition answers lookups. A replica with full memtables and disk errors is not writable. One gateway is not `redundant`, and the drain of the last is refused.
+**Fix.** Health is `unavailable` if no gateway answers and reaches the leader and a majority of each partition, or if no replica of a partition answers lookups. A replica with full memtables and disk errors is not writable. One gateway is not `redundant`, and the drain of the last is refused.
 That check is not part of applying the log entry, whose result must not differ between releases. A read-only source has a problem with the remedies. Its health [followed later](bug-read-only-source-is-healthy.md).
 
 **Tests.** `TestStatusNamesEachProblem`, `TestClusterWithOneGatewayIsNotRedundant`, `TestDrainOfTheLastGatewayIsRefused`, `TestReportHasTheRefusalsOfBlocksAndLookups`, and assertions in `TestNodeWhoseFlushesFailStopsFetchingMissingBlocks` and `TestSingleNodeWithDamagedColumnsRefusesOnlyWhatNeedsThem`.

@@ -15,6 +15,9 @@ import (
 // RestoreProblem describes each node of a cluster that is being restored.
 const RestoreProblem = "it refuses clients, because a restore or import has not finished"
 
+// StorageCutProblem describes a gateway whose probes of the storage nodes fail.
+const StorageCutProblem = "its gateway reaches too few of the running storage nodes"
+
 // Snapshot is the state of a node's other machines. A role that it lacks has a zero status.
 type Snapshot struct {
 	Membership membership.Status

@@ -81,6 +81,18 @@ func TestStatusNamesEachProblem(t *testing.T) {
 			keepGateways(m, 1)
 			r["d"].Leader = ""
 		}, dcb.HealthUnavailable, "None of the gateways [d] answers"},
+		"only gateway reaches no quorum of a partition": {func(m *protocol.ClusterMap, r reportTable) {
+			keepGateways(m, 1)
+			r["d"].UnreachablePeers = []protocol.NodeID{"a", "b"}
+		}, dcb.HealthUnavailable, "None of the gateways [d] answers"},
+		"only gateway reaches a quorum of each partition": {func(m *protocol.ClusterMap, r reportTable) {
+			keepGateways(m, 1)
+			r["d"].UnreachablePeers = []protocol.NodeID{"b"}
+		}, dcb.HealthDegraded, "cannot exchange messages"},
+		"probes of the only gateway fail": {func(m *protocol.ClusterMap, r reportTable) {
+			keepGateways(m, 1)
+			r["d"].Problems = []protocol.HealthProblem{{Description: StorageCutProblem}}
+		}, dcb.HealthUnavailable, "None of the gateways [d] answers"},
 		"read-only source": {func(m *protocol.ClusterMap, _ reportTable) { m.Restore.SuccessorID = "b2" }, dcb.HealthUnavailable, "cancel-promotion"},
 		"no own report":    {func(_ *protocol.ClusterMap, r reportTable) { delete(r, "a") }, dcb.HealthUnavailable, "unavailable through node a"},
 	} {

@@ -57,7 +57,7 @@ func (n *Node) takeSnapshot() *health.Snapshot {
 		}
 	}
 	if n.probeStorage() {
-		s.Faults = append(s.Faults, dcb.Problem{Description: "its gateway reaches too few of the running storage nodes", Action: "check its connections to their peer addresses"})
+		s.Faults = append(s.Faults, dcb.Problem{Description: health.StorageCutProblem, Action: "check its connections to their peer addresses"})
 	}
 	if n.stopping.Load() {
 		s.Faults = append(s.Faults, dcb.Problem{Description: "it is shutting down", Action: "keep the other nodes running until it is back"})
