@@ -42,8 +42,9 @@ type reindexer struct {
 func (r *reindexer) findLaggingPartitions() {
 	x := r.indexer
 	x.mayBeDamaged, x.lagging = false, nil
-	for _, id := range r.listHosted() {
-		if damage, isDamaged := errors.AsType[*entryindex.DamageError](x.index.GetDamage(int(id))); isDamaged {
+	// The tag lists that all partitions share may be damaged while none is hosted.
+	for id := range r.view.Map.Partitions {
+		if damage, isDamaged := errors.AsType[*entryindex.DamageError](x.index.GetDamage(id)); isDamaged {
 			r.env.Probe("blockstore.index_damaged")
 			r.env.Logger().Error("the index is damaged, and will be rebuilt from the log", "error", damage)
 			x.dropPartition(damage.Partition)

@@ -381,3 +381,36 @@ func (s scenario) replaceUnformedCluster(isLastMessage func(protocol.Message) bo
 	s.waitUntilConverged()
 	s.Equal(2, s.counters["sequencer_bootstrap_abandoned"])
 }
+
+// The partitions share the index's tag lists, which stay on a node that has none left. No flush of a later copy ends while those are damaged.
+func TestNodeWithoutPartitionsDropsItsDamagedTagLists(t *testing.T) {
+	runScenario(t, listSeparateRoles(3, 3, 1), func(s scenario) {
+		s.settings.replica.Index.MemoryBytes = 6 << 10
+		replicas := s.listReplicas(0)
+		damaged := replicas[0]
+		s.killProcess(damaged)
+		s.startProcess(damaged)
+		s.waitUntilConverged()
+		for number := range 60 {
+			var tags []string
+			for index := range 20 {
+				tags = append(tags, fmt.Sprint(number, ":", index))
+			}
+			s.requireCommit(s.buildAppend(tags...))
+		}
+		s.advanceTime(time.Second)
+		s.killProcess(damaged)
+		damaged.isRetired = true
+		s.addNode(protocol.RoleStorage)
+		s.advanceTime(placement.DefaultDeadTimeout)
+		s.waitForCondition("the node has no partition", func() bool { return !s.isHost(damaged) })
+
+		damaged.isRetired, damaged.hasFlippedBits = false, true
+		s.NotEmpty(damaged.disk.TruncateFile(s.getStoreDirectory() + "index/tags"))
+		s.startProcess(damaged)
+		s.advanceTime(5 * time.Second)
+		s.drainNode(s.getGateway(), replicas[1])
+		s.waitForCounter("node drained", 1)
+		s.Positive(s.counters["blockstore.index_damaged"])
+	})
+}
