@@ -86,6 +86,12 @@ func GetProcessUsage() (cpuTime time.Duration, peakMemoryBytes uint64) {
 	if runtime.GOOS != "darwin" {
 		peakMemoryBytes *= 1024
 	}
+	// On Linux, Maxrss includes the peak of the parent before it started this process.
+	if process, err := procfs.Self(); err == nil {
+		if status, err := process.NewStatus(); err == nil {
+			peakMemoryBytes = status.VmHWM
+		}
+	}
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), peakMemoryBytes
 }
 
