@@ -24,6 +24,7 @@ A second tester then filled the pool of subscriptions first. That of streams had
 
 **Fix.** A stream that lacks common memory closes idle connections of a token whose connections take over seven times as much as its own token's streams and connections.
 A new connection could already displace them. On a node of 512 MiB the second token got 301 streams instead of 21, and 283 in a run without the idle connections.
+A stream now displaces [the idle connections of any token](bug-subscriptions-lock-out-writers.md#idle-connections-took-the-margin).
 
 Counting each token's use across all shares was not built. It would take an eighth of the connections from a node with one token, and refuse its streams while appends use the common memory.
 

@@ -30,7 +30,16 @@ Found by a second tester (a model).
 | Close the token's idle connections one by one until the stream fits | Rejected. Each refused subscriber would close all of them, including those of its HTTP writers |
 | Close as many as the stream needs, longest idle first, and none if there are too few | Chosen |
 
-**Tests.** `TestIdleConnectionsLeaveTheMarginToTheWritersOfTheirToken` and `TestStreamsDisplaceNoIdleConnectionOfALightToken`. On real nodes of 128 MiB, 512 MiB and 2 GiB, the Go client now appends beside refused subscribers.
-The earlier test of two tokens had required that a token never displaces its own idle connections. Those now stay busy while it opens its streams.
+That first fix closed only the token's own connections, and was incomplete in three ways.
 
-**Cost.** A stream that lacks common memory searches about 1,024 connections a second time. An HTTP request that crosses the closing of its idle connection fails, as at the limit of connections.
+| How it showed | Fix |
+|---|---|
+| A third tester took the margin with the idle connections of another token | A stream displaces those of any token, as a new connection does. That replaces the rule about seven times as many |
+| 741 subscriptions of another token, beside 4,448, locked out the first one's writers too. Its share had shrunk below what it held | `ChargeWithAllowance`: a token's client streams may hold a quarter of what is free, whatever its subscriptions hold |
+| Beside subscribers that came and went at the limit, 1,976 of 11,042 requests of 40 HTTP writers met a closed connection, instead of 285 of 10,147 | A subscription's margin displaces only connections that have been idle for 10 s. Now 103 of 10,993 do |
+
+**Tests.** Those of `idle_connections_test.go`, and `TestSubscriptionsOfAnotherTokenLeaveStreamsToATokenWithSubscriptions`. On a real node, a Go client now appends in all these cases.
+Two earlier assertions were removed, since they required the bug: that a token never displaces its own idle connections, and that it takes from another's only what it would have without them.
+
+**Cost.** An HTTP request that crosses the closing of its idle connection fails, as at the limit of connections. Beside thousands of idle connections, a token that has many subscriptions may wait 10 s for a further one.
+If one token has filled the pool and another's HTTP subscriptions take the last connections, a new connection waits up to 10 s, until it may displace one.

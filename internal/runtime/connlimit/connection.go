@@ -117,10 +117,9 @@ func (c *Connection) Exempt() {
 	}
 }
 
-// DisplaceIdleConnections frees memory for the credential of c, which needs heldBytes besides its connections and lacks missingBytes.
-// It closes an idle connection of a credential whose connections take over maxCountRatio times as much,
-// or else enough of the credential's own. It reports whether it has closed any.
-func (c *Connection) DisplaceIdleConnections(heldBytes, missingBytes int64) bool {
+// DisplaceIdleConnections frees missingBytes of the common memory for a request of c. Like a new connection,
+// it displaces the idle ones of any credential, and with mustBeSilent only after minSilence. It reports whether it has closed any.
+func (c *Connection) DisplaceIdleConnections(missingBytes int64, mustBeSilent bool) bool {
 	if c == nil {
 		return false
 	}
@@ -129,11 +128,7 @@ func (c *Connection) DisplaceIdleConnections(heldBytes, missingBytes int64) bool
 	defer evicted.closeSockets()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if displaced := l.findExcessConnection(l.countsByCredential[c.firstCredential]+int(heldBytes/l.baseCost), true); displaced != nil {
-		l.evictConnection(displaced, &evicted)
-		return true
-	}
-	for _, displaced := range l.findIdleConnections(c.firstCredential, missingBytes) {
+	for _, displaced := range l.findIdleConnections(missingBytes, mustBeSilent) {
 		l.evictConnection(displaced, &evicted)
 	}
 	return len(evicted) > 0

@@ -210,7 +210,7 @@ func (l *Limiter) authenticateConnection(c *Connection, credential context.Conte
 	if len(l.authenticated) >= l.getMaxAuthenticatedCount() {
 		displaced := l.findUnusedConnection()
 		if displaced == nil {
-			displaced = l.findExcessConnection(l.countsByCredential[credential], false)
+			displaced = l.findExcessConnection(l.countsByCredential[credential])
 		}
 		if displaced == nil {
 			return false
@@ -262,10 +262,10 @@ func (l *Limiter) findUnusedConnection() (found *Connection) {
 }
 
 // findExcessConnection returns a connection that a credential with ownCount connections may displace, or nil.
-func (l *Limiter) findExcessConnection(ownCount int, mustBeIdle bool) *Connection {
+func (l *Limiter) findExcessConnection(ownCount int) *Connection {
 	remaining := maxCandidateCount
 	for candidate := range l.authenticated {
-		if l.countsByCredential[candidate.firstCredential] > maxCountRatio*(ownCount+1) && (!mustBeIdle || candidate.requestCount.Load() == 0) {
+		if l.countsByCredential[candidate.firstCredential] > maxCountRatio*(ownCount+1) {
 			return candidate
 		}
 		if remaining--; remaining == 0 {
@@ -275,16 +275,16 @@ func (l *Limiter) findExcessConnection(ownCount int, mustBeIdle bool) *Connectio
 	return nil
 }
 
-// findIdleConnections returns the longest idle connections of credential that together free byteCount bytes of the common memory.
+// findIdleConnections returns the longest idle connections that together free byteCount bytes of the common memory.
 // If there are too few, it returns none: a client that is refused anyway must not close the connections of others at each attempt.
-func (l *Limiter) findIdleConnections(credential context.Context, byteCount int64) (found []*Connection) {
+func (l *Limiter) findIdleConnections(byteCount int64, mustBeSilent bool) (found []*Connection) {
 	count := int((byteCount + l.baseCost - 1) / l.baseCost)
 	if int64(len(l.authenticated))*l.baseCost-l.config.AuthenticatedMemory.MinBytes < byteCount {
 		return nil
 	}
-	remaining := maxCandidateCount + count
+	now, remaining := l.getTime(), maxCandidateCount+count
 	for candidate := range l.authenticated {
-		if candidate.firstCredential == credential && candidate.requestCount.Load() == 0 {
+		if candidate.requestCount.Load() == 0 && (!mustBeSilent || now-time.Duration(candidate.lastReadTime.Load()) >= minSilence) {
 			found = append(found, candidate)
 		}
 		if remaining--; remaining == 0 {

@@ -53,11 +53,13 @@ func (c *Client) AbortIfStalled(now time.Time) {
 // Account is the credit that one client holds in one pool. It is safe for
 // concurrent use. All its errors are a shared *dcb.Error with dcb.CodeOverloaded.
 type Account struct {
-	pool     *Pool
-	client   *Client
-	flow     *flow
-	held     int64
-	isClosed bool
+	pool   *Pool
+	client *Client
+	flow   *flow
+	held   int64
+	// allowanceBytes is the part of held from ChargeWithAllowance.
+	allowanceBytes int64
+	isClosed       bool
 }
 
 // OpenAccount returns an empty account, which the caller must close.
@@ -88,6 +90,7 @@ func (a *Account) Close() {
 		return
 	}
 	a.isClosed = true
+	a.flow.token.allowanceBytes -= a.allowanceBytes
 	a.releaseCost(a.held)
 	delete(p.abortable, a)
 	if a.flow.accountCount--; a.flow.accountCount == 0 {
@@ -96,41 +99,63 @@ func (a *Account) Close() {
 }
 
 // Charge takes cost from the pool's capacity regardless of its window, or refuses.
-func (a *Account) Charge(cost int64) error { return a.chargeWithinShare(cost, false) }
+func (a *Account) Charge(cost int64) error { return a.chargeWithinShare(cost, ordinaryCharge) }
 
 // ChargeWithMargin takes any cost while the window is not full. Beyond that it refuses earlier than Charge,
 // so the token can still charge its other uses, and the common memory has room for their connections.
-func (a *Account) ChargeWithMargin(cost int64) error { return a.chargeWithinShare(cost, true) }
+func (a *Account) ChargeWithMargin(cost int64) error { return a.chargeWithinShare(cost, marginCharge) }
 
-func (a *Account) chargeWithinShare(cost int64, hasMargin bool) error {
+// ChargeWithAllowance is Charge, but also succeeds while the token's charges of this kind are a small part of what is free.
+// Other tokens can reduce a token's share below what it holds, and must not thereby stop all of these. The cost stays until Close.
+func (a *Account) ChargeWithAllowance(cost int64) error {
+	return a.chargeWithinShare(cost, allowanceCharge)
+}
+
+// chargeKind names Charge, ChargeWithMargin or ChargeWithAllowance.
+type chargeKind uint8
+
+const (
+	ordinaryCharge chargeKind = iota
+	marginCharge
+	allowanceCharge
+)
+
+func (a *Account) chargeWithinShare(cost int64, kind chargeKind) error {
 	for {
-		tokenBytes, missingBytes, err := a.tryCharge(cost, hasMargin)
-		if missingBytes == 0 || !a.pool.ReclaimMemory(a.client, tokenBytes, missingBytes) {
+		missingBytes, err := a.tryCharge(cost, kind)
+		if missingBytes == 0 || !a.pool.ReclaimMemory(a.client, missingBytes, kind == marginCharge) {
 			return err
 		}
 	}
 }
 
-// tryCharge is one attempt of Charge. It returns the arguments of Pool.ReclaimMemory, or 0 if that cannot help.
-func (a *Account) tryCharge(cost int64, hasMargin bool) (tokenBytes, missingBytes int64, err error) {
-	p := a.pool
+// tryCharge is one attempt of Charge. missingBytes is 0 unless Pool.ReclaimMemory can help.
+func (a *Account) tryCharge(cost int64, kind chargeKind) (missingBytes int64, err error) {
+	p, token := a.pool, a.flow.token
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	shareFactor := int64(tokenShareFactor)
-	if hasMargin {
+	if kind == marginCharge {
 		shareFactor = marginShareFactor
 	}
-	if !a.isClosed && (hasMargin && !p.isFull() || p.hasCapacity(a.flow, cost, shareFactor)) {
-		p.addCost(a, cost)
-		return 0, 0, nil
+	// minFreeBytes must remain free after the charge.
+	minFreeBytes := (token.used + cost + shareFactor - 1) / shareFactor
+	if kind == allowanceCharge {
+		minFreeBytes = min(minFreeBytes, allowanceDivisor*(token.allowanceBytes+cost))
+	}
+	requiredBytes := p.window.Used + cost + minFreeBytes
+	missingBytes = requiredBytes - min(p.capacity, p.share.GetLimit(p.getReservedBytes()))
+	if !a.isClosed && (missingBytes <= 0 || kind == marginCharge && !p.isFull()) {
+		if p.addCost(a, cost); kind == allowanceCharge {
+			a.allowanceBytes, token.allowanceBytes = a.allowanceBytes+cost, token.allowanceBytes+cost
+		}
+		return 0, nil
 	}
 	p.abortStalledClients()
-	tokenBytes = a.flow.token.used + cost
-	requiredBytes := p.window.Used + cost + (tokenBytes+shareFactor-1)/shareFactor
 	if p.ReclaimMemory == nil || a.isClosed || requiredBytes > p.capacity {
-		return 0, 0, p.refusal
+		return 0, p.refusal
 	}
-	return tokenBytes, max(requiredBytes-p.share.GetLimit(p.getReservedBytes()), 1), p.refusal
+	return missingBytes, p.refusal
 }
 
 // ChargeAllocated takes cost for memory that exists already, also beyond the capacity. It does nothing after Close.

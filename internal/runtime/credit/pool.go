@@ -14,6 +14,8 @@ const (
 	tokenShareFactor = 7
 	// marginShareFactor replaces it in Account.ChargeWithMargin: 5/6 of the capacity.
 	marginShareFactor = 5
+	// In Account.ChargeWithAllowance, a token may hold 1/allowanceDivisor of what is free, whatever else it holds.
+	allowanceDivisor = 4
 	// MaxLightBytes is the credit up to which a connection counts as light. Large calls, which may exceed the capacity, cannot displace it.
 	MaxLightBytes = 64 << 10
 	// maxBaseLatency keeps a sample from a stall from excusing a long queue.
@@ -27,9 +29,9 @@ const (
 // connections. So a light client never waits for a heavy one. Waiting connections are served in rotation.
 type Pool struct {
 	// ReclaimMemory, if set, runs when a Charge of client fails because other shares use the common memory.
-	// Its token would hold tokenBytes, and the pool lacks missingBytes for that.
+	// The pool lacks missingBytes, and hasMargin is set for ChargeWithMargin.
 	// It reports whether it has freed any memory, and the Charge is then repeated.
-	ReclaimMemory func(client *Client, tokenBytes, missingBytes int64) bool
+	ReclaimMemory func(client *Client, missingBytes int64, hasMargin bool) bool
 
 	share    *memory.Share
 	capacity int64
@@ -50,7 +52,7 @@ type Pool struct {
 	abortable map[*Account]struct{}
 }
 
-type token struct{ used, activeFlowCount int64 }
+type token struct{ used, allowanceBytes, activeFlowCount int64 }
 
 type flowKey struct {
 	token      *token
@@ -130,8 +132,8 @@ func (p *Pool) IsMostlyFree() bool {
 	return 2*p.window.Used < p.getLimit()
 }
 
-func (p *Pool) hasCapacity(f *flow, cost, shareFactor int64) bool {
-	return f.token.used+cost <= shareFactor*(min(p.capacity, p.share.GetLimit(p.getReservedBytes()))-p.window.Used-cost)
+func (p *Pool) hasCapacity(f *flow, cost int64) bool {
+	return f.token.used+cost <= tokenShareFactor*(min(p.capacity, p.share.GetLimit(p.getReservedBytes()))-p.window.Used-cost)
 }
 
 // getShare counts f as active.
@@ -147,7 +149,7 @@ func (p *Pool) getShare(f *flow) int64 {
 }
 
 func (p *Pool) hasCredit(f *flow, cost int64) bool {
-	return !p.isFull() || f.used+cost <= p.getShare(f) && (f.used+cost <= MaxLightBytes || p.hasCapacity(f, cost, tokenShareFactor))
+	return !p.isFull() || f.used+cost <= p.getShare(f) && (f.used+cost <= MaxLightBytes || p.hasCapacity(f, cost))
 }
 
 // addCost takes a negative cost for a release, and 0 after a change of the waiters.

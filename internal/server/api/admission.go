@@ -83,9 +83,10 @@ func (p *pools) selectAppendPool(cost int) *credit.Pool {
 // newStreamPool returns a pool that takes back the common memory which idle connections hold.
 func newStreamPool(share *memory.Share) *credit.Pool {
 	pool := credit.NewFixedPool("streams and subscriptions", share)
-	pool.ReclaimMemory = func(client *credit.Client, tokenBytes, missingBytes int64) bool {
+	pool.ReclaimMemory = func(client *credit.Client, missingBytes int64, hasMargin bool) bool {
 		socket, _ := client.Connection.(net.Conn)
-		return connlimit.Find(socket).DisplaceIdleConnections(tokenBytes, missingBytes)
+		// The margin is for writers, so a subscription must not displace a connection between two of their requests.
+		return connlimit.Find(socket).DisplaceIdleConnections(missingBytes, hasMargin)
 	}
 	return pool
 }

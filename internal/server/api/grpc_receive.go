@@ -235,11 +235,12 @@ func (s *Server) meterServerStream(handle grpc.StreamHandler, pool *credit.Pool)
 func (s *Server) meterClientStream(handle grpc.StreamHandler, maxBytes int64) grpc.StreamHandler {
 	mediumMessages := newMessagePool(s.config.Memory.MediumMessages)
 	return func(server any, stream grpc.ServerStream) error {
-		account, err := openAccount(stream.Context(), s.pools.streams, clientStreamCost)
-		if err != nil {
+		// The allowance keeps the token's subscriptions from locking out its writers.
+		account := s.pools.streams.OpenAccount(newClient(stream.Context(), nil))
+		defer account.Close()
+		if err := account.ChargeWithAllowance(clientStreamCost); err != nil {
 			return tagstorev1.ToGRPCError(err)
 		}
-		defer account.Close()
 		r := s.newReceiver(stream.Context(), s.pools.streams)
 		r.message.medium, r.message.timeout, r.maxBytes = mediumMessages, 0, maxBytes
 		context.AfterFunc(stream.Context(), r.releaseMessage)

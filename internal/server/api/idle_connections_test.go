@@ -3,8 +3,10 @@ package api
 import (
 	"context"
 	"net"
+	"os"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -83,9 +85,8 @@ func countStreamsOfSecondToken(t *testing.T, updateConnection func(*connlimit.Co
 func TestIdleConnectionsOfOneTokenLeaveOthersTheirStreams(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		baseline, _ := countStreamsOfSecondToken(t, nil)
-		actual, evictedCount := countStreamsOfSecondToken(t, (*connlimit.Connection).EndRequest)
+		actual, _ := countStreamsOfSecondToken(t, (*connlimit.Connection).EndRequest)
 		require.Greater(t, actual, baseline*3/4)
-		require.Less(t, actual, baseline*5/4, "the second token has displaced %d connections", evictedCount)
 	})
 }
 
@@ -96,7 +97,12 @@ func TestStreamsDisplaceNoConnectionWithARequest(t *testing.T) {
 	})
 }
 
-func TestIdleConnectionsLeaveTheMarginToTheWritersOfTheirToken(t *testing.T) {
+func TestIdleConnectionsLeaveTheMarginToWriters(t *testing.T) {
+	t.Run("OwnToken", func(t *testing.T) { checkMargin(t, "first") })
+	t.Run("OtherToken", func(t *testing.T) { checkMargin(t, "second") })
+}
+
+func checkMargin(t *testing.T, idleToken string) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newConnectionFixture(t)
 		client, _ := f.connectClient("first", t.Context())
@@ -105,9 +111,11 @@ func TestIdleConnectionsLeaveTheMarginToTheWritersOfTheirToken(t *testing.T) {
 		}
 		account := f.pool.OpenAccount(client)
 		countCharges(account.ChargeWithMargin)
-		for _, connection := range f.fillConnections("first", t.Context()) {
+		credentials := map[string]context.Context{"first": t.Context(), "second": context.Background()}
+		for _, connection := range f.fillConnections(idleToken, credentials[idleToken]) {
 			connection.EndRequest()
 		}
+		time.Sleep(time.Minute)
 		require.Error(t, account.ChargeWithMargin(2*clientStreamCost))
 		require.Zero(t, f.limiter.GetStatistics().EvictedCount, "a refused subscription has closed connections")
 		require.NoError(t, account.Charge(clientStreamCost))
@@ -115,16 +123,37 @@ func TestIdleConnectionsLeaveTheMarginToTheWritersOfTheirToken(t *testing.T) {
 	})
 }
 
-func TestStreamsDisplaceNoIdleConnectionOfALightToken(t *testing.T) {
+func TestStreamsDisplaceTheLongestIdleConnectionsFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newConnectionFixture(t)
 		client, _ := f.connectClient("heavy", t.Context())
-		for range 500 {
-			_, connection := f.connectClient("light", context.Background())
+		_, recent := f.connectClient("light", context.Background())
+		for _, connection := range f.fillConnections("heavy", t.Context()) {
 			connection.EndRequest()
 		}
-		f.fillConnections("heavy", t.Context())
-		countCharges(f.pool.OpenAccount(client).Charge)
+		time.Sleep(time.Second)
+		require.NoError(t, recent.SetReadDeadline(time.Now()))
+		_, err := recent.Read(make([]byte, 1))
+		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+		recent.EndRequest()
+		for account := f.pool.OpenAccount(client); f.limiter.GetStatistics().EvictedCount < 500; {
+			require.NoError(t, account.Charge(clientStreamCost))
+		}
+		require.NoError(t, recent.SetReadDeadline(time.Time{}), "the connection was closed")
+	})
+}
+
+func TestSubscriptionsDisplaceNoRecentlyUsedConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newConnectionFixture(t)
+		client, _ := f.connectClient("first", t.Context())
+		for _, connection := range f.fillConnections("first", t.Context()) {
+			connection.EndRequest()
+		}
+		account := f.pool.OpenAccount(client)
+		countCharges(account.ChargeWithMargin)
 		require.Zero(t, f.limiter.GetStatistics().EvictedCount)
+		time.Sleep(time.Minute)
+		require.NoError(t, account.ChargeWithMargin(clientStreamCost))
 	})
 }

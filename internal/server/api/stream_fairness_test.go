@@ -16,8 +16,8 @@ import (
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
-func TestTokenThatFillsSubscriptionsAndThenStreamsLeavesStreamsToAnother(t *testing.T) {
-	t.Parallel()
+// startStreamServer returns functions that open calls with a token until one is refused, and return their number.
+func startStreamServer(t *testing.T) (fillSubscriptions, fillStreams func(secret string) int) {
 	server := apitest.StartServer(t, new(apitest.Store).NewLane(), api.Config{
 		Memory: memory.NewPlan(128<<20, memory.Roles{HasStorage: true, HasSequencer: true}),
 		Tokens: []api.Token{{Name: "heavy", Secret: "heavy", Rights: api.RightAdmin}, {Name: "light", Secret: "light", Rights: api.RightAdmin}},
@@ -49,9 +49,25 @@ func TestTokenThatFillsSubscriptionsAndThenStreamsLeavesStreamsToAnother(t *test
 			}
 		}
 	}
-	subscriptionCount := openUntilRefused("heavy", openSubscription)
+	return func(secret string) int { return openUntilRefused(secret, openSubscription) },
+		func(secret string) int { return openUntilRefused(secret, openStream) }
+}
+
+func TestSubscriptionsOfAnotherTokenLeaveStreamsToATokenWithSubscriptions(t *testing.T) {
+	t.Parallel()
+	fillSubscriptions, fillStreams := startStreamServer(t)
+	fillSubscriptions("heavy")
+	fillSubscriptions("light")
+	require.Positive(t, fillStreams("heavy"))
+	require.Positive(t, fillStreams("light"))
+}
+
+func TestTokenThatFillsSubscriptionsAndThenStreamsLeavesStreamsToAnother(t *testing.T) {
+	t.Parallel()
+	fillSubscriptions, fillStreams := startStreamServer(t)
+	subscriptionCount := fillSubscriptions("heavy")
 	require.Greater(t, subscriptionCount, 100)
-	require.Greater(t, openUntilRefused("heavy", openStream), subscriptionCount/100, "streams of the subscribers' own token")
+	require.Greater(t, fillStreams("heavy"), subscriptionCount/100, "streams of the subscribers' own token")
 	// A token leaves one part in eight, and a stream costs as much as about two subscriptions.
-	require.Greater(t, openUntilRefused("light", openStream), subscriptionCount/25)
+	require.Greater(t, fillStreams("light"), subscriptionCount/25)
 }
