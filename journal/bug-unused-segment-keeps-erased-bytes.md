@@ -16,7 +16,8 @@
 
 **Cause.** The checkpoint forgot a missing segment once its repair had ended. The file then counted as one of another history, which no purge removes.
 
-**Fix.** The checkpoint keeps those addresses in its list of missing segments, so the next start uses the file, repeats the erasures, and purges it. The sixth release reads that list in the same way.
+**Fix.** From cluster version 7, the checkpoint keeps those addresses in its list of missing segments, so the next start uses the file, repeats the erasures, and purges it.
+Keeping them at version 6 too [was wrong](bug-rollback-serves-erased-data-from-a-repaired-segment.md).
 
 **Test.** `TestFileThatReturnsAfterItsRepairFromPeersKeepsNoErasedBytes`. On three real nodes the bytes stayed before the fix, and went with it.
 
@@ -24,5 +25,5 @@
 
 ## What remains
 
-A file that the checkpoint does not know is only named in a warning (`TestKnownBugUnusedFileFromBeforeAWipeKeepsErasedBytes`): one from before a wipe, one that was lost before any checkpoint listed it, or one whose repair ended under the sixth release.
+A file that the checkpoint does not know is only named in a warning (`TestKnownBugUnusedFileFromBeforeAWipeKeepsErasedBytes`): one from before a wipe, one that was lost before any checkpoint listed it, or one whose repair ended at cluster version 6 (`TestKnownBugFileThatWasRepairedAtTheSixthVersionKeepsErasedBytes`).
 It looks exactly like a file of a rolled-back history. That may be the only copy of acknowledged commits which the voters have lost too, so the node must not delete it.

@@ -22,6 +22,8 @@ const (
 	auditPauseFactor = 8
 	// maxReportedSuspects bounds the problems in the status.
 	maxReportedSuspects = 4
+	// repairedBasesVersion is the first cluster version at which all binaries purge a file that returns after the repair of its loss.
+	repairedBasesVersion protocol.ClusterVersion = 7
 )
 
 // urgentAuditBudget only bounds the time until a step sees a change.
@@ -53,7 +55,7 @@ type repairer struct {
 
 	suspects []*suspect
 	// missingBases lists the segments that the log lacks, although it had them, in order.
-	// They stay after their repair, so that a file which returns is purged instead of taken for one of another history.
+	// From repairedBasesVersion they stay after their repair, so that a file which returns is purged instead of taken for one of another history.
 	missingBases []uint64
 	// current is the audit of audited, which is nil if that has changed since. startedAt is its start.
 	current   *audit
@@ -172,6 +174,9 @@ func (r *repairer) clearRepairedSuspects() {
 	r.suspects = slices.DeleteFunc(r.suspects, func(s *suspect) bool {
 		if s.repairedEnd == 0 || s.hadDamage && r.log.GetDurableEnd() < s.repairedEnd {
 			return false
+		}
+		if r.view.Map.GetClusterVersion() < repairedBasesVersion {
+			r.missingBases = slices.DeleteFunc(r.missingBases, func(base uint64) bool { return base == s.Start })
 		}
 		if r.isCheckpointRequested = true; s.hadDamage {
 			r.env.Probe("blockstore.log_repaired")

@@ -174,9 +174,10 @@ func TestKnownBugCopyWithTheSameGenerationAndSizePassesForTheListedFile(t *testi
 	knownbug.Expect(t, "trusts another file", checkError)
 }
 
-func TestFileThatReturnsAfterItsRepairFromPeersKeepsNoErasedBytes(t *testing.T) {
-	t.Parallel()
+// returnRepairedFile puts a segment back after the repair of its loss and an erasure. It returns the missingBases of the checkpoint before that.
+func returnRepairedFile(t *testing.T, version protocol.ClusterVersion) (_ *erasureCluster, missingBases []uint64) {
 	c := newErasureCluster(t, 1)
+	c.setClusterVersion(version)
 	c.appendEpochs(20)
 	c.restartAfterPowerLoss(0)
 	c.appendEpochs(1)
@@ -187,6 +188,7 @@ func TestFileThatReturnsAfterItsRepairFromPeersKeepsNoErasedBytes(t *testing.T) 
 	c.restartAfterPowerLoss(0)
 	c.appendTombstones(5)
 	c.finishErasures()
+	missingBases = c.a.store.checkpoints.durable.missingBases
 	c.replaceFile(c.a, path, content)
 	c.restartAfterPowerLoss(0)
 	// The index still locates the events in that file.
@@ -195,7 +197,22 @@ func TestFileThatReturnsAfterItsRepairFromPeersKeepsNoErasedBytes(t *testing.T) 
 	c.requireErasedAnswers(0)
 	c.a.store.eraser.round = nil
 	c.finishErasures()
+	return c, missingBases
+}
+
+func TestFileThatReturnsAfterItsRepairFromPeersKeepsNoErasedBytes(t *testing.T) {
+	t.Parallel()
+	c, _ := returnRepairedFile(t, repairedBasesVersion)
 	require.Equal(t, c.listLiveSecrets(), c.findSecrets(c.a))
+	c.requireSelfSufficient()
+}
+
+// After a rollback, the sixth release would use the file of a listed base without a purge, and serve its erased events.
+func TestCheckpointOfTheSixthVersionListsNoRepairedSegment(t *testing.T) {
+	t.Parallel()
+	c, missingBases := returnRepairedFile(t, repairedBasesVersion-1)
+	require.Empty(t, missingBases)
+	require.Len(t, c.a.store.log.ListUnusedFiles(), 1)
 	c.requireSelfSufficient()
 }
 
@@ -229,7 +246,17 @@ func TestFileFromBeforeAWipeThatIsReplayedServesNoErasedEvent(t *testing.T) {
 // Nothing tells this file from one of a history that was rolled back, which may have the only copy of its commits.
 func TestKnownBugUnusedFileFromBeforeAWipeKeepsErasedBytes(t *testing.T) {
 	t.Parallel()
-	c := returnFileOfWipedDisk(t, false)
+	returnFileOfWipedDisk(t, false).expectErasedBytes(t)
+}
+
+func TestKnownBugFileThatWasRepairedAtTheSixthVersionKeepsErasedBytes(t *testing.T) {
+	t.Parallel()
+	c, _ := returnRepairedFile(t, repairedBasesVersion-1)
+	c.expectErasedBytes(t)
+}
+
+func (c *erasureCluster) expectErasedBytes(t *testing.T) {
+	t.Helper()
 	var checkError error
 	if !slices.Equal(c.listLiveSecrets(), c.findSecrets(c.a)) {
 		checkError = errors.New("the unused file keeps removed bytes")
