@@ -2147,6 +2147,7 @@ type Error struct {
 	// refused events. position was the head during the call, and the key was unused and the condition held there.
 	Totals []*Total `protobuf:"bytes,11,rep,name=totals,proto3" json:"totals,omitempty"`
 	// With totals: the failure has fenced the key because of Limit.fences_key.
+	// With "unavailable": the append has is_new_key, its key is fenced, and it may succeed with another key.
 	HasFencedKey bool `protobuf:"varint,19,opt,name=has_fenced_key,json=hasFencedKey,proto3" json:"has_fenced_key,omitempty"`
 	// With "unavailable" or "outcome_unknown": the call needs a partition whose replicas are down or have full disks.
 	IsPartitionDown bool `protobuf:"varint,20,opt,name=is_partition_down,json=isPartitionDown,proto3" json:"is_partition_down,omitempty"`
