@@ -12,6 +12,6 @@ A later erasure then reached only the repaired copy, while the index still locat
 | Store a repaired address plus 1, which the sixth release keeps and never matches | Not built: it rests on a second assumption about how that release reads the list |
 | Keep repaired addresses only from cluster version 7 | Chosen. At version 6 the list means what it did in the release |
 
-**Test.** `TestCheckpointOfTheSixthVersionListsNoRepairedSegment`.
+**Test.** `TestCheckpointOfTheSixthVersionListsNoRepairedSegment`. With an erasure without matches before the rollback, the tester's script served 82 erased events before the fix and none after it, in one run each.
 
 **Cost.** As in the sixth release, a file whose repair ended at version 6 keeps its erased bytes if it returns. They are never served.
