@@ -66,7 +66,7 @@ func describeMissingGateway(gateways []protocol.NodeID) dcb.Problem {
 		return dcb.Problem{Description: "No node has the gateway role, so all calls are refused.", Action: "Start a node whose `roles` include gateway."}
 	}
 	return dcb.Problem{
-		Description: fmt.Sprintf("None of the gateways %s answers and reaches both the leader and a quorum of each partition, so calls fail.", formatList(gateways)),
+		Description: fmt.Sprintf("None of the gateways %s answers and reaches both the leader and the storage nodes, so calls fail.", formatList(gateways)),
 		Action:      "Restart or reconnect one of them, or start a node whose `roles` include gateway.",
 	}
 }

@@ -45,7 +45,7 @@ func BuildStatus(self protocol.NodeID, view *protocol.View, reports map[protocol
 	status.SinglePointsOfFailure, avoidable = listSinglePoints(view.Map, usable)
 	status.Problems = slices.Concat([]dcb.Problem{}, listClusterProblems(view.Map, &status, avoidable), listNodeProblems(reporters, usable))
 	gateways := listGateways(view.Map)
-	lacksGateway := status.Leader != "" && !slices.ContainsFunc(gateways, func(id protocol.NodeID) bool { return canServe(view.Map, id, usable) })
+	lacksGateway := status.Leader != "" && !slices.ContainsFunc(gateways, func(id protocol.NodeID) bool { return canServe(usable[id]) })
 	if lacksGateway {
 		status.Problems = slices.Insert(status.Problems, 0, describeMissingGateway(gateways))
 	}
@@ -176,22 +176,11 @@ func listGateways(clusterMap *protocol.ClusterMap) (gateways []protocol.NodeID) 
 	return gateways
 }
 
-// canServe reports whether gateway reaches the leader and the replicas. A replica without a report has a problem of its own.
-func canServe(clusterMap *protocol.ClusterMap, gateway protocol.NodeID, reports reportTable) bool {
-	report := reports[gateway]
-	// The gateway of a large cluster pings no peers, so only its probes show a cut.
-	if report == nil || report.Leader == "" || slices.ContainsFunc(report.Problems, func(problem protocol.HealthProblem) bool { return problem.Description == StorageCutProblem }) {
-		return false
-	}
-	return !slices.ContainsFunc(clusterMap.Partitions, func(partition protocol.Partition) bool {
-		unreachableCount := 0
-		for _, id := range partition.Replicas {
-			if reports[id] != nil && slices.Contains(report.UnreachablePeers, id) {
-				unreachableCount++
-			}
-		}
-		return len(partition.Replicas)-unreachableCount <= len(partition.Replicas)/2
-	})
+// canServe reports whether the gateway of report, which may be nil, reaches the leader and the storage nodes.
+// UnreachablePeers cannot decide that, because a ping has a shorter timeout than a call.
+func canServe(report *protocol.HealthReport) bool {
+	return report != nil && report.Leader != "" &&
+		!slices.ContainsFunc(report.Problems, func(problem protocol.HealthProblem) bool { return problem.Description == StorageCutProblem })
 }
 
 func isRedundant(clusterMap *protocol.ClusterMap) bool {

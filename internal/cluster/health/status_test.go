@@ -8,6 +8,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 // buildHealthyCluster returns the nodes a to d, with two partitions, and their reports.
@@ -81,13 +82,9 @@ func TestStatusNamesEachProblem(t *testing.T) {
 			keepGateways(m, 1)
 			r["d"].Leader = ""
 		}, dcb.HealthUnavailable, "None of the gateways [d] answers"},
-		"only gateway reaches no quorum of a partition": {func(m *protocol.ClusterMap, r reportTable) {
+		"pings of the only gateway are late": {func(m *protocol.ClusterMap, r reportTable) {
 			keepGateways(m, 1)
-			r["d"].UnreachablePeers = []protocol.NodeID{"a", "b"}
-		}, dcb.HealthUnavailable, "None of the gateways [d] answers"},
-		"only gateway reaches a quorum of each partition": {func(m *protocol.ClusterMap, r reportTable) {
-			keepGateways(m, 1)
-			r["d"].UnreachablePeers = []protocol.NodeID{"b"}
+			r["d"].UnreachablePeers = []protocol.NodeID{"a", "b", "c"}
 		}, dcb.HealthDegraded, "cannot exchange messages"},
 		"probes of the only gateway fail": {func(m *protocol.ClusterMap, r reportTable) {
 			keepGateways(m, 1)
@@ -105,6 +102,20 @@ func TestStatusNamesEachProblem(t *testing.T) {
 			require.Contains(t, fmt.Sprint(status.Problems), test.problem)
 		})
 	}
+}
+
+// The report of a gateway does not tell a cut from a slow link, unless its probes fail for most running replicas.
+func TestKnownBugStatusIsDegradedWithADownAndACutOffReplica(t *testing.T) {
+	view, reports := buildHealthyCluster()
+	keepGateways(view.Map, 1)
+	view.Map.Nodes[1].Down = true
+	delete(reports, "b")
+	reports["d"].UnreachablePeers = []protocol.NodeID{"c"}
+	var checkError error
+	if health := BuildStatus("a", view, reports).Health; health != dcb.HealthUnavailable {
+		checkError = fmt.Errorf("health is %s", health)
+	}
+	knownbug.Expect(t, "health is degraded", checkError)
 }
 
 func TestProblemsOfManyNodesAreSummarized(t *testing.T) {
