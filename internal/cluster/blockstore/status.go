@@ -54,6 +54,8 @@ type Status struct {
 	OldestInDoubt time.Duration
 	// PendingErasureCount counts the erased events whose bytes the log may still have. A purge without any counts as 1.
 	PendingErasureCount int
+	// HasErasures is set once the store has applied a tombstone, or learned of an erasure without matches.
+	HasErasures bool
 	// TransferredBytes sums the blocks that peers have sent since the start.
 	TransferredBytes uint64
 }
@@ -113,6 +115,7 @@ func (s *Store) Status() Status {
 	if s.view != nil && !s.hasFailed && !s.eraser.isIdle() {
 		status.PendingErasureCount = max(status.PendingErasureCount, 1)
 	}
+	status.HasErasures = s.erasures.lastTombstone > 0 || s.view != nil && s.view.Map.PurgeVersion > 0
 	return status
 }
 

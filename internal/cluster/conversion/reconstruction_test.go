@@ -43,6 +43,32 @@ func TestRunsReconstructTheEntriesOfEachRecord(t *testing.T) {
 	require.Less(t, reconstructedCount, 300, "the last records are in no run")
 }
 
+// damageIndexedRecords damages records of the fixture that its runs list.
+func (n *testNode) damageIndexedRecords() {
+	n.changeFile(n.listPaths(oldPath + "/log")[0], func(content []byte) []byte {
+		clear(content[len(content)/4:][:40<<10])
+		return content
+	})
+}
+
+func TestErasureIsPendingWhileDamagedOldFilesRemain(t *testing.T) {
+	n := newFixtureNode(t, "a")
+	n.damageIndexedRecords()
+	countPendingErasures := func(purgeVersion uint64) int {
+		require.NoError(t, n.startStore(0))
+		clusterMap := n.newClusterMap()
+		clusterMap.Version, clusterMap.PurgeVersion = 1, purgeVersion
+		n.store.Step(n.env.Address(), &protocol.View{Map: clusterMap, Leader: "voter"})
+		n.runRounds(2000)
+		require.Zero(t, n.store.Store.Status().PendingErasureCount)
+		return n.store.Status().PendingErasureCount
+	}
+	require.Zero(t, countPendingErasures(0))
+	require.Equal(t, 1, countPendingErasures(1))
+	require.NoError(t, n.mountDisk().RemoveAll("/replica/converted-damaged"))
+	require.Zero(t, countPendingErasures(1))
+}
+
 func TestDamagedRecordsOfASingleNodeStopNoLookup(t *testing.T) {
 	rows, request := convertFixture(t), protocol.EpochRequest{}
 	for _, row := range rows {
@@ -62,10 +88,7 @@ func TestDamagedRecordsOfASingleNodeStopNoLookup(t *testing.T) {
 	}
 	expected, n := lookUp(newFixtureNode(t, "a")), newFixtureNode(t, "a")
 	require.Len(t, expected.UsedKeys, len(rows))
-	n.changeFile(n.listPaths(oldPath + "/log")[0], func(content []byte) []byte {
-		clear(content[len(content)/4:][:40<<10])
-		return content
-	})
+	n.damageIndexedRecords()
 	for _, lostName := range []string{"checkpoint", "index", "unused"} {
 		reply := lookUp(n)
 		require.Equal(t, []any{expected.UsedKeys, expected.Totals}, []any{reply.UsedKeys, reply.Totals})

@@ -170,6 +170,10 @@ func (s *Store) GetHealth() blockstore.Health { return s.addProblems(s.Store.Get
 func (s *Store) Status() blockstore.Status {
 	status := s.Store.Status()
 	status.Health = s.addProblems(status.Health)
+	// No erasure edits the old files, which may have the only remains of a damaged record.
+	if s.keepsOldFiles && status.HasErasures {
+		status.PendingErasureCount = max(status.PendingErasureCount, 1)
+	}
 	return status
 }
 
@@ -182,7 +186,7 @@ func (s *Store) addProblems(health blockstore.Health) blockstore.Health {
 	} else if s.keepsOldFiles {
 		health.Ready, health.Problems = false, append(health.Problems, dcb.Problem{
 			Description: fmt.Sprintf("its data of the earlier format was damaged or incomplete, and stays in %s until the node has caught up", s.directory.getPath(damagedName)),
-			Action:      "keep the other replicas running, and check the disk if the log reports damage",
+			Action:      "keep the other replicas running, and check the disk if the log reports damage; erasures do not reach that directory, so without another replica, move it away and restart the node",
 		})
 	}
 	return health
