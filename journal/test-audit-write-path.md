@@ -66,3 +66,11 @@ No seed had ever removed or truncated a file. Half of the faults that flip bits 
 
 **The simulator cannot find `39932d44` or `6450be2b`.** Both need a damaged only replica, and its audit needs every replica to be repaired, so it damages only clusters of three or more.
 `PurgesOfADamagedOnlyReplicaLoseNothingThatItsFileRestores` covers that instead. Without one of the three guards of those commits, it fails in 5, 10 and over 80 of 480 seeds.
+
+## Campaigns
+
+About 92,000 seeds ran on four commits, 65,000 of them with the new faults. Three failed: one with [damaged tag lists](bug-damaged-tag-lists-stop-copies.md), and two with a [hidden failure of an fsync](bug-transient-error-hides-failed-sync.md).
+None lost data or gave a wrong answer. No seed reached `segment_returned` or `index_hole`, which need a file that is put back or an only replica.
+
+The block store's own random tests ran with `-seed-count 80`, and one case failed: `TestNodeRepairsEachFaultOfEachFile/first_segment_unreadable_7`.
+A compacted segment still has its unreadable sector, and a replay without the checkpoint skips that whole file. With both peers cut off, the node refuses reads. That is open, and was not traced further.

@@ -76,7 +76,11 @@ func findLatestSlot(data []byte) (latest peersSlot) {
 // syncPeersFile finds the slot that the first write must not overwrite. An earlier
 // process may have ended before its sync, or after a failed one, so the page cache does not tell.
 func (l *Log) syncPeersFile(file vfs.File) error {
-	if err := errors.Join(file.SyncData(), durablefs.SyncDirectory(l.directory.fs, l.directory.path)); err != nil {
+	// Joined with a transient error of the directory, a failed sync would count as transient too.
+	if err := file.SyncData(); err != nil {
+		return err
+	}
+	if err := durablefs.SyncDirectory(l.directory.fs, l.directory.path); err != nil {
 		return err
 	}
 	data, err := l.directory.readPeersFromDevice()

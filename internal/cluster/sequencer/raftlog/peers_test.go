@@ -5,12 +5,15 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
 	"github.com/wildgate/tagstore/internal/testing/simulation/disk"
 )
 
@@ -144,4 +147,23 @@ func TestLostContentOfThePeersFileIsFoundAndRepaired(t *testing.T) {
 			require.Equal(t, peers, loaded)
 		})
 	}
+}
+
+// The caller repeats a write that has lacked resources, but must stop after a failed sync.
+func TestLackOfFileDescriptorsHidesNoFailedSyncOfThePeersFile(t *testing.T) {
+	mount := disk.New(rand.New(rand.NewPCG(1, 0))).Mount(func(bool) {})
+	l := &Log{directory: directory{mount, testDirectory}}
+	require.NoError(t, l.directory.createDirectory())
+	_, _, err := l.LoadPeers()
+	require.NoError(t, err)
+	mount.FailsNextSync = true
+	l.directory.fs = errorfs.Wrap(mount, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpOpenDir {
+			return syscall.EMFILE
+		}
+		return nil
+	}))
+	err = l.StorePeers(protocol.PeerProcessList{{Node: "node", LatestNonce: 1}}, nil)
+	require.ErrorIs(t, err, syscall.EIO)
+	require.False(t, durablefs.IsOutOfResources(err))
 }
