@@ -386,6 +386,10 @@ def test_cancelled_calls_leave_only_a_failed_endpoint(probe_error: TagstoreError
         (True, "isolated isolated paused refusing isolated running", "isolated running"),
         (True, "paused proxy", "paused proxy"),
         (True, "running other", "running"),
+        (True, "unready unready running", "unready running"),
+        (True, "paused isolated unready", "paused unready"),
+        (True, "unready paused", "unready"),
+        (False, "running unready", "running"),
         # A partition is lost, or a gateway reaches the sequencer but not the replicas.
         (False, "running paused isolated refusing", "running"),
         (False, "running paused other", "running other running"),
@@ -412,7 +416,7 @@ def test_short_calls_move_only_to_a_serving_endpoint(
             error = SendError("unavailable", "HTTP status 404")
             error.details = {"httpStatus": 404}
             raise error
-        if operation == "append" or host == "isolated":
+        if operation == "append" or host == "isolated" or (operation, host) == ("ready", "unready"):
             raise TagstoreError("unavailable", "scripted")
         return {"position": 1}
 
@@ -425,11 +429,13 @@ def test_short_calls_move_only_to_a_serving_endpoint(
                 await asyncio.gather(*asyncio.all_tasks() - {asyncio.current_task()})
 
     asyncio.run(run_scenario())
+    if not may_read and expected_hosts == "paused unready":
+        expected_hosts = "paused"  # Only `head` tells an unready endpoint from an isolated one.
     assert " ".join(host for host, _ in groupby(used_hosts)) == expected_hosts
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="known bug: the gateway passes the probe")
-def test_known_bug_cancelled_calls_stay_at_a_gateway_that_answers_only_head() -> None:
+def test_known_bug_cancelled_calls_stay_at_a_gateway_that_is_ready_but_completes_no_append() -> None:
     append_indexes: list[int] = []
 
     async def send_request(index: int, operation: str, _body: bytes | None) -> Any:

@@ -7,6 +7,9 @@ import { isEndpointRefusal, type TagstoreError } from "./error.js";
 /** An endpoint that has been silent for this long gets one failed call at a time. */
 const MAX_SILENCE_MS = 250;
 
+/** What a probe has found. An `unready` endpoint answers `head`, but fails its readiness check. */
+export type EndpointHealth = "ready" | "unready" | "failed";
+
 /** Selects the endpoint of each send. */
 export class EndpointSelector {
   /** The endpoint that new calls use. */
@@ -51,11 +54,11 @@ export class EndpointSelector {
 
   /**
    * Takes a call that has ended with an abort or a transient error. `previousCurrentIndex` was current at its start.
-   * Unless a gateway has failed the call, that endpoint may be healthy, and is tested first.
+   * After an abort that endpoint may be healthy, and is tested first.
    */
-  requestProbe(previousCurrentIndex: number, hasGatewayFailed: boolean): void {
+  requestProbe(previousCurrentIndex: number, isAborted: boolean): void {
     if (previousCurrentIndex !== this.currentIndex || this.#states.length === 1) return;
-    const firstIndex = hasGatewayFailed ? this.getNextIndex(previousCurrentIndex) : previousCurrentIndex;
+    const firstIndex = isAborted ? previousCurrentIndex : this.getNextIndex(previousCurrentIndex);
     this.#probeRequest = { firstIndex, previousCurrentIndex };
   }
 
@@ -63,19 +66,25 @@ export class EndpointSelector {
     return !this.#isProbing && this.#probeRequest?.previousCurrentIndex === this.currentIndex;
   }
 
-  /** Moves all calls to the first endpoint in cyclic order that `canServe` accepts, if there is one. `canServe` must not reject. */
-  async runProbe(canServe: (index: number) => Promise<boolean>): Promise<void> {
+  /**
+   * Moves all calls to the first ready endpoint in cyclic order. Without one, they leave only a failed endpoint,
+   * for an unready one. `getHealth` must not reject.
+   */
+  async runProbe(getHealth: (index: number) => Promise<EndpointHealth>): Promise<void> {
     const { firstIndex, previousCurrentIndex } = this.#probeRequest!;
     const indexes = this.#states.map((_, offset) => (firstIndex + offset) % this.#states.length);
     this.#isProbing = true;
     // The others are tested at once, so the duration does not depend on the number of failed endpoints.
-    const answers = [canServe(firstIndex)];
-    if (!(await answers[0])) answers.push(...indexes.slice(1).map(canServe));
-    for (const [offset, answer] of answers.entries()) {
-      if (!(await answer)) continue;
-      if (this.currentIndex === previousCurrentIndex) this.currentIndex = indexes[offset]!;
-      break;
-    }
+    const answers = [getHealth(firstIndex)];
+    if ((await answers[0]) !== "ready") answers.push(...indexes.slice(1).map(getHealth));
+    const findIndex = async (health: EndpointHealth) => {
+      for (const [offset, answer] of answers.entries()) if ((await answer) === health) return indexes[offset];
+      return undefined;
+    };
+    let index = await findIndex("ready");
+    if (index === undefined && (await answers[indexes.indexOf(previousCurrentIndex)]) === "failed")
+      index = await findIndex("unready");
+    if (index !== undefined && this.currentIndex === previousCurrentIndex) this.currentIndex = index;
     await Promise.all(answers);
     this.#probeRequest = undefined;
     this.#isProbing = false;

@@ -2,7 +2,7 @@ import { addAbortListener, isAbortReason, removeAbortListener } from "./abort.js
 import { waitForRetry, waitForSettlement } from "./backoff.js";
 import { Batcher } from "./batcher.js";
 import { CallLimiter, type ResendWaiter } from "./call_limiter.js";
-import { EndpointRefusals, EndpointSelector, isGatewayAnswer } from "./endpoints.js";
+import { EndpointRefusals, EndpointSelector, isGatewayAnswer, type EndpointHealth } from "./endpoints.js";
 import { formatCause, HttpStatusError, isEndpointRefusal, isTransient, parseError, TagstoreError } from "./error.js";
 import { FenceTokens } from "./fence.js";
 import { sendRequest, type HttpResponse } from "./http.js";
@@ -145,7 +145,8 @@ export class Transport {
         if (!error.hasFencedKey) index = endpoints.selectForResend(index, currentIndex);
       }
     } catch (error) {
-      if (call.signal?.aborted || isTransient(error)) endpoints.requestProbe(initialIndex, lastAnswer !== undefined);
+      const isAborted = call.signal?.aborted ?? false;
+      if (isAborted || isTransient(error)) endpoints.requestProbe(initialIndex, isAborted);
       throw error;
     }
   }
@@ -153,21 +154,23 @@ export class Transport {
   /** The probe keeps the process alive, so only a further call starts it. No caller can abort it. */
   #startProbe(): void {
     const signal = AbortSignal.timeout(Math.min(Math.ceil(2 * this.options.attemptTimeoutMs), MAX_TIMEOUT_MS));
-    void this.endpoints.runProbe((index) => this.#canServe(index, signal));
+    void this.endpoints.runProbe((index) => this.#getHealth(index, signal));
   }
 
-  /** Reports whether the endpoint accepts the client and reaches its cluster. `head` needs no partition. */
-  async #canServe(index: number, signal: AbortSignal): Promise<boolean> {
+  /** `head` shows that the endpoint accepts the client and reaches the sequencer, and readiness that it reaches storage. */
+  async #getHealth(index: number, signal: AbortSignal): Promise<EndpointHealth> {
     const getError = (path: string) =>
       this.fetchJSON(index, { path, signal }).then(
         () => undefined,
         (error: unknown) => error as TagstoreError,
       );
     const headError = await getError("/v1/head");
-    if (headError?.code !== "permission_denied") return !headError;
-    // The token may only append. A proxy need not forward this path.
+    // The token may only append.
+    if (headError && headError.code !== "permission_denied") return "failed";
     const readinessError = await getError(READINESS_PATH);
-    return !readinessError || readinessError.cause instanceof HttpStatusError;
+    // A proxy need not forward this path.
+    if (!readinessError || readinessError.cause instanceof HttpStatusError) return "ready";
+    return headError ? "failed" : "unready";
   }
 
   #sendCall(index: number, call: Call): Promise<unknown> {

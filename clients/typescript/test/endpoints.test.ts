@@ -85,7 +85,7 @@ for (const [firstHost, expectedHost] of [
     const hasSucceeded = new Promise<void>((resolve) => (reportSuccess = resolve));
     const fetchAnswer: typeof fetch = async (url) => {
       const { hostname, pathname } = new URL(`${url}`);
-      if (pathname !== "/v1/head") {
+      if (pathname !== "/v1/head" && pathname !== "/readyz") {
         appendHosts.push(hostname);
         controller.abort();
         throw controller.signal.reason;
@@ -94,9 +94,10 @@ for (const [firstHost, expectedHost] of [
       await mayAnswer;
       if (hostname === "paused") throw new Error("no response");
       if (hostname === "isolated") return Response.json({ error: { code: "unavailable" } }, { status: 503 });
+      if (pathname === "/v1/head") return Response.json({ position: 1 });
       // Only microtasks separate the end of this body from the end of the probe.
       const body = new ReadableStream({
-        start: (stream) => stream.enqueue(new TextEncoder().encode('{"position":1}')),
+        start: (stream) => stream.enqueue(new TextEncoder().encode('{"ready":true}')),
         pull: (stream) => (stream.close(), void setImmediate(reportSuccess)),
       });
       return new Response(body);
@@ -158,6 +159,7 @@ function createProbingClient(hosts: string[], mayRead: boolean, isAborted: boole
     if (hostname === "paused") throw new Error("no response");
     if (hostname === "refusing" && pathname !== "/readyz") return refuse("unauthenticated");
     if (pathname === "/v1/head" && !mayRead) return refuse("permission_denied");
+    if (pathname === "/readyz" && hostname === "unready") return refuse("unavailable");
     if (pathname === "/readyz" && hostname === "proxy") return new Response("not found", { status: 404 });
     return isProbe && hostname !== "isolated" ? Response.json({ position: 1 }) : refuse("unavailable");
   };
@@ -178,6 +180,10 @@ for (const mayRead of [true, false])
     [true, "isolated isolated paused refusing isolated running", "isolated running"],
     [true, "paused proxy", "paused proxy"],
     [true, "running other", "running"],
+    [true, "unready unready running", "unready running"],
+    [true, "paused isolated unready", mayRead ? "paused unready" : "paused"],
+    [true, "unready paused", "unready"],
+    [false, "running unready", "running"],
     // A partition is lost, or a gateway reaches the sequencer but not the replicas.
     [false, "running paused isolated refusing", "running"],
     [false, "running paused other", "running other running"],

@@ -9,7 +9,7 @@ whatever the timeouts of the calls are.
 import asyncio
 import math
 from collections.abc import Callable, Coroutine, Iterator
-from typing import Any
+from typing import Any, Literal
 
 from .errors import SendError, TagstoreError
 
@@ -17,6 +17,9 @@ from .errors import SendError, TagstoreError
 ENDPOINT_REFUSAL_CODES = ("unauthenticated", "cluster_changed")
 # An endpoint that has been silent for this many seconds gets one failed call at a time.
 _MAX_SILENCE = 0.25
+
+# What a probe has found. An "unready" endpoint answers `head`, but fails its readiness check.
+EndpointHealth = Literal["ready", "unready", "failed"]
 
 
 def is_gateway_answer(error: TagstoreError) -> bool:
@@ -58,33 +61,44 @@ class EndpointSelector:
         self._silent_since[index] = math.inf
         self._move_calls(index, previous_current_index)
 
-    def request_probe(self, previous_current_index: int, has_gateway_failed: bool) -> None:
+    def request_probe(self, previous_current_index: int, is_cancelled: bool) -> None:
         """Takes a call that has ended by cancellation or with a transient error, and the current endpoint at its start.
 
-        Unless a gateway has failed the call, that endpoint may be healthy, and is tested first.
+        After a cancellation that endpoint may be healthy, and is tested first.
         """
         count = len(self._send_counts)
         if previous_current_index == self.current_index and count > 1:
-            self._probe_request = (self.current_index + has_gateway_failed) % count, self.current_index
+            self._probe_request = (self.current_index + (0 if is_cancelled else 1)) % count, self.current_index
 
     @property
     def needs_probe(self) -> bool:
         return self._probe_request is not None and self._probe_request[1] == self.current_index
 
-    async def run_probe(self, can_serve: Callable[[int], Coroutine[Any, Any, bool]]) -> None:
-        """Moves all calls to the first endpoint in cyclic order that `can_serve` accepts, if there is one."""
+    async def run_probe(self, get_health: Callable[[int], Coroutine[Any, Any, EndpointHealth]]) -> None:
+        """Moves all calls to the first ready endpoint in cyclic order.
+
+        Without one, they leave only a failed endpoint, for an unready one.
+        """
         assert self._probe_request
         first_index, previous_current_index = self._probe_request
-        if await can_serve(first_index):
-            self._move_calls(first_index, previous_current_index)
-        else:
-            # The others are tested at once, so the duration does not depend on the number of failed endpoints.
-            async with asyncio.TaskGroup() as group:
+        async with asyncio.TaskGroup() as group:
+            answers = {first_index: group.create_task(get_health(first_index))}
+            if await answers[first_index] != "ready":
+                # The others are tested at once, so the duration does not depend on the number of failed endpoints.
                 others = list(self._iterate_after(first_index))[:-1]
-                for index, answer in [(index, group.create_task(can_serve(index))) for index in others]:
-                    if await answer:
-                        self._move_calls(index, previous_current_index)
-                        break
+                answers |= {index: group.create_task(get_health(index)) for index in others}
+
+            async def find_index(health: EndpointHealth) -> int | None:
+                for index, answer in answers.items():
+                    if await answer == health:
+                        return index
+                return None
+
+            index = await find_index("ready")
+            if index is None and await answers[previous_current_index] == "failed":
+                index = await find_index("unready")
+            if index is not None:
+                self._move_calls(index, previous_current_index)
         self._probe_request = None
 
     def record_failure(self, index: int, error: TagstoreError, now: float) -> None:

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from typing import Literal, Protocol
 
 from .codec import Fields
-from .endpoints import ENDPOINT_REFUSAL_CODES, EndpointRefusals, EndpointSelector, is_gateway_answer
+from .endpoints import ENDPOINT_REFUSAL_CODES, EndpointHealth, EndpointRefusals, EndpointSelector, is_gateway_answer
 from .errors import SendError, TagstoreError
 
 Operation = Literal["append", "check", "read", "count", "range", "key", "head", "erase", "ready"]
@@ -137,7 +137,7 @@ class Session:
         """
         if self.endpoints.needs_probe and (not self._probe or self._probe.done()):
             # The empty context keeps the probe out of the caller's trace.
-            self._probe = asyncio.create_task(self.endpoints.run_probe(self._can_serve), context=Context())
+            self._probe = asyncio.create_task(self.endpoints.run_probe(self._get_health), context=Context())
         await self._permits.acquire()
         held_permits: asyncio.Semaphore | None = self._permits
         deadline = self.driver.get_time() + self.retry_timeout
@@ -183,26 +183,29 @@ class Session:
                 failure_count += 1
         except (asyncio.CancelledError, TagstoreError) as error:
             if isinstance(error, asyncio.CancelledError) or error.is_transient:
-                self.endpoints.request_probe(initial_index, last_answer is not None)
+                self.endpoints.request_probe(initial_index, isinstance(error, asyncio.CancelledError))
             raise
         finally:
             if held_permits:
                 held_permits.release()
 
-    async def _can_serve(self, index: int) -> bool:
-        """Reports whether the endpoint accepts the client and reaches its cluster. `head` needs no partition."""
+    async def _get_health(self, index: int) -> EndpointHealth:
+        """`head` shows that the endpoint accepts the client and reaches the sequencer, and readiness the storage."""
+        unready_health: EndpointHealth = "unready"
         try:
             await self.driver.send_request(index, "head", None)
-            return True
         except TagstoreError as error:
+            # The token may only append.
             if error.code != "permission_denied":
-                return False
-        # The token may only append. A proxy need not forward this request.
+                return "failed"
+            unready_health = "failed"
         try:
             await self.driver.send_request(index, "ready", None)
-            return True
         except TagstoreError as error:
-            return "httpStatus" in error.details
+            # A proxy need not forward this request.
+            if "httpStatus" not in error.details:
+                return unready_health
+        return "ready"
 
     async def _send_once(self, index: int, operation: Operation, body: bytes | None) -> Fields:
         endpoints, current_index = self.endpoints, self.endpoints.current_index
