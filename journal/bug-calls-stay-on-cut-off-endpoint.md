@@ -16,10 +16,10 @@ Each earlier fix had broken another case, so this one began with all of them.
 | Is down or paused, or a proxy fails in its place | Leave | The failed send |
 | Refuses the token, or belongs to another cluster | Leave | The failed send |
 | Is cut off, stale or overloaded, and calls outlast that | Leave | The result of the resend |
-| The same, and the retry timeout or the caller ends each call first | Leave | The probe, from the next endpoint |
-| Is paused or cut off, and callers abort before any failure | Leave | The probe, from the current endpoint |
+| The same, and the retry timeout ends each call first | Leave | The probe, from the next endpoint |
+| Is paused, cut off or not ready, and callers abort each call | Leave | The probe, from the current endpoint |
 | Reaches the sequencer but not the replicas, and calls end after one failure | Leave | The probe, from the next endpoint |
-| Is healthy, and a partition is lost | Never move to a silent, refusing or cut-off endpoint | The probe, only among those that serve |
+| Is healthy, and a partition is lost | Never move to a silent, refusing, cut-off or unready endpoint | The probe, only among those that serve |
 | Is healthy, and a caller aborts | Stay | Nothing: it passes the probe |
 | Is the only one, such as a load balancer | No further request | Nothing |
 
@@ -33,23 +33,27 @@ Each earlier fix had broken another case, so this one began with all of them.
 | After a call that ends without a result, move to the next endpoint that passes a test | Chosen |
 
 **Fix.** If a call ends with an abort or a transient error, and the calls have not moved since its start, the next call starts a probe.
-It sends `head` to the next endpoint, or to the current one if no gateway had failed the call. If that fails, it asks all others at once.
-The calls move to the first in cyclic order that answers, so they reach every serving endpoint in turn. For a token that is denied `head`, `/readyz` decides.
+It requests `head` and `/readyz` of the next endpoint, or after an abort of the current one. If that fails, it asks all others at once.
+The calls move to the first in cyclic order that passes both, so they reach every serving endpoint in turn. If none does, they leave only an endpoint that fails `head`, for one that answers it.
+For a token that is denied `head`, `/readyz` alone decides.
+
+A first version asked only for `head`, and began at the next endpoint also after an abort that followed a gateway's error. A second tester (a model) showed that a short outage
+then moved 12 to 15 of 16 clients to a gateway without storage, where they stayed. Now none stays, in two runs.
 
 | Nodes, cut off | Client | Last failed append began, after the cut |
 |---|---|---|
-| 3, 1 | Retry timeout 3 s or 0 | 2.4 to 3.0 s |
+| 3, 1 | Retry timeout 3 s or 0 | 1.7 to 2.7 s |
 | 12, 4 | Defaults, one call at a time | Only the call at the cut failed |
-| 9, 3 | Aborts after 2 s | 7.3 and 7.5 s |
-| 5, 2 | Aborts after 2 s, and may only append | 2.8 and 3.3 s |
+| 9, 3 | Aborts after 2 s | 6.9 and 7.3 s |
+| 5, 2 | Aborts after 2 s, and may only append | 2.8 and 3.1 s |
 
 The Go client moves after a handshake, and was not changed.
 
-**Cost.** Up to one `head` per endpoint after a failed call, one probe at a time. While calls fail everywhere, as for a lost partition, the client cycles through the serving endpoints.
+**Cost.** Up to two requests per endpoint after a failed call, one probe at a time. While calls fail everywhere, as for a lost partition, the client cycles through the serving endpoints.
 A probe still keeps a Node.js process alive for up to two attempt timeouts.
 
-**Not covered.** Callers that always abort within 3 s stay at a gateway that answers `head` but completes no append. The client cannot tell that from a lost partition or a slow call.
+**Not covered.** Callers that always abort within 3 s stay at a gateway that is ready and answers `head`, but completes no append, as one can that has a replica and reaches no other. The client cannot tell that from a lost partition or a slow call.
 Starting every probe at the next endpoint would cover it. That was not built: each harmless abort would move all calls, also onto such a gateway.
-Only a scripted test shows this case, `test_known_bug_cancelled_calls_stay_at_a_gateway_that_answers_only_head`.
+Only a scripted test shows this case, `test_known_bug_cancelled_calls_stay_at_a_gateway_that_is_ready_but_completes_no_append`.
 
 **Tests.** "short calls use ..." in `endpoints.test.ts`, and `test_short_calls_move_only_to_a_serving_endpoint`.
