@@ -89,6 +89,9 @@ type reclaimer struct {
 	isRunning           bool
 	sweepDueAt, retryAt time.Duration
 	activity            activityMeter
+	// lacksRelocationSpace is set if a purge has stopped at a block that grows. The segments below inPlaceEnd have garbage only in such blocks.
+	lacksRelocationSpace bool
+	inPlaceEnd           uint64
 }
 
 // requestRewrite applies edit to the segment with address, which may be the active one. done follows once no other file of that segment remains.
@@ -117,7 +120,7 @@ func (r *reclaimer) noteGarbage() {
 	}
 	if r.partitions = r.hosted; r.directory.garbageFrom != maxAddress {
 		r.purgedEnd, r.isCheckpointRequested = min(r.purgedEnd, r.log.FindSegment(r.directory.garbageFrom).Start), true
-		r.directory.garbageFrom = maxAddress
+		r.inPlaceEnd, r.directory.garbageFrom = min(r.inPlaceEnd, r.log.FindSegment(r.directory.garbageFrom).Start), maxAddress
 		r.generation++
 	}
 }
@@ -217,9 +220,16 @@ func (r *reclaimer) advancePurge() bool {
 	if len(r.purges) == 0 {
 		return false
 	}
-	segment, isReady := r.prepareSegment(r.purgedEnd)
+	mode, address, end := reclaimAll, r.purgedEnd, &r.purgedEnd
+	// The space that a relocation lacks may be in later segments, as the originals of earlier relocations.
+	if next := max(r.inPlaceEnd, r.purgedEnd); r.lacksRelocationSpace && next < r.purges[0].logEnd {
+		mode, address, end = reclaimInPlace, next, &r.inPlaceEnd
+	} else {
+		r.lacksRelocationSpace = false
+	}
+	segment, isReady := r.prepareSegment(address)
 	if isReady {
-		r.startReclaiming(segment, reclaimAll, func() { r.purgedEnd = segment.End })
+		r.startReclaiming(segment, mode, func() { *end = segment.End })
 	}
 	return isReady
 }
@@ -255,6 +265,8 @@ const (
 	reclaimEstimated reclaimMode = iota
 	// reclaimInspected rewrites the segment if that frees enough.
 	reclaimInspected
+	// reclaimInPlace is reclaimAll, except that it keeps the blocks that would grow.
+	reclaimInPlace
 	reclaimAll
 	// reclaimMerged is reclaimAll for consecutive segments, which become one.
 	reclaimMerged
@@ -297,7 +309,7 @@ func (r *reclaimer) startReclaiming(segment recordlog.AddressRange, mode reclaim
 		if mode == reclaimEstimated && 2*liveBytes < fileBytes {
 			r.sweepDueAt = 0
 		}
-		rewrite := recordlog.Rewrite{Edit: edit.editEntry, IsComplete: edit.isComplete, IsOptional: mode < reclaimAll}
+		rewrite := recordlog.Rewrite{Edit: edit.editEntry, IsComplete: edit.isComplete, IsOptional: mode < reclaimInPlace}
 		if mode == reclaimMerged {
 			rewrite.MergeEnd = segment.End
 		}
@@ -308,7 +320,7 @@ func (r *reclaimer) startReclaiming(segment recordlog.AddressRange, mode reclaim
 func (r *reclaimer) relocateBlocks(blocks []logExtent) {
 	r.isRunning = true
 	r.fetcher.relocateBlocks(blocks, func(err error) {
-		if r.isRunning = false; err != nil {
+		if r.isRunning, r.lacksRelocationSpace = false, errors.Is(err, recordlog.ErrDiskFull); err != nil {
 			r.reportRewriteFailure(err)
 		}
 	})
