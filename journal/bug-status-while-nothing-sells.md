@@ -20,8 +20,8 @@
 **Fix.** Health is `unavailable` if no gateway answers and reaches the leader and the storage nodes, or if no replica of a partition answers lookups. A replica with full memtables and disk errors is not writable. One gateway is not `redundant`, and the drain of the last is refused.
 That check is not part of applying the log entry, whose result must not differ between releases. A read-only source has a problem with the remedies. Its health [followed later](bug-read-only-source-is-healthy.md).
 
-**Open.** A gateway learns of a cut from seven rounds of probes, which only health checks send, and it counts one answer of two running replicas as enough.
-So a first status, and one with a replica down and a second cut off, say `degraded`, although they name the cut. `TestKnownBugStatusIsDegradedWithADownAndACutOffReplica` shows the latter.
+**Open.** A gateway learns of a cut from seven rounds of probes, which only health checks send, and it counts half of the running replicas of any one partition as enough.
+So status says `degraded` at first, and for good with a replica down and a second cut off, or with only some partitions cut off. `TestKnownBugStatusIsDegradedWhileNoGatewayReachesAQuorum` shows both.
 I tried the pings of the status itself, which show a cut at once. They time out after 0.8 s, so a tester got `unavailable` on links of 1 s while every append committed, and I undid that.
 A stricter probe would make all gateways unready together while one node is down and another is slow, which also ends the reads that one replica can answer.
 

@@ -104,18 +104,22 @@ func TestStatusNamesEachProblem(t *testing.T) {
 	}
 }
 
-// The report of a gateway does not tell a cut from a slow link, unless its probes fail for most running replicas.
-func TestKnownBugStatusIsDegradedWithADownAndACutOffReplica(t *testing.T) {
-	view, reports := buildHealthyCluster()
-	keepGateways(view.Map, 1)
-	view.Map.Nodes[1].Down = true
-	delete(reports, "b")
-	reports["d"].UnreachablePeers = []protocol.NodeID{"c"}
-	var checkError error
-	if health := BuildStatus("a", view, reports).Health; health != dcb.HealthUnavailable {
-		checkError = fmt.Errorf("health is %s", health)
+// The report of a gateway does not tell a cut from a slow link, unless its probes fail for every partition.
+func TestKnownBugStatusIsDegradedWhileNoGatewayReachesAQuorum(t *testing.T) {
+	for _, isDown := range []bool{true, false} {
+		view, reports := buildHealthyCluster()
+		keepGateways(view.Map, 1)
+		reports["d"].UnreachablePeers = []protocol.NodeID{"a", "b"}
+		if isDown {
+			view.Map.Nodes[1].Down, reports["d"].UnreachablePeers = true, []protocol.NodeID{"a"}
+			delete(reports, "b")
+		}
+		var checkError error
+		if health := BuildStatus("a", view, reports).Health; health != dcb.HealthUnavailable {
+			checkError = fmt.Errorf("health is %s", health)
+		}
+		knownbug.Expect(t, "health is degraded", checkError)
 	}
-	knownbug.Expect(t, "health is degraded", checkError)
 }
 
 func TestProblemsOfManyNodesAreSummarized(t *testing.T) {
