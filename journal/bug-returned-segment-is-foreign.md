@@ -8,8 +8,8 @@ The node logged the file as unused, and its partitions stayed `unavailable`. Not
 **Cause.** A purge ends with a checkpoint that lists the active segment, but refers to nothing in it. The audit of the missing segment therefore found no damage, and the next checkpoint omitted its base.
 A start takes an unlisted file below `searchFrom` for one from before a rollback. `searchFrom` was the old `replayFrom`, which lies inside that segment, above its base.
 
-**Fix.** Since `ec968cee`, which was made for erased bytes in such a file, the checkpoint keeps the base of a missing segment after its audit.
-Lowering `searchFrom` to that base also passed the tests and the real node, and was dropped as redundant.
+**Fix.** A start lowers `searchFrom` to the base of a missing segment that contains it. No purge has passed that segment, so the sixth release may use the file too.
+This was first dropped as redundant, since the checkpoint kept the base after its audit. That now [waits for cluster version 7](bug-rollback-serves-erased-data-from-a-repaired-segment.md), and a tester (a model) found the bug again at version 6.
 
 **Test.** `TestMissingSegmentWithOnlySpansAboveTheCheckpointIsUsedOnceItIsPutBack`. The real node failed without the fix, and read all 20 events with it.
 `TestPurgesOfADamagedOnlyReplicaLoseNothingThatItsFileRestores` passes 3,200 seeds.

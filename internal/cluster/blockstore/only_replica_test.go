@@ -103,8 +103,11 @@ func TestPurgesOfADamagedOnlyReplicaLoseNothingThatItsFileRestores(t *testing.T)
 
 // A purge ends with a checkpoint that lists the active segment, but refers to nothing in it.
 func TestMissingSegmentWithOnlySpansAboveTheCheckpointIsUsedOnceItIsPutBack(t *testing.T) {
-	for _, restarts := range []bool{false, true} {
+	for index, restarts := range []bool{false, true, false, true} {
 		c := newFaultCluster(t, 1, 1)
+		if index >= 2 {
+			c.setClusterVersion(repairedBasesVersion - 1)
+		}
 		c.appendEpochs(5)
 		require.True(t, c.runPurge())
 		c.waitForCheckpoint(c.a)

@@ -121,6 +121,10 @@ func (s *Store) restoreStages(stored *checkpoint) error {
 		if isMissing(size.Base) {
 			offset, _ := slices.BinarySearch(s.repairer.missingBases, size.Base)
 			s.repairer.missingBases = slices.Insert(s.repairer.missingBases, offset, size.Base)
+			// No audit notices the loss of entries above the checkpoint. This keeps their file from counting as foreign until the node has all commits.
+			if s.searcher.searchFrom < addresses.End {
+				s.searcher.searchFrom = min(s.searcher.searchFrom, size.Base)
+			}
 		}
 		s.repairer.addSuspect(addresses)
 	}

@@ -32,7 +32,7 @@ func newUnmergedCluster(t *testing.T, seed uint64, replicaCount, roundCount int)
 	return c
 }
 
-func (c *erasureCluster) setClusterVersion(version protocol.ClusterVersion) {
+func (c *testCluster) setClusterVersion(version protocol.ClusterVersion) {
 	c.changeMap(func(next *protocol.ClusterMap) { next.ClusterVersion = version })
 	for index := range c.nodes {
 		c.sendView(index)
