@@ -19,6 +19,7 @@ Each earlier fix had broken another case, so this one began with all of them.
 | The same, and the retry timeout ends each call first | Leave | The probe, from the next endpoint |
 | Is paused, cut off or not ready, and callers abort each call | Leave | The probe, from the current endpoint |
 | Reaches the sequencer but not the replicas, and calls end after one failure | Leave | The probe, from the next endpoint |
+| The same, and callers abort the resend | Leave | The probe, from the endpoint after that of the resend |
 | Is healthy, and a partition is lost | Never move to a silent, refusing, cut-off or unready endpoint | The probe, only among those that serve |
 | Is healthy, and a caller aborts | Stay | Nothing: it passes the probe |
 | Is the only one, such as a load balancer | No further request | Nothing |
@@ -33,12 +34,22 @@ Each earlier fix had broken another case, so this one began with all of them.
 | After a call that ends without a result, move to the next endpoint that passes a test | Chosen |
 
 **Fix.** If a call ends with an abort or a transient error, and the calls have not moved since its start, the next call starts a probe.
-It requests `head` and `/readyz` of the next endpoint, or after an abort of the current one. If that fails, it asks all others at once.
+It requests `head` and `/readyz` of the next endpoint, or after an abort of the current one. If a gateway has failed the aborted call, it begins after the endpoint of the last send.
+If that fails, it asks all others at once.
 The calls move to the first in cyclic order that passes both, so they reach every serving endpoint in turn. If none does, they leave only an endpoint that fails `head`, for one that answers it.
 For a token that is denied `head`, `/readyz` alone decides.
 
 A first version asked only for `head`, and began at the next endpoint also after an abort that followed a gateway's error. A second tester (a model) showed that a short outage
 then moved 12 to 15 of 16 clients to a gateway without storage, where they stayed. Now none stays, in two runs.
+
+That second version caused two regressions, which a third tester (a model) found.
+
+| Symptom | Cause | Fix | Now |
+|---|---|---|---|
+| Behind proxies that answer `/readyz` with plain text or close the connection, 0 of 10 appends committed with a retry timeout of 0 | Such an answer made every endpoint unready | Only a timeout or a gateway's own transient error means unready | Commits from the third call on, with seven proxy configurations |
+| With two ready gateways that commit nothing and aborts after 5 s, 0 of 9 committed | The probe began at the first, which passed | It begins after the endpoint of the aborted resend | Commits from the second call on |
+
+Beginning at the next endpoint, as the first version did, was rejected: it can move the calls to the very gateway at which the resend stalled.
 
 | Nodes, cut off | Client | Last failed append began, after the cut |
 |---|---|---|
@@ -53,7 +64,9 @@ The Go client moves after a handshake, and was not changed.
 A probe still keeps a Node.js process alive for up to two attempt timeouts.
 
 **Not covered.** Callers that always abort within 3 s stay at a gateway that is ready and answers `head`, but completes no append, as one can that has a replica and reaches no other. The client cannot tell that from a lost partition or a slow call.
+The same holds for an unready gateway whose proxy does not forward `/readyz`, and for callers that abort a resend before a working but slow endpoint completes it.
 Starting every probe at the next endpoint would cover it. That was not built: each harmless abort would move all calls, also onto such a gateway.
-Only a scripted test shows this case, `test_known_bug_cancelled_calls_stay_at_a_gateway_that_is_ready_but_completes_no_append`.
+A scripted test shows all three cases, `test_known_bug_cancelled_calls_stay_at_a_gateway_that_is_ready_but_completes_no_append`.
 
-**Tests.** "short calls use ..." in `endpoints.test.ts`, and `test_short_calls_move_only_to_a_serving_endpoint`.
+**Tests.** "short calls use ..." and "after an aborted resend ..." in `endpoints.test.ts`, `test_short_calls_move_only_to_a_serving_endpoint`
+and `test_probe_after_a_cancelled_resend_begins_after_its_endpoint`.

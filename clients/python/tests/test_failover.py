@@ -385,6 +385,8 @@ def test_cancelled_calls_leave_only_a_failed_endpoint(probe_error: TagstoreError
         (False, "isolated isolated paused refusing isolated running", "isolated running"),
         (True, "isolated isolated paused refusing isolated running", "isolated running"),
         (True, "paused proxy", "paused proxy"),
+        (False, "unready text", "unready text"),
+        (False, "running silent", "running"),
         (True, "running other", "running"),
         (True, "unready unready running", "unready running"),
         (True, "paused isolated unready", "paused unready"),
@@ -416,6 +418,10 @@ def test_short_calls_move_only_to_a_serving_endpoint(
             error = SendError("unavailable", "HTTP status 404")
             error.details = {"httpStatus": 404}
             raise error
+        if operation == "ready" and host == "text":
+            raise SendError("unavailable", "the response is no JSON object") from ValueError()
+        if operation == "ready" and host == "silent":
+            raise SendError("unavailable", "no response") from TimeoutError()
         if operation == "append" or host == "isolated" or (operation, host) == ("ready", "unready"):
             raise TagstoreError("unavailable", "scripted")
         return {"position": 1}
@@ -434,14 +440,44 @@ def test_short_calls_move_only_to_a_serving_endpoint(
     assert " ".join(host for host, _ in groupby(used_hosts)) == expected_hosts
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="known bug: the gateway passes the probe")
-def test_known_bug_cancelled_calls_stay_at_a_gateway_that_is_ready_but_completes_no_append() -> None:
+@pytest.mark.parametrize(("endpoint_count", "expected_index"), [(3, 2), (2, 0)])
+def test_probe_after_a_cancelled_resend_begins_after_its_endpoint(endpoint_count: int, expected_index: int) -> None:
     append_indexes: list[int] = []
+
+    async def send_request(index: int, operation: str, _body: bytes | None) -> Any:
+        if operation != "append":
+            return {"position": 1}
+        append_indexes.append(index)
+        await asyncio.sleep(0)  # A real send yields to the probe.
+        raise TagstoreError("unavailable", "scripted") if len(append_indexes) == 1 else asyncio.CancelledError
+
+    async def run_scenario() -> None:
+        async with AsyncClient([f"http://host{index}" for index in range(endpoint_count)], **LONG_TIMEOUTS) as client:
+            client._driver.send_request = send_request
+            for _ in range(3):
+                with pytest.raises(asyncio.CancelledError):
+                    await client.append([Event("Sold")])
+                await asyncio.gather(*asyncio.all_tasks() - {asyncio.current_task()})
+
+    asyncio.run(run_scenario())
+    assert append_indexes == [0, 1, 0, expected_index]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="known bug: the gateway passes the probe")
+@pytest.mark.parametrize("case", ["short timeout", "readiness not forwarded", "slow resend"])
+def test_known_bug_cancelled_calls_stay_at_a_gateway_that_is_ready_but_completes_no_append(case: str) -> None:
+    append_indexes: list[int] = []
+    initial_indexes: list[int] = []
 
     async def send_request(index: int, operation: str, _body: bytes | None) -> Any:
         if operation == "append":
             append_indexes.append(index)
+            await asyncio.sleep(0)
+            if case == "slow resend" and index == 0:
+                raise TagstoreError("unavailable", "scripted")
             raise asyncio.CancelledError
+        if case == "readiness not forwarded" and operation == "ready":
+            raise SendError("unavailable", "HTTP status 404")
         return {"position": 1}
 
     async def run_scenario() -> None:
@@ -451,6 +487,8 @@ def test_known_bug_cancelled_calls_stay_at_a_gateway_that_is_ready_but_completes
                 with pytest.raises(asyncio.CancelledError):
                     await client.append([Event("Sold")])
                 await asyncio.gather(*asyncio.all_tasks() - {asyncio.current_task()})
+                initial_indexes.append(append_indexes[0])
+                append_indexes.clear()
 
     asyncio.run(run_scenario())
-    assert 1 in append_indexes
+    assert 1 in initial_indexes

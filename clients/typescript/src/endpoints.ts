@@ -54,11 +54,11 @@ export class EndpointSelector {
 
   /**
    * Takes a call that has ended with an abort or a transient error. `previousCurrentIndex` was current at its start.
-   * After an abort that endpoint may be healthy, and is tested first.
+   * The probe begins after `failedIndex`. Without one, the current endpoint may be healthy, and is tested first.
    */
-  requestProbe(previousCurrentIndex: number, isAborted: boolean): void {
+  requestProbe(previousCurrentIndex: number, failedIndex?: number): void {
     if (previousCurrentIndex !== this.currentIndex || this.#states.length === 1) return;
-    const firstIndex = isAborted ? previousCurrentIndex : this.getNextIndex(previousCurrentIndex);
+    const firstIndex = failedIndex === undefined ? previousCurrentIndex : this.getNextIndex(failedIndex);
     this.#probeRequest = { firstIndex, previousCurrentIndex };
   }
 

@@ -34,6 +34,9 @@ const PERMIT_LENGTH = 4096;
 /** The system calls whose failure, in Node.js, proves that no request byte was sent. */
 const CONNECT_SYSTEM_CALLS: unknown[] = ["connect", "getaddrinfo"];
 
+/** The cause of a send's error after the attempt timeout. */
+class AttemptTimeoutError extends Error {}
+
 /** An HTTP request. By default it is a POST if it has a body. */
 export interface Call extends CallOptions {
   path: string;
@@ -111,8 +114,9 @@ export class Transport {
     call.signal?.throwIfAborted();
     if (this.endpoints.needsProbe) this.#startProbe();
     const initialIndex = endpoints.currentIndex;
+    let index = initialIndex;
     try {
-      for (let failureCount = 0, index = initialIndex; ; failureCount++) {
+      for (let failureCount = 0; ; failureCount++) {
         call.signal?.throwIfAborted();
         const { currentIndex } = endpoints;
         let error: unknown;
@@ -145,8 +149,9 @@ export class Transport {
         if (!error.hasFencedKey) index = endpoints.selectForResend(index, currentIndex);
       }
     } catch (error) {
-      const isAborted = call.signal?.aborted ?? false;
-      if (isAborted || isTransient(error)) endpoints.requestProbe(initialIndex, isAborted);
+      // An aborted resend has found no better endpoint up to `index`, even if those are ready.
+      if (call.signal?.aborted) endpoints.requestProbe(initialIndex, lastAnswer ? index : undefined);
+      else if (isTransient(error)) endpoints.requestProbe(initialIndex, initialIndex);
       throw error;
     }
   }
@@ -168,8 +173,10 @@ export class Transport {
     // The token may only append.
     if (headError && headError.code !== "permission_denied") return "failed";
     const readinessError = await getError(READINESS_PATH);
-    // A proxy need not forward this path.
-    if (!readinessError || readinessError.cause instanceof HttpStatusError) return "ready";
+    if (!readinessError) return "ready";
+    // A proxy need not forward this path, so only a timeout or a gateway's own error counts.
+    const isTimeout = signal.aborted || readinessError.cause instanceof AttemptTimeoutError;
+    if (!isTimeout && !(isGatewayAnswer(readinessError) && isTransient(readinessError))) return "ready";
     return headError ? "failed" : "unready";
   }
 
@@ -248,7 +255,7 @@ export class Transport {
         // The answer must arrive within the period, so a paused endpoint takes no longer to detect.
         const probeEndpoint = async () => (isAlive = !(await this.#probeEndpoint(index, controller.signal)));
         if ((uploadMs -= timeoutMs) > 0) probeTimer = setTimeout(probeEndpoint, timeoutMs / 4);
-        const buildError = () => new Error(`no response within ${timeoutMs} ms`);
+        const buildError = () => new AttemptTimeoutError(`no response within ${timeoutMs} ms`);
         timer = setTimeout(() => (isAlive ? startPeriod() : controller.abort(buildError())), timeoutMs);
       };
       startPeriod();

@@ -161,6 +161,8 @@ function createProbingClient(hosts: string[], mayRead: boolean, isAborted: boole
     if (pathname === "/v1/head" && !mayRead) return refuse("permission_denied");
     if (pathname === "/readyz" && hostname === "unready") return refuse("unavailable");
     if (pathname === "/readyz" && hostname === "proxy") return new Response("not found", { status: 404 });
+    if (pathname === "/readyz" && hostname === "text") return new Response("ok");
+    if (pathname === "/readyz" && hostname === "closing") throw new Error("connection closed");
     return isProbe && hostname !== "isolated" ? Response.json({ position: 1 }) : refuse("unavailable");
   };
   const endpoints = hosts.map((host) => `http://${host}`);
@@ -179,6 +181,8 @@ for (const mayRead of [true, false])
     [false, "isolated isolated paused refusing isolated running", "isolated running"],
     [true, "isolated isolated paused refusing isolated running", "isolated running"],
     [true, "paused proxy", "paused proxy"],
+    [false, "unready text", "unready text"],
+    [false, "unready closing", "unready closing"],
     [true, "running other", "running"],
     [true, "unready unready running", "unready running"],
     [true, "paused isolated unready", mayRead ? "paused unready" : "paused"],
@@ -194,3 +198,38 @@ for (const mayRead of [true, false])
       for (let count = 0; count < 6; count++) usedHosts.push(await getAppendHost());
       assert.equal(usedHosts.filter((host, index) => host !== usedHosts[index - 1]).join(" "), expectedHosts);
     });
+
+for (const [hosts, expectedHost] of [
+  ["failing stalled running", "running"],
+  ["failing stalled", "failing"],
+  ["failing stalled silent running", "running"],
+] as const)
+  test(`after an aborted resend, calls use ${expectedHost} of ${hosts}`, async (context) => {
+    const controller = new AbortController();
+    let appendHost = "";
+    let isFailing = true;
+    const fetchAnswer: typeof fetch = async (url, request) => {
+      const { hostname, pathname } = new URL(`${url}`);
+      const signal = request!.signal!;
+      if (pathname === "/readyz" && hostname === "silent")
+        await new Promise((_, reject) => signal.addEventListener("abort", () => reject(signal.reason)));
+      if (pathname === "/v1/head" || pathname === "/readyz") return Response.json({ position: 1 });
+      appendHost = hostname;
+      if (!isFailing) return Response.json({ firstPosition: 1, lastPosition: 1 });
+      if (hostname === "stalled") throw (controller.abort(), controller.signal.reason);
+      return Response.json({ error: { code: "unavailable" } }, { status: 503 });
+    };
+    const endpoints = hosts.split(" ").map((host) => `http://${host}`);
+    const client = new Client({ endpoints, fetch: fetchAnswer, attemptTimeoutMs: 60_000, retryTimeoutMs: 60_000 });
+    const request = { events: [{ type: "Sold" }] };
+    await assert.rejects(client.append(request, { signal: controller.signal }));
+    isFailing = false;
+    context.mock.timers.enable({ apis: ["setTimeout"] });
+    await client.append(request); // Starts the probe.
+    for (let count = 0; count < 20; count++) {
+      await new Promise(setImmediate);
+      if (count === 10) context.mock.timers.tick(60_000);
+    }
+    await client.append(request);
+    assert.equal(appendHost, expectedHost);
+  });

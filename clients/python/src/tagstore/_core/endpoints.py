@@ -61,14 +61,15 @@ class EndpointSelector:
         self._silent_since[index] = math.inf
         self._move_calls(index, previous_current_index)
 
-    def request_probe(self, previous_current_index: int, is_cancelled: bool) -> None:
+    def request_probe(self, previous_current_index: int, failed_index: int | None) -> None:
         """Takes a call that has ended by cancellation or with a transient error, and the current endpoint at its start.
 
-        After a cancellation that endpoint may be healthy, and is tested first.
+        The probe begins after `failed_index`. Without one, the current endpoint may be healthy, and is tested first.
         """
         count = len(self._send_counts)
         if previous_current_index == self.current_index and count > 1:
-            self._probe_request = (self.current_index + (0 if is_cancelled else 1)) % count, self.current_index
+            first_index = self.current_index if failed_index is None else (failed_index + 1) % count
+            self._probe_request = first_index, self.current_index
 
     @property
     def needs_probe(self) -> bool:

@@ -181,9 +181,13 @@ class Session:
                     if not error.details.get("hasFencedKey"):
                         index = self.endpoints.select_for_resend(index, current_index, self.driver.get_time())
                 failure_count += 1
-        except (asyncio.CancelledError, TagstoreError) as error:
-            if isinstance(error, asyncio.CancelledError) or error.is_transient:
-                self.endpoints.request_probe(initial_index, isinstance(error, asyncio.CancelledError))
+        except asyncio.CancelledError:
+            # A cancelled resend has found no better endpoint up to `index`, even if those are ready.
+            self.endpoints.request_probe(initial_index, index if last_answer else None)
+            raise
+        except TagstoreError as error:
+            if error.is_transient:
+                self.endpoints.request_probe(initial_index, initial_index)
             raise
         finally:
             if held_permits:
@@ -202,8 +206,8 @@ class Session:
         try:
             await self.driver.send_request(index, "ready", None)
         except TagstoreError as error:
-            # A proxy need not forward this request.
-            if "httpStatus" not in error.details:
+            # A proxy need not forward this request, so only a timeout or a gateway's own error counts.
+            if isinstance(error.__cause__, TimeoutError) or (is_gateway_answer(error) and error.is_transient):
                 return unready_health
         return "ready"
 
