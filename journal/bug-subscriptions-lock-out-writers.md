@@ -43,3 +43,21 @@ Two earlier assertions were removed, since they required the bug: that a token n
 
 **Cost.** An HTTP request that crosses the closing of its idle connection fails, as at the limit of connections. Beside thousands of idle connections, a token that has many subscriptions may wait 10 s for a further one.
 If one token has filled the pool and another's HTTP subscriptions take the last connections, a new connection waits up to 10 s, until it may displace one.
+
+## Large messages and connections in use
+
+Found by a fourth tester (a model). The figures are from a node of 512 MiB.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Beside the full subscriptions of two tokens, Go appends over 32 KiB ended their stream | Only the opening of a stream had the allowance. Each larger message was charged to the same pool without it. There is no third charge of a writer | A message is charged only while it waits for credit, and then to the allowance. The allowance alone is too small for the largest messages |
+| 4,500 connections of one token, each with a request every 5 s, left another token 55 subscriptions | They were never silent for 10 s, and the rule about seven times as many was gone | A subscription displaces the idle connections of other tokens while those take over seven times what its token holds. It now gets 614. Connections with a request do not count, so a few writers beside many subscribers stay connected |
+
+**Tests.** `TestSubscriptionsOfTwoTokensLeaveLargeAppendsToAStream`, `TestRecentlyUsedConnectionsLeaveAnotherTokenItsShareOfSubscriptions`, `TestSubscriptionsDisplaceNoWriterBesideConnectionsWithRequests`.
+
+**Cost.** A token whose connections fill the node loses about an eighth of them to each other token that needs its share.
+
+**Open.** Both have a row in the README and an expected-failure test.
+
+- The token with the 4,500 connections gets 330 subscriptions. More would close the connections of its own writers, which matter more.
+- Beside the full subscriptions of two tokens, 2 of 8 Go clients that connected and appended 100 kB at once were refused. Little of the pool is free then, and waiting messages share it with new streams. Without their charge, gRPC's buffers would have no bound.

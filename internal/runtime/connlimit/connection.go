@@ -120,6 +120,18 @@ func (c *Connection) Exempt() {
 // DisplaceIdleConnections frees missingBytes of the common memory for a request of c. Like a new connection,
 // it displaces the idle ones of any credential, and with mustBeSilent only after minSilence. It reports whether it has closed any.
 func (c *Connection) DisplaceIdleConnections(missingBytes int64, mustBeSilent bool) bool {
+	return c.displaceConnections(func(l *Limiter) []*Connection { return l.findIdleConnections(missingBytes, mustBeSilent) })
+}
+
+// DisplaceExcessConnections frees missingBytes for the credential of c, which holds heldBytes besides its connections.
+// It displaces idle connections of other credentials, however recently used, while those take over maxCountRatio times as much.
+func (c *Connection) DisplaceExcessConnections(heldBytes, missingBytes int64) bool {
+	return c.displaceConnections(func(l *Limiter) []*Connection {
+		return l.findExcessIdleConnections(c.firstCredential, heldBytes, missingBytes)
+	})
+}
+
+func (c *Connection) displaceConnections(findConnections func(*Limiter) []*Connection) bool {
 	if c == nil {
 		return false
 	}
@@ -128,7 +140,7 @@ func (c *Connection) DisplaceIdleConnections(missingBytes int64, mustBeSilent bo
 	defer evicted.closeSockets()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for _, displaced := range l.findIdleConnections(missingBytes, mustBeSilent) {
+	for _, displaced := range findConnections(l) {
 		l.evictConnection(displaced, &evicted)
 	}
 	return len(evicted) > 0

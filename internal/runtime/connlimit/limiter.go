@@ -278,8 +278,8 @@ func (l *Limiter) findExcessConnection(ownCount int) *Connection {
 // findIdleConnections returns the longest idle connections that together free byteCount bytes of the common memory.
 // If there are too few, it returns none: a client that is refused anyway must not close the connections of others at each attempt.
 func (l *Limiter) findIdleConnections(byteCount int64, mustBeSilent bool) (found []*Connection) {
-	count := int((byteCount + l.baseCost - 1) / l.baseCost)
-	if int64(len(l.authenticated))*l.baseCost-l.config.AuthenticatedMemory.MinBytes < byteCount {
+	count, isPossible := l.countConnectionsToFree(byteCount)
+	if !isPossible {
 		return nil
 	}
 	now, remaining := l.getTime(), maxCandidateCount+count
@@ -296,6 +296,34 @@ func (l *Limiter) findIdleConnections(byteCount int64, mustBeSilent bool) (found
 	}
 	slices.SortFunc(found, func(a, b *Connection) int { return cmp.Compare(a.lastReadTime.Load(), b.lastReadTime.Load()) })
 	return found[:count]
+}
+
+// findExcessIdleConnections returns idle connections of other credentials that together free byteCount bytes of the common memory.
+// It returns none unless the remaining ones take over maxCountRatio times as much as the connections and heldBytes of credential.
+func (l *Limiter) findExcessIdleConnections(credential context.Context, heldBytes, byteCount int64) (found []*Connection) {
+	count, isPossible := l.countConnectionsToFree(byteCount)
+	ownCount := l.countsByCredential[credential]
+	remaining := count + maxCountRatio*(ownCount+int(heldBytes/l.baseCost)+1)
+	if !isPossible || len(l.authenticated)-ownCount < remaining {
+		return nil
+	}
+	for candidate := range l.authenticated {
+		if candidate.firstCredential == credential || candidate.requestCount.Load() != 0 {
+			continue
+		}
+		if len(found) < count {
+			found = append(found, candidate)
+		}
+		if remaining--; remaining == 0 {
+			return found
+		}
+	}
+	return nil
+}
+
+// countConnectionsToFree returns how many connections take byteCount bytes, and whether as many use the common memory.
+func (l *Limiter) countConnectionsToFree(byteCount int64) (count int, isPossible bool) {
+	return int((byteCount + l.baseCost - 1) / l.baseCost), int64(len(l.authenticated))*l.baseCost-l.config.AuthenticatedMemory.MinBytes >= byteCount
 }
 
 // evictions defers closing until the mutex is released, since Close waits for a read in progress.

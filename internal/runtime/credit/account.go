@@ -123,10 +123,16 @@ const (
 func (a *Account) chargeWithinShare(cost int64, kind chargeKind) error {
 	for {
 		missingBytes, err := a.tryCharge(cost, kind)
-		if missingBytes == 0 || !a.pool.ReclaimMemory(a.client, missingBytes, kind == marginCharge) {
+		if missingBytes == 0 || !a.pool.ReclaimMemory(a.client, a.getTokenBytes(), missingBytes, kind == marginCharge) {
 			return err
 		}
 	}
+}
+
+func (a *Account) getTokenBytes() int64 {
+	a.pool.mutex.Lock()
+	defer a.pool.mutex.Unlock()
+	return a.flow.token.used
 }
 
 // tryCharge is one attempt of Charge. missingBytes is 0 unless Pool.ReclaimMemory can help.

@@ -29,9 +29,9 @@ const (
 // connections. So a light client never waits for a heavy one. Waiting connections are served in rotation.
 type Pool struct {
 	// ReclaimMemory, if set, runs when a Charge of client fails because other shares use the common memory.
-	// The pool lacks missingBytes, and hasMargin is set for ChargeWithMargin.
+	// Its token holds tokenBytes, the pool lacks missingBytes, and hasMargin is set for ChargeWithMargin.
 	// It reports whether it has freed any memory, and the Charge is then repeated.
-	ReclaimMemory func(client *Client, missingBytes int64, hasMargin bool) bool
+	ReclaimMemory func(client *Client, tokenBytes, missingBytes int64, hasMargin bool) bool
 
 	share    *memory.Share
 	capacity int64

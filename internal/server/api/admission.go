@@ -83,10 +83,11 @@ func (p *pools) selectAppendPool(cost int) *credit.Pool {
 // newStreamPool returns a pool that takes back the common memory which idle connections hold.
 func newStreamPool(share *memory.Share) *credit.Pool {
 	pool := credit.NewFixedPool("streams and subscriptions", share)
-	pool.ReclaimMemory = func(client *credit.Client, missingBytes int64, hasMargin bool) bool {
+	pool.ReclaimMemory = func(client *credit.Client, tokenBytes, missingBytes int64, hasMargin bool) bool {
 		socket, _ := client.Connection.(net.Conn)
-		// The margin is for writers, so a subscription must not displace a connection between two of their requests.
-		return connlimit.Find(socket).DisplaceIdleConnections(missingBytes, hasMargin)
+		connection := connlimit.Find(socket)
+		// The margin is for writers, so a subscription displaces a connection between two of their requests only for its token's fair share.
+		return connection.DisplaceIdleConnections(missingBytes, hasMargin) || hasMargin && connection.DisplaceExcessConnections(tokenBytes, missingBytes)
 	}
 	return pool
 }

@@ -39,6 +39,7 @@ type receiver struct {
 	ctx       context.Context
 	transport transportStream
 	// pool is charged for up to windowBytes of a message, which gRPC buffers while the call waits.
+	// It is nil for a client stream, which has upload.chargeWait instead.
 	pool        *credit.Pool
 	windowBytes int64
 	// maxBytes bounds a message, also after decompression.
@@ -118,7 +119,7 @@ func (r *receiver) readMessage(data *mem.BufferSlice) error {
 }
 
 func (r *receiver) reserveMemory(size int64, isCompressed bool) error {
-	if size > smallMessageBytes {
+	if size > smallMessageBytes && r.pool != nil {
 		account, err := openAccount(r.ctx, r.pool, int(min(size, r.windowBytes)))
 		if err != nil {
 			return err
@@ -231,17 +232,30 @@ func (s *Server) meterServerStream(handle grpc.StreamHandler, pool *credit.Pool)
 	}
 }
 
+// chargeClientStream uses the allowance, which keeps a token's subscriptions from locking out its writers. The caller must close the account.
+func (s *Server) chargeClientStream(ctx context.Context, cost int64) (*credit.Account, error) {
+	account := s.pools.streams.OpenAccount(newClient(ctx, nil))
+	if err := account.ChargeWithAllowance(cost); err != nil {
+		account.Close()
+		return nil, err
+	}
+	return account, nil
+}
+
 // meterClientStream gives each method its own pool of medium messages, so that paused pipelines delay no routing frame.
 func (s *Server) meterClientStream(handle grpc.StreamHandler, maxBytes int64) grpc.StreamHandler {
 	mediumMessages := newMessagePool(s.config.Memory.MediumMessages)
 	return func(server any, stream grpc.ServerStream) error {
-		// The allowance keeps the token's subscriptions from locking out its writers.
-		account := s.pools.streams.OpenAccount(newClient(stream.Context(), nil))
-		defer account.Close()
-		if err := account.ChargeWithAllowance(clientStreamCost); err != nil {
+		account, err := s.chargeClientStream(stream.Context(), clientStreamCost)
+		if err != nil {
 			return tagstorev1.ToGRPCError(err)
 		}
-		r := s.newReceiver(stream.Context(), s.pools.streams)
+		defer account.Close()
+		r := s.newReceiver(stream.Context(), nil)
+		// A refusal ends the stream with all its calls, so only a message that waits is charged for gRPC's buffer.
+		r.message.chargeWait = func(size int64) (*credit.Account, error) {
+			return s.chargeClientStream(stream.Context(), min(size, r.windowBytes))
+		}
 		r.message.medium, r.message.timeout, r.maxBytes = mediumMessages, 0, maxBytes
 		context.AfterFunc(stream.Context(), r.releaseMessage)
 		return handle(server, meteredStream{stream, r.receiveMessage})

@@ -13,6 +13,7 @@ import (
 	"github.com/wildgate/tagstore/internal/runtime/connlimit"
 	"github.com/wildgate/tagstore/internal/runtime/credit"
 	"github.com/wildgate/tagstore/internal/runtime/memory"
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 // pipeAcceptor has a new connection for each Accept.
@@ -156,4 +157,57 @@ func TestSubscriptionsDisplaceNoRecentlyUsedConnection(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.NoError(t, account.ChargeWithMargin(clientStreamCost))
 	})
+}
+
+// fillWithRecentlyUsedConnections returns a client of the token "first", whose other connections take all common memory.
+func (f connectionFixture) fillWithRecentlyUsedConnections() *credit.Client {
+	client, _ := f.connectClient("first", f.t.Context())
+	for _, connection := range f.fillConnections("first", f.t.Context()) {
+		connection.EndRequest()
+	}
+	return client
+}
+
+func TestRecentlyUsedConnectionsLeaveAnotherTokenItsShareOfSubscriptions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newConnectionFixture(t)
+		second, _ := f.connectClient("second", context.Background())
+		countCharges(f.pool.OpenAccount(f.fillWithRecentlyUsedConnections()).ChargeWithMargin)
+		connectionCount := f.limiter.GetStatistics().AuthenticatedCount
+		require.Greater(t, countCharges(f.pool.OpenAccount(second).ChargeWithMargin), connectionCount/8)
+		require.Less(t, f.limiter.GetStatistics().EvictedCount, uint64(connectionCount/6))
+	})
+}
+
+func TestSubscriptionsDisplaceNoWriterBesideConnectionsWithRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newConnectionFixture(t)
+		second, _ := f.connectClient("second", context.Background())
+		for _, connection := range f.fillConnections("first", t.Context())[:40] {
+			connection.EndRequest()
+		}
+		countCharges(f.pool.OpenAccount(second).ChargeWithMargin)
+		require.Zero(t, f.limiter.GetStatistics().EvictedCount)
+	})
+}
+
+func TestKnownBugRecentlyUsedConnectionsLeaveTheirTokenFewSubscriptions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newConnectionFixture(t)
+		account := f.pool.OpenAccount(f.fillWithRecentlyUsedConnections())
+		var err error
+		for count := 0; count < 2000 && err == nil; count++ {
+			err = account.ChargeWithMargin(clientStreamCost)
+		}
+		knownbug.Expect(t, "exceed its share", err)
+	})
+}
+
+func TestKnownBugSubscriptionsOfTwoTokensLeaveNoBufferToAWaitingMessage(t *testing.T) {
+	f := newConnectionFixture(t)
+	first, _ := f.connectClient("first", t.Context())
+	second, _ := f.connectClient("second", context.Background())
+	countCharges(f.pool.OpenAccount(first).ChargeWithMargin)
+	countCharges(f.pool.OpenAccount(second).ChargeWithMargin)
+	knownbug.Expect(t, "exceed its share", f.pool.OpenAccount(first).ChargeWithAllowance(4<<20))
 }

@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"context"
+	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,8 +17,8 @@ import (
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
-// startStreamServer returns functions that open calls with a token until one is refused, and return their number.
-func startStreamServer(t *testing.T) (fillSubscriptions, fillStreams func(secret string) int) {
+// startStreamServer returns a client, and functions that open calls with a token until one is refused, and return their number.
+func startStreamServer(t *testing.T) (store tagstorev1.EventStoreClient, fillSubscriptions, fillStreams func(secret string) int) {
 	server := apitest.StartServer(t, new(apitest.Store).NewLane(), api.Config{
 		Memory: memory.NewPlan(128<<20, memory.Roles{HasStorage: true, HasSequencer: true}),
 		Tokens: []api.Token{{Name: "heavy", Secret: "heavy", Rights: api.RightAdmin}, {Name: "light", Secret: "light", Rights: api.RightAdmin}},
@@ -25,7 +26,7 @@ func startStreamServer(t *testing.T) (fillSubscriptions, fillStreams func(secret
 	connection, err := grpc.NewClient(server.GRPCAddress, grpc.WithTransportCredentials(insecure.NewCredentials()))
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, connection.Close()) })
-	store := tagstorev1.NewEventStoreClient(connection)
+	store = tagstorev1.NewEventStoreClient(connection)
 	openSubscription := func(ctx context.Context) error {
 		stream, err := store.Subscribe(ctx, tagstorev1.FromSubscribeRequest(dcb.SubscribeRequest{Query: selectTag("a")}))
 		if err == nil {
@@ -49,13 +50,13 @@ func startStreamServer(t *testing.T) (fillSubscriptions, fillStreams func(secret
 			}
 		}
 	}
-	return func(secret string) int { return openUntilRefused(secret, openSubscription) },
+	return store, func(secret string) int { return openUntilRefused(secret, openSubscription) },
 		func(secret string) int { return openUntilRefused(secret, openStream) }
 }
 
 func TestSubscriptionsOfAnotherTokenLeaveStreamsToATokenWithSubscriptions(t *testing.T) {
 	t.Parallel()
-	fillSubscriptions, fillStreams := startStreamServer(t)
+	_, fillSubscriptions, fillStreams := startStreamServer(t)
 	fillSubscriptions("heavy")
 	fillSubscriptions("light")
 	require.Positive(t, fillStreams("heavy"))
@@ -64,10 +65,33 @@ func TestSubscriptionsOfAnotherTokenLeaveStreamsToATokenWithSubscriptions(t *tes
 
 func TestTokenThatFillsSubscriptionsAndThenStreamsLeavesStreamsToAnother(t *testing.T) {
 	t.Parallel()
-	fillSubscriptions, fillStreams := startStreamServer(t)
+	_, fillSubscriptions, fillStreams := startStreamServer(t)
 	subscriptionCount := fillSubscriptions("heavy")
 	require.Greater(t, subscriptionCount, 100)
 	require.Greater(t, fillStreams("heavy"), subscriptionCount/100, "streams of the subscribers' own token")
 	// A token leaves one part in eight, and a stream costs as much as about two subscriptions.
 	require.Greater(t, fillStreams("light"), subscriptionCount/25)
+}
+
+func TestSubscriptionsOfTwoTokensLeaveLargeAppendsToAStream(t *testing.T) {
+	t.Parallel()
+	store, fillSubscriptions, _ := startStreamServer(t)
+	fillSubscriptions("heavy")
+	fillSubscriptions("light")
+	for _, size := range []int{40_000, 1_000_000} {
+		stream, err := store.Pipeline(metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer heavy"))
+		require.NoError(t, err)
+		request := apitest.NewAppend(1)
+		request.Events[0].Data = make([]byte, size)
+		require.NoError(t, stream.Send(&tagstorev1.PipelineRequest{Calls: []*tagstorev1.PipelineCall{{Id: 1, Append: tagstorev1.FromAppendRequest(request)}}}))
+		require.NoError(t, stream.CloseSend())
+		var results []*tagstorev1.PipelineResult
+		response, err := stream.Recv()
+		for ; err == nil; response, err = stream.Recv() {
+			results = append(results, response.Results...)
+		}
+		require.ErrorIs(t, err, io.EOF, "size %d", size)
+		require.Len(t, results, 1)
+		require.Nil(t, results[0].Error)
+	}
 }

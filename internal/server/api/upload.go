@@ -37,6 +37,8 @@ type upload struct {
 	maps          *credit.Pool
 	// timeout is 0 for a stream, which cannot refuse one of its messages.
 	timeout time.Duration
+	// chargeWait, if set, precedes a wait for credit for size bytes. Its account is closed after the wait.
+	chargeWait func(size int64) (*credit.Account, error)
 
 	// pool is nil while the message is small.
 	pool          *credit.Pool
@@ -66,7 +68,7 @@ func (u *upload) reserveBytes(size int64, isExact bool) error {
 	}
 	u.setStallDeadline(time.Time{})
 	account := pool.OpenAccount(u.client)
-	if err := account.Acquire(u.ctx, size, u.timeout); err != nil {
+	if err := u.acquireCredit(account, size); err != nil {
 		account.Close()
 		return err
 	}
@@ -74,6 +76,20 @@ func (u *upload) reserveBytes(size int64, isExact bool) error {
 	u.pool, u.account, u.reservedBytes = pool, account, size
 	u.setStallDeadline(time.Now().Add(credit.StallTimeout))
 	return nil
+}
+
+func (u *upload) acquireCredit(account *credit.Account, size int64) error {
+	if u.chargeWait != nil {
+		if account.TryAcquire(size) {
+			return nil
+		}
+		waitAccount, err := u.chargeWait(size)
+		if err != nil {
+			return err
+		}
+		defer waitAccount.Close()
+	}
+	return account.Acquire(u.ctx, size, u.timeout)
 }
 
 func (u *upload) setStallDeadline(deadline time.Time) {
