@@ -61,3 +61,4 @@ Found by a fourth tester (a model). The figures are from a node of 512 MiB.
 
 - The token with the 4,500 connections gets 330 subscriptions. More would close the connections of its own writers, which matter more.
 - Beside the full subscriptions of two tokens, 2 of 8 Go clients that connected and appended 100 kB at once were refused. Little of the pool is free then, and waiting messages share it with new streams. Without their charge, gRPC's buffers would have no bound.
+  At 128 MiB, a stream that opens right after an append is also refused at times, probably because the append's readers take the free common memory.

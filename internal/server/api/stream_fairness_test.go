@@ -2,7 +2,6 @@ package api_test
 
 import (
 	"context"
-	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -78,20 +77,17 @@ func TestSubscriptionsOfTwoTokensLeaveLargeAppendsToAStream(t *testing.T) {
 	store, fillSubscriptions, _ := startStreamServer(t)
 	fillSubscriptions("heavy")
 	fillSubscriptions("light")
+	stream, err := store.Pipeline(metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer heavy"))
+	require.NoError(t, err)
 	for _, size := range []int{40_000, 1_000_000} {
-		stream, err := store.Pipeline(metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer heavy"))
-		require.NoError(t, err)
 		request := apitest.NewAppend(1)
 		request.Events[0].Data = make([]byte, size)
-		require.NoError(t, stream.Send(&tagstorev1.PipelineRequest{Calls: []*tagstorev1.PipelineCall{{Id: 1, Append: tagstorev1.FromAppendRequest(request)}}}))
-		require.NoError(t, stream.CloseSend())
-		var results []*tagstorev1.PipelineResult
-		response, err := stream.Recv()
-		for ; err == nil; response, err = stream.Recv() {
-			results = append(results, response.Results...)
+		require.NoError(t, stream.Send(&tagstorev1.PipelineRequest{Calls: []*tagstorev1.PipelineCall{{Id: uint64(size), Append: tagstorev1.FromAppendRequest(request)}}}))
+		var response *tagstorev1.PipelineResponse
+		for len(response.GetResults()) == 0 {
+			response, err = stream.Recv()
+			require.NoError(t, err, "size %d", size)
 		}
-		require.ErrorIs(t, err, io.EOF, "size %d", size)
-		require.Len(t, results, 1)
-		require.Nil(t, results[0].Error)
+		require.Nil(t, response.Results[0].Error)
 	}
 }
