@@ -86,8 +86,9 @@ func countStreamsOfSecondToken(t *testing.T, updateConnection func(*connlimit.Co
 func TestIdleConnectionsOfOneTokenLeaveOthersTheirStreams(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		baseline, _ := countStreamsOfSecondToken(t, nil)
-		actual, _ := countStreamsOfSecondToken(t, (*connlimit.Connection).EndRequest)
+		actual, evictedCount := countStreamsOfSecondToken(t, (*connlimit.Connection).EndRequest)
 		require.Greater(t, actual, baseline*3/4)
+		require.LessOrEqual(t, evictedCount, uint64(actual), "a stream needs less memory than a connection")
 	})
 }
 
@@ -128,19 +129,26 @@ func TestStreamsDisplaceTheLongestIdleConnectionsFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newConnectionFixture(t)
 		client, _ := f.connectClient("heavy", t.Context())
-		_, recent := f.connectClient("light", context.Background())
+		recentConnections := make([]*connlimit.Connection, 300)
+		for index := range recentConnections {
+			_, recentConnections[index] = f.connectClient("light", context.Background())
+		}
 		for _, connection := range f.fillConnections("heavy", t.Context()) {
 			connection.EndRequest()
 		}
 		time.Sleep(time.Second)
-		require.NoError(t, recent.SetReadDeadline(time.Now()))
-		_, err := recent.Read(make([]byte, 1))
-		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
-		recent.EndRequest()
+		for _, recent := range recentConnections {
+			require.NoError(t, recent.SetReadDeadline(time.Now()))
+			_, err := recent.Read(make([]byte, 1))
+			require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+			recent.EndRequest()
+		}
 		for account := f.pool.OpenAccount(client); f.limiter.GetStatistics().EvictedCount < 500; {
 			require.NoError(t, account.Charge(clientStreamCost))
 		}
-		require.NoError(t, recent.SetReadDeadline(time.Time{}), "the connection was closed")
+		for _, recent := range recentConnections {
+			require.NoError(t, recent.SetReadDeadline(time.Time{}), "the connection was closed")
+		}
 	})
 }
 
