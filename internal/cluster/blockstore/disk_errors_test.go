@@ -111,10 +111,13 @@ func TestFailedReadsOnAllReplicasAreNoDamage(t *testing.T) {
 			c.requireReplicasAnswer()
 			require.Empty(t, c.describeProblems())
 			require.Zero(t, c.probes["blockstore.index_damaged"])
-			// EIO starts an audit of the log, which discards nothing.
-			if injected != syscall.EIO {
-				c.requireNoDamageProbes()
+			// EIO may start a repair of the log, which must end and discard nothing.
+			if injected == syscall.EIO {
+				require.Equal(t, c.probes["blockstore.log_repair_started"], c.probes["blockstore.log_repaired"])
+				delete(c.probes, "blockstore.log_repair_started")
 			}
+			c.requireNoDamageProbes()
+			c.requireSelfSufficient()
 		})
 	}
 }
@@ -156,6 +159,30 @@ func TestRebuildOfTheIndexContinuesOnceFileDescriptorsReturn(t *testing.T) {
 	}
 }
 
+func TestCheckpointThatTheDeviceCannotReadIsWrittenAgainByAReadyNode(t *testing.T) {
+	c := newFaultCluster(t, 1, 1)
+	c.fillStore()
+	c.interceptOperations()
+	c.waitForScrub()
+	isUnreadable := true
+	c.failOperation = func(operation errorfs.Op) error {
+		isCheckpoint := strings.Contains(operation.Path, "/"+checkpointName)
+		if isCheckpoint && operation.Kind == errorfs.OpCreate {
+			isUnreadable = false
+		} else if isCheckpoint && isUnreadable && operation.Kind == errorfs.OpFileReadAt {
+			return syscall.EIO
+		}
+		return nil
+	}
+	c.runUntil("the checkpoint is not written", func() bool {
+		require.True(t, c.a.store.GetHealth().Ready)
+		return !isUnreadable
+	})
+	c.requireSelfSufficient()
+	require.Equal(t, 1, c.probes["blockstore.checkpoint_rewritten"])
+	c.requireNoDamageProbes()
+}
+
 // An unreadable checkpoint is written again instead.
 func TestNodeIsNotReadyBetweenTwoAttemptsOfAnUnreadableFile(t *testing.T) {
 	for _, pathPart := range []string{"/log/", ".run"} {
@@ -171,6 +198,7 @@ func TestNodeIsNotReadyBetweenTwoAttemptsOfAnUnreadableFile(t *testing.T) {
 		for end := c.now + 2*c.config.ScrubInterval; c.now < end; c.now += 20 * time.Millisecond {
 			c.runRound()
 			require.False(t, c.a.store.GetHealth().Ready, pathPart)
+			require.Contains(t, c.describeProblems(), syscall.EIO.Error(), pathPart)
 		}
 		c.failOperation = nil
 		c.runUntil("the problem remains", func() bool {

@@ -179,6 +179,8 @@ func TestBlockIsFencedOnlyWithItsLastRow(t *testing.T) {
 	for watermark, expected := range map[uint64]bool{1: false, 2: false, 3: false, 4: true} {
 		require.Equal(t, expected, isFenced(block, &protocol.LeaseFences{Index: 1, Leases: []protocol.LeaseFence{{Lease: 1, Watermark: watermark}}}), watermark)
 	}
+	require.True(t, isFenced(block, &protocol.LeaseFences{Index: 1}), "the lease has expired")
+	require.False(t, isFenced(block, &protocol.LeaseFences{}), "the fences precede the lease")
 }
 
 func TestBlocksAreRefusedAtEachLimit(t *testing.T) {

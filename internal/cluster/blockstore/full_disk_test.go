@@ -2,6 +2,7 @@ package blockstore
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
@@ -92,6 +93,7 @@ func TestNodeWithoutInodesRefusesBlocksAndServesWhatItAcknowledged(t *testing.T)
 	c.appendEpochs(0)
 	require.True(t, c.readEverything())
 	require.True(t, c.a.store.GetHealth().DiskFull)
+	require.Contains(t, fmt.Sprint(c.a.store.Status()), "inodes")
 	c.failOperation = nil
 	c.runUntil("the disk stays full", func() bool { return !c.a.store.GetHealth().DiskFull })
 	c.requireSelfSufficient()

@@ -79,6 +79,8 @@ func TestRunningNodeStopsWhenTheHeadIsBelowItsCommits(t *testing.T) {
 	c.runLoad(50, func() {})
 	c.waitUntilCurrent()
 	n := c.nodes[0]
+	n.store.Step(voterAddress, &protocol.HeadReply{ID: 1, Head: 1})
+	require.NoError(t, n.env.Failure, "a delayed reply to an earlier poll")
 	n.store.Step(voterAddress, &protocol.HeadReply{ID: c.head, Head: c.head})
 	require.NoError(t, n.env.Failure)
 	n.store.Step(voterAddress, &protocol.HeadReply{ID: c.head, Head: c.head - 1})

@@ -53,3 +53,22 @@ func TestCopyThatAwaitsAFlushDoesNotWaitForTheAgeOfItsSpan(t *testing.T) {
 	store.Flush()
 	require.Empty(t, store.directory.unlogged)
 }
+
+// The partitions share one budget for memtables, so the others continue only until the failing one has used it.
+func TestPartitionWhoseFlushesFailStopsNoOtherFlushWithinTheBudget(t *testing.T) {
+	c := newFaultCluster(t, 1, 3)
+	c.failOperations(syscall.ENOMEM, "/index/0", errorfs.OpCreate)
+	c.runUntil("no flush fails", func() bool {
+		c.runLoad(1, func() {})
+		return strings.Contains(c.describeProblems(), syscall.ENOMEM.Error())
+	})
+	index, head := c.a.store.indexer.index, c.head
+	c.runUntil("the other partitions do not flush", func() bool {
+		c.runLoad(1, func() {})
+		return min(index.GetFlushedPosition(1), index.GetFlushedPosition(2)) > head
+	})
+	require.Zero(t, index.GetFlushedPosition(0))
+	c.failOperation = nil
+	c.appendEpochs(0)
+	c.requireSelfSufficient()
+}

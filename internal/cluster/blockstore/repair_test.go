@@ -375,6 +375,18 @@ func TestFailedReadAtTheStartStopsTheNodeAndRemovesNothing(t *testing.T) {
 		require.ErrorIs(t, c.a.env.Failure, syscall.EMFILE, suffix)
 		require.Equal(t, files, c.readFiles(c.a, ""))
 	}
+	c.failOperation = nil
+	c.interceptOperations()
+	for _, suffix := range []string{checkpointName, ".frames", ".run"} {
+		c.appendEpochs(1)
+		c.failOperations(syscall.ENOMEM, suffix, errorfs.OpFileReadAt)
+		c.restartAfterPowerLoss(0)
+		require.ErrorIs(t, c.a.env.Failure, syscall.ENOMEM, suffix)
+		c.failOperation = nil
+		c.restartAfterPowerLoss(0)
+		c.requireComplete()
+	}
+	c.requireNoDamageProbes()
 }
 
 func TestDeletedIndexDirectoryIsRebuilt(t *testing.T) {

@@ -150,6 +150,7 @@ func TestFullDiskRefusesBlocksAndResumes(t *testing.T) {
 	c.nodes[0].disk.Space = disk.SpaceExhausted
 	c.runLoad(200, func() {})
 	require.True(t, c.nodes[0].store.GetHealth().DiskFull)
+	require.Positive(t, c.probes["blockstore.block_refused_disk_full"])
 	c.nodes[0].disk.Space = disk.SpaceSufficient
 	c.requireWholeHistory()
 }
