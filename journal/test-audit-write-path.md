@@ -73,4 +73,18 @@ About 92,000 seeds ran on four commits, 65,000 of them with the new faults. Thre
 None lost data or gave a wrong answer. No seed reached `segment_returned` or `index_hole`, which need a file that is put back or an only replica.
 
 The block store's own random tests ran with `-seed-count 80`, and one case failed: `TestNodeRepairsEachFaultOfEachFile/first_segment_unreadable_7`.
-A compacted segment still has its unreadable sector, and a replay without the checkpoint skips that whole file. With both peers cut off, the node refuses reads. That is open, and was not traced further.
+With both peers cut off, the node refuses reads, because [a scan misses intact entries behind damage](bug-scan-misses-entries-behind-damage.md). That is open.
+
+## Review
+
+A second model compared the three weaker successors with the deleted tests.
+
+| Difference | Verdict | Now required |
+|---|---|---|
+| One budget for flushes | It bounds the memory, but costs isolation: lasting failures of one partition's flushes stop the node's other partitions | Within the budget the others flush: `PartitionWhoseFlushesFailStopsNoOtherFlushWithinTheBudget` |
+| An unreadable checkpoint | Justified: it is derived data. No test had EIO there on a running node | One rewrite, by a node that stays ready: `CheckpointThatTheDeviceCannotReadIsWrittenAgainByAReadyNode` |
+| A repair after EIO | Justified: it only appends. But the test had dropped its other checks for damage too | Those checks, the end of each repair, and a restart without peers |
+
+It also compared 15 pairs that were matched by name. Five had lost an assertion, which is restored and passes: the fence of an expired lease, a delayed `HeadReply`, failed reads at a start, the refusal on a full disk, and the advice about inodes.
+Four more are narrower and were left: `CatchUpTransfersEachBlockOnceInBoundedReplies` has one scenario of five, `FlippedBitsAreErrorsAndNeverWrongAnswers` samples the bytes, `LookupWaitsForItsPositionUntilTheTimeout` has no lookup that succeeds,
+and `NodeWithAnOldOrEmptyDiskCatchesUpBeforeItCounts` keeps the peers running.

@@ -1,6 +1,7 @@
 package recordlog
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/storage/durablefs"
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
 	"github.com/wildgate/tagstore/internal/testing/simulation/disk"
 )
 
@@ -192,4 +194,62 @@ func TestStartSkipsMoreThanOneMebibyteOfUnreadableBlocks(t *testing.T) {
 	require.ErrorIs(t, log.ScanSegment(patched.Address, func(Entry) {}), syscall.EIO)
 	requireReadable(t, log, []Entry{patched})
 	require.Less(t, readCount, 30*unreadableBytes/blockBytes)
+}
+
+// writeEntryBehindDamage returns an intact entry of a sealed segment whose first block is unreadable, or else overwritten.
+// Unless isSeparateWrite is set, the damage is in the same write as that entry.
+func writeEntryBehindDamage(t *testing.T, isSeparateWrite, isUnreadable bool) (*Log, Entry) {
+	fs := &disk.UnreadableBlockFS{FS: vfs.NewMem()}
+	log, err := Open(Config{FS: fs, Directory: "/", SegmentBytes: 256 * blockBytes}, 0)
+	require.NoError(t, err)
+	for range 200 {
+		appendRandomEntry(log, 900)
+	}
+	if isSeparateWrite {
+		require.NoError(t, writeLog(log))
+	}
+	intact := appendRandomEntry(log, 900)
+	require.NoError(t, writeLog(log))
+	log.EndActiveSegment()
+	appendEntry(log, 1)
+	require.NoError(t, writeLog(log))
+	if path, _, _ := log.DescribeSegment(intact.Address); isUnreadable {
+		fs.Path = path
+	} else {
+		file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = file.WriteAt(make([]byte, blockBytes), 0)
+		require.NoError(t, errors.Join(err, file.Close()))
+	}
+	log.ForgetSegment(intact.Address)
+	require.Zero(t, countDamagedOnDevice(t, log, []Entry{intact}))
+	return log, intact
+}
+
+// See journal/bug-scan-misses-entries-behind-damage.md.
+func TestKnownBugRewriteMissesAReadableEntryBehindAnUnreadableBlock(t *testing.T) {
+	keepOnlyEntry := func(log *Log, kept Entry) error {
+		isFound := false
+		return rewriteSegment(log, kept.Address, Rewrite{IsComplete: func() bool { return isFound }, Edit: func(entry Entry) ([]byte, bool) {
+			isFound = isFound || entry.Address == kept.Address
+			return nil, entry.Address == kept.Address
+		}})
+	}
+	require.NoError(t, keepOnlyEntry(writeEntryBehindDamage(t, true, true)))
+	knownbug.Expect(t, syscall.EIO.Error(), keepOnlyEntry(writeEntryBehindDamage(t, false, true)))
+}
+
+func TestKnownBugErasureSucceedsButKeepsAnIntactEntryBehindDamage(t *testing.T) {
+	eraseEntry := func(log *Log, erased Entry) error {
+		require.NoError(t, rewriteSegment(log, erased.Address, newErasure(erased)))
+		device := log.NewDiskReader()
+		defer device.Close()
+		payload, err := device.ReadEntry(erased.Address, len(erased.Payload))
+		if err == nil && slices.Equal(payload, erased.Payload) {
+			return errors.New("the erased payload remains")
+		}
+		return err
+	}
+	require.NoError(t, eraseEntry(writeEntryBehindDamage(t, true, false)))
+	knownbug.Expect(t, "the erased payload remains", eraseEntry(writeEntryBehindDamage(t, false, false)))
 }
