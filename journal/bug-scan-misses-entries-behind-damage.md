@@ -1,8 +1,8 @@
 # A scan misses intact entries behind damage
 
-Found by the block store's random tests, and traced by a model that reviewed them. It is open. It was not run on real processes, and the releases were not checked.
+Found by the block store's random tests, and traced by a model that reviewed them. It is fixed for rewrites, and so for erasures, and open for a replay that precedes the rewrite. The releases were not checked.
 
-**How it showed.** `TestNodeRepairsEachFaultOfEachFile/first_segment_unreadable_7` fails with `-seed-count 80`. After a repair, the node restarts without its checkpoint and refuses reads until a peer returns.
+**How it showed.** `TestNodeRepairsEachFaultOfEachFile/first_segment_unreadable_7` failed with `-seed-count 80`. After a repair, the node restarts without its checkpoint and refuses reads until a peer returns.
 That is an outage, with no loss and no wrong answer. But the same cause defeats erasure. A node of three got one fault in one of its first three segments, finished its repair, and then received tombstones:
 
 | Fault | Seeds | The erasure does not end | It ends, and an erased payload stays in the rewritten file |
@@ -12,7 +12,7 @@ That is an outage, with no loss and no wrong answer. But the same cause defeats 
 
 All five seeds of the second row pass without the fault.
 
-**Cause.** `scanAddresses` in `recordlog` resumes after damage only where the damaged length points, or at a block boundary. So it misses the rest of that write, although reads by address still succeed there.
+**Cause.** `scanAddresses` in `recordlog` resumed after damage only where the damaged length points, or at a block boundary. So it misses the rest of that write, although reads by address still succeed there.
 The audit reads by address, so it repairs only the spans that have damaged entries. An intact entry of another span stays referenced, and no scan finds it:
 
 - A replay without the checkpoint lacks that span.
@@ -23,7 +23,25 @@ The audit reads by address, so it repairs only the spans that have damaged entri
 
 | Option | Result |
 |---|---|
-| The scan tries every address after damage | In a trial build, all 15 cases pass. Not applied: nobody has measured its cost, or checked that no payload can pass for an entry |
+| The scan tries every address after damage | In a trial build, all 15 cases pass. Rejected: a payload of n bytes gets up to n chances to match a 32-bit checksum, each over up to a segment. It would also replay more of a torn tail |
 | The repair replaces each span with an entry that the scan misses | Not tried |
+| The owner tells a rewrite where its entries start | Applied |
 
-**Tests.** In `recordlog`, `TestKnownBugRewriteMissesAReadableEntryBehindAnUnreadableBlock` and `TestKnownBugErasureSucceedsButKeepsAnIntactEntryBehindDamage` are expected to fail.
+**Fix.** `Rewrite.KnownAddresses` lists the referenced entries of a segment for the reclaimer, and the target blocks for the eraser. After damage, the scan also resumes at the next of them.
+Each is the start of a real entry, and is tried at most once. The rewrite after a repair is therefore complete, and drops the damage together with the unreferenced entries behind it.
+Later scans of the new file find every entry. A replay passes no addresses, so its results are unchanged.
+
+**Cost.** One sort of a segment's references per rewrite, which was not timed. `ScanSegment` of 16 MiB in memory, as the median of three alternating runs:
+
+| Entries of 300 bytes per write | Before | After |
+|---|---|---|
+| 1 | 18.0 ms | 17.0 ms |
+| 1,000 | 8.4 ms | 8.5 ms |
+
+**Tests.** These fail without the fix: `TestRewriteKeepsAReadableEntryBehindAnUnreadableBlock` and `TestErasureEditsAnIntactEntryBehindDamage` in `recordlog`, which now pass the address as the block store does,
+and `TestErasureAfterARepairReachesTheEntriesBehindTheDamage` in `blockstore`. All 900 seeds of the first table pass, and so does `TestNodeRepairsEachFaultOfEachFile` with `-seed-count 80`.
+
+**Real processes did not show the bug.** Four nodes took 1,500 appends from 64 threads. One node got 1 to 8 ranges of 512 or 4,096 zero bytes, and half of the events were then erased.
+In seven runs with the fix and seven without, the erasure ended and left nothing. The bug needs a damaged entry header in a write that also holds entries of an undamaged span.
+
+**Still open.** A replay has no references, so a start without the checkpoint between the damage and the rewrite still lacks such entries, and needs a peer. `TestKnownBugReplayMissesAnIntactEntryBehindDamage` is expected to fail.

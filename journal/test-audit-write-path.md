@@ -73,7 +73,7 @@ About 92,000 seeds ran on four commits, 65,000 of them with the new faults. Thre
 None lost data or gave a wrong answer. No seed reached `segment_returned` or `index_hole`, which need a file that is put back or an only replica.
 
 The block store's own random tests ran with `-seed-count 80`, and one case failed: `TestNodeRepairsEachFaultOfEachFile/first_segment_unreadable_7`.
-With both peers cut off, the node refuses reads, because [a scan misses intact entries behind damage](bug-scan-misses-entries-behind-damage.md). That is open.
+With both peers cut off, the node refuses reads, because [a scan misses intact entries behind damage](bug-scan-misses-entries-behind-damage.md). That case passes now.
 
 ## Review
 

@@ -206,8 +206,12 @@ func (e *eraser) rewriteSegment(r *eraseRound) {
 	blocks := r.segments[0]
 	r.segments, r.isWorking = r.segments[1:], true
 	var blockError error
-	e.reclaimer.requestRewrite(blocks[0].extent.address, func(entry recordlog.Entry) (payload []byte, isKept bool) {
-		index, found := slices.BinarySearchFunc(blocks, entry.Address, func(block *erasedBlock, address uint64) int { return cmp.Compare(block.extent.address, address) })
+	addresses := make([]uint64, len(blocks))
+	for index, block := range blocks {
+		addresses[index] = block.extent.address
+	}
+	editEntry := func(entry recordlog.Entry) (payload []byte, isKept bool) {
+		index, found := slices.BinarySearch(addresses, entry.Address)
 		if !found {
 			return nil, true
 		}
@@ -215,7 +219,8 @@ func (e *eraser) rewriteSegment(r *eraseRound) {
 		erased, fits, err := r.mask.eraseRows(entry.Payload, block)
 		block.isErased, block.isGrown, blockError = err == nil && fits, err == nil && !fits, cmp.Or(blockError, err)
 		return erased, true
-	}, func(err error) {
+	}
+	e.reclaimer.requestRewrite(addresses[0], recordlog.Rewrite{Edit: editEntry, KnownAddresses: addresses}, func(err error) {
 		r.isWorking = false
 		for _, block := range blocks {
 			if err == nil && block.isGrown {

@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"os"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
 	"github.com/wildgate/tagstore/internal/storage/format"
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
 	"github.com/wildgate/tagstore/internal/testing/residue"
@@ -408,4 +410,31 @@ func TestMergeSkipsARemovedCopyOfACommittedRow(t *testing.T) {
 	merged, err := filter.mergeReplies([]*protocol.SpanReply{{Covered: 2, Commits: protocol.EncodeCommits(commits...), Blocks: []format.Block{first, buildBlock(2)}}})
 	require.NoError(t, err)
 	require.Equal(t, commits, merged.Commits.Decode())
+}
+
+// In each seed, the damage precedes an intact entry of the same write, which no repair replaces.
+func TestErasureAfterARepairReachesTheEntriesBehindTheDamage(t *testing.T) {
+	for fault, seeds := range map[string][]uint64{"unreadable": {89, 113, 139}, "zeroed": {53, 151, 260, 343, 363}} {
+		for _, seed := range seeds {
+			t.Run(fmt.Sprint(fault, " ", seed), func(t *testing.T) {
+				t.Parallel()
+				c := newErasureCluster(t, seed)
+				c.fillStore()
+				path := c.listSegments(c.a)[c.random.IntN(3)]
+				intact := c.readFiles(c.a, "")[path]
+				offset := c.random.IntN(len(bytes.TrimRight(intact, "\x00")))
+				if fault == "unreadable" {
+					c.unreadable.Path, c.unreadable.Offset = path, int64(offset-offset%durablefs.BlockBytes)
+				} else {
+					c.overwriteFile(c.a, path, offset, make([]byte, min(512, len(intact)-offset)))
+				}
+				c.readEverything()
+				c.appendEpochs(2)
+				c.waitForScrub()
+				c.requireComplete()
+				c.appendTombstones(10)
+				c.requireErased()
+			})
+		}
+	}
 }

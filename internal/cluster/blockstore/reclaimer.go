@@ -57,7 +57,7 @@ type reclaimProgress struct {
 
 type editRequest struct {
 	address uint64
-	edit    recordlog.EditFunc
+	rewrite recordlog.Rewrite
 	done    func(error)
 }
 
@@ -94,9 +94,9 @@ type reclaimer struct {
 	inPlaceEnd           uint64
 }
 
-// requestRewrite applies edit to the segment with address, which may be the active one. done follows once no other file of that segment remains.
-func (r *reclaimer) requestRewrite(address uint64, edit recordlog.EditFunc, done func(error)) {
-	r.edits = append(r.edits, editRequest{address, edit, done})
+// requestRewrite applies rewrite to the segment with address, which may be the active one. done follows once no other file of that segment remains.
+func (r *reclaimer) requestRewrite(address uint64, rewrite recordlog.Rewrite, done func(error)) {
+	r.edits = append(r.edits, editRequest{address, rewrite, done})
 	r.env.ScheduleFlush(r.env.Now())
 }
 
@@ -166,7 +166,7 @@ func (r *reclaimer) advanceReclaiming() {
 	if len(r.edits) > 0 && r.sealSegment(r.edits[0].address) && r.checkpoints.prepareEdit() {
 		request := r.edits[0]
 		r.edits = r.edits[1:]
-		r.startRewrite(request.address, recordlog.Rewrite{Edit: request.edit}, func(err error) {
+		r.startRewrite(request.address, request.rewrite, func(err error) {
 			// Only a rewrite that knows the references may drop a loss. The next attempt then succeeds.
 			if isLogDamage(err) && !slices.Contains(r.repairer.repaired, request.address) {
 				r.repairer.repaired = append(r.repairer.repaired, request.address)
@@ -309,7 +309,7 @@ func (r *reclaimer) startReclaiming(segment recordlog.AddressRange, mode reclaim
 		if mode == reclaimEstimated && 2*liveBytes < fileBytes {
 			r.sweepDueAt = 0
 		}
-		rewrite := recordlog.Rewrite{Edit: edit.editEntry, IsComplete: edit.isComplete, IsOptional: mode < reclaimInPlace}
+		rewrite := recordlog.Rewrite{Edit: edit.editEntry, KnownAddresses: edit.addresses, IsComplete: edit.isComplete, IsOptional: mode < reclaimInPlace}
 		if mode == reclaimMerged {
 			rewrite.MergeEnd = segment.End
 		}
@@ -372,6 +372,8 @@ type segmentEdit struct {
 	isPurge bool
 	// unseen has the references of each entry that editEntry has not found intact yet.
 	unseen map[logExtent][]reference
+	// addresses has those of all referenced entries, in ascending order.
+	addresses []uint64
 	// grown has the blocks that a purge cannot rewrite in place.
 	grown    []logExtent
 	hasEnded bool
@@ -395,6 +397,10 @@ func (e *segmentEdit) addReferences(list *referenceList) (liveBytes int64) {
 			liveBytes += int64(next.extent.length) * int64(len(e.rows)) / int64(next.run.blockRowCount)
 		}
 	}
+	for extent := range e.unseen {
+		e.addresses = append(e.addresses, extent.address)
+	}
+	slices.Sort(e.addresses)
 	return liveBytes
 }
 

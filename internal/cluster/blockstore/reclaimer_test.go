@@ -164,9 +164,9 @@ func TestRewriteOfTheActiveSegmentReachesTheDiskAndTheTail(t *testing.T) {
 	secret := []byte("0123456789 erased")
 	extent := c.a.store.appendEntry(kindFiller, secret)
 	var results []error
-	c.a.store.reclaimer.requestRewrite(extent.address, func(entry recordlog.Entry) ([]byte, bool) {
+	c.a.store.reclaimer.requestRewrite(extent.address, recordlog.Rewrite{Edit: func(entry recordlog.Entry) ([]byte, bool) {
 		return bytes.ReplaceAll(entry.Payload, secret, make([]byte, len(secret))), true
-	}, func(err error) { results = append(results, err) })
+	}}, func(err error) { results = append(results, err) })
 	c.runUntil("the rewrite does not end", func() bool { return len(results) > 0 })
 	require.Equal(t, []error{nil}, results)
 	payload, err := extent.readPayload(&c.a.store.log.Reader)
@@ -211,7 +211,7 @@ func TestRewriteOfASegmentThatHasLostOnlyGarbageSucceedsWhenItIsRepeated(t *test
 	c.a.store.reclaimer.sweepDueAt = time.Hour
 	for _, isExpectedToFail := range []bool{true, false} {
 		var results []error
-		c.a.store.reclaimer.requestRewrite(extent.address, func(recordlog.Entry) ([]byte, bool) { return nil, true }, func(err error) { results = append(results, err) })
+		c.a.store.reclaimer.requestRewrite(extent.address, recordlog.Rewrite{Edit: func(recordlog.Entry) ([]byte, bool) { return nil, true }}, func(err error) { results = append(results, err) })
 		c.runRounds(200)
 		require.Equal(t, isExpectedToFail, results[0] != nil, results[0])
 	}

@@ -81,9 +81,9 @@ func (c entryCodec) decodeEntry(address uint64, data []byte) (Entry, bool) {
 	return Entry{Address: address, Kind: Kind(data[kindOffset]), Payload: data[HeaderBytes:size:size]}, true
 }
 
-// scanEntries yields the intact entries of data, which starts at address base.
-func (c entryCodec) scanEntries(base uint64, data []byte) iter.Seq[Entry] {
-	return scanAddresses(base, base+uint64(len(data)), func(address uint64) (Entry, int, bool) {
+// scanEntries yields the intact entries of data, which starts at address base. knownAddresses is that of scanAddresses.
+func (c entryCodec) scanEntries(base uint64, data []byte, knownAddresses []uint64) iter.Seq[Entry] {
+	return scanAddresses(base, base+uint64(len(data)), knownAddresses, func(address uint64) (Entry, int, bool) {
 		entry, valid := c.decodeEntry(address, data[address-base:])
 		return entry, readEntrySize(data[address-base:]), valid
 	})
@@ -95,7 +95,10 @@ func (c entryCodec) scanEntries(base uint64, data []byte) iter.Seq[Entry] {
 // where the damaged entry's length points. That length is unverified: padding shorter
 // than a header yields an arbitrary one. The scan therefore tries all candidates in
 // ascending order, and never passes a block boundary outside a valid entry.
-func scanAddresses(start, end uint64, decode func(address uint64) (entry Entry, size int, valid bool)) iter.Seq[Entry] {
+//
+// The entries between damage and the end of its write are found only from one of knownAddresses, which is sorted.
+// Trying every address instead would give a payload of n bytes up to n chances to match a 32-bit checksum.
+func scanAddresses(start, end uint64, knownAddresses []uint64, decode func(address uint64) (entry Entry, size int, valid bool)) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
 		// candidates holds addresses in ascending order.
 		var candidates []uint64
@@ -108,7 +111,11 @@ func scanAddresses(start, end uint64, decode func(address uint64) (entry Entry, 
 				address, candidates = address+uint64(size), candidates[:0]
 				continue
 			}
-			for _, candidate := range []uint64{address + uint64(size), alignToBlock(address + 1)} {
+			boundary := alignToBlock(address + 1)
+			if index, _ := slices.BinarySearch(knownAddresses, address+1); index < len(knownAddresses) {
+				boundary = min(boundary, knownAddresses[index])
+			}
+			for _, candidate := range []uint64{address + uint64(size), boundary} {
 				if index, found := slices.BinarySearch(candidates, candidate); !found && candidate > address {
 					candidates = slices.Insert(candidates, index, candidate)
 				}

@@ -301,7 +301,7 @@ func FuzzSegmentFile(f *testing.F) {
 	f.Add([]byte{1, 0, 0, 0, 9, 0, 0, 0, 8, 0, 0, 0})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		codec := entryCodec{salt: 5}
-		for entry := range codec.scanEntries(0, data) {
+		for entry := range codec.scanEntries(0, data, nil) {
 			require.True(t, bytes.HasPrefix(data[entry.Address:], codec.appendEntry(nil, entry.Address, entry.Kind, nil, entry.Payload)))
 		}
 		if entry, err := readLeadingEntry(vfs.NewMemFile(data), compressedVersion); err == nil {

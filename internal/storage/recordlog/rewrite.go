@@ -14,6 +14,8 @@ type EditFunc func(Entry) (payload []byte, isKept bool)
 type Rewrite struct {
 	// Edit gets the entries in order.
 	Edit EditFunc
+	// KnownAddresses lists, in ascending order, the entries that Edit must get if they are intact. Damage can hide any other entry of the same write.
+	KnownAddresses []uint64
 	// IsComplete, if set, follows the last Edit, and reports whether the owner needs no further entry of the segment.
 	// Its damaged and unreadable bytes are then dropped. Otherwise damaged bytes stay, and a truncation or an unreadable block fails the job.
 	IsComplete func() bool
@@ -115,7 +117,7 @@ func (c *Compaction) editSegment(data []byte, omissions []omission, hasTornEnd b
 		}
 	}
 	for _, omitted := range append(slices.Clip(omissions), omission{Start: size, End: size}) {
-		for entry := range c.segments.codec.scanEntries(base+uint64(previousEnd), data[previousEnd:omitted.Start]) {
+		for entry := range c.segments.codec.scanEntries(base+uint64(previousEnd), data[previousEnd:omitted.Start], c.rewrite.KnownAddresses) {
 			offset := uint32(entry.Address - base)
 			skipTo(offset)
 			previousEnd = offset + uint32(HeaderBytes+len(entry.Payload))

@@ -37,7 +37,7 @@ func rewriteSegment(log *Log, address uint64, rewrite Rewrite) error {
 
 // newErasure zeroes the payload of erased.
 func newErasure(erased Entry) Rewrite {
-	return Rewrite{Edit: func(entry Entry) ([]byte, bool) {
+	return Rewrite{KnownAddresses: []uint64{erased.Address}, Edit: func(entry Entry) ([]byte, bool) {
 		if entry.Address == erased.Address {
 			return make([]byte, len(entry.Payload)), true
 		}

@@ -31,7 +31,7 @@ type fileScanner struct {
 // scanRange yields the intact entries in the addresses [start, end), of which the file omits none.
 func (s *fileScanner) scanRange(start, end uint64) iter.Seq[Entry] {
 	s.end = end
-	return scanAddresses(start, end, s.decodeEntry)
+	return scanAddresses(start, end, nil, s.decodeEntry)
 }
 
 func (s *fileScanner) decodeEntry(address uint64) (entry Entry, size int, valid bool) {

@@ -134,7 +134,7 @@ func TestCompactionRefusesASegmentWithUnlocatedFrames(t *testing.T) {
 		defer source.releaseFile()
 		c.fs.Path = ""
 		if data, err := source.readSegment(nil); err == nil {
-			require.Equal(t, c.entries, slices.Collect(entryCodec{}.scanEntries(c.entries[0].Address, data)))
+			require.Equal(t, c.entries, slices.Collect(entryCodec{}.scanEntries(c.entries[0].Address, data, nil)))
 		} else {
 			require.ErrorIs(t, err, syscall.EIO)
 		}
@@ -226,20 +226,24 @@ func writeEntryBehindDamage(t *testing.T, isSeparateWrite, isUnreadable bool) (*
 	return log, intact
 }
 
-// See journal/bug-scan-misses-entries-behind-damage.md.
-func TestKnownBugRewriteMissesAReadableEntryBehindAnUnreadableBlock(t *testing.T) {
+func TestRewriteKeepsAReadableEntryBehindAnUnreadableBlock(t *testing.T) {
 	keepOnlyEntry := func(log *Log, kept Entry) error {
 		isFound := false
-		return rewriteSegment(log, kept.Address, Rewrite{IsComplete: func() bool { return isFound }, Edit: func(entry Entry) ([]byte, bool) {
+		return rewriteSegment(log, kept.Address, Rewrite{KnownAddresses: []uint64{kept.Address}, IsComplete: func() bool { return isFound }, Edit: func(entry Entry) ([]byte, bool) {
 			isFound = isFound || entry.Address == kept.Address
 			return nil, entry.Address == kept.Address
 		}})
 	}
-	require.NoError(t, keepOnlyEntry(writeEntryBehindDamage(t, true, true)))
-	knownbug.Expect(t, syscall.EIO.Error(), keepOnlyEntry(writeEntryBehindDamage(t, false, true)))
+	for _, isSeparateWrite := range []bool{true, false} {
+		log, kept := writeEntryBehindDamage(t, isSeparateWrite, true)
+		require.NoError(t, keepOnlyEntry(log, kept))
+		var scanned []Entry
+		require.NoError(t, log.ScanSegment(kept.Address, func(entry Entry) { scanned = append(scanned, entry) }))
+		require.Equal(t, []Entry{kept}, scanned)
+	}
 }
 
-func TestKnownBugErasureSucceedsButKeepsAnIntactEntryBehindDamage(t *testing.T) {
+func TestErasureEditsAnIntactEntryBehindDamage(t *testing.T) {
 	eraseEntry := func(log *Log, erased Entry) error {
 		require.NoError(t, rewriteSegment(log, erased.Address, newErasure(erased)))
 		device := log.NewDiskReader()
@@ -251,5 +255,19 @@ func TestKnownBugErasureSucceedsButKeepsAnIntactEntryBehindDamage(t *testing.T) 
 		return err
 	}
 	require.NoError(t, eraseEntry(writeEntryBehindDamage(t, true, false)))
-	knownbug.Expect(t, "the erased payload remains", eraseEntry(writeEntryBehindDamage(t, false, false)))
+	require.NoError(t, eraseEntry(writeEntryBehindDamage(t, false, false)))
+}
+
+// See journal/bug-scan-misses-entries-behind-damage.md.
+func TestKnownBugReplayMissesAnIntactEntryBehindDamage(t *testing.T) {
+	replayEntry := func(written *Log, expected Entry) error {
+		log, err := Open(written.config, 0)
+		require.NoError(t, err)
+		if !slices.ContainsFunc(replayLog(t, log, 0), func(entry Entry) bool { return entry.Address == expected.Address }) {
+			return errors.New("the replay lacks the entry")
+		}
+		return nil
+	}
+	require.NoError(t, replayEntry(writeEntryBehindDamage(t, true, false)))
+	knownbug.Expect(t, "the replay lacks the entry", replayEntry(writeEntryBehindDamage(t, false, false)))
 }
