@@ -14,6 +14,11 @@ This was first dropped as redundant, since the checkpoint kept the base after it
 **Test.** `TestMissingSegmentWithOnlySpansAboveTheCheckpointIsUsedOnceItIsPutBack`. The real node failed without the fix, and read all 20 events with it.
 `TestPurgesOfADamagedOnlyReplicaLoseNothingThatItsFileRestores` passes 3,200 seeds.
 
+## The sixth release has started without the segment (open)
+
+A tester (a model) found on real nodes that the fix needs a checkpoint that still lists the segment. That release's has dropped it, so the file looks like one from before a rollback, which may have erased data.
+No fix was built. Deleting the checkpoint restored all events. **Test.** `TestKnownBugSegmentThatTheSixthReleaseHasMissedIsNotUsed`.
+
 ## An old checkpoint hides a relocated span (open)
 
 The other 77 failures had an old copy of the checkpoint. It lists a span whose rows two overlapping relocations have superseded, and a purge has discarded.

@@ -128,6 +128,36 @@ func TestMissingSegmentWithOnlySpansAboveTheCheckpointIsUsedOnceItIsPutBack(t *t
 	}
 }
 
+// A start of the sixth release without the newest segment leaves a checkpoint that omits it, with searchFrom above its base.
+func TestKnownBugSegmentThatTheSixthReleaseHasMissedIsNotUsed(t *testing.T) {
+	c := newFaultCluster(t, 1, 1)
+	c.setClusterVersion(repairedBasesVersion - 1)
+	c.appendEpochs(5)
+	require.True(t, c.runPurge())
+	c.waitForCheckpoint(c.a)
+	searchFrom := c.a.store.log.GetDurableEnd()
+	c.appendEpochs(1)
+	c.trimFeed()
+	paths := c.listSegments(c.a)
+	path := paths[len(paths)-1]
+	intact := c.readFiles(c.a, "log")[path]
+	c.replaceFile(c.a, path, nil)
+	c.restartAfterPowerLoss(0)
+	c.waitForProblem("need records")
+	c.a.store.searcher.searchFrom = searchFrom
+	c.waitForCheckpoint(c.a)
+	c.replaceFile(c.a, path, intact)
+	c.restartAfterPowerLoss(0)
+	var checkError error
+	if !c.readEverything() {
+		checkError = errors.New("a read is refused")
+	}
+	knownbug.Expect(t, "is refused", checkError)
+	c.replaceFile(c.a, c.a.store.getPath(checkpointName), nil)
+	c.restartAfterPowerLoss(0)
+	c.requireComplete()
+}
+
 // The second relocation supersedes a part of the first, whose span then counts as damaged, and only where the checkpoint has no chain.
 func TestKnownBugOldCheckpointHidesARelocatedSpanOfAnOnlyReplica(t *testing.T) {
 	c := newFaultCluster(t, 1, 1)

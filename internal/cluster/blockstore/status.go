@@ -52,6 +52,8 @@ type Status struct {
 	// InDoubtCount counts the prepared rows that are neither committed nor fenced. OldestInDoubt is the age of the oldest.
 	InDoubtCount  int
 	OldestInDoubt time.Duration
+	// IsOpen is set once the store has read its files, which it does with its first view. Until then the counts are unknown.
+	IsOpen bool
 	// PendingErasureCount counts the erased events whose bytes the log may still have. A purge without any counts as 1.
 	PendingErasureCount int
 	// HasErasures is set once the store has applied a tombstone, or learned of an erasure without matches.
@@ -102,7 +104,7 @@ func (s *Store) GetHealth() Health {
 
 // Status must be called as a step of the machine.
 func (s *Store) Status() Status {
-	status := Status{Health: s.GetHealth(), TransferredBytes: s.fetcher.transferredBytes}
+	status := Status{Health: s.GetHealth(), IsOpen: s.view != nil, TransferredBytes: s.fetcher.transferredBytes}
 	for _, partition := range status.Partitions {
 		if status.PartitionCount++; partition.IsAcknowledging {
 			status.ReadyPartitionCount++

@@ -3,6 +3,7 @@ package conversion
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strings"
 
@@ -83,6 +84,10 @@ func (d storageDirectory) markDamagedSegment(base uint64) error {
 func (d storageDirectory) removeIntactFiles() error {
 	path := d.getPath(damagedName)
 	names, err := d.FS.List(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		// The operator has moved the directory away.
+		return nil
+	}
 	var prefixes []string
 	for _, name := range names {
 		if prefix, isMark := strings.CutSuffix(name, damageSuffix); isMark {

@@ -69,6 +69,16 @@ func TestErasureIsPendingWhileDamagedOldFilesRemain(t *testing.T) {
 	require.Zero(t, countPendingErasures(1))
 }
 
+func TestFullDiskStopsNoNodeWhoseDamagedOldFilesWereMovedAway(t *testing.T) {
+	n := newFixtureNode(t, "a")
+	n.damageIndexedRecords()
+	require.NoError(t, n.startStore(0))
+	n.runRounds(20)
+	require.True(t, n.hasPath("/replica/converted-damaged"))
+	require.NoError(t, n.mountDisk().RemoveAll("/replica/converted-damaged"))
+	require.NoError(t, n.store.directory.removeIntactFiles())
+}
+
 func TestDamagedRecordsOfASingleNodeStopNoLookup(t *testing.T) {
 	rows, request := convertFixture(t), protocol.EpochRequest{}
 	for _, row := range rows {

@@ -156,7 +156,11 @@ func (n *Node) collectRoleMetrics(sink metricSink) {
 	}
 	if n.replica.loop != nil {
 		status := queryActor(ignored, n.replica, (*conversion.Store).Status)
-		sink.addGauge("pending_erasures", "Erased events whose bytes the node may still store.", float64(status.PendingErasureCount))
+		// That includes a store that has not answered.
+		if !status.IsOpen {
+			status.PendingErasureCount = 1
+		}
+		sink.addGauge("pending_erasures", "Erased events whose bytes the node may still store, or 1 if it cannot tell yet.", float64(status.PendingErasureCount))
 		sink.addGauge("in_doubt_records", "Prepared records that are neither committed nor dropped.", float64(status.InDoubtCount))
 		sink.addGauge("oldest_in_doubt_seconds", "Age of the oldest in-doubt record.", status.OldestInDoubt.Seconds())
 		sink.addGauge("replica_applied_position", "Position that the hosted partitions have applied.", float64(status.AppliedPosition))

@@ -103,6 +103,8 @@ func TestNodeIsReadyOnlyAfterItsSingleInitialization(t *testing.T) {
 	// A restarted member gives the same answer, which must not suggest that it has lost its cluster.
 	_, refusal := fetchPath(t, node, "/v1/head")
 	require.Contains(t, refusal, "has not reached a leader since its start")
+	_, metrics := fetchPath(t, node, "/metrics")
+	require.Contains(t, metrics, "tagstore_pending_erasures 1", "the store has not read its files")
 
 	require.ErrorContains(t, operator.Initialize(ctx, admin.InitRequest{NodeCount: 1}), "partition count 0")
 	request := admin.InitRequest{NodeCount: 1, PartitionCount: 4}
@@ -116,8 +118,8 @@ func TestNodeIsReadyOnlyAfterItsSingleInitialization(t *testing.T) {
 	require.Equal(t, status.Node, status.Leader)
 	require.Len(t, status.Partitions, 4)
 	require.Empty(t, status.Problems)
-	_, metrics := fetchPath(t, node, "/metrics")
-	for _, expected := range []string{"tagstore_ready 1", fmt.Sprint("tagstore_cluster_version ", protocol.SupportedVersions.Max), "tagstore_build_info{version=", "tagstore_in_doubt_records 0", `tagstore_loop_busy_seconds_total{loop="replica"}`} {
+	_, metrics = fetchPath(t, node, "/metrics")
+	for _, expected := range []string{"tagstore_ready 1", "tagstore_pending_erasures 0", fmt.Sprint("tagstore_cluster_version ", protocol.SupportedVersions.Max), "tagstore_build_info{version=", "tagstore_in_doubt_records 0", `tagstore_loop_busy_seconds_total{loop="replica"}`} {
 		require.Contains(t, metrics, expected)
 	}
 	statusCode, _ := fetchPath(t, node, "/debug/pprof/")
