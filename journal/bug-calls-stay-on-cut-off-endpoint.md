@@ -65,6 +65,7 @@ A probe still keeps a Node.js process alive for up to two attempt timeouts.
 
 **Not covered.** Callers that always abort within 3 s stay at a gateway that is ready and answers `head`, but completes no append, as one can that has a replica and reaches no other. The client cannot tell that from a lost partition or a slow call.
 The same holds for an unready gateway whose proxy does not forward `/readyz`, and for callers that abort a resend before a working but slow endpoint completes it.
+A probe after an aborted resend can also move calls to such a gateway. After an outage of 8 s, a tester had 2 to 8 of 36 clients there, against none before that rule, and 11 to 15 with the sixth release. The rule stays, because without it callers that abort after 5 s never pass two such gateways.
 Starting every probe at the next endpoint would cover it. That was not built: each harmless abort would move all calls, also onto such a gateway.
 A scripted test shows all three cases, `test_known_bug_cancelled_calls_stay_at_a_gateway_that_is_ready_but_completes_no_append`.
 

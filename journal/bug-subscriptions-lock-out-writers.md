@@ -60,5 +60,6 @@ Found by a fourth tester (a model). The figures are from a node of 512 MiB.
 **Open.** Both have a row in the README and an expected-failure test.
 
 - The token with the 4,500 connections gets 330 subscriptions. More would close the connections of its own writers, which matter more.
-- Beside the full subscriptions of two tokens, 2 of 8 Go clients that connected and appended 100 kB at once were refused. Little of the pool is free then, and waiting messages share it with new streams. Without their charge, gRPC's buffers would have no bound.
+- Beside the full subscriptions of two tokens, 2 of 8 Go clients that connected and appended 100 kB at once were refused. Little of the pool is free then, and waiting messages share it with new streams. That charge [does not bound gRPC's buffers](bug-stream-windows-exceed-memory.md).
+- A later tester found that one token's subscriptions suffice: 8 to 17 of 64 clients that appended 500 kB failed to connect. Without any subscription, 6 to 28 of 150 that appended 4 MB did, against at most 1 in the sixth release. No fix was attempted.
   At 128 MiB, a stream that opens right after an append is also refused at times, probably because the append's readers take the free common memory.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"os"
 	"testing"
@@ -218,4 +219,16 @@ func TestKnownBugSubscriptionsOfTwoTokensLeaveNoBufferToAWaitingMessage(t *testi
 	countCharges(f.pool.OpenAccount(first).ChargeWithMargin)
 	countCharges(f.pool.OpenAccount(second).ChargeWithMargin)
 	knownbug.Expect(t, "exceed its share", f.pool.OpenAccount(first).ChargeWithAllowance(4<<20))
+}
+
+// gRPC fills the window of a stream whether or not its handler reads.
+func TestKnownBugWindowsOfAdmittedStreamsExceedTheMemorySetting(t *testing.T) {
+	const settingBytes = 512 << 20
+	plan := memory.NewPlan(settingBytes, memory.Roles{HasStorage: true, HasSequencer: true})
+	streamCount := countCharges(newPools(plan, 1).streams.OpenAccount(&credit.Client{}).ChargeWithAllowance)
+	var checkError error
+	if windowBytes := int64(streamCount) * plan.StreamWindowBytes; windowBytes > settingBytes {
+		checkError = fmt.Errorf("the windows of %d streams have %d bytes, which exceeds the setting", streamCount, windowBytes)
+	}
+	knownbug.Expect(t, "exceeds the setting", checkError)
 }
