@@ -175,6 +175,7 @@ The files `bug-*.md` are not listed. Each has one bug's symptom, cause, fix and 
 - [Applications in the simulator](simulated-applications.md)
 - [Checking histories of a real cluster](history-checker.md)
 - [Past fault campaigns](fault-campaigns.md)
+- [Checks of the seventh release](checks-of-the-seventh-release.md)
 - [Audit of edited tests](test-audit.md)
 - [The load generator's cost, and checking long runs](load-generator.md)
 - [The benchmark's client is an ordinary application](ordinary-client.md)

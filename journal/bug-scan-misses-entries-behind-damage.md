@@ -41,7 +41,8 @@ Later scans of the new file find every entry. A replay passes no addresses, so i
 **Tests.** These fail without the fix: `TestRewriteKeepsAReadableEntryBehindAnUnreadableBlock` and `TestErasureEditsAnIntactEntryBehindDamage` in `recordlog`, which now pass the address as the block store does,
 and `TestErasureAfterARepairReachesTheEntriesBehindTheDamage` in `blockstore`. All 900 seeds of the first table pass, and so does `TestNodeRepairsEachFaultOfEachFile` with `-seed-count 80`.
 
-**Real processes did not show the bug.** Four nodes took 1,500 appends from 64 threads. One node got 1 to 8 ranges of 512 or 4,096 zero bytes, and half of the events were then erased.
-In seven runs with the fix and seven without, the erasure ended and left nothing. The bug needs a damaged entry header in a write that also holds entries of an undamaged span.
+**On real processes,** damage at random offsets did not show the bug in seven runs. A tester (a model) then zeroed the start of large writes below a checkpoint.
+Three of four runs kept 57 to 73 of 600 erased payloads, two of them with no erasure pending. With the fix, none of eight did.
+That tester also found that the block store's test passes without the eraser's addresses, since a complete rewrite comes first there.
 
 **Still open.** A replay has no references, so a start without the checkpoint between the damage and the rewrite still lacks such entries, and needs a peer. `TestKnownBugReplayMissesAnIntactEntryBehindDamage` is expected to fail.
