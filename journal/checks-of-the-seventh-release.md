@@ -47,5 +47,5 @@ Each cell has the three runs' p99 of the slowest class in ms, or the unanswered 
 | 718ff05 | 2,116,015, 817,196 and 392,993 unanswered | 141,873 and 265,687 unanswered, 142 | [86, 64, 2] |
 | c1ac8cf1 | 44, 28, 25 | 941,321 unanswered, 76, 78 | [120, 1, 0] |
 
-The first pair of each series ran on a busy host. `decide` has little margin at this rate, and collapses there in every release.
+The first pair of each series ran on a busy host. `decide` has little margin at this rate, and has collapsed there in all three releases.
 On quiet hosts its hot purchases had a p99 of 69 to 93 ms, against 61 and 65 in the sixth release. That difference was not traced.
